@@ -25,11 +25,11 @@ play() {
 	done
 	for part in "${parts[@]}"; do wait "$part"; done
 	lanternpost testnet merge "$dir/plan" "$dir/records" --json "$dir/report.json" >"$dir/report.txt" || echo "$1 failed its checks"
-	jq -r --arg run "$1" '[$run, .warm.p50_ms, .warm.p99_ms, .attachments.p50_ms, ([.hosts[].up.packets] | add), (.resent_share * 1e4 | round / 100),
+	jq -r --arg run "$1" '[$run, .warm.p50_ms, .path_floor.p50_ms, .warm.p99_ms, .path_floor.p99_ms, .attachments.p50_ms, ([.hosts[].up.packets] | add), (.resent_share * 1e4 | round / 100),
 		([.machines[].packets_out_per_second] | add | round), (.cost_per_gbit.cores | round), .switches.late_p99_ms, .switches.share_lost] | @tsv' "$dir/report.json"
 }
 
-printf 'run\tp50\tp99\tfile p50\thosts sent\tresent %%\tbetween/s\tcores/Gbit\tlate p99\tlost\n'
+printf 'run\tp50\tfloor\tp99\tfloor\tfile p50\thosts sent\tresent %%\tbetween/s\tcores/Gbit\tlate p99\tlost\n'
 for round in $(seq "${ROUNDS:-3}"); do
 	play "plain$round" --seed "$round" "$@"
 	play "bundles$round" --seed "$round" --bundles "$@"

@@ -12,7 +12,9 @@ func TestBundlesCarryWhatThePlainEmulatorDoes(t *testing.T) {
 	t.Parallel()
 	machines := []netip.Addr{netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3")}
 	play := func(bundles bool) *report.Report {
-		p := small(t, 2, func(r *Recipe) { r.Duration, r.Drain, r.Epoch, r.Bundles = seconds(4), seconds(10), seconds(12), bundles })
+		p := small(t, 2, func(r *Recipe) {
+			r.Duration, r.Drain, r.Epoch, r.Bundles = seconds(4), seconds(10), seconds(12), bundles
+		})
 		r, _ := playApart(t, p, t.TempDir(), Start{AfterFounding: 8 * time.Second}, machines...)
 		if r.Messages.Saved == 0 { // the network was founded too late
 			r, _ = playApart(t, p, t.TempDir(), Start{At: time.Now().Add(90 * time.Second)}, machines...)

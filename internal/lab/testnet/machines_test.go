@@ -75,6 +75,44 @@ func TestEventsWaitForTheSteadyStart(t *testing.T) {
 	}
 }
 
+func TestEventsComeAtTheTimesGivenInAnyOrder(t *testing.T) {
+	r := Recipe{
+		Scenario: "peak", Epoch: seconds(60), Duration: seconds(100), Authorities: 7,
+		Outage: seconds(5), OutageAt: seconds(20), OutageCuts: 0.25, Join: 1, JoinAt: seconds(60), Surge: 0.2, Stairs: 2, SurgeAt: seconds(80),
+	}
+	p, err := r.Plan(slices.Repeat(Machines{1}, 8), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, want := fmt.Sprint(p.Phases), "[{steady 0s} {outage 19s} {recovery 25s} {recovered 35s} {joins 1m0s} {stair 1 1m20s} {stair 2 1m30s}]"; got != want {
+		t.Errorf("got %s", got)
+	}
+	cut, want := map[int]bool{}, map[scenario.Action]int{scenario.Join: 60, scenario.Pause: 20, scenario.Cut: 20, scenario.Kill: 20, scenario.Resume: 25, scenario.Heal: 25}
+	for _, f := range p.Faults {
+		if config.Duration(f.At) != seconds(want[f.Action]) {
+			t.Errorf("%s at %v", f.Action, f.At)
+		}
+		if f.Action == scenario.Cut {
+			cut[p.Placement[f.Host]] = true
+		}
+	}
+	for host, h := range p.Hosts {
+		if (h.Kind == scenario.Authority) != (p.Placement[host] == 7) || len(cut) != 2 {
+			t.Fatalf("%s is on machine %d, and the outage cuts off %v", h.Name, p.Placement[host], cut)
+		}
+	}
+	for _, spoil := range []func(*Recipe){
+		func(r *Recipe) { r.OutageAt = r.Duration }, func(r *Recipe) { r.Outage = 0 }, func(r *Recipe) { r.OutageCuts = 2 },
+		func(r *Recipe) { r.JoinAt = r.Duration }, func(r *Recipe) { r.Join = 0 }, func(r *Recipe) { r.SurgeAt = -1 },
+	} {
+		spoilt := r
+		spoil(&spoilt)
+		if _, err := spoilt.Plan(Machines{1}, 0); err == nil {
+			t.Errorf("%+v was planned", spoilt)
+		}
+	}
+}
+
 func TestPhasesFollowTheEvents(t *testing.T) {
 	r := Recipe{
 		Scenario: "peak", Epoch: seconds(60), Duration: seconds(100), Steady: seconds(60),

@@ -108,7 +108,7 @@ func TestMachinesPlayAloneAndPlantedFaultsAreFound(t *testing.T) {
 	if r.Messages.Saved == 0 { // it broke no promise, but the network was founded too late to keep one
 		r, paths = playApart(t, p, planDir, Start{At: time.Now().Add(90 * time.Second)}, loopback, loopback)
 	}
-	if r.Messages.Saved == 0 || r.Users != 40 {
+	if r.Messages.Saved == 0 || r.Users != 40 || len(r.Directory.Drills) == 0 || r.Directory.Drills[0].Answered == 0 {
 		t.Fatal(r.Text())
 	}
 	if r, err := Merge(planDir, paths[:1]); err != nil || r.Err() == nil {

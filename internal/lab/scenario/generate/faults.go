@@ -71,7 +71,7 @@ func addJoiners(s *scenario.Scenario, p Params) {
 	for i := range p.Joiners {
 		h := s.Hosts[i%p.Relays]
 		h.Name, h.Mbit, h.LossPercent = fmt.Sprint("joiner", i), math.Round(fastestRelayMbit*min(p.MedianMbit/medianRelayMbit, 1)), 0
-		s.Faults = append(s.Faults, scenario.Fault{At: p.AfterQuarters(1), Action: scenario.Join, Host: len(s.Hosts)})
+		s.Faults = append(s.Faults, scenario.Fault{At: p.JoinTime(), Action: scenario.Join, Host: len(s.Hosts)})
 		s.Hosts = append(s.Hosts, h)
 	}
 }

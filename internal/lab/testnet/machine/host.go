@@ -164,6 +164,9 @@ func (h *host) hear(notice node.Notice) {
 		if notice.Ready || notice.Unopened > 0 {
 			h.unopened = notice.Unopened
 		}
+		if drills := h.machine.record.Drills; notice.Drill != nil {
+			drills[h.index] = append(drills[h.index], *notice.Drill)
+		}
 		if notice.Sample != nil {
 			h.count(notice.Sample)
 			h.step.add(notice.Sample)

@@ -191,7 +191,7 @@ func (n *node) runAuthority(ctx context.Context) error {
 	group.Go(func() error {
 		return accept.Serve(ctx, n.link.WrapListener(front), func(peer net.Conn) { forward(peer, cfg.PeerListen) })
 	})
-	hooks := authority.Hooks{Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapListener: n.link.WrapListener, Dial: n.dial}
+	hooks := authority.Hooks{Logger: slog.New(drillWatch{n.logger.Handler(), n}), WrapSocket: n.link.WrapSocket, WrapListener: n.link.WrapListener, Dial: n.dial}
 	if n.SparePeriod > 0 {
 		use := &reportedUse{kbit: map[string]uint32{}}
 		hooks.Routes, hooks.AmendReports = use.routes, use.voteSpareCapacity

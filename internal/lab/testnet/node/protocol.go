@@ -8,6 +8,7 @@ import (
 	"lanternpost/internal/lab/netem"
 	"lanternpost/internal/lab/netem/bundle"
 	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/testnet/report"
 	"lanternpost/internal/relay"
 )
 
@@ -69,10 +70,11 @@ const (
 
 // Notice is one of the things that a node can say.
 type Notice struct {
-	Unopened int     `json:",omitempty"` // how many warm streams a client host still waits for
-	Ready    bool    `json:",omitempty"` // a client host's warm streams are open, or a switch listens
-	Done     bool    `json:",omitempty"` // a client host awaits nothing more, or a service has finished
-	Sample   *Sample `json:",omitempty"`
+	Unopened int           `json:",omitempty"` // how many warm streams a client host still waits for
+	Ready    bool          `json:",omitempty"` // a client host's warm streams are open, or a switch listens
+	Done     bool          `json:",omitempty"` // a client host awaits nothing more, or a service has finished
+	Sample   *Sample       `json:",omitempty"`
+	Drill    *report.Drill `json:",omitempty"` // an authority has held one
 }
 
 // Sample is what a node used since its last one.

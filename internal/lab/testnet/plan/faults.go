@@ -80,10 +80,10 @@ func (p *Plan) addEpisode(rng *rand.Rand, e fault.Episode) {
 	}
 }
 
-// AddOutage pauses a quarter of the middle-only relays and cuts off a tenth of the
+// AddOutage pauses a quarter of the middle-only relays and cuts off a share of the
 // machines, both for length, and kills an authority for good.
 // The machines that it cuts off hold no authority.
-func (p *Plan) AddOutage(at, length time.Duration) {
+func (p *Plan) AddOutage(at, length time.Duration, share float64) {
 	rng := rand.New(rand.NewPCG(p.Seed, 5))
 	strike := func(host int, begin, end scenario.Action) {
 		p.addEpisode(rng, fault.Episode{Kind: fault.Kind{Begin: begin, End: end}, Host: host, From: at, To: at + length})
@@ -92,7 +92,7 @@ func (p *Plan) AddOutage(at, length time.Duration) {
 	machines := slices.DeleteFunc(rng.Perm(p.Machines), func(machine int) bool {
 		return slices.ContainsFunc(authorities, func(host int) bool { return p.Placement[host] == machine })
 	})
-	machines = machines[:min(len(machines), p.Machines/10)]
+	machines = machines[:min(len(machines), int(share*float64(p.Machines)+1e-9))]
 	middles := 0
 	for host, h := range p.Hosts {
 		if slices.Contains(machines, p.Placement[host]) {

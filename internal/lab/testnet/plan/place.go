@@ -19,14 +19,16 @@ const PortLimit = 16384
 
 // place deals the hosts out, dearest first, each to the machine that it leaves with the
 // least work for each core. Hosts behind one trunk stay together, since they emulate it in
-// shared memory. Where there is room, the authorities get the last machines to themselves,
-// since a busy one would spoil their measurements. Relays that stand alone get the first ones.
+// shared memory. Where there is room, the authorities get one of the last machines each, or else share
+// the last eighth, since a busy one would spoil their measurements. Relays that stand alone get the first ones.
 func (p *Plan) place() ([]int, error) {
 	placement, costs := make([]int, len(p.Hosts)), p.costs()
 	first, end := 0, p.Machines // of the machines that are shared
 	authorities := p.OfKind(scenario.Authority)
 	if p.Machines >= 4*len(authorities) {
 		end -= len(authorities)
+	} else {
+		end -= p.Machines / 8
 	}
 	type group struct {
 		hosts []int
@@ -38,7 +40,7 @@ func (p *Plan) place() ([]int, error) {
 		trunk, shares := p.TrunkOf(host)
 		switch {
 		case !shares && h.Kind == scenario.Authority && end < p.Machines:
-			placement[host] = end + slices.Index(authorities, host)
+			placement[host] = end + slices.Index(authorities, host)%(p.Machines-end)
 		case !shares && p.standsAlone(h):
 			placement[host] = first
 			first++

@@ -68,6 +68,9 @@ type Settings struct {
 // Stair begins the name of each phase in which the load has risen by a step.
 const Stair = "stair "
 
+// These name the phase of an outage, the ten seconds after it or a surge, and the time after those.
+const Outage, Recovery, Recovered = "outage", "recovery", "recovered"
+
 // Phase lasts until the next one, or the last send.
 type Phase struct {
 	Name string          `json:"name"`
@@ -116,6 +119,14 @@ func (p *Plan) PhaseAt(at time.Duration) int {
 		phase--
 	}
 	return max(phase, 0)
+}
+
+// PhaseStart returns the start of the phase that PhaseAt names.
+func (p *Plan) PhaseStart(at time.Duration) time.Duration {
+	if len(p.Phases) == 0 {
+		return 0
+	}
+	return time.Duration(p.Phases[p.PhaseAt(at)].From)
 }
 
 // Traffic returns the streams of one client host.

@@ -28,7 +28,7 @@ func crowdPlan(t rapid.TB, crowd generate.Params, machines int) *Plan {
 
 func TestFullSizePlanSurvivesWritingAndFitsItsMachines(t *testing.T) {
 	p := crowdPlan(t, generate.Params{Seed: 3, Relays: 6000, Users: 400_000, Clients: 250, Destinations: 40, Authorities: 7, Load: 0.25, Duration: time.Minute}, MaxMachines)
-	p.AddOutage(30*time.Second, 10*time.Second)
+	p.AddOutage(30*time.Second, 10*time.Second, 0.1)
 	dir := t.TempDir()
 	if err := p.Write(dir); err != nil {
 		t.Fatal(err)

@@ -112,9 +112,14 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 		}
 	}
 	f.addReply(s, m, fate)
-	phase.Waits.of(warmth).AddWait(wait)
+	part := int((m.At - f.plan.PhaseStart(m.At)) / window)
+	if cold {
+		phase.Waits.of(ColdFirst).AddWait(wait)
+	} else {
+		phase.Warm.of(part).AddWait(wait)
+	}
 	if trouble != Struck {
-		phase.addIntact(wait, s.Client, int(fate.Entry), int(fate.Exit), s.Destination)
+		phase.addIntact(part, wait, s.Client, int(fate.Entry), int(fate.Exit), s.Destination)
 	}
 	if s.Cold() {
 		f.LateTimeline.of(step).AddWait(wait)

@@ -18,6 +18,8 @@ const (
 	breakLag     = 30 * time.Second
 	listedBreaks = 100
 	listedHosts  = 8
+	// window is the length of the parts of a phase whose waits are also given apart.
+	window = 10 * time.Second
 )
 
 // Phase sums up the messages that were due in one part of a run.
@@ -36,6 +38,7 @@ type Phase struct {
 	PathFloor      figures.Spread `json:"path_floor"`
 	Attachments    figures.Waits  `json:"attachments"`
 	BulkAnswered   float64        `json:"share_of_attachment_bytes_answered"`
+	Windows        []Window       `json:"by_10_s"`
 
 	Broken       int            `json:"circuits_broken"`
 	BrokenIntact map[string]int `json:"broken_with_ends_intact"`
@@ -43,14 +46,31 @@ type Phase struct {
 	Slowest      []SlowHost     `json:"slowest_hosts"`
 }
 
+// Window is the p99 of the small messages due in ten seconds of a phase, or in what is left of it.
+type Window struct {
+	FromSecond float64      `json:"from_second"`
+	Warm       figures.Wait `json:"warm_p99_ms"`
+	Intact     figures.Wait `json:"ends_intact_p99_ms"`
+}
+
+func (p Phase) worstWindow() (worst Window) {
+	for _, w := range p.Windows {
+		worst.Warm, worst.Intact = max(worst.Warm, w.Warm), max(worst.Intact, w.Intact)
+	}
+	return worst
+}
+
 // carried reports whether the warm p99 was under a second, and 99% of the attachments' bytes arrived.
 func (p Phase) carried() bool {
 	return p.Warm.P99 < 1000 && (p.Attachments.Count == 0 || p.BulkAnswered >= 0.99)
 }
 
-// mostCarried climbs the phases up to the last stair, and stops before the first that was not carried.
+// mostCarried climbs the calm phases up to the last stair, and stops before the first that was not carried.
 func mostCarried(phases []Phase) (most *Phase) {
 	for i := range phases[:lastStair(phases)+1] {
+		if name := phases[i].Name; name == plan.Outage || name == plan.Recovery || name == plan.Recovered {
+			continue
+		}
 		if !phases[i].carried() {
 			break
 		}
@@ -87,6 +107,7 @@ type Break struct {
 // phaseTraffic is a record's part of a Phase.
 type phaseTraffic struct {
 	Waits              Histograms[Class]
+	Warm, Intact       Histograms[int] // by window
 	Floors             figures.Histogram
 	Offered, Carried   float64
 	Bulk, BulkAnswered float64
@@ -100,13 +121,18 @@ type phasesTraffic map[int]*phaseTraffic
 
 func (p phasesTraffic) of(phase int) *phaseTraffic {
 	if p[phase] == nil {
-		p[phase] = &phaseTraffic{Waits: Histograms[Class]{}, Floors: figures.Histogram{}, BrokenIntact: map[string]int{}, Slow: map[int]int{}}
+		p[phase] = &phaseTraffic{
+			Waits: Histograms[Class]{}, Warm: Histograms[int]{}, Intact: Histograms[int]{},
+			Floors: figures.Histogram{}, BrokenIntact: map[string]int{}, Slow: map[int]int{},
+		}
 	}
 	return p[phase]
 }
 
 func (t *phaseTraffic) merge(other *phaseTraffic) {
 	t.Waits.merge(other.Waits)
+	t.Warm.merge(other.Warm)
+	t.Intact.merge(other.Intact)
 	t.Floors.Merge(other.Floors)
 	t.Offered, t.Carried = t.Offered+other.Offered, t.Carried+other.Carried
 	t.Bulk, t.BulkAnswered, t.Broken = t.Bulk+other.Bulk, t.BulkAnswered+other.BulkAnswered, t.Broken+other.Broken
@@ -122,8 +148,8 @@ func (t *phaseTraffic) addAttachment(payload float64, wait time.Duration) {
 	}
 }
 
-func (t *phaseTraffic) addIntact(wait time.Duration, ends ...int) {
-	t.Waits.of(Bystanding).AddWait(wait)
+func (t *phaseTraffic) addIntact(window int, wait time.Duration, ends ...int) {
+	t.Intact.of(window).AddWait(wait)
 	if wait > time.Second || wait == figures.Never {
 		for _, host := range ends {
 			t.Slow[host]++
@@ -176,10 +202,13 @@ func (t *phaseTraffic) sum(p *plan.Plan, phase plan.Phase, length time.Duration)
 	s := Phase{
 		Name: phase.Name, FromSecond: time.Duration(phase.From).Seconds(), Seconds: length.Seconds(),
 		OfferedMbit: figures.Mbit(t.Offered, length), GoodputMbit: figures.Mbit(t.Carried, length),
-		Warm: t.Waits[Warm].Waits(), Settled: t.Waits[Settled].Waits(), ColdFirst: t.Waits[ColdFirst].Waits(), Intact: t.Waits[Bystanding].Waits(),
+		Warm: t.Warm.all().Waits(), Settled: t.Waits[Settled].Waits(), ColdFirst: t.Waits[ColdFirst].Waits(), Intact: t.Intact.all().Waits(),
 		PathFloor:   figures.Spread{P50: t.Floors.Quantile(0.5), P99: t.Floors.Quantile(0.99)},
 		Attachments: t.Waits[Attachments].Waits(), BulkAnswered: figures.Ratio(t.BulkAnswered, t.Bulk),
 		Broken: t.Broken, BrokenIntact: t.BrokenIntact,
+	}
+	for i := 0; time.Duration(i)*window < length; i++ {
+		s.Windows = append(s.Windows, Window{s.FromSecond + float64(i)*window.Seconds(), t.Warm[i].Waits().P99, t.Intact[i].Waits().P99})
 	}
 	s.SmallPerSecond = figures.Ratio(float64(s.Warm.Count+s.ColdFirst.Count), s.Seconds)
 	slow := s.Intact.OverOneSecond * float64(s.Intact.Count)
@@ -210,9 +239,11 @@ func (r *Report) phaseTable(b *figures.Page) {
 	row("small, a second", ".0f", func(p Phase) any { return p.SmallPerSecond })
 	row("warm p50 (ms)", "v", func(p Phase) any { return p.Warm.P50 })
 	row("warm p99", "v", func(p Phase) any { return p.Warm.P99 })
+	row("in the worst 10 s", "v", func(p Phase) any { return p.worstWindow().Warm })
 	row("distance alone, p99", ".0f", func(p Phase) any { return p.PathFloor.P99 })
 	row("open before, p99", "v", func(p Phase) any { return p.Settled.P99 })
 	row("ends intact, p99", "v", func(p Phase) any { return p.Intact.P99 })
+	row("in the worst 10 s", "v", func(p Phase) any { return p.worstWindow().Intact })
 	row("ends intact, p99.9", "v", func(p Phase) any { return p.Intact.P999 })
 	row("circuits broken", "d", func(p Phase) any { return p.Broken })
 	row("with their ends intact", "d", func(p Phase) any { return total(p.BrokenIntact) })
@@ -222,6 +253,15 @@ func (r *Report) phaseTable(b *figures.Page) {
 		b.Line("highest load carried: %.0f Mbit/s offered in %s, with %.0f of goodput", most.OfferedMbit, most.Name, most.GoodputMbit)
 	} else if lastStair(r.Phases) >= 0 {
 		b.Line("highest load carried: none")
+	}
+	for _, phase := range r.Phases {
+		if !phase.carried() && len(phase.Slowest) > 0 {
+			var hosts []string
+			for _, h := range phase.Slowest[:min(len(phase.Slowest), 3)] {
+				hosts = append(hosts, fmt.Sprintf("%s on machine %d (%.0f%%)", h.Name, h.Machine, 100*h.Share))
+			}
+			b.Line("slow messages in %s had in common: %s", phase.Name, strings.Join(hosts, ", "))
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ func TestTheHighestLoadCarriedStopsAtTheFirstStairThatFails(t *testing.T) {
 		"":        {{steady, phase("surge", 600, 1)}, {phase("steady", 1000, 1), phase("stair 1", 600, 1)}},
 		"steady":  {{steady, phase("stair 1", 1200, 1), phase("stair 2", 600, 1)}, {steady, phase("stair 1", 600, 0.98)}},
 		"stair 2": {{steady, phase("stair 1", 700, 1), phase("stair 2", 999, 0.99), phase("recovery", 600, 1)}},
+		"stair 1": {{steady, phase("outage", 9000, 1), phase("recovery", 3000, 1), phase("recovered", 1100, 1), phase("stair 1", 700, 1)}},
 	} {
 		for _, phases := range runs {
 			got := ""

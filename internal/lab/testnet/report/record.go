@@ -19,7 +19,7 @@ import (
 	"lanternpost/internal/lab/traffic/messages"
 )
 
-const recordVersion = 4
+const recordVersion = 5
 
 // Record is one machine's account of a run. Its size follows the number of streams,
 // not of messages.
@@ -42,6 +42,7 @@ type Record struct {
 	Hosts     map[int]*HostRecord
 	Periods   map[int64]time.Duration // how long each epoch overlapped the traffic
 	Census    *layout.Census          // of the last consensus seen
+	Drills    map[int][]Drill         `json:",omitempty"` // by authority
 	Traffic   Traffic
 	Streams   history.Streams
 	Directory *history.Directory
@@ -59,6 +60,14 @@ type HostRecord struct {
 	// Counts adds up a relay's own counters, and ReorderPeak is the most that one life held out of order.
 	Counts      map[string]float64 `json:",omitempty"`
 	ReorderPeak int64              `json:",omitempty"`
+}
+
+// Drill is one that an authority has logged.
+type Drill struct {
+	Ended    time.Time `json:"ended"`
+	Second   float64   `json:"second"` // in a report, from time zero
+	Called   int64     `json:"called"`
+	Answered int64     `json:"answered"`
 }
 
 // Use is a host's use in one epoch.
@@ -132,11 +141,19 @@ func (h Histograms[K]) merge(other Histograms[K]) {
 	}
 }
 
+func (h Histograms[K]) all() figures.Histogram {
+	sum := figures.Histogram{}
+	for _, histogram := range h {
+		sum.Merge(histogram)
+	}
+	return sum
+}
+
 // NewRecord returns an empty record.
 func NewRecord(plan string, machine int) *Record {
 	return &Record{
 		Version: recordVersion, Plan: plan, Machine: machine,
-		Effort: map[int]Effort{}, Hosts: map[int]*HostRecord{}, Periods: map[int64]time.Duration{},
+		Effort: map[int]Effort{}, Drills: map[int][]Drill{}, Hosts: map[int]*HostRecord{}, Periods: map[int64]time.Duration{},
 		Streams: history.NewStreams(), Directory: history.NewDirectory(),
 		Traffic: Traffic{
 			Waits: Histograms[Class]{}, LateTimeline: Histograms[int]{}, SettledTimeline: Histograms[int]{}, Carried: map[int]float64{},

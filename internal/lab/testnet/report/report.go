@@ -105,9 +105,12 @@ type Step struct {
 
 // Directory says what was seen of the consensus.
 type Directory struct {
-	Epochs   int            `json:"epochs_seen"`
-	Compared int            `json:"epochs_checked_for_growth"`
-	Last     *layout.Census `json:"last"`
+	Epochs   int `json:"epochs_seen"`
+	Compared int `json:"epochs_checked_for_growth"`
+	Forked   int `json:"epochs_with_two_documents"`
+	// Drills are those of the authority that saw the most, the founding's included.
+	Drills []Drill        `json:"drills"`
+	Last   *layout.Census `json:"last"`
 }
 
 // Circuits counts what the clients saw of their circuits and streams.
@@ -150,7 +153,9 @@ func merge(p *plan.Plan, records []*Record) (*Record, error) {
 			return nil, fmt.Errorf("machines %d and %d began at different times", records[0].Machine, r.Machine)
 		}
 		seen[r.Machine] = true
+		all.Zero = r.Zero
 		maps.Copy(all.Hosts, r.Hosts)
+		maps.Copy(all.Drills, r.Drills)
 		for epoch, length := range r.Periods {
 			all.Periods[epoch] = max(all.Periods[epoch], length)
 		}
@@ -224,6 +229,17 @@ func (r *Report) addChecks(p *plan.Plan, all *Record) {
 		if e.Compared {
 			r.Directory.Compared++
 		}
+		if len(e.Hashes) > 1 {
+			r.Directory.Forked++
+		}
+	}
+	for _, authority := range p.OfKind(scenario.Authority) {
+		if drills := all.Drills[authority]; len(drills) > len(r.Directory.Drills) {
+			r.Directory.Drills = drills
+		}
+	}
+	for i, drill := range r.Directory.Drills {
+		r.Directory.Drills[i].Second = drill.Ended.Sub(all.Zero).Seconds()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -110,6 +111,17 @@ func TestAReplysWaitCountsFromItsPosting(t *testing.T) {
 	testkit.Must(0, r.WriteSVG(path))
 	if err := xml.Unmarshal(testkit.Must(os.ReadFile(path)), new(struct{})); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestEveryTenSecondsOfAPhaseHaveTheirOwnP99(t *testing.T) {
+	sends := []scenario.Send{{At: 9 * time.Second, Bytes: 100}, {At: 19 * time.Second, Bytes: 100}, {At: 20 * time.Second, Bytes: 100}, {At: 35 * time.Second, Bytes: 100}}
+	r := play(t, sends, []scenario.Fault{{At: 30 * time.Second, Action: scenario.Kill, Host: exit}}, func(number int, due time.Time) []journal.Event {
+		return []journal.Event{{Kind: journal.Saved, Time: due.Add(time.Duration(number) * 100 * time.Millisecond)}}
+	})
+	got, want := append(r.Phases[0].Windows, r.Phases[1].Windows...), []Window{{0, 100, 100}, {10, 200, 200}, {20, 300, 300}, {30, 400, 0}}
+	if !slices.Equal(got, want) || r.Phases[1].worstWindow() != (Window{Warm: 400, Intact: 300}) {
+		t.Errorf("got %v", got)
 	}
 }
 

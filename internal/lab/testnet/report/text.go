@@ -75,6 +75,9 @@ func (r *Report) epochTable(b *figures.Page) {
 	for _, band := range r.Relays.Bands[:len(r.Relays.Bands)-1] {
 		row(band.Name+", of all", " %5.2f", func(e Epoch) float64 { return e.band(band.Name).OverNetwork })
 	}
+	if slices.ContainsFunc(epochs, func(e Epoch) bool { return e.JoinersUse > 0 }) {
+		row("joined, of all", " %5.2f", func(e Epoch) float64 { return e.JoinersUse / e.band("all").Overall })
+	}
 	row("resent (%)", " %5.1f", func(e Epoch) float64 { return 100 * e.ResentShare })
 	b.Line("")
 }
@@ -106,7 +109,12 @@ func (r *Report) verdict(b *figures.Page) {
 	if r.Abandoned+m.WithDisk > 0 {
 		b.Line("lost disks left %d small messages unanswered, and inboxes without %d acknowledged ones", r.Abandoned, m.WithDisk)
 	}
-	b.Line("directory: %d epochs seen, %d checked for growth", r.Directory.Epochs, r.Directory.Compared)
+	b.Line("directory: %d epochs seen, %d checked for growth, %d with two documents", r.Directory.Epochs, r.Directory.Compared, r.Directory.Forked)
+	for _, drill := range r.Directory.Drills {
+		if drill.Second >= 0 {
+			b.Line("a drill ended in second %.0f, and %d of %d relays answered", drill.Second, drill.Answered, drill.Called)
+		}
+	}
 	for _, v := range r.Violations {
 		b.Line("BROKEN: %s (%d), %s", v.Kind, v.Count, v.Detail)
 	}

@@ -18,6 +18,8 @@ type Epoch struct {
 	Circuits    int            `json:"open_circuits"` // at exits, at its end
 	ResentShare float64        `json:"resent_share"`
 	Bands       []figures.Band `json:"bands"`
+	// JoinersUse is the overall use of the relays that joined late. They are in the bands too.
+	JoinersUse float64 `json:"joiners_use,omitempty"`
 }
 
 // Reorder is the memory that relays held for cells that came out of order.
@@ -54,7 +56,7 @@ func (r *Report) addUse(p *plan.Plan, all *Record) {
 	var wire float64
 	var relayed Use
 	peaks := map[scenario.Kind][]float64{}
-	byEpoch, sums := map[int64][]figures.Host{}, map[int64]Use{}
+	byEpoch, joiners, sums := map[int64][]figures.Host{}, map[int64][]figures.Host{}, map[int64]Use{}
 	r.RelayCounts, r.Cost.CoresByKind = map[string]float64{}, map[scenario.Kind]float64{}
 	for i, h := range p.Hosts {
 		record := all.Hosts[i]
@@ -74,9 +76,13 @@ func (r *Report) addUse(p *plan.Plan, all *Record) {
 			continue
 		}
 		relays, relayed = append(relays, host), relayed.plus(sending)
+		joined := p.Joins(i)
 		for epoch, use := range record.Sending {
-			byEpoch[epoch] = append(byEpoch[epoch], figures.NewHost(h.Name, h.Mbit, use.Usage, all.Periods[epoch], 0, 0))
-			sums[epoch] = sums[epoch].plus(use)
+			relay := figures.NewHost(h.Name, h.Mbit, use.Usage, all.Periods[epoch], 0, 0)
+			byEpoch[epoch], sums[epoch] = append(byEpoch[epoch], relay), sums[epoch].plus(use)
+			if joined {
+				joiners[epoch] = append(joiners[epoch], relay)
+			}
 		}
 		addCounts(r.RelayCounts, record.Counts)
 		r.Reorder = Reorder{r.Reorder.Total + record.ReorderPeak, max(r.Reorder.OneRelay, record.ReorderPeak)}
@@ -92,7 +98,11 @@ func (r *Report) addUse(p *plan.Plan, all *Record) {
 	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
 		if length, sum := all.Periods[epoch], sums[epoch]; length >= time.Second/2 { // a sliver says nothing
 			r.Circuits.MostOpen = max(r.Circuits.MostOpen, sum.ExitCircuits)
-			r.Epochs = append(r.Epochs, Epoch{epoch, length.Seconds(), sum.ExitCircuits, sum.resentShare(), figures.SummariseRelays(byEpoch[epoch]).Bands})
+			e := Epoch{Epoch: epoch, Seconds: length.Seconds(), Circuits: sum.ExitCircuits, ResentShare: sum.resentShare(), Bands: figures.SummariseRelays(byEpoch[epoch]).Bands}
+			if bands := figures.SummariseRelays(joiners[epoch]).Bands; len(bands) > 0 {
+				e.JoinersUse = bands[len(bands)-1].Overall
+			}
+			r.Epochs = append(r.Epochs, e)
 		}
 	}
 }
