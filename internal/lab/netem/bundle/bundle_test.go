@@ -38,6 +38,7 @@ func TestTrainsCrossWholeInOrderAndNeverEarlyWhateverTheClocks(t *testing.T) {
 		u := newUnpacker(Config{Machines: machines})
 		var waiting []train
 		var dues []time.Duration
+		moved := map[time.Duration]time.Duration{} // the times so far
 		now, arrival := time.Duration(0), time.Duration(0)
 		deliver := func() {
 			for _, bundle := range *bundles {
@@ -53,9 +54,15 @@ func TestTrainsCrossWholeInOrderAndNeverEarlyWhateverTheClocks(t *testing.T) {
 							t.Fatalf("datagram %d is %x from %v", i, data, label.Peer)
 						}
 						// Only the clocks' drift over the time still to wait cannot be known.
-						if early := theirs(dues[0]) - label.At; early > time.Second/driftParts || early < -5*time.Millisecond-2*offsetPlay {
+						if early := theirs(dues[0]) - label.At; early > time.Second/driftParts || early < -5*time.Millisecond-time.Second/driftParts {
 							t.Fatalf("a datagram is %v early", early)
 						}
+						for due, at := range moved {
+							if due <= dues[0] && at > label.At {
+								t.Fatalf("a datagram has overtaken another by %v", at-label.At)
+							}
+						}
+						moved[dues[0]] = label.At
 					}
 					waiting, dues = waiting[1:], dues[1:]
 				}

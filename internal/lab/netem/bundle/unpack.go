@@ -5,32 +5,40 @@ import (
 	"time"
 )
 
-const (
-	// Two machines' clocks drift apart by less than one part in driftParts.
-	driftParts = 5000
-	// offsetPlay is how far an offset may stay above its bound. Each fall could swap two datagrams, so falls must be rare.
-	offsetPlay = 400 * time.Microsecond
-)
+// Two machines' clocks drift apart by less than one part in driftParts.
+const driftParts = 5000
 
 // sender is what a switch knows of another.
 type sender struct {
-	life uint64
+	life     uint64
+	expected int64 // the next bundle's count of those before it
+
 	// A bundle arrives after it was sent. So the least difference of the two stamps is a bound on
 	// how far our clock is ahead, and a time that is moved by as much or more is never early.
 	bound, boundAt time.Duration
-	offset         time.Duration
-	expected       int64 // the next bundle's count of those before it
+	// The offset follows the bound. A fall would swap datagrams, so times up to the
+	// knee, which was the latest one so far, keep the former offset.
+	offset, former time.Duration
+	knee, latest   time.Duration
+}
+
+// convert moves a time to our clock, and keeps its order among the others.
+func (s *sender) convert(at time.Duration) time.Duration {
+	s.latest = max(s.latest, at)
+	return max(at+s.offset, min(at, s.knee)+s.former)
 }
 
 // hear takes a bundle's header, and returns how many more datagrams are missing. A bundle that was overtaken makes that negative.
 func (s *sender) hear(now time.Duration, h header, datagrams int64) (missing int64) {
 	difference := now - h.sent
 	if h.life != s.life {
-		*s = sender{life: h.life, bound: difference, boundAt: now, offset: difference, expected: h.before}
+		*s = sender{life: h.life, expected: h.before, bound: difference, boundAt: now, offset: difference, former: difference}
 	}
 	s.bound, s.boundAt = min(difference, s.bound+(now-s.boundAt)/driftParts), now
-	if s.offset < s.bound || s.offset > s.bound+offsetPlay {
-		s.offset = s.bound + offsetPlay/2
+	if s.bound >= s.offset {
+		s.offset = s.bound
+	} else if s.knee == 0 || h.sent > s.knee+2*longestGather { // nothing from before the last knee is still to come
+		s.offset, s.former, s.knee = s.bound, s.offset, s.latest
 	}
 	missing = max(h.before+datagrams-s.expected, 0) - datagrams
 	s.expected = max(s.expected, h.before+datagrams)
@@ -67,7 +75,7 @@ func (u *unpacker) open(now time.Duration, from netip.Addr, bundle []byte, train
 	for _, t := range more[len(trains):] {
 		for labelled := range t.datagrams() {
 			datagram, label, _ := CutLabel(labelled)
-			label.At += s.offset
+			label.At = s.convert(label.At)
 			label.Append(datagram) // in place
 		}
 	}
