@@ -17,8 +17,9 @@ import (
 // the ports that systems hand out at random.
 const PortLimit = 16384
 
-// place deals the hosts out, dearest first, each to the machine that it leaves with the
-// least work for each core. Hosts behind one trunk stay together, since they emulate it in
+// place deals the hosts out, dearest first, each to the machine where it leaves both the work and the relays'
+// lines most even for each core. A drill fills every line at once, and an uplink that it overfills spoils the measuring.
+// Hosts behind one trunk stay together, since they emulate it in
 // shared memory. Where there is room, the authorities get one of the last machines each, or else share
 // the last eighth, since a busy one would spoil their measurements. Relays that stand alone get the first ones.
 func (p *Plan) place() ([]int, error) {
@@ -31,10 +32,11 @@ func (p *Plan) place() ([]int, error) {
 		end -= p.Machines / 8
 	}
 	type group struct {
-		hosts []int
-		cost  float64
+		hosts       []int
+		cost, lines float64
 	}
 	var groups []*group
+	var allCosts, allLines float64
 	byTrunk := map[string]*group{}
 	for host, h := range p.Hosts {
 		trunk, shares := p.TrunkOf(host)
@@ -51,21 +53,27 @@ func (p *Plan) place() ([]int, error) {
 			}
 			g := byTrunk[trunk.Name]
 			g.hosts, g.cost = append(g.hosts, host), g.cost+costs[host]
+			allCosts += costs[host]
+			if h.Kind == scenario.Relay && !p.Joins(host) {
+				g.lines, allLines = g.lines+h.Mbit, allLines+h.Mbit
+			}
 		}
 	}
 	if first >= end {
 		return nil, fmt.Errorf("%d relays would each get a machine, which leaves none of %d for the other hosts", first, end)
 	}
 	slices.SortStableFunc(groups, func(a, b *group) int { return cmp.Compare(b.cost, a.cost) })
-	work := make([]float64, end)
+	work, lines := make([]float64, end), make([]float64, end)
 	for _, g := range groups {
-		best := first
+		cost, line := g.cost/allCosts, g.lines/max(allLines, 1)
+		best, least := first, math.Inf(1)
 		for machine := first; machine < end; machine++ {
-			if (work[machine]+g.cost)*p.cores(best) < (work[best]+g.cost)*p.cores(machine) {
-				best = machine
+			// This is how much the sum of the loads' squares would grow.
+			if growth := ((2*work[machine]+cost)*cost + (2*lines[machine]+line)*line) / p.cores(machine); growth < least {
+				best, least = machine, growth
 			}
 		}
-		work[best] += g.cost
+		work[best], lines[best] = work[best]+cost, lines[best]+line
 		for _, host := range g.hosts {
 			placement[host] = best
 		}

@@ -3,6 +3,7 @@ package plan
 import (
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,6 +68,22 @@ func TestFullSizePlanSurvivesWritingAndFitsItsMachines(t *testing.T) {
 	}
 	if len(cut) != MaxMachines/10 {
 		t.Errorf("the outage cuts off %d machines", len(cut))
+	}
+}
+
+func TestMachinesGetEvenWorkAndEvenLines(t *testing.T) {
+	const shared = 193
+	p := crowdPlan(t, generate.Params{Seed: 3, Relays: 6000, MedianMbit: 20, Clients: 386, Destinations: 386, Authorities: 7, Load: 0.25, Duration: time.Minute}, shared+7)
+	work, lines := make([]float64, p.Machines), make([]float64, p.Machines)
+	for host, cost := range p.costs() {
+		if work[p.Placement[host]] += cost; p.Hosts[host].Kind == scenario.Relay {
+			lines[p.Placement[host]] += p.Hosts[host].Mbit
+		}
+	}
+	for name, loads := range map[string][]float64{"work": work[:shared], "lines": lines[:shared]} {
+		if least, most := slices.Min(loads), slices.Max(loads); most > 1.1*least {
+			t.Errorf("a machine's %s: from %g to %g", name, least, most)
+		}
 	}
 }
 
