@@ -47,9 +47,9 @@ func observe(plan *lab.Plan, log journal.Log) (*observer, error) {
 		o.watchers = append(o.watchers, w)
 	}
 	for i, h := range lab.With(plan.Hosts, lab.Inbox) {
-		service := actor.Service{Token: plan.Token(), Pause: 50 * time.Millisecond, Log: log.For(h.Name)}
+		service := &actor.Service{Token: plan.Token(), Shards: plan.Shards(), Pause: 50 * time.Millisecond, Log: log.For(h.Name)}
 		if i == 1 && plan.Restores > 0 { // so that restores take away, and bring back, what it has yet to read
-			service.Pause = time.Second
+			service.Pause, service.DeletesUnread = time.Second, true
 		}
 		for _, process := range h.Processes() {
 			service.Addresses = append(service.Addresses, process.SecondAddress())

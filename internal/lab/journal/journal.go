@@ -29,20 +29,21 @@ const (
 	Struck   Kind = "struck"
 	Mended   Kind = "mended"
 	Burdened Kind = "burdened"  // a fault that excuses no broken connection
-	DiskLost Kind = "disk-lost" // Number is how many so far, if known
+	DiskLost Kind = "disk-lost" // Number is how many so far, if known. Backup is what takes its place, or 0 for nothing
+	BackedUp Kind = "backed-up" // Backup, from 1, is a copy of the disk at some time since Began
 	Crashed  Kind = "crashed"
 	Rebooted Kind = "rebooted" // its machine is back from a power cut
 	Left     Kind = "left"     // its machine has played its whole part
 	Logged   Kind = "logged"   // Text is a log line that holds a secret
 
 	// Of a source. A message has a Number, and an attachment has a Name.
-	Opened    Kind = "opened" // Name is the user, Peer the inbox, Number the replies taken
+	Opened    Kind = "opened" // Name is the user, Peer the inbox, Number the replies taken, Size the messages saved
 	Sent      Kind = "sent"
 	Saved     Kind = "saved" // Span is the round trip that the path's distance alone would take
 	Refused   Kind = "refused"
-	Received  Kind = "received"  // a reply. Span is when it was posted, from time zero
+	Received  Kind = "received"  // a reply. Key is its ID, and Span is when it was posted, from time zero
 	Ended     Kind = "ended"     // Text is the stream's error
-	ToldLost  Kind = "told-lost" // Files is the most files that it can mean
+	ToldLost  Kind = "told-lost" // of messages Number to Size. Files is the most files that it can mean
 	Finished  Kind = "finished"
 	InEpoch   Kind = "in-epoch"  // Number is the epoch, Began its start, Digest its hash
 	Abandoned Kind = "abandoned" // the source no longer knows of the message, or cannot retry it
@@ -54,12 +55,14 @@ const (
 	Closed   Kind = "closed" // Span is how long its exit had been silent
 	NotBuilt Kind = "not-built"
 
-	// Of the service behind an inbox.
-	Read    Kind = "read"    // Cursor is the message's, and Key its ID
-	Trimmed Kind = "trimmed" // a trim took a message that was never given, which a look at Began had shown
-	Rewound Kind = "rewound" // the inbox did not know the cursor
-	Offered Kind = "offered" // a reply is about to be posted
-	Posted  Kind = "posted"
+	// Of the service behind an inbox. Key is an ID, and Began is when the call was made.
+	Read         Kind = "read"         // its consumer was given a message, whose place is Cursor
+	Acknowledged Kind = "acknowledged" // all that it has read of Shard
+	Held         Kind = "held"         // a stream's page shows a message that it was never given
+	Deleted      Kind = "deleted"      // it deleted such a message, or tried to
+	Offered      Kind = "offered"      // a reply is about to be posted
+	Posted       Kind = "posted"
+	Taken        Kind = "taken" // the inbox says so of a reply
 
 	// Of a SOCKS connection, which Stream names.
 	Dialled    Kind = "dialled"
@@ -79,9 +82,6 @@ const PrekeyRequest = "prekey request"
 
 // Unreachable is the fault of a host whose machine does not answer the first one.
 const Unreachable = "machine unreachable"
-
-// OneDatabase is the text of a DiskLost that took only one of an inbox's databases.
-const OneDatabase = "one database"
 
 // Ending is how one direction of a connection ended for its reader.
 type Ending string
@@ -116,7 +116,13 @@ type Event struct {
 	Span   time.Duration `json:"span,omitzero"`
 	Began  time.Time     `json:"began,omitzero"`
 	Cursor uint64        `json:"cursor,omitzero"`
-	Files  uint32        `json:"files,omitzero"`
+	Shard  int           `json:"shard,omitzero"` // which of an inbox's databases, from 1
+	Backup uint64        `json:"backup,omitzero"`
+
+	// In ToldLost:
+	Files   uint32 `json:"files,omitzero"`
+	Partly  bool   `json:"partly,omitzero"`  // some of the messages between the two may remain
+	Earlier bool   `json:"earlier,omitzero"` // others may be gone too
 }
 
 // Tag is what a message or a reply says of itself in its content. It is the run's own

@@ -2,7 +2,6 @@ package actor
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,14 +21,18 @@ import (
 
 var web = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
 
-// call makes one request. An error means that no whole answer came.
-func call(ctx context.Context, method, url, token string, body []byte) (int, []byte, error) {
+func open(ctx context.Context, client *http.Client, method, url, token string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := web.Do(request)
+	return client.Do(request)
+}
+
+// call makes one request. An error means that no whole answer came.
+func call(ctx context.Context, method, url, token string, body []byte) (int, []byte, error) {
+	response, err := open(ctx, web, method, url, token, body)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -37,129 +41,175 @@ func call(ctx context.Context, method, url, token string, body []byte) (int, []b
 	return response.StatusCode, answer, err
 }
 
-// Service reads an inbox by the three steps of docs/inbox.md, answers some messages, and deletes what it has read.
+// Service reads an inbox as docs/inbox.md says, with a worker for each shard. It answers some messages, and deletes most that it has read.
 type Service struct {
-	Addresses []string // of the inbox's processes. Each request goes to one at random.
-	Token     string
-	Pause     time.Duration // the mean time between pages
-	Log       journal.Log
-	acted     map[string]bool
+	Addresses     []string // of the inbox's processes. Each request goes to one at random.
+	Token         string
+	Shards        int
+	Pause         time.Duration // the mean time between pages
+	DeletesUnread bool          // now and then, so that a restore brings back what its consumer has passed
+	Log           journal.Log
+	acted         sync.Map // by ID
+	outbox        outbox
 }
-
-// KeyPrefix starts each reply's key, so that a search of a disk can find it.
-const KeyPrefix = "answer-to-message-"
 
 type message struct {
-	Cursor, Number uint64
-	Stream, ID     string
-	Body           []byte
-	Attachment     *struct{ Name string }
+	Ref, Stream, ID string
+	Number          uint64
+	Body            []byte
+	Attachment      *struct{ Name string }
 }
 
-// key is the message's ID. An earlier release has none, and its manual has a service go by the cursor.
-func (m message) key() string { return cmp.Or(m.ID, fmt.Sprint(m.Cursor)) }
+// answer is what a request came to, and when the attempt that got it began and ended.
+type answer struct {
+	status       int // 0 if the service was stopped first
+	body         []byte
+	began, ended time.Time
+}
 
-// insist repeats a request until the inbox gives a definite answer. It returns status 0 once ctx has ended.
-func (s Service) insist(ctx context.Context, method, path string, body []byte) (int, []byte) {
+// decode leaves into as it is if no answer came.
+func (a answer) decode(into any) error {
+	if a.status == 0 {
+		return nil
+	} else if a.status/100 != 2 {
+		return fmt.Errorf("status %d: %s", a.status, a.body)
+	}
+	return json.Unmarshal(a.body, into)
+}
+
+// about returns the event of a message that the answer holds.
+func (a answer) about(kind journal.Kind, m message) journal.Event {
+	e := journal.Event{Kind: kind, Stream: m.Stream, Number: m.Number, Key: m.ID, Began: a.began, Time: a.ended}
+	e.Digest, e.Size = journal.Digest(m.Body), uint64(len(m.Body))
+	if m.Attachment != nil {
+		e.Name = m.Attachment.Name
+	}
+	return e
+}
+
+func (s *Service) url(path string) string {
+	return "http://" + s.Addresses[rand.IntN(len(s.Addresses))] + "/v1/" + path
+}
+
+// insist repeats a request until the inbox gives a definite answer, or ctx ends.
+func (s *Service) insist(ctx context.Context, method, path string, body []byte) answer {
 	for {
-		status, answer, err := call(ctx, method, "http://"+s.Addresses[rand.IntN(len(s.Addresses))]+"/v1/"+path, s.Token, body)
+		began := time.Now()
+		status, text, err := call(ctx, method, s.url(path), s.Token, body)
 		if err == nil && status != http.StatusServiceUnavailable && status != http.StatusInsufficientStorage {
-			return status, answer
+			return answer{status, text, began, time.Now()}
 		}
 		if !pause(ctx, 100*time.Millisecond) {
-			return 0, nil
+			return answer{}
 		}
 	}
 }
 
-// place is what a service stores of where it is in the log.
-type place struct {
-	Cursor uint64 `json:"resume"`
-}
-
-// Run serves until ctx ends.
-func (s Service) Run(ctx context.Context) error {
-	var at place
-	s.acted = map[string]bool{}
-	for traffic.Sleep(ctx, rand.N(2*s.Pause)) {
-		var page []message
-		var err error
-		switch status, answer := s.insist(ctx, http.MethodGet, fmt.Sprint("messages?after=", at.Cursor)+"&wait=1", nil); status {
-		case 0:
-		case http.StatusOK:
-			err = json.Unmarshal(answer, &page)
-		case http.StatusConflict:
-			s.Log.Add(journal.Event{Kind: journal.Rewound})
-			err = json.Unmarshal(answer, &at)
-		default:
-			err = fmt.Errorf("status %d: %s", status, answer)
-		}
-		if err == nil && len(page) > 0 {
-			err = errors.Join(s.take(ctx, page, &at), s.trim(ctx, at))
-		}
-		if err != nil {
-			return fmt.Errorf("the inbox at %s: %w", s.Addresses[0], err)
-		}
+// Run serves until ctx ends, and then records what the store holds unread.
+func (s *Service) Run(ctx context.Context) error {
+	s.outbox = outbox{replies: map[string]*reply{}, connected: map[string]int{}, news: map[string]bool{}}
+	workers, ctx := errgroup.WithContext(ctx)
+	for shard := range s.Shards {
+		workers.Go(func() error { return s.consume(ctx, shard+1) })
+	}
+	workers.Go(func() error { s.listen(ctx); return nil })
+	workers.Go(func() error { return s.keepReplies(ctx) })
+	if err := errors.Join(workers.Wait(), s.lookAtAll()); err != nil {
+		err = fmt.Errorf("the inbox at %s: %w", s.Addresses[0], err)
+		s.Log.Add(journal.Event{Kind: journal.Crashed, Text: err.Error()})
+		return err
 	}
 	return nil
 }
 
-// take moves at past each message that it has whole, and answers those whose IDs are new.
-func (s Service) take(ctx context.Context, page []message, at *place) error {
-	var replies errgroup.Group
-	replies.SetLimit(16)
-	for _, m := range page {
-		read := journal.Event{Kind: journal.Read, Stream: m.Stream, Number: m.Number, Cursor: m.Cursor, Key: m.key()}
-		if m.Attachment != nil {
-			var status int
-			status, m.Body = s.insist(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", m.Cursor), nil)
-			if status != http.StatusOK {
-				break // It went with the disk, or else the next page has it again.
-			}
-			read.Name = m.Attachment.Name
-		} else if f, intact := messages.ParseFrame(m.Body); intact && f.ReplyBytes > 0 && !s.acted[m.key()] {
-			replies.Go(func() error { return s.reply(ctx, m, f.Answer(0)) })
+func (s *Service) consume(ctx context.Context, shard int) error {
+	var looked time.Time
+	for acted := []string{}; traffic.Sleep(ctx, rand.N(2*s.Pause)); {
+		var page []message
+		step, _ := json.Marshal(map[string]any{"ack": acted, "delete": rand.IntN(8) > 0, "shard": shard, "wait": 1}) // it holds only plain values
+		given := s.insist(ctx, http.MethodPost, "consumers/service/next", step)
+		err := given.decode(&page)
+		if err != nil || given.status == 0 {
+			return err
 		}
-		read.Digest, read.Size = journal.Digest(m.Body), uint64(len(m.Body))
-		s.Log.Add(read)
-		s.acted[m.key()], at.Cursor = true, m.Cursor
-	}
-	return replies.Wait()
-}
-
-// trim first looks at the start of the log, and records each message there that the trim took unread.
-func (s Service) trim(ctx context.Context, at place) error {
-	var held []message
-	looked := time.Now()
-	if status, answer := s.insist(ctx, http.MethodGet, "messages?after=0", nil); status == http.StatusOK {
-		if err := json.Unmarshal(answer, &held); err != nil {
+		s.Log.Add(journal.Event{Kind: journal.Acknowledged, Shard: shard, Time: given.ended})
+		if acted, err = s.take(ctx, shard, given, page); err == nil && len(page) > 0 && time.Since(looked) > time.Second/2 {
+			looked, err = time.Now(), s.look(ctx, page[rand.IntN(len(page))].Stream, s.DeletesUnread)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	status, _ := s.insist(ctx, http.MethodDelete, fmt.Sprint("messages?through=", at.Cursor), nil)
-	for _, m := range held {
-		if status/100 == 2 && m.Cursor <= at.Cursor && !s.acted[m.key()] {
-			s.Log.Add(journal.Event{Kind: journal.Trimmed, Stream: m.Stream, Number: m.Number, Cursor: m.Cursor, Began: looked})
-		}
-	}
 	return nil
 }
 
-// reply posts twice under one key, which must make one reply.
-func (s Service) reply(ctx context.Context, m message, body []byte) error {
-	reply := journal.Event{Kind: journal.Offered, Stream: m.Stream, Digest: journal.Digest(body)}
-	s.Log.Add(reply)
-	for range 2 {
-		status, answer := s.insist(ctx, http.MethodPost, fmt.Sprintf("streams/%s/replies?key=%s%s", m.Stream, KeyPrefix, m.key()), body)
-		if status == 0 || status == http.StatusNotFound { // the stream went with the disk
-			return nil
+// take answers the messages whose IDs are new, and returns the refs of those that it has whole.
+func (s *Service) take(ctx context.Context, shard int, given answer, page []message) ([]string, error) {
+	var replies errgroup.Group
+	replies.SetLimit(16)
+	acted := []string{}
+	for _, m := range page {
+		if !s.fetch(ctx, &m) {
+			break // It went with the disk, or else the next page has it again.
 		}
-		var posted struct{ Number uint64 }
-		if status/100 != 2 || json.Unmarshal(answer, &posted) != nil {
-			return fmt.Errorf("a reply got status %d: %s", status, answer)
+		read := given.about(journal.Read, m)
+		read.Shard, acted = shard, append(acted, m.Ref)
+		s.Log.Add(read)
+		_, repeat := s.acted.LoadOrStore(m.ID, true)
+		if f, intact := messages.ParseFrame(m.Body); intact && f.ReplyBytes > 0 && !repeat {
+			r := s.offer(m, f.Answer(0))
+			replies.Go(func() error { return s.postTwice(ctx, r) })
 		}
-		reply.Kind, reply.Number = journal.Posted, posted.Number
-		s.Log.Add(reply)
 	}
-	return nil
+	return acted, replies.Wait()
+}
+
+// fetch puts an attachment's content in its body, and reports whether the message is whole.
+func (s *Service) fetch(ctx context.Context, m *message) bool {
+	if m.Attachment == nil {
+		return true
+	}
+	file := s.insist(ctx, http.MethodGet, "messages/"+m.Ref+"/attachment", nil)
+	m.Body = file.body
+	return file.status == http.StatusOK
+}
+
+// look records the messages of a stream's first page that the consumer has yet to be given, and may delete the first.
+func (s *Service) look(ctx context.Context, stream string, deletes bool) error {
+	var page []message
+	shown := s.insist(ctx, http.MethodGet, "streams/"+stream+"/messages", nil)
+	if shown.status == http.StatusNotFound { // the stream went with the disk
+		return nil
+	}
+	err := shown.decode(&page)
+	for _, m := range page {
+		if _, acted := s.acted.Load(m.ID); acted || !s.fetch(ctx, &m) {
+			continue
+		}
+		s.Log.Add(shown.about(journal.Held, m))
+		if deletes && m.Attachment == nil {
+			began := time.Now()
+			s.insist(ctx, http.MethodDelete, "messages/"+m.Ref, nil)
+			s.Log.Add(answer{began: began}.about(journal.Deleted, m))
+			deletes = false
+		}
+	}
+	return err
+}
+
+func (s *Service) lookAtAll() error {
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	for after := ""; ; {
+		var streams []struct{ ID string }
+		if err := s.insist(ctx, http.MethodGet, "streams"+after, nil).decode(&streams); err != nil || len(streams) == 0 {
+			return errors.Join(err, ctx.Err())
+		}
+		for _, stream := range streams {
+			if err := s.look(ctx, stream.ID, false); err != nil {
+				return err
+			}
+			after = "?after=" + stream.ID
+		}
+	}
 }

@@ -55,6 +55,9 @@ func (s Sources) schedule() []messages.Stream {
 	for i := range min(s.Uploaders, s.Users) * len(s.Inboxes) {
 		streams[i].FileBytes = 300_000
 	}
+	for i := range streams {
+		streams[i].Keyed = i/len(s.Inboxes)%2 == 1
+	}
 	return streams
 }
 

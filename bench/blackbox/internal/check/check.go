@@ -28,6 +28,7 @@ const (
 	FalseAlarm   Rule = "false alarm"
 	Failed       Rule = "failed"
 	Reply        Rule = "reply"
+	FalseTaken   Rule = "false taken"
 	Bytes        Rule = "bytes"
 	SilentEnd    Rule = "silent end"
 	Dropped      Rule = "dropped"
@@ -80,8 +81,7 @@ func Record(events []journal.Event) Verdict {
 		v.broke(Incomplete, e, "its machine's record is missing, or stops early")
 	}
 	v.messages(events)
-	v.service(events)
-	v.files(events)
+	v.ids(events)
 	v.connections(events)
 	v.directory(events)
 	return v

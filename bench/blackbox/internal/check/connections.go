@@ -10,6 +10,9 @@ import (
 // lease is how long a silence must last before it may end a circuit.
 const lease = 5 * time.Minute
 
+// rejoining is how long middles may still take an exit for silent once it is back.
+const rejoining = 2 * time.Second
+
 // noReply is the record's cause for a dial that the proxy neither granted nor refused.
 const noReply = "no reply"
 
@@ -49,6 +52,15 @@ func (o *outages) excuse(c *connection, now time.Time) bool {
 			return isEnd || role == "entry"
 		}
 		return isEnd && !slices.Contains(silences, out.fault)
+	})
+}
+
+// inDoubt reports whether a relay was out during a dial, or an exit has only just come back. The proxy may then be
+// unable to tell whether the early data has arrived, and so resets the dial where it would otherwise refuse it.
+func (o *outages) inDoubt(c *connection) bool {
+	return slices.ContainsFunc(o.all, func(out outage) bool {
+		after, isRelay := map[string]time.Duration{"entry": clockError, "middle": clockError, "exit": rejoining}[o.roles[out.host]]
+		return isRelay && (out.to.IsZero() || !out.to.Add(after).Before(c.dialled.Time))
 	})
 }
 
@@ -99,7 +111,7 @@ func (v Verdict) connections(events []journal.Event) {
 		case journal.Declined:
 			c.ended = true
 			v.Counts["connections declined: "+e.Text]++
-			if e.Text == noReply && !faults.excuse(c, e.Time) {
+			if e.Text == noReply && !faults.excuse(c, e.Time) && !faults.inDoubt(c) {
 				v.broke(Dropped, e, "the proxy hung up without a reason")
 			}
 		case journal.Connected:

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -9,43 +10,113 @@ import (
 	. "lanternpost/internal/lab/journal"
 )
 
+// story is events in order, a second apart.
+type story = []Event
+
+func keyed(kind Kind, number uint64, digest, id string) Event {
+	e := message(kind, number, digest)
+	e.Key, e.Shard = id, 1
+	return e
+}
+
 func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
-	diskLost, rewound := Event{Kind: DiskLost, Host: "inbox"}, Event{Kind: Rewound, Host: "inbox"}
-	read := func(number uint64, digest, id string) Event {
-		e := message(Read, number, digest)
-		e.Key = id
-		return e
+	digest := func(n uint64) string { return fmt.Sprint("text", n) }
+	of := func(kind Kind) func(uint64) Event {
+		return func(n uint64) Event { return keyed(kind, n, digest(n), fmt.Sprint("id", n)) }
 	}
-	healthy := []Event{{Kind: Opened, Stream: "s", Peer: "inbox"}, message(Sent, 1, "a"), message(Sent, 2, "b"), read(1, "a", "one"), message(Finished, 0, "")}
-	trimmed := Event{Kind: Trimmed, Host: "inbox", Stream: "s", Began: time.Unix(int64(len(healthy)), 0)}
-	file := func(kind Kind, name string) Event { return Event{Kind: kind, Host: "source", Stream: "s", Name: name} }
-	twoFilesLost := func(told uint32) []Event {
-		return []Event{
-			file(Sent, "x"), file(Sent, "y"), file(Saved, "y"), file(Saved, "x"), diskLost, {Kind: ToldLost, Stream: "s", Files: told},
-			message(Sent, 2, "d"), message(Saved, 2, "d"), read(2, "d", "two"),
+	sent, saved, read, held, deleted := of(Sent), of(Saved), of(Read), of(Held), of(Deleted)
+	delivered := func(first, last uint64) (events story) {
+		for n := first; n <= last; n++ {
+			events = append(events, sent(n), saved(n), read(n))
 		}
+		return events
 	}
+	backUp := func(n uint64) Event { return Event{Kind: BackedUp, Host: "inbox", Shard: 1, Backup: n} }
+	restore := func(n uint64) Event { return Event{Kind: DiskLost, Host: "inbox", Shard: 1, Backup: n} }
+	otherShardLost, acked := Event{Kind: DiskLost, Host: "inbox", Shard: 2}, Event{Kind: Acknowledged, Host: "inbox", Shard: 1}
+	opened := func(saved uint64) Event {
+		return Event{Kind: Opened, Host: "source", Stream: "s", Peer: "inbox", Size: saved}
+	}
+	finished := message(Finished, 0, "")
+	told := func(first, last uint64) Event { return Event{Kind: ToldLost, Stream: "s", Number: first, Size: last} }
+	toldFiles := func(n uint32) Event { return Event{Kind: ToldLost, Stream: "s", Files: n} }
+	toldEarlier, warned := Event{Kind: ToldLost, Stream: "s", Earlier: true}, Event{Kind: ToldLost, Stream: "s", Text: "replies may repeat"}
+	toldSome := Event{Kind: ToldLost, Stream: "s", Number: 2, Size: 4, Partly: true}
+	file := func(kind Kind, name string) Event {
+		return Event{Kind: kind, Host: "inbox", Shard: 1, Stream: "s", Name: name}
+	}
+	twoFiles := story{backUp(1), file(Sent, "x"), file(Sent, "y"), file(Saved, "y"), file(Saved, "x")}
+	posted := story{message(Offered, 0, "r"), keyed(Posted, 1, "r", "R")}
+	got, again, taken := keyed(Received, 1, "r", "R"), keyed(Received, 2, "r", "R"), keyed(Taken, 0, "r", "R")
+	longAgo := slices.Concat(posted, story{got}, delivered(2, 100), story{backUp(1), restore(1)})
+	join := slices.Concat[story]
+	healthy := join(story{opened(0)}, delivered(1, 1), story{finished})
 
 	for name, test := range map[string]struct {
-		then []Event
-		want []Rule
+		then story
+		want Rule
 	}{
-		"a repeat under its ID":          {[]Event{diskLost, rewound, read(1, "a", "one")}, nil},
-		"a repeat under another ID":      {[]Event{diskLost, rewound, read(1, "a", "two")}, []Rule{Duplicate}},
-		"a new message under a used ID":  {[]Event{read(2, "b", "one")}, []Rule{Skipped}},
-		"a trim of what was never given": {[]Event{trimmed}, []Rule{Skipped}},
-		"a restore after the look":       {[]Event{diskLost, trimmed}, nil},
-		"two lost files told":            {twoFilesLost(2), nil},
-		"one of two lost files told":     {twoFilesLost(1), []Rule{SilentLoss}},
-		"only lost messages told":        {twoFilesLost(0), []Rule{SilentLoss}},
+		// A consumer is given every message that the store holds.
+		"a held message given":                 {story{sent(2), held(2), read(2)}, ""},
+		"a held message never given":           {story{sent(2), held(2)}, Lost},
+		"a held message lost":                  {story{backUp(1), sent(2), held(2), restore(1)}, ""},
+		"a message in the backup never given":  {story{sent(2), saved(2), backUp(1), restore(1)}, Lost},
+		"a message in a later backup":          {story{backUp(1), sent(2), saved(2), backUp(2), restore(1), restore(2)}, Lost},
+		"a loss in the other shard":            {story{sent(2), saved(2), otherShardLost}, Lost},
+		"a deleted message passed":             {join(story{sent(2), saved(2), deleted(2)}, delivered(3, 3)), ""},
+		"an undeleted message given":           {join(story{sent(2), saved(2), backUp(1), deleted(2)}, delivered(3, 3), story{restore(1), read(2)}), ""},
+		"an undeleted message never given":     {join(story{sent(2), saved(2), backUp(1), deleted(2)}, delivered(3, 3), story{restore(1)}), Lost},
+		"an undeleted message passed":          {join(story{sent(2), saved(2), backUp(1), deleted(2), restore(1)}, delivered(3, 3), story{backUp(2), restore(0)}), Skipped},
+		"a new message under a used ID":        {story{sent(2), keyed(Read, 2, digest(2), "id1")}, Skipped},
+		"a message that nobody sent on a page": {story{held(2)}, Invented},
+
+		// Every loss is told, and none without a cause.
+		"a loss told":                        {join(story{backUp(1)}, delivered(2, 3), story{restore(1), told(2, 3)}, delivered(4, 4)), ""},
+		"a loss of what was read untold":     {join(story{backUp(1)}, delivered(2, 3), story{restore(1)}, delivered(4, 4)), SilentLoss},
+		"a loss half told":                   {join(story{backUp(1)}, delivered(2, 3), story{restore(1), told(3, 3)}, delivered(4, 4)), SilentLoss},
+		"a loss in a restore forwards":       {join(story{backUp(1), backUp(2), restore(1)}, delivered(2, 2), story{restore(2)}, delivered(3, 3)), SilentLoss},
+		"a receipt that its state lacks":     {join(story{backUp(1)}, delivered(2, 2), story{restore(1), opened(1)}, delivered(3, 3), story{finished}), ""},
+		"a long loss":                        {join(story{backUp(1)}, delivered(2, 200), story{restore(1), toldEarlier}, delivered(201, 201)), ""},
+		"a short loss called long":           {join(delivered(2, 200), story{backUp(1)}, delivered(201, 201), story{restore(1), toldEarlier}), FalseAlarm},
+		"a held message called gone":         {join(story{backUp(1)}, delivered(2, 2), story{restore(1), told(1, 2)}), FalseAlarm},
+		"some called gone":                   {join(story{sent(2), sent(3), saved(3), backUp(1), saved(2), read(2), read(3)}, delivered(4, 4), story{restore(1), toldSome}), ""},
+		"an unsent message called gone":      {story{restore(0), told(1, 2)}, FalseAlarm},
+		"told of the other shard's loss":     {story{otherShardLost, told(1, 1)}, FalseAlarm},
+		"two lost files told":                {join(twoFiles, story{restore(1), toldFiles(2)}, delivered(2, 2)), ""},
+		"one of two lost files told":         {join(twoFiles, story{restore(1), toldFiles(1)}, delivered(2, 2)), SilentLoss},
+		"only lost messages told":            {join(twoFiles, story{restore(1), toldFiles(0)}, delivered(2, 2)), SilentLoss},
+		"a lost file that was read untold":   {join(twoFiles, story{file(Read, "x"), restore(1), toldFiles(1)}, delivered(2, 2)), SilentLoss},
+		"more files called gone than can be": {join(twoFiles, story{restore(1), toldFiles(3)}), FalseAlarm},
+
+		// Taken is true, and every other reply comes.
+		"a reply taken":                   {join(posted, story{got, taken}), ""},
+		"a reply called taken too soon":   {join(posted, story{taken, got}), FalseTaken},
+		"a reply that a restore took":     {join(story{backUp(1)}, posted, story{restore(1)}), Lost},
+		"a reply under another ID":        {join(posted, story{keyed(Received, 1, "r", "Q")}), Reply},
+		"an erased reply that it had":     {join(longAgo, story{keyed(Withdrawn, 2, "", "R")}), ""},
+		"an erased reply that it had not": {join(longAgo, story{keyed(Withdrawn, 2, "", "Q")}), Reply},
+
+		// Repeats come only under the same ID, or after a warning.
+		"a repeat under its ID":             {story{sent(2), saved(2), backUp(1), read(2), restore(1), read(2)}, ""},
+		"a repeat under another ID":         {story{sent(2), saved(2), backUp(1), read(2), restore(1), keyed(Read, 2, digest(2), "new")}, Duplicate},
+		"an acknowledgement lost":           {story{backUp(1), acked, restore(1), read(1)}, ""},
+		"an acknowledgement kept":           {story{acked, backUp(1), restore(1), read(1)}, Duplicate},
+		"a repeat for the other shard":      {story{otherShardLost, read(1)}, Duplicate},
+		"a step back in a restored store":   {story{sent(2), deleted(2), sent(3), read(3), acked, backUp(1), restore(1), read(2)}, Disorder},
+		"a new number under its ID":         {story{keyed(Sent, 2, digest(1), ""), keyed(Read, 2, digest(1), "id1")}, ""},
+		"a new number under another ID":     {story{keyed(Sent, 2, digest(1), ""), keyed(Read, 2, digest(1), "id2")}, Duplicate},
+		"an old reply after a warning":      {join(longAgo, story{warned, again}), ""},
+		"an old reply without a warning":    {join(longAgo, story{told(0, 0), again}), Reply},
+		"a repost that gets another ID":     {join(longAgo, story{keyed(Posted, 1, "r", "Q")}), Reply},
+		"an old reply again under a new ID": {join(longAgo, story{warned, keyed(Received, 2, "r", "Q")}), Reply},
 	} {
-		events := slices.Concat(healthy, test.then)
+		events := join(healthy, test.then)
 		for i := range events {
 			events[i].Time = time.Unix(int64(i), 0)
 		}
 		found := Record(events).Violations
-		if !slices.Equal(slices.Collect(maps.Keys(found)), test.want) {
-			t.Errorf("%s: found %v, want %v", name, found, test.want)
+		if !slices.Equal(slices.Collect(maps.Keys(found)), slices.DeleteFunc([]Rule{test.want}, func(r Rule) bool { return r == "" })) {
+			t.Errorf("%s: found %v, want %q", name, found, test.want)
 		}
 	}
 }

@@ -68,6 +68,14 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 		storm.Count, storm.Decks, storm.Allow = 2*p.Restores, [][]int{stores}, p.mayStrike
 		storm.Kinds = []fault.Kind{kill, kill, kill, kill, restore, restore, restore, wipe}
 		storm.Lasts = func(rng *rand.Rand) time.Duration { return time.Duration(rng.Int64N(int64(time.Second))) }
+		if p.Together {
+			storm.Decks = [][]int{stores[:1]}
+			add = func(e fault.Episode) {
+				for _, e.Host = range stores {
+					episodes = append(episodes, e)
+				}
+			}
+		}
 		_ = storm.Draw(rng, add)
 	}
 	slices.SortFunc(episodes, func(a, b fault.Episode) int { return cmp.Compare(a.From, b.From) })
@@ -137,11 +145,28 @@ func (h *Host) backUpOnce() error {
 	if _, err := os.Stat(h.Backup); err == nil {
 		return nil
 	}
-	return h.do(scenario.Backup)
+	return h.copyDisk(time.Now())
+}
+
+// copyDisk makes a backup of the disk as it has been since a time.
+func (h *Host) copyDisk(since time.Time) error {
+	err := h.do(scenario.Backup)
+	if h.restored() {
+		h.noteOfStore(journal.Event{Kind: journal.BackedUp, Backup: uint64(h.backups) + 1, Began: since})
+	}
+	return err
+}
+
+// noteOfStore records an event in the name of the second inbox, whose store or shard the host holds.
+func (h *Host) noteOfStore(e journal.Event) {
+	if e.Shard = 1; h.Role == Database {
+		e.Shard += slices.Index(h.plan.databases().lone, h)
+	}
+	h.Log.For(With(h.plan.Hosts, Inbox)[1].Name).Add(e)
 }
 
 // backUp makes a newer old disk. A host of Options.Restores keeps the earlier ones too.
-func (h *Host) backUp() error {
+func (h *Host) backUp(since time.Time) error {
 	if h.plan.Restores > 0 && h.restored() {
 		if _, err := os.Stat(h.Disk); errors.Is(err, fs.ErrNotExist) { // it was struck before it could begin a new store
 			return nil
@@ -149,18 +174,27 @@ func (h *Host) backUp() error {
 		h.backups++
 		h.Backup = h.backupPath(h.backups)
 	}
-	return h.do(scenario.Backup)
+	return h.copyDisk(since)
 }
 
-// chooseBackup has a host of Options.Restores go back to any of its backups. The store that it
-// gives up is set aside as one more, so that what nobody has read can come back.
-func (h *Host) chooseBackup() error {
+// loseStore has a host of Options.Restores go back to any of its backups, and half of the time to one of the last three, so that
+// a source can name what is gone. The store that it gives up is set aside as one more, so that a later restore can go forwards.
+func (h *Host) loseStore(kind fault.Kind) error {
+	h.restores++
+	rng, stopped := rand.New(rand.NewPCG(h.plan.Seed, h.restores)), time.Now()
+	chosen := rng.IntN(h.backups + 1)
+	if rng.IntN(2) == 0 {
+		chosen = max(0, h.backups-rng.IntN(3))
+	}
+	loss := journal.Event{Kind: journal.DiskLost}
+	if kind == restore {
+		loss.Backup = uint64(chosen) + 1
+	}
+	h.noteOfStore(loss)
 	if h.plan.Restores == 0 {
 		return nil
 	}
-	h.restores++
-	chosen := rand.New(rand.NewPCG(h.plan.Seed, h.restores)).IntN(h.backups + 1)
-	err := h.backUp()
+	err := h.backUp(stopped)
 	h.Backup = h.backupPath(chosen)
 	return err
 }
@@ -182,14 +216,9 @@ func (h *Host) suffer(kind fault.Kind, until time.Time) error {
 		h.Log.Add(journal.Event{Kind: journal.Crashed, Text: err.Error()})
 		err = nil
 	case kind == kill:
-		err = h.backUp()
+		err = h.backUp(time.Now())
 	case kind.LosesDisk() && h.restored():
-		loss := journal.Event{Kind: journal.DiskLost}
-		if h.plan.Spread {
-			loss.Text = journal.OneDatabase
-		}
-		h.Log.For(With(h.plan.Hosts, Inbox)[1].Name).Add(loss)
-		err = h.chooseBackup()
+		err = h.loseStore(kind)
 	case kind.LosesDisk():
 		h.Log.Add(journal.Event{Kind: journal.DiskLost})
 	}

@@ -66,6 +66,7 @@ type Options struct {
 
 	Postgres string `type:"existingdir" help:"The folder of PostgreSQL's programs, to use that store, and several processes for each inbox."`
 	Spread   bool   `help:"With --postgres, spread each inbox's streams over two databases. Either of the second's is restored alone."`
+	Together bool   `help:"With --spread and --restores, both of the second's databases go back at once."`
 }
 
 // Conditions make a run on one machine harder. They are also its flags.

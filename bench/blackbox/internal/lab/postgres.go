@@ -36,6 +36,14 @@ func (p *Plan) databases() databases {
 	return databases{hosts[0], hosts[1], nil, hosts[2:]}
 }
 
+// Shards is how many databases each inbox has.
+func (p *Plan) Shards() int {
+	if p.Postgres == "" {
+		return 1
+	}
+	return len(p.databases().lone)
+}
+
 func (d databases) paired(h *Host) bool { return h == d.primary || h == d.standby }
 
 func (h *Host) server() postgres.Server {

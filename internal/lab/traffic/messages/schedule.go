@@ -18,6 +18,8 @@ type Stream struct {
 	Messages []Message
 	// FileBytes, if set, is the median size of files that are attached one after another, until the last message.
 	FileBytes int
+	// Keyed gives each message a key.
+	Keyed bool
 }
 
 // Message is a send, or one part of a send that is too large for one message.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -116,7 +117,7 @@ func (s *sender) open() error {
 		return err
 	}
 	s.received, s.numbered = s.mark.State.Received(), s.mark.State.Saved()
-	s.note(journal.Event{Kind: journal.Opened, Name: s.schedule.Name, Peer: inbox, Number: s.received})
+	s.note(journal.Event{Kind: journal.Opened, Name: s.schedule.Name, Peer: inbox, Number: s.received, Size: s.numbered})
 	s.abandonForgotten()
 	return s.disk.save(s.mark)
 }
@@ -222,7 +223,11 @@ func (s *sender) send(ctx context.Context, helpers *sync.WaitGroup, number uint3
 	sent := journal.Event{Kind: journal.Sent, Tag: journal.Tag{Number: number}, Number: s.numbered, Digest: s.digest(body)}
 	sent.Ends, _ = s.Route(s.schedule)
 	s.note(sent)
-	delivery, err := s.stream.Send(ctx, body)
+	key := ""
+	if s.schedule.Keyed {
+		key = strconv.Itoa(int(number))
+	}
+	delivery, err := s.stream.SendKeyed(ctx, key, body)
 	if err != nil {
 		return err
 	}
@@ -281,14 +286,18 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 
 func (s *sender) noteReply(reply lanternpost.Reply, at time.Time) {
 	if reply.Withdrawn {
-		s.note(journal.Event{Kind: journal.Withdrawn, Number: reply.Number})
+		s.note(journal.Event{Kind: journal.Withdrawn, Number: reply.Number, Key: reply.ID})
 		return
 	}
 	f, intact := ParseFrame(reply.Body)
 	if !intact || f.Stream != s.mark.ID || f.ReplyBytes != isReply {
 		s.note(journal.Event{Kind: journal.Corrupt})
 	}
-	s.note(journal.Event{Kind: journal.Received, Time: at, Tag: f.Tag, Span: f.ReplyAt, Number: reply.Number, Digest: s.digest(reply.Body)})
+	received := journal.Event{Kind: journal.Received, Time: at, Tag: f.Tag, Span: f.ReplyAt, Number: reply.Number, Digest: s.digest(reply.Body)}
+	if s.Public {
+		received.Key = reply.ID
+	}
+	s.note(received)
 }
 
 // endings are the causes that are counted apart. Others' texts may differ from stream to stream.
@@ -323,7 +332,7 @@ func (s *sender) conclude(cause error) {
 	}
 	s.note(ended)
 	switch {
-	case errors.Is(cause, lanternpost.ErrForked): // new numbers follow, under which a saved message would be saved twice
+	case errors.Is(cause, lanternpost.ErrForked) && !s.schedule.Keyed: // new numbers follow, under which a saved message would get a second ID
 		s.mark.Outbox = slices.DeleteFunc(s.mark.Outbox, func(number uint32) bool { return s.maybeSaved[number] })
 	case errors.Is(cause, lanternpost.ErrInboxLost) && s.Public: // it goes on under the same ID
 	case errors.Is(cause, lanternpost.ErrInboxLost), errors.Is(cause, lanternpost.ErrStreamExpired):
@@ -337,6 +346,7 @@ func toldLost(cause error) journal.Event {
 	told := journal.Event{Kind: journal.ToldLost}
 	if loss, detailed := errors.AsType[*lanternpost.LossError](cause); detailed {
 		told.Number, told.Size, told.Files = loss.FirstMessage, loss.LastMessage, uint32(loss.Files)
+		told.Partly, told.Earlier = loss.SomeMayRemain, loss.EarlierMessages
 		if loss.EarlierFiles {
 			told.Files = math.MaxUint32
 		}

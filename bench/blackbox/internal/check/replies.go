@@ -1,0 +1,134 @@
+package check
+
+import (
+	"slices"
+
+	"lanternpost/internal/lab/journal"
+)
+
+// replies is what a stream's service has posted and its source has got. A reply is known by its digest.
+type replies struct {
+	offered  map[string]bool
+	posted   map[uint64]string
+	numbered map[string]uint64
+	ids      map[string]string
+	taken    uint64
+	received []journal.Event
+	shown    []showing       // what the source has not gone back behind
+	claims   []journal.Event // that a reply is taken
+}
+
+// showing is a reply as it reached the app.
+type showing struct {
+	journal.Event
+	items int // how many receipts and replies the source had had by then
+}
+
+func (c conversations) applyToReplies(s *stream, e journal.Event) {
+	switch e.Kind {
+	case journal.Opened:
+		s.taken = e.Number
+		s.shown = slices.DeleteFunc(s.shown, func(r showing) bool { return r.Number > e.Number })
+	case journal.Offered:
+		s.offered[e.Digest] = true
+	case journal.Posted:
+		c.post(s, e)
+	case journal.Taken:
+		s.claims = append(s.claims, e)
+	case journal.Received, journal.Withdrawn:
+		if e.Number != s.taken+1 {
+			c.broke(Reply, e, "reply %d came after %d", e.Number, s.taken)
+		}
+		if e.Kind == journal.Received {
+			c.checkRepeat(s, e)
+			s.received, s.items = append(s.received, e), append(s.items, e.Time)
+		}
+		s.taken, s.shown = e.Number, append(s.shown, showing{e, len(s.items)})
+		if e.Kind == journal.Withdrawn && !s.hadBefore(e) {
+			c.broke(Reply, e, "reply %d was withdrawn before its source had stored it", e.Number)
+		}
+	}
+}
+
+func (c conversations) post(s *stream, e journal.Event) {
+	if digest, used := s.posted[e.Number]; used && digest != e.Digest && s.intact() {
+		c.broke(Reply, e, "two replies have number %d", e.Number)
+	}
+	if number, known := s.numbered[e.Digest]; known && number != e.Number && s.intact() {
+		c.broke(Reply, e, "one key made replies %d and %d", number, e.Number)
+	}
+	if id, known := s.ids[e.Digest]; known && id != e.Key {
+		c.broke(Reply, e, "one key made the IDs %s and %s", id, e.Key)
+	}
+	s.posted[e.Number], s.numbered[e.Digest], s.ids[e.Digest] = e.Digest, e.Number, e.Key
+}
+
+// checkRepeat lets a reply come under another number only after a warning, and once it is no longer recent.
+func (c conversations) checkRepeat(s *stream, e journal.Event) {
+	for _, earlier := range slices.Backward(s.shown) {
+		if earlier.Digest != e.Digest || earlier.Number == e.Number {
+			continue
+		}
+		c.Counts["replies that came again"]++
+		if !slices.ContainsFunc(s.told, func(l loss) bool { return l.Text != "" && l.Time.After(earlier.Time) }) {
+			c.broke(Reply, e, "reply %d had come as %d, and its source was not warned", e.Number, earlier.Number)
+		} else if len(s.items)-earlier.items < recentItems {
+			c.broke(Reply, e, "reply %d had come as %d, only %d items before", e.Number, earlier.Number, len(s.items)-earlier.items)
+		}
+		return
+	}
+}
+
+// hadBefore reports whether a withdrawn reply can be one that its source had stored, and the inbox then erased. Only an old disk at
+// either end brings that back. One without an ID may have another number after a loss, so all that was shown must be no more than all that was received.
+func (s *stream) hadBefore(withdrawn journal.Event) bool {
+	switch {
+	case s.intact():
+		return s.source.losses() > 0 && slices.ContainsFunc(s.received, func(r journal.Event) bool { return r.Number == withdrawn.Number })
+	case withdrawn.Key != "":
+		return slices.ContainsFunc(s.received, func(r journal.Event) bool { return r.Key == withdrawn.Key })
+	}
+	return len(s.shown) <= len(s.received)
+}
+
+// firstReceived returns each reply's first arrival.
+func (r *replies) firstReceived() map[string]journal.Event {
+	first := map[string]journal.Event{}
+	for _, e := range slices.Backward(r.received) {
+		first[e.Digest] = e
+	}
+	return first
+}
+
+func (c conversations) settleReplies(s *stream) {
+	for _, e := range s.received {
+		c.Counts["replies received"]++
+		if !s.offered[e.Digest] || s.intact() && s.posted[e.Number] != e.Digest {
+			c.broke(Reply, e, "reply %d is not what the service posted", e.Number)
+		} else if id, known := s.ids[e.Digest]; known && id != e.Key {
+			c.broke(Reply, e, "reply %d has the ID %s, and was posted as %s", e.Number, e.Key, id)
+		}
+	}
+	got := s.firstReceived()
+	for _, claim := range s.claims {
+		c.Counts["replies called taken"]++
+		if e, had := got[claim.Digest]; !had || e.Time.After(claim.Time.Add(clockError)) {
+			c.broke(FalseTaken, claim, "reply %s is called taken before its source has had it", claim.Key)
+		}
+	}
+}
+
+// demandReplies holds for a source that is still there. Its service posts again what a restore may have taken, so every reply must come.
+func (c conversations) demandReplies(s *stream, opened journal.Event) {
+	got, missing := s.firstReceived(), 0
+	for digest := range s.offered {
+		if _, had := got[digest]; !had {
+			missing++
+		}
+	}
+	if missing > 0 {
+		c.broke(Lost, opened, "%d of %d replies never arrived", missing, len(s.offered))
+	} else if s.intact() && s.taken < uint64(len(s.posted)) {
+		c.broke(Lost, opened, "%d of %d replies arrived", s.taken, len(s.posted))
+	}
+}
