@@ -42,6 +42,9 @@ const (
 	Saved     Kind = "saved" // Span is the round trip that the path's distance alone would take
 	Refused   Kind = "refused"
 	Received  Kind = "received"  // a reply. Key is its ID, and Span is when it was posted, from time zero
+	Announced Kind = "announced" // a reply that is a file, whose name is its Digest
+	Fetched   Kind = "fetched"   // all of such a file, just before the inbox can hear of that
+	FileGone  Kind = "file-gone" // its download was given up
 	Ended     Kind = "ended"     // Text is the stream's error
 	ToldLost  Kind = "told-lost" // of messages Number to Size. Files is the most files that it can mean
 	Finished  Kind = "finished"

@@ -62,7 +62,7 @@ func (s *Service) postTwice(ctx context.Context, r *reply) error {
 	return errors.Join(s.post(ctx, r), s.post(ctx, r))
 }
 
-// post has every other reply erased once it is taken.
+// post has every other reply erased once it is taken, and makes a few of them files.
 func (s *Service) post(ctx context.Context, r *reply) error {
 	o := &s.outbox
 	o.Lock()
@@ -72,7 +72,11 @@ func (s *Service) post(ctx context.Context, r *reply) error {
 		Number uint64
 		Ref    string
 	}
-	got := s.insist(ctx, http.MethodPost, fmt.Sprintf("streams/%s/replies?key=%s&serial=%d&erase=%v", r.stream, r.key, r.serial, r.serial%2 == 0), r.body)
+	form := "replies?"
+	if r.serial%24 < 2 {
+		form = "files?name=" + journal.Digest(r.body) + "&"
+	}
+	got := s.insist(ctx, http.MethodPost, fmt.Sprintf("streams/%s/%skey=%s&serial=%d&erase=%v", r.stream, form, r.key, r.serial, r.serial%2 == 0), r.body)
 	if err := got.decode(&posted); err != nil && got.status != http.StatusNotFound { // which means that the stream went with the disk
 		return fmt.Errorf("a reply got %w", err)
 	}
@@ -113,7 +117,7 @@ func (o *outbox) hear(kind, stream string) {
 		o.missed++
 	case "connected":
 		o.connected[stream]++
-	case "taken":
+	case "taken", "fetched":
 		o.news[stream] = true
 	}
 }

@@ -45,7 +45,7 @@ func (c conversations) goOn(s *stream, f *fate, e journal.Event) {
 	if e.Name != "" {
 		return
 	}
-	if f.sentAgain.After(s.heard) {
+	if s.saved = e.Number; f.sentAgain.After(s.heard) {
 		s.heard = f.sentAgain
 	}
 	if s.wentOnIn < s.store.losses() && s.store.keptSince(f.sentAgain) {

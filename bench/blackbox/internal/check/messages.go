@@ -60,6 +60,7 @@ type stream struct {
 	fates         map[version]*fate
 	at            map[place][]*fate
 	highest       uint64    // of the numbers that it has sent
+	saved         uint64    // the number of its latest receipt
 	savedSent     time.Time // when that with its latest receipt was first sent
 	finished      bool
 	progress
@@ -111,7 +112,7 @@ func (c conversations) declare(e journal.Event) {
 			store: c.stores.of(e.Peer, 0), source: c.stores.of(e.Host, 0), opened: e.Time, fates: map[version]*fate{}, at: map[place][]*fate{},
 			progress: progress{readings: map[place][]*reading{}, passed: map[place]bool{}},
 			losses:   losses{owed: map[uint64]*fate{}, untold: map[uint64]*fate{}},
-			replies:  replies{offered: map[string]bool{}, posted: map[uint64]string{}, numbered: map[string]uint64{}, ids: map[string]string{}},
+			replies:  replies{offered: map[string]bool{}, posted: map[uint64]string{}, numbered: map[string]uint64{}, ids: map[string]string{}, had: map[string]time.Time{}},
 		}
 	case e.Kind == journal.Read && s != nil:
 		s.store = c.stores.of(e.Host, e.Shard)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"lanternpost/internal/lab/journal"
 )
@@ -14,14 +15,16 @@ type replies struct {
 	ids      map[string]string
 	taken    uint64
 	received []journal.Event
-	shown    []showing       // what the source has not gone back behind
-	claims   []journal.Event // that a reply is taken
+	shown    []showing            // what the source has not gone back behind
+	had      map[string]time.Time // when it first had each one's content
+	claims   []journal.Event      // that a reply is taken
 }
 
 // showing is a reply as it reached the app.
 type showing struct {
 	journal.Event
-	items int // how many receipts and replies the source had had by then
+	gone  bool // its file, so that it may be offered anew
+	items int  // how many receipts and replies the source had had by then
 }
 
 func (c conversations) applyToReplies(s *stream, e journal.Event) {
@@ -35,18 +38,45 @@ func (c conversations) applyToReplies(s *stream, e journal.Event) {
 		c.post(s, e)
 	case journal.Taken:
 		s.claims = append(s.claims, e)
-	case journal.Received, journal.Withdrawn:
+	case journal.Fetched:
+		c.Counts["files fetched"]++
+		if s.have(e); !s.offered[e.Digest] {
+			c.broke(Reply, e, "a file is not what the service posted")
+		}
+	case journal.FileGone:
+		c.giveUp(s, e)
+	case journal.Received, journal.Announced, journal.Withdrawn:
 		if e.Number != s.taken+1 {
 			c.broke(Reply, e, "reply %d came after %d", e.Number, s.taken)
 		}
 		if e.Kind == journal.Received {
+			s.have(e)
+		}
+		if e.Kind != journal.Withdrawn {
 			c.checkRepeat(s, e)
 			s.received, s.items = append(s.received, e), append(s.items, e.Time)
 		}
-		s.taken, s.shown = e.Number, append(s.shown, showing{e, len(s.items)})
+		s.taken, s.shown = e.Number, append(s.shown, showing{Event: e, items: len(s.items)})
 		if e.Kind == journal.Withdrawn && !s.hadBefore(e) {
 			c.broke(Reply, e, "reply %d was withdrawn before its source had stored it", e.Number)
 		}
+	}
+}
+
+func (r *replies) have(e journal.Event) {
+	if _, had := r.had[e.Digest]; !had {
+		r.had[e.Digest] = e.Time
+	}
+}
+
+// giveUp allows a file to be gone only if a restore took it, or if it was erased once its source had it.
+func (c conversations) giveUp(s *stream, e journal.Event) {
+	c.Counts["files gone before their download"]++
+	if _, had := s.had[e.Digest]; !had && s.intact() {
+		c.broke(Reply, e, "a file is gone before its source has had it: %s", e.Text)
+	}
+	for i := range s.shown {
+		s.shown[i].gone = s.shown[i].gone || s.shown[i].Digest == e.Digest
 	}
 }
 
@@ -66,14 +96,14 @@ func (c conversations) post(s *stream, e journal.Event) {
 // checkRepeat lets a reply come under another number only after a warning, and once it is no longer recent.
 func (c conversations) checkRepeat(s *stream, e journal.Event) {
 	for _, earlier := range slices.Backward(s.shown) {
-		if earlier.Digest != e.Digest || earlier.Number == e.Number {
+		if earlier.Digest != e.Digest || earlier.Number == e.Number || earlier.gone {
 			continue
 		}
 		c.Counts["replies that came again"]++
 		if !slices.ContainsFunc(s.told, func(l loss) bool { return l.Text != "" && l.Time.After(earlier.Time) }) {
 			c.broke(Reply, e, "reply %d had come as %d, and its source was not warned", e.Number, earlier.Number)
-		} else if len(s.items)-earlier.items < recentItems {
-			c.broke(Reply, e, "reply %d had come as %d, only %d items before", e.Number, earlier.Number, len(s.items)-earlier.items)
+		} else if since := len(s.items) - earlier.items + int(s.highest-s.saved); since < recentItems { // an app hears of receipts a little late
+			c.broke(Reply, e, "reply %d had come as %d, only %d items before", e.Number, earlier.Number, since)
 		}
 		return
 	}
@@ -84,20 +114,14 @@ func (c conversations) checkRepeat(s *stream, e journal.Event) {
 func (s *stream) hadBefore(withdrawn journal.Event) bool {
 	switch {
 	case s.intact():
-		return s.source.losses() > 0 && slices.ContainsFunc(s.received, func(r journal.Event) bool { return r.Number == withdrawn.Number })
+		return slices.ContainsFunc(s.received, func(r journal.Event) bool {
+			_, had := s.had[r.Digest]
+			return r.Number == withdrawn.Number && had && (s.source.losses() > 0 || r.Kind == journal.Announced) // a file is taken whatever was kept
+		})
 	case withdrawn.Key != "":
 		return slices.ContainsFunc(s.received, func(r journal.Event) bool { return r.Key == withdrawn.Key })
 	}
 	return len(s.shown) <= len(s.received)
-}
-
-// firstReceived returns each reply's first arrival.
-func (r *replies) firstReceived() map[string]journal.Event {
-	first := map[string]journal.Event{}
-	for _, e := range slices.Backward(r.received) {
-		first[e.Digest] = e
-	}
-	return first
 }
 
 func (c conversations) settleReplies(s *stream) {
@@ -109,10 +133,9 @@ func (c conversations) settleReplies(s *stream) {
 			c.broke(Reply, e, "reply %d has the ID %s, and was posted as %s", e.Number, e.Key, id)
 		}
 	}
-	got := s.firstReceived()
 	for _, claim := range s.claims {
 		c.Counts["replies called taken"]++
-		if e, had := got[claim.Digest]; !had || e.Time.After(claim.Time.Add(clockError)) {
+		if at, had := s.had[claim.Digest]; !had || at.After(claim.Time.Add(clockError)) {
 			c.broke(FalseTaken, claim, "reply %s is called taken before its source has had it", claim.Key)
 		}
 	}
@@ -120,9 +143,9 @@ func (c conversations) settleReplies(s *stream) {
 
 // demandReplies holds for a source that is still there. Its service posts again what a restore may have taken, so every reply must come.
 func (c conversations) demandReplies(s *stream, opened journal.Event) {
-	got, missing := s.firstReceived(), 0
+	missing := 0
 	for digest := range s.offered {
-		if _, had := got[digest]; !had {
+		if _, had := s.had[digest]; !had {
 			missing++
 		}
 	}

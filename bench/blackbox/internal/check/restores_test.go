@@ -48,6 +48,7 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 	twoFiles := story{backUp(1), file(Sent, "x"), file(Sent, "y"), file(Saved, "y"), file(Saved, "x")}
 	posted := story{message(Offered, 0, "r"), keyed(Posted, 1, "r", "R")}
 	got, again, taken := keyed(Received, 1, "r", "R"), keyed(Received, 2, "r", "R"), keyed(Taken, 0, "r", "R")
+	announced, fetched, fileGone := keyed(Announced, 1, "r", "R"), message(Fetched, 0, "r"), message(FileGone, 0, "r")
 	longAgo := slices.Concat(posted, story{got}, delivered(2, 100), story{backUp(1), restore(1)})
 	join := slices.Concat[story]
 	healthy := join(story{opened(0)}, delivered(1, 1), story{finished})
@@ -92,6 +93,12 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		"a reply taken":                   {join(posted, story{got, taken}), ""},
 		"a reply called taken too soon":   {join(posted, story{taken, got}), FalseTaken},
 		"a reply that a restore took":     {join(story{backUp(1)}, posted, story{restore(1)}), Lost},
+		"a file taken":                    {join(posted, story{announced, fetched, taken}), ""},
+		"a file called taken too soon":    {join(posted, story{announced, taken, fetched}), FalseTaken},
+		"a file with other content":       {join(posted, story{announced, fetched, message(Fetched, 0, "q")}), Reply},
+		"a file gone without a cause":     {join(posted, story{announced, fileGone, fetched}), Reply},
+		"a lost file offered anew":        {join(story{backUp(1)}, posted, story{announced, restore(1), fileGone, keyed(Announced, 2, "r", "R"), fetched}), ""},
+		"a lost file not offered anew":    {join(story{backUp(1)}, posted, story{announced, restore(1), fileGone}), Lost},
 		"a reply under another ID":        {join(posted, story{keyed(Received, 1, "r", "Q")}), Reply},
 		"an erased reply that it had":     {join(longAgo, story{keyed(Withdrawn, 2, "", "R")}), ""},
 		"an erased reply that it had not": {join(longAgo, story{keyed(Withdrawn, 2, "", "Q")}), Reply},

@@ -18,6 +18,7 @@ type bookmark struct {
 	ID       history.StreamID
 	State    lanternpost.StreamState `json:"-"`
 	Attached uint32                  // files saved
+	Fetching lanternpost.File        `json:",omitzero"` // a reply that it has yet to download
 	// Outbox lists the messages that follow State.Saved(), by their place in the schedule.
 	Outbox []uint32 `json:"-"`
 }

@@ -110,6 +110,7 @@ func (s *sender) open() error {
 		s.stream, err = client.ResumeStream(s.mark.State)
 	} else if s.stream, err = client.OpenStream(address); err == nil {
 		s.mu.Lock()
+		s.mark.Fetching = lanternpost.File{}
 		s.mark.Attached, s.mark.ID, s.mark.State = 0, history.NewStreamID(s.Index, s.index, s.lives[s.index]+1), s.stream.State()
 		s.mu.Unlock()
 	}
@@ -271,6 +272,9 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 		return err
 	}
 	for opened(); ; {
+		if err := s.download(ctx); err != nil {
+			return err
+		}
 		reply, err := s.stream.Receive(ctx)
 		if err != nil {
 			return err
@@ -287,6 +291,11 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 func (s *sender) noteReply(reply lanternpost.Reply, at time.Time) {
 	if reply.Withdrawn {
 		s.note(journal.Event{Kind: journal.Withdrawn, Number: reply.Number, Key: reply.ID})
+		return
+	}
+	if reply.File != nil {
+		s.note(journal.Event{Kind: journal.Announced, Number: reply.Number, Key: reply.ID, Digest: reply.File.Name})
+		s.mark.Fetching, s.advanced = *reply.File, time.Time{}
 		return
 	}
 	f, intact := ParseFrame(reply.Body)
