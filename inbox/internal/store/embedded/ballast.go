@@ -16,9 +16,10 @@ import (
 // back a write to its log or its manifest. So the store holds some space, to finish such a write in.
 // It lets go of one part at a time, since that program may not have stopped yet.
 const (
-	ballastParts = 4
-	ballastBytes = 4 << 20 // each
-	ballastPause = 250 * time.Millisecond
+	ballastPrefix = "BALLAST-"
+	ballastParts  = 4
+	ballastBytes  = 4 << 20 // each
+	ballastPause  = 250 * time.Millisecond
 )
 
 // ballast is space that is allocated to empty files, so a backup does not grow by it.
@@ -27,12 +28,13 @@ type ballast struct {
 	held int
 }
 
-func isFull(err error) bool {
+// IsFull reports whether a write failed for lack of space.
+func IsFull(err error) bool {
 	return errors.Is(err, kv.ErrFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (d *disk) ballastPath() string {
-	return d.PathJoin(d.dir, fmt.Sprint("BALLAST-", d.ballast.held))
+	return d.PathJoin(d.dir, fmt.Sprint(ballastPrefix, d.ballast.held))
 }
 
 // holdBallast takes as much as the disk can spare.
@@ -44,7 +46,7 @@ func (d *disk) holdBallast() {
 		if err != nil {
 			return
 		}
-		if err := errors.Join(file.Preallocate(0, ballastBytes), file.Close()); isFull(err) {
+		if err := errors.Join(file.Preallocate(0, ballastBytes), file.Close()); IsFull(err) {
 			return
 		}
 	}
@@ -64,7 +66,7 @@ func (d *disk) dropBallast() {
 func (d *disk) untilItFits(write func() error) error {
 	for {
 		err := write()
-		if !isFull(err) {
+		if !IsFull(err) {
 			return err
 		}
 		d.fullWarnings.Do(func() { d.logger.Error("the store's disk is full, and a write waits for space") })

@@ -52,6 +52,14 @@ type database struct {
 // Open opens or creates the database in the folder dir, on files (vfs.Default for the real disk).
 // Its cache and memtables take about memory bytes.
 func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, error) {
+	d, err := open(files, dir, memory, logger)
+	if err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (*database, error) {
 	d := &database{records: recordCache{}}
 	d.disk = &disk{FS: files, dir: dir, logger: logger, witness: witness{files: files, dir: dir}, fullWarnings: rate.Sometimes{Interval: logEvery}}
 	d.reshaped.Store(true)
@@ -113,16 +121,22 @@ func (d *database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, chang
 	if err != nil || len(changes.Writes) == 0 {
 		return err
 	}
-	if err := d.use(func(db *pebble.DB) error { return d.commit(db, changes.Writes) }); err != nil {
+	return d.write(changes.Writes, pebble.Sync)
+}
+
+func (d *database) write(writes []kv.Pair, options *pebble.WriteOptions) error {
+	if err := d.use(func(db *pebble.DB) error { return d.commit(db, writes, options) }); err != nil {
 		return err
 	}
-	for _, pair := range changes.Writes {
-		d.records.update(pair.Key, pair.Value)
+	if len(d.records) > 0 { // or else no transaction reads here, as on a follower
+		for _, pair := range writes {
+			d.records.update(pair.Key, pair.Value)
+		}
 	}
 	return nil
 }
 
-func (d *database) commit(db *pebble.DB, writes []kv.Pair) error {
+func (d *database) commit(db *pebble.DB, writes []kv.Pair, options *pebble.WriteOptions) error {
 	if failure := d.unflushed.Load(); failure != nil { // Pebble would soon hold the commit until a flush succeeds
 		return *failure
 	}
@@ -139,7 +153,7 @@ func (d *database) commit(db *pebble.DB, writes []kv.Pair) error {
 	if err := d.disk.need(logFloor + int64(batch.Len())); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.Sync)
+	return batch.Commit(options)
 }
 
 // use runs work on the open database. If Reclaim could not open it again, it tries that first.
@@ -222,7 +236,11 @@ func (d *database) Get(_ context.Context, keys ...[]byte) ([][]byte, error) {
 	})
 }
 
-func (d *database) Scan(_ context.Context, from, to []byte, limit int) (pairs []kv.Pair, err error) {
+func (d *database) Scan(_ context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
+	return d.scan(from, to, limit, kv.ScanBytes)
+}
+
+func (d *database) scan(from, to []byte, limit, valueBytes int) (pairs []kv.Pair, err error) {
 	if bytes.Compare(from, to) >= 0 {
 		return nil, nil
 	}
@@ -231,7 +249,7 @@ func (d *database) Scan(_ context.Context, from, to []byte, limit int) (pairs []
 		if err != nil {
 			return err
 		}
-		for size, more := 0, iterator.First(); more; more = len(pairs) < limit && size < kv.ScanBytes && iterator.Next() {
+		for size, more := 0, iterator.First(); more; more = len(pairs) < limit && size < valueBytes && iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
 				_ = iterator.Close() // with the same error

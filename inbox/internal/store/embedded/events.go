@@ -46,7 +46,7 @@ func (d *database) compactionEnded(info pebble.CompactionInfo) {
 
 func (d *database) flushEnded(info pebble.FlushInfo) {
 	d.reshaped.Store(true)
-	if _, onDisk := errors.AsType[*fs.PathError](info.Err); isFull(info.Err) {
+	if _, onDisk := errors.AsType[*fs.PathError](info.Err); IsFull(info.Err) {
 		d.unflushed.Store(new(fmt.Errorf("%w: its log cannot become a table", kv.ErrFull)))
 	} else if onDisk {
 		d.unflushed.Store(&info.Err)

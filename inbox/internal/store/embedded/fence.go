@@ -105,7 +105,7 @@ func (d *database) prepareFenced() bool {
 		} else if deletions = d.fences.nudges(levels); deletions == nil {
 			return nil
 		}
-		return d.commit(db, deletions)
+		return d.commit(db, deletions, pebble.Sync)
 	})
 	return d.fences.added.Swap(false) || err == nil && deletions != nil
 }

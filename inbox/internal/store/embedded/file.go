@@ -111,7 +111,7 @@ func (f tableFile) SyncTo(length int64) (bool, error) {
 }
 
 func fatalUnlessFull(err error) error {
-	if err != nil && !isFull(err) {
+	if err != nil && !IsFull(err) {
 		panic(fmt.Sprint("the store's disk has failed: ", err))
 	}
 	return err

@@ -25,9 +25,11 @@ func syncFound(files vfs.FS, dir string) error {
 		return err
 	} else if slices.Contains(names, restoringName) {
 		return errRestoring
+	} else if slices.Contains(names, ReplicaFolder) {
+		return errReplica
 	}
 	for _, name := range names {
-		if isTable(name) || isLog(name) || isManifest(name) || isOptions(name) || strings.HasPrefix(name, "marker.") {
+		if isPebbles(name) {
 			if err := syncFile(files, files.PathJoin(dir, name)); err != nil {
 				return err
 			}
@@ -51,6 +53,10 @@ func syncAndClose(file vfs.File, err error) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+func isPebbles(name string) bool {
+	return isTable(name) || isLog(name) || isManifest(name) || isOptions(name) || strings.HasPrefix(name, "marker.")
 }
 
 func isOptions(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }

@@ -1,0 +1,79 @@
+package embedded
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/internal/base/kv"
+)
+
+// ReplicaFolder is where a store's folder keeps all its data once it is one of several replicas. Open refuses such a folder.
+const ReplicaFolder = "replica"
+
+var errReplica = errors.New("it is a replica, which can run only with its peers")
+
+// Unsynced is a database whose writes are kept safe by another log. A crash may undo its last
+// writes, each as a whole, back to a Sync. It is safe for concurrent use.
+type Unsynced struct {
+	kv.Reader
+	db     *database
+	cached sync.Mutex // guards db.records
+}
+
+// OpenUnsynced is as Open.
+func OpenUnsynced(files vfs.FS, dir string, memory int64, logger *slog.Logger) (*Unsynced, error) {
+	db, err := open(files, dir, memory, logger)
+	if err != nil {
+		return nil, err
+	}
+	return &Unsynced{Reader: db, db: db}, nil
+}
+
+// Apply makes writes in their order. It takes keys that are in no table, too.
+func (u *Unsynced) Apply(writes []kv.Pair) error {
+	u.cached.Lock()
+	defer u.cached.Unlock()
+	return u.db.write(writes, pebble.NoSync)
+}
+
+// GetCached is Get, for a transaction.
+func (u *Unsynced) GetCached(ctx context.Context, keys ...[]byte) ([][]byte, error) {
+	u.cached.Lock()
+	defer u.cached.Unlock()
+	return cachedReader{u.db, u.db.records}.Get(ctx, keys...)
+}
+
+// Page returns pairs of any tables from a key on, of about so many bytes, and none only at the end.
+func (u *Unsynced) Page(from []byte, bytes int) ([]kv.Pair, error) {
+	const keyBytes = 64 // at most, about
+	return u.db.scan(from, []byte{255}, 1+bytes/keyBytes, bytes)
+}
+
+// Sync makes all earlier writes durable.
+func (u *Unsynced) Sync() error {
+	return u.db.use(func(db *pebble.DB) error { return db.LogData(nil, pebble.Sync) })
+}
+
+// Free is as in kv.DB.
+func (u *Unsynced) Free() (int64, error) { return u.db.Free() }
+
+// Reclaim is as in kv.DB.
+func (u *Unsynced) Reclaim(ctx context.Context) error { return u.db.Reclaim(ctx) }
+
+// Close syncs too.
+func (u *Unsynced) Close() error { return u.db.Close() }
+
+// FilesIn returns the names of a database's files in dir, other than its lock.
+func FilesIn(files vfs.FS, dir string) ([]string, error) {
+	names, err := files.List(dir)
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !isPebbles(name) && name != witnessName && !strings.HasPrefix(name, ballastPrefix)
+	}), err
+}
