@@ -1,0 +1,124 @@
+package core
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
+)
+
+const unknownFree = math.MaxInt64
+
+// applier hands committed entries to the state. That is done in jobs, so that a database which pauses stops no heartbeat.
+type applier struct {
+	state           *heldState
+	handed, applied Mark
+	jobs, movedAt   int // how many are unfinished, and since when none has ended
+	free            int64
+	measuring       bool
+}
+
+// inOrder runs work in a job. The replica halts if that fails, and otherwise calls then.
+func (r *Replica) inOrder(work func() error, then func()) {
+	if r.jobs++; r.jobs == 1 {
+		r.movedAt = r.now
+	}
+	r.world.InOrder(func() func() {
+		err := work()
+		return func() {
+			if r.jobs, r.movedAt = r.jobs-1, r.now; err != nil {
+				r.halt(fmt.Errorf("writing the replica's state: %w", err))
+			} else if r.halted == nil {
+				then()
+			}
+		}
+	})
+}
+
+func (r *Replica) stuck() bool { return r.jobs > 0 && r.now-r.movedAt > stuckTicks }
+
+func (r *Replica) apply(entries []*pb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	var writes []kv.Pair
+	mark := r.handed
+	for _, entry := range entries {
+		more, err := mark.pass(entry)
+		if err != nil {
+			r.halt(fmt.Errorf("entry %d is unreadable, or of a later release: %w", entry.GetIndex(), err))
+			return
+		}
+		writes, r.unreported = append(writes, more...), r.unreported+overhead+len(entry.Data)
+	}
+	if mark.Erase > r.handed.Erase || r.unreported > r.limits.Cut/8 { // the peers' cuts wait for this
+		r.sendReports()
+	}
+	r.handed = mark
+	state := r.state
+	r.inOrder(func() error { return state.apply(append(writes, mark.Write())) }, func() {
+		if state != r.state {
+			return
+		}
+		r.applied, state.erase = mark, mark.Erase
+		for _, p := range r.peers {
+			r.forward(p, writes)
+		}
+		r.committed()
+	})
+}
+
+// pass moves a mark over the next entry, and returns its writes.
+func (m *Mark) pass(entry *pb.Entry) (writes []kv.Pair, err error) {
+	m.Position = raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	switch data := entry.Data; {
+	case len(data) == 0:
+	case data[0] == entryErase:
+		m.Erase = m.Index
+	case data[0] == entryWrites:
+		writes, err = parseWrites(data[1:])
+	default:
+		err = errWrites
+	}
+	if slices.ContainsFunc(writes, func(pair kv.Pair) bool { return pair.Value == nil }) {
+		m.Deleted = m.Index
+	}
+	return writes, err
+}
+
+// measureFree also shows whether an idle state still answers.
+func (r *Replica) measureFree() {
+	if r.measuring {
+		return
+	}
+	r.measuring = true
+	state, free := r.state, int64(0)
+	r.inOrder(func() (err error) {
+		free, err = state.Free()
+		return err
+	}, func() { r.free, r.measuring = free, false })
+}
+
+// heldState is a state, or a snapshot that is becoming one.
+type heldState struct {
+	State
+	generation uint64
+	broken     error // a job has failed, which only jobs know at first
+
+	erase, erased uint64 // it has applied the request at one index, and carried out that at the other
+	reclaiming    bool
+	failure       error // of the last reclaiming
+	retryAt       int
+}
+
+// apply refuses all writes after one has failed, or their mark would hide the gap.
+func (s *heldState) apply(writes []kv.Pair) error {
+	if s.broken == nil {
+		s.broken = s.Apply(writes)
+	}
+	return s.broken
+}

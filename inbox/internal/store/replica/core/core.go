@@ -1,0 +1,366 @@
+// Package core is one of a group's three replicas, apart from its disk, sockets and clock. It runs
+// etcd's RawNode under a guard against old and empty disks, copies its state to a peer that is far
+// behind, and cuts its log. It is handed its time and randomness, so a simulation repeats exactly.
+//
+// The leader works out a transaction's writes, and only those are replicated. A Replica belongs to one
+// goroutine, which calls Flush after any number of other calls.
+package core
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
+)
+
+// Tick is the time between calls of Replica.Tick. A call that is late is left out, so a pause uses up no timeout.
+const Tick = 50 * time.Millisecond
+
+// These are in ticks.
+const (
+	second         = int(time.Second / Tick)
+	heartbeatTicks = 2
+	leaseTicks     = 16 // a follower helps no rival for so long after hearing its leader
+	electionTicks  = 20 // and stands itself after this, and one turn for each lower ID
+	turnTicks      = 3
+	reportTicks    = 5
+	silentTicks    = 2 * second // then a peer counts as dead
+	stuckTicks     = 3 * second // then a replica whose state does not answer ceases to lead
+)
+
+// ID is a replica's place in its group, from 1 to 3, or 0 for none.
+type ID = uint64
+
+// Limits are in bytes.
+type Limits struct {
+	Cut    int // the least that is worth cutting from the log
+	Keep   int // the most log that is kept for a peer, and the most that waits to be copied to it
+	Append int // about the most in one message of entries
+	Piece  int // about the most in one piece of a snapshot
+}
+
+// DefaultLimits suit an inbox.
+var DefaultLimits = Limits{Cut: 16 << 20, Keep: 64 << 20, Append: 1 << 20, Piece: 256 << 10}
+
+// MaxLog is the size at which a log takes no more until it has been cut.
+func (l Limits) MaxLog() int { return l.Keep*3/2 + 4*l.Cut }
+
+// window is how much may be on its way to a peer, of entries and again of a snapshot.
+func (l Limits) window() int { return 8 * l.Piece }
+
+// Class says how a frame travels. Those of one class should stay in order, and no class should hold up one before it.
+type Class uint8
+
+// The classes.
+const (
+	Control Class = iota
+	Entries
+	Bulk
+	Classes = iota
+)
+
+// Job runs away from the replica's goroutine. What it returns must then be run in that goroutine.
+type Job func() (then func())
+
+// World is all that a replica does to the outside. No call may call back.
+type World interface {
+	// Send may lose, repeat or delay a frame, and must not block.
+	Send(to ID, class Class, frame []byte)
+	// InOrder runs jobs one at a time, and keeps their order in what follows them. Aside runs one beside those.
+	InOrder(Job)
+	Aside(Job)
+	// SaveToken keeps a token where it outlasts the process, but neither the boot nor any restore.
+	SaveToken(raftlog.Token) error
+	// NewState makes an empty state. It is called in a job.
+	NewState(generation uint64) (State, error)
+	// Show announces a new view, before the state changes under the last one.
+	Show(View)
+}
+
+// Log is a raftlog.File.
+type Log interface {
+	Append(raftlog.Record) error
+	Replace(raftlog.Record) error
+	Size() int64
+}
+
+// State is the database that committed writes are applied to. A crash may undo the last calls of Apply, each as a whole, back to a Sync.
+type State interface {
+	Get(ctx context.Context, keys ...[]byte) ([][]byte, error)
+	// Page returns pairs from a key on, of about so many bytes, and none only at the end.
+	Page(from []byte, bytes int) ([]kv.Pair, error)
+	Apply(writes []kv.Pair) error
+	Sync() error
+	Reclaim() error
+	Free() (int64, error)
+	// Remove deletes it. A Sync or a Reclaim may be under way.
+	Remove() error
+}
+
+// View is who leads, as far as a replica knows.
+type View struct {
+	Leader ID
+	Term   uint64
+	// State is set if this replica leads, which it counts as only once it has applied all of earlier terms.
+	State State
+}
+
+// Config is a replica and what it finds as it starts.
+type Config struct {
+	ID     ID
+	Limits Limits
+	Rand   *rand.Rand
+	World  World
+	Log    Log
+	Saved  raftlog.Record
+	State  State
+	// Token is the last that was given to SaveToken, if that is still there.
+	Token raftlog.Token
+}
+
+// Replica is one replica of one group.
+type Replica struct {
+	id     ID
+	limits Limits
+	rand   *rand.Rand
+	world  World
+	file   Log
+
+	now      int // in ticks
+	log      storage
+	node     *raft.RawNode // nil while it waits, and once it has halted
+	peers    [2]*peer
+	halted   error
+	stopping bool
+
+	quiet, patience int // ticks without a leader, and how many make it stand
+	lostFor         int // ticks without a leader while it is below a floor
+	unreported      int // bytes committed since the last report
+
+	applier
+	cutter
+	service
+	incoming            *incoming
+	generations, copies uint64 // the last numbers given to a state, and to a snapshot that it sent
+}
+
+// ErrMismatch means that a log and a state do not belong together.
+var ErrMismatch = errors.New("the replica's state does not fit its log")
+
+// New starts a replica. It rewrites the log, which drops any torn write and syncs the rest.
+func New(c Config) (*Replica, error) {
+	mark, err := ReadMark(c.State)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{id: c.ID, limits: c.Limits, rand: c.Rand, world: c.World, file: c.Log, generations: c.Saved.Generation}
+	r.log.Head = c.Saved.Head
+	r.log.add(c.Saved.Entries)
+	if !r.log.holds(mark.Position) {
+		return nil, fmt.Errorf("%w: it is at entry %d, and the log goes from %d to %d", ErrMismatch, mark.Index, r.log.Cut.Index, r.log.end().Index)
+	}
+	r.log.Commit = max(r.log.Commit, mark.Index)
+	r.state = &heldState{State: c.State, generation: c.Saved.Generation, erase: mark.Erase}
+	r.handed, r.applied, r.durable, r.free = mark, mark, r.log.Cut.Index, unknownFree
+	for i := range r.peers {
+		r.peers[i] = &peer{id: (c.ID+uint64(i))%3 + 1, report: report{Commit: r.log.Cut.Index, Free: unknownFree}}
+	}
+	if r.start(c.Token); r.halted != nil {
+		return nil, r.halted
+	}
+	for _, p := range r.peers {
+		r.reopen(p)
+	}
+	return r, nil
+}
+
+var silence = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// join makes a new RawNode, which begins as a follower.
+func (r *Replica) join() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: raftStorage{&r.log}, Applied: r.handed.Index, ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks,
+		MaxSizePerMsg: uint64(r.limits.Append), MaxInflightMsgs: 256, MaxInflightBytes: uint64(4 * r.limits.window()),
+		CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, Logger: silence,
+	})
+	if r.node = node; err != nil {
+		r.halt(err)
+	}
+	r.waitToStand(1) // asking disturbs no leader
+	r.review()
+}
+
+// waitToStand gives each replica its own turn, so that votes are seldom split and the lowest ID leads at first.
+func (r *Replica) waitToStand(ticks int) {
+	r.quiet, r.patience = 0, ticks+turnTicks*int(r.id-1)+r.rand.IntN(turnTicks)
+}
+
+// halt ends the replica's work, which is the only safe answer to a disk that fails.
+func (r *Replica) halt(cause error) {
+	if r.halted == nil {
+		r.halted, r.node = cause, nil
+		r.review()
+	}
+}
+
+// haltOnPanic is deferred. Raft panics at a message that no correct peer sends, which should not end other groups.
+func (r *Replica) haltOnPanic() {
+	if cause := recover(); cause != nil {
+		r.halt(fmt.Errorf("the replica met what cannot be: %v", cause))
+	}
+}
+
+// Halted returns why the replica has ceased to work, if it has.
+func (r *Replica) Halted() error { return r.halted }
+
+func (r *Replica) leads() bool {
+	return r.node != nil && r.node.BasicStatus().RaftState == raft.StateLeader
+}
+
+// Tick lets time pass.
+func (r *Replica) Tick() {
+	defer r.haltOnPanic()
+	r.Flush()
+	if r.now++; r.halted != nil || r.stopping {
+		return
+	}
+	r.tickGuard()
+	for _, p := range r.peers {
+		r.tickLink(p)
+		r.tickOutgoing(p)
+	}
+	r.tickIncoming()
+	r.tickService()
+	if r.now%reportTicks == 0 {
+		r.measureFree()
+		r.sendReports()
+	}
+	if r.node != nil {
+		r.tickRaft()
+	}
+}
+
+// tickRaft ticks only a leader's RawNode, since a follower's would draw its timeout from a global source.
+func (r *Replica) tickRaft() {
+	switch leads := r.leads(); {
+	case leads && r.stuck():
+		r.join()
+	case leads:
+		r.node.Tick()
+	default:
+		if r.quiet++; r.quiet == leaseTicks {
+			_ = r.node.ForgetLeader() // which cannot fail
+		}
+		if r.quiet >= r.patience {
+			if r.waitToStand(electionTicks); !r.stuck() {
+				_ = r.node.Campaign() // nor can this
+			}
+		}
+	}
+}
+
+// step passes on a peer's message.
+func (r *Replica) step(m *pb.Message) {
+	if r.node == nil || r.forbids(m) || len(m.Entries) > 0 && r.logIsFull() {
+		return
+	}
+	_ = r.node.Step(m) // it refuses only kinds that parseFrame does
+	fromLeader := m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat
+	if fromLeader && m.GetTerm() >= r.log.Term {
+		r.waitToStand(electionTicks)
+	}
+}
+
+// Flush does all that the calls since the last have made due. It blocks while the log is synced.
+func (r *Replica) Flush() {
+	defer r.haltOnPanic()
+	for r.node != nil {
+		r.review()
+		if r.node.HasReady() {
+			r.handle(r.node.Ready())
+		} else if !r.submit() {
+			break
+		}
+	}
+	if r.halted == nil {
+		r.tidy()
+	}
+}
+
+func (r *Replica) handle(ready raft.Ready) {
+	voted := false
+	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
+		voted = hard.GetTerm() != r.log.Term || hard.GetVote() != r.log.Vote
+		r.log.Term, r.log.Vote, r.log.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
+	}
+	if voted {
+		r.waitToStand(electionTicks)
+	} else if r.leads() { // its sync and its followers' run side by side
+		r.sendRaft(ready.Messages)
+		ready.Messages = nil
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		r.install()
+	}
+	if r.log.add(ready.Entries); ready.MustSync {
+		r.save(r.file.Append, ready.Entries)
+	}
+	if r.halted != nil {
+		return
+	}
+	r.sendRaft(ready.Messages)
+	r.confirmed(ready.ReadStates)
+	if r.apply(ready.CommittedEntries); r.halted == nil {
+		r.node.Advance(ready)
+	}
+}
+
+// save syncs the log's head and some entries.
+func (r *Replica) save(write func(raftlog.Record) error, entries []*pb.Entry) {
+	if r.halted != nil {
+		return
+	}
+	r.log.Token.Syncs++
+	if err := write(raftlog.Record{Head: r.log.Head, Entries: entries}); err != nil {
+		r.halt(fmt.Errorf("writing the replica's log: %w", err))
+		return
+	}
+	r.synced()
+}
+
+func (r *Replica) rewrite() { r.save(r.file.Replace, r.log.entries) }
+
+func (r *Replica) sendRaft(messages []*pb.Message) {
+	for _, m := range messages {
+		switch p := r.peer(m.GetTo()); {
+		case m.GetType() == pb.MsgSnap:
+			r.beginOutgoing(p, m.GetTerm())
+		case m.GetType() == pb.MsgApp:
+			r.send(p, Entries, frame{kind: kindRaft, message: m})
+		case !r.forbids(m):
+			r.send(p, Control, frame{kind: kindRaft, message: m})
+		}
+	}
+}
+
+// Stop leaves the group. The replica then only finishes erasing, which is done once a Flush leaves no job.
+func (r *Replica) Stop() {
+	r.Flush()
+	r.stopping, r.node = true, nil
+	for _, p := range r.peers {
+		r.dropLink(p)
+	}
+	r.review()
+}
+
+// Unerased returns why what was deleted is still in the state's files, if the last try failed.
+func (r *Replica) Unerased() error { return r.state.failure }

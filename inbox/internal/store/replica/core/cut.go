@@ -1,0 +1,114 @@
+package core
+
+import "fmt"
+
+const (
+	// graceTicks is the longest that erasing waits for a peer which runs and is behind. After that it needs a snapshot.
+	graceTicks = 3 * second
+	// retryTicks follow a reclaiming that failed.
+	retryTicks = 5 * second
+)
+
+// cutter keeps the log short, and takes what was deleted out of it. The log can be cut only as far as the state has been synced.
+type cutter struct {
+	durable uint64
+	syncing bool
+	owed    uint64 // the oldest request for erasing that is still in the log, or 0
+	owedAt  int
+}
+
+func (r *Replica) logIsFull() bool { return r.log.bytes() >= r.limits.MaxLog() }
+
+// tidy begins or does whatever erasing and cutting is due.
+func (r *Replica) tidy() {
+	r.reclaim(r.state)
+	if in := r.incoming; in != nil && in.written > 0 {
+		r.reclaim(in.state)
+	}
+	r.noteOwed()
+	if through := r.cutPoint(r.durable); through > 0 {
+		r.log.restart(r.log.at(through), r.log.entries[through-r.log.Cut.Index:])
+		r.rewrite()
+		r.noteOwed()
+	} else if r.file.Size() > int64(2*r.limits.MaxLog()+1<<16) { // with votes, and entries that were replaced
+		r.rewrite()
+	}
+	if !r.syncing && r.cutPoint(r.applied.Index) > 0 {
+		r.syncState()
+	}
+}
+
+func (r *Replica) noteOwed() {
+	if r.owed <= r.log.Cut.Index {
+		if r.owed, r.owedAt = r.applied.Erase, r.now; r.owed <= r.log.Cut.Index {
+			r.owed = 0
+		}
+	}
+}
+
+// cutPoint returns the index, up to limit, through which the log should be cut now, or 0. What is left has to
+// be written again, so a cut for size waits until it frees half as much.
+func (r *Replica) cutPoint(limit uint64) uint64 {
+	erases := r.owed > 0 && r.owed <= limit
+	if !erases && r.log.bytesThrough(limit) < r.limits.Cut {
+		return 0
+	}
+	through := limit
+	for _, p := range r.peers {
+		has := r.reached(p)
+		tooFar := has < r.log.Cut.Index || r.log.bytesAfter(has) > r.limits.Keep
+		tooLate := erases && has < r.owed && (r.stopping || r.silent(p) || r.now-r.owedAt > graceTicks)
+		if !tooFar && !tooLate {
+			through = min(through, has)
+		}
+	}
+	if erases && through >= r.owed || r.log.bytesThrough(through) >= max(r.limits.Cut, r.log.bytesAfter(through)/2) {
+		return through
+	}
+	return 0
+}
+
+// reached returns the last entry that a peer has, or soon will. Followers too keep what it lacks, since they may come to lead.
+func (r *Replica) reached(p *peer) uint64 {
+	if out := p.outgoing; out != nil && out.scanned {
+		return out.mark.Index
+	}
+	return max(p.report.Commit, r.progress(p).Match)
+}
+
+func (r *Replica) syncState() {
+	r.syncing = true
+	state, applied := r.state, r.applied.Index
+	r.world.Aside(func() func() {
+		err := state.Sync()
+		return func() {
+			if r.syncing = false; err == nil {
+				r.durable = max(r.durable, applied)
+			} else if state == r.state {
+				r.halt(fmt.Errorf("syncing the replica's state: %w", err))
+			}
+		}
+	})
+}
+
+// reclaim carries out the last request for erasing that a state has applied.
+func (r *Replica) reclaim(s *heldState) {
+	if s.erased >= s.erase || s.reclaiming || r.now < s.retryAt {
+		return
+	}
+	s.reclaiming = true
+	request := s.erase
+	r.world.Aside(func() func() {
+		err := s.Reclaim()
+		return func() {
+			if s.reclaiming, s.failure = false, err; err == nil {
+				s.erased = request
+			} else {
+				s.retryAt = r.now + retryTicks
+			}
+			if s == r.state {
+				r.reclaimed(request, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,128 @@
+package core
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+)
+
+const (
+	// MaxFrame is the most bytes in a frame.
+	MaxFrame   = MaxCommit + 2<<20
+	maxEntries = 8192
+	maxContext = 32
+)
+
+// A frame is its kind, its link, the length of its fixed part in one byte, that part, and then any
+// entries or writes. A reader skips kinds that it does not know, and additions to a fixed part.
+const (
+	kindDial = iota + 1
+	kindGreeting
+	kindReport
+	kindRaft
+	kindPiece
+	kindReceipt
+
+	frameHeader = 1 + 16 + 1
+)
+
+type frame struct {
+	kind byte
+	link linkID
+
+	greeting greeting
+	report   report
+	message  *pb.Message
+	piece    piece
+	writes   []byte // the piece's
+	receipt  receipt
+}
+
+// raftFields are all that replicas need of a Raft message. Its ends are those of the link.
+type raftFields struct {
+	Type                                     uint8
+	Term, LogTerm, Index, Commit, RejectHint uint64
+	Reject                                   bool
+	ContextBytes                             uint8
+	Context                                  [maxContext]byte
+}
+
+var (
+	errFrame  = errors.New("malformed frame")
+	raftKinds = []pb.MessageType{
+		pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp,
+	}
+)
+
+// fixed returns where a frame's fixed part is kept.
+func (f *frame) fixed(fields *raftFields) any {
+	switch f.kind {
+	case kindGreeting:
+		return &f.greeting
+	case kindReport:
+		return &f.report
+	case kindRaft:
+		return fields
+	case kindPiece:
+		return &f.piece
+	case kindReceipt:
+		return &f.receipt
+	}
+	return &struct{}{}
+}
+
+func (f frame) encode() []byte {
+	var fields raftFields
+	m, size := f.message, 2*overhead+len(f.writes)
+	if m != nil {
+		fields = raftFields{
+			Type: uint8(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
+			Commit: m.GetCommit(), RejectHint: m.GetRejectHint(), Reject: m.GetReject(),
+		}
+		fields.ContextBytes = uint8(copy(fields.Context[:], m.Context))
+	}
+	for _, entry := range m.GetEntries() {
+		size += 2*binary.MaxVarintLen64 + len(entry.Data)
+	}
+	b := append(make([]byte, 0, size), f.kind)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, f.link.Dialer), f.link.Acceptor)
+	b, _ = binary.Append(append(b, 0), binary.BigEndian, f.fixed(&fields)) // each has a fixed size
+	b[frameHeader-1] = byte(len(b) - frameHeader)
+	return append(raftlog.AppendEntries(b, m.GetEntries()), f.writes...)
+}
+
+func parseFrame(b []byte) (f frame, err error) {
+	if len(b) < frameHeader || len(b) < frameHeader+int(b[frameHeader-1]) || len(b) > MaxFrame {
+		return f, errFrame
+	}
+	f.kind, f.link = b[0], linkID{binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:])}
+	var fields raftFields
+	end := frameHeader + int(b[frameHeader-1])
+	if _, err := binary.Decode(b[frameHeader:end], binary.BigEndian, f.fixed(&fields)); err != nil {
+		return f, errFrame
+	}
+	switch f.kind {
+	case kindRaft:
+		f.message, err = fields.message(b[end:])
+	case kindPiece:
+		f.writes = b[end:]
+	}
+	return f, err
+}
+
+func (f *raftFields) message(rest []byte) (*pb.Message, error) {
+	kind := pb.MessageType(f.Type)
+	entries, err := raftlog.ParseEntries(rest, maxEntries)
+	if err != nil || !slices.Contains(raftKinds, kind) || f.Term == 0 || f.ContextBytes > maxContext ||
+		len(entries) > 0 && (kind != pb.MsgApp || entries[0].GetIndex() != f.Index+1) {
+		return nil, errFrame
+	}
+	return &pb.Message{
+		Type: &kind, Term: &f.Term, LogTerm: &f.LogTerm, Index: &f.Index, Commit: &f.Commit,
+		RejectHint: &f.RejectHint, Reject: &f.Reject, Context: f.Context[:f.ContextBytes], Entries: entries,
+	}, nil
+}

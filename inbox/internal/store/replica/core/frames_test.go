@@ -1,0 +1,114 @@
+package core
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
+)
+
+var someWrites = []kv.Pair{{Key: []byte("a"), Value: []byte("b")}, {Key: []byte("empty"), Value: []byte{}}, {Key: []byte("gone")}}
+
+func someFrames() (frames [][]byte) {
+	entry, _ := Encode(someWrites)
+	for _, f := range []frame{
+		{kind: kindDial, link: linkID{Dialer: 3}},
+		{kind: kindGreeting, greeting: greeting{Term: 2, End: raftlog.Position{Term: 2, Index: 9}}},
+		{kind: kindReport, report: report{Commit: 9, Phase: Current}},
+		{kind: kindPiece, piece: piece{Term: 1, Copy: 1, Last: true, Mark: Mark{Position: raftlog.Position{Term: 1, Index: 9}}}, writes: entry[1:]},
+		{kind: kindReceipt, receipt: receipt{1, 2}},
+		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(uint64(1)), Commit: new(uint64(99))}},
+		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), Term: new(uint64(1)), Context: []byte{1}}},
+		{kind: kindRaft, message: &pb.Message{
+			Type: pb.MsgApp.Enum(), Term: new(uint64(1)), LogTerm: new(uint64(1)), Index: new(uint64(2)), Commit: new(uint64(3)),
+			Entries: []*pb.Entry{{Index: new(uint64(3)), Term: new(uint64(1)), Data: entry}},
+		}},
+	} {
+		frames = append(frames, f.encode())
+	}
+	return frames
+}
+
+func FuzzFrame(f *testing.F) {
+	for _, encoded := range someFrames() {
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		parsed, err := parseFrame(encoded)
+		if err != nil {
+			return
+		}
+		if again, err := parseFrame(parsed.encode()); err != nil || !bytes.Equal(again.encode(), parsed.encode()) {
+			t.Errorf("it does not survive encoding: %v", err)
+		}
+	})
+}
+
+func FuzzWrites(f *testing.F) {
+	f.Add(appendWrites(nil, someWrites))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		writes, err := parseWrites(encoded)
+		if err != nil {
+			return
+		}
+		if again, err := parseWrites(appendWrites(nil, writes)); err != nil || !reflect.DeepEqual(again, writes) {
+			t.Errorf("they do not survive encoding: %v", err)
+		}
+	})
+}
+
+// A peer that has the key may halt a replica, but neither end its process nor keep it busy for ever.
+func FuzzReceive(f *testing.F) {
+	for _, encoded := range someFrames() {
+		f.Add(encoded, true)
+		f.Add(encoded, false)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte, toLeader bool) {
+		s := newSim(1, false, whole)
+		if s.settle(); s.failure != nil {
+			t.Fatal(s.failure)
+		}
+		from := s.leader()
+		to, _ := from.others()
+		if toLeader {
+			from, to = to, from
+		}
+		if parsed, err := parseFrame(encoded); err == nil && parsed.kind != kindDial {
+			parsed.link = to.replica.peer(from.id).link
+			encoded = parsed.encode()
+		}
+		to.replica.Receive(from.id, encoded)
+		s.pass(300 * time.Millisecond)
+	})
+}
+
+func TestWritesKeepEmptyValuesApartFromDeletions(t *testing.T) {
+	entry, _ := Encode(someWrites)
+	if got, err := parseWrites(entry[1:]); err != nil || !reflect.DeepEqual(got, someWrites) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestWritesPastALimitAreRefused(t *testing.T) {
+	for name, pair := range map[string]kv.Pair{
+		"no key": {}, "the mark": Mark{}.Write(), "table 255": {Key: []byte{255}}, "too large": {Key: []byte{1}, Value: make([]byte, MaxCommit)},
+	} {
+		if _, err := Encode([]kv.Pair{pair}); err == nil {
+			t.Errorf("%s is taken", name)
+		}
+	}
+}
+
+func TestAdditionsToAFrameAreSkipped(t *testing.T) {
+	want := frame{kind: kindPiece, piece: piece{Term: 3}, writes: []byte("rest")}
+	later := frame{kind: kindPiece, piece: want.piece, writes: []byte("newrest")}.encode()
+	later[frameHeader-1] += byte(len("new"))
+	if got, err := parseFrame(later); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

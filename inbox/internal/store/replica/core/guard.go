@@ -1,0 +1,125 @@
+package core
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+)
+
+// No replica can tell that its own disk is old, so every start is suspect. These rules allow one bad disk
+// at a time, until its replica has recovered. journal/replication.md says what fails without each.
+//
+//  1. Use one link for each pair, which begins with greetings: see link.go.
+//  2. Wait at every start until both peers have greeted.
+//  3. Meanwhile take their terms, and count the vote in that term as spent.
+//  4. Keep each peer's end as a floor until the log reaches it. Neither ask for nor give a vote below it.
+//  5. Cease to lead on finding that a peer has less than it has acknowledged.
+//  6. Skip rules 2 to 4 if a token shows that the disk has every sync since the machine booted.
+
+// lostTicks is how long a replica stays below a floor, with no leader, before it asks for new greetings.
+const lostTicks = 3 * electionTicks
+
+// start is rule 6, and the beginning of rule 3.
+func (r *Replica) start(kept raftlog.Token) {
+	found := r.log.Token
+	r.log.Token = raftlog.Token{Process: r.rand.Uint64() | 1}
+	if kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
+		r.join()
+	} else {
+		r.log.Vote = r.id
+		r.saveToken(raftlog.Token{})
+	}
+	r.rewrite()
+}
+
+func (r *Replica) saveToken(token raftlog.Token) {
+	if err := r.world.SaveToken(token); err != nil {
+		r.halt(fmt.Errorf("keeping the replica's token: %w", err))
+	}
+}
+
+// readGreeting is rules 2 to 5. It refuses the link to a replica of another store.
+func (r *Replica) readGreeting(p *peer, link linkID, g greeting) {
+	if p.foreign = g.Origin != r.log.Origin && g.End.Index > 0 && r.log.last() > 0; p.foreign {
+		return
+	}
+	deposed := r.overrates(p, g.End)
+	if deposed {
+		r.join()
+	}
+	p.link, p.greeted, p.met, p.heardAt = link, true, true, r.now
+	if !r.recovered() {
+		p.floor = g.End
+	}
+	if r.node == nil {
+		r.log.Term, r.log.Vote = max(r.log.Term, g.Term), r.id
+		if r.save(r.file.Append, nil); r.halted == nil && r.peers[0].met && r.peers[1].met {
+			r.join()
+		}
+	}
+	if r.halted != nil {
+		return
+	}
+	r.synced()
+	r.send(p, Control, frame{kind: kindReport, report: r.report()})
+	if deposed { // it stands at once, and despite the lease that it was given itself
+		_ = r.node.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.id)})
+	}
+}
+
+// progress returns a leader's record of a peer.
+func (r *Replica) progress(p *peer) (found tracker.Progress) {
+	if r.leads() {
+		r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if id == p.id {
+				found = progress
+			}
+		})
+	}
+	return found
+}
+
+// overrates is rule 5. An entry of the leader's own term is one of its own, even if it has been cut since.
+func (r *Replica) overrates(p *peer, end raftlog.Position) bool {
+	match := r.progress(p).Match
+	return match > 0 && (end.Index < match || !r.log.holds(end) && end.Term != r.log.Term)
+}
+
+func (r *Replica) belowFloor(end raftlog.Position) bool {
+	return end.Before(r.peers[0].floor) || end.Before(r.peers[1].floor)
+}
+
+func (r *Replica) recovered() bool { return r.node != nil && !r.belowFloor(r.log.end()) }
+
+// forbids is rule 4, for messages in both directions.
+func (r *Replica) forbids(m *pb.Message) bool {
+	asks := m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote
+	return asks && r.belowFloor(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()})
+}
+
+// synced follows every sync, and comes before any message that rests on it.
+func (r *Replica) synced() {
+	for _, p := range r.peers {
+		if !r.log.end().Before(p.floor) {
+			p.floor = raftlog.Position{}
+		}
+	}
+	if r.recovered() {
+		r.saveToken(r.log.Token)
+	}
+}
+
+// tickGuard is the end of rule 4. A floor may be an entry that nobody has any more.
+func (r *Replica) tickGuard() {
+	if r.node == nil || r.recovered() || r.view.Leader != 0 {
+		r.lostFor = 0
+	} else if r.lostFor++; r.lostFor%lostTicks == 0 {
+		for _, p := range r.peers {
+			r.reopen(p)
+		}
+	}
+}

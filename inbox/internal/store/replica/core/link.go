@@ -1,0 +1,155 @@
+package core
+
+import "lanternpost/inbox/internal/store/replica/raftlog"
+
+// This file is the guard's rule 1. Each pair of replicas has one link, and nothing that was made for an
+// earlier link is ever used. A link is not a socket, which many groups share. It is a pair of random
+// numbers that every frame carries. The lower ID dials with one number, the other answers with a second
+// and its greeting, and the dialer greets it back. So each greeting was made after both had left the old link.
+
+type linkID struct{ Dialer, Acceptor uint64 }
+
+// greeting is what a replica has synced.
+type greeting struct {
+	Term   uint64
+	End    raftlog.Position
+	Origin uint64
+}
+
+// report is what a replica says of itself several times a second. No vote or commit rests on it.
+type report struct {
+	Commit, Applied uint64
+	Free            int64
+	Phase           Phase
+}
+
+type peer struct {
+	id      ID
+	link    linkID
+	greeted bool // on this link
+	foreign bool // its last greeting was of another store
+
+	met   bool             // it has greeted this process
+	floor raftlog.Position // its end, until this log reaches it
+
+	report   report
+	heardAt  int
+	outgoing *outgoing
+	lastCopy uint64 // the number of the last snapshot that it began to send on this link
+}
+
+func (r *Replica) peer(id ID) *peer {
+	if r.peers[0].id == id {
+		return r.peers[0]
+	}
+	return r.peers[1]
+}
+
+func (r *Replica) dials(p *peer) bool { return r.id < p.id }
+
+func (r *Replica) silent(p *peer) bool { return r.now-p.heardAt > silentTicks }
+
+// dropLink must follow a Flush, or what Raft has yet to send would go out on the next link.
+func (r *Replica) dropLink(p *peer) {
+	p.link, p.greeted, p.lastCopy = linkID{}, false, 0
+	r.endOutgoing(p, false)
+	if r.incoming != nil && r.incoming.from == p {
+		r.dropIncoming()
+	}
+}
+
+// reopen begins a new link. An acceptor can only ask for one, by greeting on none.
+func (r *Replica) reopen(p *peer) {
+	if r.dropLink(p); r.dials(p) {
+		p.link.Dialer = r.rand.Uint64() | 1
+	}
+	r.tickLink(p)
+}
+
+// tickLink repeats this side's part of opening a link.
+func (r *Replica) tickLink(p *peer) {
+	switch {
+	case p.greeted:
+	case r.dials(p):
+		r.world.Send(p.id, Control, frame{kind: kindDial, link: p.link}.encode())
+	default:
+		r.greet(p, p.link)
+	}
+}
+
+func (r *Replica) greet(p *peer, link linkID) {
+	mine := greeting{Term: r.log.Term, End: r.log.end(), Origin: r.log.Origin}
+	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine}.encode())
+}
+
+func (r *Replica) send(p *peer, class Class, f frame) {
+	if f.link = p.link; p.greeted && r.halted == nil {
+		r.world.Send(p.id, class, f.encode())
+	}
+}
+
+func (r *Replica) sendReports() {
+	r.unreported = 0
+	for _, p := range r.peers {
+		r.send(p, Control, frame{kind: kindReport, report: r.report()})
+	}
+}
+
+func (r *Replica) report() report {
+	return report{Commit: r.log.Commit, Applied: r.applied.Index, Free: r.free, Phase: r.phase()}
+}
+
+// Receive takes a frame from another replica, and keeps its memory. It ignores one that it cannot read.
+func (r *Replica) Receive(from ID, encoded []byte) {
+	defer r.haltOnPanic()
+	f, err := parseFrame(encoded)
+	p := r.peer(from)
+	if err != nil || p.id != from || r.halted != nil || r.stopping {
+		return
+	}
+	if f.kind == kindDial || f.kind == kindGreeting {
+		if r.Flush(); r.halted == nil {
+			r.open(p, f)
+		}
+		return
+	} else if f.link != p.link || !p.greeted {
+		return
+	}
+	p.heardAt = r.now
+	switch f.kind {
+	case kindRaft:
+		f.message.From, f.message.To = new(from), new(r.id)
+		r.step(f.message)
+	case kindReport:
+		p.report = f.report
+	case kindPiece:
+		r.receivePiece(p, f.piece, f.writes)
+	case kindReceipt:
+		r.receiveReceipt(p, f.receipt)
+	}
+}
+
+// open takes a step of opening a link.
+func (r *Replica) open(p *peer, f frame) {
+	switch dials := r.dials(p); {
+	case f.kind == kindDial:
+		if !dials && f.link.Dialer != p.link.Dialer {
+			r.dropLink(p)
+			p.link = linkID{f.link.Dialer, r.rand.Uint64() | 1}
+			r.greet(p, p.link)
+		}
+	case !dials:
+		if !p.greeted && f.link == p.link && p.link.Acceptor != 0 {
+			r.readGreeting(p, f.link, f.greeting)
+		}
+	case !p.greeted:
+		if f.link.Dialer == p.link.Dialer {
+			r.greet(p, f.link)
+			r.readGreeting(p, f.link, f.greeting)
+		}
+	case f.link == p.link: // it has not had the answer
+		r.greet(p, p.link)
+	default:
+		r.reopen(p)
+	}
+}

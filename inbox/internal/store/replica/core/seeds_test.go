@@ -1,0 +1,59 @@
+package core
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"sync"
+	"testing"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 120, "how many seeds the simulation plays")
+	firstSeed = flag.Uint64("seed", 0, "the first of them")
+)
+
+func TestSimulatedStorms(t *testing.T) {
+	t.Parallel()
+	const lanes = 4
+	var mu sync.Mutex
+	var running sync.WaitGroup
+	counts := map[string]int{}
+	for lane := range uint64(lanes) {
+		running.Go(func() {
+			for seed := *firstSeed + lane; seed < *firstSeed+*seeds && !t.Failed(); seed += lanes {
+				s := play(seed, whole)
+				if s.failure != nil {
+					t.Errorf("-seed %d -seeds 1: %v", seed, s.failure)
+				}
+				mu.Lock()
+				for what, count := range s.counts {
+					counts[what] += count
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	running.Wait()
+	t.Log(counts)
+	for _, what := range []string{"write", "read", "snapshot", "power cut", "bad disk", "trusted start"} {
+		if *seeds >= 100 && counts[what] < int(*seeds) {
+			t.Errorf("%d seeds have only %d of: %s", *seeds, counts[what], what)
+		}
+	}
+}
+
+func TestASeedRepeatsExactly(t *testing.T) {
+	t.Parallel()
+	traces := map[uint64]bool{}
+	for seed := range uint64(8) {
+		first, again := play(seed, whole), play(seed, whole)
+		if first.trace.Sum64() != again.trace.Sum64() || !maps.Equal(first.counts, again.counts) || fmt.Sprint(first.failure) != fmt.Sprint(again.failure) {
+			t.Errorf("seed %d went two ways", seed)
+		}
+		traces[first.trace.Sum64()] = true
+	}
+	if len(traces) != 8 {
+		t.Error("different seeds went the same way")
+	}
+}

@@ -1,0 +1,198 @@
+package core
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"lanternpost/internal/base/kv"
+)
+
+// storm makes faults at random. It keeps to what the guard allows: one bad disk at a time, until its replica has recovered.
+type storm struct {
+	*sim
+	over    bool
+	bad     [3]bool
+	backups [3][]*disk
+}
+
+func pick[T any](s *sim, choices ...T) T { return choices[s.dice.IntN(len(choices))] }
+
+// play is one run: a storm, and then calm in which the group must recover and erase.
+func play(seed uint64, m mutant) *sim {
+	grown := seed%4 == 0
+	s := newSim(seed, grown, m)
+	w := &storm{sim: s, bad: [3]bool{false, grown, grown}}
+	s.weather = weather{pick(s, 0, 0.01, 0.2), pick(s, 0, 0.02, 0.2), pick(s, 0, 0.02, 0.2), pick(s, 0, 0, 0.01)}
+	for i, m := range s.machines {
+		w.backups[i] = []*disk{newDisk()}
+		m.onCrash = func() { w.crash(m) }
+	}
+	s.load(pick(s, 20*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond))
+	w.strike(pick(s, 100*time.Millisecond, 400*time.Millisecond, time.Second))
+	w.ambush(pick(s, 0, 0.1, 0.4))
+	s.pass(20 * time.Second)
+	w.calm()
+	s.settle()
+	s.gap = time.Second
+	s.pass(11 * time.Second) // for the last late frames
+	s.settle(kv.Pair{Key: secretKey, Value: secret})
+	s.checkErasing(time.Second)
+	for _, m := range s.machines {
+		if grown && s.failure == nil && m.replica.state.State.(*memory).rows["lone"] == nil {
+			s.fail("replica %d lacks what the lone store had", m.id)
+		}
+	}
+	return s
+}
+
+func (w *storm) calm() {
+	w.over, w.weather, w.onSend = true, weather{}, nil
+	for _, m := range w.machines {
+		m.cutUntil, m.pausedUntil, m.stuckUntil, m.disk.fuse = [3]time.Duration{}, 0, 0, 0
+		if m.process == nil {
+			m.start()
+		}
+	}
+}
+
+func (w *storm) while() time.Duration {
+	return w.upTo(pick(w.sim, 50*time.Millisecond, time.Second, 5*time.Second))
+}
+
+func (w *storm) strike(gap time.Duration) {
+	w.after(w.upTo(2*gap), func() {
+		if !w.over {
+			w.fault(pick(w.sim, w.machines[:]...))
+			w.strike(gap)
+		}
+	})
+}
+
+// ambush strikes during elections, where a random time seldom does.
+func (w *storm) ambush(chance float64) {
+	w.onSend = func(from *machine, f frame) {
+		if kind := f.message.GetType(); f.kind != kindRaft || kind != pb.MsgVote && kind != pb.MsgVoteResp || !w.chance(chance) {
+			return
+		}
+		victim, _ := from.others()
+		w.after(w.upTo(pick(w.sim, 3*time.Millisecond, 30*time.Millisecond)), func() {
+			if !w.over {
+				w.fault(pick(w.sim, from, from, victim))
+			}
+		})
+	}
+}
+
+func (w *storm) fault(m *machine) {
+	a, b := m.others()
+	switch w.dice.IntN(17) {
+	case 0:
+		w.crash(m)
+	case 1, 2:
+		m.disk.fuse = 1 + w.dice.IntN(12)
+	case 3:
+		m.pausedUntil = w.now + w.while()
+	case 4:
+		m.cutOff(w.while())
+	case 5, 6:
+		w.isolate(m, pick(w.sim, a, b), 2*w.while())
+	case 7:
+		m.cutUntil[pick(w.sim, a, b).id-1] = w.now + w.while()
+	case 8, 9:
+		w.backups[m.id-1] = append(w.backups[m.id-1], m.disk.image(w.dice))
+	case 10:
+		if leader := w.leader(); leader != nil {
+			leader.reclaim(func(error) {})
+		}
+	case 11:
+		if w.chance(0.2) {
+			w.crash(m)
+			w.crash(a)
+			w.crash(b)
+		} else {
+			m.stuckUntil = w.now + w.while()
+		}
+	case 12:
+		w.twoLeaders()
+	default:
+		backups := w.backups[m.id-1]
+		w.restore(m, pick(w.sim, backups[len(backups)-1], pick(w.sim, backups...)))
+	}
+}
+
+// when does something as soon as a condition holds, if that is within a few seconds.
+func (w *storm) when(holds func() bool, do func()) {
+	var look func()
+	end := w.now + 3*time.Second
+	look = func() {
+		if w.over || w.now > end {
+			return
+		} else if holds() {
+			do()
+		} else {
+			w.after(time.Millisecond, look)
+		}
+	}
+	look()
+}
+
+// twoLeaders pauses a leader until there is another. The third machine then forgets that one, and hears from both.
+func (w *storm) twoLeaders() {
+	old := w.leader()
+	if old == nil {
+		return
+	}
+	a, b := old.others()
+	images := map[*machine]*disk{a: a.disk.image(w.dice), b: b.disk.image(w.dice)}
+	old.pausedUntil = w.now + 2*time.Second
+	old.cutOff(4 * time.Second)
+	w.when(func() bool { return w.leader() == a || w.leader() == b }, func() {
+		next := w.leader()
+		third := w.machines[5-old.id-next.id]
+		w.restore(third, images[third])
+		w.when(func() bool { return third.process != nil && third.replica.peer(next.id).met }, func() {
+			w.isolate(third, next, 2*time.Second)
+			w.isolate(third, old, 0)
+		})
+	})
+}
+
+func (w *storm) noteRecoveries() {
+	for i, m := range w.machines {
+		w.bad[i] = w.bad[i] && !m.recovered()
+	}
+}
+
+func (w *storm) crash(m *machine) {
+	if w.noteRecoveries(); w.chance(0.5) {
+		m.kill()
+	} else {
+		w.counts["power cut"]++
+		m.cutPower()
+	}
+	w.restart(m)
+}
+
+func (w *storm) restart(m *machine) {
+	w.after(w.while()/time.Duration(pick(w.sim, 1, 20)), func() {
+		if m.process == nil {
+			m.start()
+		}
+	})
+}
+
+// restore brings a machine back with an old or empty disk, with or without a reboot.
+func (w *storm) restore(m *machine, backup *disk) {
+	a, b := m.others()
+	if w.noteRecoveries(); w.bad[a.id-1] || w.bad[b.id-1] {
+		return
+	}
+	if m.kill(); w.chance(0.5) {
+		m.cutPower()
+	}
+	m.disk, w.bad[m.id-1] = backup.image(w.dice), true
+	w.badDisks++
+	w.counts["bad disk"]++
+	w.restart(m)
+}

@@ -1,0 +1,304 @@
+package core
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/fnv"
+	"io/fs"
+	"math/rand/v2"
+	"time"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
+)
+
+// small limits make a run cut its logs and send snapshots often.
+var small = Limits{Cut: 2 << 10, Keep: 8 << 10, Append: 600, Piece: 150}
+
+type event struct {
+	at    time.Duration
+	order int
+	do    func()
+}
+
+type agenda []event
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
+}
+func (a *agenda) Push(e any) { *a = append(*a, e.(event)) }
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}
+
+// weather is in chances for each frame, or for each job.
+type weather struct{ lose, repeat, late, slowJob float64 }
+
+// sim is three machines and a network, in virtual time. All its chance comes from one seed.
+type sim struct {
+	dice     *rand.Rand
+	now      time.Duration
+	agenda   agenda
+	events   int
+	machines [3]*machine
+	weather  weather
+	gap      time.Duration // between transactions
+	trace    hash.Hash64   // of every frame and its time
+	failure  error
+	mutant   mutant
+	onSend   func(from *machine, f frame)
+	record
+	counts map[string]int
+}
+
+type machine struct {
+	sim   *sim
+	id    ID
+	disk  *disk
+	token raftlog.Token
+	*process
+	pausedUntil time.Duration
+	stuckUntil  time.Duration    // its state does not answer
+	cutUntil    [3]time.Duration // what it sends to each
+	onCrash     func()           // for when its disk's fuse blows
+}
+
+// process is a World.
+type process struct {
+	machine *machine
+	replica *Replica
+	shown   View
+	jobs    []Job
+	thens   []func()
+	busy    bool // with a transaction
+	tokens  int
+}
+
+// newSim has three empty machines, or if grown, a first that was a lone store.
+func newSim(seed uint64, grown bool, m mutant) *sim {
+	s := &sim{dice: rand.New(rand.NewPCG(seed, 0)), trace: fnv.New64(), mutant: m, record: newRecord(), counts: map[string]int{}}
+	for i := range s.machines {
+		s.machines[i] = &machine{sim: s, id: ID(i + 1), disk: newDisk()}
+	}
+	if grown {
+		s.machines[0].disk = convertedDisk(7)
+	}
+	for _, m := range s.machines {
+		m.start()
+	}
+	return s
+}
+
+func convertedDisk(origin uint64) *disk {
+	d, at := newDisk(), raftlog.Position{Term: 1, Index: 1}
+	head := raftlog.Head{Term: 1, Commit: 1, Cut: at, Origin: origin, Generation: 1}
+	writes := []kv.Pair{{Key: []byte("lone"), Value: []byte("store")}, Mark{Position: at}.Write()}
+	if err := errors.Join(raftlog.New(d, "").Replace(raftlog.Record{Head: head}), d.state(1).Apply(writes), d.state(1).Sync()); err != nil {
+		panic(err)
+	}
+	return d
+}
+
+func (s *sim) fail(format string, args ...any) {
+	if s.failure == nil {
+		s.failure = fmt.Errorf("at %v: %s", s.now, fmt.Sprintf(format, args...))
+	}
+}
+
+func (s *sim) chance(p float64) bool { return s.dice.Float64() < p }
+
+func (s *sim) upTo(d time.Duration) time.Duration { return time.Duration(s.dice.Int64N(int64(d))) }
+
+func (s *sim) after(d time.Duration, do func()) {
+	s.events++
+	heap.Push(&s.agenda, event{s.now + d, s.events, do})
+}
+
+// await lets time pass until done holds, and reports whether it did within a limit.
+func (s *sim) await(limit time.Duration, done func() bool) bool {
+	for end := s.now + limit; s.failure == nil && !done(); {
+		if len(s.agenda) == 0 || s.agenda[0].at > end {
+			s.now = end
+			return false
+		}
+		next := heap.Pop(&s.agenda).(event)
+		s.now = next.at
+		next.do()
+	}
+	return s.failure == nil
+}
+
+func (s *sim) pass(d time.Duration) { s.await(d, func() bool { return false }) }
+
+// start ends any process that runs, and begins another.
+func (m *machine) start() {
+	s, d, p := m.sim, m.disk, &process{machine: m}
+	m.process, m.pausedUntil, d.fuse, d.blown = nil, 0, 0, false
+	log := raftlog.New(d, "")
+	saved, err := raftlog.Read(d, "")
+	if errors.Is(err, fs.ErrNotExist) && len(d.states) == 0 {
+		saved.Generation = 1
+		err = log.Replace(saved)
+	}
+	for generation := range d.states {
+		if generation != saved.Generation {
+			delete(d.states, generation)
+		}
+	}
+	if state, _ := p.NewState(saved.Generation); err == nil {
+		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: state, Token: m.token})
+	}
+	if err != nil {
+		s.fail("replica %d does not start: %v", m.id, err)
+		return
+	}
+	if m.process = p; p.replica.node != nil {
+		s.counts["trusted start"]++
+	}
+	p.tick()
+}
+
+func (m *machine) kill() { m.process = nil }
+
+func (m *machine) cutPower() {
+	m.process, m.disk, m.token = nil, m.disk.image(m.sim.dice), raftlog.Token{}
+}
+
+func (p *process) tick() {
+	p.later(Tick+p.machine.sim.upTo(Tick/20), func() {
+		p.replica.Tick()
+		p.tick()
+	})
+}
+
+// later does something in the process, unless it has ended. Some calls share a Flush.
+func (p *process) later(d time.Duration, do func()) {
+	m, s := p.machine, p.machine.sim
+	s.after(d, func() {
+		if m.process != p {
+			return
+		} else if s.now < m.pausedUntil {
+			p.later(m.pausedUntil-s.now, do)
+			return
+		}
+		if do(); s.chance(0.2) {
+			p.later(s.upTo(time.Millisecond), func() {})
+		} else {
+			p.replica.Flush()
+		}
+		if m.disk.blown {
+			m.onCrash()
+			return
+		}
+		s.mutant.meddle(p.replica)
+		s.inspect(m)
+	})
+}
+
+func (p *process) Send(to ID, _ Class, encoded []byte) {
+	from, s := p.machine, p.machine.sim
+	fmt.Fprint(s.trace, int64(s.now), to)
+	s.trace.Write(encoded)
+	if f, err := parseFrame(encoded); err != nil {
+		s.fail("replica %d sent a malformed frame", from.id)
+	} else if f.kind == kindPiece && f.piece.Last {
+		s.counts["snapshot"]++
+	} else if s.onSend != nil {
+		s.onSend(from, f)
+	}
+	for again := true; again; again = s.chance(s.weather.repeat) {
+		delay := 2*time.Millisecond + s.upTo(time.Duration(1+s.weather.late*float64(time.Millisecond)))
+		if s.chance(s.weather.late) {
+			delay = s.upTo(10 * time.Millisecond << s.dice.IntN(11))
+		}
+		if s.chance(s.weather.lose) || s.now < from.cutUntil[to-1] {
+			continue
+		}
+		s.after(delay, func() {
+			if q := s.machines[to-1].process; q != nil {
+				q.later(0, func() { q.replica.Receive(from.id, s.mutant.garble(q.replica, from.id, encoded)) })
+			}
+		})
+	}
+}
+
+func (p *process) jobTime() time.Duration {
+	s := p.machine.sim
+	if s.chance(s.weather.slowJob) {
+		return s.upTo(2 * time.Second)
+	}
+	return max(s.upTo(time.Millisecond), p.machine.stuckUntil-s.now)
+}
+
+func (p *process) InOrder(job Job) {
+	if p.jobs = append(p.jobs, job); len(p.jobs) == 1 {
+		p.nextJob()
+	}
+}
+
+func (p *process) nextJob() {
+	p.later(p.jobTime(), func() {
+		p.thens = append(p.thens, p.jobs[0]())
+		p.later(time.Millisecond, func() {
+			then := p.thens[0]
+			p.thens = p.thens[1:]
+			then()
+		})
+		if p.jobs = p.jobs[1:]; len(p.jobs) > 0 {
+			p.nextJob()
+		}
+	})
+}
+
+func (p *process) Aside(job Job) { p.later(p.jobTime(), func() { p.later(p.jobTime(), job()) }) }
+
+func (p *process) SaveToken(token raftlog.Token) error {
+	m := p.machine
+	return m.disk.do(func() {
+		if m.sim.mutant != tokenOnce || p.tokens == 0 {
+			m.token = token
+		}
+		if token.Process != 0 {
+			p.tokens++
+		}
+	})
+}
+
+func (p *process) NewState(generation uint64) (State, error) {
+	state := p.machine.disk.state(generation)
+	state.marked = p.machine.sim.compare
+	return state, nil
+}
+
+func (p *process) Show(view View) { p.shown = view }
+
+// leader returns the machine that serves in the latest term, if any does.
+func (s *sim) leader() (found *machine) {
+	for _, m := range s.machines {
+		if m.process != nil && m.shown.State != nil && (found == nil || m.shown.Term > found.shown.Term) {
+			found = m
+		}
+	}
+	return found
+}
+
+// isolate cuts two machines apart, both ways.
+func (s *sim) isolate(a, b *machine, d time.Duration) {
+	a.cutUntil[b.id-1], b.cutUntil[a.id-1] = s.now+d, s.now+d
+}
+
+func (m *machine) others() (a, b *machine) { return m.sim.machines[m.id%3], m.sim.machines[(m.id+1)%3] }
+
+func (m *machine) cutOff(d time.Duration) {
+	a, b := m.others()
+	m.sim.isolate(m, a, d)
+	m.sim.isolate(m, b, d)
+}
+
+func (m *machine) recovered() bool { return m.process != nil && m.replica.recovered() }

@@ -1,0 +1,76 @@
+package core
+
+// Phase is how far a replica has come since it started.
+type Phase uint8
+
+// The phases.
+const (
+	Unreachable Phase = iota // nothing has been heard from it for a while
+	Waiting                  // for both peers to greet it
+	Recovering               // its log is yet to reach what they had
+	Copying                  // it is being sent a snapshot
+	Current
+	Foreign // it belongs to another store
+	Halted
+)
+
+func (p Phase) String() string {
+	if names := []string{"unreachable", "waiting", "recovering", "copying", "current", "foreign", "halted"}; int(p) < len(names) {
+		return names[p]
+	}
+	return "unknown"
+}
+
+// Member is what a replica knows of one of the three.
+type Member struct {
+	Phase   Phase
+	Applied uint64
+	Free    int64 // the largest int64 until it is known
+	Awaited bool  // this replica waits for its greeting
+}
+
+// Status is a replica's knowledge of its group.
+type Status struct {
+	Members  [3]Member // by ID, from 1
+	Commit   uint64    // the last entry that any is known to have committed
+	LogBytes int
+	Stuck    bool // the state does not answer
+	// Failure is why it has halted, or else why it cannot erase or send a snapshot.
+	Failure error
+}
+
+func (r *Replica) phase() Phase {
+	switch {
+	case r.halted != nil || r.stopping:
+		return Halted
+	case r.node == nil:
+		return Waiting
+	case r.incoming != nil:
+		return Copying
+	case !r.recovered():
+		return Recovering
+	}
+	return Current
+}
+
+// Status returns what the replica knows now.
+func (r *Replica) Status() Status {
+	s := Status{Commit: r.log.Commit, LogBytes: r.log.bytes(), Stuck: r.stuck(), Failure: r.state.failure}
+	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
+	for _, p := range r.peers {
+		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}
+		if p.foreign {
+			m.Phase = Foreign
+		} else if r.silent(p) || r.halted != nil {
+			m.Phase = Unreachable
+		}
+		if p.outgoing != nil && p.outgoing.failure != nil {
+			s.Failure = p.outgoing.failure
+		}
+		s.Members[p.id-1], s.Commit = m, max(s.Commit, p.report.Commit)
+	}
+	if r.halted != nil {
+		s.Failure = r.halted
+	}
+	return s
+}

@@ -1,0 +1,103 @@
+package core
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
+)
+
+// MaxCommit is the most bytes that one transaction may write, and MaxWrites the most keys.
+const MaxCommit, MaxWrites = 32 << 20, 1 << 20
+
+// An entry is empty if it begins a term. Otherwise its first byte is one of these.
+const (
+	entryWrites = 1
+	entryErase  = 2 // asks each replica to take all that has been deleted out of its files
+)
+
+var errWrites = errors.New("malformed writes")
+
+func isTableKey(key []byte) bool { return len(key) > 0 && key[0] >= 1 && key[0] <= 254 }
+
+// Encode returns the entry of a transaction.
+func Encode(writes []kv.Pair) ([]byte, error) {
+	for _, pair := range writes {
+		if !isTableKey(pair.Key) {
+			return nil, errors.New("a key is in no table")
+		}
+	}
+	size := sizeOf(writes...)
+	if size > MaxCommit || len(writes) > MaxWrites {
+		return nil, fmt.Errorf("a transaction writes %d keys in %d bytes, and the most is %d in %d", len(writes), size, MaxWrites, MaxCommit)
+	}
+	return appendWrites(append(make([]byte, 0, 1+size), entryWrites), writes), nil
+}
+
+// sizeOf is at least the size of the writes' encoding.
+func sizeOf(writes ...kv.Pair) (size int) {
+	for _, pair := range writes {
+		size += 8 + len(pair.Key) + len(pair.Value)
+	}
+	return size
+}
+
+// appendWrites gives each key's length, one more than its value's or 0 for a deletion, the key and the value.
+func appendWrites(b []byte, writes []kv.Pair) []byte {
+	for _, pair := range writes {
+		valueSize := 0
+		if pair.Value != nil {
+			valueSize = 1 + len(pair.Value)
+		}
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(len(pair.Key))), uint64(valueSize))
+		b = append(append(b, pair.Key...), pair.Value...)
+	}
+	return b
+}
+
+// parseWrites returns pairs that share b's memory.
+func parseWrites(b []byte) (writes []kv.Pair, _ error) {
+	for len(b) > 0 {
+		keySize, n := binary.Uvarint(b)
+		valueSize, m := binary.Uvarint(b[max(n, 0):])
+		if n <= 0 || m <= 0 || len(writes) == MaxWrites {
+			return nil, errWrites
+		}
+		if b = b[n+m:]; keySize > uint64(len(b)) || valueSize > uint64(len(b))-keySize+1 || !isTableKey(b[:keySize]) {
+			return nil, errWrites
+		}
+		pair := kv.Pair{Key: b[:keySize:keySize]}
+		if b = b[keySize:]; valueSize > 0 {
+			pair.Value, b = b[:valueSize-1:valueSize-1], b[valueSize-1:]
+		}
+		writes = append(writes, pair)
+	}
+	return writes, nil
+}
+
+// Mark says how far a state has come. It is written with every change, under a key that is in no table.
+type Mark struct {
+	raftlog.Position
+	// Deleted is the index of the last entry that deleted, and Erase that of the last that asked for erasing.
+	Deleted, Erase uint64
+}
+
+var markKey = []byte{0}
+
+// Write returns the write that saves a mark.
+func (m Mark) Write() kv.Pair {
+	value, _ := binary.Append(nil, binary.BigEndian, &m) // its size is fixed
+	return kv.Pair{Key: markKey, Value: value}
+}
+
+// ReadMark returns the zero mark if a state has none.
+func ReadMark(state State) (m Mark, _ error) {
+	values, err := state.Get(context.Background(), markKey)
+	if err == nil && values[0] != nil {
+		_, err = binary.Decode(values[0], binary.BigEndian, &m)
+	}
+	return m, err
+}

@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/internal/base/kv"
+)
+
+var errStopped = fmt.Errorf("%w: this machine's replicas have stopped", kv.ErrUnavailable)
+
+// NotLeaderError is the kv.ErrUnavailable of a replica that does not lead, or ceased to during the call.
+type NotLeaderError struct {
+	// Leader is the place of the machine that does, or -1 if none is known.
+	Leader int
+}
+
+func (*NotLeaderError) Error() string {
+	return kv.ErrUnavailable.Error() + ": " + core.ErrDeposed.Error()
+}
+func (*NotLeaderError) Unwrap() error { return kv.ErrUnavailable }
+
+// DB returns the group's database. It serves while this machine leads, and may be kept while another does.
+// Every read outside a transaction costs a round trip to a peer, which reads at the same time share.
+// Closing it leaves the replica running.
+func (g *Group) DB() kv.DB { return database{g} }
+
+type database struct{ group *Group }
+
+// Shared is false: one process at a time leads.
+func (database) Shared() bool { return false }
+
+func (database) Listen(context.Context, func([]byte)) {}
+
+func (database) Close() error { return nil }
+
+// tenure is a time in which this machine leads. Nothing but its own commits changes the state until it ends.
+type tenure struct {
+	group *Group
+	view  *view
+	state *state
+}
+
+func (g *Group) tenure() (tenure, error) {
+	v := g.view.Load()
+	if v.State == nil {
+		return tenure{}, g.notLeader()
+	}
+	return tenure{g, v, v.State.(*state)}, nil
+}
+
+func (g *Group) notLeader() error {
+	leader, _ := g.Leader()
+	return &NotLeaderError{leader}
+}
+
+// ask makes a request of the core, and waits for its answer. ended, if set, hears that even if ctx ends first.
+func (t tenure) ask(ctx context.Context, request func(r *core.Replica, term uint64, done func(error)), ended func(error)) error {
+	g, answer := t.group, make(chan error, 1)
+	g.events.add(func() {
+		request(g.replica, t.view.Term, func(err error) {
+			if ended != nil {
+				ended(err)
+			}
+			answer <- err
+		})
+	})
+	select {
+	case err := <-answer:
+		if err == core.ErrDeposed { //nolint:errorlint // the core does not wrap it
+			return g.notLeader()
+		}
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", kv.ErrUnavailable, context.Cause(ctx))
+	case <-g.stopped:
+		return errStopped
+	}
+}
+
+// Get and Scan are a transaction's. They fail rather than show it a state that has changed since it began.
+func (t tenure) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
+	values, err := t.state.GetCached(ctx, keys...)
+	if t.group.view.Load() != t.view {
+		return nil, t.group.notLeader()
+	}
+	return values, err
+}
+
+func (t tenure) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
+	pairs, err := t.state.Scan(ctx, from, to, limit)
+	if t.group.view.Load() != t.view {
+		return nil, t.group.notLeader()
+	}
+	return pairs, err
+}
+
+// readLatest returns what it has read, or its failure, only once a peer has confirmed that this machine still led.
+func readLatest[T any](ctx context.Context, g *Group, read func(*state) (T, error)) (none T, _ error) {
+	t, err := g.tenure()
+	if err != nil {
+		return none, err
+	}
+	result, err := read(t.state)
+	if stale := t.ask(ctx, (*core.Replica).Confirm, nil); stale != nil {
+		return none, stale
+	}
+	return result, err
+}
+
+func (d database) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
+	return readLatest(ctx, d.group, func(s *state) ([][]byte, error) { return s.Get(ctx, keys...) })
+}
+
+func (d database) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
+	return readLatest(ctx, d.group, func(s *state) ([]kv.Pair, error) { return s.Scan(ctx, from, to, limit) })
+}
+
+// Update reports an interruption, and a new instance, in each new term: another machine may have led meanwhile.
+// After one that was given up, the next waits until that has been committed or its term is over.
+func (d database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+	g := d.group
+	select {
+	case g.turn <- struct{}{}:
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", kv.ErrUnavailable, context.Cause(ctx))
+	case <-g.stopped:
+		return errStopped
+	}
+	t, err := g.tenure()
+	if err != nil {
+		<-g.turn
+		return err
+	}
+	entry, refusal := t.prepare(ctx, expect, change)
+	request := (*core.Replica).Confirm // a refusal too rests on what was read
+	if entry != nil {
+		request = func(r *core.Replica, term uint64, done func(error)) { r.Commit(term, entry, done) }
+	}
+	if err := t.ask(ctx, request, func(err error) {
+		if err == nil && refusal == nil {
+			g.lastTerm = t.view.Term
+		}
+		<-g.turn
+	}); err != nil {
+		return err
+	}
+	return refusal
+}
+
+// prepare runs a transaction, and returns its entry if it writes.
+func (t tenure) prepare(ctx context.Context, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) ([]byte, error) {
+	expected, err := t.Get(ctx, expect...)
+	if err != nil {
+		return nil, err
+	}
+	term := t.view.Term
+	changes, err := change(kv.Tx{Reader: t, Expected: expected, Interrupted: term != t.group.lastTerm, Instance: strconv.FormatUint(term, 10)})
+	if err != nil || len(changes.Writes) == 0 {
+		return nil, err
+	}
+	return core.Encode(changes.Writes)
+}
+
+// Free returns what both this disk and the roomier of its running peers' can take.
+func (d database) Free() (int64, error) {
+	t, err := d.group.tenure()
+	if err != nil {
+		return 0, err
+	}
+	own, err := t.state.Free()
+	if d.group.view.Load() != t.view {
+		return 0, d.group.notLeader()
+	}
+	peers, known := int64(0), false
+	for i, m := range d.group.status.Load().Members {
+		if core.ID(i+1) != d.group.id && m.Phase == core.Current && (!known || m.Free > peers) {
+			peers, known = m.Free, true
+		}
+	}
+	if known {
+		own = min(own, peers)
+	}
+	return own, err
+}
+
+// Reclaim has every running replica erase what was deleted, and returns once this one's tables are clean. Each
+// log is cut at the same time, unless a peer that runs still needs it, for which it waits up to three seconds.
+func (d database) Reclaim(ctx context.Context) error {
+	t, err := d.group.tenure()
+	if err != nil {
+		return err
+	}
+	return t.ask(ctx, (*core.Replica).Reclaim, nil)
+}

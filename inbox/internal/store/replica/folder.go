@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/inbox/internal/store/replica/raftlog"
+)
+
+// A replica's folder has a lock, and embedded.ReplicaFolder. That holds the log, the state that the log
+// names, and while a snapshot arrives the next state.
+const statePrefix = "state-"
+
+// ErrUnconverted means that a folder holds a lone store, whose data the peers would never get.
+var ErrUnconverted = errors.New("it holds a lone store, which must be converted before it has peers")
+
+// folder is a replica's open files.
+type folder struct {
+	files   vfs.FS
+	dir     string // the inner one
+	memory  int64
+	logRoom int64
+	logger  *slog.Logger
+	lock    io.Closer
+	log     *raftlog.File
+	token   *tokenFile
+
+	erasing   context.Context
+	interrupt context.CancelFunc // ends all reclaiming
+
+	mu     sync.Mutex
+	states map[*state]bool
+}
+
+// lockFolder takes the lock that a lone store takes.
+func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
+	if err := files.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := pebble.LockDirectory(dir, files)
+	if err != nil {
+		return nil, fmt.Errorf("is another inbox using it? %w", err)
+	}
+	return lock, nil
+}
+
+// openFolder also returns what the core needs of it.
+func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, core.Config, error) {
+	outer, found := c.Groups[group].Dir, core.Config{ID: id, Limits: c.limits}
+	lock, err := lockFolder(c.Files, outer)
+	if err != nil {
+		return nil, found, err
+	}
+	f := &folder{files: c.Files, dir: c.Files.PathJoin(outer, embedded.ReplicaFolder), memory: c.Memory, logger: logger, lock: lock, states: map[*state]bool{}}
+	f.log, f.logRoom = raftlog.New(f.files, f.dir), int64(c.limits.MaxLog())
+	f.erasing, f.interrupt = context.WithCancel(context.Background())
+	found.Log = f.log
+	if found.Saved, err = f.readLog(outer, group); err == nil {
+		f.token, found.Token, err = openToken(c.TokenDir, group, id)
+	}
+	if err == nil {
+		found.State, err = f.openState(found.Saved.Generation)
+	}
+	if err == nil {
+		err = f.removeStatesBut(found.Saved.Generation)
+	}
+	if err != nil {
+		return nil, found, errors.Join(err, f.close())
+	}
+	return f, found, nil
+}
+
+// readLog begins one in an empty folder. That comes before any state, so a state without a log has lost it.
+func (f *folder) readLog(outer string, group int) (none raftlog.Record, _ error) {
+	if lone, err := embedded.FilesIn(f.files, outer); err != nil {
+		return none, err
+	} else if len(lone) > 0 {
+		return none, ErrUnconverted
+	} else if err := makeFolder(f.files, f.dir); err != nil {
+		return none, err
+	}
+	saved, err := raftlog.Read(f.files, f.dir)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return saved, err
+	}
+	if states, err := f.stateNames(); err != nil {
+		return none, err
+	} else if len(states) > 0 {
+		return none, fmt.Errorf("%w: it is missing, unless a conversion was interrupted and must be run again", raftlog.ErrDamaged)
+	}
+	saved.Head = raftlog.Head{Origin: uint64(group), Generation: 1}
+	return saved, f.log.Replace(saved)
+}
+
+// makeFolder also syncs its name, and its parent's.
+func makeFolder(files vfs.FS, dir string) error {
+	if err := files.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	parent := files.PathDir(dir)
+	return errors.Join(raftlog.SyncFolder(files, parent), raftlog.SyncFolder(files, files.PathDir(parent)))
+}
+
+func stateName(generation uint64) string { return fmt.Sprint(statePrefix, generation) }
+
+func (f *folder) stateNames() ([]string, error) {
+	names, err := f.files.List(f.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, statePrefix) }), err
+}
+
+// removeStatesBut removes snapshots that were unfinished, and states that one had replaced.
+func (f *folder) removeStatesBut(generation uint64) error {
+	names, err := f.stateNames()
+	for _, name := range names {
+		if name != stateName(generation) {
+			err = errors.Join(err, f.files.RemoveAll(f.files.PathJoin(f.dir, name)))
+		}
+	}
+	return err
+}
+
+// openState makes the state if there is none.
+func (f *folder) openState(generation uint64) (core.State, error) {
+	s := &state{folder: f, dir: f.files.PathJoin(f.dir, stateName(generation))}
+	err := makeFolder(f.files, s.dir)
+	if err == nil {
+		s.Unsynced, err = embedded.OpenUnsynced(f.files, s.dir, f.memory, f.logger)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.erasing, s.interrupt = context.WithCancel(f.erasing)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.states[s] = true
+	return s, nil
+}
+
+// close must follow the end of every job.
+func (f *folder) close() (err error) {
+	f.interrupt()
+	for s := range f.states {
+		err = errors.Join(err, s.Close())
+	}
+	return errors.Join(err, f.log.Close(), f.token.close(), f.lock.Close())
+}
+
+// state is a core.State.
+type state struct {
+	*embedded.Unsynced
+	folder    *folder
+	dir       string
+	erasing   context.Context
+	interrupt context.CancelFunc
+}
+
+func (s *state) Reclaim() error { return s.Unsynced.Reclaim(s.erasing) }
+
+// Free leaves room for the log at its longest.
+func (s *state) Free() (int64, error) {
+	free, err := s.Unsynced.Free()
+	return free - s.folder.logRoom, err
+}
+
+func (s *state) Remove() error {
+	s.interrupt()
+	s.folder.mu.Lock()
+	delete(s.folder.states, s)
+	s.folder.mu.Unlock()
+	_ = s.Close() // nothing in it matters any more
+	return errors.Join(s.folder.files.RemoveAll(s.dir), raftlog.SyncFolder(s.folder.files, s.folder.dir))
+}

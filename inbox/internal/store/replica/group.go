@@ -1,0 +1,264 @@
+package replica
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/inbox/internal/store/replica/raftlog"
+)
+
+const (
+	// unreadBytes is what a peer's frames may hold while the replica is busy. Later ones are lost, and sent again.
+	unreadBytes   = 32 << 20
+	frameOverhead = 128
+	// fullPause is how often a replica that has halted on a full disk tries to start again.
+	fullPause = 2 * time.Second
+	// lastErasing bounds how long closing waits for deleted data to leave the files.
+	lastErasing = time.Minute
+)
+
+// Group is this machine's replica of one group. It is safe for concurrent use.
+type Group struct {
+	host *Host
+	Placement
+	number int
+	id     core.ID
+	logger *slog.Logger
+
+	events *queue[func()]
+	jobs   *queue[core.Job]
+	unread [3]atomic.Int64 // by ID
+	view   atomic.Pointer[view]
+	status atomic.Pointer[sighting]
+
+	turn     chan struct{} // holds a token from the start of a transaction until its fate is known
+	lastTerm uint64        // of the last transaction that succeeded; the token guards it
+
+	stop, stopped chan struct{}
+	stopFailure   error
+
+	// The rest belongs to the goroutine of run.
+	replica *core.Replica
+	folder  *folder // nil while it cannot be opened again
+	working int     // jobs whose end it has not seen
+	triedAt time.Time
+	failure error // of the last try to start again
+	said    bool  // that it has halted
+}
+
+// view is a core.View until changed is closed.
+type view struct {
+	core.View
+	changed chan struct{}
+}
+
+func startGroup(h *Host, number int) (*Group, error) {
+	g := &Group{
+		host: h, Placement: h.config.Groups[number], number: number, logger: h.config.Logger.With("group", number),
+		events: newQueue[func()](), jobs: newQueue[core.Job](), turn: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	g.id = g.idOf(h.config.Self)
+	g.view.Store(&view{changed: make(chan struct{})})
+	if err := g.open(); err != nil {
+		return nil, fmt.Errorf("group %d: %w", number, err)
+	}
+	g.publish()
+	go g.run()
+	return g, nil
+}
+
+func (g *Group) idOf(machine int) core.ID { return core.ID(slices.Index(g.Machines[:], machine) + 1) }
+
+func (g *Group) open() error {
+	f, found, err := openFolder(g.host.config, g.number, g.id, g.logger)
+	if err != nil {
+		return explain(g.Dir, err)
+	}
+	var seed [32]byte
+	crand.Read(seed[:])
+	found.Rand, found.World = rand.New(rand.NewChaCha8(seed)), world{g, f}
+	replica, err := core.New(found)
+	if err != nil {
+		return errors.Join(explain(g.Dir, err), f.close())
+	}
+	g.replica, g.folder, g.said = replica, f, false
+	return nil
+}
+
+func (g *Group) receive(from core.ID, frame []byte) {
+	unread, cost := &g.unread[from-1], int64(frameOverhead+len(frame))
+	if unread.Load() >= unreadBytes {
+		return
+	}
+	unread.Add(cost)
+	g.events.add(func() {
+		unread.Add(-cost)
+		g.replica.Receive(from, frame)
+	})
+}
+
+// run owns the core. All that arrives during one sync shares the next.
+func (g *Group) run() {
+	defer close(g.stopped)
+	var worker sync.WaitGroup
+	worker.Go(g.work)
+	defer worker.Wait()
+	defer close(g.jobs.filled)
+	ticks := time.NewTicker(core.Tick)
+	defer ticks.Stop()
+	for {
+		select {
+		case <-g.events.filled:
+			g.handleEvents()
+		case <-ticks.C:
+			g.handleEvents() // a heartbeat that waits is not a silence
+			g.replica.Tick()
+			g.replica.Flush()
+			g.tendHalted()
+			g.publish()
+		case <-g.stop:
+			g.stopFailure = g.finish()
+			return
+		}
+	}
+}
+
+func (g *Group) handleEvents() {
+	for _, event := range g.events.take() {
+		event()
+	}
+	g.replica.Flush()
+}
+
+func (g *Group) work() {
+	for range g.jobs.filled {
+		for _, job := range g.jobs.take() {
+			g.do(job)
+		}
+	}
+}
+
+func (g *Group) do(job core.Job) {
+	then := job()
+	g.events.add(func() {
+		g.working--
+		then()
+	})
+}
+
+// tendHalted starts again after a full disk. After any other failure, what the system says of the disk cannot be trusted.
+func (g *Group) tendHalted() {
+	cause := g.replica.Halted()
+	if cause == nil {
+		return
+	} else if !g.said {
+		g.said, g.triedAt = true, time.Now()
+		g.logger.Error("this replica has halted", "error", cause)
+		g.folder.interrupt()
+	}
+	if !embedded.IsFull(cause) || g.working > 0 || time.Since(g.triedAt) < fullPause {
+		return
+	}
+	_ = g.closeFolder() // opening checks what is there
+	if g.failure, g.triedAt = g.open(), time.Now(); g.failure == nil {
+		g.logger.Info("this replica has started again")
+	}
+}
+
+func (g *Group) closeFolder() error {
+	f := g.folder
+	if g.folder = nil; f == nil {
+		return nil
+	}
+	return f.close()
+}
+
+// finish lets the replica do its last erasing, and closes its files.
+func (g *Group) finish() error {
+	if g.folder != nil {
+		defer time.AfterFunc(lastErasing, g.folder.interrupt).Stop()
+	}
+	g.replica.Stop()
+	for g.replica.Flush(); g.working > 0; g.handleEvents() {
+		<-g.events.filled
+	}
+	g.publish()
+	if err := g.replica.Unerased(); err != nil {
+		return errors.Join(fmt.Errorf("what was deleted may stay in group %d's files until it runs again: %w", g.number, err), g.closeFolder())
+	}
+	return g.closeFolder()
+}
+
+// Leader returns the place of the machine that leads, or -1 if this replica knows of none, and a channel
+// that is closed when that may have changed. It names this machine only once that can serve.
+func (g *Group) Leader() (machine int, changed <-chan struct{}) {
+	v := g.view.Load()
+	return g.machineOf(v.Leader), v.changed
+}
+
+func (g *Group) machineOf(id core.ID) int {
+	if id == 0 {
+		return -1
+	}
+	return g.Machines[id-1]
+}
+
+// AwaitLead returns nil once this machine leads.
+func (g *Group) AwaitLead(ctx context.Context) error {
+	for v := g.view.Load(); v.State == nil; v = g.view.Load() {
+		select {
+		case <-v.changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-g.stopped:
+			return errStopped
+		}
+	}
+	return nil
+}
+
+// world is a core.World.
+type world struct {
+	*Group
+	opened *folder
+}
+
+func (w world) Send(to core.ID, class core.Class, frame []byte) {
+	w.host.mesh.Send(w.machineOf(to), channelOf(w.number, class), frame)
+}
+
+func (w world) InOrder(job core.Job) {
+	w.working++
+	w.jobs.add(job)
+}
+
+func (w world) Aside(job core.Job) {
+	w.working++
+	go w.do(job)
+}
+
+func (w world) SaveToken(token raftlog.Token) error { return w.opened.token.save(token) }
+
+func (w world) NewState(generation uint64) (core.State, error) {
+	return w.opened.openState(generation)
+}
+
+func (w world) Show(next core.View) {
+	last := w.view.Swap(&view{next, make(chan struct{})})
+	close(last.changed)
+	if next.State != nil {
+		w.logger.Info("this replica leads", "term", next.Term)
+	} else if last.State != nil {
+		w.logger.Info("this replica no longer leads")
+	}
+}

@@ -1,0 +1,147 @@
+// Package replica gives a kv.DB that outlives any one machine. Each group is three replicas of one embedded
+// store, on any three of a fixed list of machines, and only its leader serves. A Host runs all that one machine holds.
+//
+// The decisions are in package core, the log in raftlog, and the links in mesh.
+package replica
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/inbox/internal/store/replica/mesh"
+	"lanternpost/internal/base/keys"
+)
+
+// MaxGroups is the most groups on a list of machines.
+const MaxGroups = 1024
+
+// Machine is one of the list. Its address and key may change, as when it is replaced, but not its place.
+type Machine = mesh.Machine
+
+// Placement says where a group is.
+type Placement struct {
+	// Machines are places in the list, and the same in the same order everywhere. The first usually leads at the start.
+	Machines [3]int
+	// Dir is the replica's folder, if this machine has one. It is empty for a new group, or for one that the peers are to fill.
+	Dir string
+}
+
+// Config is one machine's.
+type Config struct {
+	Machines []Machine
+	Groups   []Placement
+	Self     int // this machine's place in the list
+	Identity *keys.Identity
+	Listener net.Listener // for the other machines; the host closes it
+	Files    vfs.FS       // vfs.Default for the real disk
+	Memory   int64        // for each state, as in embedded.Open
+	Logger   *slog.Logger
+	// TokenDir lets a process that restarts carry on while a peer is down, unless its machine has rebooted. It must
+	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.
+	TokenDir string
+
+	limits core.Limits // smaller in tests
+}
+
+// Host is safe for concurrent use.
+type Host struct {
+	config Config
+	mesh   *mesh.Mesh
+	groups []*Group // nil for those that are elsewhere
+	close  func() error
+}
+
+// Start opens this machine's replicas, and returns without waiting for any peer.
+func Start(c Config) (*Host, error) {
+	if c.limits == (core.Limits{}) {
+		c.limits = core.DefaultLimits
+	}
+	h := &Host{config: c, groups: make([]*Group, len(c.Groups))}
+	terms, err := c.terms()
+	if err == nil {
+		h.mesh, err = mesh.New(mesh.Config{
+			Machines: c.Machines, Self: c.Self, Identity: c.Identity, Listener: c.Listener, Terms: terms, Needs: h.shares, Receive: h.receive,
+		})
+	}
+	for i := 0; i < len(c.Groups) && err == nil; i++ {
+		if slices.Contains(c.Groups[i].Machines[:], c.Self) {
+			h.groups[i], err = startGroup(h, i)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, h.stopGroups(), c.Listener.Close())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	meshEnded := make(chan error, 1)
+	go func() { meshEnded <- h.mesh.Run(ctx) }()
+	h.close = sync.OnceValue(func() error {
+		cancel()
+		return errors.Join(<-meshEnded, h.stopGroups())
+	})
+	return h, nil
+}
+
+// terms checks the placements, and returns a digest of what all machines must agree on.
+func (c Config) terms() (digest [32]byte, _ error) {
+	if len(c.Groups) > MaxGroups {
+		return digest, fmt.Errorf("there are %d groups, and the most is %d", len(c.Groups), MaxGroups)
+	}
+	text := fmt.Append(nil, len(c.Machines))
+	for i, group := range c.Groups {
+		places := slices.Compact(slices.Sorted(slices.Values(group.Machines[:])))
+		if len(places) != 3 || places[0] < 0 || places[2] >= len(c.Machines) {
+			return digest, fmt.Errorf("group %d must be on three different machines of the list", i)
+		} else if group.Dir == "" && slices.Contains(places, c.Self) {
+			return digest, fmt.Errorf("group %d has no folder", i)
+		}
+		text = fmt.Append(text, group.Machines)
+	}
+	return sha256.Sum256(text), nil
+}
+
+func (h *Host) shares(machine int) bool {
+	return slices.ContainsFunc(h.groups, func(g *Group) bool { return g != nil && g.idOf(machine) != 0 })
+}
+
+func channelOf(group int, class core.Class) mesh.Channel {
+	return mesh.Channel{Number: uint16(group*core.Classes + int(class)), Bulk: class == core.Bulk}
+}
+
+// receive skips a channel that it does not know, which leaves the rest for other uses.
+func (h *Host) receive(from int, channel mesh.Channel, frame []byte) {
+	if g := h.Group(int(channel.Number) / core.Classes); g != nil && g.idOf(from) != 0 {
+		g.receive(g.idOf(from), frame)
+	}
+}
+
+// Group returns this machine's replica of a group, or nil if it has none.
+func (h *Host) Group(number int) *Group {
+	if number < 0 || number >= len(h.groups) {
+		return nil
+	}
+	return h.groups[number]
+}
+
+// Close stops every replica, once it has erased what it was asked to or has tried for a minute.
+func (h *Host) Close() error { return h.close() }
+
+func (h *Host) stopGroups() (err error) {
+	running := slices.DeleteFunc(slices.Clone(h.groups), func(g *Group) bool { return g == nil })
+	for _, g := range running {
+		close(g.stop)
+	}
+	for _, g := range running {
+		<-g.stopped
+		err = errors.Join(err, g.stopFailure)
+	}
+	return err
+}

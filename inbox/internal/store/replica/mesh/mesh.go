@@ -1,0 +1,232 @@
+// Package mesh carries messages among a fixed list of machines, over one mutual-TLS connection for each
+// pair, which the earlier in the list dials. Messages of one channel arrive in order, or not at all:
+// a machine that is out of reach or too slow loses them, and no sender ever waits.
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost/internal/base/accept"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/message"
+)
+
+const (
+	// MaxMessage is the most bytes in a message.
+	MaxMessage = 40 << 20
+	// MaxMachines is the longest list.
+	MaxMachines = 256
+
+	protocol      = "lanternpost-replicas/1"
+	openTimeout   = 2 * time.Second
+	redialPause   = 100 * time.Millisecond
+	strangerSeats = 256
+)
+
+// Why there is no link to a machine, other than the network's own errors.
+var (
+	ErrNoCall   = errors.New("it has not connected")
+	ErrWrongKey = errors.New("it does not hold the key that is listed for it")
+	ErrDiffers  = errors.New("its list of machines or of groups is not the same")
+)
+
+// Machine is one of the list. Several may have the same key.
+type Machine struct {
+	Address string
+	Key     keys.ID
+}
+
+// Channel is a line of messages. None holds up another, and those for Bulk give way to the rest.
+type Channel struct {
+	Number uint16
+	Bulk   bool
+}
+
+// Config is one machine's part in a mesh.
+type Config struct {
+	Machines []Machine
+	Self     int
+	Identity *keys.Identity
+	Listener net.Listener
+	// Terms must be the same on two machines for them to talk.
+	Terms [32]byte
+	// Needs reports whether this machine has anything to do with another.
+	Needs func(machine int) bool
+	// Receive is given each message to keep, and must not block.
+	Receive func(from int, channel Channel, message []byte)
+}
+
+// hello is the first that each end sends.
+type hello struct {
+	From, To uint16
+	Terms    [32]byte
+}
+
+// Mesh is safe for concurrent use.
+type Mesh struct {
+	Config
+	tls   *tls.Config
+	peers []peer
+}
+
+type peer struct {
+	mu      sync.Mutex
+	link    *link
+	trouble error
+}
+
+// New checks a configuration.
+func New(c Config) (*Mesh, error) {
+	if len(c.Machines) > MaxMachines || c.Self < 0 || c.Self >= len(c.Machines) {
+		return nil, fmt.Errorf("a machine must be in its own list, of at most %d", MaxMachines)
+	} else if c.Machines[c.Self].Key != c.Identity.ID() {
+		return nil, errors.New("this machine's key is not the one that is listed for it")
+	}
+	config, err := message.ServerTLS(c.Identity)
+	if err != nil {
+		return nil, err
+	}
+	// The listed keys stand in for a certificate chain.
+	config.NextProtos, config.ClientAuth, config.InsecureSkipVerify = []string{protocol}, tls.RequireAnyClientCert, true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		key := keyOf(state)
+		if state.NegotiatedProtocol != protocol || !slices.ContainsFunc(c.Machines, func(m Machine) bool { return m.Key == key }) {
+			return ErrWrongKey
+		}
+		return nil
+	}
+	m := &Mesh{Config: c, tls: config, peers: make([]peer, len(c.Machines))}
+	for i := range m.peers {
+		m.peers[i].trouble = ErrNoCall
+	}
+	return m, nil
+}
+
+func keyOf(state tls.ConnectionState) keys.ID { return message.KeyOf(state.PeerCertificates[0]) }
+
+// Run keeps the links up until ctx ends, and then closes the listener.
+func (m *Mesh) Run(ctx context.Context) error {
+	var dialers sync.WaitGroup
+	defer dialers.Wait()
+	for to := m.Self + 1; to < len(m.Machines); to++ {
+		if m.Needs(to) {
+			dialers.Go(func() { m.keepDialing(ctx, to) })
+		}
+	}
+	seats := accept.Seats{Max: 2*len(m.Machines) + strangerSeats, OnFull: func() {}}
+	return seats.Serve(ctx, m.Listener, m.answer)
+}
+
+func (m *Mesh) keepDialing(ctx context.Context, to int) {
+	for {
+		if err := m.dial(ctx, to); err != nil {
+			m.peers[to].fail(nil, err)
+		}
+		select {
+		case <-time.After(redialPause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Mesh) dial(ctx context.Context, to int) error {
+	raw, err := (&net.Dialer{Timeout: openTimeout}).DialContext(ctx, "tcp", m.Machines[to].Address)
+	if err != nil {
+		return err
+	}
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+	_ = raw.SetDeadline(time.Now().Add(openTimeout))
+	conn := tls.Client(raw, m.tls)
+	var theirs hello
+	if err := m.sayHello(conn, to); err != nil {
+		return err
+	} else if err := binary.Read(conn, binary.BigEndian, &theirs); err != nil {
+		return err
+	} else if err := m.check(to, theirs, conn.ConnectionState()); err != nil {
+		return err
+	}
+	m.carry(to, raw, conn)
+	return nil
+}
+
+func (m *Mesh) answer(raw net.Conn) {
+	_ = raw.SetDeadline(time.Now().Add(openTimeout))
+	conn := accept.TLS(raw, m.tls)
+	var theirs hello
+	if binary.Read(conn, binary.BigEndian, &theirs) != nil {
+		return
+	}
+	from := int(theirs.From)
+	if m.sayHello(conn, from) != nil || from >= m.Self {
+		return
+	} else if err := m.check(from, theirs, conn.ConnectionState()); err != nil {
+		m.peers[from].fail(nil, err)
+		return
+	}
+	m.carry(from, raw, conn)
+}
+
+func (m *Mesh) sayHello(conn net.Conn, to int) error {
+	return binary.Write(conn, binary.BigEndian, hello{uint16(m.Self), uint16(to), m.Terms})
+}
+
+func (m *Mesh) check(machine int, theirs hello, state tls.ConnectionState) error {
+	if keyOf(state) != m.Machines[machine].Key {
+		return ErrWrongKey
+	} else if theirs != (hello{uint16(machine), uint16(m.Self), m.Terms}) {
+		return ErrDiffers
+	}
+	return nil
+}
+
+// carry makes a connection the link to a machine, in the place of any other, until it fails.
+func (m *Mesh) carry(machine int, raw, secured net.Conn) {
+	_ = raw.SetDeadline(time.Time{})
+	keepUnsentShort(raw)
+	l, p := newLink(raw, secured), &m.peers[machine]
+	p.mu.Lock()
+	if p.link != nil {
+		_ = p.link.raw.Close()
+	}
+	p.link, p.trouble = l, nil
+	p.mu.Unlock()
+	p.fail(l, l.run(func(channel Channel, message []byte) { m.Receive(machine, channel, message) }))
+}
+
+// fail notes why a link ended, or with nil why none was made, unless there is a newer one.
+func (p *peer) fail(l *link, cause error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link == l {
+		p.link, p.trouble = nil, cause
+	}
+}
+
+// Send queues a message of 1 to MaxMessage bytes, which must not be changed afterwards.
+func (m *Mesh) Send(to int, channel Channel, message []byte) {
+	p := &m.peers[to]
+	p.mu.Lock()
+	l := p.link
+	p.mu.Unlock()
+	if l != nil {
+		l.outbox.add(channel, message)
+	}
+}
+
+// Trouble returns why there is no link to a machine, or nil if there is one.
+func (m *Mesh) Trouble(machine int) error {
+	p := &m.peers[machine]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.trouble
+}

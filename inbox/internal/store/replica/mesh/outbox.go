@@ -1,0 +1,88 @@
+package mesh
+
+import (
+	"sync"
+
+	"lanternpost/internal/base/deque"
+)
+
+const (
+	// A channel takes no message while it holds channelBytes. A link takes none beyond linkBytes, but one
+	// that fits a chunk always has room in a channel that holds less than that.
+	channelBytes = 16 << 20
+	linkBytes    = 256 << 20
+	overhead     = 64
+	// bulkShare gives bulk one chunk in so many, when there is always something else to send.
+	bulkShare = 8
+)
+
+// outbox gives channels a chunk each in turn.
+type outbox struct {
+	filled chan struct{}
+
+	mu         sync.Mutex
+	lines      map[Channel]*line
+	chat, bulk deque.Deque[*line] // those that have messages
+	bytes      int
+	turns      int
+}
+
+type line struct {
+	channel     Channel
+	messages    deque.Deque[[]byte]
+	sent, bytes int // of the first message, and of all
+}
+
+func newOutbox() *outbox { return &outbox{filled: make(chan struct{}, 1), lines: map[Channel]*line{}} }
+
+func (o *outbox) turnsOf(l *line) *deque.Deque[*line] {
+	if l.channel.Bulk {
+		return &o.bulk
+	}
+	return &o.chat
+}
+
+func (o *outbox) add(channel Channel, message []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	l, cost := o.lines[channel], overhead+len(message)
+	if l == nil {
+		l = &line{channel: channel}
+		o.lines[channel] = l
+	}
+	if len(message) == 0 || len(message) > MaxMessage || l.bytes >= channelBytes || o.bytes+cost > linkBytes && l.bytes+cost > chunkBytes {
+		return
+	}
+	if l.messages.Len() == 0 {
+		o.turnsOf(l).Push(l)
+	}
+	l.messages.Push(message)
+	l.bytes, o.bytes = l.bytes+cost, o.bytes+cost
+	select {
+	case o.filled <- struct{}{}:
+	default:
+	}
+}
+
+// fill appends chunks while b has room for one more.
+func (o *outbox) fill(b []byte) []byte {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for cap(b)-len(b) >= headerBytes+chunkBytes && o.chat.Len()+o.bulk.Len() > 0 {
+		next := &o.chat
+		if o.turns++; o.chat.Len() == 0 || o.bulk.Len() > 0 && o.turns%bulkShare == 0 {
+			next = &o.bulk
+		}
+		l := next.Pop()
+		rest := (*l.messages.At(0))[l.sent:]
+		b = append(appendHeader(b, l.channel, len(rest)), rest[:min(len(rest), chunkBytes)]...)
+		if l.sent += chunkBytes; len(rest) <= chunkBytes {
+			cost := overhead + len(l.messages.Pop())
+			l.sent, l.bytes, o.bytes = 0, l.bytes-cost, o.bytes-cost
+		}
+		if l.messages.Len() > 0 {
+			next.Push(l)
+		}
+	}
+	return b
+}

@@ -1,0 +1,178 @@
+// Package raftlog keeps a replica's Raft log in one file. An append costs one sync. A cut writes
+// what is left to a new file, so nothing of what was cut remains.
+//
+// After each sync, the file's first block is told how much has been synced. The next sync, or the
+// system within seconds, takes that to the disk. A record that is wrong or missing within that length
+// is damage. One beyond it is taken for a torn write.
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// Name is the file's name in its folder.
+	Name      = "log"
+	draftName = Name + ".new"
+
+	magic = "LPRAFT01"
+	// The synced length goes to two slots in turn, so that a torn write spoils only one.
+	slotBytes   = 512
+	headerBytes = 4096
+	keptBuffer  = 4 << 20
+)
+
+// ErrDamaged means that the log lacks something that it had synced.
+var ErrDamaged = errors.New("the replica's log is damaged")
+
+func appendSlot(b []byte, synced int64) []byte {
+	slot := binary.BigEndian.AppendUint64([]byte(magic), uint64(synced))
+	return binary.BigEndian.AppendUint32(append(b, slot...), crc32.Checksum(slot, castagnoli))
+}
+
+// syncedLength returns what a header says, or 0 if neither slot is whole.
+func syncedLength(header []byte) (synced int64) {
+	for _, slot := range [][]byte{header, header[slotBytes:]} {
+		length := int64(binary.BigEndian.Uint64(slot[len(magic):]))
+		if want := appendSlot(nil, length); string(slot[:len(want)]) == string(want) {
+			synced = max(synced, length)
+		}
+	}
+	return synced
+}
+
+// Read returns the last head of the log in dir, and all its entries. It changes nothing.
+func Read(files vfs.FS, dir string) (Record, error) {
+	path := files.PathJoin(dir, Name)
+	file, err := files.Open(path)
+	if err != nil {
+		return Record{}, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return Record{}, err
+	}
+	log, err := parse(content)
+	if err != nil {
+		return Record{}, fmt.Errorf("%w: %s %w", ErrDamaged, path, err)
+	}
+	return log, nil
+}
+
+func parse(content []byte) (log Record, _ error) {
+	if len(content) < headerBytes || syncedLength(content) <= headerBytes {
+		return log, errors.New("has no header that this release can read")
+	}
+	whole := headerBytes
+	for {
+		next, size := parseRecord(content[whole:])
+		if size == 0 || whole > headerBytes && next.Token != (Token{log.Token.Process, log.Token.Syncs + 1}) {
+			break
+		} else if whole > headerBytes && next.Cut != log.Cut {
+			return log, errors.New("is cut in two places")
+		}
+		if len(next.Entries) > 0 {
+			kept := next.Entries[0].GetIndex() - next.Cut.Index - 1
+			if kept > uint64(len(log.Entries)) {
+				return log, errors.New("has a gap")
+			}
+			log.Entries = append(log.Entries[:kept], next.Entries...)
+		}
+		log.Head, whole = next.Head, whole+size
+	}
+	if synced := syncedLength(content); int64(whole) < synced {
+		return log, fmt.Errorf("is whole only for %d of its %d bytes", whole, synced)
+	}
+	return log, nil
+}
+
+// File writes a log. Its first write must be Replace, and none may follow one that failed.
+type File struct {
+	files  vfs.FS
+	dir    string
+	file   vfs.File
+	size   int64
+	slot   int64
+	buffer []byte
+}
+
+// New returns a writer of the log in dir.
+func New(files vfs.FS, dir string) *File { return &File{files: files, dir: dir} }
+
+// Size returns the file's bytes.
+func (f *File) Size() int64 { return f.size }
+
+// Append returns once a record is synced.
+func (f *File) Append(r Record) error {
+	encoded := appendRecord(f.buffer[:0], r)
+	if cap(encoded) <= keptBuffer {
+		f.buffer = encoded
+	}
+	if _, err := f.file.WriteAt(encoded, f.size); err != nil {
+		return err
+	} else if err := f.file.SyncData(); err != nil {
+		return err
+	}
+	f.size, f.slot = f.size+int64(len(encoded)), slotBytes-f.slot
+	_, err := f.file.WriteAt(appendSlot(encoded[:0], f.size), f.slot)
+	return err
+}
+
+// Replace makes a record the whole log. A crash leaves the old log or the new one.
+func (f *File) Replace(r Record) error {
+	content := appendRecord(make([]byte, headerBytes), r)
+	size := int64(len(content))
+	appendSlot(content[:0], size)
+	appendSlot(content[:slotBytes], size)
+	draft := f.files.PathJoin(f.dir, draftName)
+	file, err := f.files.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(content, 0); err == nil {
+		err = file.SyncData()
+	}
+	if err != nil {
+		return errors.Join(err, file.Close(), f.files.Remove(draft))
+	}
+	err = f.closeFile()
+	f.file, f.size = file, size
+	if err != nil {
+		return err
+	} else if err := f.files.Rename(draft, f.files.PathJoin(f.dir, Name)); err != nil {
+		return err
+	}
+	return SyncFolder(f.files, f.dir)
+}
+
+// Close also syncs the last length.
+func (f *File) Close() error {
+	if f.file == nil {
+		return nil
+	}
+	return errors.Join(f.file.SyncData(), f.closeFile())
+}
+
+func (f *File) closeFile() error {
+	file := f.file
+	if f.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// SyncFolder makes the names in a folder outlast a power cut.
+func SyncFolder(files vfs.FS, dir string) error {
+	folder, err := files.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

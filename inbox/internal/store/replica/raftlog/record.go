@@ -1,0 +1,111 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Position names an entry.
+type Position struct{ Term, Index uint64 }
+
+// Before compares the ends of two logs, as Raft does.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// Token names one sync of one process.
+type Token struct{ Process, Syncs uint64 }
+
+// Head is all that a log holds besides its entries.
+type Head struct {
+	Term, Vote, Commit uint64
+	// Cut is the last entry that the log no longer holds.
+	Cut Position
+	// Origin tells apart stores that began differently, and Generation names the state that the log continues.
+	Origin, Generation uint64
+	// Token has the Process of the record before it in the file, and one more sync.
+	Token Token
+}
+
+// Record is what one sync saves. Its entries replace any at the same or a later index.
+type Record struct {
+	Head
+	Entries []*pb.Entry
+}
+
+// A record is its length, a checksum of that and of the rest, its head and its entries.
+const prefixBytes = 8
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errEntries = errors.New("malformed entries")
+)
+
+func checksum(record []byte) uint32 {
+	return crc32.Update(crc32.Checksum(record[:4], castagnoli), castagnoli, record[prefixBytes:])
+}
+
+func appendRecord(b []byte, r Record) []byte {
+	start := len(b)
+	b, _ = binary.Append(append(b, make([]byte, prefixBytes)...), binary.BigEndian, &r.Head) // its size is fixed
+	b = AppendEntries(b, r.Entries)
+	binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start))
+	binary.BigEndian.PutUint32(b[start+4:], checksum(b[start:]))
+	return b
+}
+
+// parseRecord returns the record that b begins with and its size, which is 0 unless it is whole.
+func parseRecord(b []byte) (r Record, size int) {
+	if len(b) < prefixBytes {
+		return r, 0
+	}
+	size = int(binary.BigEndian.Uint32(b))
+	if size < prefixBytes || size > len(b) || binary.BigEndian.Uint32(b[4:]) != checksum(b[:size]) {
+		return r, 0
+	}
+	n, err := binary.Decode(b[prefixBytes:size], binary.BigEndian, &r.Head)
+	if err == nil {
+		r.Entries, err = ParseEntries(b[prefixBytes+n:size], size)
+	}
+	if err != nil {
+		return r, 0
+	}
+	return r, size
+}
+
+// AppendEntries encodes entries whose indexes follow one another.
+func AppendEntries(b []byte, entries []*pb.Entry) []byte {
+	if len(entries) > 0 {
+		b = binary.AppendUvarint(b, entries[0].GetIndex())
+	}
+	for _, entry := range entries {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, entry.GetTerm()), uint64(len(entry.Data)))
+		b = append(b, entry.Data...)
+	}
+	return b
+}
+
+// ParseEntries reads all of b as at most so many entries, which share its memory.
+func ParseEntries(b []byte, most int) (entries []*pb.Entry, _ error) {
+	if len(b) == 0 {
+		return nil, nil
+	}
+	whole := true
+	number := func() uint64 {
+		value, n := binary.Uvarint(b)
+		b, whole = b[max(n, 0):], whole && n > 0
+		return value
+	}
+	for index := number(); len(b) > 0 || len(entries) == 0; index++ {
+		term, size := number(), number()
+		if !whole || size > uint64(len(b)) || len(entries) == most {
+			return nil, errEntries
+		}
+		entries = append(entries, &pb.Entry{Index: new(index), Term: &term, Data: b[:size:size]})
+		b = b[size:]
+	}
+	return entries, nil
+}

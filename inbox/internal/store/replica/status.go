@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/inbox/internal/store/replica/mesh"
+	"lanternpost/inbox/internal/store/replica/raftlog"
+)
+
+// staleAfter is the age at which a status shows that its replica is stuck in a write to the log.
+const staleAfter = 2 * time.Second
+
+const (
+	refill      = "once both other replicas are current, move this replica's folder away and start it again, and they will fill it"
+	touchNoDisk = "leave the other two running, and their disks alone"
+)
+
+// Status is a group as one of its replicas sees it.
+type Status struct {
+	// Leader is the place of the machine that serves, or -1 if this replica knows of none.
+	Leader   int
+	Replicas [3]Replica
+	LogBytes int
+	// Problems are the worst first. There is at least one if there is no leader.
+	Problems []Problem
+}
+
+// Replica is one of a group's three.
+type Replica struct {
+	Machine int
+	Phase   core.Phase
+	// Lag is how many commits it had yet to apply when it last reported.
+	Lag uint64
+}
+
+// Problem is what is wrong, and what an operator should do.
+type Problem struct{ What, Remedy string }
+
+type sighting struct {
+	core.Status
+	at time.Time
+}
+
+func (g *Group) publish() {
+	s := &sighting{g.replica.Status(), time.Now()}
+	s.Failure = cmp.Or(g.failure, s.Failure)
+	g.status.Store(s)
+}
+
+// Status answers at once, even if the replica's disk does not.
+func (g *Group) Status() Status {
+	seen := g.status.Load()
+	s := Status{LogBytes: seen.LogBytes}
+	s.Leader, _ = g.Leader()
+	note := func(remedy, format string, args ...any) {
+		s.Problems = append(s.Problems, Problem{fmt.Sprintf(format, args...), remedy})
+	}
+	halted := seen.Members[g.id-1].Phase == core.Halted
+	switch {
+	case halted && seen.Failure == nil:
+		note("start it again", "this replica has stopped")
+	case embedded.IsFull(seen.Failure):
+		note("free some space, and it will carry on by itself", "this replica's disk is full: %v", seen.Failure)
+	case halted:
+		note("check its disk and start it again; if it halts again, then "+refill, "this replica has halted: %v", seen.Failure)
+	case seen.Failure != nil:
+		note("if that lasts, then "+refill, "this replica cannot read or rewrite all of its files: %v", seen.Failure)
+	case seen.Stuck || time.Since(seen.at) > staleAfter:
+		note("check the disk and the machine's load", "this replica's disk does not answer")
+	}
+	for i, m := range seen.Members {
+		machine := g.Machines[i]
+		s.Replicas[i] = Replica{Machine: machine, Phase: m.Phase, Lag: seen.Commit - min(m.Applied, seen.Commit)}
+		address := g.host.config.Machines[machine].Address
+		switch {
+		case halted:
+		case m.Phase == core.Foreign:
+			note("find out which folder is the wrong one, move it away, and start its machine again", "the replica on %s holds another store", address)
+		case m.Phase == core.Unreachable || m.Awaited:
+			remedy, cause := g.whyUnreachable(machine)
+			if m.Awaited {
+				note(remedy, "this replica cannot tell whether its disk is old until it hears from %s: %v", address, cause)
+			} else {
+				note(remedy, "the replica on %s does not answer: %v", address, cause)
+			}
+		case m.Phase == core.Waiting && core.ID(i+1) != g.id:
+			note("see the status on that machine", "the replica on %s has started, and has not heard from both others", address)
+		case m.Phase == core.Recovering || m.Phase == core.Copying:
+			note(touchNoDisk, "the replica on %s is catching up", address)
+		}
+	}
+	if s.Leader < 0 && len(s.Problems) == 0 {
+		note("wait a few seconds", "the replicas are choosing a leader")
+	}
+	return s
+}
+
+func (g *Group) whyUnreachable(machine int) (remedy string, cause error) {
+	switch cause = g.host.mesh.Trouble(machine); {
+	case cause == nil:
+		return "see the status on that machine", errors.New("its machine is connected")
+	case errors.Is(cause, mesh.ErrWrongKey) || errors.Is(cause, mesh.ErrDiffers):
+		return "give every machine the same lists of machines, keys and groups", cause
+	}
+	return "start that machine or mend the network; if it is gone for good and the other two disks are current, start an empty one in its place", cause
+}
+
+// explain says what to do about a folder that does not open.
+func explain(dir string, err error) error {
+	if errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, core.ErrMismatch) {
+		return fmt.Errorf("opening the replica in %s: %w; %s", dir, err, refill)
+	}
+	return fmt.Errorf("opening the replica in %s: %w", dir, err)
+}

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/inbox/internal/store/replica/raftlog"
+)
+
+// tokenFile is in memory, so no restore or power cut can leave an old one. A nil one keeps nothing.
+type tokenFile struct {
+	file *os.File
+	id   core.ID
+}
+
+type savedToken struct {
+	ID    core.ID
+	Token raftlog.Token
+}
+
+// openToken returns the zero token unless the file has a whole one, of this ID.
+func openToken(dir string, group int, id core.ID) (_ *tokenFile, none raftlog.Token, _ error) {
+	if dir == "" {
+		return nil, none, nil
+	} else if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, none, err
+	} else if err := checkVolatile(dir); err != nil {
+		return nil, none, fmt.Errorf("the folder for tokens, %s: %w", dir, err)
+	}
+	file, err := os.OpenFile(filepath.Join(dir, fmt.Sprint("group-", group)), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, none, err
+	}
+	var saved savedToken
+	if binary.Read(file, binary.BigEndian, &saved) != nil || saved.ID != id {
+		saved.Token = none
+	}
+	return &tokenFile{file, id}, saved.Token, nil
+}
+
+var errLasting = errors.New("it is not on a tmpfs, so it could be restored together with an old disk")
+
+func (t *tokenFile) save(token raftlog.Token) error {
+	if t == nil {
+		return nil
+	}
+	encoded, _ := binary.Append(nil, binary.BigEndian, &savedToken{t.id, token}) // its size is fixed
+	_, err := t.file.WriteAt(encoded, 0)
+	return err
+}
+
+func (t *tokenFile) close() error {
+	if t == nil {
+		return nil
+	}
+	return t.file.Close()
+}
