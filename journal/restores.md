@@ -67,3 +67,15 @@ Building the rules found these.
 
 Every service that read by cursor has to change, which the changelog describes. A small message writes 4.38 rows where it wrote 4.25.
 A reader that deletes nothing is about half as fast, since a page now costs a commit.
+
+Forwarding costs the same, and waits less. One embedded inbox and 2,000 users of `bench/inbox` ran three times on each commit, alternately, on 32 idle cores, with 5 s at each rate.
+
+| | dadca897 | e9d9ab97 |
+| --- | --- | --- |
+| Receipts' p99 at 2,000 a second, ms | 30, 22, 21 | 21, 21, 21 |
+| At 6,000 | 440, 447, 295 | 150, 101, 68 |
+| Carried when 20,000 are offered | 7,918, 7,823, 9,125 | 7,949, 8,686, 7,720 |
+| The inbox's CPU for all 140,000, s | 54, 53, 49 | 54, 52, 55 |
+| The CPU of the inbox, the users and the service together, s | 101, 101, 94 | 111, 105, 112 |
+
+We had expected the inbox's CPU to fall by the 12% that `cursors.json.replies` took. It did not, and we have not profiled why.
