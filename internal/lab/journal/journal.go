@@ -59,7 +59,7 @@ const (
 	NotBuilt Kind = "not-built"
 
 	// Of the service behind an inbox. Key is an ID, and Began is when the call was made.
-	Read         Kind = "read"         // its consumer was given a message, whose place is Cursor
+	Read         Kind = "read"         // its consumer was given a message
 	Acknowledged Kind = "acknowledged" // all that it has read of Shard
 	Held         Kind = "held"         // a stream's page shows a message that it was never given
 	Deleted      Kind = "deleted"      // it deleted such a message, or tried to
@@ -118,7 +118,7 @@ type Event struct {
 	Ends   [2]uint16     `json:"ends,omitzero"` // in Sent and Closed, the hosts of the entry and exit
 	Span   time.Duration `json:"span,omitzero"`
 	Began  time.Time     `json:"began,omitzero"`
-	Cursor uint64        `json:"cursor,omitzero"`
+	Place  uint64        `json:"place,omitzero"`
 	Shard  int           `json:"shard,omitzero"` // which of an inbox's databases, from 1
 	Backup uint64        `json:"backup,omitzero"`
 

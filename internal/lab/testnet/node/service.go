@@ -142,7 +142,7 @@ func (s *service) take(ctx context.Context, m inbox.Message) {
 		if !intact {
 			s.journal.Add(journal.Event{Kind: journal.Corrupt, Tag: f.Tag})
 		}
-		s.journal.Add(journal.Event{Kind: journal.Read, Tag: f.Tag, Cursor: m.Ref.Number})
+		s.journal.Add(journal.Event{Kind: journal.Read, Tag: f.Tag, Place: m.Ref.Number})
 	}
 	earlier := s.before.Views[f.Stream]
 	answered := earlier != nil && len(history.Runs{{f.Reply, f.Reply}}.Without(earlier.Replied)) == 0

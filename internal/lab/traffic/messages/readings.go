@@ -31,7 +31,7 @@ func (s *Readings) Apply(e journal.Event) {
 	switch e.Kind {
 	case journal.Read:
 		view.Stored.Append(e.Tag.Number)
-		s.Place = e.Cursor
+		s.Place = e.Place
 	case journal.Posted:
 		view.Replied.Append(e.Tag.Reply)
 	case journal.Corrupt:

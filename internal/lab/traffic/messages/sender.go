@@ -150,7 +150,7 @@ func (s *sender) play(ctx context.Context, opened func()) error {
 	if s.Public {
 		helpers.Go(func() {
 			if err := s.upload(ctx); err != nil {
-				end(err)
+				end(s.causeOf(err))
 			}
 			close(uploaded)
 		})
@@ -159,6 +159,14 @@ func (s *sender) play(ctx context.Context, opened func()) error {
 	_ = s.stream.Close() // each delivery has its own outcome
 	helpers.Wait()
 	return context.Cause(ctx)
+}
+
+// causeOf returns why the stream has ended, if that is all that a transfer's error says.
+func (s *sender) causeOf(err error) error {
+	if status := s.stream.Status(); errors.Is(err, lanternpost.ErrClosed) && status.Connection == lanternpost.Ended {
+		return status.Problem
+	}
+	return err
 }
 
 func (s *sender) sendAll(ctx context.Context, helpers *sync.WaitGroup, uploaded <-chan struct{}) error {
@@ -273,7 +281,7 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 	}
 	for opened(); ; {
 		if err := s.download(ctx); err != nil {
-			return err
+			return s.causeOf(err)
 		}
 		reply, err := s.stream.Receive(ctx)
 		if err != nil {
