@@ -111,11 +111,11 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 // prepareDatabases changes none of them unless the key and the list suit all that answer.
 // It goes on without the others, if one that answers is known to be this inbox's.
 func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) error {
-	placed, failures := make([]bool, len(servers)), make([]error, len(servers))
+	numbered, failures := make([]bool, len(servers)), make([]error, len(servers))
 	var checks sync.WaitGroup
 	for i, db := range servers {
 		checks.Go(func() {
-			placed[i], failures[i] = c.checkDatabase(ctx, db, i, len(servers))
+			numbered[i], failures[i] = c.checkDatabase(ctx, db, i, len(servers))
 			failures[i] = c.ofDatabase(i, failures[i])
 		})
 	}
@@ -125,7 +125,7 @@ func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) er
 			return err
 		}
 	}
-	if !slices.Contains(placed, true) {
+	if !slices.Contains(numbered, true) {
 		if err := cmp.Or(append(failures, c.checkCount())...); err != nil {
 			return err
 		}
@@ -142,13 +142,13 @@ func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) er
 	return nil
 }
 
-// checkDatabase changes nothing. placed means that the database confirms the list's length.
-func (c Config) checkDatabase(ctx context.Context, db *postgres.DB, index, count int) (placed bool, _ error) {
+// checkDatabase changes nothing. numbered means that the database confirms the list's length.
+func (c Config) checkDatabase(ctx context.Context, db *postgres.DB, index, count int) (numbered bool, _ error) {
 	switch contents, err := db.Inspect(ctx); {
 	case err != nil || contents == postgres.Nothing:
 		return false, err
 	case contents == postgres.Sealed:
-		return store.CheckPlace(ctx, db, index, count)
+		return store.CheckOrdinal(ctx, db, index, count)
 	}
 	return false, ErrUnsealed
 }

@@ -40,7 +40,7 @@ func Seal(ctx context.Context, c Config, confirm func(database string) error) (s
 		return false, err
 	} else if len(c.MorePostgres) > 0 {
 		return false, errors.New("the store of an earlier release can only be an inbox's one database, so take out more_postgres")
-	} else if err := confirm(db.Place()); err != nil {
+	} else if err := confirm(db.Location()); err != nil {
 		return false, err
 	} else if err := c.keepStoreKey(identity); err != nil { // first, since the identity may be replaced
 		return false, err

@@ -50,7 +50,7 @@ func (r *rig) wantOldMessages(got []Message, old []oldMessage) {
 		r.t.Fatalf("there are %d messages, and were %d", len(got), len(old))
 	}
 	for i, m := range old {
-		m.ID, m.Time = cmp.Or(m.ID, store.IDByCursor(m.Stream, m.Cursor)), m.Time.Truncate(defaultTimeStep)
+		m.ID, m.Time = cmp.Or(m.ID, store.IDByPlace(m.Stream, m.Cursor)), m.Time.Truncate(defaultTimeStep)
 		m.Ref = store.NewRef(uint64(m.Cursor), m.ID)
 		r.wantSameJSON("message", got[i], m.Message)
 	}

@@ -32,11 +32,11 @@ func (f *foreignFile) uncopied() bool {
 	return f.original != nil && f.copy == BodyID{} && f.err == nil
 }
 
-// find looks for the foreign files of the drafts at some places. It returns the places that need
+// find looks for the foreign files of the drafts at some indexes. It returns the indexes that need
 // a copy: a repeat does not, and nor does a stream that can get no more.
-func (c fileCopies) find(ctx context.Context, drafts []Draft, places []int) map[int]bool {
+func (c fileCopies) find(ctx context.Context, drafts []Draft, indexes []int) map[int]bool {
 	foreign := map[int]Draft{}
-	for _, i := range places {
+	for _, i := range indexes {
 		if d := &drafts[i]; d.File != nil {
 			if d.foreign = c.lookUp(ctx, *d.File); d.foreign != nil {
 				foreign[i] = *d

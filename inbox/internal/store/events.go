@@ -192,7 +192,7 @@ func (s *shard) heard(n notice) {
 		tell(s.OnChange, n.stream)
 	case noticeText:
 		if s.OnAnnounce != nil {
-			s.OnAnnounce(int(s.place.Index), string(n.text))
+			s.OnAnnounce(int(s.ordinal.Index), string(n.text))
 		}
 	case noticeMissed, noticeConnected, noticeTaken, noticeFetched:
 		tell(s.OnEvent, Event{eventKinds[n.kind], n.stream, n.number})

@@ -6,7 +6,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-// sparedFiles are finished attachments, each as its place and its ID, that have left their stream's
+// sparedFiles are finished attachments, each as its number and its ID, that have left their stream's
 // trail while they were still among its last. The trail also has uploads that were removed, and
 // an upgrade fills it in no order.
 type sparedFiles []message.Position
@@ -20,16 +20,16 @@ func (r *sparedFiles) fields(c *codec) {
 	}
 }
 
-// isRecentFile reports whether a place is among those whose retries are sure to be recognised.
-func (s *stream) isRecentFile(place uint64) bool {
-	return place != 0 && place+remembered > s.LastFile.Number
+// isRecentFile reports whether a file's number is among those whose retries are sure to be recognised.
+func (s *stream) isRecentFile(number uint64) bool {
+	return number != 0 && number+remembered > s.LastFile.Number
 }
 
 // files returns the trail of a stream's uploads that have ended.
 func (t *txn) files(s *stream) openTrail {
 	return openTrail{&s.Files, fileTrail, t, s.alias, func(_ uint64, attachment []byte) {
 		closed, _ := load[closedRecord](t, closedKey(s.alias, [16]byte(attachment)))
-		t.spareRecentFiles(s, message.Position{Number: closed.Place, Hash: message.Hash(attachment)})
+		t.spareRecentFiles(s, message.Position{Number: closed.Number, Hash: message.Hash(attachment)})
 	}}
 }
 
@@ -74,7 +74,7 @@ func (t *txn) filePrint(s *stream, attachment [16]byte, closed closedRecord) (wh
 }
 
 // findFiles returns the fingerprints of those files among some items that a stream has. A file
-// that was sent again has another place in each copy of the store, so places count for nothing.
+// that was sent again has another number in each copy of the store, so numbers count for nothing.
 func (t *txn) findFiles(s *stream, items []message.Item) map[message.Print]bool {
 	wanted := map[printStart]bool{}
 	for _, item := range items {
@@ -93,7 +93,7 @@ func (t *txn) findFiles(s *stream, items []message.Item) map[message.Print]bool 
 	for _, file := range ended {
 		if !wanted[t.printStartOf(file.Hash)] {
 			continue
-		} else if closed, _ := load[closedRecord](t, closedKey(s.alias, file.Hash)); closed.Place != 0 {
+		} else if closed, _ := load[closedRecord](t, closedKey(s.alias, file.Hash)); closed.Number != 0 {
 			found[t.filePrint(s, file.Hash, closed)] = true
 		}
 	}

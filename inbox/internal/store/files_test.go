@@ -22,7 +22,7 @@ func oldStoreWithFiles(format uint8, s *source, count int) (_ *memory, files []m
 			put(in('D').id(s.id).id(files[i]), uploadRecordV1{Active: 1000 + i})
 			put(in('D').id(s.id).id(randomID()), uploadRecordV1{Size: 1, Removed: true})
 		} else {
-			put(in('O').id(s.id).id(files[i]), uploadRecordV2{Place: uint64(i + 1)})
+			put(in('O').id(s.id).id(files[i]), uploadRecordV2{Number: uint64(i + 1)})
 			put(in('O').id(s.id).id(randomID()), uploadRecordV2{Size: 1, Removed: true})
 		}
 	}

@@ -250,7 +250,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 			l.upgraded = nil // the database may have gone back to before that place
 		}
 		for {
-			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), place: l.place, names: l.names.Load(), seals: l.seals, limits: l.Limits, room: free - l.Reserve - l.unwritten}
+			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), ordinal: l.ordinal, names: l.names.Load(), seals: l.seals, limits: l.Limits, room: free - l.Reserve - l.unwritten}
 			t.begin(max(len(group), len(expect)/2))
 			if len(turn.Claims) > 0 && t.names.secret != named.secret {
 				t.needAllLanes() // the claims name no stream

@@ -32,11 +32,11 @@ func (r entryRecord) id(place Place) MessageID {
 	if r.ID != (MessageID{}) {
 		return r.ID
 	}
-	return IDByCursor(r.Stream, place)
+	return IDByPlace(r.Stream, place)
 }
 
-// IDByCursor returns the ID of a message that an earlier release saved.
-func IDByCursor(stream message.StreamID, place Place) MessageID {
+// IDByPlace returns the ID of a message that an earlier release saved.
+func IDByPlace(stream message.StreamID, place Place) MessageID {
 	return newMessageID(stream, message.AttachmentID{}, message.Position{Number: uint64(place)})
 }
 

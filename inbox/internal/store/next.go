@@ -43,7 +43,7 @@ func (store *Store) Next(ctx context.Context, name string, step Step) ([]Entry, 
 	}
 	acks, turn := make([][]Ref, len(store.shards)), rand.N(len(store.shards))
 	for _, ref := range step.Ack {
-		i := int(store.issuer(ref.Place()).place.Index)
+		i := int(store.issuer(ref.Place()).ordinal.Index)
 		acks[i], turn = append(acks[i], ref), i+1
 	}
 	if err := store.inAll(func(i int, s *shard) (err error) {

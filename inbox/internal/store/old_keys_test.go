@@ -17,7 +17,7 @@ func oldStoreWithAKey(t *testing.T, post func(process, *source) (uint64, error))
 	testkit.Must(post(p, s))
 	testkit.Must(0, p.of(s.id).update(t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
 		record, _ := t.reply(stream, 1)
-		digest, record.KeyPlace, record.Origin, stream.Keys = record.Key, 0, origin{}, trail{}
+		digest, record.KeyNumber, record.Origin, stream.Keys = record.Key, 0, origin{}, trail{}
 		t.save(replyKey(stream.alias, 1), &record)
 		t.replies(stream).set(1, len(record.Tag), digest)
 		stream.Inherited = 1

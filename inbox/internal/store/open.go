@@ -21,7 +21,7 @@ var errUnsurveyed = fmt.Errorf("%w: it is empty, and must wait until this proces
 func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	store := &Store{Options: options, shards: make([]*shard, len(dbs))}
 	for i, db := range dbs {
-		store.shards[i] = startShard(db, options, shardPlace{uint8(i), uint8(len(dbs))}, &store.common)
+		store.shards[i] = startShard(db, options, ordinal{uint8(i), uint8(len(dbs))}, &store.common)
 	}
 	unseen := store.survey(ctx)
 	if isFinal(unseen) {
@@ -34,7 +34,7 @@ func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	} else if !slices.Contains(failures, nil) {
 		return nil, errors.Join(cmp.Or(unseen, failures[0]), store.Close())
 	}
-	if len(dbs) == 1 { // its place is checked as it is opened
+	if len(dbs) == 1 { // its ordinal is checked as it is opened
 		store.surveyed.Store(true)
 	}
 	store.fresh = slices.ContainsFunc(store.shards, func(s *shard) bool { return s.fresh })
@@ -51,13 +51,13 @@ func isFinal(err error) bool { return err != nil && !errors.Is(err, kv.ErrUnavai
 // Fresh reports whether Open found a database empty.
 func (store *Store) Fresh() bool { return store.fresh }
 
-// survey checks the places of several databases.
+// survey checks the ordinals of several databases.
 func (store *Store) survey(ctx context.Context) error {
 	if store.surveyed.Load() || len(store.shards) == 1 {
 		return nil
 	}
 	err := store.inAll(func(i int, s *shard) error {
-		_, err := CheckPlace(ctx, s.db, i, len(store.shards))
+		_, err := CheckOrdinal(ctx, s.db, i, len(store.shards))
 		return err
 	})
 	if err == nil {
@@ -84,26 +84,26 @@ func (store *Store) catchUp(s *shard, opened bool) {
 // checkInstance comes before a lane's first transaction since the database could have been restored. An empty
 // one gets its place for good, so it waits until the process has checked the list against all the others.
 func (l *lane) checkInstance(t *txn) {
-	if !l.surveyed.Load() && l.place.Count > 1 && t.headerBefore.Version == 0 {
+	if !l.surveyed.Load() && l.ordinal.Count > 1 && t.headerBefore.Version == 0 {
 		t.note(errUnsurveyed)
 	}
 }
 
-func (p shardPlace) check(made shardPlace) error {
+func (p ordinal) check(made ordinal) error {
 	if made != p {
 		return fmt.Errorf("%v was made as %v; an inbox keeps the databases that it began with, in their order", p, made)
 	}
 	return nil
 }
 
-// CheckPlace fails if a database was made for another place than index in a list of count. It changes
-// nothing, whereas Open gives an empty database its place for good. placed is false if it has none yet.
-func CheckPlace(ctx context.Context, db kv.Reader, index, count int) (placed bool, _ error) {
+// CheckOrdinal fails if a database was not made as the one at index in a list of count. It changes
+// nothing, whereas Open gives an empty database its ordinal for good. numbered is false if it has none yet.
+func CheckOrdinal(ctx context.Context, db kv.Reader, index, count int) (numbered bool, _ error) {
 	values, err := db.Get(ctx, in(tableHeader))
 	if err != nil || len(values[0]) == 0 {
 		return false, err
 	}
-	made := header{Place: shardPlace{Count: 1}}
+	made := header{Ordinal: ordinal{Count: 1}}
 	if version := values[0][0]; version > formatVersion {
 		return true, nil // Open refuses it
 	} else if version >= oldestInPlace {
@@ -111,5 +111,5 @@ func CheckPlace(ctx context.Context, db kv.Reader, index, count int) (placed boo
 			return false, err
 		}
 	}
-	return true, shardPlace{uint8(index), uint8(count)}.check(made.Place)
+	return true, ordinal{uint8(index), uint8(count)}.check(made.Ordinal)
 }

@@ -16,7 +16,7 @@ var errReconnected = errors.New("the process has lost sight of the database")
 // nextPlace returns a place after all that any lane has committed. Each tally of each shard
 // has a remainder of its own, so no other turn can issue it.
 func (t *txn) nextPlace() Place {
-	step, own := Place(t.tallies)*Place(t.place.Count), Place(t.tally)*Place(t.place.Count)+Place(t.place.Index)
+	step, own := Place(t.tallies)*Place(t.ordinal.Count), Place(t.tally)*Place(t.ordinal.Count)+Place(t.ordinal.Index)
 	least := t.Head + 1
 	t.Head = least + (own+step-least%step)%step
 	return t.Head

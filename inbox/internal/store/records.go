@@ -9,7 +9,7 @@ type header struct {
 	Version   uint8
 	Upgrading bool
 	Secret    [32]byte
-	Place     shardPlace
+	Ordinal   ordinal
 	Clock     clockRecord
 	Seeds     [2][16]byte // of the challenges in force, newest first
 }
@@ -18,8 +18,8 @@ func (h *header) fields(c *codec) {
 	c.byte(&h.Version)
 	c.flags(&h.Upgrading)
 	c.array(h.Secret[:])
-	c.byte(&h.Place.Index)
-	c.byte(&h.Place.Count)
+	c.byte(&h.Ordinal.Index)
+	c.byte(&h.Ordinal.Count)
 	numbers(c, &h.Clock.Time)
 	numbers(c, &h.Clock.Disagreement)
 	c.array(make([]byte, 32)) // unused since format 6

@@ -106,7 +106,7 @@ func (t *txn) addReply(s *stream, d Draft, record replyRecord) Ref {
 	record.Tag, record.Key, record.Time, record.Erase = t.replyID(d), d.digest, t.stamp(), d.Erase
 	record.After = s.newestPlace()
 	t.replies(s).add(slices.Concat(record.Tag[:], make([]byte, len(record.Key))))
-	record.KeyPlace = t.addKey(s, record.Key, keyRecord{number, d.request, d.Serial})
+	record.KeyNumber = t.addKey(s, record.Key, keyRecord{number, d.request, d.Serial})
 	t.save(replyKey(s.alias, number), &record)
 	if record.isIndexed() {
 		t.save(t.names.fileReplyKey(s.id, record.Tag), &numberRecord{number})

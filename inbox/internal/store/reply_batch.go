@@ -16,13 +16,13 @@ import (
 // retry could mend, the stream's later ones fail alike, unless they are repeats.
 func (store *Store) ReplyAll(ctx context.Context, drafts []Draft) []Result {
 	b := replyBatch{slices.Clone(drafts), make([]Result, len(drafts)), map[message.StreamID]*error{}}
-	places := make([][]int, len(store.shards))
+	indexes := make([][]int, len(store.shards))
 	for i, d := range drafts {
-		database := DatabaseOf(d.Stream, len(places))
-		places[database], b.stalled[d.Stream] = append(places[database], i), new(error)
+		database := DatabaseOf(d.Stream, len(indexes))
+		indexes[database], b.stalled[d.Stream] = append(indexes[database], i), new(error)
 	}
 	_ = store.inAll(func(i int, s *shard) error {
-		b.addWithCopies(ctx, fileCopies{store, s, map[FileRef]*foreignFile{}}, places[i])
+		b.addWithCopies(ctx, fileCopies{store, s, map[FileRef]*foreignFile{}}, indexes[i])
 		return nil
 	})
 	return b.results
@@ -37,30 +37,30 @@ type replyBatch struct {
 
 // addWithCopies adds one database's drafts. It makes each copy when its turn has come, so that none
 // waits for the others, and a retry gets further.
-func (b replyBatch) addWithCopies(ctx context.Context, copies fileCopies, places []int) {
+func (b replyBatch) addWithCopies(ctx context.Context, copies fileCopies, indexes []int) {
 	defer copies.discard(ctx)
-	needed, added := copies.find(ctx, b.drafts, places), 0
-	for n, i := range places {
+	needed, added := copies.find(ctx, b.drafts, indexes), 0
+	for n, i := range indexes {
 		if d := b.drafts[i]; needed[i] && d.foreign.uncopied() {
-			b.add(ctx, copies.to, places[added:n])
+			b.add(ctx, copies.to, indexes[added:n])
 			if added = n; *b.stalled[d.Stream] == nil {
 				copies.copy(ctx, d.foreign)
 			}
 		}
 	}
-	b.add(ctx, copies.to, places[added:])
+	b.add(ctx, copies.to, indexes[added:])
 }
 
-// add adds the drafts at some places, and sets the results there.
-func (b replyBatch) add(ctx context.Context, s *shard, places []int) {
-	_ = inLanes(s, places, func(i int) *lane { return s.laneOf(b.drafts[i].Stream) }, func(l *lane, places []int) error {
+// add adds the drafts at some indexes, and sets the results there.
+func (b replyBatch) add(ctx context.Context, s *shard, indexes []int) {
+	_ = inLanes(s, indexes, func(i int) *lane { return s.laneOf(b.drafts[i].Stream) }, func(l *lane, indexes []int) error {
 		var result outcome
-		for len(places) > 0 {
+		for len(indexes) > 0 {
 			count := 0
-			for size := 0; count < len(places) && size < groupBytes; count++ {
-				size += len(b.drafts[places[count]].Body)
+			for size := 0; count < len(indexes) && size < groupBytes; count++ {
+				size += len(b.drafts[indexes[count]].Body)
 			}
-			aroundDamage(places[:count], func(step []int) error {
+			aroundDamage(indexes[:count], func(step []int) error {
 				if result.failure != nil {
 					return result.failure
 				}
@@ -73,22 +73,22 @@ func (b replyBatch) add(ctx context.Context, s *shard, places []int) {
 					*stall = cmp.Or(*stall, stallAfter(b.results[i].Err))
 				}
 			})
-			places = places[count:]
+			indexes = indexes[count:]
 		}
 		return nil
 	})
 }
 
-// addStep adds the drafts at some places in one commit, and sets their results if that succeeds.
-func (b replyBatch) addStep(ctx context.Context, l *lane, places []int) error {
-	drafts, stalled := make([]Draft, len(places)), map[message.StreamID]error{}
-	for n, i := range places {
+// addStep adds the drafts at some indexes in one commit, and sets their results if that succeeds.
+func (b replyBatch) addStep(ctx context.Context, l *lane, indexes []int) error {
+	drafts, stalled := make([]Draft, len(indexes)), map[message.StreamID]error{}
+	for n, i := range indexes {
 		d := b.drafts[i]
 		drafts[n], stalled[d.Stream] = d, *b.stalled[d.Stream]
 	}
 	saved, err := l.addDrafts(ctx, drafts, stalled)
 	for n, result := range saved {
-		b.results[places[n]] = result
+		b.results[indexes[n]] = result
 	}
 	return err
 }

@@ -141,7 +141,7 @@ func (t *txn) replies(s *stream) openTrail {
 	}}
 }
 
-// addKey returns a key's place in the trail, or 0 for no key.
+// addKey returns a key's number in the trail, or 0 for no key.
 func (t *txn) addKey(s *stream, digest [16]byte, use keyRecord) uint64 {
 	if digest == [16]byte{} {
 		return 0
@@ -167,8 +167,8 @@ func (t *txn) dropKeyUnlessHeld(s *stream, digest [16]byte, number uint64) {
 
 // releaseKey drops the key of a reply that is being deleted, unless a trail still has it.
 func (t *txn) releaseKey(s *stream, number uint64, record replyRecord) {
-	forgotten := record.KeyPlace <= s.Keys.forgotten()
-	if record.KeyPlace == 0 {
+	forgotten := record.KeyNumber <= s.Keys.forgotten()
+	if record.KeyNumber == 0 {
 		forgotten = number <= s.Replies.forgotten()
 	}
 	if forgotten && record.Key != [16]byte{} {

@@ -15,18 +15,18 @@ func (r *streamAnswers) fields(c *codec) {
 }
 
 type replyRecord struct {
-	Tag      message.Hash // its ID
-	Key      [16]byte     // the digest of its idempotency key, or zero
-	Time     int64
-	After    Place  // that its stream had reached, or before format 6 the whole log
-	Fetched  uint64 // the chunks of a file that the source has stored
-	File     bool
-	Erase    bool   // it is deleted once it is taken
-	content         // only its Size, for a reply that is not in pieces
-	KeyPlace uint64 // in the stream's Keys, or zero if it was made before format 4
-	Origin   origin // of a file
-	Digested bool   // Origin is the digest of the content
-	Tail     []byte // a reply that is not in pieces, or a file's name
+	Tag       message.Hash // its ID
+	Key       [16]byte     // the digest of its idempotency key, or zero
+	Time      int64
+	After     Place  // that its stream had reached, or before format 6 the whole log
+	Fetched   uint64 // the chunks of a file that the source has stored
+	File      bool
+	Erase     bool   // it is deleted once it is taken
+	content          // only its Size, for a reply that is not in pieces
+	KeyNumber uint64 // in the stream's Keys, or zero if it was made before format 4
+	Origin    origin // of a file
+	Digested  bool   // Origin is the digest of the content
+	Tail      []byte // a reply that is not in pieces, or a file's name
 }
 
 func (r *replyRecord) fields(c *codec) {
@@ -36,11 +36,11 @@ func (r *replyRecord) fields(c *codec) {
 	numbers(c, &r.After)
 	c.array(make([]byte, 9)) // no longer used, nor is the date that format 5 could add
 	numbers(c, &r.Fetched)
-	hasPlace, hasOrigin, dated := r.KeyPlace != 0, r.Origin != origin{}, false
-	c.flags(&r.File, &hasPlace, &hasOrigin, &r.Digested, &dated, &r.Erase)
+	hasKeyNumber, hasOrigin, dated := r.KeyNumber != 0, r.Origin != origin{}, false
+	c.flags(&r.File, &hasKeyNumber, &hasOrigin, &r.Digested, &dated, &r.Erase)
 	r.content.fields(c)
-	if hasPlace {
-		numbers(c, &r.KeyPlace)
+	if hasKeyNumber {
+		numbers(c, &r.KeyNumber)
 	}
 	if hasOrigin {
 		c.array(r.Origin[:])

@@ -18,7 +18,7 @@ import (
 type shard struct {
 	Options
 	*common
-	place    shardPlace
+	ordinal  ordinal
 	db       kv.DB
 	lanes    []*lane
 	onlooker *lane                 // for operations that only look, and need not wait for a lane's turn
@@ -51,9 +51,9 @@ type shard struct {
 }
 
 // startShard closes db when it is closed.
-func startShard(db kv.DB, options Options, place shardPlace, all *common) *shard {
-	options.Capacity, options.Burst = options.Capacity/int64(place.Count), options.Burst/int(place.Count)
-	s := &shard{Options: options, common: all, place: place, db: db, origin: randomID(), lanes: make([]*lane, 1)}
+func startShard(db kv.DB, options Options, ordinal ordinal, all *common) *shard {
+	options.Capacity, options.Burst = options.Capacity/int64(ordinal.Count), options.Burst/int(ordinal.Count)
+	s := &shard{Options: options, common: all, ordinal: ordinal, db: db, origin: randomID(), lanes: make([]*lane, 1)}
 	s.seals = newNames(options.SealKey)
 	s.takeServersClock()
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -61,7 +61,7 @@ func startShard(db kv.DB, options Options, place shardPlace, all *common) *shard
 	rand.Read(secret[:])
 	s.names.Store(newNames(secret))
 	if db.Shared() {
-		s.lanes = make([]*lane, place.lanes())
+		s.lanes = make([]*lane, ordinal.lanes())
 	}
 	for i := range s.lanes {
 		s.lanes[i] = s.startLane(i)
@@ -95,7 +95,7 @@ func (s *shard) open(ctx context.Context) error {
 }
 
 func (s *shard) startLane(number int) *lane {
-	l := &lane{shard: s, number: number, groups: newGrouper(s.place.part(groupBytes)), turn: make(chan struct{}, 1), stopped: make(chan struct{})}
+	l := &lane{shard: s, number: number, groups: newGrouper(s.ordinal.part(groupBytes)), turn: make(chan struct{}, 1), stopped: make(chan struct{})}
 	s.running.Go(l.commitLoop)
 	return l
 }

@@ -72,16 +72,16 @@ type Store struct {
 
 // common is all that a process's shards share.
 type common struct {
-	surveyed atomic.Bool // it has checked every database's place in the list
+	surveyed atomic.Bool // it has checked every database's ordinal
 	grown    signal      // there may be more to read
 }
 
-// shardPlace is a database's place in the list, from 0, and the list's length.
-type shardPlace struct{ Index, Count uint8 }
+// ordinal is a database's index in the list, from 0, and the list's length.
+type ordinal struct{ Index, Count uint8 }
 
 // lanes returns how many lanes a shared database has. Every process visits every lane of every
 // database, and a visit costs as much as several messages.
-func (p shardPlace) lanes() int {
+func (p ordinal) lanes() int {
 	if p.Count > 1 {
 		return kv.Lanes / 2
 	}
@@ -90,9 +90,9 @@ func (p shardPlace) lanes() int {
 
 // part returns a lane's share of a size that suits one database. A service works on all lanes at
 // once, and holds each until its turn on the network has come.
-func (p shardPlace) part(size int) int { return size * kv.Lanes / (p.lanes() * int(p.Count)) }
+func (p ordinal) part(size int) int { return size * kv.Lanes / (p.lanes() * int(p.Count)) }
 
-func (p shardPlace) String() string { return fmt.Sprintf("database %d of %d", p.Index+1, p.Count) }
+func (p ordinal) String() string { return fmt.Sprintf("database %d of %d", p.Index+1, p.Count) }
 
 // Close stops the store. No other call may be in progress.
 func (store *Store) Close() error {
@@ -104,7 +104,7 @@ func (store *Store) inAll(call func(i int, s *shard) error) error {
 	return together(len(store.shards), func(i int) error { return call(i, store.shards[i]) })
 }
 
-// DatabaseOf returns the place of the database that holds a stream, in a list of count.
+// DatabaseOf returns the index of the database that holds a stream, in a list of count.
 func DatabaseOf(id message.StreamID, count int) int { return (int(id[13])<<8 | int(id[14])) % count }
 
 func (store *Store) of(id message.StreamID) *shard {

@@ -22,7 +22,7 @@ type streamRecord struct {
 	Kept      uint64           // replies that the source's application has stored
 	Inherited uint64           // replies from before format 4
 	Dismissed uint64           // replies up to this one are deleted as soon as they are taken
-	LastFile  message.Position // the last finished attachment: its place, and its ID
+	LastFile  message.Position // the last finished attachment: its number, and its ID
 	Fences    fences
 
 	Messages trail // their hashes

@@ -37,7 +37,7 @@ const (
 
 // sweeper is what a sweep leaves for the next.
 type sweeper struct {
-	places      map[byte]key  // where the walk of each table goes on
+	resumeAt    map[byte]key  // where the walk of each table goes on
 	nextReclaim time.Duration // by Uptime
 	clocks      clockReading  // the last
 	crowded     atomic.Bool   // a commit has since refused something while space was short
@@ -108,10 +108,10 @@ func (d deadlines) apply(ctx context.Context) error {
 // walk goes on through a table from where it last stopped, or at first from a random place, so
 // that restarts leave no part out. It stops before it has gone round.
 func (s *shard) walk(ctx context.Context, table byte, taskOf func(kv.Pair) (task, error)) error {
-	if s.sweeper.places == nil {
-		s.sweeper.places = map[byte]key{}
+	if s.sweeper.resumeAt == nil {
+		s.sweeper.resumeAt = map[byte]key{}
 	}
-	start := s.sweeper.places[table]
+	start := s.sweeper.resumeAt[table]
 	if start == nil {
 		start = in(table).id(randomID())
 	}
@@ -127,7 +127,7 @@ func (s *shard) walk(ctx context.Context, table byte, taskOf func(kv.Pair) (task
 				return result.err()
 			}
 			if from = next; next != nil && count < walkStep/busyWalk && err == nil && s.Uptime() >= until {
-				s.sweeper.places[table] = next
+				s.sweeper.resumeAt[table] = next
 				return result.err()
 			}
 		}

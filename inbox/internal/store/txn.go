@@ -64,7 +64,7 @@ type txn struct {
 	turn           kv.Turn
 	lanes          int
 	tallies, tally int // how many rows of totals there are, and which is its own
-	place          shardPlace
+	ordinal        ordinal
 	names          *names
 	seals          *names
 	limits         Limits
@@ -115,11 +115,11 @@ func (t *txn) begin(size int) {
 	t.sumBefore = t.laneRecord
 	switch value := t.get(in(tableHeader)); {
 	case len(value) == 0:
-		t.Place = t.place
+		t.Ordinal = t.ordinal
 	case value[0] > formatVersion:
 		t.note(fmt.Errorf("the store has format %d, and this program knows only format %d", value[0], formatVersion))
 	case value[0] < oldestInPlace:
-		t.Place = shardPlace{Count: 1}
+		t.Ordinal = ordinal{Count: 1}
 		t.upgradeHeader(value)
 	default:
 		t.header, _ = load[header](t, in(tableHeader))
@@ -127,7 +127,7 @@ func (t *txn) begin(size int) {
 			t.beginUpgradeInPlace(value[0])
 		}
 	}
-	t.note(t.place.check(t.Place))
+	t.note(t.ordinal.check(t.Ordinal))
 	if t.headerBefore.Version == 0 {
 		t.Version, t.Secret = formatVersion, t.names.secret
 	} else if t.Secret != t.names.secret {

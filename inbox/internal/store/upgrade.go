@@ -48,7 +48,7 @@ type (
 	uploadRecordV2 struct {
 		Last                          message.Position
 		Size, Received, Active, Timer int64
-		Place                         uint64
+		Number                        uint64
 		Removed                       bool
 	}
 	entryRecordV2 struct {
@@ -72,7 +72,7 @@ type (
 	}
 )
 
-// tableFinishedV1 sorts format 1's finished uploads, which have no places, on their way to the new
+// tableFinishedV1 sorts format 1's finished uploads, which have no numbers, on their way to the new
 // tables: stream ID, the time of the last chunk, attachment → the last hash.
 const tableFinishedV1 = 'Y'
 
@@ -229,7 +229,7 @@ func (t *txn) upgradeFinishedV1(pair kv.Pair) {
 	hash, _ := decodeOld[message.Hash](t, pair.Value)
 	s, attachment := t.oldStream(pair), [16]byte(pair.Key[25:])
 	s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: attachment}
-	t.moveUpload(s, attachment, uploadRecordV2{Last: message.Position{Hash: hash}, Place: s.LastFile.Number}, nil)
+	t.moveUpload(s, attachment, uploadRecordV2{Last: message.Position{Hash: hash}, Number: s.LastFile.Number}, nil)
 }
 
 func (t *txn) upgradeUploadV2(pair kv.Pair) {
@@ -242,13 +242,13 @@ func (t *txn) moveUpload(s *stream, attachment [16]byte, old uploadRecordV2, nam
 	switch {
 	case old.Removed:
 		t.closeUpload(s, attachment, &upload, closedRecord{Removed: true})
-	case old.Place == 0:
+	case old.Number == 0:
 		upload = uploadRecord{content: content{Body: t.oldBody(s, attachment), Size: old.Size}, Received: old.Received, Active: old.Active, Name: name}
 		t.chunks(&upload).restart(old.Last.Number)
 		t.save(uploadKey(s.alias, attachment), &upload)
 		t.count(&s.Sent, attachmentCost(old.Received, name))
-	case s.isRecentFile(old.Place):
-		t.closeUpload(s, attachment, &upload, closedRecord{Place: old.Place, Hash: old.Last.Hash})
+	case s.isRecentFile(old.Number):
+		t.closeUpload(s, attachment, &upload, closedRecord{Number: old.Number, Hash: old.Last.Hash})
 	}
 }
 

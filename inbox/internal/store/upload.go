@@ -26,7 +26,7 @@ func (t *txn) holdsFile(s *stream, file message.Position) bool {
 		return true
 	}
 	closed, found := load[closedRecord](t, closedKey(s.alias, file.Hash))
-	return closed.Place == file.Number || !found && !s.isRecentFile(file.Number)
+	return closed.Number == file.Number || !found && !s.isRecentFile(file.Number)
 }
 
 // isStale reports whether an upload's hello is so old that its file may have been saved by another
@@ -55,8 +55,8 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	if chunks.Count > 0 && upload.Received == upload.Size {
 		t.saveEntry(s, entryRecord{ID: newMessageID(s.id, batch.Attachment, chunks.last()), content: upload.content, Tail: upload.Name})
 		s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(batch.Attachment)}
-		closed := closedRecord{Place: s.LastFile.Number, Hash: chunks.last().Hash}
-		outcome.File, outcome.Print = closed.Place, t.filePrint(s, batch.Attachment, closed)
+		closed := closedRecord{Number: s.LastFile.Number, Hash: chunks.last().Hash}
+		outcome.File, outcome.Print = closed.Number, t.filePrint(s, batch.Attachment, closed)
 		t.closeUpload(s, batch.Attachment, &upload, closed)
 	} else if chunks.Count != before || begun && batch.Arriving {
 		upload.Active = t.now.UnixMilli()
@@ -100,7 +100,7 @@ func (t *txn) repeatedUpload(s *stream, r closedRecord, batch Batch) Outcome {
 	if r.Removed {
 		return Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
 	}
-	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Place}, Saved: batch.After, Print: t.filePrint(s, batch.Attachment, r)}
+	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Number}, Saved: batch.After, Print: t.filePrint(s, batch.Attachment, r)}
 	if count := len(batch.Messages); count > 0 {
 		outcome.Saved = batch.Messages[count-1].Position
 	}

@@ -19,13 +19,13 @@ func (r *uploadRecord) fields(c *codec) {
 
 // closedRecord is what recognises the retry of an upload that has ended.
 type closedRecord struct {
-	Place   uint64 // among the stream's finished attachments, from 1
+	Number  uint64 // among the stream's finished attachments, from 1
 	Hash    message.Hash
 	Removed bool // it was deleted before it was finished
 }
 
 func (r *closedRecord) fields(c *codec) {
-	numbers(c, &r.Place)
+	numbers(c, &r.Number)
 	c.array(r.Hash[:])
 	c.flags(&r.Removed)
 }

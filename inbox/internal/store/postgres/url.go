@@ -40,21 +40,21 @@ func parseURL(url string) (_ *pgxpool.Config, alone bool, _ error) {
 	return config, given, nil
 }
 
-// Place says which table the URL names, without its password. The role and the options can choose the schema.
-func (d *DB) Place() string {
+// Location says which table the URL names, without its password. The role and the options can choose the schema.
+func (d *DB) Location() string {
 	var hosts []string
 	for _, host := range waysOf(&d.finder.config.Config) {
 		hosts = append(hosts, fmt.Sprintf("%s:%d", host.Host, host.Port))
 	}
 	slices.Sort(hosts)
 	c := d.finder.config
-	place := fmt.Sprintf("%s@%s/%s", c.User, strings.Join(slices.Compact(hosts), ","), cmp.Or(c.Database, c.User))
+	location := fmt.Sprintf("%s@%s/%s", c.User, strings.Join(slices.Compact(hosts), ","), cmp.Or(c.Database, c.User))
 	for _, name := range []string{"search_path", "options"} {
 		if value := c.RuntimeParams[name]; value != "" {
-			place += fmt.Sprintf(" %s=%q", name, value)
+			location += fmt.Sprintf(" %s=%q", name, value)
 		}
 	}
-	return place
+	return location
 }
 
 // verifyTLS gives every host on another machine the sslmode verify-full. The default,

@@ -49,9 +49,9 @@ func TestURLsThatCanNameOtherSchemasAreOtherPlaces(t *testing.T) {
 	for _, url := range []string{"postgres://a@db/tips", "postgres://b@db/tips", "postgres://a@db/tips?search_path=b", "postgres://a@db/tips?options=-csearch_path%3Db"} {
 		db := testkit.Must(New(url, [32]byte{}))
 		defer db.Close()
-		if other, taken := places[db.Place()]; taken {
+		if other, taken := places[db.Location()]; taken {
 			t.Errorf("%s is taken for %s", url, other)
 		}
-		places[db.Place()] = url
+		places[db.Location()] = url
 	}
 }
