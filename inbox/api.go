@@ -118,21 +118,11 @@ func (in *Inbox) Handler(token string) http.Handler {
 	})
 	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
 		stream, after, limit := r.stream("stream"), r.message("after"), r.limit()
-		return r.unlessBad(func(ctx context.Context) (any, error) {
-			if err := r.pages.reserve(ctx, in.transit, 1); err != nil {
-				return nil, err
-			}
-			return in.ReadStream(ctx, stream, after, limit)
-		})
+		return in.withPage(r, func(ctx context.Context) (any, error) { return in.ReadStream(ctx, stream, after, limit) })
 	})
 	route("GET /v1/streams/{stream}/replies", func(r *request) (any, error) {
 		stream, after, limit := r.stream("stream"), r.refOrNumber("after").Number, r.limit()
-		return r.unlessBad(func(ctx context.Context) (any, error) {
-			if err := r.pages.reserve(ctx, in.transit, 1); err != nil {
-				return nil, err
-			}
-			return in.Replies(ctx, stream, after, limit)
-		})
+		return in.withPage(r, func(ctx context.Context) (any, error) { return in.Replies(ctx, stream, after, limit) })
 	})
 	route("POST /v1/streams/{stream}/replies", in.serveReply)
 	route("POST /v1/streams/{stream}/files", in.serveFile)
@@ -167,10 +157,20 @@ func (in *Inbox) Handler(token string) http.Handler {
 	})
 }
 
+// withPage makes a call once there is memory for its page.
+func (in *Inbox) withPage(r *request, call func(context.Context) (any, error)) (any, error) {
+	return r.unlessBad(func(ctx context.Context) (any, error) {
+		if err := r.pages.reserve(ctx, in.transit); err != nil {
+			return nil, err
+		}
+		return call(ctx)
+	})
+}
+
 // withBody reads a request's body, of at most limit bytes, once there is memory for it.
 func (in *Inbox) withBody(r *request, limit int64, call func(context.Context, []byte) (any, error)) (any, error) {
 	return r.unlessBad(func(ctx context.Context) (any, error) {
-		release, err := in.transit.post(ctx, r.ContentLength)
+		release, err := borrowFor(ctx, in.transit.posted, r.ContentLength, postedBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -201,7 +201,7 @@ func (in *Inbox) serveFile(r *request) (any, error) {
 		if r.ContentLength <= 0 && r.Header.Get("Content-Length") == "" {
 			return nil, fmt.Errorf("%w: a file needs the header Content-Length", errBadRequest)
 		}
-		release, err := in.transit.postFile(ctx, r.ContentLength)
+		release, err := borrowFor(ctx, in.transit.files, r.ContentLength, fileMemory)
 		if err != nil {
 			return nil, err
 		}

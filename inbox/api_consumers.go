@@ -44,7 +44,7 @@ func (in *Inbox) serveNext(r *request) (any, error) {
 		return nil, err
 	}
 	return in.await(r.Context(), step.(Step), func(step Step) ([]Message, error) {
-		if err := r.pages.reserve(r.Context(), in.transit, 1); err != nil {
+		if err := r.pages.reserve(r.Context(), in.transit); err != nil {
 			return nil, err
 		}
 		messages, err := in.nextNow(r.Context(), name, step)

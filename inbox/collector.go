@@ -7,6 +7,7 @@ import (
 	runtimemetrics "runtime/metrics"
 	"time"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/hugepages"
 	"lanternpost/internal/base/threads"
@@ -76,7 +77,7 @@ func (in *Inbox) limitProcess(c Config) {
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var rest restWatch
 	var kept garbage
-	for ticks, last := time.Tick(limitInterval), 0; ; {
+	for last := 0; in.ctx.Err() == nil; pause.For(in.ctx, limitInterval) {
 		now := time.Now()
 		if in.peers.othersHeard() == 0 {
 			threads.Follow(now)
@@ -91,11 +92,6 @@ func (in *Inbox) limitProcess(c Config) {
 		if percent := kept.gcPercent(now, allocated, live); percent != last {
 			debug.SetGCPercent(percent)
 			last = percent
-		}
-		select {
-		case <-ticks:
-		case <-in.ctx.Done():
-			return
 		}
 	}
 }

@@ -21,7 +21,6 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/message"
 )
 
 // countFile says how many PostgreSQL databases the inbox has, which empty ones cannot.
@@ -42,6 +41,23 @@ func (c Config) ofDatabase(index int, err error) error {
 	return fmt.Errorf("database %d: %w", index+1, err)
 }
 
+// withServers reaches the PostgreSQL databases for one call, and writes nothing in the folder. Only their rows need the key.
+func (c Config) withServers(key [32]byte, use func([]*postgres.DB) error) error {
+	var servers []*postgres.DB
+	for i, url := range c.urls() {
+		db, err := postgres.New(url, key)
+		if err != nil {
+			return c.ofDatabase(i, err)
+		}
+		defer db.Close()
+		if err := db.Recall(c.primaryFile(i)); err != nil {
+			return err
+		}
+		servers = append(servers, db)
+	}
+	return use(servers)
+}
+
 // hasIdentity reports whether the inbox has a key already.
 func (c Config) hasIdentity() bool {
 	_, err := os.Stat(filepath.Join(c.Dir, keyFile))
@@ -50,23 +66,16 @@ func (c Config) hasIdentity() bool {
 
 // refuseEarlierStores comes before a new inbox gets its key, so that Seal cannot give it another's store.
 func (c Config) refuseEarlierStores(ctx context.Context) error {
-	for i, url := range c.urls() {
-		db, err := postgres.New(url, [32]byte{})
-		if err != nil {
-			return c.ofDatabase(i, err)
+	return c.withServers([32]byte{}, func(servers []*postgres.DB) error {
+		for i, db := range servers {
+			if contents, err := db.Inspect(ctx); contents == postgres.Unsealed {
+				return c.ofDatabase(i, ErrUnsealed)
+			} else if err != nil && contents != postgres.Sealed { // only its own key opens that
+				return c.ofDatabase(i, err)
+			}
 		}
-		contents, err := db.Inspect(ctx)
-		switch contents {
-		case postgres.Unsealed:
-			err = ErrUnsealed
-		case postgres.Sealed:
-			err = nil // only its own key opens that
-		}
-		if err := errors.Join(err, db.Close()); err != nil {
-			return c.ofDatabase(i, err)
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs []kv.DB, _ error) {
@@ -180,9 +189,4 @@ func closeAll(dbs []kv.DB) (err error) {
 		err = errors.Join(err, db.Close())
 	}
 	return err
-}
-
-// piece reads a part of a file or of a large reply.
-func (in *Inbox) piece(ctx context.Context, stream StreamID, reply message.Position, index int64) ([]byte, error) {
-	return in.store.Piece(ctx, stream, reply, index)
 }

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/postgres"
@@ -233,7 +234,7 @@ func (in *Inbox) Serve(listener net.Listener) error {
 
 func (in *Inbox) sweep() {
 	clockWarnings := rate.Sometimes{Interval: time.Hour}
-	for interval := min(sweepInterval, max(in.store.Retention/2, time.Second)); ; {
+	for interval := min(sweepInterval, max(in.store.Retention/2, time.Second)); in.ctx.Err() == nil; {
 		clockError, err := in.store.Sweep(in.ctx)
 		if err != nil && in.ctx.Err() == nil {
 			in.logger.Warn("could not apply the retention", "error", err)
@@ -244,11 +245,7 @@ func (in *Inbox) sweep() {
 				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock; the retention leaves out jumps, and any time for which the machine was off", "by", clockError.Round(time.Minute))
 			})
 		}
-		select {
-		case <-time.After(interval + rand.N(1+2*interval*time.Duration(in.peers.othersHeard()))): // the processes share the work
-		case <-in.ctx.Done():
-			return
-		}
+		pause.For(in.ctx, interval+rand.N(1+2*interval*time.Duration(in.peers.othersHeard()))) // the processes share the work
 	}
 }
 

@@ -72,34 +72,24 @@ type transit struct {
 	chatIn, bulkIn, chatOut, bulkOut *semaphore.Weighted
 	// These wait for the service too, within a deadline.
 	posted, files, pages *semaphore.Weighted
-	pagesSize            int64
 }
 
 func newTransit(size int64) transit {
 	eighths := func(n int64) *semaphore.Weighted { return semaphore.NewWeighted(n * size / 8) }
 	return transit{
 		eighths(2), eighths(3), eighths(1), eighths(2),
-		semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(pagesBeside(size)), pagesBeside(size),
+		semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(pagesBeside(size)),
 	}
 }
 
-// post waits for the memory to read a request's body. Its length is -1 if unknown.
-func (t transit) post(ctx context.Context, length int64) (release func(), err error) {
+// borrowFor waits for a pool's memory to hold a request's body, or the most that is held of it at once. Its length is -1 if unknown.
+func borrowFor(ctx context.Context, pool *semaphore.Weighted, length, most int64) (release func(), err error) {
 	if length >= 0 && length <= smallFrame {
 		return func() {}, nil
-	} else if length < 0 || length > postedBytes {
-		length = postedBytes
+	} else if length < 0 || length > most {
+		length = most
 	}
-	return func() { t.posted.Release(length) }, t.posted.Acquire(ctx, length)
-}
-
-// postFile waits for the memory to pass a file on to the store.
-func (t transit) postFile(ctx context.Context, length int64) (release func(), err error) {
-	length = min(length, fileMemory)
-	if length <= smallFrame {
-		return func() {}, nil
-	}
-	return func() { t.files.Release(length) }, t.files.Acquire(ctx, length)
+	return func() { pool.Release(length) }, pool.Acquire(ctx, length)
 }
 
 // pageLoan is memory that a call of the API holds for its answer.
@@ -108,12 +98,11 @@ type pageLoan struct {
 	size int64
 }
 
-// reserve waits for the memory of the largest page that some databases can give.
-func (l *pageLoan) reserve(ctx context.Context, t transit, databases int) error {
-	size := min(int64(databases)*pageMemory, t.pagesSize)
-	err := t.pages.Acquire(ctx, size)
+// reserve waits for the memory of the largest page.
+func (l *pageLoan) reserve(ctx context.Context, t transit) error {
+	err := t.pages.Acquire(ctx, pageMemory)
 	if err == nil {
-		*l = pageLoan{t.pages, size}
+		*l = pageLoan{t.pages, pageMemory}
 	}
 	return err
 }

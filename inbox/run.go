@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/kv"
 )
@@ -32,9 +33,7 @@ func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
 			hindrance, warnings = err.Error(), rate.Sometimes{Interval: warnInterval}
 		}
 		warnings.Do(func() { c.Logger.Warn("waiting for the store", "error", err) })
-		select {
-		case <-time.After(openPause):
-		case <-ctx.Done():
+		if !pause.For(ctx, openPause) {
 			return nil, nil
 		}
 	}

@@ -29,22 +29,19 @@ func Seal(ctx context.Context, c Config, confirm func(database string) error) (s
 	if err != nil {
 		return false, err
 	}
-	db, err := postgres.New(c.Postgres, key)
-	if err != nil {
-		return false, err
-	}
-	defer func() { err = errors.Join(err, db.Close()) }()
-	if err := db.Recall(c.primaryFile(0)); err != nil {
-		return false, err
-	} else if contents, err := db.Inspect(ctx); err != nil || contents != postgres.Unsealed {
-		return false, err
-	} else if len(c.MorePostgres) > 0 {
-		return false, errors.New("the store of an earlier release can only be an inbox's one database, so take out more_postgres")
-	} else if err := confirm(db.Location()); err != nil {
-		return false, err
-	} else if err := c.keepStoreKey(identity); err != nil { // first, since the identity may be replaced
-		return false, err
-	}
-	err = db.Seal(ctx)
-	return err == nil, err
+	err = c.withServers(key, func(servers []*postgres.DB) error {
+		db := servers[0]
+		if contents, err := db.Inspect(ctx); err != nil || contents != postgres.Unsealed {
+			return err
+		} else if len(servers) > 1 {
+			return errors.New("the store of an earlier release can only be an inbox's one database, so take out more_postgres")
+		} else if err := confirm(db.Location()); err != nil {
+			return err
+		} else if err := c.keepStoreKey(identity); err != nil { // first, since the identity may be replaced
+			return err
+		}
+		sealed = true
+		return db.Seal(ctx)
+	})
+	return sealed && err == nil, err
 }

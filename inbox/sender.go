@@ -365,7 +365,7 @@ func (s *session) withPiece(ctx context.Context, reply message.Position, index i
 	if err := pool.Acquire(ctx, message.ChunkSize); err != nil {
 		return err
 	}
-	piece, err := s.in.piece(ctx, s.stream, reply, index)
+	piece, err := s.in.store.Piece(ctx, s.stream, reply, index)
 	pool.Release(message.ChunkSize)
 	if err == nil {
 		s.seat.busyFor(stallTimeout) // the source says nothing while buffers drain

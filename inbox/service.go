@@ -107,29 +107,11 @@ func (in *Inbox) OpenAttachment(ctx context.Context, ref Ref) (*File, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &File{Attachment{string(entry.Body), entry.Size}, io.NopCloser(&attachmentReader{ctx: ctx, in: in, entry: entry})}, nil
+		content := &store.PieceReader{Piece: func(index int64) ([]byte, error) {
+			return using(ctx, in, func(ctx context.Context) ([]byte, error) { return in.store.Chunk(ctx, entry, index) })
+		}}
+		return &File{Attachment{string(entry.Body), entry.Size}, io.NopCloser(content)}, nil
 	})
-}
-
-type attachmentReader struct {
-	ctx    context.Context
-	in     *Inbox
-	entry  store.Entry
-	next   int64
-	unread []byte
-}
-
-func (r *attachmentReader) Read(p []byte) (int, error) {
-	if len(r.unread) == 0 {
-		chunk, err := using(r.ctx, r.in, func(ctx context.Context) ([]byte, error) { return r.in.store.Chunk(ctx, r.entry, r.next) })
-		if err != nil {
-			return 0, err
-		}
-		r.unread, r.next = chunk, r.next+1
-	}
-	n := copy(p, r.unread)
-	r.unread = r.unread[n:]
-	return n, nil
 }
 
 // Streams returns the streams whose IDs follow after. The zero ID is before all.

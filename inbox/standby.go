@@ -15,27 +15,10 @@ func (c Config) primaryFile(index int) string {
 	return filepath.Join(c.Dir, fmt.Sprintf("primary-%d.json", index+1))
 }
 
-// withServers reaches the PostgreSQL databases without the store's key, and writes nothing in the folder.
-func (c Config) withServers(use func([]*postgres.DB) error) error {
-	var servers []*postgres.DB
-	for i, url := range c.urls() {
-		db, err := postgres.New(url, [32]byte{})
-		if err != nil {
-			return c.ofDatabase(i, err)
-		}
-		defer db.Close()
-		if err := db.Recall(c.primaryFile(i)); err != nil {
-			return err
-		}
-		servers = append(servers, db)
-	}
-	return use(servers)
-}
-
 // CheckPrimaries says which standbys the inbox waits for, or why it refuses a PostgreSQL primary, and what to do about it.
 // It asks the servers, so the inbox need not run. It changes nothing, and a primary that cannot be reached is no error.
 func CheckPrimaries(ctx context.Context, c Config) error {
-	return c.withServers(func(servers []*postgres.DB) (err error) {
+	return c.withServers([32]byte{}, func(servers []*postgres.DB) (err error) {
 		for i, db := range servers {
 			err = errors.Join(err, c.ofDatabase(i, db.Hindrance(ctx)))
 		}
@@ -47,7 +30,7 @@ func CheckPrimaries(ctx context.Context, c Config) error {
 // until its next start. If the primary is on an old disk, what only those have is lost. Each is a HOST or HOST:PORT of a database's URL.
 // It fails for a database that awaits others too, or whose primary is refused.
 func NameStandbysGone(ctx context.Context, c Config, standbys ...string) error {
-	return c.withServers(func(servers []*postgres.DB) (err error) {
+	return c.withServers([32]byte{}, func(servers []*postgres.DB) (err error) {
 		hosts := make([][]string, len(servers))
 		for _, name := range standbys {
 			if !slices.ContainsFunc(servers, func(db *postgres.DB) bool { return db.Hosts(name) != nil }) {
@@ -69,7 +52,7 @@ func NameStandbysGone(ctx context.Context, c Config, standbys ...string) error {
 // AcceptRestore lets all of the inbox's processes use a PostgreSQL primary that has gone back to older files, and gives up what
 // it lacks. The databases count from 1. It fails while a standby is further on, so copy those anew first.
 func AcceptRestore(ctx context.Context, c Config, database int) error {
-	return c.withServers(func(servers []*postgres.DB) error {
+	return c.withServers([32]byte{}, func(servers []*postgres.DB) error {
 		if database < 1 || database > len(servers) {
 			return fmt.Errorf("the inbox has no PostgreSQL database %d", database)
 		}

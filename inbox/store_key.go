@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/keys"
 )
@@ -50,12 +51,7 @@ func (c Config) keepStoreKey(identity *keys.Identity) error {
 
 // renewKeys bounds how long a PostgreSQL server can read what was deleted, even with the inbox's folder.
 func (in *Inbox) renewKeys(db *postgres.DB) {
-	for ticks := time.Tick(keyCheckInterval); ; {
-		select {
-		case <-ticks:
-		case <-in.ctx.Done():
-			return
-		}
+	for pause.For(in.ctx, keyCheckInterval) {
 		if err := db.RenewKey(in.ctx, keyLifetime); err != nil && in.ctx.Err() == nil {
 			in.logger.Warn("could not replace the key of the database's rows, or erase what is old", "error", err)
 		}

@@ -42,17 +42,11 @@ type ageing struct {
 type jump struct{ By, Age time.Duration }
 
 func (a *ageing) fields(c *codec) {
-	count := uint8(len(a.Jumps))
 	c.array(a.Boot.ID[:])
 	numbers(c, &a.Wall)
 	var lag time.Duration // time between boots, which format 3 made up gradually
 	numbers(c, &a.Boot.Up, &lag)
-	if c.byte(&count); c.reading {
-		a.Jumps = make([]jump, count)
-	}
-	for i := range a.Jumps {
-		numbers(c, &a.Jumps[i].By, &a.Jumps[i].Age)
-	}
+	list(c, &a.Jumps, func(j *jump) { numbers(c, &j.By, &j.Age) })
 	if !c.reading || len(c.data) > 0 {
 		c.array(make([]byte, 1+len(a.Jumps))) // no longer used
 	}

@@ -12,16 +12,8 @@ type arrivals struct {
 }
 
 func (a *arrivals) fields(c *codec) {
-	for _, s := range []*runs[uint64]{&a.Lacked, &a.Fetched} {
-		count := uint64(len(*s))
-		if numbers(c, &count); c.reading {
-			*s = make(runs[uint64], min(count, uint64(len(c.data))/16))
-			c.damaged = c.damaged || uint64(len(*s)) != count
-		}
-		for i := range *s {
-			numbers(c, &(*s)[i][0], &(*s)[i][1])
-		}
-	}
+	a.Lacked.fields(c)
+	a.Fetched.fields(c)
 }
 
 // taken reports whether the source has one of the row's replies.

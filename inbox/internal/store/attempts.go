@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
@@ -82,18 +81,6 @@ func (t *txn) hasPaused(active int64) bool {
 	return t.now.Sub(time.UnixMilli(active)).Abs() >= MaxAttemptPause
 }
 
-// discardPaused deletes those of a stream's spools that have paused, as when their process has died.
-func (s *shard) discardPaused(ctx context.Context, id message.StreamID) error {
-	spools := in(tableSpool).id(s.alias(id))
-	return s.each(ctx, spools, spools.end(), func(pair kv.Pair) (task, error) {
-		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
-			if spool, _ := load[spoolRecord](t, pair.Key); t.hasPaused(spool.Active) {
-				t.discard(stream, BodyID(pair.Key[17:]))
-			}
-		}), nil
-	})
-}
-
 // meetsAfter is meets, as if some bytes had been freed, and some more were needed.
 func (t *txn) meetsAfter(s *stream, n need, freed, more int64) message.Code {
 	defer func(a account, bytes, room int64) { *n.account, t.Bytes, t.room = a, bytes, room }(*n.account, t.Bytes, t.room)
@@ -137,17 +124,12 @@ func (s *shard) evictPaused(ctx context.Context) error {
 		return nil
 	}
 	since := s.Now().Add(-maxCrowdedPause).UnixMilli()
-	return s.each(ctx, in(tableUpload), in(tableUpload).end(), func(pair kv.Pair) (task, error) {
-		if upload, err := decode[uploadRecord](pair.Value); err != nil || upload.Active > since {
-			return task{}, err
+	paused := func(upload uploadRecord) bool { return upload.Active <= since }
+	return s.each(ctx, in(tableUpload), whenDue(s, paused, func(t *txn, stream *stream, k key, upload uploadRecord) {
+		if t.spaceIsShort() {
+			t.evict(stream, lastID(k), &upload)
 		}
-		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
-			upload, found := load[uploadRecord](t, pair.Key)
-			if found && upload.Active <= since && t.spaceIsShort() {
-				t.evict(stream, [16]byte(pair.Key[17:]), &upload)
-			}
-		}), nil
-	})
+	}))
 }
 
 // rowsOf returns the first records whose keys are a prefix and an ID, as the transaction has left

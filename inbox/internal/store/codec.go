@@ -112,3 +112,14 @@ func (c *codec) positions(fields ...*message.Position) {
 		c.array(field.Hash[:])
 	}
 }
+
+// list handles up to 255 items, after their count.
+func list[Item any](c *codec, items *[]Item, fields func(*Item)) {
+	count := uint8(len(*items))
+	if c.byte(&count); c.reading {
+		*items = make([]Item, count)
+	}
+	for i := range *items {
+		fields(&(*items)[i])
+	}
+}

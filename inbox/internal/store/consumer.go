@@ -61,14 +61,8 @@ type consumerRecord struct {
 }
 
 func (r *consumerRecord) fields(c *codec) {
-	count := uint64(len(r.Acked))
-	if numbers(c, &count); c.reading {
-		c.damaged = c.damaged || count > maxRuns
-		r.Acked = make(runs[Place], min(count, maxRuns))
-	}
-	for i := range r.Acked {
-		numbers(c, &r.Acked[i][0], &r.Acked[i][1])
-	}
+	r.Acked.fields(c)
+	c.damaged = c.damaged || len(r.Acked) > maxRuns
 	c.rest(&r.Name)
 }
 

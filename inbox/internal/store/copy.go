@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"io"
 
 	"lanternpost/internal/message"
 )
@@ -108,7 +107,7 @@ func (c fileCopies) copy(ctx context.Context, file *foreignFile) {
 	}); file.err != nil {
 		return
 	}
-	source := &bodyReader{ctx: ctx, from: file.from, content: file.original.content}
+	source := file.from.reader(ctx, file.original.content)
 	err := c.to.spoolFile(ctx, nobody, copied, source)
 	file.err = cmp.Or(source.err, err) // the first is no fault of the request
 }
@@ -136,28 +135,4 @@ func (t *txn) copyOf(file *foreignFile) (_ *storedFile, save func(content), _ er
 		spool.Shared = c.Shared
 		t.save(k, &spool)
 	}, nil
-}
-
-// bodyReader reads a stored body, a piece at a time.
-type bodyReader struct {
-	ctx  context.Context
-	from *shard
-	content
-	next   int64
-	unread []byte
-	err    error
-}
-
-func (r *bodyReader) Read(p []byte) (int, error) {
-	if len(r.unread) == 0 {
-		if r.next == message.Chunks(r.Size) {
-			return 0, io.EOF
-		} else if r.unread, r.err = r.from.need(r.ctx, pieceKey(r.Body, r.next)); r.err != nil {
-			return 0, r.err
-		}
-		r.next++
-	}
-	n := copy(p, r.unread)
-	r.unread = r.unread[n:]
-	return n, nil
 }

@@ -31,7 +31,7 @@ func (o *outcome) note(err error) bool {
 	return o.failure == nil
 }
 
-func (o *outcome) err() error { return cmp.Or(o.failure, o.damage) }
+func (o outcome) err() error { return cmp.Or(o.failure, o.damage) }
 
 // unlessDamage is for the tidying at a start. The database logs damage, and the rest of it must open.
 func unlessDamage(err error) error {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -75,13 +74,11 @@ type extent struct {
 
 // deleteStream ends with a commit that follows all its scans.
 func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last extent) error {
-	uploads := in(tableUpload).id(s.alias(id))
-	if err := s.each(ctx, uploads, uploads.end(), func(pair kv.Pair) (task, error) {
-		return s.streamTask(pair.Key, func(t *txn, stream *stream) { t.abandon(stream, [16]byte(pair.Key[17:]), math.MaxInt64) }), nil
-	}); err != nil {
+	abandon := func(t *txn, stream *stream, k key, upload uploadRecord) { t.abandon(stream, lastID(k), &upload) }
+	if err := s.each(ctx, in(tableUpload).id(s.alias(id)), whenDue(s, func(uploadRecord) bool { return true }, abandon)); err != nil {
 		return err
 	}
-	if err := s.discardPaused(ctx, id); err != nil {
+	if err := s.discardSpools(ctx, in(tableSpool).id(s.alias(id)), (*txn).hasPaused); err != nil { // as when their process has died
 		return err
 	}
 	for from, done := Place(0), false; !done; {
@@ -123,6 +120,20 @@ func (s *shard) streamTask(k key, apply func(*txn, *stream)) task {
 	return task{lane: s.laneOf(id), expect: []key{k, streamKey(alias(k[1:]))}, apply: func(t *txn) { apply(t, t.stream(id)) }}
 }
 
+// whenDue returns the tasks for rows whose keys are as for streamTask. Each acts on a record that is due as it is found, and still is in its transaction.
+func whenDue[R any, P recordOf[R]](s *shard, due func(R) bool, apply func(*txn, *stream, key, R)) func(kv.Pair) (task, error) {
+	return func(pair kv.Pair) (task, error) {
+		if record, err := decode[R, P](pair.Value); err != nil || !due(record) {
+			return task{}, err
+		}
+		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
+			if record, found := load[R, P](t, pair.Key); found && due(record) {
+				apply(t, stream, pair.Key, record)
+			}
+		}), nil
+	}
+}
+
 // entryTask returns a task for a row of the log.
 func (s *shard) entryTask(k key, entry entryRecord, apply func(*txn, Place)) task {
 	const piecesAsOne = 16 // deleting a piece needs no read
@@ -137,16 +148,19 @@ func (s *shard) removal(k key, entry entryRecord) task {
 	return s.entryTask(k, entry, func(t *txn, place Place) { t.removeSame(place, entry) })
 }
 
-// each performs the tasks for all the rows in [from, to), a page at a time.
-func (s *shard) each(ctx context.Context, from, to key, taskOf func(kv.Pair) (task, error)) error {
-	var result outcome
-	for from != nil {
-		next, _, err := s.onePage(ctx, from, to, deleteStep*len(s.lanes), taskOf)
-		if from = next; !result.note(err) {
-			break
-		}
+// each performs the tasks for all the rows under a prefix, a page at a time.
+func (s *shard) each(ctx context.Context, prefix keyBuilder, taskOf func(kv.Pair) (task, error)) error {
+	return s.eachUntil(ctx, prefix, prefix.end(), deleteStep*len(s.lanes), new(bool), taskOf).err()
+}
+
+// eachUntil is each for the rows in [from, to), and ends after a page that sets done. Short pages grow from the first one's limit.
+func (s *shard) eachUntil(ctx context.Context, from, to key, limit int, done *bool, taskOf func(kv.Pair) (task, error)) (result outcome) {
+	for ; from != nil && !*done && result.failure == nil; limit = max(limit, min(8*limit, walkStep)) {
+		var err error
+		from, _, err = s.onePage(ctx, from, to, limit, taskOf)
+		result.note(err)
 	}
-	return result.err()
+	return result
 }
 
 // onePage performs the tasks for the first rows in [from, to). It returns where the rest begin,
@@ -198,11 +212,9 @@ func (l *lane) performStep(ctx context.Context, step []task) error {
 	for _, work := range step {
 		op.expect, op.bytes = append(op.expect, work.expect...), op.bytes+max(work.size, 1)*groupBytes/4/deleteStep
 	}
-	_, err := transact(ctx, l, op, func(t *txn) (any, error) {
+	return l.change(ctx, op, func(t *txn) {
 		for _, work := range step {
 			work.apply(t)
 		}
-		return nil, nil
 	})
-	return err
 }

@@ -30,15 +30,11 @@ type fences struct {
 }
 
 func (f *fences) fields(c *codec) {
-	count := uint8(len(f.Latest))
-	if c.byte(&count); c.reading {
-		f.Latest = make([]sequenceFence, count)
-	}
-	c.damaged = c.damaged || count == 0
-	for i := range f.Latest {
-		c.array(f.Latest[i].Attachment[:])
-		numbers(c, &f.Latest[i].Refusal, &f.Latest[i].Reached)
-	}
+	list(c, &f.Latest, func(own *sequenceFence) {
+		c.array(own.Attachment[:])
+		numbers(c, &own.Refusal, &own.Reached)
+	})
+	c.damaged = c.damaged || len(f.Latest) == 0
 	numbers(c, &f.Uploads.Refusal, &f.Uploads.Reached)
 }
 

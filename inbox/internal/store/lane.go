@@ -250,13 +250,14 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 			l.upgraded = nil // the database may have gone back to before that place
 		}
 		for {
-			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), ordinal: l.ordinal, names: l.names.Load(), seals: l.seals, limits: l.Limits, room: free - l.Reserve - l.unwritten}
+			t = &txn{snapshot: read, turn: turn, tallies: l.tallies(), tally: l.tallyOf(turn), ordinal: l.ordinal, names: l.names.Load(), seals: l.seals, limits: l.Limits, room: free - l.Reserve - l.unwritten}
 			t.begin(max(len(group), len(expect)/2))
 			if len(turn.Claims) > 0 && t.names.secret != named.secret {
 				t.needAllLanes() // the claims name no stream
 			}
-			if now.head = t.Head; !l.unbroken || now.replaces(before) {
-				l.checkInstance(t)
+			now.head = t.Head
+			if t.headerBefore.Version == 0 && l.ordinal.Count > 1 && !l.surveyed.Load() {
+				t.note(errUnsurveyed) // an empty database gets its ordinal for good, so the list is first checked against all the others
 			}
 			upgrading = l.run(t, now.replaces(before), group)
 			var writes []kv.Pair

@@ -10,7 +10,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-// formatVersion covers every key in this file and every record in records.go. upgrade.go
+// formatVersion covers every key in this file and every record. upgrade.go
 // reads versions 1 and 2. Later ones only add to version 3, whose rows stay in place.
 const (
 	formatVersion = 6
@@ -77,6 +77,9 @@ func after(k key) key { return append(k[:len(k):len(k)], 0) }
 
 // lastNumber returns the number that ends k.
 func lastNumber(k key) uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) }
+
+// lastID returns the ID that ends k.
+func lastID(k key) [16]byte { return [16]byte(k[len(k)-16:]) }
 
 func logKey(place Place) key                { return in(tableLog).number(uint64(place)) }
 func replyKey(a alias, number uint64) key   { return in(tableReply).id(a).number(number) }

@@ -28,12 +28,12 @@ func (s *stream) inRecordAt(place Place) int {
 	return slices.IndexFunc(s.Newest, func(entry indexed) bool { return entry.Place == place })
 }
 
-// active returns when the newest entry that a stream still holds was saved, or 0.
-func (r *streamRecord) active() int64 {
+// newestEntry returns the newest entry that a stream still holds, or zero.
+func (r *streamRecord) newestEntry() indexed {
 	if len(r.Newest) == 0 {
-		return 0
+		return indexed{}
 	}
-	return r.Newest[len(r.Newest)-1].Time
+	return r.Newest[len(r.Newest)-1]
 }
 
 // removeSame deletes an entry that was read before the transaction, and reports whether it was still

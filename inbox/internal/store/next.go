@@ -105,7 +105,8 @@ func (s *shard) next(ctx context.Context, c consumer, step Step) ([]Entry, error
 		case err != nil || step.Limit == 0:
 			return nil, err
 		}
-		if refs = nil; !s.noteBacklog(found) && !fresh {
+		s.backlog.Store(found.full())
+		if refs = nil; !found.full() && !fresh {
 			continue
 		} else if len(found.page) == 0 {
 			return nil, found.obstacle()
@@ -116,11 +117,6 @@ func (s *shard) next(ctx context.Context, c consumer, step Step) ([]Entry, error
 		}
 		bodiless = placeOf(found.page[0]) // it has just been deleted
 	}
-}
-
-func (s *shard) noteBacklog(found *review) bool {
-	s.backlog.Store(found.full())
-	return found.full()
 }
 
 // review makes the one transaction of a step. Without refs it writes nothing, and holds up no lane.

@@ -24,20 +24,13 @@ func (s *shard) upgradeReplies(ctx context.Context) error {
 
 func (s *shard) listUnfetched(ctx context.Context) error {
 	unfetched := func(r replyRecord) bool { return r.File && !r.taken(0, 0) }
-	return s.each(ctx, in(tableReply), in(tableReply).end(), func(pair kv.Pair) (task, error) {
-		if record, err := decode[replyRecord](pair.Value); err != nil || !unfetched(record) {
-			return task{}, err
-		}
-		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
-			if record, _ := t.reply(stream, lastNumber(pair.Key)); unfetched(record) {
-				t.noteArrival(stream, lastNumber(pair.Key), (*arrivals).lack)
-			}
-		}), nil
-	})
+	return s.each(ctx, in(tableReply), whenDue(s, unfetched, func(t *txn, stream *stream, k key, _ replyRecord) {
+		t.noteArrival(stream, lastNumber(k), (*arrivals).lack)
+	}))
 }
 
 func (s *shard) listDeleted(ctx context.Context) error {
-	return s.each(ctx, in(tableStream), in(tableStream).end(), func(pair kv.Pair) (task, error) {
+	return s.each(ctx, in(tableStream), func(pair kv.Pair) (task, error) {
 		record, err := decode[streamRecord](pair.Value)
 		var steps []task
 		for after := record.Kept; after < record.Replies.Count; after += deleteStep {

@@ -52,6 +52,6 @@ func (s *shard) bodyIfAlike(ctx context.Context, id message.StreamID, number uin
 
 func (s *shard) digestOf(ctx context.Context, c content) (origin, error) {
 	sum := sha256.New()
-	_, err := io.Copy(sum, &bodyReader{ctx: ctx, from: s, content: c})
+	_, err := io.Copy(sum, s.reader(ctx, c))
 	return origin(sum.Sum(nil)), err
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/internal/base/kv"
 )
 
@@ -34,9 +35,6 @@ func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	} else if !slices.Contains(failures, nil) {
 		return nil, errors.Join(cmp.Or(unseen, failures[0]), store.Close())
 	}
-	if len(dbs) == 1 { // its ordinal is checked as it is opened
-		store.surveyed.Store(true)
-	}
 	store.fresh = slices.ContainsFunc(store.shards, func(s *shard) bool { return s.fresh })
 	for i, s := range store.shards {
 		if unseen != nil || failures[i] != nil {
@@ -51,7 +49,7 @@ func isFinal(err error) bool { return err != nil && !errors.Is(err, kv.ErrUnavai
 // Fresh reports whether Open found a database empty.
 func (store *Store) Fresh() bool { return store.fresh }
 
-// survey checks the ordinals of several databases.
+// survey checks the ordinals of several databases. That of a single one is checked as it is opened.
 func (store *Store) survey(ctx context.Context) error {
 	if store.surveyed.Load() || len(store.shards) == 1 {
 		return nil
@@ -68,24 +66,11 @@ func (store *Store) survey(ctx context.Context) error {
 
 // catchUp does for a shard what Open could not. Its lanes log why they fail meanwhile.
 func (store *Store) catchUp(s *shard, opened bool) {
-	for ticks := time.Tick(catchUpPause); ; {
-		select {
-		case <-ticks:
-		case <-s.ctx.Done():
-			return
-		}
+	for pause.For(s.ctx, catchUpPause) {
 		unseen := store.survey(s.ctx)
 		if opened = opened || s.open(s.ctx) == nil; opened && unseen == nil {
 			return
 		}
-	}
-}
-
-// checkInstance comes before a lane's first transaction since the database could have been restored. An empty
-// one gets its place for good, so it waits until the process has checked the list against all the others.
-func (l *lane) checkInstance(t *txn) {
-	if !l.surveyed.Load() && l.ordinal.Count > 1 && t.headerBefore.Version == 0 {
-		t.note(errUnsurveyed)
 	}
 }
 

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"io"
 	"slices"
 	"time"
 
@@ -155,22 +154,11 @@ func (t *txn) placesOf(s *stream, after, through Place, limit int) (places []Pla
 // named returns the rows of the log that some refs name. A deletion must be durable before it is
 // reported, so if any ref names nothing, they are looked for again in a transaction.
 func (s *shard) named(ctx context.Context, refs sortedRefs) ([]kv.Pair, error) {
-	lookUp := func(ctx context.Context, from kv.Reader) (named []kv.Pair, _ error) {
-		rows, err := rowsAt(ctx, from, refs.places())
-		for _, row := range rows {
-			if is, err := refs.name(row); err != nil {
-				return nil, err
-			} else if is {
-				named = append(named, row)
-			}
-		}
-		return named, err
-	}
-	if rows, err := lookUp(ctx, s.db); len(rows) == len(refs) || err != nil {
+	if rows, err := refs.namedAt(ctx, s.db, refs.places()); len(rows) == len(refs) || err != nil {
 		return rows, err
 	}
 	return transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) ([]kv.Pair, error) {
-		rows, err := lookUp(t.snapshot.ctx, t.snapshot.from)
+		rows, err := refs.namedAt(t.snapshot.ctx, t.snapshot.from, refs.places())
 		t.note(err)
 		return rows, nil
 	})
@@ -199,9 +187,5 @@ func (store *Store) Attachment(ctx context.Context, ref Ref) (Entry, error) {
 
 // Chunk returns one piece of an attachment's content, or io.EOF after the last.
 func (store *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([]byte, error) {
-	s := store.of(attachment.Stream)
-	if index >= message.Chunks(attachment.Size) {
-		return nil, io.EOF
-	}
-	return s.need(ctx, pieceKey(attachment.parts, index))
+	return store.of(attachment.Stream).piece(ctx, content{Body: attachment.parts, Size: attachment.Size}, index)
 }

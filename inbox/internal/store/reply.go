@@ -92,19 +92,11 @@ func (t *txn) says(reply replyRecord, body []byte) bool {
 	return same
 }
 
-// newestPlace returns the place of the newest message that a stream still holds, or 0.
-func (s *stream) newestPlace() Place {
-	if len(s.Newest) == 0 {
-		return 0
-	}
-	return s.Newest[len(s.Newest)-1].Place
-}
-
 // addReply stores a draft's content, which has been charged for, and whose pieces, if it has any, are in place.
 func (t *txn) addReply(s *stream, d Draft, record replyRecord) Ref {
 	number := s.Replies.Count + 1
 	record.Tag, record.Key, record.Time, record.Erase = t.replyID(d), d.digest, t.stamp(), d.Erase
-	record.After = s.newestPlace()
+	record.After = s.newestEntry().Place
 	t.replies(s).add(slices.Concat(record.Tag[:], make([]byte, len(record.Key))))
 	record.KeyNumber = t.addKey(s, record.Key, keyRecord{number, d.request, d.Serial})
 	t.save(replyKey(s.alias, number), &record)

@@ -113,16 +113,12 @@ func (r *review) span(from, to Place) {
 // takeSingly takes in the refs to some places that the walk has not come to, and which may not be settled.
 func (r *review) takeSingly(ctx context.Context, from kv.Reader, places []Place) error {
 	for part := range slices.Chunk(places, entriesAtOnce) {
-		rows, err := rowsAt(ctx, from, part)
+		rows, err := r.refs.namedAt(ctx, from, part)
 		if err != nil {
 			return err
 		}
 		for _, row := range rows {
-			if named, err := r.refs.name(row); err != nil {
-				return err
-			} else if named {
-				r.acked.add(placeOf(row), placeOf(row))
-			}
+			r.acked.add(placeOf(row), placeOf(row))
 		}
 	}
 	return nil
@@ -173,4 +169,17 @@ func (refs sortedRefs) name(row kv.Pair) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// namedAt returns the log's rows in some places that one of them names.
+func (refs sortedRefs) namedAt(ctx context.Context, from kv.Reader, places []Place) (named []kv.Pair, _ error) {
+	rows, err := rowsAt(ctx, from, places)
+	for _, row := range rows {
+		if is, err := refs.name(row); err != nil {
+			return nil, err
+		} else if is {
+			named = append(named, row)
+		}
+	}
+	return named, err
 }

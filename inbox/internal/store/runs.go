@@ -8,6 +8,17 @@ import (
 // runs hold a set of numbers over 0, as the first and last of spans that do not touch, in order.
 type runs[N ~uint64] [][2]N
 
+func (s *runs[N]) fields(c *codec) {
+	count := uint64(len(*s))
+	if numbers(c, &count); c.reading {
+		*s = make(runs[N], min(count, uint64(len(c.data))/16))
+		c.damaged = c.damaged || uint64(len(*s)) != count
+	}
+	for i := range *s {
+		numbers(c, &(*s)[i][0], &(*s)[i][1])
+	}
+}
+
 // overlapping returns where those are that have a number from one to another.
 func (s runs[N]) overlapping(from, to N) (first, end int) {
 	first, _ = slices.BinarySearchFunc(s, from, func(part [2]N, c N) int { return cmp.Compare(part[1], c) })
@@ -28,15 +39,12 @@ func (s *runs[N]) add(from, to N) {
 	*s = slices.Replace(*s, first, end, [2]N{from, to})
 }
 
-// cut takes some numbers out, and reports whether it had any.
-func (s *runs[N]) cut(from, to N) bool {
-	first, end := s.overlapping(from, to)
-	if first >= end || from > to {
-		return false
+// cut takes some numbers out.
+func (s *runs[N]) cut(from, to N) {
+	if first, end := s.overlapping(from, to); first < end && from <= to {
+		rests := runs[N]{{(*s)[first][0], from - 1}, {to + 1, (*s)[end-1][1]}}
+		*s = slices.Replace(*s, first, end, slices.DeleteFunc(rests, func(part [2]N) bool { return part[0] > part[1] })...)
 	}
-	rests := runs[N]{{(*s)[first][0], from - 1}, {to + 1, (*s)[end-1][1]}}
-	*s = slices.Replace(*s, first, end, slices.DeleteFunc(rests, func(part [2]N) bool { return part[0] > part[1] })...)
-	return true
 }
 
 // countTo returns how many of its numbers are no greater than one.

@@ -91,7 +91,7 @@ func (s *shard) open(ctx context.Context) error {
 	if err := s.upgradeReplies(ctx); err != nil || s.db.Shared() {
 		return err
 	}
-	return s.discardAll(ctx)
+	return unlessDamage(s.discardSpools(ctx, in(tableSpool), func(*txn, int64) bool { return true })) // no other process can be writing them
 }
 
 func (s *shard) startLane(number int) *lane {

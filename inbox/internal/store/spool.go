@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -119,11 +120,15 @@ func (t *txn) discard(s *stream, body BodyID) {
 	}
 }
 
-// discardAll deletes every spool. It is for a database that no other process can be writing to.
-func (s *shard) discardAll(ctx context.Context) error {
-	return unlessDamage(s.each(ctx, in(tableSpool), in(tableSpool).end(), func(pair kv.Pair) (task, error) {
-		return s.streamTask(pair.Key, func(t *txn, stream *stream) { t.discard(stream, BodyID(pair.Key[17:])) }), nil
-	}))
+// discardSpools deletes the spools under a prefix that are given up, by their last sign of life.
+func (s *shard) discardSpools(ctx context.Context, prefix keyBuilder, givenUp func(t *txn, active int64) bool) error {
+	return s.each(ctx, prefix, func(pair kv.Pair) (task, error) {
+		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
+			if spool, _ := load[spoolRecord](t, pair.Key); givenUp(t, spool.Active) {
+				t.discard(stream, lastID(pair.Key))
+			}
+		}), nil
+	})
 }
 
 // Discard deletes a body that will not be finished. If it fails, a sweep does so later.
@@ -158,18 +163,13 @@ func fetch[R any, P recordOf[R]](ctx context.Context, s *shard, k key) (none R, 
 	return decode[R, P](value)
 }
 
-func (c content) keys() (keys []key) {
-	for index := range message.Chunks(c.Size) {
-		keys = append(keys, pieceKey(c.Body, index))
-	}
-	return keys
-}
-
 // join reads whole bodies in one round trip. One that has been deleted is nil.
 func (s *shard) join(ctx context.Context, bodies []content) ([][]byte, error) {
 	var keys []key
 	for _, body := range bodies {
-		keys = append(keys, body.keys()...)
+		for index := range message.Chunks(body.Size) {
+			keys = append(keys, pieceKey(body.Body, index))
+		}
 	}
 	if len(keys) == 0 {
 		return nil, nil
@@ -187,4 +187,54 @@ func (s *shard) join(ctx context.Context, bodies []content) ([][]byte, error) {
 		pieces = pieces[count:]
 	}
 	return joined, nil
+}
+
+// piece returns one piece of a body, or io.EOF after the last.
+func (s *shard) piece(ctx context.Context, c content, index int64) ([]byte, error) {
+	if index >= message.Chunks(c.Size) {
+		return nil, io.EOF
+	}
+	return s.need(ctx, pieceKey(c.Body, index))
+}
+
+// PieceReader reads a stored body, a piece at a time.
+type PieceReader struct {
+	Piece  func(index int64) ([]byte, error) // which returns io.EOF after the last
+	next   int64
+	unread []byte
+	err    error // of the last Piece, unless that was the end
+}
+
+func (s *shard) reader(ctx context.Context, c content) *PieceReader {
+	return &PieceReader{Piece: func(index int64) ([]byte, error) { return s.piece(ctx, c, index) }}
+}
+
+func (r *PieceReader) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 {
+		piece, err := r.Piece(r.next)
+		if err == io.EOF {
+			return 0, err
+		} else if r.err = err; err != nil {
+			return 0, err
+		}
+		r.unread, r.next = piece, r.next+1
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+type spoolRecord struct {
+	Size, Received, Active int64
+	Reply                  bool     // it is charged to what the stream receives
+	Shared                 bool     // as in content
+	Key                    [16]byte // as in replyRecord
+}
+
+func (r *spoolRecord) fields(c *codec) {
+	numbers(c, &r.Size, &r.Received, &r.Active)
+	hasKey := r.Key != [16]byte{}
+	if c.flags(&r.Reply, &r.Shared, &hasKey); hasKey {
+		c.array(r.Key[:])
+	}
 }

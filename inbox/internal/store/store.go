@@ -111,9 +111,6 @@ func (store *Store) of(id message.StreamID) *shard {
 	return store.shards[DatabaseOf(id, len(store.shards))]
 }
 
-// Databases returns how many there are.
-func (store *Store) Databases() int { return len(store.shards) }
-
 // Announce passes a text to OnAnnounce in every process, and stores nothing. In a shared
 // database, this process too hears it only by way of the database.
 func (store *Store) Announce(ctx context.Context, text string) error {

@@ -78,12 +78,8 @@ func (r *streamRecord) fields(c *codec) {
 		r.Answers.fields(c)
 		c.damaged = c.damaged || !r.Marks.any() && r.Answers == streamAnswers{}
 	}
-	count := uint8(len(r.Newest))
-	if c.byte(&count); c.reading {
-		r.Newest = make([]indexed, count)
-	}
-	for i := range r.Newest {
-		numbers(c, &r.Newest[i].Place)
-		r.Newest[i].fields(c)
-	}
+	list(c, &r.Newest, func(entry *indexed) {
+		numbers(c, &entry.Place)
+		numbers(c, &entry.Time)
+	})
 }

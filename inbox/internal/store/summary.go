@@ -59,7 +59,7 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 				if r := t.stream(id); r.exists() {
 					page = append(page, Summary{
 						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.repliesReceived(r), r.keysForgotten(), r.Lost,
-						timeOf(r.active()), r.newestPlace(), r.Expiry.Start(), r.Banned,
+						timeOf(r.newestEntry().Time), r.newestEntry().Place, r.Expiry.Start(), r.Banned,
 					})
 				}
 			}

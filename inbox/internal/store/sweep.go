@@ -97,10 +97,10 @@ func (s *shard) readClocks(t *txn, last clockReading) clockReading {
 func (d deadlines) apply(ctx context.Context) error {
 	failures := []error{d.sweepLog(ctx)}
 	if d.Retention != math.MaxInt64 {
-		failures = append(failures, d.walk(ctx, tableReply, d.reply))
+		failures = append(failures, d.walk(ctx, tableReply, d.replies()))
 	}
 	return cmp.Or(append(failures,
-		d.walk(ctx, tableUpload, d.upload), d.walk(ctx, tableSpool, d.spool), d.walk(ctx, tableStream, d.stream(ctx)), d.walk(ctx, tableRoster, d.ended),
+		d.walk(ctx, tableUpload, d.uploads()), d.walk(ctx, tableSpool, d.spools()), d.walk(ctx, tableStream, d.streams(ctx)), d.walk(ctx, tableRoster, d.ended),
 		d.evictPaused(ctx), d.eraseLeftovers(ctx),
 	)...)
 }
@@ -157,29 +157,24 @@ func (d deadlines) by(watch ageing) time.Time {
 }
 
 // sweepLog works through the log's oldest entries, for as long as they are due.
-func (d deadlines) sweepLog(ctx context.Context) (err error) {
-	var result outcome
+func (d deadlines) sweepLog(ctx context.Context) error {
 	reached := false
 	var next dated
-	for from, limit := key(in(tableLog)), 1; from != nil && !reached && result.failure == nil; limit = min(8*limit, walkStep) {
-		from, _, err = d.onePage(ctx, from, in(tableLog).end(), limit, func(pair kv.Pair) (task, error) {
-			entry, err := decode[entryRecord](pair.Value)
-			switch reached = reached || !d.isDue(entry.Time) && !d.isMisdated(entry.Time); {
-			case reached || err != nil:
+	return d.eachUntil(ctx, in(tableLog), in(tableLog).end(), 1, &reached, func(pair kv.Pair) (task, error) {
+		entry, err := decode[entryRecord](pair.Value)
+		switch reached = reached || !d.isDue(entry.Time) && !d.isMisdated(entry.Time); {
+		case reached || err != nil:
+			return task{}, err
+		case d.isDue(entry.Time):
+			return d.removal(pair.Key, entry), nil
+		case bytes.Compare(next.key, pair.Key) < 0:
+			if next, err = d.nextDated(ctx, pair.Key); err != nil {
 				return task{}, err
-			case d.isDue(entry.Time):
-				return d.removal(pair.Key, entry), nil
-			case bytes.Compare(next.key, pair.Key) < 0:
-				if next, err = d.nextDated(ctx, pair.Key); err != nil {
-					return task{}, err
-				}
 			}
-			latest := next
-			return d.entryTask(pair.Key, entry, func(t *txn, place Place) { t.restampEntry(place, entry.Time, latest.orEarlier(t.stamp())) }), nil
-		})
-		result.note(err)
-	}
-	return result.err()
+		}
+		latest := next
+		return d.entryTask(pair.Key, entry, func(t *txn, place Place) { t.restampEntry(place, entry.Time, latest.orEarlier(t.stamp())) }), nil
+	}).err()
 }
 
 // dated is a place in the log, and a stamp by whose end all before it had been saved, or 0.
@@ -198,72 +193,63 @@ func (d dated) orEarlier(stamp int64) int64 {
 // nextDated returns the log's first entry after k that is not misdated, or else the log's end with no stamp.
 // Whatever was saved before that entry is due when it is, so its stamp deletes nothing early.
 func (d deadlines) nextDated(ctx context.Context, k key) (dated, error) {
-	var result outcome
-	end := in(tableLog).end()
-	next := dated{key: end}
-	for from, limit := after(k), 1; from != nil && next.stamp == 0 && result.failure == nil; limit = min(8*limit, walkStep) {
-		var err error
-		from, _, err = d.onePage(ctx, from, end, limit, func(pair kv.Pair) (task, error) {
-			entry, err := decode[entryRecord](pair.Value)
-			if err == nil && next.stamp == 0 && !d.isMisdated(entry.Time) {
-				next = dated{pair.Key, entry.Time}
-			}
-			return task{}, err
-		})
-		result.note(err)
-	}
+	next, found := dated{key: in(tableLog).end()}, false
+	result := d.eachUntil(ctx, after(k), next.key, 1, &found, func(pair kv.Pair) (task, error) {
+		entry, err := decode[entryRecord](pair.Value)
+		if err == nil && !found && !d.isMisdated(entry.Time) {
+			next, found = dated{pair.Key, entry.Time}, entry.Time != 0
+		}
+		return task{}, err
+	})
 	return next, result.failure // the sweep itself comes to any damage
 }
 
-func (d deadlines) reply(pair kv.Pair) (task, error) {
-	if record, err := decode[replyRecord](pair.Value); err != nil || !d.isDue(record.Time) && !d.isMisdated(record.Time) {
-		return task{}, err
-	}
-	return d.streamTask(pair.Key, func(t *txn, s *stream) {
-		if record, held := t.reply(s, lastNumber(pair.Key)); held && d.isDue(record.Time) {
-			t.withdraw(s, lastNumber(pair.Key))
-		} else if held && d.isMisdated(record.Time) {
-			t.restampReply(pair.Key, record.Time, t.stamp())
+func (d deadlines) replies() func(kv.Pair) (task, error) {
+	due := func(r replyRecord) bool { return d.isDue(r.Time) || d.isMisdated(r.Time) }
+	return whenDue(d.shard, due, func(t *txn, s *stream, k key, record replyRecord) {
+		if d.isDue(record.Time) {
+			t.withdraw(s, lastNumber(k))
+		} else {
+			record.Time = t.stamp()
+			t.save(k, &record)
 		}
-	}), nil
+	})
 }
 
 func (d deadlines) blurred(active int64) int64 { return blurred(active, d.TimeStep, d.now) }
 
-func (d deadlines) upload(pair kv.Pair) (task, error) {
+func (d deadlines) uploads() func(kv.Pair) (task, error) {
 	idle := max(d.kept, d.by(d.watches.uploads).Add(-maxUploadPause).UnixMilli())
-	record, err := decode[uploadRecord](pair.Value)
-	if err != nil || record.Active > idle && record.Active <= d.misdated && d.blurred(record.Active) == record.Active {
-		return task{}, err
+	due := func(r uploadRecord) bool {
+		return r.Active <= idle || r.Active > d.misdated || d.blurred(r.Active) != r.Active
 	}
-	return d.streamTask(pair.Key, func(t *txn, s *stream) {
-		t.abandon(s, [16]byte(pair.Key[17:]), idle)
-		if record, found := load[uploadRecord](t, pair.Key); found {
-			record.Active = d.blurred(record.Active)
-			t.save(pair.Key, &record)
+	return whenDue(d.shard, due, func(t *txn, s *stream, k key, record uploadRecord) {
+		if record.Active <= idle {
+			t.abandon(s, lastID(k), &record)
+		} else {
+			record.Active = d.blurred(min(record.Active, t.now.UnixMilli()))
+			t.save(k, &record)
 		}
-	}), nil
+	})
 }
 
-func (d deadlines) spool(pair kv.Pair) (task, error) {
+func (d deadlines) spools() func(kv.Pair) (task, error) {
 	stale := func(r spoolRecord) bool {
 		return r.Active < d.now.Add(-maxSpoolPause).UnixMilli() || r.Active > d.misdated
 	}
-	if record, err := decode[spoolRecord](pair.Value); err != nil || !stale(record) && d.blurred(record.Active) == record.Active {
-		return task{}, err
-	}
-	return d.streamTask(pair.Key, func(t *txn, s *stream) {
-		if record, _ := load[spoolRecord](t, pair.Key); stale(record) {
-			t.discard(s, BodyID(pair.Key[17:]))
+	due := func(r spoolRecord) bool { return stale(r) || d.blurred(r.Active) != r.Active }
+	return whenDue(d.shard, due, func(t *txn, s *stream, k key, record spoolRecord) {
+		if stale(record) {
+			t.discard(s, lastID(k))
 		} else {
 			record.Active = d.blurred(record.Active)
-			t.save(pair.Key, &record)
+			t.save(k, &record)
 		}
-	}), nil
+	})
 }
 
-// stream forgets an expired stream, once the service has deleted its messages.
-func (d deadlines) stream(ctx context.Context) func(kv.Pair) (task, error) {
+// streams forgets an expired stream, once the service has deleted its messages.
+func (d deadlines) streams(ctx context.Context) func(kv.Pair) (task, error) {
 	now := d.by(d.watches.streams)
 	over := func(r *streamRecord) bool {
 		return r.Expiry != 0 && r.Expiry.Start().Add(forgetAfter).Before(now) && r.Sent.Bytes == 0
@@ -274,7 +260,7 @@ func (d deadlines) stream(ctx context.Context) func(kv.Pair) (task, error) {
 			return task{}, err
 		}
 		if replies := in(tableReply).id(alias(pair.Key[1:])); record.Received.Bytes > 0 {
-			err = d.each(ctx, replies, replies.end(), func(reply kv.Pair) (task, error) {
+			err = d.each(ctx, replies, func(reply kv.Pair) (task, error) {
 				return d.streamTask(reply.Key, func(t *txn, s *stream) {
 					if over(&s.streamRecord) {
 						t.withdraw(s, lastNumber(reply.Key))

@@ -46,14 +46,6 @@ func (t *txn) restampEntry(place Place, from, to int64) {
 	}
 }
 
-// restampReply is restampEntry, for a reply's row.
-func (t *txn) restampReply(k key, from, to int64) {
-	if record, found := load[replyRecord](t, k); found && record.Time == from {
-		record.Time = to
-		t.save(k, &record)
-	}
-}
-
 // blurred returns what is to be stored of an unfinished transfer's last activity. That is exact for
 // as long as it shows whether the transfer moves, and then rounded up, so that nothing is given up early.
 func blurred(active int64, step time.Duration, now time.Time) int64 {

@@ -62,7 +62,6 @@ type txn struct {
 	laneRecord     // the sum of all lanes, with the newest head
 	snapshot       *snapshot
 	turn           kv.Turn
-	lanes          int
 	tallies, tally int // how many rows of totals there are, and which is its own
 	ordinal        ordinal
 	names          *names

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -20,12 +21,7 @@ type (
 		LossClaims uint64
 		// Format 1 ends here.
 		Upgrading bool
-		Clock     clockRecord
-		Next      Place
-		NextBlind bool
-		Blind     bool
-		Vouched   bool
-		Safe      Place
+		Clock     clockRecord // and nothing after this is needed
 	}
 	streamRecordV1 struct {
 		Expiry                 message.Day
@@ -105,16 +101,9 @@ func decodeOld[Record any](t *txn, value []byte) (Record, []byte) {
 	return record, tail
 }
 
-// padded returns a value that may have been written before its last fields were added.
-func padded(value []byte, size int) []byte {
-	whole := make([]byte, size)
-	copy(whole, value)
-	return whole
-}
-
 // upgradeHeader starts an upgrade.
 func (t *txn) upgradeHeader(value []byte) {
-	old, _ := decodeOld[headerV2](t, padded(value, binary.Size(headerV2{})))
+	old, _ := decodeOld[headerV2](t, slices.Concat(value, make([]byte, binary.Size(headerV2{})))) // what format 1 lacks is zero
 	t.Upgrading, t.Clock, t.Head, t.LossClaims = true, old.Clock, old.Head, old.LossClaims
 }
 

@@ -131,16 +131,36 @@ func (t *txn) evict(s *stream, attachment [16]byte, upload *uploadRecord) {
 	t.dropUpload(s, attachment, upload)
 }
 
-// abandon removes an unfinished attachment, unless it has had a chunk after a time.
-func (t *txn) abandon(s *stream, attachment [16]byte, idleSince int64) {
-	upload, found := load[uploadRecord](t, uploadKey(s.alias, attachment))
-	switch {
-	case !found:
-	case upload.Active <= idleSince:
-		t.evict(s, attachment, &upload)
-		t.closeUpload(s, attachment, &upload, closedRecord{Removed: true})
-	case upload.Active > t.now.UnixMilli():
-		upload.Active = t.now.UnixMilli()
-		t.save(uploadKey(s.alias, attachment), &upload)
-	}
+// abandon removes an unfinished attachment for good.
+func (t *txn) abandon(s *stream, attachment [16]byte, upload *uploadRecord) {
+	t.evict(s, attachment, upload)
+	t.closeUpload(s, attachment, upload, closedRecord{Removed: true})
+}
+
+type uploadRecord struct {
+	content
+	Received int64
+	Active   int64
+	Chunks   trail // their hashes
+	Name     []byte
+}
+
+func (r *uploadRecord) fields(c *codec) {
+	r.content.fields(c)
+	numbers(c, &r.Received, &r.Active)
+	r.Chunks.fields(c, chunkTrail)
+	c.rest(&r.Name)
+}
+
+// closedRecord is what recognises the retry of an upload that has ended.
+type closedRecord struct {
+	Number  uint64 // among the stream's finished attachments, from 1
+	Hash    message.Hash
+	Removed bool // it was deleted before it was finished
+}
+
+func (r *closedRecord) fields(c *codec) {
+	numbers(c, &r.Number)
+	c.array(r.Hash[:])
+	c.flags(&r.Removed)
 }

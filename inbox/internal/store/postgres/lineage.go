@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/singleflight"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/internal/base/kv"
 )
 
@@ -146,7 +147,7 @@ func (l *lineage) admit(ctx context.Context, conn *pgx.Conn) (_ run, err error) 
 		}
 	}()
 	var awaited error
-	for began, pause := time.Now(), time.Duration(0); ; pause = standbyPause {
+	for began, rest := time.Now(), time.Duration(0); ; rest = standbyPause {
 		known := l.memory.recall()
 		now, err := progressOf(ctx, conn)
 		if err != nil {
@@ -156,10 +157,7 @@ func (l *lineage) admit(ctx context.Context, conn *pgx.Conn) (_ run, err error) 
 		} else if awaited != nil && time.Since(began) > standbyPatience {
 			return run{}, awaited
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		pause.For(ctx, rest)
 		// Like a search, a comparison is apart from any caller's deadline. It also learns whether a refusal has been lifted.
 		patient := awaited != nil
 		select {

@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"time"
 
+	"lanternpost/inbox/internal/pause"
+
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -22,10 +24,7 @@ const (
 func (d *DB) Listen(ctx context.Context, heard func([]byte)) {
 	for ctx.Err() == nil {
 		d.listen(ctx, heard)
-		select {
-		case <-time.After(listenPause):
-		case <-ctx.Done():
-		}
+		pause.For(ctx, listenPause)
 	}
 }
 

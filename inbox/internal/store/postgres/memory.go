@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/internal/base/config"
 )
 
@@ -136,12 +137,8 @@ func (d *DB) Remember(path string) error {
 	m.path = path
 	m.saver.Go(func() {
 		var last error
-		for ticks, closed := time.Tick(saveInterval), false; !closed; {
-			select {
-			case <-ticks:
-			case <-d.finder.ctx.Done():
-				closed = true
-			}
+		for open := true; open; {
+			open = pause.For(d.finder.ctx, saveInterval)
 			if m.unsaved.Load() {
 				err := m.save()
 				if err != nil && last == nil {

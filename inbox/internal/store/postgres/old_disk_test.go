@@ -129,7 +129,7 @@ func TestAGoneStandbyThatReturnsTooLateToBeAheadConfirmsNothing(t *testing.T) {
 	db := openURL(t, url)
 	write(t, db, row(3, 0))
 	p.outgrow("10000")
-	resumeSpare := pause(t, spare.SQL("select pid from pg_stat_wal_receiver"))
+	resumeSpare := pauseProcess(t, spare.SQL("select pid from pg_stat_wal_receiver"))
 	outcome := make(chan error, 1)
 	ctx, cancel := context.WithCancel(testkit.Context(t))
 	defer cancel()
@@ -141,7 +141,7 @@ func TestAGoneStandbyThatReturnsTooLateToBeAheadConfirmsNothing(t *testing.T) {
 		session = p.primary.SQL("select pid from pg_stat_activity where wait_event = 'SyncRep' and usename = 'plain'")
 		return session != ""
 	})
-	resumeSession, end := pause(t, session), p.primary.SQL("select pg_current_wal_flush_lsn()")
+	resumeSession, end := pauseProcess(t, session), p.primary.SQL("select pg_current_wal_flush_lsn()")
 	before := p.primary.SQL("select restart_lsn from pg_replication_slots")
 
 	// The standby gives up its connection at the first record that it cannot replay.

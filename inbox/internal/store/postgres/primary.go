@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternpost/inbox/internal/pause"
+
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/singleflight"
@@ -135,13 +137,9 @@ func (f *finder) watch(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		for ticks := time.Tick(watchInterval); ctx.Err() == nil; {
-			select {
-			case <-ticks:
-				f.doubt()
-				_, _, _ = f.find(ctx) // while there is no primary, the call may as well wait
-			case <-ctx.Done():
-			}
+		for pause.For(ctx, watchInterval) {
+			f.doubt()
+			_, _, _ = f.find(ctx) // while there is no primary, the call may as well wait
 		}
 	})
 	return func() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/internal/base/kv"
 )
 
@@ -97,9 +98,7 @@ func (d *DB) replaceKey(ctx context.Context, conn *pgx.Conn, age time.Duration) 
 		}); err != nil {
 			return err
 		}
-		select {
-		case <-time.After((resealPart - 1) * time.Since(began)):
-		case <-ctx.Done():
+		if !pause.For(ctx, (resealPart-1)*time.Since(began)) {
 			return ctx.Err()
 		}
 	}

@@ -35,8 +35,8 @@ func startArchiver(t *testing.T, server *pgtest.Server) *fault.Process {
 	return testkit.Must(fault.Spawn(command, filepath.Join(t.TempDir(), "log"), func(error) {}))
 }
 
-// pause stops one of a server's processes, at most until the test ends.
-func pause(t *testing.T, pid string) (resume func()) {
+// pauseProcess stops one of a server's processes, at most until the test ends.
+func pauseProcess(t *testing.T, pid string) (resume func()) {
 	process := testkit.Must(strconv.Atoi(pid))
 	testkit.Must(0, syscall.Kill(process, syscall.SIGSTOP))
 	resume = sync.OnceFunc(func() { testkit.Must(0, syscall.Kill(process, syscall.SIGCONT)) })
@@ -49,7 +49,7 @@ func commitPastArchivers(t *testing.T, archivers int) {
 	server, standby := admitAnyClient(t)
 	db := openURL(t, pgtest.URL("postgres", server, standby)+"&user=plain")
 	t.Logf("a commit before the pause: %v", writeWithin(t, time.Minute, db, kv.Changes{}))
-	pause(t, standby.SQL("select pid from pg_stat_wal_receiver"))
+	pauseProcess(t, standby.SQL("select pid from pg_stat_wal_receiver"))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	outcome := make(chan error, 1)
@@ -66,7 +66,7 @@ func commitPastArchivers(t *testing.T, archivers int) {
 			break
 		}
 		passed = server.SQL("select backend_xid from pg_stat_activity where pid = " + session)
-		resume, archiver := pause(t, session), startArchiver(t, server)
+		resume, archiver := pauseProcess(t, session), startArchiver(t, server)
 		testkit.Eventually(t, "the archiver to follow", func() bool {
 			return server.SQL("select state from pg_stat_replication where application_name = 'pg_receivewal' and flush_lsn is not null") == "streaming"
 		})
@@ -133,7 +133,7 @@ func TestAnArchiverIsNoStandby(t *testing.T) {
 			if shownBy != "nothing" {
 				write(t, db, row(1, 1))
 			}
-			resume := pause(t, standby.SQL("select pid from pg_stat_wal_receiver"))
+			resume := pauseProcess(t, standby.SQL("select pid from pg_stat_wal_receiver"))
 			if writeWithin(t, time.Second, db, kv.Changes{}) == nil {
 				t.Error("a commit counted while the standby was paused")
 			}

@@ -7,7 +7,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf16"
+	"unicode/utf8"
 )
 
 var errLongBatch = fmt.Errorf("%w: a request has at most %d replies or refs", ErrTooLarge, MaxPage)
@@ -94,5 +98,57 @@ func checkValue(decoder *json.Decoder, depth int) error {
 		}
 	}
 	_, err = decoder.Token()
+	return err
+}
+
+// isUnicode reports whether the strings in some JSON decode exactly. The decoder turns bad UTF-8, and an
+// escape of half a surrogate pair, into U+FFFD. So different keys would become one.
+func isUnicode(json []byte) bool {
+	const escapeSize = len(`\u0000`)
+	escaped := func(text []byte) rune {
+		if len(text) < escapeSize || !bytes.HasPrefix(text, []byte(`\u`)) {
+			return 0
+		}
+		code, _ := strconv.ParseUint(string(text[2:escapeSize]), 16, 16) // the decoder refuses what is no number
+		return rune(code)
+	}
+	for i := 0; i < len(json); i++ {
+		if json[i] != '\\' {
+			continue
+		}
+		if first := escaped(json[i:]); utf16.IsSurrogate(first) {
+			if i += escapeSize; utf16.DecodeRune(first, escaped(json[i:])) == unicode.ReplacementChar {
+				return false
+			}
+		}
+		i++ // which may be another backslash
+	}
+	return utf8.Valid(json)
+}
+
+// attachmentJSON keeps a name that is not UTF-8, which a JSON string cannot hold.
+type attachmentJSON struct {
+	Name      string `json:"name"`
+	NameBytes []byte `json:"name_bytes,omitzero"`
+	Size      int64  `json:"size"`
+}
+
+// MarshalJSON implements json.Marshaler. A name that is not UTF-8 is also given exactly, as name_bytes.
+func (a Attachment) MarshalJSON() ([]byte, error) {
+	encoded := attachmentJSON{Name: a.Name, Size: a.Size}
+	if !utf8.ValidString(a.Name) {
+		encoded.NameBytes = []byte(a.Name)
+	}
+	return json.Marshal(encoded)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (a *Attachment) UnmarshalJSON(text []byte) error {
+	var encoded attachmentJSON
+	err := json.Unmarshal(text, &encoded)
+	*a = Attachment{encoded.Name, encoded.Size}
+	if encoded.NameBytes != nil {
+		a.Name = string(encoded.NameBytes)
+	}
 	return err
 }
