@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lanternpost/internal/lab/fault"
 	"lanternpost/internal/lab/procfs"
 	"lanternpost/internal/lab/scenario"
@@ -180,12 +182,21 @@ func (m *Machine) conclude(ctx context.Context) {
 	}
 }
 
-func (m *Machine) fold() (err error) {
-	for _, h := range m.ofKind(scenario.Client) {
-		err = errors.Join(err, m.record.AddClient(m.Plan, h.index, h.path("journal")))
+// fold reads the journals side by side, since each takes seconds.
+func (m *Machine) fold() error {
+	var folding errgroup.Group
+	folding.SetLimit(runtime.NumCPU())
+	for _, h := range append(m.ofKind(scenario.Client), m.ofKind(scenario.Destination)...) {
+		folding.Go(func() (err error) {
+			part := report.NewRecord(m.record.Plan, m.Index)
+			if part.Zero = m.zero; h.node.Kind == scenario.Client {
+				err = part.AddClient(m.Plan, h.index, h.path("journal"))
+			} else {
+				err = part.AddService(h.path("journal"))
+			}
+			m.update(func() { m.record.Absorb(part) })
+			return err
+		})
 	}
-	for _, h := range m.ofKind(scenario.Destination) {
-		err = errors.Join(err, m.record.AddService(h.path("journal")))
-	}
-	return err
+	return folding.Wait()
 }

@@ -55,6 +55,7 @@ func (r *Record) AddClient(p *plan.Plan, host int, path string) error {
 		}
 	}
 	r.Traffic.Users += len(users)
+	r.Traffic.Phases.forgetRareHosts()
 	for _, e := range c.Breaks {
 		f.addBreak(host, e)
 	}
@@ -114,28 +115,43 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 	f.addReply(s, m, fate)
 	part := int((m.At - f.plan.PhaseStart(m.At)) / window)
 	if cold {
-		phase.Waits.of(ColdFirst).AddWait(wait)
+		phase.Waits.of(ColdFirst).AddWait(coarse(wait))
 	} else {
-		phase.Warm.of(part).AddWait(wait)
+		phase.Warm.of(part).AddWait(coarse(wait))
 	}
 	if trouble != Struck {
 		phase.addIntact(part, wait, s.Client, int(fate.Entry), int(fate.Exit), s.Destination)
 	}
 	if s.Cold() {
-		f.LateTimeline.of(step).AddWait(wait)
+		f.LateTimeline.of(step).AddWait(coarse(wait))
 	} else {
 		f.Waits.of(Settled).AddWait(wait)
-		f.SettledTimeline.of(step).AddWait(wait)
-		phase.Waits.of(Settled).AddWait(wait)
+		f.SettledTimeline.of(step).AddWait(coarse(wait))
+		phase.Waits.of(Settled).AddWait(coarse(wait))
 	}
 	f.countEnds(f.plan.Hosts[s.Client].Region, f.plan.Hosts[s.Destination].Region, 1)
 	if fate.Floor > 0 {
 		f.Floors.AddWait(fate.Floor)
-		phase.Floors.AddWait(fate.Floor)
+		phase.Floors.AddWait(coarse(fate.Floor))
 	}
 	if fate.SentAt != 0 && trouble != Struck {
 		f.Lateness.AddWait(max(time.Duration(fate.SentAt-f.zero)-m.At, 0))
 	}
+}
+
+// coarse rounds a wait up to whole milliseconds, and by at most 2.5% from 100 ms on.
+// A record has hundreds of histograms of steps and phases, and this makes them a third as large.
+func coarse(wait time.Duration) time.Duration {
+	if wait == figures.Never {
+		return wait
+	}
+	step := time.Millisecond
+	for i := 0; wait > 100*step; i++ { // 1, 2, 5, 10, 20, 50...
+		if step *= 2; i%3 == 1 {
+			step += step / 4
+		}
+	}
+	return (wait + step - 1) / step * step
 }
 
 // sparesHosts reports whether some host has a fault at a time, but neither of the stream's own.

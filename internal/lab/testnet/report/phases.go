@@ -18,6 +18,7 @@ const (
 	breakLag     = 30 * time.Second
 	listedBreaks = 100
 	listedHosts  = 8
+	keptHosts    = 100 // of the slow ones, for each phase of a record
 	// window is the length of the parts of a phase whose waits are also given apart.
 	window = 10 * time.Second
 )
@@ -141,7 +142,7 @@ func (t *phaseTraffic) merge(other *phaseTraffic) {
 }
 
 func (t *phaseTraffic) addAttachment(payload float64, wait time.Duration) {
-	t.Waits.of(Attachments).AddWait(wait)
+	t.Waits.of(Attachments).AddWait(coarse(wait))
 	t.Bulk += payload
 	if wait != figures.Never {
 		t.BulkAnswered += payload
@@ -149,10 +150,23 @@ func (t *phaseTraffic) addAttachment(payload float64, wait time.Duration) {
 }
 
 func (t *phaseTraffic) addIntact(window int, wait time.Duration, ends ...int) {
-	t.Intact.of(window).AddWait(wait)
+	t.Intact.of(window).AddWait(coarse(wait))
 	if wait > time.Second || wait == figures.Never {
 		for _, host := range ends {
 			t.Slow[host]++
+		}
+	}
+}
+
+func (t *phaseTraffic) slowest() []int {
+	return slices.SortedFunc(maps.Keys(t.Slow), func(a, b int) int { return cmp.Or(t.Slow[b]-t.Slow[a], a-b) })
+}
+
+// forgetRareHosts keeps a record small, since an overload makes thousands of hosts slow now and then.
+func (p phasesTraffic) forgetRareHosts() {
+	for _, t := range p {
+		for _, host := range t.slowest()[min(len(t.Slow), keptHosts):] {
+			delete(t.Slow, host)
 		}
 	}
 }
@@ -212,7 +226,7 @@ func (t *phaseTraffic) sum(p *plan.Plan, phase plan.Phase, length time.Duration)
 	}
 	s.SmallPerSecond = figures.Ratio(float64(s.Warm.Count+s.ColdFirst.Count), s.Seconds)
 	slow := s.Intact.OverOneSecond * float64(s.Intact.Count)
-	for _, host := range slices.SortedFunc(maps.Keys(t.Slow), func(a, b int) int { return cmp.Or(t.Slow[b]-t.Slow[a], a-b) }) {
+	for _, host := range t.slowest() {
 		if host < len(p.Hosts) && len(s.Slowest) < listedHosts { // a cold stream's entry and exit are not known yet
 			s.Slowest = append(s.Slowest, SlowHost{p.Hosts[host].Name, p.Placement[host], figures.Ratio(float64(t.Slow[host]), slow)})
 		}

@@ -2,6 +2,7 @@ package report
 
 import (
 	"testing"
+	"time"
 
 	"lanternpost/internal/lab/figures"
 )
@@ -25,6 +26,19 @@ func TestTheHighestLoadCarriedStopsAtTheFirstStairThatFails(t *testing.T) {
 			if got != want {
 				t.Errorf("got %q, want %q, of %+v", got, want, phases)
 			}
+		}
+	}
+}
+
+func TestCoarseWaitsRoundUpByLittleAndKeepTheGoalsExact(t *testing.T) {
+	for wait := 100 * time.Millisecond; wait < time.Hour; wait += wait / 999 {
+		if got := coarse(wait); got < wait || got > wait+wait/40 {
+			t.Fatalf("%v became %v", wait, got)
+		}
+	}
+	for _, wait := range []time.Duration{0, time.Second, 1500 * time.Millisecond, 2 * time.Second, figures.Never} {
+		if got := coarse(wait); got != wait {
+			t.Errorf("%v became %v", wait, got)
 		}
 	}
 }

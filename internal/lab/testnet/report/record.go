@@ -19,7 +19,7 @@ import (
 	"lanternpost/internal/lab/traffic/messages"
 )
 
-const recordVersion = 5
+const recordVersion = 6
 
 // Record is one machine's account of a run. Its size follows the number of streams,
 // not of messages.
@@ -164,6 +164,13 @@ func NewRecord(plan string, machine int) *Record {
 	}
 }
 
+// Absorb adds what AddClient and AddService have put in another record.
+func (r *Record) Absorb(other *Record) {
+	r.Traffic.merge(other.Traffic)
+	r.Streams.Merge(other.Streams)
+	r.Directory.Merge(other.Directory)
+}
+
 func (t *Traffic) countEnds(from, to string, count float64) {
 	if t.Regions[from] == nil {
 		t.Regions[from] = map[string]float64{}
@@ -214,7 +221,7 @@ func (r *Record) Write(path string) error {
 		return err
 	}
 	zipped := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(zipped).Encode(r), zipped.Close(), file.Close())
+	return errors.Join(json.NewEncoder(zipped).Encode(store(*r)), zipped.Close(), file.Close())
 }
 
 // ReadRecord loads what Write saved.
@@ -224,10 +231,13 @@ func ReadRecord(path string) (*Record, error) {
 		return nil, err
 	}
 	defer file.Close()
-	r := NewRecord("", 0)
+	r := stored{Record: NewRecord("", 0)}
 	zipped, err := gzip.NewReader(file)
 	if err == nil {
-		err = json.NewDecoder(zipped).Decode(r)
+		err = json.NewDecoder(zipped).Decode(&r)
+	}
+	if err == nil {
+		err = r.restore()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: not a testnet record: %w", path, err)
@@ -235,5 +245,5 @@ func ReadRecord(path string) (*Record, error) {
 	if r.Version != recordVersion {
 		return nil, fmt.Errorf("%s: this program reads records of version %d, not %d", path, recordVersion, r.Version)
 	}
-	return r, nil
+	return r.Record, nil
 }

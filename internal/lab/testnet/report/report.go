@@ -162,9 +162,7 @@ func merge(p *plan.Plan, records []*Record) (*Record, error) {
 		if all.Census == nil || r.Census != nil && r.Census.Epoch > all.Census.Epoch {
 			all.Census = r.Census
 		}
-		all.Traffic.merge(r.Traffic)
-		all.Streams.Merge(r.Streams)
-		all.Directory.Merge(r.Directory)
+		all.Absorb(r)
 		all.Problems, all.Warnings = append(all.Problems, r.Problems...), append(all.Warnings, r.Warnings...)
 	}
 	// Without a client's or an inbox's side, the other side's history would prove nothing.
