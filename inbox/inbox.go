@@ -46,7 +46,7 @@ type Inbox struct {
 	seats   *seats
 	beat    beat
 	peers   *peers
-	metrics metrics
+	metrics counters
 	moveTo  []byte
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -125,7 +125,6 @@ func start(ctx context.Context, c Config, identity *keys.Identity, dbs []kv.DB, 
 		transit:  newTransit(c.budget().transit),
 		seats:    newSeats(c.allowedConnections()),
 		peers:    newPeers(c.place(), len(dbs)),
-		metrics:  newMetrics(),
 		moveTo:   []byte(c.MoveTo),
 		sessions: map[StreamID][]*session{},
 	}
@@ -239,7 +238,7 @@ func (in *Inbox) sweep() {
 		if err != nil && in.ctx.Err() == nil {
 			in.logger.Warn("could not apply the retention", "error", err)
 		}
-		in.metrics.clockError.Set(clockError.Seconds())
+		in.metrics.clockError.Store(int64(clockError))
 		if clockError > 0 {
 			clockWarnings.Do(func() {
 				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock; the retention leaves out jumps, and any time for which the machine was off", "by", clockError.Round(time.Minute))
@@ -252,7 +251,7 @@ func (in *Inbox) sweep() {
 // noteRefusal counts a refusal, and logs it at most once a minute for each reason.
 func (in *Inbox) noteRefusal(code message.Code) {
 	if in.ctx.Err() == nil {
-		in.metrics.refusals.WithLabelValues(code.Name()).Inc()
+		in.metrics.refusals[code].Add(1)
 	}
 	if in.ctx.Err() == nil && code != message.ErrMoved && code != message.ErrRecall {
 		in.warned[code].Do(func() { in.logger.Warn("refused a source", "reason", code.Error()) })

@@ -156,7 +156,7 @@ func (in *Inbox) post(ctx context.Context, save func(context.Context) (Ref, erro
 	in.beat.noteCall()
 	ref, err := using(ctx, in, save)
 	if err == nil {
-		in.metrics.replies.Inc()
+		in.metrics.replies.Add(1)
 	}
 	return ref, err
 }
@@ -179,7 +179,7 @@ func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 		results := make([]Sent, len(replies))
 		for i, result := range in.store.ReplyAll(ctx, drafts) {
 			if results[i] = (Sent{result.Ref.Number, result.Ref, withErrFull(result.Err)}); result.Err == nil {
-				in.metrics.replies.Inc()
+				in.metrics.replies.Add(1)
 			}
 		}
 		return results, nil

@@ -86,7 +86,7 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 	}
 	if outcome.Saved != batch.After {
 		s.out.receipt = outcome.Saved
-		s.in.metrics.receipts.Add(float64(outcome.Saved.Number - batch.After.Number))
+		s.in.metrics.receipts.Add(outcome.Saved.Number - batch.After.Number)
 	}
 	if outcome.Refusal != 0 {
 		s.refuse(refusalOf(batch, outcome))
