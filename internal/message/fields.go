@@ -1,5 +1,9 @@
 package message
 
+import (
+	"lanternpost/internal/base/fields"
+)
+
 // Hello opens a connection. The messages that follow it are numbered from Saved,
 // and the replies from Taken. Its additions prove whose stream it is.
 type Hello struct {
@@ -75,3 +79,29 @@ const (
 	// These have their encoders in mark_frames.go.
 	tagShown, tagRecent, tagRemains, tagPrint = 18, 19, 20, 21
 )
+
+// Additions are the optional fields of a frame or a prekey, as a fields.List.
+type Additions []byte
+
+// With appends a field, unless its value is empty.
+func (a Additions) With(tag byte, value []byte) Additions {
+	if len(value) == 0 {
+		return a
+	}
+	return Additions(fields.List(a).With(tag, string(value)))
+}
+
+// Get returns the value of a field, or nil.
+func (a Additions) Get(tag byte) []byte {
+	for found, value := range fields.List(a).All() {
+		if found == tag {
+			return []byte(value)
+		}
+	}
+	return nil
+}
+
+// DecodeWithAdditions is Decode, for a frame whose fixed fields only additions follow.
+func DecodeWithAdditions[Fields any](body []byte) (Fields, Additions, error) {
+	return Decode[Fields](body)
+}

@@ -222,14 +222,9 @@ func (s *Stream) Close() error {
 
 // await is called with the lock held, and releases it until ready is true.
 func (s *Stream) await(ctx context.Context, ready func() bool) error {
-	return s.awaitWhile(s.ctx, ctx, ready)
-}
-
-// awaitWhile is await, which gives up with the cause of lasting's end.
-func (s *Stream) awaitWhile(lasting, ctx context.Context, ready func() bool) error {
 	for !ready() {
-		if lasting.Err() != nil {
-			return context.Cause(lasting)
+		if s.ctx.Err() != nil {
+			return context.Cause(s.ctx)
 		}
 		if ctx.Err() != nil {
 			return s.explain(ctx.Err())
@@ -239,7 +234,7 @@ func (s *Stream) awaitWhile(lasting, ctx context.Context, ready func() bool) err
 		select {
 		case <-changed:
 		case <-ctx.Done():
-		case <-lasting.Done():
+		case <-s.ctx.Done():
 		}
 		s.mu.Lock()
 	}
@@ -332,11 +327,4 @@ func (d *Delivery) wait(ctx context.Context) error {
 	return unknown(d.stream.explain(ctx.Err()))
 }
 
-func (d *Delivery) settled() bool {
-	select {
-	case <-d.done:
-		return true
-	default:
-		return false
-	}
-}
+func (d *Delivery) settled() bool { return closed(d.done) }
