@@ -39,12 +39,16 @@ func (d *desk) start(dir string) {
 	d.Inbox, d.dir = in, dir
 }
 
-// backUp returns a function that restores the backup, and resumes the stream after the loss that it returns.
-func (d *desk) backUp() (restore func() lanternpost.LossError) {
-	backup := d.t.TempDir()
+func (d *desk) copyTo(backup string) {
 	testkit.Must(0, errors.Join(d.Close(), os.CopyFS(backup, os.DirFS(d.dir))))
 	testkit.Must(0, filepath.WalkDir(backup, func(path string, _ os.DirEntry, err error) error { return errors.Join(err, os.Chmod(path, 0o700)) }))
 	d.start(d.dir)
+}
+
+// backUp returns a function that restores the backup, and resumes the stream after the loss that it returns.
+func (d *desk) backUp() (restore func() lanternpost.LossError) {
+	backup := d.t.TempDir()
+	d.copyTo(backup)
 	return func() lanternpost.LossError {
 		testkit.Must(0, d.Close())
 		d.start(backup)
@@ -178,6 +182,29 @@ func TestAFileThatWasLostBeforeItsDownloadIsOfferedAgain(t *testing.T) {
 		t.Fatalf("the download gave %v", err)
 	}
 	if post(); testkit.Must(d.stream.Waiting(ctx)) != 1 || testkit.Must(d.stream.Receive(ctx)).ID != first.ID {
+		t.Error("the file was passed over")
+	}
+}
+
+func TestAFileThatIsGivenUpAfterTheStateWasTakenIsOfferedAgain(t *testing.T) {
+	t.Parallel()
+	d, ctx, backup := newDesk(t), testkit.Context(t), t.TempDir()
+	d.send("", "ask")
+	post := func() {
+		testkit.Must(d.ReplyFile(ctx, streamID(d.stream), inbox.Attachment{Size: 4}, strings.NewReader("scan"), "key"))
+	}
+	d.copyTo(backup)
+	post()
+	first := testkit.Must(d.stream.Receive(ctx))
+	testkit.Must(0, d.Close())
+	d.start(backup)
+	_, told := d.stream.Waiting(ctx)
+	state := d.stream.State()
+	if err := d.stream.DownloadFile(ctx, *first.File, filepath.Join(t.TempDir(), "file"), nil); !errors.Is(told, lanternpost.ErrInboxLost) || !errors.Is(err, lanternpost.ErrInboxLost) {
+		t.Fatalf("the stream gave %v, and the download %v", told, err)
+	}
+	resumed := testkit.Must(d.client.ResumeStream(state))
+	if post(); testkit.Must(resumed.Waiting(ctx)) != 1 || testkit.Must(resumed.Receive(ctx)).ID != first.ID {
 		t.Error("the file was passed over")
 	}
 }

@@ -86,3 +86,12 @@ func (s *State) LearnTransfers(other State) {
 		s.raiseFile(other.File)
 	}
 }
+
+// dropGivenUp takes off the list those of some replies that another copy of the state has been given and no longer
+// lists, such as a file whose download has found it gone. The application is then offered them, if they come again.
+func (s *State) dropGivenUp(listed []Item, other *State) {
+	kept := other.Recent()
+	s.recent.remove(slices.DeleteFunc(listed, func(item Item) bool {
+		return item.Kind != ItemReply || item.Number > other.received || slices.ContainsFunc(kept, item.is)
+	})...)
+}
