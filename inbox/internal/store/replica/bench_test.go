@@ -6,11 +6,14 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"syscall"
@@ -127,7 +130,8 @@ func loneStore(b *testing.B, _ int) func([]kv.Pair) error {
 	return func(writes []kv.Pair) error { return write(context.Background(), db, writes...) }
 }
 
-func threeReplicas(b *testing.B, _ int) func([]kv.Pair) error {
+// benchCluster has the real limits, and no proxies.
+func benchCluster(b *testing.B) *cluster {
 	c := newCluster(b).onRealDisks()
 	for _, m := range c.machines {
 		m.limits, m.memory = core.DefaultLimits, embedded.MaxMemory
@@ -137,6 +141,56 @@ func threeReplicas(b *testing.B, _ int) func([]kv.Pair) error {
 		}
 	}
 	c.start().settle()
-	db := c.leader().group().DB()
+	return c
+}
+
+func threeReplicas(b *testing.B, _ int) func([]kv.Pair) error {
+	db := benchCluster(b).leader().group().DB()
 	return func(writes []kv.Pair) error { return write(context.Background(), db, writes...) }
+}
+
+// BenchmarkFailover reports the longest time from a leader's fault to the next commit.
+func BenchmarkFailover(b *testing.B) {
+	for _, fault := range faults[:3] {
+		b.Run(fault.name, func(b *testing.B) {
+			c, worst := startCluster(b), time.Duration(0)
+			for b.Loop() {
+				c.settle()
+				leader, began := c.leader(), time.Now()
+				mend := fault.strike(leader)
+				testkit.Eventually(b, "another leader", func() bool { return c.leader() != leader })
+				c.put("k", []byte("v"))
+				worst = max(worst, time.Since(began))
+				mend()
+			}
+			b.ReportMetric(float64(worst.Milliseconds()), "worst-ms")
+		})
+	}
+}
+
+// BenchmarkRefill fills an empty replica with 512 MiB while small commits go on. The heap is that of all three.
+func BenchmarkRefill(b *testing.B) {
+	const pieces, pieceBytes = 1024, 512 << 10
+	c := benchCluster(b)
+	for i := range pieces {
+		c.put(fmt.Sprint("k", i), testkit.Random(pieceBytes))
+	}
+	b.SetBytes(pieces * pieceBytes)
+	var waits []time.Duration
+	heap, peak := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, uint64(0)
+	for b.Loop() {
+		empty, _ := c.leader().others()
+		empty.stop()
+		testkit.Must(0, os.RemoveAll(empty.dir(0)))
+		runtime.GC()
+		for empty.start(); empty.group().Status().Replicas[empty.place].Phase != core.Current; {
+			began := time.Now()
+			c.put("a", testkit.Random(400))
+			metrics.Read(heap)
+			waits, peak = append(waits, time.Since(began)), max(peak, heap[0].Value.Uint64())
+		}
+	}
+	slices.Sort(waits)
+	b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
+	b.ReportMetric(float64(peak>>20), "heap-MiB")
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -69,7 +70,7 @@ func (t tenure) ask(ctx context.Context, request func(r *core.Replica, term uint
 	})
 	select {
 	case err := <-answer:
-		if err == core.ErrDeposed { //nolint:errorlint // the core does not wrap it
+		if errors.Is(err, core.ErrDeposed) {
 			return g.notLeader()
 		}
 		return err
@@ -80,10 +81,17 @@ func (t tenure) ask(ctx context.Context, request func(r *core.Replica, term uint
 	}
 }
 
+// noteDamage makes a leader give way to a sound replica, before the call that met damage is answered.
+func (t tenure) noteDamage(err error) {
+	if errors.Is(err, kv.ErrDamaged) {
+		t.group.events.add(func() { t.group.replica.NoteDamage(t.state, err) })
+	}
+}
+
 // Get and Scan are a transaction's. They fail rather than show it a state that has changed since it began.
 func (t tenure) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 	values, err := t.state.GetCached(ctx, keys...)
-	if t.group.view.Load() != t.view {
+	if t.noteDamage(err); t.group.view.Load() != t.view {
 		return nil, t.group.notLeader()
 	}
 	return values, err
@@ -91,7 +99,7 @@ func (t tenure) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 
 func (t tenure) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
 	pairs, err := t.state.Scan(ctx, from, to, limit)
-	if t.group.view.Load() != t.view {
+	if t.noteDamage(err); t.group.view.Load() != t.view {
 		return nil, t.group.notLeader()
 	}
 	return pairs, err
@@ -104,6 +112,7 @@ func readLatest[T any](ctx context.Context, g *Group, read func(*state) (T, erro
 		return none, err
 	}
 	result, err := read(t.state)
+	t.noteDamage(err)
 	if stale := t.ask(ctx, (*core.Replica).Confirm, nil); stale != nil {
 		return none, stale
 	}

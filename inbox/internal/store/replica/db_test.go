@@ -123,7 +123,7 @@ func TestANewTermIsAnInterruption(t *testing.T) {
 
 func TestTheLargestTransactionIsTakenAndALargerRefused(t *testing.T) {
 	t.Parallel()
-	c, value := startCluster(t), testkit.Random(core.MaxCommit)
+	c, value := newCluster(t).onRealDisks().start(), testkit.Random(core.MaxCommit)
 	c.onLeader(0, func(ctx context.Context, db kv.DB) error {
 		err := write(ctx, db, kv.Pair{Key: []byte("k"), Value: value})
 		if err != nil && strings.Contains(err.Error(), "the most is") {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -158,7 +159,7 @@ func TestADamagedReplicaDoesNotStart(t *testing.T) {
 		m.files = whole.image(100)
 		testkit.Must(0, damage())
 		for range 2 { // a refusal mends nothing
-			if err := m.tryStart(); err == nil || !strings.Contains(err.Error(), "move this replica's folder away") {
+			if err := m.tryStart(); err == nil || !strings.Contains(err.Error(), "move its folder away") {
 				t.Fatalf("%s: %v", name, err)
 			}
 		}
@@ -166,6 +167,27 @@ func TestADamagedReplicaDoesNotStart(t *testing.T) {
 	m.files = emptyDisk()
 	m.start()
 	c.settle()
+}
+
+func TestALeaderWithADamagedTableGivesWay(t *testing.T) {
+	t.Parallel()
+	c, value := startCluster(t), testkit.Random(20<<10)
+	c.put("k", value)
+	c.onLeader(0, func(ctx context.Context, db kv.DB) error { return db.Reclaim(ctx) })
+	c.settle()
+	m := c.leader()
+	m.stop()
+	dir := m.dir(0) + "/replica/" + slices.Max(testkit.Must(m.files.List(m.dir(0)+"/replica"))) + "/"
+	for _, name := range testkit.Must(m.files.List(dir)) {
+		if at := bytes.Index(contentOf(m.files, dir+name), value[:40]); at >= 0 {
+			testkit.Must(testkit.Must(m.files.OpenReadWrite(dir+name, vfs.WriteCategoryUnspecified)).WriteAt([]byte("damage"), int64(at)))
+		}
+	}
+	m.start()
+	m.lead()
+	c.expect("k", value)
+	other, _ := m.others()
+	other.awaitProblem("is damaged", "move its folder away")
 }
 
 func TestAReplicaCarriesOnAfterAFullDisk(t *testing.T) {

@@ -217,6 +217,22 @@ func (m *machine) pause() (resume func()) {
 	return resume
 }
 
+var faults = []struct {
+	name   string
+	strike func(*machine) (mend func())
+}{
+	{"power cut", func(m *machine) func() { m.cutPower(); return m.start }},
+	{"pause", (*machine).pause},
+	{"partition", func(m *machine) func() { m.cut.Store(true); return func() { m.cut.Store(false) } }},
+	{"old disk", func(m *machine) func() {
+		backup := m.disk().image(50)
+		time.Sleep(200 * time.Millisecond)
+		m.cutPower()
+		m.files = backup
+		return m.start
+	}},
+}
+
 // keepTokens comes before a start.
 func (m *machine) keepTokens() {
 	if runtime.GOOS != "linux" {

@@ -16,7 +16,7 @@ import (
 const staleAfter = 2 * time.Second
 
 const (
-	refill      = "once both other replicas are current, move this replica's folder away and start it again, and they will fill it"
+	refill      = "once both other replicas are current, move its folder away and start it again, and they will fill it"
 	touchNoDisk = "leave the other two running, and their disks alone"
 )
 
@@ -90,6 +90,8 @@ func (g *Group) Status() Status {
 			}
 		case m.Phase == core.Waiting && core.ID(i+1) != g.id:
 			note("see the status on that machine", "the replica on %s has started, and has not heard from both others", address)
+		case m.Phase == core.Damaged:
+			note(refill, "part of the replica on %s is damaged", address)
 		case m.Phase == core.Recovering || m.Phase == core.Copying:
 			note(touchNoDisk, "the replica on %s is catching up", address)
 		}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -108,11 +109,19 @@ type heldState struct {
 	State
 	generation uint64
 	broken     error // a job has failed, which only jobs know at first
+	damage     error // a part cannot be read
 
 	erase, erased uint64 // it has applied the request at one index, and carried out that at the other
 	reclaiming    bool
 	failure       error // of the last reclaiming
 	retryAt       int
+}
+
+// met notes a failure if it is damage.
+func (s *heldState) met(failure error) {
+	if errors.Is(failure, kv.ErrDamaged) {
+		s.damage = failure
+	}
 }
 
 // apply refuses all writes after one has failed, or their mark would hide the gap.

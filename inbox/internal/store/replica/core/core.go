@@ -13,6 +13,7 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -201,6 +202,9 @@ func (r *Replica) join() {
 
 // waitToStand gives each replica its own turn, so that votes are seldom split and the lowest ID leads at first.
 func (r *Replica) waitToStand(ticks int) {
+	if r.state.damage != nil {
+		ticks += 2 * electionTicks
+	}
 	r.quiet, r.patience = 0, ticks+turnTicks*int(r.id-1)+r.rand.IntN(turnTicks)
 }
 
@@ -252,7 +256,7 @@ func (r *Replica) Tick() {
 // tickRaft ticks only a leader's RawNode, since a follower's would draw its timeout from a global source.
 func (r *Replica) tickRaft() {
 	switch leads := r.leads(); {
-	case leads && r.stuck():
+	case leads && r.unfit():
 		r.join()
 	case leads:
 		r.node.Tick()
@@ -265,6 +269,23 @@ func (r *Replica) tickRaft() {
 				_ = r.node.Campaign() // nor can this
 			}
 		}
+	}
+}
+
+// unfit reports whether a leader should give way. A damaged one still serves what it can, if no sound peer could take over.
+func (r *Replica) unfit() bool {
+	return r.stuck() || r.state.damage != nil && slices.ContainsFunc(r.peers[:], func(p *peer) bool {
+		return p.report.Phase == Current && !r.silent(p) && r.progress(p).Match >= r.log.Commit
+	})
+}
+
+// NoteDamage takes the kv.ErrDamaged of a read of a state.
+func (r *Replica) NoteDamage(state State, cause error) {
+	if r.Flush(); state != r.state.State {
+		return
+	}
+	if r.state.damage = cause; r.leads() && r.unfit() {
+		r.join()
 	}
 }
 

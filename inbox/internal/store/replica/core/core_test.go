@@ -55,11 +55,40 @@ func TestFailoverTakesUnderOneAndAHalfSeconds(t *testing.T) {
 	}
 }
 
+func TestSlowDisksCommitAndFailOver(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, _, _ *machine) {
+		for _, m := range s.machines {
+			m.syncTime = 500 * time.Millisecond
+		}
+		s.load(50 * time.Millisecond)
+		s.pass(time.Minute)
+		s.expect(s.counts["write"] > 60 && s.leader() == leader, "commits are few, or the leader has changed")
+		leader.kill()
+		s.expect(s.commits(6*time.Second), "nothing is committed")
+	})
+}
+
 func TestALeaderWhoseStateDoesNotAnswerGivesWay(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, leader, _, _ *machine) {
 		leader.stuckUntil = s.now + time.Minute
 		s.expect(s.commits(5*time.Second) && leader.replica.Status().Stuck, "nothing is committed")
+	})
+}
+
+func TestADamagedReplicaLeadsOnlyIfNoSoundOneCan(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, a, b *machine) {
+		damage := func(m *machine) { m.replica.NoteDamage(m.replica.state.State, kv.ErrDamaged) }
+		damage(a)
+		s.pass(time.Second)
+		damage(leader)
+		s.expect(s.commits(2*time.Second) && s.leader() == b, "the sound one does not take over")
+		s.pass(time.Second)
+		view := b.shown
+		damage(b)
+		s.expect(!s.await(10*time.Second, func() bool { return b.shown != view }), "the last gives way too")
 	})
 }
 

@@ -1,6 +1,11 @@
 package core
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+
+	"lanternpost/internal/base/kv"
+)
 
 const (
 	// graceTicks is the longest that erasing waits for a peer which runs and is behind. After that it needs a snapshot.
@@ -101,7 +106,8 @@ func (r *Replica) reclaim(s *heldState) {
 	r.world.Aside(func() func() {
 		err := s.Reclaim()
 		return func() {
-			if s.reclaiming, s.failure = false, err; err == nil {
+			s.reclaiming, s.failure = false, err
+			if s.met(err); err == nil || errors.Is(err, kv.ErrDamaged) { // another try would get no further
 				s.erased = request
 			} else {
 				s.retryAt = r.now + retryTicks

@@ -59,6 +59,9 @@ func TestSimulationFindsTheFailureWithoutEachRule(t *testing.T) {
 			for seed := range uint64(500) {
 				if s := play(seed, m); s.failure != nil {
 					t.Logf("seed %d: %v", seed, s.failure)
+					if err := play(seed, whole).failure; err != nil {
+						t.Errorf("it fails with the rule too: %v", err)
+					}
 					return
 				}
 			}

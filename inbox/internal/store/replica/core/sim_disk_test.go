@@ -26,7 +26,7 @@ type disk struct {
 	// fuse counts down the operations before a crash, if it is above 0. After that, all fail.
 	fuse  int
 	blown bool
-	syncs int // of files
+	syncs int // of the log and its folder
 }
 
 func newDisk() *disk {
@@ -127,7 +127,7 @@ func (f *file) SyncData() error {
 
 // Sync is a folder's.
 func (f *file) Sync() error {
-	return f.disk.do(func() { f.disk.syncedNames = maps.Clone(f.disk.names) })
+	return f.disk.do(func() { f.disk.syncedNames, f.disk.syncs = maps.Clone(f.disk.names), f.disk.syncs+1 })
 }
 
 func (f *file) Close() error { return nil }

@@ -26,6 +26,7 @@ func play(seed uint64, m mutant) *sim {
 	s.weather = weather{pick(s, 0, 0.01, 0.2), pick(s, 0, 0.02, 0.2), pick(s, 0, 0.02, 0.2), pick(s, 0, 0, 0.01)}
 	for i, m := range s.machines {
 		w.backups[i] = []*disk{newDisk()}
+		m.syncTime = pick(s, 0, 0, time.Millisecond, 30*time.Millisecond)
 		m.onCrash = func() { w.crash(m) }
 	}
 	s.load(pick(s, 20*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond))
@@ -49,7 +50,7 @@ func play(seed uint64, m mutant) *sim {
 func (w *storm) calm() {
 	w.over, w.weather, w.onSend = true, weather{}, nil
 	for _, m := range w.machines {
-		m.cutUntil, m.pausedUntil, m.stuckUntil, m.disk.fuse = [3]time.Duration{}, 0, 0, 0
+		m.cutUntil, m.pausedUntil, m.stuckUntil, m.syncTime, m.disk.fuse = [3]time.Duration{}, 0, 0, 0, 0
 		if m.process == nil {
 			m.start()
 		}

@@ -64,6 +64,7 @@ type machine struct {
 	token raftlog.Token
 	*process
 	pausedUntil time.Duration
+	syncTime    time.Duration
 	stuckUntil  time.Duration    // its state does not answer
 	cutUntil    [3]time.Duration // what it sends to each
 	onCrash     func()           // for when its disk's fuse blows
@@ -78,6 +79,7 @@ type process struct {
 	thens   []func()
 	busy    bool // with a transaction
 	tokens  int
+	syncs   int // the disk's, as the last step ended
 }
 
 // newSim has three empty machines, or if grown, a first that was a lone store.
@@ -138,7 +140,7 @@ func (s *sim) pass(d time.Duration) { s.await(d, func() bool { return false }) }
 
 // start ends any process that runs, and begins another.
 func (m *machine) start() {
-	s, d, p := m.sim, m.disk, &process{machine: m}
+	s, d, p := m.sim, m.disk, &process{machine: m, syncs: m.disk.syncs}
 	m.process, m.pausedUntil, d.fuse, d.blown = nil, 0, 0, false
 	log := raftlog.New(d, "")
 	saved, err := raftlog.Read(d, "")
@@ -196,9 +198,15 @@ func (p *process) later(d time.Duration, do func()) {
 			m.onCrash()
 			return
 		}
+		m.pausedUntil, p.syncs = s.now+p.blocked(), m.disk.syncs
 		s.mutant.meddle(p.replica)
 		s.inspect(m)
 	})
+}
+
+// blocked returns how long the present step has waited for syncs.
+func (p *process) blocked() time.Duration {
+	return time.Duration(p.machine.disk.syncs-p.syncs) * p.machine.syncTime
 }
 
 func (p *process) Send(to ID, _ Class, encoded []byte) {
@@ -220,7 +228,7 @@ func (p *process) Send(to ID, _ Class, encoded []byte) {
 		if s.chance(s.weather.lose) || s.now < from.cutUntil[to-1] {
 			continue
 		}
-		s.after(delay, func() {
+		s.after(p.blocked()+delay, func() {
 			if q := s.machines[to-1].process; q != nil {
 				q.later(0, func() { q.replica.Receive(from.id, s.mutant.garble(q.replica, from.id, encoded)) })
 			}

@@ -109,6 +109,7 @@ func (r *Replica) walk(p *peer, out *outgoing) {
 		if out.scanning = false; p.outgoing != out || state != r.state {
 			return
 		} else if err != nil { // the rest of the state still serves
+			state.met(err)
 			out.failure = fmt.Errorf("copying the state to a replica: %w", err)
 			return
 		}

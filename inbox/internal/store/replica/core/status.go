@@ -12,10 +12,11 @@ const (
 	Current
 	Foreign // it belongs to another store
 	Halted
+	Damaged // a part of its state cannot be read
 )
 
 func (p Phase) String() string {
-	if names := []string{"unreachable", "waiting", "recovering", "copying", "current", "foreign", "halted"}; int(p) < len(names) {
+	if names := []string{"unreachable", "waiting", "recovering", "copying", "current", "foreign", "halted", "damaged"}; int(p) < len(names) {
 		return names[p]
 	}
 	return "unknown"
@@ -49,6 +50,8 @@ func (r *Replica) phase() Phase {
 		return Copying
 	case !r.recovered():
 		return Recovering
+	case r.state.damage != nil:
+		return Damaged
 	}
 	return Current
 }
