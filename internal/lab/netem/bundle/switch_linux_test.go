@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,4 +63,16 @@ func BenchmarkSwitch(b *testing.B) {
 			b.ReportMetric(float64(stats.Lost+stats.Overflows), "lost")
 		})
 	}
+}
+
+// BenchmarkKernel is the least that a switch can pay for a datagram: to receive it once and send it once, in full batches.
+func BenchmarkKernel(b *testing.B) {
+	s := testkit.Must(listen(netip.AddrPortFrom(machines[0], 9000)))
+	defer s.close()
+	batch := slices.Repeat([]train{{9000, 1000, make([]byte, 1000)}}, readBatch)
+	for b.Loop() {
+		s.send(machines[0], batch)
+		s.receive()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*readBatch), "ns/datagram")
 }
