@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"net/netip"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -13,9 +14,10 @@ import (
 	"lanternpost/internal/transport/udp"
 )
 
-// twoMachines starts a switch at each of two loopback addresses. Stop returns their counts.
+// twoMachines starts a switch at each of two loopback addresses, which no other run of the tests has. Stop returns their counts.
 func twoMachines(t *testing.T) (switches []netip.AddrPort, stop func() bundle.Stats) {
-	cfg := bundle.Config{Machines: []netip.Addr{netip.MustParseAddr("127.0.1.2"), netip.MustParseAddr("127.0.1.3")}, Port: 9000}
+	first := netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, 127<<24|1<<23|uint32(os.Getpid())<<1)))
+	cfg := bundle.Config{Machines: []netip.Addr{first, first.Next()}, Port: 9000}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	var opened []*bundle.Switch
