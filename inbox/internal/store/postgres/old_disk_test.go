@@ -3,7 +3,6 @@
 package postgres
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -131,8 +130,7 @@ func TestAGoneStandbyThatReturnsTooLateToBeAheadConfirmsNothing(t *testing.T) {
 	p.outgrow("10000")
 	resumeSpare := pauseProcess(t, spare.SQL("select pid from pg_stat_wal_receiver"))
 	outcome := make(chan error, 1)
-	ctx, cancel := context.WithCancel(testkit.Context(t))
-	defer cancel()
+	ctx := testkit.Context(t)
 	go func() {
 		outcome <- db.Update(ctx, kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: []kv.Pair{row(5, 0)}}, nil })
 	}()
@@ -142,19 +140,20 @@ func TestAGoneStandbyThatReturnsTooLateToBeAheadConfirmsNothing(t *testing.T) {
 		return session != ""
 	})
 	resumeSession, end := pauseProcess(t, session), p.primary.SQL("select pg_current_wal_flush_lsn()")
-	before := p.primary.SQL("select restart_lsn from pg_replication_slots")
 
-	// The standby gives up its connection at the first record that it cannot replay.
+	// The standby gives up its connection at the first record that it cannot replay, so its replay waits until it has all.
+	admit := pauseProcess(t, p.primary.SQL(`select split_part(pg_read_file('postmaster.pid'), E'\n', 1)`))
 	p.standby.Resume()
-	p.stick(t)
-	testkit.Eventually(t, "the standby to leave", func() bool {
-		return p.primary.SQL("select not active and restart_lsn <> '"+before+"' from pg_replication_slots") == "t"
+	testkit.Eventually(t, "the standby to dial", func() bool {
+		return p.standby.SQL("select count(*) from pg_stat_activity where backend_type = 'walreceiver'") == "1"
 	})
-	if p.primary.SQL("select restart_lsn >= '"+end+"' from pg_replication_slots") != "t" {
-		cancel() // it has left too early to end the wait, which would go on for good
-	}
+	replay := pauseProcess(t, p.standby.SQL("select pid from pg_stat_activity where backend_type = 'startup'"))
+	admit()
+	testkit.Eventually(t, "the standby to end the wait", func() bool { return p.primary.SQL("select restart_lsn >= '"+end+"' from pg_replication_slots") == "t" })
+	replay()
+	testkit.Eventually(t, "the standby to leave", func() bool { return p.primary.SQL("select active from pg_replication_slots") == "f" })
 	resumeSession()
-	if err := <-outcome; err == nil || ctx.Err() == nil && !errors.Is(err, errAwaited) {
+	if err := <-outcome; !errors.Is(err, errAwaited) {
 		t.Errorf("a commit that only that standby has confirmed gave %v", err)
 	}
 	resumeSpare()
