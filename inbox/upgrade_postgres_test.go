@@ -59,3 +59,15 @@ func TestAPostgresInboxOfFormat3Or5OpensWhole(t *testing.T) {
 		})
 	}
 }
+
+// The source that has only had word of a file is in the first database, and the other in the second.
+func TestAnInboxOfFormat3Or5OnTwoDatabasesOpensWhole(t *testing.T) {
+	t.Parallel()
+	for _, format := range []int{3, 5} {
+		t.Run(fmt.Sprint(format), func(t *testing.T) {
+			dir, beside := oldInbox(t, format, "sharded")
+			url := func(dump fs.FS) string { return pgtest.URL("postgres", withDump(t, dump)) + alone }
+			checkOldInbox(t, Config{Dir: dir, Postgres: url(beside), MorePostgres: []string{url(must(fs.Sub(beside, "second")))}}, beside)
+		})
+	}
+}

@@ -277,7 +277,7 @@ func (r *rig) wantNoOldRows() {
 }
 
 // oldInbox returns a copy of an inbox's folder, and notes on it. Format 3 is commit fde07fa's, and format 5 is dadca897's.
-// The latter had read the former's messages, lost its store, and got the first text again. The kind is "embedded" or "postgres".
+// The kind is "embedded", "postgres" or "sharded". In the first two, dadca897 had read fde07fa's messages, lost its store, and got the first text again.
 func oldInbox(t *testing.T, format int, kind string) (dir string, beside fs.FS) {
 	dir, beside = t.TempDir(), must(fs.Sub(unzipped(t, fmt.Sprint("inboxes-", format)), kind))
 	check(os.CopyFS(dir, must(fs.Sub(beside, "folder"))))
@@ -306,7 +306,8 @@ func checkOldInbox(t *testing.T, c Config, beside fs.FS) {
 	}
 	check(json.Unmarshal(must(fs.ReadFile(beside, "notes.json")), &old))
 	r := newRigAt(t, func() (kv.DB, error) {
-		return must(openDatabases(t.Context(), must(c.complete()), keys.FromSeed([32]byte{1})))[0], nil
+		dbs := must(openDatabases(t.Context(), must(c.complete()), keys.FromSeed([32]byte{1})))
+		return spread{dbs[0], dbs}, nil
 	}, c, time.Until(old.Written))
 	resume := func(name string) *message.Stream { return r.resume(must(message.ParseState(old.States[name]))) }
 	id := must(message.ParseState(old.States["last"])).ID()

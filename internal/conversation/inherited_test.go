@@ -78,6 +78,24 @@ func TestASendIsToldOfADoubleOnceATextOfVersion1IsPassedOver(t *testing.T) {
 	}
 }
 
+// Version 2 wrote the file. Its send had saved a text after message 1, and begun a file, when it was stopped.
+func TestASendThatVersion2LeftIsRepeated(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "conversation.toml")
+	testkit.Must(0, os.WriteFile(path, testkit.Must(os.ReadFile("testdata/version2.toml")), 0o600))
+	for range 2 { // the second time, from what the first wrote
+		file := testkit.Must(Open(path, nil))
+		sending := testkit.Must(file.Begin(t.Context(), []byte("stopped"), at("/tip/stopped")))
+		var text Attempt
+		testkit.Must(0, sending.SendText(func(a Attempt) error { text = a; return nil }))
+		upload := testkit.Must(sending.BeginFiles("/tip/stopped"))[0]
+		sending.Close()
+		again := text.Salt.Chain(text.From.Secret).Next(text.From.Saved, []byte("stopped"))
+		if !sending.Repeats || text.Key != "" || again.Number != 2 || again != file.State.Saved || upload != (Upload{"65HISP3TDRGGRV4QDSIZ6QISN5", false}) {
+			t.Errorf("the repeat sends message %v for %v, and the upload %v", again, file.State.Saved, upload)
+		}
+	}
+}
+
 // Version 3 wrote its note before it took the same parts out of the file.
 func TestAPartThatVersion3LeftTwiceIsRepeatedOnce(t *testing.T) {
 	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), newState(), nil))
