@@ -75,6 +75,11 @@ func TestARepeatOfAFinishedDownloadSucceedsThoughItCannotBeChecked(t *testing.T)
 	if err := resumed.Download(ctx, file, to, nil); err != nil {
 		t.Error(err)
 	}
+	readable := testkit.Must(os.OpenFile(to.Name(), os.O_RDWR, 0))
+	defer readable.Close()
+	if err := resumed.Download(ctx, lanternpost.File{Name: file.Name, Size: file.Size, ID: file.ID[:48]}, readable, nil); err != nil {
+		t.Errorf("without a digest, as a forwarded file is, it gave %v", err)
+	}
 	testkit.Must(0, to.Truncate(file.Size-1))
 	if err := resumed.Download(ctx, file, to, nil); !errors.Is(err, lanternpost.ErrRemoved) {
 		t.Errorf("a short copy gave %v", err)

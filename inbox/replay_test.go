@@ -171,7 +171,7 @@ func TestAReplyWithAForgottenIDVouchesForNoneBeforeIt(t *testing.T) {
 	for _, c := range []struct {
 		backedUp int
 		deleted  []int
-	}{{5, []int{5}}, {5, []int{1, 3, 4, 5}}, {0, []int{5}}, {2, []int{5}}, {3, []int{1, 2, 5}}, {0, []int{1, 2, 3, 4, 5}}} {
+	}{{5, []int{5}}, {5, []int{1, 3, 4, 5}}, {0, []int{5}}, {2, []int{5}}, {3, []int{1, 2, 5}}, {3, []int{2, 5}}, {0, []int{1, 2, 3, 4, 5}}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			r := newRestorable(t)

@@ -244,14 +244,14 @@ func (r *rig) rows() (rows []kv.Pair) {
 func (r *rig) wantTexts(want ...string) {
 	r.t.Helper()
 	var got []string
-	shards := map[int]bool{}
+	// Shards have no common order, but each keeps that of want.
+	inOrder, passed := true, map[int]int{}
 	for _, m := range r.all() {
-		got, shards[store.DatabaseOf(m.Stream, len(r.databases()))] = append(got, string(m.Body)), true
+		shard := store.DatabaseOf(m.Stream, len(r.databases()))
+		i := slices.Index(want[passed[shard]:], string(m.Body))
+		got, inOrder, passed[shard] = append(got, string(m.Body)), inOrder && i >= 0, passed[shard]+i+1
 	}
-	if len(shards) > 1 { // shards have no common order
-		got, want = slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))
-	}
-	if !slices.Equal(got, want) {
+	if !inOrder || !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 		r.t.Fatalf("the inbox holds %.40q, want %.40q", got, want)
 	}
 }
