@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/base/config"
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 )

@@ -18,6 +18,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/lab/testkit"
 )
 

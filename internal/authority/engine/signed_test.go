@@ -17,6 +17,7 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/base/keys"
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/lab/testkit"
 )
 

@@ -11,6 +11,7 @@ import (
 
 	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/relay/drill"
 )
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	_ "lanternpost/internal/lab/seeded"
 )
 
 type sample struct {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/flynn/noise"
 	"pgregory.net/rapid"
+
+	_ "lanternpost/internal/lab/seeded"
 )
 
 func TestReplayTakesEachCounterOnce(t *testing.T) {

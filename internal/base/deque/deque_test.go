@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "lanternpost/internal/lab/seeded"
 )
 
 func TestDequeMatchesASlice(t *testing.T) {

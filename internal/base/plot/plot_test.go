@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "lanternpost/internal/lab/seeded"
 )
 
 func TestAChartPlacesItsValuesAndLeavesGaps(t *testing.T) {

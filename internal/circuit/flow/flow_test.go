@@ -9,6 +9,7 @@ import (
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/split"
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/transport/cell"
 )
 

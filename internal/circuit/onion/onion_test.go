@@ -12,6 +12,7 @@ import (
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/transport/cell"
 )

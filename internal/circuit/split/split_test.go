@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "lanternpost/internal/lab/seeded"
 )
 
 func TestSplitterKeepsEverySlotNearItsShare(t *testing.T) {

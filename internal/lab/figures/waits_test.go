@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	_ "lanternpost/internal/lab/seeded"
 )
 
 func TestUnansweredMessagesCountAsEndlessWaits(t *testing.T) {

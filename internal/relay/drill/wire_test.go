@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 )

@@ -10,6 +10,7 @@ import (
 
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/lab/memnet"
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/pace"

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/lab/memnet"
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/transport/udp"
 )
 

@@ -12,6 +12,7 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/scenario/generate"
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/lab/testnet/layout"
 )
 

@@ -11,6 +11,7 @@ import (
 	"lanternpost/internal/lab/history"
 	"lanternpost/internal/lab/journal"
 	"lanternpost/internal/lab/scenario"
+	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/message"
 )
 

@@ -1,0 +1,3 @@
+package store
+
+import _ "lanternpost/internal/lab/seeded"

@@ -1,0 +1,3 @@
+package inbox
+
+import _ "lanternpost/internal/lab/seeded"

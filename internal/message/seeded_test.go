@@ -1,0 +1,3 @@
+package message
+
+import _ "lanternpost/internal/lab/seeded"
