@@ -1,6 +1,6 @@
 # The tests that went with the old rules for restores
 
-[The new rules](restores.md) deleted or rewrote about 150 tests. A fault test may be replaced only by one as strict, so someone who had
+[The new rules](restores.md) deleted or rewrote over 150 tests. A fault test may be replaced only by one as strict, so someone who had
 written none of the change read every test and script that differs from dadca897. These are the verdicts.
 
 ## Tests of mechanisms that are gone
