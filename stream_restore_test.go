@@ -208,3 +208,31 @@ func TestAFileThatIsGivenUpAfterTheStateWasTakenIsOfferedAgain(t *testing.T) {
 		t.Error("the file was passed over")
 	}
 }
+
+func TestALossDoesNotCallAReplyTakenThatWasNeverKept(t *testing.T) {
+	t.Parallel()
+	d, ctx, backup := newDesk(t), testkit.Context(t), t.TempDir()
+	d.send("", "ask")
+	id := streamID(d.stream)
+	testkit.Must(d.Post(ctx, inbox.Outgoing{Stream: id, Body: []byte("answer"), Erase: true}))
+	d.copyTo(backup)
+	reply := testkit.Must(d.stream.Receive(ctx))
+	d.send("", "lost")
+	testkit.Must(0, d.Close())
+	d.start(backup)
+	if _, err := d.stream.Waiting(ctx); !errors.Is(err, lanternpost.ErrInboxLost) {
+		t.Fatalf("the restore gave %v", err)
+	}
+	resumed := testkit.Must(d.client.ResumeStream(d.stream.State()))
+	taken := func() bool {
+		testkit.Must(resumed.Waiting(ctx))
+		testkit.Must(0, resumed.Flush(ctx))
+		return testkit.Must(d.Replies(ctx, id, 0, 0))[0].Taken
+	}
+	if taken() {
+		t.Error("the reply is taken and erased, though the application has yet to store it")
+	}
+	if resumed.Keep(reply.Number); !taken() {
+		t.Error("the reply is not taken once it is kept")
+	}
+}

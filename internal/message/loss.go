@@ -144,7 +144,7 @@ func (s *State) pass(found *finding) {
 	if s.received > 0 {
 		s.recent.beforeLoss = groups
 	}
-	s.Had, s.unkept = Had{File: Position{Number: found.Files}}, 0
+	s.Had = Had{File: Position{Number: found.Files}} // unkept stays, so that no repeat counts as kept before the application has stored it
 	s.Replay, s.Losses = found.Replies, s.Losses+1
 }
 
