@@ -52,6 +52,8 @@ Building the rules found these.
 - That a reply's fingerprint can be the start of its ID. An old reply's tag starts with its series, so a whole run would have been dropped as repeats. It is the end.
 - That a reply which a source has had can always be dropped when it comes again. A file whose download was lost must be offered anew, so it leaves the recent list. The changed model held in the eight searches that were run again.
 - That `taken` always reaches `replay`. The last replies may all be taken, so the inbox ends a replay with a withdrawn frame, which the source drops.
+- That a loss may forget which replies are yet to be kept. The model stores a reply and the state in one step, but an application can resume from a state in memory, and the repeats then counted as taken.
+- That a file which is given up need only leave its own stream's list. The application may have taken the state before the download failed, so a resumed stream asks the one that it replaces.
 
 ## What no rule can mend
 
