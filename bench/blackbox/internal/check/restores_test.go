@@ -77,6 +77,7 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		"a loss half told":                   {join(story{backUp(1)}, delivered(2, 3), story{restore(1), told(3, 3)}, delivered(4, 4)), SilentLoss},
 		"a loss in a restore forwards":       {join(story{backUp(1), backUp(2), restore(1)}, delivered(2, 2), story{restore(2)}, delivered(3, 3)), SilentLoss},
 		"a receipt that its state lacks":     {join(story{backUp(1)}, delivered(2, 2), story{restore(1), opened(1)}, delivered(3, 3), story{finished}), ""},
+		"a loss of what it leapt over":       {join(story{backUp(1), sent(2), saved(2), {Kind: DiskLost, Host: "source"}, opened(1), opened(2), sent(3), saved(3), restore(1), told(3, 3)}, delivered(4, 4), story{finished}), SilentLoss},
 		"a long loss":                        {join(story{backUp(1)}, delivered(2, 200), story{restore(1), toldEarlier}, delivered(201, 201)), ""},
 		"a short loss called long":           {join(delivered(2, 200), story{backUp(1)}, delivered(201, 201), story{restore(1), toldEarlier}), FalseAlarm},
 		"a held message called gone":         {join(story{backUp(1)}, delivered(2, 2), story{restore(1), told(1, 2)}), FalseAlarm},
