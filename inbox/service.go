@@ -107,7 +107,7 @@ func (in *Inbox) OpenAttachment(ctx context.Context, ref Ref) (*File, error) {
 		if err != nil {
 			return nil, err
 		}
-		content := &store.PieceReader{Piece: func(index int64) ([]byte, error) {
+		content := &store.PieceReader{Size: entry.Size, Piece: func(index int64) ([]byte, error) {
 			return using(ctx, in, func(ctx context.Context) ([]byte, error) { return in.store.Chunk(ctx, entry, index) })
 		}}
 		return &File{Attachment{string(entry.Body), entry.Size}, io.NopCloser(content)}, nil

@@ -185,7 +185,7 @@ func (store *Store) Attachment(ctx context.Context, ref Ref) (Entry, error) {
 	return record.at(ref.Place()), err
 }
 
-// Chunk returns one piece of an attachment's content, or io.EOF after the last.
+// Chunk returns one piece of an attachment's content.
 func (store *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([]byte, error) {
-	return store.of(attachment.Stream).piece(ctx, content{Body: attachment.parts, Size: attachment.Size}, index)
+	return store.of(attachment.Stream).need(ctx, pieceKey(attachment.parts, index))
 }

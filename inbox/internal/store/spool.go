@@ -189,41 +189,6 @@ func (s *shard) join(ctx context.Context, bodies []content) ([][]byte, error) {
 	return joined, nil
 }
 
-// piece returns one piece of a body, or io.EOF after the last.
-func (s *shard) piece(ctx context.Context, c content, index int64) ([]byte, error) {
-	if index >= message.Chunks(c.Size) {
-		return nil, io.EOF
-	}
-	return s.need(ctx, pieceKey(c.Body, index))
-}
-
-// PieceReader reads a stored body, a piece at a time.
-type PieceReader struct {
-	Piece  func(index int64) ([]byte, error) // which returns io.EOF after the last
-	next   int64
-	unread []byte
-	err    error // of the last Piece, unless that was the end
-}
-
-func (s *shard) reader(ctx context.Context, c content) *PieceReader {
-	return &PieceReader{Piece: func(index int64) ([]byte, error) { return s.piece(ctx, c, index) }}
-}
-
-func (r *PieceReader) Read(p []byte) (int, error) {
-	if len(r.unread) == 0 {
-		piece, err := r.Piece(r.next)
-		if err == io.EOF {
-			return 0, err
-		} else if r.err = err; err != nil {
-			return 0, err
-		}
-		r.unread, r.next = piece, r.next+1
-	}
-	n := copy(p, r.unread)
-	r.unread = r.unread[n:]
-	return n, nil
-}
-
 type spoolRecord struct {
 	Size, Received, Active int64
 	Reply                  bool     // it is charged to what the stream receives
@@ -237,4 +202,31 @@ func (r *spoolRecord) fields(c *codec) {
 	if c.flags(&r.Reply, &r.Shared, &hasKey); hasKey {
 		c.array(r.Key[:])
 	}
+}
+
+// PieceReader reads a stored body, a piece at a time.
+type PieceReader struct {
+	Size   int64
+	Piece  func(index int64) ([]byte, error)
+	next   int64
+	unread []byte
+	err    error // of the last Piece
+}
+
+func (s *shard) reader(ctx context.Context, c content) *PieceReader {
+	return &PieceReader{Size: c.Size, Piece: func(index int64) ([]byte, error) { return s.need(ctx, pieceKey(c.Body, index)) }}
+}
+
+func (r *PieceReader) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 {
+		if r.next == message.Chunks(r.Size) {
+			return 0, io.EOF
+		} else if r.unread, r.err = r.Piece(r.next); r.err != nil {
+			return 0, r.err
+		}
+		r.next++
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
 }
