@@ -31,7 +31,7 @@ func (r *rig) helloWith(state message.State, additions message.Additions, more .
 }
 
 func showing(marks ...message.Mark) message.Additions {
-	return message.Additions(nil).WithShown(message.SetOf(marks...), 0)
+	return message.Additions(nil).WithShown(message.SetOf(marks...), message.Reader{})
 }
 
 func progressWith(additions message.Additions) message.Frame {

@@ -246,3 +246,77 @@ func TestAReplyThatARestoreBringsBackIsDeliveredBeforeItCountsAsTaken(t *testing
 		})
 	}
 }
+
+func TestAnOldCopyOfAStateGetsTheRepliesThatALaterOneTook(t *testing.T) {
+	t.Parallel()
+	for name, play := range map[string]func(*restorable, message.State) (old message.State){
+		"its marks are forgotten": func(r *restorable, old message.State) message.State {
+			r.postMany(old.ID(), 1, "later")
+			source := r.resume(old)
+			for range 4200 {
+				check(r.send(source, "more"))
+			}
+			r.takeAll(source)
+			check(r.send(r.resume(stored(source)), "more"))
+			source, loss := r.comeBack(old)
+			if check(source.Close()); loss.FirstMessage != 0 || !loss.EarlierMessages {
+				r.t.Errorf("with nothing lost, it was told %+v", loss)
+			}
+			return old
+		},
+		"it is from before a restore": func(r *restorable, state message.State) message.State {
+			old, told := r.loseAReply(state)
+			r.takeAll(told)
+			return old
+		},
+		"it is from just after a restore": func(r *restorable, state message.State) message.State {
+			_, told := r.loseAReply(state)
+			old := stored(told)
+			r.takeAll(told)
+			return old
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRestorable(t)
+			source := r.resume(r.asker())
+			r.postMany(source.State().ID(), 1, "earlier")
+			r.takeAll(source)
+			source, _ = r.comeBack(play(r, stored(source)))
+			if got := r.takeAll(source); !slices.Equal(got, []string{"later"}) {
+				t.Errorf("it got %q", got)
+			}
+		})
+	}
+}
+
+// loseAReply has a state take a reply, whose number a restore then gives to "later".
+func (r *restorable) loseAReply(state message.State) (before message.State, told *message.Stream) {
+	r.backUp()
+	r.postMany(state.ID(), 1, "lost")
+	source := r.resume(state)
+	r.takeAll(source)
+	r.restore()
+	r.postMany(state.ID(), 1, "later")
+	told, _ = r.comeBack(stored(source))
+	return stored(source), told
+}
+
+func TestARemovedFileThatARestoreBringsBackIsOfferedAgain(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	source, draft := r.offer(noise(10))
+	offered := stored(source)
+	r.backUp()
+	check(r.Withdraw(r.ctx, offered.ID(), must(r.Replies(r.ctx, offered.ID(), 0, 0))[0].Ref))
+	r.wantError(source.Download(r.ctx, draft, destination(t), nil), message.ErrRemoved)
+	check(source.Close())
+	other := r.resume(offered)
+	check(errors.Join(r.send(other, "beside"), other.Close()))
+	for _, state := range []message.State{stored(source), applied(stored(other), offered, stored(source))} {
+		r.restore()
+		if again, _ := r.comeBack(state); len(r.takeAll(again)) != 1 {
+			t.Error("the file was passed over")
+		}
+	}
+}

@@ -217,7 +217,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 	greeting.Go(func() { hello, accompanied, err = s.readHello() })
 	greeting.Wait()
 	if err == nil {
-		s.stream, s.download, s.side, s.replay = hello.Stream, hello.Download, hello.Side(), hello.Replay
+		s.stream, s.download, s.side, s.replay = hello.Stream, hello.Download, hello.Side(), hello.Reader.Skip
 		s.in.subscribe(s)
 	}
 	s.mu.Lock()
@@ -227,6 +227,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 		s.batch = store.Batch{
 			Stream: s.stream, Expiry: hello.Expiry, Attachment: hello.Attachment, Download: hello.Download,
 			Work: hello.Work, First: true, After: hello.Saved, Rejoin: hello.Rejoin, Had: hello.Had, Age: hello.Age, Recent: hello.Recent, Old: hello.Old,
+			Losses: hello.Reader.Losses,
 		}
 		s.marks.show(hello.Shown)
 		s.out.sent, s.out.taken, s.confirm = hello.Taken, hello.Taken.Number, true

@@ -71,15 +71,15 @@ func itemsOf(state message.State, kind message.ItemKind) []message.Item {
 	return slices.DeleteFunc(state.Recent(), func(item message.Item) bool { return item.Kind != kind })
 }
 
-// compare returns the numbers that the recent list has of one kind, and those that a loss has taken from it.
-func (c *Conversation) compare(after message.State, kind message.ItemKind) (listed, missing runs) {
+// compare returns the numbers of one kind that the inbox has answered for, and those of them that it lacks.
+func (c *Conversation) compare(told message.LossError, after message.State, kind message.ItemKind) (listed, missing runs) {
 	left := itemsOf(after, kind)
 	for _, item := range itemsOf(c.State, kind) {
 		number := item.Number
 		if kind == message.ItemFile {
 			number, _ = c.files.numberOf(item.Print)
 		}
-		if number == 0 {
+		if number == 0 || !slices.Contains(left, item) && message.IsUnsure(told, item) {
 			continue
 		} else if listed = append(listed, Run{number, number}); !slices.Contains(left, item) {
 			missing = append(missing, Run{number, number})
@@ -100,13 +100,13 @@ func goneOf(listed, missing runs, last uint64, unlisted bool) Gone {
 // Explain describes the loss that took the conversation's own state to after.
 func (c *Conversation) Explain(told message.LossError, after message.State) *Loss {
 	loss := &Loss{LossError: told}
-	listed, missing := c.compare(after, message.ItemMessage)
+	listed, missing := c.compare(told, after, message.ItemMessage)
 	if last := listed.highestBeside(told.LastMessage); told.EarlierMessages && !told.SomeMayRemain && told.FirstMessage != 0 && told.FirstMessage <= last {
 		missing = append(missing, Run{told.FirstMessage, last}) // it has lost more than the list has
 	}
 	loss.GoneMessages = goneOf(listed, missing, c.State.Saved.Number, told.EarlierMessages)
 
-	listed, missing = c.compare(after, message.ItemFile)
+	listed, missing = c.compare(told, after, message.ItemFile)
 	if count := min(told.Files, c.files.last); count > uint64(len(missing)) {
 		missing = append(missing, Run{c.files.last - count + 1, c.files.last})
 	}

@@ -96,7 +96,7 @@ func (s *Stream) endDownload(download *Stream, outcome error) error {
 	}
 	if outcome == nil {
 		s.state.noteTransfer(ReplyItem(ItemDownload, download.state.Download), AttachmentID{})
-	} else if errors.Is(outcome, ErrLost) { // so that the application is offered the file again, if it comes back
+	} else if isGone(outcome) { // so that the application is offered the file again, if it comes back
 		s.state.recent.remove(ReplyItem(ItemReply, download.state.Download))
 	}
 	return outcome

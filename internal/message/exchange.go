@@ -36,7 +36,7 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 		}
 		var marks Additions
 		if added := c.unshown(); added != "" {
-			c.shown, marks = c.shown.With(added), marks.WithShown(added, s.state.Replay)
+			c.shown, marks = c.shown.With(added), marks.WithShown(added, s.state.Reader)
 		}
 		frames = append(frames, Frame{Kind: KindProgress, Fields: progress, Payload: marks})
 	}

@@ -39,9 +39,8 @@ type Greeting struct {
 	Stream StreamID
 	Expiry Day // zero, unless version 1 began the stream
 	Age    Age
-	// Shown is the source's marks. Replay is the last of the replies that it is sent only if they are untaken.
-	Shown  MarkSet
-	Replay uint64
+	Shown  MarkSet // the source's marks
+	Reader Reader
 	Recent *Recent // if the hello answers ErrRecall
 	// Old says that the source is a program from before there were marks. It counts as showing OldMark.
 	Old bool
@@ -64,7 +63,7 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 		greeting.Shown = SetOf(OldMark)
 		return greeting, nil
 	}
-	if greeting.Shown, greeting.Replay, err = additions.Shown(); err == nil {
+	if greeting.Shown, greeting.Reader, err = additions.Shown(); err == nil {
 		greeting.Recent, err = additions.Recent()
 	}
 	return greeting, err

@@ -23,7 +23,7 @@ func (s State) helloFrame(secure net.Conn, recalling bool, finished uint64) Fram
 	if recalling {
 		proof = proof.WithRecent(Recent{s.recent.base, s.Recent()})
 	}
-	return Frame{Kind: KindHello, Fields: s.Hello, Payload: proof.WithShown(s.Marks, s.Replay)}
+	return Frame{Kind: KindHello, Fields: s.Hello, Payload: proof.WithShown(s.Marks, s.Reader)}
 }
 
 // hello is called with the lock held. It notes what the connection tells the inbox, and returns a

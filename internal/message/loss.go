@@ -23,7 +23,12 @@ type LossError struct {
 	EarlierMessages, EarlierFiles bool
 	// RepliesMayRepeat is set if the source has ever had a reply. One that is not among the last hundred or so may come again.
 	RepliesMayRepeat bool
+
+	forgotten Forgotten // zero unless it covers a recent item
 }
+
+// IsUnsure reports whether an item that a loss has taken from the recent list may be in the store all the same.
+func IsUnsure(loss LossError, item Item) bool { return loss.forgotten.Covers(item) }
 
 func (e *LossError) Error() string {
 	var lost []string
@@ -50,7 +55,9 @@ func (e *LossError) Error() string {
 		name("one or more files", false)
 	}
 	text := "the inbox has gone back to an older copy of its store, and may have lost replies"
-	if lost != nil {
+	if lost == nil && e.forgotten != (Forgotten{}) {
+		text = "this copy of the stream is too old for the inbox to check"
+	} else if lost != nil {
 		text = fmt.Sprintf("%v: %s", ErrLost, strings.Join(lost, ", and "))
 	}
 	if e.EarlierMessages && e.FirstMessage == 0 {
@@ -103,6 +110,9 @@ func (s *State) assess(remains Remains) (*LossError, *finding) {
 		switch has := remains.Has[i]; {
 		case item.Kind == ItemMessage && has:
 			held = append(held, item.Number)
+		case !has && remains.Forgotten.Covers(item):
+			found.missing = append(found.missing, item)
+			loss.forgotten, found.HasBase = remains.Forgotten, false
 		case item.Kind == ItemMessage:
 			found.missing = append(found.missing, item)
 			loss.cover(item.Number, item.Number)
@@ -113,7 +123,7 @@ func (s *State) assess(remains Remains) (*LossError, *finding) {
 			loss.Files++
 		}
 	}
-	if !remains.HasBase {
+	if !found.HasBase {
 		loss.EarlierMessages, loss.EarlierFiles = s.Saved.Number > 0 || s.File.Number > 0, loss.EarlierFiles || s.File.Number > 0
 		if remains.Messages < s.Saved.Number {
 			loss.cover(remains.Messages+1, s.Saved.Number)
@@ -144,8 +154,19 @@ func (s *State) pass(found *finding) {
 	if s.received > 0 {
 		s.recent.beforeLoss = groups
 	}
+	s.Replay, s.Reader = found.Replies, Reader{s.lastHad(found.Extent), max(s.Losses, found.Losses) + 1}
 	s.Had = Had{File: Position{Number: found.Files}} // unkept stays, so that no repeat counts as kept before the application has stored it
-	s.Replay, s.Losses = found.Replies, s.Losses+1
+}
+
+// lastHad returns the reply up to which all that a store calls taken were taken by this state, and not by a later copy of it.
+func (s *State) lastHad(store Extent) uint64 {
+	switch {
+	case s.Losses < store.Losses: // a later copy has passed a loss, so the numbers are not this one's
+		return 0
+	case s.Losses == store.Losses:
+		return min(store.Kept, max(s.Taken.Number, s.Skip))
+	}
+	return store.Kept
 }
 
 // Tell takes an error that the application is being given, and returns it. If it holds the stream's loss, the state moves past that.

@@ -51,7 +51,7 @@ func (c *storeCopy) save(s *State, kind ItemKind, hash Hash) Item {
 }
 
 func (c *storeCopy) remains(s *State) Remains {
-	remains := Remains{Mark: c.newest, Messages: c.messages, Files: c.files, HasBase: c.knows(s.recent.base)}
+	remains := Remains{Extent: Extent{Mark: c.newest, Messages: c.messages, Files: c.files, HasBase: c.knows(s.recent.base)}}
 	for _, item := range s.Recent() {
 		remains.Has = append(remains.Has, c.prints[item.Print])
 	}
@@ -161,7 +161,7 @@ func TestOldMarkGoesOnlyOnceItsOwnNumbersWereChecked(t *testing.T) {
 	if stored.noteTransfer(Item{ItemFile, 3, Print{1}}, AttachmentID{1}); stored.File.Number != 2 {
 		t.Error("a new file has hidden the one that is yet to be checked")
 	}
-	loss, _ := stored.assess(Remains{Messages: 2, Files: 1, Has: []bool{true}})
+	loss, _ := stored.assess(Remains{Extent: Extent{Messages: 2, Files: 1}, Has: []bool{true}})
 	if *loss != (LossError{FirstMessage: 3, LastMessage: 5, EarlierMessages: true, EarlierFiles: true}) {
 		t.Errorf("the loss is %+v", *loss)
 	}
@@ -189,7 +189,7 @@ func TestALateLossIsAskedForAgain(t *testing.T) {
 				store.save(&stream.state, ItemFile, Hash{2})
 			}
 			stream.mu.Unlock()
-			refuse(conn, ErrLost, Additions{}.WithRemains(Remains{HasBase: true, Has: make([]bool, len(recent.Items))}))
+			refuse(conn, ErrLost, Additions{}.WithRemains(Remains{Extent: Extent{HasBase: true}, Has: make([]bool, len(recent.Items))}))
 		}
 		stream := inbox.open(t)
 		opened.Store(stream)

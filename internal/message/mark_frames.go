@@ -31,23 +31,23 @@ func ParseReplacement(body []byte) (Replacement, error) {
 // KeyFrame returns the KindKey that gives the next message a name.
 func KeyFrame(name [16]byte) Frame { return Frame{Kind: KindKey, Fields: name} }
 
-// WithShown adds the marks that a hello or a progress shows, and the last reply of the source's replay.
-func (a Additions) WithShown(marks MarkSet, replay uint64) Additions {
-	return a.With(tagShown, append(Encode(nil, replay), marks...))
+// WithShown adds the marks that a hello or a progress shows.
+func (a Additions) WithShown(marks MarkSet, reader Reader) Additions {
+	return a.With(tagShown, append(Encode(nil, reader), marks...))
 }
 
 // Shown reads what WithShown has added. Without that, all is zero.
-func (a Additions) Shown() (_ MarkSet, replay uint64, _ error) {
+func (a Additions) Shown() (_ MarkSet, reader Reader, _ error) {
 	value := a.Get(tagShown)
 	if value == nil {
-		return "", 0, nil
+		return "", reader, nil
 	}
-	replay, rest, err := Decode[uint64](value)
+	reader, rest, err := Decode[Reader](value)
 	if err != nil {
-		return "", 0, err
+		return "", reader, err
 	}
 	marks, err := ParseMarks(rest)
-	return marks, replay, err
+	return marks, reader, err
 }
 
 // WithRecent adds a hello's answer to ErrRecall.
@@ -80,16 +80,9 @@ func (a Additions) Recent() (*Recent, error) {
 	return recent, nil
 }
 
-// remainsHead is the part of a Remains that has a fixed size.
-type remainsHead struct {
-	Mark                     Mark
-	Messages, Files, Replies uint64
-	HasBase                  bool
-}
-
 // WithRemains adds ErrLost's answer to a Recent.
 func (a Additions) WithRemains(r Remains) Additions {
-	return a.With(tagRemains, Encode(Encode(nil, remainsHead{r.Mark, r.Messages, r.Files, r.Replies, r.HasBase}), r.Has))
+	return a.With(tagRemains, Encode(Encode(nil, r.Extent), r.Has))
 }
 
 // Remains reads what WithRemains has added, or returns nil. items is how many the hello's Recent had.
@@ -98,13 +91,13 @@ func (a Additions) Remains(items int) (*Remains, error) {
 	if value == nil {
 		return nil, nil
 	}
-	head, has, err := Decode[remainsHead](value)
+	head, has, err := Decode[Extent](value)
 	if err != nil {
 		return nil, err
 	} else if len(has) != items {
 		return nil, fmt.Errorf("%w: an answer for %d recent items, not %d", ErrProtocol, len(has), items)
 	}
-	remains := &Remains{Mark: head.Mark, Messages: head.Messages, Files: head.Files, Replies: head.Replies, HasBase: head.HasBase}
+	remains := &Remains{Extent: head}
 	for _, held := range has {
 		remains.Has = append(remains.Has, held != 0)
 	}

@@ -21,7 +21,7 @@ func randomMarks(random *rand.Rand, count int) MarkSet {
 
 func randomRecent(random *rand.Rand, marks, items int) (Recent, Remains) {
 	recent := Recent{Base: randomMarks(random, marks)}
-	remains := Remains{Mark: Mark{}.Next(), Messages: random.Uint64(), Files: random.Uint64(), Replies: random.Uint64(), HasBase: marks%2 == 0}
+	remains := Remains{Extent: Extent{Mark: Mark{}.Next(), Messages: random.Uint64(), Files: random.Uint64(), Replies: random.Uint64(), HasBase: marks%2 == 0}}
 	for range items {
 		recent.Items = append(recent.Items, Item{ItemKind(1 + random.IntN(4)), random.Uint64(), Print{byte(random.Uint32())}})
 		remains.Has = append(remains.Has, random.IntN(2) == 0)
@@ -39,12 +39,12 @@ func helloShowing(additions Additions) []byte {
 func TestMarksAndListsComeBackFromTheWire(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		marks, replay, file := randomMarks(random, random.IntN(MaxMarks+1)), random.Uint64(), Print{byte(seed)}
+		marks, replay, file := randomMarks(random, random.IntN(MaxMarks+1)), Reader{random.Uint64(), random.Uint32()}, Print{byte(seed)}
 		recent, remains := randomRecent(random, random.IntN(MaxMarks+1), random.IntN(MaxRecent+1))
 		additions := Additions(nil).WithShown(marks, replay).WithRecent(recent).WithRemains(remains).WithPrint(file)
 
 		hello := testkit.Must(ParseHello(nil, helloShowing(additions)))
-		if hello.Old || hello.Shown != marks || hello.Replay != replay || !reflect.DeepEqual(hello.Recent, &recent) {
+		if hello.Old || hello.Shown != marks || hello.Reader != replay || !reflect.DeepEqual(hello.Recent, &recent) {
 			t.Fatalf("seed %d: the hello became %+v", seed, hello)
 		}
 		if got := testkit.Must(additions.Remains(len(recent.Items))); !reflect.DeepEqual(got, &remains) || testkit.Must(additions.Print()) != file {
@@ -66,10 +66,10 @@ func TestMarksHaveTheSpecifiedLayout(t *testing.T) {
 	}
 	file := Print([]byte("printing"))
 	for want, got := range map[string][]byte{
-		"\x0e\x00\x00\x20" + second + first + "\x0f\x00\x00\x100123456789abcdef":    frames.Bytes(),
-		"\x12\x28" + pad + "\x07" + first + second:                                  Additions(nil).WithShown(SetOf(two, one), 7),
-		"\x13\x22\x01" + first + "\x02" + pad + "\x09printing":                      Additions(nil).WithRecent(Recent{SetOf(one), []Item{{ItemFile, 9, file}}}),
-		"\x14\x2b" + first + pad + "\x03" + pad + "\x04" + pad + "\x05\x01\x00\x01": Additions(nil).WithRemains(Remains{one, 3, 4, 5, true, []bool{false, true}}),
+		"\x0e\x00\x00\x20" + second + first + "\x0f\x00\x00\x100123456789abcdef":                                                                 frames.Bytes(),
+		"\x12\x2c" + pad + "\x07\x00\x00\x00\x08" + first + second:                                                                               Additions(nil).WithShown(SetOf(two, one), Reader{7, 8}),
+		"\x13\x22\x01" + first + "\x02" + pad + "\x09printing":                                                                                   Additions(nil).WithRecent(Recent{SetOf(one), []Item{{ItemFile, 9, file}}}),
+		"\x14\x47" + first + pad + "\x03" + pad + "\x04" + pad + "\x05\x01" + pad + "\x06\x00\x00\x00\x07" + pad + "\x08" + pad + "\x09\x00\x01": Additions(nil).WithRemains(Remains{Extent{one, 3, 4, 5, true, 6, 7, Forgotten{8, 9}}, []bool{false, true}}),
 		"\x15\x08printing": Additions(nil).WithPrint(file),
 	} {
 		if string(got) != want {
@@ -88,7 +88,7 @@ func TestTheLargestHelloFitsAFrame(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	recent, _ := randomRecent(random, MaxMarks, MaxRecent)
 	hello := Age{Heard: 1}.addTo(NewState(Address{}, time.Unix(0, 0)).HelloFrame(&declined{}))
-	hello.Payload = Additions(hello.Payload).WithShown(randomMarks(random, MaxMarks), 0).WithRecent(recent)
+	hello.Payload = Additions(hello.Payload).WithShown(randomMarks(random, MaxMarks), Reader{}).WithRecent(recent)
 	if size := len(bodyOf(hello)); size > maxOtherSize {
 		t.Errorf("it has %d bytes", size)
 	}
@@ -96,7 +96,7 @@ func TestTheLargestHelloFitsAFrame(t *testing.T) {
 
 func TestMarksAndListsPastTheirLimitsAreRefused(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	tooMany, shown := randomMarks(random, MaxMarks+1), Additions(nil).WithShown("", 0)
+	tooMany, shown := randomMarks(random, MaxMarks+1), Additions(nil).WithShown("", Reader{})
 	long, remains := randomRecent(random, 1, MaxRecent+1)
 	hello := func(additions Additions) error {
 		_, err := ParseHello(nil, helloShowing(additions))
@@ -106,8 +106,8 @@ func TestMarksAndListsPastTheirLimitsAreRefused(t *testing.T) {
 	_, otherAnswer := Additions(nil).WithRemains(remains).Remains(MaxRecent)
 	_, noPrint := shown.Print()
 	for name, err := range map[string]error{
-		"too many marks":             hello(Additions(nil).WithShown(tooMany, 0)),
-		"half a mark":                hello(Additions(nil).WithShown(tooMany[:8], 0)),
+		"too many marks":             hello(Additions(nil).WithShown(tooMany, Reader{})),
+		"half a mark":                hello(Additions(nil).WithShown(tooMany[:8], Reader{})),
 		"half a replay":              hello(Additions(nil).With(tagShown, make([]byte, 4))),
 		"too large a base":           hello(shown.WithRecent(Recent{Base: tooMany})),
 		"a base that is cut short":   hello(shown.With(tagRecent, []byte{1, 0})),
@@ -127,7 +127,7 @@ func TestMarksAndListsPastTheirLimitsAreRefused(t *testing.T) {
 func FuzzMarkFrames(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 1))
 	recent, remains := randomRecent(random, 2, 3)
-	f.Add([]byte(Additions(nil).WithShown(recent.Base, 5).WithRecent(recent).WithRemains(remains).WithPrint(Print{1})), uint8(3))
+	f.Add([]byte(Additions(nil).WithShown(recent.Base, Reader{5, 1}).WithRecent(recent).WithRemains(remains).WithPrint(Print{1})), uint8(3))
 	f.Add(bodyOf(Replacement{remains.Mark, recent.Base}.Frame()), uint8(0))
 	f.Fuzz(func(t *testing.T, data []byte, items uint8) {
 		var empty Additions

@@ -6,14 +6,20 @@ import "slices"
 type Past struct {
 	// Marks vouch for all that the source has had: a store that knows them holds it.
 	Marks MarkSet
-	// Replay is how many replies the inbox had at the last loss. Of those it sends only the untaken.
+	// Replay is how many replies the inbox had at the last loss.
 	Replay uint64
-	Losses uint32 // how many the state has passed
+	Reader
 
 	// received counts the replies that the application was given. After a loss, the inbox's numbers differ.
 	received uint64
 	// recent has the application's number in a reply's item.
 	recent recentList
+}
+
+// Reader says which replies a state need not be sent, since it has had them before a loss.
+type Reader struct {
+	Skip   uint64 // up to this reply, the inbox sends only the untaken
+	Losses uint32 // rises with each that the state passes
 }
 
 // Received returns the application's number for the last reply that it was handed.
@@ -33,7 +39,7 @@ func (s State) NumberOf(reply Position) uint64 {
 
 // Rewound returns a state that receives again all that the inbox holds. It is not for storing.
 func (s State) Rewound() State {
-	s.Taken, s.Kept, s.Replay, s.received, s.unkept, s.recent = Position{}, 0, 0, 0, 0, recentList{base: s.recent.base}
+	s.Taken, s.Kept, s.Replay, s.Skip, s.received, s.unkept, s.recent = Position{}, 0, 0, 0, 0, 0, recentList{base: s.recent.base}
 	return s
 }
 

@@ -46,8 +46,24 @@ type Recent struct {
 
 // Remains is an inbox's answer to a Recent, when it lacks one of the source's marks.
 type Remains struct {
+	Extent
+	Has []bool // for each of the Items
+}
+
+// Extent is how far a stream goes in one copy of a store.
+type Extent struct {
 	Mark                     Mark   // the stream's newest
 	Messages, Files, Replies uint64 // how many the stream has had in this copy of the store
 	HasBase                  bool
-	Has                      []bool // for each of the Items
+	Kept                     uint64 // the last reply that some copy of the state has kept
+	Losses                   uint32 // the most of any copy that has raised Kept
+	Forgotten                Forgotten
+}
+
+// Forgotten counts a stream's first messages and files, of which a store can no longer say whether it has had them.
+type Forgotten struct{ Messages, Files uint64 }
+
+// Covers reports whether an item is among them.
+func (f Forgotten) Covers(item Item) bool {
+	return item.Kind == ItemMessage && item.Number <= f.Messages || item.Kind == ItemFile && item.Number <= f.Files
 }

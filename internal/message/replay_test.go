@@ -22,7 +22,8 @@ func replaying(replay, replies uint64, frames ...Frame) *script {
 				s.received++
 				s.recent.add(ReplyItem(ItemReply, Position{s.received, Hash{HashSize - 1: id}}), "")
 			}
-			s.pass(&finding{Remains: Remains{Replies: replay}})
+			s.Taken.Number = replay
+			s.pass(&finding{Remains: Remains{Extent: Extent{Replies: replay, Kept: replay}}})
 		},
 		greet: func(_ int, conn net.Conn) {
 			_ = WriteFrames(conn, append([]Frame{{Kind: KindWelcome, Fields: Welcome{Replies: replies}}}, frames...)...)

@@ -153,7 +153,7 @@ func (c *connection) onReply(kind Kind, body []byte) error {
 	if err != nil {
 		return err
 	}
-	inTurn := position.Number == c.lastReply+1 || position.Number > c.lastReply && position.Number <= s.state.Replay
+	inTurn := position.Number == c.lastReply+1 || position.Number > c.lastReply && position.Number <= s.state.Skip
 	if !inTurn || !WindowOpen(len(s.replies), s.replyBytes) {
 		return fmt.Errorf("%w: a reply out of turn", ErrProtocol)
 	}

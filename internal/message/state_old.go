@@ -73,7 +73,7 @@ func decodeOldState(version string, raw []byte) (_ State, addresses string, err 
 	}
 	s := State{
 		Hello:  Hello{Saved: v2.Saved, Had: Had{Taken: v2.Taken, File: v2.File}, Rejoin: v3.Rejoin},
-		Past:   Past{Losses: v3.Losses, received: v2.Taken.Number + v3.Shift},
+		Past:   Past{Reader: Reader{Losses: v3.Losses}, received: v2.Taken.Number + v3.Shift},
 		Secret: v2.Secret, Name: v3.Name, Expiry: v2.Expiry, Expires: v2.Expires,
 		handovers: v4.Handovers, moves: v4.Moves,
 	}

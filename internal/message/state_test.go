@@ -58,7 +58,7 @@ func fullState() State {
 	for number := range uint64(2 * MaxRecent) {
 		state.recent.add(Item{ItemKind(1 + number%4), 1<<40 + number, Print(testkit.Random(8))}, marks(maxGroupMarks))
 	}
-	state.Marks, state.Replay, state.received, state.Losses, state.recent.beforeLoss = marks(MaxMarks), 1, 2, 3, groups
+	state.Marks, state.Replay, state.received, state.Reader, state.recent.beforeLoss = marks(MaxMarks), 1, 2, Reader{3, 4}, groups
 	return state
 }
 

@@ -25,7 +25,8 @@ type storedState struct {
 	Expiry, Expires          Day
 	Saved, Taken, File       Position
 	Rejoin, Replay, Received uint64
-	Losses, Handovers, Moves uint32
+	Reader                   Reader
+	Handovers, Moves         uint32
 	BeforeLoss               uint8
 }
 
@@ -33,7 +34,7 @@ type storedState struct {
 func (s State) Text() string {
 	raw := Encode(nil, storedState{
 		s.Secret, s.Name, s.Inbox.Key, s.Expiry, s.Expires, s.Saved, s.Taken, s.File,
-		s.Rejoin, s.Replay, s.received, s.Losses, s.handovers, s.moves, s.recent.beforeLoss,
+		s.Rejoin, s.Replay, s.received, s.Reader, s.handovers, s.moves, s.recent.beforeLoss,
 	})
 	raw = appendMarks(appendMarks(raw, s.Marks), s.recent.base)
 	last := map[ItemKind]uint64{} // an item has its number's distance from the last of its kind, which keeps the text under 4 kB
@@ -88,7 +89,7 @@ func decodeState(raw []byte) (_ State, addresses string, _ error) {
 	stored, rest, err := Decode[storedState](raw)
 	s := State{
 		Hello:  Hello{Saved: stored.Saved, Had: Had{Taken: stored.Taken, File: stored.File}, Rejoin: stored.Rejoin},
-		Past:   Past{Replay: stored.Replay, Losses: stored.Losses, received: stored.Received},
+		Past:   Past{Replay: stored.Replay, Reader: stored.Reader, received: stored.Received},
 		Secret: stored.Secret, Name: stored.Name, Expiry: stored.Expiry, Expires: stored.Expires,
 		handovers: stored.Handovers, moves: stored.Moves,
 	}

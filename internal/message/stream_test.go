@@ -382,7 +382,7 @@ func FuzzInboxFrames(f *testing.F) {
 		s.ctx, s.cancel = context.WithCancelCause(t.Context())
 		delivery, _ := s.Send(t.Context(), nil)
 		c := &connection{stream: s, circuit: direct{}, ctx: s.ctx}
-		s.carrier, s.state.Replay = c, 1
+		s.carrier, s.state.Replay, s.state.Skip = c, 1, 1
 		defer s.cancel(nil)
 		c.collect(nil, false, false)
 		_ = c.read(bytes.NewReader(input))

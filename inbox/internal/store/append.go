@@ -26,6 +26,7 @@ type Batch struct {
 	// Rejoin goes with the old mark. It is zero, or the first of the messages up to After whose loss the source has been told of.
 	Rejoin uint64
 	message.Had
+	Losses   uint32 // of the source's state
 	Age      message.Age
 	Messages []Incoming
 	// Arriving says that more of the attachment, or else of the body Spool, is slowly coming in.
@@ -158,7 +159,10 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 	if batch.Arriving {
 		t.touchSpool(s, batch.Spool)
 	}
-	t.keep(s, min(batch.Kept, batch.Taken.Number))
+	if kept := min(batch.Kept, batch.Taken.Number); kept > s.Kept {
+		s.Answers.Losses = max(s.Answers.Losses, uint64(batch.Losses))
+		t.keep(s, kept)
+	}
 	outcome := t.extend(s, t.messages(s), batch, func(incoming Incoming) message.Code { return t.saveMessage(s, incoming) })
 	outcome.Replies, outcome.Kept = s.Replies.Count, s.Kept
 	return outcome

@@ -160,9 +160,6 @@ func (store *Store) Piece(ctx context.Context, id message.StreamID, reply messag
 
 // keep notes that the source has stored the replies up to a number. That needs no mark, since its next hello says it again.
 func (t *txn) keep(s *stream, kept uint64) {
-	if kept = min(kept, s.Replies.Count); kept <= s.Kept {
-		return
-	}
 	first := s.Kept + 1
 	s.Kept = kept
 	for number := first; number <= min(kept, max(s.Dismissed, s.Answers.LastToErase)) && s.Received.Bytes > 0; number++ {

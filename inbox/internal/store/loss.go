@@ -40,22 +40,29 @@ func (t *txn) refuseUnknown(s *stream, batch Batch) Outcome {
 	return outcome
 }
 
-// countClaim counts a loss by the last refusal that its source gets for it, unless the marks are merely too old to be known.
-func (t *txn) countClaim(s *stream, batch Batch, refusal message.Code) {
-	lacks := func(mark message.Mark) bool {
+// surelyLacks reports whether a batch has an unknown mark that is not merely too old to be known.
+func (t *txn) surelyLacks(s *stream, batch Batch) bool {
+	return slices.ContainsFunc(slices.Collect(batch.Shown.All()), func(mark message.Mark) bool {
 		return !s.Marks.hasDropped(mark) && !t.accepts(s, batch, message.SetOf(mark))
-	}
-	if (refusal == message.ErrLost || refusal == message.ErrVersion) && slices.ContainsFunc(slices.Collect(batch.Shown.All()), lacks) {
+	})
+}
+
+// countClaim counts a loss by the last refusal that its source gets for it.
+func (t *txn) countClaim(s *stream, batch Batch, refusal message.Code) {
+	if (refusal == message.ErrLost || refusal == message.ErrVersion) && t.surelyLacks(s, batch) {
 		t.LossClaims++
 	}
 }
 
-// remains says what the store has of a source's recent list. What it has forgotten, it lacks.
+// remains says what the store has of a source's recent list.
 func (t *txn) remains(s *stream, batch Batch) message.Remains {
 	items := batch.Recent.Items
-	remains := message.Remains{
+	remains := message.Remains{Has: make([]bool, len(items)), Extent: message.Extent{
 		Mark: s.newestMark(), Messages: s.Messages.Count, Files: s.LastFile.Number, Replies: s.Replies.Count,
-		HasBase: t.accepts(s, batch, batch.Recent.Base), Has: make([]bool, len(items)),
+		HasBase: t.accepts(s, batch, batch.Recent.Base), Kept: s.Kept, Losses: uint32(s.Answers.Losses),
+	}}
+	if !t.surelyLacks(s, batch) { // after a restore, what cannot be checked is better sent again
+		remains.Forgotten = message.Forgotten{Messages: s.Messages.forgotten(), Files: s.Files.forgotten()}
 	}
 	files := t.findFiles(s, items)
 	for i, item := range items {

@@ -8,10 +8,11 @@ type streamAnswers struct {
 	LastToErase     uint64 // the last text that is deleted once it is taken
 	Untagged        uint64 // how many of its last replies were made with IDs, and not with the tags of earlier formats
 	Doubted         uint64 // see doubt
+	Losses          uint64 // the most of any state that has raised Kept
 }
 
 func (r *streamAnswers) fields(c *codec) {
-	numbers(c, &r.ForgottenSerial, &r.LastToErase, &r.Untagged, &r.Doubted)
+	numbers(c, &r.ForgottenSerial, &r.LastToErase, &r.Untagged, &r.Doubted, &r.Losses)
 }
 
 type replyRecord struct {
