@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 
@@ -45,11 +47,18 @@ func pathsOf(files []steady.File) (paths []string) {
 	return paths
 }
 
-func attachmentsOf(files []steady.File) (attachments []conversation.Attachment) {
+// attachmentsOf reads the files through if they are to go under a key.
+func attachmentsOf(files []steady.File, keyed bool) (attachments []conversation.Attachment, _ error) {
 	for _, file := range files {
-		attachments = append(attachments, conversation.Attachment{Path: file.Path(), Identity: file.Identity()})
+		content := sha256.New()
+		if keyed {
+			if _, err := io.Copy(content, io.NewSectionReader(file, 0, file.Size())); err != nil {
+				return nil, err
+			}
+		}
+		attachments = append(attachments, conversation.Attachment{Path: file.Path(), Identity: file.Identity(), Content: string(content.Sum(nil))})
 	}
-	return attachments
+	return attachments, nil
 }
 
 func closeFiles(files []steady.File) {

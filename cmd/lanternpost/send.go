@@ -70,6 +70,10 @@ func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (*conversati
 	if err != nil {
 		return nil, err
 	}
+	attachments, err := attachmentsOf(files, c.Key != "")
+	if err != nil {
+		return nil, err
+	}
 	started := false
 	if file == nil {
 		if file, started, err = c.start(ctx, key); err != nil {
@@ -79,7 +83,10 @@ func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (*conversati
 
 	s := c.newSource(client, file)
 	defer s.reportTrouble(ctx)()
-	sending, err := file.BeginUnder(ctx, c.Key, text, attachmentsOf(files))
+	if err := s.checkBeforeConverting(ctx); err != nil {
+		return nil, s.advise(ctx, err, sendAgain)
+	}
+	sending, err := file.BeginUnder(ctx, c.Key, text, attachments)
 	if err == nil {
 		err = s.send(ctx, sending, text, files)
 	}
@@ -98,6 +105,22 @@ func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (*conversati
 		return sending, s.advise(ctx, err, "Come back with `lanternpost replies`")
 	}
 	return sending, s.advise(ctx, err, "Come back with `lanternpost replies`; all that you sent was saved")
+}
+
+// checkBeforeConverting leaves an earlier release's file as it is until the inbox has shown that it serves this one.
+func (s source) checkBeforeConverting(ctx context.Context) error {
+	if !s.file.IsEarlier() {
+		return nil
+	}
+	l, err := s.openCurrent()
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	if _, err = l.waiting(ctx); errors.Is(err, message.ErrLost) { // the send meets it again
+		return nil
+	}
+	return err
 }
 
 // wrongAddress erases a new conversation, which would only refuse the right address. But one

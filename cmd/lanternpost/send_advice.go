@@ -89,7 +89,8 @@ func adviceFor(err error, answered bool, again string) string {
 		return "Send less, or try again once the newsroom has made room"
 	case errors.Is(err, lanternpost.ErrInboxVersion):
 		return "This program and the inbox are of different versions, so trying again will not help. " +
-			"Use the release of lanternpost that the newsroom publishes, or wait until it has upgraded its inbox"
+			"Wait until the newsroom has upgraded its inbox, or use the release of lanternpost that it publishes. " +
+			"An earlier release needs a new conversation if this one was begun or last used with a later release"
 	case errors.Is(err, lanternpost.ErrVersion):
 		return "This program and the network are of different versions, so trying again will not help. " +
 			"Use the release of lanternpost and the network file that the newsroom publishes, or wait until the network has upgraded"

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -236,4 +237,14 @@ func TestAnOldRetryOfFilesIsWarnedOf(t *testing.T) {
 		}
 	}))
 	r.run("all that it delivered may arrive twice", send...)
+}
+
+func TestAnEarlierConversationIsNotConvertedBeforeItsInboxAnswers(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	earlier := testkit.Must(os.ReadFile("../../internal/conversation/testdata/version1.toml"))
+	r.write("conversation.toml", earlier)
+	if r.fails("error", "send", "--timeout", "2s", "tip"); string(r.read("conversation.toml")) != string(earlier) {
+		t.Error("the earlier release can no longer read it")
+	}
 }

@@ -71,7 +71,9 @@ func toSendAgain(gone conversation.Gone, thing string) (advice string) {
 	case gone.Runs != nil:
 		advice = fmt.Sprintf("Send again %s.\n", which)
 	}
-	if gone.Unsure > 0 {
+	if gone.Unnumbered {
+		advice += "It cannot be checked whether the inbox has the first files, if you sent any. Ask the newsroom, or send again what matters.\n"
+	} else if gone.Unsure > 0 {
 		advice += fmt.Sprintf("It cannot be checked whether the inbox has %s. Ask the newsroom, or send again what matters.\n", nameRuns(thing, conversation.Run{1, gone.Unsure}))
 	}
 	return advice

@@ -13,7 +13,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-// mostRestarts allows for a file that has been sent under one --key with that many other contents.
+// mostRestarts allows for a file whose upload under one --key the inbox has removed that many times.
 const mostRestarts = 16
 
 const toHaveItTwice = " To send the same anew, run this once more when it has succeeded."

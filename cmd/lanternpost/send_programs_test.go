@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -106,6 +107,12 @@ func testKeyedSend(p *tips) {
 	send(2, "first", "--key", "another", "tip")
 	send(2, "first", "tip")
 	send(2, "first", "tip")
+
+	p.check(os.Mkdir(filepath.Join(p.dir, "other"), 0o700))
+	p.write("other/form", []byte("namesake"))
+	send(2, "own", "--key", "two", "--file", "other/form")
+	p.write("other/form", []byte("own"))
+	send(0, "namesake", "--key", "two", "--file", "other/form")
 
 	p.killAfter("Waiting for a reply", 0, "send", "--key", "a secret", "--wait", "stopped")
 	if bytes.Contains(p.read("conversation.toml"), []byte("a secret")) {

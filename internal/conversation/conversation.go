@@ -23,7 +23,11 @@ type Conversation struct {
 	round uint64
 	// unrepeatable is set once the record of an interrupted send is gone. It stays set, since nothing is left to show which later send is its repeat.
 	unrepeatable bool
+	earlier      bool
 }
+
+// IsEarlier reports whether it was read from an earlier version's file, which that version cannot read once it is changed.
+func (c *Conversation) IsEarlier() bool { return c.earlier }
 
 func (c *Conversation) digest(of string) string {
 	digest := sha256.Sum256(append(c.State.Secret[:], of...))

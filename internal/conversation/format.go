@@ -74,7 +74,7 @@ func (d document) conversation() (c Conversation, err error) {
 	if c.State, err = message.ParseState(d.Stream); err != nil {
 		return c, err
 	}
-	if d.Version < 5 {
+	if c.earlier = d.Version < 5; c.earlier {
 		d.Replies, d.Files = &savedNumbering{Last: c.State.Received(), Partial: true}, &savedNumbering{Last: c.State.File.Number, Partial: true}
 	}
 	if c.replies, err = d.Replies.load(); err != nil {

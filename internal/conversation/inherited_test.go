@@ -110,3 +110,10 @@ func TestAPartThatVersion3LeftTwiceIsRepeatedOnce(t *testing.T) {
 		testkit.Must(0, errors.Join(sending.End(), sending.Finish()))
 	}
 }
+
+func TestALossWarnsOfTheFilesThatVersion1DidNotCount(t *testing.T) {
+	c := testkit.Must(Open("testdata/version1.toml", nil))
+	if gone := c.Explain(message.LossError{EarlierMessages: true, EarlierFiles: true}, c.State).GoneFiles; gone.Unsure == 0 || !gone.Unnumbered {
+		t.Errorf("got %+v", gone)
+	}
+}

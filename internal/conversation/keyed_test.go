@@ -2,6 +2,7 @@ package conversation
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -10,7 +11,11 @@ import (
 
 // keysOf runs a send, and returns the key of its text, those of its files, and that of its first file's second upload.
 func (c commands) keysOf(key string, finish bool, paths ...string) (keys []string) {
-	sending := testkit.Must(testkit.Must(Open(c.path, nil)).BeginUnder(c.Context(), key, []byte("tip"), at(paths...)))
+	files := at(paths...)
+	for i := range files {
+		files[i].Content = filepath.Base(filepath.Dir(paths[i]))
+	}
+	sending := testkit.Must(testkit.Must(Open(c.path, nil)).BeginUnder(c.Context(), key, []byte("tip"), files))
 	defer sending.Close()
 	testkit.Must(0, sending.SendText(func(a Attempt) error { keys = []string{a.Key}; return nil }))
 	for _, upload := range testkit.Must(sending.BeginFiles(paths...)) {

@@ -47,6 +47,8 @@ type Gone struct {
 	Latest bool
 	// Unsure, unless it is zero, is a number up to which others may be gone too.
 	Unsure uint64
+	// Unnumbered is set if so may any files that version 1 sent. Unsure is then at least 1.
+	Unnumbered bool
 }
 
 // Count returns how many are surely gone.
@@ -111,6 +113,9 @@ func (c *Conversation) Explain(told message.LossError, after message.State) *Los
 		missing = append(missing, Run{c.files.last - count + 1, c.files.last})
 	}
 	loss.GoneFiles = goneOf(listed, missing, c.files.last, told.EarlierFiles)
+	if told.EarlierMessages && c.beganInVersion1() {
+		loss.GoneFiles.Unsure, loss.GoneFiles.Unnumbered = max(loss.GoneFiles.Unsure, 1), true
+	}
 
 	loss.EarlierMessages, loss.EarlierFiles = loss.GoneMessages.Unsure > 0, loss.GoneFiles.Unsure > 0 || loss.GoneFiles.Count() > told.Files
 	loss.RepliesMayRepeat = told.RepliesMayRepeat && c.replies.partial

@@ -11,6 +11,8 @@ type Attachment struct {
 	Path string
 	// Identity, unless it is empty, is that of no other file, nor of this one once it has changed.
 	Identity string
+	// Content is a digest of what it holds. Only a send under a key needs it.
+	Content string
 }
 
 // partOf returns the digests by which a record knows a file.

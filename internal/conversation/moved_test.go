@@ -36,19 +36,19 @@ func TestOnlyTheVeryFilesRepeatASendFromAnotherFolder(t *testing.T) {
 		files   []Attachment
 		repeats bool
 	}{
-		"moved":            {"tip", []Attachment{{"/new/a", "1"}, {"/new/b", "2"}}, true},
-		"one moved":        {"tip", []Attachment{{"/old/a", "1"}, {"/new/b", "2"}}, true},
-		"another text":     {"top", []Attachment{{"/new/a", "1"}, {"/new/b", "2"}}, false},
-		"another file":     {"tip", []Attachment{{"/new/a", "1"}, {"/new/b", "3"}}, false},
-		"another name":     {"tip", []Attachment{{"/new/a", "1"}, {"/new/c", "2"}}, false},
-		"names swapped":    {"tip", []Attachment{{"/new/a", "2"}, {"/new/b", "1"}}, false},
-		"fewer files":      {"tip", []Attachment{{"/new/a", "1"}}, false},
-		"one of them more": {"tip", []Attachment{{"/new/a", "1"}, {"/new/b", "2"}, {"/link/b", "2"}}, false},
+		"moved":            {"tip", []Attachment{{Path: "/new/a", Identity: "1"}, {Path: "/new/b", Identity: "2"}}, true},
+		"one moved":        {"tip", []Attachment{{Path: "/old/a", Identity: "1"}, {Path: "/new/b", Identity: "2"}}, true},
+		"another text":     {"top", []Attachment{{Path: "/new/a", Identity: "1"}, {Path: "/new/b", Identity: "2"}}, false},
+		"another file":     {"tip", []Attachment{{Path: "/new/a", Identity: "1"}, {Path: "/new/b", Identity: "3"}}, false},
+		"another name":     {"tip", []Attachment{{Path: "/new/a", Identity: "1"}, {Path: "/new/c", Identity: "2"}}, false},
+		"names swapped":    {"tip", []Attachment{{Path: "/new/a", Identity: "2"}, {Path: "/new/b", Identity: "1"}}, false},
+		"fewer files":      {"tip", []Attachment{{Path: "/new/a", Identity: "1"}}, false},
+		"one of them more": {"tip", []Attachment{{Path: "/new/a", Identity: "1"}, {Path: "/new/b", Identity: "2"}, {Path: "/link/b", Identity: "2"}}, false},
 		"no identity":      {"tip", at("/new/a", "/new/b"), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withCommands(t, func(c commands) {
-				_, begun := c.interrupted("tip", Attachment{"/old/a", "1"}, Attachment{"/old/b", "2"})
+				_, begun := c.interrupted("tip", Attachment{Path: "/old/a", Identity: "1"}, Attachment{Path: "/old/b", Identity: "2"})
 				again, uploads := c.interrupted(next.text, next.files...)
 				if again.Repeats != next.repeats || again.MayDouble == next.repeats || slices.Equal(uploads, begun) != next.repeats {
 					t.Errorf("%+v has %v after %v", again, uploads, begun)
@@ -60,13 +60,13 @@ func TestOnlyTheVeryFilesRepeatASendFromAnotherFolder(t *testing.T) {
 
 func TestASendFollowsItsFileThroughChangesAndMoves(t *testing.T) {
 	withCommands(t, func(c commands) {
-		_, begun := c.interrupted("tip", Attachment{"/old/a", "1"})
-		for _, file := range []Attachment{{"/old/a", "changed"}, {"/new/a", "changed"}, {"/new/a", "again"}, {"/third/a", "again"}} {
+		_, begun := c.interrupted("tip", Attachment{Path: "/old/a", Identity: "1"})
+		for _, file := range []Attachment{{Path: "/old/a", Identity: "changed"}, {Path: "/new/a", Identity: "changed"}, {Path: "/new/a", Identity: "again"}, {Path: "/third/a", Identity: "again"}} {
 			if again, uploads := c.interrupted("tip", file); !again.Repeats || !slices.Equal(uploads, begun) {
 				t.Errorf("%v: %+v has %v after %v", file, again, uploads, begun)
 			}
 		}
-		if other, _ := c.interrupted("tip", Attachment{"/old/a", "other"}); other.Repeats {
+		if other, _ := c.interrupted("tip", Attachment{Path: "/old/a", Identity: "other"}); other.Repeats {
 			t.Error("another file, at the path that the first has left, passes for a repeat")
 		}
 	})
@@ -74,12 +74,12 @@ func TestASendFollowsItsFileThroughChangesAndMoves(t *testing.T) {
 
 func TestAReplyErasesTheIdentitiesOfASend(t *testing.T) {
 	withCommands(t, func(c commands) {
-		c.interrupted("tip", Attachment{"/old/a", "1"})
+		c.interrupted("tip", Attachment{Path: "/old/a", Identity: "1"})
 		<-c.reply()
 		if text := testkit.Must(config.ReadText(c.path)); strings.Contains(text, "identity") || strings.Contains(text, "anywhere") {
 			t.Errorf("the file holds\n%s", text)
 		}
-		if again, _ := c.interrupted("tip", Attachment{"/new/a", "1"}); again.Repeats || !again.MayDouble {
+		if again, _ := c.interrupted("tip", Attachment{Path: "/new/a", Identity: "1"}); again.Repeats || !again.MayDouble {
 			t.Errorf("after a reply: %+v", again)
 		}
 	})

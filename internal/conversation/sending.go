@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -29,7 +28,8 @@ type Sending struct {
 	head     record // without its parts
 	key      string // a digest of the one that the source gave, if any
 	textName string
-	files    []part // with only their digests
+	files    []part            // with only their digests
+	keyed    map[string]string // the first resume key of each file under the source's key, by the name of its part
 	unlock   func()
 }
 
@@ -41,7 +41,7 @@ func (f *File) Begin(ctx context.Context, text []byte, files []Attachment) (*Sen
 // BeginUnder is Begin with a key, unless that is empty. Whenever the same text or
 // file is sent under the same key, the service knows it by the same id.
 func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []Attachment) (*Sending, error) {
-	s := &Sending{file: f, unlock: func() {}}
+	s := &Sending{file: f, keyed: map[string]string{}, unlock: func() {}}
 	if key != "" {
 		s.key = f.digest("\x07" + key)
 	}
@@ -52,6 +52,7 @@ func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []
 	}
 	for _, file := range files {
 		p := s.partOf(file)
+		s.keyed[p.Name] = s.nameOf("\x0a" + p.Base + file.Content)
 		s.files, names, bases = append(s.files, p), append(names, p.Name), append(bases, p.Base)
 	}
 	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), "")), Anywhere: s.anywhere()}
@@ -236,30 +237,24 @@ func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
 		own := s.record(c)
 		for i, path := range paths {
 			name := s.nameOf(path)
-			if old := own.part(name); afresh || old == nil {
-				own.set(part{Name: name, Base: c.baseDigest(path), Identity: s.identityOf(name), ResumeKey: s.resumeKey(name, old)})
+			if old := own.part(name); afresh || old == nil || s.key != "" {
+				own.set(part{Name: name, Base: c.baseDigest(path), Identity: s.identityOf(name), ResumeKey: s.resumeKey(name, old, afresh)})
 			}
 			uploads[i] = Upload{own.part(name).ResumeKey, own.part(name).Inherited}
 		}
 	})
 }
 
-// resumeKey returns the key of a file's first upload, or of the one that follows spoilt. Under the source's
+// resumeKey returns the key of a file's first upload, or of the one that follows old. Under the source's
 // own key, every run tries the same ones in the same order, wherever the file is by then.
-func (s *Sending) resumeKey(name string, spoilt *part) string {
+func (s *Sending) resumeKey(name string, old *part, afresh bool) string {
 	switch {
 	case s.key == "":
 		return rand.Text()
-	case spoilt != nil:
-		return s.nameOf("\x09" + spoilt.ResumeKey)
+	case afresh && old != nil:
+		return s.nameOf("\x09" + old.ResumeKey)
 	}
-	namesakes := map[string]int{}
-	for _, file := range s.files {
-		if namesakes[file.Base]++; file.Name == name {
-			return s.nameOf(fmt.Sprint("\x0a", file.Base, namesakes[file.Base]))
-		}
-	}
-	panic("conversation: not a file of this send")
+	return s.keyed[name]
 }
 
 // CarriesOn records that the inbox holds an inherited upload unfinished. From then on it is this command's own.

@@ -84,19 +84,19 @@ func isGone(err error) bool { return errors.Is(err, ErrRemoved) || errors.Is(err
 
 // endDownload takes what a closed download has learnt into the state, and returns its outcome.
 func (s *Stream) endDownload(download *Stream, outcome error) error {
+	if outcome != nil && !isGone(outcome) {
+		return outcome
+	}
 	download.mu.Lock()
 	defer download.mu.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.life.Err() != nil { // the application may have taken its last state
-		return cmp.Or(outcome, context.Cause(s.life))
+		return context.Cause(s.life)
 	}
-	if outcome == nil || isGone(outcome) {
-		s.takeMarks(download)
-	}
-	if outcome == nil {
+	if s.takeMarks(download); outcome == nil {
 		s.state.noteTransfer(ReplyItem(ItemDownload, download.state.Download), AttachmentID{})
-	} else if isGone(outcome) { // so that the application is offered the file again, if it comes back
+	} else { // so that the application is offered the file again, if it comes back
 		s.state.recent.remove(ReplyItem(ItemReply, download.state.Download))
 	}
 	return outcome

@@ -124,7 +124,8 @@ func (s *State) assess(remains Remains) (*LossError, *finding) {
 		}
 	}
 	if !found.HasBase {
-		loss.EarlierMessages, loss.EarlierFiles = s.Saved.Number > 0 || s.File.Number > 0, loss.EarlierFiles || s.File.Number > 0
+		files := s.File.Number > 0 || s.Expiry != 0 // version 1 did not count them
+		loss.EarlierMessages, loss.EarlierFiles = s.Saved.Number > 0 || files, loss.EarlierFiles || files
 		if remains.Messages < s.Saved.Number {
 			loss.cover(remains.Messages+1, s.Saved.Number)
 		}

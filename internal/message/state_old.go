@@ -77,7 +77,7 @@ func decodeOldState(version string, raw []byte) (_ State, addresses string, err 
 		Secret: v2.Secret, Name: v3.Name, Expiry: v2.Expiry, Expires: v2.Expires,
 		handovers: v4.Handovers, moves: v4.Moves,
 	}
-	if s.Saved.Number != 0 || s.Had != (Had{}) {
+	if s.Saved.Number != 0 || s.Had != (Had{}) || s.Expiry != 0 { // version 1 kept no trace of a file
 		s.Marks, s.recent.base = SetOf(OldMark), SetOf(OldMark)
 	}
 	return s, string(raw[lists:]), nil

@@ -98,3 +98,10 @@ func FuzzStateContent(f *testing.F) {
 		}
 	})
 }
+
+func TestAStateOfVersion1MayHaveSentFiles(t *testing.T) {
+	s, _, err := decodeOldState("lanternpost-stream-v1", Encode(nil, storedStateV1{Expiry: 1}))
+	if loss, _ := s.assess(Remains{}); err != nil || !s.Marks.Has(OldMark) || !loss.EarlierFiles {
+		t.Errorf("it has the marks %x, and is told %+v: %v", s.Marks, *loss, err)
+	}
+}

@@ -66,6 +66,8 @@ type Outcome struct {
 	Print     message.Print   // of a finished attachment
 	Remains   message.Remains // with ErrLost, unless it is Checked: that is a transfer whose own start or file is gone
 	Known     bool            // the stream has exchanged something or begun to, and did not come with a flood
+
+	claimed bool // it has counted as a claim of a loss
 }
 
 // Append saves the messages of a batch that the store lacks, together with the
@@ -90,14 +92,17 @@ func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, 
 		op.bytes += len(incoming.Body)
 	}
 	op.chat = batch.Attachment == (message.AttachmentID{}) && op.bytes <= len(batch.Messages)*bulkSize
-	return onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
+	claim, counted := s.claims.of(batch)
+	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
 		if refusal := t.bars(stream, batch); refusal != 0 {
 			return Outcome{Saved: batch.After, Refusal: refusal}, nil
 		}
 		if t.markUnmarked(stream); !t.accepts(stream, batch, batch.Shown) {
 			outcome := t.refuseUnknown(stream, batch)
-			if upkeep {
-				t.countClaim(stream, batch, outcome.Refusal)
+			told := outcome.Refusal == message.ErrLost || outcome.Refusal == message.ErrVersion
+			if outcome.claimed = upkeep && told && (batch.Old || counted.Load() != claim) && t.surelyLacks(stream, batch); outcome.claimed {
+				t.LossClaims++
+				stream.countLost(batch)
 			}
 			return outcome, nil
 		} else if refusal, challenge := s.admit(t, stream, batch.Work); refusal != 0 {
@@ -105,14 +110,22 @@ func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, 
 		}
 		stream.Late = stream.Late && t.spaceIsShort()
 		stream.lastUntil(message.DayOf(t.now.Add(message.Lifetime)) + 1)
+		if upkeep {
+			stream.countLost(batch)
+		}
+		kept := stream.Kept
 		outcome := t.append(stream, batch)
 		if upkeep {
-			t.ageMarks(stream, batch)
+			t.ageMarks(stream, batch, len(batch.Messages) > 0 || stream.Kept > kept)
 		}
 		outcome.Mark, outcome.Checked, outcome.Fences = stream.newestMark(), true, stream.Fences.count()
 		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)
 		return outcome, nil
 	})
+	if err == nil && outcome.claimed {
+		counted.Store(claim)
+	}
+	return outcome, err
 }
 
 func (s *shard) expectedBy(batch Batch) []key {

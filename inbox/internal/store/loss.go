@@ -1,7 +1,9 @@
 package store
 
 import (
+	"hash/maphash"
 	"slices"
+	"sync/atomic"
 
 	"lanternpost/internal/message"
 )
@@ -47,10 +49,22 @@ func (t *txn) surelyLacks(s *stream, batch Batch) bool {
 	})
 }
 
-// countClaim counts a loss by the last refusal that its source gets for it.
-func (t *txn) countClaim(s *stream, batch Batch, refusal message.Code) {
-	if (refusal == message.ErrLost || refusal == message.ErrVersion) && t.surelyLacks(s, batch) {
-		t.LossClaims++
+// claims remembers the last losses that a process has counted, since a source may ask about one many times.
+type claims [1024]atomic.Uint64
+
+var claimSeed = maphash.MakeSeed()
+
+// of returns what stands for the loss that a batch meets, and where that is kept.
+func (c *claims) of(batch Batch) (claim uint64, slot *atomic.Uint64) {
+	claim = maphash.Comparable(claimSeed, batch.Stream) + uint64(batch.Losses)
+	return claim, &c[claim%uint64(len(c))]
+}
+
+// countLost counts the messages after the stream's last for which its source has receipts.
+func (s *stream) countLost(batch Batch) {
+	counted, last := max(s.Messages.Count, s.Answers.LastLost), batch.After.Number
+	if s.exists() && !batch.isTransfer() && counted < last && last < maxRejoin {
+		s.Lost, s.Answers.LastLost = s.Lost+last-counted, last
 	}
 }
 
@@ -90,7 +104,6 @@ func (t *txn) skipLost(s *stream, last message.Position) message.Code {
 	if growth := messages.growthTo(last.Number); growth > 0 && t.fitsStore(s, &s.Sent, growth) != 0 {
 		return message.ErrFull
 	}
-	s.Lost += last.Number - messages.Count
 	messages.skipTo(last)
 	return 0
 }

@@ -118,7 +118,8 @@ func TestWhatIsForgottenCountsAsLacking(t *testing.T) {
 	}
 	p.addMarks(s, marksKept)
 	p.hello(s)
-	p.hello(s)
+	p.send(s, []byte("ages"))
+	p.send(s, []byte("them"))
 	if remains := p.recall(&old, old.marks, items...); remains.HasBase || slices.Contains(remains.Has, true) {
 		t.Errorf("got %+v", remains)
 	}
@@ -135,6 +136,7 @@ func TestALossIsClaimedOnceHoweverManyConnectionsMeetIt(t *testing.T) {
 	db.restore(empty)
 	p.want("an upload", p.attach(s, randomID(), []byte("x")).Refusal, message.ErrRecall)
 	p.want("a hello", p.hello(s).Refusal, message.ErrRecall)
+	p.recall(s, "")
 	s.goOn(p.recall(s, ""))
 	if streams := testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1)); len(streams) != 0 {
 		t.Error("a claim alone has made a stream")
@@ -316,5 +318,24 @@ func TestAnOldStateGoesOnAfterALossThatItHasBeenToldOf(t *testing.T) {
 		}
 		p.want("its hello", connect(2).Refusal, 0)
 		p.want("its next", connect(0).Refusal, 0)
+	}
+}
+
+func TestLostMessagesAreCountedOnceAndWithoutAnotherMessage(t *testing.T) {
+	for _, kept := range []int{0, 1} {
+		db := newMemory()
+		p, s := start(t, db, roomy), newSource(1)
+		if kept > 0 {
+			p.send(s, []byte("kept"))
+		}
+		backup := db.copy()
+		p.send(s, repeated(2, "lost")...)
+		db.restore(backup)
+		for i, step := range []func(){func() { s.goOn(p.recall(s, "")) }, func() { p.hello(s) }, func() { p.send(s, []byte("next")) }} {
+			step()
+			if streams := testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1)); kept+i > 0 && streams[0].Lost != 2 {
+				t.Errorf("after step %d, the stream is %+v", i, streams[0])
+			}
+		}
 	}
 }

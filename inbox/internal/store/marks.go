@@ -121,14 +121,21 @@ func pagesExpectedFor(a alias, marks message.MarkSet) (expect []key) {
 }
 
 // ageMarks drops old marks, but for those of the last hello, and those of a batch whose answer may never arrive.
-// It follows only a batch whose marks are known, so no number of replies can age those of an absent source.
-func (t *txn) ageMarks(s *stream, batch Batch) {
+// Only a source that has moved on, by sending or keeping, has reason to store its state. So no number of replies can age the marks of another.
+func (t *txn) ageMarks(s *stream, batch Batch, movedOn bool) {
 	m, shown := &s.Marks, batch.Shown.Without(oldMarkAlone)
 	spared := m.Spared
 	if batch.First && shown != "" {
 		spared = shown
+		for mark := range m.Spared.All() {
+			if !movedOn && m.hasDropped(mark) { // the newest of these may be in the stored state still
+				spared = shown.With(message.SetOf(mark))
+			}
+		}
 	}
-	t.dropMarkPages(s, min(m.Dropped+maxDroppedPages, (max(m.Count, marksKept)-marksKept)/markPage))
+	if movedOn {
+		t.dropMarkPages(s, min(m.Dropped+maxDroppedPages, (max(m.Count, marksKept)-marksKept)/markPage))
+	}
 	for mark := range shown.All() {
 		if m.hasDropped(mark) && spared.Len() < maxSpared {
 			spared = spared.With(message.SetOf(mark))

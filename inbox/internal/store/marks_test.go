@@ -117,8 +117,8 @@ func TestAStreamKnowsItsLastMarksAndThoseOfItsLastHello(t *testing.T) {
 		}
 		states = append(states, *s)
 	}
-	p.addMarks(s, marksKept-markPage)
-	p.show(s, Batch{})
+	p.addMarks(s, marksKept-markPage-1)
+	p.send(s, []byte("last"))
 	p.show(newSource(1), Batch{First: true, Attachment: randomID()}) // a hello with only the zero mark
 	for i, state := range states {
 		if known := p.send(&state).Checked; known != (i == 5 || i >= 2*markPage) {
@@ -142,6 +142,7 @@ func TestRepliesDoNotAgeASourcesMark(t *testing.T) {
 			if outcome := connect(p, new(*s)); !outcome.Checked { // and the answer is lost
 				t.Fatalf("%s got %v", name, outcome.Refusal)
 			}
+			p.send(new(*s), []byte("again"))
 		}
 		if rows, _ := db.size(tableMark); rows > marksKept/markPage {
 			t.Errorf("%s left %d pages", name, rows)
@@ -152,14 +153,19 @@ func TestRepliesDoNotAgeASourcesMark(t *testing.T) {
 func TestMarksAreBoundedCountedAndForgottenWithTheirStream(t *testing.T) {
 	db := newMemory()
 	p, s := start(t, db, roomy), newSource(1)
-	p.send(s)
+	repeat := func() { // which saves nothing after the first time
+		s.saved = message.Position{}
+		p.send(s, []byte("once"))
+	}
+	repeat()
+	p.trimAll()
 	before := p.status().Remembered
 	for range 2 * maxSpared { // each time it shows a mark that is about to go, and never says hello
 		p.addMarks(s, 1)
 		p.send(s)
 		p.addMarks(s, marksKept+markPage)
 		for range 1 + marksKept/markPage/maxDroppedPages {
-			p.send(s)
+			repeat()
 		}
 	}
 	_, size := db.size(tableMark)
@@ -207,5 +213,23 @@ func TestEveryKindOfBatchIsCheckedAndAnUnknownMarkChangesNothing(t *testing.T) {
 		if !maps.EqualFunc(db.copy(), backup, bytes.Equal) {
 			t.Error("the store has changed")
 		}
+	}
+}
+
+func TestASourceThatOnlyLooksNeedNotStoreItsState(t *testing.T) {
+	for _, keeps := range []bool{false, true} {
+		p, s := start(t, newMemory(), roomy), newSource(1)
+		p.send(s, []byte("question"))
+		if keeps { // its next hello then moves on
+			testkit.Must(p.Reply(t.Context(), Draft{Stream: s.id}))
+			p.hello(s)
+			s.Taken.Number, s.Kept = 1, 1
+		}
+		stored := *s
+		p.addMarks(s, marksKept+markPage)
+		for range 3 {
+			p.hello(s)
+		}
+		p.want("the stored state", p.hello(&stored).Refusal, 0)
 	}
 }

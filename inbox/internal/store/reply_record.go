@@ -9,10 +9,11 @@ type streamAnswers struct {
 	Untagged        uint64 // how many of its last replies were made with IDs, and not with the tags of earlier formats
 	Doubted         uint64 // see doubt
 	Losses          uint64 // the most of any state that has raised Kept
+	LastLost        uint64 // the last message that Lost has counted
 }
 
 func (r *streamAnswers) fields(c *codec) {
-	numbers(c, &r.ForgottenSerial, &r.LastToErase, &r.Untagged, &r.Doubted, &r.Losses)
+	numbers(c, &r.ForgottenSerial, &r.LastToErase, &r.Untagged, &r.Doubted, &r.Losses, &r.LastLost)
 }
 
 type replyRecord struct {

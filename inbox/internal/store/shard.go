@@ -36,7 +36,8 @@ type shard struct {
 	settled       atomic.Pointer[settlement] // the last that was found
 	backlog       atomic.Bool                // the last page that was read was full
 
-	seals *names // under SealKey
+	claims claims
+	seals  *names // under SealKey
 
 	machineNow func() time.Time // whereas Now is the database's, if it has a clock
 

@@ -12,7 +12,7 @@ type streamRecord struct {
 	Expiry       message.Day // the end of a period, so that it does not date the stream
 	Late, Banned bool        // Late means that it began while space was short
 	Outlined     bool        // some key of its has an outline
-	Lost         uint64      // messages that a restore took, and that the source has gone on after
+	Lost         uint64      // messages that a restore took, by their source's word
 
 	Sent, Received account // from the source, and for it
 	Declared       int64   // what its unfinished uploads will cost when whole, but for those begun before format 4

@@ -20,7 +20,7 @@ type Summary struct {
 	// RepliesReceived counts those that it has whole. That leaves out one that was deleted first, and a file until it is downloaded.
 	RepliesReceived uint64    `json:"replies_received"`
 	KeysForgotten   uint64    `json:"keys_forgotten"` // how many of its replies' first keys may count as new if they come again without a serial
-	Lost            uint64    `json:"lost"`           // messages that a restore took, and that the source went on after
+	Lost            uint64    `json:"lost"`           // messages that a restore took, by their source's word
 	Active          time.Time `json:"active"`         // of the newest message held, or zero
 	Newest          Place     `json:"newest"`         // the place of that message, or zero
 	Expires         time.Time `json:"expires"`
