@@ -42,11 +42,7 @@ func (s *State) applyChange(before, after *State) {
 		early := item.Kind == ItemDownload && slices.ContainsFunc(had, reply.is) && !slices.ContainsFunc(listed, reply.is) && s.received < before.received
 		return !early && !slices.Contains(had, item)
 	})
-	for _, item := range had {
-		if item.Kind == ItemReply && !after.recent.has(item) { // such as a file that was given up
-			s.recent.remove(item)
-		}
-	}
+	s.dropGivenUp(had, after)
 	if after.Saved != before.Saved && after.Saved.Number > s.Saved.Number {
 		s.Adopt(after.Saved)
 	}
