@@ -116,6 +116,16 @@ func TestTokensAreNotKeptOnADisk(t *testing.T) {
 	}
 }
 
+func TestANewFolderOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
+	m := newCluster(t).machines[0]
+	m.root = "/several/new/folders"
+	m.start()
+	if _, err := raftlog.Read(m.disk().image(0), m.dir(0)+"/replica"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAllThreeLoseTheirPower(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

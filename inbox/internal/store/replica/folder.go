@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -104,13 +105,19 @@ func (f *folder) readLog(outer string, group int) (none raftlog.Record, _ error)
 	return saved, f.log.Replace(saved)
 }
 
-// makeFolder also syncs its name, and its parent's.
+// makeFolder also syncs its name and all those above it, any of which may be new.
 func makeFolder(files vfs.FS, dir string) error {
 	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	parent := files.PathDir(dir)
-	return errors.Join(raftlog.SyncFolder(files, parent), raftlog.SyncFolder(files, files.PathDir(parent)))
+	for parent := files.PathDir(dir); parent != dir; dir, parent = parent, files.PathDir(parent) {
+		// A folder above the replica's may be one that this process can neither change nor sync.
+		err := raftlog.SyncFolder(files, parent)
+		if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	return nil
 }
 
 func stateName(generation uint64) string { return fmt.Sprint(statePrefix, generation) }
