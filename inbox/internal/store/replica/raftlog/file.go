@@ -2,7 +2,7 @@
 // what is left to a new file, so nothing of what was cut remains.
 //
 // After each sync, the file's first block is told how much has been synced. The next sync, or the
-// system within seconds, takes that to the disk. A record that is wrong or missing within that length
+// system in its own time, takes that to the disk. A record that is wrong or missing within that length
 // is damage. One beyond it is taken for a torn write.
 package raftlog
 

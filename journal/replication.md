@@ -1,0 +1,128 @@
+# Replicating the store
+
+## The problem
+
+When an inbox's database machine died, every source waited until a person promoted a standby, and a primary on an old disk could lose saved messages.
+We wanted a store that outlives one machine by itself, resumes within 3 s, loses nothing to an old or empty disk, and still erases what is deleted.
+
+`inbox/internal/store/replica` is that store, as a `kv.DB` for each group of three. No command uses it yet.
+
+## The engines
+
+A prototype at commit dadca897 ran three replicas and the load on six busy cores, with one disk, loopback and no TLS. It appended messages of about 400 bytes to 400,000 uneven
+streams, and read and deleted them. Each cell is the worst of three runs, or of two for faults.
+
+| | etcd raft 3.7.0 | hashicorp/raft 1.8.0 | PostgreSQL 15, Patroni 3.0.2 | NATS JetStream 2.15.3 |
+| --- | --- | --- | --- | --- |
+| At 35,000 a second: messages a core, p99 | 13,600, 44 ms | 12,600, 53 ms | 13,100, 154 ms | 9,000, 172 ms |
+| Carried of 100,000 offered | 99,500 | 99,500 | 68,400 | 55,600 |
+| Longest wait after a kill, a pause | 1.6, 2.2 s | 2.9, 3.6 s | 29, 30 s | 6.2, 7.7 s |
+| Deleted text is erased | by a log cut | by a snapshot | not by `VACUUM FULL` | not by a purge |
+| One returns on an old disk, beside one that is behind | silent loss | silent loss | loss | up to 39% missed |
+
+So cost did not decide. We took etcd's library because it failed over fastest and does no I/O, which lets us guard it from outside and simulate it.
+The leader runs the store's rules and replicates only their writes, since the rules use clocks and randomness.
+
+## The guard
+
+No machine can tell that its own disk is old, so every start is suspect.
+
+**The first guard was unsafe.** It asked both peers for their term and their log's end, and then cast no vote in those terms or below those ends. It lost none of 145,206 messages
+in 45 random rollbacks, and we believed it. A model check then showed that a late acknowledgement from before the rollback makes a follower panic or apply an entry that was never committed.
+After two bad disks in turn, a late vote gives a term two leaders. Around the real `RawNode`, it failed 240 of 2,000 random runs.
+
+The rules in `core/guard.go` passed those runs, and every state of the model: 88 million at three terms and two entries. The simulation takes each out in turn.
+
+| Rule | What the simulation finds without it | First seed |
+| --- | --- | --- |
+| 1. One link for each pair, and nothing from an earlier one | A follower is told to commit an entry that it lacks. | 8 |
+| 2. Wait for both greetings | Two states differ. | 6 |
+| 3. Take the peers' terms, and spend the vote | Two states differ. | 1 |
+| 4. No vote below the peers' ends | Two states differ. | 0 |
+| 5. Step down on overrating a peer | As without rule 1. | 0 |
+| 6. The token follows every sync | Two states differ. | 1 |
+
+At first, random faults did not find rule 3's failure in 80 s of seeds. The storm now has one planned fault: it pauses a leader until there is another, and then rolls the third machine back.
+Nor did they find the deadlock that rule 4's new greetings end, which takes the model 21 steps. Its test begins in that state.
+
+We changed three things in building it. None is in the model, and the simulation covers them.
+
+- **A link is not a socket.** One group that reopened the machines' connection every 3 s would end every other group's snapshots. So each pair of replicas opens a link of its own
+  with two random numbers, which every frame carries. The connection then needs to promise nothing.
+- **Rule 5 holds fewer elections.** A leader that has cut its log cannot look up a returning follower's last entry, and so stepped down at each return. But an entry of its own term can only be its own.
+  When it must step down, it stands again at once, and commits within 100 ms of virtual time.
+- **Stores have an origin.** A converted store begins at term 1 and index 1, and so does every other group's log. Raft would take them for the same. Replicas of different origins refuse each other.
+
+The guard allows one bad disk at a time. A machine that reboots while another is dead waits until that is replaced. It cannot see a virtual machine that is restored with its memory,
+or two processes that run under one identity.
+
+## The log
+
+The prototype kept the log in Pebble, which `Reclaim` closes. Ours is one file, and a cut writes what is left to a new one. So nothing that was cut remains, and no segment can go missing.
+
+With one sync, a damaged last record looks like a torn write. The embedded store tells them apart with a second sync. We write the synced length to the file's first block after each sync, and let the next take it to the disk.
+
+| Small commits, three runs | Median µs | Damage that passes for a torn write |
+| --- | --- | --- |
+| No length | 730–796 | Any in the last record, and any truncation. |
+| **The length, unsynced** | 821–899 | In the last record, if the power failed within half a minute of it. |
+| The length, synced | 1,069–1,087 | None. |
+
+A power cut also takes the token, so in the one case that is left the guard treats the disk as old.
+
+We guessed that turning off the state's own write-ahead log would save much, since it repeats ours. Large commits took 11.0 to 14.6 ms of CPU without it, and 10.4 to 15.7 with it.
+Flushes and compactions cost far more. It stays, unsynced, and so do the embedded store's checks for damage.
+
+A test of power cuts lost everything once in 16 runs. The replica had synced the names of its folder and of that one's parent, but had made three levels. The simulation has no folders, and could not see it.
+
+## Snapshots and erasing
+
+The usual snapshot pins a view of the database, and keeps the log from there on. Both hold what was deleted, and a busy inbox erases every few seconds. So either erasing waits, or no long snapshot ever ends.
+
+Ours pins nothing. It walks the live state, and sends in the same stream every write to a key that it has passed. Requests to erase go that way too. The receiver writes a second state,
+so it needs room for both, and one rename of the log exchanges them. Until then its old state keeps what was deleted while it was away.
+`BenchmarkRefill` copied 512 MiB at 212 MB a second, with 64 MiB of live heap for all three replicas, while small commits had a p99 of 14 ms.
+
+`Reclaim` is an entry, at which each replica rewrites its tables and cuts its log. A cut waits up to 3 s for a peer that is behind, or until it has been silent for 2 s. `Reclaim` does not wait for that,
+since the store rests twenty times as long as it takes. **The price is that a replica which is away across an erasing needs a whole snapshot.** Otherwise up to 64 MiB of log is kept for it.
+A new leader erases what the last one deleted.
+
+## Reads and elections
+
+Every read outside a transaction, and every transaction that only reads, waits for a round of heartbeats. A lease would save that round trip, but a paused virtual machine would then give a stale page.
+
+The library draws its election timeouts from a global source, so no seed could repeat. We never tick a follower's `RawNode`, and keep its timer ourselves. Each ID has its own turn, from 1.0 to 1.4 s.
+`BenchmarkFailover`'s worst of three was 1.19 s after a power cut or a partition, and 1.21 s after a pause.
+
+The log is synced in the replica's goroutine, so a leader whose disk hangs falls silent and is replaced. With syncs of 500 ms, the simulation keeps its leader.
+The state is written in another goroutine, because `Reclaim` pauses it. A leader gives way if its state does not answer for 3 s, or is damaged while a peer's is sound.
+
+## What a commit costs
+
+`BenchmarkCommit` makes one commit at a time, as the store does. These are three alternating runs on four cores of a very busy virtual machine, where all three replicas shared one disk.
+The rooflines only append the bytes to a file and sync it, the second with two peers over plain TCP. CPU is the sum of all replicas.
+
+| 16 values of 400 bytes | Median µs | p99 µs | CPU µs |
+| --- | --- | --- | --- |
+| Roofline, one copy | 482, 281, 412 | 2,726, 991, 1,095 | 259, 151, 215 |
+| Embedded | 816, 647, 748 | 3,883, 2,740, 13,857 | 506, 374, 432 |
+| Roofline, three copies | 890, 601, 656 | 3,785, 2,682, 1,689 | 931, 632, 649 |
+| Replicated | 899, 821, 843 | 3,370, 1,367, 4,622 | 1,375, 1,252, 1,089 |
+
+| 8 values of 64 KiB | MB a second | p99 ms | CPU ms |
+| --- | --- | --- | --- |
+| Roofline, one copy | 878, 286, 483 | 0.8, 5.7, 5.7 | 0.3, 0.6, 0.4 |
+| Embedded | 299, 129, 217 | 6.2, 13, 7.7 | 2.7, 3.3, 2.7 |
+| Roofline, three copies | 454, 118, 251 | 2.0, 13, 6.0 | 1.4, 2.7, 1.7 |
+| Replicated | 107, 46, 64 | 18, 44, 34 | 10.4, 15.7, 13.6 |
+
+A small commit is within 1.4 times its roofline, and takes little longer than the embedded store's two syncs. Large values reach a quarter to two fifths of theirs, because each of three Pebbles rewrites them.
+So file bodies should stay out of the log. We have measured neither real network delay nor separate disks.
+
+## The simulation
+
+`go test ./inbox/internal/store/replica/core` plays 120 seeds. `-run Storms -seeds N` plays more, and `-seed S` begins at another. A seed is 20 s of faults on the real core and the real log, and then a calm.
+20,000 seeds passed, with 1.3 million confirmed writes, 127,000 power cuts, 181,000 bad disks and 66,000 snapshots.
+
+Besides the guard's rules, it caught each of six mistakes that we put in: a read without heartbeats, an acknowledgement before its sync, a leader that serves before it has applied earlier terms,
+a cut beyond the state's last sync, a rename that is not synced, and a snapshot without the writes behind its walk.
