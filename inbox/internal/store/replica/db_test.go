@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
@@ -121,9 +122,13 @@ func TestANewTermIsAnInterruption(t *testing.T) {
 	}
 }
 
+// It runs alone, since it would starve the others.
 func TestTheLargestTransactionIsTakenAndALargerRefused(t *testing.T) {
-	t.Parallel()
-	c, value := newCluster(t).onRealDisks().start(), testkit.Random(core.MaxCommit)
+	c, value := newCluster(t).onRealDisks(), testkit.Random(core.MaxCommit)
+	for _, m := range c.machines {
+		m.limits, m.memory = core.DefaultLimits, embedded.MaxMemory
+		m.start()
+	}
 	c.onLeader(0, func(ctx context.Context, db kv.DB) error {
 		err := write(ctx, db, kv.Pair{Key: []byte("k"), Value: value})
 		if err != nil && strings.Contains(err.Error(), "the most is") {

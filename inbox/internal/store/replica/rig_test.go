@@ -278,8 +278,14 @@ func (c *cluster) onLeader(group int, call func(context.Context, kv.DB) error) {
 		if g == nil {
 			return false
 		}
-		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+		ctx, cancel := context.WithTimeout(c.t.Context(), testkit.Patience)
 		defer cancel()
+		go func() { // a leader that is paused never answers
+			defer cancel()
+			for _, now := c.leading(group); now == g && ctx.Err() == nil; _, now = c.leading(group) {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}()
 		err := call(ctx, g.DB())
 		if err != nil && !errors.Is(err, kv.ErrUnavailable) {
 			c.t.Fatal(err)
