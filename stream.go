@@ -117,6 +117,9 @@ func (c *Client) ResumeStream(state StreamState) (*Stream, error) {
 }
 
 func (c *Client) startStream(state message.State, resumed bool) (*Stream, error) {
+	if err := message.CheckTLS(); err != nil {
+		return nil, err
+	}
 	c.core.health.setAsleep(false)
 	route := c.route(state)
 	route.Resumed = resumed

@@ -90,7 +90,9 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("POST /v1/consumers/{name}/next", in.serveNext)
 	route("PUT /v1/consumers/{name}", in.serveSkip)
 	route("DELETE /v1/consumers/{name}", func(r *request) (any, error) {
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.DropConsumer(ctx, r.value("name")) })
+		return r.unlessBad(func(ctx context.Context) (any, error) {
+			return nil, in.logged("deleted a consumer", in.DropConsumer(ctx, r.value("name")))
+		})
 	})
 	route("DELETE /v1/messages/{ref}", func(r *request) (any, error) {
 		ref := r.message("ref")
@@ -114,7 +116,9 @@ func (in *Inbox) Handler(token string) http.Handler {
 		} else if r.choice("messages", "delete", "keep") {
 			remove = in.DeleteAllButMessages
 		}
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, remove(ctx, stream) })
+		return r.unlessBad(func(ctx context.Context) (any, error) {
+			return nil, in.logged("deleted a stream", remove(ctx, stream))
+		})
 	})
 	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
 		stream, after, limit := r.stream("stream"), r.message("after"), r.limit()
@@ -131,10 +135,12 @@ func (in *Inbox) Handler(token string) http.Handler {
 		stream, ref, key := r.stream("stream"), r.refOrNumber("ref"), r.value("key")
 		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.withdraw(ctx, stream, ref, key) })
 	})
-	for _, method := range []string{http.MethodPut, http.MethodDelete} {
+	for method, act := range map[string]string{http.MethodPut: "banned a stream", http.MethodDelete: "lifted a ban"} {
 		route(method+" /v1/streams/{stream}/ban", func(r *request) (any, error) {
 			stream := r.stream("stream")
-			return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Ban(ctx, stream, method == http.MethodPut) })
+			return r.unlessBad(func(ctx context.Context) (any, error) {
+				return nil, in.logged(act, in.Ban(ctx, stream, method == http.MethodPut))
+			})
 		})
 	}
 	route("GET /v1/events", func(r *request) (any, error) {
@@ -155,6 +161,14 @@ func (in *Inbox) Handler(token string) http.Handler {
 		}
 		mux.ServeHTTP(w, r)
 	})
+}
+
+// logged logs an act unless it has failed. It is not for what services do as each message comes, since the log would then date the messages.
+func (in *Inbox) logged(act string, err error) error {
+	if err == nil {
+		in.logger.Info("a caller of the API " + act)
+	}
+	return err
 }
 
 // withPage makes a call once there is memory for its page.

@@ -226,6 +226,12 @@ func (c Config) identity() (_ *keys.Identity, made bool, _ error) {
 	return identity, true, identity.Save(path)
 }
 
+// HasKey reports whether the inbox's key can be read. A folder that only calls the API needs none.
+func (c Config) HasKey() bool {
+	_, err := keys.Load(filepath.Join(c.Dir, keyFile))
+	return c.Identity != nil || !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
+}
+
 // SourceAddress returns what sources need to reach the inbox: KEY@HOST:PORT.
 func (c Config) SourceAddress() (string, error) {
 	identity, _, err := c.identity()

@@ -134,6 +134,12 @@ func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	if err != nil {
 		return err
 	}
+	if !cfg.HasKey() { // then its settings may not be the inbox's either
+		if err := printLine("address    not known here, since this folder has no readable key"); err != nil {
+			return err
+		}
+		return printContents(ctx, cfg)
+	}
 	address, err := cfg.SourceAddress()
 	if err != nil {
 		return err
@@ -147,6 +153,14 @@ func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	} else if err := inbox.CheckPrimaries(ctx, cfg); err != nil {
 		return err
 	}
+	if err := printContents(ctx, cfg); err != nil {
+		return err
+	}
+	return c.printListing(ctx, cfg)
+}
+
+// printContents shows what the running inbox says of itself.
+func printContents(ctx context.Context, cfg inbox.Config) error {
 	remote, err := inbox.Connect(cfg)
 	if err != nil {
 		return err
@@ -156,7 +170,7 @@ func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) erro
 		return err
 	}
 	text := fmt.Sprintf("holds      %s\nremembers  %s, to recognise streams and retries", showSize(status.Bytes-status.Remembered), showSize(status.Remembered))
-	if cfg.Postgres == "" || cfg.Capacity > 0 {
+	if cfg.HasKey() && cfg.Postgres == "" || cfg.Capacity > 0 {
 		text += "\nroom for   " + showSize(status.Room)
 	}
 	if status.Shards > 1 {
@@ -169,8 +183,5 @@ func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) erro
 		text += fmt.Sprintf("\nwarning    %d times a source has claimed a receipt for something that is not here.\n"+
 			"           If the inbox came back with an old or empty disk, those messages are lost.", status.LossClaims)
 	}
-	if err := printLine("%s", text); err != nil {
-		return err
-	}
-	return c.printListing(ctx, cfg)
+	return printLine("%s", text)
 }

@@ -23,6 +23,7 @@ import (
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
+	"lanternpost/internal/message"
 	"lanternpost/internal/relay"
 	"lanternpost/internal/transport/tcp"
 	"lanternpost/internal/transport/udp"
@@ -68,6 +69,7 @@ type authority struct {
 	pending  *pendingFile
 	registry *registry
 	surveyor *surveyor
+	inboxes  inboxFinder
 
 	agreed  watched[agreed]
 	ballot  watched[ownBallot]
@@ -98,6 +100,9 @@ type agreed struct {
 func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	identity, charter, err := cfg.Open()
 	if err != nil {
+		return err
+	}
+	if err := message.CheckTLS(); err != nil {
 		return err
 	}
 	if hooks.Logger == nil {
@@ -144,7 +149,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	a.loadPending()
 	defer a.savePending()
 	if hooks.Prober == nil {
-		prober, err := newNetworkProber(cfg, charter.Rules, identity, a.tracker, hooks)
+		prober, err := newNetworkProber(cfg, a.inboxes.onlyInboxes(charter.destinationDialer(hooks.Dial)), identity, a.tracker, hooks)
 		if err != nil {
 			return err
 		}

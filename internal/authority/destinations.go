@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
 
-	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/message"
@@ -19,18 +17,7 @@ import (
 
 var errPrivateDestination = errors.New("the destination is at a private address")
 
-// pickDestination returns one that names a single host and port, or "".
-func pickDestination(doc *consensus.Document) string {
-	if doc == nil {
-		return ""
-	}
-	concrete := plainDestinations(doc.Destinations)
-	if len(concrete) == 0 {
-		return ""
-	}
-	return concrete[rand.IntN(len(concrete))]
-}
-
+// plainDestinations returns those that name a single host and port.
 func plainDestinations(all []string) []string {
 	return slices.DeleteFunc(slices.Clone(all), func(d string) bool { return strings.ContainsAny(d, "*/") })
 }

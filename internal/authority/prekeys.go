@@ -26,7 +26,7 @@ func (a *authority) collectPrekeys(ctx context.Context, dial fetch.Dial) {
 		fetching.SetLimit(prekeyFetches)
 		for i, destination := range destinations {
 			fetching.Go(func() error {
-				prekey, err := a.fetchPrekey(ctx, dial, destination)
+				prekey, err := a.inboxes.fetchPrekey(ctx, dial, destination, a.log.Now())
 				a.logger.Debug("asked for a prekey", "destination", destination, "error", err)
 				offered[i] = prekey
 				return nil
@@ -43,7 +43,10 @@ func (a *authority) collectPrekeys(ctx context.Context, dial fetch.Dial) {
 	}
 }
 
-func (a *authority) fetchPrekey(ctx context.Context, dial fetch.Dial, destination string) ([]byte, error) {
+func (f *inboxFinder) fetchPrekey(ctx context.Context, dial fetch.Dial, destination string, now time.Time) ([]byte, error) {
+	if time.Now().Before(f.of(destination).until) {
+		return nil, errNoInbox
+	}
 	ctx, cancel := context.WithTimeout(ctx, prekeyTimeout)
 	defer cancel()
 	conn, err := dial(ctx, "tcp", destination)
@@ -52,5 +55,7 @@ func (a *authority) fetchPrekey(ctx context.Context, dial fetch.Dial, destinatio
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	return message.FetchPrekey(conn, a.log.Now())
+	prekey, err := message.FetchPrekey(conn, now)
+	f.note(destination, err == nil)
+	return prekey, err
 }

@@ -12,6 +12,7 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/transport/tunnel"
 	"lanternpost/internal/transport/udp"
 )
@@ -26,7 +27,7 @@ type networkProber struct {
 	local   netip.Addr // that probes come from; invalid for any
 }
 
-func newNetworkProber(cfg Config, rules Rules, identity *keys.Identity, tracker *directory.Tracker, hooks Hooks) (*networkProber, error) {
+func newNetworkProber(cfg Config, dialInbox fetch.Dial, identity *keys.Identity, tracker *directory.Tracker, hooks Hooks) (*networkProber, error) {
 	address, _ := netip.ParseAddrPort(cfg.ProbeListen) // empty gives the zero address
 	probes, err := udp.Listen(address)
 	if err != nil {
@@ -48,7 +49,7 @@ func newNetworkProber(cfg Config, rules Rules, identity *keys.Identity, tracker 
 		p.UsePorts(udp.AnyPortOf(address.Addr()))
 	}
 	p.client = client.New(client.Config{Socket: circuits, Directory: tracker})
-	p.service = probe.NewService(p.client, tracker, rules.destinationDialer(hooks.Dial))
+	p.service = probe.NewService(p.client, tracker, dialInbox)
 	return p, nil
 }
 

@@ -26,7 +26,7 @@ func (s *surveyor) tryCircuits(ctx context.Context) {
 		changed, doc := s.tracker.Changed(), s.tracker.Current()
 		var attempt survey.ServiceProbe
 		var due bool
-		wake, gap, destination := time.Now().Add(time.Hour), leastServiceGap, pickDestination(doc)
+		wake, gap, destination := time.Now().Add(time.Hour), leastServiceGap, s.inboxes.pick(doc)
 		if destination != "" {
 			s.with(func(plan *survey.Survey) { attempt, due, wake = plan.NextService(time.Now()) })
 		}

@@ -6,6 +6,9 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
 	"math/big"
 	"net"
 
@@ -21,6 +24,21 @@ func baseTLS() *tls.Config {
 	}
 }
 
+// CheckTLS returns an error if this process may not use the only key exchange that streams have, so that every handshake would fail.
+func CheckTLS() error { return errKeyExchange }
+
+// crypto/tls drops what GODEBUG forbids, and says so only once it is asked for a hello.
+var errKeyExchange = func() error {
+	near, far := net.Pipe()
+	far.Close()
+	config := baseTLS()
+	config.ServerName = "inbox"
+	if err := tls.Client(near, config).Handshake(); !errors.Is(err, io.ErrClosedPipe) {
+		return fmt.Errorf("messages need the key exchange X25519MLKEM768; take tlsmlkem=0 and fips140=only out of GODEBUG, and out of the program's go.mod: %w", err)
+	}
+	return nil
+}()
+
 // Endorse returns a certificate by which an inbox hands over to its next key.
 func Endorse(by *keys.Identity, next keys.ID) ([]byte, error) {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
@@ -30,6 +48,9 @@ func Endorse(by *keys.Identity, next keys.ID) ([]byte, error) {
 // ServerTLS returns an inbox's TLS settings. The certificates only carry keys. succession
 // is what Endorse returned for this key and for those before it, newest first.
 func ServerTLS(identity *keys.Identity, succession ...[]byte) (*tls.Config, error) {
+	if err := CheckTLS(); err != nil {
+		return nil, err
+	}
 	if len(succession) == 0 {
 		certificate, err := Endorse(identity, identity.ID())
 		if err != nil {
