@@ -3,6 +3,7 @@
 set -eu
 cd "$(dirname "$0")/.."
 
+source=$PWD
 DIST=$(mktemp -d)
 export DIST
 trap 'rm -rf "$DIST"' EXIT
@@ -14,6 +15,11 @@ cd "$DIST"/lanternpost-check-*/
 faults=$(
 	go version -m lanternpost | awk '$1 == "dep" { print $2, $3 }' | while read -r module; do
 		grep -qF "======== $module: " THIRD-PARTY-NOTICES.txt || echo "no licence notice for $module"
+	done
+	[ ! -e journal ] || echo "the archive holds the journal"
+	grep -qx '## Known issues' README.md || echo "the archive's README has no known issues"
+	grep -o '(journal/bug-[^)]*' "$source/README.md" | sed 's/.*bug-//; s/\.md.*//' | while read -r issue; do
+		grep -qF -- "$issue" README.md || echo "the archive's README lacks the known issue $issue"
 	done
 	find . -name '*.md' | while read -r page; do
 		grep -o '](\([^)#:]*\)[)#]' "$page" | sed 's/^](//; s/.$//' | while read -r link; do

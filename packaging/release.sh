@@ -12,15 +12,23 @@ stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 mkdir -p "$dist"
 
+# The manual, the known issues, and all that they link to or run. Links to the journal become plain text.
+manual=$stage/manual
+mkdir "$manual"
+tar -cf - CHANGELOG.md docs examples bench/referee/*.md bench/herding/*.toml bench/scenarios/*/ | tar -C "$manual" -xf -
+{
+	cat packaging/archive-readme.md
+	awk '/^## / { wanted = $0 == "## Known issues" } wanted && /^#/ { print "\n" $0 "\n"; listing = /^###/; next } wanted && NF && (listing || /^- /)' README.md
+} >"$manual/README.md"
+find "$manual" -name '*.md' -exec perl -pi -e 's{\[([^][]*)\]\((?:\.\./)*journal\b[^)]*\)}{$1}g' {} +
+
 for target; do
 	name=lanternpost-$version-${target%/*}-${target#*/}
 	mkdir "$stage/$name"
 	export GOOS="${target%/*}" GOARCH="${target#*/}"
 	CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.release=$version" -o "$stage/$name/" ./cmd/lanternpost
 	packaging/notices.sh >"$stage/$name/THIRD-PARTY-NOTICES.txt"
-	# The docs, and all that they link to or run.
-	tar -cf - CHANGELOG.md docs journal examples bench/referee/*.md bench/herding/*.toml bench/scenarios/*/ | tar -C "$stage/$name" -xf -
-	cp packaging/archive-readme.md "$stage/$name/README.md"
+	cp -R "$manual/." "$stage/$name"
 	cp packaging/lanternpost-relay.service "$stage/$name"
 	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
 	echo "$dist/$name.tar.gz"
