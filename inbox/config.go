@@ -104,6 +104,8 @@ type Config struct {
 	Identity ed25519.PrivateKey `toml:"-"`
 	// Logger is quiet by default. It never gets a message, a stream or an address.
 	Logger *slog.Logger `toml:"-"`
+	// Ready, if set, is called by Run once the store and the ports are open.
+	Ready func() `toml:"-"`
 
 	sealKey [32]byte // see store.Options
 }

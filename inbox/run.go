@@ -82,6 +82,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	serve(service, callers, in.Handler(token))
 	c.Logger.Info("the inbox is open", "key", in.Key(), "listen", sources.Addr(), "api", service.Addr())
 	group.Go(func() error { return in.Serve(sources) })
+	if c.Ready != nil {
+		c.Ready()
+	}
 	<-running.Done()
 	in.Close() // its error is reported above
 	if err := group.Wait(); ctx.Err() == nil {

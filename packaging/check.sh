@@ -21,6 +21,10 @@ faults=$(
 	grep -o '(journal/bug-[^)]*' "$source/README.md" | sed 's/.*bug-//; s/\.md.*//' | while read -r issue; do
 		grep -qF -- "$issue" README.md || echo "the archive's README lacks the known issue $issue"
 	done
+	for unit in *.service; do
+		sed "s|^\(Exec[A-Za-z]*=\)lanternpost |\1$PWD/lanternpost |" "$unit" >"$DIST/$unit"
+		systemd-analyze verify --man=no "$DIST/$unit" 2>&1 || echo "$unit fails verification"
+	done
 	find . -name '*.md' | while read -r page; do
 		grep -o '](\([^)#:]*\)[)#]' "$page" | sed 's/^](//; s/.$//' | while read -r link; do
 			[ -e "$(dirname "$page")/$link" ] || echo "$page links to $link, which is not in the archive"

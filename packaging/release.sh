@@ -29,7 +29,7 @@ for target; do
 	CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.release=$version" -o "$stage/$name/" ./cmd/lanternpost
 	packaging/notices.sh >"$stage/$name/THIRD-PARTY-NOTICES.txt"
 	cp -R "$manual/." "$stage/$name"
-	cp packaging/lanternpost-relay.service "$stage/$name"
+	cp packaging/*.service "$stage/$name"
 	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
 	echo "$dist/$name.tar.gz"
 done

@@ -52,7 +52,7 @@ func (c *authorityRunCommand) Run(ctx context.Context, logger *slog.Logger) erro
 		return err
 	}
 	cfg.TrustDisk = c.TrustDisk
-	return authority.Run(ctx, cfg, authority.Hooks{Logger: logger})
+	return authority.Run(ctx, cfg, authority.Hooks{Logger: logger, Ready: serviceManager{logger}.ready})
 }
 
 type authorityInitCommand struct {

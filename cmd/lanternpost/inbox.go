@@ -119,7 +119,7 @@ func (c *inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *
 		cfg.Listen = net.JoinHostPort(host, port)
 	}
 	cfg.OwnAddress, cfg.Listen, cfg.API = cmp.Or(c.OwnAddress, cfg.OwnAddress), cmp.Or(c.Listen, cfg.Listen), cmp.Or(c.API, cfg.API)
-	cfg.Logger = logger
+	cfg.Logger, cfg.Ready = logger, serviceManager{logger}.ready
 	cfg.OwnsProcess = true
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

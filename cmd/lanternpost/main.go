@@ -46,7 +46,8 @@ func main() {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))...)
 
 	daemon := isDaemon(parsed.Selected().Target.Addr().Interface())
-	parsed.BindTo(handleSignals(daemon), (*context.Context)(nil))
+	ctx := handleSignals(daemon)
+	parsed.BindTo(ctx, (*context.Context)(nil))
 	if daemon {
 		queue := logqueue.New(os.Stderr)
 		defer queue.Close()
@@ -57,6 +58,9 @@ func main() {
 		}
 	}
 	logger := slog.New(slog.NewTextHandler(parsed.Stderr, &slog.HandlerOptions{Level: cli.LogLevel}))
+	if daemon {
+		defer serviceManager{logger}.announceStop(ctx)()
+	}
 	parsed.FatalIfErrorf(parsed.Run(logger))
 }
 

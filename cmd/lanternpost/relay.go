@@ -19,6 +19,7 @@ type relayCommand struct {
 	Init   relayInitCommand   `cmd:"" help:"Write a new relay's key and configuration."`
 	Check  relayCheckCommand  `cmd:"" help:"Explain what is wrong with a configuration, or print its effective values."`
 	Run    relayRunCommand    `cmd:"" default:"withargs" help:"Run in the foreground. SIGHUP reloads, SIGTERM drains, and a second SIGTERM stops at once."`
+	Reload relayReloadCommand `cmd:"" help:"Have the running relay read its configuration again, and fail if it refuses."`
 	Status statusCommand      `cmd:"" help:"The same as lanternpost status."`
 	Family relayFamilyCommand `cmd:"" help:"Write a key for all of one operator's relays to share."`
 }
@@ -88,17 +89,21 @@ func (c *relayRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err := relayd.TuneRuntime(cfg); err != nil {
 		return err
 	}
-	reloads := make(chan relayd.Config)
+	r := &reloader{file: c.relayConfigFlag, logger: logger, manager: serviceManager{logger}, configs: make(chan relayd.Config), verdicts: make(chan error, 1)}
 	go func() {
 		for range hangUps {
-			if next, err := c.load(); err != nil {
-				logger.Error("reload refused; nothing was changed", "error", err)
-			} else {
-				reloads <- next
-			}
+			_ = r.reload() // which logs a refusal
 		}
 	}()
-	return relayd.Run(ctx, cfg, relayd.Hooks{Logger: logger, Reload: reloads})
+	stopListening := func() {}
+	defer func() { stopListening() }()
+	return relayd.Run(ctx, cfg, relayd.Hooks{
+		Logger: logger, Reload: r.configs, Reloaded: func(err error) { r.verdicts <- err },
+		Ready: func() {
+			stopListening = r.listen(cfg.StateDir)
+			r.manager.ready()
+		},
+	})
 }
 
 type relayFamilyCommand struct {

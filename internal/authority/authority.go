@@ -35,6 +35,8 @@ const wrongClock = 2 * time.Second
 // Hooks let a test network or an embedding program take part. All are optional.
 type Hooks struct {
 	Logger *slog.Logger
+	// Ready is called once the authority has opened its state and its HTTP port. It may not be voting yet.
+	Ready func()
 	// WrapSocket wraps each UDP socket that probes go through.
 	WrapSocket func(udp.Socket) udp.Socket
 	// WrapListener wraps the HTTP listener.
@@ -161,6 +163,9 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	a.logger.Info("authority started", "key", identity.ID(), "network", charter.Name, "listen", cfg.Listen,
 		"epoch_length", charter.Epoch, "epoch", a.agreed.value().Weights.Epoch)
 
+	if hooks.Ready != nil {
+		hooks.Ready()
+	}
 	if hooks.opened != nil {
 		hooks.opened(a)
 	}

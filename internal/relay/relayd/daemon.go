@@ -52,10 +52,13 @@ type daemon struct {
 // configuration. Idle, it wakes twice a minute and once an epoch.
 func (d *daemon) loop(ctx context.Context) error {
 	d.bound, _ = parseListen(d.cfg.Listen)
-	for stopRequested := ctx.Done(); ; {
+	for stopRequested, ready := ctx.Done(), d.hooks.Ready; ; ready = nil {
 		changed := d.tracker.Changed()
 		if err := d.step(ctx.Err() != nil); err != nil {
 			return err
+		}
+		if ready != nil {
+			ready()
 		}
 		var ended <-chan struct{}
 		if d.service != nil {
@@ -224,6 +227,9 @@ func (d *daemon) reload(next Config) {
 	}
 	if err == nil && !slices.Equal(prepared.network.Authorities, d.network.Authorities) {
 		err = errNetworkChanged
+	}
+	if d.hooks.Reloaded != nil {
+		defer d.hooks.Reloaded(err)
 	}
 	if err != nil {
 		d.log.Error("reload refused; nothing was changed", "error", err)

@@ -30,6 +30,10 @@ type Hooks struct {
 	Logger *slog.Logger
 	// Reload delivers new configurations. One that cannot be applied whole is logged and ignored.
 	Reload <-chan Config
+	// Reloaded is told of each of them, with the reason if it was ignored.
+	Reloaded func(error)
+	// Ready is called once, when the relay has opened its ports or has paused for its quota.
+	Ready func()
 
 	// For emulated links. Dial reaches the authorities.
 	WrapSocket      func(udp.Socket) udp.Socket
