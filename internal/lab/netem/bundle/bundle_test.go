@@ -34,8 +34,10 @@ func TestTrainsCrossWholeInOrderAndNeverEarlyWhateverTheClocks(t *testing.T) {
 		draw := func(name string, most time.Duration) time.Duration {
 			return time.Duration(rapid.Int64Range(0, int64(most)).Draw(t, name))
 		}
-		ahead, drift := draw("ahead", 2*time.Hour)-time.Hour, draw("drift", 2)-1
-		theirs := func(ours time.Duration) time.Duration { return ahead + ours + drift*ours/(driftParts+1) }
+		ahead, drift := draw("ahead", 2*time.Hour)-time.Hour, int64(draw("drift", 2)-1)
+		theirs := func(ours time.Duration) time.Duration {
+			return ahead + ours + time.Duration(drift*int64(ours))/(driftParts+1)
+		}
 		g, bundles := collecting(1)
 		u := newUnpacker(Config{Machines: machines})
 		var waiting []train
@@ -92,8 +94,8 @@ func TestTrainsCrossWholeInOrderAndNeverEarlyWhateverTheClocks(t *testing.T) {
 
 func TestABundleLeavesJustBeforeItsMostUrgentDatagram(t *testing.T) {
 	g, sent := collecting(1)
-	for _, spare := range []time.Duration{30, 10, 20} {
-		g.take(0, labelled(Label{Peer: netip.AddrPortFrom(machines[1], 9), Spare: spare * time.Millisecond}, 100))
+	for _, spare := range []int{30, 10, 20} {
+		g.take(0, labelled(Label{Peer: netip.AddrPortFrom(machines[1], 9), Spare: time.Duration(spare) * time.Millisecond}, 100))
 	}
 	for _, at := range []time.Duration{10*time.Millisecond - lead - 1, 10*time.Millisecond - lead} {
 		if len(*sent) > 0 {
@@ -103,6 +105,19 @@ func TestABundleLeavesJustBeforeItsMostUrgentDatagram(t *testing.T) {
 	}
 	if len(*sent) != 1 || g.stats.Sent != 3 {
 		t.Errorf("%d bundles left, with %d datagrams", len(*sent), g.stats.Sent)
+	}
+}
+
+func TestTheKernelsLongestTrainIsSplitAndNotLost(t *testing.T) {
+	g, sent := collecting(1)
+	g.take(0, labelled(Label{Peer: netip.AddrPortFrom(machines[1], 9)}, slices.Repeat([]int{1472}, 43)...))
+	g.flush(0)
+	u := newUnpacker(Config{Machines: machines})
+	for _, bundle := range *sent {
+		u.handedOut(0, u.open(0, machines[0], bundle, nil))
+	}
+	if u.stats.HandedOut != 43 {
+		t.Errorf("the sender counts %+v, and the receiver %+v", g.stats, u.stats)
 	}
 }
 

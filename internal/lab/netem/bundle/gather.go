@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A bundle leaves lead before its first datagram is due, which covers a nap of each switch and the trip.
-	lead = 3 * time.Millisecond
+	// A bundle leaves lead before its first datagram is due, which covers a beat of each switch and the trip.
+	lead = 4500 * time.Microsecond
 	// longestGather bounds what one lost bundle takes with it.
 	longestGather = 40 * time.Millisecond
 	// maxQueues bounds the lanes, and with them a switch's memory.
@@ -49,9 +49,14 @@ func newGatherer(cfg Config, send func(netip.Addr, []byte)) *gatherer {
 
 // take queues a train from a local host. Its first label says where it goes, and when.
 func (g *gatherer) take(now time.Duration, t train) {
-	if !t.valid() || headerSize+recordHeaderSize+len(t.data) > maxBundle {
+	if !t.valid() {
 		g.stats.Refused++
 		return
+	}
+	if headerSize+recordHeaderSize+len(t.data) > maxBundle {
+		half := t.count() / 2 * t.stride
+		g.take(now, train{t.port, t.stride, t.data[:half]})
+		t.data = t.data[half:]
 	}
 	_, first, _ := CutLabel(t.data[:t.stride])
 	route := g.routes[first.Peer.Addr()]

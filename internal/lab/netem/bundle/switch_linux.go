@@ -11,8 +11,12 @@ import (
 	"lanternpost/internal/base/threads"
 )
 
-// beat is the time between a switch's rounds. No packet wakes it, since that would cost more than the packet.
-const beat = time.Millisecond
+const (
+	// beat is the time between a switch's rounds. No packet wakes it, since that would cost more than the packet.
+	beat = 1500 * time.Microsecond
+	// After a round that outlasts patience, the jobs have a thread each for a stint.
+	patience, stint = 2 * beat, 200 * time.Millisecond
+)
 
 // Now is the time that labels carry. All processes of a machine share it, and it is never set.
 func Now() time.Duration {
@@ -21,7 +25,7 @@ func Now() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// Switch is one machine's. It gathers on one thread, and hands out on two, since that is the dearer half.
+// Switch is one machine's. It gathers at one socket, and hands out at two, since that is the dearer half.
 type Switch struct {
 	cfg     Config
 	sockets []*socket // by port
@@ -49,15 +53,45 @@ func Open(cfg Config) (*Switch, error) {
 	return s, nil
 }
 
-// Run works until ctx ends. It holds a thread for each port.
+// job does some of the work that waits at one socket, and reports whether there may be more.
+type job func() (more bool)
+
+// Run works until ctx ends. It holds one thread, and takes one for each port while that falls behind.
+// Waking a thread is dear on a virtual machine, whose host must then find it a processor.
 func (s *Switch) Run(ctx context.Context) {
 	defer s.close()
-	var loops sync.WaitGroup
-	loops.Go(func() { s.gather(ctx, s.sockets[0]) })
+	jobs := []job{s.gathering(s.sockets[0])}
 	for _, socket := range s.sockets[1:] {
-		loops.Go(func() { s.handOut(ctx, socket) })
+		jobs = append(jobs, s.handingOut(socket))
 	}
-	loops.Wait()
+	for ctx.Err() == nil {
+		if !play(jobs, time.Now().Add(stint)) {
+			continue
+		}
+		var working sync.WaitGroup
+		for i := range jobs {
+			working.Go(func() { play(jobs[i:i+1], time.Now().Add(stint)) })
+		}
+		working.Wait()
+	}
+}
+
+// play does the jobs once a beat until a time. If they are several, it gives up once a round outlasts patience.
+func play(jobs []job, until time.Time) (behind bool) {
+	var napper threads.Napper
+	for woke := time.Now(); woke.Before(until); {
+		more := false
+		for _, do := range jobs {
+			more = do() || more
+		}
+		if !more {
+			napper.Nap(woke.Add(beat))
+			woke = time.Now()
+		} else if now := time.Now(); now.After(until) || len(jobs) > 1 && now.Sub(woke) > patience {
+			return now.Sub(woke) > patience
+		}
+	}
+	return false
 }
 
 func (s *Switch) close() {
@@ -66,12 +100,13 @@ func (s *Switch) close() {
 	}
 }
 
-func (s *Switch) gather(ctx context.Context, intake *socket) {
+func (s *Switch) gathering(intake *socket) job {
 	port := s.cfg.Port + 1 + uint16(s.cfg.Index%(Ports-1))
 	g := newGatherer(s.cfg, func(to netip.Addr, bundle []byte) {
 		intake.send(to, []train{{port, len(bundle), bundle}})
 	})
-	s.repeat(ctx, &g.stats, func() bool {
+	var flushed time.Duration
+	return func() bool {
 		messages := intake.receive()
 		now := Now()
 		for _, m := range messages {
@@ -81,15 +116,21 @@ func (s *Switch) gather(ctx context.Context, intake *socket) {
 				g.stats.Refused++
 			}
 		}
-		g.flush(now)
-		return len(messages) == readBatch
-	})
+		// A switch that is behind finds everything overdue, and smaller bundles would put it further behind.
+		more := len(messages) == readBatch
+		if now-flushed > beat || !more && now-flushed > beat/2 {
+			g.flush(now)
+			flushed = now
+		}
+		s.collect(&g.stats)
+		return more
+	}
 }
 
-func (s *Switch) handOut(ctx context.Context, socket *socket) {
+func (s *Switch) handingOut(socket *socket) job {
 	u := newUnpacker(s.cfg)
 	var trains []train
-	s.repeat(ctx, &u.stats, func() bool {
+	return func() bool {
 		messages := socket.receive()
 		now := Now()
 		trains = trains[:0]
@@ -98,25 +139,18 @@ func (s *Switch) handOut(ctx context.Context, socket *socket) {
 		}
 		socket.send(s.cfg.own(), trains)
 		u.handedOut(Now(), trains)
+		s.collect(&u.stats)
 		return len(messages) == readBatch
-	})
+	}
 }
 
-// repeat plays rounds, and naps after each that leaves nothing waiting. It collects what they count in stats.
-func (s *Switch) repeat(ctx context.Context, stats *Stats, round func() (more bool)) {
-	var napper threads.Napper
-	for ctx.Err() == nil {
-		began := time.Now()
-		more := round()
-		s.mu.Lock()
-		s.stats.Add(*stats)
-		s.mu.Unlock()
-		clear(stats.Late)
-		*stats = Stats{Late: stats.Late}
-		if !more {
-			napper.Nap(began.Add(beat))
-		}
-	}
+// collect takes over what a job has counted.
+func (s *Switch) collect(stats *Stats) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stats.Add(*stats)
+	clear(stats.Late)
+	*stats = Stats{Late: stats.Late}
 }
 
 // TakeStats returns the counts since its last call. It is for a switch that runs.

@@ -45,7 +45,7 @@ func BenchmarkSwitch(b *testing.B) {
 			data, start := make([]byte, 1000, MaxLabelled), time.Now()
 			for round := 0; b.Loop(); round++ {
 				for range perMillisecond {
-					spare := []time.Duration{8, 10, 10, 10, 42, 42, 72, 100}[rand.IntN(8)] * time.Millisecond
+					spare := time.Duration([]int{8, 10, 10, 10, 42, 42, 72, 100}[rand.IntN(8)]) * time.Millisecond
 					datagram := Label{netip.AddrPortFrom(cfg.own(), 9100+uint16(rand.IntN(len(hosts)))), Now(), spare}.Append(data)
 					hosts[rand.IntN(len(hosts))].send(cfg.own(), []train{{cfg.Port, len(datagram), datagram}})
 				}
