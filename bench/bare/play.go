@@ -62,10 +62,10 @@ func play(own []netip.AddrPort, others peers, start time.Time, length time.Durat
 	for i, rate := range rates {
 		from := start.Add(time.Duration(i) * length)
 		time.Sleep(time.Until(from))
-		busyBefore, totalBefore := procfs.MachineTicks()
+		ticks := procfs.MachineTicks()
 		sent := originate(sockets[0], others, byte(i), float64(rate)/8/packetSize, from, length)
-		busy, total := procfs.MachineTicks()
-		steps[i].Length, steps[i].Originated, steps[i].Busy = length, sent, (busy-busyBefore)/max(total-totalBefore, 1)
+		busy, _ := procfs.MachineTicks().SharesSince(ticks)
+		steps[i].Length, steps[i].Originated, steps[i].Busy = length, sent, busy
 		atomic.AddInt64(&steps[i].Sent, sent)
 	}
 	time.Sleep(settling)

@@ -17,8 +17,17 @@ func PeakRSS(processDir string) int64 {
 	return kib << 10
 }
 
+// Ticks is CPU time. Stolen is the part of Busy in which a virtual CPU had work, and waited for its host.
+type Ticks struct{ Busy, Stolen, Total float64 }
+
+// SharesSince returns the shares of the time after an earlier reading.
+func (t Ticks) SharesSince(before Ticks) (busy, stolen float64) {
+	total := max(t.Total-before.Total, 1)
+	return (t.Busy - before.Busy) / total, (t.Stolen - before.Stolen) / total
+}
+
 // MachineTicks sums /proc/stat over the CPUs in our affinity mask.
-func MachineTicks() (busy, total float64) {
+func MachineTicks() (t Ticks) {
 	allowed := affinity()
 	for line := range strings.Lines(Read("/proc/stat")) {
 		var name string
@@ -26,10 +35,10 @@ func MachineTicks() (busy, total float64) {
 		_, _ = fmt.Sscan(line, &name, &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &stolen)
 		if cpu, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err == nil && allowed.Bit(cpu) == 1 {
 			used := user + nice + system + irq + softIRQ + stolen
-			busy, total = busy+used, total+used+idle+ioWait
+			t = Ticks{t.Busy + used, t.Stolen + stolen, t.Total + used + idle + ioWait}
 		}
 	}
-	return busy, total
+	return t
 }
 
 // Read returns "" for a process that has just gone.

@@ -83,6 +83,7 @@ func (h *host) spawn() (*fault.Process, error) {
 	}
 	m.update(func() {
 		spec.Zero, spec.Link, spec.DisksLost = m.zero, h.condition.Link, h.disksLost
+		spec.OpenBy = m.openBy
 		h.done, h.sampled = false, node.WarmingUp
 	})
 	if m.Logger.Enabled(m.ctx, slog.LevelDebug) {

@@ -80,6 +80,7 @@ type Machine struct {
 
 	mu      sync.Mutex
 	zero    time.Time
+	openBy  time.Time // when the warm-up must end
 	founded time.Time // the start of epoch 1, if it was seen
 	record  *report.Record
 	live    *live         // nil without Config.Page

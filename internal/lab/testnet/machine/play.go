@@ -98,7 +98,7 @@ func (m *Machine) meter(ctx context.Context, zero, last time.Time) {
 	traffic.Sleep(ctx, time.Until(zero))
 	m.tell(node.Order{Sample: new(node.WarmingUp)})
 	cpu := node.CPUTime()
-	busyBefore, totalBefore := procfs.MachineTicks()
+	before := procfs.MachineTicks()
 	defer m.meterNetwork()()
 	for from := time.Now(); from.Before(last) && ctx.Err() == nil; {
 		changed, period := m.Tracker.Changed(), node.Period(0)
@@ -112,10 +112,10 @@ func (m *Machine) meter(ctx context.Context, zero, last time.Time) {
 		}
 		m.tell(node.Order{Sample: &period})
 		now := time.Now()
-		busy, total := procfs.MachineTicks()
+		busy, stolen := procfs.MachineTicks().SharesSince(before)
 		m.update(func() {
 			m.record.Periods[int64(period)] += now.Sub(from)
-			m.record.CPU, m.record.Busy = node.CPUTime()-cpu, (busy-busyBefore)/max(total-totalBefore, 1)
+			m.record.CPU, m.record.Busy, m.record.Stolen = node.CPUTime()-cpu, busy, stolen
 		})
 		from = now
 	}

@@ -57,9 +57,10 @@ func (m *Machine) AwaitFounding(ctx context.Context) (founded time.Time, err err
 	return founded, err
 }
 
-// WarmUp starts the client hosts, and returns once their warm streams are open. It
-// gives up when none has opened for a minute.
+// WarmUp starts the client hosts, and returns once their warm streams are open. They hurry
+// to meet ctx's deadline. It gives up when none has opened for a minute.
 func (m *Machine) WarmUp(ctx context.Context) error {
+	m.update(func() { m.openBy, _ = ctx.Deadline() })
 	if err := m.launch(scenario.Client); err != nil {
 		return err
 	}

@@ -45,12 +45,12 @@ func (m *Machine) meterSteps(ctx context.Context, zero time.Time) {
 	traffic.Sleep(ctx, time.Until(zero))
 	for step := int(time.Since(zero) / width); time.Duration(step)*width < m.Plan.Length() && ctx.Err() == nil; step++ {
 		from := time.Duration(step) * width
-		busyBefore, totalBefore := procfs.MachineTicks()
+		ticks := procfs.MachineTicks()
 		before := procfs.ReadNetwork(nil)
 		traffic.Sleep(ctx, time.Until(zero.Add(min(from+width, m.Plan.Length()))))
-		busy, total := procfs.MachineTicks()
+		busy, stolen := procfs.MachineTicks().SharesSince(ticks)
 		counted := procfs.ReadNetwork(nil).Since(before)
-		effort := report.Effort{Busy: (busy - busyBefore) / max(total-totalBefore, 1), Packets: counted.Packets[facing]}
+		effort := report.Effort{Busy: busy, Stolen: stolen, Packets: counted.Packets[facing]}
 		for _, count := range counted.Drops {
 			effort.Dropped += count
 		}
@@ -86,6 +86,6 @@ func (m *Machine) logStep(from time.Duration, effort report.Effort, hosts []host
 	if m.Plan.Bundles {
 		logger = logger.With("switch_late_p99_ms", effort.Switch.LateMillis(0.01), "switch_lost", effort.Switch.Lost+effort.Switch.Overflows)
 	}
-	logger.Info("step", "second", from.Seconds(), "busy", math.Round(100*effort.Busy), "packets_out", effort.Out, "dropped", effort.Dropped, "shedding", effort.Shedding,
+	logger.Info("step", "second", from.Seconds(), "busy", math.Round(100*effort.Busy), "stolen", math.Round(100*effort.Stolen), "packets_out", effort.Out, "dropped", effort.Dropped, "shedding", effort.Shedding,
 		"offered_mbit", math.Round(offered), "carried_mbit", math.Round(carried), "p50_ms", small.P50, "p99_ms", small.P99, "overdue", overdue)
 }

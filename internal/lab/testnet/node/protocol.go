@@ -35,6 +35,8 @@ type Spec struct {
 	// Plan is the plan's folder if the node is to play traffic, and empty for a plain inbox.
 	Plan    string
 	Journal string
+	// OpenBy, if set, is when the warm streams must be open, whatever time the plan gives them.
+	OpenBy time.Time `json:",omitzero"`
 	// Durable has users save their streams, since the process will be killed.
 	Durable bool
 	// KeepAll stops the service from deleting what it has read.

@@ -35,6 +35,7 @@ const (
 	openingGap  = 100 * time.Millisecond
 	maxOpening  = 100
 	openingTurn = 10 * time.Second
+	lastOpening = 3 * time.Second // is left for the last streams, where time zero is near
 
 	sweepInterval = 2 * time.Second
 )
@@ -148,6 +149,9 @@ func (u *users) start(ctx context.Context, streams []messages.Stream, warmUp tim
 		gap = 0
 	} else if warmUp > 0 {
 		gap = warmUp / time.Duration(unopened.Load()+1)
+	}
+	if !u.OpenBy.IsZero() {
+		gap = min(gap, (time.Until(u.OpenBy)-lastOpening)/time.Duration(unopened.Load()+1))
 	}
 	pace := time.NewTicker(max(gap, time.Microsecond))
 	defer pace.Stop()

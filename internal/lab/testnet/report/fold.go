@@ -151,7 +151,7 @@ func coarse(wait time.Duration) time.Duration {
 			step += step / 4
 		}
 	}
-	return (wait + step - 1) / step * step
+	return (wait + step - 1).Truncate(step)
 }
 
 // sparesHosts reports whether some host has a fault at a time, but neither of the stream's own.

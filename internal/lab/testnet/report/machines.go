@@ -20,10 +20,11 @@ const (
 
 // Machine is one machine's CPU use and packets, up to the last send.
 type Machine struct {
-	Index int     `json:"index"`
-	Cores int     `json:"cores"`
-	Busy  float64 `json:"busy"` // whoever used them; 0 where the system does not say
-	Ours  float64 `json:"busy_with_testnet"`
+	Index  int     `json:"index"`
+	Cores  int     `json:"cores"`
+	Busy   float64 `json:"busy"`   // whoever used them; 0 where the system does not say
+	Stolen float64 `json:"stolen"` // the part of Busy in which virtual CPUs waited for their host
+	Ours   float64 `json:"busy_with_testnet"`
 	// SwitchCores is its switch's part of that, in cores.
 	SwitchCores float64 `json:"switch_cores,omitempty"`
 	// These are of the interface that faces the other machines, a second.
@@ -35,7 +36,7 @@ type Machine struct {
 
 // Effort is what a machine did in one step of the timeline.
 type Effort struct {
-	Busy float64 // the CPUs' busy share
+	Busy, Stolen float64 // the CPUs' shares
 	procfs.Packets
 	Dropped int64 `json:",omitempty"` // by its system
 	// Reorder adds up the most that each relay held out of order when it was sampled, and ReorderPeaks their own peaks since they started.
@@ -46,8 +47,10 @@ type Effort struct {
 
 // MachinesStep is what all machines did in one step of the timeline.
 type MachinesStep struct {
-	MedianBusy float64 `json:"median_busy"`
-	MostBusy   float64 `json:"most_busy"`
+	MedianBusy   float64 `json:"median_busy"`
+	MostBusy     float64 `json:"most_busy"`
+	MedianStolen float64 `json:"median_stolen"`
+	MostStolen   float64 `json:"most_stolen"`
 	// These are packets to other machines, a second.
 	MedianOut float64 `json:"median_packets_out_per_second"`
 	MostOut   float64 `json:"most_packets_out_per_second"`
@@ -62,12 +65,13 @@ type MachinesStep struct {
 }
 
 func machinesStep(records []*Record, step int, length time.Duration) (s MachinesStep) {
-	var busy, rates []float64
+	var busy, stolen, rates []float64
 	var out, in float64
 	var switches bundle.Stats
 	for _, record := range records {
 		e := record.Effort[step]
 		switches.Add(e.Switch)
+		stolen = append(stolen, e.Stolen)
 		busy, rates = append(busy, e.Busy), append(rates, figures.Ratio(float64(e.Out), length.Seconds()))
 		out, in = out+float64(e.Out), in+float64(e.In)
 		s.Dropped, s.Shedding = s.Dropped+e.Dropped, s.Shedding+e.Shedding
@@ -76,6 +80,8 @@ func machinesStep(records []*Record, step int, length time.Duration) (s Machines
 	s.SwitchLateP99, s.SwitchLost = switches.LateMillis(0.01), switches.Lost+switches.Overflows
 	slices.Sort(busy)
 	slices.Sort(rates)
+	slices.Sort(stolen)
+	s.MedianStolen, s.MostStolen = figures.Quantile(stolen, 0.5), figures.Quantile(stolen, 1)
 	s.MedianBusy, s.MostBusy = figures.Quantile(busy, 0.5), figures.Quantile(busy, 1)
 	s.MedianOut, s.MostOut, s.Lost = figures.Quantile(rates, 0.5), figures.Quantile(rates, 1), figures.Ratio(max(out-in, 0), out)
 	return s
@@ -91,12 +97,13 @@ func (r *Report) addMachines(p *plan.Plan, records []*Record) {
 		}
 		sent, received := float64(record.Packets.Out), float64(record.Packets.In)
 		r.Machines = append(r.Machines, Machine{
-			Index: record.Machine, Cores: record.Cores, Busy: record.Busy, Ours: figures.Ratio(cpu.Seconds(), r.Seconds*float64(record.Cores)),
+			Index: record.Machine, Cores: record.Cores, Busy: record.Busy, Stolen: record.Stolen, Ours: figures.Ratio(cpu.Seconds(), r.Seconds*float64(record.Cores)),
 			PacketsOut: figures.Ratio(sent, r.Seconds), PacketsIn: figures.Ratio(received, r.Seconds), Drops: record.Drops,
 			SwitchCores: figures.Ratio(record.SwitchCPU.Seconds(), r.Seconds),
 		})
 		out, in = out+sent, in+received
 		r.Cost.AllCores += r.perGbit(record.Busy * float64(record.Cores) * r.Seconds)
+		r.Cost.Stolen += r.perGbit(record.Stolen * float64(record.Cores) * r.Seconds)
 		r.Cost.Switches, r.Cost.Supervisors = r.Cost.Switches+r.perGbit(record.SwitchCPU.Seconds()), r.Cost.Supervisors+r.perGbit(record.CPU.Seconds())
 		if record.Busy > maxBusy {
 			busy++

@@ -31,6 +31,7 @@ type Record struct {
 	Cores   int
 	CPU     time.Duration // the supervisor's own, up to the last send
 	Busy    float64       // the CPUs' busy share in that time, whoever used them
+	Stolen  float64       // the part of that share which their host took
 	// Packets went through the interface that faces the other machines in that time. Drops are the whole machine's.
 	Packets procfs.Packets
 	Drops   map[string]int64

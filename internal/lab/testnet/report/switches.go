@@ -41,7 +41,7 @@ func (r *Report) addSwitches(p *plan.Plan, records []*Record) {
 	slices.Sort(cores)
 	s.MedianCores, s.MostCores = figures.Quantile(cores, 0.5), figures.Quantile(cores, 1)
 	s.LateP99, s.LateP999, s.LateMost = s.LateMillis(0.01), s.LateMillis(0.001), s.LateMillis(0)
-	s.LostShare = figures.Ratio(float64(s.Lost+s.Overflows), float64(s.Sent+s.Overflows))
+	s.LostShare = figures.Ratio(float64(s.Lost+s.Overflows+s.Refused), float64(s.Sent+s.Overflows))
 	s.Late, r.Switches = nil, s
 	if s.LateP99 > maxLateP99Millis || s.LostShare > maxLostShare {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("the switches were %d ms late at the p99 and lost %.2f%% of the datagrams, so the figures measure them too", s.LateP99, 100*s.LostShare))

@@ -49,7 +49,7 @@ func (r *Report) Text() string {
 	c := r.Cost
 	b.Line("per Gbit/s: %.1f cores (relays %.1f, clients %.1f, inboxes %.1f), %.0f datagrams a second",
 		c.Cores, c.CoresByKind[scenario.Relay], c.CoresByKind[scenario.Client], c.CoresByKind[scenario.Destination], c.Datagrams)
-	b.Line("the rig's cores per Gbit/s: switches %.2f, supervisors %.2f; hosts, rig and all else on the machines %.1f", c.Switches, c.Supervisors, c.AllCores)
+	b.Line("the rig's cores per Gbit/s: switches %.2f, supervisors %.2f; hosts, rig and all else on the machines %.1f, of which %.1f were stolen", c.Switches, c.Supervisors, c.AllCores, c.Stolen)
 	r.memoryLine(&b)
 	r.machineLines(&b)
 	r.Switches.lines(&b)
@@ -95,11 +95,11 @@ func (r *Report) timelineTable(b *figures.Page) {
 	if len(r.Machines) < 2 {
 		return
 	}
-	b.Line("\n%6s %8s %7s %7s %9s %8s %9s %15s %7s %8s %8s %10s %15s", "second", "Mbit/s", "p50", "p99", "open p99", "over 1 s", "busy (%)", "packets out/s", "lost", "dropped", "shedding", "reorder MB", "switch ms, lost")
+	b.Line("\n%6s %8s %7s %7s %9s %8s %9s %7s %15s %7s %8s %8s %10s %15s", "second", "Mbit/s", "p50", "p99", "open p99", "over 1 s", "busy (%)", "stolen", "packets out/s", "lost", "dropped", "shedding", "reorder MB", "switch ms, lost")
 	for _, s := range r.Timeline {
 		m := s.Machines
-		b.Line("%6.0f %8.0f %7v %7v %9v %7.1f%% %5.0f/%3.0f %7.0f/%7.0f %6.2f%% %8d %8d %10.0f %6d %8d", s.FromSecond, s.GoodputMbit, s.P50, s.P99, s.Settled.P99,
-			100*s.OverOneSecond, 100*m.MedianBusy, 100*m.MostBusy, m.MedianOut, m.MostOut, 100*m.Lost, m.Dropped, m.Shedding, float64(m.Reorder)/1e6, m.SwitchLateP99, m.SwitchLost)
+		b.Line("%6.0f %8.0f %7v %7v %9v %7.1f%% %5.0f/%3.0f %3.0f/%3.0f %7.0f/%7.0f %6.2f%% %8d %8d %10.0f %6d %8d", s.FromSecond, s.GoodputMbit, s.P50, s.P99, s.Settled.P99,
+			100*s.OverOneSecond, 100*m.MedianBusy, 100*m.MostBusy, 100*m.MedianStolen, 100*m.MostStolen, m.MedianOut, m.MostOut, 100*m.Lost, m.Dropped, m.Shedding, float64(m.Reorder)/1e6, m.SwitchLateP99, m.SwitchLost)
 	}
 }
 

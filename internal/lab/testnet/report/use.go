@@ -41,6 +41,7 @@ type Cost struct {
 	// The rig's own processes are not in Cores. AllCores has them, and whatever else kept the machines busy.
 	Switches    float64 `json:"cores_of_switches"`
 	Supervisors float64 `json:"cores_of_supervisors"`
+	Stolen      float64 `json:"cores_stolen"`
 	AllCores    float64 `json:"cores_with_kernel_and_others"`
 	Datagrams   float64 `json:"datagrams_per_second"` // written by all hosts
 	Packets     float64 `json:"packets_between_machines_per_second"`
