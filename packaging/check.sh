@@ -1,5 +1,6 @@
 #!/bin/sh
-# Builds this machine's archive, and checks it as someone without the source gets it.
+# Builds this machine's archive and Debian package, and checks them as someone without the source gets them.
+# It installs and starts nothing. It needs Linux, dpkg-deb, systemd's tools and promtool.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -7,8 +8,14 @@ source=$PWD
 DIST=$(mktemp -d)
 export DIST
 trap 'rm -rf "$DIST"' EXIT
-archive=$(packaging/release.sh check "$(go env GOOS)/$(go env GOARCH)")
-tar -C "$DIST" -xzf "$archive"
+packaging/release.sh check "linux/$(go env GOARCH)"
+(cd "$DIST" && sha256sum --check ./*.sha256)
+tar -C "$DIST" -xzf "$DIST"/*.tar.gz
+root=$DIST/root
+dpkg-deb --raw-extract "$DIST"/*.deb "$root"
+"$root/usr/bin/lanternpost" version
+promtool check rules --lint-fatal "$root/usr/share/lanternpost/alerts.yml"
+promtool test rules packaging/alerts_test.yml
 cd "$DIST"/lanternpost-check-*/
 ./lanternpost version
 
@@ -21,13 +28,23 @@ faults=$(
 	grep -o '(journal/bug-[^)]*' "$source/README.md" | sed 's/.*bug-//; s/\.md.*//' | while read -r issue; do
 		grep -qF -- "$issue" README.md || echo "the archive's README lacks the known issue $issue"
 	done
-	for unit in *.service; do
-		sed "s|^\(Exec[A-Za-z]*=\)lanternpost |\1$PWD/lanternpost |" "$unit" >"$DIST/$unit"
+	for role in relay inbox authority; do
+		unit=lanternpost-$role.service
+		cmp "$unit" "$root/lib/systemd/system/$unit" 2>&1 || true
+		sed "s|^\(Exec[A-Za-z]*=\)lanternpost |\1$root/usr/bin/lanternpost |" "$unit" >"$DIST/$unit"
 		systemd-analyze verify --man=no "$DIST/$unit" 2>&1 || echo "$unit fails verification"
+		user=$(sed -n 's/^User=//p' "$unit") folder=$(sed -n 's/^WorkingDirectory=//p' "$unit")
+		systemd-sysusers --dry-run --root "$root" 2>&1 | grep -qF "Creating user '$user'" || echo "the package makes no user $user"
+		grep -q "^d $folder  *0700 $user " "$root/usr/lib/tmpfiles.d/lanternpost.conf" || echo "the package makes no private $folder"
 	done
-	find . -name '*.md' | while read -r page; do
+	for script in postinst prerm; do
+		sh -n "$root/DEBIAN/$script" 2>&1 || true
+	done
+	[ "$(dpkg-deb --field "$DIST"/*.deb Architecture)" = "$(dpkg --print-architecture)" ] || echo "the package is for another architecture"
+	dpkg-deb --contents "$DIST"/*.deb | awk '$2 != "root/root" || $1 !~ /^.rw.r-.r-.$/ { print "the package has a wrong owner or mode:", $0 }'
+	find . "$root/usr/share/doc" -name '*.md' | while read -r page; do
 		grep -o '](\([^)#:]*\)[)#]' "$page" | sed 's/^](//; s/.$//' | while read -r link; do
-			[ -e "$(dirname "$page")/$link" ] || echo "$page links to $link, which is not in the archive"
+			[ -e "$(dirname "$page")/$link" ] || echo "$page links to $link, which is not shipped"
 		done
 	done
 )

@@ -1,5 +1,6 @@
 #!/bin/sh
-# Builds release archives and their checksums into dist/, or into $DIST.
+# Builds release archives, a Debian package for each Linux target, and their checksums into dist/, or into $DIST.
+# It needs Go, perl and dpkg-deb. $MAINTAINER names the packages' maintainer.
 # Usage: packaging/release.sh VERSION [OS/ARCH ...]
 set -eu
 cd "$(dirname "$0")/.."
@@ -29,9 +30,15 @@ for target; do
 	CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.release=$version" -o "$stage/$name/" ./cmd/lanternpost
 	packaging/notices.sh >"$stage/$name/THIRD-PARTY-NOTICES.txt"
 	cp -R "$manual/." "$stage/$name"
-	cp packaging/*.service "$stage/$name"
+	cp packaging/*.service packaging/alerts.yml "$stage/$name"
 	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
 	echo "$dist/$name.tar.gz"
+	if [ "$GOOS" = linux ]; then
+		package=$(packaging/deb.sh "$stage/$name" "$version" "$GOARCH" "$dist")
+		echo "$package"
+	fi
 done
 cd "$dist"
-sha256sum lanternpost-"$version"-*.tar.gz >"lanternpost-$version.sha256"
+set -- lanternpost-"$version"-*.tar.gz
+[ -z "${package:-}" ] || set -- "$@" "$(basename "${package%_*}")"_*.deb
+sha256sum "$@" >"lanternpost-$version.sha256"

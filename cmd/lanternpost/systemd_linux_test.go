@@ -63,7 +63,7 @@ func (u unit) stop() {
 
 // shortDir leaves room for a socket's name, which t.TempDir does not.
 func shortDir(t *testing.T) string {
-	dir := testkit.Must(os.MkdirTemp("", "unit"))
+	dir := testkit.Must(os.MkdirTemp("", "unit")) //nolint:usetesting // see above
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	return dir
 }
