@@ -9,6 +9,7 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/flow"
 	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/transport/cell"
@@ -45,6 +46,7 @@ func (c *Conn) start(now clock.Time) {
 		return
 	}
 	c.attempt = attempt{epoch: doc.Epoch, startedAt: time.Now(), build: build}
+	c.withholds = c.plain() && directory.Late(doc, c.client.directory.Now()) > 0
 	c.user.waiting = without(c.user.waiting, c)
 	c.joinEntry()
 	c.buildLegs(now)
@@ -87,12 +89,20 @@ func (c *Conn) detach() {
 
 func (c *Conn) built() bool { return c.build != nil && !c.build.Exit.Waiting() }
 
-// outdated reports whether the attempt's path and Request are of an epoch that has
-// ended before the exit took them.
-func (c *Conn) outdated() bool { return !c.built() && c.epoch != c.client.directory.Current().Epoch }
+// plain reports whether the circuit is a session's Dial, whose user has no other circuit to carry on with.
+func (c *Conn) plain() bool { return c.session != nil && !c.reusable }
 
-// startInNewEpoch makes a new attempt, unless that could deliver data twice: only the
-// exit's own refusal proves that it has not taken the first.
+// committed reports whether a plain circuit has sent data in this attempt. Only the exit's own refusal proves that it
+// has not taken that, so the attempt goes on until the exit answers or the dial's time is up, whatever other relays say.
+func (c *Conn) committed() bool { return c.plain() && c.sentData }
+
+// outdated reports whether the attempt's path and Request are of an epoch that has ended before
+// the exit took them. A committed attempt leaves that to its exit, and its new legs name the new epoch.
+func (c *Conn) outdated() bool {
+	return !c.built() && !c.committed() && c.epoch != c.client.directory.Current().Epoch
+}
+
+// startInNewEpoch makes a new attempt, unless that could deliver data twice.
 func (c *Conn) startInNewEpoch(now clock.Time) {
 	if c.sentData {
 		why := &reason.Error{Code: reason.StaleEpoch}
@@ -181,9 +191,13 @@ func (c *Conn) onLegDown(slot int, body []byte) {
 		leaving := c.guard
 		leaving.leavingUntil = c.client.endpoint.Now() + leavingPeriod
 		leaving.failOver()
-		if c.guard != leaving {
+		switch {
+		case c.guard != leaving:
 			return
-		} else if !c.built() {
+		case c.built():
+		case c.committed():
+			c.noteRefusal(verdict)
+		default:
 			c.fail(reason.Draining)
 			return
 		}
@@ -267,8 +281,8 @@ func (c *Conn) openReply(reply []byte) bool {
 	}
 	c.build.Inner, c.opener = onion.NewSealer(keys.Forward), onion.NewOpener(keys.Backward)
 	c.accepted = true
-	if !verdict.Early || c.tentative {
-		c.tentative = false
+	if !verdict.Early || c.tentative || c.withholds {
+		c.tentative, c.withholds = false, false
 		c.Stream.Rewind()
 		c.Stream.Renew()
 		for slot := range c.legs {
@@ -279,8 +293,8 @@ func (c *Conn) openReply(reply []byte) bool {
 	return true
 }
 
-// refused handles the exit's own refusal. Nothing has reached the destination, so
-// the circuit can start again with all that was written.
+// refused handles the exit's own refusal, or its loss before it was sent any data. Nothing has
+// reached the destination, so the circuit can start again with all that was written.
 func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 	c.detach()
 	c.sentData = false
@@ -292,7 +306,7 @@ func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 	switch verdict.Code {
 	case reason.StaleEpoch:
 		c.client.catchUp(verdict.Header)
-	case reason.Draining:
+	case reason.Draining, reason.ExitLost:
 		c.giveUpExit(path.Witnessed)
 	case reason.ExitUnable:
 		c.giveUpExit(path.Destination)
@@ -325,6 +339,22 @@ func (c *Conn) restartElsewhere(why reason.Code) bool {
 	c.accepted, c.missingBefore, c.surveyFrom, c.surveyAt = false, 0, 0, 0
 	c.refused(now, verdict)
 	return true
+}
+
+// leaveSilentExit follows the word of two middles that the exit is gone. It may only have paused, so a committed dial waits for it.
+func (c *Conn) leaveSilentExit(now clock.Time) {
+	c.giveUpExit(path.Witnessed)
+	switch dialling := !c.built() && !c.reusable; {
+	case dialling && c.session == nil:
+		c.fail(reason.ExitLost)
+	case !c.hasOtherExit():
+	case dialling && !c.committed():
+		(*carrier)(c).Carry(c.Stream.Farewell(now, reason.Reset)) // in case it has connected
+		c.refused(now, onion.Verdict{Code: reason.ExitLost})
+		c.answered(now)
+	default:
+		c.desert()
+	}
 }
 
 func (c *Conn) noteRefusal(verdict onion.Verdict) {

@@ -84,8 +84,7 @@ func (c *Conn) failForgotten() {
 // MayDeliver reports whether what was written has left or still can, and the exit has not said that it went nowhere.
 func (c *Conn) MayDeliver() (may bool) {
 	c.client.locked(func() {
-		turnedAway := c.Pipe.Err() != nil && unreached(c.refusal.Code)
-		may = (c.sentData || c.Stream.ClosedBy() == 0 && !turnedAway) && !unreached(c.Stream.ClosedBy())
+		may = (c.sentData || c.Pipe.Err() == nil) && !unreached(c.Stream.ClosedBy())
 	})
 	return may
 }

@@ -77,6 +77,8 @@ type attempt struct {
 	startedAt time.Time      // with both the monotonic and the wall clock
 	build     *onion.Circuit // nil between attempts
 	sentData  bool
+	// withholds keeps data back until the exit accepts. The consensus had run out, so the path may have to be drawn again.
+	withholds bool
 	opener    onion.Opener
 	legs      [onion.MaxLegs]leg
 	queue     *link.Queue
@@ -96,7 +98,7 @@ func (c *Conn) open() error {
 	c.Init(e, &c.client.memory, (*carrier)(c))
 	c.Stream.FirstHop = (*carrier)(c)
 	c.Stream.TakesSignals = c.reusable
-	if c.session != nil && !c.reusable {
+	if c.plain() {
 		c.Stream.MayRestart, c.OnFarewell = true, c.restartElsewhere
 	}
 	if c.session != nil {
@@ -224,7 +226,7 @@ func (c *carrier) Room() bool {
 
 func (c *carrier) Carry(frame *cell.Cell) {
 	cells := &c.client.endpoint.Cells
-	if c.build == nil || c.guard.link == nil || !(*Conn)(c).hasLeg() || c.tentative {
+	if c.build == nil || c.guard.link == nil || !(*Conn)(c).hasLeg() || c.tentative || c.withholds {
 		cells.Free(frame) // it is sent again with the next leg
 		return
 	}

@@ -7,7 +7,6 @@ import (
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/onion"
-	"lanternpost/internal/directory/path"
 )
 
 const (
@@ -142,7 +141,7 @@ func (c *Conn) review(now clock.Time) {
 	}
 	for c.Pipe.Err() == nil && c.take(c.monitor.next(now, c.quorum()), now) {
 	}
-	if c.Pipe.Err() != nil {
+	if c.Pipe.Err() != nil || c.build == nil {
 		return
 	}
 	c.buildLegs(now)
@@ -182,12 +181,7 @@ func (c *Conn) take(s step, now clock.Time) bool {
 		c.startTest(now)
 	case seekOtherExit:
 		c.client.logger.Debug("two middles say that a circuit's exit is silent")
-		c.giveUpExit(path.Witnessed)
-		if !c.built() && !c.reusable && (c.session == nil || c.hasOtherExit()) {
-			c.fail(reason.ExitLost)
-		} else if c.hasOtherExit() {
-			c.desert()
-		}
+		c.leaveSilentExit(now)
 	case end:
 		c.AbortWith(cmp.Or(c.problem(), &reason.Error{Code: reason.PathLost}))
 	}
