@@ -13,6 +13,7 @@ import (
 const (
 	version     = 5
 	authVersion = 1
+	authFailed  = 1
 
 	methodNone     = 0
 	methodUsername = 2
@@ -66,6 +67,7 @@ func handshake(conn io.ReadWriter) (request, error) {
 	var req request
 	if method == methodUsername {
 		if in.byte() != authVersion {
+			_, _ = conn.Write([]byte{authVersion, authFailed})
 			return request{}, errHandshake
 		}
 		req.username = string(in.counted())

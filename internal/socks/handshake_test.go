@@ -40,6 +40,7 @@ func TestHandshake(t *testing.T) {
 	}
 	for input, want := range map[string]string{
 		"GET / HTTP/1.1\r\n": "",
+		"\x05\x01\x02\x05":   "\x05\x02\x01\x01",
 		"\x05\x01\x01":       "\x05\xff",
 		anonymous + "\x05\x03\x00\x01\x7f\x00\x00\x01\x00\x50": "\x05\x00\x05\x07",
 		anonymous + "\x05\x01\x00\x09":                         "\x05\x00\x05\x08",

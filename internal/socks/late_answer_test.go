@@ -50,7 +50,7 @@ func TestARequestThatHasArrivedIsNotRefusedAtTheDeadline(t *testing.T) {
 	}}
 	_ = splice(connecting, &programConn{Conn: tcp.Wrap(local)}, circuit)
 	_ = local.Close()
-	if answer := <-answers; len(answer) > 1 && replyCode(answer[1]) != succeeded {
-		t.Errorf("the proxy refused with code %d", answer[1])
+	if answer := <-answers; len(answer) < 2 || replyCode(answer[1]) != succeeded {
+		t.Errorf("the proxy answered %v", answer)
 	}
 }

@@ -201,10 +201,13 @@ func splice(connecting context.Context, local *programConn, circuit *lanternpost
 		close(replied)
 		stopUpload()
 		// A refusal would say that nothing has arrived. This is asked anew, since the upload may have written, or the exit answered, meanwhile.
-		if again := circuit.Established(connecting); again == nil || errors.Is(again, lanternpost.ErrMayHaveArrived) {
-			return err
+		switch again := circuit.Established(connecting); {
+		case again == nil: // the connection was made, and has broken
+			_ = reply(local, succeeded)
+		case !errors.Is(again, lanternpost.ErrMayHaveArrived):
+			return refuse(local.TCPConn, err)
 		}
-		return refuse(local.TCPConn, err)
+		return err
 	}
 	_ = reply(local, succeeded) // a failure shows again in the copy
 	close(replied)
