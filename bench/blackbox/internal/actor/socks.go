@@ -89,7 +89,7 @@ func (p Programs) request(conn net.Conn, username string, t terms) string {
 	if err == nil {
 		err = proxy.Established(ctx)
 	}
-	if _, broken := errors.AsType[*net.OpError](err); broken {
+	if _, broken := errors.AsType[*net.OpError](err); broken || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return "no reply"
 	} else if err != nil {
 		return err.Error()

@@ -108,7 +108,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a fork from an old state":        {[]Event{sourceLost, forked}, nil},
 		"a reset at the destination":      {[]Event{dialled, accepted, {Kind: Connected, Stream: "c"}, end(10, Clean), {Kind: ServiceEnd, Stream: "c", Ending: Broken}}, []Rule{Dropped}},
 		"a dial without an answer":        {[]Event{dialled, {Kind: Declined, Stream: "c", Text: noReply}}, []Rule{Dropped}},
-		"a dial reset in an exit's pause": {[]Event{dialled, struck("exit", "pause"), {Kind: Declined, Stream: "c", Text: noReply}}, nil},
+		"a dial reset in an exit's pause": {[]Event{dialled, struck("exit", "pause"), {Kind: Declined, Stream: "c", Text: noReply}}, []Rule{Dropped}},
 		"a dial reset after that":         {[]Event{struck("exit", "pause"), {Kind: Mended, Host: "exit", Text: "pause"}, next, next, dialled, {Kind: Declined, Stream: "c", Text: noReply}}, []Rule{Dropped}},
 		"a gap that was read before":      {[]Event{message(Read, 2, "b"), diskLost, resent, anew, message(Read, 3, "c")}, nil},
 		"a number lost again untold":      {[]Event{diskLost, told(2, 2), {Kind: Saved, Host: "source", Stream: "s", Number: 2, Digest: "b"}, diskLost, message(Read, 3, "c")}, []Rule{SilentLoss}},

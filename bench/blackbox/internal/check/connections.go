@@ -10,12 +10,6 @@ import (
 // lease is how long a silence must last before it may end a circuit.
 const lease = 5 * time.Minute
 
-// rejoining is how long middles may still take an exit for silent once it is back.
-const rejoining = 2 * time.Second
-
-// noReply is the record's cause for a dial that the proxy neither granted nor refused.
-const noReply = "no reply"
-
 // silences are the faults that leave a host's program as it was. Any other ends it.
 var silences = []string{"pause", "cut", "swallows long packets", "garbles and repeats packets", journal.Unreachable}
 
@@ -43,25 +37,20 @@ func (o *outages) excuse(c *connection, now time.Time) bool {
 		if out.to.IsZero() {
 			out.to = now
 		}
-		role := o.roles[out.host]
-		isEnd := out.host == c.dialled.Host || out.host == c.exit || role == "exit" && c.exit == ""
+		isEnd := out.host == c.dialled.Host || o.mayBeExit(c, out.host)
 		switch {
 		case out.to.Add(clockError).Before(c.dialled.Time):
 			return false
 		case out.to.Sub(out.from) >= lease:
-			return isEnd || role == "entry"
+			return isEnd || o.roles[out.host] == "entry"
 		}
 		return isEnd && !slices.Contains(silences, out.fault)
 	})
 }
 
-// inDoubt reports whether a relay was out during a dial, or an exit has only just come back. The proxy may then be
-// unable to tell whether the early data has arrived, and so resets the dial where it would otherwise refuse it.
-func (o *outages) inDoubt(c *connection) bool {
-	return slices.ContainsFunc(o.all, func(out outage) bool {
-		after, isRelay := map[string]time.Duration{"entry": clockError, "middle": clockError, "exit": rejoining}[o.roles[out.host]]
-		return isRelay && (out.to.IsZero() || !out.to.Add(after).Before(c.dialled.Time))
-	})
+// mayBeExit reports whether a host is the connection's exit, or is an exit while that is unknown.
+func (o *outages) mayBeExit(c *connection, host string) bool {
+	return host == c.exit || c.exit == "" && o.roles[host] == "exit"
 }
 
 func (o *outages) apply(e journal.Event) {
@@ -111,8 +100,8 @@ func (v Verdict) connections(events []journal.Event) {
 		case journal.Declined:
 			c.ended = true
 			v.Counts["connections declined: "+e.Text]++
-			if e.Text == noReply && !faults.excuse(c, e.Time) && !faults.inDoubt(c) {
-				v.broke(Dropped, e, "the proxy hung up without a reason")
+			if e.Text == noReply && !faults.explainReset(c, e.Time) {
+				v.broke(Dropped, e, "the proxy hung up without a reason, after %v", e.Time.Sub(c.dialled.Time))
 			}
 		case journal.Connected:
 			c.connected = true

@@ -1,0 +1,61 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// dialPatience is how long a dial waits for its exit's answer.
+	dialPatience = 15 * time.Second
+	// starting is how long a program may take to start, once the record calls its host mended.
+	starting = 2 * time.Second
+	// A circuit has two entries to try, and so many middles.
+	entriesOfAPath, middlesOfAPath = 2, 4
+)
+
+// noReply is the record's cause for a dial that the proxy neither granted nor refused.
+const noReply = "no reply"
+
+// explainReset reports whether a fault can have left the proxy unable to tell if a dial's early data has arrived.
+// A dial that was merely held up must wait out its time, and then a path that was open for most of that is no excuse.
+func (o *outages) explainReset(c *connection, now time.Time) bool {
+	took := now.Sub(c.dialled.Time)
+	return o.excuse(c, now) || o.exitIsYounger(c, took) || took >= dialPatience-clockError && o.blockedFor(c, now) >= dialPatience/2
+}
+
+// exitIsYounger reports whether an exit had run for less time than the dial took. Its answer then cannot show that no earlier run had the data.
+func (o *outages) exitIsYounger(c *connection, took time.Duration) bool {
+	return slices.ContainsFunc(o.all, func(out outage) bool {
+		return o.mayBeExit(c, out.host) && !slices.Contains(silences, out.fault) && c.dialled.Time.Sub(out.to) < took+starting
+	})
+}
+
+// blockedFor returns for how much of a dial it may have had no path.
+func (o *outages) blockedFor(c *connection, now time.Time) (blocked time.Duration) {
+	const step = 100 * time.Millisecond
+	for at := c.dialled.Time; at.Before(now); at = at.Add(step) {
+		if o.block(c, at) {
+			blocked += step
+		}
+	}
+	return blocked
+}
+
+func (o *outages) block(c *connection, at time.Time) bool {
+	hostsOut := map[string]int{}
+	for host, role := range o.roles {
+		if !slices.ContainsFunc(o.all, func(out outage) bool { return out.host == host && out.covers(at) }) {
+			continue
+		}
+		if host == c.dialled.Host || o.mayBeExit(c, host) {
+			return true
+		}
+		hostsOut[role]++
+	}
+	return hostsOut["entry"] >= entriesOfAPath || hostsOut["middle"] >= middlesOfAPath
+}
+
+func (out outage) covers(at time.Time) bool {
+	return !at.Before(out.from) && (out.to.IsZero() || at.Before(out.to))
+}
