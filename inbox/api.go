@@ -121,6 +121,9 @@ func (in *Inbox) Handler(token string) http.Handler {
 		})
 	})
 	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
+		if r.unread.Get("after") == "0" { // an earlier release's reader would ask for the first page without end
+			return nil, errBareCursor
+		}
 		stream, after, limit := r.stream("stream"), r.message("after"), r.limit()
 		return in.withPage(r, func(ctx context.Context) (any, error) { return in.ReadStream(ctx, stream, after, limit) })
 	})

@@ -13,7 +13,7 @@ var (
 		"and post replies with erase=true, which deletes them once they are taken")
 	errThrough = retired("`through` has gone. Delete the messages by their refs, and then the stream with messages=keep")
 
-	errBareCursor = retired("a cursor names nothing any more. Give the message's `ref`")
+	errBareCursor = retired("a cursor names nothing any more. Give the message's `ref`, or for a stream's first page leave out `after`")
 	errBareNumber = retired("a reply's number names nothing by itself. Give the reply's `ref`, or its number and its key")
 )
 

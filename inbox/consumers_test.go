@@ -77,6 +77,7 @@ func TestWhatHasGoneIsRefusedWithItsUpgradeStep(t *testing.T) {
 		"DELETE messages/CURSOR":                                                              "message's `ref`",
 		"GET messages/CURSOR/attachment":                                                      "message's `ref`",
 		"GET streams/STREAM/messages?after=CURSOR&restored=1":                                 "message's `ref`",
+		"GET streams/STREAM/messages?after=0":                                                 "leave out `after`",
 		"DELETE streams/STREAM?through=CURSOR":                                                "messages=keep",
 		"DELETE streams/STREAM/replies/1":                                                     "its number and its key",
 		"DELETE streams/STREAM/replies/1?key=(present)":                                       "its number and its key",
@@ -91,7 +92,7 @@ func TestWhatHasGoneIsRefusedWithItsUpgradeStep(t *testing.T) {
 	if left := r.summary(m.Stream); left.Messages != 1 || left.Replies != 1 || left.ReplyBytes == 0 {
 		t.Errorf("the stream is %+v", left)
 	}
-	for _, path := range []string{"streams/STREAM/messages?after=0", "streams/STREAM/replies?after=0"} {
+	for _, path := range []string{"streams/STREAM/messages", "streams/STREAM/replies?after=0"} {
 		if answer := r.ask(http.MethodGet, fill.Replace(path), ""); !strings.Contains(answer.Body.String(), `"ref"`) {
 			t.Errorf("%s gave %d %s", path, answer.Code, answer.Body)
 		}

@@ -265,3 +265,39 @@ func TestATransferDoesNotTakeItsStreamsError(t *testing.T) {
 		t.Errorf("the download has %d bytes, and the source was then told %+v", got.Len(), loss)
 	}
 }
+
+func TestALossCoversTheMessagesThatAnOldCopyLeaptOver(t *testing.T) {
+	t.Parallel()
+	for _, leapt := range []int{1, 2} {
+		r := newRestorable(t)
+		old := r.asker()
+		r.backUp()
+		check(r.send(r.resume(old), slices.Repeat([]string{"other"}, leapt)...))
+		forked := r.resume(old)
+		r.wantError(r.send(forked, "own"), message.ErrForked)
+		r.restore()
+		beside := old
+		beside.Replay++ // so that it takes in the change, and not the whole state
+		for _, state := range []message.State{stored(forked), applied(beside, old, stored(forked))} {
+			if _, loss := r.comeBack(state); loss.FirstMessage != 2 || loss.LastMessage != uint64(1+leapt) {
+				t.Errorf("after a leap over %d, it was told %+v", leapt, loss)
+			}
+		}
+	}
+}
+
+func TestASecondSmallLossIsExactToo(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	source := r.source()
+	for _, counts := range [][2]int{{31, 5}, {110, 1}} {
+		check(r.send(source, slices.Repeat([]string{"kept"}, counts[0])...))
+		r.backUp()
+		check(errors.Join(r.send(source, slices.Repeat([]string{"lost"}, counts[1])...), source.Close()))
+		r.restore()
+		var loss message.LossError
+		if source, loss = r.comeBack(stored(source)); loss.FirstMessage == 0 || loss.EarlierMessages {
+			t.Errorf("it was told %+v", loss)
+		}
+	}
+}

@@ -172,7 +172,11 @@ func (r *Remote) DropConsumer(ctx context.Context, name string) error {
 
 // ReadStream is [Inbox.ReadStream].
 func (r *Remote) ReadStream(ctx context.Context, stream StreamID, after Ref, limit int) ([]Message, error) {
-	messages, err := get[[]Message](ctx, r, "streams/%s/messages?after=%s&limit=%d", stream, after, page(limit))
+	from := ""
+	if after != (Ref{}) {
+		from = "&after=" + after.String()
+	}
+	messages, err := get[[]Message](ctx, r, "streams/%s/messages?limit=%d%s", stream, page(limit), from)
 	if len(messages) > 0 && !messages[0].Ref.HasID() { // its caller would ask for the first page without end
 		return nil, fmt.Errorf("the inbox at %s runs an earlier release: upgrade and restart it", r.base)
 	}

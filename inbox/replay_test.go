@@ -1,10 +1,13 @@
 package inbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"lanternpost/internal/message"
@@ -318,5 +321,29 @@ func TestARemovedFileThatARestoreBringsBackIsOfferedAgain(t *testing.T) {
 		if again, _ := r.comeBack(state); len(r.takeAll(again)) != 1 {
 			t.Error("the file was passed over")
 		}
+	}
+}
+
+func TestAFileThatOnlyItsDownloadFoundLostIsOfferedAgain(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	back := r.snapshot()
+	source, draft := r.offer(noise(10))
+	check(source.Close())
+	forward := r.snapshot()
+	back()
+	var dials atomic.Int32
+	source = r.resumeVia(stored(source), func(ctx context.Context) (net.Conn, error) {
+		if dials.Add(1) == 1 { // the stream's own
+			<-ctx.Done()
+		}
+		return r.dial(ctx)
+	})
+	r.eventually("the stream dials", func() bool { return dials.Load() == 1 })
+	r.wantError(source.Download(r.ctx, draft, destination(t), nil), message.ErrLost)
+	check(source.Close())
+	forward()
+	if source, _ = r.comeBack(stored(source)); len(r.takeAll(source)) != 1 {
+		t.Error("the file was passed over")
 	}
 }

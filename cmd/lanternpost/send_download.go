@@ -63,6 +63,17 @@ func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into
 	return []string{path}, err
 }
 
+// confirmSaved has the inbox record a download that an earlier run finished.
+func (l *line) confirmSaved(ctx context.Context, file lanternpost.File) error {
+	err := l.transfer(ctx, file.Name, file.Size, func(ctx context.Context, report func(int64)) error {
+		return l.Download(ctx, file, &savedFile{size: file.Size}, report)
+	})
+	if errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrUnchecked) {
+		return nil
+	}
+	return err
+}
+
 func exists(path string) bool {
 	_, err := os.Lstat(path)
 	return err == nil

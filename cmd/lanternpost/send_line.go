@@ -28,8 +28,9 @@ type line struct {
 	headway   message.Headway
 	following sync.WaitGroup
 
-	mu     sync.Mutex
-	stored message.State // the stream's, when the file last took its changes
+	mu         sync.Mutex
+	stored     message.State  // the stream's, when the file last took its changes
+	downloaded []message.Hash // the replies whose files it has saved since
 }
 
 // open starts to connect, from state.
@@ -112,9 +113,14 @@ func (l *line) store(change func(c *conversation.Conversation, began, reached me
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	reached := l.state()
-	err := l.file.Try(func(c *conversation.Conversation) error { return change(c, l.stored, reached) })
+	err := l.file.Try(func(c *conversation.Conversation) error {
+		for _, id := range l.downloaded {
+			c.NoteDownloaded(id)
+		}
+		return change(c, l.stored, reached)
+	})
 	if err == nil {
-		l.stored = reached
+		l.stored, l.downloaded = reached, nil
 	}
 	return err
 }

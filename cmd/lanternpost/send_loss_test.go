@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -45,16 +46,18 @@ func (r *restorable) expectAllTaken() {
 func TestASourceAcrossARestore(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*restorable){
-		"it can tell what to send again":                 testWhatToSendAgain,
-		"a program can tell what to send again":          testLossInJSON,
-		"a loss beyond the recent list is told":          testLongLoss,
-		"a loss of nothing that was sent stops nothing":  testHarmlessLoss,
-		"a waiting command tells of another's message":   testLossBesideAWait,
-		"a repeat delivers its lost text once":           testLostTextOfARepeat,
-		"a text that was lost without a receipt arrives": testLostTextWithoutAReceipt,
-		"no reply is shown as new twice":                 testRepliesComeOnce,
-		"a saved file shows as received":                 func(r *restorable) { testFetchedFile(r, false) },
-		"a file that was saved later shows as received":  func(r *restorable) { testFetchedFile(r, true) },
+		"it can tell what to send again":                   testWhatToSendAgain,
+		"a program can tell what to send again":            testLossInJSON,
+		"a loss beyond the recent list is told":            testLongLoss,
+		"a loss of nothing that was sent stops nothing":    testHarmlessLoss,
+		"a waiting command tells of another's message":     testLossBesideAWait,
+		"a repeat delivers its lost text once":             testLostTextOfARepeat,
+		"a text that was lost without a receipt arrives":   testLostTextWithoutAReceipt,
+		"no reply is shown as new twice":                   testRepliesComeOnce,
+		"a file that was saved long ago shows as received": testFileSavedLongAgo,
+		"a reply that was never shown has no number":       testSkippedReply,
+		"a saved file shows as received":                   func(r *restorable) { testFetchedFile(r, false) },
+		"a file that was saved later shows as received":    func(r *restorable) { testFetchedFile(r, true) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -209,6 +212,35 @@ func testFetchedFile(r *restorable, later bool) {
 	r.restore()
 	r.run("No new replies", "replies")
 	r.expectAllTaken()
+}
+
+func testFileSavedLongAgo(r *restorable) {
+	r.run("is saved", "inbox", "reply", r.stream, "--file", "big")
+	r.backUp()
+	r.run("Saved as", "replies", "--into", "saved")
+	remote, stream := r.remote()
+	testkit.Must(remote.ReplyAll(r.Context(), slices.Repeat([]inbox.Outgoing{{Stream: stream, Body: []byte("text")}}, message.MaxRecent)))
+	r.run("text", "replies")
+	r.restore()
+	r.fails("whether the inbox has message 1", "replies")
+	r.run("No new replies", "replies")
+	r.expectAllTaken()
+}
+
+func testSkippedReply(r *restorable) {
+	post := func(text string) inbox.Ref {
+		remote, stream := r.remote()
+		return testkit.Must(remote.Post(r.Context(), inbox.Outgoing{Stream: stream, Body: []byte(text), Key: text}))
+	}
+	r.backUp()
+	post("noon")
+	r.run("noon", "replies")
+	r.restore()
+	remote, stream := r.remote()
+	r.check(remote.Withdraw(r.Context(), stream, post("typo")))
+	post("noon")
+	r.run("No new replies", "replies")
+	r.run(`^Reply 1:\n  \| noon\n\nNo new`, "replies", "--all")
 }
 
 func TestALossIsPutInWords(t *testing.T) {

@@ -95,6 +95,7 @@ func (r *reader) read(ctx context.Context) error {
 		}
 		replies, err := l.receiveSome(ctx, waiting, func(reply *received) {
 			reply.as, reply.seen = r.numbers.Take(reply.id, reply.Withdrawn)
+			reply.saved = reply.File != nil && r.file.HasDownloaded(reply.id)
 		})
 		if err := cmp.Or(r.showNew(ctx, l, replies), err); err != nil {
 			return err
@@ -157,7 +158,9 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 	for left := min(waiting, int(through)); left > 0 && err == nil; {
 		replies, receiveErr := l.receiveSome(ctx, left, func(reply *received) {
 			at := reply.state.Taken
-			if reply.as.Number, reply.seen = r.numbers.Find(reply.id); !reply.seen && at.Number <= state.Taken.Number {
+			// After a loss, a reply that the state has passed need not have been shown.
+			mayBeShown := state.Losses == 0 || !reply.Withdrawn && !r.numbers.KnowsAllShown()
+			if reply.as.Number, reply.seen = r.numbers.Find(reply.id); !reply.seen && mayBeShown && at.Number <= state.Taken.Number {
 				reply.as.Number, reply.seen = state.NumberOf(at), true
 			}
 		})
@@ -183,6 +186,7 @@ type received struct {
 	state message.State
 	as    conversation.Numbered // how the source knows it
 	seen  bool                  // it has been shown before
+	saved bool                  // and its file was saved, which a restore has made the inbox forget
 }
 
 // isForgotten reports whether the reply was deleted so long ago that the inbox no longer has its ID.
@@ -232,10 +236,15 @@ func (l *line) showBatch(ctx context.Context, replies []received, into string, s
 			} else if into != "" && reply.File != nil {
 				paths, err = l.download(ctx, *reply.File, savedPrefix(reply.as.Number, reply.id), into)
 				reply.Withdrawn = paths == nil && err == nil
+			} else if reply.saved {
+				err = l.confirmSaved(ctx, *reply.File)
 			}
 			return err
 		}
 		jobs = append(jobs, job{reply.File != nil && reply.File.Size > smallFile, move, func(err error) error {
+			if paths != nil && reply.File != nil {
+				l.downloaded = append(l.downloaded, reply.id)
+			}
 			if err == nil || paths != nil {
 				err = errors.Join(err, show(reply, paths))
 			}

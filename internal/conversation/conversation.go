@@ -15,6 +15,8 @@ type Conversation struct {
 	State message.State
 	// These number the replies that were shown, and the files that were saved.
 	replies, files numbering
+	// downloads has the replies whose files were saved.
+	downloads numbering
 	// These have digests of the addresses and the keys from which the inbox has handed over, oldest first.
 	former, formerKeys []string
 	// sends has the records of the sends that have yet to save all their parts, oldest first.
@@ -46,7 +48,11 @@ func (c *Conversation) AdoptInto(reached *message.State, held message.Position) 
 		if held.Number > reached.Saved.Number+1 || !c.beganInVersion1() || !c.doubtTextsAfter(reached.Saved) {
 			c.passOver()
 		}
-		reached.Adopt(held)
+		if held.Number == reached.Saved.Number+1 && c.hasTextAfter(reached.Saved) { // nobody has been told that it is saved
+			reached.Saved, reached.Rejoin = held, 0
+		} else {
+			reached.Adopt(held)
+		}
 	}
 }
 

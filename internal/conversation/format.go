@@ -27,6 +27,7 @@ type document struct {
 	Unrepeatable bool            `toml:"unrepeatable,omitempty"`
 	Replies      *savedNumbering `toml:"replies,omitempty"`
 	Files        *savedNumbering `toml:"files,omitempty"`
+	Downloads    *savedNumbering `toml:"downloads,omitempty"`
 	Sends        []savedRecord   `toml:"send,omitempty"`
 
 	Shown      string            `toml:"shown,omitempty"`      // version 4's series of replies, which nothing reads
@@ -81,6 +82,8 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	} else if c.files, err = d.Files.load(); err != nil {
 		return c, err
+	} else if c.downloads, err = d.Downloads.load(); err != nil {
+		return c, err
 	}
 	c.former, c.formerKeys, c.round, c.unrepeatable = d.Former, d.FormerKeys, d.Round, d.Unrepeatable
 	earlier := savedRecord{ID: "EARLIER"}
@@ -104,7 +107,7 @@ func (d document) conversation() (c Conversation, err error) {
 
 func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable}
-	d.Replies, d.Files = c.replies.save(), c.files.save()
+	d.Replies, d.Files, d.Downloads = c.replies.save(), c.files.save(), c.downloads.save()
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}

@@ -136,6 +136,20 @@ func (r *Reading) Take(id message.Hash, deleted bool) (_ Numbered, before bool) 
 // NoteShown records a reply that a Reading has numbered.
 func (c *Conversation) NoteShown(reply Numbered) { c.replies.add(reply, maxReplies) }
 
+// NoteDownloaded records that a reply's file was saved.
+func (c *Conversation) NoteDownloaded(id message.Hash) {
+	c.downloads.take(replyPrint(id, false), maxReplies)
+}
+
+// HasDownloaded reports whether it was.
+func (c *Conversation) HasDownloaded(id message.Hash) bool {
+	_, known := c.downloads.numberOf(replyPrint(id, false))
+	return known
+}
+
+// KnowsAllShown reports whether Find knows every reply that the source was shown with its ID.
+func (r *Reading) KnowsAllShown() bool { return !r.replies.partial }
+
 // FilesSaved returns how many files the source has been told are saved.
 func (c *Conversation) FilesSaved() uint64 { return c.files.last }
 

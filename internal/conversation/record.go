@@ -113,6 +113,10 @@ func (c *Conversation) doubtTextsAfter(place message.Position) (found bool) {
 	return found
 }
 
+func (c *Conversation) hasTextAfter(place message.Position) bool {
+	return slices.ContainsFunc(slices.Collect(c.parts()), func(p *part) bool { return p.follows(place) })
+}
+
 func (c *Conversation) hasDoubts() bool {
 	for p := range c.parts() {
 		if p.Doubted {

@@ -44,7 +44,7 @@ func (s *State) applyChange(before, after *State) {
 	})
 	s.dropGivenUp(had, after)
 	if after.Saved != before.Saved && after.Saved.Number > s.Saved.Number {
-		s.Adopt(after.Saved)
+		s.reach(after.Saved)
 	}
 	if after.File != before.File {
 		s.raiseFile(after.File)
@@ -62,7 +62,7 @@ func (s *State) applyChange(before, after *State) {
 // takeItems adds the wanted items of a list that has grown from another. s has the marks for them.
 func (s *State) takeItems(from, grown *recentList, wanted func(Item) bool) {
 	if grown.outgrew(from) { // only the marks vouch for what came and left in between
-		s.recent = recentList{base: fitted(s.Marks, maxGroupMarks), beforeLoss: s.recent.beforeLoss}
+		s.recent.base = s.recent.remark(s.Marks)
 	}
 	for _, item := range grown.items() {
 		if wanted(item) {

@@ -98,6 +98,9 @@ func (s *Stream) endDownload(download *Stream, outcome error) error {
 		s.state.noteTransfer(ReplyItem(ItemDownload, download.state.Download), AttachmentID{})
 	} else { // so that the application is offered the file again, if it comes back
 		s.state.recent.remove(ReplyItem(ItemReply, download.state.Download))
+		if download.estranged {
+			s.insistOnLoss()
+		}
 	}
 	return outcome
 }

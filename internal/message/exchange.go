@@ -229,7 +229,7 @@ func (c *connection) onRefusal(body []byte) error {
 		}
 	case ErrRecall:
 		if s.state.Side() { // a download is of use from any store that has its file
-			s.state.Marks, s.inherited = "", ""
+			s.state.Marks, s.inherited, s.estranged = "", "", true
 		} else if s.recalling = true; !c.repeats && !c.welcomed {
 			c.reassign(nil) // no copy is on its way
 		}

@@ -149,8 +149,8 @@ func (e *LossError) cover(first, last uint64) {
 func (s *State) pass(found *finding) {
 	s.replaceMarks(found.shown, SetOf(found.Mark))
 	s.recent.remove(found.missing...)
-	if !found.HasBase {
-		s.recent.base = SetOf(found.Mark)
+	if marks := s.recent.remark(SetOf(found.Mark)); !found.HasBase { // the groups' own may be among the lost
+		s.recent.base = marks
 	}
 	if s.received > 0 {
 		s.recent.beforeLoss = groups
@@ -196,6 +196,18 @@ func (s *Stream) ownLoss(ctx context.Context) error {
 		return fmt.Errorf("%w: %s", ErrClosed, context.Cause(s.ctx).Error()) // the cause must not pass for the upload's
 	}
 	return err
+}
+
+// insistOnLoss is called with the lock held. It makes the state meet a loss, and so a replay, even if the store goes forward first.
+func (s *Stream) insistOnLoss() {
+	if s.loss != nil && s.untold == nil {
+		return // it has just passed one
+	}
+	unknown := SetOf(Mark{}.Next())
+	if s.state.replaceMarks("", unknown); s.untold != nil {
+		s.untold.shown = s.untold.shown.With(unknown)
+	}
+	s.wakeWriter()
 }
 
 // askAgain is called with the lock held. It brings about a new hello, since only that is told what is lost.

@@ -44,7 +44,6 @@ func (c *storeCopy) save(s *State, kind ItemKind, hash Hash) Item {
 		c.messages = max(c.messages, s.Saved.Number) + 1
 		s.Adopt(Position{c.messages, hash})
 		item = MessageItem(s.Saved)
-		s.recent.add(item, s.Marks)
 	}
 	c.prints[item.Print] = true
 	return item

@@ -44,7 +44,23 @@ func (s State) Rewound() State {
 }
 
 // Adopt moves the state on to a message that the inbox holds.
-func (s *State) Adopt(message Position) { s.Saved, s.Rejoin = message, 0 }
+func (s *State) Adopt(message Position) {
+	if !s.Side() {
+		s.recent.add(MessageItem(message), s.Marks)
+	}
+	s.reach(message)
+}
+
+// reach is Adopt for a message that is listed. Only the state's marks vouch for those that it leaps over.
+func (s *State) reach(message Position) {
+	for n := s.Saved.Number + 1; n < message.Number && !s.Side(); n++ {
+		if !slices.ContainsFunc(s.Recent(), func(item Item) bool { return item.Kind == ItemMessage && item.Number == n }) {
+			s.recent.base = s.recent.remark(s.Marks)
+			break
+		}
+	}
+	s.Saved, s.Rejoin = message, 0
+}
 
 // isAt reports whether two copies of a state have had the same from the inbox.
 func (s *State) isAt(other *State) bool {

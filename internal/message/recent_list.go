@@ -83,6 +83,15 @@ func (l *recentList) remove(items ...Item) {
 	}
 }
 
+// remark has some marks vouch for every group, in place of its own, and returns them as they are stored.
+func (l *recentList) remark(marks MarkSet) MarkSet {
+	marks = fitted(marks, maxGroupMarks)
+	for i := range l.groups {
+		l.groups[i].marks = marks
+	}
+	return marks
+}
+
 // replaceOldMark puts the marks that have come to stand for OldMark in its place.
 func (l *recentList) replaceOldMark(by MarkSet) {
 	replace := func(set *MarkSet) {

@@ -20,7 +20,8 @@ func (s *State) judge(reply Reply) arrival {
 		return arrival{Reply: reply}
 	}
 	downloaded := s.recent.has(ReplyItem(ItemDownload, reply.Position))
-	repeat := downloaded || s.recent.has(ReplyItem(ItemReply, reply.Position)) || reply.Withdrawn && reply.Number <= s.Replay
+	stale := reply.Withdrawn && (reply.Number <= s.Replay || reply.Hash == Hash{}) // without its ID, nobody could tell it from a repeat
+	repeat := downloaded || stale || s.recent.has(ReplyItem(ItemReply, reply.Position))
 	return arrival{reply, repeat, downloaded && reply.File != nil}
 }
 

@@ -82,3 +82,13 @@ func TestOnlyAReplayMayHaveGaps(t *testing.T) {
 		}
 	})
 }
+
+// A store that goes forward again knows the source's marks, and sends its erased replies once more.
+func TestAfterALossADeletedReplyWithoutAnIDIsDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := replaying(0, 2, Frame{Kind: KindWithdrawn, Fields: Position{Number: 1}}, replyWithID(2, 'c')).open(t)
+		if reply := testkit.Must(stream.Receive(t.Context())); reply.Withdrawn {
+			t.Errorf("got %+v", reply)
+		}
+	})
+}

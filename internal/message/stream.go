@@ -72,6 +72,7 @@ type Stream struct {
 	untold      *finding        // of that loss, until a call has returned it
 	inherited   MarkSet         // the marks of a transfer's stream, for which its own stand
 	print       Print           // of the finished upload, from the latest welcome
+	estranged   bool            // the download has met a store that lacks its stream's marks
 	wasTaken    bool            // the inbox no longer has the download's file, and says that the source had all of it
 	transfers   []*Stream       // that are running
 	tried       map[string]bool // the resume keys of the uploads that are saved, or may be
@@ -277,9 +278,7 @@ func (s *Stream) settle(outcome error) {
 	s.queue = s.queue[1:]
 	s.queueBytes -= len(delivery.body)
 	if outcome == nil {
-		if s.state.Adopt(delivery.position); !s.state.Side() {
-			s.state.recent.add(MessageItem(delivery.position), s.state.Marks)
-		}
+		s.state.Adopt(delivery.position)
 	}
 	delivery.body, delivery.firstSent, delivery.outcome = nil, nil, outcome
 	close(delivery.done)

@@ -155,7 +155,8 @@ func (s *shard) skip(ctx context.Context, c consumer, through Place) error {
 			return nil, errReconnected
 		}
 		acked := t.acked(c)
-		if settled.through > 0 {
+		foreign := settled.through < beforeOldCursors && beforeOldCursors <= through && through < afterOldCursors && !t.wasUpgraded()
+		if settled.through > 0 && !foreign {
 			acked.add(1, min(through, settled.through))
 		}
 		return nil, t.setAcked(c, acked)

@@ -356,3 +356,31 @@ func FuzzRefsAndConsumers(f *testing.F) {
 		}
 	})
 }
+
+func TestAConsumerOfSeveralShardsMayLeaveMessagesForLater(t *testing.T) {
+	t.Parallel()
+	p := startOn(t, memories(2), roomy)
+	p.send(sourceIn(0, 1), repeated(2*maxRuns, "hello")...)
+	page := p.step("desk", Step{})
+	for i := len(page) - 1; i > 0; i -= 10 {
+		page = slices.Delete(page, i, i+1)
+	}
+	for len(page) > 0 {
+		page = p.step("desk", Step{Ack: ackOf(page...)})
+		if runs := len(p.runsOf("desk")); runs > MaxPage/10+1 {
+			t.Fatalf("its row has %d runs", runs)
+		}
+	}
+}
+
+// A restore from before the upgrade, or to nothing, takes the consumer with it, so its service skips again.
+func TestSkippingToAnOldCursorAfterARestorePassesNoNewMessage(t *testing.T) {
+	t.Parallel()
+	older, _ := oldStoreWithFiles(2, newSource(1), 1)
+	for cursor, db := range map[Place]*memory{1000: older, 1 << 50: newMemory()} {
+		p := start(t, db, roomy)
+		p.say(newSource(2), "new")
+		testkit.Must(0, p.Skip(t.Context(), "desk", cursor))
+		wantTexts(t, "after the skip", p.step("desk", Step{}), "new")
+	}
+}

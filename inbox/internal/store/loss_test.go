@@ -339,3 +339,16 @@ func TestLostMessagesAreCountedOnceAndWithoutAnotherMessage(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryBackupSinceTheUpgradeKnowsAnOldStreamsFirstMark(t *testing.T) {
+	s := newSource(1)
+	db, _ := oldStoreWithFiles(2, s, 1)
+	old := &memory{rows: db.copy()}
+	p := start(t, db, roomy)
+	upgraded := db.copy()
+	p.hello(s)
+	db.restore(upgraded)
+	testkit.Must(p.Reply(t.Context(), Draft{Stream: s.id}))
+	p.want("a backup since", p.hello(new(*s)).Refusal, 0)
+	p.want("another upgrade", start(t, old, roomy).hello(s).Refusal, message.ErrRecall)
+}

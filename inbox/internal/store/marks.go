@@ -74,10 +74,14 @@ func (t *txn) mark(s *stream) {
 	t.remember(markCost)
 }
 
-// markUnmarked gives its first mark to a stream that has had something before there were marks.
+// markUnmarked gives its first mark to a stream that has had something before there were marks. It stands for
+// the stream as the upgrade found it, so every backup since gives the same, and any change needs another.
 func (t *txn) markUnmarked(s *stream) {
-	if !s.Marks.any() && max(s.Messages.Count, s.Replies.Count, s.LastFile.Number) > 0 {
-		t.mark(s)
+	if m := &s.Marks; !m.any() && max(s.Messages.Count, s.Replies.Count, s.LastFile.Number) > 0 {
+		if t.mark(s); t.wasUpgraded() {
+			first := t.seals.digest(tableMark, s.id, t.Upgrade)
+			m.Tail, m.fresh = first[:markRandom], false
+		}
 	}
 }
 

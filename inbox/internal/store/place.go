@@ -10,6 +10,10 @@ import (
 // All is past every place, for Skip.
 const All Place = math.MaxInt64
 
+// Earlier formats' cursors leapt to the time in microseconds, so they lie between these. A service may skip to one
+// that is from a later copy of the store than this, and that must pass no new message.
+const beforeOldCursors, afterOldCursors Place = 1 << 40, 1 << 52
+
 // errReconnected means that the database may have been replaced since what a call relies on was seen.
 var errReconnected = errors.New("the process has lost sight of the database")
 
@@ -18,6 +22,9 @@ var errReconnected = errors.New("the process has lost sight of the database")
 func (t *txn) nextPlace() Place {
 	step, own := Place(t.tallies)*Place(t.ordinal.Count), Place(t.tally)*Place(t.ordinal.Count)+Place(t.ordinal.Index)
 	least := t.Head + 1
+	if t.wasUpgraded() {
+		least = max(least, afterOldCursors)
+	}
 	t.Head = least + (own+step-least%step)%step
 	return t.Head
 }

@@ -12,7 +12,10 @@ type header struct {
 	Ordinal   ordinal
 	Clock     clockRecord
 	Seeds     [2][16]byte // of the challenges in force, newest first
+	Upgrade   [16]byte    // drawn as the store came to format 6, or zero if it began with that
 }
+
+func (h *header) wasUpgraded() bool { return h.Upgrade != [16]byte{} }
 
 func (h *header) fields(c *codec) {
 	c.byte(&h.Version)
@@ -22,7 +25,8 @@ func (h *header) fields(c *codec) {
 	c.byte(&h.Ordinal.Count)
 	numbers(c, &h.Clock.Time)
 	numbers(c, &h.Clock.Disagreement)
-	c.array(make([]byte, 32)) // unused since format 6
+	c.array(h.Upgrade[:]) // which had another use before format 6
+	c.array(make([]byte, 16))
 	c.array(h.Seeds[0][:])
 	c.array(h.Seeds[1][:])
 }

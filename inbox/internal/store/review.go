@@ -18,6 +18,7 @@ type review struct {
 
 	acked  runs[Place]
 	page   []kv.Pair
+	passed int             // messages that it has left out of a full page
 	size   int             // of the page
 	damage *kv.DamageError // that ended the walk
 	err    error
@@ -35,8 +36,9 @@ func (r *review) walk(ctx context.Context, from kv.Reader, settled Place) error 
 		gaps.cut(run[0], run[1])
 	}
 	unseen := r.refs.places()
-	for spare := MaxPage; r.damage == nil; {
-		if r.full() { // it goes on only for the refs' sake, and not far
+	for r.damage == nil {
+		spare := MaxPage - r.passed
+		if r.full() { // it goes on only for the refs' sake, as far as a page that gave them can have reached
 			if len(unseen) == 0 || spare <= 0 {
 				break
 			}
@@ -45,7 +47,11 @@ func (r *review) walk(ctx context.Context, from kv.Reader, settled Place) error 
 		if len(gaps) == 0 {
 			break
 		}
-		rows, looked, err := firstRows(ctx, from, gaps, max(r.limit-len(r.page), 0)+len(unseen))
+		wanted := r.limit - len(r.page)
+		if r.full() {
+			wanted = min(spare, MaxPage/4)
+		}
+		rows, looked, err := firstRows(ctx, from, gaps, wanted+len(unseen))
 		if errors.As(err, &r.damage) {
 			rows, looked = r.damage.Before, gaps[0][0]-1
 			if len(rows) > 0 {
@@ -53,9 +59,6 @@ func (r *review) walk(ctx context.Context, from kv.Reader, settled Place) error 
 			}
 		} else if err != nil {
 			return err
-		}
-		if r.full() {
-			spare -= max(len(rows), MaxPage/4)
 		}
 		if err := r.take(rows, gaps[0][0], looked); err != nil {
 			return err
@@ -97,6 +100,8 @@ func (r *review) take(rows []kv.Pair, from, to Place) error {
 		r.span(from, placeOf(row)-1)
 		if from = placeOf(row) + 1; !r.full() {
 			r.page, r.size = append(r.page, row), r.size+len(row.Value)
+		} else {
+			r.passed++
 		}
 	}
 	r.span(from, to)

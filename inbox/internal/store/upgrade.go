@@ -104,6 +104,7 @@ func decodeOld[Record any](t *txn, value []byte) (Record, []byte) {
 // upgradeHeader starts an upgrade.
 func (t *txn) upgradeHeader(value []byte) {
 	old, _ := decodeOld[headerV2](t, slices.Concat(value, make([]byte, binary.Size(headerV2{})))) // what format 1 lacks is zero
+	t.Upgrade = randomID()
 	t.Upgrading, t.Clock, t.Head, t.LossClaims = true, old.Clock, old.Head, old.LossClaims
 }
 

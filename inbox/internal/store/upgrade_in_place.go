@@ -70,6 +70,7 @@ func (s *shard) tidying(pair kv.Pair) (task, error) {
 
 // beginUpgradeInPlace notes what is left to do for a store whose rows can stay. It shares a transaction with the new header.
 func (t *txn) beginUpgradeInPlace(from uint8) {
+	t.Upgrade = randomID()
 	if from <= oldestInPlace {
 		t.put(in(tableUnlisted), []byte{1})
 	}
