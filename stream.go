@@ -181,7 +181,7 @@ func (s *Stream) Flush(ctx context.Context) error { return s.inner.Flush(ctx) }
 type Reply struct {
 	Number uint64 // from 1, without gaps
 	// ID stays the same if the reply comes again after a loss, under a new Number. It is the service's ID
-	// for the reply, unless an earlier release stored that. It is empty for one that was withdrawn long ago.
+	// for the reply. It is empty for one that was withdrawn long ago.
 	ID        string
 	Body      []byte
 	File      *File // set, in place of Body, for a file to pass to [Stream.Download]

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -345,5 +347,40 @@ func TestAFileThatOnlyItsDownloadFoundLostIsOfferedAgain(t *testing.T) {
 	forward()
 	if source, _ = r.comeBack(stored(source)); len(r.takeAll(source)) != 1 {
 		t.Error("the file was passed over")
+	}
+}
+
+// overtaken is a destination that calls a function once its download has been refused, and has yet to return.
+type overtaken struct {
+	*os.File
+	looks int
+	then  func()
+}
+
+func (o *overtaken) Seek(offset int64, whence int) (int64, error) {
+	if whence == io.SeekEnd {
+		if o.looks++; o.looks == 2 {
+			o.then()
+		}
+	}
+	return o.File.Seek(offset, whence)
+}
+
+func TestALostFileThatIsPostedAgainDuringItsDownloadArrives(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	source := r.resume(r.asker())
+	post := func() {
+		must(r.ReplyFile(r.ctx, source.State().ID(), Attachment{"a", 1}, strings.NewReader("a"), "key"))
+	}
+	r.backUp()
+	post()
+	draft := must(source.Receive(r.ctx)).File
+	check(source.Close())
+	r.restore()
+	source, _ = r.comeBack(stored(source))
+	to := &overtaken{File: destination(t), then: func() { post(); must(source.Waiting(r.ctx)) }}
+	if err := source.Download(r.ctx, *draft, to, nil); err != nil || !r.takenReplies(source.State().ID())[0] {
+		t.Errorf("the download gave %v", err)
 	}
 }

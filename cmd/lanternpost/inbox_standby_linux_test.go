@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -68,4 +69,39 @@ func TestTheManualsStepsForAGoneStandbyAndAnOldDisk(t *testing.T) {
 	o.shell("echo y | " + o.says("accept-restore"))
 	o.wantTexts("one two")
 	o.run("holds", "inbox", "status")
+}
+
+func TestAGoneStandbyAndAnOldDiskUnderSeveralDatabases(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.setUpPostgres()
+	o.sql("db1", "create database more owner inbox;")
+	o.address = o.shell(fmt.Sprintf(`lanternpost inbox --dir tips init --address %s --api %s --postgres "$URL" --more-postgres '%s'`,
+		testkit.ServerAddress(), testkit.ServerAddress(), strings.Replace(o.url, "/tips?", "/more?", 1)))
+	o.startInbox()
+	o.send("one")
+	start := func(machine string) { o.on(machine, o.says("data start", codeSpan)) }
+
+	o.lose("db3")
+	o.lose("db1")
+	o.on("db1", "cp -a data snapshot")
+	start("db1")
+	o.fails("database 1: .*standby-gone.*database 2: .*standby-gone", "inbox", "status")
+	testkit.Eventually(o, "db2 to be compared", func() bool { return o.command("inbox", "standby-gone", machines["db3"]).Run() == nil })
+	o.send("two")
+	o.awaitBytes(0)
+	o.shell("lanternpost inbox --dir tips ban " + strings.Repeat("0", 32) + "; lanternpost inbox --dir tips ban 01" + strings.Repeat("0", 30)) // a commit in each
+
+	o.stopInbox()
+	o.lose("db1")
+	o.on("db1", "rm -r data && mv snapshot data")
+	start("db1")
+	o.copyAnew("db2", "db1")
+	o.copyAnew("db3", "db1")
+	o.startLoggingInbox()("older files")
+	o.fails("--database", "inbox", "accept-restore", "--yes")
+	o.fails("no PostgreSQL database 3", "inbox", "accept-restore", "--yes", "--database", "3")
+	o.fails("accepted, but database 1: .*older files", "inbox", "accept-restore", "--yes", "--database", "2")
+	o.run("for all of the inbox's processes", "inbox", "accept-restore", "--yes", "--database", "1")
+	o.wantTexts("one")
 }

@@ -77,8 +77,14 @@ func (s *Stream) downloadAfter(ctx context.Context, file File, skipped uint64, t
 	} else if isGone(err) {
 		err = settleWithout(file, to, err, download.wasTaken)
 	}
-	return s.endDownload(download, err)
+	if err = s.endDownload(download, err); errors.Is(err, errOfferedSince) {
+		return s.downloadAfter(ctx, file, skipped, to, progress)
+	}
+	return err
 }
+
+// errOfferedSince means that a file which was gone may be back, and has been dropped as a repeat.
+var errOfferedSince = errors.New("the file may have been offered again")
 
 func isGone(err error) bool { return errors.Is(err, ErrRemoved) || errors.Is(err, ErrLost) }
 
@@ -93,6 +99,8 @@ func (s *Stream) endDownload(download *Stream, outcome error) error {
 	defer s.mu.Unlock()
 	if s.life.Err() != nil { // the application may have taken its last state
 		return context.Cause(s.life)
+	} else if outcome != nil && download.filesPassed != s.filesPassed {
+		return errOfferedSince
 	}
 	if s.takeMarks(download); outcome == nil {
 		s.state.noteTransfer(ReplyItem(ItemDownload, download.state.Download), AttachmentID{})

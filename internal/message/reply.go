@@ -177,7 +177,10 @@ func (c *connection) onReply(kind Kind, body []byte) error {
 	c.lastReply = position.Number
 	c.noteDelivery()
 	c.replyBytes += uint64(len(reply.Body))
-	s.replies = append(s.replies, s.state.judge(reply))
+	next := s.state.judge(reply)
+	if s.replies = append(s.replies, next); next.repeat && reply.File != nil {
+		s.filesPassed++
+	}
 	if s.replyBytes += len(reply.Body); s.passing() {
 		s.passRepeats()
 	}

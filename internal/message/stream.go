@@ -72,6 +72,7 @@ type Stream struct {
 	untold      *finding        // of that loss, until a call has returned it
 	inherited   MarkSet         // the marks of a transfer's stream, for which its own stand
 	print       Print           // of the finished upload, from the latest welcome
+	filesPassed uint64          // how many files the stream has dropped as repeats, or for a download had when it began
 	estranged   bool            // the download has met a store that lacks its stream's marks
 	wasTaken    bool            // the inbox no longer has the download's file, and says that the source had all of it
 	transfers   []*Stream       // that are running

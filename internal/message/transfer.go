@@ -76,7 +76,7 @@ func (s *Stream) openSide(ctx context.Context, hello Hello, repeated bool) *Stre
 	route.Resumed = false // Attach allows for that
 	side := newStream(ctx, state, route)
 	side.parent, side.places, side.repeated = s, known, repeated
-	side.inherited, side.finished = state.Marks, s.state.File.Number
+	side.inherited, side.finished, side.filesPassed = state.Marks, s.state.File.Number, s.filesPassed
 	s.transfers = append(s.transfers, side)
 	go func() {
 		side.run()

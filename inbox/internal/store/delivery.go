@@ -25,6 +25,7 @@ type Reply struct {
 	Withdrawn        bool
 
 	content content
+	refID   MessageID
 }
 
 // Ref has only the number of a reply whose ID is forgotten.
@@ -32,12 +33,12 @@ func (r Reply) Ref() Ref {
 	if r.ID == (MessageID{}) {
 		return Ref{Number: r.Number}
 	}
-	return NewRef(r.Number, r.ID)
+	return NewRef(r.Number, r.refID)
 }
 
 // gone returns what is shown of a reply whose content is not.
 func (r Reply) gone() Reply {
-	return Reply{Position: r.Position, ID: r.ID, Body: []byte{}, Taken: r.Taken, Withdrawn: true}
+	return Reply{Position: r.Position, ID: r.ID, refID: r.refID, Body: []byte{}, Taken: r.Taken, Withdrawn: true}
 }
 
 // Pending returns the next replies for a connection, fewer than limit only if there are no more, and the mark that
@@ -124,14 +125,14 @@ func (t *txn) replyAt(s *stream, number uint64) Reply {
 	record, held := t.reply(s, number)
 	if !held {
 		position := t.replies(s).position(number)
-		return Reply{Position: position, ID: s.idOf(position), Taken: t.arrivalsOf(s, number).taken(number, s.Kept)}.gone()
+		return Reply{Position: position, ID: MessageID(position.Hash), refID: s.refID(position), Taken: t.arrivalsOf(s, number).taken(number, s.Kept)}.gone()
 	}
 	reply := Reply{
 		Position: message.Position{Number: number, Hash: record.Tag}, Time: timeOf(record.Time), After: record.After,
 		Body: append([]byte{}, record.Tail...), Size: record.Size, InPieces: record.inPieces(), File: record.File,
 		Fetched: min(record.Size, int64(record.Fetched)*message.ChunkSize), Taken: record.taken(number, s.Kept), content: record.content,
 	}
-	if reply.ID = s.idOf(reply.Position); record.Digested {
+	if reply.ID, reply.refID = MessageID(record.Tag), s.refID(reply.Position); record.Digested {
 		reply.Digest = message.Digest(record.Origin)
 	}
 	return reply

@@ -161,6 +161,9 @@ func TestTheShortRefsOfRepliesFromBeforeFormat6DifferWithinASeries(t *testing.T)
 	}
 	p := start(t, db, roomy)
 	added, first := p.post(Draft{Stream: s.id}), p.replyNumbered(s, 1)
+	if first.ID != MessageID(tags[0]) {
+		t.Errorf("the service has the ID %v, and the source %x", first.ID, tags[0])
+	}
 	mistyped := first.Ref().Short()
 	mistyped.Number = 2
 	if err := p.Withdraw(t.Context(), s.id, mistyped, ""); !errors.Is(err, ErrNotFound) || first.Hash != tags[0] || p.replyNumbered(s, 3).Hash != message.Hash(added.id) {

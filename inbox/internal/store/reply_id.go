@@ -27,9 +27,9 @@ func (t *txn) replyPosition(s *stream, number uint64) message.Position {
 	return message.Position{Number: number, Hash: record.Tag}
 }
 
-// idOf returns the ID by which the service knows a reply. The tag of an earlier format starts like its
+// refID returns the ID in a reply's ref. The tag of an earlier format starts like its
 // neighbours', and a ref may have only the start, so there the halves change places.
-func (s *stream) idOf(reply message.Position) MessageID {
+func (s *stream) refID(reply message.Position) MessageID {
 	if reply.Number+s.Answers.Untagged > s.Replies.Count {
 		return MessageID(reply.Hash)
 	}
@@ -42,8 +42,9 @@ func (t *txn) namesReply(s *stream, ref Ref, key string) (bool, error) {
 	if !ref.HasID() && key == "" {
 		return false, fmt.Errorf("%w: a number alone names no reply, so give its ref, or its number and key", ErrInvalid)
 	}
-	id := s.idOf(t.replyPosition(s, ref.Number))
-	hasID := !ref.HasID() || id != MessageID{} && ref.Names(id)
+	reply := t.replyPosition(s, ref.Number)
+	id := s.refID(reply)
+	hasID := !ref.HasID() || id != MessageID{} && (ref.Names(id) || ref == NewRef(ref.Number, MessageID(reply.Hash)))
 	hasKey := key == "" || t.keyOf(s, t.names.idempotency(s.id, key)).Number == ref.Number
 	return ref.Number != 0 && hasID && hasKey, nil
 }

@@ -112,7 +112,7 @@ func (t *txn) checkDraft(s *stream, d Draft, compare func(held replyRecord) erro
 		return Ref{}, err
 	}
 	t.announce(noticeReply, s, used.Number) // the first call's process may have died before it did
-	id := s.idOf(t.replyPosition(s, used.Number))
+	id := s.refID(t.replyPosition(s, used.Number))
 	if d.request = used.request; id == (MessageID{}) {
 		id = MessageID(t.replyID(d))
 	}
