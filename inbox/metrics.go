@@ -44,7 +44,7 @@ func (in *Inbox) collect(gauge, counter metrics.Emit) {
 	if err == nil {
 		gauge("held_bytes", "Bytes counted against the capacity.", float64(status.Bytes))
 		gauge("room_bytes", "Bytes that the store can still take.", float64(status.Room))
-		gauge("loss_claims", "Connections that showed a receipt for something that the store lacks.", float64(status.LossClaims))
+		gauge("loss_claims", "Sources that showed a receipt for something that the store lacks.", float64(status.LossClaims))
 		gauge("work_bits", "The proof of work asked of a new stream.", float64(status.WorkBits))
 	}
 }

@@ -19,7 +19,7 @@ A keyed reply's ID is an HMAC of its stream, key and content under `store.key`, 
 
 The first draft took the ID from the request's digest alone. That is an HMAC keyed with the key's text, and HMAC pads its key with zeros, so the keys `a` and `a\0` would have shared an ID. The ID now covers a hash of the key too.
 
-The tags of earlier releases start with 8 bytes that a whole series shares, and a short ref has only 4. So the service sees such a tag with its halves swapped. Sources see it unchanged, since their states hold it.
+The tags of earlier releases start with 8 bytes that a whole series shares, and a short ref has only 4. So a ref has such a tag with its halves swapped. At first the service's `id` had too, and then differed from the app's.
 
 Only a keyed file can come back under another number while a source still has to fetch it, so only those are in the index.
 
@@ -46,8 +46,11 @@ faa8cd6 and fde07fa deleted a trimmed file as soon as it was fetched, and left t
 No row tells the two apart, so no answer is right for both. The source's first hello after the upgrade narrows it: a reply that the source has not come to was not fetched. One that it has passed counts as taken if the old release could have deleted it by itself, which is what that release would have shown.
 So a trimmed reply that was withdrawn, and passed without a `Keep` before the upgrade, also counts as taken. A file that was fetched and then withdrawn untrimmed in that gap does not.
 
+Neither end can do better. Both deletions went through one function, the trail keeps no kind, and those releases' states list no downloads.
+They also called every deleted reply up to `Kept` taken, and left no trace of which were not. So `taken` is exact only for what is deleted after the upgrade.
+
 ## What the tests found
 
 A seeded history of posts, withdrawals, downloads, crashes and restores runs against the real store. Removing any one of the three marks that replies make fails it.
 
-It failed at first on 1 seed of 200, and then on 3 of 3,000. Both times the test's source was less careful than the model's. It had skipped the hello of a download that fails, and so its mark, and it had given up a file that one copy of the store never had. A restore to a later backup then brings the file back, and nothing offers it again. So only `ErrRemoved` is final for a download.
+It failed at first on 1 seed of 200, and then on 3 of 3,000. Both times the test's source was less careful than the model's. It had skipped the hello of a download that fails, and so its mark, and it had given up a file that one copy of the store never had. A restore to a later backup then brings the file back, and nothing offers it again. We then took only `ErrRemoved` for final, [wrongly](restores.md#what-testers-found).

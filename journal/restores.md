@@ -55,6 +55,33 @@ Building the rules found these.
 - That a loss may forget which replies are yet to be kept. The model stores a reply and the state in one step, but an application can resume from a state in memory, and the repeats then counted as taken.
 - That a file which is given up need only leave its own stream's list. The application may have taken the state before the download failed, so a resumed stream asks the one that it replaces.
 
+## What testers found
+
+Tests from outside found these once the rules were built. The first five went into the model, which finds each fault in 6 to 9 steps.
+With the new rules it held in the searches that were run again, of up to 23 million states. The sixth is in the model too, but no check there measures exactness.
+
+| Wrong guess | New rule |
+| --- | --- |
+| A replay may leave out every taken reply. A later copy of the state may have taken it. | It leaves out only what this state had reached. |
+| A state's own count of replies says how far that is. After a restore, another copy gives those numbers other meanings. | The stream notes how many losses its reader had passed, and a state with fewer skips nothing. |
+| `ErrRemoved` is final. A restore brings the file back. | Any file that is gone leaves the recent list, and a download that an offer has overtaken tries again. |
+| A download that meets a restore can leave the telling to its stream. The store may go forward first. | The state gains a mark that no store knows. |
+| The list and the base cover all that a state's number does. A fork leaps over messages. | A leap moves the base to the present marks. |
+| A loss need replace only the base. The groups' lost marks became the base later, and made a small loss unsure. | It replaces theirs too. |
+
+These lie outside the model.
+
+- Acknowledgements for a shard that was not being read had a budget of four scans. Past that each made a run, until the row was full. They now walk as far as a page can reach.
+- New places followed a backup's head, which can be below the cursor that a service skips to. An upgraded store now counts from 2^52, and a new one ignores such a cursor.
+- An old stream's first mark was random, so the backup from just after the upgrade lacked it. It is now derived from a value that the upgrade draws.
+  The old state's last message and file could have stayed its base, but a file that is sent again would then hide a lost one. So a source is still warned needlessly if a restore takes a reply that was posted before its first connection.
+- What a store had forgotten was called lost. It is now unsure, unless a mark shows that there was a restore.
+
+One skip remains. An old copy that meets two restores, or two copies that both go on, can miss replies that the other took, since counts cannot name a branch.
+Only marks could, and then every loss beyond the recent list would send a stream's whole history again. Those replies did reach the source.
+
+`Waiting` can still count too few during a replay, since only the source knows its list and it sees half a window ahead. An exact count would have the inbox read every waiting reply at each call.
+
 ## What no rule can mend
 
 | Limit | Why |

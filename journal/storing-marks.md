@@ -14,11 +14,11 @@ The table is for 200-byte messages, one to a commit, in a stream that already ha
 
 In PostgreSQL a key that was not announced costs the whole group a round trip, and replies can push a connection's mark out of the record. So a batch announces the page of any mark in the last quarter of its page.
 
-**Which marks go.** Only a source's transaction with known marks drops pages, at most 64 at once, since replies can add any number. It spares the marks of the last hello that showed any.
+**Which marks go.** Only a transaction in which a source with known marks sends or keeps something drops pages, at most 64 at once, since replies can add any number. It spares the marks of the last hello that showed any.
 It also spares those that it shows itself, if it drops their page. Otherwise a lost answer after 4,096 replies would warn of a loss that never was.
 Noting a hello's marks makes a write of a hello that needed none. A database that is full then gets the batch again without it, so that a source can still read.
 
-**A gap is skipped with the next message,** not at the hello. An app that dies before it stores a loss is told again, and the inbox's last number is then still true.
+**A gap is skipped with the next message,** not at the hello. An app that dies before it stores a loss is told again, and the inbox's last number is then still true. The stream's `lost` does not wait for that.
 
 **A file's fingerprint has two halves.** A file that is sent again has another place in each copy of the store, so the store looks for it among the last 1,024.
 One digest of the content would have each refused hello read 1,024 rows. The first half enciphers the attachment's ID, which the stream's trail has, so only rows that match are read.

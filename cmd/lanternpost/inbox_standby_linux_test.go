@@ -89,16 +89,19 @@ func TestAGoneStandbyAndAnOldDiskUnderSeveralDatabases(t *testing.T) {
 	o.fails("database 1: .*standby-gone.*database 2: .*standby-gone", "inbox", "status")
 	testkit.Eventually(o, "db2 to be compared", func() bool { return o.command("inbox", "standby-gone", machines["db3"]).Run() == nil })
 	o.send("two")
-	o.awaitBytes(0)
-	o.shell("lanternpost inbox --dir tips ban " + strings.Repeat("0", 32) + "; lanternpost inbox --dir tips ban 01" + strings.Repeat("0", 30)) // a commit in each
 
-	o.stopInbox()
 	o.lose("db1")
 	o.on("db1", "rm -r data && mv snapshot data")
 	start("db1")
+	o.stopInbox()
+	awaitLog := o.startLoggingInbox()
+	awaitLog("older files")
+	testkit.Eventually(o, "both refusals to show", func() bool {
+		output, _ := o.command("inbox", "status").CombinedOutput()
+		return strings.Count(string(output), "older files") == 2
+	})
 	o.copyAnew("db2", "db1")
 	o.copyAnew("db3", "db1")
-	o.startLoggingInbox()("older files")
 	o.fails("--database", "inbox", "accept-restore", "--yes")
 	o.fails("no PostgreSQL database 3", "inbox", "accept-restore", "--yes", "--database", "3")
 	o.fails("accepted, but database 1: .*older files", "inbox", "accept-restore", "--yes", "--database", "2")

@@ -15,7 +15,7 @@ type Status struct {
 	// what recognises the retries of their last messages, replies and files.
 	Remembered int64 `json:"remembered"`
 	Room       int64 `json:"room"` // bytes that it will still accept
-	// LossClaims counts the times that a source was told of a loss, having shown a mark that the
+	// LossClaims counts the sources that were told of a loss, having shown a mark that the
 	// store lacks. Anyone can claim one falsely.
 	LossClaims uint64 `json:"loss_claims"`
 	// WorkBits is the proof of work that this process asks of a new stream, or 0.
