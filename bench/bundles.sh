@@ -5,7 +5,7 @@ set -eu -o pipefail
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --mount "$0" "$@"
 out=$1 machines=${MACHINES:-3}
 shift
-[ $# -gt 0 ] || set -- --relays 30 --users 600 --load 0.25 --duration 20s --warm-up 6s --drain 6s --probe-rate 200Mbit/s
+[ $# -gt 0 ] || set -- --relays 30 --users 600 --load 0.25 --duration 20s --warm-up 6s --drain 15s --probe-rate 200Mbit/s
 
 mount -t tmpfs none /run
 ip link add wire mtu 60000 up type bridge

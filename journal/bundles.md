@@ -40,12 +40,15 @@ At the top rate, the p99 of lateness was 0 or 1 ms with the priority that `part`
 | Seeds 1, 2 and 3 | Plain | Bundles |
 | --- | --- | --- |
 | With three threads, twice: ms over the floor | 28, 44, 36; 29, 32, 28 | **63**, 37, 33; **42**, 32, 33 |
-| Datagrams written, a second | 18,100 to 18,600 | 17,500 to 18,300 |
-| Packets between machines, a second | 7,600 to 8,500 | 2,200 to 2,500 |
-| Seed 1, three times more: ms over the floor | 18, 28, 31 | 25, 27, **125** |
+| Seed 1, three times more | 18, 28, 31 | 25, 27, **125** |
+| With one thread | 25, 29, 29 | 25, **42**, 31 |
+| Datagrams written, a second | 18,100 to 18,600 | 17,400 to 18,300 |
+| Packets between machines, a second | 7,500 to 8,500 | 2,100 to 2,600 |
 
-The bold runs are the only ones whose cores were over 56% busy: 66, 57 and, with other work on them, 91%. The last also left one attachment unanswered after a drain of 6 s.
-Three switches add about nine points there, and [busy relays nap longer](bundles-on-machines.md#the-result). No switch lost a datagram.
+The bold runs are the only ones whose cores were over 56% busy: 66, 57, 91 and 60%, in part with other work. The switches add about six to nine points, and
+[busy relays nap longer](bundles-on-machines.md#the-result). So the waits are the same only while the CPU has room. The median attachment took about 6% longer with bundles, and no switch lost a datagram.
+
+Two runs with bundles each left one attachment unanswered, and no plain run did. The drain was then 6 s, while the slowest attachments took up to 14 s either way, so the script now allows 15.
 
 ## What failed
 
