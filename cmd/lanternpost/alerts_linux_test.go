@@ -30,7 +30,8 @@ func TestTheAlertRulesNameMetricsThatTheDaemonsServe(t *testing.T) {
 	for role, address := range map[string]string{"authority": authority, "inbox": api, "relay": read(relay.dir, "state", "metrics.address")} {
 		request := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/metrics", nil))
 		request.Header.Set("Authorization", "Bearer "+read(n.dir, "tips", "api.token"))
-		response := testkit.Must(http.DefaultClient.Do(request))
+		response, err := http.DefaultClient.Do(request)
+		n.check(err)
 		served := string(testkit.Must(io.ReadAll(response.Body)))
 		response.Body.Close()
 		named := regexp.MustCompile(`lanternpost_` + role + `_\w+`)

@@ -1,0 +1,111 @@
+# Design decisions
+
+Each entry gives a problem, the options that were tried, and why one was chosen. It tells of its own time, and [the manual](../docs) of the present.
+The files named `bug-*.md`, which are not listed here, give the causes of bugs.
+
+## Links and cells
+
+- [Three cell sizes instead of one](cell-sizes.md)
+- [Packets that fill the path, and trains](packet-sizes.md)
+- [Fewer packets in a circuit](gathering.md)
+- [Can links do with fewer rules?](link-rules.md)
+- [Repairing a lost tail](lost-tails.md)
+- [A second port for relays](second-ports.md)
+- [Reaching the entry where UDP is blocked](tunnel.md)
+- [An idle phone's radio](idle-phones.md)
+
+## Circuits and failover
+
+- [Whether the first data rides with the build](early-data.md)
+- [Which legs a small message takes, and how many middles](small-messages.md)
+- [Failing over without being steered](failover.md): the second release's rules, since replaced
+- [Silence starts a successor, and no relay can force a draw](successors.md)
+- [A circuit outlives its connection](spares.md)
+- [Stand-ins: what a network sees when it fails the first entry](stand-ins.md)
+- [Leases, and what a late cell may cause](leases-and-lateness.md)
+- [Junk that comes through an honest relay](vouching.md)
+- [When an exit cannot connect through its own fault](exits-own-faults.md)
+
+## Congestion and overload
+
+- [Congestion control](congestion-control.md): why grants and a window
+- [Bottlenecks that nobody announces](bottlenecks.md)
+- [Attachments at a full exit](precedence.md)
+- [Lines that chat nearly fills](full-of-chat.md)
+- [Overload of the CPU, and by chat](overload.md)
+- [When a node's CPU is short](short-cpu.md)
+- [A sudden surge](surge.md): six times the calm load
+- [Which mechanisms earn their place](mechanisms.md)
+- [Each rule of congestion control, switched off](rules-switched-off.md)
+
+## Relays and their operators
+
+- [A relay's CPU](relay-cpu.md)
+- [Monthly quotas](quota.md)
+- [Reloads that can fail, and probes that spare other servers](services.md)
+
+## Authorities and the directory
+
+- [The agreement engine](engine.md): an ordered log that survives liars
+- [Following the consensus with a wrong clock and a hostile entry](following.md)
+- [Following changes of authorities](changing-authorities.md)
+- [Authorities on lost disks](lost-disks.md)
+- [Formats that take additions](open-formats.md)
+
+## Measuring and weights
+
+- [Probing on real processes](probing.md): measuring under load without disturbing users
+- [Measuring capacity](measurement.md): relays that share one link
+- [Named witnesses, and one drill an epoch](witnesses.md)
+- [Shared limits, missed calls, and networks without witnesses](weights-on-real-lines.md)
+- [The growth limit](growth-limit.md): limiting a share, and not only a weight
+- [Tier shares, and room on slow relays](tier-shares.md)
+- [Entries that keep clients they cannot serve](crowded-entries.md)
+
+## Messages and sources
+
+- [Message streams](message-streams.md): the rules that sequences of events settled
+- [The first message in one round trip](cold-message.md)
+- [A hello without the secret](signed-hello.md)
+- [A stream's state is exported only by an explicit call](exporting-a-state.md)
+- [The source's commands and the library's defaults](source-commands.md)
+
+## Restores
+
+- [A store never judges whether it was restored](restores.md)
+- [Going on after a restore](restores-by-series.md): the rules up to dadca897, since replaced
+- [Storing marks, and answering a recent list](storing-marks.md)
+- [Named consumers in place of cursors](consumers.md)
+- [Naming replies, and knowing which were taken](naming-replies.md)
+
+## The inbox and its store
+
+- [The inbox's store](inbox-store.md): formats 1 and 2
+- [An inbox that works on a beat](inbox-beat.md)
+- [One address, many processes](one-address.md)
+- [One database for many processes](one-database.md)
+- [Several databases](several-databases.md)
+- [Replicating the store](replication.md)
+- [A primary is used only once every standby has been compared with it](standbys-compared.md)
+- [Who may seal an earlier release's database](unsealed-stores.md)
+- [Stored times, and whose word the retention takes](stored-times.md)
+- [What deleting leaves](what-deleting-leaves.md)
+
+## Testing
+
+- [How the testnet emulates links and keeps its history](testnet.md)
+- [Patching Go's runtime for the exact replay](exact-replay.md)
+- [Fewer ways to start a network](fewer-labs.md)
+- [Tests that failed by chance](chance-failures.md)
+- [The black-box check under restores](black-box-restores.md)
+- [The tests that went with the old rules for restores](tests-replaced-with-restores.md)
+
+## Runs and scale
+
+- [The baseline](baseline.md): the commit that later figures are compared with
+- [Past runs](past-runs.md): those that led up to the first release
+- [The second release's figures](second-release.md)
+- [Running at full size](scale.md)
+- [What limits a slice](busy-machines.md): its slowest machines
+- [Bundles between a testnet's machines](bundles.md)
+- [Does one machine carry its part of the full size?](bundles-on-machines.md)
