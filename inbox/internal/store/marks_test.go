@@ -226,6 +226,10 @@ func TestASourceThatOnlyLooksNeedNotStoreItsState(t *testing.T) {
 			s.Taken.Number, s.Kept = 1, 1
 		}
 		stored := *s
+		if !keeps { // its open connection goes past the stored mark, which no hello shows
+			p.addMarks(s, 1)
+			p.send(s)
+		}
 		p.addMarks(s, marksKept+markPage)
 		for range 3 {
 			p.hello(s)
