@@ -61,8 +61,7 @@ Tests now accept these answers, which dadca897 did not give.
 - A text that the third release saved gets another `id` if a restore loses it and its source sends it again.
 
 The black-box check had called every dial that the proxy resets "dropped", though the manual allows that reset where early data may have arrived.
-It now excuses one while any relay is out, which in a run is most of the time, so it is not as strict. Excusing only entries and exits was tried
-on 15 records, and left 66 resets. A few came with no relay out at all. A strict rule needs the dial's cause, which the record lacks.
+For a while it excused one while any relay was out, which was not as strict. The resets were [faults of the product](early-dials.md), and the rule is strict again.
 
 ## Tests that passed or failed by chance
 

@@ -10,9 +10,14 @@ const (
 	dialPatience = 15 * time.Second
 	// starting is how long a program may take to start, once the record calls its host mended.
 	starting = 2 * time.Second
+	// relisting is three of the run's epochs, in which clients learn an exit's new onion key.
+	relisting = 15 * time.Second
 	// A circuit has two entries to try, and so many middles.
 	entriesOfAPath, middlesOfAPath = 2, 4
 )
+
+// diskLosses can cost an exit the onion key that is listed, so that it can neither take nor refuse a build.
+var diskLosses = []string{"old disk", "empty disk"}
 
 // noReply is the record's cause for a dial that the proxy neither granted nor refused.
 const noReply = "no reply"
@@ -21,13 +26,19 @@ const noReply = "no reply"
 // A dial that was merely held up must wait out its time, and then a path that was open for most of that is no excuse.
 func (o *outages) explainReset(c *connection, now time.Time) bool {
 	took := now.Sub(c.dialled.Time)
-	return o.excuse(c, now) || o.exitIsYounger(c, took) || took >= dialPatience-clockError && o.blockedFor(c, now) >= dialPatience/2
+	switch {
+	case o.excuse(c, now):
+		return true
+	case took < dialPatience-clockError: // The answer of an exit that is younger than the dial cannot show that no earlier run had the data.
+		return o.exitRestarted(c, took, func(fault string) bool { return !slices.Contains(silences, fault) })
+	}
+	return o.blockedFor(c, now) >= dialPatience/2 || o.exitRestarted(c, relisting, func(fault string) bool { return slices.Contains(diskLosses, fault) })
 }
 
-// exitIsYounger reports whether an exit had run for less time than the dial took. Its answer then cannot show that no earlier run had the data.
-func (o *outages) exitIsYounger(c *connection, took time.Duration) bool {
+// exitRestarted reports whether the dial's exit may have started within a time before it, after a fault that counts.
+func (o *outages) exitRestarted(c *connection, within time.Duration, counts func(fault string) bool) bool {
 	return slices.ContainsFunc(o.all, func(out outage) bool {
-		return o.mayBeExit(c, out.host) && !slices.Contains(silences, out.fault) && c.dialled.Time.Sub(out.to) < took+starting
+		return o.mayBeExit(c, out.host) && counts(out.fault) && c.dialled.Time.Sub(out.to) < within+starting
 	})
 }
 
