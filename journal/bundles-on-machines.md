@@ -10,7 +10,7 @@ The smallest cluster that shows it has seven machines that are loaded as in the 
 
 ## The result
 
-It does not, yet. There was one run of each at `0d084e93`, bundles first. Rates are scaled to the full size.
+At first it did not. There was one run of each at `0d084e93`, bundles first. Rates are scaled to the full size.
 
 | | Plain | Bundles |
 | --- | --- | --- |
@@ -41,3 +41,23 @@ We had guessed that bundles would be most of the packets left. About seven in te
 
 This too was written before its cluster started. Is the rest stolen time, and does a switch with a fifth of the wake-ups still add to it? Which load between 27 and 42 Gbit/s do eight cores carry?
 That load says how many machines the full run needs. This computer's host steals nothing, so it cannot tell. The same eight machines play finer stairs, with the plain emulator first.
+
+## The second result
+
+With bundles, eight cores carried their part of 40 Gbit/s for the last stair's 20 s, and the plain emulator carried 32. There was one run of each, with the three faults mended.
+
+| | Plain | Bundles |
+| --- | --- | --- |
+| Warm p99 at 27, 32, 37 and 40 Gbit/s offered, s | 0.71, 0.72, 1.06, 7.9 | 0.67, 0.67, 0.76, 0.74 |
+| Goodput there, Gbit/s | 24, 31, 34, 25 | 24, 31, 36, 40 |
+| Drills in the founding | 24 | 3 |
+| At 27: warm p50, ms; the median machine's CPU | 340; 52 to 63% | 305; 56 to 59% |
+| Cores of a loaded machine: hosts and switch; stolen; the rest | 3.0 to 3.4; 0.1 to 1.2; 1.2 to 1.7 | 3.3 to 3.9; 0.2 to 1.4; 0.8 to 1.3 |
+| The same on the authorities' machine | 0.43; 0.03; 0.03 | 0.45; 0.13; 0.07 |
+| Lost between machines | 0.31% of the packets | 0.003% of the datagrams |
+
+The median switch took 0.42 cores. The switches were 8 ms late at the p99 and refused nothing, and every machine was ready at time zero.
+
+- **Stolen time is only about two fifths of what no host or switch used.** We had guessed more. The remainder is presumably the tunnel and the kernel, and bundles lower it by about 0.35 cores.
+- The switch now adds about 0.1 stolen cores to an idle machine, where we had inferred 1.2. But that machine's unexplained time also fell without a switch, from 0.46 to 0.06. So the hosts were quieter, and these runs do not say how much of the gain is the mends'.
+- This is a stair of 20 s on seven machines, with no drill or fault. The first rehearsal missed the same load, so 193 machines have little to spare.
