@@ -16,7 +16,7 @@ func (c Config) primaryFile(index int) string {
 }
 
 // CheckPrimaries says which standbys the inbox waits for, or why it refuses a PostgreSQL primary, and what to do about it.
-// It asks the servers, so the inbox need not run. It changes nothing, and a primary that cannot be reached is no error.
+// It asks the servers, so the inbox need not run. It records only a refusal, and a primary that cannot be reached is no error.
 func CheckPrimaries(ctx context.Context, c Config) error {
 	return c.withServers([32]byte{}, func(servers []*postgres.DB) (err error) {
 		for i, db := range servers {

@@ -18,19 +18,26 @@ A standby asks for the log from the start of its segment, so PostgreSQL lets it 
 - A standby agrees if it is not ahead, and is seen to replay the primary's log. Not being ahead proves nothing alone, since the primary may have overtaken it. One that is paused or delayed on purpose cannot show more, and counts.
 - The verdict names the primary's host, and reaches the standbys. So one that has just been promoted knows which host to excuse, and the manual's steps need no command. Excusing any one absent host could have excused the standby with the last commits.
 - A primary shows no addresses to a plain role, so the URL is checked by counting names, slots and connections.
-- The folder keeps the last confirmed transaction ID, every 5 s and at a stop, and a refusal at once. A refusal alone is too little: the standbys may overwrite their log and restart before any process has looked.
+- The folder notes the last confirmed commit, every 5 s and at a stop, and a refusal at once. A refusal alone is too little: the standbys may overwrite their log and restart before any process has looked.
+- Each write leaves a stamp: its transaction ID, in a row for its run and session. The note names a stamp, and nothing advances a run's stamps once it has ended. A table that was loaded after the note is a restore on purpose.
+  One row for all sessions would make the lanes wait for each other. A sequence jumps ahead in a crash, and does not tell runs apart.
+- A refusal also goes into the database, and ends every session that serves. Reading it in each commit would have left reads going on.
 - `accept-restore` writes a growing number in the database. It voids what any folder knew under a smaller one, also that of a process which is stopped meanwhile.
 
-| Case that the first fix left | Test |
+| Case that an earlier fix left | Test |
 | --- | --- |
 | The standby with the later commits is down, and another follows | `TestAnOldDiskWaitsForTheOneStandbyThatKnowsBetter` |
 | It returns once the primary has overtaken it | `TestAGoneStandbyThatReturnsTooLateToBeAheadConfirmsNothing` |
 | The standbys and the inbox restart after a refusal | `TestAnOldDiskStaysRefusedOnceEverythingHasRestarted` |
 | The URL leaves out a standby | `TestAURLThatLeavesOutAStandbyIsRefused` |
+| Another history overtakes the note | `TestNoOtherHistoryOvertakesAFoldersNote` |
+| A folder that was off serves what another has refused | `TestARefusalHoldsForEveryFolder` |
 | A new process reads while no standby answers | `TestNothingIsReadAfterAStartWhileNoStandbyAnswers` |
 
 ## What failed
 
+- The note was first a timeline and a transaction ID. One `vacuumdb`, or 25 s of another idle process, took an old disk past it. Stamps replaced both.
+- The refusal's advice took for granted that the standbys hold what is missing. After a promotion, only the former primary may.
 - We expected an overtaken standby to stay connected. It takes the log, confirms it, and hangs up at the first record that it cannot read. In two tries of three it had ended a commit's wait by then, and the list of clients no longer showed it.
   So the places of idle slots are now part of that list. Without a slot such a visit leaves no trace.
 - A former primary that was copied anew, and hung before it was seen to replay, stopped all receipts in the manual's test. A standby that holds the present verdict now needs no other proof.
@@ -39,7 +46,8 @@ A standby asks for the log from the start of its segment, so PostgreSQL lets it 
 
 ## Cost and limit
 
-A primary that restarts while a standby is down serves nothing until that returns or the operator acts. Each commit reads the list of slots. A process's start, and each standby that connects, costs a connection to every other host.
+A primary that restarts while a standby is down serves nothing until that returns or the operator acts. Each commit reads the list of slots and its run's stamps, and each write updates one more row, in the same round trip. Each run leaves one row for good. A process's start, and each standby that connects, costs a connection to every other host.
 If one is silent, that takes half a second, or five for a run's first comparison.
 
-PostgreSQL cannot keep standbys from overwriting their log, so the manual recovers by a dump. An old disk can go unnoticed only if no folder has noted a later commit, and every standby that had one has been named as gone, put back too, or has already overwritten its log.
+PostgreSQL cannot keep standbys from overwriting their log, so the manual recovers by a dump. If every standby with the later commits has been named as gone, been put back too, or overwritten its log, only a folder's note shows an old disk.
+Nothing on that disk can say which folders know better, so it is served until one of them reaches it.

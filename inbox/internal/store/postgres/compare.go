@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"lanternpost/inbox/internal/pause"
 )
 
 // terms are those of one comparison.
@@ -17,11 +19,11 @@ type terms struct {
 	patient bool     // with hosts that are slow to answer, even if the run has a verdict
 	gone    []string // hosts that the operator excuses
 	accept  bool     // the operator accepts a restore
-	dry     bool     // nothing is written
+	dry     bool     // no verdict is written
 }
 
 // compare holds the present primary against the URL's other hosts, and records the verdict.
-func (l *lineage) compare(ctx context.Context, t terms) error {
+func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, 4*l.finder.config.ConnectTimeout)
 	defer cancel()
 	conn, err := l.finder.connect(ctx, func(*pgx.ConnConfig) {})
@@ -43,7 +45,13 @@ func (l *lineage) compare(ctx context.Context, t terms) error {
 		known = knowledge{Accepted: max(time.Now().UnixMicro(), known.Accepted+1)}
 	}
 	l.memory.add(before.Cluster, knowledge{Accepted: known.Accepted})
-	if err := l.vet(known, before); err != nil {
+	defer func() {
+		if errors.Is(err, errOldDisk) && !t.accept {
+			known.Sign = l.memory.recall()[before.Cluster].Sign
+			err = errors.Join(err, stored.publishRefusal(ctx, conn, known, before.run))
+		}
+	}()
+	if err := l.vet(ctx, conn, known, before); err != nil {
 		return err
 	}
 	listed, err := rosterOf(ctx, conn)
@@ -81,7 +89,8 @@ func (l *lineage) compare(ctx context.Context, t terms) error {
 		}
 	}
 	if t.accept {
-		if err := (record{stored.Verdict, known.Accepted}).write(ctx, conn); err != nil {
+		stored = record{Verdict: stored.Verdict, Accepted: known.Accepted}
+		if err := changeRecord(ctx, conn, func(r *record) { *r = stored }); err != nil {
 			return err
 		}
 	}
@@ -89,24 +98,42 @@ func (l *lineage) compare(ctx context.Context, t terms) error {
 		return err
 	}
 	gone, err := await(others, judged, excused, listed.connected)
-	if err != nil || t.dry {
+	if err != nil {
 		return err
+	} else if stored.refuses(known, before.run) {
+		return l.refuse(known, before.run, stored.Sign)
+	} else if t.dry {
+		return nil
 	}
-	reached := record{verdict{before.run, primary, gone}, known.Accepted}
+	reached := verdict{before.run, primary, gone}
 	if judged {
-		reached.Verdict.Primary = found.Primary // another process's URL may spell it otherwise
+		reached.Primary = found.Primary // another process's URL may spell it otherwise
 	}
-	if !reflect.DeepEqual(reached, stored) {
+	if !reflect.DeepEqual(reached, stored.Verdict) || stored.Accepted != known.Accepted {
+		err := changeRecord(ctx, conn, func(r *record) {
+			if r.Verdict = reached; r.Accepted < known.Accepted {
+				*r = record{Verdict: reached, Accepted: known.Accepted}
+			}
+		})
 		// A server whose disk is full can still be read. Other processes then compare it for themselves.
-		if err := reached.write(ctx, conn); err != nil && (t.gone != nil || !hasCode(err, diskFull)) {
+		if err != nil && (t.gone != nil || !hasCode(err, diskFull)) {
 			return err
 		}
 	}
-	l.memory.add(before.Cluster, knowledge{Accepted: known.Accepted, Verdict: reached.Verdict})
+	l.memory.add(before.Cluster, knowledge{Accepted: known.Accepted, Verdict: reached})
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.covered, l.reported = before, ""
 	return nil
+}
+
+// settle is compare, but gives the standbys time to connect.
+func (l *lineage) settle(ctx context.Context, t terms) error {
+	for began := time.Now(); ; {
+		if err := l.compare(ctx, t); !errors.Is(err, errAwaited) || time.Since(began) > standbyPatience || !pause.For(ctx, standbyPause) {
+			return err
+		}
+	}
 }
 
 // await says which hosts stand in the way of a run, or else returns those that remain excused.
@@ -144,7 +171,7 @@ func await(others []other, judged bool, excused []string, connected int) (gone [
 	return gone, nil
 }
 
-// Hindrance returns what the standbys, or the primary's disk, need of the operator. It changes nothing, and reports no other failure.
+// Hindrance returns what the standbys, or the primary's disk, need of the operator. It records only a refusal, and reports no other failure.
 func (d *DB) Hindrance(ctx context.Context) error {
 	if d.alone {
 		return nil
@@ -172,7 +199,7 @@ func (d *DB) Hosts(name string) (names []string) {
 
 // Excuse lets every process use the primary, until its next start, without some of the Hosts. It fails if others are awaited too.
 func (d *DB) Excuse(ctx context.Context, hosts []string) error {
-	return d.lineage.compare(ctx, terms{gone: hosts})
+	return d.lineage.settle(ctx, terms{gone: hosts})
 }
 
 // AcceptRestore makes every process forget how far the primary once was. It fails while a standby is further on.
@@ -181,7 +208,7 @@ func (d *DB) AcceptRestore(ctx context.Context) error {
 	if d.alone {
 		return errors.New("the URL has standby=none, with which no restore is refused")
 	}
-	err := d.lineage.compare(ctx, terms{accept: true, patient: true})
+	err := d.lineage.settle(ctx, terms{accept: true, patient: true})
 	if errors.Is(err, errAwaited) || errors.Is(err, errLeftOut) {
 		return nil
 	}

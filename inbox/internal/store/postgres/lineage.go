@@ -42,7 +42,7 @@ var (
 )
 
 func oldDisk(sign string) error {
-	return fmt.Errorf(`%w (%s): keep the standbys running, and follow "A primary on an old disk" in docs/database.md; `+
+	return fmt.Errorf(`%w (%s): keep the standbys running, keep the disk of any former primary, which may have the only copy, and follow "A primary on an old disk" in docs/database.md; `+
 		"or, to lose that for good, copy the standbys anew and run `lanternpost inbox accept-restore`", errOldDisk, sign)
 }
 
@@ -106,12 +106,12 @@ func (l *lineage) covers(r run, clients []string) bool {
 }
 
 // confirm notes a commit that is about to be acknowledged, unless its primary has been refused meanwhile.
-func (l *lineage) confirm(r run, transaction int64) error {
+func (l *lineage) confirm(r run, commit note) error {
 	known := l.memory.recall()[r.Cluster]
 	if err := known.refusal(r); err != nil {
 		return err
 	}
-	l.memory.add(r.Cluster, knowledge{Accepted: known.Accepted, Timeline: r.Timeline, Reached: transaction + 1})
+	l.memory.add(r.Cluster, knowledge{Accepted: known.Accepted, Confirmed: commit})
 	return nil
 }
 
@@ -125,18 +125,38 @@ func (l *lineage) refuse(known knowledge, r run, sign string) error {
 const signOfAClient = "a standby or its slot reports a later place in the log"
 
 // vet refuses a primary that is behind what was known before its progress was asked.
-func (l *lineage) vet(known knowledge, now progress) error {
+func (l *lineage) vet(ctx context.Context, conn *pgx.Conn, known knowledge, now progress) error {
 	switch {
 	case known.refusal(now.run) != nil:
 		return known.refusal(now.run)
-	case now.Timeline < known.Timeline:
-		return l.refuse(known, now.run, "a standby has been promoted in its place")
 	case now.next < known.Reached:
-		return l.refuse(known, now.run, "this inbox has had a later commit confirmed")
+		return l.refuse(known, now.run, "a standby was further on")
 	case now.outrun:
 		return l.refuse(known, now.run, signOfAClient)
 	}
-	return nil
+	if held, err := known.Confirmed.heldBy(ctx, conn, now.run); err != nil || held {
+		return err
+	}
+	return l.refuse(known, now.run, "it lacks a commit that this inbox has had confirmed")
+}
+
+// enter tells whether a connection may serve with no further comparison. If so, publishRefusal will end it.
+func (l *lineage) enter(ctx context.Context, conn *pgx.Conn) (_ run, entered bool, _ error) {
+	clusters := l.memory.recall()
+	now, err := progressOf(ctx, conn)
+	if err != nil {
+		return run{}, false, err
+	}
+	known := clusters[now.Cluster]
+	if err := l.vet(ctx, conn, known, now); err != nil && !errors.Is(err, errOldDisk) {
+		return run{}, false, err
+	} else if err != nil || !l.covers(now.run, now.clients) {
+		return run{}, false, nil
+	} else if _, err := conn.Exec(ctx, enlist); err != nil {
+		return run{}, false, err
+	}
+	stored, err := readRecord(ctx, conn)
+	return now.run, !stored.refuses(known, now.run), err
 }
 
 // admit returns the run to which a connection leads, if that may be used.
@@ -148,12 +168,10 @@ func (l *lineage) admit(ctx context.Context, conn *pgx.Conn) (_ run, err error) 
 	}()
 	var awaited error
 	for began, rest := time.Now(), time.Duration(0); ; rest = standbyPause {
-		known := l.memory.recall()
-		now, err := progressOf(ctx, conn)
-		if err != nil {
+		if to, entered, err := l.enter(ctx, conn); err != nil {
 			return run{}, errors.Join(awaited, err)
-		} else if l.vet(known[now.Cluster], now) == nil && l.covers(now.run, now.clients) {
-			return now.run, nil
+		} else if entered {
+			return to, nil
 		} else if awaited != nil && time.Since(began) > standbyPatience {
 			return run{}, awaited
 		}

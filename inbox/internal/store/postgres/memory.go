@@ -21,12 +21,12 @@ const saveInterval = 5 * time.Second
 
 // knowledge is what an inbox knows of a cluster, whatever becomes of the servers' disks.
 type knowledge struct {
-	Accepted int64   // the last restore that the operator has accepted, which voids all that was known before
-	Timeline string  // the latest on which a commit was confirmed
-	Reached  int64   // the next transaction ID is at least this
-	Refused  string  // a timeline whose primary is not used, and nor is an earlier one's
-	Sign     string  // why
-	Verdict  verdict // the last, since loading a dump replaces the database's own
+	Accepted  int64   // the last restore that the operator has accepted, which voids all that was known before
+	Confirmed note    // the last commit
+	Reached   int64   // a standby's next transaction ID, which a primary must have reached
+	Refused   string  // a timeline whose primary is not used, and nor is an earlier one's
+	Sign      string  // why
+	Verdict   verdict // the last, since loading a dump replaces the database's own
 }
 
 func (k knowledge) with(more knowledge) knowledge {
@@ -41,7 +41,10 @@ func (k knowledge) with(more knowledge) knowledge {
 	if more.Verdict.Run != (run{}) {
 		k.Verdict = more.Verdict
 	}
-	k.Timeline, k.Reached = max(k.Timeline, more.Timeline), max(k.Reached, more.Reached)
+	if more.Confirmed.Transaction > k.Confirmed.Transaction {
+		k.Confirmed = more.Confirmed
+	}
+	k.Reached = max(k.Reached, more.Reached)
 	return k
 }
 

@@ -90,7 +90,7 @@ func (d *DB) replaceKey(ctx context.Context, conn *pgx.Conn, age time.Duration) 
 	}); err != nil || !begun && !old {
 		return err
 	}
-	for from := []byte{0}; from != nil; {
+	for from := []byte{0, 255}; from != nil; { // past the stamps
 		began := time.Now()
 		if err := inTime(ctx, func(ctx context.Context) (err error) {
 			from, err = d.reseal(ctx, conn, table.key, from)

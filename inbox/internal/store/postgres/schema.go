@@ -11,7 +11,7 @@ import (
 // createTable makes the table of all rows. Free space in each page lets most updates stay there, and
 // leave the index alone. Sealed values do not compress.
 //
-// The rows with the keys 0 and 255 are this package's own: see beginTurn.
+// The rows whose keys start with 0 or 255 are this package's own: see beginTurn and writeStamp.
 const createTable = `
 create table lanternpost_data (key bytea primary key, value bytea not null) with (fillfactor = ` + fillFactor + `);
 alter table lanternpost_data alter column value set storage external`

@@ -91,11 +91,9 @@ func (w *writer) seeWaiting(ctx context.Context) error {
 	return nil
 }
 
-// queueWait adds a transaction that waits until all before it is on the disks. Its ID is known once the batch has run.
-func queueWait(batch *pgx.Batch) (id *int64) {
-	id = new(int64)
+// queueWait adds a transaction that waits until all before it is on the disks.
+func queueWait(batch *pgx.Batch) {
 	batch.Queue(beginAfresh)
-	batch.Queue(awaitDisks).QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, id) })
+	batch.Queue(awaitDisks)
 	batch.Queue("commit")
-	return id
 }

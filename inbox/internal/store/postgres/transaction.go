@@ -47,7 +47,7 @@ const (
 	// an empty record in the server's log, whose commit waits until all before it is on both disks.
 	// That covers what the transaction has read too, which may have been visible and not yet durable.
 	awaitDisks = "select set_config('synchronous_commit', 'on', true), " +
-		"set_config('" + awaited + "', pg_logical_emit_message(true, '" + channel + "', '')::text, false), pg_current_xact_id()::text::bigint"
+		"set_config('" + awaited + "', pg_logical_emit_message(true, '" + channel + "', '')::text, false)"
 	// awaited is a setting of the session, which holds that record's place in the log.
 	awaited = "lanternpost.awaited"
 
@@ -106,6 +106,7 @@ type writer struct {
 	conn    *pgx.Conn
 	run     run           // to which it leads
 	proven  bool          // this connection has committed
+	stamped bool          // and has written a stamp
 	heeded  time.Time     // the settings under which it has been seen to wait for a standby
 	missing time.Time     // since when the table is gone
 	working atomic.Uint32 // its session, during a transaction
@@ -154,7 +155,7 @@ func (w *writer) drop() {
 	if w.conn != nil {
 		_ = w.conn.PgConn().Conn().Close()
 	}
-	w.conn, w.proven, w.heeded = nil, false, time.Time{}
+	w.conn, w.proven, w.stamped, w.heeded = nil, false, false, time.Time{}
 }
 
 // begin takes a turn.
@@ -234,6 +235,7 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 	if err != nil {
 		return err
 	}
+	var last note
 	for loaded := table.loaded; ; {
 		var keys, values, deleted [][]byte
 		slices.SortFunc(changes.Writes, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
@@ -250,9 +252,12 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		}
 		written := w.conn.PgConn().TxStatus() == 'I'
 		if !written {
+			if !w.alone {
+				w.queueStamp(&batch, len(changes.Writes) > 0, &last)
+			}
 			batch.Queue("commit").Exec(func(pgconn.CommandTag) error { written = true; return nil })
 		}
-		wait := queueWait(&batch)
+		queueWait(&batch)
 		var now settings
 		batch.Queue(checkSettings).QueryRow(now.scan)
 		makesUp := w.newsLost.Swap(false)
@@ -279,7 +284,9 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		case now.refusal(w.alone) != nil:
 			return now.refusal(w.alone)
 		case now.outrun && !w.alone:
-			return w.lineage.refuse(w.lineage.memory.recall()[w.run.Cluster], w.run, signOfAClient)
+			refusal := w.lineage.refuse(w.lineage.memory.recall()[w.run.Cluster], w.run, signOfAClient)
+			_, _ = w.admit(ctx, w.conn) // which tells the other processes
+			return refusal
 		case !now.followed && !w.alone:
 			return errStandbyGone
 		case !w.alone && !w.lineage.covers(w.run, now.clients):
@@ -295,7 +302,7 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 			if err := w.awaitStandby(ctx, now.holder); err != nil || w.alone {
 				return err
 			}
-			return w.lineage.confirm(w.run, *wait)
+			return w.lineage.confirm(w.run, last)
 		}
 		// The wait proves nothing. Settings that are new to this session may have been different for a
 		// moment, which ends every wait with success. Or a client that is new to this process has ended it.
