@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -123,6 +124,29 @@ func TestAProxyThatFailsIsNamedAndNotPassedBy(t *testing.T) {
 			if said := c.Status().Problem.Error(); l.count.Load() > 0 || strings.Contains(said, "hidden") || strings.Contains(said, "127.0.0.1") {
 				t.Errorf("%d leaks, and the problem %q", l.count.Load(), said)
 			}
+		})
+	}
+}
+
+func TestAProxyThatSaysYesAndPassesNothingOnIsNamed(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(net.Conn){
+		"a close": func(net.Conn) {},
+		"silence": func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) },
+		"a page": func(conn net.Conn) {
+			_, _ = conn.Read(make([]byte, 4096))
+			_, _ = io.WriteString(conn, "<html>Log in</html>")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			address := testkit.Serve(t, func(conn *net.TCPConn) {
+				_, _ = http.ReadRequest(bufio.NewReader(conn))
+				_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n")
+				then(conn)
+			})
+			c := newClient(t, func(cfg *lanternpost.Config) { cfg.Proxy = address })
+			testkit.Eventually(t, "the cause", func() bool { return errors.Is(c.Status().Problem, lanternpost.ErrProxy) })
 		})
 	}
 }

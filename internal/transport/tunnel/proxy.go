@@ -131,6 +131,9 @@ func askProxy(ctx context.Context, conn net.Conn, via *url.URL, address string) 
 	if err == nil {
 		return through, nil
 	}
+	if refusal, refused := strings.CutPrefix(withoutAddresses(err).Error(), "unknown error "); refused {
+		return nil, errors.New(refusal)
+	}
 	switch withoutAddresses(err).Error() { // the package has no values for these errors
 	case "no acceptable authentication methods", "username/password authentication failed":
 		return nil, loginError(via.User)
@@ -210,7 +213,7 @@ func connectError(status int, header textproto.MIMEHeader, user *url.Userinfo, a
 		return nil
 	case status == http.StatusProxyAuthRequired:
 		if ways := strings.Join(header.Values("Proxy-Authenticate"), ","); ways != "" && !strings.Contains(strings.ToLower(ways), "basic") {
-			return fmt.Errorf("%w; it does not offer basic authentication, the only kind that this program has", loginError(user))
+			return fmt.Errorf("%w does not offer basic authentication, the only kind that this program has", ErrProxy)
 		}
 		return loginError(user)
 	case status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout:

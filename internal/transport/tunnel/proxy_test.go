@@ -81,10 +81,11 @@ func TestAProxysFailureIsCalledWhatItIs(t *testing.T) {
 		"HTTP/1.1 200 OK\r\nVia: gate\r\n":                       "in the middle",
 		"HTTP/1.1 200 OK\r\n" + strings.Repeat("Via: gate\r\n", 2000) + "\r\n": "too long",
 		"HTTP/1.1 200 OK\r\nno way to 192.0.2.1\r\n\r\n":                       "malformed header",
-		"\x05\xff":                       "socks5://",
-		"Hello\r\n":                      "socks5://",
-		"HTTP/1.1 403 Forbidden\r\n\r\n": "port 443",
-		"HTTP/1.1 503 Service Unavailable\r\n\r\n": "could not reach the entry",
+		"\x05\xff":  "socks5://",
+		"Hello\r\n": "socks5://",
+		"HTTP/1.1 407 No\r\nProxy-Authenticate: NTLM\r\n\r\n": "the proxy does not offer basic",
+		"HTTP/1.1 403 Forbidden\r\n\r\n":                      "port 443",
+		"HTTP/1.1 503 Service Unavailable\r\n\r\n":            "could not reach the entry",
 	} {
 		conn, err := Through(must(ParseProxy("gate.test")), answering(answer, new(atomic.Int64)))(t.Context(), "tcp", "192.0.2.1:8443")
 		if err == nil {
@@ -98,7 +99,7 @@ func TestAProxysFailureIsCalledWhatItIs(t *testing.T) {
 
 func TestASOCKSProxysFailureIsCalledWhatItIs(t *testing.T) {
 	for answers, want := range map[string]string{
-		"\x05\x00|\x05\x04\x00\x01": "host unreachable",
+		"\x05\x00|\x05\x04\x00\x01": "connection: host unreachable",
 		"\x05\xff":                  "wants a user name",
 		"HT":                        "http://",
 	} {
