@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 const (
@@ -17,12 +19,15 @@ const (
 )
 
 var (
-	// pathStart matches /a, ./a, ../a, ~/a, ~user/a, C:\a, \\host, $HOME/a, %HOME%\a and file:/a.
-	pathStart = regexp.MustCompile(`(?i)^(\.{0,2}|~[\w.-]*|[a-z]:|\$\{?[a-z_]\w*\}?|%\w+%|file:)[/\\]+[^\s/\\]`)
+	// pathStart matches /a, ./a, ../a, ~/a, ~user/a, C:\a, \\host, $HOME/a, %HOME%\a, file:/a and smb://a.
+	pathStart = regexp.MustCompile(`(?i)^(\.{0,2}|~[\w.-]*|[a-z]:|\$\{?[a-z_]\w*\}?|%\w+%|(file|smb|cifs|afp|nfs|sftp|davs?):)[/\\]+[^\s/\\]`)
+	// folderFirst matches a first word that goes on past a folder's name, unlike 24/7 or N/A.
+	folderFirst = regexp.MustCompile(`^[^\s/\\]*(\pL[^\s/\\]|[^\s/\\]\pL)[^\s/\\]*[/\\]`)
+	fraction    = regexp.MustCompile(`^[^/\\]*\d/\d+\s[^/\\]*$`)
 	// extension needs a letter, so that a version or a price has none.
 	extension = regexp.MustCompile(`(?i)[^\s.]\.(\d?[a-z][a-z\d]{0,6})$`)
 	// fileKind is an extension that no word, abbreviation or common domain is taken for.
-	fileKind = regexp.MustCompile(`(?i)\S\.(pdf|docx?|xlsx?|pptx?|od[tsp]|rtf|txt|csv|tsv|json|xml|html?|eml|msg|mbox|pst|log|sql|` +
+	fileKind = regexp.MustCompile(`(?i)\S\.(pdf|docx?|xlsx?|pptx?|od[tsp]|pages|numbers|epub|rtf|txt|csv|tsv|json|xml|html?|eml|msg|mbox|pst|log|sql|` +
 		`jpe?g|png|gif|heic|tiff?|webp|mp[34]|m4a|wav|ogg|mov|mkv|avi|webm|zip|7z|rar|tar|t?gz|bz2|xz|zst|gpg|pgp|asc)$`)
 	// onlineAddress matches a link or a mail address.
 	onlineAddress = regexp.MustCompile(`(?i)[a-z]://|(^|\s)www\.|\S@[^\s/\\]+$`)
@@ -37,12 +42,19 @@ func checkNotPath(text string, attached []string) error {
 	} else if exists(text) {
 		return fmt.Errorf("%q names a file or folder here"+advice, text)
 	}
-	name := strings.Trim(text, " \t\r\n\"'") // as pasted, or read from a list
-	if name == "" || len(name) > longestPath || strings.Contains(name, "\n") {
+	var names []string
+	for line := range strings.Lines(text) {
+		if name := strings.Trim(line, " \t\r\n\"'`“”„‘’«»"); name != "" { // as pasted, or read from a list
+			names = append(names, name)
+		}
+	}
+	if names == nil {
 		return nil
-	} else if hasPathShape(name, attached) {
+	} else if !slices.ContainsFunc(names, func(name string) bool { return len(name) > longestPath || !hasPathShape(name, attached) }) {
 		return fmt.Errorf("%q looks like the path of a file, and there is none of that name"+advice, text)
-	} else if near := nearMiss(name, attached); near != "" {
+	} else if len(names) > 1 || len(names[0]) > longestPath {
+		return nil
+	} else if near := nearMiss(names[0], attached); near != "" {
 		return fmt.Errorf("%q looks like a slip for the file %q"+advice, text, near)
 	}
 	return nil
@@ -50,18 +62,21 @@ func checkNotPath(text string, attached []string) error {
 
 func hasPathShape(text string, attached []string) bool {
 	separator := strings.IndexAny(text, `/\`)
+	lastWord := text[strings.LastIndexAny(text, " \t")+1:]
 	switch oneWord := !strings.ContainsAny(text, " \t"); {
 	case pathStart.MatchString(text), separator > 0 && exists(text[:separator]):
 		return true
 	case onlineAddress.MatchString(text):
 		return false
+	case folderFirst.MatchString(text) && (strings.ContainsAny(lastWord[len(lastWord)-1:], `/\`) || strings.ContainsAny(lastWord, `/\`) && extension.MatchString(text)):
+		return true
 	case oneWord && attached != nil: // which is where a second file without its --file lands
-		return extension.MatchString(text) || separator > 0 && strings.ContainsFunc(text, func(r rune) bool { return r > '9' })
+		return extension.MatchString(text) || folderFirst.MatchString(text)
 	case oneWord:
 		return fileKind.MatchString(text) || separator > 0 && extension.MatchString(text)
 	}
 	mentionsAttached := slices.ContainsFunc(attached, func(path string) bool { return strings.HasSuffix(text, " "+filepath.Base(path)) })
-	return fileKind.MatchString(text) && (separator > 0 || attached != nil && !mentionsAttached)
+	return fileKind.MatchString(text) && (separator > 0 && !fraction.MatchString(text) || attached != nil && !mentionsAttached)
 }
 
 // nearMiss returns a file that is here or beside an attached one, and whose name text has but for one slip.
@@ -78,7 +93,7 @@ func nearMiss(text string, attached []string) string {
 			name := entry.Name()
 			if entry.IsDir() || slices.ContainsFunc(attached, func(path string) bool { return filepath.Base(path) == name }) {
 				continue // a text may well be the title of its file
-			} else if isSlipFor(text, name) || attached != nil && isSlipFor(text, strings.TrimSuffix(name, filepath.Ext(name))) {
+			} else if isSlipFor(text, name) || beginsAndEndsLike(text, name) || attached != nil && isSlipFor(text, strings.TrimSuffix(name, filepath.Ext(name))) {
 				return name
 			}
 		}
@@ -86,9 +101,17 @@ func nearMiss(text string, attached []string) string {
 	return ""
 }
 
-// isSlipFor allows any letter case, and one letter that is missing, extra, wrong or swapped with the next.
+// beginsAndEndsLike tells whether a text of several words has a file's first word and its extension.
+func beginsAndEndsLike(text, name string) bool {
+	first, _, several := strings.Cut(folded(text), " ")
+	return several && fileKind.MatchString(text) && strings.HasPrefix(folded(name), first+" ") && strings.EqualFold(filepath.Ext(text), filepath.Ext(name))
+}
+
+func folded(name string) string { return strings.ToLower(norm.NFC.String(name)) }
+
+// isSlipFor allows any letter case and form of accents, and one letter that is missing, extra, wrong or swapped with the next.
 func isSlipFor(typed, name string) bool {
-	a, b := []rune(strings.ToLower(typed)), []rune(strings.ToLower(name))
+	a, b := []rune(folded(typed)), []rune(folded(name))
 	if len(b) < shortestMisspelt {
 		return false
 	}
