@@ -227,6 +227,8 @@ func (f findings) verdict() (text string, serving bool) {
 	switch {
 	case errors.Is(f.localErr, ErrNotRunning):
 		return "Start the relay with `lanternpost relay run`.", false
+	case errors.Is(f.localErr, errNoAnswer):
+		return `If the relay's log says "too many open files", raise that limit, for the relay or the whole machine. Otherwise it is starting, paused or hung.`, false
 	case f.localErr == nil && f.local.QuotaPhase == quota.Unrecorded.String():
 		return "The relay cannot record its use of the quota, and has paused. Free some space in " + f.cfg.StateDir + ", and it comes back by itself.", false
 	case f.localErr == nil && f.local.QuotaPhase != quota.Open.String():

@@ -93,8 +93,11 @@ func (d *daemon) status() Status {
 	return s
 }
 
-// ErrNotRunning means that no relay answers for a configuration.
+// ErrNotRunning means that no relay runs for a configuration.
 var ErrNotRunning = errors.New("not running")
+
+// errNoAnswer is what shows of a relay that is paused, or has no file left with which to take the question.
+var errNoAnswer = errors.New("running, but it does not answer, perhaps for lack of open files")
 
 // checkRunning returns nil if a relay holds the state folder's lock.
 func checkRunning(cfg Config) error {
@@ -126,7 +129,7 @@ func ReadStatus(ctx context.Context, cfg Config) (Status, error) {
 	}
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
-		return Status{}, fmt.Errorf("%w: %w", ErrNotRunning, err)
+		return Status{}, cmp.Or(checkRunning(cfg), fmt.Errorf("%w: %w", errNoAnswer, err))
 	}
 	defer response.Body.Close()
 	identity, err := keys.Load(IdentityPath(cfg))

@@ -4,8 +4,13 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
+	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"lanternpost/internal/lab/testkit"
 )
@@ -31,5 +36,27 @@ func TestStatusTellsWhetherARelayWithoutMetricsRuns(t *testing.T) {
 	stop()
 	if running.Wait(); !stopped() {
 		t.Error("it runs after its end")
+	}
+}
+
+// A relay that is out of files leaves the connection in its listener's queue.
+func TestARelayThatDoesNotAnswerIsStillRunning(t *testing.T) {
+	cfg := openFirstRelease(t)
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	cfg.Metrics = listener.Addr().String()
+	testkit.Must(0, os.WriteFile(cfg.statePath(metricsFile), []byte(cfg.Metrics), 0o600))
+	lock := flock.New(cfg.statePath(lockFile))
+	testkit.Must(0, lock.Lock())
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := ReadStatus(ctx, cfg); err == nil || errors.Is(err, ErrNotRunning) || !strings.Contains(err.Error(), "open files") {
+		t.Errorf("while it runs, the status is %v", err)
+	} else if advice, serving := (findings{localErr: err}).verdict(); serving || !strings.Contains(advice, "open files") {
+		t.Errorf("the advice is %q", advice)
+	}
+	testkit.Must(0, lock.Close())
+	if _, err := ReadStatus(ctx, cfg); !errors.Is(err, ErrNotRunning) {
+		t.Errorf("after a crash, the status is %v", err)
 	}
 }
