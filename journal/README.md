@@ -17,6 +17,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 ## Circuits and failover
 
 - [Whether the first data rides with the build](early-data.md)
+- [What a dial does once its early data has left](early-dials.md)
 - [Which legs a small message takes, and how many middles](small-messages.md)
 - [Failing over without being steered](failover.md): the second release's rules, since replaced
 - [Silence starts a successor, and no relay can force a draw](successors.md)
