@@ -168,7 +168,12 @@ func Replace(folder, original string) error {
 // Sync makes a folder and all in it survive a power cut.
 func Sync(folder string) error {
 	return errors.Join(syncPath(filepath.Dir(folder)),
-		filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error { return errors.Join(err, syncPath(path)) }))
+		filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.Type()&fs.ModeSocket != 0 { // which cannot be opened, and holds nothing
+				return err
+			}
+			return syncPath(path)
+		}))
 }
 
 func syncPath(path string) error {
