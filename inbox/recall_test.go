@@ -181,3 +181,44 @@ func FuzzRecall(f *testing.F) {
 		}
 	})
 }
+
+func TestAProgramWithoutMarksPassesNoReplyThatARestoreBrings(t *testing.T) {
+	t.Parallel()
+	post := func(r *restorable, id StreamID, key string) Ref {
+		return must(r.Post(r.ctx, Outgoing{Stream: id, Body: []byte(key), Key: key}))
+	}
+	for name, c := range map[string]struct{ before, after func(*restorable, StreamID) }{
+		"its last reply is posted again": {
+			func(r *restorable, id StreamID) { r.backUp(); post(r, id, "lost"); post(r, id, "last") },
+			func(r *restorable, id StreamID) { post(r, id, "new"); post(r, id, "last") },
+		},
+		"a withdrawal is undone": {
+			func(r *restorable, id StreamID) {
+				ref := post(r, id, "withdrawn")
+				post(r, id, "last")
+				r.backUp()
+				check(r.Withdraw(r.ctx, id, ref))
+			},
+			func(*restorable, StreamID) {},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRestorable(t)
+			state := r.asker()
+			c.before(r, state.ID())
+			for conn := r.helloWith(state, nil); state.Taken.Number < 2; {
+				kind, body, err := message.ReadFrame(conn, anyFrame)
+				if check(err); kind == message.KindReply {
+					state.Taken, _, _ = message.Decode[message.Position](body)
+				}
+			}
+			check(awaitFrame(r.helloWith(state, nil), message.KindWelcome))
+			r.restore()
+			c.after(r, state.ID())
+			if awaitFrame(r.helloWith(state, nil), message.KindWelcome) == nil {
+				t.Error("it goes on after a reply that it never had")
+			}
+		})
+	}
+}

@@ -266,6 +266,9 @@ func (s *session) sendReplies() error {
 	if len(replies) > 0 { // otherwise nothing depends on the mark
 		s.marks.replace(shown, mark)
 	}
+	if s.batch.Old {
+		store.Stamp(replies, mark)
+	}
 	piece := withinPiece(replies)
 	s.out.due, s.out.page = s.out.due || len(replies) == limit, min(4*len(replies), mostReplies)
 	if len(piece) < len(replies) {

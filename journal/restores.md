@@ -75,6 +75,7 @@ These lie outside the model.
 - New places followed a backup's head, which can be below the cursor that a service skips to. An upgraded store now counts from 2^52, and a new one ignores such a cursor.
 - An old stream's first mark was random, so the backup from just after the upgrade lacked it. It is now derived from a value that the upgrade draws.
   The old state's last message and file could have stayed its base, but a file that is sent again would then hide a lost one. So a source is still warned needlessly if a restore takes a reply that was posted before its first connection.
+- An earlier release's source shows only its last reply, and a keyed `id` no longer vouched for those before it, so a restore could make an unseen reply taken. Half of the `id` that it is sent is now a short mark.
 - What a store had forgotten was called lost. It is now unsure, unless a mark shows that there was a restore.
 
 One skip remains. An old copy that meets two restores, or two copies that both go on, can miss replies that the other took, since counts cannot name a branch.

@@ -46,18 +46,20 @@ func (r *restorable) expectAllTaken() {
 func TestASourceAcrossARestore(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*restorable){
-		"it can tell what to send again":                   testWhatToSendAgain,
-		"a program can tell what to send again":            testLossInJSON,
-		"a loss beyond the recent list is told":            testLongLoss,
-		"a loss of nothing that was sent stops nothing":    testHarmlessLoss,
-		"a waiting command tells of another's message":     testLossBesideAWait,
-		"a repeat delivers its lost text once":             testLostTextOfARepeat,
-		"a text that was lost without a receipt arrives":   testLostTextWithoutAReceipt,
-		"no reply is shown as new twice":                   testRepliesComeOnce,
-		"a file that was saved long ago shows as received": testFileSavedLongAgo,
-		"a reply that was never shown has no number":       testSkippedReply,
-		"a saved file shows as received":                   func(r *restorable) { testFetchedFile(r, false) },
-		"a file that was saved later shows as received":    func(r *restorable) { testFetchedFile(r, true) },
+		"it can tell what to send again":                           testWhatToSendAgain,
+		"a program can tell what to send again":                    testLossInJSON,
+		"a loss beyond the recent list is told":                    testLongLoss,
+		"a loss of nothing that was sent stops nothing":            testHarmlessLoss,
+		"a waiting command tells of another's message":             testLossBesideAWait,
+		"a repeat delivers its lost text once":                     testLostTextOfARepeat,
+		"a text that was lost without a receipt arrives":           testLostTextWithoutAReceipt,
+		"no reply is shown as new twice":                           testRepliesComeOnce,
+		"a file that was saved long ago shows as received":         testFileSavedLongAgo,
+		"a reply that was never shown has no number":               testSkippedReply,
+		"another copy's text in an unfinished one's place is told": testAdoptedText,
+		"a file that was deleted in mid-download comes back":       testFileDeletedInMidDownload,
+		"a saved file shows as received":                           func(r *restorable) { testFetchedFile(r, false) },
+		"a file that was saved later shows as received":            func(r *restorable) { testFetchedFile(r, true) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -241,6 +243,28 @@ func testSkippedReply(r *restorable) {
 	post("noon")
 	r.run("No new replies", "replies")
 	r.run(`^Reply 1:\n  \| noon\n\nNo new`, "replies", "--all")
+}
+
+func testAdoptedText(r *restorable) {
+	r.backUp()
+	r.restart(func() { r.fails("no progress", "send", "--timeout", "100ms", "unfinished") })
+	older := r.read("conversation.toml")
+	r.run("It is message 2", "send", "two")
+	r.write("conversation.toml", older)
+	r.run("No new replies", "replies")
+	r.restore()
+	r.fails(`Send again the last message saved \(message 2\)`, "replies")
+}
+
+func testFileDeletedInMidDownload(r *restorable) {
+	ref := r.run(`ref is (\S+)\.`, "inbox", "reply", r.stream, "--file", "big")[1]
+	r.backUp()
+	r.across(r.command("replies", "--into", "saved"), func() {
+		r.run("", "inbox", "withdraw", r.stream, ref)
+		r.restart(func() {})
+	})
+	r.restore()
+	r.run("Reply 2:.*big", "replies")
 }
 
 func TestALossIsPutInWords(t *testing.T) {

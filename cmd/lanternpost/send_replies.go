@@ -93,10 +93,7 @@ func (r *reader) read(ctx context.Context) error {
 			r.saidWaits = true
 			fmt.Fprintln(os.Stderr, "Waiting for a reply. It is safe to stop, and come back with `lanternpost replies`.")
 		}
-		replies, err := l.receiveSome(ctx, waiting, func(reply *received) {
-			reply.as, reply.seen = r.numbers.Take(reply.id, reply.Withdrawn)
-			reply.saved = reply.File != nil && r.file.HasDownloaded(reply.id)
-		})
+		replies, err := l.receiveSome(ctx, waiting)
 		if err := cmp.Or(r.showNew(ctx, l, replies), err); err != nil {
 			return err
 		}
@@ -123,6 +120,10 @@ func (r *reader) showNew(ctx context.Context, l *line, replies []received) error
 		return nil
 	} else if err := l.follow(l.file); err != nil {
 		return err
+	}
+	for i, reply := range replies { // only now, since follow has read what other commands have numbered
+		replies[i].as, replies[i].seen = r.numbers.Take(reply.id, reply.Withdrawn)
+		replies[i].saved = reply.File != nil && r.file.HasDownloaded(reply.id)
 	}
 	shown, err := l.showBatch(ctx, replies, r.into, func(reply received, paths []string) error {
 		if reply.seen && (paths == nil || reply.Withdrawn) { // a restored inbox has sent it again
@@ -156,14 +157,16 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 	defer l.close()
 	waiting, err := l.waiting(ctx)
 	for left := min(waiting, int(through)); left > 0 && err == nil; {
-		replies, receiveErr := l.receiveSome(ctx, left, func(reply *received) {
+		replies, receiveErr := l.receiveSome(ctx, left)
+		for i := range replies {
+			reply := &replies[i]
 			at := reply.state.Taken
 			// After a loss, a reply that the state has passed need not have been shown.
 			mayBeShown := state.Losses == 0 || !reply.Withdrawn && !r.numbers.KnowsAllShown()
 			if reply.as.Number, reply.seen = r.numbers.Find(reply.id); !reply.seen && mayBeShown && at.Number <= state.Taken.Number {
 				reply.as.Number, reply.seen = state.NumberOf(at), true
 			}
-		})
+		}
 		left -= len(replies)
 		_, err = l.showBatch(ctx, slices.DeleteFunc(replies, func(reply received) bool { return !reply.seen }), r.into, r.output.reply)
 		err = errors.Join(err, receiveErr)
@@ -194,7 +197,7 @@ func (r received) isForgotten() bool { return r.id == message.Hash{} }
 
 // receiveSome takes up to as many replies as the inbox has announced, or if that is none, waits for one without
 // a limit. It ends with the first text, so that it holds little and keeps no text waiting.
-func (l *line) receiveSome(ctx context.Context, announced int, number func(*received)) (replies []received, err error) {
+func (l *line) receiveSome(ctx context.Context, announced int) (replies []received, err error) {
 	receive := func(ctx context.Context) error {
 		for range min(max(announced, 1), conversation.MaxFiles) {
 			reply, err := l.Receive(ctx)
@@ -203,7 +206,6 @@ func (l *line) receiveSome(ctx context.Context, announced int, number func(*rece
 			}
 			next := received{Reply: reply, state: l.state()}
 			_, _ = hex.Decode(next.id[:], []byte(reply.ID)) // the library has encoded it
-			number(&next)
 			if replies = append(replies, next); reply.File == nil {
 				break
 			}
@@ -228,14 +230,16 @@ func (l *line) showBatch(ctx context.Context, replies []received, into string, s
 		defer done()
 	}
 	var jobs []job
-	for _, reply := range replies {
+	for i, reply := range replies {
 		var paths []string
 		move := func(ctx context.Context) (err error) {
 			if into != "" && reply.Withdrawn {
 				paths, err = earlierCopies(reply, into)
 			} else if into != "" && reply.File != nil {
 				paths, err = l.download(ctx, *reply.File, savedPrefix(reply.as.Number, reply.id), into)
-				reply.Withdrawn = paths == nil && err == nil
+				if reply.Withdrawn = paths == nil && err == nil; reply.Withdrawn && !reply.seen { // so it is new if it comes back
+					replies[i].as = reply.as.AsDeleted(reply.id)
+				}
 			} else if reply.saved {
 				err = l.confirmSaved(ctx, *reply.File)
 			}

@@ -48,7 +48,7 @@ func (c *Conversation) AdoptInto(reached *message.State, held message.Position) 
 		if held.Number > reached.Saved.Number+1 || !c.beganInVersion1() || !c.doubtTextsAfter(reached.Saved) {
 			c.passOver()
 		}
-		if held.Number == reached.Saved.Number+1 && c.hasTextAfter(reached.Saved) { // nobody has been told that it is saved
+		if c.isUnfinishedText(reached.Saved, held) { // a repeat of its send delivers it after any loss
 			reached.Saved, reached.Rejoin = held, 0
 		} else {
 			reached.Adopt(held)

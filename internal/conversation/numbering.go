@@ -99,11 +99,14 @@ func (saved *savedNumbering) load() (n numbering, _ error) {
 }
 
 // Reading numbers the replies that one connection brings. What other commands show meanwhile is still new to it.
-type Reading struct{ replies numbering }
+type Reading struct {
+	replies numbering
+	stored  *numbering // the conversation's, as its file was last read
+}
 
 // BeginReading starts from the replies that have been shown so far.
 func (c *Conversation) BeginReading() *Reading {
-	reading := &Reading{c.replies}
+	reading := &Reading{c.replies, &c.replies}
 	reading.replies.known = slices.Clone(c.replies.known)
 	return reading
 }
@@ -129,8 +132,20 @@ func (r *Reading) Find(id message.Hash) (number uint64, shown bool) {
 func (r *Reading) Take(id message.Hash, deleted bool) (_ Numbered, before bool) {
 	_, shown := r.replies.numberOf(replyPrint(id, false))
 	p := replyPrint(id, deleted && !shown)
+	if _, known := r.replies.numberOf(p); !known && p != (message.Print{}) {
+		if number, elsewhere := (&Reading{replies: *r.stored}).Find(id); elsewhere && number > r.replies.last {
+			r.replies.add(Numbered{p, number}, maxReplies)
+			return Numbered{p, number}, false
+		}
+		r.replies.last = max(r.replies.last, r.stored.last) // another command may have shown a reply that is lost
+	}
 	number, before := r.replies.take(p, maxReplies)
 	return Numbered{p, number}, before
+}
+
+// AsDeleted returns a new reply's entry for when the source is only told that it is deleted.
+func (n Numbered) AsDeleted(id message.Hash) Numbered {
+	return Numbered{replyPrint(id, true), n.Number}
 }
 
 // NoteShown records a reply that a Reading has numbered.

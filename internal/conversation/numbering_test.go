@@ -70,3 +70,16 @@ func FuzzNumbering(f *testing.F) {
 		}
 	})
 }
+
+func TestAReadingGivesNoReplyTheNumberOfOneThatAnotherHasShown(t *testing.T) {
+	var c Conversation
+	paused, other := c.BeginReading(), c.BeginReading()
+	for _, id := range []byte("sx") {
+		shown, _ := other.Take(message.Hash{15: id}, false)
+		c.NoteShown(shown)
+	}
+	shared, before := paused.Take(message.Hash{15: 's'}, false)
+	if next, _ := paused.Take(message.Hash{15: 'y'}, false); shared.Number != 1 || before || next.Number != 3 {
+		t.Errorf("the replies are %d and %d", shared.Number, next.Number)
+	}
+}

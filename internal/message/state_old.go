@@ -19,7 +19,7 @@ type storedStateV2 struct {
 type storedStateV3 struct {
 	V2            storedStateV2
 	Name          StreamID
-	Losses        uint32
+	_             uint32 // its losses, which no store has noted
 	Rejoin, Shift uint64 // Shift is how far the application's numbers for replies are ahead of the inbox's
 	_             uint64
 	ListSizes     [3]uint16
@@ -73,7 +73,7 @@ func decodeOldState(version string, raw []byte) (_ State, addresses string, err 
 	}
 	s := State{
 		Hello:  Hello{Saved: v2.Saved, Had: Had{Taken: v2.Taken, File: v2.File}, Rejoin: v3.Rejoin},
-		Past:   Past{Reader: Reader{Losses: v3.Losses}, received: v2.Taken.Number + v3.Shift},
+		Past:   Past{received: v2.Taken.Number + v3.Shift},
 		Secret: v2.Secret, Name: v3.Name, Expiry: v2.Expiry, Expires: v2.Expires,
 		handovers: v4.Handovers, moves: v4.Moves,
 	}

@@ -105,3 +105,11 @@ func TestAStateOfVersion1MayHaveSentFiles(t *testing.T) {
 		t.Errorf("it has the marks %x, and is told %+v: %v", s.Marks, *loss, err)
 	}
 }
+
+func TestAnEarlierReleasesLossesMakeNoStateLookNewer(t *testing.T) {
+	raw := Encode(nil, storedStateV3{})
+	raw[binary.Size(storedStateV2{})+binary.Size(StreamID{})+3] = 1 // it has passed one
+	if s, _, err := decodeOldState("lanternpost-stream-v3", raw); err != nil || s.lastHad(Extent{Kept: 2}) != 0 {
+		t.Errorf("it skips replies that it never had: %v", err)
+	}
+}

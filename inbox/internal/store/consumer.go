@@ -62,7 +62,7 @@ type consumerRecord struct {
 
 func (r *consumerRecord) fields(c *codec) {
 	r.Acked.fields(c)
-	c.damaged = c.damaged || len(r.Acked) > maxRuns
+	c.damaged = c.damaged || len(r.Acked) > maxRuns+1
 	c.rest(&r.Name)
 }
 
@@ -77,7 +77,7 @@ func (t *txn) setAcked(c consumer, acked runs[Place]) error {
 	switch {
 	case slices.Equal(acked, before):
 		return nil
-	case len(acked) > maxRuns:
+	case len(acked) > maxRuns+1, len(acked) > maxRuns && acked[0][0] > 1: // a run from the first place leaves no gap
 		return errTooManyRuns
 	case len(before) == 0:
 		if err := t.roomForConsumer(); err != nil {

@@ -384,3 +384,19 @@ func TestSkippingToAnOldCursorAfterARestorePassesNoNewMessage(t *testing.T) {
 		wantTexts(t, "after the skip", p.step("desk", Step{}), "new")
 	}
 }
+
+func TestAConsumerAtItsLimitOfGapsCanAcknowledgeTheOldest(t *testing.T) {
+	t.Parallel()
+	p := start(t, openFolder(t.TempDir()), roomy)
+	p.send(newSource(1), repeated(MaxPage+2*maxRuns, "hello")...)
+	var alternate []Ref
+	for pair := range slices.Chunk(p.consume("all")[MaxPage:], 2) {
+		alternate = append(alternate, pair[1].Ref())
+	}
+	for part := range slices.Chunk(alternate, MaxPage) {
+		p.step("desk", Step{Ack: part, Limit: 1})
+	}
+	if rest := p.consume("desk"); len(rest) != MaxPage+maxRuns {
+		t.Errorf("it got %d messages", len(rest))
+	}
+}

@@ -142,7 +142,7 @@ func (t *txn) replyAt(s *stream, number uint64) Reply {
 func (store *Store) Piece(ctx context.Context, id message.StreamID, reply message.Position, index int64) ([]byte, error) {
 	s := store.of(id)
 	record, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), reply.Number))
-	if errors.Is(err, ErrNotFound) || err == nil && record.Tag != reply.Hash { // as in heldReply
+	if errors.Is(err, ErrNotFound) || err == nil && !sameID(record.Tag, reply.Hash) { // as in heldReply
 		var moved numberRecord
 		if moved, err = fetch[numberRecord](ctx, s, s.names.Load().fileReplyKey(id, reply.Hash)); err == nil {
 			record, err = fetch[replyRecord](ctx, s, replyKey(s.alias(id), moved.Number))
@@ -151,7 +151,7 @@ func (store *Store) Piece(ctx context.Context, id message.StreamID, reply messag
 	switch {
 	case err != nil:
 		return nil, err
-	case record.Tag != reply.Hash:
+	case !sameID(record.Tag, reply.Hash):
 		return nil, ErrNotFound
 	case record.Size == 0 && index == 0:
 		return []byte{}, nil

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"slices"
+	"bytes"
 
 	"lanternpost/internal/message"
 )
@@ -101,11 +101,16 @@ func (t *txn) hasMark(s *stream, mark message.Mark) bool {
 	} else if mark.Count == 0 || mark.Count > m.Count || m.hasDropped(mark) {
 		return false
 	}
-	page, at := m.Tail, int((mark.Count-1)%markPage)*markRandom
-	if pageOf(mark.Count) < pageOf(m.Count) {
-		page = t.get(markPageKey(s.alias, pageOf(mark.Count)))
+	return bytes.HasPrefix(t.markAt(s, mark.Count), mark.Random[:])
+}
+
+// markAt returns the page of a mark that a stream has kept, from that mark on.
+func (t *txn) markAt(s *stream, count uint64) []byte {
+	page := s.Marks.Tail
+	if pageOf(count) < pageOf(s.Marks.Count) {
+		page = t.get(markPageKey(s.alias, pageOf(count)))
 	}
-	return len(page) >= at+markRandom && slices.Equal(page[at:at+markRandom], mark.Random[:])
+	return page[min(len(page), int((count-1)%markPage)*markRandom):]
 }
 
 // hasDropped reports whether a mark is too old for the pages to say anything of it.

@@ -52,7 +52,7 @@ func (t *txn) namesReply(s *stream, ref Ref, key string) (bool, error) {
 // holdsReply reports whether a reply that a source has been sent agrees with the store, as far as that can tell.
 func (t *txn) holdsReply(s *stream, position message.Position) bool {
 	own := t.replyPosition(s, position.Number)
-	return position.Number <= s.Replies.Count && (own == position || own.Hash == message.Hash{})
+	return position.Number <= s.Replies.Count && (own == position || own.Hash == message.Hash{} || sameID(own.Hash, position.Hash) && t.knowsStamp(s, position.Hash))
 }
 
 // hasReply reports whether the stream has had the reply of an ItemReply or an ItemDownload.
@@ -70,7 +70,7 @@ func (n *names) fileReplyKey(stream message.StreamID, id message.Hash) key {
 
 // heldReply returns the reply that a source knows by a position, and the number that it has now, or 0 if it is not held.
 func (t *txn) heldReply(s *stream, known message.Position) (replyRecord, uint64) {
-	if record, held := t.reply(s, known.Number); held && record.Tag == known.Hash {
+	if record, held := t.reply(s, known.Number); held && sameID(record.Tag, known.Hash) {
 		return record, known.Number
 	}
 	moved, _ := load[numberRecord](t, t.names.fileReplyKey(s.id, known.Hash))
@@ -81,7 +81,7 @@ func (t *txn) heldReply(s *stream, known message.Position) (replyRecord, uint64)
 // numberOf looks for the reply that a source knows by a position among the stream's last, and returns 0 if it is not there.
 func (t *txn) numberOf(s *stream, known message.Position) uint64 {
 	ids := t.replies(s)
-	if ids.knows(known.Number) && ids.position(known.Number) == known {
+	if ids.knows(known.Number) && sameID(ids.position(known.Number).Hash, known.Hash) {
 		return known.Number
 	}
 	for number := s.Replies.Count; ids.knows(number); number-- {
