@@ -122,24 +122,33 @@ func TestANewTermIsAnInterruption(t *testing.T) {
 	}
 }
 
-// It runs alone, since it would starve the others.
+// It runs alone, since it would starve the others. Under the small limits, the entry is larger than a full
+// log and than the state's memory.
 func TestTheLargestTransactionIsTakenAndALargerRefused(t *testing.T) {
-	c, value := newCluster(t).onRealDisks(), testkit.Random(core.MaxCommit)
-	for _, m := range c.machines {
-		m.limits, m.memory = core.DefaultLimits, embedded.MaxMemory
-		m.start()
+	for _, room := range []struct {
+		name   string
+		limits core.Limits
+		memory int64
+	}{{"small", small, testMemory}, {"default", core.DefaultLimits, embedded.MaxMemory}} {
+		t.Run(room.name, func(t *testing.T) {
+			c, value := newCluster(t).onRealDisks(), testkit.Random(core.MaxCommit)
+			for _, m := range c.machines {
+				m.limits, m.memory = room.limits, room.memory
+				m.start()
+			}
+			c.onLeader(0, func(ctx context.Context, db kv.DB) error {
+				err := write(ctx, db, kv.Pair{Key: []byte("k"), Value: value})
+				if err != nil && strings.Contains(err.Error(), "the most is") {
+					return nil
+				} else if err == nil {
+					t.Error("too much is taken")
+				}
+				return err
+			})
+			c.put("k", value[9:])
+			c.expect("k", value[9:])
+		})
 	}
-	c.onLeader(0, func(ctx context.Context, db kv.DB) error {
-		err := write(ctx, db, kv.Pair{Key: []byte("k"), Value: value})
-		if err != nil && strings.Contains(err.Error(), "the most is") {
-			return nil
-		} else if err == nil {
-			t.Error("too much is taken")
-		}
-		return err
-	})
-	c.put("k", value[9:])
-	c.expect("k", value[9:])
 }
 
 func TestGroupsOnAnyMachinesOutliveOne(t *testing.T) {
