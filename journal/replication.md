@@ -80,7 +80,7 @@ A test of power cuts lost everything once in 16 runs. The replica had synced the
 The usual snapshot pins a view of the database, and keeps the log from there on. Both hold what was deleted, and a busy inbox erases every few seconds. So either erasing waits, or no long snapshot ever ends.
 
 Ours pins nothing. It walks the live state, and sends in the same stream every write to a key that it has passed. Requests to erase go that way too. The receiver writes a second state,
-so it needs room for both, and one rename of the log exchanges them. Until then its old state keeps what was deleted while it was away.
+so it needs room for both, and one rename of the log exchanges them. Until then its old state and log keep what has been deleted since it left.
 `BenchmarkRefill` copied 512 MiB at 212 MB a second, with 64 MiB of live heap for all three replicas, while small commits had a p99 of 14 ms.
 
 `Reclaim` is an entry, at which each replica rewrites its tables and cuts its log. A cut waits up to 3 s for a peer that is behind, or until it has been silent for 2 s. `Reclaim` does not wait for that,
@@ -126,3 +126,57 @@ So file bodies should stay out of the log. We have measured neither real network
 
 Besides the guard's rules, it caught each of six mistakes that we put in: a read without heartbeats, an acknowledgement before its sync, a leader that serves before it has applied earlier terms,
 a cut beyond the state's last sync, a rename that is not synced, and a snapshot without the writes behind its walk.
+
+## Real processes
+
+An independent test ran one group as three processes, with the default limits and a throwaway program. Clients raised eight uneven counters and read them, on the leader and also on every other replica,
+paused ones included. The record was checked for a confirmed write that the final state lacks, a read older than an earlier answer, two leaders in a term, and an answer from a replica that was cut off.
+When reads were made to come from a cache, the check failed, as it should. Each round also deleted a random value, and searched the replicas' files for it.
+
+**Eleven runs had 161 rounds of faults, 513,560 confirmed writes and 233,760 reads, and broke none of those rules.** Every round ended with three current replicas, and with the value in no file.
+The runs made 140 to 870 commits a second, with values of 400 or 16,000 bytes, on four shared cores. Erasing came every 0.3 to 5 s, or only once in a round. Partitions dropped packets with nftables.
+
+| Fault | Rounds | Longest time without a write, s |
+| --- | --- | --- |
+| The leader is killed, paused, cut off | 21, 11, 5 | 1.39, 1.26, 1.24 |
+| A follower is killed, paused, cut off | 4, 11, 7 | 0.06, 0.09, 0.07 |
+| One link is cut | 7 | 0.19 |
+| The leader returns on an old disk, an empty one, with or without its token | 14, 9 | 1.39, 1.26 |
+| A follower does | 2, 5 | 0.10, 0.44 |
+| All three are killed and started, with or without tokens | 13 | 1.33 |
+| Two are killed, and one returns with its token | 6 | 1.40 |
+| The same without its token | 6 | Until the other returns, and 0.75 more |
+| A bad disk returns beside a replica that is behind, while the leader is dead | 14 | Until the leader returns, and 1.81 more |
+| Eight random faults follow a bad disk's return | 20 | 1.64 |
+| The leader is killed just after a follower's pause | 6 | 6.44, which is open |
+
+In stores of up to 128 MiB, the value had left the connected replicas within 0.9 s of `Reclaim`, and one that returned within 1.2 s of its being current. When the leader died
+between the deletion and `Reclaim`, the others had erased it within 4.7 s. A replica that runs but is cut off cannot hear of a deletion.
+
+One run used a real disk, and ten a tmpfs. Three earlier runs on the disk are not counted, since the program was at fault. A stray SIGHUP ended a paused replica. Other work loaded the disk, commits fell to a few a second,
+and the clients' queue grew to 20 s. Two writes that were still in that queue during the last read were reported lost. The program then waited for all calls before that read, and no such report came again.
+
+We did not try power cuts, several groups, a converted store or a slow network.
+
+### Open: a short absence costs a whole copy
+
+Both faults below last as long as a snapshot, so they grow with the store. These times are for 1 GiB, on a tmpfs and loopback.
+
+**Writes can stop for more than 3 s with only one machine down.**
+
+1. A follower is paused for about 3 s. After 2 s a `Reclaim` cuts the others' logs past it.
+2. It resumes, and needs a snapshot.
+3. The leader is killed 0.3 s later. The third replica can commit nothing until it has copied its whole state to the follower.
+
+Writes stopped for 5.2 and 6.4 s, and for 2.1 and 2.4 s with 128 MiB. Without the erasing, they stopped for 1.0 and 1.1 s with 1 GiB. A busy inbox erases every few seconds, so almost any absence of over 2 s opens this window.
+
+**A running replica keeps what is deleted while it is being copied to.**
+
+1. A follower has a value, and comes to need a snapshot as above.
+2. After it has resumed, the value is deleted and `Reclaim` returns.
+3. The value stays in the follower's old files until the snapshot is installed. That took 3.7, 4.0 and 4.4 s more.
+
+By the code, a copy starts again whenever 64 MiB waits for it, so a follower that is slower than the writes would keep the value without limit. We did not run that case.
+
+Neither has a small mend. The follower cannot drop its old files first, since that would make it a bad disk. Sending only the keys that have changed since it left would shorten both,
+but the others would have to remember those keys, deleted ones too.
