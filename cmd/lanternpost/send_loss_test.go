@@ -154,7 +154,8 @@ func testLostTextWithoutAReceipt(r *restorable) {
 	r.write("conversation.toml", older)
 	r.run("No new replies", "replies")
 	r.restore()
-	r.run("Nothing that you sent is gone.*It is message 3", "send", "three")
+	r.fails(`Send again the last message saved \(message 2\)`, "send", "three")
+	r.run("It is message 3", "send", "three")
 	r.run("It is message 4", "send", "two")
 	r.expectHeld("one three two")
 }

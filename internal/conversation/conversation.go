@@ -48,11 +48,7 @@ func (c *Conversation) AdoptInto(reached *message.State, held message.Position) 
 		if held.Number > reached.Saved.Number+1 || !c.beganInVersion1() || !c.doubtTextsAfter(reached.Saved) {
 			c.passOver()
 		}
-		if c.isUnfinishedText(reached.Saved, held) { // a repeat of its send delivers it after any loss
-			reached.Saved, reached.Rejoin = held, 0
-		} else {
-			reached.Adopt(held)
-		}
+		reached.Adopt(held) // even its own unfinished text, for which another copy of the file may have had a receipt
 	}
 }
 

@@ -49,7 +49,6 @@ type savedPart struct {
 	Base      string `toml:"base,omitempty"`
 	Identity  string `toml:"identity,omitempty"`
 	After     string `toml:"after,omitempty"`
-	Print     string `toml:"print,omitempty"`
 	Keyed     bool   `toml:"keyed,omitempty"`
 	Lost      bool   `toml:"lost,omitempty"`
 	Doubted   bool   `toml:"doubted,omitempty"`
@@ -121,7 +120,7 @@ func (saved savedRecord) load() (r record, err error) {
 	}
 	r = record{ID: saved.ID, Command: saved.Command, Anywhere: saved.Anywhere, Round: saved.Round, MayDouble: saved.MayDouble}
 	for _, s := range saved.Parts {
-		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, Print: s.Print, Keyed: s.Keyed, Lost: s.Lost, Doubted: s.Doubted, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
+		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, Keyed: s.Keyed, Lost: s.Lost, Doubted: s.Doubted, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
 		if p.isText() {
 			raw, hexErr := hex.DecodeString(s.After)
 			if p.After, _, err = message.Decode[message.Position](raw); hexErr != nil || err != nil {
@@ -140,7 +139,7 @@ func (saved savedRecord) load() (r record, err error) {
 func (r record) save() savedRecord {
 	saved := savedRecord{ID: r.ID, Command: r.Command, Anywhere: r.Anywhere, Round: r.Round, MayDouble: r.MayDouble}
 	for _, p := range r.Parts {
-		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, Print: p.Print, Keyed: p.Keyed, Lost: p.Lost, Doubted: p.Doubted, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
+		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, Keyed: p.Keyed, Lost: p.Lost, Doubted: p.Doubted, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
 		if p.isText() {
 			s.After = hex.EncodeToString(message.Encode(nil, p.After))
 		}

@@ -1,7 +1,6 @@
 package conversation
 
 import (
-	"fmt"
 	"iter"
 	"slices"
 
@@ -38,7 +37,6 @@ type part struct {
 	Base      string           // a digest of the last element of a file's path
 	Identity  string           // a digest of that and of a file's identity, as the command's last run found it
 	After     message.Position // what a text follows in the stream
-	Print     string           // of the position that a keyed text has there
 	Keyed     bool             // a text goes under its send's key, which keeps it apart from another command's equal one
 	Salt      message.Salt     // did that before version 5
 	Lost      bool             // the source has been told that the message in a text's place is gone
@@ -113,14 +111,6 @@ func (c *Conversation) doubtTextsAfter(place message.Position) (found bool) {
 		}
 	}
 	return found
-}
-
-func printOf(position message.Position) string {
-	return fmt.Sprintf("%x", message.MessageItem(position).Print)
-}
-
-func (c *Conversation) isUnfinishedText(place, next message.Position) bool {
-	return slices.ContainsFunc(slices.Collect(c.parts()), func(p *part) bool { return p.follows(place) && p.Print == printOf(next) })
 }
 
 func (c *Conversation) hasDoubts() bool {

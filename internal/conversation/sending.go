@@ -27,7 +27,6 @@ type Sending struct {
 	file     *File
 	head     record // without its parts
 	key      string // a digest of the one that the source gave, if any
-	text     []byte
 	textName string
 	files    []part            // with only their digests
 	keyed    map[string]string // the first resume key of each file under the source's key, by the name of its part
@@ -42,7 +41,7 @@ func (f *File) Begin(ctx context.Context, text []byte, files []Attachment) (*Sen
 // BeginUnder is Begin with a key, unless that is empty. Whenever the same text or
 // file is sent under the same key, the service knows it by the same id.
 func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []Attachment) (*Sending, error) {
-	s := &Sending{file: f, text: text, keyed: map[string]string{}, unlock: func() {}}
+	s := &Sending{file: f, keyed: map[string]string{}, unlock: func() {}}
 	if key != "" {
 		s.key = f.digest("\x07" + key)
 	}
@@ -211,8 +210,6 @@ func (s *Sending) place(c *Conversation) Attempt {
 	text := own.part(s.textName)
 	if text.Keyed { // the record's ID is random, and lasts from run to run
 		attempt.Key = cmp.Or(s.key, own.ID)
-		secret := c.State.Secret
-		text.Print = printOf(secret.NameOf(attempt.Key, s.text).Chain(secret).Next(text.After, s.text))
 	}
 	attempt.From.Saved, attempt.Salt, attempt.Guessed = text.After, text.Salt, text.Inherited
 	return attempt
