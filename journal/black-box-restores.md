@@ -42,3 +42,11 @@ On the mended code it held in 3 runs of 3, in which 52 of 54 sources lost files.
 - It also demanded at first that some file stay lost, and failed twice for want of one. A repeated command delivers its lost files again, so it now demands that some source was told of one.
 
 **Not shown.** No run on fde07fa was seen to break the rule that counts lost files in the library. Only `restores.sh` showed those losses.
+
+## A power cut that looked like a fork
+
+With `--for 90s --harsh --seed 62008`, all 30 streams of a source forked after its power cut, and 417 replies came as withdrawn. The simulated application had not synced its states since 3403232b.
+It came back with states up to 38 s old, having called `Keep` on newer ones, so the library rightly treated them as old copies. Another seed had held only because its cuts took every state, and the users opened new streams.
+
+Counting a power cut as a lost disk made that record hold, but would have excused a real fork. So the application now syncs wherever power can be cut, and the same seed holds with all 60 streams resumed and none forked by a cut.
+Other runs do not sync, since 900 streams under overload would then measure the disk.

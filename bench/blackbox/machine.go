@@ -75,7 +75,7 @@ func (m *machine) play(start time.Time) error {
 		h.Command = func() []string {
 			return act{Record: plan.Record(m.index), Host: h.Name, Sources: &actor.Sources{
 				Index: slices.Index(plan.Hosts, h), Network: plan.ClientsFile(), Disk: h.Disk, Inboxes: inboxes,
-				Users: plan.Users, Uploaders: plan.Bulk, From: start, Until: until,
+				Users: plan.Users, Uploaders: plan.Bulk, From: start, Until: until, Synced: plan.Harsh || !plan.Alone(),
 			}}.command()
 		}
 		if err := h.Start(); err != nil {

@@ -30,6 +30,7 @@ type Sources struct {
 	Index       int
 	Network     string
 	Disk        string
+	Synced      bool // for a host that may lose power
 	Inboxes     []Inbox
 	Users       int // for each inbox
 	Uploaders   int // how many of those also send attachments
@@ -76,7 +77,7 @@ func (s Sources) Run(ctx context.Context, log journal.Log) error {
 	defer gateway.Close()
 	clients := map[string]*lanternpost.Client{}
 	host, err := messages.Open(messages.Config{
-		Index: s.Index, Streams: s.schedule(), Journal: log, Disk: s.Disk, Lag: 2 * time.Second, Public: true, Logger: slog.New(slog.DiscardHandler),
+		Index: s.Index, Streams: s.schedule(), Journal: log, Disk: s.Disk, Synced: s.Synced, Lag: 2 * time.Second, Public: true, Logger: slog.New(slog.DiscardHandler),
 		Zero:   func() time.Time { return s.From },
 		Client: func(user string) (*lanternpost.Client, error) { return clients[user], nil },
 		Inbox:  func(i int) (string, string) { return s.Inboxes[i].Name, s.Inboxes[i].Address },

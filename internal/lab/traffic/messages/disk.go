@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"lanternpost"
 	"lanternpost/internal/lab/history"
@@ -30,22 +31,29 @@ type slot struct {
 	Runs     history.Runs
 }
 
-// slotBytes is a page, so that neither a kill nor a backup can tear a slot. A zero byte ends its text.
+// slotBytes is a page, so that no kill, backup or power cut can tear a slot. Zero bytes fill it up.
 const slotBytes = 4096
 
 // disk is a client host's store of bookmarks, with a slot for each stream.
 type disk struct {
-	file  *os.File // nil if nothing need be kept
-	found map[int]bookmark
+	file   *os.File // nil if nothing need be kept
+	synced bool
+	found  map[int]bookmark
+	saved  sync.Map // each stream's latest text, which need not be written again
 }
 
-func openDisk(dir string) (d *disk, err error) {
-	d = &disk{found: map[int]bookmark{}}
+func openDisk(dir string, synced bool) (d *disk, err error) {
+	d = &disk{synced: synced, found: map[int]bookmark{}}
 	if dir == "" {
 		return d, nil
 	}
 	if d.file, err = os.OpenFile(filepath.Join(dir, "streams"), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err
+	}
+	if synced {
+		if err := syncFolder(dir); err != nil {
+			return nil, err
+		}
 	}
 	all, err := io.ReadAll(d.file)
 	if err != nil {
@@ -73,6 +81,14 @@ func openDisk(dir string) (d *disk, err error) {
 	return d, nil
 }
 
+func syncFolder(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
 func (d *disk) save(b bookmark) error {
 	if d.file == nil {
 		return nil
@@ -86,6 +102,16 @@ func (d *disk) save(b bookmark) error {
 		return errors.Join(errors.New("cannot fit a bookmark into its slot"), err)
 	}
 	_, stream, _ := b.ID.Parts()
-	_, err = d.file.WriteAt(append(text, 0), int64(stream)*slotBytes)
+	if latest, _ := d.saved.Load(stream); latest == string(text) {
+		return nil
+	}
+	page := make([]byte, slotBytes)
+	copy(page, text)
+	if _, err = d.file.WriteAt(page, int64(stream)*slotBytes); err == nil && d.synced {
+		err = d.file.Sync()
+	}
+	if err == nil {
+		d.saved.Store(stream, string(text))
+	}
 	return err
 }

@@ -17,6 +17,8 @@ type Config struct {
 	Journal journal.Log
 	// Disk is the folder in which streams are kept from life to life, or empty.
 	Disk string
+	// Synced makes what is kept outlast a power cut too, which would otherwise bring back an old copy.
+	Synced bool
 	// Lag holds back what is kept, so that a restart sends again much that the inbox has.
 	Lag time.Duration
 	// Turnover is the mean time after which a stream moves to a new circuit, or 0.
@@ -54,7 +56,7 @@ func Open(cfg Config) (h *Host, err error) {
 	if h.ledger.Unanswered == 0 {
 		h.Done()
 	}
-	h.disk, err = openDisk(cfg.Disk)
+	h.disk, err = openDisk(cfg.Disk, cfg.Synced)
 	return h, err
 }
 
