@@ -39,3 +39,4 @@ An exit that has run for less time than the dial took cannot show that its earli
 
 For a while the rule `dropped` excused a reset while any relay was out, which is most of a run. It seemed that a strict rule needed the dial's cause in the record.
 It needed only a product that gives up for few reasons: [the rule](../docs/testing.md#the-black-box-check) now lists them, and finds the reset of seed 61012 in its old record.
+A second tester planted two resets that it still excused: after brief silences of two exits in turn, and a minute after a silence of 8 s. It now judges one exit at a time, and by the whole wait.

@@ -32,7 +32,7 @@ func (o *outages) explainReset(c *connection, now time.Time) bool {
 	case took < dialPatience-clockError: // The answer of an exit that is younger than the dial cannot show that no earlier run had the data.
 		return o.exitRestarted(c, took, func(fault string) bool { return !slices.Contains(silences, fault) })
 	}
-	return o.blockedFor(c, now) >= dialPatience/2 || o.exitRestarted(c, relisting, func(fault string) bool { return slices.Contains(diskLosses, fault) })
+	return o.blockedFor(c, now) >= took/2 || o.exitRestarted(c, relisting, func(fault string) bool { return slices.Contains(diskLosses, fault) })
 }
 
 // exitRestarted reports whether the dial's exit may have started within a time before it, after a fault that counts.
@@ -42,24 +42,31 @@ func (o *outages) exitRestarted(c *connection, within time.Duration, counts func
 	})
 }
 
-// blockedFor returns for how much of a dial it may have had no path.
-func (o *outages) blockedFor(c *connection, now time.Time) (blocked time.Duration) {
+// blockedFor returns for how much of a dial it may have had no path. Its data went to one exit, so exits' outages do not add up.
+func (o *outages) blockedFor(c *connection, now time.Time) (longest time.Duration) {
 	const step = 100 * time.Millisecond
-	for at := c.dialled.Time; at.Before(now); at = at.Add(step) {
-		if o.block(c, at) {
-			blocked += step
+	for exit := range o.roles {
+		if !o.mayBeExit(c, exit) {
+			continue
 		}
+		var blocked time.Duration
+		for at := c.dialled.Time; at.Before(now); at = at.Add(step) {
+			if o.block(c.dialled.Host, exit, at) {
+				blocked += step
+			}
+		}
+		longest = max(longest, blocked)
 	}
-	return blocked
+	return longest
 }
 
-func (o *outages) block(c *connection, at time.Time) bool {
+func (o *outages) block(proxy, exit string, at time.Time) bool {
 	hostsOut := map[string]int{}
 	for host, role := range o.roles {
 		if !slices.ContainsFunc(o.all, func(out outage) bool { return out.host == host && out.covers(at) }) {
 			continue
 		}
-		if host == c.dialled.Host || o.mayBeExit(c, host) {
+		if host == proxy || host == exit {
 			return true
 		}
 		hostsOut[role]++

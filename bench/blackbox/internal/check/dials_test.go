@@ -43,6 +43,8 @@ func TestAResetDialIsExcusedOnlyByAFaultThatExplainsIt(t *testing.T) {
 		"an exit is silent throughout":       {15, out("exit0", "cut", -1, 20), true},
 		"an exit is silent briefly":          {15, out("exit0", "cut", -1, 5), false},
 		"another exit is silent throughout":  {15, append(out("exit1", "cut", -1, 20), through0...), false},
+		"two exits are silent in turn":       {15, append(out("exit0", "pause", 0, 4), out("exit1", "pause", 5, 9)...), false},
+		"a dial hangs long after a silence":  {60, out("exit0", "pause", 0, 8), false},
 		"the proxy is cut off throughout":    {15, out("proxy0", "cut", -1, 20), true},
 		"another proxy is cut off":           {15, out("proxy1", "cut", -1, 20), false},
 		"one entry is dead throughout":       {15, out("entry0", "kill", -1, 20), false},
