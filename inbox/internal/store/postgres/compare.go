@@ -92,6 +92,8 @@ func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 		stored = record{Verdict: stored.Verdict, Accepted: known.Accepted}
 		if err := changeRecord(ctx, conn, func(r *record) { *r = stored }); err != nil {
 			return err
+		} else if _, err := conn.Exec(ctx, endEnlisted); err != nil { // or they would go on noting commits under a number that is void
+			return err
 		}
 	}
 	if err := listed.check(others); err != nil {

@@ -140,7 +140,7 @@ func (l *lineage) vet(ctx context.Context, conn *pgx.Conn, known knowledge, now 
 	return l.refuse(known, now.run, "it lacks a commit that this inbox has had confirmed")
 }
 
-// enter tells whether a connection may serve with no further comparison. If so, publishRefusal will end it.
+// enter tells whether a connection may serve with no further comparison. If so, a refusal or an accepted restore will end it.
 func (l *lineage) enter(ctx context.Context, conn *pgx.Conn) (_ run, entered bool, _ error) {
 	clusters := l.memory.recall()
 	now, err := progressOf(ctx, conn)
@@ -156,7 +156,7 @@ func (l *lineage) enter(ctx context.Context, conn *pgx.Conn) (_ run, entered boo
 		return run{}, false, err
 	}
 	stored, err := readRecord(ctx, conn)
-	return now.run, !stored.refuses(known, now.run), err
+	return now.run, !stored.refuses(known, now.run) && stored.Accepted <= known.Accepted, err
 }
 
 // admit returns the run to which a connection leads, if that may be used.

@@ -257,6 +257,21 @@ func TestAnAcceptedRestoreHoldsForEveryFolderAndOnlyOnce(t *testing.T) {
 	wantNoUse(t, running, errOldDisk)
 }
 
+func TestAServingProcessNotesItsCommitsUnderTheLastAcceptedRestore(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	serving, command := process(t, p.both, newFolder(t)), process(t, p.both, newFolder(t))
+	testkit.Must(0, serving.Prepare(t.Context()))
+	awaitCommit(t, serving)
+	testkit.Must(0, command.AcceptRestore(t.Context()))
+	awaitCommit(t, serving)
+	for cluster, accepted := range command.lineage.memory.recall() {
+		if known := serving.lineage.memory.recall()[cluster].with(accepted); known.Confirmed == (note{}) {
+			t.Error("the restore voids a commit that came after it")
+		}
+	}
+}
+
 func TestADamagedMemoryIsNamed(t *testing.T) {
 	path := newFolder(t)
 	for _, text := range []string{"", "null", `{"1":`} {
