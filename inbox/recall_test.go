@@ -192,6 +192,10 @@ func TestAProgramWithoutMarksPassesNoReplyThatARestoreBrings(t *testing.T) {
 			func(r *restorable, id StreamID) { r.backUp(); post(r, id, "lost"); post(r, id, "last") },
 			func(r *restorable, id StreamID) { post(r, id, "new"); post(r, id, "last") },
 		},
+		"the ID in its place is forgotten": {
+			func(r *restorable, id StreamID) { r.backUp(); r.postMany(id, 2, "lost") },
+			func(r *restorable, id StreamID) { check(r.Withdraw(r.ctx, id, r.postMany(id, beyondMemory, "new")[1])) },
+		},
 		"a withdrawal is undone": {
 			func(r *restorable, id StreamID) {
 				ref := post(r, id, "withdrawn")

@@ -25,7 +25,7 @@ func (t *txn) accepts(s *stream, batch Batch, marks message.MarkSet) bool {
 // were marks. A transfer's hello names only the file, since its other positions are the transfer's own.
 func (t *txn) holdsOldPast(s *stream, batch Batch) bool {
 	told := batch.Rejoin == s.Messages.Count+1 && batch.Rejoin <= batch.After.Number
-	return t.holdsFile(s, batch.File) && (batch.isTransfer() || (told || t.messages(s).leadsTo(batch.After)) && t.holdsReply(s, batch.Taken))
+	return t.holdsFile(s, batch.File) && (batch.isTransfer() || (told || t.messages(s).leadsTo(batch.After)) && t.holdsTaken(s, batch.Taken))
 }
 
 // refuseUnknown answers a batch with a mark that the stream lacks.

@@ -34,3 +34,9 @@ func (t *txn) knowsStamp(s *stream, id message.Hash) bool {
 	mark := message.Mark{Count: s.Marks.Count - age}
 	return s.Marks.hasDropped(mark) || bytes.HasPrefix(t.markAt(s, mark.Count), id[stampCount:stampSize])
 }
+
+// holdsTaken is holdsReply for such a program's last. Where the store has forgotten an ID of this format, the stamp alone decides.
+func (t *txn) holdsTaken(s *stream, last message.Position) bool {
+	stamped := last.Number+s.Answers.Untagged > s.Replies.Count && last.Hash != message.Hash{}
+	return t.holdsReply(s, last) && (!stamped || t.replyPosition(s, last.Number) == last || t.knowsStamp(s, last.Hash))
+}
