@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"lanternpost"
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/lab/history"
 )
 
@@ -51,7 +52,7 @@ func openDisk(dir string, synced bool) (d *disk, err error) {
 		return nil, err
 	}
 	if synced {
-		if err := syncFolder(dir); err != nil {
+		if err := config.SyncDir(dir); err != nil {
 			return nil, err
 		}
 	}
@@ -79,14 +80,6 @@ func openDisk(dir string, synced bool) (d *disk, err error) {
 		d.found[stream] = s.bookmark
 	}
 	return d, nil
-}
-
-func syncFolder(dir string) error {
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
 
 func (d *disk) save(b bookmark) error {
