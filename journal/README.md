@@ -103,6 +103,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 
 ## Runs and scale
 
+- [Three changes that are built and held back](changes-held-back.md)
 - [The baseline](baseline.md): the commit that later figures are compared with
 - [Past runs](past-runs.md): those that led up to the first release
 - [The second release's figures](second-release.md)
