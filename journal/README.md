@@ -21,6 +21,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Which legs a small message takes, and how many middles](small-messages.md)
 - [Failing over without being steered](failover.md): the second release's rules, since replaced
 - [Silence starts a successor, and no relay can force a draw](successors.md)
+- [A path that dies between a receipt and its reply](lost-replies.md)
 - [A circuit outlives its connection](spares.md)
 - [Stand-ins: what a network sees when it fails the first entry](stand-ins.md)
 - [Leases, and what a late cell may cause](leases-and-lateness.md)

@@ -53,6 +53,7 @@ type connection struct {
 	// Under the stream's lock.
 	written     int // how many of the queue were handed to this connection
 	beat        heartbeat
+	followUp    followUp
 	told        Progress // what the inbox last heard
 	shown       MarkSet  // the marks that the inbox holds for this connection, or will
 	marked      bool     // a mark has arrived

@@ -195,6 +195,7 @@ func (c *connection) onReceipt(body []byte) error {
 		return fmt.Errorf("%w: a receipt for a message that was not sent", ErrProtocol)
 	}
 	c.noteDelivery()
+	c.expectReplies(count)
 	for range count {
 		s.settle(nil)
 	}

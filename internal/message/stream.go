@@ -38,6 +38,7 @@ type Stream struct {
 	awake           context.Context // see keepingContext
 	fallAsleep      context.CancelFunc
 	sentAt          time.Time // of the latest message
+	receivers       int       // calls of Receive that are waiting
 	ride            ride
 	queue           []*Delivery // without a receipt, oldest first
 	queueBytes      int
