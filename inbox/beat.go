@@ -19,8 +19,8 @@ const (
 	busyTurns  = 40
 	busyWindow = 200 * time.Millisecond
 
-	// A service is behind if it reads a full page, which gives it catchUpFor without a beat. It is also behind if it makes
-	// the same number of calls in lockstepBeats beats in a row, each waiting for the last, which gives it hurryFor.
+	// A service is behind if it reads a full page, or more than arrives in half a window, which gives it catchUpFor without a beat.
+	// It is also behind if it makes the same number of calls in lockstepBeats beats in a row, each waiting for the last, which gives it hurryFor.
 	catchUpFor    = 100 * time.Millisecond
 	lockstepBeats = 8
 	hurryFor      = time.Second
@@ -30,7 +30,8 @@ const (
 type rhythm struct {
 	lastStream  StreamID
 	windowAt    time.Time
-	turns       int // in this window
+	turns       int    // in this window
+	arrivals    [2]int // the messages in this window, and in the last
 	busyUntil   time.Time
 	hurryUntil  time.Time
 	backlog     bool // a connection has stopped reading, and waits for the store
@@ -41,15 +42,23 @@ type rhythm struct {
 	napsAreLate time.Duration // smoothed
 }
 
-func (r *rhythm) noteBatch(stream StreamID, now time.Time) {
-	if stream == r.lastStream {
-		return
-	}
+func (r *rhythm) noteBatch(stream StreamID, messages int, now time.Time) {
 	if now.Sub(r.windowAt) > busyWindow {
-		r.windowAt, r.turns = now, 0
+		r.windowAt, r.turns, r.arrivals = now, 0, [2]int{0, r.arrivals[0]}
+	}
+	if r.arrivals[0] += messages; stream == r.lastStream {
+		return
 	}
 	if r.lastStream, r.turns = stream, r.turns+1; r.turns >= busyTurns {
 		r.busyUntil = now.Add(2 * busyWindow)
+	}
+}
+
+// notePage judges a service by the length of a page that it is handed, since stored times are too coarse to show its age.
+func (r *rhythm) notePage(length int, full bool, now time.Time) {
+	stale := now.Before(r.busyUntil) && 2*length > max(r.arrivals[0], r.arrivals[1])
+	if until := now.Add(catchUpFor); (full || stale) && until.After(r.hurryUntil) {
+		r.hurryUntil = until
 	}
 }
 
@@ -83,10 +92,6 @@ func (b *beat) update(change func(*rhythm)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	change(&b.rhythm)
-}
-
-func (b *beat) noteFullPage() {
-	b.update(func(r *rhythm) { r.hurryUntil = time.Now().Add(catchUpFor) })
 }
 
 func (b *beat) noteCall() { b.update(func(r *rhythm) { r.calls++ }) }

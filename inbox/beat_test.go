@@ -14,7 +14,7 @@ func play(streams int, gap time.Duration, each func(*rhythm)) (commits int, long
 	start := time.Unix(1e9, 0)
 	for i, due := 0, start; time.Duration(i)*gap < time.Second; i++ {
 		now := start.Add(time.Duration(i) * gap)
-		if r.noteBatch(StreamID{byte(1 + i%streams)}, now); now.Before(due) {
+		if r.noteBatch(StreamID{byte(1 + i%streams)}, 1, now); now.Before(due) {
 			continue
 		}
 		each(&r)
@@ -39,6 +39,8 @@ func TestOnlyACrowdThatKeepsUpWaitsForTheBeat(t *testing.T) {
 		"a few messages":            {100, 8 * ms, nothing, 0},
 		"one fast source":           {1, ms, nothing, 0},
 		"an upload in a crowd":      {100, ms, func(r *rhythm) { r.backlog = true }, 0},
+		"pages of 20 ms":            {100, ms, func(r *rhythm) { r.notePage(20, false, r.beatAt) }, shortBeat},
+		"pages of 150 ms":           {100, ms, func(r *rhythm) { r.notePage(150, false, r.beatAt) }, 0},
 		"one reply after another":   {100, ms, func(r *rhythm) { r.calls = 1 }, 0},
 	} {
 		commits, longest := play(test.streams, test.gap, test.each)

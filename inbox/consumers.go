@@ -54,9 +54,8 @@ func (in *Inbox) Next(ctx context.Context, name string, step Step) ([]Message, e
 func (in *Inbox) nextNow(ctx context.Context, name string, step Step) ([]Message, error) {
 	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
 		entries, err := in.store.Next(ctx, name, store.Step{Ack: step.Ack, Delete: step.Delete, Shard: step.Shard, Limit: page(step.Limit)})
-		if len(entries) == page(step.Limit) && len(entries) >= len(step.Ack) { // a call that is made only for its refs asks for less
-			in.beat.noteFullPage()
-		}
+		full := len(entries) == page(step.Limit) && len(entries) >= len(step.Ack) // a call that is made only for its refs asks for less
+		in.beat.update(func(r *rhythm) { r.notePage(len(entries), full, time.Now()) })
 		return toMessages(entries, err)
 	})
 }

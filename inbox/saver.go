@@ -27,7 +27,7 @@ func (s *session) runSaver() {
 		batch, borrowed, confirm := s.takeBatch()
 		s.mu.Unlock()
 		s.in.beat.update(func(r *rhythm) {
-			r.noteBatch(s.stream, time.Now())
+			r.noteBatch(s.stream, len(batch.Messages), time.Now())
 			r.backlog = r.backlog || borrowed.chat+borrowed.bulk >= readAhead
 		})
 		outcome, err := s.in.store.Append(s.in.ctx, batch)
