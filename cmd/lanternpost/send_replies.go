@@ -164,7 +164,7 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 			// After a loss, a reply that the state has passed need not have been shown.
 			mayBeShown := state.Losses == 0 || !reply.Withdrawn && !r.numbers.KnowsAllShown()
 			if reply.as.Number, reply.seen = r.numbers.Find(reply.id); !reply.seen && mayBeShown && at.Number <= state.Taken.Number {
-				reply.as.Number, reply.seen = state.NumberOf(at), true
+				reply.as.Number, reply.seen = r.file.GuessNumber(state, at), true
 			}
 		}
 		left -= len(replies)

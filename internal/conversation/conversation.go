@@ -17,6 +17,8 @@ type Conversation struct {
 	replies, files numbering
 	// downloads has the replies whose files were saved.
 	downloads numbering
+	// series has the numbers of the replies that an earlier version showed after a loss.
+	series []message.OldSeries
 	// These have digests of the addresses and the keys from which the inbox has handed over, oldest first.
 	former, formerKeys []string
 	// sends has the records of the sends that have yet to save all their parts, oldest first.

@@ -17,18 +17,19 @@ const version = 5
 // document is the file's TOML. A locked one has only Version, Salt and Sealed,
 // which opens to an unlocked document.
 type document struct {
-	Version      int             `toml:"version"`
-	Salt         string          `toml:"salt,omitempty"`
-	Sealed       string          `toml:"sealed,omitempty"`
-	Stream       string          `toml:"stream,omitempty"`
-	Former       []string        `toml:"former_addresses,omitempty"`
-	FormerKeys   []string        `toml:"former_keys,omitempty"`
-	Round        uint64          `toml:"round,omitzero"`
-	Unrepeatable bool            `toml:"unrepeatable,omitempty"`
-	Replies      *savedNumbering `toml:"replies,omitempty"`
-	Files        *savedNumbering `toml:"files,omitempty"`
-	Downloads    *savedNumbering `toml:"downloads,omitempty"`
-	Sends        []savedRecord   `toml:"send,omitempty"`
+	Version      int                 `toml:"version"`
+	Salt         string              `toml:"salt,omitempty"`
+	Sealed       string              `toml:"sealed,omitempty"`
+	Stream       string              `toml:"stream,omitempty"`
+	Former       []string            `toml:"former_addresses,omitempty"`
+	FormerKeys   []string            `toml:"former_keys,omitempty"`
+	Round        uint64              `toml:"round,omitzero"`
+	Unrepeatable bool                `toml:"unrepeatable,omitempty"`
+	Replies      *savedNumbering     `toml:"replies,omitempty"`
+	Files        *savedNumbering     `toml:"files,omitempty"`
+	Downloads    *savedNumbering     `toml:"downloads,omitempty"`
+	Series       []message.OldSeries `toml:"series,omitempty"`
+	Sends        []savedRecord       `toml:"send,omitempty"`
 
 	Shown      string            `toml:"shown,omitempty"`      // version 4's series of replies, which nothing reads
 	Unfinished []savedPart       `toml:"unfinished,omitempty"` // of versions 2 and 3, which name no command
@@ -75,7 +76,8 @@ func (d document) conversation() (c Conversation, err error) {
 	if c.State, err = message.ParseState(d.Stream); err != nil {
 		return c, err
 	}
-	if c.earlier = d.Version < 5; c.earlier {
+	if c.series, c.earlier = d.Series, d.Version < 5; c.earlier {
+		c.series = message.ShiftedSeries(d.Stream)
 		d.Replies, d.Files = &savedNumbering{Last: c.State.Received(), Partial: true}, &savedNumbering{Last: c.State.File.Number, Partial: true}
 	}
 	if c.replies, err = d.Replies.load(); err != nil {
@@ -106,7 +108,7 @@ func (d document) conversation() (c Conversation, err error) {
 }
 
 func (c *Conversation) encode() ([]byte, error) {
-	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable}
+	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Series: c.series}
 	d.Replies, d.Files, d.Downloads = c.replies.save(), c.files.save(), c.downloads.save()
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())

@@ -162,6 +162,16 @@ func (c *Conversation) HasDownloaded(id message.Hash) bool {
 	return known
 }
 
+// GuessNumber returns the number under which a reply was probably shown, if a Reading does not find it.
+func (c *Conversation) GuessNumber(state message.State, reply message.Position) uint64 {
+	for _, series := range c.series {
+		if series.Start == [8]byte(reply.Hash[:]) && reply.Number <= series.Last {
+			return reply.Number + series.Shift
+		}
+	}
+	return state.NumberOf(reply)
+}
+
 // KnowsAllShown reports whether Find knows every reply that the source was shown with its ID.
 func (r *Reading) KnowsAllShown() bool { return !r.replies.partial }
 
