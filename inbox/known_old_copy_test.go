@@ -24,3 +24,14 @@ func TestKnownBugOldCopySkipsAfterTwoRestores(t *testing.T) {
 		t.Errorf("the old copy got %q", got)
 	}
 }
+
+func TestKnownBugOldCopyIsNotToldOfALostFile(t *testing.T) {
+	r := newResender(t)
+	old := stored(r.stream)
+	r.backUp()
+	r.attach("report")
+	r.stream, _ = r.comeBack(old)
+	if loss := r.after(r.restore); loss.Files == 0 && !loss.EarlierFiles {
+		t.Errorf("a saved file is gone, and the old copy was told %#v", loss)
+	}
+}
