@@ -314,6 +314,8 @@ func (s *session) takeReplies(replies []store.Reply) (frames []message.Frame, la
 			}
 			frame.Kind, frame.Payload = message.KindFile, append(message.Encode(nil, reply.Size), reply.Body...)
 			reply.Size = 0
+		case s.bodiless:
+			frame.Payload, reply.Size = nil, 0
 		case reply.InPieces:
 			large = &reply
 		}

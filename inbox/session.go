@@ -56,6 +56,7 @@ type session struct {
 	side     bool             // it carries an attachment or a download
 	download message.Position // the reply whose file it sends
 	replay   uint64           // up to this one, only untaken replies are sent
+	bodiless bool             // the source only counts its replies
 
 	// untoldSince is the reader's: when the message began, or its source last heard that it is arriving.
 	untoldSince time.Time
@@ -218,6 +219,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 	greeting.Wait()
 	if err == nil {
 		s.stream, s.download, s.side, s.replay = hello.Stream, hello.Download, hello.Side(), hello.Reader.Skip
+		s.bodiless = hello.CountsOnly
 		s.in.subscribe(s)
 	}
 	s.mu.Lock()

@@ -81,7 +81,7 @@ These lie outside the model.
 One skip remains. An old copy that meets two restores, or two copies that both go on, can miss replies that the other took, since counts cannot name a branch.
 Only marks could, and then every loss beyond the recent list would send a stream's whole history again. Those replies did reach the source.
 
-`Waiting` can still count too few during a replay, since only the source knows its list and it sees half a window ahead. An exact count would have the inbox read every waiting reply at each call.
+`Waiting` first counted too few during a replay, since only the source knows its list and it sees half a window ahead. It now gets the IDs of the rest on a second connection, and only when that many wait.
 
 ## What no rule can mend
 

@@ -47,7 +47,7 @@ func (s source) open(state message.State) (*line, error) {
 	l.following.Go(func() {
 		for known := state; l.inner.AwaitMove(context.Background(), known) == nil; {
 			known = l.state()
-			if err := l.follow(file); err != nil {
+			if err := l.follow(file, func() {}); err != nil {
 				fmt.Fprintf(os.Stderr, "Warning: the inbox's new key or address is not stored: %v.\n", err)
 			}
 		}
@@ -84,12 +84,14 @@ func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
 	return l, waiting, nil
 }
 
-func (l *line) waiting(ctx context.Context) (waiting int, _ error) {
+// waiting may count too few after a loss, but never none.
+func (l *line) waiting(ctx context.Context) (int, error) {
+	var waiting uint64
 	err := l.await(ctx, func(ctx context.Context) (err error) {
-		waiting, err = l.Waiting(ctx)
+		waiting, _, err = l.inner.WaitingAtLeast(ctx)
 		return err
 	})
-	return waiting, err
+	return int(waiting), err
 }
 
 // await runs a wait for a receipt or a reply, and ends it if the stream gets no further.
@@ -125,12 +127,12 @@ func (l *line) store(change func(c *conversation.Conversation, began, reached me
 	return err
 }
 
-// follow stores only the stream's address.
-func (l *line) follow(file *conversation.File) error {
+// follow stores only the stream's address, and what also does to the conversation.
+func (l *line) follow(file *conversation.File, also func()) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	reached := l.state()
-	err := file.Try(func(c *conversation.Conversation) error { return c.Follow(l.stored, reached) })
+	err := file.Try(func(c *conversation.Conversation) error { also(); return c.Follow(l.stored, reached) })
 	if err == nil {
 		l.stored.Inbox, l.stored.Former = reached.Inbox, reached.Former
 	}
@@ -167,7 +169,7 @@ func (s source) gatherMarks() {
 		return
 	}
 	defer l.close()
-	if _, err := l.Waiting(ctx); err == nil { // or else the next connection does it, or tells of the loss
+	if _, _, err := l.inner.WaitingAtLeast(ctx); err == nil { // or else the next connection does it, or tells of the loss
 		_ = l.store((*conversation.Conversation).Advance)
 	}
 }

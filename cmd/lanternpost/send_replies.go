@@ -118,12 +118,14 @@ func (r *reader) read(ctx context.Context) error {
 func (r *reader) showNew(ctx context.Context, l *line, replies []received) error {
 	if len(replies) == 0 {
 		return nil
-	} else if err := l.follow(l.file); err != nil {
-		return err
 	}
-	for i, reply := range replies { // only now, since follow has read what other commands have numbered
-		replies[i].as, replies[i].seen = r.numbers.Take(reply.id, reply.Withdrawn)
-		replies[i].saved = reply.File != nil && r.file.HasDownloaded(reply.id)
+	if err := l.follow(l.file, func() {
+		for i, reply := range replies {
+			replies[i].as, replies[i].seen = r.numbers.Take(message.Position{Number: reply.Number, Hash: reply.id}, reply.Withdrawn)
+			replies[i].saved = reply.File != nil && r.file.HasDownloaded(reply.id)
+		}
+	}); err != nil {
+		return err
 	}
 	shown, err := l.showBatch(ctx, replies, r.into, func(reply received, paths []string) error {
 		if reply.seen && (paths == nil || reply.Withdrawn) { // a restored inbox has sent it again

@@ -15,6 +15,8 @@ type Conversation struct {
 	State message.State
 	// These number the replies that were shown, and the files that were saved.
 	replies, files numbering
+	// claims has the replies that a command has numbered, and is not known to have shown.
+	claims numbering
 	// downloads has the replies whose files were saved.
 	downloads numbering
 	// series has the numbers of the replies that an earlier version showed after a loss.

@@ -49,7 +49,7 @@ func TestVersion4OpensWhole(t *testing.T) {
 		testkit.Must(0, sending.SendText(func(a Attempt) error { text = a; return nil }))
 		upload := testkit.Must(sending.BeginFiles("/tip/stopped"))[0]
 		sending.Close()
-		reply, _ := file.BeginReading().Take(message.Hash{15: 1}, false)
+		reply, _ := file.BeginReading().Take(message.Position{Hash: message.Hash{15: 1}}, false)
 		got := fmt.Sprintf("%t %d %q %x %v %d %d", sending.Repeats, text.From.Saved.Number, text.Key, text.Salt, upload, reply.Number, file.FilesSaved())
 		if got != `true 1 "" 22ce1480eab70a20a5e7858545ab1d19 {JPDUXGO542R6RTXGFCI34KS3F2 false} 4 2` {
 			t.Errorf("it holds %s", got)

@@ -26,6 +26,7 @@ type document struct {
 	Round        uint64              `toml:"round,omitzero"`
 	Unrepeatable bool                `toml:"unrepeatable,omitempty"`
 	Replies      *savedNumbering     `toml:"replies,omitempty"`
+	Claims       *savedNumbering     `toml:"claims,omitempty"`
 	Files        *savedNumbering     `toml:"files,omitempty"`
 	Downloads    *savedNumbering     `toml:"downloads,omitempty"`
 	Series       []message.OldSeries `toml:"series,omitempty"`
@@ -84,6 +85,8 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	} else if c.files, err = d.Files.load(); err != nil {
 		return c, err
+	} else if c.claims, err = d.Claims.load(); err != nil {
+		return c, err
 	} else if c.downloads, err = d.Downloads.load(); err != nil {
 		return c, err
 	}
@@ -109,7 +112,7 @@ func (d document) conversation() (c Conversation, err error) {
 
 func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Series: c.series}
-	d.Replies, d.Files, d.Downloads = c.replies.save(), c.files.save(), c.downloads.save()
+	d.Replies, d.Claims, d.Files, d.Downloads = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save()
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}

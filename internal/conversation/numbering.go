@@ -13,6 +13,8 @@ const (
 	// maxReplies keeps the file small enough to read. A stream's state has room for far fewer,
 	// and an inbox that goes back beyond those sends its replies again.
 	maxReplies = 16384
+	// maxClaims covers what two commands number at a time.
+	maxClaims = 2 * MaxFiles
 	// maxFiles covers every file that a loss can name.
 	maxFiles = 2 * message.MaxRecent
 )
@@ -101,12 +103,12 @@ func (saved *savedNumbering) load() (n numbering, _ error) {
 // Reading numbers the replies that one connection brings. What other commands show meanwhile is still new to it.
 type Reading struct {
 	replies numbering
-	stored  *numbering // the conversation's, as its file was last read
+	stored  *Conversation // as its file was last read
 }
 
 // BeginReading starts from the replies that have been shown so far.
 func (c *Conversation) BeginReading() *Reading {
-	reading := &Reading{c.replies, &c.replies}
+	reading := &Reading{c.replies, c}
 	reading.replies.known = slices.Clone(c.replies.known)
 	return reading
 }
@@ -128,19 +130,29 @@ func (r *Reading) Find(id message.Hash) (number uint64, shown bool) {
 	return r.replies.numberOf(replyPrint(id, true))
 }
 
-// Take numbers a reply that has just come, and reports whether the source has been shown it before.
-func (r *Reading) Take(id message.Hash, deleted bool) (_ Numbered, before bool) {
-	_, shown := r.replies.numberOf(replyPrint(id, false))
-	p := replyPrint(id, deleted && !shown)
-	if _, known := r.replies.numberOf(p); !known && p != (message.Print{}) {
-		if number, elsewhere := (&Reading{replies: *r.stored}).Find(id); elsewhere && number > r.replies.last {
-			r.replies.add(Numbered{p, number}, maxReplies)
-			return Numbered{p, number}, false
-		}
-		r.replies.last = max(r.replies.last, r.stored.last) // another command may have shown a reply that is lost
+// Take numbers a reply as Receive has given it, and reports whether the source has been shown it before.
+// Call it within a change of the file, and before the reply is shown, so that no other command gives that number to another.
+func (r *Reading) Take(reply message.Position, deleted bool) (_ Numbered, before bool) {
+	live, word := replyPrint(reply.Hash, false), replyPrint(reply.Hash, true)
+	_, shown := r.replies.numberOf(live)
+	taken := Numbered{Print: replyPrint(reply.Hash, deleted && !shown)}
+	if taken.Number, before = r.replies.numberOf(taken.Print); before {
+		return taken, true
 	}
-	number, before := r.replies.take(p, maxReplies)
-	return Numbered{p, number}, before
+	_, cameBack := r.replies.numberOf(word)
+	if taken.Number, _ = r.stored.replies.numberOf(live); taken.Number == 0 && !cameBack {
+		taken.Number, _ = r.stored.replies.numberOf(word)
+	}
+	if taken.Number == 0 {
+		if live == (message.Print{}) { // without an ID, commands know it by its place
+			binary.BigEndian.PutUint64(live[:], uint64(r.stored.State.Losses)<<40|reply.Number)
+		}
+		claims := &r.stored.claims
+		claims.last = max(claims.last, r.stored.replies.last)
+		taken.Number, _ = claims.take(live, maxClaims)
+	}
+	r.replies.add(taken, maxReplies)
+	return taken, false
 }
 
 // AsDeleted returns a new reply's entry for when the source is only told that it is deleted.
@@ -149,7 +161,14 @@ func (n Numbered) AsDeleted(id message.Hash) Numbered {
 }
 
 // NoteShown records a reply that a Reading has numbered.
-func (c *Conversation) NoteShown(reply Numbered) { c.replies.add(reply, maxReplies) }
+func (c *Conversation) NoteShown(reply Numbered) {
+	if c.replies.add(reply, maxReplies); reply.Print != (message.Print{}) {
+		c.claims.known = slices.DeleteFunc(c.claims.known, func(claim Numbered) bool { return claim.Number == reply.Number })
+	}
+	if len(c.claims.known) == 0 {
+		c.claims = numbering{}
+	}
+}
 
 // NoteDownloaded records that a reply's file was saved.
 func (c *Conversation) NoteDownloaded(id message.Hash) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 )
 
 // syncChunks is how many chunks a download writes between syncs: 1 MiB.
@@ -106,6 +107,7 @@ func (s *Stream) endDownload(download *Stream, outcome error) error {
 		s.state.noteTransfer(ReplyItem(ItemDownload, download.state.Download), AttachmentID{})
 	} else { // so that the application is offered the file again, if it comes back
 		s.state.recent.remove(ReplyItem(ItemReply, download.state.Download))
+		maps.DeleteFunc(s.dropping, func(reply Position, _ arrival) bool { return reply.Hash == download.state.Download.Hash })
 		if download.estranged {
 			s.insistOnLoss()
 		}

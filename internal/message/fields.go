@@ -76,6 +76,8 @@ const (
 	tagWantsFence = 14
 	// TagFence counts the refusals that the inbox has fenced. It is in those, in ErrFenced, and in the hellos after that.
 	TagFence = 15
+	// tagCountsOnly is in the hello of a connection that wants replies without their bodies.
+	tagCountsOnly = 30
 	// These have their encoders in mark_frames.go.
 	tagShown, tagRecent, tagRemains, tagPrint = 18, 19, 20, 21
 )

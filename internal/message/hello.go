@@ -42,6 +42,8 @@ type Greeting struct {
 	Shown  MarkSet // the source's marks
 	Reader Reader
 	Recent *Recent // if the hello answers ErrRecall
+	// CountsOnly asks for replies without their bodies.
+	CountsOnly bool
 	// Old says that the source is a program from before there were marks. It counts as showing OldMark.
 	Old bool
 }
@@ -55,7 +57,7 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 	if err != nil {
 		return Greeting{}, err
 	}
-	greeting := Greeting{Hello: hello, Age: hello.age(additions)}
+	greeting := Greeting{Hello: hello, Age: hello.age(additions), CountsOnly: additions.Get(tagCountsOnly) != nil}
 	if greeting.Stream, greeting.Expiry, err = additions.provenStream(secure); err != nil {
 		return Greeting{}, err
 	}

@@ -36,5 +36,11 @@ func (c *connection) hello() func() Frame {
 		c.recalled = new(state)
 	}
 	age := Age{Heard: s.heardFences, WantsFence: s.route.Resumed || s.repeated}
-	return func() Frame { return age.addTo(state.helloFrame(c.secure, recalling, finished)) }
+	return func() Frame {
+		hello := age.addTo(state.helloFrame(c.secure, recalling, finished))
+		if s.countsOnly {
+			hello.Payload = Additions(hello.Payload).With(tagCountsOnly, []byte{1})
+		}
+		return hello
+	}
 }

@@ -66,24 +66,6 @@ func (s *Stream) startConfirming(file File) {
 	}()
 }
 
-// countWaiting returns how many of the latest welcome's replies Receive will return, once it can tell.
-func (s *Stream) countWaiting() (count uint64, counted bool) {
-	last := s.welcome.Replies
-	if !s.state.mayRepeat() && !slices.ContainsFunc(s.replies, func(a arrival) bool { return a.repeat }) || last <= s.state.Taken.Number {
-		return last - min(last, s.state.Taken.Number), true
-	} else if len(s.replies) == 0 || s.passing() {
-		return 0, false
-	}
-	for _, reply := range s.replies {
-		if !reply.repeat && reply.Number <= last {
-			count++
-		}
-	}
-	arrived := s.replies[len(s.replies)-1].Number
-	// The inbox surely fills half a window, since it has heard of all but a quarter of what is taken.
-	return count, arrived >= last || !WindowOpen(2*int(min(arrived-s.state.Taken.Number, WindowCount)), 2*s.replyBytes)
-}
-
 // run is where replies begin whose numbers go up together, at the application and at the inbox.
 type run struct{ own, inboxes uint64 }
 

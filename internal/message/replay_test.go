@@ -69,7 +69,7 @@ func TestWaitingDoesNotWaitForMoreThanAWindowHolds(t *testing.T) {
 			frames = append(frames, replyWithID(5001+number, 'c'))
 		}
 		stream := replaying(9000, 9000, frames...).open(t)
-		if waiting := testkit.Must(stream.Waiting(t.Context())); waiting < WindowCount/2 || waiting >= WindowCount {
+		if waiting, all, _ := stream.WaitingAtLeast(t.Context()); all || waiting < WindowCount/2 || waiting >= WindowCount {
 			t.Errorf("%d are waiting", waiting)
 		}
 	})

@@ -37,6 +37,7 @@ func (s *Stream) takeOldest() Reply {
 	s.replies = s.replies[1:]
 	s.replyBytes -= len(reply.Body)
 	s.state.Taken = reply.Position
+	delete(s.dropping, reply.Position)
 	// With the last reply at hand taken, the inbox may owe the next, and the writer starts the watchdog.
 	_, owed := s.carrier.owed()
 	if _, due := s.carrier.progress(); due || owed && !s.carrier.watchdog.running {
@@ -67,33 +68,6 @@ func (s *Stream) keepThrough(number uint64) {
 	}
 	s.ride.await(s.wakeWriter)
 }
-
-// Waiting asks the inbox, and returns how many of the replies that it then holds have yet to be received. While some may be
-// repeats, it can count only those that fit half a window, so it may say too few. It never says none if there are any.
-func (s *Stream) Waiting(ctx context.Context) (count uint64, err error) {
-	defer func() { err = s.Tell(err) }()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.polls, s.lastPoll = s.polls+1, s.lastPoll+1
-	own := s.lastPoll
-	s.announce() // for a stream that sleeps
-	s.wakeWriter()
-	err = s.await(ctx, func() (counted bool) {
-		if s.answeredPoll >= own {
-			count, counted = s.countWaiting()
-		}
-		return counted
-	})
-	s.polls--
-	s.doze()
-	if err != nil {
-		return 0, err
-	}
-	return count, nil
-}
-
-// polling reports whether a call of Waiting needs a new welcome.
-func (s *Stream) polling() bool { return s.polls > 0 && s.answeredPoll < s.lastPoll }
 
 // toConfirm returns the last reply of which the stream must know that the inbox has recorded it as kept.
 // Before it sleeps, that is all that it has been told to keep.
@@ -177,7 +151,7 @@ func (c *connection) onReply(kind Kind, body []byte) error {
 	c.lastReply = position.Number
 	c.noteDelivery()
 	c.replyBytes += uint64(len(reply.Body))
-	next := s.state.judge(reply)
+	next := s.judge(reply)
 	if s.replies = append(s.replies, next); next.repeat && reply.File != nil {
 		s.filesPassed++
 	}

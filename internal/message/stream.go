@@ -52,7 +52,9 @@ type Stream struct {
 	polls           int      // the calls of Waiting that are under way
 	// Those calls are numbered. answeredPoll is the last that began before the latest welcome was asked for.
 	lastPoll, answeredPoll uint64
-	challenge              *Challenge // what the next hello must answer
+	dropping               map[Position]arrival // the repeats to come that Waiting has left out, which may leave the recent list first
+	countsOnly             bool                 // it has no use for the replies' bodies
+	challenge              *Challenge           // what the next hello must answer
 	places                 places
 	loan                   *loan // that the stream has made or the transfer has got, until its next dial
 	// hungUpAt is a place that has ended a connection without a word, until another has worked. Its process has
