@@ -27,5 +27,6 @@ This only changes where Pebble cuts its files, and drops nothing. `TestADamagedT
 But Pebble 2.1.7 does not check for a failed read at the cut, and takes it for the end of the table. In a trial with 16 saved rows and one bad block, a cut beside that block made all 16 absent, and a cut after it two. Neither returned an error.
 A cut that is further off lost nothing, but one more bad block, or a read that fails once, would lose saved messages in silence. That is worse than this bug, so it was dropped.
 Copying out the whole blocks and dropping the table was not written. It needs a lasting record of the gap, or a retry would count as new. And a read error that passes would become a loss, with the evidence gone.
+Nor was putting a well-formed block in the bad one's place. If that held deletions, the older rows beneath would come back.
 
 **A wrong guess.** Walking back to the damage seemed to find the first whole row after it. It stops one short, so a bisection finds that row.
