@@ -9,9 +9,13 @@ import (
 	"lanternpost/internal/message"
 )
 
-// eraseBytes bounds the pieces that one transaction deletes from a shared database, which may
-// write as much to its log as it deletes. The rest of a body is left over for later transactions.
-const eraseBytes = 8 << 20
+// These bound the pieces that one transaction deletes. The rest of a body is left over for later transactions.
+const (
+	// eraseBytes is for a shared database, which may write as much to its log as it deletes.
+	eraseBytes = 8 << 20
+	// ownEraseBytes is for others, which write only the keys. Replicas take about a million in one commit.
+	ownEraseBytes = 16 << 30
+)
 
 // leftoverRecord says how much of a deleted body, from its start, is still stored.
 type leftoverRecord struct{ Size int64 }
@@ -20,7 +24,7 @@ func (r *leftoverRecord) fields(c *codec) { numbers(c, &r.Size) }
 
 // erase deletes as many of a body's pieces as the transaction may, and reports whether that is all.
 func (t *txn) erase(c content) bool {
-	for c.Size > 0 && (t.erased < eraseBytes || !t.snapshot.shared) {
+	for c.Size > 0 && (t.erased < eraseBytes || !t.snapshot.shared && t.erased < ownEraseBytes) {
 		last := message.Chunks(c.Size) - 1
 		t.delete(pieceKey(c.Body, last))
 		t.erased, c.Size = t.erased+c.Size-last*message.ChunkSize, last*message.ChunkSize
