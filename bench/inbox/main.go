@@ -54,6 +54,7 @@ type pending struct {
 func main() {
 	var commands struct {
 		Save    load    `cmd:"" default:"withargs" help:"Save messages, and then read them back."`
+		Files   files   `cmd:"" help:"Upload files beside some chat, and check them."`
 		Users   users   `cmd:"" help:"Be users who write to each other."`
 		Forward forward `cmd:"" help:"Be the service that forwards and deletes their messages."`
 	}
@@ -92,6 +93,17 @@ func (l load) Run(ctx context.Context) error {
 	for _, s := range sources[:l.Uploads] {
 		go func() { uploaded <- upload(uploading, s) }()
 	}
+	if err := l.chat(ctx, sources); err != nil {
+		return err
+	}
+	for range l.Uploads {
+		fmt.Printf("uploaded %.0f MB/s\n", float64(<-uploaded)/1e6/l.For.Seconds())
+	}
+	return verify(ctx, config, sources, noise(l.LargeSize))
+}
+
+// chat offers the messages, and reports their waits.
+func (l load) chat(ctx context.Context, sources []*source) error {
 	start := time.Now()
 	if err := l.offer(ctx, sources); err != nil {
 		return err
@@ -104,10 +116,7 @@ func (l load) Run(ctx context.Context) error {
 	slices.Sort(waits)
 	fmt.Printf("saved %.0f messages a second; receipt in ms: p50 %.1f, p99 %.1f, p99.9 %.1f\n",
 		float64(len(waits))/elapsed, figures.Quantile(waits, 0.5), figures.Quantile(waits, 0.99), figures.Quantile(waits, 0.999))
-	for range l.Uploads {
-		fmt.Printf("uploaded %.0f MB/s\n", float64(<-uploaded)/1e6/l.For.Seconds())
-	}
-	return verify(ctx, config, sources, noise(l.LargeSize))
+	return nil
 }
 
 func (l load) connect(ctx context.Context, config inbox.Config) ([]*source, error) {
