@@ -35,6 +35,21 @@ While the authorities are down, a plain connection's first bytes wait a round tr
 
 An exit that has run for less time than the dial took cannot show that its earlier run lacked the data. One that has lost its onion keys cannot answer at all. Both still end in a reset.
 
+## Refusals by an entry or by middles
+
+In the black-box check's overload run (seed 63006), no dial got through for as long as the load lasted, and the proxy reset 642. The first is by design: 450 senders that never pause keep the entries' chat waiting, and an overloaded relay takes no new circuit.
+The resets were dials whose data had left with a build that the exit never answered. A dial now [withdraws](../docs/circuits.md#builds) such a build.
+
+| Option, in a shorter run on four cores | Resets | Refusals with a reply |
+| --- | --- | --- |
+| As before | 246 | 154 |
+| Keep data back after a refusal | A session did that already. Each of the 340 users still had a first dial. | |
+| Withdrawals, which share one circuit's turn on a link | 59, 40 | 518, 555 |
+| **Withdrawals, which share eleven** | 0, and 0 on seed 63008 | 598, 593 |
+
+With one turn the middles answered at once and the exit never did, on links that many circuits shared. A turn for each withdrawal was not built, since a flood of them could then crowd out open circuits.
+A dial is still reset if its entry passes nothing on, or if its exit is of an earlier release.
+
 ## The checker
 
 For a while the rule `dropped` excused a reset while any relay was out, which is most of a run. It seemed that a strict rule needed the dial's cause in the record.

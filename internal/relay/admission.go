@@ -18,6 +18,8 @@ const (
 	unsentLegCost = 1 << 10
 
 	retryAfter = 3 * time.Second
+	// A link's withdrawals together get the turns of this many open circuits.
+	withdrawalTurns = 11
 )
 
 // RuntimeMemory returns the Go memory limit that keeps a whole process within budget.
@@ -73,6 +75,8 @@ const (
 	// repair is a leg of a circuit that is open at its exit. That is only its client's word, but
 	// an exit starts no circuit for such a leg.
 	repair
+	// withdrawal is a repair that only takes a build back. A relay that is leaving passes it on too.
+	withdrawal
 	held // a leg of a circuit that this relay already holds
 )
 
@@ -97,7 +101,7 @@ func (r *Relay) judge(epoch uint64, build standing) onion.Verdict {
 		return onion.Verdict{Code: reason.StaleEpoch, Header: header}
 	}
 	switch {
-	case build != held && r.draining:
+	case build < withdrawal && r.draining:
 		refusals.Draining++
 		return onion.Verdict{Code: reason.Draining}
 	case r.lacksRoom(build):
@@ -113,7 +117,7 @@ func (r *Relay) lacksRoom(build standing) bool {
 		return r.overloaded()
 	case heir:
 		return r.stateBytes() >= r.part*33/32
-	case repair:
+	case repair, withdrawal:
 		return r.stateBytes() >= r.part*17/16
 	default:
 		return false

@@ -68,8 +68,8 @@ func (r *Relay) join(from *peer, c *cell.Cell) bool {
 		return false
 	}
 	tag := j.Tag()
-	if _, dead := r.buried[tag]; r.exits[tag] == nil && !dead && !j.Again {
-		if r.hoards(from.account, exitCost) || !r.mayHandshake(from.account) {
+	if _, dead := r.buried[tag]; r.exits[tag] == nil && !dead && (!j.Again || j.Withdraws) {
+		if !j.Withdraws && r.hoards(from.account, exitCost) || !r.mayHandshake(from.account) {
 			from.refusePart(c.Circuit)
 			return true
 		}
@@ -111,7 +111,10 @@ func (r *Relay) startExit(j *onion.Join, starter *account) reason.Code {
 		return reason.Protocol
 	}
 	doc := r.config.Directory.Current()
-	verdict := r.judge(onion.ClientEpoch(request.Epoch, doc, r.config.Directory.Now()), newcomer)
+	verdict := onion.Verdict{Code: reason.Closed}
+	if !j.Withdraws {
+		verdict = r.judge(onion.ClientEpoch(request.Epoch, doc, r.config.Directory.Now()), newcomer)
+	}
 	if verdict.Code == reason.None && !doc.Allows(request.Destination) {
 		r.stats.Refusals.NotAllowed++
 		verdict.Code = reason.NotAllowed

@@ -8,6 +8,7 @@ import (
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
 	"lanternpost/internal/transport/pace"
 )
 
@@ -63,18 +64,25 @@ func (m *middleLeg) passOnPartSpent() {
 }
 
 // sendBuild passes on a sender's Create or Join.
-func (p *peer) sendBuild(kind cell.Kind, circuit uint32, body []byte, sender *account) {
+func (p *peer) sendBuild(kind cell.Kind, circuit uint32, body []byte, sender *account, withdraws bool) {
 	c := p.relay.endpoint.Cells.New(kind, circuit).Append(body...)
 	if c.Body()[0] &^= vouchedFlag; p.vouching != nil && (kind == cell.Create || startsCircuit(body)) && p.vouches(sender) {
 		c.Body()[0] |= vouchedFlag
 	}
-	p.SendChat(&p.newcomers, c)
+	if !withdraws {
+		p.SendChat(&p.newcomers, c)
+		return
+	}
+	if p.withdrawals == nil {
+		p.withdrawals = new([withdrawalTurns]link.Queue)
+	}
+	p.SendChat(&p.withdrawals[circuit%withdrawalTurns], c)
 }
 
 // startsCircuit reports whether a Join may cost its exit a handshake.
 func startsCircuit(join []byte) bool {
 	j, err := onion.ParseJoin(join)
-	return err == nil && !j.Again
+	return err == nil && (!j.Again || j.Withdraws)
 }
 
 // takeVouch clears a build's flag, which no seal covers, and reports whether it was set.

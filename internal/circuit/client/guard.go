@@ -29,7 +29,7 @@ type guard struct {
 	relay    consensus.Relay
 	link     *link.Link // nil until needed
 	circuits map[uint32]*Conn
-	tests    map[uint32]*Conn // by the ID of each one's test
+	tests    map[uint32]*test
 	mirrors  map[uint32]*pipe.Direct
 	served   bool // its link has brought a cell
 	// beacon says that it is asked only whether the user's network works.
@@ -100,7 +100,7 @@ func (g *guard) connect() error {
 		return &reason.Error{Code: reason.EntryLost}
 	}
 	if g.circuits == nil {
-		g.circuits, g.tests, g.mirrors = map[uint32]*Conn{}, map[uint32]*Conn{}, map[uint32]*pipe.Direct{}
+		g.circuits, g.tests, g.mirrors = map[uint32]*Conn{}, map[uint32]*test{}, map[uint32]*pipe.Direct{}
 	}
 	g.link.Owner, g.link.Capacity = g, int64(g.relay.CapacityKbit)*1000
 	g.trouble.seen = link.Traffic{}
@@ -211,7 +211,7 @@ func (g *guard) receive(c *cell.Cell) {
 		circuit.receive(c)
 		return
 	case tested != nil:
-		tested.receiveTest(c)
+		tested.conn.receiveTest(tested, c)
 		return
 	case mirror != nil && c.Kind == cell.Mirror:
 		mirror.Receive(c, 0, true)

@@ -12,9 +12,29 @@ import (
 // only if the delay lies at their entry.
 type test struct {
 	leg
-	guard *guard
-	id    uint32
-	slot  int
+	conn      *Conn
+	guard     *guard
+	id        uint32
+	slot      int
+	withdraws bool // it is a withdrawal instead
+}
+
+// newTest takes the middles in turn. The first passes by the fastest, which may be the circuit's only one.
+func (c *Conn) newTest(g *guard, now clock.Time) *test {
+	c.tests++
+	t := &test{conn: c, guard: g, id: g.nextID(), slot: len(c.path.Legs) - 1 - c.tests%len(c.path.Legs)}
+	t.generation, t.since = c.newestGeneration()+1, now
+	return t
+}
+
+func (t *test) end() {
+	if t.conn.test == t {
+		t.conn.test = nil
+	}
+	if t.guard.tests[t.id] != nil {
+		delete(t.guard.tests, t.id)
+		t.guard.destroy(t.id)
+	}
 }
 
 // startTest replaces the last test, with the next middle. Without another entry that it may use,
@@ -37,31 +57,25 @@ func (c *Conn) startTest(now clock.Time) {
 	if g == c.guard && c.count(joined) > 0 {
 		return
 	}
-	c.tests++ // the first passes by the fastest middle, which may be the circuit's only one
-	t := &test{guard: g, id: g.nextID(), slot: len(c.path.Legs) - 1 - c.tests%len(c.path.Legs)}
-	t.generation, t.since = c.newestGeneration()+1, now
-	if len(g.tests) < urgentLegs && c.sendExtend(g, t.id, &t.leg, t.slot, true) {
-		c.test, g.tests[t.id] = t, c
+	if t := c.newTest(g, now); len(g.tests) < urgentLegs && c.sendExtend(g, t.id, &t.leg, t.slot, t) {
+		c.test, g.tests[t.id] = t, t
 		c.noteEntry(g)
 		g.wakeBy(now + entryPoll)
 	}
 }
 
 func (c *Conn) dropTest() {
-	if t := c.test; t != nil {
-		c.test = nil
-		delete(t.guard.tests, t.id)
-		t.guard.destroy(t.id)
+	if c.test != nil {
+		c.test.end()
 	}
 }
 
-// receiveTest takes a cell of the circuit's test.
-func (c *Conn) receiveTest(in *cell.Cell) {
+// receiveTest takes a cell of the circuit's test, or of a withdrawal.
+func (c *Conn) receiveTest(t *test, in *cell.Cell) {
 	defer c.Update()
 	defer c.client.endpoint.Cells.Free(in)
-	t := c.test
 	if in.Kind == cell.Destroy || in.Kind == cell.LegDown || in.Len() == 0 {
-		c.dropTest()
+		t.end()
 		return
 	}
 	in.Strip(1)
@@ -75,6 +89,10 @@ func (c *Conn) receiveTest(in *cell.Cell) {
 		return
 	}
 	_, sealed := t.opener.Open(in)
+	if sealed && t.withdraws {
+		c.onWithdrawal(in)
+		return
+	}
 	forgotten := in.Kind == cell.Notice && in.Len() == 1 && reason.Code(in.Body()[0]) == reason.Expired
 	if !sealed || in.Kind != cell.Joined && !forgotten {
 		return
