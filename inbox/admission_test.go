@@ -80,7 +80,7 @@ func TestNewStreamsPayInAFloodAndOthersDoNot(t *testing.T) {
 	}
 	again := r.rawHello(established.State())
 	defer again.Close()
-	r.expect(again, message.KindMark, message.KindWelcome)
+	r.expect(again, message.KindTally, message.KindMark, message.KindWelcome)
 	check(r.send(r.source(), "newcomer"))
 	if r.pass(time.Minute); must(r.Status(r.ctx)).WorkBits != 0 {
 		t.Error("the price outlasts the flood")

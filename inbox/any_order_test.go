@@ -55,7 +55,15 @@ type visitor struct {
 	toldLost map[uint64]bool // messages
 	files    []string        // that it counts on
 	warned   bool            // that replies may repeat
+	unlisted bool            // its marks cover something that it does not count on
 	restored bool            // since it last had a welcome
+}
+
+func (v *visitor) store(source *message.Stream, held *holding) {
+	v.state, v.unlisted = stored(source), len(held.files) > len(v.files)
+	for number := range held.messages {
+		v.unlisted = v.unlisted || number > v.state.Saved.Number || v.toldLost[number]
+	}
 }
 
 // restoreStory is one sequence of events.
@@ -180,7 +188,7 @@ func (s *restoreStory) visit(who int) {
 			return
 		}
 		s.acceptLoss(v, held, *loss)
-		if v.state = stored(source); s.random.IntN(4) == 0 {
+		if v.store(source, held); s.random.IntN(4) == 0 {
 			return
 		}
 		source = s.resume(v.state)
@@ -214,7 +222,7 @@ func (s *restoreStory) visit(who int) {
 		v.had[reply] = v.items
 	}
 	v.items += items
-	if v.state = stored(source); s.random.IntN(2) == 0 {
+	if v.store(source, held); s.random.IntN(2) == 0 {
 		source.Keep(v.state.Received())
 		check(source.Flush(s.ctx))
 	}
@@ -228,7 +236,8 @@ func (s *restoreStory) visit(who int) {
 func (h holding) lacksFile(name string) bool { return !slices.Contains(h.files, name) }
 
 func (s *restoreStory) acceptLoss(v *visitor, held *holding, loss message.LossError) {
-	if loss.EarlierMessages && v.items < message.MaxRecent || loss.RepliesMayRepeat && v.state.Received() == 0 {
+	loss, others := message.OwnLoss(loss)
+	if others && !v.unlisted || loss.EarlierMessages && v.items < message.MaxRecent || loss.RepliesMayRepeat && v.state.Received() == 0 {
 		s.fail("after %d items the source was told %+v", v.items, loss)
 	}
 	for number := uint64(1); number <= v.state.Saved.Number; number++ {

@@ -24,7 +24,7 @@ func TestALateCopyOfAFileIsNotSavedAgain(t *testing.T) {
 	send := func(conn net.Conn) (message.Kind, error) {
 		err := message.WriteFrames(conn, attachmentStart(0))
 		for {
-			if kind, _, failure := message.ReadFrame(conn, func(int) error { return nil }); failure != nil || kind != message.KindWelcome && kind != message.KindMark {
+			if kind, _, failure := message.ReadFrame(conn, func(int) error { return nil }); failure != nil || kind != message.KindWelcome && kind != message.KindMark && kind != message.KindTally {
 				return kind, errors.Join(err, failure)
 			}
 		}

@@ -73,9 +73,9 @@ func TestAMarkPrecedesWhateverDependsOnIt(t *testing.T) {
 
 	upload := state
 	upload.Attachment, upload.Saved = message.AttachmentID{1}, message.Position{}
-	uploaded := r.expect(r.helloWith(upload, showing(), attachmentStart(0)), message.KindMark, message.KindWelcome, message.KindReceipt)
+	uploaded := r.expect(r.helloWith(upload, showing(), attachmentStart(0)), message.KindTally, message.KindMark, message.KindWelcome, message.KindReceipt)
 	check(message.WriteFrames(conn, progressWith(showing(uploaded.Newest))))
-	if answer := r.expect(conn, message.KindMark); answer != (message.Replacement{Newest: uploaded.Newest, Checked: message.SetOf(last.Newest)}) {
+	if answer := r.expect(conn, message.KindTally, message.KindMark); answer != (message.Replacement{Newest: uploaded.Newest, Checked: message.SetOf(last.Newest)}) {
 		t.Errorf("an upload's mark was answered with %+v", answer)
 	}
 	check(message.WriteFrames(conn, message.Frame{Kind: message.KindProgress, Fields: message.Progress{Confirm: true}}))
@@ -164,7 +164,11 @@ func FuzzRecall(f *testing.F) {
 		if len(additions) > smallFrame-512 {
 			return
 		}
-		kind, body, err := message.ReadFrame(r.helloWith(state, additions), anyFrame)
+		conn := r.helloWith(state, additions)
+		kind, body, err := message.ReadFrame(conn, anyFrame)
+		if kind == message.KindTally {
+			kind, body, err = message.ReadFrame(conn, anyFrame)
+		}
 		check(err)
 		if refusal, answer, _ := message.DecodeWithAdditions[message.Refusal](body); kind == message.KindRefusal && refusal.Code == message.ErrLost {
 			items := must(additions.Recent()).Items

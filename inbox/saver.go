@@ -77,7 +77,7 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 		}
 	}
 	if outcome.Checked {
-		s.marks.replace(batch.Shown, outcome.Mark)
+		s.marks.replace(batch.Shown, outcome.Mark, outcome.Tally)
 	}
 	if outcome.Refusal == 0 && (confirm || outcome.File != 0) {
 		s.out.welcome, s.out.print = new(outcome.Welcome), outcome.Print

@@ -214,8 +214,12 @@ func (s *session) takeAnswer() (frames []message.Frame) {
 	if s.out.arriving && s.out.receipt.Number == 0 {
 		frames = append(frames, message.Frame{Kind: message.KindArriving})
 	}
+	var saved uint64
+	if !s.side {
+		saved = s.out.receipt.Number
+	}
 	s.out.welcome, s.out.receipt, s.out.pong, s.out.arriving = nil, message.Position{}, false, false
-	return append(s.marks.tell(), frames...)
+	return append(s.marks.tell(saved), frames...)
 }
 
 func (s *session) sendAnswer() error {
@@ -261,13 +265,13 @@ func (s *session) sendReplies() error {
 	s.mu.Lock()
 	shown := s.marks.set
 	s.mu.Unlock()
-	replies, mark, err := s.in.store.Pending(s.ctx, s.stream, shown, s.out.sent.Number, s.replay, limit)
+	replies, newest, err := s.in.store.Pending(s.ctx, s.stream, shown, s.out.sent.Number, s.replay, limit)
 	s.mu.Lock()
 	if len(replies) > 0 { // otherwise nothing depends on the mark
-		s.marks.replace(shown, mark)
+		s.marks.replace(shown, newest.Mark, newest.Tally)
 	}
 	if s.batch.Old {
-		store.Stamp(replies, mark)
+		store.Stamp(replies, newest.Mark)
 	}
 	piece := withinPiece(replies)
 	s.out.due, s.out.page = s.out.due || len(replies) == limit, min(4*len(replies), mostReplies)

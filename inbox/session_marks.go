@@ -13,9 +13,16 @@ type sessionMarks struct {
 	unanswered message.MarkSet // what it has shown since the last transaction began
 	greeted    bool            // a transaction has checked the hello's marks
 	// untold has at most one Replacement for each mark in set, however long the source does not read.
-	untold []message.Replacement
+	untold []untoldMark
 	// awaited says that untold answers the source, and does not wait for a frame that depends on it.
 	awaited bool
+	// tally is the source's reckoning, from the tallies and receipts that it was sent.
+	tally message.Tally
+}
+
+type untoldMark struct {
+	message.Replacement
+	tally message.Tally
 }
 
 // show adds marks that the source has named.
@@ -24,14 +31,14 @@ func (m *sessionMarks) show(marks message.MarkSet) {
 }
 
 // replace follows a transaction which has found that the stream has some marks.
-func (m *sessionMarks) replace(checked message.MarkSet, mark message.Mark) {
+func (m *sessionMarks) replace(checked message.MarkSet, mark message.Mark, tally message.Tally) {
 	unanswered := m.unanswered.Without(checked)
 	answers := !m.greeted || unanswered != m.unanswered
 	m.set, m.unanswered, m.greeted = m.set.Replace(checked, mark), unanswered, true
 	if !answers && checked == message.SetOf(mark) {
 		return
 	}
-	m.untold = slices.DeleteFunc(m.untold, func(earlier message.Replacement) bool {
+	m.untold = slices.DeleteFunc(m.untold, func(earlier untoldMark) bool {
 		covered := earlier.Newest == mark || message.SetOf(earlier.Newest).Without(checked) == ""
 		if covered {
 			checked = checked.With(earlier.Checked)
@@ -39,16 +46,20 @@ func (m *sessionMarks) replace(checked message.MarkSet, mark message.Mark) {
 		return covered
 	})
 	strange := checked.Without(m.known).With(message.SetOf(mark))
-	m.untold, m.awaited = append(m.untold, message.Replacement{Newest: mark, Checked: checked.Without(strange)}), m.awaited || answers
+	change := message.Replacement{Newest: mark, Checked: checked.Without(strange)}
+	m.untold, m.awaited = append(m.untold, untoldMark{change, tally}), m.awaited || answers
 }
 
-// tell returns the frames that must precede anything else that is sent now.
-func (m *sessionMarks) tell() (frames []message.Frame) {
+// tell returns the frames that must precede anything else that is sent now. saved is the message whose receipt follows them, or zero.
+func (m *sessionMarks) tell(saved uint64) (frames []message.Frame) {
 	for _, change := range m.untold {
+		if tally := m.tally.Max(change.tally); tally != m.tally.Through(saved) {
+			frames, m.tally = append(frames, tally.Frame()), tally
+		}
 		frames = append(frames, change.Frame())
 		m.known = newest(m.known.Replace(change.Checked, change.Newest))
 	}
-	m.untold, m.awaited = nil, false
+	m.untold, m.awaited, m.tally = nil, false, m.tally.Through(saved)
 	return frames
 }
 

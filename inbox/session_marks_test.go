@@ -38,7 +38,7 @@ func (w *markWorld) change() {
 // transact begins a transaction, unless the store lacks a mark, or else ends the one that has begun.
 func (w *markWorld) transact(who int) {
 	if done := w.running[who]; w.busy[who] {
-		w.replace(done.Checked, done.Newest)
+		w.replace(done.Checked, done.Newest, message.Tally{})
 		w.busy[who], w.pending = false, w.pending|w.holds[done.Newest]
 	} else if w.changesOf(w.set)&^w.holds[w.newest] == 0 {
 		w.running[who], w.busy[who] = message.Replacement{Newest: w.newest, Checked: w.set}, true
@@ -47,7 +47,7 @@ func (w *markWorld) transact(who int) {
 
 // hear returns how many frames the source has applied.
 func (w *markWorld) hear(t *testing.T) int {
-	frames := w.tell()
+	frames := w.tell(0)
 	for _, frame := range frames {
 		change := must(message.ParseReplacement(append(message.Encode(nil, frame.Fields), frame.Payload...)))
 		if w.changesOf(change.Checked)&^w.holds[change.Newest] != 0 {
@@ -110,7 +110,7 @@ func TestASourceThatShowsMarksAndDoesNotReadHoldsOneFrame(t *testing.T) {
 	for range 10 * message.MaxMarks {
 		mark = mark.Next()
 		marks.show(message.SetOf(mark))
-		marks.replace(marks.set, mark)
+		marks.replace(marks.set, mark, message.Tally{})
 	}
 	sizes := []int{len(marks.untold), marks.set.Len(), marks.unanswered.Len(), marks.known.Len(), marks.untold[0].Checked.Len()}
 	if !slices.Equal(sizes, []int{1, 1, 0, message.MaxMarks, message.MaxMarks - 1}) {

@@ -76,6 +76,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [A store never judges whether it was restored](restores.md)
 - [Going on after a restore](restores-by-series.md): the rules up to dadca897, since replaced
 - [Storing marks, and answering a recent list](storing-marks.md)
+- [A copy of a state trusts only its own marks](copies-of-a-state.md)
 - [Named consumers in place of cursors](consumers.md)
 - [Naming replies, and knowing which were taken](naming-replies.md)
 

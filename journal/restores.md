@@ -78,8 +78,7 @@ These lie outside the model.
 - An earlier release's source shows only its last reply, and a keyed `id` no longer vouched for those before it, so a restore could make an unseen reply taken. Half of the `id` that it is sent is now a short mark.
 - What a store had forgotten was called lost. It is now unsure, unless a mark shows that there was a restore.
 
-One skip remains. An old copy that meets two restores, or two copies that both go on, can miss replies that the other took, since counts cannot name a branch.
-Only marks could, and then every loss beyond the recent list would send a stream's whole history again. Those replies did reach the source.
+The first two rules still let an old copy skip a reply, since counts cannot name a branch. [Copies of a state](copies-of-a-state.md) has the rule that replaced them.
 
 `Waiting` first counted too few during a replay, since only the source knows its list and it sees half a window ahead. It now gets the IDs of the rest on a second connection, and only when that many wait.
 

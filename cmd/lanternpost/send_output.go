@@ -56,6 +56,9 @@ func (inWords) lost(loss *conversation.Loss) error {
 	if !loss.Harmless() {
 		advice = toSendAgain(loss.GoneMessages, "message") + toSendAgain(loss.GoneFiles, "file")
 	}
+	if loss.UnsureOthers {
+		advice += "It cannot be checked whether the inbox has what you sent with another copy of this conversation, or in a send that did not finish. Ask the newsroom, or send again what matters.\n"
+	}
 	_, err := fmt.Fprintf(os.Stderr, "Warning: %v.\n%s", loss, advice)
 	return err
 }
@@ -146,11 +149,15 @@ func (inJSON) reply(reply received, paths []string) error {
 }
 
 func (inJSON) lost(loss *conversation.Loss) error {
-	return fields{
+	f := fields{
 		"messages": append([]conversation.Run{}, loss.GoneMessages.Runs...), "unsure_messages": loss.GoneMessages.Unsure,
 		"files": append([]conversation.Run{}, loss.GoneFiles.Runs...), "unsure_files": loss.GoneFiles.Unsure,
 		"replies_may_repeat": loss.RepliesMayRepeat,
-	}.print("lost")
+	}
+	if loss.UnsureOthers {
+		f["unsure_others"] = true
+	}
+	return f.print("lost")
 }
 
 // syncOutput returns once what was printed is on disk, if the output is a file.

@@ -11,6 +11,8 @@ import (
 type Loss struct {
 	message.LossError
 	GoneMessages, GoneFiles Gone
+	// UnsureOthers is set if something may be gone that this copy of the conversation has no receipt for.
+	UnsureOthers bool
 }
 
 // Run is the first and the last of some numbers.
@@ -63,7 +65,7 @@ func (g Gone) has(number uint64) bool { return runs(g.Runs).highestBeside(number
 
 // Harmless reports whether all that the source has sent is still there.
 func (l *Loss) Harmless() bool {
-	return l.GoneMessages.Runs == nil && l.GoneFiles.Runs == nil && !l.EarlierMessages && !l.EarlierFiles
+	return l.GoneMessages.Runs == nil && l.GoneFiles.Runs == nil && !l.EarlierMessages && !l.EarlierFiles && !l.UnsureOthers
 }
 
 func (l *Loss) Unwrap() error { return &l.LossError }
@@ -81,9 +83,10 @@ func (c *Conversation) compare(told message.LossError, after message.State, kind
 		if kind == message.ItemFile {
 			number, _ = c.files.numberOf(item.Print)
 		}
-		if number == 0 || !slices.Contains(left, item) && message.IsUnsure(told, item) {
+		gone := !slices.ContainsFunc(left, func(held message.Item) bool { return held.Print == item.Print })
+		if number == 0 || gone && message.IsUnsure(told, item) {
 			continue
-		} else if listed = append(listed, Run{number, number}); !slices.Contains(left, item) {
+		} else if listed = append(listed, Run{number, number}); gone {
 			missing = append(missing, Run{number, number})
 		}
 	}
@@ -101,7 +104,8 @@ func goneOf(listed, missing runs, last uint64, unlisted bool) Gone {
 
 // Explain describes the loss that took the conversation's own state to after.
 func (c *Conversation) Explain(told message.LossError, after message.State) *Loss {
-	loss := &Loss{LossError: told}
+	told, others := message.OwnLoss(told)
+	loss := &Loss{LossError: told, UnsureOthers: others}
 	listed, missing := c.compare(told, after, message.ItemMessage)
 	if last := listed.highestBeside(told.LastMessage); told.EarlierMessages && !told.SomeMayRemain && told.FirstMessage != 0 && told.FirstMessage <= last {
 		missing = append(missing, Run{told.FirstMessage, last}) // it has lost more than the list has

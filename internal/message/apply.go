@@ -32,9 +32,17 @@ func (s *State) applyChange(before, after *State) {
 	old := SetOf(OldMark)
 	// The inbox has checked OldMark against before's numbers, which says nothing of later ones.
 	if before.Marks.Has(OldMark) && !after.Marks.Has(OldMark) && s.Saved == before.Saved && s.Taken == before.Taken && s.File == before.File {
-		s.replaceMarks(old, after.recent.base)
+		s.replaceMarks(old, after.recent.base.marks, after.recent.base.tally)
 	}
-	s.replaceMarks(before.Marks.Without(old), after.Marks.Without(old))
+	news := *after
+	if s.Losses != before.Losses { // s has been told of what only before's marks cover
+		news.covered.Messages = min(after.covered.Messages, s.covered.Messages+after.covered.Messages-before.covered.Messages)
+		news.covered.Files = min(after.covered.Files, s.covered.Files+after.covered.Files-before.covered.Files)
+	}
+	s.join(before.Marks.Without(old), &news)
+	if s.Losses == before.Losses && after.Taken.Number > s.Taken.Number && (after.received != before.received || s.Taken.Number >= before.Taken.Number) {
+		s.Taken, s.Kept, s.unkept = after.Taken, after.Kept, after.unkept
+	}
 	had, listed := before.Recent(), s.Recent()
 	s.takeItems(&before.recent, &after.recent, func(item Item) bool {
 		// A listed download would drop its reply, which s may have yet to be given.
@@ -54,19 +62,17 @@ func (s *State) applyChange(before, after *State) {
 	}
 	if s.Losses != before.Losses {
 		s.recent.beforeLoss = groups
-	} else if after.Taken.Number > s.Taken.Number && (after.received != before.received || s.Taken.Number >= before.Taken.Number) {
-		s.Taken, s.Kept, s.unkept = after.Taken, after.Kept, after.unkept
 	}
 }
 
 // takeItems adds the wanted items of a list that has grown from another. s has the marks for them.
 func (s *State) takeItems(from, grown *recentList, wanted func(Item) bool) {
 	if grown.outgrew(from) { // only the marks vouch for what came and left in between
-		s.recent.base = s.recent.remark(s.Marks)
+		s.recent.rebase(s.checkpoint())
 	}
 	for _, item := range grown.items() {
 		if wanted(item) {
-			s.recent.renew(item, s.Marks)
+			s.recent.renew(item, s.checkpoint())
 		}
 	}
 }
@@ -74,7 +80,7 @@ func (s *State) takeItems(from, grown *recentList, wanted func(Item) bool) {
 // outgrew reports whether the list may have gained and lost items since it was an earlier one.
 func (l *recentList) outgrew(earlier *recentList) bool {
 	items := l.items()
-	return l.base != earlier.base && len(items) > 0 && !earlier.has(items[0])
+	return l.base.marks != earlier.base.marks && len(items) > 0 && !earlier.has(items[0])
 }
 
 // LearnTransfers adds the files and downloads that only another copy of the state has, with its marks.
@@ -82,7 +88,7 @@ func (s *State) LearnTransfers(other State) {
 	own := s.recent
 	wanted := func(item Item) bool { return (item.Kind == ItemFile || item.Kind == ItemDownload) && !own.has(item) }
 	if slices.ContainsFunc(other.Recent(), wanted) || other.recent.outgrew(&own) {
-		s.replaceMarks("", other.Marks.Without(SetOf(OldMark)))
+		s.join("", &other)
 		s.takeItems(&own, &other.recent, wanted)
 		s.raiseFile(other.File)
 	}

@@ -55,6 +55,7 @@ type connection struct {
 	beat        heartbeat
 	told        Progress // what the inbox last heard
 	shown       MarkSet  // the marks that the inbox holds for this connection, or will
+	tally       Tally    // of the marks that arrive
 	marked      bool     // a mark has arrived
 	recalled    *State   // whose recent list its hello had, if any
 	asked       uint64   // the Kept that it was last asked to confirm

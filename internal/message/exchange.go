@@ -114,6 +114,8 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 		return ErrVersion
 	}
 	switch kind {
+	case KindTally:
+		c.tally, _, err = Decode[Tally](body)
 	case KindMark:
 		err = c.onMark(body)
 	case KindWelcome:
@@ -148,7 +150,7 @@ func (c *connection) onMark(body []byte) error {
 		return err
 	}
 	c.marked, c.shown = true, fitted(c.shown.Replace(mark.Checked, mark.Newest), 2*MaxMarks)
-	c.stream.state.replaceMarks(mark.Checked, SetOf(mark.Newest))
+	c.stream.state.replaceMarks(mark.Checked, SetOf(mark.Newest), c.tally)
 	return nil
 }
 
@@ -195,6 +197,10 @@ func (c *connection) onReceipt(body []byte) error {
 		return fmt.Errorf("%w: a receipt for a message that was not sent", ErrProtocol)
 	}
 	c.noteDelivery()
+	if !s.state.Side() {
+		c.tally = c.tally.Through(receipt.Number)
+		s.state.covered = s.state.covered.Max(c.tally)
+	}
 	for range count {
 		s.settle(nil)
 	}
@@ -229,7 +235,7 @@ func (c *connection) onRefusal(body []byte) error {
 		}
 	case ErrRecall:
 		if s.state.Side() { // a download is of use from any store that has its file
-			s.state.Marks, s.inherited, s.estranged = "", "", true
+			s.state.Marks, s.state.recent.base, s.inherited, s.estranged = "", checkpoint{}, "", true
 		} else if s.recalling = true; !c.repeats && !c.welcomed {
 			c.reassign(nil) // no copy is on its way
 		}

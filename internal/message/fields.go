@@ -79,7 +79,7 @@ const (
 	// tagCountsOnly is in the hello of a connection that wants replies without their bodies.
 	tagCountsOnly = 30
 	// These have their encoders in mark_frames.go.
-	tagShown, tagRecent, tagRemains, tagPrint = 18, 19, 20, 21
+	tagShown, tagRecent, tagRemains, tagPrint, tagTally = 18, 19, 20, 21, 22
 )
 
 // Additions are the optional fields of a frame or a prekey, as a fields.List.

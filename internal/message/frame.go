@@ -60,10 +60,12 @@ const (
 	KindMark
 	// KindKey comes from the source, and gives its next message a name.
 	KindKey
+	// KindTally is the Tally of the marks that follow it.
+	KindTally
 )
 
 // Known reports whether this version has the kind. A reader skips any other frame.
-func (k Kind) Known() bool { return k >= KindHello && k <= KindKey || k == KindProbe }
+func (k Kind) Known() bool { return k >= KindHello && k <= KindTally || k == KindProbe }
 
 const (
 	// HeaderSize is that of a frame's kind and length.

@@ -21,7 +21,7 @@ func (s State) helloFrame(secure net.Conn, recalling bool, finished uint64) Fram
 		proof = proof.With(tagFinished, Encode(nil, finished))
 	}
 	if recalling {
-		proof = proof.WithRecent(Recent{s.recent.base, s.Recent()})
+		proof = proof.WithRecent(Recent{s.recent.base.marks, s.Recent()})
 	}
 	return Frame{Kind: KindHello, Fields: s.Hello, Payload: proof.WithShown(s.Marks, s.Reader)}
 }

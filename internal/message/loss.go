@@ -19,12 +19,21 @@ type LossError struct {
 	// Files is how many attachments at least are gone. They are the last that were saved.
 	Files uint64
 	// EarlierMessages and EarlierFiles are set if others than those may be gone too, which takes a loss of about a hundred
-	// or a state from an earlier release. EarlierFiles alone says that a file is gone although a later one remains.
+	// or a state from an earlier release, or something that another copy of the state has sent.
+	// EarlierFiles alone says that a file is gone although a later one remains.
 	EarlierMessages, EarlierFiles bool
 	// RepliesMayRepeat is set if the source has ever had a reply. One that is not among the last hundred or so may come again.
 	RepliesMayRepeat bool
 
 	forgotten Forgotten // zero unless it covers a recent item
+	unlisted  kinds     // which of the Earlier flags are set only for what the state has no receipt for
+}
+
+// OwnLoss leaves out of a loss the doubt about what the state has no receipt for, and reports whether there was any.
+func OwnLoss(loss LossError) (_ LossError, others bool) {
+	loss.EarlierMessages, loss.EarlierFiles = loss.EarlierMessages && !loss.unlisted.messages, loss.EarlierFiles && !loss.unlisted.files
+	others, loss.unlisted = loss.unlisted.any(), kinds{}
+	return loss, others
 }
 
 // IsUnsure reports whether an item that a loss has taken from the recent list may be in the store all the same.
@@ -133,8 +142,21 @@ func (s *State) assess(remains Remains) (*LossError, *finding) {
 			loss.Files = max(loss.Files, s.File.Number-remains.Files)
 		}
 	}
+	unlisted := s.unlisted()
+	if s.mayDiverge && found.missing == nil || !found.HasBase {
+		unlisted = kinds{s.covered.Messages > 0, s.covered.Files > 0}
+	}
+	loss.doubt(unlisted)
 	loss.SomeMayRemain = slices.ContainsFunc(held, func(number uint64) bool { return loss.FirstMessage <= number && number <= loss.LastMessage })
 	return loss, found
+}
+
+// doubt adds that messages or files may be gone which the inbox could not be asked about.
+func (e *LossError) doubt(unlisted kinds) {
+	if unlisted.any() { // EarlierFiles alone would say that a file is surely gone
+		e.unlisted = kinds{!e.EarlierMessages, unlisted.files && !e.EarlierFiles}
+		e.EarlierMessages, e.EarlierFiles = true, e.EarlierFiles || unlisted.files
+	}
 }
 
 // cover widens the range of lost messages.
@@ -147,27 +169,22 @@ func (e *LossError) cover(first, last uint64) {
 
 // pass moves the state on to the store that the inbox has now. It keeps its message number, since the service may have seen the lost ones.
 func (s *State) pass(found *finding) {
-	s.replaceMarks(found.shown, SetOf(found.Mark))
+	now := checkpoint{marks: SetOf(found.Mark), tally: found.Tally}
+	s.replaceMarks(found.shown, now.marks, now.tally)
 	s.recent.remove(found.missing...)
-	if marks := s.recent.remark(SetOf(found.Mark)); !found.HasBase { // the groups' own may be among the lost
-		s.recent.base = marks
+	s.recent.capFiles(found.Files)
+	// Any other reply that the store calls taken may have gone to another copy of the state, so it must come again.
+	if found.HasBase {
+		now.replies = s.recent.base.replies
+		s.recent.remark(now)
+	} else {
+		s.recent.rebase(now)
 	}
 	if s.received > 0 {
 		s.recent.beforeLoss = groups
 	}
-	s.Replay, s.Reader = found.Replies, Reader{s.lastHad(found.Extent), max(s.Losses, found.Losses) + 1}
+	s.Replay, s.Reader, s.covered = found.Replies, Reader{now.replies, s.Losses + 1}, now.tally
 	s.Had = Had{File: Position{Number: found.Files}} // unkept stays, so that no repeat counts as kept before the application has stored it
-}
-
-// lastHad returns the reply up to which all that a store calls taken were taken by this state, and not by a later copy of it.
-func (s *State) lastHad(store Extent) uint64 {
-	switch {
-	case s.Losses < store.Losses: // a later copy has passed a loss, so the numbers are not this one's
-		return 0
-	case s.Losses == store.Losses:
-		return min(store.Kept, max(s.Taken.Number, s.Skip))
-	}
-	return store.Kept
 }
 
 // Tell takes an error that the application is being given, and returns it. If it holds the stream's loss, the state moves past that.
@@ -204,7 +221,7 @@ func (s *Stream) insistOnLoss() {
 		return // it has just passed one
 	}
 	unknown := SetOf(Mark{}.Next())
-	if s.state.replaceMarks("", unknown); s.untold != nil {
+	if s.state.replaceMarks("", unknown, Tally{}); s.untold != nil {
 		s.untold.shown = s.untold.shown.With(unknown)
 	}
 	s.wakeWriter()

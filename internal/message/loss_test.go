@@ -20,6 +20,7 @@ type storeCopy struct {
 	marks           map[Mark]bool
 	prints          map[Print]bool
 	messages, files uint64
+	tally           Tally
 }
 
 func (c storeCopy) clone() storeCopy {
@@ -35,7 +36,12 @@ func (c *storeCopy) knows(set MarkSet) bool {
 func (c *storeCopy) save(s *State, kind ItemKind, hash Hash) Item {
 	c.newest = c.newest.Next()
 	c.marks[c.newest] = true
-	s.replaceMarks(s.Marks, SetOf(c.newest))
+	if kind == ItemFile {
+		c.tally.Files++
+	} else {
+		c.tally.LastMessage, c.tally.Messages = max(c.messages, s.Saved.Number)+1, c.tally.Messages+1
+	}
+	s.replaceMarks(s.Marks, SetOf(c.newest), c.tally)
 	item := Item{ItemFile, c.files + 1, Print(hash[:])}
 	if kind == ItemFile {
 		c.files++
@@ -50,7 +56,7 @@ func (c *storeCopy) save(s *State, kind ItemKind, hash Hash) Item {
 }
 
 func (c *storeCopy) remains(s *State) Remains {
-	remains := Remains{Extent: Extent{Mark: c.newest, Messages: c.messages, Files: c.files, HasBase: c.knows(s.recent.base)}}
+	remains := Remains{Tally: c.tally, Extent: Extent{Mark: c.newest, Messages: c.messages, Files: c.files, HasBase: c.knows(s.recent.base.marks)}}
 	for _, item := range s.Recent() {
 		remains.Has = append(remains.Has, c.prints[item.Print])
 	}
@@ -91,6 +97,7 @@ func TestEveryLossIsToldWhateverSharesTheState(t *testing.T) {
 				believed = append(believed, c.saved...)
 				if !store.knows(stored.Marks) {
 					loss, found := stored.assess(store.remains(&stored))
+					*loss, _ = OwnLoss(*loss) // what a command has yet to store must excuse nothing
 					if losses++; !loss.EarlierMessages {
 						exact++
 					}
@@ -149,12 +156,12 @@ func TestALossIsStoredOnlyIntoTheStateThatItWasWorkedOutFrom(t *testing.T) {
 
 func TestOldMarkGoesOnlyOnceItsOwnNumbersWereChecked(t *testing.T) {
 	old, first := SetOf(OldMark), SetOf(Mark{}.Next())
-	stored := State{Hello: Hello{Saved: Position{Number: 5}, Had: Had{File: Position{Number: 2}}}, Past: Past{Marks: old, recent: recentList{base: old}}}
+	stored := State{Hello: Hello{Saved: Position{Number: 5}, Had: Had{File: Position{Number: 2}}}, Past: Past{Marks: old, recent: recentList{base: checkpoint{marks: old}}}}
 	before := stored
 	before.Saved.Number = 3
 	after := before
-	after.replaceMarks(old, first)
-	if testkit.Must(0, stored.Apply(before, after)); !stored.Marks.Has(OldMark) || after.Marks != first || after.recent.base != first {
+	after.replaceMarks(old, first, Tally{})
+	if testkit.Must(0, stored.Apply(before, after)); !stored.Marks.Has(OldMark) || after.Marks != first || after.recent.base.marks != first {
 		t.Error("a check of message 3 has vouched for message 5, or has not become the base")
 	}
 	if stored.noteTransfer(Item{ItemFile, 3, Print{1}}, AttachmentID{1}); stored.File.Number != 2 {

@@ -82,7 +82,7 @@ func (a Additions) Recent() (*Recent, error) {
 
 // WithRemains adds ErrLost's answer to a Recent.
 func (a Additions) WithRemains(r Remains) Additions {
-	return a.With(tagRemains, Encode(Encode(nil, r.Extent), r.Has))
+	return a.With(tagRemains, Encode(Encode(nil, r.Extent), r.Has)).With(tagTally, Encode(nil, r.Tally))
 }
 
 // Remains reads what WithRemains has added, or returns nil. items is how many the hello's Recent had.
@@ -97,7 +97,10 @@ func (a Additions) Remains(items int) (*Remains, error) {
 	} else if len(has) != items {
 		return nil, fmt.Errorf("%w: an answer for %d recent items, not %d", ErrProtocol, len(has), items)
 	}
-	remains := &Remains{Extent: head}
+	remains := &Remains{Extent: head, Tally: Tally{head.Messages, head.Messages, head.Files}}
+	if tally, _, err := Decode[Tally](a.Get(tagTally)); err == nil {
+		remains.Tally = tally
+	}
 	for _, held := range has {
 		remains.Has = append(remains.Has, held != 0)
 	}

@@ -64,12 +64,14 @@ func TestMarksHaveTheSpecifiedLayout(t *testing.T) {
 	if err := WriteFrames(&frames, Replacement{two, SetOf(one)}.Frame(), KeyFrame([16]byte([]byte("0123456789abcdef")))); err != nil {
 		t.Fatal(err)
 	}
+	const tally = pad + "\x03" + pad + "\x02" + pad + "\x04"
 	file := Print([]byte("printing"))
+	remains := Remains{Extent{Mark: one, Messages: 3, Files: 4, Replies: 5, HasBase: true, Forgotten: Forgotten{8, 9}}, Tally{3, 2, 4}, []bool{false, true}}
 	for want, got := range map[string][]byte{
-		"\x0e\x00\x00\x20" + second + first + "\x0f\x00\x00\x100123456789abcdef":                                                                 frames.Bytes(),
-		"\x12\x2c" + pad + "\x07\x00\x00\x00\x08" + first + second:                                                                               Additions(nil).WithShown(SetOf(two, one), Reader{7, 8}),
-		"\x13\x22\x01" + first + "\x02" + pad + "\x09printing":                                                                                   Additions(nil).WithRecent(Recent{SetOf(one), []Item{{ItemFile, 9, file}}}),
-		"\x14\x47" + first + pad + "\x03" + pad + "\x04" + pad + "\x05\x01" + pad + "\x06\x00\x00\x00\x07" + pad + "\x08" + pad + "\x09\x00\x01": Additions(nil).WithRemains(Remains{Extent{one, 3, 4, 5, true, 6, 7, Forgotten{8, 9}}, []bool{false, true}}),
+		"\x0e\x00\x00\x20" + second + first + "\x0f\x00\x00\x100123456789abcdef":                                                                                 frames.Bytes(),
+		"\x12\x2c" + pad + "\x07\x00\x00\x00\x08" + first + second:                                                                                               Additions(nil).WithShown(SetOf(two, one), Reader{7, 8}),
+		"\x13\x22\x01" + first + "\x02" + pad + "\x09printing":                                                                                                   Additions(nil).WithRecent(Recent{SetOf(one), []Item{{ItemFile, 9, file}}}),
+		"\x14\x47" + first + pad + "\x03" + pad + "\x04" + pad + "\x05\x01" + pad + "\x00\x00\x00\x00\x00" + pad + "\x08" + pad + "\x09\x00\x01\x16\x18" + tally: Additions(nil).WithRemains(remains),
 		"\x15\x08printing": Additions(nil).WithPrint(file),
 	} {
 		if string(got) != want {

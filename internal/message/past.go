@@ -10,6 +10,11 @@ type Past struct {
 	Replay uint64
 	Reader
 
+	// covered is the tally of Marks.
+	covered Tally
+	// mayDiverge says that covered may be too low. Marks from two connections met while something was unlisted, and
+	// no store has been seen to know them all. If none does, a listed item may have the number of an unlisted one.
+	mayDiverge bool
 	// received counts the replies that the application was given. After a loss, the inbox's numbers differ.
 	received uint64
 	// recent has the application's number in a reply's item.
@@ -39,14 +44,19 @@ func (s State) NumberOf(reply Position) uint64 {
 
 // Rewound returns a state that receives again all that the inbox holds. It is not for storing.
 func (s State) Rewound() State {
-	s.Taken, s.Kept, s.Replay, s.Skip, s.received, s.unkept, s.recent = Position{}, 0, 0, 0, 0, 0, recentList{base: s.recent.base}
+	base := checkpoint{marks: s.recent.base.marks, tally: s.covered}
+	s.Taken, s.Kept, s.Replay, s.Skip, s.received, s.unkept, s.recent = Position{}, 0, 0, 0, 0, 0, recentList{base: base}
 	return s
+}
+
+func (s *State) checkpoint() checkpoint {
+	return checkpoint{fitted(s.Marks, maxGroupMarks), max(s.Taken.Number, s.Skip), s.covered}
 }
 
 // Adopt moves the state on to a message that the inbox holds.
 func (s *State) Adopt(message Position) {
 	if !s.Side() {
-		s.recent.add(MessageItem(message), s.Marks)
+		s.recent.add(MessageItem(message), s.checkpoint())
 	}
 	s.reach(message)
 }
@@ -55,7 +65,7 @@ func (s *State) Adopt(message Position) {
 func (s *State) reach(message Position) {
 	for n := s.Saved.Number + 1; n < message.Number && !s.Side(); n++ {
 		if !slices.ContainsFunc(s.Recent(), func(item Item) bool { return item.Kind == ItemMessage && item.Number == n }) {
-			s.recent.base = s.recent.remark(s.Marks)
+			s.recent.rebase(s.checkpoint())
 			break
 		}
 	}
@@ -69,17 +79,18 @@ func (s *State) isAt(other *State) bool {
 
 // replaceMarks follows the news that a store which knew some marks also has others. OldMark outlasts
 // any other mark that it meets, unless it was checked itself.
-func (s *State) replaceMarks(checked, by MarkSet) {
+func (s *State) replaceMarks(checked, by MarkSet, tally Tally) {
 	if checked.Has(OldMark) && s.Marks.Has(OldMark) {
-		s.recent.replaceOldMark(by)
+		s.recent.replaceOldMark(by, tally)
 		s.Rejoin = 0
 	}
-	s.Marks = fitted(s.Marks.Without(checked).With(by), MaxMarks)
+	marks := s.Marks.Without(checked).With(by)
+	s.Marks, s.covered, s.mayDiverge = fitted(marks, MaxMarks), s.covered.Max(tally), s.mayDiverge && marks.Len() > 1
 }
 
 // noteTransfer adds a saved file or a finished download, once the state has its mark.
 func (s *State) noteTransfer(item Item, file AttachmentID) {
-	if s.recent.renew(item, s.Marks); item.Kind == ItemFile {
+	if s.recent.renew(item, s.checkpoint()); item.Kind == ItemFile {
 		s.raiseFile(Position{item.Number, Hash(file)})
 	}
 }

@@ -47,7 +47,8 @@ type Recent struct {
 // Remains is an inbox's answer to a Recent, when it lacks one of the source's marks.
 type Remains struct {
 	Extent
-	Has []bool // for each of the Items
+	Tally Tally  // of the Mark
+	Has   []bool // for each of the Items
 }
 
 // Extent is how far a stream goes in one copy of a store.
@@ -55,8 +56,7 @@ type Extent struct {
 	Mark                     Mark   // the stream's newest
 	Messages, Files, Replies uint64 // how many the stream has had in this copy of the store
 	HasBase                  bool
-	Kept                     uint64 // the last reply that some copy of the state has kept
-	Losses                   uint32 // the most of any copy that has raised Kept
+	_                        [12]byte // no longer used
 	Forgotten                Forgotten
 }
 

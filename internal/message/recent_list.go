@@ -16,15 +16,22 @@ const (
 
 // recentList is a state's last items. It is made of strings, so that a state can be copied and compared.
 type recentList struct {
-	base   MarkSet
+	base   checkpoint    // vouches for all that has left the list
 	groups [groups]group // oldest first
 	// beforeLoss counts the oldest groups that may have replies from before a loss. Only those can come again.
 	beforeLoss uint8
 }
 
+// checkpoint is what holds of every copy of a store that knows some marks.
+type checkpoint struct {
+	marks   MarkSet
+	replies uint64 // the state has passed its replies up to this one
+	tally   Tally  // it has saved at least so much
+}
+
 type group struct {
-	packed string
-	marks  MarkSet // the state's, just after the last item was added
+	packed     string
+	checkpoint // the state's, just after the last item was added
 }
 
 func (g *group) add(item Item) {
@@ -52,56 +59,83 @@ func (l *recentList) items() (items []Item) {
 
 func (l *recentList) has(item Item) bool { return slices.ContainsFunc(l.items(), item.is) }
 
-// add appends an item. marks are the state's, which vouch for it.
-func (l *recentList) add(item Item, marks MarkSet) {
+// add appends an item. now is the state's checkpoint, which vouches for it.
+func (l *recentList) add(item Item, now checkpoint) {
 	last := &l.groups[groups-1]
 	if len(last.packed) == groupSize*itemSize {
 		if oldest := l.groups[0]; oldest.packed != "" {
-			l.base = oldest.marks
+			l.base = oldest.checkpoint
 		}
 		copy(l.groups[:], l.groups[1:])
 		*last, l.beforeLoss = group{}, max(l.beforeLoss, 1)-1
 	}
 	last.add(item)
-	last.marks = fitted(marks, maxGroupMarks)
+	last.checkpoint = now
 }
 
 // renew is add, for an item that may be in the list already.
-func (l *recentList) renew(item Item, marks MarkSet) {
+func (l *recentList) renew(item Item, now checkpoint) {
 	l.remove(item)
-	l.add(item, marks)
+	l.add(item, now)
 }
 
 func (l *recentList) remove(items ...Item) {
+	l.revise(func(item Item) (Item, bool) { return item, !slices.ContainsFunc(items, item.is) })
+}
+
+// capFiles lowers the places that another copy of the store gave to files, so that none is counted as a later one.
+func (l *recentList) capFiles(last uint64) {
+	l.revise(func(item Item) (Item, bool) {
+		if item.Kind == ItemFile {
+			item.Number = min(item.Number, last)
+		}
+		return item, true
+	})
+}
+
+func (l *recentList) revise(change func(Item) (_ Item, keep bool)) {
 	for i, old := range l.groups {
 		l.groups[i].packed = ""
 		for _, item := range old.items() {
-			if !slices.ContainsFunc(items, item.is) {
+			if item, keep := change(item); keep {
 				l.groups[i].add(item)
 			}
 		}
 	}
 }
 
-// remark has some marks vouch for every group, in place of its own, and returns them as they are stored.
-func (l *recentList) remark(marks MarkSet) MarkSet {
-	marks = fitted(marks, maxGroupMarks)
+// remark has a checkpoint vouch for every group, in place of its own.
+func (l *recentList) remark(now checkpoint) {
 	for i := range l.groups {
-		l.groups[i].marks = marks
+		l.groups[i].checkpoint = now
 	}
-	return marks
+}
+
+// rebase has it vouch for all that is not listed, too.
+func (l *recentList) rebase(now checkpoint) {
+	l.base = now
+	l.remark(now)
+}
+
+// noteReplayed counts a reply that the mark of the last loss stands for, as every group's then do.
+func (l *recentList) noteReplayed(number uint64) {
+	for i := range l.groups {
+		if l.groups[i].replies == number-1 {
+			l.groups[i].replies = number
+		}
+	}
 }
 
 // replaceOldMark puts the marks that have come to stand for OldMark in its place.
-func (l *recentList) replaceOldMark(by MarkSet) {
-	replace := func(set *MarkSet) {
-		if set.Has(OldMark) {
-			*set = fitted(set.Without(SetOf(OldMark)).With(by), maxGroupMarks)
+func (l *recentList) replaceOldMark(by MarkSet, tally Tally) {
+	replace := func(c *checkpoint) {
+		if c.marks.Has(OldMark) {
+			c.marks, c.tally = fitted(c.marks.Without(SetOf(OldMark)).With(by), maxGroupMarks), tally
 		}
 	}
 	replace(&l.base)
 	for i := range l.groups {
-		replace(&l.groups[i].marks)
+		replace(&l.groups[i].checkpoint)
 	}
 }
 

@@ -20,10 +20,11 @@ func replaying(replay, replies uint64, frames ...Frame) *script {
 		begin: func(s *State) {
 			for _, id := range []byte("ab") {
 				s.received++
-				s.recent.add(ReplyItem(ItemReply, Position{s.received, Hash{HashSize - 1: id}}), "")
+				s.recent.add(ReplyItem(ItemReply, Position{s.received, Hash{HashSize - 1: id}}), checkpoint{})
 			}
 			s.Taken.Number = replay
-			s.pass(&finding{Remains: Remains{Extent: Extent{Replies: replay, Kept: replay}}})
+			s.recent.base.replies = replay
+			s.pass(&finding{Remains: Remains{Extent: Extent{Replies: replay, HasBase: true}}})
 		},
 		greet: func(_ int, conn net.Conn) {
 			_ = WriteFrames(conn, append([]Frame{{Kind: KindWelcome, Fields: Welcome{Replies: replies}}}, frames...)...)

@@ -25,7 +25,7 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	s.state.received, s.state.unkept = s.state.received+1, s.state.unkept+1
 	s.noteRun(run{s.state.received, reply.Number})
 	if reply.Number = s.state.received; !reply.Withdrawn && !s.state.Side() {
-		s.state.recent.add(ReplyItem(ItemReply, reply.Position), s.state.Marks)
+		s.state.recent.add(ReplyItem(ItemReply, reply.Position), s.state.checkpoint())
 	}
 	s.passRepeats()
 	return reply, nil
@@ -38,6 +38,9 @@ func (s *Stream) takeOldest() Reply {
 	s.replyBytes -= len(reply.Body)
 	s.state.Taken = reply.Position
 	delete(s.dropping, reply.Position)
+	if reply.Number <= s.state.Replay && !reply.Withdrawn { // a withdrawal may have come after the loss
+		s.state.recent.noteReplayed(reply.Number)
+	}
 	// With the last reply at hand taken, the inbox may owe the next, and the writer starts the watchdog.
 	_, owed := s.carrier.owed()
 	if _, due := s.carrier.progress(); due || owed && !s.carrier.watchdog.running {

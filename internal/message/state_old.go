@@ -26,7 +26,7 @@ type storedStateV2 struct {
 type storedStateV3 struct {
 	V2            storedStateV2
 	Name          StreamID
-	_             uint32 // its losses, which no store has noted
+	_             uint32 // its losses
 	Rejoin, Shift uint64 // Shift is how far the application's numbers for replies are ahead of the inbox's
 	_             uint64
 	ListSizes     [3]uint16
@@ -85,7 +85,12 @@ func decodeOldState(version string, raw []byte) (_ State, addresses string, err 
 		handovers: v4.Handovers, moves: v4.Moves,
 	}
 	if s.Saved.Number != 0 || s.Had != (Had{}) || s.Expiry != 0 { // version 1 kept no trace of a file
-		s.Marks, s.recent.base = SetOf(OldMark), SetOf(OldMark)
+		held := s.Saved.Number
+		if s.Rejoin != 0 {
+			held = min(held, s.Rejoin-1)
+		}
+		s.Marks = SetOf(OldMark)
+		s.recent.base = checkpoint{s.Marks, s.Taken.Number, Tally{held, held, s.File.Number}}
 	}
 	return s, string(raw[lists:]), nil
 }

@@ -35,7 +35,7 @@ func TestEveryEarlierStateOpensWhole(t *testing.T) {
 		if got := fmt.Sprint(s.Saved.Number, s.Kept, s.Received(), s.File.Number, s.Rejoin, " ", s.Former); got != want {
 			t.Errorf("version %d has %q", version, got)
 		}
-		if s.Secret != (Secret{1}) || s.Inbox.HostPort != "inbox.test:1" || s.Marks != SetOf(OldMark) || s.recent.base != s.Marks || s.Signs() != (version > 2) {
+		if s.Secret != (Secret{1}) || s.Inbox.HostPort != "inbox.test:1" || s.Marks != SetOf(OldMark) || s.recent.base.marks != s.Marks || s.Signs() != (version > 2) {
 			t.Errorf("version %d has the wrong secret, address or marks", version)
 		}
 		if testkit.Must(ParseState(s.Text())) != s {
@@ -55,8 +55,10 @@ func fullState() State {
 		}
 		return set
 	}
+	tally := Tally{1 << 40, 1 << 39, 1 << 38}
+	state.covered, state.mayDiverge = tally, true
 	for number := range uint64(2 * MaxRecent) {
-		state.recent.add(Item{ItemKind(1 + number%4), 1<<40 + number, Print(testkit.Random(8))}, marks(maxGroupMarks))
+		state.recent.add(Item{ItemKind(1 + number%4), 1<<40 + number, Print(testkit.Random(8))}, checkpoint{marks(maxGroupMarks), 1 << 40, tally})
 	}
 	state.Marks, state.Replay, state.received, state.Reader, state.recent.beforeLoss = marks(MaxMarks), 1, 2, Reader{3, 4}, groups
 	return state
@@ -106,10 +108,22 @@ func TestAStateOfVersion1MayHaveSentFiles(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleasesLossesMakeNoStateLookNewer(t *testing.T) {
-	raw := Encode(nil, storedStateV3{})
-	raw[binary.Size(storedStateV2{})+binary.Size(StreamID{})+3] = 1 // it has passed one
-	if s, _, err := decodeOldState("lanternpost-stream-v3", raw); err != nil || s.lastHad(Extent{Kept: 2}) != 0 {
-		t.Errorf("it skips replies that it never had: %v", err)
+func TestAnEarlierStateSkipsNoReplyOnTheStoresWord(t *testing.T) {
+	for version := 1; version <= 7; version++ {
+		s := testkit.Must(ParseState(string(testkit.Must(os.ReadFile(fmt.Sprintf("testdata/state-v%d.txt", version))))))
+		skip := s.Skip
+		if s.pass(&finding{Remains: Remains{Extent: Extent{Replies: 9}}}); skip != 0 || s.Skip != 0 {
+			t.Errorf("version %d skips %d replies, and %d after a loss", version, skip, s.Skip)
+		}
+	}
+}
+
+func TestAStateOfVersion7OpensWhole(t *testing.T) {
+	s := testkit.Must(ParseState(string(testkit.Must(os.ReadFile("testdata/state-v7.txt")))))
+	if got := fmt.Sprint(s.Saved.Number, s.Kept, s.Received(), s.Replay, s.Losses, len(s.Recent()), " ", s.Former); got != "140 3 5 6 2 101 former.test:2" {
+		t.Errorf("it has %q", got)
+	}
+	if s.Marks != SetOf(Mark{Count: 142}, Mark{Count: 143}) || s.recent.base.marks != SetOf(Mark{Count: 41}) || testkit.Must(ParseState(s.Text())) != s {
+		t.Error("it has the wrong marks, or changed as it was stored again")
 	}
 }

@@ -12,11 +12,15 @@ import (
 	"lanternpost/internal/base/keys"
 )
 
-const statePrefix = "lanternpost-stream-v7:"
+const (
+	statePrefix = "lanternpost-stream-v8:"
+	// Version 7 has nothing but marks in its checkpoints, and gives each mark's whole count.
+	statePrefixV7 = "lanternpost-stream-v7:"
+)
 
-var errDamagedState = errors.New("not a stream state of version 1 to 7, or damaged")
+var errDamagedState = errors.New("not a stream state of version 1 to 8, or damaged")
 
-// storedState starts a state's text. The marks follow it, then the base, each group's marks and items, the inbox's
+// storedState starts a state's text. The marks and their tally follow it, then the base, each group's checkpoint and items, the inbox's
 // HOST:PORT, and a space and the former one if there is any. A CRC-32 ends it.
 type storedState struct {
 	Secret                   Secret
@@ -36,11 +40,12 @@ func (s State) Text() string {
 		s.Secret, s.Name, s.Inbox.Key, s.Expiry, s.Expires, s.Saved, s.Taken, s.File,
 		s.Rejoin, s.Replay, s.received, s.Reader, s.handovers, s.moves, s.recent.beforeLoss,
 	})
-	raw = appendMarks(appendMarks(raw, s.Marks), s.recent.base)
+	raw = Encode(appendCheckpoint(raw, checkpoint{marks: s.Marks, tally: s.covered}), s.mayDiverge)
+	raw = appendCheckpoint(raw, s.recent.base)
 	last := map[ItemKind]uint64{} // an item has its number's distance from the last of its kind, which keeps the text under 4 kB
 	for _, group := range s.recent.groups {
 		items := group.items()
-		raw = append(appendMarks(raw, group.marks), byte(len(items)))
+		raw = append(appendCheckpoint(raw, group.checkpoint), byte(len(items)))
 		for _, item := range items {
 			raw = append(binary.AppendVarint(append(raw, byte(item.Kind)), int64(item.Number-last[item.Kind])), item.Print[:]...)
 			last[item.Kind] = item.Number
@@ -50,10 +55,14 @@ func (s State) Text() string {
 	return statePrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
 }
 
-func appendMarks(raw []byte, set MarkSet) []byte {
-	raw = append(raw, byte(set.Len()))
-	for mark := range set.All() {
-		raw = append(binary.AppendUvarint(raw, mark.Count), mark.Random[:]...)
+func appendCheckpoint(raw []byte, c checkpoint) []byte {
+	raw = append(raw, byte(c.marks.Len()))
+	var last uint64
+	for mark := range c.marks.All() {
+		raw, last = append(binary.AppendUvarint(raw, mark.Count-last), mark.Random[:]...), mark.Count
+	}
+	for _, number := range []uint64{c.replies, c.tally.LastMessage, c.tally.Messages, c.tally.Files} {
+		raw = binary.AppendUvarint(raw, number)
 	}
 	return raw
 }
@@ -69,8 +78,8 @@ func ParseState(text string) (State, error) {
 	}
 	var state State
 	var addresses string
-	if version+":" == statePrefix {
-		state, addresses, err = decodeState(raw[:end])
+	if prefix := version + ":"; prefix == statePrefix || prefix == statePrefixV7 {
+		state, addresses, err = decodeState(raw[:end], prefix == statePrefixV7)
 	} else {
 		state, addresses, err = decodeOldState(version, raw[:end])
 	}
@@ -85,7 +94,7 @@ func ParseState(text string) (State, error) {
 	return state, nil
 }
 
-func decodeState(raw []byte) (_ State, addresses string, _ error) {
+func decodeState(raw []byte, v7 bool) (_ State, addresses string, _ error) {
 	stored, rest, err := Decode[storedState](raw)
 	s := State{
 		Hello:  Hello{Saved: stored.Saved, Had: Had{Taken: stored.Taken, File: stored.File}, Rejoin: stored.Rejoin},
@@ -93,11 +102,17 @@ func decodeState(raw []byte) (_ State, addresses string, _ error) {
 		Secret: stored.Secret, Name: stored.Name, Expiry: stored.Expiry, Expires: stored.Expires,
 		handovers: stored.Handovers, moves: stored.Moves,
 	}
-	r := stateReader{bytes.NewBuffer(rest), err}
-	s.Marks, s.recent.base, s.recent.beforeLoss = r.marks(), r.marks(), stored.BeforeLoss
+	r := stateReader{bytes.NewBuffer(rest), err, v7}
+	now := r.checkpoint()
+	if v7 {
+		s.Skip = 0 // it rested on the store's word
+	} else {
+		s.mayDiverge = r.count(1) == 1
+	}
+	s.Marks, s.covered, s.recent.base, s.recent.beforeLoss = now.marks, now.tally, r.checkpoint(), stored.BeforeLoss
 	last := map[ItemKind]uint64{}
 	for i := range s.recent.groups {
-		s.recent.groups[i].marks = r.marks()
+		s.recent.groups[i].checkpoint = r.checkpoint()
 		for range r.count(groupSize) {
 			kind := ItemKind(r.count(byte(ItemDownload)))
 			distance, err := binary.ReadVarint(r)
@@ -113,6 +128,7 @@ func decodeState(raw []byte) (_ State, addresses string, _ error) {
 type stateReader struct {
 	*bytes.Buffer
 	failure error
+	v7      bool
 }
 
 func (r *stateReader) check(err error) {
@@ -135,11 +151,27 @@ func (r *stateReader) eight() (raw [8]byte) {
 	return raw
 }
 
+func (r *stateReader) number() uint64 {
+	number, err := binary.ReadUvarint(r)
+	r.check(err)
+	return number
+}
+
+func (r *stateReader) checkpoint() checkpoint {
+	if r.v7 {
+		return checkpoint{marks: r.marks()}
+	}
+	return checkpoint{r.marks(), r.number(), Tally{r.number(), r.number(), r.number()}}
+}
+
 func (r *stateReader) marks() MarkSet {
 	var marks []Mark
+	var count uint64
 	for range r.count(MaxMarks) {
-		count, err := binary.ReadUvarint(r)
-		r.check(err)
+		if r.v7 {
+			count = 0
+		}
+		count += r.number()
 		marks = append(marks, Mark{count, r.eight()})
 	}
 	return SetOf(marks...)

@@ -67,6 +67,7 @@ func (s *Stream) openSide(ctx context.Context, hello Hello, repeated bool) *Stre
 	hello.Version, hello.Work = Version, state.Work
 	// Only the stream's own hello has what OldMark is checked against.
 	state.Hello, state.Past, state.unkept = hello, Past{Marks: state.Marks.Without(SetOf(OldMark)), received: hello.Taken.Number}, 0
+	state.recent.base.tally = s.state.covered
 	known := places{spares: s.places.spares}
 	if s.places.works && s.trouble == nil {
 		known.current, known.works = s.places.current, true
@@ -90,7 +91,7 @@ func (s *Stream) openSide(ctx context.Context, hello Hello, repeated bool) *Stre
 // takeMarks is called with both locks held, as a transfer ends.
 func (s *Stream) takeMarks(transfer *Stream) {
 	if transfer.state.Marks != transfer.inherited || transfer.welcome != nil {
-		s.state.replaceMarks(transfer.inherited, transfer.state.Marks)
+		s.state.join(transfer.inherited, &transfer.state)
 		s.wakeWriter()
 	}
 }

@@ -62,6 +62,7 @@ type Outcome struct {
 	Fences    uint64           // how many refusals of the stream have been fenced
 	Challenge message.Challenge
 	Mark      message.Mark    // the stream's newest, which replaces the batch's Shown if Checked is set
+	Tally     message.Tally   // of Mark
 	Checked   bool            // the stream has all of the batch's Shown
 	Print     message.Print   // of a finished attachment
 	Remains   message.Remains // with ErrLost, unless it is Checked: that is a transfer whose own start or file is gone
@@ -118,7 +119,7 @@ func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, 
 		if upkeep {
 			t.ageMarks(stream, batch, len(batch.Messages) > 0 || stream.Kept > kept)
 		}
-		outcome.Mark, outcome.Checked, outcome.Fences = stream.newestMark(), true, stream.Fences.count()
+		outcome.Mark, outcome.Tally, outcome.Checked, outcome.Fences = stream.newestMark(), stream.tally(), true, stream.Fences.count()
 		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)
 		return outcome, nil
 	})
@@ -173,7 +174,6 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 		t.touchSpool(s, batch.Spool)
 	}
 	if kept := min(batch.Kept, batch.Taken.Number); kept > s.Kept {
-		s.Answers.Losses = max(s.Answers.Losses, uint64(batch.Losses))
 		t.keep(s, kept)
 	}
 	outcome := t.extend(s, t.messages(s), batch, func(incoming Incoming) message.Code { return t.saveMessage(s, incoming) })

@@ -44,13 +44,13 @@ func (r Reply) gone() Reply {
 // Pending returns the next replies for a connection, fewer than limit only if there are no more, and the mark that
 // replaces those shown. It returns message.ErrRecall if the stream lacks one of those. Up to replay it leaves out
 // the replies that are taken or deleted, but returns that last one as withdrawn, so that the source gets there.
-func (store *Store) Pending(ctx context.Context, id message.StreamID, shown message.MarkSet, after, replay uint64, limit int) (replies []Reply, newest message.Mark, _ error) {
+func (store *Store) Pending(ctx context.Context, id message.StreamID, shown message.MarkSet, after, replay uint64, limit int) (replies []Reply, newest message.Standing, _ error) {
 	s := store.of(id)
 	a := s.alias(id)
 	type page struct {
 		replies       []Reply
 		reached, last uint64
-		newest        message.Mark
+		newest        message.Standing
 	}
 	// A shared database reads all that a transaction may look at, so that grows only while too little is found.
 	for looks := limit; ; looks = max(looks, min(2*looks, deleteStep)) {
@@ -62,7 +62,7 @@ func (store *Store) Pending(ctx context.Context, id message.StreamID, shown mess
 			} else if !t.knows(stream, marks) {
 				return page{}, message.ErrRecall
 			}
-			p := page{reached: from, last: stream.Replies.Count, newest: stream.newestMark()}
+			p := page{reached: from, last: stream.Replies.Count, newest: message.Standing{Mark: stream.newestMark(), Tally: stream.tally()}}
 			for looked := 0; looked < looks && len(p.replies) < wanted && p.reached < p.last; looked++ {
 				if p.reached++; p.reached < replay {
 					p.reached = min(t.nextLacked(stream, p.reached), replay, p.last)
@@ -76,11 +76,11 @@ func (store *Store) Pending(ctx context.Context, id message.StreamID, shown mess
 			return p, nil
 		})
 		if err != nil {
-			return nil, message.Mark{}, err
+			return nil, message.Standing{}, err
 		} else if replies = append(replies, next.replies...); len(replies) >= limit || next.reached >= next.last {
 			return replies, next.newest, nil
 		}
-		after, shown = next.reached, message.SetOf(next.newest) // so that all the replies are from one copy of the store
+		after, shown = next.reached, message.SetOf(next.newest.Mark) // so that all the replies are from one copy of the store
 	}
 }
 

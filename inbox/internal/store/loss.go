@@ -71,9 +71,9 @@ func (s *stream) countLost(batch Batch) {
 // remains says what the store has of a source's recent list.
 func (t *txn) remains(s *stream, batch Batch) message.Remains {
 	items := batch.Recent.Items
-	remains := message.Remains{Has: make([]bool, len(items)), Extent: message.Extent{
+	remains := message.Remains{Has: make([]bool, len(items)), Tally: s.tally(), Extent: message.Extent{
 		Mark: s.newestMark(), Messages: s.Messages.Count, Files: s.LastFile.Number, Replies: s.Replies.Count,
-		HasBase: t.accepts(s, batch, batch.Recent.Base), Kept: s.Kept, Losses: uint32(s.Answers.Losses),
+		HasBase: t.accepts(s, batch, batch.Recent.Base),
 	}}
 	if !t.surelyLacks(s, batch) { // after a restore, what cannot be checked is better sent again
 		remains.Forgotten = message.Forgotten{Messages: s.Messages.forgotten(), Files: s.Files.forgotten()}
@@ -104,6 +104,7 @@ func (t *txn) skipLost(s *stream, last message.Position) message.Code {
 	if growth := messages.growthTo(last.Number); growth > 0 && t.fitsStore(s, &s.Sent, growth) != 0 {
 		return message.ErrFull
 	}
+	s.Answers.Skipped += last.Number - messages.Count
 	messages.skipTo(last)
 	return 0
 }

@@ -59,6 +59,11 @@ func (s *stream) newestMark() message.Mark {
 	return mark
 }
 
+// tally counts what the newest mark covers.
+func (s *stream) tally() message.Tally {
+	return message.Tally{LastMessage: s.Messages.Count, Messages: s.Messages.Count - s.Answers.Skipped, Files: s.LastFile.Number}
+}
+
 // mark gives a stream a new mark, for a change that its source will rely on. One serves a whole transaction.
 func (t *txn) mark(s *stream) {
 	m := &s.Marks

@@ -8,12 +8,21 @@ type streamAnswers struct {
 	LastToErase     uint64 // the last text that is deleted once it is taken
 	Untagged        uint64 // how many of its last replies were made with IDs, and not with the tags of earlier formats
 	Doubted         uint64 // see doubt
-	Losses          uint64 // the most of any state that has raised Kept
+	Skipped         uint64 // the numbers of messages that were lost, and that the stream has gone on from
 	LastLost        uint64 // the last message that Lost has counted
 }
 
+// skippedFrom is added to a stored Skipped, whose place once had another, smaller number.
+const skippedFrom = 1 << 32
+
 func (r *streamAnswers) fields(c *codec) {
-	numbers(c, &r.ForgottenSerial, &r.LastToErase, &r.Untagged, &r.Doubted, &r.Losses, &r.LastLost)
+	skipped := r.Skipped
+	if skipped != 0 {
+		skipped += skippedFrom
+	}
+	if numbers(c, &r.ForgottenSerial, &r.LastToErase, &r.Untagged, &r.Doubted, &skipped, &r.LastLost); c.reading {
+		r.Skipped = skipped - min(skipped, skippedFrom)
+	}
 }
 
 type replyRecord struct {

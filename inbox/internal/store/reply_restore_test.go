@@ -285,7 +285,7 @@ func (h *replyHistory) receive(limit int) {
 	if errors.Is(err, message.ErrRecall) && h.restores > 0 {
 		return
 	}
-	h.marks = message.SetOf(testkit.Must(newest, err))
+	h.marks = message.SetOf(testkit.Must(newest, err).Mark)
 	for _, reply := range replies {
 		h.Taken, h.Kept = reply.Position, reply.Number
 		if reply.File {

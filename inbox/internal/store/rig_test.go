@@ -263,7 +263,7 @@ func (p process) withdraw(s *source, number uint64) error {
 // pending returns the replies that follow those that a source has taken, and gives it their mark.
 func (p process) pending(s *source, limit int) []Reply {
 	replies, newest, err := p.Pending(p.t.Context(), s.id, s.marks, s.Taken.Number, s.replay, limit)
-	s.marks = s.marks.Replace(s.marks, testkit.Must(newest, err))
+	s.marks = s.marks.Replace(s.marks, testkit.Must(newest, err).Mark)
 	return replies
 }
 

@@ -90,7 +90,7 @@ func (n *newsroom) converse(source int) {
 		}
 		batch.After, batch.Shown = position, batch.Shown.Replace(batch.Shown, outcome.Mark)
 		var replies []store.Reply
-		var newest message.Mark
+		var newest message.Standing
 		for ; len(replies) == 0; time.Sleep(time.Millisecond) {
 			if !n.call(&at, func(ctx context.Context, s *store.Store) (err error) {
 				replies, newest, err = s.Pending(ctx, batch.Stream, batch.Shown, batch.Taken.Number, 0, 10)
@@ -103,7 +103,7 @@ func (n *newsroom) converse(source int) {
 			n.t.Errorf("message %d has %d replies, of which the first is number %d", number, len(replies), replies[0].Number)
 			return
 		}
-		batch.Shown, batch.Taken, batch.Kept = batch.Shown.Replace(batch.Shown, newest), replies[0].Position, number
+		batch.Shown, batch.Taken, batch.Kept = batch.Shown.Replace(batch.Shown, newest.Mark), replies[0].Position, number
 		n.answered[source].Store(number)
 	}
 }
