@@ -29,3 +29,14 @@ func TestAStreamThatHasLentItsCircuitDoesNotBlameItsInbox(t *testing.T) {
 		t.Errorf("it is %s, since %v", status.Connection, status.Problem)
 	}
 }
+
+func TestAHoldupNamesTheCauseBeforeTheNeed(t *testing.T) {
+	for want, problem := range map[Awaited]error{
+		AwaitsDirectory: reason.StaleEpoch, AwaitsEntry: reason.EntryLost, AwaitsCircuit: reason.Overloaded,
+		AwaitsInbox: reason.Unreachable, AwaitsRoom: message.ErrCrowded, AwaitsReceipt: nil,
+	} {
+		if got := awaitedBy(message.Headway{Need: message.NeedsReceipt, Problem: publicError(problem)}); got != want {
+			t.Errorf("after %v it awaits %q", problem, got)
+		}
+	}
+}

@@ -29,6 +29,21 @@ func (s *Stream) Status() *StreamStatus {
 	return status
 }
 
+// HoldupListener is called on a thread of the library's. awaits is "directory", "entry", "circuit", "inbox", "room",
+// "receipt" or "reply", or is empty once the Stream moves on. problem is the last failure, or is empty.
+type HoldupListener interface{ OnHoldup(awaits, problem string) }
+
+// WatchHoldups returns at once. It reports what the Stream is waiting for after three seconds without progress, until scope or the Stream ends.
+func (s *Stream) WatchHoldups(scope *Scope, listener HoldupListener) {
+	if listener != nil {
+		go func() {
+			for holdup := range s.inner.WatchHoldups(scope.context()) {
+				listener.OnHoldup(string(holdup.Awaits), describe(holdup.Problem))
+			}
+		}()
+	}
+}
+
 // Loss says what a restored inbox has lost. Package lanternpost's LossError explains the fields.
 type Loss struct {
 	FirstMessage     int64

@@ -9,12 +9,14 @@ import (
 	"lanternpost/internal/base/inert"
 )
 
+const eraseLine = "\r\x1b[K"
+
 // transfer moves a file for as long as the command makes progress. Of a large one, it shows how far it has got.
 func (l *line) transfer(ctx context.Context, name string, size int64, move func(ctx context.Context, report func(done int64)) error) error {
 	shown := size > smallFile
 	meter := progress{name: inert.Name(name), size: size, terminal: shown && isTerminal(os.Stderr)}
 	defer meter.clear()
-	return l.patience.limit(ctx, l.inner.TransfersMoved, func(ctx context.Context) error {
+	return l.patience.limit(ctx, l.moved, func(ctx context.Context) error {
 		return move(ctx, func(done int64) {
 			l.patience.moved()
 			if shown {
@@ -59,6 +61,6 @@ func (p *progress) show(saved int64, now time.Time) {
 
 func (p *progress) clear() {
 	if p.terminal {
-		fmt.Fprint(os.Stderr, "\r\x1b[K")
+		fmt.Fprint(os.Stderr, eraseLine)
 	}
 }

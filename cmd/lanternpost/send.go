@@ -82,7 +82,6 @@ func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (*conversati
 	}
 
 	s := c.newSource(client, file)
-	defer s.reportTrouble(ctx)()
 	if err := s.checkBeforeConverting(ctx); err != nil {
 		return nil, s.advise(ctx, err, sendAgain)
 	}

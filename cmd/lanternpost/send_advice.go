@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"strings"
-	"time"
 
 	"lanternpost"
 	"lanternpost/internal/base/inert"
@@ -42,27 +41,6 @@ func (s source) advise(ctx context.Context, err error, again string) error {
 		err = fmt.Errorf("%w (network: %w)", err, trouble)
 	}
 	return fmt.Errorf("%s. %s", inert.Line(plainWords.Replace(err.Error())), adviceFor(err, s.file.Answered(), again))
-}
-
-// reportTrouble says why a command is slow, once for each cause, until stop is called.
-func (s source) reportTrouble(ctx context.Context) (stop func()) {
-	const patience = 10 * time.Second
-	ctx, stop = context.WithCancel(ctx)
-	go func() {
-		said := map[string]bool{}
-		for {
-			select {
-			case <-time.After(patience):
-			case <-ctx.Done():
-				return
-			}
-			if trouble := s.client.Status().Problem; trouble != nil && !said[trouble.Error()] {
-				said[trouble.Error()] = true
-				fmt.Fprintf(os.Stderr, "Still trying: %s.\n", inert.Line(plainWords.Replace(trouble.Error())))
-			}
-		}
-	}()
-	return stop
 }
 
 // isLocal reports whether err is about a file on this machine.

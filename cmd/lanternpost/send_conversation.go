@@ -90,10 +90,11 @@ type source struct {
 	file     *conversation.File
 	patience *patience
 	output   output
+	holdups  *holdups
 }
 
 func (f sourceFlags) newSource(client *lanternpost.Client, file *conversation.File) source {
-	s := source{client, file, &patience{timeout: f.Timeout}, inWords{}}
+	s := source{client, file, &patience{timeout: f.Timeout}, inWords{}, &holdups{to: os.Stderr, terminal: isTerminal(os.Stderr), saidAt: map[lanternpost.Awaited]time.Time{}}}
 	if f.JSON {
 		s.output = inJSON{}
 	}

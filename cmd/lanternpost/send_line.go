@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost"
@@ -24,9 +25,10 @@ const (
 type line struct {
 	*lanternpost.Stream
 	source
-	inner     *message.Stream
-	headway   message.Headway
-	following sync.WaitGroup
+	inner        *message.Stream
+	steps        atomic.Uint64 // of the stream's headway, at the last look
+	stopWatching func()
+	following    sync.WaitGroup
 
 	mu         sync.Mutex
 	stored     message.State  // the stream's, when the file last took its changes
@@ -43,7 +45,13 @@ func (s source) open(state message.State) (*line, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, file := &line{Stream: stream, source: s, inner: rig.Inside(stream), stored: state}, s.file.Another()
+	watching, stop := context.WithCancel(context.Background())
+	l, file := &line{Stream: stream, stopWatching: stop, source: s, inner: rig.Inside(stream), stored: state}, s.file.Another()
+	l.following.Go(func() {
+		for holdup := range stream.WatchHoldups(watching) {
+			s.holdups.tell(holdup)
+		}
+	})
 	l.following.Go(func() {
 		for known := state; l.inner.AwaitMove(context.Background(), known) == nil; {
 			known = l.state()
@@ -96,11 +104,18 @@ func (l *line) waiting(ctx context.Context) (int, error) {
 
 // await runs a wait for a receipt or a reply, and ends it if the stream gets no further.
 func (l *line) await(ctx context.Context, wait func(context.Context) error) error {
-	return l.patience.limit(ctx, func() bool { return l.headway.Made(l.inner) }, wait)
+	return l.patience.limit(ctx, l.moved, wait)
+}
+
+// moved reports whether the stream or a transfer has got further since the last call.
+func (l *line) moved() bool {
+	steps := l.inner.Headway().Steps
+	return l.steps.Swap(steps) != steps
 }
 
 func (l *line) close() {
 	_ = l.Close() // each delivery has had its say
+	l.stopWatching()
 	l.following.Wait()
 }
 

@@ -38,7 +38,6 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	defer func() { _ = stop() }() // nothing was sent
 	s := c.newSource(client, file)
-	defer s.reportTrouble(ctx)()
 	return s.advise(ctx, s.showReplies(ctx, c.All, c.Wait, c.Into), "Run the same command again to carry on")
 }
 

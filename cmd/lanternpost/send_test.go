@@ -75,6 +75,7 @@ func (n newsroom) fails(want string, args ...string) {
 func (n newsroom) match(want string, fails bool, args []string) []string {
 	n.Helper()
 	output, err := n.command(args...).CombinedOutput()
+	output = regexp.MustCompile("(?m)^Still waiting for .*\n").ReplaceAll(output, nil) // as on a busy machine
 	match := regexp.MustCompile("(?s)" + want).FindStringSubmatch(string(output))
 	if match == nil || (err != nil) != fails || bytes.ContainsAny(output, "\x1b\a\r") {
 		n.Fatalf("%q: %v\n%s\nwant %s", args, err, output, want)

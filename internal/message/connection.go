@@ -32,16 +32,16 @@ type secureConn interface {
 
 // connection is a stream's use of one circuit.
 type connection struct {
-	stream  *Stream
-	place   place
-	raw     net.Conn
-	circuit Circuit    // raw, if that is one
-	secure  secureConn // nil until encrypt has returned
-	opened  time.Time
-	ctx     context.Context // ends with the connection, and holds the reason
-	fail    context.CancelCauseFunc
-	keeping context.Context // for as long as the stream has a use for the circuit
-	helpers sync.WaitGroup
+	stream   *Stream
+	place    place
+	raw      net.Conn
+	circuit  Circuit         // raw, if that is one
+	secure   secureConn      // nil until encrypt has returned
+	ctx      context.Context // ends with the connection, and holds the reason
+	fail     context.CancelCauseFunc
+	keeping  context.Context // for as long as the stream has a use for the circuit
+	received atomic.Int64    // bytes
+	helpers  sync.WaitGroup
 	// draining says that it takes no new messages, since its term has been over for longer than overlap.
 	draining atomic.Bool
 	// outstays says that it has lately gone on after its term, since the next exit was full.
@@ -51,8 +51,7 @@ type connection struct {
 	described, converses bool
 
 	// Under the stream's lock.
-	written     int // how many of the queue were handed to this connection
-	beat        heartbeat
+	written     int      // how many of the queue were handed to this connection
 	told        Progress // what the inbox last heard
 	shown       MarkSet  // the marks that the inbox holds for this connection, or will
 	tally       Tally    // of the marks that arrive
@@ -65,21 +64,15 @@ type connection struct {
 	replyBytes  uint64     // of all the replies that arrived on this connection
 	lastWaiting uint64     // the last reply that the inbox has announced
 	digest      FileDigest // the latest
-	arrived     uint64     // the least that the inbox has said it has read of slow messages
 	welcomed    bool
 	repeats     bool // it sends again what it sent as early data
 	retiring    bool // it ends at the next lull
-	delivered   bool // a receipt or a reply arrived
-	spent       bool // and one did after the circuit's term was over
-	watchdog    watchdog
-	meter       meter
-	challenger  bool               // another connection still carries the stream
-	seeking     context.CancelFunc // ends the search for a successor, if there is one
-	desertedAt  time.Time          // when that began, if the exit seemed gone
+	spent       bool // a receipt or a reply arrived after the circuit's term was over
+	monitor     monitor
+	timer       *time.Timer        // the monitor's
+	callOff     context.CancelFunc // ends the search for a successor, if there is one
 	successor   *connection        // that has won a race against this one
 	ahead       *State             // from which it sent its hello as a challenger, if it did
-	proven      bool               // its circuit has been told that it worked
-	reported    bool               // or that it failed
 }
 
 // close ends the connection at once, and keeps its circuit for the next. Closing raw, not secure,
@@ -97,8 +90,8 @@ func (c *connection) close() {
 func (c *connection) serve() (successor *connection, err error) {
 	s := c.stream
 	s.mu.Lock()
-	c.challenger, c.watchdog.slowness = false, 1
-	c.setWatch(true)
+	s.serving, c.monitor.challenger, c.monitor.slowness = c, false, 1
+	c.expect(true)
 	if c.ahead != nil {
 		s.carrier = c
 	}
@@ -120,7 +113,8 @@ func (c *connection) serve() (successor *connection, err error) {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c.setWatch(false)
+	s.serving = nil
+	c.expect(false)
 	if c.welcomed && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, reason.Reset)) {
 		s.hungUpAt = c.place.hostPort
 	}
@@ -170,7 +164,7 @@ func (c *connection) write(hello []Frame) (*connection, error) {
 			if err := WriteFrames(c.secure, frames...); err != nil {
 				return successor, err
 			}
-			if dialed == nil && slices.ContainsFunc(frames, isTraffic) && c.expired() {
+			if dialed == nil && slices.ContainsFunc(frames, isTraffic) && c.circuit.Expired() {
 				dialed = make(chan *connection)
 				c.helpers.Go(func() { c.offerNext(dialed) })
 			}
@@ -191,12 +185,6 @@ func (c *connection) write(hello []Frame) (*connection, error) {
 // isTraffic reports whether a frame is the user's doing. A relay can bring about a hello, so that must start no new draw.
 func isTraffic(f Frame) bool { return f.Kind != KindHello && f.Kind != KindPing }
 
-// expired reports whether new traffic belongs on another circuit.
-func (c *connection) expired() bool {
-	circuit, ok := c.raw.(interface{ Expired() bool })
-	return ok && circuit.Expired()
-}
-
 // mostSmall is the longest payload of a frame that belongs to a conversation.
 const mostSmall = 8 << 10
 
@@ -204,8 +192,8 @@ const mostSmall = 8 << 10
 // would take a backlog of small messages for a transfer, which an overloaded network serves last.
 func (c *connection) describe(frames []Frame) {
 	small := !slices.ContainsFunc(frames, func(f Frame) bool { return len(f.Payload)+f.Follows > mostSmall })
-	if circuit, ok := c.raw.(interface{ Converse(small bool) }); ok && (!c.described || small != c.converses) {
-		circuit.Converse(small)
+	if !c.described || small != c.converses {
+		c.circuit.Converse(small)
 		c.described, c.converses = true, small
 	}
 }

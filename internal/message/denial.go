@@ -14,12 +14,6 @@ import (
 // consensus lists. Any other gives up after this many such failures, through two exits.
 const wrongKeyTries = 3
 
-// exiting is a connection that passes through an exit.
-type exiting interface {
-	// Exit names the exit, and says whether the network offers no other.
-	Exit() (id keys.ID, only bool)
-}
-
 // hearsay is a failure that came through an exit.
 type hearsay struct {
 	error
@@ -33,8 +27,8 @@ func (h hearsay) Unwrap() error { return h.error }
 
 // attribute notes in a connection's failure whose word it may be.
 func (c *connection) attribute(err error) error {
-	if circuit, ok := c.raw.(exiting); ok && err != nil {
-		exit, only := circuit.Exit()
+	if c.circuit != (direct{}) {
+		exit, only := c.circuit.Exit()
 		return hearsay{err, exit, only, c.stream.knowsInbox() || c.place.listed()}
 	}
 	return err

@@ -51,11 +51,11 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 		c.written = len(s.queue)
 		s.announce()
 	}
-	if c.beat.due {
-		c.beat.due, c.beat.pinged = false, true
+	if c.monitor.pingDue {
+		c.monitor.pingDue, c.monitor.pinged = false, true
 		frames = append(frames, Frame{Kind: KindPing})
 	}
-	if first || !c.watchdog.running {
+	if first || !c.monitor.running {
 		c.watch()
 	}
 	return frames, c.written
@@ -68,26 +68,23 @@ func (d *Delivery) appendFrames(frames []Frame) []Frame {
 	return append(frames, Frame{Kind: KindMessage, Fields: &d.position.Hash, Payload: d.body})
 }
 
-// owed reports whether the inbox owes an answer, and how many bytes must reach it first.
-func (c *connection) owed() (bytes int, _ bool) {
+func (c *connection) debt() debt {
 	s := c.stream
+	d := debt{answers: s.state.Saved.Number + c.lastReply, fetching: s.state.Download.Number != 0}
 	if c.written > 0 && len(s.queue) > 0 {
-		return len(s.queue[0].body), true
+		d.oldest, d.bytes = s.queue[0], len(s.queue[0].body)
 	}
-	return 0, !c.welcomed || c.polled || c.beat.pinged || c.asked > s.confirmed() || c.lastReply < c.lastWaiting && len(s.replies) == 0
+	d.owed = d.oldest != nil || c.polled || c.asked > s.confirmed() || c.lastReply < c.lastWaiting && len(s.replies) == 0
+	return d
 }
 
 func (c *connection) read(from io.Reader) error {
-	defer c.stopHeartbeat()
 	for {
 		kind, body, err := ReadFrame(from, func(int) error {
 			c.stream.mu.Lock()
 			defer c.stream.mu.Unlock()
-			if c.stream.midFrame && c.welcomed { // so a whole piece has arrived
-				c.noteMoving()
-			}
+			c.obey(c.monitor.arriving(c.see()), nil)
 			c.stream.midFrame = true
-			c.setWatch(true)
 			return nil
 		})
 		if err == nil {
@@ -131,14 +128,13 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 	case KindPong:
 		s.noteSpares(body)
 	case KindArriving:
-		c.arrived = min(c.arrived+ArrivalStep, c.circuit.Carried())
+		c.monitor.meter.arrived = min(c.monitor.meter.arrived+ArrivalStep, int64(c.circuit.Carried()))
 	default:
 		if kind.Known() {
 			return fmt.Errorf("%w: frame of kind %d", ErrProtocol, kind)
 		}
 	}
-	c.heard()
-	c.watch()
+	c.obey(c.monitor.heard(c.see(), shortened(s.route.KeepAlive)), nil)
 	s.doze()
 	s.announce()
 	return err
@@ -170,7 +166,7 @@ func (c *connection) onWelcome(body []byte) error {
 	}
 	if !c.welcomed {
 		c.follow(additions)
-		s.askingAgain, s.recalling, c.watchdog.askedAt = false, false, time.Time{}
+		s.askingAgain, s.recalling, c.monitor.askedAt = false, false, time.Time{}
 	}
 	if welcome.File != 0 {
 		if s.print, err = additions.Print(); err != nil {

@@ -142,7 +142,6 @@ func TestAStreamThatIsCutOffInAReplyComesBackAtOnce(t *testing.T) {
 // onCircuit is a connection that a stream takes for a circuit's.
 type onCircuit struct {
 	aging
-	direct
 	asks *atomic.Int32
 }
 

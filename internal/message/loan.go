@@ -29,14 +29,11 @@ type loan struct {
 
 type loanKey struct{}
 
-// lendable is a Circuit that can be told that its next connection has no other to turn to.
-type lendable interface{ Lend() }
-
 // borrow is called with the lock held, for a connection that is still waiting. If that is a transfer's and has twice been
 // found refused for load, it gives way to one on the stream's circuit. It reports whether it has.
 func (c *connection) borrow(problem error) bool {
 	s := c.stream
-	if !c.mayBorrow() || !errors.Is(problem, reason.Overloaded) || !errors.Is(s.trouble, reason.Overloaded) {
+	if s.parent == nil || c.welcomed || c.monitor.challenger || !errors.Is(problem, reason.Overloaded) || !errors.Is(s.trouble, reason.Overloaded) {
 		return false
 	}
 	if s.loan = s.parent.lend(s.ctx); s.loan != nil {
@@ -45,23 +42,20 @@ func (c *connection) borrow(problem error) bool {
 	return s.loan != nil
 }
 
-func (c *connection) mayBorrow() bool { return c.stream.parent != nil && !c.welcomed && !c.challenger }
-
 // lend gives up the stream's connection and returns its circuit, or nil if the stream needs that.
 func (s *Stream) lend(borrower context.Context) *loan {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.carrier
-	if c == nil || c.ctx.Err() != nil || !c.welcomed || c.seeking != nil || !s.idle() || s.midFrame {
+	if c == nil || c.ctx.Err() != nil || !c.welcomed || c.monitor.racing || !s.idle() || s.midFrame {
 		return nil
 	}
-	circuit, ok := c.raw.(lendable)
-	if _, owed := c.owed(); owed || !ok {
+	if c.circuit == (direct{}) || c.monitor.awaits(c.see()) {
 		return nil
 	}
 	s.loan = &loan{circuit: c.circuit, keeping: c.keeping}
 	s.loan.ctx, s.loan.end = context.WithTimeout(borrower, longestLoan)
-	circuit.Lend()
+	c.circuit.Lend()
 	c.fail(errLent)
 	c.close()
 	return s.loan
@@ -122,9 +116,7 @@ func (s *Stream) awaitReturn(l *loan) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c := l.conn; c != nil {
-		if circuit, ok := c.raw.(lendable); ok {
-			circuit.Lend()
-		}
+		c.circuit.Lend()
 		c.fail(errLent)
 		c.close()
 	}

@@ -81,6 +81,7 @@ func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
 		return nil, to, err
 	}
 	s.mu.Lock()
+	s.listing = false
 	s.shareInbox()
 	inbox := s.state.Inbox.Key
 	prekeys := prekeysOf(encoded, inbox)
@@ -177,4 +178,11 @@ func hostPorts(list []byte) (valid []string) {
 		}
 	}
 	return valid
+}
+
+// AwaitMove waits until the stream knows its inbox by another key or place than known does.
+func (s *Stream) AwaitMove(ctx context.Context, known State) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.await(ctx, func() bool { return s.state.Inbox != known.Inbox || s.state.Former != known.Former })
 }

@@ -21,8 +21,6 @@ const (
 	// outagePart of the outage so far. It is in use until inUseFor after its last message.
 	outagePart = 10
 	inUseFor   = time.Minute
-	// A connection that was welcomed and lasted this long counts as having worked.
-	settledAfter = 5 * time.Second
 	// An idle stream whose connection is ended waits for up to idleSpread times as long as it has been idle, and at
 	// most longestSpread. So an inbox's streams come back one by one, behind those that have something to send.
 	idleSpread, longestSpread = 4, time.Minute
@@ -50,7 +48,7 @@ func (s *Stream) run() {
 			} else {
 				failed = direct{}
 			}
-			if old.delivered || old.welcomed && time.Since(old.opened) > settledAfter {
+			if old.monitor.delivered || old.welcomed && time.Since(old.monitor.opened) > settledAfter {
 				failures = 0
 			}
 		}
@@ -79,7 +77,7 @@ func (c *connection) spread(streamBegan time.Time, err error) time.Duration {
 	s := c.stream
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.circuit == (direct{}) || c.beat.pinged || s.loan != nil || errors.As(err, new(Code)) || errors.Is(err, net.ErrClosed) {
+	if c.circuit == (direct{}) || c.monitor.pinged || s.loan != nil || errors.As(err, new(Code)) || errors.Is(err, net.ErrClosed) {
 		return 0
 	}
 	idle := min(time.Since(streamBegan), time.Since(s.sentAt), longestSpread)
@@ -129,9 +127,12 @@ func (s *Stream) pause(err error, failures int, outage, spread time.Duration) {
 func (s *Stream) activity() (waiting, inUse bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	waiting = len(s.queue) > 0 || s.midFrame || s.askingAgain || s.parent != nil || s.polls > 0 ||
+	return s.waiting(), len(s.queue) > 0 || time.Since(s.sentAt) < inUseFor
+}
+
+func (s *Stream) waiting() bool {
+	return len(s.queue) > 0 || s.midFrame || s.askingAgain || s.parent != nil || s.polls > 0 ||
 		s.keepDue() || s.welcome == nil || s.welcome.Replies > s.state.Taken.Number
-	return waiting, len(s.queue) > 0 || time.Since(s.sentAt) < inUseFor
 }
 
 // backoff returns the pause after a run of failures: none after the first,
@@ -158,7 +159,7 @@ func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*c
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{stream: s, place: place, raw: raw, circuit: direct{}, opened: time.Now(), challenger: challenger}
+	c := &connection{stream: s, place: place, raw: raw, circuit: direct{}}
 	s.mu.Lock()
 	c.keeping = s.keepingContext()
 	if l, ok := ctx.Value(loanKey{}).(*loan); ok { // the circuit stays the lender's, and no successor may take it
@@ -171,7 +172,7 @@ func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*c
 	if circuit, ok := raw.(Circuit); ok {
 		c.circuit = circuit
 	}
-	c.watchdog.slowness = 1 << min(failures/2, 2) // an exit is tried through both entries with the same patience
+	c.monitor = monitor{opened: time.Now(), challenger: challenger, slowness: 1 << min(failures/2, 2)} // an exit is tried through both entries with the same patience
 	c.ctx, c.fail = context.WithCancelCause(s.ctx)
 	context.AfterFunc(c.ctx, c.close)
 	c.circuit.OnDeserted(func() { go c.onDeserted() })
@@ -180,7 +181,7 @@ func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*c
 
 // encrypt completes the TLS handshake, unless the connection may and can use early data.
 func (c *connection) encrypt(early bool) (err error) {
-	inbox, raw := c.stream.State().Inbox.Key, meteredConn{c.raw, &c.meter}
+	inbox, raw := c.stream.State().Inbox.Key, countedConn{c.raw, &c.received}
 	if early && c.place.prekey != nil {
 		c.secure, err = startEarly(raw, inbox, c.place.prekey, c.onDeclined)
 		return err

@@ -42,8 +42,7 @@ func (s *Stream) takeOldest() Reply {
 		s.state.recent.noteReplayed(reply.Number)
 	}
 	// With the last reply at hand taken, the inbox may owe the next, and the writer starts the watchdog.
-	_, owed := s.carrier.owed()
-	if _, due := s.carrier.progress(); due || owed && !s.carrier.watchdog.running {
+	if _, due := s.carrier.progress(); due || s.carrier.debt().owed && !s.carrier.monitor.running {
 		s.wakeWriter()
 	}
 	return reply

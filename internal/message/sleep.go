@@ -93,6 +93,7 @@ func (s *Stream) awaitWaking(ctx context.Context) (awake context.Context, _ erro
 		s.trouble = errSlept
 	}
 	err := s.await(ctx, func() bool { return !s.sleepy() })
+	s.listing = true
 	return s.keepingContext(), err
 }
 

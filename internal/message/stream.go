@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,7 @@ type Stream struct {
 	cancel   context.CancelCauseFunc
 	stopped  chan struct{} // closed once every goroutine has returned
 	wake     chan struct{} // tells the writer to look again
+	steps    atomic.Uint64 // see Headway
 	// These hold a token for each transfer whose turn it is.
 	uploads, downloads chan struct{}
 
@@ -34,7 +36,8 @@ type Stream struct {
 	changed         chan struct{} // closed at any change that a caller may wait for; made on demand
 	state           State
 	chain           *Chain
-	carrier         *connection     // the latest
+	carrier         *connection     // the latest that has sent a hello
+	serving         *connection     // from before its handshake to its end
 	awake           context.Context // see keepingContext
 	fallAsleep      context.CancelFunc
 	sentAt          time.Time // of the latest message
@@ -79,7 +82,8 @@ type Stream struct {
 	wasTaken    bool            // the inbox no longer has the download's file, and says that the source had all of it
 	transfers   []*Stream       // that are running
 	tried       map[string]bool // the resume keys of the uploads that are saved, or may be
-	headway     Headway         // of a transfer
+	pace        pace
+	listing     bool // it is waiting for a consensus
 }
 
 // Delivery follows one message to its outcome.
@@ -155,7 +159,7 @@ func (s *Stream) send(ctx context.Context, name Salt, body []byte) (*Delivery, e
 	s.queueBytes += len(body)
 	s.sentAt = time.Now()
 	s.ride.note(s.sentAt)
-	if s.route.Sleep.IsSet() {
+	if len(s.queue) == 1 { // it may have been idle, or asleep
 		s.announce()
 	}
 	s.wakeWriter()

@@ -71,9 +71,9 @@ func (s *script) open(t *testing.T) *Stream {
 		near, far := net.Pipe()
 		go s.serve(server, delay(far), len(s.dialed))
 		if s.onCircuits {
-			return onCircuit{aging: aging{near, time.Now()}, asks: &s.asks}, nil
+			return onCircuit{aging: aging{Conn: near, dialed: time.Now()}, asks: &s.asks}, nil
 		}
-		return aging{near, time.Now()}, nil
+		return aging{Conn: near, dialed: time.Now()}, nil
 	}
 	state := NewState(Address{}, time.Now())
 	if s.begin != nil {
@@ -101,6 +101,7 @@ func listing(prekey *Prekey) func(context.Context) ([][]byte, time.Time, error) 
 // aging is a connection that expires after ten minutes.
 type aging struct {
 	net.Conn
+	direct
 	dialed time.Time
 }
 

@@ -6,52 +6,13 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/base/reason"
 )
 
-// Circuit is a connection through an exit. Its methods may be called with the stream's lock held.
-type Circuit interface {
-	// Carried counts the bytes that have reached the exit or come from it.
-	Carried() uint64
-	// Outstanding is how much that will grow by once the exit has all that is written.
-	Outstanding() int
-	// Problem says what the circuit is waiting for, or is nil if its path works.
-	Problem() error
-	// Ask tests the path, which may have died with nothing of ours on it.
-	Ask()
-	// OnDeserted has notify called when the exit seems to be gone. notify must not block.
-	OnDeserted(notify func())
-	// Worked says that the inbox has answered through the circuit.
-	Worked()
-	// Failed says that it has not, or wrongly. That decides the successor's entry and exit.
-	Failed()
-	// Succession returns the context in which to dial a successor.
-	Succession(context.Context) context.Context
-	// Keep makes the circuit outlive this connection, for as long as the context lasts. A later dial may return it.
-	Keep(context.Context)
-}
-
-// direct stands for the Circuit of a connection that has none.
-type direct struct{}
-
-func (direct) Carried() uint64                                { return 0 }
-func (direct) Outstanding() int                               { return 0 }
-func (direct) Problem() error                                 { return nil }
-func (direct) OnDeserted(func())                              {}
-func (direct) Worked()                                        {}
-func (direct) Failed()                                        {}
-func (direct) Succession(ctx context.Context) context.Context { return ctx }
-func (direct) Ask()                                           {}
-func (direct) Keep(context.Context)                           {}
-
 var errReplaced = errors.New("another circuit has reached the inbox first")
-
-// noteDelivery is called with the lock held, for each receipt and reply.
-func (c *connection) noteDelivery() {
-	c.delivered, c.spent, c.stream.crawls = true, c.spent || c.expired(), 0
-}
 
 // predecessor returns the circuit whose term a successor keeps. A term that has delivered after its
 // time is not passed on, or an exit could keep a stream for good by hanging up after each receipt.
@@ -63,40 +24,6 @@ func (c *connection) predecessor() Circuit {
 		return direct{}
 	}
 	return c.circuit
-}
-
-func (c *connection) onDeserted() {
-	c.stream.mu.Lock()
-	defer c.stream.mu.Unlock()
-	if problem := c.circuit.Problem(); problem != nil && c.ctx.Err() == nil {
-		c.noteTrouble(problem)
-		if c.seeking == nil {
-			c.desertedAt = time.Now()
-		}
-		c.doubt(problem)
-	}
-}
-
-// doubt is called with the lock held. It starts a race between the connection and a successor,
-// which this one wins with any word from the inbox. A stream has two circuits at most, so a
-// challenger that is doubted in its turn gives way to the next.
-func (c *connection) doubt(cause error) {
-	switch {
-	case c.challenger:
-		c.fail(cause)
-	case c.seeking == nil && c.ctx.Err() == nil:
-		var ctx context.Context
-		ctx, c.seeking = context.WithCancel(c.ctx)
-		c.helpers.Go(func() { c.seekSuccessor(ctx) })
-	}
-}
-
-func (c *connection) stopSeeking() {
-	if c.seeking != nil {
-		c.seeking()
-		c.seeking = nil
-	}
-	c.reported, c.desertedAt = false, time.Time{}
 }
 
 // seekSuccessor dials until a connection completes its handshake, and then ends this one in its
@@ -142,7 +69,7 @@ func (c *connection) shakeHands(ctx context.Context, eager bool) (_ *connection,
 	watch := func(on bool) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		c.setWatch(on)
+		c.expect(on)
 	}
 	watch(true)
 	defer watch(false)
@@ -200,40 +127,62 @@ func (c *connection) outdated() bool {
 	return c.ahead != nil && (c.ahead.Saved != s.state.Saved || c.ahead.Taken != s.state.Taken || len(s.replies) > 0)
 }
 
-// judge tells the circuit of a failure that its entry or its exit may have caused. A connection that
-// breaks after it has worked, and is not overdue, is no word against them, since inboxes restart. A user who gives up
-// has waited in vain too: an entry could otherwise stall each run until one draws its accomplice.
+// judge tells the circuit how the connection has fared.
 func (c *connection) judge(err error) {
+	c.stream.mu.Lock()
+	defer c.stream.mu.Unlock()
+	c.obey(c.monitor.ended(c.see(), err, c.stream.ctx.Err() != nil), nil)
+}
+
+// offerNext sends a connection of the next term, or nil if none could be made. While that term's exit itself refuses
+// for load, this connection goes on, and the same draw is tried again. No one other relay can feign that refusal.
+func (c *connection) offerNext(to chan<- *connection) {
 	s := c.stream
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c.prove()
-	var waited time.Duration
-	if c.watchdog.running {
-		waited = time.Since(c.watchdog.since)
+	var attempt atomic.Pointer[connection]
+	drain := time.NewTicker(overlap)
+	c.helpers.Go(func() {
+		defer drain.Stop()
+		for c.ctx.Err() == nil {
+			select {
+			case <-drain.C:
+				c.setDraining(!attempt.Load().exitIsFull())
+			case <-c.ctx.Done():
+			}
+		}
+	})
+	var next *connection
+	ctx := c.circuit.Handover(c.ctx)
+	for failures := 1; c.ctx.Err() == nil; failures++ {
+		dialled, err := s.connect(ctx, 0, true)
+		if attempt.Store(dialled); err == nil {
+			next, err = dialled.shakeHands(c.ctx, false)
+		}
+		full := dialled.exitIsFull()
+		cutShort := c.ctx.Err() != nil && !c.draining.Load()
+		if c.outstays.Store(full || cutShort && c.outstays.Load()); err == nil || !full {
+			break
+		}
+		pause := backoff(err, failures, maxBackoff, rand.Float64())
+		drain.Reset(pause + overlap)
+		c.setDraining(false)
+		select {
+		case <-time.After(pause):
+		case <-c.ctx.Done():
+		}
 	}
-	overdue := waited > shortPatience
-	if !c.desertedAt.IsZero() { // from then on the wait held nothing up, since a successor was racing it
-		overdue = overdue && c.desertedAt.Sub(c.watchdog.since) > shortPatience
-	}
-	if closed := s.ctx.Err() != nil; closed && waited > leastOverdue || !closed && mayBeRelay(err) && (!c.proven || overdue) {
-		c.reportFailure()
+	select {
+	case to <- next:
+	case <-c.ctx.Done():
+		if next != nil {
+			next.close()
+		}
 	}
 }
 
-func (c *connection) reportFailure() {
-	if !c.reported {
-		c.reported = true
-		c.circuit.Failed()
-	}
+func (c *connection) setDraining(draining bool) {
+	c.draining.Store(draining)
+	c.stream.wakeWriter()
 }
 
-// mayBeRelay reports whether a failure is one that a relay could cause without saying so. A refusal
-// for load is not, since load must never cause a redraw, and a circuit judges its exit's own refusals.
-func mayBeRelay(err error) bool {
-	if code, ok := errors.AsType[reason.Code](err); ok {
-		return code == reason.Reset || code == reason.ExitLost || code == reason.PathLost || code == reason.Expired
-	}
-	// The inbox's own refusals come inside TLS. A wrong key and garbled bytes do not.
-	return err != nil && !errors.As(err, new(Code)) && !errors.Is(err, net.ErrClosed) && !errors.Is(err, errReplaced)
-}
+// exitIsFull reports whether a connection's exit has refused it for load. It is false of nil.
+func (c *connection) exitIsFull() bool { return c != nil && c.circuit.ExitIsFull() }

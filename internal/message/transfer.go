@@ -79,6 +79,7 @@ func (s *Stream) openSide(ctx context.Context, hello Hello, repeated bool) *Stre
 	side.parent, side.places, side.repeated = s, known, repeated
 	side.inherited, side.finished, side.filesPassed = state.Marks, s.state.File.Number, s.filesPassed
 	s.transfers = append(s.transfers, side)
+	s.announce()
 	go func() {
 		side.run()
 		s.mu.Lock()

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"lanternpost"
+	"lanternpost/internal/base/inert"
+)
+
+// repeatHoldup is the least time between two lines about the same kind of wait.
+const repeatHoldup = time.Minute
+
+// holdupWords has what a source is waiting for, and what it can do.
+var holdupWords = map[lanternpost.Awaited][2]string{
+	lanternpost.AwaitsDirectory: {"the list of relays", "Check your connection, and that your network file is the newsroom's latest"},
+	lanternpost.AwaitsEntry:     {"your entry to the network", "Check your connection, or try another"},
+	lanternpost.AwaitsCircuit:   {"a circuit through the network", "Some relays are slow or down, which mostly passes by itself"},
+	lanternpost.AwaitsInbox:     {"the inbox to answer", "It may be down, or its address wrong"},
+	lanternpost.AwaitsRoom:      {"room at the inbox", "Keep waiting, or try again later"},
+	lanternpost.AwaitsReceipt:   {"the inbox's receipt", "The inbox is slow, and nothing counts as saved until you see \"Saved\""},
+	lanternpost.AwaitsReply:     {"the rest of the replies", "The inbox is slow, and keeps them if you stop"},
+}
+
+// holdups says what a command is waiting for. It is safe for concurrent use.
+type holdups struct {
+	to       io.Writer
+	terminal bool // which may be showing a file's progress
+
+	mu     sync.Mutex
+	saidAt map[lanternpost.Awaited]time.Time
+}
+
+func (h *holdups) tell(holdup lanternpost.Holdup) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	words, waits := holdupWords[holdup.Awaits]
+	if !waits || time.Since(h.saidAt[holdup.Awaits]) < repeatHoldup {
+		return
+	}
+	if h.saidAt[holdup.Awaits] = time.Now(); holdup.Problem != nil {
+		words[0] += fmt.Sprintf(" (%s)", inert.Line(plainWords.Replace(holdup.Problem.Error())))
+	}
+	if h.terminal {
+		fmt.Fprint(h.to, eraseLine)
+	}
+	fmt.Fprintf(h.to, "Still waiting for %s. %s.\n", words[0], words[1])
+}

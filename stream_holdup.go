@@ -1,0 +1,114 @@
+package lanternpost
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/message"
+)
+
+const (
+	// A stream is held up once it has got no further for holdupAfter.
+	holdupAfter = 3 * time.Second
+	holdupPoll  = 250 * time.Millisecond
+)
+
+// Awaited is what a stream that gets no further is waiting for.
+type Awaited string
+
+// A stream keeps trying through each of these.
+const (
+	// AwaitsNothing means that the stream is getting further, or has nothing to do.
+	AwaitsNothing Awaited = ""
+	// AwaitsDirectory means that the client has no current list of relays.
+	AwaitsDirectory Awaited = "directory"
+	// AwaitsEntry means that the user's entry does not answer, as when the device is offline.
+	AwaitsEntry Awaited = "entry"
+	// AwaitsCircuit means that the relays beyond the entry are silent or overloaded.
+	AwaitsCircuit Awaited = "circuit"
+	// AwaitsInbox means that the inbox cannot be reached from the exit, or does not answer.
+	AwaitsInbox Awaited = "inbox"
+	// AwaitsRoom means that the inbox has answered that it is too busy for now.
+	AwaitsRoom Awaited = "room"
+	// AwaitsReceipt means that the inbox was reached, and has yet to say that a message or a file is saved.
+	AwaitsReceipt Awaited = "receipt"
+	// AwaitsReply means that the inbox has announced a reply or a file, which has yet to arrive.
+	AwaitsReply Awaited = "reply"
+)
+
+// Holdup says why a stream and its transfers get no further.
+type Holdup struct {
+	Awaits  Awaited
+	Problem error // the last failure, if there was one
+}
+
+// WatchHoldups delivers what the stream is waiting for once it has got no further for three seconds, again whenever that changes,
+// and AwaitsNothing when it moves on. A wait for a reply that the service has yet to write is none, while the connection works.
+// A slow reader skips to the newest. The channel is closed once ctx or the stream ends.
+func (s *Stream) WatchHoldups(ctx context.Context) <-chan Holdup {
+	updates := make(chan Holdup, 1)
+	go func() {
+		defer close(updates)
+		for told, steps, since := AwaitsNothing, uint64(0), time.Now(); ctx.Err() == nil; {
+			status, changed := s.inner.Status()
+			if status.Ended {
+				return
+			}
+			headway, holdup := s.inner.Headway(), Holdup{}
+			if headway.Steps != steps {
+				steps, since = headway.Steps, time.Now()
+			} else if time.Since(since) >= holdupAfter {
+				holdup = s.holdup(headway)
+			}
+			if holdup.Awaits != told {
+				replaceUpdate(updates, holdup)
+				told = holdup.Awaits
+			}
+			var poll <-chan time.Time // an idle stream has no timer
+			if headway.Need != message.NeedsNothing {
+				poll, changed = time.After(holdupPoll), nil
+			}
+			select {
+			case <-poll:
+			case <-changed:
+				since = time.Now()
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return updates
+}
+
+func (s *Stream) holdup(headway message.Headway) Holdup {
+	if headway.Need == message.NeedsNothing {
+		return Holdup{}
+	} else if headway.Need == message.NeedsDirectory {
+		return Holdup{AwaitsDirectory, s.client.Status().Problem}
+	} else if s.client.user.Offline() {
+		return Holdup{AwaitsEntry, s.client.Status().Problem}
+	}
+	return Holdup{awaitedBy(headway), publicError(headway.Problem)}
+}
+
+func awaitedBy(headway message.Headway) Awaited {
+	refusal, _ := errors.AsType[message.Code](headway.Problem)
+	switch code, ofCircuit := errors.AsType[reason.Code](headway.Problem); {
+	case code == reason.StaleEpoch:
+		return AwaitsDirectory
+	case code == reason.EntryLost || code == reason.Silent:
+		return AwaitsEntry
+	case code == reason.Unreachable || code == reason.Reset || code == reason.NotAllowed:
+		return AwaitsInbox
+	case ofCircuit || headway.Need == message.NeedsCircuit:
+		return AwaitsCircuit
+	case refusal == message.ErrBusy || refusal == message.ErrCrowded || refusal == message.ErrWork:
+		return AwaitsRoom
+	case headway.Need == message.NeedsReceipt:
+		return AwaitsReceipt
+	case headway.Need == message.NeedsReply:
+		return AwaitsReply
+	}
+	return AwaitsInbox
+}
