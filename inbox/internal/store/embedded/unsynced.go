@@ -50,10 +50,18 @@ func (u *Unsynced) GetCached(ctx context.Context, keys ...[]byte) ([][]byte, err
 	return cachedReader{u.db, u.db.records}.Get(ctx, keys...)
 }
 
-// Page returns pairs of any tables from a key on, of about so many bytes, and none only at the end.
-func (u *Unsynced) Page(from []byte, bytes int) ([]kv.Pair, error) {
+// Page returns the first pairs in [from, to), of any tables and about so many bytes, and where to go on if there may be more.
+func (u *Unsynced) Page(from, to []byte, bytes int) (_ []kv.Pair, next []byte, _ error) {
 	const keyBytes = 64 // at most, about
-	return u.db.scan(from, []byte{255}, 1+bytes/keyBytes, bytes)
+	limit := 1 + bytes/keyBytes
+	pairs, err := u.db.scan(from, to, limit, bytes)
+	for _, pair := range pairs {
+		bytes -= len(pair.Value)
+	}
+	if len(pairs) == limit || bytes <= 0 {
+		next = kv.After(pairs[len(pairs)-1].Key)
+	}
+	return pairs, next, err
 }
 
 // Sync makes all earlier writes durable.

@@ -32,7 +32,7 @@ func Convert(files vfs.FS, dir string, logger *slog.Logger) error {
 
 func convert(files vfs.FS, dir string, logger *slog.Logger) error {
 	inner := files.PathJoin(dir, embedded.ReplicaFolder)
-	stateDir := files.PathJoin(inner, stateName(1))
+	stateDir := files.PathJoin(inner, stateName)
 	if _, err := files.Stat(inner); errors.Is(err, fs.ErrNotExist) {
 		if err := checkLone(files, dir, logger); err != nil {
 			return err
@@ -53,7 +53,7 @@ func convert(files vfs.FS, dir string, logger *slog.Logger) error {
 		return err
 	}
 	log := raftlog.New(files, inner)
-	head := raftlog.Head{Term: converted.Term, Commit: converted.Index, Cut: converted, Origin: rand.Uint64(), Generation: 1}
+	head := raftlog.Head{Term: converted.Term, Commit: converted.Index, Cut: converted, Origin: rand.Uint64()}
 	return errors.Join(log.Replace(raftlog.Record{Head: head}), log.Close())
 }
 
@@ -102,7 +102,7 @@ func markConverted(files vfs.FS, dir string, logger *slog.Logger) error {
 		return err
 	}
 	want := core.Mark{Position: converted}
-	mark, err := core.ReadMark(&state{Unsynced: db})
+	mark, err := core.ReadMark(&state{Unsynced: db}, converted)
 	if err == nil && mark != (core.Mark{}) && mark != want {
 		err = ErrConverted
 	} else if err == nil {

@@ -181,21 +181,25 @@ func TestGroupsOnAnyMachinesOutliveOne(t *testing.T) {
 	}
 }
 
-func TestAwaitLeadReturnsOnTheNextLeader(t *testing.T) {
+func TestLeadReturnsOnTheNextLeader(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.settle()
 	old, led := c.leader(), make(chan error, 2)
 	a, b := old.others()
 	for _, g := range []*Group{a.group(), b.group()} {
-		go func() { led <- g.AwaitLead(testkit.Context(t)) }()
+		go func() {
+			_, _, err := g.Lead(testkit.Context(t))
+			led <- err
+		}()
 	}
 	stopped := old.group()
 	old.stop()
 	if err := <-led; err != nil {
 		t.Error(err)
 	}
-	if _, err := increment(t.Context(), stopped.DB()); !errors.Is(err, kv.ErrUnavailable) || stopped.AwaitLead(t.Context()) == nil {
+	_, _, refusal := stopped.Lead(t.Context())
+	if _, err := increment(t.Context(), stopped.DB()); !errors.Is(err, kv.ErrUnavailable) || refusal == nil {
 		t.Errorf("a stopped replica answers %v", err)
 	}
 }

@@ -57,7 +57,7 @@ func TestAnOldOrEmptyDiskIsRefilled(t *testing.T) {
 				c.expect(key, value)
 			}
 			bad.stop()
-			if names := testkit.Must(bad.files.List(bad.dir(0) + "/replica")); len(names) != 2 || slices.Contains(names, stateName(1)) {
+			if names := testkit.Must(bad.files.List(bad.dir(0) + "/replica")); len(names) != 2 {
 				t.Errorf("its folder has %q", names)
 			}
 		})
@@ -325,7 +325,7 @@ func TestAnInterruptedConversionOpensOnlyOnceItIsRepeated(t *testing.T) {
 			t.Fatalf("it opens after %d renames", renames)
 		}
 		testkit.Must(0, Convert(m.files, m.dir(0), quiet))
-		db := testkit.Must(embedded.OpenUnsynced(m.files, m.dir(0)+"/replica/"+stateName(1), testMemory, quiet))
+		db := testkit.Must(embedded.OpenUnsynced(m.files, m.dir(0)+"/replica/"+stateName, testMemory, quiet))
 		if values := testkit.Must(db.Get(t.Context(), []byte("lone"))); string(values[0]) != "v" {
 			t.Errorf("it has lost its data after %d renames", renames)
 		}

@@ -7,9 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"slices"
-	"strings"
-	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,29 +17,22 @@ import (
 	"lanternpost/inbox/internal/store/replica/raftlog"
 )
 
-// A replica's folder has a lock, and embedded.ReplicaFolder. That holds the log, the state that the log
-// names, and while a snapshot arrives the next state.
-const statePrefix = "state-"
+// A replica's folder has a lock, and embedded.ReplicaFolder. That holds the log, and the state in this folder.
+const stateName = "state"
 
 // ErrUnconverted means that a folder holds a lone store, whose data the peers would never get.
 var ErrUnconverted = errors.New("it holds a lone store, which must be converted before it has peers")
 
 // folder is a replica's open files.
 type folder struct {
-	files   vfs.FS
-	dir     string // the inner one
-	memory  int64
-	logRoom int64
-	logger  *slog.Logger
-	lock    io.Closer
-	log     *raftlog.File
-	token   *tokenFile
+	files vfs.FS
+	dir   string // the inner one
+	lock  io.Closer
+	log   *raftlog.File
+	token *tokenFile
+	state state
 
-	erasing   context.Context
 	interrupt context.CancelFunc // ends all reclaiming
-
-	mu     sync.Mutex
-	states map[*state]bool
 }
 
 // lockFolder takes the lock that a lone store takes.
@@ -64,18 +54,15 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	if err != nil {
 		return nil, found, err
 	}
-	f := &folder{files: c.Files, dir: c.Files.PathJoin(outer, embedded.ReplicaFolder), memory: c.Memory, logger: logger, lock: lock, states: map[*state]bool{}}
-	f.log, f.logRoom = raftlog.New(f.files, f.dir), int64(c.limits.MaxLog())
-	f.erasing, f.interrupt = context.WithCancel(context.Background())
-	found.Log = f.log
+	f := &folder{files: c.Files, dir: c.Files.PathJoin(outer, embedded.ReplicaFolder), lock: lock}
+	f.log, f.state.logRoom = raftlog.New(f.files, f.dir), int64(c.limits.MaxLog())
+	f.state.erasing, f.interrupt = context.WithCancel(context.Background())
+	found.Log, found.State = f.log, &f.state
 	if found.Saved, err = f.readLog(outer, group); err == nil {
 		f.token, found.Token, err = openToken(c.TokenDir, group, id)
 	}
 	if err == nil {
-		found.State, err = f.openState(found.Saved.Generation)
-	}
-	if err == nil {
-		err = f.removeStatesBut(found.Saved.Generation)
+		err = f.openState(c, logger)
 	}
 	if err != nil {
 		return nil, found, errors.Join(err, f.close())
@@ -96,12 +83,12 @@ func (f *folder) readLog(outer string, group int) (none raftlog.Record, _ error)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return saved, err
 	}
-	if states, err := f.stateNames(); err != nil {
-		return none, err
-	} else if len(states) > 0 {
+	if _, err := f.files.Stat(f.files.PathJoin(f.dir, stateName)); err == nil {
 		return none, fmt.Errorf("%w: it is missing, unless a conversion was interrupted and must be run again", raftlog.ErrDamaged)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return none, err
 	}
-	saved.Head = raftlog.Head{Origin: uint64(group), Generation: 1}
+	saved.Head = raftlog.Head{Origin: uint64(group)}
 	return saved, f.log.Replace(saved)
 }
 
@@ -120,46 +107,19 @@ func makeFolder(files vfs.FS, dir string) error {
 	return nil
 }
 
-func stateName(generation uint64) string { return fmt.Sprint(statePrefix, generation) }
-
-func (f *folder) stateNames() ([]string, error) {
-	names, err := f.files.List(f.dir)
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, statePrefix) }), err
-}
-
-// removeStatesBut removes snapshots that were unfinished, and states that one had replaced.
-func (f *folder) removeStatesBut(generation uint64) error {
-	names, err := f.stateNames()
-	for _, name := range names {
-		if name != stateName(generation) {
-			err = errors.Join(err, f.files.RemoveAll(f.files.PathJoin(f.dir, name)))
-		}
+// openState makes the state if there is none.
+func (f *folder) openState(c Config, logger *slog.Logger) (err error) {
+	dir := f.files.PathJoin(f.dir, stateName)
+	if err = makeFolder(f.files, dir); err == nil {
+		f.state.Unsynced, err = embedded.OpenUnsynced(f.files, dir, c.Memory, logger)
 	}
 	return err
 }
 
-// openState makes the state if there is none.
-func (f *folder) openState(generation uint64) (core.State, error) {
-	s := &state{folder: f, dir: f.files.PathJoin(f.dir, stateName(generation))}
-	err := makeFolder(f.files, s.dir)
-	if err == nil {
-		s.Unsynced, err = embedded.OpenUnsynced(f.files, s.dir, f.memory, f.logger)
-	}
-	if err != nil {
-		return nil, err
-	}
-	s.erasing, s.interrupt = context.WithCancel(f.erasing)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.states[s] = true
-	return s, nil
-}
-
 // close must follow the end of every job.
 func (f *folder) close() (err error) {
-	f.interrupt()
-	for s := range f.states {
-		err = errors.Join(err, s.Close())
+	if f.interrupt(); f.state.Unsynced != nil {
+		err = f.state.Close()
 	}
 	return errors.Join(err, f.log.Close(), f.token.close(), f.lock.Close())
 }
@@ -167,10 +127,8 @@ func (f *folder) close() (err error) {
 // state is a core.State.
 type state struct {
 	*embedded.Unsynced
-	folder    *folder
-	dir       string
-	erasing   context.Context
-	interrupt context.CancelFunc
+	logRoom int64
+	erasing context.Context
 }
 
 func (s *state) Reclaim() error { return s.Unsynced.Reclaim(s.erasing) }
@@ -178,14 +136,5 @@ func (s *state) Reclaim() error { return s.Unsynced.Reclaim(s.erasing) }
 // Free leaves room for the log at its longest.
 func (s *state) Free() (int64, error) {
 	free, err := s.Unsynced.Free()
-	return free - s.folder.logRoom, err
-}
-
-func (s *state) Remove() error {
-	s.interrupt()
-	s.folder.mu.Lock()
-	delete(s.folder.states, s)
-	s.folder.mu.Unlock()
-	_ = s.Close() // nothing in it matters any more
-	return errors.Join(s.folder.files.RemoveAll(s.dir), raftlog.SyncFolder(s.folder.files, s.folder.dir))
+	return free - s.logRoom, err
 }

@@ -44,8 +44,8 @@ type Group struct {
 	turn     chan struct{} // holds a token from the start of a transaction until its fate is known
 	lastTerm uint64        // of the last transaction that succeeded; the token guards it
 
-	stop, stopped chan struct{}
-	stopFailure   error
+	left, stop, stopped chan struct{}
+	stopFailure         error
 
 	// The rest belongs to the goroutine of run.
 	replica *core.Replica
@@ -53,6 +53,7 @@ type Group struct {
 	working int     // jobs whose end it has not seen
 	triedAt time.Time
 	failure error // of the last try to start again
+	leaving bool  // and left is still open
 	said    bool  // that it has halted
 }
 
@@ -65,7 +66,8 @@ type view struct {
 func startGroup(h *Host, number int) (*Group, error) {
 	g := &Group{
 		host: h, Placement: h.config.Groups[number], number: number, logger: h.config.Logger.With("group", number),
-		events: newQueue[func()](), jobs: newQueue[core.Job](), turn: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{}),
+		events: newQueue[func()](), jobs: newQueue[core.Job](), turn: make(chan struct{}, 1),
+		left: make(chan struct{}), stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	g.id = g.idOf(h.config.Self)
 	g.view.Store(&view{changed: make(chan struct{})})
@@ -137,7 +139,10 @@ func (g *Group) handleEvents() {
 	for _, event := range g.events.take() {
 		event()
 	}
-	g.replica.Flush()
+	if g.replica.Flush(); g.leaving && g.replica.Left() {
+		g.leaving = false
+		close(g.left)
+	}
 }
 
 func (g *Group) work() {
@@ -213,18 +218,21 @@ func (g *Group) machineOf(id core.ID) int {
 	return g.Machines[id-1]
 }
 
-// AwaitLead returns nil once this machine leads.
-func (g *Group) AwaitLead(ctx context.Context) error {
-	for v := g.view.Load(); v.State == nil; v = g.view.Load() {
+// Lead waits until this machine leads. It returns the term, and a channel that is closed when it no longer does.
+func (g *Group) Lead(ctx context.Context) (term uint64, ended <-chan struct{}, _ error) {
+	for {
+		v := g.view.Load()
+		if v.State != nil {
+			return v.Term, v.changed, nil
+		}
 		select {
 		case <-v.changed:
 		case <-ctx.Done():
-			return ctx.Err()
+			return 0, nil, ctx.Err()
 		case <-g.stopped:
-			return errStopped
+			return 0, nil, errStopped
 		}
 	}
-	return nil
 }
 
 // world is a core.World.
@@ -248,10 +256,6 @@ func (w world) Aside(job core.Job) {
 }
 
 func (w world) SaveToken(token raftlog.Token) error { return w.opened.token.save(token) }
-
-func (w world) NewState(generation uint64) (core.State, error) {
-	return w.opened.openState(generation)
-}
 
 func (w world) Show(next core.View) {
 	last := w.view.Swap(&view{next, make(chan struct{})})

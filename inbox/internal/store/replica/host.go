@@ -13,6 +13,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,15 +25,34 @@ import (
 // MaxGroups is the most groups on a list of machines.
 const MaxGroups = 1024
 
+// FreeChannels is the first number of a channel that no group uses.
+const FreeChannels = 0x8000
+
+const handOverTime = 2 * time.Second
+
 // Machine is one of the list. Its address and key may change, as when it is replaced, but not its place.
 type Machine = mesh.Machine
 
 // Placement says where a group is.
 type Placement struct {
-	// Machines are places in the list, and the same in the same order everywhere. The first usually leads at the start.
+	// Machines are places in the list, and the same in the same order everywhere. The first leads whenever all three are well.
 	Machines [3]int
 	// Dir is the replica's folder, if this machine has one. It is empty for a new group, or for one that the peers are to fill.
 	Dir string
+}
+
+// Place spreads groups over at least three machines. Each leads as many as any other, or one fewer, and
+// its groups go to different machines when it stops.
+func Place(machines, groups int) [][3]int {
+	places := make([][3]int, groups)
+	for i := range places {
+		first, turn := i%machines, i/machines
+		if last := groups % machines; turn == groups/machines { // too few for all, so they keep their distance
+			first = first * machines / last
+		}
+		places[i] = [3]int{first, (first + 1 + turn%2) % machines, (first + 2 - turn%2) % machines}
+	}
+	return places
 }
 
 // Config is one machine's.
@@ -48,6 +68,8 @@ type Config struct {
 	// TokenDir lets a process that restarts carry on while a peer is down, unless its machine has rebooted. It must
 	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.
 	TokenDir string
+	// Receive, if set, is given what other machines Send, to keep. It must not block. All pairs of machines are then linked.
+	Receive func(from int, channel mesh.Channel, frame []byte)
 
 	limits core.Limits // smaller in tests
 }
@@ -58,6 +80,8 @@ type Host struct {
 	mesh   *mesh.Mesh
 	groups []*Group // nil for those that are elsewhere
 	close  func() error
+
+	handedOver sync.Once
 }
 
 // Start opens this machine's replicas, and returns without waiting for any peer.
@@ -109,19 +133,24 @@ func (c Config) terms() (digest [32]byte, _ error) {
 }
 
 func (h *Host) shares(machine int) bool {
-	return slices.ContainsFunc(h.groups, func(g *Group) bool { return g != nil && g.idOf(machine) != 0 })
+	return h.config.Receive != nil || slices.ContainsFunc(h.groups, func(g *Group) bool { return g != nil && g.idOf(machine) != 0 })
 }
 
 func channelOf(group int, class core.Class) mesh.Channel {
 	return mesh.Channel{Number: uint16(group*core.Classes + int(class)), Bulk: class == core.Bulk}
 }
 
-// receive skips a channel that it does not know, which leaves the rest for other uses.
+// receive skips a channel that it does not know.
 func (h *Host) receive(from int, channel mesh.Channel, frame []byte) {
 	if g := h.Group(int(channel.Number) / core.Classes); g != nil && g.idOf(from) != 0 {
 		g.receive(g.idOf(from), frame)
+	} else if channel.Number >= FreeChannels && h.config.Receive != nil {
+		h.config.Receive(from, channel, frame)
 	}
 }
+
+// Send is as in mesh.Mesh, for channels from FreeChannels on.
+func (h *Host) Send(to int, channel mesh.Channel, frame []byte) { h.mesh.Send(to, channel, frame) }
 
 // Group returns this machine's replica of a group, or nil if it has none.
 func (h *Host) Group(number int) *Group {
@@ -131,11 +160,39 @@ func (h *Host) Group(number int) *Group {
 	return h.groups[number]
 }
 
-// Close stops every replica, once it has erased what it was asked to or has tried for a minute.
-func (h *Host) Close() error { return h.close() }
+// HandOver gives up every group that this machine leads, for good, and returns once others lead them or after
+// two seconds. Its replicas go on following. A call that the hand-over refuses has written nothing.
+func (h *Host) HandOver() { h.handedOver.Do(h.handOver) }
+
+func (h *Host) handOver() {
+	patience, cancel := context.WithTimeout(context.Background(), handOverTime)
+	defer cancel()
+	for _, g := range h.running() {
+		g.events.add(func() {
+			g.leaving = true
+			g.replica.Leave()
+		})
+	}
+	for _, g := range h.running() {
+		select {
+		case <-g.left:
+		case <-patience.Done():
+		}
+	}
+}
+
+// Close hands over, and stops every replica once it has erased what was deleted or has tried for a minute.
+func (h *Host) Close() error {
+	h.HandOver()
+	return h.close()
+}
+
+func (h *Host) running() []*Group {
+	return slices.DeleteFunc(slices.Clone(h.groups), func(g *Group) bool { return g == nil })
+}
 
 func (h *Host) stopGroups() (err error) {
-	running := slices.DeleteFunc(slices.Clone(h.groups), func(g *Group) bool { return g == nil })
+	running := h.running()
 	for _, g := range running {
 		close(g.stop)
 	}

@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 var (
 	quiet = slog.New(slog.DiscardHandler)
 	// small limits make a test cut its logs often.
-	small = core.Limits{Cut: 64 << 10, Keep: 1 << 20, Append: 64 << 10, Piece: 16 << 10}
+	small = core.Limits{Cut: 64 << 10, Keep: 1 << 20, Append: 64 << 10, Piece: 16 << 10, Changes: 64}
 )
 
 const testMemory = 8 << 20
@@ -196,7 +196,7 @@ func (m *machine) cutPower() {
 	image := m.disk().image(50)
 	_ = m.host.Load().config.Listener.Close()
 	host := m.host.Swap(nil)
-	go host.Close()
+	go host.close()      // with no hand-over
 	<-host.Group(0).stop // which follows the end of its links
 	resume()
 	<-host.Group(0).stopped

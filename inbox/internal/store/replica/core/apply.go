@@ -59,13 +59,9 @@ func (r *Replica) apply(entries []*pb.Entry) {
 	if mark.Erase > r.handed.Erase || r.unreported > r.limits.Cut/8 { // the peers' cuts wait for this
 		r.sendReports()
 	}
-	r.handed = mark
-	state := r.state
-	r.inOrder(func() error { return state.apply(append(writes, mark.Write())) }, func() {
-		if state != r.state {
-			return
-		}
-		r.applied, state.erase = mark, mark.Erase
+	r.handed, r.incoming = mark, nil
+	r.inOrder(func() error { return r.state.apply(append(writes, mark.Write())) }, func() {
+		r.applied, r.state.due = mark, r.state.due || mark.Erase > r.applied.Erase
 		for _, p := range r.peers {
 			r.forward(p, writes)
 		}
@@ -76,6 +72,9 @@ func (r *Replica) apply(entries []*pb.Entry) {
 // pass moves a mark over the next entry, and returns its writes.
 func (m *Mark) pass(entry *pb.Entry) (writes []kv.Pair, err error) {
 	m.Position = raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	if m.Index >= m.Ahead.Index {
+		m.Ahead = raftlog.Position{}
+	}
 	switch data := entry.Data; {
 	case len(data) == 0:
 	case data[0] == entryErase:
@@ -97,24 +96,23 @@ func (r *Replica) measureFree() {
 		return
 	}
 	r.measuring = true
-	state, free := r.state, int64(0)
+	var free int64
 	r.inOrder(func() (err error) {
-		free, err = state.Free()
+		free, err = r.state.Free()
 		return err
 	}, func() { r.free, r.measuring = free, false })
 }
 
-// heldState is a state, or a snapshot that is becoming one.
+// heldState is a state, and what has been found out about it.
 type heldState struct {
 	State
-	generation uint64
-	broken     error // a job has failed, which only jobs know at first
-	damage     error // a part cannot be read
+	broken error // a job has failed, which only jobs know at first
+	damage error // a part cannot be read
 
-	erase, erased uint64 // it has applied the request at one index, and carried out that at the other
-	reclaiming    bool
-	failure       error // of the last reclaiming
-	retryAt       int
+	due        bool // a reclaiming has been asked for since the last began
+	reclaiming bool
+	failure    error // of the last reclaiming
+	retryAt    int
 }
 
 // met notes a failure if it is damage.

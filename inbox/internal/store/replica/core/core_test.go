@@ -1,7 +1,6 @@
 package core
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -230,13 +229,7 @@ func TestStoppingFinishesErasing(t *testing.T) {
 func TestALongSnapshotOutlastsCutsAndHoldsUpNoErasing(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, _, a, _ *machine) {
-		for i := range 100 {
-			var rows []kv.Pair
-			for j := range 4 {
-				rows = append(rows, kv.Pair{Key: []byte{'z', byte(i), byte(j)}, Value: bytes.Repeat([]byte("x"), small.Piece)})
-			}
-			s.commit(time.Second, rows...)
-		}
+		s.fill('z')
 		a.disk = newDisk()
 		a.start()
 		s.load(20 * time.Millisecond)
@@ -245,7 +238,7 @@ func TestALongSnapshotOutlastsCutsAndHoldsUpNoErasing(t *testing.T) {
 		s.checkErasing(300 * time.Millisecond)
 		s.expect(a.replica.incoming == in && in != nil, "the snapshot ended too soon to tell")
 		s.settle()
-		s.expect(a.replica.state == in.state && len(a.replica.state.State.(*memory).rows) > 400, "it took another snapshot")
+		s.expect(in.latest.Last && s.counts["snapshot"] == 1 && len(a.replica.state.State.(*memory).rows) > 400, "it took another snapshot")
 	})
 }
 
@@ -265,8 +258,8 @@ func TestAStateThatDoesNotFitTheLogIsRefused(t *testing.T) {
 	for _, at := range []raftlog.Position{{}, {Term: 1, Index: 2}, {Term: 2, Index: 1}} {
 		d := convertedDisk(1)
 		saved, _ := raftlog.Read(d, "")
-		write(d.state(1).rows, []kv.Pair{Mark{Position: at}.Write()})
-		if _, err := New(Config{ID: 1, Saved: saved, State: d.state(1)}); !errors.Is(err, ErrMismatch) {
+		write(d.state.rows, []kv.Pair{Mark{Position: at}.Write()})
+		if _, err := New(Config{ID: 1, Saved: saved, State: d.state}); !errors.Is(err, ErrMismatch) {
 			t.Errorf("a state at %v: %v", at, err)
 		}
 	}

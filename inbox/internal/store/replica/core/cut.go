@@ -26,12 +26,15 @@ func (r *Replica) logIsFull() bool { return r.log.bytes() >= r.limits.MaxLog() }
 
 // tidy begins or does whatever erasing and cutting is due.
 func (r *Replica) tidy() {
-	r.reclaim(r.state)
-	if in := r.incoming; in != nil && in.written > 0 {
-		r.reclaim(in.state)
+	for _, p := range r.peers {
+		if p.missed != nil && r.has(p) >= r.log.Cut.Index {
+			p.missed = nil
+		}
 	}
 	r.noteOwed()
+	r.reclaim()
 	if through := r.cutPoint(r.durable); through > 0 {
+		r.noteMissed(through)
 		r.log.restart(r.log.at(through), r.log.entries[through-r.log.Cut.Index:])
 		r.rewrite()
 		r.noteOwed()
@@ -44,6 +47,9 @@ func (r *Replica) tidy() {
 }
 
 func (r *Replica) noteOwed() {
+	if r.stopping && r.applied.Deleted > r.applied.Erase { // no request would reach it any more
+		r.applied.Erase, r.state.due = r.applied.Deleted, true
+	}
 	if r.owed <= r.log.Cut.Index {
 		if r.owed, r.owedAt = r.applied.Erase, r.now; r.owed <= r.log.Cut.Index {
 			r.owed = 0
@@ -55,7 +61,9 @@ func (r *Replica) noteOwed() {
 // be written again, so a cut for size waits until it frees half as much.
 func (r *Replica) cutPoint(limit uint64) uint64 {
 	erases := r.owed > 0 && r.owed <= limit
-	if !erases && r.log.bytesThrough(limit) < r.limits.Cut {
+	if r.incoming != nil && limit > r.log.Cut.Index { // the snapshot may delete what the entries hold
+		return limit
+	} else if !erases && r.log.bytesThrough(limit) < r.limits.Cut {
 		return 0
 	}
 	through := limit
@@ -78,43 +86,41 @@ func (r *Replica) reached(p *peer) uint64 {
 	if out := p.outgoing; out != nil && out.scanned {
 		return out.mark.Index
 	}
-	return max(p.report.Commit, r.progress(p).Match)
+	return r.has(p)
 }
+
+func (r *Replica) has(p *peer) uint64 { return max(p.report.Commit, r.progress(p).Match) }
 
 func (r *Replica) syncState() {
 	r.syncing = true
-	state, applied := r.state, r.applied.Index
+	applied := r.applied.Index
 	r.world.Aside(func() func() {
-		err := state.Sync()
+		err := r.state.Sync()
 		return func() {
 			if r.syncing = false; err == nil {
 				r.durable = max(r.durable, applied)
-			} else if state == r.state {
+			} else {
 				r.halt(fmt.Errorf("syncing the replica's state: %w", err))
 			}
 		}
 	})
 }
 
-// reclaim carries out the last request for erasing that a state has applied.
-func (r *Replica) reclaim(s *heldState) {
-	if s.erased >= s.erase || s.reclaiming || r.now < s.retryAt {
+// reclaim carries out the last request for erasing that the state has applied.
+func (r *Replica) reclaim() {
+	s, request := r.state, r.applied.Erase
+	if !s.due || s.reclaiming || r.now < s.retryAt {
 		return
 	}
-	s.reclaiming = true
-	request := s.erase
+	s.due, s.reclaiming = false, true
 	r.world.Aside(func() func() {
 		err := s.Reclaim()
 		return func() {
 			s.reclaiming, s.failure = false, err
-			if s.met(err); err == nil || errors.Is(err, kv.ErrDamaged) { // another try would get no further
-				s.erased = request
-			} else {
-				s.retryAt = r.now + retryTicks
+			if s.met(err); err != nil && !errors.Is(err, kv.ErrDamaged) { // with which another try would get no further
+				s.due, s.retryAt = true, r.now+retryTicks
 			}
-			if s == r.state {
-				r.reclaimed(request, err)
-			}
+			r.reclaimed(request, err)
 		}
 	})
 }

@@ -55,6 +55,7 @@ var (
 	errFrame  = errors.New("malformed frame")
 	raftKinds = []pb.MessageType{
 		pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp,
+		pb.MsgTimeoutNow,
 	}
 )
 

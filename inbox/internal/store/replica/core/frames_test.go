@@ -21,7 +21,7 @@ func someFrames() (frames [][]byte) {
 		{kind: kindGreeting, greeting: greeting{Term: 2, End: raftlog.Position{Term: 2, Index: 9}}},
 		{kind: kindReport, report: report{Commit: 9, Phase: Current}},
 		{kind: kindPiece, piece: piece{Term: 1, Copy: 1, Last: true, Mark: Mark{Position: raftlog.Position{Term: 1, Index: 9}}}, writes: entry[1:]},
-		{kind: kindReceipt, receipt: receipt{1, 2}},
+		{kind: kindReceipt, receipt: receipt{Copy: 1, Pieces: 2}},
 		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(uint64(1)), Commit: new(uint64(99))}},
 		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), Term: new(uint64(1)), Context: []byte{1}}},
 		{kind: kindRaft, message: &pb.Message{

@@ -51,7 +51,7 @@ func (r *Replica) readGreeting(p *peer, link linkID, g greeting) {
 	if deposed {
 		r.join()
 	}
-	p.link, p.greeted, p.met, p.heardAt = link, true, true, r.now
+	p.link, p.greeted, p.met, p.heardAt, p.origin = link, true, true, r.now, g.Origin
 	if !r.recovered() {
 		p.floor = g.End
 	}
@@ -95,10 +95,11 @@ func (r *Replica) belowFloor(end raftlog.Position) bool {
 
 func (r *Replica) recovered() bool { return r.node != nil && !r.belowFloor(r.log.end()) }
 
-// forbids is rule 4, for messages in both directions.
+// forbids is rule 4, for messages in both directions. An entry that a snapshot has shown to be committed is a floor too.
 func (r *Replica) forbids(m *pb.Message) bool {
 	asks := m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote
-	return asks && r.belowFloor(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()})
+	end := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	return asks && (r.belowFloor(end) || end.Before(r.handed.Ahead))
 }
 
 // synced follows every sync, and comes before any message that rests on it.

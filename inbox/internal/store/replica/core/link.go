@@ -1,6 +1,10 @@
 package core
 
-import "lanternpost/inbox/internal/store/replica/raftlog"
+import (
+	"slices"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+)
 
 // This file is the guard's rule 1. Each pair of replicas has one link, and nothing that was made for an
 // earlier link is ever used. A link is not a socket, which many groups share. It is a pair of random
@@ -21,6 +25,8 @@ type report struct {
 	Commit, Applied uint64
 	Free            int64
 	Phase           Phase
+	Willing         bool // to lead
+	HearsBoth       bool
 }
 
 type peer struct {
@@ -28,12 +34,14 @@ type peer struct {
 	link    linkID
 	greeted bool // on this link
 	foreign bool // its last greeting was of another store
+	origin  uint64
 
 	met   bool             // it has greeted this process
 	floor raftlog.Position // its end, until this log reaches it
 
 	report   report
 	heardAt  int
+	missed   *changes // what has been cut from the log that it may lack
 	outgoing *outgoing
 	lastCopy uint64 // the number of the last snapshot that it began to send on this link
 }
@@ -54,7 +62,7 @@ func (r *Replica) dropLink(p *peer) {
 	p.link, p.greeted, p.lastCopy = linkID{}, false, 0
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
-		r.dropIncoming()
+		r.incoming = nil
 	}
 }
 
@@ -96,7 +104,10 @@ func (r *Replica) sendReports() {
 }
 
 func (r *Replica) report() report {
-	return report{Commit: r.log.Commit, Applied: r.applied.Index, Free: r.free, Phase: r.phase()}
+	return report{
+		Commit: r.log.Commit, Applied: r.applied.Index, Free: r.free, Phase: r.phase(),
+		Willing: r.phase() == Current && !r.leaving && !r.stuck(), HearsBoth: !slices.ContainsFunc(r.peers[:], r.silent),
+	}
 }
 
 // Receive takes a frame from another replica, and keeps its memory. It ignores one that it cannot read.

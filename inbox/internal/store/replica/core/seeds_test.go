@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 )
@@ -15,6 +16,16 @@ var (
 
 func TestSimulatedStorms(t *testing.T) {
 	t.Parallel()
+	playSeeds(t, []string{"write", "read", "snapshot", "power cut", "bad disk", "trusted start"}, nil)
+}
+
+func TestSimulatedStormsOnABusyStore(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, []string{"write", "snapshot", "leaving"}, []string{"snapshot of keys", "snapshot of prefixes", "snapshot of all"}, (*storm).busy)
+}
+
+// playSeeds expects some things once a seed on average, and others once in four.
+func playSeeds(t *testing.T, common, rarer []string, additions ...func(*storm)) {
 	const lanes = 4
 	var mu sync.Mutex
 	var running sync.WaitGroup
@@ -22,7 +33,7 @@ func TestSimulatedStorms(t *testing.T) {
 	for lane := range uint64(lanes) {
 		running.Go(func() {
 			for seed := *firstSeed + lane; seed < *firstSeed+*seeds && !t.Failed(); seed += lanes {
-				s := play(seed, whole)
+				s := play(seed, whole, additions...)
 				if s.failure != nil {
 					t.Errorf("-seed %d -seeds 1: %v", seed, s.failure)
 				}
@@ -36,8 +47,8 @@ func TestSimulatedStorms(t *testing.T) {
 	}
 	running.Wait()
 	t.Log(counts)
-	for _, what := range []string{"write", "read", "snapshot", "power cut", "bad disk", "trusted start"} {
-		if *seeds >= 100 && counts[what] < int(*seeds) {
+	for _, what := range slices.Concat(common, rarer) {
+		if *seeds >= 100 && (counts[what] < int(*seeds)/4 || counts[what] < int(*seeds) && slices.Contains(common, what)) {
 			t.Errorf("%d seeds have only %d of: %s", *seeds, counts[what], what)
 		}
 	}

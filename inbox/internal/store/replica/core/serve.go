@@ -35,6 +35,7 @@ type service struct {
 	reads    []request
 	rounds   uint64
 	reclaims []request
+	handOver *handOver
 }
 
 // review announces any change of view, and ends the requests of a leader that has been deposed.
@@ -107,13 +108,15 @@ func (r *Replica) tickService() {
 // submit gives Raft one kind of request, if any waits. All entries must be in the log, so that the next index is known.
 func (r *Replica) submit() bool {
 	switch next := r.log.last() + 1; {
+	case number(r.reads, r.rounds+1):
+		r.rounds++
+		r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.rounds))
+	case r.handOver != nil:
+		return r.askHeir()
 	case r.entry != nil && !r.logIsFull():
 		r.commit.number = next
 		r.propose(r.entry)
 		r.entry = nil
-	case number(r.reads, r.rounds+1):
-		r.rounds++
-		r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.rounds))
 	case number(r.reclaims, next):
 		r.propose([]byte{entryErase})
 	default:

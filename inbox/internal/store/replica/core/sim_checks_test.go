@@ -50,13 +50,19 @@ func (s *sim) told(read, made, latestAtStart int) {
 	}
 }
 
-// compare checks that all states are the same at an index, however they came to it.
+// compare checks that all states which count as exact are the same at an index, however they came to it.
 func (s *sim) compare(state *memory) {
-	mark, _ := ReadMark(state)
-	if earlier, known := s.digests[mark.Index]; known && earlier != state.digest() {
-		s.fail("two states differ at entry %d", mark.Index)
+	saved := state.rows[string(markKey)]
+	marks := make([]Mark, len(saved)/binary.Size(Mark{}))
+	_, _ = binary.Decode(saved, binary.BigEndian, marks)
+	for _, mark := range marks {
+		if mark.Ahead.Index > 0 {
+			continue
+		} else if earlier, known := s.digests[mark.Index]; known && earlier != state.digest(mark) {
+			s.fail("two states differ at entry %d", mark.Index)
+		}
+		s.digests[mark.Index] = state.digest(mark)
 	}
-	s.digests[mark.Index] = state.digest()
 }
 
 // inspect follows each step of a replica.
@@ -66,6 +72,8 @@ func (s *sim) inspect(m *machine) {
 		s.fail("replica %d halted: %v", m.id, r.halted)
 	} else if r.log.bytes() > small.MaxLog()+4*small.Append {
 		s.fail("replica %d's log has grown to %d bytes", m.id, r.log.bytes())
+	} else if m.shown.State != nil && r.handed.Ahead.Index+r.applied.Ahead.Index > 0 {
+		s.fail("replica %d serves a state that is not exact", m.id)
 	} else if r.leads() {
 		term := r.node.BasicStatus().GetTerm()
 		if earlier := s.leaders[term]; earlier != nil && earlier != r.node {
@@ -119,6 +127,12 @@ func (m *machine) transact(writes ...kv.Pair) {
 func (s *sim) randomWrites() (writes []kv.Pair) {
 	for _, key := range s.dice.Perm(20)[:1+s.dice.IntN(3)] {
 		pair := kv.Pair{Key: []byte{byte(1 + 13*key), 'k'}}
+		if s.manyKeys {
+			pair.Key = []byte{byte(1 + 253*(key%2)), byte(255 - key/2%3), byte(255 - key/6)}
+			for _, last := range s.dice.Perm(6)[:3] {
+				writes = append(writes, kv.Pair{Key: append(bytes.Clone(pair.Key), byte(last)), Value: pick(s, nil, []byte{byte(s.dice.Uint32())})})
+			}
+		}
 		if s.chance(0.8) {
 			pair.Value = bytes.Repeat([]byte{byte(s.dice.Uint32())}, s.dice.IntN(100))
 		}

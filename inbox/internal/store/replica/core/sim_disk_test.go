@@ -18,11 +18,11 @@ import (
 
 var errCrash = errors.New("the machine has stopped")
 
-// disk holds the real log's file, and states in memory. It is as much of a vfs.FS as the log needs.
+// disk holds the real log's file, and a state in memory. It is as much of a vfs.FS as the log needs.
 type disk struct {
 	vfs.FS
 	names, syncedNames map[string]*file
-	states             map[uint64]*memory
+	state              *memory
 	// fuse counts down the operations before a crash, if it is above 0. After that, all fail.
 	fuse  int
 	blown bool
@@ -30,7 +30,9 @@ type disk struct {
 }
 
 func newDisk() *disk {
-	return &disk{names: map[string]*file{}, syncedNames: map[string]*file{}, states: map[uint64]*memory{}}
+	d := &disk{names: map[string]*file{}, syncedNames: map[string]*file{}}
+	d.state = &memory{disk: d, rows: map[string][]byte{}, synced: map[string][]byte{}}
+	return d
 }
 
 func (d *disk) do(operation func()) error {
@@ -56,14 +58,12 @@ func (d *disk) image(dice *rand.Rand) *disk {
 	if dice == nil {
 		return left
 	}
-	for _, generation := range slices.Sorted(maps.Keys(d.states)) {
-		was, state := d.states[generation], left.state(generation)
-		state.rows, state.residue = maps.Clone(was.synced), slices.Clone(was.residue)
-		for _, writes := range was.unsynced[:dice.IntN(len(was.unsynced)+1)] {
-			write(state.rows, writes)
-		}
-		state.synced = maps.Clone(state.rows)
+	was, state := d.state, left.state
+	state.rows, state.residue = maps.Clone(was.synced), slices.Clone(was.residue)
+	for _, writes := range was.unsynced[:dice.IntN(len(was.unsynced)+1)] {
+		write(state.rows, writes)
 	}
+	state.synced = maps.Clone(state.rows)
 	return left
 }
 
@@ -97,10 +97,8 @@ func (d *disk) holds(text []byte) (found bool) {
 	for _, f := range d.names {
 		found = found || bytes.Contains(f.content, text)
 	}
-	for _, state := range d.states {
-		for _, value := range slices.AppendSeq(slices.Clone(state.residue), maps.Values(state.rows)) {
-			found = found || bytes.Contains(value, text)
-		}
+	for _, value := range slices.AppendSeq(slices.Clone(d.state.residue), maps.Values(d.state.rows)) {
+		found = found || bytes.Contains(value, text)
 	}
 	return found
 }
@@ -152,18 +150,10 @@ func (f *file) torn(dice *rand.Rand) []byte {
 // memory is a State. What it overwrites stays as residue until it is reclaimed.
 type memory struct {
 	disk         *disk
-	generation   uint64
 	rows, synced map[string][]byte
 	unsynced     [][]kv.Pair
 	residue      [][]byte
 	marked       func(*memory) // hears of each write of the mark
-}
-
-func (d *disk) state(generation uint64) *memory {
-	if d.states[generation] == nil {
-		d.states[generation] = &memory{disk: d, generation: generation, rows: map[string][]byte{}, synced: map[string][]byte{}}
-	}
-	return d.states[generation]
 }
 
 func write(rows map[string][]byte, writes []kv.Pair) (old [][]byte) {
@@ -182,13 +172,15 @@ func (m *memory) Get(_ context.Context, keys ...[]byte) ([][]byte, error) {
 	return [][]byte{m.rows[string(keys[0])]}, nil
 }
 
-func (m *memory) Page(from []byte, size int) (page []kv.Pair, _ error) {
+func (m *memory) Page(from, to []byte, size int) (page []kv.Pair, next []byte, _ error) {
 	for _, key := range slices.Sorted(maps.Keys(m.rows)) {
-		if key >= string(from) && sizeOf(page...) < size {
-			page = append(page, kv.Pair{Key: []byte(key), Value: m.rows[key]})
+		if key < string(from) || key >= string(to) {
+			continue
+		} else if page = append(page, kv.Pair{Key: []byte(key), Value: m.rows[key]}); sizeOf(page...) >= size {
+			return page, kv.After([]byte(key)), nil
 		}
 	}
-	return page, nil
+	return page, nil, nil
 }
 
 func (m *memory) Apply(writes []kv.Pair) error {
@@ -210,10 +202,11 @@ func (m *memory) Reclaim() error {
 
 func (m *memory) Free() (int64, error) { return 1 << 30, nil }
 
-func (m *memory) Remove() error { return m.disk.do(func() { delete(m.disk.states, m.generation) }) }
-
-func (m *memory) digest() (sum uint64) {
+func (m *memory) digest(mark Mark) (sum uint64) {
 	for key, value := range m.rows {
+		if key == string(markKey) {
+			value = mark.Write().Value
+		}
 		hash := fnv.New64()
 		hash.Write(append([]byte(key), value...))
 		sum += hash.Sum64()

@@ -12,6 +12,7 @@ import (
 type storm struct {
 	*sim
 	over    bool
+	spared  bool // no disk goes bad
 	bad     [3]bool
 	backups [3][]*disk
 }
@@ -19,10 +20,13 @@ type storm struct {
 func pick[T any](s *sim, choices ...T) T { return choices[s.dice.IntN(len(choices))] }
 
 // play is one run: a storm, and then calm in which the group must recover and erase.
-func play(seed uint64, m mutant) *sim {
+func play(seed uint64, m mutant, additions ...func(*storm)) *sim {
 	grown := seed%4 == 0
 	s := newSim(seed, grown, m)
 	w := &storm{sim: s, bad: [3]bool{false, grown, grown}}
+	for _, add := range additions {
+		add(w)
+	}
 	s.weather = weather{pick(s, 0, 0.01, 0.2), pick(s, 0, 0.02, 0.2), pick(s, 0, 0.02, 0.2), pick(s, 0, 0, 0.01)}
 	for i, m := range s.machines {
 		w.backups[i] = []*disk{newDisk()}
@@ -47,11 +51,46 @@ func play(seed uint64, m mutant) *sim {
 	return s
 }
 
+// busy adds keys that share prefixes, frequent erasing, and restarts with a hand-over. A bad disk needs
+// the whole state, so only runs without one have many snapshots of changes.
+func (w *storm) busy() {
+	w.manyKeys, w.spared = true, w.chance(0.5)
+	w.churn()
+}
+
+func (w *storm) churn() {
+	w.after(w.upTo(time.Second), func() {
+		if w.over {
+			return
+		}
+		if leader := w.leader(); leader != nil && w.chance(0.85) {
+			leader.reclaim(func(error) {})
+		} else if leader != nil {
+			w.leave(leader)
+		}
+		w.churn()
+	})
+}
+
+func (w *storm) leave(m *machine) {
+	p := m.process
+	p.later(0, p.replica.Leave)
+	w.after(w.while(), func() {
+		if m.process != p {
+			return
+		}
+		w.noteRecoveries()
+		w.counts["leaving"]++
+		m.kill()
+		w.restart(m)
+	})
+}
+
 func (w *storm) calm() {
 	w.over, w.weather, w.onSend = true, weather{}, nil
 	for _, m := range w.machines {
 		m.cutUntil, m.pausedUntil, m.stuckUntil, m.syncTime, m.disk.fuse = [3]time.Duration{}, 0, 0, 0, 0
-		if m.process == nil {
+		if m.process == nil || m.replica.leaving {
 			m.start()
 		}
 	}
@@ -186,7 +225,7 @@ func (w *storm) restart(m *machine) {
 // restore brings a machine back with an old or empty disk, with or without a reboot.
 func (w *storm) restore(m *machine, backup *disk) {
 	a, b := m.others()
-	if w.noteRecoveries(); w.bad[a.id-1] || w.bad[b.id-1] {
+	if w.noteRecoveries(); w.spared || w.bad[a.id-1] || w.bad[b.id-1] {
 		return
 	}
 	if m.kill(); w.chance(0.5) {

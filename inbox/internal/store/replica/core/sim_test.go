@@ -15,7 +15,7 @@ import (
 )
 
 // small limits make a run cut its logs and send snapshots often.
-var small = Limits{Cut: 2 << 10, Keep: 8 << 10, Append: 600, Piece: 150}
+var small = Limits{Cut: 2 << 10, Keep: 8 << 10, Append: 600, Piece: 150, Changes: 16}
 
 type event struct {
 	at    time.Duration
@@ -49,6 +49,7 @@ type sim struct {
 	machines [3]*machine
 	weather  weather
 	gap      time.Duration // between transactions
+	manyKeys bool          // which share prefixes
 	trace    hash.Hash64   // of every frame and its time
 	failure  error
 	mutant   mutant
@@ -99,9 +100,9 @@ func newSim(seed uint64, grown bool, m mutant) *sim {
 
 func convertedDisk(origin uint64) *disk {
 	d, at := newDisk(), raftlog.Position{Term: 1, Index: 1}
-	head := raftlog.Head{Term: 1, Commit: 1, Cut: at, Origin: origin, Generation: 1}
+	head := raftlog.Head{Term: 1, Commit: 1, Cut: at, Origin: origin}
 	writes := []kv.Pair{{Key: []byte("lone"), Value: []byte("store")}, Mark{Position: at}.Write()}
-	if err := errors.Join(raftlog.New(d, "").Replace(raftlog.Record{Head: head}), d.state(1).Apply(writes), d.state(1).Sync()); err != nil {
+	if err := errors.Join(raftlog.New(d, "").Replace(raftlog.Record{Head: head}), d.state.Apply(writes), d.state.Sync()); err != nil {
 		panic(err)
 	}
 	return d
@@ -144,17 +145,11 @@ func (m *machine) start() {
 	m.process, m.pausedUntil, d.fuse, d.blown = nil, 0, 0, false
 	log := raftlog.New(d, "")
 	saved, err := raftlog.Read(d, "")
-	if errors.Is(err, fs.ErrNotExist) && len(d.states) == 0 {
-		saved.Generation = 1
+	if errors.Is(err, fs.ErrNotExist) && len(d.state.rows) == 0 {
 		err = log.Replace(saved)
 	}
-	for generation := range d.states {
-		if generation != saved.Generation {
-			delete(d.states, generation)
-		}
-	}
-	if state, _ := p.NewState(saved.Generation); err == nil {
-		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: state, Token: m.token})
+	if d.state.marked = s.compare; err == nil {
+		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token})
 	}
 	if err != nil {
 		s.fail("replica %d does not start: %v", m.id, err)
@@ -215,8 +210,8 @@ func (p *process) Send(to ID, _ Class, encoded []byte) {
 	s.trace.Write(encoded)
 	if f, err := parseFrame(encoded); err != nil {
 		s.fail("replica %d sent a malformed frame", from.id)
-	} else if f.kind == kindPiece && f.piece.Last {
-		s.counts["snapshot"]++
+	} else if f.kind == kindPiece {
+		s.countPiece(f)
 	} else if s.onSend != nil {
 		s.onSend(from, f)
 	}
@@ -278,10 +273,19 @@ func (p *process) SaveToken(token raftlog.Token) error {
 	})
 }
 
-func (p *process) NewState(generation uint64) (State, error) {
-	state := p.machine.disk.state(generation)
-	state.marked = p.machine.sim.compare
-	return state, nil
+func (s *sim) countPiece(f frame) {
+	if s.counts["snapshot bytes"] += len(f.writes); !f.piece.Last {
+		return
+	}
+	s.counts["snapshot"]++
+	switch f.piece.Prefix {
+	case 0:
+		s.counts["snapshot of all"]++
+	case longestPrefix:
+		s.counts["snapshot of keys"]++
+	default:
+		s.counts["snapshot of prefixes"]++
+	}
 }
 
 func (p *process) Show(view View) { p.shown = view }

@@ -1,14 +1,30 @@
 package core
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"bytes"
+	"slices"
 
-// incoming is a snapshot that is being written to a new state, beside the old one.
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
+)
+
+// A snapshot is written over the state, so what it deletes can be erased at once. If it is given up, each key has
+// a value that it had at some committed entry, from the mark on. Another snapshot or the log makes such a state
+// exact again, since an entry's writes do not depend on what they replace. Nobody reads it meanwhile: a leader
+// serves only once it has applied an entry of its own term. The log, on which votes rest, keeps its end until the last.
+
+// maxJobs keeps a peer from beginning snapshots faster than their pieces are written.
+const maxJobs = 16
+
+// incoming is a snapshot that is being written. No entry is applied meanwhile, since it could undo a piece.
 type incoming struct {
 	from           *peer
-	state          *heldState
 	latest         piece  // the last that was taken
 	taken, written uint64 // pieces
 	unwritten      int    // bytes
+	changed        *changes
 	movedAt        int
 }
 
@@ -18,98 +34,147 @@ func (r *Replica) receivePiece(p *peer, head piece, encoded []byte) {
 		return
 	}
 	if head.Number == 0 && head.Copy > p.lastCopy && r.jobs < maxJobs {
-		p.lastCopy = head.Copy
 		r.beginIncoming(p, head)
 	}
 	in := r.incoming
 	if in == nil || in.from != p || in.latest.Copy != head.Copy {
 		return
 	} else if head.Number < in.written {
-		r.send(p, Control, frame{kind: kindReceipt, receipt: receipt{head.Copy, in.written}})
+		r.sendReceipt(in)
 	}
 	if head.Number != in.taken || in.taken > 0 && in.latest.Last || in.unwritten >= r.limits.window() {
 		return
 	}
-	writes, err := parseWrites(encoded)
-	if err != nil {
+	if pairs, err := parseWrites(encoded); err == nil && uint64(head.Spans) <= uint64(len(pairs)) {
+		r.takePiece(in, head, pairs, overhead+len(encoded))
+	}
+}
+
+func (r *Replica) sendReceipt(in *incoming) {
+	r.send(in.from, Control, frame{kind: kindReceipt, receipt: receipt{Copy: in.latest.Copy, Pieces: in.written}})
+}
+
+// beginIncoming refuses a snapshot unless the log has the entry that it builds on, and lacks the one that it brings.
+func (r *Replica) beginIncoming(p *peer, first piece) {
+	r.incoming = nil
+	has := func(entry raftlog.Position) bool { return entry.Index <= r.log.Commit || r.log.holds(entry) }
+	committed := first.Since
+	if has(first.Mark.Position) {
+		committed = first.Mark.Position
+	} else if r.log.end().Term == first.Mark.Term { // one leader wrote both
+		committed = r.log.end()
+	}
+	if committed.Index > 0 && has(committed) {
+		r.offer(p, first.Term, committed)
+	}
+	if needless, tooNew := has(first.Mark.Position), !has(first.Since); needless || tooNew {
+		r.send(p, Control, frame{kind: kindReceipt, receipt: receipt{Copy: first.Copy, Needless: needless, TooNew: tooNew}})
 		return
 	}
-	in.latest, in.taken, in.unwritten, in.movedAt = head, in.taken+1, in.unwritten+overhead+len(encoded), r.now
+	if r.log.Origin != first.Origin {
+		r.log.Origin = first.Origin
+		r.save(r.file.Append, nil)
+	}
+	for _, other := range r.peers { // it may have led a moment ago
+		r.endOutgoing(other, false)
+	}
+	if r.halted == nil {
+		p.lastCopy, r.incoming = first.Copy, &incoming{from: p, latest: first, changed: r.newChanges(first.Since), movedAt: r.now}
+		r.incoming.changed.shorten(int(first.Prefix))
+	}
+}
+
+func (r *Replica) takePiece(in *incoming, head piece, pairs []kv.Pair, size int) {
+	erases := head.Mark.Erase > in.latest.Mark.Erase
+	in.latest, in.taken, in.unwritten, in.movedAt = head, in.taken+1, in.unwritten+size, r.now
+	in.changed.addWrites(pairs)
+	r.handed.expect(head.Newest)
+	mark, next := r.handed, head.Mark
+	next.expect(mark.Ahead)
 	r.inOrder(func() error {
 		if !head.Last {
-			return in.state.apply(writes)
-		} else if err := in.state.apply(append(writes, head.Mark.Write())); err != nil {
+			return r.patch(pairs[:head.Spans], pairs[head.Spans:], mark.Write(), mark.Write())
+		} else if err := r.patch(pairs[:head.Spans], pairs[head.Spans:], mark.Write(), writeMarks(mark, next)); err != nil {
 			return err
 		}
-		return in.state.Sync()
+		return r.state.Sync()
 	}, func() {
-		if r.incoming != in {
+		if r.applied, r.state.due = mark, r.state.due || erases; r.incoming != in {
 			return
 		}
-		in.written, in.unwritten, in.state.erase = in.written+1, in.unwritten-overhead-len(encoded), head.Mark.Erase
+		in.written, in.unwritten, in.movedAt = in.written+1, in.unwritten-size, r.now
 		if head.Last {
-			r.offer(in)
+			in.latest.Mark = next
+			r.offer(in.from, head.Term, next.Position)
+			r.incoming = nil
+			r.sendReports()
 		}
-		r.send(p, Control, frame{kind: kindReceipt, receipt: receipt{head.Copy, in.written}})
+		r.sendReceipt(in)
 	})
 }
 
-// maxJobs keeps a peer from beginning snapshots faster than they can be removed.
-const maxJobs = 16
+// patch makes some writes, and deletes all other keys in some spans. It runs in a job, and may take several steps.
+func (r *Replica) patch(spans, writes []kv.Pair, meanwhile, finally kv.Pair) error {
+	var stale []kv.Pair
+	size := 0
+	for _, s := range spans {
+		for from := s.Key; from != nil; {
+			page, next, err := r.state.Page(from, s.Value, r.limits.Piece)
+			if from = next; err != nil {
+				return err
+			}
+			for _, row := range page {
+				if _, kept := slices.BinarySearchFunc(writes, row.Key, func(w kv.Pair, key []byte) int { return bytes.Compare(w.Key, key) }); !kept {
+					stale, size = append(stale, kv.Pair{Key: row.Key}), size+overhead
+				}
+			}
+			if size >= r.limits.Piece {
+				if err := r.state.apply(append(stale, meanwhile)); err != nil {
+					return err
+				}
+				stale, size = nil, 0
+			}
+		}
+	}
+	return r.state.apply(slices.Concat(stale, writes, []kv.Pair{finally}))
+}
 
-func (r *Replica) beginIncoming(p *peer, first piece) {
-	r.dropIncoming()
-	r.generations++
-	state := &heldState{generation: r.generations, erased: first.Mark.Erase}
-	r.incoming = &incoming{from: p, state: state, latest: first, movedAt: r.now}
-	r.inOrder(func() error {
-		state.State, state.broken = r.world.NewState(state.generation)
-		return state.broken
-	}, func() {})
+// holdsBack keeps a message from making the replica apply entries over a snapshot. A later leader's ends the snapshot.
+func (r *Replica) holdsBack(m *pb.Message) bool {
+	if m.GetType() == pb.MsgApp && m.GetIndex() == 0 && r.handed.Ahead.Index > 0 && r.peer(m.GetFrom()).origin != r.log.Origin {
+		r.peer(m.GetFrom()).foreign = true // its log is empty, but its state has part of another store
+		return true
+	} else if r.incoming == nil || m.GetTerm() != r.incoming.latest.Term {
+		return false
+	}
+	m.Commit = nil
+	return m.GetType() == pb.MsgApp
 }
 
 func (r *Replica) tickIncoming() {
 	if in := r.incoming; in != nil && (in.latest.Term != r.log.Term || r.now-in.movedAt > abandonTicks) {
-		r.dropIncoming()
-	}
-}
-
-func (r *Replica) dropIncoming() {
-	if r.incoming != nil {
-		r.remove(r.incoming.state)
 		r.incoming = nil
 	}
 }
 
-func (r *Replica) remove(s *heldState) {
-	r.inOrder(func() error {
-		if s.broken != nil { // the replica has halted, and its next start removes what is left
-			return nil
-		}
-		return s.Remove()
-	}, func() {})
-}
-
-// offer shows Raft a snapshot that is whole and synced. It has no use for one that its log has caught up with.
-func (r *Replica) offer(in *incoming) {
+// offer tells Raft that an entry is committed. If the log lacks it, a snapshot up to there must be whole and synced.
+func (r *Replica) offer(from *peer, term uint64, entry raftlog.Position) {
 	defer r.haltOnPanic()
 	r.Flush()
-	r.step(&pb.Message{
-		Type: pb.MsgSnap.Enum(), From: new(in.from.id), To: new(r.id), Term: new(in.latest.Term), Snapshot: snapshotAt(in.latest.Mark.Position),
-	})
+	r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(from.id), To: new(r.id), Term: &term, Snapshot: snapshotAt(entry)})
 	r.Flush()
-	r.dropIncoming()
-	r.sendReports()
 }
 
-// install puts the snapshot on offer in the state's place. The log names its state, so one rename changes both.
+// install makes the log begin where the snapshot on offer ends. The state has both marks, and fits either log.
 func (r *Replica) install() {
-	in, old := r.incoming, r.state
-	mark := in.latest.Mark
-	r.log.restart(mark.Position, nil)
-	r.log.Origin, r.log.Generation = in.latest.Origin, in.state.generation
-	r.incoming, r.state, r.handed, r.applied, r.durable = nil, in.state, mark, mark, mark.Index
-	if r.rewrite(); r.halted == nil {
-		r.remove(old)
+	in, mark := r.incoming, r.incoming.latest.Mark
+	for _, p := range r.peers {
+		missed := r.missedBy(p, r.applied.Index)
+		r.noteEntries(missed, r.applied.Index)
+		missed.merge(in.changed)
 	}
+	r.state.due = r.state.due || mark.Erase > r.applied.Erase
+	r.log.restart(mark.Position, nil)
+	r.incoming, r.handed, r.applied, r.durable = nil, mark, mark, mark.Index
+	r.rewrite()
 }

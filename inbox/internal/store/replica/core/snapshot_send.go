@@ -1,23 +1,27 @@
 package core
 
 import (
-	"bytes"
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"lanternpost/inbox/internal/store/replica/raftlog"
 	"lanternpost/internal/base/kv"
 )
 
-// A snapshot is a walk through the live state, a page at a time. Writes to keys that the walk has passed
-// are sent in the same stream, so the copy ends up as the state is when the walk ends. It pins neither
-// a view of the database nor the log, and so holds up no erasing however long it takes.
+// A snapshot is a walk through the keys of the live state that a peer has missed, or else through all, a page at a time.
+// Other writes are sent in the same stream, so the peer's state ends up as this one is when the walk ends.
+// It pins neither a view of the database nor the log, and so holds up no erasing however long it takes.
 
 const (
 	resendTicks  = 2 * second
 	abandonTicks = 15 * second
+	// mostSeeks bounds how long commits wait for a page of scattered keys.
+	mostSeeks = 1024
 )
 
 // piece heads some writes of a snapshot.
@@ -29,18 +33,29 @@ type piece struct {
 	// Mark is the sender's, at a time when it had made no write that has not been sent. With the Last piece it is the copy's.
 	Mark Mark
 	Last bool
+	// The receiver must have the entry Since, and no write is of a later one than Newest.
+	Since, Newest raftlog.Position
+	// The first pairs are the ends of so many Spans, which hold nothing but the other pairs. Those are then in order.
+	Spans  uint32
+	Prefix uint8 // the length of what the keys of a span have in common
 }
 
-// receipt says how many pieces of a copy have been written.
-type receipt struct{ Copy, Pieces uint64 }
+// receipt says how many pieces of a copy have been written, or why it is refused.
+type receipt struct {
+	Copy, Pieces     uint64
+	Needless, TooNew bool
+}
 
 type outgoing struct {
 	term, copy uint64
-	next       []byte // where the walk goes on
+	since      raftlog.Position
+	prefix     int
+	spans      []span // what the walk has yet to read
 	scanning   bool
 	scanned    bool
-	mark       Mark  // of the last piece
-	failure    error // of the walk
+	later      *changes // what has been cut from the log since the walk ended
+	mark       Mark     // of the last piece
+	failure    error    // of the walk
 
 	queue               []frame // the pieces that have no receipt
 	receipts            uint64
@@ -53,7 +68,12 @@ func cost(f frame) int { return overhead + len(f.writes) }
 
 func (r *Replica) beginOutgoing(p *peer, term uint64) {
 	r.copies++
-	p.outgoing = &outgoing{term: term, copy: r.copies, next: []byte{1}, mark: r.applied, movedAt: r.now}
+	lacks := everything()
+	if p.missed != nil {
+		lacks = p.missed
+		r.noteEntries(lacks, r.applied.Index)
+	}
+	p.outgoing = &outgoing{term: term, copy: r.copies, since: lacks.since, prefix: lacks.length, spans: lacks.spans(), mark: r.applied, movedAt: r.now}
 }
 
 // endOutgoing lets Raft go on with a peer, or ask for another snapshot.
@@ -99,63 +119,105 @@ func (r *Replica) pump(p *peer) {
 
 func (r *Replica) walk(p *peer, out *outgoing) {
 	out.scanning = true
-	var page []kv.Pair
+	var read page
 	var err error
-	state, from, size := r.state, out.next, r.limits.Piece
+	spans := out.spans
 	r.inOrder(func() error {
-		page, err = state.Page(from, size)
+		read, err = readPage(r.state.State, spans, r.limits.Piece)
 		return nil
 	}, func() {
-		if out.scanning = false; p.outgoing != out || state != r.state {
+		if out.scanning = false; p.outgoing != out {
 			return
 		} else if err != nil { // the rest of the state still serves
-			state.met(err)
+			r.state.met(err)
 			out.failure = fmt.Errorf("copying the state to a replica: %w", err)
 			return
 		}
-		if out.scanned = len(page) == 0; !out.scanned {
-			out.next = append(bytes.Clone(page[len(page)-1].Key), 0)
+		if out.spans = spans[read.finished:]; read.next != nil {
+			out.spans[0].from = read.next
 		}
-		r.enqueue(p, page)
+		if out.scanned = len(out.spans) == 0; out.scanned {
+			out.later = r.newChanges(r.applied.Position)
+		}
+		out.mark = r.applied
+		r.enqueue(p, read.ends, read.rows)
 	})
 }
 
-// forward adds writes that have just been applied to a snapshot, unless its walk will come to them.
+// page is the start of some spans.
+type page struct {
+	ends, rows []kv.Pair // as in a piece
+	finished   int       // spans
+	next       []byte    // where the one after those goes on, if it has been begun
+}
+
+func readPage(state State, spans []span, room int) (p page, _ error) {
+	for p.finished < min(len(spans), mostSeeks) && room > 0 && p.next == nil {
+		s, before := spans[p.finished], len(p.rows)
+		if s.to == nil {
+			values, err := state.Get(context.Background(), s.from)
+			if err != nil {
+				return p, err
+			}
+			p.rows = append(p.rows, kv.Pair{Key: s.from, Value: values[0]})
+		} else {
+			rows, next, err := state.Page(s.from, s.to, room)
+			if err != nil {
+				return p, err
+			} else if next != nil {
+				s.to = next
+			}
+			p.ends, p.rows, p.next = append(p.ends, kv.Pair{Key: s.from, Value: s.to}), append(p.rows, rows...), next
+		}
+		if room -= sizeOf(p.rows[before:]...); p.next == nil {
+			p.finished++
+		}
+	}
+	return p, nil
+}
+
+// forward adds writes that have just been applied to a snapshot. It leaves out values that the walk will come to,
+// but no deletion, since the peer may have an older value to erase.
 func (r *Replica) forward(p *peer, writes []kv.Pair) {
 	out := p.outgoing
 	if out == nil || out.scanned {
 		return
-	}
-	passed := slices.DeleteFunc(slices.Clone(writes), func(pair kv.Pair) bool { return bytes.Compare(pair.Key, out.next) >= 0 })
-	if out.queued > r.limits.Keep { // the peer is slower than the writes
+	} else if out.queued > r.limits.Keep { // the peer is slower than the writes
 		r.endOutgoing(p, false)
-	} else if len(passed) > 0 || r.applied.Erase > out.mark.Erase {
-		r.enqueue(p, passed)
+		return
 	}
-}
-
-// enqueue makes at least one piece.
-func (r *Replica) enqueue(p *peer, writes []kv.Pair) {
-	out := p.outgoing
-	for more := true; more; more = len(writes) > 0 {
-		count, size := 0, 0
-		for ; count < len(writes) && size < r.limits.Piece; count++ {
+	writes = slices.DeleteFunc(slices.Clone(writes), func(pair kv.Pair) bool { return pair.Value != nil && covers(out.spans, pair.Key) })
+	for len(writes) > 0 || r.applied.Erase > out.mark.Erase {
+		count := 0
+		for size := 0; count < len(writes) && size < r.limits.Piece; count++ {
 			size += sizeOf(writes[count])
 		}
 		if count == len(writes) {
 			out.mark = r.applied
 		}
-		f := frame{kind: kindPiece, writes: appendWrites(make([]byte, 0, size), writes[:count]), piece: piece{
-			Term: out.term, Copy: out.copy, Number: out.receipts + uint64(len(out.queue)), Origin: r.log.Origin, Mark: out.mark, Last: out.scanned,
-		}}
-		out.queue, out.queued, writes = append(out.queue, f), out.queued+cost(f), writes[count:]
+		r.enqueue(p, nil, writes[:count])
+		writes = writes[count:]
 	}
+}
+
+func (r *Replica) enqueue(p *peer, ends, writes []kv.Pair) {
+	out := p.outgoing
+	f := frame{kind: kindPiece, writes: appendWrites(appendWrites(make([]byte, 0, sizeOf(ends...)+sizeOf(writes...)), ends), writes), piece: piece{
+		Term: out.term, Copy: out.copy, Number: out.receipts + uint64(len(out.queue)), Origin: r.log.Origin, Mark: out.mark, Last: out.scanned,
+		Since: out.since, Newest: cmp.Or(r.applied.Ahead, r.applied.Position), Spans: uint32(len(ends)), Prefix: uint8(out.prefix),
+	}}
+	out.queue, out.queued = append(out.queue, f), out.queued+cost(f)
 	r.pump(p)
 }
 
 func (r *Replica) receiveReceipt(p *peer, got receipt) {
 	out := p.outgoing
 	if out == nil || got.Copy != out.copy {
+		return
+	} else if got.Needless || got.TooNew {
+		if r.endOutgoing(p, false); got.TooNew {
+			p.missed = everything()
+		}
 		return
 	}
 	for ; out.receipts < got.Pieces && len(out.queue) > 0; out.receipts++ {
@@ -166,6 +228,7 @@ func (r *Replica) receiveReceipt(p *peer, got receipt) {
 		out.queue, out.movedAt = out.queue[1:], r.now
 	}
 	if out.scanned && len(out.queue) == 0 {
+		p.missed = out.later
 		r.endOutgoing(p, true)
 	} else {
 		r.pump(p)

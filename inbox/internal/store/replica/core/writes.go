@@ -83,21 +83,38 @@ type Mark struct {
 	raftlog.Position
 	// Deleted is the index of the last entry that deleted, and Erase that of the last that asked for erasing.
 	Deleted, Erase uint64
+	// Ahead is set if a snapshot has left some values of later entries. The state is exact once it has come so far.
+	Ahead raftlog.Position
 }
 
 var markKey = []byte{0}
 
+// expect notes that the state may have values of an entry.
+func (m *Mark) expect(entry raftlog.Position) {
+	if entry.Index > max(m.Index, m.Ahead.Index) {
+		m.Ahead = entry
+	}
+}
+
 // Write returns the write that saves a mark.
-func (m Mark) Write() kv.Pair {
-	value, _ := binary.Append(nil, binary.BigEndian, &m) // its size is fixed
+func (m Mark) Write() kv.Pair { return writeMarks(m) }
+
+// writeMarks saves a mark, and at the end of a snapshot also the one that holds once the log has been replaced.
+func writeMarks(marks ...Mark) kv.Pair {
+	value, _ := binary.Append(nil, binary.BigEndian, marks) // their size is fixed
 	return kv.Pair{Key: markKey, Value: value}
 }
 
-// ReadMark returns the zero mark if a state has none.
-func ReadMark(state State) (m Mark, _ error) {
+// ReadMark returns the mark that a state has beside a log with some cut, or the zero mark if it has none.
+func ReadMark(state State, cut raftlog.Position) (m Mark, _ error) {
 	values, err := state.Get(context.Background(), markKey)
-	if err == nil && values[0] != nil {
-		_, err = binary.Decode(values[0], binary.BigEndian, &m)
+	if err != nil || values[0] == nil {
+		return m, err
+	}
+	size, err := binary.Decode(values[0], binary.BigEndian, &m)
+	var next Mark
+	if _, none := binary.Decode(values[0][size:], binary.BigEndian, &next); none == nil && next.Position == cut {
+		return next, nil
 	}
 	return m, err
 }

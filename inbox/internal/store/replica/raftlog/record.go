@@ -24,8 +24,8 @@ type Head struct {
 	Term, Vote, Commit uint64
 	// Cut is the last entry that the log no longer holds.
 	Cut Position
-	// Origin tells apart stores that began differently, and Generation names the state that the log continues.
-	Origin, Generation uint64
+	// Origin tells apart stores that began differently.
+	Origin uint64
 	// Token has the Process of the record before it in the file, and one more sync.
 	Token Token
 }

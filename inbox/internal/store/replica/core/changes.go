@@ -1,0 +1,116 @@
+package core
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
+)
+
+const (
+	longestPrefix = 64
+	// finePrefix is the length below which prefixes lose one byte at a time, and not half.
+	finePrefix = 8
+)
+
+// changes covers every key that was written or deleted after an entry. It keeps the keys' first bytes, and fewer of
+// those whenever there are too many, so it covers more and more of the state and never grows past its limit.
+// It is never saved, since the keys of what was deleted would show its size.
+type changes struct {
+	since    raftlog.Position
+	most     int
+	length   int // a member of this length is a prefix, and a shorter one a whole key
+	prefixes map[string]struct{}
+}
+
+func (r *Replica) newChanges(since raftlog.Position) *changes {
+	return &changes{since, r.limits.Changes, longestPrefix, map[string]struct{}{}}
+}
+
+// everything covers all keys.
+func everything() *changes { return &changes{most: 1, prefixes: map[string]struct{}{"": {}}} }
+
+func (c *changes) add(key []byte) {
+	c.prefixes[string(key[:min(len(key), c.length)])] = struct{}{}
+	for len(c.prefixes) > c.most {
+		c.shorten(max(c.length/2, min(c.length-1, finePrefix)))
+	}
+}
+
+func (c *changes) addWrites(writes []kv.Pair) {
+	for _, pair := range writes {
+		c.add(pair.Key)
+	}
+}
+
+func (c *changes) merge(other *changes) {
+	c.shorten(other.length)
+	for prefix := range other.prefixes {
+		c.add([]byte(prefix))
+	}
+}
+
+func (c *changes) shorten(length int) {
+	if length >= c.length {
+		return
+	}
+	shorter := map[string]struct{}{}
+	for prefix := range c.prefixes {
+		shorter[prefix[:min(len(prefix), length)]] = struct{}{}
+	}
+	c.length, c.prefixes = length, shorter
+}
+
+// span is the keys from one up to another, or with no end that one alone.
+type span struct{ from, to []byte }
+
+// spans returns what is covered, in order.
+func (c *changes) spans() []span {
+	if c.length == 0 {
+		return []span{{[]byte{1}, []byte{255}}}
+	}
+	spans := make([]span, 0, len(c.prefixes))
+	for _, prefix := range slices.Sorted(maps.Keys(c.prefixes)) {
+		next := span{from: []byte(prefix)}
+		if len(prefix) == c.length {
+			next.to = kv.End(next.from)
+		}
+		spans = append(spans, next)
+	}
+	return spans
+}
+
+func covers(spans []span, key []byte) bool {
+	at, found := slices.BinarySearchFunc(spans, key, func(s span, key []byte) int { return bytes.Compare(s.from, key) })
+	return found || at > 0 && bytes.Compare(key, spans[at-1].to) < 0
+}
+
+// noteEntries adds the log's entries up to an index, all of which have been applied.
+func (r *Replica) noteEntries(c *changes, through uint64) {
+	for index := max(c.since.Index, r.log.Cut.Index); index < through && c.length > 0; index++ {
+		writes, _ := new(Mark).pass(r.log.entries[index-r.log.Cut.Index]) // as it did then
+		c.addWrites(writes)
+	}
+}
+
+// noteMissed comes before the log is cut. It costs nothing unless a peer lacks some of what goes.
+func (r *Replica) noteMissed(through uint64) {
+	for _, p := range r.peers {
+		if p.missed != nil || r.has(p) < through {
+			r.noteEntries(r.missedBy(p, through), through)
+		}
+		if out := p.outgoing; out != nil && out.later != nil {
+			r.noteEntries(out.later, through)
+		}
+	}
+}
+
+// missedBy returns what a peer has missed. If that is nothing yet, it begins no later than at an index.
+func (r *Replica) missedBy(p *peer, latest uint64) *changes {
+	if p.missed == nil {
+		p.missed = r.newChanges(r.log.at(max(r.log.Cut.Index, min(r.has(p), latest))))
+	}
+	return p.missed
+}

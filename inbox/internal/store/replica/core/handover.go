@@ -1,0 +1,100 @@
+package core
+
+import "slices"
+
+const (
+	// homeID leads whenever all is well. That needs no agreement among groups, and so cannot swing.
+	homeID = 1
+	// A leader hands over to it once all three have been well for steadyTicks. That time doubles with each
+	// hand-over, up to mostDoublings, until none has been needed for forgiveTicks.
+	steadyTicks   = 5 * second
+	mostDoublings = 6
+	forgiveTicks  = 600 * second
+	// freshTicks is how lately an heir must have been heard.
+	freshTicks = 2 * reportTicks
+)
+
+// balancer decides when a leader hands over.
+type balancer struct {
+	leaving           bool
+	steadyFor         int
+	doublings, wentAt int
+	// commits are the commit index at the last two whole seconds, the earlier first.
+	commits [2]uint64
+}
+
+// handOver is under way. The leader takes no more entries, and ends those that it has, so that none is left in doubt.
+type handOver struct {
+	heir    *peer
+	asked   bool
+	beganAt int
+}
+
+// Leave makes the replica hand over if it leads, and stand no more. It still votes and keeps entries.
+func (r *Replica) Leave() {
+	r.leaving = true
+	r.sendReports()
+	r.chooseHeir()
+}
+
+// Left reports whether the replica can stop without causing a wait, or no peer could take over anyway.
+func (r *Replica) Left() bool {
+	return r.node == nil || r.view.Leader != 0 && r.view.Leader != r.id || !slices.ContainsFunc(r.peers[:], r.couldLead)
+}
+
+func (r *Replica) couldLead(p *peer) bool {
+	return p.greeted && p.report.Willing && r.now-p.heardAt <= freshTicks
+}
+
+func (r *Replica) keepsUp(p *peer) bool {
+	return r.couldLead(p) && p.report.HearsBoth && p.report.Applied >= r.commits[0]
+}
+
+func (r *Replica) tickHandOver() {
+	if r.now%second == 0 {
+		r.commits = [2]uint64{r.commits[1], r.log.Commit}
+	}
+	if r.steadyFor++; r.view.State == nil || !r.keepsUp(r.peers[0]) || !r.keepsUp(r.peers[1]) {
+		r.steadyFor = 0
+	}
+	if r.now-r.wentAt > forgiveTicks {
+		r.doublings = 0
+	}
+	if h := r.handOver; h != nil && r.now-h.beganAt > leaseTicks && r.node.BasicStatus().LeadTransferee == 0 {
+		r.handOver = nil
+	} else {
+		r.chooseHeir()
+	}
+}
+
+func (r *Replica) chooseHeir() {
+	if r.view.State == nil || r.handOver != nil {
+		return
+	}
+	var heir *peer
+	if r.leaving {
+		for _, fit := range []func(*peer) bool{r.couldLead, r.keepsUp} { // the last to fit is the best
+			for id := ID(3); id > 0; id-- {
+				if id != r.id && fit(r.peer(id)) {
+					heir = r.peer(id)
+				}
+			}
+		}
+	} else if r.id != homeID && r.steadyFor >= steadyTicks<<r.doublings {
+		heir, r.steadyFor, r.doublings, r.wentAt = r.peer(homeID), 0, min(r.doublings+1, mostDoublings), r.now
+	}
+	if heir != nil {
+		r.handOver = &handOver{heir: heir, beganAt: r.now}
+	}
+}
+
+// askHeir reports whether it has asked Raft to hand over, which it does once.
+func (r *Replica) askHeir() bool {
+	h := r.handOver
+	if h.asked || r.commit != nil && r.commit.number != 0 {
+		return false
+	}
+	h.asked = true
+	r.node.TransferLeader(h.heir.id)
+	return true
+}
