@@ -56,6 +56,8 @@ type Conditions struct {
 	LossPercent float64
 	// LossBurst, if set, gathers the losses into outages of this mean length.
 	LossBurst time.Duration
+	// Delay is added to the distance. When it shortens, packets still keep their order.
+	Delay time.Duration
 	// Jitter is the most that a packet is delayed at random. It keeps packets in order.
 	Jitter time.Duration
 	// ReorderPercent of the packets are held back, and overtaken.
@@ -141,11 +143,14 @@ func (l *Line) loses(at time.Duration) bool {
 	return at >= l.outageFrom
 }
 
-// disturb adds jitter and reordering.
+// disturb adds delay, jitter and reordering.
 func (l *Line) disturb(leaves time.Duration) time.Duration {
 	c := &l.conditions
 	if c.Jitter > 0 {
-		leaves = max(leaves+time.Duration(l.random.Int64N(int64(c.Jitter))), l.jitteredTo)
+		leaves += time.Duration(l.random.Int64N(int64(c.Jitter)))
+	}
+	if c.Jitter > 0 || c.Delay > 0 {
+		leaves = max(leaves+c.Delay, l.jitteredTo)
 		l.jitteredTo = leaves
 	}
 	if c.ReorderPercent > 0 && l.random.Float64() < c.ReorderPercent/100 {

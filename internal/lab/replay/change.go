@@ -19,7 +19,7 @@ A change without a time holds from before the start. One with an end is undone t
 repeats with EVERY. A target is a pattern for the names of hosts or trunks, as in relay[0-3];
 * alone is every host.
 Lines:    mbit=2.5 buffer=2s policer=32KiB loss=1 (percent) burst=200ms (of each loss)
-          jitter=20ms reorder=5 (percent) mtu=1280 cut
+          delay=150ms (each way) jitter=20ms reorder=5 (percent) mtu=1280 cut
 Machines: cpu=50us (a packet) sockbuf=200 (packets) memory=32MiB (from its next start)
           clock=-10m kill pause drain (a relay leaves in order) rebind (a client's port changes)
 Others:   tcp=4 (CUBIC flows through the line, each way) trunk=NAME (puts hosts behind one)

@@ -21,6 +21,7 @@ var lineSettings = map[string]settingParser{
 	"policer": onLines(parseSize, func(c *netem.Conditions) *int { return &c.Policer }),
 	"loss":    onLines(parsePercent, func(c *netem.Conditions) *float64 { return &c.LossPercent }),
 	"burst":   onLines(parseSpan, func(c *netem.Conditions) *time.Duration { return &c.LossBurst }),
+	"delay":   onLines(parseSpan, func(c *netem.Conditions) *time.Duration { return &c.Delay }),
 	"jitter":  onLines(parseSpan, func(c *netem.Conditions) *time.Duration { return &c.Jitter }),
 	"reorder": onLines(parsePercent, func(c *netem.Conditions) *float64 { return &c.ReorderPercent }),
 	"mtu":     onLines(parseCount, func(c *netem.Conditions) *int { return &c.MTU }),
