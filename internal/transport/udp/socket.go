@@ -58,7 +58,11 @@ func open(addr netip.AddrPort) (*socket, error) {
 		return nil, err
 	}
 	s := &socket{UDPConn: conn}
-	if err := errors.Join(conn.SetReadBuffer(bufferBytes), conn.SetWriteBuffer(bufferBytes), s.init(conn)); err != nil {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	if err := errors.Join(raw.Control(keepWhole), conn.SetReadBuffer(bufferBytes), conn.SetWriteBuffer(bufferBytes), s.init(conn)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return s, nil

@@ -1,0 +1,10 @@
+//go:build darwin || freebsd
+
+package udp
+
+import "golang.org/x/sys/unix"
+
+func keepWhole(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_DONTFRAG, 1)
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG, 1)
+}
