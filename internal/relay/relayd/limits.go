@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -14,6 +15,7 @@ import (
 	"lanternpost/internal/base/hugepages"
 	"lanternpost/internal/base/threads"
 	"lanternpost/internal/relay"
+	"lanternpost/internal/transport/udp"
 )
 
 const (
@@ -35,6 +37,7 @@ const (
 // machine is what the process may use.
 type machine struct {
 	memory, descriptors int64
+	socketBuffer        int  // the most that the kernel grants, or zero if that is unknown
 	narrow              bool // its addresses have 32 bits
 }
 
@@ -50,7 +53,7 @@ func thisMachine() (machine, error) {
 	if container, err := memlimit.FromCgroup(); err == nil {
 		memory = min(memory, container)
 	}
-	return machine{int64(memory), int64(accept.Descriptors()), bits.UintSize == 32}, err
+	return machine{int64(memory), int64(accept.Descriptors()), udp.BufferLimit(), bits.UintSize == 32}, err
 }
 
 // share sizes a relay.
@@ -101,7 +104,20 @@ func (m machine) warnings(cfg Config) (list []string) {
 		list = append(list, fmt.Sprintf("only %d files may be open, and an exit of %v wants %d; raise the limit with ulimit -n or LimitNOFILE",
 			m.descriptors, cfg.Bandwidth, want))
 	}
+	if m.socketBuffer > 0 && m.socketBuffer < wantedBuffer(cfg) {
+		list = append(list, fmt.Sprintf("the kernel limits a socket's buffers to %d bytes, which is too little to carry %v; "+
+			"set net.core.rmem_max and net.core.wmem_max to %d with sysctl, and restart the relay", m.socketBuffer, cfg.Bandwidth, udp.BufferBytes))
+	}
 	return list
+}
+
+// wantedBuffer holds what arrives during a nap and a hiccup, or at an exit a round trip to a distant destination.
+func wantedBuffer(cfg Config) int {
+	span := 50 * time.Millisecond
+	if cfg.Exit {
+		span = 200 * time.Millisecond
+	}
+	return int(min(float64(cfg.Bandwidth)/8*span.Seconds(), udp.BufferBytes))
 }
 
 // TuneRuntime sizes the Go runtime, for a process that runs this relay and nothing else.

@@ -54,6 +54,26 @@ func TestAnExitsSocketsComeOutOfItsMemory(t *testing.T) {
 	}
 }
 
+func TestARelayNamesTheLimitOnSocketBuffersThatHoldsItBack(t *testing.T) {
+	const traditional = 212992
+	for _, test := range []struct {
+		bandwidth config.Rate
+		exit      bool
+		limit     int
+		warned    bool
+	}{
+		{20e6, false, traditional, false}, {100e6, false, traditional, true}, {5e6, true, traditional, false},
+		{20e6, true, traditional, true}, {1e9, true, 4 << 20, false}, {1e9, true, 0, false},
+	} {
+		cfg := Defaults()
+		cfg.Bandwidth, cfg.Exit = test.bandwidth, test.exit
+		warnings := machine{memory: 1 << 30, descriptors: 1 << 16, socketBuffer: test.limit}.warnings(cfg)
+		if strings.Contains(strings.Join(warnings, ""), "net.core.rmem_max") != test.warned {
+			t.Errorf("%+v: %q", test, warnings)
+		}
+	}
+}
+
 func TestASmallExitLeavesRoomForTheProgram(t *testing.T) {
 	cfg, host := Defaults(), machine{memory: 1 << 30, descriptors: 1 << 16}
 	cfg.Entry, cfg.Exit = false, true

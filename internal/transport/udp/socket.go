@@ -7,8 +7,8 @@ import (
 	"runtime"
 )
 
-// bufferBytes is what a socket asks of the kernel, which may grant less.
-const bufferBytes = 4 << 20
+// BufferBytes is what a socket asks of the kernel, which may grant less.
+const BufferBytes = 4 << 20
 
 type socket struct {
 	*net.UDPConn
@@ -62,7 +62,7 @@ func open(addr netip.AddrPort) (*socket, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	if err := errors.Join(raw.Control(keepWhole), conn.SetReadBuffer(bufferBytes), conn.SetWriteBuffer(bufferBytes), s.init(conn)); err != nil {
+	if err := errors.Join(raw.Control(keepWhole), conn.SetReadBuffer(BufferBytes), conn.SetWriteBuffer(BufferBytes), s.init(conn)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return s, nil
