@@ -16,6 +16,21 @@ import (
 	"lanternpost/internal/transport/udp"
 )
 
+func TestATransferThatFillsAGoodLineIsNeverInterruptedForATrial(t *testing.T) {
+	for mbit, want := range map[uint64]bool{6: true, 10: false, 200: false} {
+		var watched trial
+		tried, now := false, time.Now()
+		for range 60 {
+			now = now.Add(time.Second)
+			traffic := Traffic{Sent: 100, Received: 100, Delivered: mbit * 1e6 / 8, Limited: time.Second}
+			tried = watched.add(now, Report{Traffic: traffic}, false) == tryTLS || tried
+		}
+		if tried != want {
+			t.Errorf("at %d Mbit/s, TLS was tried: %v", mbit, tried)
+		}
+	}
+}
+
 func TestASilentEntryIsDialledSparingly(t *testing.T) {
 	var r route
 	began, dials := time.Unix(1e9, 0), 0

@@ -7,10 +7,11 @@ import "time"
 const (
 	period = time.Second
 	// A period is poor if either direction loses a fifth of its packets, or if the path
-	// held the links back for half of it: to under slowRate, or for longHeld in a row.
-	poorLoss = 0.2
-	slowRate = 4e6 / 8 // bytes a second
-	longHeld = 10 * time.Second
+	// held the links back for half of it: to under slowRate, or for longHeld in a row to under goodRate.
+	// A trial costs a transfer two slow starts, and a path that carries more than goodRate is seldom throttled.
+	poorLoss           = 0.2
+	slowRate, goodRate = 4e6 / 8, 8e6 / 8 // bytes a second
+	longHeld           = 10 * time.Second
 	// This many poor periods in a row start a trial, which lasts as many. The first does
 	// not count in a rate, since it holds a policer's burst or a new path's slow start.
 	periods = 3
@@ -93,7 +94,7 @@ func (t *trial) add(now time.Time, report Report, tunnelled bool) verdict {
 	last := t.current
 	last.length, t.start, t.current = now.Sub(t.start), now, span{}
 	t.held += last.length
-	if !last.limited() {
+	if !last.limited() || last.rate() >= goodRate {
 		t.held = 0
 	}
 	poor := last.lossy() || last.limited() && last.slow() || t.held > longHeld
