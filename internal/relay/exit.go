@@ -296,6 +296,11 @@ func (r *Relay) sweepExits(now clock.Time) {
 			}
 			x.opener.Shrink()
 			x.sealer.Shrink()
+		default:
+			x.opener.Sweep(now)
+			if x.early != nil {
+				x.early.Sweep(now)
+			}
 		}
 	}
 }

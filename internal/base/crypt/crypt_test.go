@@ -33,6 +33,37 @@ func TestReplayTakesEachCounterOnce(t *testing.T) {
 	})
 }
 
+func TestReplayTakesNoCounterTwiceAsItWidensAndNarrows(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var replay Replay
+		var top, forgotten uint64 // it may refuse counters under forgotten
+		var seen []uint64
+		span := uint64(ReplaySpan)
+		steps := rapid.OneOf(rapid.Int64Range(-70, 70), rapid.Int64Range(-2*ReplaySpan, 2*ReplaySpan), rapid.Int64Range(-2*WideReplaySpan, WideReplaySpan))
+		for _, step := range rapid.SliceOfN(steps, 1, 200).Draw(t, "steps") {
+			switch rapid.IntRange(0, 9).Draw(t, "change") {
+			case 0:
+				replay.Narrow()
+				span = ReplaySpan
+			case 1, 2:
+				replay.Widen()
+				span = WideReplaySpan
+			}
+			counter := uint64(max(int64(top)+step, 0))
+			forgotten = max(forgotten, top-min(top, span))
+			fresh, accepted := !slices.Contains(seen, counter), replay.Accept(counter)
+			if accepted && !fresh || !accepted && fresh && counter >= forgotten {
+				t.Fatalf("counter %d under %d: new %v, accepted %v", counter, top, fresh, accepted)
+			}
+			top, seen = max(top, counter), append(seen, counter)
+			forgotten = max(forgotten, top-min(top, span))
+			if i := slices.IndexFunc(seen, replay.Accept); i >= 0 {
+				t.Fatalf("counter %d was accepted again", seen[i])
+			}
+		}
+	})
+}
+
 func TestKeyOpensOnlyWhatItSealed(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		text, counter := rapid.SliceOf(rapid.Byte()).Draw(t, "text"), rapid.Uint64().Draw(t, "counter")

@@ -25,7 +25,7 @@ import (
 
 const (
 	// Each user adds userMemory to a client's budget for cells.
-	baseMemory, userMemory           = 48 << 20, 1 << 20
+	baseMemory, userMemory           = 128 << 20, 1 << 20
 	closeLinger                      = 2 * time.Second
 	firstReadPause, longestReadPause = 10 * time.Millisecond, time.Second
 

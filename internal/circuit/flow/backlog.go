@@ -33,7 +33,7 @@ func (s *Stream) timeBacklog(now clock.Time, a *ack, n int) {
 	case longest > 0:
 		if ls.backlogged = longest > longestReported; ls.backlogged {
 			ls.queue, ls.roundTrip, ls.slowest, ls.lastSlowest = longest, longest, longest, longest
-			snd.window.cells, ls.drainedAt = minWindow, now
+			snd.window.cells, ls.bulkQueue, ls.drainedAt = minWindow, longest, now
 		}
 	case n > 0 && now-ls.drainedAt > ls.slowest: // only repeats arrive, so the rest were dropped, and their repair needs the reports
 		ls.backlogged = false

@@ -29,5 +29,5 @@ func TestAnExitsFirstWindowDoesNotSwampASlowLine(t *testing.T) {
 }
 
 func TestAnExitsWindowSoonFillsAFastLine(t *testing.T) {
-	within(t, "the cells sent in a second", exitPath(0).run(time.Second).count(fresh), 4*maxWindow, 100_000)
+	within(t, "the cells sent in a second", exitPath(0).run(time.Second).count(fresh), 4*usualWindow, 100_000)
 }

@@ -14,6 +14,7 @@ const readAhead, leastAhead = time.Second, 24
 // reader is how a stream's cells have lately been read.
 type reader struct {
 	cells        float64 // in about the last readAhead
+	peak         float64 // of cells, fading over peakMemory
 	at           clock.Time
 	waitingSince clock.Time // when it last had nothing to read
 }
@@ -23,8 +24,13 @@ func (r *reader) recent(now clock.Time) float64 {
 }
 
 func (r *reader) read(now clock.Time, n int) {
-	r.cells, r.at = r.recent(now)+float64(n)/MaxSegment, now
+	const peakMemory = 8 * time.Second
+	r.cells = r.recent(now) + float64(n)/MaxSegment
+	r.peak, r.at = max(r.peak*(1-float64(now-r.at)/float64(peakMemory)), r.cells), now
 }
+
+// earned is how many cells a reader so quick may have on their way. A repair holds up reading for a few round trips.
+func (r *reader) earned() int { return int(2 * r.peak) }
 
 // lags reports whether so many cells are more than the reader will soon take.
 func (r *reader) lags(now clock.Time, cells int) bool {

@@ -57,6 +57,9 @@ type sender struct {
 	lostBefore clock.Time // what was sent earlier and has not arrived is lost
 	timeouts   int        // in a row
 	tail       tail
+	timedOutAt clock.Time
+	// A wide window has been given up, and is sent again up to rewoundTo. The stream earns another from earnsFrom on.
+	rewoundTo, earnsFrom uint32
 }
 
 func (s *sender) unsent() int { return s.segments.Len() - s.sent }
@@ -65,6 +68,9 @@ func (s *sender) unsent() int { return s.segments.Len() - s.sent }
 func (s *sender) inNetwork() int {
 	if s.covered {
 		return 0
+	}
+	if s.first < s.rewoundTo { // what the peer holds lies ahead
+		return s.sent
 	}
 	return s.sent - min(int(s.peer.held), s.sent)
 }
@@ -181,8 +187,11 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 	}
 	if s.Answers {
 		s.askIfSpent(f)
+		if snd.window.unproven > 0 && snd.sent == trialWindow && seg.bulk && !seg.repeated {
+			f.flags |= isQuestion
+		}
 	}
-	scout := f.seq%scoutGap == 0 && s.legs.queue > targetQueue
+	scout := f.seq%scoutGap == 0 && s.legs.bulkQueue > targetQueue
 	seg.queues = seg.bulk && !urgent && !scout
 	return seg, seg.queues
 }
@@ -197,6 +206,7 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 		return false // it acknowledges what was never sent
 	}
 	s.timeBacklog(now, a, n)
+	bulk := snd.sent > 0 && snd.segments.At(snd.sent-1).bulk
 	for i := range n {
 		seg := snd.segments.Pop()
 		s.retire(seg)
@@ -219,9 +229,13 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	}
 	arrived := n + int(a.held) - int(snd.peer.held)
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
-	snd.window.adjust(now, min(arrived, maxWindow), snd.sent, snd.window.standing(now, s.legs.queue, s.legs.inLines), s.legs.roundTrip)
+	if bulk { // only a transfer's cells leave together
+		snd.window.prove(arrived, s.legs.bulkQueue)
+	}
+	snd.window.adjust(now, min(arrived, maxWindow), snd.sent+max(n, arrived), snd.window.standing(now, s.legs.windowQueue(), s.legs.inLines), s.legs.roundTrip-s.legs.queue+s.legs.bulkQueue)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
 		snd.markLost(snd.peer.gapsEnd(), false)
+		s.giveUpWideWindow(now)
 	}
 	s.repairTail(now, a)
 	return true

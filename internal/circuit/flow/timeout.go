@@ -97,6 +97,7 @@ func (s *Stream) resendOldest(now clock.Time) {
 		s.legs.lostSize = headSize + segmentHead + oldest.data.Len()
 	}
 	snd.lostBefore, snd.peer.sack[0] = now-min(s.firstTimeout(), longestTimeout)*3/4, snd.peer.sack[0]&^1
+	snd.timedOutAt = now
 	snd.tail.begin(now, oldest, snd.first+uint32(lost))
 	snd.markLost(lost, gaps == 0)
 }

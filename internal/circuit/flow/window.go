@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -9,10 +10,12 @@ import (
 const (
 	// Links pace every hop, so a stream can start with a typical attachment's worth.
 	initialWindow        = 256 // cells
-	minWindow, maxWindow = 2, 2048
-	// But an exit cannot feel the client's line, so all that it sends waits at the entry. At 64 kbit/s
-	// a whole initialWindow would wait there for 45 s, and be taken for lost.
-	initialExitWindow = 32
+	minWindow, maxWindow = 2, 8192
+	// But an exit cannot feel the client's line, so all that it sends waits at the entry, and an initialWindow would wait 45 s
+	// at 64 kbit/s. So it sends trialWindow first, and goes on to initialWindow if provingCells pass with under provingQueue.
+	trialWindow, provingCells, provingQueue = 32, 24, 100 * time.Millisecond
+	// That proof holds for so long after the window's last use.
+	proofLife = 5 * time.Minute
 	// leastCalmWindow lets a conversation send again without waiting, once a queue has gone.
 	leastCalmWindow = 8
 	// targetQueue is how long the stream's bulk should wait in relays: enough to
@@ -20,6 +23,7 @@ const (
 	targetQueue = 150 * time.Millisecond
 	// Behind a queue longer than jammedQueue, even chat gathers in fewer cells.
 	jammedQueue = 3 * targetQueue
+	rateSpan    = 200 * time.Millisecond
 	windowLife  = 2 * time.Second
 	// Past longTrip the news of a queue comes so late that the window grows more gently.
 	longTrip = 8 * targetQueue
@@ -31,24 +35,46 @@ type window struct {
 	cells  float64
 	usedAt clock.Time
 	lowest clock.Floor
-	full   bool // it has held a cell back since the last adjustment
-	atExit bool
+	// arrivals are the cells that have arrived in about the last rateSpan, as of arrivedAt.
+	arrivals  float64
+	arrivedAt clock.Time
+	full      bool // it has held a cell back since the last adjustment
+	// unproven is how many more cells must pass an exit's trial.
+	unproven int
+	atExit   bool
 }
 
 func (w *window) reset() {
-	if w.cells = initialWindow; w.atExit {
-		w.cells = initialExitWindow
+	if w.cells = initialWindow; w.unproven > 0 {
+		w.cells, w.unproven = trialWindow, provingCells
+	}
+}
+
+// prove takes cells that have arrived, and how long the last of them waited.
+func (w *window) prove(arrived int, queue time.Duration) {
+	switch {
+	case !w.atExit || arrived <= 0:
+	case w.unproven == 0 && queue <= longTrip:
+	case queue > provingQueue:
+		w.unproven = provingCells
+	case arrived < w.unproven:
+		w.unproven -= arrived
+	default:
+		w.cells, w.unproven = max(w.cells, initialWindow), 0
 	}
 }
 
 // StartAtExit makes a new stream the exit's end.
 func (s *Stream) StartAtExit() {
-	s.Answers, s.send.window.atExit = true, true
+	s.Answers, s.send.window.atExit, s.send.window.unproven = true, true, provingCells
 	s.send.window.reset()
 }
 
 func (w *window) admits(now clock.Time, inFlight int) bool {
 	if inFlight == 0 && now-w.usedAt > windowLife {
+		if w.atExit && now-w.usedAt > proofLife {
+			w.unproven = provingCells
+		}
 		w.reset()
 	}
 	w.usedAt = now
@@ -69,16 +95,19 @@ func (w *window) standing(now clock.Time, queue, inLines time.Duration) time.Dur
 	return queue - w.lowest.Add(now, queue, inLines/3)
 }
 
-// adjust at most triples or halves the window's used part in a round trip.
+// adjust at most triples or halves the window's used part in a round trip. inFlight includes the cells that have arrived.
 func (w *window) adjust(now clock.Time, arrived, inFlight int, queue, roundTrip time.Duration) {
 	if arrived <= 0 {
 		return
 	}
+	w.arrivals, w.arrivedAt = w.arrivals*math.Exp(-float64(now-w.arrivedAt)/float64(rateSpan))+float64(arrived), now
 	if queue > jammedQueue { // or chat, which never fills its window, would never slow down
-		w.cells = min(w.cells, float64(inFlight+arrived))
+		w.cells = min(w.cells, float64(inFlight))
 	}
 	if queue > targetQueue {
-		w.cells -= float64(arrived) * min(0.5, float64(queue-targetQueue)/float64(max(roundTrip, queue)))
+		// News of a queue goes on for as long as that takes to drain, so shrinking stops at what would just fill the path.
+		filling := (w.arrivals - float64(arrived)) * float64(max(roundTrip-queue, 0)+targetQueue/2) / float64(rateSpan)
+		w.cells = max(w.cells-float64(arrived)*min(0.5, float64(queue-targetQueue)/float64(max(roundTrip, queue))), min(w.cells, filling))
 	} else if w.full || w.cells < leastCalmWindow {
 		room := float64(targetQueue-queue) / float64(targetQueue)
 		w.cells += float64(arrived) * room * (1 + room*room) * min(float64(longTrip)/float64(max(roundTrip, 1)), 1)

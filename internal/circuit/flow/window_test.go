@@ -37,7 +37,7 @@ func (r *rounds) play(length time.Duration, offered int, queue time.Duration) (a
 		}
 		r.now += trip
 		r.usedAt = r.now
-		r.adjust(r.now, admitted, 0, queue, trip)
+		r.adjust(r.now, admitted, admitted, queue, trip)
 	}
 	return admitted
 }

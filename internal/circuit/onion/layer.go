@@ -4,7 +4,9 @@ package onion
 
 import (
 	"encoding/binary"
+	"time"
 
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/transport/cell"
 )
@@ -15,6 +17,9 @@ const (
 	LayerSize = counterSize + crypt.TagSize
 	// earlyBit, in a counter, marks the key that is used before the exit has answered.
 	earlyBit = 1 << 31
+	// An Opener that has had this many cells within about busySpan may be a fast transfer's, whose
+	// cells pass each other by a whole window. So its node's rate bounds how many take the memory for that.
+	busyCells, busySpan = 256, 4 * time.Second
 )
 
 var (
@@ -64,6 +69,8 @@ type Opener struct {
 	replay crypt.Replay
 
 	opened, lowest, highest uint32
+	swept                   uint32 // opened, at sweptAt
+	sweptAt                 clock.Time
 }
 
 // NewOpener returns the Opener for a Sealer's secret.
@@ -85,6 +92,9 @@ func (o *Opener) Open(c *cell.Cell) (authentic, first bool) {
 		o.lowest = uint32(counter)
 	}
 	o.opened, o.lowest, o.highest = o.opened+1, min(o.lowest, uint32(counter)), max(o.highest, uint32(counter))
+	if o.opened-o.swept >= busyCells {
+		o.replay.Widen()
+	}
 	return true, true
 }
 
@@ -93,8 +103,23 @@ func (o *Opener) Counts() (opened, sealed int) {
 	return int(o.opened), int(min(o.opened, 1) + o.highest - o.lowest)
 }
 
+// Sweep frees the memory that only a busy Opener needs, unless it has been busy of late.
+func (o *Opener) Sweep(now clock.Time) {
+	if now-o.sweptAt < busySpan {
+		return
+	}
+	if o.opened-o.swept < busyCells {
+		o.replay.Narrow()
+	}
+	o.swept, o.sweptAt = o.opened, now
+}
+
 // Shrink frees memory until the next use.
-func (o *Opener) Shrink() { o.key.Shrink() }
+func (o *Opener) Shrink() {
+	o.replay.Narrow()
+	o.swept = o.opened
+	o.key.Shrink()
+}
 
 // IsEarly reports whether c's outermost layer is sealed with an early key.
 func IsEarly(c *cell.Cell) bool { return c.Len() >= LayerSize && be.Uint32(c.Body())&earlyBit != 0 }
