@@ -209,12 +209,15 @@ func (l *Link) measure(queue time.Duration) {
 
 func (l *Link) endRound() {
 	now, r := l.endpoint.now, l.path.round
-	r.Elapsed, r.RoundTrip = max(now-l.path.roundAt, stampUnit), l.repair.least
+	r.Elapsed, r.RoundTrip, r.Trip = max(now-l.path.roundAt, stampUnit), l.repair.least.Value(), min(l.repair.latest, l.repair.smoothed)
 	r.Circuits = float64(min(l.weight(Bulk, l.out.circuits()), maxWeight)) / pace.WholeCircuit
 	if r.Queue >= pathQueue/2 && r.Queue < mostJitter && r.Packets < roundPackets {
 		r.Queue = pace.Unknown
 	}
-	l.controller().Update(now, r)
+	if l.controller().Update(now, r) {
+		l.repair.least = clock.Floor{}
+		l.repair.least.Add(now, l.repair.latest, delaySpan)
+	}
 	if l.path.Full() {
 		l.lastFull = fullLine{l.path.Delivered(), now}
 	}

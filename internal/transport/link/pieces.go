@@ -1,6 +1,8 @@
 package link
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"lanternpost/internal/transport/cell"
@@ -11,7 +13,7 @@ import (
 const (
 	headSize       = basePacket - sealedSize - cell.HeaderSize
 	tailsPerPacket = (basePacket - sealedSize) / (2*cell.HeaderSize + cell.MaxBody - headSize)
-	mostPieces     = 256 // that wait for their other half
+	mostPieces     = 4096 // that wait for their other half: on a fast line, for a round trip after each loss
 )
 
 // sizeOnLink is the room that a cell takes in a packet, once it may have been cut.
@@ -47,16 +49,13 @@ func (l *Link) cut(c *cell.Cell) {
 // join takes a Piece, and returns the cell that it completes, or nil.
 func (l *Link) join(piece *cell.Cell) *cell.Cell {
 	pool, in := &l.endpoint.Cells, &l.in
-	i := slices.IndexFunc(in.pieces, func(other *cell.Cell) bool { return other.Circuit == piece.Circuit^1 })
-	if i < 0 {
-		if in.pieces = append(in.pieces, piece); len(in.pieces) > min(mostPieces, 2*tailsPerPacket+pool.Allowance()) {
-			pool.Free(in.pieces[0])
-			in.pieces = slices.Delete(in.pieces, 0, 1)
-		}
+	other := in.pieces[piece.Circuit^1]
+	if other == nil {
+		l.keepPiece(piece)
 		return nil
 	}
-	head, tail := in.pieces[i], piece
-	in.pieces = slices.Delete(in.pieces, i, i+1)
+	head, tail := other, piece
+	delete(in.pieces, other.Circuit)
 	if piece.Circuit%2 == 0 {
 		head, tail = tail, head
 	}
@@ -67,9 +66,29 @@ func (l *Link) join(piece *cell.Cell) *cell.Cell {
 	return whole
 }
 
+// keepPiece keeps one for its other half. If too many wait, it drops the oldest eighth.
+func (l *Link) keepPiece(piece *cell.Cell) {
+	pool, in := &l.endpoint.Cells, &l.in
+	if in.pieces[piece.Circuit] != nil {
+		pool.Free(piece)
+		return
+	}
+	if len(in.pieces) >= min(mostPieces, 2*tailsPerPacket+pool.Allowance()) {
+		oldestFirst := slices.SortedFunc(maps.Keys(in.pieces), func(a, b uint32) int { return cmp.Compare(int32(a-piece.Circuit), int32(b-piece.Circuit)) })
+		for _, number := range oldestFirst[:len(oldestFirst)/8+1] {
+			pool.Free(in.pieces[number])
+			delete(in.pieces, number)
+		}
+	}
+	if in.pieces == nil {
+		in.pieces = map[uint32]*cell.Cell{}
+	}
+	in.pieces[piece.Circuit] = piece
+}
+
 // agePieces drops those that have waited for more than so many sweeps. A repeat leaves such a one.
 func (l *Link) agePieces(sweeps uint8) {
-	l.in.pieces = slices.DeleteFunc(l.in.pieces, func(piece *cell.Cell) bool {
+	maps.DeleteFunc(l.in.pieces, func(_ uint32, piece *cell.Cell) bool {
 		piece.Losses++
 		old := piece.Losses > sweeps
 		if old {

@@ -35,6 +35,8 @@ type Round struct {
 	BulkQueue time.Duration
 	// RoundTrip is how long a change of rate takes to show, when there is no queue.
 	RoundTrip time.Duration
+	// Trip is the latest round trip, or zero if that is unknown.
+	Trip time.Duration
 	// Circuits is how many have cells waiting. Each may take as much as a TCP connection.
 	Circuits float64
 	// BulkHeld and ChatHeld say that there was more to send than the Controller allowed.
@@ -48,14 +50,17 @@ func (r *Round) delay() time.Duration { return max(r.RoundTrip, RoundLength) + m
 // has no queue, or TCP keeps it full, it goes by loss. Every link has one, and so has each
 // direction of a node.
 type Controller struct {
-	limits    Limits
-	all, chat estimate
-	delivered float64 // a second, over the last round trip
-	proven    float64 // bytes in a round trip
-	held      bool    // in the last round
-	measured  bool    // a round has found the line full, or had more to send
-	loss      lossFilter
-	standing  standingQueue
+	limits     Limits
+	all, chat  estimate
+	delivered  float64 // a second, over the last round trip
+	proven     float64 // bytes in a round trip
+	held       bool    // in the last round
+	measured   bool    // a round has found the line full, or had more to send
+	filled     bool    // a round has found it full
+	throughput throughput
+	distance   distance
+	loss       lossFilter
+	standing   standingQueue
 	// overflowUntil follows a loss at the end of a queue.
 	overflowUntil clock.Time
 	// aloneUntil follows a round in which we filled a line whose rate is known.
@@ -124,18 +129,34 @@ func (c *Controller) Delivered() float64 { return c.delivered }
 // Proven is the bytes that the line has lately delivered in one round trip.
 func (c *Controller) Proven() float64 { return c.proven }
 
-// Update takes a round that has just ended.
-func (c *Controller) Update(now clock.Time, r Round) {
+// Update takes a round that has just ended. It reports whether the route has grown longer, so that the least round trip is out of date.
+func (c *Controller) Update(now clock.Time, r Round) (longer bool) {
 	c.delivered += min(float64(r.Elapsed)/float64(r.delay()), 1) * (float64(r.Delivered)/r.Elapsed.Seconds() - c.delivered)
+	packetGap := Packet * r.Circuits / c.all.capacity
+	target := c.limits.Queue + min(seconds(math.Sqrt(fairQueue.Seconds()*packetGap)), mostFairQueue)
+	if longer = c.distance.observe(now, &r, c.delivered, c.limits.Queue); longer { // slowing down was in vain
+		r.RoundTrip = r.Trip
+		c.all.resume(c.distance.usual)
+		c.chat.resume(c.distance.usual)
+		c.standing, c.throughput, c.overflowUntil = standingQueue{}, throughput{}, 0
+	}
 	c.proven, c.held = c.delivered*r.delay().Seconds(), r.BulkHeld || r.ChatHeld
 	// Loss is the line's own while we are not filling it: with little to send, or just after a cut.
 	sinceCut := now - c.all.cutAt - r.delay()
 	unfilled := !c.held || sinceCut > r.Elapsed && sinceCut < 4*r.delay()
 	c.loss.policed = now < c.all.policedUntil
+	c.loss.starting = c.measured && !c.filled && !c.limits.Shared
 	s := signal{Round: r, limits: &c.limits, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil, unfilled)}
 
-	packetGap := Packet * r.Circuits / c.all.capacity
-	target := c.limits.Queue + min(seconds(math.Sqrt(fairQueue.Seconds()*packetGap)), mostFairQueue)
+	if r.BulkHeld && r.Queue != Unknown && r.Queue <= target {
+		s.longerBack = max(r.Trip-r.RoundTrip-r.Queue, 0)
+	}
+	if !c.limits.Shared {
+		c.throughput.add(now, &r)
+		s.best = c.throughput.recent(now, &r)
+		s.ceiling = c.throughput.ceiling(now, &r)
+	}
+
 	if c.delivered > 0.85*c.limits.Ceiling { // which leaves TCP no room
 		c.aloneUntil = now + RetestPeriod
 	}
@@ -165,7 +186,11 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	contested := foreign > 0 && queued || now < c.overflowUntil && r.Queue > target/5
 	s.target, s.held, s.competing = target+foreign, c.held, contested && now >= c.aloneUntil
 	c.all.update(now, s)
+	if c.all.calm == 0 && (s.loss > 0 || s.Queue > s.target) {
+		c.filled, c.throughput.full, c.throughput.fullAt = true, s.best, now
+	}
 	c.measured = c.measured || c.held || c.all.pressure > 0
+	return longer
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

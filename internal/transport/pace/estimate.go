@@ -14,6 +14,8 @@ const (
 	// After a loss an estimate falls to lossCut, or beside TCP to competingCut, as CUBIC's does.
 	lossCut, competingCut = 0.88, 0.7
 	cubicScale            = 0.4 // RFC 9438's C
+	// Loss alone never cuts it to less than this part of the best that the line has just delivered.
+	keptShare = 0.9
 	// ackSlack is the window's allowance for the peer's wait before it acknowledges.
 	ackSlack = 30 * time.Millisecond
 )
@@ -23,12 +25,16 @@ type signal struct {
 	Round
 	limits    *Limits
 	delivered float64 // a second
-	target    time.Duration
-	loss      float64 // zero unless it is congestion's
-	held      bool    // it had more to send
-	competing bool    // with TCP, which keeps the queue full
-	turn      turn
-	retesting bool
+	// best and ceiling are a throughput's, or zero.
+	best, ceiling float64
+	// longerBack is how much longer reports now take to return.
+	longerBack time.Duration
+	target     time.Duration
+	loss       float64 // zero unless it is congestion's
+	held       bool    // it had more to send
+	competing  bool    // with TCP, which keeps the queue full
+	turn       turn
+	retesting  bool
 }
 
 // estimate is what a line is thought to carry.
@@ -80,6 +86,7 @@ func (e *estimate) update(now clock.Time, s signal) {
 	case now < e.policedUntil && s.held && e.capacity < e.policer:
 		e.policedUntil += s.Elapsed
 	}
+	before := e.capacity
 	if full > 0 {
 		e.shrink(s, full, min(correction, 0))
 	} else {
@@ -96,9 +103,20 @@ func (e *estimate) update(now clock.Time, s signal) {
 		e.plateauAt = now + seconds(math.Cbrt(inFlight*(1-competingCut)/cubicScale))
 		e.capacity, e.cutAt = e.capacity*cut, now
 	}
+	if s.Queue <= s.target && !s.competing {
+		e.capacity = max(e.capacity, min(before, keptShare*s.best))
+	}
+	if s.ceiling > 0 && !s.competing {
+		e.capacity = min(e.capacity, s.ceiling)
+	}
 	e.capacity = min(max(e.capacity, s.limits.Floor), s.limits.Ceiling)
 	e.rate = max(e.capacity*min(1-0.7*excess, 1), s.limits.Floor)
-	e.window = e.capacity * (s.RoundTrip + s.target + ackSlack).Seconds()
+	e.window = e.capacity * (s.RoundTrip + s.longerBack + s.target + ackSlack).Seconds()
+}
+
+// resume goes back to a rate that it should not have left.
+func (e *estimate) resume(rate float64) {
+	e.capacity, e.pressure, e.policedUntil = max(e.capacity, rate), 0, 0
 }
 
 // shrink gives up the capacity that it has not used, the more the surer it is that the line is full.

@@ -1,5 +1,8 @@
 package pace
 
+// mostRandom is the largest share of its packets that a line is thought to lose at random.
+const mostRandom = 0.08
+
 // lossFilter tells congestion from a line's random loss. Random loss goes on at any rate, so it
 // is the average while we are not filling the line. Congestion comes on top of it.
 type lossFilter struct {
@@ -11,6 +14,8 @@ type lossFilter struct {
 	shared           bool
 	// policed says that the line has lately lost packets with no long queue before them.
 	policed bool
+	// starting says that the rate is still doubling, so that a full line will soon lose far more than any does at random.
+	starting bool
 }
 
 // Small takes the fate of a packet that is a small part of a full one.
@@ -28,8 +33,7 @@ func (c *Controller) Small(lost bool) {
 // Only rounds that left the line unfilled go into the average.
 func (f *lossFilter) excess(packets, lost int, likely, unfilled bool) (share float64) {
 	const (
-		memory     = 1000 // packets
-		mostRandom = 0.08
+		memory = 1000 // packets
 		// Until a line is known, it is taken to have lost this many of this many.
 		firstLost, firstPackets = 2, 100
 		// smallSample keeps a few packets from making a large share.
@@ -49,8 +53,11 @@ func (f *lossFilter) excess(packets, lost int, likely, unfilled bool) (share flo
 	if f.policed { // Only loss can tell that it is full, and it then drops some small packets too.
 		average = min(average, 2*f.lost/f.packets)
 	}
+	if f.starting {
+		average = mostRandom
+	}
 	expected := n * (min(1.5*average, 2*(f.smallLost+1)/(f.small+1), mostRandom) + 0.005)
-	if unfilled {
+	if unfilled || f.starting {
 		kept := max(1-n/memory, 0.9)
 		f.packets, f.lost = kept*f.packets+n, kept*f.lost+min(float64(lost), expected+2)
 	}
@@ -59,6 +66,7 @@ func (f *lossFilter) excess(packets, lost int, likely, unfilled bool) (share flo
 		return 0
 	}
 	share = max(f.beyond, 0) / (f.among + smallSample)
-	f.beyond, f.among = 0, 0
+	// A loss shows later than the arrivals around it, so a round makes some allowance for the next.
+	f.beyond, f.among = max(min(f.beyond, 0), -expected/2), 0
 	return share
 }
