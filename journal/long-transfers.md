@@ -1,0 +1,88 @@
+# Filling a line with one transfer
+
+## The problem
+
+On a clean home line, 50 MB went up in 10 s and came down in 35. A longer route, a fast and distant line, or a little loss each cost most of the rate.
+The goal is 85% of the narrowest line from 1 to 200 Mbit/s and from 20 to 340 ms, 75% with 1% loss and half with 5%, and to be back there 10 s after a change.
+
+**What is possible.** A cell has 1,350 bytes of payload in 1,480, so 91.2% is the most, less the loss. At 200 Mbit/s and 340 ms, 5,700 cells are on the line.
+A lost packet holds up all later cells for one more round trip. At 1% loss some packet is lost twice about every half second, and at 5% three times.
+So the ends must hold three to four round trips' cells, which is about 20,000 or 27 MB. They held 2,048.
+
+**The measure** is `go run ./bench/replay lines fixed`: 68 transfers in virtual time, on one seed. On the transport of `dadca897`, 48 met their goal.
+
+## What each change gained
+
+Each row adds to those above it. Shares are of the line, and a line is its Mbit/s, round trip, buffer and loss. One run of a long lossy line varies by 0.1 or more.
+
+| Change | Met, of 68 | A line that it changed |
+| --- | --- | --- |
+| Credit is no more than the cache holds | 51 | down 200, 20 ms, 20 ms: from 0.12 to its goal. But down 50, 300 ms fell from 0.91 to 0.67. |
+| Windows of up to 16,384 cells, and nothing else (not kept) | 45 | down 200, 20 ms, 1 s: from 0.91 to 0.00 |
+| Busy circuits remember 32,704 counters, and the window ignores scouts | 58 | up 50, 300 ms: from 0.14 to 0.82 |
+| Relays' queues may be wide too, and a cache honours credit that has just fallen | 59 | down 200, 340 ms, 20 ms: from 0.08 to 0.44 |
+| The window shrinks only to what fills the path | 62 | down 20, 340 ms, 20 ms: from 0.75 to its goal |
+| 4,096 pieces may wait for their other half | 62 | none that we could tell from chance |
+| A link keeps to its best recent throughput, and allows 8% loss until its line has been full | 62 | down 200, 340 ms, 5%: from 0.16 to 0.50 |
+| A middle stops forgetting its wide memory of counters, and a wide window with many gaps is repeated whole | 65 | up 200, 340 ms, 5%: from 0.09 to 0.68 |
+| A steady delay is distance | not run | down 20, from 40 to 340 ms: from 0.69 to 0.88. With 1% loss, from 40 to 140 ms: from 0.06 to 0.85. |
+| After a full line, the rate rises as a cube, and tails of cut cells go first | 68 | up 200, from 20 to 340 ms: from 0.75 to 0.83 |
+| Lost tails go first too | | up, from 200 to 5 Mbit/s at 340 ms: from 0.01 to 0.87 |
+
+With all of them, 66 of the 68 met their goal. So did 92 of 96 lines drawn from seeds 71 and 72, to which nothing was tuned.
+On real processes, 50 MB went up in 10.2 s and came down in 9.9, and an upload at 20 Mbit/s got 17.5 after its round trip grew from 40 to 340 ms, where it had got 5 to 7.
+
+## What failed, and wrong guesses
+
+- **A larger window alone was worse than none.** Three limits had been hidden behind the old one.
+  The layers' replay check forgot counters 2,496 behind, so a cell that its link had to resend was taken for a replay.
+  The cells that go as chat to time the lines counted as the bulk's queue, so the window crept up to its limit whatever the backlog, which reached 1.5 s.
+  And repair between the ends covers 256 cells in a round trip, so scattered gaps in a wide window took over 10 s.
+- **I blamed the cut cells for losses at the middle.** A middle's leg is swept once for each of its two links, and the second sweep found the circuit idle. The cut cells had a fault too, but it showed only after a collapse of the line.
+- **Probing at 1.15 times the last full rate** overflowed a buffer of 50 ms in every round trip of 340 ms, and the line ran at four fifths.
+- **Judging by a mean of the delivered rate.** After an overflow the ends wait for repairs, and the mean then falls to a fifth of the line. The controller followed it down.
+- **Telling distance by a steady delay alone** took a scripted queue of TCP's for distance. The round trip must now have grown too. A TCP that holds a queue within 4 ms can still pass for distance, which then costs only delay.
+- **A list of gaps in acknowledgements** was weighed and not built. For scattered gaps it needs as many rounds as the bitmap, and a coarse bitmap repeats nearly the whole window anyway.
+
+## Memory
+
+A wide window comes out of the first third of a node's cells, and the usual shares out of what is left. So wide windows leave others at least half of their idle share of a queue or a cache.
+A client's budget rose from 48 to 128 MiB, of which it uses only what a transfer holds. An exit or an entry needs about 512 MiB of `memory` for the widest window.
+
+## Attachments
+
+The measure is the median on `-duration 10s -load 0.5 peak`, in ms, on seeds 3 to 6. Paths are drawn anew in each build, which alone moves it by several percent.
+
+| Option | Median | Why not |
+| --- | --- | --- |
+| An exit starts at 32 cells, as in `dadca897` | 1,411, 996, 1,194, 1,165 | |
+| **32 cells, then 256 if they met no queue, which is remembered** | 1,276, 920, 1,130, 946 | |
+| The same with 1,024 at both ends | 1,271, 912, 1,048, 956 | Behind a slow relay it is a backlog of up to two minutes. |
+| That, and a client's link starts with 300 packets at 50 Mbit/s | 1,218, 888, 1,042, 936 | 2%, for four times the flood on a slow line |
+| That instead with first grants of a third of the line, and half of what is spare | 1,244, 900, 1,023, 950 | 2%, and links resend a fifth more |
+
+Small messages' p99 in ms on the same seeds is below. A build's paths alone move it by up to 80 ms, so these show no change but cannot rule out a small one.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `peak`, 10 s | 702, 625, 723, 581 | 774, 606, 666, 570 |
+| `chat`, 10 s | 777, 567, 640, 588 | 758, 626, 671, 570 |
+| `stall`, 20 s | 728, 591, 674, 584 | 696, 586, 589, 546 |
+| `narrow`, 20 s | 815, 678, 742, 731 | 800, 694, 780, 690 |
+
+So starts are no longer most of the wait, and the rest is probably the sharing of busy ends' lines. Serving the shortest transfer first was not tried.
+
+An exit could start at 256 if the client told it that its line is fast, but it would then learn that of users who only chat. It could also start there regardless,
+but the legs reorder the first window, and at 64 kbit/s the reader may then see nothing for half a minute.
+
+## Trials of TLS
+
+Any transfer that filled its line for 10 s was moved to TLS for a trial. UDP that carries 8 Mbit/s is now left alone. The price is that a throttle above that rate is kept.
+A trial on a slower line still interrupts UDP. One that runs beside it would need the entry to answer padding.
+
+## Left
+
+- The fixed grid misses twice: an upload at 200 Mbit/s, 340 ms and 5% loss gets 0.43, and one at 20 Mbit/s gets 0.81 after its round trip grows to 340 ms. Both met their goal in earlier builds, so they lie near it.
+- Inside a tunnel, TCP's repairs look like a queue and a silence to the link, so a long lossy line gets a tenth of plain TCP. Both ends would need to know of the tunnel, and allow two more round trips of delay.
+- Where relays of 1.5 Mbit/s are 270 ms apart, a download gets 0.65 and an upload 0.81, as before.
+- At 200 Mbit/s and 340 ms with a buffer of 50 ms, an overflow passes for TCP's, and the cut of three tenths leaves about 0.83.
