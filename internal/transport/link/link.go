@@ -214,7 +214,7 @@ func (l *Link) challenge(addr netip.AddrPort, shown alias, requestSize int) {
 }
 
 func (l *Link) post(local netip.Addr, to netip.AddrPort, packet []byte) {
-	l.endpoint.postBy(l.detour, udp.Datagram{Addr: to, Local: local, Data: packet})
+	l.endpoint.postBy(l.detour, udp.Datagram{Addr: to, Local: local, Data: packet, Fits: l.needsNoFragments()})
 }
 
 // localForReply is the own address from which to answer the packet that is being read.

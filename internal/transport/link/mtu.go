@@ -46,6 +46,11 @@ func (l *Link) packetLimit() int {
 	return basePacket
 }
 
+// needsNoFragments reports whether the path is wide, or is taken to be and has lost nothing.
+func (l *Link) needsNoFragments() bool {
+	return l.path.mtu.state == wide || l.packetLimit() == MaxPacket && l.repair.probes == 0 && l.repair.newestLost == 0
+}
+
 // isLarge reports whether a packet of this size on the wire needs a wide path.
 func (l *Link) isLarge(size int) bool { return size > wireSize(l.addr, nil)+basePacket }
 

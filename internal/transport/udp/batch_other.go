@@ -2,14 +2,22 @@
 
 package udp
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
 
 // batcher makes one system call a datagram.
-type batcher struct{ conn *net.UDPConn }
+type batcher struct {
+	conn        *net.UDPConn
+	raw         syscall.RawConn
+	fragmenting fragmenting
+}
 
-func (b *batcher) init(conn *net.UDPConn) error {
+func (b *batcher) init(conn *net.UDPConn) (err error) {
 	b.conn = conn
-	return nil
+	b.raw, err = conn.SyscallConn()
+	return err
 }
 
 func (b *batcher) read(batch []Datagram, _ bool) (int, error) {
@@ -26,7 +34,15 @@ func (b *batcher) read(batch []Datagram, _ bool) (int, error) {
 }
 
 func (b *batcher) write(batch []Datagram) {
-	for _, d := range batch {
+	for i, d := range batch {
+		b.fragmenting.prepare(b.raw, batch[i:i+1])
 		_, _ = b.conn.WriteToUDPAddrPort(d.Data, d.Addr)
 	}
+}
+
+func optionValue(on bool) int {
+	if on {
+		return 1
+	}
+	return 0
 }

@@ -58,11 +58,7 @@ func open(addr netip.AddrPort) (*socket, error) {
 		return nil, err
 	}
 	s := &socket{UDPConn: conn}
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
-	if err := errors.Join(raw.Control(keepWhole), conn.SetReadBuffer(BufferBytes), conn.SetWriteBuffer(BufferBytes), s.init(conn)); err != nil {
+	if err := errors.Join(conn.SetReadBuffer(BufferBytes), conn.SetWriteBuffer(BufferBytes), s.init(conn)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return s, nil

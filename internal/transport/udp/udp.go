@@ -19,6 +19,8 @@ type Datagram struct {
 	// Train lets a datagram that is written be handed to the system as one with its neighbours
 	// of the same size and address.
 	Train bool
+	// Fits says that the path needs no fragments. It is a hint that saves system calls.
+	Fits bool
 	// Interface, unless it is zero, is the index of the only one by which a datagram may leave. Only Linux heeds it.
 	Interface uint32
 }

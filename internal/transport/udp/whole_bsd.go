@@ -4,7 +4,7 @@ package udp
 
 import "golang.org/x/sys/unix"
 
-func keepWhole(fd uintptr) {
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_DONTFRAG, 1)
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG, 1)
+func keepWhole(fd uintptr, whole bool) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_DONTFRAG, optionValue(whole))
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG, optionValue(whole))
 }

@@ -7,20 +7,28 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestTheKernelMayNotFragmentADatagram(t *testing.T) {
-	for _, addr := range []netip.AddrPort{{}, netip.MustParseAddrPort("127.0.0.1:0")} {
-		s, err := open(addr)
-		if err != nil {
-			t.Fatal(err)
-		}
+func TestTheKernelMayFragmentOnlyWhatEveryPathMustCarry(t *testing.T) {
+	s, err := open(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	for _, step := range []struct {
+		size int
+		fits bool
+		mode int
+	}{
+		{BaseDatagram + 1, false, unix.IP_PMTUDISC_PROBE},
+		{BaseDatagram, true, unix.IP_PMTUDISC_PROBE},
+		{smallDatagram, false, unix.IP_PMTUDISC_PROBE},
+		{BaseDatagram, false, unix.IP_PMTUDISC_WANT},
+		{BaseDatagram + 1, true, unix.IP_PMTUDISC_PROBE},
+	} {
+		s.Write([]Datagram{{Addr: s.LocalAddr(), Data: make([]byte, step.size), Fits: step.fits}})
 		_ = s.raw.Control(func(fd uintptr) {
-			if mode, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER); mode != unix.IP_PMTUDISC_PROBE {
-				t.Errorf("%v: IPv4 has mode %d, %v", addr, mode, err)
-			}
-			if mode, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER); !s.ipv4 && mode != unix.IPV6_PMTUDISC_PROBE {
-				t.Errorf("%v: IPv6 has mode %d, %v", addr, mode, err)
+			if mode, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER); mode != step.mode {
+				t.Errorf("%+v: the mode is %d, %v", step, mode, err)
 			}
 		})
-		_ = s.Close()
 	}
 }

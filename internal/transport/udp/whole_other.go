@@ -2,4 +2,4 @@
 
 package udp
 
-func keepWhole(uintptr) {}
+func keepWhole(uintptr, bool) {}
