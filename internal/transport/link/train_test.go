@@ -1,11 +1,13 @@
 package link
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/lab/memnet"
 )
 
@@ -83,4 +85,68 @@ func TestTrainsShortenOnAPathThatDropsThem(t *testing.T) {
 		r.pass(3 * time.Second)
 		within(t, "the median train later", r.medianTrain(time.Second, 99), 6, 20)
 	})
+}
+
+// keepBusy has a node say that it is short of CPU, until the test ends.
+func (n *node) keepBusy() { n.do(func() { (&busyness{node: n}).Wake(n.now) }) }
+
+type busyness struct {
+	*node
+	timer clock.Timer
+}
+
+func (b *busyness) Wake(now clock.Time) {
+	b.access.lateness = 2 * calmLateness
+	b.Timers.WakeBy(&b.timer, b, now+10*ms)
+}
+
+func TestTrainsShortenOnAPathThatDropsThemThoughThePeerIsBusy(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.fastStar(1, 200e6, 5)[0].out.to.keepBusy()
+		r.pass(time.Second)
+		r.medianTrain(500*ms, 4)
+		within(t, "the median train", r.medianTrain(time.Second, 4), 1, 4)
+	})
+}
+
+func TestChatWaitsLittleBehindTrainsOnANarrowPathToABusyPeer(t *testing.T) {
+	for mbit, mostMs := range map[float64]float64{0.5: 220, 2: 150, 10: 150} {
+		t.Run(fmt.Sprint(mbit), func(t *testing.T) {
+			simulate(t, func(t *testing.T, r *rig) {
+				r.fastStar(1, 200e6, 20)[0].out.to.keepBusy()
+				line := &bottleneck{mbit: mbit, buffer: 500 * ms}
+				r.from(r.server, line.carry)
+				r.pass(10 * time.Second)
+				waits := make([]float64, 500)
+				for i := range waits {
+					r.pass(23 * ms)
+					r.mu.Lock()
+					waits[i] = max(time.Until(line.freeAt), 0).Seconds() * 1000
+					r.mu.Unlock()
+				}
+				slices.Sort(waits)
+				t.Logf("p50 %.0f ms, p95 %.0f ms", waits[250], waits[475])
+				within(t, "the p95 of the line's queue in ms", waits[475], 0, mostMs)
+			})
+		})
+	}
+}
+
+func TestAPolicerBeforeABusyPeerIsKeptTo(t *testing.T) {
+	for _, burst := range []time.Duration{2 * ms, 10 * ms, 50 * ms} {
+		t.Run(burst.String(), func(t *testing.T) {
+			simulate(t, func(t *testing.T, r *rig) {
+				r.fastStar(1, 200e6, 40)[0].out.to.keepBusy()
+				line := &bottleneck{mbit: 10, buffer: burst, policer: true}
+				r.from(r.server, line.carry)
+				r.pass(5 * time.Second)
+				before := r.nodes[2].counters().In[Bulk]
+				_, dropped := r.measure(line, 10*time.Second)
+				passed := float64(r.nodes[2].counters().In[Bulk]-before) * 8 / 10e6
+				t.Logf("%.3f dropped, %.1f Mbit/s passed", dropped, passed)
+				within(t, "the share dropped", dropped, 0, 0.1)
+				within(t, "the Mbit/s that pass", passed, 7, 10.1)
+			})
+		})
+	}
 }
