@@ -14,6 +14,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"lanternpost/bench/internal/relayproc"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/directory/consensus"
 )
@@ -34,10 +35,7 @@ type options struct {
 }
 
 func main() {
-	if os.Getenv(relayVariable) != "" {
-		exitOn(serveRelay(os.Stdin, os.Stdout))
-		return
-	}
+	relayproc.Serve()
 	var o options
 	kong.Parse(&o, kong.Description("Measure one relay process's forwarding over many links."))
 	exitOn(run(o, os.Stdout))
@@ -72,26 +70,30 @@ func run(o options, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	relay, err := startRelay(o, listed)
+	order := relayproc.Order{Neighbours: listed, Bandwidth: int64(o.Bandwidth), Profile: o.Profile}
+	if o.Exit {
+		order.Side = consensus.Exit
+	}
+	relay, err := relayproc.Start(o.RelayCPUs, order)
 	if err != nil {
 		return err
 	}
-	defer relay.stop()
-	w, err := build(peers, relay.listed, o)
+	defer relay.Stop()
+	w, err := build(peers, relay.Listed, o)
 	if err != nil {
 		return err
 	}
 	return w.measure(relay, o, out)
 }
 
-func (w *workload) measure(relay *relayProcess, o options, out io.Writer) error {
+func (w *workload) measure(relay *relayproc.Process, o options, out io.Writer) error {
 	stop := w.offer(o)
 	time.Sleep(o.Warmup)
-	before, beforeErr := relay.sample()
+	before, beforeErr := relay.Sample()
 	began, early := time.Now(), w.count()
 	time.Sleep(o.Length)
 	elapsed, late := time.Since(began).Seconds(), w.count()
-	after, afterErr := relay.sample()
+	after, afterErr := relay.Sample()
 	stop()
 	if err := errors.Join(beforeErr, afterErr); err != nil {
 		return err

@@ -1,17 +1,15 @@
 package main
 
 import (
-	"os"
 	"strings"
 	"testing"
 	"time"
+
+	"lanternpost/bench/internal/relayproc"
 )
 
 func TestMain(m *testing.M) {
-	if os.Getenv(relayVariable) != "" {
-		main()
-		return
-	}
+	relayproc.Serve()
 	m.Run()
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"lanternpost/bench/internal/relayproc"
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
@@ -61,7 +62,7 @@ func closePeers(peers []*peer) {
 }
 
 func newPeer(number uint32, side consensus.Side) (*peer, error) {
-	socket, err := udp.Listen(loopback)
+	socket, err := udp.Listen(relayproc.Loopback)
 	if err != nil {
 		return nil, err
 	}
@@ -103,11 +104,11 @@ func (p *peer) create(middle, exit consensus.Relay) error {
 	p.Lock()
 	defer p.Unlock()
 	key, keyErr := middle.ID.LinkKey()
-	build, buildErr := onion.Start(exit.ID, exit.OnionKey, onion.Request{Epoch: epoch})
+	build, buildErr := onion.Start(exit.ID, exit.OnionKey, onion.Request{Epoch: relayproc.Epoch})
 	if err := errors.Join(keyErr, buildErr); err != nil {
 		return err
 	}
-	body, pending, createErr := build.Create(middle.ID, middle.OnionKey, onion.Terms{Epoch: epoch}, onion.Join{})
+	body, pending, createErr := build.Create(middle.ID, middle.OnionKey, onion.Terms{Epoch: relayproc.Epoch}, onion.Join{})
 	l, dialErr := p.Dial(middle.Addr, key, peerPolicy)
 	if err := errors.Join(createErr, dialErr); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternpost/bench/internal/relayproc"
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/deque"
 	"lanternpost/internal/base/reason"
@@ -31,7 +32,7 @@ type exchange struct{ question, answer []byte }
 
 // serve is a destination. It answers only right questions, and lasts as long as the process.
 func (x exchange) serve() (address string, err error) {
-	listener, err := net.Listen("tcp", loopback.String())
+	listener, err := net.Listen("tcp", relayproc.Loopback.String())
 	if err != nil {
 		return "", err
 	}
@@ -99,11 +100,11 @@ func (s *stream) join(exit consensus.Relay, destination string) (err error) {
 	p.Lock()
 	defer p.Unlock()
 	key, keyErr := exit.ID.LinkKey()
-	build, buildErr := onion.Start(exit.ID, exit.OnionKey, onion.Request{Epoch: epoch, Destination: destination})
+	build, buildErr := onion.Start(exit.ID, exit.OnionKey, onion.Request{Epoch: relayproc.Epoch, Destination: destination})
 	if err := errors.Join(keyErr, buildErr); err != nil {
 		return err
 	}
-	create, _, createErr := build.Create(p.listed.ID, p.listed.OnionKey, onion.Terms{Epoch: epoch}, onion.Join{Share: 1000})
+	create, _, createErr := build.Create(p.listed.ID, p.listed.OnionKey, onion.Terms{Epoch: relayproc.Epoch}, onion.Join{Share: 1000})
 	order, _, openErr := p.responder.OpenCreate(create)
 	if p.link == nil {
 		p.link, err = p.Dial(exit.Addr, key, peerPolicy)
