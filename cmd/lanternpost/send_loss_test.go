@@ -57,6 +57,7 @@ func TestASourceAcrossARestore(t *testing.T) {
 		"a file that was saved long ago shows as received":         testFileSavedLongAgo,
 		"a reply that was never shown has no number":               testSkippedReply,
 		"another copy's text in an unfinished one's place is told": testAdoptedText,
+		"another copy's lost file is told":                         testAnotherCopysFile,
 		"a file that was deleted in mid-download comes back":       testFileDeletedInMidDownload,
 		"a saved file shows as received":                           func(r *restorable) { testFetchedFile(r, false) },
 		"a file that was saved later shows as received":            func(r *restorable) { testFetchedFile(r, true) },
@@ -255,6 +256,19 @@ func testAdoptedText(r *restorable) {
 	r.run("No new replies", "replies")
 	r.restore()
 	r.fails(`Send again the last message saved \(message 2\)`, "replies")
+}
+
+func testAnotherCopysFile(r *restorable) {
+	r.backUp()
+	older := r.read("conversation.toml")
+	r.run("It is file 1", "send", "--file", "big")
+	r.write("conversation.toml", older)
+	r.run("No new replies", "replies")
+	r.restore()
+	older = r.read("conversation.toml")
+	r.fails("what you sent with another copy", "replies")
+	r.write("conversation.toml", older)
+	r.fails(`"unsure_files":1`, "replies", "--json")
 }
 
 func testFileDeletedInMidDownload(r *restorable) {

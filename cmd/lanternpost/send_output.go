@@ -56,7 +56,7 @@ func (inWords) lost(loss *conversation.Loss) error {
 	if !loss.Harmless() {
 		advice = toSendAgain(loss.GoneMessages, "message") + toSendAgain(loss.GoneFiles, "file")
 	}
-	if loss.UnsureOthers {
+	if loss.DoubtsOthers() {
 		advice += "It cannot be checked whether the inbox has what you sent with another copy of this conversation, or in a send that did not finish. Ask the newsroom, or send again what matters.\n"
 	}
 	_, err := fmt.Fprintf(os.Stderr, "Warning: %v.\n%s", loss, advice)
@@ -149,15 +149,11 @@ func (inJSON) reply(reply received, paths []string) error {
 }
 
 func (inJSON) lost(loss *conversation.Loss) error {
-	f := fields{
-		"messages": append([]conversation.Run{}, loss.GoneMessages.Runs...), "unsure_messages": loss.GoneMessages.Unsure,
-		"files": append([]conversation.Run{}, loss.GoneFiles.Runs...), "unsure_files": loss.GoneFiles.Unsure,
+	return fields{
+		"messages": append([]conversation.Run{}, loss.GoneMessages.Runs...), "unsure_messages": max(loss.GoneMessages.Unsure, loss.GoneMessages.Others),
+		"files": append([]conversation.Run{}, loss.GoneFiles.Runs...), "unsure_files": max(loss.GoneFiles.Unsure, loss.GoneFiles.Others),
 		"replies_may_repeat": loss.RepliesMayRepeat,
-	}
-	if loss.UnsureOthers {
-		f["unsure_others"] = true
-	}
-	return f.print("lost")
+	}.print("lost")
 }
 
 // syncOutput returns once what was printed is on disk, if the output is a file.

@@ -11,8 +11,6 @@ import (
 type Loss struct {
 	message.LossError
 	GoneMessages, GoneFiles Gone
-	// UnsureOthers is set if something may be gone that this copy of the conversation has no receipt for.
-	UnsureOthers bool
 }
 
 // Run is the first and the last of some numbers.
@@ -51,6 +49,8 @@ type Gone struct {
 	Unsure uint64
 	// Unnumbered is set if so may any files that version 1 sent. Unsure is then at least 1.
 	Unnumbered bool
+	// Others, unless it is zero, is a number up to which some may be gone that this copy of the conversation has no receipt for.
+	Others uint64
 }
 
 // Count returns how many are surely gone.
@@ -65,8 +65,11 @@ func (g Gone) has(number uint64) bool { return runs(g.Runs).highestBeside(number
 
 // Harmless reports whether all that the source has sent is still there.
 func (l *Loss) Harmless() bool {
-	return l.GoneMessages.Runs == nil && l.GoneFiles.Runs == nil && !l.EarlierMessages && !l.EarlierFiles && !l.UnsureOthers
+	return l.GoneMessages.Runs == nil && l.GoneFiles.Runs == nil && !l.EarlierMessages && !l.EarlierFiles && !l.DoubtsOthers()
 }
+
+// DoubtsOthers reports whether something may be gone that this copy of the conversation has no receipt for.
+func (l *Loss) DoubtsOthers() bool { return l.GoneMessages.Others+l.GoneFiles.Others > 0 }
 
 func (l *Loss) Unwrap() error { return &l.LossError }
 func (l *Loss) Error() string { return l.LossError.Error() }
@@ -103,9 +106,9 @@ func goneOf(listed, missing runs, last uint64, unlisted bool) Gone {
 }
 
 // Explain describes the loss that took the conversation's own state to after.
-func (c *Conversation) Explain(told message.LossError, after message.State) *Loss {
-	told, others := message.OwnLoss(told)
-	loss := &Loss{LossError: told, UnsureOthers: others}
+func (c *Conversation) Explain(whole message.LossError, after message.State) *Loss {
+	told, _ := message.OwnLoss(whole)
+	loss := &Loss{LossError: told}
 	listed, missing := c.compare(told, after, message.ItemMessage)
 	if last := listed.highestBeside(told.LastMessage); told.EarlierMessages && !told.SomeMayRemain && told.FirstMessage != 0 && told.FirstMessage <= last {
 		missing = append(missing, Run{told.FirstMessage, last}) // it has lost more than the list has
@@ -119,6 +122,12 @@ func (c *Conversation) Explain(told message.LossError, after message.State) *Los
 	loss.GoneFiles = goneOf(listed, missing, c.files.last, told.EarlierFiles)
 	if told.EarlierMessages && c.beganInVersion1() {
 		loss.GoneFiles.Unsure, loss.GoneFiles.Unnumbered = max(loss.GoneFiles.Unsure, 1), true
+	}
+	if whole.EarlierMessages && !told.EarlierMessages {
+		loss.GoneMessages.Others = c.State.Covered().LastMessage
+	}
+	if whole.EarlierFiles && !told.EarlierFiles {
+		loss.GoneFiles.Others = max(c.State.Covered().Files, c.files.last)
 	}
 
 	loss.EarlierMessages, loss.EarlierFiles = loss.GoneMessages.Unsure > 0, loss.GoneFiles.Unsure > 0 || loss.GoneFiles.Count() > told.Files

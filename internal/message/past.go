@@ -30,6 +30,9 @@ type Reader struct {
 // Received returns the application's number for the last reply that it was handed.
 func (s State) Received() uint64 { return s.received }
 
+// Covered returns the tally of the state's marks.
+func (s State) Covered() Tally { return s.covered }
+
 // Recent returns the state's last items, oldest first.
 func (s State) Recent() []Item { return s.recent.items() }
 
