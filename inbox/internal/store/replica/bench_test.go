@@ -131,8 +131,8 @@ func loneStore(b *testing.B, _ int) func([]kv.Pair) error {
 }
 
 // benchCluster has the real limits, and no proxies.
-func benchCluster(b *testing.B) *cluster {
-	c := newCluster(b).onRealDisks()
+func benchCluster(b *testing.B, groups ...[3]int) *cluster {
+	c := newCluster(b, groups...).onRealDisks()
 	for _, m := range c.machines {
 		m.limits, m.memory = core.DefaultLimits, embedded.MaxMemory
 		m.keepTokens()
@@ -168,13 +168,18 @@ func BenchmarkFailover(b *testing.B) {
 	}
 }
 
-// BenchmarkRefill fills an empty replica with 512 MiB while small commits go on. The heap is that of all three.
-func BenchmarkRefill(b *testing.B) {
-	const pieces, pieceBytes = 1024, 512 << 10
-	c := benchCluster(b)
+const pieces, pieceBytes = 1024, 512 << 10
+
+func (c *cluster) filled() *cluster {
 	for i := range pieces {
 		c.put(fmt.Sprint("k", i), testkit.Random(pieceBytes))
 	}
+	return c
+}
+
+// BenchmarkRefill fills an empty replica with 512 MiB while small commits go on. The heap is that of all three.
+func BenchmarkRefill(b *testing.B) {
+	c := benchCluster(b).filled()
 	b.SetBytes(pieces * pieceBytes)
 	var waits []time.Duration
 	heap, peak := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, uint64(0)
@@ -193,4 +198,50 @@ func BenchmarkRefill(b *testing.B) {
 	slices.Sort(waits)
 	b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
 	b.ReportMetric(float64(peak>>20), "heap-MiB")
+}
+
+// BenchmarkReturn stops a follower of a store of 512 MiB while 20,000 scattered keys change and the logs are cut.
+// The leader is cut off as the follower returns, so writes wait for an election, and then for it to catch up.
+func BenchmarkReturn(b *testing.B) {
+	c, worst := benchCluster(b).filled(), time.Duration(0)
+	for b.Loop() {
+		c.settle()
+		leader := c.leader()
+		away, _ := leader.others()
+		away.stop()
+		for range 200 {
+			var writes []kv.Pair
+			for range 100 {
+				writes = append(writes, kv.Pair{Key: append([]byte("s"), testkit.Random(16)...), Value: testkit.Random(400)})
+			}
+			c.onLeader(0, func(ctx context.Context, db kv.DB) error { return write(ctx, db, writes...) })
+		}
+		c.onLeader(0, func(ctx context.Context, db kv.DB) error { return db.Reclaim(ctx) })
+		time.Sleep(3 * time.Second)
+		resume := leader.pause()
+		began := time.Now()
+		away.start()
+		c.put("a", []byte("v"))
+		worst = max(worst, time.Since(began))
+		resume()
+	}
+	b.ReportMetric(float64(worst.Milliseconds()), "worst-ms")
+}
+
+// BenchmarkRest reports what one of three idle machines takes.
+func BenchmarkRest(b *testing.B) {
+	for _, groups := range []int{1, 8, 32} {
+		b.Run(fmt.Sprint(groups), func(b *testing.B) {
+			benchCluster(b, Place(3, groups)...)
+			time.Sleep(2 * time.Second)
+			runtime.GC()
+			heap, cpu := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, cpuTime()
+			for b.Loop() {
+				time.Sleep(time.Second)
+			}
+			metrics.Read(heap)
+			b.ReportMetric(100*(cpuTime()-cpu).Seconds()/b.Elapsed().Seconds()/3, "%core")
+			b.ReportMetric(float64(heap[0].Value.Uint64())/(3<<20), "heap-MiB")
+		})
+	}
 }

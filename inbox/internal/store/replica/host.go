@@ -82,12 +82,13 @@ type Host struct {
 	close  func() error
 
 	handedOver sync.Once
+	surveys    sync.Map // a channel for the answer, by the question's number
 }
 
 // Start opens this machine's replicas, and returns without waiting for any peer.
 func Start(c Config) (*Host, error) {
 	if c.limits == (core.Limits{}) {
-		c.limits = core.DefaultLimits
+		c.limits = c.sharedLimits()
 	}
 	h := &Host{config: c, groups: make([]*Group, len(c.Groups))}
 	terms, err := c.terms()
@@ -112,6 +113,15 @@ func Start(c Config) (*Host, error) {
 		return errors.Join(<-meshEnded, h.stopGroups())
 	})
 	return h, nil
+}
+
+// sharedLimits shortens the logs of a machine that has many, since they are in memory too.
+func (c Config) sharedLimits() core.Limits {
+	const whole, mostParts = 4, 4
+	held := len(slices.DeleteFunc(slices.Clone(c.Groups), func(p Placement) bool { return !slices.Contains(p.Machines[:], c.Self) }))
+	limits, parts := core.DefaultLimits, min(max(1, held/whole), mostParts)
+	limits.Cut, limits.Keep = limits.Cut/parts, limits.Keep/parts
+	return limits
 }
 
 // terms checks the placements, and returns a digest of what all machines must agree on.
@@ -144,6 +154,8 @@ func channelOf(group int, class core.Class) mesh.Channel {
 func (h *Host) receive(from int, channel mesh.Channel, frame []byte) {
 	if g := h.Group(int(channel.Number) / core.Classes); g != nil && g.idOf(from) != 0 {
 		g.receive(g.idOf(from), frame)
+	} else if channel == surveyChannel {
+		h.receiveSurvey(from, frame)
 	} else if channel.Number >= FreeChannels && h.config.Receive != nil {
 		h.config.Receive(from, channel, frame)
 	}
@@ -151,6 +163,9 @@ func (h *Host) receive(from int, channel mesh.Channel, frame []byte) {
 
 // Send is as in mesh.Mesh, for channels from FreeChannels on.
 func (h *Host) Send(to int, channel mesh.Channel, frame []byte) { h.mesh.Send(to, channel, frame) }
+
+// Address returns that of a machine in the list.
+func (h *Host) Address(machine int) string { return h.config.Machines[machine].Address }
 
 // Group returns this machine's replica of a group, or nil if it has none.
 func (h *Host) Group(number int) *Group {

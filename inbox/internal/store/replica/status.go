@@ -16,7 +16,7 @@ import (
 const staleAfter = 2 * time.Second
 
 const (
-	refill      = "once both other replicas are current, move its folder away and start it again, and they will fill it"
+	refill      = "once both other replicas are current, stop its machine, move its folder away and start it again, and they will fill it"
 	touchNoDisk = "leave the other two running, and their disks alone"
 )
 
@@ -24,6 +24,7 @@ const (
 type Status struct {
 	// Leader is the place of the machine that serves, or -1 if this replica knows of none.
 	Leader   int
+	Term     uint64
 	Replicas [3]Replica
 	LogBytes int
 	// Problems are the worst first. There is at least one if there is no leader.
@@ -60,34 +61,35 @@ func (g *Group) Status() Status {
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{fmt.Sprintf(format, args...), remedy})
 	}
-	halted := seen.Members[g.id-1].Phase == core.Halted
+	own, halted := g.host.Address(g.host.config.Self), seen.Members[g.id-1].Phase == core.Halted
 	switch {
 	case halted && seen.Failure == nil:
-		note("start it again", "this replica has stopped")
+		note("start it again", "the replica on %s has stopped", own)
 	case embedded.IsFull(seen.Failure):
-		note("free some space, and it will carry on by itself", "this replica's disk is full: %v", seen.Failure)
+		note("free some space, and it will carry on by itself", "on %s, the disk is full: %v", own, seen.Failure)
 	case halted:
-		note("check its disk and start it again; if it halts again, then "+refill, "this replica has halted: %v", seen.Failure)
+		note("check its disk and start it again; if it halts again, then "+refill, "the replica on %s has halted: %v", own, seen.Failure)
 	case seen.Failure != nil:
-		note("if that lasts, then "+refill, "this replica cannot read or rewrite all of its files: %v", seen.Failure)
+		note("if that lasts, then "+refill, "the replica on %s cannot read or rewrite all of its files: %v", own, seen.Failure)
 	case seen.Stuck || time.Since(seen.at) > staleAfter:
-		note("check the disk and the machine's load", "this replica's disk does not answer")
+		note("check the disk and the machine's load", "on %s, the disk does not answer", own)
 	}
 	for i, m := range seen.Members {
 		machine := g.Machines[i]
+		if m.Phase == core.Current && m.Applied < seen.Earlier {
+			m.Phase = core.Recovering
+		}
 		s.Replicas[i] = Replica{Machine: machine, Phase: m.Phase, Lag: seen.Commit - min(m.Applied, seen.Commit)}
-		address := g.host.config.Machines[machine].Address
+		address := g.host.Address(machine)
 		switch {
 		case halted:
 		case m.Phase == core.Foreign:
 			note("find out which folder is the wrong one, move it away, and start its machine again", "the replica on %s holds another store", address)
-		case m.Phase == core.Unreachable || m.Awaited:
-			remedy, cause := g.whyUnreachable(machine)
-			if m.Awaited {
-				note(remedy, "this replica cannot tell whether its disk is old until it hears from %s: %v", address, cause)
-			} else {
-				note(remedy, "the replica on %s does not answer: %v", address, cause)
-			}
+		case m.Awaited:
+			remedy, cause := g.host.whyUnreachable(machine)
+			note(remedy, "the replica on %s cannot tell whether its disk is old until it hears from %s: %v", own, address, cause)
+		case m.Phase == core.Unreachable:
+			s.Problems = append(s.Problems, g.host.silence(machine))
 		case m.Phase == core.Waiting && core.ID(i+1) != g.id:
 			note("see the status on that machine", "the replica on %s has started, and has not heard from both others", address)
 		case m.Phase == core.Damaged:
@@ -102,8 +104,13 @@ func (g *Group) Status() Status {
 	return s
 }
 
-func (g *Group) whyUnreachable(machine int) (remedy string, cause error) {
-	switch cause = g.host.mesh.Trouble(machine); {
+func (h *Host) silence(machine int) Problem {
+	remedy, cause := h.whyUnreachable(machine)
+	return Problem{fmt.Sprintf("the replica on %s does not answer: %v", h.Address(machine), cause), remedy}
+}
+
+func (h *Host) whyUnreachable(machine int) (remedy string, cause error) {
+	switch cause = h.mesh.Trouble(machine); {
 	case cause == nil:
 		return "see the status on that machine", errors.New("its machine is connected")
 	case errors.Is(cause, mesh.ErrWrongKey) || errors.Is(cause, mesh.ErrDiffers):

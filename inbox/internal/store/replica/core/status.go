@@ -34,6 +34,7 @@ type Member struct {
 type Status struct {
 	Members  [3]Member // by ID, from 1
 	Commit   uint64    // the last entry that any is known to have committed
+	Earlier  uint64    // the last that this replica had committed a second or two ago
 	LogBytes int
 	Stuck    bool // the state does not answer
 	// Failure is why it has halted, or else why it cannot erase or send a snapshot.
@@ -58,7 +59,7 @@ func (r *Replica) phase() Phase {
 
 // Status returns what the replica knows now.
 func (r *Replica) Status() Status {
-	s := Status{Commit: r.log.Commit, LogBytes: r.log.bytes(), Stuck: r.stuck(), Failure: r.state.failure}
+	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Failure: r.state.failure}
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
 		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}

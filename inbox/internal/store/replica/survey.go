@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/inbox/internal/store/replica/mesh"
+)
+
+const surveyTime = time.Second
+
+var surveyChannel = mesh.Channel{Number: FreeChannels - 1}
+
+// survey is a question, or with Groups one machine's answer.
+type survey struct {
+	Number uint64
+	Groups map[int]Status
+}
+
+func (h *Host) ownStatuses() map[int]Status {
+	own := map[int]Status{}
+	for _, g := range h.running() {
+		own[g.number] = g.Status()
+	}
+	return own
+}
+
+func (h *Host) sendSurvey(to int, s survey) {
+	frame, _ := json.Marshal(s) // it has only numbers and text
+	h.mesh.Send(to, surveyChannel, frame)
+}
+
+func (h *Host) receiveSurvey(from int, frame []byte) {
+	var s survey
+	if json.Unmarshal(frame, &s) != nil {
+		return
+	} else if s.Groups == nil {
+		h.sendSurvey(from, survey{s.Number, h.ownStatuses()})
+	} else if answer, asked := h.surveys.LoadAndDelete(s.Number); asked {
+		answer.(chan map[int]Status) <- s.Groups
+	}
+}
+
+// statusesOf returns nothing if a machine does not answer.
+func (h *Host) statusesOf(ctx context.Context, machine int) map[int]Status {
+	if machine == h.config.Self {
+		return h.ownStatuses()
+	} else if h.mesh.Trouble(machine) != nil {
+		return nil
+	}
+	number, answer := rand.Uint64(), make(chan map[int]Status, 1)
+	h.surveys.Store(number, answer)
+	defer h.surveys.Delete(number)
+	h.sendSurvey(machine, survey{Number: number})
+	select {
+	case statuses := <-answer:
+		return statuses
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// Survey returns every group's status, as all the machines that answer within a second see it. It needs no leader.
+func (h *Host) Survey(ctx context.Context) []Status {
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	answers := make([]map[int]Status, len(h.config.Machines))
+	var asking sync.WaitGroup
+	for machine := range answers {
+		asking.Go(func() { answers[machine] = h.statusesOf(ctx, machine) })
+	}
+	asking.Wait()
+	all := make([]Status, len(h.groups))
+	for group := range all {
+		all[group] = h.combine(group, answers)
+	}
+	return all
+}
+
+// combine calls a replica current only if every answer does. Otherwise it prefers the replica's own word.
+func (h *Host) combine(group int, answers []map[int]Status) Status {
+	sum, places, heard := Status{Leader: -1}, h.config.Groups[group].Machines, false
+	for _, from := range places {
+		seen, answered := answers[from][group]
+		if !answered {
+			continue
+		} else if slices.Contains(places[:], seen.Leader) && seen.Term >= sum.Term {
+			sum.Leader, sum.Term, sum.LogBytes = seen.Leader, seen.Term, seen.LogBytes
+		}
+		for i, r := range seen.Replicas {
+			if known := &sum.Replicas[i]; !heard || r.Phase != core.Current && (known.Phase == core.Current || places[i] == from) {
+				known.Phase = r.Phase
+			}
+			if places[i] == from || answers[places[i]] == nil { // what the others know of it is a moment old
+				sum.Replicas[i].Lag = max(sum.Replicas[i].Lag, r.Lag)
+			}
+		}
+		for _, problem := range seen.Problems {
+			if !slices.Contains(sum.Problems, problem) {
+				sum.Problems = append(sum.Problems, problem)
+			}
+		}
+		heard = true
+	}
+	for i, machine := range places {
+		if sum.Replicas[i].Machine = machine; !heard {
+			sum.Problems = append(sum.Problems, h.silence(machine))
+		}
+	}
+	return sum
+}
