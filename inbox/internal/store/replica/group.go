@@ -35,6 +35,7 @@ type Group struct {
 	id     core.ID
 	logger *slog.Logger
 
+	ticks  chan struct{}
 	events *queue[func()]
 	jobs   *queue[core.Job]
 	unread [3]atomic.Int64 // by ID
@@ -67,7 +68,7 @@ func startGroup(h *Host, number int) (*Group, error) {
 	g := &Group{
 		host: h, Placement: h.config.Groups[number], number: number, logger: h.config.Logger.With("group", number),
 		events: newQueue[func()](), jobs: newQueue[core.Job](), turn: make(chan struct{}, 1),
-		left: make(chan struct{}), stop: make(chan struct{}), stopped: make(chan struct{}),
+		ticks: make(chan struct{}, 1), left: make(chan struct{}), stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	g.id = g.idOf(h.config.Self)
 	g.view.Store(&view{changed: make(chan struct{})})
@@ -116,13 +117,11 @@ func (g *Group) run() {
 	worker.Go(g.work)
 	defer worker.Wait()
 	defer close(g.jobs.filled)
-	ticks := time.NewTicker(core.Tick)
-	defer ticks.Stop()
 	for {
 		select {
 		case <-g.events.filled:
 			g.handleEvents()
-		case <-ticks.C:
+		case <-g.ticks:
 			g.handleEvents() // a heartbeat that waits is not a silence
 			g.replica.Tick()
 			g.replica.Flush()

@@ -108,11 +108,31 @@ func Start(c Config) (*Host, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	meshEnded := make(chan error, 1)
 	go func() { meshEnded <- h.mesh.Run(ctx) }()
+	go h.tick(ctx)
 	h.close = sync.OnceValue(func() error {
 		cancel()
 		return errors.Join(<-meshEnded, h.stopGroups())
 	})
 	return h, nil
+}
+
+// tick wakes all groups at once, so that their heartbeats share packets.
+func (h *Host) tick(ctx context.Context) {
+	ticks, groups := time.NewTicker(core.Tick), h.running()
+	defer ticks.Stop()
+	for {
+		select {
+		case <-ticks.C:
+		case <-ctx.Done():
+			return
+		}
+		for _, g := range groups {
+			select {
+			case g.ticks <- struct{}{}:
+			default:
+			}
+		}
+	}
 }
 
 // sharedLimits shortens the logs of a machine that has many, since they are in memory too.
