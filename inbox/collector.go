@@ -79,7 +79,7 @@ func (in *Inbox) limitProcess(c Config) {
 	var kept garbage
 	for last := 0; in.ctx.Err() == nil; pause.For(in.ctx, limitInterval) {
 		now := time.Now()
-		if in.peers.othersHeard() == 0 {
+		if in.replicas == nil && in.peers.othersHeard() == 0 {
 			threads.Follow(now)
 		} else { // the other processes would all wait while a commit waits to run
 			threads.Allow(most)

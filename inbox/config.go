@@ -60,8 +60,8 @@ type Config struct {
 	Listen string `toml:"listen"`
 	// Address is the HOST:PORT by which exits reach it. The default is Listen.
 	Address string `toml:"address"`
-	// OwnAddress is the HOST:PORT by which exits reach this process, when several share a
-	// database. Sources learn it from the consensus and from the other processes. The default is Address.
+	// OwnAddress is the HOST:PORT by which exits reach this process, when the inbox has several. Sources learn it from
+	// the consensus and from the other processes. The default is Address, or for a peer its host with the port of Listen.
 	OwnAddress string `toml:"own_address"`
 	// API is where Run serves the HTTP API. The default is "127.0.0.1:7401".
 	API string `toml:"api"`
@@ -76,6 +76,15 @@ type Config struct {
 	// all of them by their IDs, so the list cannot change once the inbox has been opened.
 	MorePostgres []string `toml:"more_postgres"`
 
+	// Peers, if set, are the three or more machines that hold the store's replicas, each as the HOST or HOST:PORT
+	// by which the others reach it. The default port is 7402. An address may change, but not their number or order.
+	Peers []string `toml:"peers"`
+	// Peer says which of them this machine is, if it cannot listen at that address itself, as behind NAT.
+	// It then listens on that port of every interface.
+	Peer string `toml:"peer"`
+	// Shards is how many parts the inbox's own store has, each with one writer. It cannot change once the inbox
+	// has been opened. The default is two for each peer, up to 64, and without peers one.
+	Shards int `toml:"shards"`
 	// Retention is how long messages and replies are kept. By default they are kept
 	// until the service deletes them.
 	Retention Duration `toml:"retention"`
@@ -107,7 +116,8 @@ type Config struct {
 	// Ready, if set, is called by Run once the store and the ports are open.
 	Ready func() `toml:"-"`
 
-	sealKey [32]byte // see store.Options
+	sealKey       [32]byte // see store.Options
+	withoutTokens bool     // as if every start followed a reboot
 }
 
 // LoadConfig reads an inbox.toml. The file's folder becomes Dir.
@@ -160,6 +170,9 @@ func (c Config) complete() (Config, error) {
 			return c, fmt.Errorf("%s = %q: want HOST:PORT", name, address)
 		}
 	}
+	if err := c.completePeers(); err != nil {
+		return c, err
+	}
 	switch {
 	case c.Dir == "":
 		return c, errors.New("an inbox needs a folder")
@@ -171,8 +184,8 @@ func (c Config) complete() (Config, error) {
 		return c, fmt.Errorf("move_to = %q: want HOST:PORT", c.MoveTo)
 	case c.OwnAddress != "" && message.CheckHostPort(c.OwnAddress) != nil:
 		return c, fmt.Errorf("own_address = %q: want HOST:PORT", c.OwnAddress)
-	case c.OwnAddress != "" && c.Postgres == "":
-		return c, errors.New("own_address is for an inbox of several processes, which needs postgres")
+	case c.OwnAddress != "" && c.isAlone():
+		return c, errors.New("own_address is for an inbox of several processes, which needs peers or postgres")
 	case len(c.MorePostgres) > 0 && (c.Postgres == "" || slices.Contains(c.MorePostgres, "") || len(c.MorePostgres) >= store.MaxDatabases):
 		return c, fmt.Errorf("more_postgres takes up to %d URLs, and needs postgres too", store.MaxDatabases-1)
 	case c.Identity != nil && len(c.Identity) != ed25519.PrivateKeySize:
@@ -203,7 +216,7 @@ func (c Config) limits() store.Limits {
 // syncFolder makes a folder that has just been restored outlast a power cut. The embedded store syncs its own files.
 func (c Config) syncFolder() error {
 	var paths []string
-	for _, name := range []string{ConfigFile, keyFile, successionFile, tokenFile, storeDir, storeKeyFile, countFile} {
+	for _, name := range []string{ConfigFile, keyFile, successionFile, tokenFile, storeDir, storeKeyFile, peersKeyFile, countFile} {
 		paths = append(paths, filepath.Join(c.Dir, name))
 	}
 	return config.SyncFound(paths...)
@@ -270,10 +283,12 @@ func (c Config) ensureToken() (string, error) {
 	return c.token()
 }
 
-// InitOptions are the fields of Config that Init writes. Address or Listen must name a host.
+// InitOptions are the fields of Config that Init writes. Address or Listen must name a host,
+// unless there are Peers. Then the default is the first one's host, with the port of Listen.
 type InitOptions struct {
 	Listen, Address, API, Postgres string
-	MorePostgres                   []string
+	MorePostgres, Peers            []string
+	Shards                         int
 }
 
 const configTemplate = `# Where exits connect, and the HOST:PORT by which they know that place.
@@ -299,7 +314,7 @@ quota = %q
 `
 
 // Init makes dir an inbox's folder, with a key, an API token, an empty store and
-// a commented inbox.toml. It returns the address to give to sources.
+// a commented inbox.toml. It returns the address to give to sources. With Peers, each gets a copy of the folder, and makes its own store.
 func Init(dir string, options InitOptions) (address string, err error) {
 	path := filepath.Join(dir, ConfigFile)
 	if _, err := os.Stat(path); err == nil {
@@ -308,9 +323,14 @@ func Init(dir string, options InitOptions) (address string, err error) {
 	if _, port, err := net.SplitHostPort(options.Address); err == nil && options.Listen == "" {
 		options.Listen = ":" + port
 	}
-	c, err := Config{Dir: dir, Listen: options.Listen, Address: options.Address, API: options.API, Postgres: options.Postgres, MorePostgres: options.MorePostgres}.complete()
+	c, err := Config{
+		Dir: dir, Listen: options.Listen, Address: options.Address, API: options.API,
+		Postgres: options.Postgres, MorePostgres: options.MorePostgres, Peers: options.Peers, Shards: options.Shards,
+	}.complete()
 	if err != nil {
 		return "", err
+	} else if c.isReplicated() {
+		c.Address = cmp.Or(c.Address, c.addressOfPeer(0))
 	}
 	if err := c.refuseEarlierStores(context.Background()); err != nil {
 		return "", err
@@ -318,13 +338,10 @@ func Init(dir string, options InitOptions) (address string, err error) {
 	if address, err = c.SourceAddress(); err != nil {
 		return "", err
 	}
-	// With the store made here, an empty one later is known to be a loss.
-	inbox, err := Open(context.Background(), c)
+	lines, err := c.foundStore()
 	if err != nil {
 		return "", err
-	}
-	_, err = c.ensureToken()
-	if err = errors.Join(err, inbox.Close()); err != nil {
+	} else if _, err = c.ensureToken(); err != nil {
 		return "", err
 	}
 	var more []byte
@@ -332,7 +349,21 @@ func Init(dir string, options InitOptions) (address string, err error) {
 		more = fmt.Appendf(nil, "more_postgres = %s\n", quote(c.MorePostgres))
 	}
 	text := fmt.Appendf(nil, configTemplate, quote(c.Listen), quote(cmp.Or(c.Address, c.Listen)), quote(c.API), quote(c.Postgres), more, c.Quota)
-	return address, config.WriteNew(path, text, 0o600)
+	return address, config.WriteNew(path, append(text, lines...), 0o600)
+}
+
+// foundStore returns any lines that inbox.toml needs for it. With a lone store made here, an empty one later is known to be a loss.
+func (c Config) foundStore() ([]byte, error) {
+	if c.isReplicated() {
+		return c.foundPeers()
+	}
+	inbox, err := Open(context.Background(), c)
+	if err != nil {
+		return nil, err
+	} else if c.Shards > 1 {
+		return fmt.Appendf(nil, "\n# This cannot change.\nshards = %d\n", c.Shards), inbox.Close()
+	}
+	return nil, inbox.Close()
 }
 
 func quote[T string | []string](text T) []byte {

@@ -65,7 +65,7 @@ func (in *Inbox) nextNow(ctx context.Context, name string, step Step) ([]Message
 // ends no wait for the others' messages.
 func (in *Inbox) await(ctx context.Context, step Step, take func(Step) ([]Message, error)) ([]Message, error) {
 	for timeUp := time.After(step.Wait); ; step.Ack, step.Delete = nil, false {
-		grown := in.store.Grown()
+		grown := in.store.Grown(step.Shard)
 		if messages, err := take(step); len(messages) > 0 || err != nil && !errors.Is(err, store.ErrIncomplete) || step.Wait <= 0 {
 			return messages, err
 		}

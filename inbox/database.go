@@ -13,10 +13,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"lanternpost/inbox/internal/store"
-	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
@@ -80,14 +77,7 @@ func (c Config) refuseEarlierStores(ctx context.Context) error {
 
 func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs []kv.DB, _ error) {
 	if c.Postgres == "" {
-		dir := filepath.Join(c.Dir, storeDir)
-		if err := c.checkMounted(dir); err != nil {
-			return nil, err
-		} else if err := config.MakeDir(dir); err != nil {
-			return nil, err
-		}
-		db, err := embedded.Open(vfs.Default, dir, c.budget().store, c.Logger)
-		return []kv.DB{db}, err
+		return c.openEmbedded()
 	}
 	key, err := c.storeKey(identity)
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/postgres"
+	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
@@ -38,24 +39,26 @@ const (
 // Inbox is an open inbox. It is safe for concurrent use.
 type Inbox struct {
 	// Fixed at construction.
-	key     keys.ID
-	server  *message.Server
-	store   *store.Store
-	logger  *slog.Logger
-	transit transit
-	seats   *seats
-	beat    beat
-	peers   *peers
-	metrics counters
-	moveTo  []byte
-	ctx     context.Context
-	stop    context.CancelCauseFunc
-	close   func() error
+	key      keys.ID
+	server   *message.Server
+	store    *store.Store
+	replicas *replica.Host // or nil
+	logger   *slog.Logger
+	transit  transit
+	seats    *seats
+	beat     beat
+	peers    *peers
+	metrics  counters
+	moveTo   []byte
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	close    func() error
 
 	// working counts everything that may touch the store.
 	working   sync.WaitGroup
 	warned    [message.LastCode + 1]rate.Sometimes // by code
 	listeners listeners
+	rechecks  rechecks
 
 	mu       sync.Mutex
 	sessions map[StreamID][]*session
@@ -63,7 +66,8 @@ type Inbox struct {
 
 // Open opens the inbox in c.Dir, and creates it if the folder is new. If the disk
 // fails a write or a sync of the embedded store, the process ends, since nothing more can be
-// known to be saved. A full disk is only an error.
+// known to be saved. A full disk is only an error. A replicated inbox does not wait for its peers here,
+// but each call waits up to five seconds for its shard to have a leader.
 func Open(ctx context.Context, c Config) (*Inbox, error) {
 	c, err := c.complete()
 	if err != nil {
@@ -86,11 +90,11 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 		return nil, err
 	}
 	c.sealKey = crypt.Secret(storeKey).Derive("lanternpost file seals 1")
-	dbs, err := openDatabases(ctx, c, identity)
+	opened, err := c.openEngine(ctx, identity)
 	if err != nil {
 		return nil, err
 	}
-	in, err := start(ctx, c, identity, dbs, store.SystemClocks())
+	in, err := start(ctx, c, identity, opened, store.SystemClocks())
 	if err == nil && in.store.Fresh() && !made {
 		c.Logger.Warn("the store is empty but the key is not new: if this inbox has run before, what it held is lost, and sources with receipts will be told so")
 	}
@@ -99,9 +103,12 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 
 // shareDescriptors returns how many connections leave the store its files, without
 // which it ends the process.
-func shareDescriptors() (sources, service int) {
+func (c Config) shareDescriptors() (sources, service int) {
 	const spare, least = 64, 16
-	free := accept.Descriptors() - embedded.OpenFiles - spare
+	free := accept.Descriptors() - c.embeddedStores()*embedded.OpenFiles - spare
+	if c.isReplicated() {
+		free -= replicaDescriptors + 2*len(c.Peers)
+	}
 	service = max(least, free/32)
 	return max(least, free-service), service
 }
@@ -109,7 +116,7 @@ func shareDescriptors() (sources, service int) {
 // allowedConnections returns how many the settings, the memory and the descriptors allow.
 func (c Config) allowedConnections() int {
 	byMemory := c.budget().connections
-	byDescriptors, _ := shareDescriptors()
+	byDescriptors, _ := c.shareDescriptors()
 	if byDescriptors < byMemory {
 		c.Logger.Warn("the limit on open files allows fewer connections; raise it with ulimit -n or LimitNOFILE", "connections", byDescriptors)
 	} else if byMemory < c.Connections {
@@ -118,37 +125,38 @@ func (c Config) allowedConnections() int {
 	return min(byMemory, byDescriptors)
 }
 
-func start(ctx context.Context, c Config, identity *keys.Identity, dbs []kv.DB, clocks store.Clocks) (_ *Inbox, err error) {
+func start(ctx context.Context, c Config, identity *keys.Identity, on engine, clocks store.Clocks) (_ *Inbox, err error) {
 	in := &Inbox{
 		key:      identity.ID(),
+		replicas: on.host,
 		logger:   c.Logger,
 		transit:  newTransit(c.budget().transit),
 		seats:    newSeats(c.allowedConnections()),
-		peers:    newPeers(c.place(), len(dbs)),
+		peers:    newPeers(c.place(), on.shards()),
 		moveTo:   []byte(c.MoveTo),
 		sessions: map[StreamID][]*session{},
 	}
-	in.listeners.queues = map[chan Event]bool{}
+	in.listeners.queues, in.rechecks.due = map[chan Event]bool{}, make(chan struct{}, 1)
 	for code := range in.warned {
 		in.warned[code].Interval = warnInterval
 	}
 	in.server, err = c.server(identity, clocks.Now)
 	if err != nil {
-		return nil, errors.Join(err, closeAll(dbs))
+		return nil, errors.Join(err, on.close())
 	}
-	in.server.Alone, in.server.Place = c.Postgres == "", c.OwnAddress
+	in.server.Alone, in.server.Place = c.isAlone(), c.OwnAddress
 	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, SealKey: c.sealKey, OnReply: in.onReply, OnEvent: in.listeners.tell}
 	options.OnChange, options.OnAnnounce, options.Others = in.onChange, in.onAnnounce, in.peers.othersHeard
-	if c.Postgres == "" { // a database's round trips set a beat of their own
+	if c.isAlone() { // round trips set a beat of their own
 		options.Gather = func() { in.beat.gather(in.server.Queueing) }
 	}
-	if c.OwnsProcess && c.Postgres == "" {
+	if c.OwnsProcess && c.isAlone() {
 		if in.beat.napper, err = threads.NewNapper(); err != nil {
-			return nil, errors.Join(err, closeAll(dbs))
+			return nil, errors.Join(err, on.close())
 		}
 	}
-	options.Burst = in.seats.max / 2
-	in.store, err = store.Open(ctx, dbs, options)
+	options.OnMissed, options.Burst = in.rechecks.add, in.seats.max/2*max(1, len(c.Peers))
+	in.store, err = on.openStore(ctx, options)
 	if err != nil {
 		in.beat.close()
 		return nil, err
@@ -170,7 +178,10 @@ func start(ctx context.Context, c Config, identity *keys.Identity, dbs []kv.DB, 
 	})
 	in.working.Go(in.sweep)
 	in.working.Go(in.keepInTouch)
-	for _, db := range dbs {
+	if in.replicas != nil {
+		in.working.Go(func() { in.recheckMissed(on.shards()) })
+	}
+	for _, db := range on.dbs {
 		if server, ok := db.(*postgres.DB); ok {
 			in.working.Go(func() { in.renewKeys(server) })
 		}
@@ -244,7 +255,11 @@ func (in *Inbox) sweep() {
 				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock; the retention leaves out jumps, and any time for which the machine was off", "by", clockError.Round(time.Minute))
 			})
 		}
-		pause.For(in.ctx, interval+rand.N(1+2*interval*time.Duration(in.peers.othersHeard()))) // the processes share the work
+		rest := interval
+		if in.replicas == nil { // a database's processes share the work, whereas each leader has its own
+			rest += rand.N(1 + 2*interval*time.Duration(in.peers.othersHeard()))
+		}
+		pause.For(in.ctx, rest)
 	}
 }
 

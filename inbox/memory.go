@@ -49,7 +49,7 @@ func (c Config) budget() budget {
 	memory := int64(c.Memory)
 	b := budget{transit: min(memory/12, maxTransit)}
 	if c.Postgres == "" {
-		b.store = min(memory/6, embedded.MaxMemory)
+		b.store = min(memory/6, int64(c.embeddedStores())*embedded.MaxMemory)
 	}
 	// What is in transit counts twice, since it becomes garbage as fast as it arrives.
 	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-2*b.transit-pagesBeside(b.transit))/busyMemory))

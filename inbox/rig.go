@@ -17,6 +17,6 @@ func init() {
 		if err := errors.Join(err, keyErr); err != nil {
 			return nil, err
 		}
-		return start(context.Background(), c, identity, []kv.DB{db}, store.Clocks{Now: now, Uptime: store.SystemClocks().Uptime})
+		return start(context.Background(), c, identity, engine{dbs: []kv.DB{db}}, store.Clocks{Now: now, Uptime: store.SystemClocks().Uptime})
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/machine/machinetest"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -31,6 +32,8 @@ type rig struct {
 	identity *keys.Identity
 	open     func() (kv.DB, error)
 	db       kv.DB
+	cluster  machinetest.Cluster
+	machines []*Inbox     // its own, and then any that hold its replicas
 	passed   atomic.Int64 // time that has really gone by, beside the test's own
 	wrongBy  atomic.Int64 // the error of the machine's clock
 	address  atomic.Value
@@ -101,12 +104,24 @@ var booted = time.Now()
 func (r *rig) start() {
 	r.config.Dir = cmp.Or(r.config.Dir, ".")
 	system := store.SystemClocks()
-	r.db = must(r.open())
-	in := must(start(r.ctx, must(r.config.complete()), r.identity, r.databases(), store.Clocks{
+	clocks := store.Clocks{
 		Now:    func() time.Time { return system.Now().Add(time.Duration(r.passed.Load() + r.wrongBy.Load())) },
 		Uptime: func() time.Duration { return system.Uptime() + time.Duration(r.passed.Load()) },
 		Boot:   func() store.Boot { return store.Boot{Up: time.Since(booted) + time.Duration(r.passed.Load())} },
-	}))
+	}
+	for _, in := range r.machines[min(1, len(r.machines)):] {
+		check(in.Close())
+	}
+	r.db, r.machines = must(r.open()), nil
+	for _, on := range r.engines() {
+		in := must(start(r.ctx, must(r.config.complete()), r.identity, on, clocks))
+		r.machines = append(r.machines, in)
+		r.t.Cleanup(func() { check(in.Close()) })
+	}
+	for _, in := range r.machines {
+		r.eventually("leaders", func() bool { return in.replicas == nil || in.store.Announce(r.ctx, "") == nil })
+	}
+	in := r.machines[0]
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	r.Inbox = in
 	r.address.Store(listener.Addr().String())
@@ -133,7 +148,11 @@ func (r *rig) restart() {
 // pass lets time go by, and the inbox sweep.
 func (r *rig) pass(d time.Duration) {
 	r.passed.Add(int64(d))
-	must(r.store.Sweep(r.ctx))
+	r.cluster.Calm.Store(true)
+	defer r.cluster.Calm.Store(false)
+	for _, in := range r.machines {
+		must(in.store.Sweep(r.ctx))
+	}
 }
 
 func (r *rig) dial(ctx context.Context) (net.Conn, error) {

@@ -78,7 +78,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		}
 		serve(scrapers, maxScrapers, in.metricsHandler())
 	}
-	_, callers := shareDescriptors()
+	_, callers := c.shareDescriptors()
 	serve(service, callers, in.Handler(token))
 	c.Logger.Info("the inbox is open", "key", in.Key(), "listen", sources.Addr(), "api", service.Addr())
 	group.Go(func() error { return in.Serve(sources) })

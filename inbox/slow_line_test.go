@@ -74,7 +74,7 @@ func onFakeTimeWith(t *testing.T, disk vfs.FS, c Config, test func(*rig, lines))
 		c.Dir = "."
 		r, began := &rig{t: t, ctx: ctx, identity: keys.FromSeed([32]byte{1})}, time.Now()
 		clocks := store.Clocks{Now: time.Now, Uptime: func() time.Duration { return time.Since(began) }}
-		r.Inbox = must(start(ctx, must(c.complete()), r.identity, []kv.DB{must(onDisk(disk)())}, clocks))
+		r.Inbox = must(start(ctx, must(c.complete()), r.identity, engine{dbs: []kv.DB{must(onDisk(disk)())}}, clocks))
 		listener := lines{conns: make(chan net.Conn)}
 		listener.ctx, listener.stop = context.WithCancel(ctx)
 		go func() { _ = r.Serve(listener) }()

@@ -55,18 +55,29 @@ func (c *inboxCommand) connect() (*inbox.Remote, error) {
 }
 
 type inboxInitCommand struct {
-	Address      string   `required:"" placeholder:"HOST:PORT" help:"Where exits reach the inbox."`
+	Address      string   `placeholder:"HOST:PORT" help:"Where exits reach the inbox. Required, unless there are peers (default: the first one's host, port 7400)."`
 	Listen       string   `placeholder:"HOST:PORT" help:"Where to listen for them (default: the address's port, on every interface)."`
 	API          string   `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default: 127.0.0.1:7401)."`
+	Peers        []string `placeholder:"HOST[:PORT]" help:"Replicate the store on these three or more machines (default port: 7402). Copy the folder to each."`
+	Shards       int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: two for each peer)."`
 	Postgres     string   `placeholder:"URL" help:"Store messages in this PostgreSQL database instead of the folder."`
 	MorePostgres []string `sep:"none" placeholder:"URL" help:"Spread the streams over this database too. May be repeated."`
+}
+
+func (c *inboxInitCommand) Validate() error {
+	if c.Address == "" && len(c.Peers) == 0 {
+		return errors.New("missing flags: --address=HOST:PORT")
+	}
+	return nil
 }
 
 func (c *inboxInitCommand) Run(parent *inboxCommand) error {
 	if parent.hasAuthoritysKey() {
 		return fmt.Errorf("the key in %s is an authority's; give the inbox a folder of its own with --dir", parent.Dir)
 	}
-	address, err := inbox.Init(parent.Dir, inbox.InitOptions{Listen: c.Listen, Address: c.Address, API: c.API, Postgres: c.Postgres, MorePostgres: c.MorePostgres})
+	address, err := inbox.Init(parent.Dir, inbox.InitOptions{
+		Listen: c.Listen, Address: c.Address, API: c.API, Postgres: c.Postgres, MorePostgres: c.MorePostgres, Peers: c.Peers, Shards: c.Shards,
+	})
 	if err == nil {
 		err = printLine("%s", address)
 	}
@@ -105,6 +116,7 @@ func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
 type inboxRunCommand struct {
 	listingFlags
 	OwnAddress string `placeholder:"HOST:PORT" help:"Where exits reach this process, if the inbox has several. It listens on that port."`
+	Peer       string `placeholder:"HOST[:PORT]" help:"Which of the peers this machine is, if it cannot listen at that address, as behind NAT."`
 	Listen     string `placeholder:"HOST:PORT" help:"Where to listen, in place of the setting."`
 	API        string `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API, in place of the setting."`
 }
@@ -120,7 +132,7 @@ func (c *inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *
 	}
 	cfg.OwnAddress, cfg.Listen, cfg.API = cmp.Or(c.OwnAddress, cfg.OwnAddress), cmp.Or(c.Listen, cfg.Listen), cmp.Or(c.API, cfg.API)
 	cfg.Logger, cfg.Ready = logger, serviceManager{logger}.ready
-	cfg.OwnsProcess = true
+	cfg.Peer, cfg.OwnsProcess = cmp.Or(c.Peer, cfg.Peer), true
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.watchListing(ctx, cfg, logger)

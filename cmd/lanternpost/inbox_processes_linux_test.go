@@ -35,10 +35,12 @@ var (
 type inboxProcess struct {
 	*exec.Cmd
 	place, api string
+	env        []string
 }
 
 func (p *inboxProcess) start(n newsroom) {
 	p.Cmd = n.command("inbox", "run", "--own-address", p.place, "--api", p.api)
+	p.Env = append(p.Env, p.env...)
 	n.check(p.Start())
 	n.Cleanup(func() { _, _ = p.Process.Kill(), p.Wait() })
 }
@@ -56,8 +58,13 @@ func (p *inboxProcess) connections(token string) int {
 	return testkit.Must(strconv.Atoi(connectionsGauge.FindStringSubmatch(string(testkit.Must(io.ReadAll(response.Body))))[1]))
 }
 
+type echoService interface {
+	Next(context.Context, string, inbox.Step) ([]inbox.Message, error)
+	ReplyAll(context.Context, []inbox.Outgoing) ([]inbox.Sent, error)
+}
+
 // echo answers each message with its text, and checks that each stream's come once and in order.
-func echo(ctx context.Context, t *testing.T, service *inbox.Inbox) {
+func echo(ctx context.Context, t *testing.T, service echoService) {
 	last := map[inbox.StreamID]uint64{}
 	for step := (inbox.Step{Wait: time.Hour}); ctx.Err() == nil; {
 		page, err := service.Next(ctx, "echo", step)

@@ -111,8 +111,11 @@ func (s *stream) established() bool { return !s.Late && s.Replies.Count > 0 }
 
 // Ban makes the inbox refuse a stream, even one that has yet to connect, or lifts that.
 func (store *Store) Ban(ctx context.Context, id message.StreamID, banned bool) error {
-	s := store.of(id)
-	return s.update(ctx, id, operation{}, func(t *txn, stream *stream) error {
+	return store.do(ctx, store.of(id), &banCall{stream: id, banned: banned})
+}
+
+func (s *shard) ban(ctx context.Context, k ticket, id message.StreamID, banned bool) error {
+	return s.updateOnce(ctx, k, id, operation{}, func(t *txn, stream *stream) error {
 		if !stream.exists() && (!banned || id == message.StreamID{} || t.ended(id)) {
 			return ErrNotFound
 		} else if !stream.exists() {

@@ -24,7 +24,7 @@ func TestADamagedSpoolDoesNotKeepTheStoreShut(t *testing.T) {
 		{Position: message.Position{Number: 2}, Body: make([]byte, message.ChunkSize), Of: body, Size: 2 * message.ChunkSize},
 	}}))
 	testkit.Must(0, errors.Join(db.Reclaim(t.Context()), p.Close()))
-	row := spoolKey(p.of(s.id).alias(s.id), body)[1:]
+	row := spoolKey(p.shardOf(s.id).alias(s.id), body)[1:]
 	tables := slices.DeleteFunc(holders(dir, row), func(path string) bool { return filepath.Ext(path) != ".sst" })
 	content := testkit.Must(os.ReadFile(tables[0]))
 	content[bytes.Index(content, row)] ^= 1
@@ -54,11 +54,11 @@ func TestAReplyThatIsSavedIsNotRefusedAsFull(t *testing.T) {
 	limits.Quota = size + entryCost
 	p, abandoned := start(t, db, limits), content{Body: NewBodyID(), Size: size}
 	p.send(s)
-	testkit.Must(0, p.of(s.id).update(t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
+	testkit.Must(0, p.shardOf(s.id).update(t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
 		t.openSpool(stream, abandoned.Body, spoolRecord{Size: size, Reply: true})
 		return nil
 	}))
-	testkit.Must(0, p.of(s.id).spoolFile(t.Context(), s.id, abandoned, bytes.NewReader(make([]byte, size))))
+	testkit.Must(0, p.spoolFile(t.Context(), p.of(s.id), s.id, abandoned, bytes.NewReader(make([]byte, size))))
 	p.passed.Add(int64(MaxAttemptPause))
 
 	db.full.Store(true)

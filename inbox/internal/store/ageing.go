@@ -138,6 +138,12 @@ func (a ageing) continuing(saved ageing) ageing {
 // watches are an ageing for each age at which something is deleted, since that is how long a jump is in doubt.
 type watches struct{ retention, streams, uploads ageing }
 
+func (w *watches) fields(c *codec) {
+	for _, watch := range []*ageing{&w.retention, &w.streams, &w.uploads} {
+		watch.fields(c)
+	}
+}
+
 func retentionWatchKey() key { return in(tableAgeing) }
 func streamsWatchKey() key   { return in(tableAgeing).byte('e') }
 func uploadsWatchKey() key   { return in(tableAgeing).byte('u') }
@@ -166,12 +172,9 @@ func (w watches) sameJumps(other watches) bool {
 
 // takeReading goes on from the last reading of any process.
 func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration) ageing {
-	boot := Boot{s.origin, s.Uptime()}
-	if s.Boot != nil {
-		boot = s.Boot()
-	}
+	boot := s.boot(s.origin)
 	last := own
-	if own.Wall == 0 || s.db.Shared() {
+	if own.Wall == 0 || !s.isPrivate() {
 		last = own.continuing(t.savedAgeing(row))
 	}
 	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran

@@ -39,6 +39,14 @@ func (b Batch) isTransfer() bool {
 	return message.Hello{Attachment: b.Attachment, Download: b.Download}.Side()
 }
 
+// weigh returns the bytes of a batch's messages, and whether those are small, however many.
+func (b *Batch) weigh() (bytes int, chat bool) {
+	for _, incoming := range b.Messages {
+		bytes += len(incoming.Body)
+	}
+	return bytes, b.Attachment == (message.AttachmentID{}) && bytes <= len(b.Messages)*bulkSize
+}
+
 // Incoming is a message and its place in the chain, or one piece of a large message.
 // Only the last piece has the hash.
 type Incoming struct {
@@ -71,11 +79,8 @@ type Outcome struct {
 	claimed bool // it has counted as a claim of a loss
 }
 
-// Append saves the messages of a batch that the store lacks, together with the
-// stream's position. After an error, any of them may or may not be saved.
-// The messages' bodies may be reused only if it returns no error.
-func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
-	s := store.of(batch.Stream)
+// save is Append, in the stream's shard.
+func (s *shard) save(ctx context.Context, batch Batch) (Outcome, error) {
 	outcome, err := s.append(ctx, batch, true)
 	if errors.Is(err, kv.ErrFull) && len(batch.Messages) == 0 { // a source can still read, or learn of a loss
 		outcome, err = s.append(ctx, batch, false)
@@ -89,44 +94,45 @@ func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 // append makes one attempt. Without upkeep, it leaves out the writes that the source does not need.
 func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, error) {
 	op := operation{fromSource: true, only: &batch.Stream, expect: s.expectedBy(batch)}
-	for _, incoming := range batch.Messages {
-		op.bytes += len(incoming.Body)
-	}
-	op.chat = batch.Attachment == (message.AttachmentID{}) && op.bytes <= len(batch.Messages)*bulkSize
-	claim, counted := s.claims.of(batch)
+	op.bytes, op.chat = batch.weigh()
 	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
-		if refusal := t.bars(stream, batch); refusal != 0 {
-			return Outcome{Saved: batch.After, Refusal: refusal}, nil
-		}
-		if t.markUnmarked(stream); !t.accepts(stream, batch, batch.Shown) {
-			outcome := t.refuseUnknown(stream, batch)
-			told := outcome.Refusal == message.ErrLost || outcome.Refusal == message.ErrVersion
-			if outcome.claimed = upkeep && told && (batch.Old || counted.Load() != claim) && t.surelyLacks(stream, batch); outcome.claimed {
-				t.LossClaims++
-				stream.countLost(batch)
-			}
-			return outcome, nil
-		} else if refusal, challenge := s.admit(t, stream, batch.Work); refusal != 0 {
-			return Outcome{Saved: batch.After, Refusal: refusal, Challenge: challenge}, nil
-		}
-		stream.Late = stream.Late && t.spaceIsShort()
-		stream.lastUntil(message.DayOf(t.now.Add(message.Lifetime)) + 1)
-		if upkeep {
-			stream.countLost(batch)
-		}
-		kept := stream.Kept
-		outcome := t.append(stream, batch)
-		if upkeep {
-			t.ageMarks(stream, batch, len(batch.Messages) > 0 || stream.Kept > kept)
-		}
-		outcome.Mark, outcome.Tally, outcome.Checked, outcome.Fences = stream.newestMark(), stream.tally(), true, stream.Fences.count()
-		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)
-		return outcome, nil
+		return s.take(t, stream, batch, upkeep), nil
 	})
 	if err == nil && outcome.claimed {
-		counted.Store(claim)
+		s.claims.add(batch)
 	}
 	return outcome, err
+}
+
+// take applies the rules to a batch.
+func (s *shard) take(t *txn, stream *stream, batch Batch, upkeep bool) Outcome {
+	if refusal := t.bars(stream, batch); refusal != 0 {
+		return Outcome{Saved: batch.After, Refusal: refusal}
+	}
+	if t.markUnmarked(stream); !t.accepts(stream, batch, batch.Shown) {
+		outcome := t.refuseUnknown(stream, batch)
+		told := outcome.Refusal == message.ErrLost || outcome.Refusal == message.ErrVersion
+		if outcome.claimed = upkeep && told && (batch.Old || !s.claims.has(batch)) && t.surelyLacks(stream, batch); outcome.claimed {
+			t.LossClaims++
+			stream.countLost(batch)
+		}
+		return outcome
+	} else if refusal, challenge := s.admit(t, stream, batch.Work); refusal != 0 {
+		return Outcome{Saved: batch.After, Refusal: refusal, Challenge: challenge}
+	}
+	stream.Late = stream.Late && t.spaceIsShort()
+	stream.lastUntil(message.DayOf(t.now.Add(message.Lifetime)) + 1)
+	if upkeep {
+		stream.countLost(batch)
+	}
+	kept := stream.Kept
+	outcome := t.append(stream, batch)
+	if upkeep {
+		t.ageMarks(stream, batch, len(batch.Messages) > 0 || stream.Kept > kept)
+	}
+	outcome.Mark, outcome.Tally, outcome.Checked, outcome.Fences = stream.newestMark(), stream.tally(), true, stream.Fences.count()
+	outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)
+	return outcome
 }
 
 func (s *shard) expectedBy(batch Batch) []key {
@@ -189,7 +195,9 @@ func (o openTrail) holds(position message.Position) bool {
 
 func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 	size := max(incoming.Size, int64(len(incoming.Body)))
-	if incoming.Offset == 0 {
+	if incoming.Size != 0 && t.hasSpooled(s, incoming) {
+		return 0
+	} else if incoming.Offset == 0 {
 		// A stream has only one next message, so any other spool of its source is an earlier attempt.
 		if refusal := t.makeRoom(s, need{account: &s.Sent, size: size + entryCost, replaces: func(spoolRecord) bool { return true }}); refusal != 0 {
 			return refusal

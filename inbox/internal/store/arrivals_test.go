@@ -101,7 +101,7 @@ func TestTheOneRowOfFormat5StillAnswersForAllItsRuns(t *testing.T) {
 	p.ReplyAll(t.Context(), slices.Repeat([]Draft{{Stream: s.id}}, old-1))
 	p.postFile(Draft{Stream: s.id}, "plan")
 	testkit.Must(0, p.withdraw(s, arrivalsPage+1))
-	rows, a := db.copy(), p.of(s.id).alias(s.id)
+	rows, a := db.copy(), p.shardOf(s.id).alias(s.id)
 	maps.DeleteFunc(rows, func(k string, _ []byte) bool { return k[0] == tableUntaken })
 	rows[string(arrivalsKey(a))] = encode(&arrivals{Lacked: runs[uint64]{{arrivalsPage + 1, arrivalsPage + 1}, {old, old}}})
 	db.restore(rows)

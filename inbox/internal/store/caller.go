@@ -20,7 +20,12 @@ func WithCaller(ctx context.Context, left func() bool) context.Context {
 func (op *operation) abandoned(ctx context.Context) error {
 	if op.fromSource || op.looks || ctx.Done() == nil { // the last is a call's own tidying
 		return nil
-	} else if left, known := ctx.Value(callerKey{}).(func() bool); known && left() {
+	}
+	return callerGone(ctx)
+}
+
+func callerGone(ctx context.Context) error {
+	if left, known := ctx.Value(callerKey{}).(func() bool); known && left() {
 		return errCallerLeft
 	}
 	return context.Cause(ctx)

@@ -33,6 +33,14 @@ func SystemClocks() Clocks {
 	return clocks
 }
 
+// boot reads the clock that nobody can set. Without one that counts between processes, it is one with the given ID.
+func (c Clocks) boot(process [16]byte) Boot {
+	if c.Boot != nil {
+		return c.Boot()
+	}
+	return Boot{process, c.Uptime()}
+}
+
 // takeServersClock makes all processes of a database date things, and judge their age, by one clock.
 func (s *shard) takeServersClock() {
 	s.machineNow = s.Now

@@ -76,8 +76,9 @@ func (c *codec) array(field []byte) {
 
 func (c *codec) byte(field *uint8) {
 	one := [1]byte{*field}
-	c.array(one[:])
-	*field = one[0]
+	if c.array(one[:]); c.reading {
+		*field = one[0]
+	}
 }
 
 func (c *codec) flags(fields ...*bool) {
@@ -87,13 +88,15 @@ func (c *codec) flags(fields ...*bool) {
 			bits |= 1 << i
 		}
 	}
-	c.byte(&bits)
+	if c.byte(&bits); !c.reading {
+		return
+	}
 	for i, field := range fields {
 		*field = bits>>i&1 != 0
 	}
 }
 
-func numbers[N ~uint64 | ~int64 | ~uint32](c *codec, fields ...*N) {
+func numbers[N ~uint64 | ~int64 | ~uint32 | ~int](c *codec, fields ...*N) {
 	for _, field := range fields {
 		switch {
 		case !c.reading:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -136,13 +135,7 @@ func (store *Store) Skip(ctx context.Context, name string, through Place) error 
 	if err != nil {
 		return err
 	}
-	return store.inAll(func(_ int, s *shard) error {
-		for {
-			if err := s.skip(ctx, c, through); !errors.Is(err, errReconnected) {
-				return err
-			}
-		}
-	})
+	return together(store.count, func(i int) error { return store.do(ctx, i, &skipCall{consumer: c, through: through}) })
 }
 
 func (s *shard) skip(ctx context.Context, c consumer, through Place) error {
@@ -170,10 +163,12 @@ func (store *Store) DropConsumer(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return store.inAll(func(_ int, s *shard) error {
-		return c.lane(s).change(ctx, operation{}, func(t *txn) {
-			t.delete(c.key(t.names))
-			t.notices = append(t.notices, notice{kind: noticeLog}) // a call that waits under this name has more to give
-		})
+	return together(store.count, func(i int) error { return store.do(ctx, i, &dropConsumerCall{consumer: c}) })
+}
+
+func (s *shard) dropConsumer(ctx context.Context, c consumer) error {
+	return c.lane(s).change(ctx, operation{}, func(t *txn) {
+		t.delete(c.key(t.names))
+		t.notices = append(t.notices, notice{kind: noticeLog}) // a call that waits under this name has more to give
 	})
 }

@@ -82,7 +82,7 @@ func TestAConsumerGetsWhatItHasNotAcknowledged(t *testing.T) {
 		if got := p.status().Consumers; !slices.Equal(got, []string{"archive", "desk"}) {
 			t.Errorf("the consumers are %q", got)
 		}
-		grown := p.Grown()
+		grown := p.Grown(0)
 		testkit.Must(0, errors.Join(p.DropConsumer(t.Context(), "archive"), p.DropConsumer(t.Context(), "unknown")))
 		<-grown
 		wantTexts(t, "once it is dropped", p.step("archive", Step{}), "c d e f")

@@ -14,13 +14,13 @@ var nobody message.StreamID
 // is copied once, into a spool that the replies then share.
 type fileCopies struct {
 	store *Store
-	to    *shard
+	to    int
 	files map[FileRef]*foreignFile
 }
 
 // foreignFile is a file in another database than its recipient.
 type foreignFile struct {
-	from     *shard
+	from     int
 	original *storedFile // nil if it has been deleted, or could not be looked for
 	copy     BodyID      // zero until a copy is begun
 	digest   origin      // zero until it is compared
@@ -34,47 +34,62 @@ func (f *foreignFile) uncopied() bool {
 // find looks for the foreign files of the drafts at some indexes. It returns the indexes that need
 // a copy: a repeat does not, and nor does a stream that can get no more.
 func (c fileCopies) find(ctx context.Context, drafts []Draft, indexes []int) map[int]bool {
-	foreign := map[int]Draft{}
+	var foreign []int
+	var keys usedKeysCall
 	for _, i := range indexes {
 		if d := &drafts[i]; d.File != nil {
 			if d.foreign = c.lookUp(ctx, *d.File); d.foreign != nil {
-				foreign[i] = *d
+				foreign, keys.drafts = append(foreign, i), append(keys.drafts, *d)
 			}
 		}
 	}
 	if len(foreign) == 0 {
 		return nil
 	}
-	keys, err := transact(ctx, c.to.onlooker, operation{looks: true}, func(t *txn) (map[int]keyRecord, error) {
-		keys := map[int]keyRecord{}
-		for i, d := range foreign {
-			if used, err := t.usedKey(t.stream(d.Stream), t.withDigest(d)); err == nil {
-				keys[i] = used
-			}
-		}
-		return keys, nil
-	})
+	err := c.store.do(ctx, c.to, &keys)
 	for _, file := range c.files {
 		file.err = cmp.Or(file.err, err)
 	}
 	needed := map[int]bool{}
-	for i, used := range keys {
-		if needed[i] = used.Number == 0; used.isBare() {
-			c.compare(ctx, &drafts[i], used.Number)
+	for n, use := range keys.uses {
+		if needed[foreign[n]] = use.err == nil && use.Number == 0; use.isBare() {
+			c.compare(ctx, &drafts[foreign[n]], use.Number)
 		}
 	}
 	return needed
+}
+
+// keyUse is what usedKey has returned.
+type keyUse struct {
+	keyRecord
+	err error
+}
+
+func (s *shard) usedKeys(ctx context.Context, drafts []Draft) ([]keyUse, error) {
+	return transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) ([]keyUse, error) {
+		uses := make([]keyUse, len(drafts))
+		for i, d := range drafts {
+			uses[i].keyRecord, uses[i].err = t.usedKey(t.stream(d.Stream), t.withDigest(d))
+		}
+		return uses, nil
+	})
 }
 
 // compare reads a draft's foreign file, and the reply that an earlier release stored under its key.
 func (c fileCopies) compare(ctx context.Context, d *Draft, number uint64) {
 	file := d.foreign
 	if file.original != nil && file.err == nil && file.digest == (origin{}) {
-		file.digest, file.err = file.from.digestOf(ctx, file.original.content)
+		file.digest, file.err = digestOf(c.read(ctx, file))
 	}
 	if file.original != nil && file.err == nil {
-		d.alike, file.err = c.to.bodyIfAlike(ctx, d.Stream, number, file.digest)
+		d.alike, file.err = c.store.bodyIfAlike(ctx, d.Stream, number, file.digest)
 	}
+}
+
+func (c fileCopies) read(ctx context.Context, file *foreignFile) *PieceReader {
+	return &PieceReader{Size: file.original.Size, Piece: func(index int64) ([]byte, error) {
+		return c.store.pieceIn(ctx, file.from, file.original.Body, index)
+	}}
 }
 
 // lookUp returns nil for a file of the recipients' own database.
@@ -83,40 +98,42 @@ func (c fileCopies) lookUp(ctx context.Context, ref FileRef) *foreignFile {
 	if ref.Name = ""; ref.isAttachment() {
 		from = c.store.issuer(ref.Ref.Place())
 	}
-	if from == c.to || c.files[ref] != nil {
-		return c.files[ref]
+	if from != c.to && c.files[ref] == nil {
+		call := originalCall{ref: ref}
+		err := c.store.do(ctx, from, &call)
+		c.files[ref] = &foreignFile{from: from, original: call.original, err: err}
 	}
-	file := &foreignFile{from: from}
-	file.original, file.err = transact(ctx, from.onlooker, operation{looks: true}, func(t *txn) (*storedFile, error) {
+	return c.files[ref]
+}
+
+func (s *shard) original(ctx context.Context, ref FileRef) (*storedFile, error) {
+	return transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (*storedFile, error) {
 		original, _, err := t.original(ref)
 		return original, err
 	})
-	c.files[ref] = file
-	return file
 }
 
 func (c fileCopies) copy(ctx context.Context, file *foreignFile) {
 	copied := content{Body: NewBodyID(), Size: file.original.Size}
-	file.copy = copied.Body
-	if file.err = c.to.update(ctx, nobody, operation{}, func(t *txn, s *stream) error {
-		if refusal := t.makeRoom(s, need{account: &s.Received, size: copied.Size + entryCost}); refusal != 0 {
-			return refusal
-		}
-		t.openSpool(s, copied.Body, spoolRecord{Size: copied.Size, Reply: true})
-		return nil
-	}); file.err != nil {
+	if file.copy, file.err = copied.Body, c.store.do(ctx, c.to, &openCopyCall{copied: copied}); file.err != nil {
 		return
 	}
-	source := file.from.reader(ctx, file.original.content)
-	err := c.to.spoolFile(ctx, nobody, copied, source)
+	source := c.read(ctx, file)
+	err := c.store.spoolFile(ctx, c.to, nobody, copied, source)
 	file.err = cmp.Or(source.err, err) // the first is no fault of the request
+}
+
+func (s *shard) openCopy(ctx context.Context, copied content) error {
+	return s.update(ctx, nobody, operation{}, func(t *txn, s *stream) error {
+		return t.openReplySpool(s, copied, [16]byte{}, need{size: copied.Size + entryCost})
+	})
 }
 
 // discard lets go of the copies, so that each lasts only as long as its replies. If it fails, a sweep does so later.
 func (c fileCopies) discard(ctx context.Context) {
 	for _, file := range c.files {
 		if file.copy != (BodyID{}) {
-			_ = c.to.discard(context.WithoutCancel(ctx), nobody, file.copy)
+			_ = c.store.do(context.WithoutCancel(ctx), c.to, &discardCall{stream: nobody, body: file.copy})
 		}
 	}
 }

@@ -41,39 +41,14 @@ func (r Reply) gone() Reply {
 	return Reply{Position: r.Position, ID: r.ID, refID: r.refID, Body: []byte{}, Taken: r.Taken, Withdrawn: true}
 }
 
-// Pending returns the next replies for a connection, fewer than limit only if there are no more, and the mark that
-// replaces those shown. It returns message.ErrRecall if the stream lacks one of those. Up to replay it leaves out
-// the replies that are taken or deleted, but returns that last one as withdrawn, so that the source gets there.
-func (store *Store) Pending(ctx context.Context, id message.StreamID, shown message.MarkSet, after, replay uint64, limit int) (replies []Reply, newest message.Standing, _ error) {
-	s := store.of(id)
+func (s *shard) pending(ctx context.Context, id message.StreamID, shown message.MarkSet, after, replay uint64, limit int) (replies []Reply, newest message.Standing, _ error) {
 	a := s.alias(id)
-	type page struct {
-		replies       []Reply
-		reached, last uint64
-		newest        message.Standing
-	}
 	// A shared database reads all that a transaction may look at, so that grows only while too little is found.
 	for looks := limit; ; looks = max(looks, min(2*looks, deleteStep)) {
 		from, marks, wanted := after, shown, limit-len(replies) // the commit may outlast a cancelled call
 		op := operation{looks: true, fromSource: true, expect: append(pagesExpectedFor(a, marks), replyKey(a, from+1))}
-		next, err := onStream(ctx, s, id, op, func(t *txn, stream *stream) (page, error) {
-			if stream.Banned {
-				return page{}, message.ErrBanned
-			} else if !t.knows(stream, marks) {
-				return page{}, message.ErrRecall
-			}
-			p := page{reached: from, last: stream.Replies.Count, newest: message.Standing{Mark: stream.newestMark(), Tally: stream.tally()}}
-			for looked := 0; looked < looks && len(p.replies) < wanted && p.reached < p.last; looked++ {
-				if p.reached++; p.reached < replay {
-					p.reached = min(t.nextLacked(stream, p.reached), replay, p.last)
-				}
-				if reply := t.replyAt(stream, p.reached); p.reached > replay || !reply.Taken && !reply.Withdrawn {
-					p.replies = append(p.replies, reply)
-				} else if p.reached == replay {
-					p.replies = append(p.replies, reply.gone())
-				}
-			}
-			return p, nil
+		next, err := onStream(ctx, s, id, op, func(t *txn, stream *stream) (pendingPage, error) {
+			return t.pending(stream, marks, from, replay, wanted, looks)
 		})
 		if err != nil {
 			return nil, message.Standing{}, err
@@ -84,10 +59,35 @@ func (store *Store) Pending(ctx context.Context, id message.StreamID, shown mess
 	}
 }
 
-// Replies returns the next replies after the one numbered after, with their bodies: at
-// most limit, and about 4 MiB.
-func (store *Store) Replies(ctx context.Context, id message.StreamID, after uint64, limit int) ([]Reply, error) {
-	s := store.of(id)
+// pendingPage is what one transaction finds for a connection.
+type pendingPage struct {
+	replies       []Reply
+	reached, last uint64
+	newest        message.Standing
+}
+
+// pending looks at no more replies than looks.
+func (t *txn) pending(stream *stream, marks message.MarkSet, from, replay uint64, wanted, looks int) (pendingPage, error) {
+	if stream.Banned {
+		return pendingPage{}, message.ErrBanned
+	} else if !t.knows(stream, marks) {
+		return pendingPage{}, message.ErrRecall
+	}
+	p := pendingPage{reached: from, last: stream.Replies.Count, newest: message.Standing{Mark: stream.newestMark(), Tally: stream.tally()}}
+	for looked := 0; looked < looks && len(p.replies) < wanted && p.reached < p.last; looked++ {
+		if p.reached++; p.reached < replay {
+			p.reached = min(t.nextLacked(stream, p.reached), replay, p.last)
+		}
+		if reply := t.replyAt(stream, p.reached); p.reached > replay || !reply.Taken && !reply.Withdrawn {
+			p.replies = append(p.replies, reply)
+		} else if p.reached == replay {
+			p.replies = append(p.replies, reply.gone())
+		}
+	}
+	return p, nil
+}
+
+func (s *shard) replies(ctx context.Context, id message.StreamID, after uint64, limit int) ([]Reply, error) {
 	replies, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) (replies []Reply, _ error) {
 		if !stream.exists() {
 			return nil, ErrNotFound
@@ -138,9 +138,7 @@ func (t *txn) replyAt(s *stream, number uint64) Reply {
 	return reply
 }
 
-// Piece returns one piece of a reply, or ErrNotFound once that is deleted. An empty file has one empty piece.
-func (store *Store) Piece(ctx context.Context, id message.StreamID, reply message.Position, index int64) ([]byte, error) {
-	s := store.of(id)
+func (s *shard) replyPiece(ctx context.Context, id message.StreamID, reply message.Position, index int64) ([]byte, error) {
 	record, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), reply.Number))
 	if errors.Is(err, ErrNotFound) || err == nil && !sameID(record.Tag, reply.Hash) { // as in heldReply
 		var moved numberRecord

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"iter"
 	"sync"
 
 	"lanternpost/internal/base/kv"
@@ -59,7 +60,8 @@ const (
 	noticeConnected
 	noticeTaken
 	noticeFetched
-	// Kind 9 is not to be used again.
+	_ // not to be used again
+	noticeWatches
 )
 
 var eventKinds = map[uint8]EventKind{noticeMissed: Missed, noticeConnected: Connected, noticeTaken: Taken, noticeFetched: Fetched}
@@ -130,16 +132,25 @@ func (s *shard) heardNews(item []byte) {
 	if !own {
 		s.others.hear([16]byte(item))
 	}
-	for c := (codec{data: item[len(s.origin):], reading: true}); len(c.data) > 0; {
-		var n notice
-		if n.fields(&c); c.damaged {
-			return
-		} else if !own || n.kind == noticeText {
+	for n := range noticesIn(item[len(s.origin):]) {
+		if !own || n.kind == noticeText {
 			s.heard(n)
 		}
 		// News follows its commit, so a process that has gone may have committed without telling.
 		if own && n.kind == noticeText && s.others.someHaveGone() {
 			s.heard(notice{kind: noticeUnknown})
+		}
+	}
+}
+
+// noticesIn stops at any damage.
+func noticesIn(news []byte) iter.Seq[notice] {
+	return func(yield func(notice) bool) {
+		for c := (codec{data: news, reading: true}); len(c.data) > 0; {
+			var n notice
+			if n.fields(&c); c.damaged || !yield(n) {
+				return
+			}
 		}
 	}
 }
@@ -178,23 +189,30 @@ func tell[T any](listener func(T), news T) {
 	}
 }
 
-func (s *shard) heard(n notice) {
+func (s *shard) heard(n notice) { s.passOn(&s.Options, int(s.ordinal.Index), n) }
+
+// passOn tells this process's listeners of a shard's notice.
+func (c *common) passOn(to *Options, shard int, n notice) {
 	switch n.kind {
 	case noticeUnknown:
-		tell(s.OnReply, message.StreamID{})
-		tell(s.OnEvent, Event{Kind: Missed})
-		s.grown.raise()
+		if c.replicas != nil {
+			tell(to.OnMissed, shard)
+		} else {
+			tell(to.OnReply, message.StreamID{})
+		}
+		tell(to.OnEvent, Event{Kind: Missed})
+		c.hasGrown(shard)
 	case noticeLog:
-		s.grown.raise()
+		c.hasGrown(shard)
 	case noticeReply:
-		tell(s.OnReply, n.stream)
+		tell(to.OnReply, n.stream)
 	case noticeChange:
-		tell(s.OnChange, n.stream)
+		tell(to.OnChange, n.stream)
 	case noticeText:
-		if s.OnAnnounce != nil {
-			s.OnAnnounce(int(s.ordinal.Index), string(n.text))
+		if to.OnAnnounce != nil {
+			to.OnAnnounce(shard, string(n.text))
 		}
 	case noticeMissed, noticeConnected, noticeTaken, noticeFetched:
-		tell(s.OnEvent, Event{eventKinds[n.kind], n.stream, n.number})
+		tell(to.OnEvent, Event{eventKinds[n.kind], n.stream, n.number})
 	}
 }

@@ -38,7 +38,7 @@ func TestAFormat3DatabaseThatWasDownAtTheStartListsItsUnfetchedFiles(t *testing.
 	late.up.Store(true)
 	p.send(s) // before the store has looked at it again
 	testkit.Eventually(t, "the file to be listed as unfetched", func() bool {
-		return testkit.Must(onStream(t.Context(), p.of(s.id), s.id, operation{}, func(t *txn, stream *stream) (bool, error) {
+		return testkit.Must(onStream(t.Context(), p.shardOf(s.id), s.id, operation{}, func(t *txn, stream *stream) (bool, error) {
 			return t.arrivalsOf(stream, 1).Lacked.has(1), nil
 		}))
 	})

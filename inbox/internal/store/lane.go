@@ -91,7 +91,7 @@ func transact[T any](ctx context.Context, l *lane, op operation, apply func(*txn
 // that only looks needs no sync. So it waits for no group, only for a commit that is under way.
 func (l *lane) submit(ctx context.Context, op *operation) error {
 	queue, turn := l.groups.queueFor(op), l.turn
-	if op.looks && !l.db.Shared() {
+	if op.looks && l.isPrivate() {
 		queue = nil
 	} else {
 		op.done, turn = make(chan error, 1), nil
@@ -164,6 +164,8 @@ func (l *lane) rests(operations int) (all, sources time.Duration) {
 // report logs when the first lane fails, and when the last recovers.
 func (l *lane) report(err error) {
 	if l.failed == (err != nil) || l.ctx.Err() != nil || errors.Is(err, kv.ErrDamaged) { // the database logs damage
+		return
+	} else if l.replicas != nil && errors.Is(err, kv.ErrUnavailable) { // another machine takes over
 		return
 	}
 	l.mu.Lock()
@@ -375,6 +377,9 @@ func (l *lane) committed(t *txn, before, now sight) {
 		if n.kind != noticeText || !l.db.Shared() {
 			l.heard(n)
 		}
+	}
+	if l.replicas != nil {
+		l.publish(l.owed...)
 	}
 	l.owed = l.owed[:0]
 }

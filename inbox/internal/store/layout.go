@@ -48,6 +48,7 @@ const (
 	tableUntaken   = 'u' // alias, page → the arrivals of 1,024 replies, after the first page
 	tableFileReply = 'v' // keyed digest of a stream and a held, keyed file reply's ID → numberRecord
 	tableConsumer  = 'x' // a consumer's runs of acknowledged places
+	tableTicket    = 'y' // machine, run, serial → ticketRecord, until that machine's next sweep
 	// Earlier versions may have left one row in table 'z'.
 )
 

@@ -60,6 +60,16 @@ func (c *claims) of(batch Batch) (claim uint64, slot *atomic.Uint64) {
 	return claim, &c[claim%uint64(len(c))]
 }
 
+func (c *claims) has(batch Batch) bool {
+	claim, slot := c.of(batch)
+	return slot.Load() == claim
+}
+
+func (c *claims) add(batch Batch) {
+	claim, slot := c.of(batch)
+	slot.Store(claim)
+}
+
 // countLost counts the messages after the stream's last for which its source has receipts.
 func (s *stream) countLost(batch Batch) {
 	counted, last := max(s.Messages.Count, s.Answers.LastLost), batch.After.Number

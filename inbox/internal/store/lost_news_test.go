@@ -60,7 +60,7 @@ func TestWhatAProcessCommitsAsItDiesWakesTheOthers(t *testing.T) {
 	if len(s.woken) > 0 {
 		t.Fatal("a living process set off the alarm")
 	}
-	grown := s.Grown()
+	grown := s.Grown(0)
 	s.line.cut.Store(true)
 	s.dying.send(newSource(1), []byte("last"))
 	for range 10 {
@@ -78,7 +78,7 @@ func TestWhatAProcessCommitsAsItDiesWakesTheOthers(t *testing.T) {
 
 // wakesReaders has the dying process commit without news, and reports whether the survivor makes up for that.
 func (s survivor) wakesReaders() bool {
-	grown := s.Grown()
+	grown := s.Grown(0)
 	s.line.cut.Store(true)
 	s.dying.send(newSource(1), []byte("last"))
 	for range 10 {

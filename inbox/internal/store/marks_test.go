@@ -22,7 +22,7 @@ func (p process) hello(s *source) Outcome {
 
 // change runs a transaction of the service's on a stream.
 func (p process) change(s *source, apply func(*txn, *stream)) {
-	testkit.Must(0, p.of(s.id).update(p.t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
+	testkit.Must(0, p.shardOf(s.id).update(p.t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
 		if stream.exists() {
 			apply(t, stream)
 		}

@@ -32,32 +32,38 @@ type Step struct {
 // an error other than ErrIncomplete, only some of the refs may have counted.
 func (store *Store) Next(ctx context.Context, name string, step Step) ([]Entry, error) {
 	c, err := consumerNamed(name)
-	if err = cmp.Or(err, step.check(len(store.shards))); err != nil {
+	if err = cmp.Or(err, step.check(store.count)); err != nil {
 		return nil, err
 	}
 	if step.Limit <= 0 || step.Limit > MaxPage {
 		step.Limit = MaxPage
 	}
-	if len(store.shards) == 1 {
+	if store.count == 1 {
 		step.Shard = 1
 	}
-	acks, turn := make([][]Ref, len(store.shards)), rand.N(len(store.shards))
+	acks, turn := make([][]Ref, store.count), rand.N(store.count)
 	for _, ref := range step.Ack {
-		i := int(store.issuer(ref.Place()).ordinal.Index)
+		i := store.issuer(ref.Place())
 		acks[i], turn = append(acks[i], ref), i+1
 	}
-	if err := store.inAll(func(i int, s *shard) (err error) {
+	if err := together(store.count, func(i int) (err error) {
 		if len(acks[i]) > 0 && i != step.Shard-1 { // the shard that is read takes its own with the page
-			_, err = s.next(ctx, c, Step{Ack: acks[i], Delete: step.Delete})
+			_, err = store.nextIn(ctx, i, c, Step{Ack: acks[i], Delete: step.Delete})
 		}
 		return err
 	}); err != nil {
 		return nil, err
 	} else if step.Shard == 0 {
-		return firstPage(ctx, slices.Concat(store.shards[turn:], store.shards[:turn]), c, step.Limit)
+		return store.firstPage(ctx, turn, c, step.Limit)
 	}
 	step.Ack = acks[step.Shard-1]
-	return store.shards[step.Shard-1].next(ctx, c, step)
+	return store.nextIn(ctx, step.Shard-1, c, step)
+}
+
+func (store *Store) nextIn(ctx context.Context, shard int, c consumer, step Step) ([]Entry, error) {
+	call := nextCall{consumer: c, step: step}
+	err := store.do(ctx, shard, &call)
+	return call.page, err
 }
 
 func (step Step) check(shards int) error {

@@ -36,11 +36,17 @@ func (s *stream) keysForgotten() uint64 {
 }
 
 // bodyIfAlike returns the body of a reply that is held and is a file with the given digest, or else zero.
+func (store *Store) bodyIfAlike(ctx context.Context, id message.StreamID, number uint64, digest origin) (BodyID, error) {
+	call := alikeCall{stream: id, number: number, digest: digest}
+	err := store.do(ctx, store.of(id), &call)
+	return call.body, err
+}
+
 func (s *shard) bodyIfAlike(ctx context.Context, id message.StreamID, number uint64, digest origin) (BodyID, error) {
 	var own origin
 	held, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), number))
 	if err == nil && held.File {
-		own, err = s.digestOf(ctx, held.content)
+		own, err = digestOf(s.reader(ctx, held.content))
 	}
 	if err == nil && own == digest {
 		return held.Body, nil
@@ -50,8 +56,8 @@ func (s *shard) bodyIfAlike(ctx context.Context, id message.StreamID, number uin
 	return BodyID{}, err
 }
 
-func (s *shard) digestOf(ctx context.Context, c content) (origin, error) {
+func digestOf(file io.Reader) (origin, error) {
 	sum := sha256.New()
-	_, err := io.Copy(sum, s.reader(ctx, c))
+	_, err := io.Copy(sum, file)
 	return origin(sum.Sum(nil)), err
 }

@@ -15,7 +15,7 @@ import (
 func oldStoreWithAKey(t *testing.T, post func(process, *source) (uint64, error)) (_ *memory, _ *source, digest [16]byte) {
 	p, db, s := answerable(t)
 	testkit.Must(post(p, s))
-	testkit.Must(0, p.of(s.id).update(t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
+	testkit.Must(0, p.shardOf(s.id).update(t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
 		record, _ := t.reply(stream, 1)
 		digest, record.KeyNumber, record.Origin, stream.Keys = record.Key, 0, origin{}, trail{}
 		t.save(replyKey(stream.alias, 1), &record)
@@ -64,7 +64,7 @@ func TestAKeyWhoseReplyAnEarlierReleaseDeletedSwallowsNothing(t *testing.T) {
 		db, s, digest := oldStoreWithAKey(t, postsText("gate A"))
 		p := start(t, db, roomy)
 		testkit.Must(0, p.withdraw(s, 1))
-		testkit.Must(0, p.of(s.id).update(t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
+		testkit.Must(0, p.shardOf(s.id).update(t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
 			if stream.Outlined = outlined; outlined {
 				place := digestUnder(string(digest[:]), 'p', nil, nil)
 				t.delete(idempotencyKey(digest))

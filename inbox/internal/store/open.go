@@ -20,7 +20,8 @@ var errUnsurveyed = fmt.Errorf("%w: it is empty, and must wait until this proces
 // They must be the same, in the same order, as when they were empty. If only some
 // are unavailable, it serves the others' streams, and takes them in when they are back.
 func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
-	store := &Store{Options: options, shards: make([]*shard, len(dbs))}
+	store := newStore(len(dbs), options)
+	store.shards = make([]*shard, len(dbs))
 	for i, db := range dbs {
 		store.shards[i] = startShard(db, options, ordinal{uint8(i), uint8(len(dbs))}, &store.common)
 	}

@@ -30,7 +30,11 @@ func (t *txn) nextPlace() Place {
 }
 
 // issuer returns the shard that a place belongs to.
-func (store *Store) issuer(place Place) *shard { return store.shards[place%Place(len(store.shards))] }
+func (store *Store) issuer(place Place) int { return int(place % Place(store.count)) }
+
+func (s *shard) issues(place Place) bool {
+	return place%Place(s.ordinal.Count) == Place(s.ordinal.Index)
+}
 
 // settlement says that a shard's log is durable up to a place, and will gain no entry there.
 type settlement struct {

@@ -94,7 +94,12 @@ func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair) (entries []Entry,
 // 4 MiB. That one may have been deleted. If its place shows that a restore has taken it, the stream is read from the
 // start. But a restore need not show, so only Next promises every message.
 func (store *Store) ReadStream(ctx context.Context, id message.StreamID, after Ref, limit int) ([]Entry, error) {
-	s := store.of(id)
+	call := readStreamCall{stream: id, after: after, limit: limit}
+	err := store.do(ctx, store.of(id), &call)
+	return call.page, err
+}
+
+func (s *shard) readStream(ctx context.Context, id message.StreamID, after Ref, limit int) ([]Entry, error) {
 	if after != (Ref{}) {
 		if err := after.check(); err != nil {
 			return nil, err
@@ -106,7 +111,7 @@ func (store *Store) ReadStream(ctx context.Context, id message.StreamID, after R
 				return nil, ErrNotFound
 			}
 			from := after.Place()
-			if entry, held := load[entryRecord](t, logKey(from)); held && (entry.Stream != id || !entry.isNamedBy(after)) || from > t.Head || store.issuer(from) != s {
+			if entry, held := load[entryRecord](t, logKey(from)); held && (entry.Stream != id || !entry.isNamedBy(after)) || from > t.Head || !s.issues(from) {
 				from = 0
 			}
 			return t.placesOf(stream, max(from, passed), t.Head, limit), nil
@@ -178,14 +183,21 @@ func (s *shard) entry(ctx context.Context, ref Ref) (none entryRecord, _ error) 
 
 // Attachment returns the attachment that a ref names.
 func (store *Store) Attachment(ctx context.Context, ref Ref) (Entry, error) {
-	record, err := store.issuer(ref.Place()).entry(ctx, ref)
-	if err == nil && record.Number != 0 {
+	call := entryCall{ref: ref}
+	err := store.do(ctx, store.issuer(ref.Place()), &call)
+	if err == nil && call.entry.Number != 0 {
 		err = ErrNotFound
 	}
-	return record.at(ref.Place()), err
+	return call.entry, err
 }
 
 // Chunk returns one piece of an attachment's content.
 func (store *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([]byte, error) {
-	return store.of(attachment.Stream).need(ctx, pieceKey(attachment.parts, index))
+	return store.pieceIn(ctx, store.of(attachment.Stream), attachment.parts, index)
+}
+
+func (store *Store) pieceIn(ctx context.Context, shard int, body BodyID, index int64) ([]byte, error) {
+	call := pieceCall{body: body, index: index}
+	err := store.do(ctx, shard, &call)
+	return call.piece, err
 }

@@ -28,6 +28,7 @@ type Draft struct {
 	digest  [16]byte // of Key
 	request request
 	foreign *foreignFile // File, if that is in another database
+	stalled error        // what it fails with unless it is a repeat, since an earlier one has
 	alike   BodyID       // of the reply under a bare Key, if that has been seen to equal the draft's file
 }
 

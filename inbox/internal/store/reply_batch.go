@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"lanternpost/internal/message"
@@ -15,14 +14,15 @@ import (
 // ReplyAll adds replies. Those to one stream keep their order: once one has failed in a way that a
 // retry could mend, the stream's later ones fail alike, unless they are repeats.
 func (store *Store) ReplyAll(ctx context.Context, drafts []Draft) []Result {
-	b := replyBatch{slices.Clone(drafts), make([]Result, len(drafts)), map[message.StreamID]*error{}}
-	indexes := make([][]int, len(store.shards))
+	b := replyBatch{store, slices.Clone(drafts), make([]Result, len(drafts)), map[message.StreamID]*error{}}
+	indexes := make([][]int, store.count)
 	for i, d := range drafts {
 		database := DatabaseOf(d.Stream, len(indexes))
 		indexes[database], b.stalled[d.Stream] = append(indexes[database], i), new(error)
 	}
-	_ = store.inAll(func(i int, s *shard) error {
-		b.addWithCopies(ctx, fileCopies{store, s, map[FileRef]*foreignFile{}}, indexes[i])
+	indexes = slices.DeleteFunc(indexes, func(own []int) bool { return own == nil })
+	_ = together(len(indexes), func(i int) error {
+		b.addWithCopies(ctx, fileCopies{store, store.of(drafts[indexes[i][0]].Stream), map[FileRef]*foreignFile{}}, indexes[i])
 		return nil
 	})
 	return b.results
@@ -30,6 +30,7 @@ func (store *Store) ReplyAll(ctx context.Context, drafts []Draft) []Result {
 
 // replyBatch is one call of ReplyAll. All that belongs to a stream is left to that stream's lane.
 type replyBatch struct {
+	store   *Store
 	drafts  []Draft
 	results []Result
 	stalled map[message.StreamID]*error // what the stream's next drafts fail with, if anything
@@ -52,8 +53,9 @@ func (b replyBatch) addWithCopies(ctx context.Context, copies fileCopies, indexe
 }
 
 // add adds the drafts at some indexes, and sets the results there.
-func (b replyBatch) add(ctx context.Context, s *shard, indexes []int) {
-	_ = inLanes(s, indexes, func(i int) *lane { return s.laneOf(b.drafts[i].Stream) }, func(l *lane, indexes []int) error {
+func (b replyBatch) add(ctx context.Context, shard int, indexes []int) {
+	lanes := b.store.lanesIn(shard)
+	_ = inLanes(lanes, indexes, func(i int) int { return laneNumber(b.drafts[i].Stream, lanes) }, func(indexes []int) error {
 		var result outcome
 		for len(indexes) > 0 {
 			count := 0
@@ -64,7 +66,7 @@ func (b replyBatch) add(ctx context.Context, s *shard, indexes []int) {
 				if result.failure != nil {
 					return result.failure
 				}
-				return b.addStep(ctx, l, step)
+				return b.addStep(ctx, shard, step)
 			}, func(step []int, err error) {
 				result.note(err)
 				for _, i := range step {
@@ -80,14 +82,14 @@ func (b replyBatch) add(ctx context.Context, s *shard, indexes []int) {
 }
 
 // addStep adds the drafts at some indexes in one commit, and sets their results if that succeeds.
-func (b replyBatch) addStep(ctx context.Context, l *lane, indexes []int) error {
-	drafts, stalled := make([]Draft, len(indexes)), map[message.StreamID]error{}
+func (b replyBatch) addStep(ctx context.Context, shard int, indexes []int) error {
+	call := draftsCall{drafts: make([]Draft, len(indexes))}
 	for n, i := range indexes {
-		d := b.drafts[i]
-		drafts[n], stalled[d.Stream] = d, *b.stalled[d.Stream]
+		call.drafts[n] = b.drafts[i]
+		call.drafts[n].stalled = *b.stalled[b.drafts[i].Stream]
 	}
-	saved, err := l.addDrafts(ctx, drafts, stalled)
-	for n, result := range saved {
+	err := b.store.do(ctx, shard, &call)
+	for n, result := range call.results {
 		b.results[indexes[n]] = result
 	}
 	return err
@@ -103,10 +105,10 @@ func stallAfter(err error) error {
 	return fmt.Errorf("it follows a reply to the same stream that failed: %w", err)
 }
 
-// addDrafts adds replies in one commit. It takes over the slice.
-func (l *lane) addDrafts(ctx context.Context, drafts []Draft, stalled map[message.StreamID]error) ([]Result, error) {
+// addDrafts adds one lane's replies in one commit.
+func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft) ([]Result, error) {
 	var op operation
-	named := l.names.Load()
+	drafts, named := slices.Clone(drafts), s.names.Load()
 	for i := range drafts {
 		d := &drafts[i]
 		// The commit may outlast a cancelled call.
@@ -120,15 +122,19 @@ func (l *lane) addDrafts(ctx context.Context, drafts []Draft, stalled map[messag
 		op.bytes += len(d.Body)
 		op.expect = append(op.expect, streamKey(named.alias(d.Stream)), idempotencyKey(d.digest))
 	}
-	return transact(ctx, l, op, func(t *txn) ([]Result, error) {
-		results, stalled := make([]Result, len(drafts)), maps.Clone(stalled)
-		for i, d := range drafts {
+	return transact(ctx, s.laneOf(drafts[0].Stream), op, func(t *txn) ([]Result, error) {
+		stalled := map[message.StreamID]error{}
+		return t.once(k, len(drafts), func(i int) (Ref, error) {
+			d := drafts[i]
 			if t.names != named {
 				d = t.withDigest(d)
 			}
-			results[i].Ref, results[i].Err = t.addDraft(t.stream(d.Stream), d, stalled[d.Stream])
-			stalled[d.Stream] = cmp.Or(stalled[d.Stream], stallAfter(results[i].Err))
-		}
-		return results, nil
+			ahead := cmp.Or(d.stalled, stalled[d.Stream])
+			ref, err := t.addDraft(t.stream(d.Stream), d, ahead)
+			if err != nil {
+				stalled[d.Stream] = cmp.Or(ahead, stallAfter(err))
+			}
+			return ref, err
+		}), nil
 	})
 }

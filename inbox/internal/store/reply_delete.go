@@ -10,8 +10,11 @@ import (
 // Withdraw deletes a reply, whether or not the source has it. The reply must have the ref's ID and the key, of which
 // one may be left out. A repeat succeeds for as long as the stream remembers those.
 func (store *Store) Withdraw(ctx context.Context, id message.StreamID, ref Ref, idempotency string) error {
-	s := store.of(id)
-	return s.update(ctx, id, operation{expect: []key{replyKey(s.alias(id), ref.Number)}}, func(t *txn, stream *stream) error {
+	return store.do(ctx, store.of(id), &withdrawCall{stream: id, ref: ref, key: idempotency})
+}
+
+func (s *shard) withdraw(ctx context.Context, k ticket, id message.StreamID, ref Ref, idempotency string) error {
+	return s.updateOnce(ctx, k, id, operation{expect: []key{replyKey(s.alias(id), ref.Number)}}, func(t *txn, stream *stream) error {
 		if named, err := t.namesReply(stream, ref, idempotency); !named {
 			return cmp.Or(err, ErrNotFound)
 		}

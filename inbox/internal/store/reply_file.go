@@ -2,12 +2,9 @@ package store
 
 import (
 	"cmp"
-	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	"lanternpost/internal/message"
 )
@@ -98,47 +95,6 @@ func (t *txn) forward(s *stream, d Draft, ahead error) (Ref, error) {
 	return t.addReply(s, d, record), nil
 }
 
-// ReplyFile is Reply for size bytes of content, which the source will download, in place of the draft's
-// Body and File. A repeat of its key stores nothing, but its content is read, to see that it is the same.
-func (store *Store) ReplyFile(ctx context.Context, d Draft, name string, size int64, from io.Reader) (Ref, error) {
-	s := store.of(d.Stream)
-	if size < 0 || len(name) > message.MaxNameSize {
-		return Ref{}, fmt.Errorf("%w: a file needs a size, and a name of at most %d bytes", ErrInvalid, message.MaxNameSize)
-	}
-	file := replyRecord{File: true, content: content{Body: NewBodyID(), Size: size}, Tail: []byte(name)}
-	defer s.discard(context.WithoutCancel(ctx), d.Stream, file.Body) //nolint:errcheck // else a sweep does
-	used, err := onStream(ctx, s, d.Stream, operation{}, func(t *txn, stream *stream) (keyRecord, error) {
-		d := t.withDigest(d)
-		if used, err := t.usedKey(stream, d); used.Number != 0 || err != nil {
-			return used, err
-		}
-		if refusal := t.makeRoom(stream, need{
-			account: &stream.Received, size: min(size, math.MaxInt64/2) + int64(len(name)) + entryCost,
-			replaces: func(spool spoolRecord) bool { return d.Key != "" && spool.Key == d.digest },
-		}); refusal != 0 {
-			return keyRecord{}, refusal
-		}
-		t.openSpool(stream, file.Body, spoolRecord{Size: size, Reply: true, Key: d.digest})
-		return keyRecord{}, nil
-	})
-	if err != nil {
-		return Ref{}, err
-	}
-	sum := sha256.New()
-	if from = io.TeeReader(from, sum); used.Number != 0 {
-		err = readFile(from, size, func(int64, []byte) error { return nil })
-	} else {
-		err = s.spoolFile(ctx, d.Stream, file.content, from)
-	}
-	if file.Origin, file.Digested = origin(sum.Sum(nil)), true; err == nil && used.isBare() {
-		d.alike, err = s.bodyIfAlike(ctx, d.Stream, used.Number, file.Origin)
-	}
-	if err != nil {
-		return Ref{}, err
-	}
-	return onStream(ctx, s, d.Stream, operation{}, func(t *txn, stream *stream) (Ref, error) { return t.addSpooled(stream, t.withDigest(d), file) })
-}
-
 // addSpooled is addDraft, for a file that is in a spool unless the draft is a repeat.
 func (t *txn) addSpooled(s *stream, d Draft, file replyRecord) (Ref, error) {
 	// The same reply can be asked for again by naming it as a stored file.
@@ -157,18 +113,6 @@ func (t *txn) addSpooled(s *stream, d Draft, file replyRecord) (Ref, error) {
 	t.delete(spoolKey(s.alias, file.Body)) // the reply takes its place
 	t.count(&s.Received, int64(len(file.Tail)))
 	return t.addReply(s, d, file), nil
-}
-
-func (s *shard) spoolFile(ctx context.Context, id message.StreamID, file content, from io.Reader) error {
-	return readFile(from, file.Size, func(offset int64, part []byte) error {
-		op := operation{bytes: len(part), expect: []key{spoolKey(s.alias(id), file.Body)}}
-		return s.update(ctx, id, op, func(t *txn, stream *stream) error {
-			if refusal := t.spool(stream, Incoming{Body: part, Of: file.Body, Offset: offset, Size: file.Size}); refusal != 0 {
-				return refusal
-			}
-			return nil
-		})
-	})
 }
 
 // readFile passes on a file of exactly size bytes, in parts that use may keep.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/inbox/internal/store/machine/machinetest"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
@@ -132,8 +133,10 @@ func (m *memory) size(tables ...byte) (rows int, size int64) {
 // process is a store whose clock a test can move.
 type process struct {
 	*Store
-	t      testing.TB
-	passed *atomic.Int64
+	t        testing.TB
+	passed   *atomic.Int64
+	cluster  *machinetest.Cluster
+	machines []*Store // its own, and then any that hold its replicas
 }
 
 var roomy = Limits{Quota: 1 << 40, Capacity: math.MaxInt64, Retention: math.MaxInt64, Burst: 1 << 20}
@@ -144,19 +147,29 @@ func startOn(t testing.TB, dbs []kv.DB, limits Limits) process { return startAt(
 
 // startAt starts a process whose clock is wrong.
 func startAt(t testing.TB, dbs []kv.DB, limits Limits, wrongBy time.Duration) process {
-	p, system := process{t: t, passed: new(atomic.Int64)}, SystemClocks()
-	p.Store = testkit.Must(Open(t.Context(), dbs, Options{Limits: limits, Logger: slog.New(slog.DiscardHandler), Clocks: Clocks{
+	p, system := process{t: t, passed: new(atomic.Int64), cluster: new(machinetest.Cluster)}, SystemClocks()
+	options := Options{Limits: limits, Logger: slog.New(slog.DiscardHandler), Clocks: Clocks{
 		Now:    func() time.Time { return system.Now().Add(wrongBy + time.Duration(p.passed.Load())) },
 		Uptime: func() time.Duration { return system.Uptime() + time.Duration(p.passed.Load()) },
-	}}))
+	}}
+	if p.machines = p.replicasInPlaceOf(dbs, options); p.machines == nil {
+		p.machines = []*Store{testkit.Must(Open(t.Context(), dbs, options))}
+	}
+	p.Store = p.machines[0]
 	t.Cleanup(func() { p.Close() })
 	return p
 }
 
 func (p process) pass(d time.Duration) {
 	p.passed.Add(int64(d))
-	testkit.Must(p.Sweep(p.t.Context()))
+	p.cluster.Calm.Store(true)
+	defer p.cluster.Calm.Store(false)
+	for _, machine := range p.machines {
+		testkit.Must(machine.Sweep(p.t.Context()))
+	}
 }
+
+func (p process) shardOf(id message.StreamID) *shard { return p.shards[p.of(id)] }
 
 func (p process) status() Status { return testkit.Must(p.Status(p.t.Context())) }
 
@@ -164,10 +177,12 @@ func (p process) status() Status { return testkit.Must(p.Status(p.t.Context())) 
 func (p process) trimAll() {
 	ctx := p.t.Context()
 	for _, summary := range testkit.Must(p.Streams(ctx, message.StreamID{}, math.MaxInt32)) {
-		testkit.Must(0, p.of(summary.ID).update(ctx, summary.ID, operation{}, func(t *txn, s *stream) error {
-			t.dismiss(s, s.Replies.Count)
-			return nil
-		}))
+		p.onLeader(summary.ID, func(leader *shard) error {
+			return leader.update(ctx, summary.ID, operation{}, func(t *txn, s *stream) error {
+				t.dismiss(s, s.Replies.Count)
+				return nil
+			})
+		})
 	}
 	p.readAll(true)
 }

@@ -131,11 +131,6 @@ func (s *shard) discardSpools(ctx context.Context, prefix keyBuilder, givenUp fu
 	})
 }
 
-// Discard deletes a body that will not be finished. If it fails, a sweep does so later.
-func (store *Store) Discard(ctx context.Context, id message.StreamID, body BodyID) error {
-	return store.of(id).discard(ctx, id, body)
-}
-
 func (s *shard) discard(ctx context.Context, id message.StreamID, body BodyID) error {
 	return s.update(ctx, id, operation{expect: []key{spoolKey(s.alias(id), body)}}, func(t *txn, stream *stream) error {
 		t.discard(stream, body)

@@ -24,27 +24,40 @@ type Status struct {
 
 // Status returns the store's totals.
 func (store *Store) Status(ctx context.Context) (Status, error) {
-	sum := Status{Shards: len(store.shards), Consumers: []string{}}
-	for _, s := range store.shards {
-		part, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (Status, error) {
-			return Status{Bytes: t.Bytes, Remembered: t.Remembered, Room: t.free(), LossClaims: t.LossClaims, WorkBits: s.price(t)}, nil
-		})
-		if err != nil {
-			return Status{}, err
-		}
-		consumers, err := consumersIn(ctx, s.db)
-		if err = unlessDamage(err); err != nil {
-			return Status{}, err
-		}
-		for _, record := range consumers {
-			sum.Consumers = append(sum.Consumers, string(record.Name))
-		}
-		sum = Status{
-			sum.Shards, sum.Consumers, sum.Bytes + part.Bytes, sum.Remembered + part.Remembered,
-			sum.Room + part.Room, sum.LossClaims + part.LossClaims, max(sum.WorkBits, part.WorkBits),
-		}
+	parts := make([]statusCall, store.count)
+	if err := together(store.count, func(i int) error { return store.do(ctx, i, &parts[i]) }); err != nil {
+		return Status{}, err
+	}
+	sum := Status{Shards: store.count, Consumers: []string{}}
+	for _, part := range parts {
+		sum.Consumers, sum.WorkBits = append(sum.Consumers, part.Consumers...), max(sum.WorkBits, part.WorkBits)
+		sum.Bytes, sum.Remembered = sum.Bytes+part.Bytes, sum.Remembered+part.Remembered
+		sum.Room, sum.LossClaims = sum.Room+part.Room, sum.LossClaims+part.LossClaims
 	}
 	slices.Sort(sum.Consumers)
 	sum.Consumers = slices.Compact(sum.Consumers)
 	return sum, nil
+}
+
+// totals are one shard's part of a Status.
+type totals struct {
+	Consumers               []string
+	Bytes, Remembered, Room int64
+	LossClaims              uint64
+	WorkBits                uint8
+}
+
+func (s *shard) totals(ctx context.Context) (totals, error) {
+	own, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (totals, error) {
+		room := min(t.free(), max(0, t.room/int64(s.sharers)))
+		return totals{Bytes: t.Bytes, Remembered: t.Remembered, Room: room, LossClaims: t.LossClaims, WorkBits: s.price(t)}, nil
+	})
+	if err != nil {
+		return totals{}, err
+	}
+	consumers, err := consumersIn(ctx, s.db)
+	for _, record := range consumers {
+		own.Consumers = append(own.Consumers, string(record.Name))
+	}
+	return own, unlessDamage(err)
 }

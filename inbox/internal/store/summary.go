@@ -29,9 +29,11 @@ type Summary struct {
 
 // Streams returns the next streams in the order of their IDs.
 func (store *Store) Streams(ctx context.Context, last message.StreamID, limit int) ([]Summary, error) {
-	parts := make([][]Summary, len(store.shards))
-	if err := store.inAll(func(i int, s *shard) (err error) {
-		parts[i], err = s.streams(ctx, last, limit)
+	parts := make([][]Summary, store.count)
+	if err := together(store.count, func(i int) error {
+		call := streamsCall{last: last, limit: limit}
+		err := store.do(ctx, i, &call)
+		parts[i] = call.streams
 		return err
 	}); err != nil {
 		return nil, err

@@ -70,6 +70,9 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 	if s.sweeper.clocks = now; now.latest.Sub(now.earliest) >= clockTolerance {
 		clockError = now.latest.Sub(now.earliest)
 	}
+	if s.replicas != nil {
+		s.shareWatches(now.watches)
+	}
 	kept := min(now.retention.now().Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())
 	due := deadlines{s, now.watches, now.earliest, kept, now.latest.Add(clockTolerance).UnixMilli()}
 	return clockError, due.apply(ctx)

@@ -20,25 +20,25 @@ var ErrIncomplete = errors.New("the shards that answer have no message, but not 
 
 // answer is what one read of a shard has found.
 type answer struct {
-	from *shard
+	from int
 	page []Entry
 	err  error
 }
 
-// firstPage asks shards in turn, and returns the first page that has a message. It watches
+// firstPage asks the shards in turn from one on, and returns the first page that has a message. It watches
 // those that are empty until all have answered, so one that hangs holds up no other's messages.
-func firstPage(ctx context.Context, shards []*shard, c consumer, limit int) ([]Entry, error) {
+func (store *Store) firstPage(ctx context.Context, first int, c consumer, limit int) ([]Entry, error) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers, latest := make(chan answer), map[*shard]error{}
-	for unasked := shards; len(latest) < len(shards); {
+	answers, latest := make(chan answer), map[int]error{}
+	for asked := 0; len(latest) < store.count; {
 		var impatient <-chan time.Time
-		if len(unasked) > 0 {
-			s := unasked[0]
-			watchers.Go(func() { s.watch(ctx, c, limit, answers) })
-			unasked, impatient = unasked[1:], time.After(headStart)
+		if asked < store.count {
+			shard := (first + asked) % store.count
+			watchers.Go(func() { store.watch(ctx, shard, c, limit, answers) })
+			asked, impatient = asked+1, time.After(headStart)
 		}
 		select {
 		case a := <-answers:
@@ -59,12 +59,12 @@ func firstPage(ctx context.Context, shards []*shard, c consumer, limit int) ([]E
 }
 
 // watch reads a shard whenever the store may have more, until it has a page or an error.
-func (s *shard) watch(ctx context.Context, c consumer, limit int, answers chan<- answer) {
+func (store *Store) watch(ctx context.Context, shard int, c consumer, limit int, answers chan<- answer) {
 	for ctx.Err() == nil {
-		grown := s.grown.next()
-		page, err := s.next(ctx, c, Step{Limit: limit})
+		grown := store.Grown(shard + 1)
+		page, err := store.nextIn(ctx, shard, c, Step{Limit: limit})
 		select {
-		case answers <- answer{s, page, err}:
+		case answers <- answer{shard, page, err}:
 		case <-ctx.Done():
 		}
 		if len(page) > 0 || err != nil {
@@ -77,8 +77,15 @@ func (s *shard) watch(ctx context.Context, c consumer, limit int, answers chan<-
 	}
 }
 
-// Grown returns a channel that is closed when Next may have more to return.
-func (store *Store) Grown() <-chan struct{} { return store.grown.next() }
+// Grown returns a channel that is closed when Next may have more to return from a shard, or with 0 from any.
+func (store *Store) Grown(shard int) <-chan struct{} {
+	return store.grown[max(0, min(shard, store.count))].next() // Next refuses any other
+}
+
+func (c *common) hasGrown(shard int) {
+	c.grown[0].raise()
+	c.grown[1+shard].raise()
+}
 
 // signal wakes those who wait for it.
 type signal struct {

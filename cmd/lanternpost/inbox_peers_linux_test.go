@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"lanternpost"
+	"lanternpost/inbox"
+	"lanternpost/internal/lab/testkit"
+)
+
+// The folder of one `inbox init --peers` is copied and run three times. The first process serves the service.
+func TestThreePeersOutliveAnyOne(t *testing.T) {
+	t.Parallel()
+	n := newsroom{T: t, dir: t.TempDir()}
+	n.network = filepath.Join(n.dir, ".testnet", "network.toml")
+	memory := testkit.Must(os.MkdirTemp("/dev/shm", "lanternpost-test-")) //nolint:usetesting // it must be a tmpfs
+	t.Cleanup(func() { os.RemoveAll(memory) })
+	var processes []*inboxProcess
+	peers, up := []string{}, []string{"testnet", "up", "--epoch", "5s"}
+	for i := range 3 {
+		env := []string{"RUNTIME_DIRECTORY=" + memory, fmt.Sprint("LANTERNPOST_INBOX=tips", i)}
+		processes = append(processes, &inboxProcess{place: testkit.ServerAddress(), api: testkit.ServerAddress(), env: env})
+		peers, up = append(peers, testkit.ServerAddress()), append(up, "--allow", processes[i].place)
+	}
+	address := n.run(`\S+@\S+`, "inbox", "init", "--peers", strings.Join(peers, ","),
+		"--address", processes[1].place, "--listen", processes[1].place, "--api", processes[0].api)[0]
+	for i, p := range processes {
+		n.check(exec.Command("cp", "-a", filepath.Join(n.dir, "tips"), filepath.Join(n.dir, fmt.Sprint("tips", i))).Run())
+		p.start(n)
+	}
+	n.run("", up...)
+	defer n.run("", "testnet", "down")
+
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	service := testkit.Must(inbox.Connect(testkit.Must(inbox.LoadConfig(filepath.Join(n.dir, "tips", inbox.ConfigFile)))))
+	defer service.Close()
+	cfg := testkit.Must(lanternpost.LoadConfig(n.network))
+	cfg.MemoryOnly = true
+	client := testkit.Must(lanternpost.New(cfg))
+	defer client.Close()
+	var serving, chatting sync.WaitGroup
+	var ending atomic.Bool
+	defer func() { ending.Store(true); chatting.Wait(); cancel(); serving.Wait() }()
+	serving.Go(func() { echo(ctx, t, service) })
+	echoes := make([]atomic.Int64, 18)
+	for i := range echoes {
+		stream := testkit.Must(client.OpenStream(address))
+		chatting.Go(func() {
+			for ; !ending.Load() && !t.Failed(); echoes[i].Add(1) {
+				exchange(ctx, t, stream)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
+	after := func(what string, err error) {
+		n.check(err)
+		start, goals := time.Now(), []int64{}
+		for i := range echoes {
+			goals = append(goals, echoes[i].Load()+2)
+		}
+		for i, goal := range goals {
+			testkit.Eventually(t, "echoes after "+what, func() bool { return echoes[i].Load() >= goal })
+		}
+		t.Logf("every source had an echo %v after %s", time.Since(start).Round(100*time.Millisecond), what)
+	}
+	token := strings.TrimSpace(string(testkit.Must(os.ReadFile(filepath.Join(n.dir, "tips", "api.token")))))
+	for _, p := range processes {
+		testkit.Eventually(t, "sources at every process", func() bool { return p.connections(token) > 0 })
+	}
+
+	after("the start", nil)
+	after("a pause", processes[1].Process.Signal(syscall.SIGSTOP))
+	after("its end", processes[1].Process.Signal(syscall.SIGCONT))
+	after("a kill", processes[2].Process.Kill())
+	_, _ = processes[1].Process.Kill(), processes[1].Wait()
+	processes[1].start(n)
+	after("a restart beside a dead peer", nil)
+}

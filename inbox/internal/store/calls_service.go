@@ -1,0 +1,243 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"lanternpost/internal/message"
+)
+
+// These are the calls by which a service reads and deletes, and those of the processes' own upkeep.
+
+type announceCall struct {
+	plainCall
+	text string
+}
+
+func (a *announceCall) on(ctx context.Context, s *shard) error { return s.announce(ctx, a.text) }
+func (a *announceCall) request(c *codec)                       { characters(&a.text, c) }
+
+type voidCall struct {
+	plainCall
+	oldest ticket
+}
+
+func (v *voidCall) on(ctx context.Context, s *shard) error { return s.voidTickets(ctx, v.oldest) }
+func (v *voidCall) request(c *codec)                       { v.oldest.fields(c) }
+
+// entriesResult is that of a call which reads a page.
+type entriesResult struct {
+	pageCall
+	page []Entry
+}
+
+func (e *entriesResult) answer(c *codec) { many(c, &e.page, (*Entry).fields) }
+
+func (e *Entry) fields(c *codec) {
+	numbers(c, &e.Place)
+	c.array(e.ID[:])
+	c.array(e.Stream[:])
+	c.array(e.parts[:])
+	c.moment(&e.Time)
+	numbers(c, &e.Number)
+	numbers(c, &e.Size)
+	c.bytes(&e.Body)
+}
+
+func (r *Ref) fields(c *codec) {
+	numbers(c, &r.Number)
+	c.array(r.id[:])
+	c.byte(&r.digits)
+	c.damaged = c.damaged || int(r.digits) > 2*len(r.id)
+}
+
+type nextCall struct {
+	consumer consumer
+	step     Step
+	entriesResult
+}
+
+func (n *nextCall) on(ctx context.Context, s *shard) (err error) {
+	n.page, err = s.next(ctx, n.consumer, n.step)
+	return err
+}
+
+func (n *nextCall) request(c *codec) {
+	characters(&n.consumer, c)
+	many(c, &n.step.Ack, (*Ref).fields)
+	c.flags(&n.step.Delete)
+	numbers(c, &n.step.Shard, &n.step.Limit)
+}
+
+type skipCall struct {
+	plainCall
+	consumer consumer
+	through  Place
+}
+
+func (k *skipCall) on(ctx context.Context, s *shard) error {
+	for {
+		if err := s.skip(ctx, k.consumer, k.through); !errors.Is(err, errReconnected) {
+			return err
+		}
+	}
+}
+
+func (k *skipCall) request(c *codec) {
+	characters(&k.consumer, c)
+	numbers(c, &k.through)
+}
+
+type dropConsumerCall struct {
+	plainCall
+	consumer consumer
+}
+
+func (d *dropConsumerCall) on(ctx context.Context, s *shard) error {
+	return s.dropConsumer(ctx, d.consumer)
+}
+func (d *dropConsumerCall) request(c *codec) { characters(&d.consumer, c) }
+
+type readStreamCall struct {
+	stream message.StreamID
+	after  Ref
+	limit  int
+	entriesResult
+}
+
+func (r *readStreamCall) on(ctx context.Context, s *shard) (err error) {
+	r.page, err = s.readStream(ctx, r.stream, r.after, r.limit)
+	return err
+}
+
+func (r *readStreamCall) request(c *codec) {
+	c.array(r.stream[:])
+	r.after.fields(c)
+	numbers(c, &r.limit)
+}
+
+type entryCall struct {
+	smallCall
+	ref   Ref
+	entry Entry
+}
+
+func (e *entryCall) on(ctx context.Context, s *shard) error {
+	record, err := s.entry(ctx, e.ref)
+	e.entry = record.at(e.ref.Place())
+	return err
+}
+
+func (e *entryCall) request(c *codec) { e.ref.fields(c) }
+func (e *entryCall) answer(c *codec)  { e.entry.fields(c) }
+
+type pieceCall struct {
+	body  BodyID
+	index int64
+	pieceResult
+}
+
+func (p *pieceCall) on(ctx context.Context, s *shard) (err error) {
+	p.piece, err = s.need(ctx, pieceKey(p.body, p.index))
+	return err
+}
+
+func (p *pieceCall) request(c *codec) {
+	c.array(p.body[:])
+	numbers(c, &p.index)
+}
+
+type streamsCall struct {
+	pageCall
+	last    message.StreamID
+	limit   int
+	streams []Summary
+}
+
+func (l *streamsCall) on(ctx context.Context, s *shard) (err error) {
+	l.streams, err = s.streams(ctx, l.last, l.limit)
+	return err
+}
+
+func (l *streamsCall) request(c *codec) {
+	c.array(l.last[:])
+	numbers(c, &l.limit)
+}
+
+func (l *streamsCall) answer(c *codec) {
+	many(c, &l.streams, func(s *Summary, c *codec) {
+		c.array(s.ID[:])
+		numbers(c, &s.Messages, &s.Bytes, &s.ReplyBytes)
+		numbers(c, &s.Replies, &s.RepliesTaken, &s.RepliesReceived, &s.KeysForgotten, &s.Lost)
+		numbers(c, &s.Newest)
+		c.moment(&s.Active)
+		c.moment(&s.Expires)
+		c.flags(&s.Banned)
+	})
+}
+
+type statusCall struct {
+	smallCall
+	totals
+}
+
+func (t *statusCall) on(ctx context.Context, s *shard) (err error) {
+	t.totals, err = s.totals(ctx)
+	return err
+}
+
+func (*statusCall) request(*codec) {}
+
+func (t *statusCall) answer(c *codec) {
+	numbers(c, &t.Bytes, &t.Remembered, &t.Room)
+	numbers(c, &t.LossClaims)
+	c.byte(&t.WorkBits)
+	many(c, &t.Consumers, characters)
+}
+
+type deleteCall struct {
+	plainCall
+	ticket
+	ref Ref
+}
+
+func (d *deleteCall) on(ctx context.Context, s *shard) error {
+	return s.deleteEntry(ctx, d.ticket, d.ref)
+}
+
+func (d *deleteCall) request(c *codec) {
+	d.ticket.fields(c)
+	d.ref.fields(c)
+}
+
+type emptyStreamCall struct {
+	plainCall
+	stream       message.StreamID
+	keepMessages bool
+}
+
+func (e *emptyStreamCall) on(ctx context.Context, s *shard) error {
+	return s.emptyStream(ctx, e.stream, e.keepMessages)
+}
+
+func (e *emptyStreamCall) request(c *codec) {
+	c.array(e.stream[:])
+	c.flags(&e.keepMessages)
+}
+
+type banCall struct {
+	plainCall
+	ticket
+	stream message.StreamID
+	banned bool
+}
+
+func (b *banCall) on(ctx context.Context, s *shard) error {
+	return s.ban(ctx, b.ticket, b.stream, b.banned)
+}
+
+func (b *banCall) request(c *codec) {
+	b.ticket.fields(c)
+	c.array(b.stream[:])
+	c.flags(&b.banned)
+}

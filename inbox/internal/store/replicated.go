@@ -1,0 +1,127 @@
+package store
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost/inbox/internal/pause"
+	"lanternpost/inbox/internal/store/route"
+)
+
+type replicas struct {
+	route.Replicas
+	tickets []ticketBook
+	watches []atomic.Pointer[watches] // each shard's last reading, placed on this machine's clock
+	close   func() error
+}
+
+// OpenReplicated starts a store whose shards each run on the machine that leads their group. It waits for none of them.
+// Every call goes to its shard's leader, and after a failover to the next.
+func OpenReplicated(own route.Replicas, options Options) *Store {
+	store := newStore(len(own.Groups), options)
+	r := &replicas{Replicas: own, tickets: make([]ticketBook, store.count), watches: make([]atomic.Pointer[watches], store.count)}
+	store.replicas, store.sharers = r, 0
+	store.surveyed.Store(true) // machines that disagree on the shards do not talk
+	for i, group := range own.Groups {
+		r.tickets[i].last, r.tickets[i].open = ticket{machine: uint8(own.Router.Self()), run: rand.Uint64()}, map[uint64]bool{}
+		if group != nil {
+			store.sharers++
+		}
+	}
+	own.Router.Start(own.Send, store.heardLeader)
+	ctx, stop := context.WithCancel(context.Background())
+	var leading sync.WaitGroup
+	for i, group := range own.Groups {
+		if group != nil {
+			leading.Go(func() { store.leadInTurn(ctx, i, group) })
+		}
+	}
+	r.close = sync.OnceValue(func() error {
+		err := own.Close() // the shards serve until others have taken over
+		stop()
+		leading.Wait()
+		own.Router.Close()
+		return err
+	})
+	return store
+}
+
+// leadInTurn opens a shard anew each time that this machine comes to lead it, so that nothing it remembers is out of date.
+func (store *Store) leadInTurn(ctx context.Context, index int, group route.Group) {
+	for ctx.Err() == nil {
+		term, ended, err := group.Lead(ctx)
+		if err != nil {
+			return
+		}
+		s := startShard(group.DB(), store.Options, ordinal{uint8(index), uint8(store.count)}, &store.common)
+		s.running.Go(func() { s.lead(term) })
+		select {
+		case <-ended:
+		case <-ctx.Done():
+		}
+		s.stop()
+		s.running.Wait()
+	}
+}
+
+func (s *shard) lead(term uint64) {
+	for s.open(s.ctx) != nil { // its lane logs why
+		if !pause.For(s.ctx, catchUpPause) {
+			return
+		}
+	}
+	if known := s.replicas.watches[s.ordinal.Index].Load(); known != nil {
+		s.sweeper.clocks.watches = *known
+	}
+	s.replicas.Router.Serve(s.ctx, int(s.ordinal.Index), term, s)
+}
+
+// publish tells the other machines.
+func (s *shard) publish(notices ...notice) {
+	var c codec
+	for _, n := range notices {
+		n.fields(&c)
+	}
+	if len(c.data) > 0 {
+		s.replicas.Router.Publish(int(s.ordinal.Index), c.data)
+	}
+}
+
+func (store *Store) heardLeader(shard int, news []byte) {
+	if news == nil {
+		store.passOn(&store.Options, shard, notice{kind: noticeUnknown})
+	}
+	for n := range noticesIn(news) {
+		if n.kind != noticeWatches {
+			store.passOn(&store.Options, shard, n)
+		} else if read, err := decode[watches](n.text); err == nil {
+			// This machine sees the time pass from here on, so if it takes over, the retention need not leave any out.
+			now := store.boot(store.origin)
+			read.retention.Boot, read.streams.Boot, read.uploads.Boot = now, now, now
+			store.replicas.watches[shard].Store(&read)
+		}
+	}
+}
+
+// sweepReplicated sweeps a shard if this machine leads it. Wherever it is, it has it forget this machine's finished calls.
+func (store *Store) sweepReplicated(ctx context.Context, index int) (clockError time.Duration, err error) {
+	r := store.replicas
+	_ = r.tickets[index].void(func(oldest ticket) error { return store.do(ctx, index, &voidCall{oldest: oldest}) }) // else the next sweep does
+	s, here := r.Router.Lead(index).Local.(*shard)
+	if !here {
+		return 0, nil
+	}
+	if clockError, err = s.sweep(ctx); isInterruption(err) {
+		return 0, nil
+	}
+	return clockError, err
+}
+
+// shareWatches lets whichever machine leads next go on from a reading.
+func (s *shard) shareWatches(read watches) {
+	s.replicas.watches[s.ordinal.Index].Store(&read)
+	s.publish(notice{kind: noticeWatches, text: encode(&read)})
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math"
+
+	"lanternpost/internal/message"
+)
+
+// ReplyFile is Reply for size bytes of content, which the source will download, in place of the draft's
+// Body and File. A repeat of its key stores nothing, but its content is read, to see that it is the same.
+func (store *Store) ReplyFile(ctx context.Context, d Draft, name string, size int64, from io.Reader) (Ref, error) {
+	if size < 0 || len(name) > message.MaxNameSize {
+		return Ref{}, fmt.Errorf("%w: a file needs a size, and a name of at most %d bytes", ErrInvalid, message.MaxNameSize)
+	}
+	shard, file := store.of(d.Stream), postedFile{draft: d, name: name, content: content{Body: NewBodyID(), Size: size}}
+	defer store.Discard(context.WithoutCancel(ctx), d.Stream, file.Body) //nolint:errcheck // else a sweep does
+	begin := beginFileCall{file: file}
+	err := store.do(ctx, shard, &begin)
+	if err != nil {
+		return Ref{}, err
+	}
+	sum := sha256.New()
+	if from = io.TeeReader(from, sum); begin.used.Number != 0 {
+		err = readFile(from, size, func(int64, []byte) error { return nil })
+	} else {
+		err = store.spoolFile(ctx, shard, d.Stream, file.content, from)
+	}
+	digest := origin(sum.Sum(nil))
+	if err == nil && begin.used.isBare() {
+		file.draft.alike, err = store.bodyIfAlike(ctx, d.Stream, begin.used.Number, digest)
+	}
+	if err != nil {
+		return Ref{}, err
+	}
+	end := endFileCall{file: file, digest: digest}
+	err = store.do(ctx, shard, &end)
+	return end.ref, err
+}
+
+// postedFile is what ReplyFile was asked for.
+type postedFile struct {
+	draft Draft
+	name  string
+	content
+}
+
+// beginFile opens a spool for a file, unless its key has been used.
+func (s *shard) beginFile(ctx context.Context, file postedFile) (keyRecord, error) {
+	return onStream(ctx, s, file.draft.Stream, operation{}, func(t *txn, stream *stream) (keyRecord, error) {
+		d := t.withDigest(file.draft)
+		if used, err := t.usedKey(stream, d); used.Number != 0 || err != nil {
+			return used, err
+		}
+		return keyRecord{}, t.openReplySpool(stream, file.content, d.digest, need{
+			size:     min(file.Size, math.MaxInt64/2) + int64(len(file.name)) + entryCost,
+			replaces: func(spool spoolRecord) bool { return d.Key != "" && spool.Key == d.digest },
+		})
+	})
+}
+
+// openReplySpool does nothing if it is repeated.
+func (t *txn) openReplySpool(s *stream, file content, key [16]byte, n need) error {
+	if n.account = &s.Received; t.get(spoolKey(s.alias, file.Body)) != nil {
+		return nil
+	} else if refusal := t.makeRoom(s, n); refusal != 0 {
+		return refusal
+	}
+	t.openSpool(s, file.Body, spoolRecord{Size: file.Size, Reply: true, Key: key})
+	return nil
+}
+
+// hasSpooled reports whether a piece is stored already, as when its call is repeated after a failover.
+func (t *txn) hasSpooled(s *stream, piece Incoming) bool {
+	spool, _ := load[spoolRecord](t, spoolKey(s.alias, piece.Of))
+	return piece.Offset < spool.Received
+}
+
+func (store *Store) spoolFile(ctx context.Context, shard int, id message.StreamID, file content, from io.Reader) error {
+	return readFile(from, file.Size, func(offset int64, part []byte) error {
+		return store.do(ctx, shard, &partCall{stream: id, part: Incoming{Body: part, Of: file.Body, Offset: offset, Size: file.Size}})
+	})
+}
+
+func (s *shard) spoolPart(ctx context.Context, id message.StreamID, part Incoming) error {
+	op := operation{bytes: len(part.Body), expect: []key{spoolKey(s.alias(id), part.Of)}}
+	return s.update(ctx, id, op, func(t *txn, stream *stream) error {
+		if t.hasSpooled(stream, part) {
+			return nil
+		} else if refusal := t.spool(stream, part); refusal != 0 {
+			return refusal
+		}
+		return nil
+	})
+}
+
+// endFile adds the reply for a file that has been read whole.
+func (s *shard) endFile(ctx context.Context, k ticket, file postedFile, digest origin) (Ref, error) {
+	record := replyRecord{File: true, content: file.content, Origin: digest, Digested: true, Tail: []byte(file.name)}
+	return onStream(ctx, s, file.draft.Stream, operation{}, func(t *txn, stream *stream) (Ref, error) {
+		result := t.once(k, 1, func(int) (Ref, error) { return t.addSpooled(stream, t.withDigest(file.draft), record) })[0]
+		return result.Ref, result.Err
+	})
+}

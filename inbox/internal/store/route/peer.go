@@ -1,0 +1,181 @@
+package route
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// Each tick, every class sends a frame, so that a loss shows. A session ends after silentTicks without any.
+	tick        = 200 * time.Millisecond
+	silentTicks = 10
+	// pace is the least time between the writes of a busy session, since a write costs more than the calls in it.
+	pace = time.Millisecond
+	// unreadBytes is more than a peer that keeps to its windows can send ahead.
+	unreadBytes = int(Classes) * 2 * (window + MaxBody)
+)
+
+// peer keeps a session with another machine.
+type peer struct {
+	*Router
+	place          int
+	arrived, ready chan struct{} // there are frames to read, or to send
+
+	// These belong to the goroutine of run.
+	first   uint64          // of the latest session, or of the hello that asks for one
+	drained <-chan struct{} // closed once the calls of all earlier sessions have returned
+
+	mu      sync.Mutex // also guards the sessions
+	session *session   // only run changes it
+
+	unreadMu sync.Mutex
+	unread   []arrival
+	held     int // bytes in unread
+}
+
+type arrival struct {
+	class Class
+	frame []byte
+}
+
+func newPeer(r *Router, place int) *peer {
+	drained := make(chan struct{})
+	close(drained)
+	return &peer{Router: r, place: place, arrived: make(chan struct{}, 1), ready: make(chan struct{}, 1), drained: drained}
+}
+
+func draw() uint64 { return rand.Uint64() | 1 }
+
+func nudge(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// greets reports whether this machine is the one that says hello.
+func (p *peer) greets() bool { return p.self < p.place }
+
+func (p *peer) receive(class Class, frame []byte) {
+	p.unreadMu.Lock()
+	defer p.unreadMu.Unlock()
+	if p.held < unreadBytes {
+		p.unread, p.held = append(p.unread, arrival{class, frame}), p.held+len(frame)
+		nudge(p.arrived)
+	}
+}
+
+func (p *peer) run() {
+	defer p.endSession()
+	ticks, rest := time.NewTicker(tick), time.NewTimer(0)
+	defer ticks.Stop()
+	defer rest.Stop()
+	p.startAgain()
+	for ready := p.ready; ; {
+		select {
+		case <-p.arrived:
+			p.readAll()
+		case <-ready:
+			if p.session != nil && p.session.flush(false) > 1 {
+				ready = nil
+				rest.Reset(pace)
+			}
+		case <-rest.C:
+			ready = p.ready
+		case <-ticks.C:
+			p.onTick()
+		case <-p.stop:
+			return
+		}
+	}
+}
+
+func (p *peer) readAll() {
+	p.unreadMu.Lock()
+	unread := p.unread
+	p.unread, p.held = nil, 0
+	p.unreadMu.Unlock()
+	for _, a := range unread {
+		p.read(a.class, headerOf(a.frame), a.frame[headerBytes:])
+	}
+}
+
+func (p *peer) onTick() {
+	switch s := p.session; {
+	case s == nil && p.greets():
+		p.sendFirst(p.first)
+	case s == nil:
+	case s.silence >= silentTicks || s.overrun.Load():
+		p.startAgain()
+	default:
+		s.silence++
+		s.flush(true)
+	}
+}
+
+func (p *peer) sendFirst(first uint64) {
+	p.send(p.place, Chat, header{name: name{first: first}}.alone())
+}
+
+func (p *peer) read(class Class, h header, items []byte) {
+	switch {
+	case p.greets() && h.first != p.first:
+		return
+	case p.greets() && h.second == 0:
+		p.startAgain()
+		return
+	case p.greets() && p.session == nil:
+		p.beginSession(h.name)
+	case h.second == 0 && h.first != p.first:
+		p.endSession()
+		p.first = h.first
+		p.beginSession(name{h.first, draw()})
+		return
+	case h.second == 0 && p.session != nil: // its hello, once more
+		return
+	}
+	if s := p.session; s != nil && s.name == h.name {
+		if !s.read(class, h, items) {
+			p.startAgain()
+		}
+	} else if !p.greets() {
+		p.sendFirst(h.first)
+	}
+}
+
+// startAgain ends the session, if there is one, and asks for another.
+func (p *peer) startAgain() {
+	if p.endSession(); p.greets() {
+		p.first = draw()
+	}
+	p.sendFirst(p.first)
+}
+
+func (p *peer) beginSession(n name) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.session = newSession(p, n)
+	p.session.sendClaims()
+}
+
+func (p *peer) endSession() {
+	s := p.session
+	if s == nil {
+		return
+	}
+	p.mu.Lock()
+	p.session = nil
+	for call := range s.cancels {
+		s.cancel(call)
+	}
+	p.mu.Unlock()
+	p.review(func() { delete(p.claims, s) })
+	drained := make(chan struct{})
+	p.drained = drained
+	p.running.Go(func() {
+		<-s.earlier
+		s.served.Wait()
+		close(drained)
+	})
+}

@@ -1,0 +1,253 @@
+// Package route takes calls to whichever machine leads a shard, and the leaders' news to every machine.
+// It knows nothing of what they say, and needs only a network that keeps each class's frames in order or loses them.
+package route
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost/internal/base/kv"
+)
+
+// Class is a line of calls, which waits for no other.
+type Class uint8
+
+// The classes.
+const (
+	Chat  Class = iota // small calls, and news
+	Pages              // large ones that somebody waits for
+	Files
+	Classes
+)
+
+const (
+	// Patience is how long a call waits for a leader. A failover takes less than half of it.
+	Patience = 5 * time.Second
+	// lonePatience replaces it on a machine that hears no other, whose sources are better off elsewhere.
+	lonePatience = time.Second
+)
+
+// All of these are kv.ErrUnavailable. After errLost, a call may or may not have taken effect.
+var (
+	errLost     = fmt.Errorf("%w: a shard's leader has changed, or is out of reach", kv.ErrUnavailable)
+	errNoLeader = fmt.Errorf("%w: a shard has no leader that this machine can reach", kv.ErrUnavailable)
+	errAlone    = fmt.Errorf("%w: this machine reaches none of its peers", kv.ErrUnavailable)
+)
+
+// Group is this machine's replica of a shard.
+type Group interface {
+	// Lead waits until this machine leads. Terms grow with each leader, and are never 0.
+	Lead(ctx context.Context) (term uint64, ended <-chan struct{}, err error)
+	// DB answers only while it does.
+	DB() kv.DB
+}
+
+// Replicas are one machine's part in a replicated store.
+type Replicas struct {
+	Groups []Group // for each shard, or nil where this machine has no replica
+	Router *Router // yet to be started
+	Send   func(to int, class Class, frame []byte)
+	Close  func() error // stops the groups
+}
+
+// Server is a shard on the machine that leads it.
+type Server interface {
+	// Serve is given the calls that came together, in a goroutine of its own. It returns once it has answered each.
+	Serve(calls []*Call)
+}
+
+// Router is one machine's. It is safe for concurrent use.
+type Router struct {
+	self    int
+	peers   []*peer // nil for this machine
+	tenures []atomic.Pointer[tenure]
+	leads   []atomic.Pointer[Lead]
+
+	// Set by Start.
+	send  func(to int, class Class, frame []byte)
+	heard func(shard int, news []byte)
+
+	stop    chan struct{}
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	claims  map[*session][]uint64 // the term in which each peer serves each shard, or 0
+	aloneAt time.Time             // since when there has been none
+}
+
+// tenure is a time in which this machine serves a shard.
+type tenure struct {
+	ctx    context.Context
+	term   uint64
+	server Server
+}
+
+// Lead is where a shard is served, for as long as that lasts.
+type Lead struct {
+	// Local is set if that is on this machine. Otherwise use Call.
+	Local Server
+
+	shard   int
+	term    uint64 // 0 while there is no leader
+	session *session
+	ctx     context.Context
+	end     context.CancelFunc
+}
+
+// New returns the router of the machine with a place in the list. It can receive before it is started.
+func New(self, machines, shards int) *Router {
+	r := &Router{
+		self: self, peers: make([]*peer, machines), tenures: make([]atomic.Pointer[tenure], shards), leads: make([]atomic.Pointer[Lead], shards),
+		stop: make(chan struct{}), claims: map[*session][]uint64{}, aloneAt: time.Now().Add(Patience),
+	}
+	for place := range r.peers {
+		if place != self {
+			r.peers[place] = newPeer(r, place)
+		}
+	}
+	for shard := range r.leads {
+		r.leads[shard].Store(Lead{shard: shard}.begin())
+	}
+	return r
+}
+
+func (l Lead) begin() *Lead {
+	l.ctx, l.end = context.WithCancel(context.Background())
+	return &l
+}
+
+// Self returns this machine's place.
+func (r *Router) Self() int { return r.self }
+
+// Start comes before all but Receive. send must not block. heard is given other machines' news, and
+// nil whenever a shard can be reached after some of its news may have been missed.
+func (r *Router) Start(send func(to int, class Class, frame []byte), heard func(shard int, news []byte)) {
+	r.send, r.heard = send, heard
+	for _, p := range r.peers {
+		if p != nil {
+			r.running.Go(p.run)
+		}
+	}
+}
+
+// Close follows the end of every Serve, and waits for the calls of other machines to return.
+func (r *Router) Close() {
+	close(r.stop)
+	r.running.Wait()
+}
+
+// Receive takes over a frame that another machine has sent. It never blocks.
+func (r *Router) Receive(from int, class Class, frame []byte) {
+	if class < Classes && len(frame) >= headerBytes {
+		r.peers[from].receive(class, frame)
+	}
+}
+
+// Serve offers a shard to all machines until ctx ends. Of several offers, they take the one with the highest term.
+func (r *Router) Serve(ctx context.Context, shard int, term uint64, server Server) {
+	serving, end := context.WithCancelCause(context.Background())
+	r.offer(shard, &tenure{serving, term, server})
+	<-ctx.Done()
+	r.offer(shard, nil)
+	end(errLost)
+}
+
+func (r *Router) offer(shard int, t *tenure) {
+	r.tenures[shard].Store(t)
+	r.eachSession((*session).sendClaims)
+	r.review(func() {})
+}
+
+// Publish sends a shard's news to all other machines.
+func (r *Router) Publish(shard int, news []byte) {
+	r.eachSession(func(s *session) { s.queue(Chat, item{kind: kindNews, shard: uint8(shard), body: news}) })
+}
+
+// eachSession calls visit with the peer's lock held.
+func (r *Router) eachSession(visit func(*session)) {
+	for _, p := range r.peers {
+		if p != nil {
+			p.mu.Lock()
+			if p.session != nil {
+				visit(p.session)
+			}
+			p.mu.Unlock()
+		}
+	}
+}
+
+// review makes a change to the claims, and then finds each shard's leader.
+func (r *Router) review(change func()) {
+	var found []int
+	r.mu.Lock()
+	accompanied := len(r.claims) > 0
+	if change(); accompanied && len(r.claims) == 0 {
+		r.aloneAt = time.Now()
+	}
+	for shard := range r.leads {
+		best, last := r.bestClaim(shard), r.leads[shard].Load()
+		if best.term != last.term || best.session != last.session || best.Local != last.Local {
+			r.leads[shard].Store(best.begin())
+			if last.end(); best.term != 0 {
+				found = append(found, shard)
+			}
+		}
+	}
+	r.mu.Unlock()
+	for _, shard := range found {
+		r.heard(shard, nil)
+	}
+}
+
+func (r *Router) bestClaim(shard int) Lead {
+	best := Lead{shard: shard}
+	if own := r.tenures[shard].Load(); own != nil {
+		best.term, best.Local = own.term, own.server
+	}
+	for s, terms := range r.claims {
+		if terms[shard] > best.term {
+			best = Lead{shard: shard, term: terms[shard], session: s}
+		}
+	}
+	return best
+}
+
+func (r *Router) isAlone() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.claims) == 0 && time.Since(r.aloneAt) > lonePatience
+}
+
+// Lead returns where a shard is served now, which may be nowhere.
+func (r *Router) Lead(shard int) *Lead { return r.leads[shard].Load() }
+
+// Await returns where a shard is served. If that is nowhere, it waits until a deadline.
+func (r *Router) Await(ctx context.Context, shard int, deadline time.Time) (*Lead, error) {
+	for {
+		lead := r.Lead(shard)
+		switch {
+		case lead.term != 0:
+			return lead, nil
+		case r.isAlone():
+			return nil, errAlone
+		case time.Now().After(deadline):
+			return nil, errNoLeader
+		}
+		if err := lead.Pause(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Pause waits a moment, or until the shard is served elsewhere. It fails if ctx ends.
+func (l *Lead) Pause(ctx context.Context) error {
+	select {
+	case <-l.ctx.Done():
+	case <-time.After(tick):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,284 @@
+package route
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternpost/internal/base/kv"
+)
+
+// network joins routers of one shard in virtual time. A frame takes a millisecond.
+type network struct {
+	t       *testing.T
+	routers [3]atomic.Pointer[Router]
+	frames  atomic.Int64
+
+	mu    sync.Mutex
+	loses func(from, to int, class Class) bool
+	heard [3][]string
+}
+
+func inNetwork(t *testing.T, test func(*network)) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{t: t}
+		for place := range n.routers {
+			n.routers[place].Store(New(place, len(n.routers), 1))
+		}
+		for place := range n.routers {
+			n.start(place)
+			t.Cleanup(func() { n.routers[place].Load().Close() })
+		}
+		time.Sleep(tick / 2)
+		test(n)
+	})
+}
+
+func (n *network) start(from int) {
+	type flight struct {
+		due   time.Time
+		frame []byte
+	}
+	var wires [3][Classes]chan flight
+	for to := range wires {
+		for class := range Classes {
+			wires[to][class] = make(chan flight, 1<<12)
+			go func() {
+				for {
+					select {
+					case f := <-wires[to][class]:
+						select {
+						case <-time.After(time.Until(f.due)):
+						case <-n.t.Context().Done():
+						}
+						n.routers[to].Load().Receive(from, class, f.frame)
+					case <-n.t.Context().Done():
+						return
+					}
+				}
+			}()
+		}
+	}
+	n.routers[from].Load().Start(func(to int, class Class, frame []byte) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.frames.Add(1); n.loses == nil || !n.loses(from, to, class) {
+			wires[to][class] <- flight{time.Now().Add(time.Millisecond), frame}
+		}
+	}, func(_ int, news []byte) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.heard[from] = append(n.heard[from], string(news))
+	})
+}
+
+func (n *network) lose(which func(from, to int, class Class) bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.loses = which
+}
+
+func (n *network) cutOff(place int) {
+	n.lose(func(from, to int, _ Class) bool { return from == place || to == place })
+}
+
+// each answers every call in a goroutine of its own.
+type each struct{ answer func(*Call) []byte }
+
+func (e *each) Serve(calls []*Call) {
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	for _, call := range calls {
+		serving.Go(func() { call.Answer(e.answer(call)) })
+	}
+}
+
+func echo(call *Call) []byte { return call.Request }
+
+func (n *network) serve(place int, term uint64, answer func(*Call) []byte) {
+	go n.routers[place].Load().Serve(n.t.Context(), 0, term, &each{answer})
+	time.Sleep(10 * time.Millisecond)
+}
+
+func (n *network) call(ctx context.Context, from int, shape Shape, request []byte) ([]byte, error) {
+	lead, err := n.routers[from].Load().Await(ctx, 0, time.Now().Add(Patience))
+	if err != nil {
+		return nil, err
+	}
+	return lead.Call(ctx, shape, request)
+}
+
+func TestUnderLossCallsGetTheirOwnAnswersAndNoNewsIsMissedInSilence(t *testing.T) {
+	for seed := range uint64(20) {
+		inNetwork(t, func(n *network) {
+			var running sync.Map
+			n.serve(1, 1, func(call *Call) []byte {
+				if _, overlaps := running.LoadOrStore(string(call.Request), true); overlaps {
+					t.Errorf("seed %d: a repeat began before its call had returned", seed)
+				}
+				defer running.Delete(string(call.Request))
+				time.Sleep(20 * time.Millisecond)
+				return call.Request
+			})
+			random := rand.New(rand.NewPCG(seed, 0))
+			n.lose(func(int, int, Class) bool { return random.IntN(40) == 0 })
+			var callers sync.WaitGroup
+			var repeats atomic.Int64
+			for caller := range 12 {
+				callers.Go(func() {
+					for number := 0; number < 20; {
+						request := fmt.Append(nil, caller, number)
+						if answer, err := n.call(n.t.Context(), caller%2*2, Shape{Class: Class(caller % 3), Firm: caller < 6}, request); errors.Is(err, kv.ErrUnavailable) {
+							repeats.Add(1)
+							time.Sleep(time.Millisecond)
+						} else if number++; !bytes.Equal(answer, request) {
+							t.Errorf("seed %d: %s got %s, %v", seed, request, answer, err)
+						}
+					}
+				})
+			}
+			const news = 200
+			for number := range news {
+				n.routers[1].Load().Publish(0, []byte{byte(number)})
+				time.Sleep(3 * time.Millisecond)
+			}
+			callers.Wait()
+			n.lose(nil)
+			time.Sleep(time.Second)
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			for _, heard := range [][]string{n.heard[0], n.heard[2]} {
+				heard = append(heard, string([]byte{news}))
+				for i := 1; i < len(heard); i++ {
+					if heard[i] != "" && heard[i-1] != "" && heard[i][0] != heard[i-1][0]+1 || repeats.Load() == 0 {
+						t.Fatalf("seed %d: %q followed %q, after %d repeats", seed, heard[i], heard[i-1], repeats.Load())
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestCallsLeaveASilentLeaderAsSoonAsThereIsAnother(t *testing.T) {
+	inNetwork(t, func(n *network) {
+		n.serve(1, 1, func(*Call) []byte { return []byte("old") })
+		n.cutOff(1)
+		go func() {
+			time.Sleep(time.Second)
+			n.serve(2, 2, echo)
+		}()
+		start := time.Now()
+		if _, err := n.call(n.t.Context(), 0, Shape{}, nil); !errors.Is(err, errLost) || time.Since(start) > time.Second+10*time.Millisecond {
+			t.Errorf("got %v after %v", err, time.Since(start))
+		}
+		n.lose(nil)
+		time.Sleep(time.Second)
+		if answer, err := n.call(n.t.Context(), 0, Shape{}, []byte("new")); string(answer) != "new" {
+			t.Errorf("with the old leader back, got %q, %v", answer, err)
+		}
+	})
+}
+
+func TestAMachineThatIsCutOffGivesUpEarly(t *testing.T) {
+	inNetwork(t, func(n *network) {
+		start := time.Now()
+		if _, err := n.call(n.t.Context(), 0, Shape{}, nil); !errors.Is(err, errNoLeader) || time.Since(start) < Patience {
+			t.Errorf("among its peers, it got %v after %v", err, time.Since(start))
+		}
+		n.cutOff(0)
+		if _, err := n.call(n.t.Context(), 0, Shape{}, nil); !errors.Is(err, errAlone) {
+			t.Errorf("alone, it got %v", err)
+		}
+	})
+}
+
+func TestALeaderLearnsThatACallerHasLeft(t *testing.T) {
+	inNetwork(t, func(n *network) {
+		var ended atomic.Int64
+		n.serve(1, 1, func(call *Call) []byte {
+			<-call.Context.Done()
+			ended.Add(1)
+			return nil
+		})
+		ctx, cancel := context.WithTimeout(n.t.Context(), time.Second)
+		defer cancel()
+		_, err := n.call(ctx, 0, Shape{}, nil)
+		if time.Sleep(tick); !errors.Is(err, context.DeadlineExceeded) || ended.Load() != 1 {
+			t.Errorf("got %v, and %d calls ended", err, ended.Load())
+		}
+		time.AfterFunc(tick, func() { n.cutOff(0) })
+		_, err = n.call(n.t.Context(), 0, Shape{}, nil)
+		if time.Sleep(time.Second); !errors.Is(err, errLost) || ended.Load() != 2 {
+			t.Errorf("cut off, got %v, and %d calls ended", err, ended.Load())
+		}
+	})
+}
+
+func TestFilesAreBoundedAndHoldUpNoChat(t *testing.T) {
+	inNetwork(t, func(n *network) {
+		var held atomic.Int64
+		stalled := make(chan struct{})
+		n.serve(1, 1, func(call *Call) []byte {
+			if held.Add(int64(len(call.Request))); call.class == Files {
+				<-stalled
+			}
+			return call.Request
+		})
+		var uploads sync.WaitGroup
+		part := make([]byte, 512<<10)
+		for range 100 {
+			uploads.Go(func() {
+				if answer, err := n.call(n.t.Context(), 0, Shape{Class: Files}, part); len(answer) != len(part) {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		start := time.Now()
+		if _, err := n.call(n.t.Context(), 0, Shape{}, nil); err != nil || time.Since(start) > 5*time.Millisecond || held.Load() > budgets[Files] {
+			t.Errorf("chat got %v after %v, and the leader holds %d bytes", err, time.Since(start), held.Load())
+		}
+		close(stalled)
+		uploads.Wait()
+	})
+}
+
+func TestBusyCallsShareFrames(t *testing.T) {
+	inNetwork(t, func(n *network) {
+		n.serve(1, 1, echo)
+		var callers sync.WaitGroup
+		for range 5000 {
+			callers.Go(func() { _, _ = n.call(n.t.Context(), 0, Shape{}, []byte("hello")) })
+		}
+		if callers.Wait(); n.frames.Load() > 500 {
+			t.Errorf("5,000 calls took %d frames", n.frames.Load())
+		}
+	})
+}
+
+func FuzzItems(f *testing.F) {
+	var all []byte
+	for kind := range uint8(kindNotHere + 2) {
+		all = item{kind: kind, call: 1, body: make([]byte, 8)}.appendTo(all)
+	}
+	f.Add(all)
+	f.Fuzz(func(t *testing.T, items []byte) {
+		r := New(1, 2, 1)
+		r.send, r.heard = func(int, Class, []byte) {}, func(int, []byte) {}
+		r.offer(0, &tenure{t.Context(), 1, &each{echo}})
+		p := r.peers[0]
+		p.read(Chat, header{name: name{first: 1}}, nil)
+		p.read(Chat, header{name: p.session.name}, items)
+		p.endSession()
+		if r.Close(); r.Lead(0).Local == nil {
+			t.Error("a peer that has gone still leads")
+		}
+	})
+}

@@ -1,0 +1,173 @@
+package inbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/inbox/internal/store/machine"
+	"lanternpost/inbox/internal/store/replica"
+	"lanternpost/inbox/internal/store/replica/mesh"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/message"
+)
+
+const (
+	// peersKeyFile is the key by which a replicated inbox's machines know each other.
+	peersKeyFile = "peers.key"
+	// peerFile is beside the replicas, and says whose they are.
+	peerFile     = storeDir + "/peer"
+	peerFileText = "peer %d of %d, with %d shards"
+
+	defaultPeerPort = "7402"
+	shardsPerPeer   = 2
+	// replicaDescriptors covers the logs, and the connections that have yet to show that they are a peer's.
+	replicaDescriptors = 512
+)
+
+// withPeerPort completes a peer's HOST or HOST:PORT.
+func withPeerPort(peer string) string {
+	peer = strings.ToLower(strings.TrimSpace(peer))
+	if _, _, err := net.SplitHostPort(peer); err == nil || peer == "" {
+		return peer
+	}
+	return net.JoinHostPort(strings.Trim(peer, "[]"), defaultPeerPort)
+}
+
+// completePeers is the part of complete that is about replicas and shards.
+func (c *Config) completePeers() error {
+	c.Peers, c.Peer = slices.Clone(c.Peers), withPeerPort(c.Peer)
+	for i, peer := range c.Peers {
+		if c.Peers[i] = withPeerPort(peer); message.CheckHostPort(c.Peers[i]) != nil {
+			return fmt.Errorf("peers has %q: want HOST or HOST:PORT", peer)
+		} else if slices.Contains(c.Peers[:i], c.Peers[i]) {
+			return fmt.Errorf("peers has %q twice", peer)
+		}
+	}
+	switch c.Shards = cmp.Or(c.Shards, min(shardsPerPeer*len(c.Peers), store.MaxShards)); {
+	case c.isReplicated() && (len(c.Peers) < 3 || len(c.Peers) > mesh.MaxMachines):
+		return fmt.Errorf("peers takes from 3 to %d machines, since two must outvote a third", mesh.MaxMachines)
+	case c.Shards < 0 || c.Shards > store.MaxShards:
+		return fmt.Errorf("shards = %d: want 1 to %d", c.Shards, store.MaxShards)
+	case c.Shards > 0 && c.Postgres != "":
+		return errors.New("peers and shards are for the inbox's own store, so they cannot go with postgres")
+	case c.Peer != "" && !slices.Contains(c.Peers, c.Peer):
+		return fmt.Errorf("peer = %q: want one of peers", c.Peer)
+	}
+	return nil
+}
+
+func (c Config) isReplicated() bool { return len(c.Peers) > 0 }
+
+// isAlone reports whether no other process can serve the inbox.
+func (c Config) isAlone() bool { return c.Postgres == "" && !c.isReplicated() }
+
+// addressOfPeer returns where exits reach a peer, unless it is told otherwise.
+func (c Config) addressOfPeer(place int) string {
+	host, _, _ := net.SplitHostPort(c.Peers[place])
+	_, port, _ := net.SplitHostPort(c.Listen)
+	return net.JoinHostPort(host, port)
+}
+
+const peersTemplate = `
+# The machines that hold the replicas, as they reach each other. An address may
+# change, but not their number or order, nor the number of shards.
+peers = %s
+shards = %d
+`
+
+// foundPeers makes the peers' key, and returns their lines for inbox.toml.
+func (c Config) foundPeers() ([]byte, error) {
+	err := keys.Generate().Save(filepath.Join(c.Dir, peersKeyFile))
+	if errors.Is(err, fs.ErrExist) {
+		err = nil
+	}
+	return fmt.Appendf(nil, peersTemplate, quote(c.Peers), c.Shards), err
+}
+
+// possiblePeers returns the places in the list that this process may have, by its settings and its disk.
+func (c Config) possiblePeers() (places []int, _ error) {
+	path := filepath.Join(c.Dir, peerFile)
+	var own, peers, shards int
+	if text, err := config.ReadText(path); errors.Is(err, fs.ErrNotExist) {
+		peers, shards = len(c.Peers), c.Shards
+	} else if _, unread := fmt.Sscanf(text, peerFileText, &own, &peers, &shards); err != nil || unread != nil {
+		return nil, cmp.Or(err, fmt.Errorf("%s is damaged", path))
+	}
+	if peers != len(c.Peers) || shards != c.Shards {
+		return nil, fmt.Errorf("the store was made for %d peers and %d shards, and those numbers cannot change: mend %s", peers, shards, ConfigFile)
+	}
+	for place, peer := range c.Peers {
+		if (own == 0 || own == place+1) && (c.Peer == "" || c.Peer == peer) {
+			places = append(places, place)
+		}
+	}
+	if places == nil {
+		return nil, fmt.Errorf("the store holds the replicas of peer %d, which is not %s", own, c.Peer)
+	}
+	return places, nil
+}
+
+// listenAsPeer finds out which peer this process is: the first at whose address it can listen.
+func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ error) {
+	places, err := c.possiblePeers()
+	if err != nil {
+		return 0, nil, err
+	}
+	for _, place := range places {
+		address := c.Peers[place]
+		if _, port, _ := net.SplitHostPort(address); c.Peer != "" {
+			address = ":" + port
+		}
+		listener, failure := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		if err = errors.Join(err, failure); failure == nil {
+			return place, listener, nil
+		}
+	}
+	if len(places) == 1 && c.Peer == "" {
+		return 0, nil, fmt.Errorf("this folder's store belongs to the peer %s; to make another peer, copy the folder without %s/: %w", c.Peers[places[0]], storeDir, err)
+	}
+	return 0, nil, fmt.Errorf("this machine can listen at no peer's address; if it is behind NAT, say which peer it is with --peer: %w", err)
+}
+
+// startReplicas starts this machine's, and completes the settings that depend on which machine that is.
+func (c *Config) startReplicas(ctx context.Context) (engine, error) {
+	var none engine
+	key, err := keys.Load(filepath.Join(c.Dir, peersKeyFile))
+	if err != nil {
+		return none, fmt.Errorf("copy %s from another of the inbox's machines: %w", peersKeyFile, err)
+	} else if err := c.prepareStoreDir(); err != nil {
+		return none, err
+	}
+	self, listener, err := c.listenAsPeer(ctx)
+	if err != nil {
+		return none, err
+	}
+	tokens, err := c.tokenDir(key, self)
+	if err = cmp.Or(err, c.keepLine(peerFile, fmt.Sprintf(peerFileText, self+1, len(c.Peers), c.Shards))); err != nil {
+		return none, errors.Join(err, listener.Close())
+	}
+	c.OwnAddress = cmp.Or(c.OwnAddress, c.addressOfPeer(self))
+
+	own := replica.Config{Self: self, Identity: key, Listener: listener, Files: vfs.Default, Logger: c.Logger, TokenDir: tokens}
+	own.Memory = c.budget().store / int64(c.embeddedStores())
+	for _, peer := range c.Peers {
+		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
+	}
+	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
+		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})
+	}
+	c.Logger.Info("this machine is one of the inbox's peers", "peer", self+1, "of", len(c.Peers))
+	host, replicas, err := machine.Start(own)
+	return engine{host: host, replicas: replicas}, err
+}
