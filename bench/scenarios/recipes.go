@@ -186,3 +186,17 @@ func ownUpload(b *builder) {
 		b.Sends = append(b.Sends, scenario.Send{Stream: b.files(stream), Bytes: int(b.Hosts[host].Mbit * 1e6 / 8 * shortRun.Seconds())})
 	}
 }
+
+// exitsShrink is for epochs of 30 s. Of six exits at half load, the first halves for good, and the second in every other epoch.
+func exitsShrink(b *builder) {
+	const epoch, length, mbit = 30 * time.Second, 5 * time.Minute, 10
+	b.hosts(entry, 1, severalEnds...)
+	exits := b.hosts(exit, 6, mbit)
+	b.hosts(middle, 2, 8, 11, 15, 20)
+	b.crowd(b.hosts(client, 3, 1000), 150, 3*mbit, length)
+	b.fault(epoch, scenario.Cap, mbit/2, exits[0])
+	for at := epoch; at < length; at += 2 * epoch {
+		b.fault(at, scenario.Cap, mbit/2, exits[1])
+		b.fault(at+epoch, scenario.Cap, mbit, exits[1])
+	}
+}

@@ -18,6 +18,8 @@ type Stats struct {
 	Overloaded    bool `json:"overloaded"`
 	// BulkShed is the part of the link that is closed to bulk, because a line beyond it or the CPU carries less.
 	BulkShed float64 `json:"bulk_shed"`
+	// ShortOfCPU says that packets have lately lain unread.
+	ShortOfCPU bool `json:"short_of_cpu"`
 
 	// Cells are the data cells taken in each position, both ways.
 	EntryCells  uint64 `json:"entry_cells"`
@@ -62,7 +64,7 @@ func (r *Relay) Stats() (s Stats) {
 	r.locked(func() {
 		s, links = r.stats, r.endpoint.Counters
 		s.Links, s.ExitCircuits, s.Overloaded = r.endpoint.Links(), len(r.exits), r.overloaded()
-		s.BulkShed = r.endpoint.Shed()
+		s.BulkShed, s.ShortOfCPU = r.endpoint.Shed(), r.endpoint.ShortOfCPU()
 		s.CellBytes = r.endpoint.Cells.InUse() * cell.Footprint
 		s.ReorderBytes, s.PeakReorderBytes = r.memory.Reordering*cell.Footprint, r.memory.PeakReordering*cell.Footprint
 		s.CellsResent, s.Drops.ReorderCache = r.memory.Resent, r.memory.Discarded

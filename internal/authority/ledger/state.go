@@ -31,7 +31,7 @@ type Relay struct {
 func (r Relay) Candidate() weights.Candidate {
 	return weights.Candidate{
 		ID: r.ID, OnionKey: r.OnionKey, Addr: r.Addr, Addr6: r.Addr6, Family: r.Family,
-		Bandwidth: r.Bandwidth, WillEnter: r.WillEnter, WillExit: r.WillExit,
+		Bandwidth: r.Bandwidth, Carries: r.Carries(), WillEnter: r.WillEnter, WillExit: r.WillExit,
 	}
 }
 

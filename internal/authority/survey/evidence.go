@@ -185,6 +185,7 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 		}
 		r.readings.away = max(0, r.readings.away-1)
 		if r.note(f, false); f.proved > 0 {
+			r.readings.heed(&call.Relay.Candidate)
 			r.holdSize(call.SizeKbit, s.config.ProbeLength)
 		}
 	}

@@ -62,6 +62,7 @@ func (s *Survey) Update(reachable []weights.Candidate, doc *consensus.Document) 
 	for _, c := range reachable {
 		if r := s.subject(c.ID); !r.reachable {
 			r.Candidate, r.reachable, s.current = c, true, append(s.current, r)
+			r.readings.heed(&r.Candidate)
 		}
 	}
 	slices.SortFunc(s.current, func(a, b *subject) int { return bytes.Compare(a.ID[:], b.ID[:]) })
@@ -96,7 +97,7 @@ func (s *Survey) Reports() []weights.Report {
 			reports[i].CapacityKbit = weights.Kbit(r.Bandwidth)
 		case len(r.readings.kbit) == 0, s.doc == nil && !r.founded, r.line < 0 && r.readings.gone():
 		default:
-			reports[i].CapacityKbit, reports[i].EarnedKbit = uint32(max(1, r.readings.level()+0.5)), uint32(max(1, r.earned))
+			reports[i].CapacityKbit, reports[i].EarnedKbit = uint32(max(1, r.vote()+0.5)), uint32(max(1, r.earned))
 		}
 	}
 	return reports

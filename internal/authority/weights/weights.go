@@ -31,6 +31,7 @@ type Candidate struct {
 	Addr, Addr6         netip.AddrPort
 	Family              keys.ID // the family's key, once proven; zero for none
 	Bandwidth           int64   // bits a second; can only lower the weight
+	Carries             int64   // bits a second, if it is now full at less than was measured; can only lower a vote
 	WillEnter, WillExit bool
 }
 

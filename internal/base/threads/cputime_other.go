@@ -4,4 +4,5 @@ package threads
 
 import "time"
 
-func cpuTime() time.Duration { return 0 }
+// CPUTime returns what the process has used, or 0 where that is unknown.
+func CPUTime() time.Duration { return 0 }

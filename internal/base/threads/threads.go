@@ -49,7 +49,7 @@ var (
 func Allow(n int) {
 	mu.Lock()
 	defer mu.Unlock()
-	most, process = n, load{at: time.Now(), used: cpuTime()}
+	most, process = n, load{at: time.Now(), used: CPUTime()}
 	runtime.GOMAXPROCS(n)
 	reduced.Store(false)
 }
@@ -62,7 +62,7 @@ func Follow(now time.Time) {
 	if most <= 1 || now.Sub(process.at) < Period {
 		return
 	}
-	process.add(now, cpuTime())
+	process.add(now, CPUTime())
 	switch {
 	case reduced.Swap(process.light) == process.light:
 	case process.light:

@@ -41,7 +41,7 @@ func TestAProcessKeepsItsThreadsWhereItsCPUTimeIsUnknown(t *testing.T) {
 }
 
 func TestOnlyAProcessThatAllowsItLosesThreads(t *testing.T) {
-	if cpuTime() == 0 {
+	if CPUTime() == 0 {
 		t.Skip("this system does not tell a process's CPU time")
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,6 +33,10 @@ type daemon struct {
 	troubles  troubles
 	bound     netip.AddrPort // where the relay listens, or last did
 	warned    rate.Sometimes
+
+	// carries is the rate of the relay's lowered claim, or 0.
+	carries      atomic.Int64
+	claimChanged chan struct{}
 
 	// What the disk has yet to take: the address that ReadStatus looks for, and the first onion key.
 	unsavedMetrics string
@@ -68,6 +73,7 @@ func (d *daemon) loop(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
+		case <-d.claimChanged:
 		case <-time.After(d.plan.CheckIn):
 		case next := <-d.hooks.Reload:
 			d.reload(next)
@@ -215,6 +221,7 @@ func (d *daemon) announcement() announcement {
 		address: d.cfg.Address, address6: d.cfg.Address6, enter: d.cfg.Entry, exit: d.cfg.Exit, family: d.family,
 		onionKey:  d.onionKeys[len(d.onionKeys)-1].public(),
 		bandwidth: d.plan.Rate,
+		carries:   d.carries.Load(),
 		leaving:   d.plan.Phase >= quota.Leaving,
 	}
 }

@@ -29,7 +29,7 @@ type announcement struct {
 	bound                netip.AddrPort
 	address, address6    string
 	onionKey             [32]byte
-	bandwidth            int64
+	bandwidth, carries   int64
 	enter, exit, leaving bool
 	family               *keys.Identity
 }
@@ -132,6 +132,7 @@ func (p *publisher) describe(a announcement, address netip.AddrPort) directory.D
 		WillEnter: a.enter, WillExit: a.exit, Leaving: a.leaving, Revision: directory.NewRevision(),
 	}
 	descriptor.Addr6, _ = netip.ParseAddrPort(a.address6) // empty or valid
+	descriptor.SetCarries(a.carries)
 	if a.family != nil {
 		descriptor.JoinFamily(a.family)
 	}

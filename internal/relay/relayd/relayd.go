@@ -119,7 +119,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	defer lock.Close()
 
 	d := &daemon{cfg: cfg, hooks: hooks, log: cmp.Or(hooks.Logger, slog.New(slog.DiscardHandler))}
-	d.warned.Interval = time.Minute
+	d.warned.Interval, d.claimChanged = time.Minute, make(chan struct{}, 1)
 	var err error
 	d.setup, err = prepare(cfg)
 	if err != nil {
@@ -153,6 +153,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { _ = d.tracker.Run(background) })
 	workers.Go(func() { d.publisher.run(background) })
+	workers.Go(func() { d.watchClaim(background) })
 	if cfg.Exit {
 		workers.Go(func() { d.watchExit(background, cfg.AllowPrivate) })
 	}

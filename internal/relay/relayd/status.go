@@ -77,6 +77,9 @@ func (d *daemon) status() Status {
 		d.log.Warn(trouble)
 	}
 	s.Address, s.Problems = address, slices.Concat(sentences(d.exit.problems()), d.troubles.recent(time.Now()), d.warnings)
+	if rate := d.carries.Load(); rate > 0 {
+		s.Problems = append(s.Problems, claimProblem(rate))
+	}
 	if problem != nil {
 		s.PublishProblem = problem.Error()
 	}
