@@ -73,6 +73,31 @@ func TestLaterRulesStopAnAuthorityOnlyOnceAQuorumHasThem(t *testing.T) {
 	}
 }
 
+// Until then this program must make the document that the earlier rules do, which name witnesses only for drills.
+func TestExitsLeaveHeadroomOnlyOnceAQuorumHasTheRules(t *testing.T) {
+	c := newCouncil(4, 90)
+	for i := range c.honest.Reports {
+		c.honest.Reports[i].CapacityKbit = uint32(30_000 + 5000*i)
+	}
+	witness := c.relays[88].ID()
+	c.honest.Rules = headroomRules - 1
+	weight := func(ballots [][]byte) uint32 {
+		return testkit.Must(c.genesis.Next(Bundle(ballots))).unsigned.Lookup(witness).EndWeight
+	}
+	unnamed := weight(c.ballots(c.genesis))
+	for _, relay := range c.relays[60:] {
+		c.honest.Terms.Witnesses = append(c.honest.Terms.Witnesses, relay.ID())
+	}
+	ballots, upgraded := c.ballots(c.genesis), c.honest
+	upgraded.Abilities = OwnAbilities()
+	for i := range 4 {
+		ballots[i] = c.genesis.Vote(c.members[i], upgraded)
+		if got := weight(ballots); got < unnamed || (got > unnamed) != (i+1 >= 3) {
+			t.Errorf("with %d upgraded, a witness has %d against %d", i+1, got, unnamed)
+		}
+	}
+}
+
 func TestTermsKeepWhatALaterProgramAdded(t *testing.T) {
 	c := newCouncil(4, 9)
 	known, later := []byte(`"PrivateNetwork":false`), []byte(`"LaterSetting":1234567`)

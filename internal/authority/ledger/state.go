@@ -188,6 +188,9 @@ func (s *State) decide(ballots []ballot) (*State, error) {
 		Authorities: len(s.Terms.Members), EpochLength: next.Terms.Epoch,
 		Destinations: next.Terms.Destinations, SubnetRule: !next.Terms.SharedSubnets,
 	}
+	if s.namesRules(ballots, headroomRules) {
+		params.Witnesses = next.Terms.Witnesses
+	}
 	var err error
 	if next.unsigned, next.Weights, err = weights.Next(params, s.Weights, parent, in); err != nil {
 		return nil, err

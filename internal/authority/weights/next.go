@@ -84,7 +84,13 @@ func fullWeights(params Params, members []member) []consensus.Relay {
 		relays[i].Family = members[i].Family
 		offers[i] = members[i].offer(&relays[i])
 	}
+	for _, id := range params.Witnesses {
+		if i, listed := slices.BinarySearchFunc(members, id, func(m member, id keys.ID) int { return compareIDs(m.ID, id) }); listed {
+			offers[i].mayGain = true
+		}
+	}
 	Allocate(offers, endReserve)
+	leaveHeadroom(offers)
 	allocated := slices.Clone(offers)
 	Cap(offers)
 	for i := range members {

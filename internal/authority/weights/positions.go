@@ -45,6 +45,9 @@ type Offer struct {
 	Slow bool
 
 	End, Middle uint64 // the result
+
+	mayGain  bool   // from other exits' headroom
+	reserved uint64 // what Allocate has taken from End
 }
 
 // Serves returns the relay's side if it is willing to serve there, or MiddleOnly.
@@ -205,7 +208,7 @@ func keepReserve(ends []*Offer, reserve uint64) {
 	allowed := min(all, total/100*mostReservedPercent, fullReserves*reserve)
 	for _, o := range ends {
 		kept := consensus.MulDiv(wanted(o), allowed, max(all, 1))
-		o.End, o.Usable = o.End-kept, o.Usable-kept
+		o.End, o.Usable, o.reserved = o.End-kept, o.Usable-kept, kept
 	}
 }
 
