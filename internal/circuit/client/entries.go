@@ -70,7 +70,7 @@ func (u *User) offered(doc *consensus.Document, passedOver keys.ID) []*guard {
 		return slices.DeleteFunc(slices.Clone(u.guards), func(g *guard) bool { return !g.Left || doc.Lookup(g.ID) == nil })
 	}
 	shown := 1
-	if u.visit.second = u.visit.second || kept[0].leaving(); u.visit.second {
+	if u.visit.second = u.visit.second || kept[0].leaving() || sparesFirst(kept); u.visit.second {
 		shown = min(len(kept), usualGuards)
 	}
 	offered := u.withStandIns(kept[:shown:shown], u.standIns(doc, kept[0], false))
@@ -147,7 +147,7 @@ func (u *User) known(doc *consensus.Document) (ids []keys.ID) {
 }
 
 // listedGuards returns the guards that doc offers. It gives up for good one that is no
-// entry any more. It leaves its usual entry for having no weight, or for falling under
+// entry any more. It leaves its usual entry for having no weight, or for falling far under
 // its floor, only once in a guard's life, since a long flood can bring those about.
 func (u *User) listedGuards(doc *consensus.Document) (listed []*guard) {
 	for _, g := range u.guards {
@@ -155,7 +155,7 @@ func (u *User) listedGuards(doc *consensus.Document) (listed []*guard) {
 		case r == nil || g.Left || !g.kept(doc):
 		case r.Side != consensus.Entry:
 			u.giveUp(g)
-		case (r.EndWeight == 0 || r.CapacityKbit < g.FloorKbit) && len(listed) == 0 && doc.Start.Sub(u.MovedAt) > guardLife:
+		case (r.EndWeight == 0 || path.Leaves(g.FloorKbit, r.CapacityKbit)) && len(listed) == 0 && doc.Start.Sub(u.MovedAt) > guardLife:
 			u.MovedAt = doc.Start
 			u.giveUp(g)
 		default:

@@ -69,6 +69,7 @@ func (u *User) takeDetour() bool {
 func (u *User) noteStall(g *guard, beyond bool) {
 	if !g.isFirst() {
 		u.setStalls(stalls{})
+		u.stopSparing(g, u.client.directory.Current())
 		return
 	}
 	proved := beyond && !g.troubled()

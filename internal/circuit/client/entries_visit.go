@@ -21,7 +21,7 @@ type visit struct {
 	restricted bool // they include those for networks with only IPv6 or only port 443
 	// narrow says that an absence was found while the first beacon did not answer either.
 	narrow bool
-	// second says that the second entry may be shown, since the first has failed in a way that no network can bring about.
+	// second says that the second entry may be shown, since the first has failed or shrunk in a way that no network can bring about.
 	second bool
 }
 

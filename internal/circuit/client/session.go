@@ -101,7 +101,7 @@ func (s *Session) currentTerm(doc *consensus.Document) *term {
 	if now := u.client.directory.Now(); s.term == nil || s.term.Over(now) {
 		s.term = &term{Term: path.NewTerm(path.NewSeed(crypt.NewSecret()), now)}
 		s.repairs = s.term.Term
-		if listed := u.listedGuards(doc); len(listed) > 0 && u.takeDetour() {
+		if listed := u.listedGuards(doc); sparesFirst(listed) || len(listed) > 0 && u.takeDetour() {
 			s.term.passedOver = listed[0].ID
 		}
 	}

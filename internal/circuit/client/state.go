@@ -40,7 +40,7 @@ type history struct {
 type savedGuard struct {
 	ID    keys.ID   `json:"id"`
 	Until time.Time `json:"until"` // zero once it is given up
-	// FloorKbit is the published capacity under which the user leaves it.
+	// FloorKbit says at what published capacities the user spares it and leaves it. See path.DrawFloor.
 	FloorKbit uint32 `json:"floor_kbit,omitempty"`
 	// Left says that the release that wrote version 2 left the entry for failing paths. It is remembered so as not to be drawn again.
 	Left bool `json:"left,omitempty"`
@@ -115,6 +115,9 @@ func merge(base, ours, theirs savedState) savedState {
 		g := &merged.Entries[i]
 		own, _ := findEntry(ours.Entries, g.ID)
 		g.FloorKbit = cmp.Or(g.FloorKbit, own.FloorKbit)
+		if before, _ := findEntry(base.Entries, g.ID); own.FloorKbit > 0 && own.FloorKbit < before.FloorKbit {
+			g.FloorKbit = min(g.FloorKbit, own.FloorKbit)
+		}
 	}
 	return merged
 }

@@ -45,7 +45,7 @@ func TestAnEntryThatShrinksLosesOnlyThePartOfItsUsersThatItCannotCarry(t *testin
 	c := New(Config{Socket: testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0")))})
 	defer c.Close()
 	const users = 1000
-	for percent, want := range map[uint32][2]int{61: {users, users}, 50: {760, 900}, 6: {50, 160}} {
+	for percent, want := range map[uint32][2]int{31: {users, users}, 25: {760, 900}, 3: {50, 160}} {
 		kept := 0
 		for range users {
 			u, entry := testkit.Must(c.NewUser("")), consensus.Relay{ID: keys.ID{1}, Side: consensus.Entry, CapacityKbit: 10_000, EndWeight: 1}

@@ -24,6 +24,9 @@ type circuit struct {
 	legs        uint8
 	floor       uint32 // of its home
 	shrunk      bool   // it has left a home for that, which it does once in a lifetime
+	second      int32  // through which it spares its home
+	secondFloor uint32
+	spared      bool // it has done so
 	rate        float32
 }
 
@@ -36,6 +39,7 @@ type clients struct {
 
 	entryShare, homeShare, guestShare []float64 // expected, by relay
 	moved                             float64   // the expected part of the clients whose entry has been taken from them so far
+	spared                            float64   // the part that has spared its home so far
 
 	doc     *consensus.Document
 	seats   []consensus.Seat // by relay; Index is none unless it is listed and running
@@ -47,7 +51,7 @@ func newClients(w *world, seed uint64) *clients {
 	d := w.spec.Demand
 	c := &clients{world: w, rng: rand.New(rand.NewPCG(seed, 3)), circuits: make([]circuit, d.Circuits), rates: make([]float32, 1<<13)}
 	for i := range c.circuits {
-		c.circuits[i] = circuit{home: none, entry: none, exit: none}
+		c.circuits[i] = circuit{home: none, second: none, entry: none, exit: none}
 	}
 	c.hostile = slices.ContainsFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Kind == spec.Stall })
 	var mean float32
@@ -106,7 +110,7 @@ func (c *clients) works(circuit *circuit) bool {
 	return c.usable(circuit.exit)
 }
 
-// keepEntry gives up an entry when it expires, has no weight or falls under the client's floor.
+// keepEntry gives up an entry when it expires, has no weight or falls far under the client's floor.
 func (c *clients) keepEntry(circuit *circuit, expired bool) {
 	entry := circuit.entry
 	if expired {
@@ -114,11 +118,11 @@ func (c *clients) keepEntry(circuit *circuit, expired bool) {
 	}
 	switch home := circuit.home; {
 	case home == none || expired || c.usable(home) && (c.seats[home].Weight == 0 || c.leaves(circuit)):
-		entry = c.drawEntry()
-		circuit.home = entry
-		if entry != none {
-			circuit.floor = path.DrawFloor(c.capacity(entry), c.rng)
-		}
+		circuit.home, circuit.floor = c.drawKept()
+		circuit.second, circuit.secondFloor = c.drawKept()
+		entry = circuit.home
+	case c.usable(home) && c.spares(circuit):
+		entry = circuit.second
 	case c.usable(home):
 		entry = home
 	case !c.usable(entry) || c.seats[entry].Weight == 0:
@@ -129,13 +133,39 @@ func (c *clients) keepEntry(circuit *circuit, expired bool) {
 	}
 }
 
+// drawKept draws an entry to keep, and a floor for it.
+func (c *clients) drawKept() (entry int32, floor uint32) {
+	if entry = c.drawEntry(); entry != none {
+		floor = path.DrawFloor(c.capacity(entry), c.rng)
+	}
+	return entry, floor
+}
+
+// spares reports whether a client spares its home through its second entry, and counts it if so.
+func (c *clients) spares(circuit *circuit) bool {
+	if !path.Spares(circuit.floor, c.capacity(circuit.home)) {
+		return false
+	}
+	if !c.usable(circuit.second) {
+		circuit.second, circuit.secondFloor = c.drawKept()
+	}
+	if second := circuit.second; second == none || c.seats[second].Weight == 0 || path.Spares(circuit.secondFloor, c.capacity(second)) {
+		return false
+	}
+	each := 1 / float64(len(c.circuits))
+	c.spared, circuit.spared = c.spared+each*count(!circuit.spared), true
+	c.entryShare[circuit.home] = max(0, c.entryShare[circuit.home]-each)
+	c.entryShare[circuit.second] += each
+	return true
+}
+
 func (c *clients) capacity(relay int32) uint32 {
 	return c.doc.Relays[c.seats[relay].Index].CapacityKbit
 }
 
 // leaves reports whether a client leaves a home that has weight, and counts it if so.
 func (c *clients) leaves(circuit *circuit) bool {
-	if circuit.shrunk || c.capacity(circuit.home) >= circuit.floor {
+	if circuit.shrunk || !path.Leaves(circuit.floor, c.capacity(circuit.home)) {
 		return false
 	}
 	circuit.shrunk = true

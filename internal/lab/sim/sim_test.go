@@ -57,6 +57,21 @@ func checkNewcomer(t *testing.T, epochs int) {
 	}
 }
 
+// One noisy relay can hold a run up, and any change to the documents deals the noise anew. So this judges several runs.
+func TestCapacitiesFollowAShift(t *testing.T) {
+	t.Parallel()
+	s := small(spec.Lanternpost)
+	s.Epochs, s.Seeds, s.Churn = 13, []uint64{1, 2, 3, 4, 5}, spec.Default().Churn
+	s.Events = []spec.Event{{Kind: spec.Throttle, Epoch: 5, Fraction: 0.1, Factor: 0.7}}
+	var took []int
+	for _, run := range simulate(t, s) {
+		took = append(took, run.Shifts[0].Capacities)
+	}
+	if slices.Sort(took); took[0] < 1 || took[2] > 4 || took[3] > 6 {
+		t.Errorf("the shifts took %v epochs", took)
+	}
+}
+
 func TestEventsTakeEffectAndRunsRepeat(t *testing.T) {
 	s := small(spec.Lanternpost)
 	s.Churn = spec.Default().Churn
@@ -67,9 +82,6 @@ func TestEventsTakeEffectAndRunsRepeat(t *testing.T) {
 		{Kind: spec.Outage, Epoch: 35, Epochs: 2, Fraction: 0.3},
 	}
 	run := simulate(t, s)[0]
-	if settled := run.Shifts[0].Capacities; settled < 1 || settled > 6 {
-		t.Errorf("the shift took %d epochs", settled)
-	}
 	at := func(epoch int) Figures { return run.Epochs[epoch-1] }
 	if at(25).DiffBytes != 0 || at(27).DiffBytes == 0 || at(30).Hot < 0.9 || at(29).Hot > 0.2 || at(35).Variation < 0.1 || at(35).NoPath > 0.05 {
 		t.Errorf("missed %+v\nsurge %+v\noutage %+v", at(25), at(30), at(35))
