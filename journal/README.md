@@ -63,6 +63,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [The growth limit](growth-limit.md): limiting a share, and not only a weight
 - [Tier shares, and room on slow relays](tier-shares.md)
 - [Entries that keep clients they cannot serve](crowded-entries.md)
+- [Ends that are full while others idle](balance.md)
 
 ## Messages and sources
 

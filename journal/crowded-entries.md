@@ -11,7 +11,7 @@ circuits crossed a full entry for the rest of the run. But whatever moves client
 | Never move them (7aec9a2) | The simplest, and no flood steers. An entry that falls to a tenth keeps everyone for 60 days. |
 | Each client draws a floor under its entry's capacity (86c9136) | Halving a tenth moves 1.0-2.3% of clients, and leaves about 3% of circuits on a full relay. Large floods move 12-15%. |
 
-We took the last. It needs no state at the authorities and no dip in weight, and moves only as many clients as the fall requires. It follows
+We took the last, and later added [sparing](balance.md#sparing-a-shrunken-entry). It needs no state at the authorities and no dip in weight, and moves only as many clients as the fall requires. It follows
 the measured capacity and not the weight, since a flood fails service probes far more easily than it lowers a drill.
 
 Floors reach 60% of the capacity. By arithmetic a halved entry then loses a sixth of its clients and runs at 83%. A higher floor would cool it
