@@ -18,7 +18,7 @@ const rules = 5
 // hastyRules give a network a first seed before every secret is in. Stored and older votes may name the rules before them.
 const hastyRules = 4
 
-// headroomRules move weight from small exits to large witnesses.
+// headroomRules move weight from small exits to large witnesses, and mark the witnesses' lines.
 const headroomRules = 5
 
 // ErrLaterRules means that the other authorities make documents in a way that this program does not know.
@@ -78,8 +78,9 @@ func (s *State) carryAdditions(doc *consensus.Document, relays map[keys.ID]Relay
 		line, descriptor := &doc.Relays[i], relays[doc.Relays[i].ID]
 		line.Features = descriptor.Features
 		for tag, value := range descriptor.Additions.All() {
-			if slices.Contains(tags, tag) {
-				line.Additions = line.Additions.With(tag, value)
+			added := line.Additions.With(tag, value)
+			if slices.Contains(tags, tag) && tag != consensus.TagWitness && len(added) <= consensus.MaxRelayAdditions {
+				line.Additions = added
 			}
 		}
 	}

@@ -79,10 +79,12 @@ func TestExitsLeaveHeadroomOnlyOnceAQuorumHasTheRules(t *testing.T) {
 	for i := range c.honest.Reports {
 		c.honest.Reports[i].CapacityKbit = uint32(30_000 + 5000*i)
 	}
-	witness := c.relays[88].ID()
+	witness, marked := c.relays[88].ID(), false
 	c.honest.Rules = headroomRules - 1
 	weight := func(ballots [][]byte) uint32 {
-		return testkit.Must(c.genesis.Next(Bundle(ballots))).unsigned.Lookup(witness).EndWeight
+		line := testkit.Must(c.genesis.Next(Bundle(ballots))).unsigned.Lookup(witness)
+		marked = line.IsWitness()
+		return line.EndWeight
 	}
 	unnamed := weight(c.ballots(c.genesis))
 	for _, relay := range c.relays[60:] {
@@ -92,8 +94,8 @@ func TestExitsLeaveHeadroomOnlyOnceAQuorumHasTheRules(t *testing.T) {
 	upgraded.Abilities = OwnAbilities()
 	for i := range 4 {
 		ballots[i] = c.genesis.Vote(c.members[i], upgraded)
-		if got := weight(ballots); got < unnamed || (got > unnamed) != (i+1 >= 3) {
-			t.Errorf("with %d upgraded, a witness has %d against %d", i+1, got, unnamed)
+		if got := weight(ballots); got < unnamed || (got > unnamed) != (i+1 >= 3) || marked != (i+1 >= 3) {
+			t.Errorf("with %d upgraded, a witness has %d against %d (marked: %v)", i+1, got, unnamed, marked)
 		}
 	}
 }

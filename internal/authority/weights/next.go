@@ -87,6 +87,7 @@ func fullWeights(params Params, members []member) []consensus.Relay {
 	for _, id := range params.Witnesses {
 		if i, listed := slices.BinarySearchFunc(members, id, func(m member, id keys.ID) int { return compareIDs(m.ID, id) }); listed {
 			offers[i].mayGain = true
+			relays[i].MarkWitness()
 		}
 	}
 	Allocate(offers, endReserve)

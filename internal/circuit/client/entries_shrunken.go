@@ -5,12 +5,10 @@ import (
 	"lanternpost/internal/directory/path"
 )
 
-func (g *guard) shrunken() bool { return path.Spares(g.FloorKbit, g.relay.CapacityKbit) }
-
 // sparesFirst reports whether the user's terms begin at its second entry, because the first has shrunk and the second
-// has not. Only the consensus can bring that about. It takes no draw, so the user meets no further entry.
+// may relieve it. Only the consensus can bring that about. It takes no draw, so the user meets no further entry.
 func sparesFirst(listed []*guard) bool {
-	return len(listed) > 1 && listed[0].shrunken() && !listed[1].shrunken() && listed[1].relay.EndWeight > 0
+	return len(listed) > 1 && path.Spares(listed[0].FloorKbit, listed[0].relay.CapacityKbit) && path.Relieves(listed[1].FloorKbit, &listed[1].relay)
 }
 
 // stopSparing follows a stall at g. If that is the second entry, the user bears its first at the present capacity.

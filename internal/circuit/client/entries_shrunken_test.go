@@ -14,6 +14,7 @@ func sizedEntries() *consensus.Document {
 	doc := manyEntries(time.Now())
 	for i := range doc.Relays {
 		doc.Relays[i].CapacityKbit = 10_000
+		doc.Relays[i].MarkWitness()
 	}
 	return doc
 }
@@ -43,6 +44,10 @@ func TestUsersSpareAShrunkenEntryThroughTheirSecondAndComeBack(t *testing.T) {
 			} else if g != first {
 				t.Error("a user met a third entry")
 			}
+			if doc.Lookup(second.ID).Additions = ""; entryAt(3_100, 10_000) != first {
+				t.Error("a user went to a second entry that is no witness")
+			}
+			doc.Lookup(second.ID).MarkWitness()
 			if second.FloorKbit = 6_000; entryAt(5_000, 5_000) != first {
 				t.Error("a user went to a second entry that had shrunk too")
 			}

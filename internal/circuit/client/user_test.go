@@ -45,10 +45,20 @@ func TestAnEntryThatShrinksLosesOnlyThePartOfItsUsersThatItCannotCarry(t *testin
 	c := New(Config{Socket: testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0")))})
 	defer c.Close()
 	const users = 1000
-	for percent, want := range map[uint32][2]int{31: {users, users}, 25: {760, 900}, 3: {50, 160}} {
-		kept := 0
+	type fall struct {
+		percent   uint32
+		witnessed bool
+	}
+	for fall, want := range map[fall][2]int{
+		{61, false}: {users, users}, {50, false}: {760, 900}, {6, false}: {50, 160},
+		{31, true}: {users, users}, {25, true}: {760, 900}, {3, true}: {50, 160},
+	} {
+		percent, kept := fall.percent, 0
 		for range users {
 			u, entry := testkit.Must(c.NewUser("")), consensus.Relay{ID: keys.ID{1}, Side: consensus.Entry, CapacityKbit: 10_000, EndWeight: 1}
+			if fall.witnessed {
+				entry.MarkWitness()
+			}
 			c.locked(func() {
 				doc := &consensus.Document{Start: time.Now(), Relays: []consensus.Relay{entry}}
 				u.addGuard(entry, doc)

@@ -25,6 +25,8 @@ type Pools struct {
 	StandIns   Pool
 	Tiers      [MaxTiers]Pool
 	TierShares [MaxTiers]uint16
+	// WitnessEnters says that some entry is marked as a witness.
+	WitnessEnters bool
 }
 
 // Pools returns the document's pools, which the first call builds.
@@ -35,6 +37,7 @@ func (d *Document) Pools() *Pools {
 			r := &d.Relays[i]
 			seat := Seat{Index: int32(i), Ties: r.Ties()}
 			p.Entries.add(seat, r.Weight(Entry))
+			p.WitnessEnters = p.WitnessEnters || r.Weight(Entry) > 0 && r.IsWitness()
 			p.StandIns.add(seat, min(r.Weight(Entry), r.StandInWeight))
 			p.Exits.add(seat, r.Weight(Exit))
 			p.Tiers[r.Tier].add(seat, r.MiddleWeight)

@@ -1,6 +1,10 @@
 package path
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"lanternpost/internal/directory/consensus"
+)
 
 // sparePercent of its capacity is what an entry must keep for none of its clients to spare it.
 // Floors are stored, on a scale that ends at floorPercent of the capacity.
@@ -20,5 +24,13 @@ func HighestFloor(capacityKbit uint32) uint32 {
 // Spares reports whether a client with this floor would rather use another entry than one of this capacity.
 func Spares(floorKbit, capacityKbit uint32) bool { return floorKbit > HighestFloor(capacityKbit) }
 
-// Leaves reports whether such a client gives the entry up for good. Sparing it sheds the load, so that can wait.
-func Leaves(floorKbit, capacityKbit uint32) bool { return capacityKbit < floorKbit/2 }
+// Relieves reports whether a client's second entry, for which it has this floor, may take it over from a first that has shrunk.
+// Only a witness may, or whoever floods entries in turn would meet over a third more users than its share.
+func Relieves(floorKbit uint32, second *consensus.Relay) bool {
+	return second.EndWeight > 0 && second.IsWitness() && !Spares(floorKbit, second.CapacityKbit)
+}
+
+// Leaves reports whether a client gives an entry up for good. That can wait where sparing sheds the load.
+func Leaves(doc *consensus.Document, floorKbit, capacityKbit uint32) bool {
+	return capacityKbit < floorKbit/2 || capacityKbit < floorKbit && !doc.Pools().WitnessEnters
+}

@@ -24,6 +24,7 @@ func TestCircuitsAvoidAShrunkenEntryUntilItRecovers(t *testing.T) {
 		// entries publishes a capacity for one relay, and returns where each user's next circuit begins.
 		entries := func(resized keys.ID, kbit uint32) (ids []keys.ID) {
 			n.handTo(n.Directory, n.edited(2, time.Now(), func(r *consensus.Relay) {
+				r.MarkWitness()
 				if r.CapacityKbit = 20_000; r.ID == resized {
 					r.CapacityKbit = kbit
 				}

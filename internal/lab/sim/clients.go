@@ -26,7 +26,7 @@ type circuit struct {
 	shrunk      bool   // it has left a home for that, which it does once in a lifetime
 	second      int32  // through which it spares its home
 	secondFloor uint32
-	spared      bool // it has done so
+	sparedTo    int32 // the last through which it has done so
 	rate        float32
 }
 
@@ -51,7 +51,7 @@ func newClients(w *world, seed uint64) *clients {
 	d := w.spec.Demand
 	c := &clients{world: w, rng: rand.New(rand.NewPCG(seed, 3)), circuits: make([]circuit, d.Circuits), rates: make([]float32, 1<<13)}
 	for i := range c.circuits {
-		c.circuits[i] = circuit{home: none, second: none, entry: none, exit: none}
+		c.circuits[i] = circuit{home: none, second: none, sparedTo: none, entry: none, exit: none}
 	}
 	c.hostile = slices.ContainsFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Kind == spec.Stall })
 	var mean float32
@@ -149,11 +149,11 @@ func (c *clients) spares(circuit *circuit) bool {
 	if !c.usable(circuit.second) {
 		circuit.second, circuit.secondFloor = c.drawKept()
 	}
-	if second := circuit.second; second == none || c.seats[second].Weight == 0 || path.Spares(circuit.secondFloor, c.capacity(second)) {
+	if second := circuit.second; second == none || !path.Relieves(circuit.secondFloor, &c.doc.Relays[c.seats[second].Index]) {
 		return false
 	}
 	each := 1 / float64(len(c.circuits))
-	c.spared, circuit.spared = c.spared+each*count(!circuit.spared), true
+	c.spared, circuit.sparedTo = c.spared+each*count(circuit.sparedTo == none), circuit.second
 	c.entryShare[circuit.home] = max(0, c.entryShare[circuit.home]-each)
 	c.entryShare[circuit.second] += each
 	return true
@@ -165,7 +165,7 @@ func (c *clients) capacity(relay int32) uint32 {
 
 // leaves reports whether a client leaves a home that has weight, and counts it if so.
 func (c *clients) leaves(circuit *circuit) bool {
-	if circuit.shrunk || !path.Leaves(circuit.floor, c.capacity(circuit.home)) {
+	if circuit.shrunk || !path.Leaves(c.doc, circuit.floor, c.capacity(circuit.home)) {
 		return false
 	}
 	circuit.shrunk = true

@@ -82,6 +82,9 @@ func TestEventsTakeEffectAndRunsRepeat(t *testing.T) {
 		{Kind: spec.Outage, Epoch: 35, Epochs: 2, Fraction: 0.3},
 	}
 	run := simulate(t, s)[0]
+	if settled := run.Shifts[0].Capacities; settled < 1 || settled > 6 {
+		t.Errorf("the shift took %d epochs", settled)
+	}
 	at := func(epoch int) Figures { return run.Epochs[epoch-1] }
 	if at(25).DiffBytes != 0 || at(27).DiffBytes == 0 || at(30).Hot < 0.9 || at(29).Hot > 0.2 || at(35).Variation < 0.1 || at(35).NoPath > 0.05 {
 		t.Errorf("missed %+v\nsurge %+v\noutage %+v", at(25), at(30), at(35))

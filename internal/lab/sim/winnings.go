@@ -7,19 +7,19 @@ import (
 
 // winnings sums an attacker's shares, and its fair ones, over the epochs in which it runs.
 type winnings struct {
-	epochs                    float64
-	weight, traffic, bothEnds ratio
-	inPosition                [consensus.Exit + 1]ratio
-	peak, clientsGain         float64
-	peakIn                    [consensus.Exit + 1]float64
-	gains                     []float64
+	epochs                     float64
+	weight, traffic, bothEnds  ratio
+	inPosition                 [consensus.Exit + 1]ratio
+	peak, clientsGain, metGain float64
+	peakIn                     [consensus.Exit + 1]float64
+	gains                      []float64
 }
 
 func (won *winnings) add(attacker int, s snapshot) {
 	var capacity, load, weight ratio
 	var onSide [consensus.Exit + 1]ratio
 	var got, fair [consensus.Exit + 1]float64
-	var clients, bothEnds float64
+	var clients, guests, bothEnds float64
 	w := s.world
 	for i, r := range w.relays {
 		if !w.up(r) {
@@ -53,8 +53,12 @@ func (won *winnings) add(attacker int, s snapshot) {
 		if c := &s.circuits[i]; c.exit != none && w.relays[c.entry].attacker == attacker && w.relays[c.exit].attacker == attacker {
 			bothEnds++
 		}
+		if c := &s.circuits[i]; c.sparedTo != none && c.sparedTo != c.entry && w.relays[c.sparedTo].attacker == attacker {
+			guests++
+		}
 	}
 	won.epochs++
+	won.metGain = figures.Ratio(clients+guests/float64(len(s.circuits)), fair[consensus.Entry])
 	won.weight.add(weight.value(), share)
 	won.traffic.add(load.value(), share)
 	won.bothEnds.add(bothEnds/float64(len(s.circuits)), fair[consensus.Entry]*fair[consensus.Exit])
@@ -69,7 +73,7 @@ func (won *winnings) summary(name string) Attacker {
 		Name: name, TrueShare: figures.Ratio(won.weight.below, won.epochs),
 		WeightGain: won.weight.value(), PeakGain: won.peak, TrafficGain: won.traffic.value(),
 		BothEnds: figures.Ratio(won.bothEnds.above, won.epochs), BothEndsGain: won.bothEnds.value(),
-		ClientsGain: won.clientsGain, Gains: won.gains,
+		ClientsGain: won.clientsGain, MetGain: won.metGain, Gains: won.gains,
 		Shares:            byPosition(func(p consensus.Side) float64 { return figures.Ratio(won.inPosition[p].above, won.epochs) }),
 		PositionGains:     byPosition(func(p consensus.Side) float64 { return won.inPosition[p].value() }),
 		PeakPositionGains: byPosition(func(p consensus.Side) float64 { return won.peakIn[p] }),

@@ -9,7 +9,7 @@ const (
 	clearlyLess = 0.8
 	// A relay claims a little under what it carried at best, as a drill would read it.
 	claimedPart = 0.9
-	// One claim leaves at least this part of the published capacity, which makes no client leave its entry for good.
+	// One claim leaves at least this part of the published capacity, so that clients who can spare their entry do not leave it.
 	leastKept = 0.4
 )
 
