@@ -60,6 +60,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Measuring capacity](measurement.md): relays that share one link
 - [Named witnesses, and one drill an epoch](witnesses.md)
 - [Shared limits, missed calls, and networks without witnesses](weights-on-real-lines.md)
+- [A relay that lowers its own claim](true-claims.md)
 - [The growth limit](growth-limit.md): limiting a share, and not only a weight
 - [Tier shares, and room on slow relays](tier-shares.md)
 - [Entries that keep clients they cannot serve](crowded-entries.md)
