@@ -87,6 +87,10 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("GET /v1/status", func(r *request) (any, error) {
 		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Status(ctx) })
 	})
+	route("GET /v1/replicas", func(r *request) (any, error) {
+		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Replicas(ctx) })
+	})
+	route("POST /v1/backup", in.serveBackup)
 	route("POST /v1/consumers/{name}/next", in.serveNext)
 	route("PUT /v1/consumers/{name}", in.serveSkip)
 	route("DELETE /v1/consumers/{name}", func(r *request) (any, error) {
@@ -263,6 +267,11 @@ func (r *request) respond(result any, err error) {
 		w.Header().Set("Content-Disposition", "attachment")
 		w.Header().Set(nameHeader, url.PathEscape(result.Name))
 		_, _ = io.Copy(timelyAnswer{r, chunkTimeout}, result)
+	case []byte:
+		r.pages.keep(len(result))
+		w.Header().Set("Content-Length", strconv.Itoa(len(result)))
+		w.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = timelyAnswer{r, pageTimeout}.Write(result)
 	case iter.Seq2[Event, error]:
 		w.Header().Set("Content-Type", "application/x-ndjson")
 		for event, err := range result {

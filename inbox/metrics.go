@@ -37,6 +37,7 @@ func (in *Inbox) collect(gauge, counter metrics.Emit) {
 	gauge("connections", "Open connections.", float64(in.seats.taken()))
 	gauge("connections_max", "The most that the settings, memory and descriptors allow.", float64(in.seats.max))
 	gauge("processes", "Processes of the inbox that take sources, as this one hears them.", float64(in.peers.count()))
+	in.collectReplicas(gauge, counter)
 	ctx, cancel := context.WithTimeout(in.ctx, scrapeTimeout)
 	defer cancel()
 	status, err := in.Status(ctx)

@@ -118,6 +118,10 @@ func (c Config) possiblePeers() (places []int, _ error) {
 	return places, nil
 }
 
+func (c Config) keepPeer(place int) error {
+	return c.keepLine(peerFile, fmt.Sprintf(peerFileText, place+1, len(c.Peers), c.Shards))
+}
+
 // listenAsPeer finds out which peer this process is: the first at whose address it can listen.
 func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ error) {
 	places, err := c.possiblePeers()
@@ -154,7 +158,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 		return none, err
 	}
 	tokens, err := c.tokenDir(key, self)
-	if err = cmp.Or(err, c.keepLine(peerFile, fmt.Sprintf(peerFileText, self+1, len(c.Peers), c.Shards))); err != nil {
+	if err = cmp.Or(err, c.keepPeer(self)); err != nil {
 		return none, errors.Join(err, listener.Close())
 	}
 	c.OwnAddress = cmp.Or(c.OwnAddress, c.addressOfPeer(self))

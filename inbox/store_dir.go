@@ -48,6 +48,8 @@ func (c Config) prepareStoreDir() error {
 	has := func(path string) bool { _, err := os.Stat(path); return err == nil }
 	single, err := embedded.FilesIn(vfs.Default, dir)
 	switch {
+	case has(filepath.Join(dir, embedded.RestoringName)):
+		return fmt.Errorf("%s: %w", dir, embedded.ErrRestoring)
 	case !c.isReplicated() && has(filepath.Join(c.Dir, peerFile)):
 		return fmt.Errorf("%s holds replicas, but %s names no peers: put them back", dir, ConfigFile)
 	case c.Shards > 1 && (len(single) > 0 || has(filepath.Join(dir, embedded.ReplicaFolder))):

@@ -48,6 +48,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The store does not answer, so no message is saved.
+      - alert: LanternpostInboxShardHasNoLeader
+        expr: lanternpost_inbox_shard_has_leader == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: This machine knows of no leader for a shard. lanternpost inbox status says what to do.
+      - alert: LanternpostInboxReplicaMissing
+        expr: lanternpost_inbox_shard_replicas_current < 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A shard would not outlive another failure. lanternpost inbox status says what to do.
+      - alert: LanternpostInboxLeaderUnsteady
+        expr: increase(lanternpost_inbox_shard_elections_total[15m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: A shard keeps changing its leader. Check the machines' disks, load and network.
       - alert: LanternpostInboxNearlyFull
         expr: lanternpost_inbox_room_bytes / (lanternpost_inbox_room_bytes + lanternpost_inbox_held_bytes) < 0.1
         for: 10m

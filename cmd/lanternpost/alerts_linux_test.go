@@ -25,9 +25,15 @@ func TestTheAlertRulesNameMetricsThatTheDaemonsServe(t *testing.T) {
 	startUnit(n, "authority")
 	startUnit(n, "inbox")
 	startUnit(relay, "relay")
+	peer, peerAPI := &operator{newsroom: newsroom{t, t.TempDir(), relay.network}}, testkit.ServerAddress()
+	f := newFleet(peer)
+	peer.run("@", "inbox", "init", "--address", testkit.ServerAddress(), "--api", peerAPI, "--peers", strings.Join(f.peers, ","))
+	peer.shell("cp " + n.dir + "/tips/api.token tips")
+	f.start(0)
+	peer.awaitListener(peerAPI)
 
 	rules := read("../../packaging/alerts.yml")
-	for role, address := range map[string]string{"authority": authority, "inbox": api, "relay": read(relay.dir, "state", "metrics.address")} {
+	for role, address := range map[string]string{"authority": authority, "inbox": api, "inbox_shard": peerAPI, "relay": read(relay.dir, "state", "metrics.address")} {
 		request := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/metrics", nil))
 		request.Header.Set("Authorization", "Bearer "+read(n.dir, "tips", "api.token"))
 		response, err := http.DefaultClient.Do(request)

@@ -32,6 +32,11 @@ type inboxCommand struct {
 	Ban      inboxBanCommand      `cmd:"" help:"Refuse all that a stream sends."`
 	Delete   inboxDeleteCommand   `cmd:"" help:"Delete a stream's messages, some messages, or a consumer."`
 
+	Backup  inboxBackupCommand  `cmd:"" help:"Copy the running inbox's keys, settings and store to a file."`
+	Restore inboxRestoreCommand `cmd:"" help:"Replace the stopped inbox's store with a backup's."`
+	Grow    inboxGrowCommand    `cmd:"" help:"Make a stopped, lone inbox one of three replicas."`
+	Import  inboxImportCommand  `cmd:"" help:"Copy the stopped inbox's PostgreSQL store into its folder, and use that."`
+
 	Seal          inboxSealCommand          `cmd:"" help:"Seal the PostgreSQL store of an earlier release under the key of this inbox."`
 	StandbyGone   inboxStandbyGoneCommand   `cmd:"" help:"Use a PostgreSQL primary that has started, without comparing it with standbys that are gone."`
 	AcceptRestore inboxAcceptRestoreCommand `cmd:"" help:"Use a PostgreSQL primary that has gone back to older files, and lose what it lacks."`
@@ -176,6 +181,10 @@ func printContents(ctx context.Context, cfg inbox.Config) error {
 	remote, err := inbox.Connect(cfg)
 	if err != nil {
 		return err
+	} else if len(cfg.Peers) > 0 {
+		if err := printReplicas(ctx, remote); err != nil {
+			return err
+		}
 	}
 	status, err := remote.Status(ctx)
 	if err != nil {

@@ -48,6 +48,7 @@ type lane struct {
 	unbroken  bool          // the store cannot have been restored since the last commit
 	failed    bool
 	owed      []notice // for commits that failed, and may yet have taken effect
+	backup    *backup  // or nil
 	upgraded  key      // where the upgrade goes on
 	unwritten int64    // what open spools are yet to write, if the disk is this process's own
 }
@@ -278,7 +279,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 			}
 		}
 	})
-	if err != nil {
+	if l.backUp(t, err); err != nil {
 		l.owed = inDoubt(l.owed)
 		return false, err
 	}

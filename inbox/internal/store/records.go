@@ -39,6 +39,10 @@ type laneRecord struct {
 	LossClaims uint64
 }
 
+func (r *laneRecord) plus(other laneRecord) laneRecord {
+	return laneRecord{max(r.Head, other.Head), r.Bytes + other.Bytes, r.Remembered + other.Remembered, r.LossClaims + other.LossClaims}
+}
+
 func (r *laneRecord) fields(c *codec) {
 	var floor Place // before format 6, how far another shard had come; a service may skip to there
 	numbers(c, &r.Head, &floor)

@@ -106,7 +106,7 @@ func (t *txn) begin(size int) {
 	t.streams, t.written = make(map[message.StreamID]*stream, size), make(map[string]int, 2*size)
 	for tally := range t.tallies {
 		row, _ := load[laneRecord](t, laneKey(tally))
-		t.laneRecord = laneRecord{max(t.Head, row.Head), t.Bytes + row.Bytes, t.Remembered + row.Remembered, t.LossClaims + row.LossClaims}
+		t.laneRecord = t.plus(row)
 		if tally == t.tally {
 			t.ownRow = row
 		}

@@ -12,10 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// restoringName is a file that the manual's restore keeps in the folder while it exchanges the others.
-const restoringName = "RESTORING"
+// RestoringName is a file that a restore keeps in the folder while it exchanges the others.
+const RestoringName = "RESTORING"
 
-var errRestoring = errors.New("a restore is under way or was interrupted, as the file " + restoringName + " says; run its commands again, from docs/database.md")
+// ErrRestoring refuses a folder that has that file.
+var ErrRestoring = errors.New("a restore is under way or was interrupted, as the file " + RestoringName + " says; run its commands again, from docs/database.md")
 
 // syncFound makes the database's files outlast a power cut. They may have just been copied in, and
 // Pebble takes all that it finds for saved. It leaves the lock's file alone, since closing that would free the lock.
@@ -23,8 +24,8 @@ func syncFound(files vfs.FS, dir string) error {
 	names, err := files.List(dir)
 	if err != nil {
 		return err
-	} else if slices.Contains(names, restoringName) {
-		return errRestoring
+	} else if slices.Contains(names, RestoringName) {
+		return ErrRestoring
 	} else if slices.Contains(names, ReplicaFolder) {
 		return errReplica
 	}

@@ -61,8 +61,8 @@ func TestReadOnlyTablesAreSyncedAndOpened(t *testing.T) {
 
 func TestAStoreInMidRestoreIsRefused(t *testing.T) {
 	memory := vfs.NewMem()
-	testkit.Must(0, testkit.Must(memory.Create(restoringName, vfs.WriteCategoryUnspecified)).Close())
-	if _, err := Open(roomyDisk{memory}, "/", MaxMemory, slog.New(slog.DiscardHandler)); !errors.Is(err, errRestoring) {
+	testkit.Must(0, testkit.Must(memory.Create(RestoringName, vfs.WriteCategoryUnspecified)).Close())
+	if _, err := Open(roomyDisk{memory}, "/", MaxMemory, slog.New(slog.DiscardHandler)); !errors.Is(err, ErrRestoring) {
 		t.Errorf("opening it gave %v", err)
 	}
 }

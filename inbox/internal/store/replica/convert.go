@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,14 +22,15 @@ var converted = raftlog.Position{Term: 1, Index: 1}
 
 // Convert makes the stopped, lone store in dir a replica, for good. Its peers start with empty folders, or with
 // copies of the converted one. If it is interrupted, the folder opens in neither way until it has been run again.
-func Convert(files vfs.FS, dir string, logger *slog.Logger) error {
-	if err := convert(files, dir, logger); err != nil {
+// Only stores with the same contents may be given the same origin.
+func Convert(files vfs.FS, dir string, origin uint64, logger *slog.Logger) error {
+	if err := convert(files, dir, origin, logger); err != nil {
 		return fmt.Errorf("converting the store in %s: %w", dir, err)
 	}
 	return nil
 }
 
-func convert(files vfs.FS, dir string, logger *slog.Logger) error {
+func convert(files vfs.FS, dir string, origin uint64, logger *slog.Logger) error {
 	inner := files.PathJoin(dir, embedded.ReplicaFolder)
 	stateDir := files.PathJoin(inner, stateName)
 	if _, err := files.Stat(inner); errors.Is(err, fs.ErrNotExist) {
@@ -53,7 +53,7 @@ func convert(files vfs.FS, dir string, logger *slog.Logger) error {
 		return err
 	}
 	log := raftlog.New(files, inner)
-	head := raftlog.Head{Term: converted.Term, Commit: converted.Index, Cut: converted, Origin: rand.Uint64()}
+	head := raftlog.Head{Term: converted.Term, Commit: converted.Index, Cut: converted, Origin: origin}
 	return errors.Join(log.Replace(raftlog.Record{Head: head}), log.Close())
 }
 

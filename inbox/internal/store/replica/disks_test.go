@@ -272,15 +272,15 @@ func TestALoneStoreGrowsToThree(t *testing.T) {
 	t.Parallel()
 	c, value := newCluster(t).onRealDisks(), testkit.Random(100)
 	lone := c.machines[1]
-	if Convert(lone.files, lone.dir(0), quiet) == nil {
+	if Convert(lone.files, lone.dir(0), 7, quiet) == nil {
 		t.Error("nothing is converted")
 	}
 	makeLone(t, lone, value)
 	if err := lone.tryStart(); !errors.Is(err, ErrUnconverted) {
 		t.Fatalf("an unconverted folder: %v", err)
 	}
-	testkit.Must(0, Convert(lone.files, lone.dir(0), quiet))
-	if err := Convert(lone.files, lone.dir(0), quiet); !errors.Is(err, ErrConverted) {
+	testkit.Must(0, Convert(lone.files, lone.dir(0), 7, quiet))
+	if err := Convert(lone.files, lone.dir(0), 7, quiet); !errors.Is(err, ErrConverted) {
 		t.Errorf("a second conversion: %v", err)
 	}
 	if _, err := embedded.Open(lone.files, lone.dir(0), testMemory, quiet); err == nil || !strings.Contains(err.Error(), "only with its peers") {
@@ -291,7 +291,7 @@ func TestALoneStoreGrowsToThree(t *testing.T) {
 	c.expect("lone", value)
 
 	testkit.Must(0, lone.files.Remove(lone.dir(0)+"/replica/"+raftlog.Name))
-	if err := Convert(lone.files, lone.dir(0), quiet); !errors.Is(err, ErrConverted) {
+	if err := Convert(lone.files, lone.dir(0), 7, quiet); !errors.Is(err, ErrConverted) {
 		t.Errorf("converting a replica that has lost its log: %v", err)
 	}
 }
@@ -318,13 +318,13 @@ func TestAnInterruptedConversionOpensOnlyOnceItIsRepeated(t *testing.T) {
 	for renames := 1; ; renames++ {
 		m.files = emptyDisk()
 		makeLone(t, m, []byte("v"))
-		if Convert(&failing{m.files, renames}, m.dir(0), quiet) == nil {
+		if Convert(&failing{m.files, renames}, m.dir(0), 7, quiet) == nil {
 			break
 		}
 		if _, err := embedded.Open(m.files, m.dir(0), testMemory, quiet); err == nil || m.tryStart() == nil {
 			t.Fatalf("it opens after %d renames", renames)
 		}
-		testkit.Must(0, Convert(m.files, m.dir(0), quiet))
+		testkit.Must(0, Convert(m.files, m.dir(0), 7, quiet))
 		db := testkit.Must(embedded.OpenUnsynced(m.files, m.dir(0)+"/replica/"+stateName, testMemory, quiet))
 		if values := testkit.Must(db.Get(t.Context(), []byte("lone"))); string(values[0]) != "v" {
 			t.Errorf("it has lost its data after %d renames", renames)

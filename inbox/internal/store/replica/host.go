@@ -184,6 +184,9 @@ func (h *Host) receive(from int, channel mesh.Channel, frame []byte) {
 // Send is as in mesh.Mesh, for channels from FreeChannels on.
 func (h *Host) Send(to int, channel mesh.Channel, frame []byte) { h.mesh.Send(to, channel, frame) }
 
+// Self returns this machine's place in the list.
+func (h *Host) Self() int { return h.config.Self }
+
 // Address returns that of a machine in the list.
 func (h *Host) Address(machine int) string { return h.config.Machines[machine].Address }
 

@@ -56,8 +56,8 @@ func (g *Group) publish() {
 // Status answers at once, even if the replica's disk does not.
 func (g *Group) Status() Status {
 	seen := g.status.Load()
-	s := Status{LogBytes: seen.LogBytes}
-	s.Leader, _ = g.Leader()
+	v := g.view.Load()
+	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, LogBytes: seen.LogBytes}
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{fmt.Sprintf(format, args...), remedy})
 	}

@@ -22,7 +22,8 @@ type survey struct {
 	Groups map[int]Status
 }
 
-func (h *Host) ownStatuses() map[int]Status {
+// Statuses returns those of the groups that this machine holds, by their numbers.
+func (h *Host) Statuses() map[int]Status {
 	own := map[int]Status{}
 	for _, g := range h.running() {
 		own[g.number] = g.Status()
@@ -40,7 +41,7 @@ func (h *Host) receiveSurvey(from int, frame []byte) {
 	if json.Unmarshal(frame, &s) != nil {
 		return
 	} else if s.Groups == nil {
-		h.sendSurvey(from, survey{s.Number, h.ownStatuses()})
+		h.sendSurvey(from, survey{s.Number, h.Statuses()})
 	} else if answer, asked := h.surveys.LoadAndDelete(s.Number); asked {
 		answer.(chan map[int]Status) <- s.Groups
 	}
@@ -49,7 +50,7 @@ func (h *Host) receiveSurvey(from int, frame []byte) {
 // statusesOf returns nothing if a machine does not answer.
 func (h *Host) statusesOf(ctx context.Context, machine int) map[int]Status {
 	if machine == h.config.Self {
-		return h.ownStatuses()
+		return h.Statuses()
 	} else if h.mesh.Trouble(machine) != nil {
 		return nil
 	}

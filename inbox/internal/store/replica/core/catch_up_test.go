@@ -91,15 +91,37 @@ func TestAHastyRollingRestartCopiesNoWholeState(t *testing.T) {
 
 func TestAReplicaErasesWhileItCatchesUp(t *testing.T) {
 	t.Parallel()
-	inCalm(t, func(s *sim, _, a, _ *machine) {
-		a.cutPower()
-		s.fill('b') // which the walk reads before the secret
-		a.start()
-		s.expect(s.await(time.Second, func() bool { return a.replica.incoming != nil }) && a.disk.holds(secret), "the test cannot see it")
-		in := a.replica.incoming
-		s.checkErasing(300 * time.Millisecond)
-		s.expect(a.replica.incoming == in, "the snapshot ended too soon to tell")
+	for _, oldDisk := range []bool{false, true} {
+		inCalm(t, func(s *sim, _, a, _ *machine) {
+			_ = a.disk.state.Sync()
+			image := a.disk.image(s.dice)
+			if !oldDisk {
+				a.kill()
+			}
+			s.fill('b') // which the walk reads before the secret
+			a.cutPower()
+			a.disk = image
+			a.start()
+			s.expect(s.await(time.Second, func() bool { return a.replica.incoming != nil }) && a.disk.holds(secret), "the test cannot see it")
+			in := a.replica.incoming
+			s.checkErasing(100 * time.Millisecond)
+			s.expect(a.replica.incoming == in && len(a.disk.state.rows) < 400, "the snapshot came too far to tell")
+			s.settle()
+			s.expect(oldDisk == (s.counts["snapshot of all"] > 0), "it took the other kind of snapshot")
+		})
+	}
+}
+
+// Its values would be older than the state's mark, and no entry would mend them.
+func TestASnapshotThatTheLogHasOvertakenIsRefused(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, a, _ *machine) {
+		late := frame{kind: kindPiece, piece: piece{Term: leader.shown.Term, Copy: 1, Mark: leader.replica.applied}}
+		late.writes = appendWrites(nil, []kv.Pair{{Key: secretKey, Value: secret}})
+		s.settle(kv.Pair{Key: secretKey})
+		leader.replica.send(leader.replica.peer(a.id), Bulk, late)
 		s.settle()
+		s.expect(a.disk.state.rows[string(secretKey)] == nil, "it was written")
 	})
 }
 

@@ -1,0 +1,168 @@
+package main
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+// fleet does what docs/operating-replicas.md says. Each machine is a folder, and ports on loopback.
+type fleet struct {
+	machines []*operator
+	peers    []string
+	tokens   string
+}
+
+// newFleet takes a machine that has an inbox.
+func newFleet(first *operator) *fleet {
+	first.page = manualPages(first.T)["docs/operating-replicas.md"] + first.page
+	f := &fleet{machines: []*operator{first, nil, nil}, tokens: testkit.Must(os.MkdirTemp("/dev/shm", "lanternpost-test-"))}
+	first.Cleanup(func() { first.check(os.RemoveAll(f.tokens)) })
+	for range f.machines {
+		f.peers = append(f.peers, testkit.ServerAddress())
+	}
+	return f
+}
+
+func (f *fleet) grow() {
+	first := f.machines[0]
+	first.shell(strings.Replace(first.says(" grow "), "in1,in2,in3", strings.Join(f.peers, ","), 1))
+	f.replace(1, first)
+	f.replace(2, first)
+	f.startAll()
+}
+
+// replace makes a new machine from another's folder.
+func (f *fleet) replace(place int, from *operator) {
+	fresh := *from
+	fresh.dir, f.machines[place] = from.TempDir(), &fresh
+	from.shell(from.says("tar -chf"), "mv tips-folder.tar "+fresh.dir)
+	fresh.shell(fresh.says("tar -xpf"), "test ! -e tips/store")
+	fresh.shell(`sed -i 's/^api = .*/api = "` + testkit.ServerAddress() + `"/; s/^listen = .*/listen = "` + testkit.ServerAddress() + `"/' tips/inbox.toml`)
+}
+
+// start waits until the process has taken its address, since a new one takes the first that is free.
+func (f *fleet) start(place int) {
+	o := f.machines[place]
+	command := o.command("inbox", "run")
+	command.Env = append(command.Env, "RUNTIME_DIRECTORY="+f.tokens)
+	o.check(command.Start())
+	o.stopInbox = func() { _, _ = command.Process.Signal(syscall.SIGTERM), command.Wait() }
+	o.Cleanup(o.stopInbox)
+	o.awaitListener(f.peers[place])
+}
+
+func (o *operator) awaitListener(address string) {
+	testkit.Eventually(o, "the peer to listen", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+}
+
+func (f *fleet) startAll() {
+	for place := range f.machines {
+		f.start(place)
+	}
+	f.awaitCurrent()
+}
+
+func (f *fleet) awaitCurrent() {
+	f.machines[1].shell(here("timeout 120 sh", f.machines[1].says("until ")))
+}
+
+func (o *operator) awaitStatus(texts ...string) {
+	o.Helper()
+	for _, text := range texts {
+		testkit.Eventually(o, "a status with "+text, func() bool { return strings.Contains(o.shell(o.says("tips status"), "true"), text) })
+	}
+}
+
+func (o *operator) restoreLive() {
+	backups := testkit.Must(filepath.Glob(filepath.Join(o.dir, "tips-2*.tar")))
+	o.shell(strings.Replace(o.says("tips restore"), "BACKUP", backups[0], 1))
+}
+
+func TestTheManualsLiveBackupOfALoneInbox(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.makeInbox()
+	o.send("one")
+	o.shell("umask 022", o.says("tips backup"), `test "$(stat -c %a tips-2*.tar)" = 600`)
+	o.shell("! lanternpost inbox backup tips-2*.tar && lanternpost inbox restore -y tips-2*.tar 2>&1 | grep 'stop the inbox'")
+	o.rotateKey()
+	o.send("two")
+	for _, lost := range []string{"nothing", "tips/store", "tips"} {
+		o.stopInbox()
+		o.shell("rm -rf " + lost)
+		o.restoreLive()
+		o.startInbox()
+		o.wantTexts("one")
+	}
+}
+
+func TestTheManualsStepsForReplicasLoseNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(stoppedWith(t, "one"))
+	f.grow()
+	f.machines[2].wantTexts("one")
+	for place, o := range f.machines {
+		o.stopInbox()
+		f.start(place)
+		f.awaitCurrent()
+	}
+
+	first := f.machines[0]
+	f.machines[2].stopInbox()
+	first.send("two")
+	first.awaitStatus(f.peers[2]+" unreachable", "start an empty one in its place")
+	f.machines[1].stopInbox()
+	first.awaitStatus("1 of 1 shards cannot serve")
+	f.start(1)
+	f.replace(2, first)
+	f.start(2)
+	f.awaitCurrent()
+
+	first.stopInbox()
+	first.shell("mv " + first.says("store/replica") + " damaged")
+	f.machines[2].wantTexts("one two")
+	f.start(0)
+	f.awaitCurrent()
+
+	f.machines[2].shell(first.says("tips backup"), "cp tips-2*.tar "+first.dir, "cp tips-2*.tar "+f.machines[1].dir)
+	first.send("three")
+	for _, o := range f.machines {
+		o.stopInbox()
+	}
+	for place, o := range f.machines {
+		if place < 2 {
+			o.restoreLive()
+		}
+		f.start(place)
+	}
+	first.awaitStatus(f.peers[2] + " holds another store")
+	f.machines[2].stopInbox()
+	f.machines[2].restoreLive()
+	f.start(2)
+	f.awaitCurrent()
+	first.wantTexts("one two")
+}
+
+func TestTheManualsStepsFromPostgresToReplicas(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.setUpPostgres()
+	o.makeInbox()
+	o.send("one")
+	f := newFleet(o)
+	o.run("error.*stop every process", "inbox", "import")
+	o.stopInbox()
+	o.shell(o.says("tips import"), "grep postgres:// tips/"+o.says("toml.postgres"))
+	f.grow()
+	o.send("two")
+	f.machines[1].wantTexts("one two")
+}

@@ -1,0 +1,160 @@
+package inbox
+
+import (
+	"archive/tar"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/crypt"
+)
+
+// A backup is a tar file: its label, the folder's small files, each shard's pages, and the SHA-256 of all those entries.
+// A shard's page 0 takes the place of any earlier pages of that shard.
+const (
+	backupFormat = 1
+	labelEntry   = "backup.json"
+	pageEntry    = "pages/%d/%d" // the shard from 1, and the page from 0
+	digestEntry  = "backup.sha256"
+
+	backupAttempts = 5
+)
+
+// folderFiles are what a lost folder needs beside its store. The settings come last, since they show that it is whole.
+var folderFiles = []string{storeKeyFile, successionFile, keyFile, peersKeyFile, tokenFile, ConfigFile}
+
+type backupLabel struct {
+	Format int    `json:"format"`
+	Inbox  string `json:"inbox"`
+	Shards int    `json:"shards"`
+}
+
+// backupLabel names the inbox by its store's key, which outlasts rotations.
+func (c Config) backupLabel() (backupLabel, error) {
+	if !c.hasIdentity() {
+		return backupLabel{}, fmt.Errorf("%s is missing: use the inbox's own folder", filepath.Join(c.Dir, keyFile))
+	}
+	identity, _, err := c.identity()
+	if err != nil {
+		return backupLabel{}, err
+	}
+	key, err := c.storeKey(identity)
+	name := crypt.Secret(key).Derive("lanternpost backup label 1")
+	return backupLabel{backupFormat, fmt.Sprintf("%x", name[:16]), max(1, c.Shards)}, err
+}
+
+// Backup writes a backup of the running inbox whose folder c describes, with its keys and texts in the clear. It holds
+// each shard as it was at one moment during the call. A later backup makes it fail. PostgreSQL has its own tools instead.
+func Backup(ctx context.Context, c Config, to io.Writer) error {
+	c, err := c.complete()
+	if err != nil {
+		return err
+	} else if c.Postgres != "" {
+		return errors.New("this inbox's store is in PostgreSQL, so back it up with pg_dump, as docs/database.md says")
+	}
+	label, err := c.backupLabel()
+	if err != nil {
+		return err
+	}
+	remote, err := Connect(c)
+	if err != nil {
+		return err
+	}
+	defer remote.Close()
+	if status, err := remote.Status(ctx); err != nil {
+		return err
+	} else if status.Shards != label.Shards {
+		return fmt.Errorf("the running inbox has %d shards, but %s says %d", status.Shards, ConfigFile, label.Shards)
+	}
+	archive, digest := tar.NewWriter(to), sha256.New()
+	add := func(name string, content []byte) error {
+		digestOfEntry(digest, name, content)
+		if err := archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(content)), Mode: 0o600, ModTime: time.Unix(1e9, 0)}); err != nil {
+			return err
+		}
+		_, err := archive.Write(content)
+		return err
+	}
+	if err := c.backUpFolder(label, add); err != nil {
+		return err
+	}
+	for shard := 1; shard <= label.Shards; shard++ {
+		if err := remote.backUpShard(ctx, shard, add); err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	return errors.Join(add(digestEntry, digest.Sum(nil)), archive.Close())
+}
+
+func digestOfEntry(digest io.Writer, name string, content []byte) {
+	_, _ = fmt.Fprintln(digest, name, len(content)) // a hash refuses nothing
+	_, _ = digest.Write(content)
+}
+
+func (c Config) backUpFolder(label backupLabel, add func(string, []byte) error) error {
+	text, _ := json.Marshal(label) // it has only numbers and text
+	err := add(labelEntry, text)
+	for _, name := range folderFiles {
+		if content, unread := config.ReadFile(filepath.Join(c.Dir, name)); unread == nil {
+			err = errors.Join(err, add(name, content))
+		} else if !errors.Is(unread, fs.ErrNotExist) {
+			return unread
+		}
+	}
+	return err
+}
+
+func (r *Remote) backUpShard(ctx context.Context, shard int, add func(string, []byte) error) error {
+	id := rand.Int64()
+	for number, attempts := 0, 1; ; number++ {
+		page, err := r.backupPage(ctx, shard, id, number)
+		switch {
+		case errors.Is(err, ErrNotFound) && attempts < backupAttempts:
+			number, attempts = -1, attempts+1
+			continue
+		case errors.Is(err, ErrNotFound):
+			return errors.New("its leader keeps changing, or it is written faster than the backup can be")
+		case errors.Is(err, ErrConflict):
+			return errors.New("another backup has begun, and only one can run at a time")
+		case err != nil:
+			return err
+		}
+		parsed, err := store.ParseBackupPage(page)
+		if err == nil {
+			err = add(fmt.Sprintf(pageEntry, shard, number), page)
+		}
+		if err != nil || parsed.Last {
+			return err
+		}
+	}
+}
+
+func (r *Remote) backupPage(ctx context.Context, shard int, id int64, number int) ([]byte, error) {
+	answer, err := r.open(ctx, http.MethodPost, fmt.Sprintf("backup?id=%d&shard=%d&page=%d", id, shard, number), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	return io.ReadAll(answer.Body)
+}
+
+func (in *Inbox) serveBackup(r *request) (any, error) {
+	id, shard, number := r.number("id"), int(min(r.number("shard"), store.MaxShards+1)), r.number("page")
+	return in.withPage(r, func(ctx context.Context) (any, error) {
+		page, err := using(ctx, in, func(ctx context.Context) ([]byte, error) { return in.store.Backup(ctx, shard-1, id, number) })
+		if number == 0 {
+			err = in.logged("began to back up a shard", err)
+		}
+		return page, err
+	})
+}

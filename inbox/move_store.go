@@ -1,0 +1,156 @@
+package inbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/postgres"
+	"lanternpost/inbox/internal/store/replica"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/kv"
+)
+
+// PostgresConfigFile is where [Import] keeps the settings that it has replaced.
+const PostgresConfigFile = ConfigFile + ".postgres"
+
+// Grow makes the stopped, lone inbox in dir one of three peers, for good. The other two each get a copy
+// of the folder without its store, and fill themselves. If it is interrupted, it must be called again.
+func Grow(ctx context.Context, dir string, peers []string) error {
+	lone, err := LoadConfig(filepath.Join(dir, ConfigFile))
+	switch {
+	case err != nil:
+		return err
+	case lone.isReplicated():
+		return errors.New("the inbox has peers already")
+	case lone.Postgres != "":
+		return errors.New("the store is in PostgreSQL: first bring it here with `lanternpost inbox import`")
+	case len(peers) != 3:
+		return errors.New("an inbox grows to three machines; for more, restore a backup on each, as docs/operating-replicas.md says")
+	}
+	grown := lone
+	grown.Peers, grown.Shards = peers, max(1, lone.Shards)
+	if grown, err = grown.complete(); err != nil {
+		return err
+	} else if err := lone.upgradeStore(ctx); err != nil {
+		return err
+	}
+	for shard := range grown.Shards {
+		if err := replica.Convert(vfs.Default, grown.shardDir(shard), rand.Uint64(), grown.Logger); err != nil && !errors.Is(err, replica.ErrConverted) {
+			return err
+		}
+	}
+	lines, err := grown.foundPeers()
+	if err != nil {
+		return err
+	}
+	return grown.replaceSettings(lines, "peers", "shards")
+}
+
+// upgradeStore opens a lone store once, unless it has begun to grow.
+func (c Config) upgradeStore(ctx context.Context) error {
+	if _, err := os.Stat(filepath.Join(c.shardDir(0), embedded.ReplicaFolder)); err == nil {
+		return nil
+	} else if names, _ := embedded.FilesIn(vfs.Default, c.shardDir(0)); len(names) == 0 {
+		return fmt.Errorf("%s holds no store", c.shardDir(0))
+	}
+	in, err := Open(ctx, c)
+	if err != nil {
+		return err
+	}
+	return in.Close()
+}
+
+// Import copies the PostgreSQL store of the stopped inbox in dir into that folder, with a shard for each database. Once it has
+// checked the copy, it changes the settings to use that. The databases stay as they were, and must not be used again.
+func Import(ctx context.Context, dir string) error {
+	c, err := LoadConfig(filepath.Join(dir, ConfigFile))
+	if err != nil {
+		return err
+	} else if c.Postgres == "" {
+		return fmt.Errorf("%s names no PostgreSQL database", filepath.Join(dir, ConfigFile))
+	}
+	identity, _, err := c.identity()
+	if err != nil {
+		return err
+	}
+	key, err := c.storeKey(identity)
+	if err != nil {
+		return err
+	}
+	draft, err := c.draftStore()
+	if err != nil {
+		return err
+	}
+	defer draft.discard()
+	draft.Shards = len(c.urls())
+	if err := c.withServers(key, func(servers []*postgres.DB) error { return draft.importAll(ctx, servers) }); err != nil {
+		return err
+	} else if _, err := draft.putInPlace(); err != nil {
+		return err
+	} else if old, err := config.ReadFile(filepath.Join(dir, ConfigFile)); err != nil {
+		return err
+	} else if err := config.WriteAtomic(filepath.Join(dir, PostgresConfigFile), old, 0o600); err != nil {
+		return err
+	}
+	return c.replaceSettings(fmt.Appendf(nil, "\nshards = %d\n", draft.Shards), "postgres", "more_postgres", "own_address", "shards")
+}
+
+func (d *storeDraft) importAll(ctx context.Context, servers []*postgres.DB) error {
+	check := func(i int, db *postgres.DB) error {
+		if numbered, err := d.checkDatabase(ctx, db, i, len(servers)); err != nil {
+			return err
+		} else if !numbered {
+			return errors.New("the database holds no store")
+		}
+		running, err := db.Processes(ctx)
+		if running > 0 {
+			return fmt.Errorf("stop every process of the inbox first: the database has %d", running)
+		}
+		return err
+	}
+	copyRows := func(i int, db *postgres.DB) error {
+		return d.fill(i, func(to kv.DB) error { return store.Import(ctx, db, to) })
+	}
+	for _, step := range []func(int, *postgres.DB) error{check, copyRows, check} {
+		for i, db := range servers {
+			if err := step(i, db); err != nil {
+				return d.ofDatabase(i, err)
+			}
+		}
+	}
+	return nil
+}
+
+// replaceSettings takes some keys out of inbox.toml, and adds lines at its end. The rest stays as it was written.
+func (c Config) replaceSettings(lines []byte, keys ...string) error {
+	path := filepath.Join(c.Dir, ConfigFile)
+	text, err := config.ReadText(path)
+	if err != nil {
+		return err
+	}
+	var kept, setting []byte
+	for line := range strings.Lines(text) {
+		var parsed map[string]any
+		if setting = append(setting, line...); toml.Unmarshal(setting, &parsed) != nil { // it has more lines
+			continue
+		}
+		for key := range parsed {
+			if slices.Contains(keys, strings.ToLower(key)) {
+				setting = nil
+			}
+		}
+		kept, setting = append(kept, setting...), nil
+	}
+	return config.WriteAtomic(path, slices.Concat(kept, setting, lines), 0o600)
+}

@@ -1,0 +1,183 @@
+package inbox
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/inbox/internal/store/replica"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/kv"
+)
+
+const maxBackupEntry = 32 << 20
+
+var errBadBackup = errors.New("this is not a whole backup from `lanternpost inbox backup`")
+
+// backupReader is always at an entry.
+type backupReader struct {
+	archive *tar.Reader
+	digest  hash.Hash // of the earlier ones
+	name    string
+	content []byte
+}
+
+func (b *backupReader) advance() error {
+	if b.name != "" {
+		digestOfEntry(b.digest, b.name, b.content)
+	}
+	header, err := b.archive.Next()
+	if err == nil && header.Size > maxBackupEntry {
+		return errBadBackup
+	} else if err == nil {
+		b.name, b.content = header.Name, make([]byte, header.Size)
+		_, err = io.ReadFull(b.archive, b.content)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errBadBackup, err)
+	}
+	return nil
+}
+
+// Restore replaces the store of the stopped inbox in c.Dir with that in a [Backup], and returns the folder in which it has set
+// the old one aside, if there was one. It changes nothing until it has read the backup whole. A replicated inbox needs the same
+// backup restored on every machine. If the folder has no key, that and the settings come from the backup, and only c.Peer is used.
+func Restore(ctx context.Context, c Config, from io.Reader) (aside string, _ error) {
+	b, label, files := &backupReader{archive: tar.NewReader(from), digest: sha256.New()}, backupLabel{}, map[string][]byte{}
+	if err := b.advance(); err != nil {
+		return "", err
+	} else if b.name != labelEntry || json.Unmarshal(b.content, &label) != nil {
+		return "", errBadBackup
+	} else if label.Format != backupFormat {
+		return "", errors.New("the backup is from a later release")
+	}
+	err := b.advance()
+	for ; err == nil && slices.Contains(folderFiles, b.name); err = b.advance() {
+		files[b.name] = b.content
+	}
+	if err != nil {
+		return "", err
+	}
+	draft, err := c.draftStore()
+	if err != nil {
+		return "", err
+	}
+	defer draft.discard()
+	if !c.hasIdentity() {
+		err = draft.takeFolder(files)
+	}
+	if err == nil {
+		err = draft.restore(ctx, label, b)
+	}
+	if err != nil {
+		return "", err
+	}
+	return draft.putInPlace()
+}
+
+// takeFolder gives the draft the backup's keys, and its settings unless the folder has some.
+func (d *storeDraft) takeFolder(files map[string][]byte) error {
+	for name, content := range files {
+		if err := config.WriteNew(filepath.Join(d.Dir, name), content, 0o600); err != nil {
+			return err
+		}
+	}
+	if _, err := os.Stat(filepath.Join(d.home, ConfigFile)); !errors.Is(err, fs.ErrNotExist) || files[ConfigFile] == nil {
+		return nil
+	}
+	saved, err := LoadConfig(filepath.Join(d.Dir, ConfigFile))
+	if err != nil {
+		return err
+	} else if d.peer != "" {
+		saved.Peer = d.peer
+	}
+	d.Config, err = saved.complete()
+	return err
+}
+
+func (d *storeDraft) restore(ctx context.Context, label backupLabel, b *backupReader) error {
+	keyed := d.Config
+	if !keyed.hasIdentity() {
+		keyed = d.atHome()
+	}
+	switch own, err := keyed.backupLabel(); {
+	case err != nil:
+		return err
+	case own.Inbox != label.Inbox:
+		return errors.New("the backup is another inbox's, or this folder has lost its " + storeKeyFile)
+	case own.Shards != label.Shards || d.Postgres != "":
+		return fmt.Errorf("the backup needs shards = %d in %s, and no postgres", label.Shards, ConfigFile)
+	}
+	holds, err := d.heldShards(ctx)
+	for shard := 0; shard < label.Shards && err == nil; shard++ {
+		err = d.restoreShard(ctx, shard, holds[shard], b)
+	}
+	if err != nil {
+		return err
+	} else if b.name != digestEntry || !bytes.Equal(b.content, b.digest.Sum(nil)) {
+		return errBadBackup
+	}
+	// Machines with the same backup agree on the origin, and keep out any that still has the old store.
+	for shard := 0; shard < label.Shards && err == nil && d.isReplicated(); shard++ {
+		if holds[shard] {
+			err = replica.Convert(vfs.Default, d.shardDir(shard), binary.BigEndian.Uint64(b.content)+uint64(shard), d.Logger)
+		}
+	}
+	return err
+}
+
+// heldShards says which shards this machine has. If that depends on which peer it is, it notes so in the draft.
+func (d *storeDraft) heldShards(ctx context.Context) ([]bool, error) {
+	holds := slices.Repeat([]bool{true}, max(1, d.Shards))
+	if len(d.Peers) <= 3 {
+		return holds, nil
+	}
+	self, listener, err := d.atHome().listenAsPeer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for shard, places := range replica.Place(len(d.Peers), d.Shards) {
+		holds[shard] = slices.Contains(places[:], self)
+	}
+	return holds, errors.Join(listener.Close(), d.keepPeer(self))
+}
+
+func (d *storeDraft) restoreShard(ctx context.Context, shard int, keep bool, b *backupReader) (err error) {
+	var page store.BackupPage
+	readPages := func(db kv.DB) (err error) {
+		for number := 0; err == nil && !page.Last && b.name == fmt.Sprintf(pageEntry, shard+1, number); number++ {
+			if page, err = store.ParseBackupPage(b.content); err != nil {
+				return errBadBackup
+			} else if keep {
+				err = page.Apply(ctx, db)
+			}
+			err = errors.Join(err, b.advance())
+		}
+		return err
+	}
+	for err == nil && !page.Last {
+		switch {
+		case b.name != fmt.Sprintf(pageEntry, shard+1, 0):
+			err = errBadBackup
+		case keep:
+			err = d.fill(shard, readPages)
+		default:
+			err = readPages(nil)
+		}
+	}
+	return err
+}

@@ -1,0 +1,153 @@
+package inbox
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/kv"
+)
+
+// draftDir is within the store's folder, which may be a disk of its own.
+const draftDir = "draft"
+
+// storeDraft is a store that is made to replace a stopped inbox's. Its Config has the draft's folder, which is laid out as an inbox's.
+type storeDraft struct {
+	Config
+	home, peer string // the inbox's folder, and the peer as it was given
+	locks      []io.Closer
+}
+
+func (d *storeDraft) atHome() Config {
+	c := d.Config
+	c.Dir = d.home
+	return c
+}
+
+// draftStore keeps the inbox from starting until the draft is discarded.
+func (c Config) draftStore() (_ *storeDraft, err error) {
+	dir, d := filepath.Join(c.Dir, storeDir), &storeDraft{home: c.Dir, peer: c.Peer}
+	if !c.isReplicated() { // as yet
+		c.Peer = ""
+	}
+	if d.Config, err = c.complete(); err != nil {
+		return nil, err
+	} else if err := c.checkMounted(dir); err != nil {
+		return nil, err
+	} else if err := config.MakeDir(dir); err != nil {
+		return nil, err
+	}
+	for _, name := range append([]string{"."}, shardsIn(dir)...) {
+		lock, err := pebble.LockDirectory(filepath.Join(dir, name), vfs.Default)
+		if err != nil {
+			d.unlock(0)
+			return nil, fmt.Errorf("stop the inbox first, since its store is in use: %w", err)
+		}
+		d.locks = append(d.locks, lock)
+	}
+	d.Dir = filepath.Join(dir, draftDir)
+	if err := errors.Join(os.RemoveAll(d.Dir), config.MakeDir(filepath.Join(d.Dir, storeDir))); err != nil {
+		d.unlock(0)
+		return nil, err
+	}
+	return d, nil
+}
+
+func shardsIn(dir string) []string {
+	names, _ := fs.Glob(os.DirFS(dir), "shard-*") // the pattern is sound
+	return names
+}
+
+func (d *storeDraft) unlock(kept int) {
+	for _, lock := range d.locks[kept:] {
+		_ = lock.Close()
+	}
+	d.locks = d.locks[:kept]
+}
+
+// discard removes what has not been put in place. If it fails, the next draft does so.
+func (d *storeDraft) discard() {
+	_ = os.RemoveAll(d.Dir)
+	d.unlock(0)
+}
+
+// fill makes a shard anew.
+func (d *storeDraft) fill(shard int, write func(kv.DB) error) error {
+	dir := d.shardDir(shard)
+	if err := errors.Join(os.RemoveAll(dir), config.MakeDir(dir)); err != nil {
+		return err
+	}
+	db, err := embedded.Open(vfs.Default, dir, d.budget().store, d.Logger)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(db), db.Close())
+}
+
+// partsOfStore returns the names in a store's folder that hold its data.
+func partsOfStore(dir string) ([]string, error) {
+	names, err := embedded.FilesIn(vfs.Default, dir)
+	if _, err := os.Stat(filepath.Join(dir, embedded.ReplicaFolder)); err == nil {
+		names = append(names, embedded.ReplicaFolder)
+	}
+	return append(names, shardsIn(dir)...), err
+}
+
+func moveStore(from, to string) error {
+	names, err := partsOfStore(from)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = os.Rename(filepath.Join(from, names[i]), filepath.Join(to, names[i]))
+	}
+	return errors.Join(err, config.SyncDir(to), config.SyncDir(from))
+}
+
+// putInPlace sets any old store aside, and returns where. If it is interrupted, the inbox does not start until it has been repeated.
+func (d *storeDraft) putInPlace() (aside string, _ error) {
+	dir := filepath.Join(d.home, storeDir)
+	sign := filepath.Join(dir, embedded.RestoringName)
+	d.unlock(1) // not every system moves a folder with an open file
+	old, err := partsOfStore(dir)
+	if err == nil {
+		err = config.WriteAtomic(sign, nil, 0o600)
+	}
+	if err == nil && len(old) > 0 {
+		if aside, err = os.MkdirTemp(dir, filepath.Base(d.home)+"-store."); err == nil {
+			err = moveStore(dir, aside)
+		}
+	}
+	if err == nil {
+		err = moveStore(filepath.Join(d.Dir, storeDir), dir)
+	}
+	if err == nil && !d.isReplicated() {
+		err = os.RemoveAll(filepath.Join(d.home, peerFile))
+	}
+	for _, name := range slices.Concat([]string{peerFile}, folderFiles) {
+		if err == nil {
+			err = d.addIfMissing(name)
+		}
+	}
+	if err != nil {
+		return "", err
+	}
+	return aside, errors.Join(os.Remove(sign), config.SyncDir(dir))
+}
+
+func (d *storeDraft) addIfMissing(name string) error {
+	content, err := config.ReadFile(filepath.Join(d.Dir, name))
+	if err == nil {
+		err = config.WriteNew(filepath.Join(d.home, name), content, 0o600)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
