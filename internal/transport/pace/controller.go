@@ -20,6 +20,8 @@ const (
 	fairQueue, mostFairQueue = 30 * time.Millisecond, 25 * time.Millisecond
 	// overflowLoss is the least share for which a loss behind a queue counts.
 	overflowLoss = 0.01
+	// On a line with a longer round trip than longLine, a start that random loss has ended too soon takes many seconds to make up for.
+	longLine = 60 * time.Millisecond
 	// lossMemory is how long a loss says what kind of line this is.
 	lossMemory = 4 * time.Second
 )
@@ -145,7 +147,7 @@ func (c *Controller) Update(now clock.Time, r Round) (longer bool) {
 	sinceCut := now - c.all.cutAt - r.delay()
 	unfilled := !c.held || sinceCut > r.Elapsed && sinceCut < 4*r.delay()
 	c.loss.policed = now < c.all.policedUntil
-	c.loss.starting = c.measured && !c.filled && !c.limits.Shared
+	c.loss.starting = c.measured && !c.filled && !c.limits.Shared && r.RoundTrip > longLine
 	s := signal{Round: r, limits: &c.limits, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil, unfilled)}
 
 	if r.BulkHeld && r.Queue != Unknown && r.Queue <= target {
