@@ -201,7 +201,7 @@ func BenchmarkRefill(b *testing.B) {
 }
 
 // BenchmarkReturn stops a follower of a store of 512 MiB while 20,000 scattered keys change and the logs are cut.
-// The leader is cut off as the follower returns, so writes wait for an election, and then for it to catch up.
+// The leader is paused as the follower returns, so writes wait for an election, and then for it to catch up.
 func BenchmarkReturn(b *testing.B) {
 	c, worst := benchCluster(b).filled(), time.Duration(0)
 	for b.Loop() {

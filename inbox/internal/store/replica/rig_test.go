@@ -196,8 +196,8 @@ func (m *machine) cutPower() {
 	image := m.disk().image(50)
 	_ = m.host.Load().config.Listener.Close()
 	host := m.host.Swap(nil)
-	go host.close()      // with no hand-over
-	<-host.Group(0).stop // which follows the end of its links
+	go func() { _ = host.close() }() // with no hand-over
+	<-host.Group(0).stop             // which follows the end of its links
 	resume()
 	<-host.Group(0).stopped
 	m.files = image

@@ -3,6 +3,7 @@ package core
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,6 +90,21 @@ func TestAHastyRollingRestartCopiesNoWholeState(t *testing.T) {
 	})
 }
 
+func TestWhatAReplicaHasMissedOutlastsTheOthersPowerCut(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, _, a, _ *machine) {
+		stored := s.fill('z')
+		a.kill()
+		s.missErasing(5)
+		for _, m := range s.machines {
+			m.cutPower()
+			m.start()
+		}
+		s.settle()
+		s.expectOnlyChangesSent(stored)
+	})
+}
+
 func TestAReplicaErasesWhileItCatchesUp(t *testing.T) {
 	t.Parallel()
 	for _, oldDisk := range []bool{false, true} {
@@ -163,7 +179,13 @@ func TestChangesCoverEveryKeyWithinTheirLimit(t *testing.T) {
 			sets[dice.IntN(2)].add(key)
 		}
 		sets[0].merge(sets[1])
-		spans := sets[0].spans()
+		if r.peers = [2]*peer{{id: 1}, {id: 2, missed: sets[0]}}; seed%2 == 0 {
+			saved, _ := parseWrites(r.notes())
+			if r.readNotes(r.notes()); slices.ContainsFunc(saved, func(p kv.Pair) bool { return len(p.Key) > finePrefix }) {
+				t.Fatalf("seed %d: a long key is saved", seed)
+			}
+		}
+		spans := r.peers[1].missed.spans()
 		for _, key := range keys {
 			if !covers(spans, key) || len(spans) > r.limits.Changes {
 				t.Fatalf("seed %d: %d spans are too many, or lack %x", seed, len(spans), key)

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -11,13 +12,13 @@ import (
 
 const (
 	longestPrefix = 64
-	// finePrefix is the length below which prefixes lose one byte at a time, and not half.
+	// finePrefix is the length below which prefixes lose one byte at a time, and not half. No more of a key
+	// is ever saved, since the numbers of a deleted body's pieces would show its size.
 	finePrefix = 8
 )
 
 // changes covers every key that was written or deleted after an entry. It keeps the keys' first bytes, and fewer of
 // those whenever there are too many, so it covers more and more of the state and never grows past its limit.
-// It is never saved, since the keys of what was deleted would show its size.
 type changes struct {
 	since    raftlog.Position
 	most     int
@@ -113,4 +114,42 @@ func (r *Replica) missedBy(p *peer, latest uint64) *changes {
 		p.missed = r.newChanges(r.log.at(max(r.log.Cut.Index, min(r.has(p), latest))))
 	}
 	return p.missed
+}
+
+// savedChanges is the value of a write whose key is a peer's ID. That peer's prefixes follow, as deletions.
+type savedChanges struct {
+	Since  raftlog.Position
+	Length uint8
+}
+
+// notes returns what the peers have missed, to be saved with a cut.
+func (r *Replica) notes() (notes []byte) {
+	for _, p := range r.peers {
+		if p.missed == nil || p.missed.length == 0 {
+			continue
+		}
+		head, _ := binary.Append(nil, binary.BigEndian, savedChanges{p.missed.since, uint8(min(p.missed.length, finePrefix))}) // its size is fixed
+		notes = appendWrites(notes, []kv.Pair{{Key: []byte{byte(p.id)}, Value: head}})
+		for prefix := range p.missed.prefixes {
+			notes = appendWrites(notes, []kv.Pair{{Key: []byte(prefix[:min(len(prefix), finePrefix)])}})
+		}
+	}
+	return notes
+}
+
+// readNotes ignores what it cannot read, which only makes a snapshot whole.
+func (r *Replica) readNotes(notes []byte) {
+	pairs, _ := parseWrites(notes)
+	missed := everything()
+	for _, pair := range pairs {
+		var head savedChanges
+		if _, err := binary.Decode(pair.Value, binary.BigEndian, &head); err != nil {
+			missed.add(pair.Key)
+			continue
+		}
+		missed = r.newChanges(head.Since)
+		missed.shorten(int(head.Length))
+		p := r.peer(ID(pair.Key[0]))
+		p.missed, p.report.Commit = missed, head.Since.Index
+	}
 }

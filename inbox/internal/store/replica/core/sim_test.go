@@ -281,7 +281,7 @@ func (s *sim) countPiece(f frame) {
 	switch f.piece.Prefix {
 	case 0:
 		s.counts["snapshot of all"]++
-	case longestPrefix:
+	case longestPrefix, finePrefix:
 		s.counts["snapshot of keys"]++
 	default:
 		s.counts["snapshot of prefixes"]++

@@ -77,6 +77,8 @@ func parse(content []byte) (log Record, _ error) {
 			break
 		} else if whole > headerBytes && next.Cut != log.Cut {
 			return log, errors.New("is cut in two places")
+		} else if whole == headerBytes {
+			log.Notes = next.Notes
 		}
 		if len(next.Entries) > 0 {
 			kept := next.Entries[0].GetIndex() - next.Cut.Index - 1

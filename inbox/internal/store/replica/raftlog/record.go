@@ -34,9 +34,11 @@ type Head struct {
 type Record struct {
 	Head
 	Entries []*pb.Entry
+	// Notes are about what has been cut. Only those of a file's first record count.
+	Notes []byte
 }
 
-// A record is its length, a checksum of that and of the rest, its head and its entries.
+// A record is its length, a checksum of that and of the rest, its head, its notes after their length, and its entries.
 const prefixBytes = 8
 
 var (
@@ -51,6 +53,7 @@ func checksum(record []byte) uint32 {
 func appendRecord(b []byte, r Record) []byte {
 	start := len(b)
 	b, _ = binary.Append(append(b, make([]byte, prefixBytes)...), binary.BigEndian, &r.Head) // its size is fixed
+	b = append(binary.AppendUvarint(b, uint64(len(r.Notes))), r.Notes...)
 	b = AppendEntries(b, r.Entries)
 	binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start))
 	binary.BigEndian.PutUint32(b[start+4:], checksum(b[start:]))
@@ -67,10 +70,14 @@ func parseRecord(b []byte) (r Record, size int) {
 		return r, 0
 	}
 	n, err := binary.Decode(b[prefixBytes:size], binary.BigEndian, &r.Head)
-	if err == nil {
-		r.Entries, err = ParseEntries(b[prefixBytes+n:size], size)
+	rest := b[prefixBytes+n : size]
+	noted, n := binary.Uvarint(rest)
+	if err != nil || n <= 0 || noted > uint64(len(rest)-n) {
+		return r, 0
+	} else if rest = rest[n:]; noted > 0 {
+		r.Notes = rest[:noted]
 	}
-	if err != nil {
+	if r.Entries, err = ParseEntries(rest[noted:], size); err != nil {
 		return r, 0
 	}
 	return r, size
