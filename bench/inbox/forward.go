@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -21,7 +22,7 @@ import (
 // it starts with, and then deletes it. It has a reader for each shard.
 type forward struct {
 	Dir     string        `required:"" help:"The inbox's folder."`
-	Library bool          `help:"Open the store in this process, in place of calling the HTTP API."`
+	Library bool          `help:"Open the inbox in this process, in place of calling the HTTP API."`
 	Serial  bool          `help:"Read, reply to and delete one page at a time, in place of doing all three at once."`
 	Idle    time.Duration `default:"20s" help:"End after this long without a message, once there has been one."`
 }
@@ -50,11 +51,20 @@ func (f forward) open(ctx context.Context) (service, error) {
 	config, err := inbox.LoadConfig(filepath.Join(f.Dir, inbox.ConfigFile))
 	if err != nil {
 		return nil, err
-	} else if f.Library {
-		config.Logger, config.OwnsProcess = slog.Default(), true
-		return inbox.Open(ctx, config)
+	} else if !f.Library {
+		return inbox.Connect(config)
 	}
-	return inbox.Connect(config)
+	config.Logger, config.OwnsProcess = slog.Default(), true
+	in, err := inbox.Open(ctx, config)
+	if err != nil || config.Postgres != "" { // whose other processes serve the sources
+		return in, err
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return nil, errors.Join(err, in.Close())
+	}
+	go func() { _ = in.Serve(listener) }() // the users report an inbox that does not answer
+	return in, nil
 }
 
 func (f forward) Run(ctx context.Context) error {
