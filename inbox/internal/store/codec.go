@@ -38,14 +38,25 @@ func encode(r record) []byte {
 
 // decode reads a value, parts of which the record then shares. An absent value is the zero record.
 func decode[R any, P recordOf[R]](value []byte) (r R, _ error) {
+	err := decodeInto(P(&r), value)
+	return r, err
+}
+
+var readers = sync.Pool{New: func() any { return new(codec) }}
+
+// decodeInto is decode, into a record that is zero.
+func decodeInto[R any, P recordOf[R]](r P, value []byte) (err error) {
 	if value == nil {
-		return r, nil
+		return nil
 	}
-	c := codec{data: value, reading: true}
-	if P(&r).fields(&c); c.damaged || len(c.data) > 0 {
-		return *new(R), errDamaged
+	c := readers.Get().(*codec)
+	*c = codec{data: value, reading: true}
+	if r.fields(c); c.damaged || len(c.data) > 0 {
+		*r, err = *new(R), errDamaged
 	}
-	return r, nil
+	c.data = nil
+	readers.Put(c)
+	return err
 }
 
 // slice handles size bytes. What it reads has no spare capacity, so appending copies it.

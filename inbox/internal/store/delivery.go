@@ -42,6 +42,11 @@ func (r Reply) gone() Reply {
 }
 
 func (s *shard) pending(ctx context.Context, id message.StreamID, shown message.MarkSet, after, replay uint64, limit int) (replies []Reply, newest message.Standing, _ error) {
+	var page pendingPage
+	var refusal error
+	if replay <= after && s.peek(func(t *txn) { page, refusal = t.pending(t.stream(id), shown, after, replay, limit, limit) }) {
+		return page.replies, page.newest, refusal
+	}
 	a := s.alias(id)
 	// A shared database reads all that a transaction may look at, so that grows only while too little is found.
 	for looks := limit; ; looks = max(looks, min(2*looks, deleteStep)) {

@@ -253,8 +253,10 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 			l.upgraded = nil // the database may have gone back to before that place
 		}
 		for {
-			t = &txn{snapshot: read, turn: turn, tallies: l.tallies(), tally: l.tallyOf(turn), ordinal: l.ordinal, names: l.names.Load(), seals: l.seals, limits: l.Limits, room: free - l.Reserve - l.unwritten}
-			t.begin(max(len(group), len(expect)/2))
+			t = newTxn(read, l.names.Load())
+			t.turn, t.tallies, t.tally, t.ordinal = turn, l.tallies(), l.tallyOf(turn), l.ordinal
+			t.seals, t.limits, t.room, t.writes = l.seals, l.Limits, free-l.Reserve-l.unwritten, make([]kv.Pair, 0, 4*len(group))
+			t.begin()
 			if len(turn.Claims) > 0 && t.names.secret != named.secret {
 				t.needAllLanes() // the claims name no stream
 			}
@@ -287,6 +289,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 		return true, l.afterUpgradeStep(t)
 	}
 	l.committed(t, before, now)
+	t.recycle()
 	return false, nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
+	"sync"
 
 	"lanternpost/internal/message"
 )
@@ -105,11 +107,17 @@ type alias [16]byte
 type names struct {
 	secret [32]byte // a key for aliases, and then one for digests
 	block  cipher.Block
+	macs   sync.Pool // of *digester, since keying one costs more than using it
+}
+
+type digester struct {
+	hash.Hash
+	buffer [64]byte
 }
 
 func newNames(secret [32]byte) *names {
 	block, _ := aes.NewCipher(secret[:16]) // the length is right
-	return &names{secret, block}
+	return &names{secret, block, sync.Pool{New: func() any { return &digester{Hash: hmac.New(sha256.New, secret[16:])} }}}
 }
 
 func (n *names) alias(stream message.StreamID) (a alias) {
@@ -125,9 +133,11 @@ func (n *names) streamOf(k key) (stream message.StreamID) {
 
 // digest returns a keyed digest of something that belongs to a stream.
 func (n *names) digest(table byte, stream message.StreamID, of [16]byte) [16]byte {
-	mac := hmac.New(sha256.New, n.secret[16:])
-	mac.Write(in(table).id(stream).id(of))
-	return [16]byte(mac.Sum(nil))
+	mac := n.macs.Get().(*digester)
+	defer n.macs.Put(mac)
+	mac.Reset()
+	mac.Write(keyBuilder(mac.buffer[:0]).byte(table).id(stream).id(of))
+	return [16]byte(mac.Sum(mac.buffer[:0]))
 }
 
 // idempotency returns what stands for a reply's key, or zero for none.

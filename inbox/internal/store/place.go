@@ -49,6 +49,11 @@ type settlement struct {
 func (s *shard) settle(ctx context.Context) (*settlement, error) {
 	reconnections, heads := s.reconnections.Load(), make([]Place, len(s.lanes))
 	if err := together(len(s.lanes), func(i int) (err error) {
+		var only laneRecord
+		if s.peek(func(t *txn) { only, _ = load[laneRecord](t, laneKey(0)) }) {
+			heads[i] = only.Head
+			return nil
+		}
 		heads[i], err = transact(ctx, s.lanes[i], operation{looks: true}, func(t *txn) (Place, error) { return t.Head, nil })
 		return err
 	}); err != nil {

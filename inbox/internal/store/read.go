@@ -158,7 +158,10 @@ func (t *txn) placesOf(s *stream, after, through Place, limit int) (places []Pla
 
 // named returns the rows of the log that some refs name. A deletion must be durable before it is
 // reported, so if any ref names nothing, they are looked for again in a transaction.
-func (s *shard) named(ctx context.Context, refs sortedRefs) ([]kv.Pair, error) {
+func (s *shard) named(ctx context.Context, refs sortedRefs) (rows []kv.Pair, _ error) {
+	if s.peek(func(t *txn) { rows, t.err = refs.namedAt(ctx, t.snapshot.from, refs.places()) }) {
+		return rows, nil
+	}
 	if rows, err := refs.namedAt(ctx, s.db, refs.places()); len(rows) == len(refs) || err != nil {
 		return rows, err
 	}

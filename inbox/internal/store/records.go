@@ -71,7 +71,7 @@ type content struct {
 func (r *content) fields(c *codec, flags ...*bool) {
 	c.array(r.Body[:])
 	numbers(c, &r.Size)
-	c.flags(append([]*bool{&r.Shared}, flags...)...)
+	c.flags(append(append(make([]*bool, 0, 8), &r.Shared), flags...)...)
 }
 
 type shareRecord struct{ Holders int64 }

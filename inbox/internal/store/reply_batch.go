@@ -119,8 +119,9 @@ func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft) ([]Resu
 			d.foreign = new(*d.foreign)
 		}
 		d.digest, d.request = named.idempotency(d.Stream, d.Key), textRequest(d.Key, d.Body)
-		op.bytes += len(d.Body)
-		op.expect = append(op.expect, streamKey(named.alias(d.Stream)), idempotencyKey(d.digest))
+		if op.bytes += len(d.Body); s.db.Shared() {
+			op.expect = append(op.expect, streamKey(named.alias(d.Stream)), idempotencyKey(d.digest))
+		}
 	}
 	return transact(ctx, s.laneOf(drafts[0].Stream), op, func(t *txn) ([]Result, error) {
 		stalled := map[message.StreamID]error{}

@@ -35,16 +35,18 @@ func (t *txn) dismiss(s *stream, through uint64) {
 // eraseIfDue deletes a reply that is taken, if the service has asked for that.
 func (t *txn) eraseIfDue(s *stream, number uint64) {
 	if record, held := t.reply(s, number); held && record.taken(number, s.Kept) && (record.Erase || number <= s.Dismissed) {
-		t.withdraw(s, number)
+		t.deleteReply(s, number, record)
 	}
 }
 
 // withdraw deletes a reply, if it is held. Its ID and key stay for as long as they are in their trails.
 func (t *txn) withdraw(s *stream, number uint64) {
-	record, held := t.reply(s, number)
-	if !held {
-		return
+	if record, held := t.reply(s, number); held {
+		t.deleteReply(s, number, record)
 	}
+}
+
+func (t *txn) deleteReply(s *stream, number uint64, record replyRecord) {
 	taken := record.taken(number, s.Kept)
 	if !taken {
 		t.noteArrival(s, number, (*arrivals).lack)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -25,7 +26,8 @@ type snapshot struct {
 	ctx     context.Context
 	from    kv.Reader
 	shared  bool
-	values  map[string][]byte
+	values  map[string][]byte // only if it is shared
+	one     [1]key
 	missing []key
 }
 
@@ -43,16 +45,20 @@ func (s *snapshot) fetch() error {
 	return err
 }
 
-func (s *snapshot) get(k key) (value []byte, err error) {
+func (s *snapshot) get(k key) ([]byte, error) {
+	if !s.shared {
+		s.one[0] = k
+		values, err := s.from.Get(s.ctx, s.one[:]...)
+		if err != nil {
+			return nil, err
+		}
+		return values[0], nil
+	}
 	value, read := s.values[string(k)]
 	if !read {
 		s.missing, s.values[string(k)] = append(s.missing, k), nil
-		if !s.shared {
-			err = s.fetch()
-			value = s.values[string(k)]
-		}
 	}
-	return value, err
+	return value, nil
 }
 
 // txn is one run of a group's operations. The first failure of the database sticks and undoes
@@ -77,6 +83,7 @@ type txn struct {
 	sumBefore, ownRow laneRecord
 
 	streams   map[message.StreamID]*stream
+	opened    []*stream // the same
 	writes    []kv.Pair
 	written   map[string]int // where a key is in writes
 	notices   []notice
@@ -101,9 +108,35 @@ type stream struct {
 
 func (s *stream) exists() bool { return s.Expiry != 0 }
 
-// begin reads the header and the totals, and makes room for about size operations.
-func (t *txn) begin(size int) {
-	t.streams, t.written = make(map[message.StreamID]*stream, size), make(map[string]int, 2*size)
+// Transactions and their streams are large, and come with every message.
+var (
+	spareStreams = sync.Pool{New: func() any { return new(stream) }}
+	spareTxns    = sync.Pool{New: func() any { return &txn{streams: map[message.StreamID]*stream{}, written: map[string]int{}} }}
+)
+
+func newTxn(read *snapshot, named *names) *txn {
+	t := spareTxns.Get().(*txn)
+	t.snapshot, t.names = read, named
+	return t
+}
+
+// recycle is called once nothing refers to the transaction or its streams.
+func (t *txn) recycle() {
+	for _, s := range t.opened {
+		delete(t.streams, s.id) // clearing a map costs as much as it has ever held
+		*s = stream{}
+		spareStreams.Put(s)
+	}
+	clear(t.written)
+	clear(t.opened)
+	if len(t.writes) <= maxGroup {
+		*t = txn{streams: t.streams, opened: t.opened[:0], written: t.written}
+		spareTxns.Put(t)
+	}
+}
+
+// begin reads the header and the totals.
+func (t *txn) begin() {
 	for tally := range t.tallies {
 		row, _ := load[laneRecord](t, laneKey(tally))
 		t.laneRecord = t.plus(row)
@@ -136,7 +169,7 @@ func (t *txn) begin(size int) {
 
 // finish returns what the transaction has to write.
 func (t *txn) finish() []kv.Pair {
-	for _, s := range t.streams {
+	for _, s := range t.opened {
 		if !s.exists() && s.stored != nil {
 			t.delete(streamKey(s.alias))
 		} else if value := encode(&s.streamRecord); s.exists() && !bytes.Equal(value, s.stored) {
@@ -215,12 +248,12 @@ func (t *txn) scan(from, to key, limit int) []kv.Pair {
 func (t *txn) stream(id message.StreamID) *stream {
 	s := t.streams[id]
 	if s == nil {
-		s = &stream{id: id, alias: t.names.alias(id)}
-		var err error
+		s = spareStreams.Get().(*stream)
+		s.id = id
+		t.names.block.Encrypt(s.alias[:], s.id[:])
 		s.stored = t.get(streamKey(s.alias))
-		s.streamRecord, err = decode[streamRecord](s.stored)
-		t.note(err)
-		t.streams[id] = s
+		t.note(decodeInto(&s.streamRecord, s.stored))
+		t.streams[id], t.opened = s, append(t.opened, s)
 	}
 	return s
 }

@@ -23,6 +23,12 @@ const (
 	Seats, MaxClaims = 12, 256
 )
 
+// SeldomRead are the tables whose rows are not worth a place in a cache: the index, keys, pieces and trails.
+const SeldomRead = "egln"
+
+// ErrNotAtHand means that a Peeker cannot answer from its memory.
+var ErrNotAtHand = errors.New("the database would have to read its disk")
+
 // ErrFull means that a transaction failed, and changed nothing, for lack of space.
 var ErrFull = errors.New("the database is out of space")
 
@@ -85,7 +91,7 @@ type Tx struct {
 
 // Changes are what a transaction commits.
 type Changes struct {
-	// Writes hold each key at most once. A nil value deletes.
+	// Writes hold each key at most once. A nil value deletes. Values other than pieces must never change afterwards.
 	Writes []Pair
 	// News reaches Listen in every process of a shared database, after the commit.
 	News [][]byte
@@ -108,6 +114,12 @@ type DB interface {
 	// Reclaim takes deleted values out of the database's files.
 	Reclaim(ctx context.Context) error
 	Close() error
+}
+
+// Peeker is a DB of this process's own that holds its busiest rows in memory.
+type Peeker interface {
+	// Peek shows those as the last durable commit has left them. look must not block, since commits wait for it.
+	Peek(look func(Reader))
 }
 
 // Timekeeper is a DB on a server with a clock of its own.

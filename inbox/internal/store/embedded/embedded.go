@@ -39,7 +39,7 @@ type database struct {
 	reshaped  atomic.Bool // since workspace was worked out
 	workspace atomic.Int64
 	unflushed atomic.Pointer[error] // why the last flush failed
-	records   recordCache           // Update's
+	records   *recordCache          // Update's
 	jam       jam
 	fences    fences
 
@@ -60,7 +60,7 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 }
 
 func open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (*database, error) {
-	d := &database{records: recordCache{}}
+	d := &database{records: &recordCache{capacity: int(memory / recordPart)}}
 	d.disk = &disk{FS: files, dir: dir, logger: logger, witness: witness{files: files, dir: dir}, fullWarnings: rate.Sometimes{Interval: logEvery}}
 	d.reshaped.Store(true)
 	d.watchForJam()
@@ -70,7 +70,7 @@ func open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (*databas
 		EventListener:               d.events(logger),
 		Cleaner:                     noRecycling{},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   memory, // Pebble takes its memtables out of this
+		CacheSize:                   memory - memory/recordPart, // Pebble takes its memtables out of this
 		MaxOpenFiles:                OpenFiles,
 		MemTableSize:                uint64(min(memTableBytes, memory/(maxMemTables+1))),
 		MemTableStopWritesThreshold: maxMemTables,
@@ -126,13 +126,10 @@ func (d *database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, chang
 
 func (d *database) write(writes []kv.Pair, options *pebble.WriteOptions) error {
 	if err := d.use(func(db *pebble.DB) error { return d.commit(db, writes, options) }); err != nil {
+		d.records.clear()
 		return err
 	}
-	if len(d.records) > 0 { // or else no transaction reads here, as on a follower
-		for _, pair := range writes {
-			d.records.update(pair.Key, pair.Value)
-		}
-	}
+	d.records.update(writes, !options.Sync) // another log's entry has many values in one buffer
 	return nil
 }
 

@@ -3,56 +3,138 @@ package embedded
 import (
 	"bytes"
 	"context"
+	"strings"
+	"sync"
 
 	"lanternpost/internal/base/kv"
 )
 
 const (
-	maxRecords     = 1 << 13
-	maxRecordBytes = 640
+	// The cache of records takes one part in recordPart of a database's memory.
+	recordPart     = 8
+	maxRecordBytes = 5 << 10
+	recordCost     = 128 // beside its value
 )
 
-// recordCache holds the small values that transactions have read or written, as the last one left
-// them. Each reads the header and its streams' records, and a new reply is soon read. A map
-// is far cheaper than Pebble's levels.
-type recordCache map[string][]byte
+// recordKey is a key's length and then the key. A map finds it without following a pointer.
+type recordKey [40]byte
 
-func (c recordCache) add(key, value []byte) {
-	if value == nil || len(value) > maxRecordBytes {
+func recordKeyOf(key []byte) (k recordKey, cached bool) {
+	k[0] = byte(len(key))
+	return k, copy(k[1:], key) == len(key) && strings.IndexByte(kv.SeldomRead, k[1]) < 0
+}
+
+// recordCache holds the small values that transactions have read or written, as the last one left
+// them, and nil for a key that one has found absent. A map is far cheaper than Pebble's levels.
+// When young is full it takes the place of old, so only what has not been used since is dropped.
+type recordCache struct {
+	capacity int // bytes
+
+	mu         sync.RWMutex
+	young, old map[recordKey][]byte // young's value counts, if both have one
+	bytes      int                  // of young
+}
+
+// find is called with the lock held, as is set.
+func (c *recordCache) find(k recordKey) (value []byte, held, young bool) {
+	if value, young = c.young[k]; young {
+		return value, true, true
+	}
+	value, held = c.old[k]
+	return value, held, false
+}
+
+func (c *recordCache) set(k recordKey, value []byte) {
+	if c.young == nil || c.bytes >= c.capacity/2 {
+		c.young, c.old, c.bytes = make(map[recordKey][]byte, len(c.young)), c.young, 0
+	}
+	if before, held := c.young[k]; held {
+		c.bytes -= len(before) + recordCost
+	}
+	c.young[k], c.bytes = value, c.bytes+len(value)+recordCost
+}
+
+// update takes in a commit's writes. Unless they are lent, it keeps their memory.
+func (c *recordCache) update(writes []kv.Pair, lent bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.young == nil { // no transaction reads here, as on a follower
 		return
 	}
-	if len(c) == maxRecords {
-		clear(c)
+	for _, pair := range writes {
+		switch k, cached := recordKeyOf(pair.Key); {
+		case !cached:
+		case pair.Value == nil || len(pair.Value) > maxRecordBytes:
+			if before, held := c.young[k]; held {
+				c.bytes -= len(before) + recordCost
+				delete(c.young, k)
+			}
+			delete(c.old, k)
+		case lent:
+			c.set(k, bytes.Clone(pair.Value))
+		default:
+			c.set(k, pair.Value)
+		}
 	}
-	c[string(key)] = value
 }
 
-func (c recordCache) update(key, value []byte) {
-	if value == nil || len(value) > maxRecordBytes {
-		delete(c, string(key))
-	} else {
-		c.add(key, bytes.Clone(value)) // the caller may use its memory again
-	}
+func (c *recordCache) clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.young, c.old, c.bytes = nil, nil, 0
 }
 
-// cachedReader is how a transaction reads.
+// cachedReader is how a transaction reads. No commit may be writing the keys that it asks for.
 type cachedReader struct {
 	kv.Reader
-	records recordCache
+	records *recordCache
 }
 
 func (r cachedReader) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
-	values := make([][]byte, len(keys))
+	c, values := r.records, make([][]byte, len(keys))
 	for i, key := range keys {
-		if values[i] = r.records[string(key)]; values[i] != nil {
-			continue
+		k, cached := recordKeyOf(key)
+		c.mu.RLock()
+		value, held, young := c.find(k)
+		c.mu.RUnlock()
+		if !held {
+			read, err := r.Reader.Get(ctx, keys[i:i+1]...)
+			if err != nil {
+				return nil, err
+			}
+			value = read[0]
 		}
-		read, err := r.Reader.Get(ctx, key)
-		if err != nil {
-			return nil, err
+		if values[i] = value; cached && !young && len(value) <= maxRecordBytes {
+			c.mu.Lock()
+			c.set(k, value)
+			c.mu.Unlock()
 		}
-		values[i] = read[0]
-		r.records.add(key, read[0])
 	}
 	return values, nil
+}
+
+// Peek implements kv.Peeker. The cache takes in a commit as a whole, and only after its sync.
+func (d *database) Peek(look func(kv.Reader)) {
+	d.records.mu.RLock()
+	defer d.records.mu.RUnlock()
+	look(heldRecords{d.records})
+}
+
+// heldRecords reads a cache whose lock is held.
+type heldRecords struct{ *recordCache }
+
+func (r heldRecords) Get(_ context.Context, keys ...[]byte) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		k, _ := recordKeyOf(key)
+		value, held, _ := r.find(k)
+		if values[i] = value; !held {
+			return nil, kv.ErrNotAtHand
+		}
+	}
+	return values, nil
+}
+
+func (heldRecords) Scan(context.Context, []byte, []byte, int) ([]kv.Pair, error) {
+	return nil, kv.ErrNotAtHand
 }

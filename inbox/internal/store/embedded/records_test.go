@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"lanternpost/internal/base/kv"
@@ -13,6 +14,7 @@ import (
 func TestATransactionReadsWhatWasLastWritten(t *testing.T) {
 	db := testkit.Must(newDisk(t, 1<<30).open())
 	defer db.Close()
+	db.(*database).records.capacity = 6 * recordCost
 	random, saved, errAbandoned := rand.New(rand.NewPCG(1, 2)), map[byte][]byte{}, errors.New("abandoned")
 	for range 2000 {
 		var writes []kv.Pair
@@ -40,15 +42,27 @@ func TestATransactionReadsWhatWasLastWritten(t *testing.T) {
 				saved[pair.Key[1]] = pair.Value
 			}
 		}
+		db.(kv.Peeker).Peek(func(held kv.Reader) {
+			for name := range byte(4) {
+				if values, err := held.Get(t.Context(), []byte{'A', name}); err == nil && !reflect.DeepEqual(values[0], saved[name]) {
+					t.Fatalf("peeked at %#v, not %#v", values[0], saved[name])
+				}
+			}
+		})
 	}
 }
 
-func TestTheRecordCacheIsBounded(t *testing.T) {
-	cache := recordCache{}
-	for i := range 3 * maxRecords {
-		cache.add([]byte{byte(i), byte(i >> 8)}, []byte{1})
-		if len(cache) > maxRecords {
-			t.Fatalf("it holds %d records", len(cache))
+func TestTheRecordCacheIsBoundedAndKeepsWhatIsInUse(t *testing.T) {
+	db := testkit.Must(newDisk(t, 1<<30).open()).(*database)
+	defer db.Close()
+	const most = 100
+	db.records.capacity = most * recordCost
+	from, busy := cachedReader{db, db.records}, []byte("Abusy")
+	for i := range 10 * most {
+		testkit.Must(from.Get(t.Context(), busy, []byte{'A', byte(i), byte(i >> 8)}))
+		db.Peek(func(held kv.Reader) { testkit.Must(held.Get(t.Context(), busy)) })
+		if held := len(db.records.young) + len(db.records.old); held > most {
+			t.Fatalf("it holds %d records", held)
 		}
 	}
 }

@@ -24,7 +24,7 @@ var errReplica = errors.New("it is a replica, which can run only with its peers"
 type Unsynced struct {
 	kv.Reader
 	db     *database
-	cached sync.Mutex // guards db.records
+	cached sync.Mutex // keeps a read from caching what a write is changing
 }
 
 // OpenUnsynced is as Open.
