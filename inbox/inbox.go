@@ -47,6 +47,7 @@ type Inbox struct {
 	transit  transit
 	seats    *seats
 	beat     beat
+	crew     crew // the sessions' savers and senders
 	peers    *peers
 	metrics  counters
 	moveTo   []byte
@@ -172,6 +173,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		in.stop(ErrClosed)
 		in.mu.Unlock()
 		in.working.Wait()
+		in.crew.release(true)
 		in.server.Close()
 		defer in.beat.close()
 		return in.store.Close()
@@ -260,6 +262,7 @@ func (in *Inbox) sweep() {
 			rest += rand.N(1 + 2*interval*time.Duration(in.peers.othersHeard()))
 		}
 		pause.For(in.ctx, rest)
+		in.crew.release(false)
 	}
 }
 

@@ -14,7 +14,7 @@ func (s *session) save() {
 	s.due = true
 	if !s.saving && !s.ended {
 		s.saving = true
-		s.helpers.Go(s.runSaver)
+		s.help(s.runSaver)
 	}
 }
 

@@ -159,7 +159,7 @@ func (s *session) claimSender() bool {
 // startSender is called with the lock held.
 func (s *session) startSender() {
 	if s.claimSender() {
-		s.helpers.Go(func() {
+		s.help(func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.send()
