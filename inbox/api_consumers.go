@@ -16,11 +16,11 @@ const (
 
 // stepBody is a Step in JSON.
 type stepBody struct {
-	Ack    []Ref   `json:"ack,omitzero"`
-	Delete bool    `json:"delete,omitzero"`
-	Shard  int     `json:"shard,omitzero"`
-	Limit  int     `json:"limit,omitzero"`
-	Wait   float64 `json:"wait,omitzero"` // seconds
+	Ack    upToPage[Ref] `json:"ack,omitzero"`
+	Delete bool          `json:"delete,omitzero"`
+	Shard  int           `json:"shard,omitzero"`
+	Limit  int           `json:"limit,omitzero"`
+	Wait   float64       `json:"wait,omitzero"` // seconds
 }
 
 // parseStep reads the JSON of a step, which may be left out.

@@ -1,7 +1,6 @@
 package inbox
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -28,11 +27,11 @@ func TestKeysThatWouldDecodeAlikeAreRefused(t *testing.T) {
 	}
 }
 
-func FuzzIsUnicode(f *testing.F) {
+func FuzzStringsDecodeExactly(f *testing.F) {
 	f.Add(`"\ud83d\ude00\\\udce4"`)
 	f.Fuzz(func(t *testing.T, text string) {
 		var decoded string
-		if !isUnicode([]byte(text)) || json.Unmarshal([]byte(text), &decoded) != nil {
+		if decodeStrictly([]byte(text), &decoded, "a string") != nil {
 			return
 		}
 		if strings.Contains(decoded, "\ufffd") && !strings.Contains(text, "\ufffd") && !strings.Contains(strings.ToLower(text), `\ufffd`) {
