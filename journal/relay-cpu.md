@@ -134,6 +134,28 @@ The referee has no emulator in the relays, and they gain little there: 2 to 8% b
 branch predictions are cold afterwards: even the first `time.Now` takes 1% of a relay. The same network costs more on an idle guest than on a busy one. Only longer naps would
 change that, and they are paid for in delay.
 
+## Fourth round: slow forwarders, and the monitor
+
+Relays took 0.52 to 0.54 of Tor's CPU, and the aim was 0.45. The 42 slowest of the referee's 60 took half of the CPU for a fifth of the bytes, since nearly all woke 330 times a second.
+They are mostly middles, which the streams that set the p99 avoid. A profile also gave 12% to the runtime's monitor, which woke 130 times a second in each.
+
+We expected the monitor to be the free gain. It sleeps for good once it sees the process idle, so the reader *rested* from naps for 11 ms each second. Its wake-ups fell from 5,900 to 2,500 a second in all,
+and the CPU did not fall. We did not find why. The extra wake-ups of a rest may cost as much.
+
+These ran two at a time on 32 quiet cores: the referee's `peak` for 10 s, on seeds 81 to 83. All but the first row have the rest.
+
+| Longest nap, ms: forwarders, exits | CPU s per GB | Small p50, ms | Small p99, ms | Attachments' median, ms |
+| --- | --- | --- | --- | --- |
+| 3, 3 | 23.7, 22.9, 24.6 | 253, 435, 267 | 571, 730, 669 | 1,067, 1,468, 1,080 |
+| 3, 3, with the rest | 23.7, 22.7, 25.0 | 253, 428, 286 | 557, 701, 679 | 1,042, 1,479, 1,128 |
+| 6, 3 | 20.4, 20.8, 18.7 | 255, 452, 286 | 561, 801, 671 | 1,071, 1,482, 1,110 |
+| 6, 3, begun at half the packets | 20.4, 19.9, 19.7 | 249, 457, 282 | 632, 787, 685 | 1,080, 1,445, 1,208 |
+| 6, 5 | 19.3, 19.8, 18.7 | 263, 455, 274 | 595, 705, 676 | 1,017, 1,584, 1,126 |
+| 10, 3 | 18.6, 19.1, 17.3 | 261, 452, 286 | 563, 704, 701 | 1,137, 1,544, 1,188 |
+
+We took 8 ms for forwarders, without the rest. That saves about a fifth, and costs about 10 ms at the median. The p99's change is within these runs' noise.
+The machine's load is now read by a raw call, so nothing wakes a sleeping monitor, and a forwarder polls its other sockets itself every 50 ms.
+
 ## Offload
 
 The referee's devices have no offload, so there the kernel cuts a train up itself, and only the route lookups are saved. A real train can stay

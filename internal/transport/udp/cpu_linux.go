@@ -1,21 +1,25 @@
 package udp
 
 import (
-	"bufio"
-	"io"
-	"os"
+	"bytes"
 	"strconv"
-	"strings"
+	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const cpuPeriod = 400 * time.Millisecond
+const (
+	cpuPeriod = 500 * time.Millisecond
+	// statBytes holds the lines of some 200 CPUs, which then stand for all.
+	statBytes = 16 << 10
+)
 
 // cpuUse follows how busy the CPUs are that this process may run on. A reader's own wait for one
 // would not tell: the kernel serves a process that has slept at once, and starves the busiest.
 type cpuUse struct {
+	text      [statBytes]byte
 	readAt    time.Time
 	idle, all uint64 // ticks
 	share     float64
@@ -27,30 +31,42 @@ func (u *cpuUse) busy(now time.Time) float64 {
 		return u.share
 	}
 	u.readAt = now
-	var ours unix.CPUSet
-	file, err := os.Open("/proc/stat")
-	if err != nil {
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(procStat()), uintptr(unsafe.Pointer(&u.text)), statBytes, 0, 0, 0)
+	if errno != 0 {
 		return 0
 	}
-	defer file.Close()
+	var ours unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &ours) // fails only for another process
-	if idle, all := cpuTicks(file, ours.IsSet); all > u.all && idle >= u.idle {
+	if idle, all := cpuTicks(u.text[:n], ours.IsSet); all > u.all && idle >= u.idle {
 		u.share, u.idle, u.all = 1-float64(idle-u.idle)/float64(all-u.all), idle, all
 	}
 	return u.share
 }
 
+// procStat returns a descriptor that stays open, since opening a file wakes the runtime's monitor.
+var procStat = sync.OnceValue(func() int {
+	fd, _ := unix.Open("/proc/stat", unix.O_RDONLY|unix.O_CLOEXEC, 0) // without it, reads fail
+	return fd
+})
+
 // cpuTicks adds up some CPUs' lines of /proc/stat.
-func cpuTicks(stat io.Reader, counts func(cpu int) bool) (idle, all uint64) {
+func cpuTicks(stat []byte, counts func(cpu int) bool) (idle, all uint64) {
 	const idleField, waitingField, stolenField = 4, 5, 8
-	for lines := bufio.NewScanner(stat); lines.Scan() && strings.HasPrefix(lines.Text(), "cpu"); {
-		fields := strings.Fields(lines.Text())
-		cpu, err := strconv.Atoi(fields[0][len("cpu"):])
-		if err != nil || cpu < 0 || !counts(cpu) {
+	for line := range bytes.Lines(stat) {
+		name, fields, _ := bytes.Cut(line, []byte(" "))
+		number, isCPU := bytes.CutPrefix(name, []byte("cpu"))
+		if !isCPU || line[len(line)-1] != '\n' {
+			break
+		}
+		if cpu, err := strconv.Atoi(string(number)); err != nil || cpu < 0 || !counts(cpu) {
 			continue
 		}
-		for i, field := range fields[:min(len(fields), stolenField+1)] {
-			ticks, _ := strconv.ParseUint(field, 10, 64)
+		i := 0
+		for field := range bytes.FieldsSeq(fields) {
+			if i++; i > stolenField {
+				break
+			}
+			ticks, _ := strconv.ParseUint(string(field), 10, 64)
 			if all += ticks; i == idleField || i == waitingField {
 				idle += ticks
 			}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"time"
 )
 
 // BufferBytes is what a socket asks of the kernel, which may grant less.
@@ -29,10 +30,12 @@ func AnyPortOf(addr netip.Addr) func() (Socket, error) {
 	return func() (Socket, error) { return Listen(netip.AddrPortFrom(addr, 0)) }
 }
 
+const othersWait = 50 * time.Millisecond
+
 // ListenDedicated is Listen for a node that has its process to itself. When busy, the
 // socket holds a thread, and delays packets by a few milliseconds to save CPU.
 //
-// While hasStreams returns false, the process's other sockets may wait 10 ms for their turn.
+// While hasStreams returns false, the process's other sockets may wait about othersWait for their turn.
 // If it is nil, they never do.
 func ListenDedicated(addr netip.AddrPort, hasStreams func() bool) (Socket, error) {
 	kernel, err := open(addr)
