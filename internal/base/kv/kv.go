@@ -29,6 +29,13 @@ const SeldomRead = "egln"
 // ErrNotAtHand means that a Peeker cannot answer from its memory.
 var ErrNotAtHand = errors.New("the database would have to read its disk")
 
+// The pieces of large bodies have a table of their own, and keys of one length. A database may keep them apart.
+const (
+	PieceTable    = 'l'
+	PieceKeyBytes = 25
+	PieceBytes    = 64 << 10 // at most
+)
+
 // ErrFull means that a transaction failed, and changed nothing, for lack of space.
 var ErrFull = errors.New("the database is out of space")
 
@@ -120,6 +127,13 @@ type DB interface {
 type Peeker interface {
 	// Peek shows those as the last durable commit has left them. look must not block, since commits wait for it.
 	Peek(look func(Reader))
+}
+
+// Stager is a DB that can save pieces ahead of the transaction that writes them, so that no other waits for their bytes.
+type Stager interface {
+	// Stage saves what it can of some values. A transaction knows each by its memory, which must not change
+	// until unstage is called. That reports whether any went unused, and so is left for Reclaim.
+	Stage(values [][]byte) (unstage func() (wasted bool))
 }
 
 // Timekeeper is a DB on a server with a clock of its own.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/big"
 	"strings"
@@ -18,6 +19,14 @@ import (
 func isDamage(err error) bool {
 	failure, ok := errors.AsType[*fs.PathError](err)
 	return pebble.IsCorruptionError(err) || ok && failure.Op == "read" && errors.Is(err, syscall.EIO)
+}
+
+// asDamage turns the error of a read that met damage into a kv.ErrDamaged.
+func asDamage(err error) error {
+	if isDamage(err) {
+		return fmt.Errorf("%w: %w", kv.ErrDamaged, firstLine(err))
+	}
+	return err
 }
 
 // firstLine leaves out the line of its own bookkeeping that Pebble adds to an error.

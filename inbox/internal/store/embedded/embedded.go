@@ -1,4 +1,4 @@
-// Package embedded is the inbox's default database: Pebble, in a local folder.
+// Package embedded is the inbox's default database: Pebble, and a file for the pieces of large bodies, in a local folder.
 package embedded
 
 import (
@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
+	"lanternpost/inbox/internal/store/embedded/slots"
 	"lanternpost/internal/base/kv"
 )
 
@@ -52,16 +52,17 @@ type database struct {
 // Open opens or creates the database in the folder dir, on files (vfs.Default for the real disk).
 // Its cache and memtables take about memory bytes.
 func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, error) {
-	d, err := open(files, dir, memory, logger)
+	d, err := open(files, dir, memory, false, logger)
 	if err != nil {
 		return nil, err
 	}
 	return d, nil
 }
 
-func open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (*database, error) {
+func open(files vfs.FS, dir string, memory int64, unsynced bool, logger *slog.Logger) (*database, error) {
 	d := &database{records: &recordCache{capacity: int(memory / recordPart)}}
-	d.disk = &disk{FS: files, dir: dir, logger: logger, witness: witness{files: files, dir: dir}, fullWarnings: rate.Sometimes{Interval: logEvery}}
+	d.disk = &disk{FS: files, dir: dir, unsynced: unsynced, logger: logger, witness: witness{files: files, dir: dir}, pieces: pieces{path: files.PathJoin(dir, piecesName)}}
+	d.disk.fullWarnings.Interval, d.disk.damageWarnings.Interval = logEvery, logEvery
 	d.reshaped.Store(true)
 	d.watchForJam()
 	options := &pebble.Options{
@@ -93,8 +94,14 @@ func open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (*databas
 	if err = syncFound(files, dir); err == nil {
 		err = d.disk.witness.open()
 	}
+	if err == nil { // Pebble then syncs the folder
+		d.disk.pieces.File, err = slots.Open(files, d.disk.pieces.path)
+	}
 	if err == nil {
 		err = d.reopen()
+	}
+	if err == nil {
+		err = d.use(d.surveyPieces)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), d.Close())
@@ -125,7 +132,7 @@ func (d *database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, chang
 }
 
 func (d *database) write(writes []kv.Pair, options *pebble.WriteOptions) error {
-	if err := d.use(func(db *pebble.DB) error { return d.commit(db, writes, options) }); err != nil {
+	if err := d.use(func(db *pebble.DB) error { return d.commitWithPieces(db, writes, options) }); err != nil {
 		d.records.clear()
 		return err
 	}
@@ -211,23 +218,21 @@ func (d *database) Close() error {
 		return nil
 	}
 	d.closed = true
-	return errors.Join(d.closePebble(), d.disk.witness.close(), d.options.Lock.Close())
+	return errors.Join(d.closePebble(), d.disk.pieces.close(), d.disk.witness.close(), d.options.Lock.Close())
 }
 
 func (d *database) Get(_ context.Context, keys ...[]byte) ([][]byte, error) {
 	values := make([][]byte, len(keys))
-	return values, d.use(func(db *pebble.DB) error {
+	return values, d.use(func(db *pebble.DB) (err error) {
 		for i, key := range keys {
-			value, closer, err := db.Get(key)
-			if errors.Is(err, pebble.ErrNotFound) {
-				continue
-			} else if isDamage(err) {
-				return fmt.Errorf("%w: %w", kv.ErrDamaged, firstLine(err))
-			} else if err != nil {
+			if isPieceKey(key) {
+				values[i], err = d.getPiece(db, key)
+			} else {
+				values[i], err = getRow(db, key)
+			}
+			if err != nil {
 				return err
 			}
-			values[i] = append([]byte{}, value...)
-			closer.Close()
 		}
 		return nil
 	})
@@ -242,18 +247,21 @@ func (d *database) scan(from, to []byte, limit, valueBytes int) (pairs []kv.Pair
 		return nil, nil
 	}
 	err = d.use(func(db *pebble.DB) error {
-		iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+		iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: pastPointer(from), UpperBound: pastPointer(to)})
 		if err != nil {
 			return err
 		}
 		for size, more := 0, iterator.First(); more; more = len(pairs) < limit && size < valueBytes && iterator.Next() {
-			value, err := iterator.ValueAndErr()
+			pair, err := d.pairAt(db, iterator)
 			if err != nil {
-				_ = iterator.Close() // with the same error
+				_ = iterator.Close() // with the same error, if any
+				if errors.Is(err, kv.ErrDamaged) {
+					return &kv.DamageError{Cause: err, Before: pairs, Resume: func() ([]byte, error) { return pointerKey(pair.Key), nil }}
+				}
 				return err
+			} else if pair.Value != nil {
+				pairs, size = append(pairs, pair), size+len(pair.Value)
 			}
-			pairs = append(pairs, kv.Pair{Key: bytes.Clone(iterator.Key()), Value: append([]byte{}, value...)})
-			size += len(value)
 		}
 		return iterator.Close()
 	})
@@ -261,6 +269,17 @@ func (d *database) scan(from, to []byte, limit, valueBytes int) (pairs []kv.Pair
 		return nil, d.scanFailure(err, pairs, from, to)
 	}
 	return pairs, nil
+}
+
+// pairAt returns no value for a piece that has just been deleted.
+func (d *database) pairAt(db *pebble.DB, iterator *pebble.Iterator) (pair kv.Pair, err error) {
+	if pair.Key = bytes.Clone(iterator.Key()); isPointerKey(pair.Key) {
+		pair.Key = pair.Key[:kv.PieceKeyBytes]
+		pair.Value, err = d.getPiece(db, pair.Key)
+		return pair, err
+	}
+	value, err := iterator.ValueAndErr()
+	return kv.Pair{Key: pair.Key, Value: append([]byte{}, value...)}, err
 }
 
 // noRecycling deletes old files. Pebble would otherwise keep old write-ahead logs

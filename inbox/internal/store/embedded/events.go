@@ -20,7 +20,7 @@ const (
 )
 
 func (d *database) events(logger *slog.Logger) *pebble.EventListener {
-	failed, damaged := &rate.Sometimes{Interval: logEvery}, &rate.Sometimes{Interval: logEvery}
+	failed := &rate.Sometimes{Interval: logEvery}
 	return &pebble.EventListener{
 		FlushEnd:      d.flushEnded,
 		CompactionEnd: d.compactionEnded,
@@ -33,9 +33,13 @@ func (d *database) events(logger *slog.Logger) *pebble.EventListener {
 		// The default ends the process, and prints keys, which name streams.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			d.fences.surround(info.Bounds.Start, info.Bounds.End.Key)
-			damaged.Do(func() { logger.Error("part of a file of the store is damaged", "file", info.Path) })
+			d.disk.logDamage(info.Path)
 		},
 	}
+}
+
+func (d *disk) logDamage(path string) {
+	d.damageWarnings.Do(func() { d.logger.Error("part of a file of the store is damaged", "file", path) })
 }
 
 func (d *database) compactionEnded(info pebble.CompactionInfo) {

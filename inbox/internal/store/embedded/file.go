@@ -60,6 +60,9 @@ type vitalFile struct {
 }
 
 func (f *vitalFile) Write(p []byte) (int, error) {
+	if isLog(f.name) {
+		f.disk.pieces.beforeLogWrite()
+	}
 	n, err := f.disk.writeAll(f.File, p)
 	if f.written.Add(int64(n)); isLog(f.name) {
 		f.disk.usage.files.Add(int64(n))

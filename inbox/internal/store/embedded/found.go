@@ -30,7 +30,7 @@ func syncFound(files vfs.FS, dir string) error {
 		return errReplica
 	}
 	for _, name := range names {
-		if isPebbles(name) {
+		if isPebbles(name) || name == piecesName {
 			if err := syncFile(files, files.PathJoin(dir, name)); err != nil {
 				return err
 			}

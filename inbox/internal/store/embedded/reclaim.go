@@ -18,10 +18,15 @@ import (
 // compaction's input only at its end, so one over all keys would need the disk half empty.
 const reclaimStep = 32 << 20
 
-// Reclaim rewrites the tables, and then the manifest. That lists the time, the size and the first
+// Reclaim begins with the pieces, since moving them leaves old rows.
+func (d *database) Reclaim(ctx context.Context) error {
+	return errors.Join(d.erasePieces(ctx), d.eraseRows(ctx))
+}
+
+// eraseRows rewrites the tables, and then the manifest. That lists the time, the size and the first
 // and last key of every table that there has been since it was begun, and the only way to make
 // Pebble begin another is to open the database anew.
-func (d *database) Reclaim(ctx context.Context) error {
+func (d *database) eraseRows(ctx context.Context) error {
 	attempt, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if d.jam.met.Err() == nil {

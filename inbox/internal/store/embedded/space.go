@@ -30,14 +30,17 @@ const (
 // disk is a database's folder.
 type disk struct {
 	vfs.FS
-	dir          string
-	logger       *slog.Logger
-	witness      witness
-	ballast      ballast
-	usage        usage
-	seen         atomic.Pointer[freeSpace]
-	opening      atomic.Bool
-	fullWarnings rate.Sometimes
+	dir      string
+	unsynced bool // its commits are
+	logger   *slog.Logger
+	witness  witness
+	pieces   pieces
+	ballast  ballast
+	usage    usage
+	seen     atomic.Pointer[freeSpace]
+	opening  atomic.Bool
+
+	fullWarnings, damageWarnings rate.Sometimes
 }
 
 // A disk with more than plenty free hardly fills up within trustFor, so it is not asked again so soon.

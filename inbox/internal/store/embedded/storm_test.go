@@ -112,8 +112,8 @@ func (s *storm) writes() (writes []kv.Pair) {
 		pair := kv.Pair{Key: stormKeys[i]}
 		switch kind := s.random.IntN(10); {
 		case kind < 3:
-		case kind < 8 && pair.Key[0] == 'l':
-			pair.Value = s.value(64 << 10)
+		case kind < 8 && pair.Key[0] == kv.PieceTable:
+			pair.Value = s.value(min(kv.PieceBytes, 1+s.random.IntN(2*kv.PieceBytes)))
 		default:
 			pair.Value = s.value(1 + s.random.IntN(1<<s.random.IntN(15)))
 		}
@@ -125,10 +125,16 @@ func (s *storm) writes() (writes []kv.Pair) {
 // commit reports whether the writes are saved.
 func (s *storm) commit(db stormStore, writes []kv.Pair) bool {
 	if !s.unsynced {
+		staged := [][]byte{s.value(s.random.IntN(20 << 10))} // which is refused
+		for _, pair := range writes[:s.random.IntN(len(writes)+1)] {
+			staged = append(staged, pair.Value)
+		}
+		defer db.Stage(staged)()
 		testkit.Must(0, db.Update(s.t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
 		return true
 	}
-	testkit.Must(0, db.replica.Apply(writes))
+	overwritten := kv.Pair{Key: writes[0].Key, Value: s.value(1 + s.random.IntN(32<<10))}
+	testkit.Must(0, db.replica.Apply(append([]kv.Pair{overwritten}, writes...)[s.random.IntN(2):]))
 	return s.random.IntN(4) == 0 && testkit.Must(true, db.replica.Sync())
 }
 
@@ -189,7 +195,7 @@ func (s *storm) wantOneOf(db stormStore, allowed []rows, damage string) rows {
 			continue
 		} else if err != nil {
 			s.t.Fatalf("reading %s%s: %v", key, damage, err)
-		} else if len(pairs) != min(1, len(got[0])) || len(pairs) == 1 && !(bytes.Equal(pairs[0].Key, key) && bytes.Equal(pairs[0].Value, got[0])) {
+		} else if len(pairs) != min(1, len(got[0])) || len(pairs) == 1 && (!bytes.Equal(pairs[0].Key, key) || !bytes.Equal(pairs[0].Value, got[0])) {
 			s.t.Fatalf("a scan disagrees about %s%s", key, damage)
 		}
 		if allowed = slices.DeleteFunc(allowed, func(r rows) bool { return !bytes.Equal(r[string(key)], got[0]) }); len(allowed) == 0 {

@@ -29,7 +29,7 @@ type Unsynced struct {
 
 // OpenUnsynced is as Open.
 func OpenUnsynced(files vfs.FS, dir string, memory int64, logger *slog.Logger) (*Unsynced, error) {
-	db, err := open(files, dir, memory, logger)
+	db, err := open(files, dir, memory, true, logger)
 	if err != nil {
 		return nil, err
 	}
@@ -65,9 +65,7 @@ func (u *Unsynced) Page(from, to []byte, bytes int) (_ []kv.Pair, next []byte, _
 }
 
 // Sync makes all earlier writes durable.
-func (u *Unsynced) Sync() error {
-	return u.db.use(func(db *pebble.DB) error { return db.LogData(nil, pebble.Sync) })
-}
+func (u *Unsynced) Sync() error { return u.db.use(u.db.sync) }
 
 // Free is as in kv.DB.
 func (u *Unsynced) Free() (int64, error) { return u.db.Free() }
@@ -82,6 +80,6 @@ func (u *Unsynced) Close() error { return u.db.Close() }
 func FilesIn(files vfs.FS, dir string) ([]string, error) {
 	names, err := files.List(dir)
 	return slices.DeleteFunc(names, func(name string) bool {
-		return !isPebbles(name) && name != witnessName && !strings.HasPrefix(name, ballastPrefix)
+		return !isPebbles(name) && name != witnessName && name != piecesName && !strings.HasPrefix(name, ballastPrefix)
 	}), err
 }

@@ -1,0 +1,296 @@
+package embedded
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"lanternpost/inbox/internal/store/embedded/slots"
+	"lanternpost/internal/base/kv"
+)
+
+const piecesName = "PIECES"
+
+// pieces keeps large bodies out of Pebble, which would write them three times or more. A slot is synced
+// before a row that names it can reach the disk, and is free only once that row's end has been synced.
+type pieces struct {
+	*slots.File
+	path       string
+	unsurveyed error         // some owners cannot be read, so all slots that the file had count as held
+	named      atomic.Uint64 // the writes to which rows may point
+	staged     sync.Map      // from a value's first byte to its *written
+
+	placing sync.Mutex   // held from reading pointers until their changes are committed
+	ended   []slots.Slot // of rows whose end may not have been synced
+}
+
+// written is a piece that is in its slots.
+type written struct {
+	pointer pieceRow
+	size    int
+	writes  uint64 // how many of the file's must be synced
+}
+
+// beforeLogWrite makes durable all that the log may be about to name.
+func (p *pieces) beforeLogWrite() { p.Sync(p.named.Load()) }
+
+func (p *pieces) close() error {
+	if p.File == nil {
+		return nil
+	}
+	return p.Close()
+}
+
+// surveyPieces finds out which slots are held.
+func (d *database) surveyPieces(db *pebble.DB) error {
+	p := &d.disk.pieces
+	info, err := d.disk.Stat(p.path)
+	if err != nil {
+		return err
+	}
+	var needed int64
+	err = eachOwner(db, []byte{ownerTable}, nil, func(owner pieceRow) bool {
+		p.Hold(owner.slots...)
+		needed = max(needed, (int64(slices.Max(owner.slots))+1)*slots.Size)
+		return true
+	})
+	if info.Size() < needed {
+		return damaged(p.path, fmt.Sprintf("has only %d of its %d bytes", info.Size(), needed))
+	} else if !errors.Is(err, kv.ErrDamaged) {
+		return err
+	}
+	p.unsurveyed = err
+	_, all := p.Usage()
+	for slot := range all {
+		p.Hold(slot)
+	}
+	return nil
+}
+
+// eachOwner goes down through those in [from, to), for as long as use wants. It may not keep their keys.
+func eachOwner(db *pebble.DB, from, to []byte, use func(pieceRow) bool) error {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return err
+	}
+	for more := iterator.Last(); more; more = iterator.Prev() {
+		var owner pieceRow
+		if owner, err = parsePieceRow(iterator.Value()); err != nil || !use(owner) {
+			break
+		}
+	}
+	return errors.Join(asDamage(iterator.Close()), err)
+}
+
+// pointerOf returns one without slots if the key has none.
+func pointerOf(db *pebble.DB, key []byte) (pieceRow, error) {
+	row, err := getRow(db, pointerKey(key))
+	if row == nil {
+		return pieceRow{}, err
+	}
+	return parsePieceRow(row)
+}
+
+// getPiece takes no lock. It reads again if the piece has meanwhile left its slots.
+func (d *database) getPiece(db *pebble.DB, key []byte) ([]byte, error) {
+	pointer, err := pointerOf(db, key)
+	for err == nil {
+		var value []byte
+		var failure error
+		if pointer.slots == nil {
+			value, failure = getRow(db, key)
+		} else {
+			value, failure = d.readPiece(pointer)
+		}
+		before := pointer
+		if pointer, err = pointerOf(db, key); err == nil && pointer.sum == before.sum && slices.Equal(pointer.slots, before.slots) {
+			if pointer.slots != nil && errors.Is(failure, kv.ErrDamaged) {
+				d.disk.logDamage(d.disk.pieces.path)
+			}
+			return value, failure
+		}
+	}
+	return nil, err
+}
+
+func (d *database) readPiece(pointer pieceRow) ([]byte, error) {
+	size := len(pointer.slots) * slots.Size
+	value := make([]byte, size, size+len(pointer.rest))
+	switch err := d.disk.pieces.Read(pointer.slots, value); {
+	case errors.Is(err, io.EOF) || err == nil && crc32.Checksum(value, castagnoli) != pointer.sum:
+		return nil, fmt.Errorf("%w: a piece in %s is not what was saved", kv.ErrDamaged, d.disk.pieces.path)
+	case err != nil:
+		return nil, asDamage(err)
+	}
+	return append(value, pointer.rest...), nil
+}
+
+func (d *database) writePiece(value []byte) (*written, error) {
+	if err := d.disk.need(logFloor + int64(len(value))); err != nil {
+		return nil, err
+	}
+	size := len(value) - len(value)%slots.Size
+	sum := crc32.Checksum(value[:size], castagnoli)
+	held, err := d.disk.pieces.Add(value[:size])
+	if fatalUnlessFull(err) != nil {
+		return nil, fmt.Errorf("%w: %w", kv.ErrFull, err)
+	}
+	return &written{pieceRow{sum, held, value[size:]}, len(value), d.disk.pieces.Writes()}, nil
+}
+
+// Stage implements kv.Stager.
+func (d *database) Stage(values [][]byte) (unstage func() (wasted bool)) {
+	p, own := &d.disk.pieces, map[*byte]*written{}
+	_ = d.use(func(*pebble.DB) error { // the commit writes what is left, or says why it cannot
+		var writes uint64
+		for _, value := range values {
+			if !fillsASlot(value) {
+				continue
+			}
+			piece, err := d.writePiece(value)
+			if err != nil {
+				break
+			} else if _, twice := p.staged.LoadOrStore(&value[0], piece); twice {
+				p.Release(piece.pointer.slots)
+			} else {
+				own[&value[0]], writes = piece, piece.writes
+			}
+		}
+		p.Sync(writes)
+		return nil
+	})
+	return func() (wasted bool) {
+		for first, piece := range own {
+			if p.staged.CompareAndDelete(first, piece) {
+				p.Release(piece.pointer.slots)
+				wasted = true
+			}
+		}
+		return wasted
+	}
+}
+
+// place writes a value, unless it has been staged.
+func (d *database) place(value []byte) (*written, error) {
+	staged := &d.disk.pieces.staged
+	if piece, found := staged.Load(&value[0]); found && piece.(*written).size == len(value) && staged.CompareAndDelete(&value[0], piece) {
+		return piece.(*written), nil
+	}
+	return d.writePiece(value)
+}
+
+// placement is a commit as Pebble is to see it.
+type placement struct {
+	rows         []kv.Pair
+	taken, ended []slots.Slot
+}
+
+// commitWithPieces is commit, for writes of which some may be pieces.
+func (d *database) commitWithPieces(db *pebble.DB, writes []kv.Pair, options *pebble.WriteOptions) error {
+	if !slices.ContainsFunc(writes, func(pair kv.Pair) bool { return isPieceKey(pair.Key) }) {
+		return d.commit(db, writes, options)
+	}
+	return d.commitPlacement(db, options, func(plan *placement) error {
+		plan.rows = make([]kv.Pair, 0, 2*len(writes))
+		pointers := map[string]pieceRow{} // as the writes so far have left them
+		for _, pair := range writes {
+			if !isPieceKey(pair.Key) {
+				plan.rows = append(plan.rows, pair)
+				continue
+			} else if err := plan.remove(db, pair.Key, pointers); err != nil {
+				return err
+			}
+			pointers[string(pair.Key)] = pieceRow{}
+			if fillsASlot(pair.Value) {
+				piece, err := d.place(pair.Value)
+				if err != nil {
+					return err
+				}
+				plan.rows, plan.taken = append(plan.rows, piece.pointer.writes(pair.Key)...), append(plan.taken, piece.pointer.slots...)
+				pointers[string(pair.Key)] = piece.pointer
+				d.disk.pieces.named.Store(max(d.disk.pieces.named.Load(), piece.writes))
+			} else if pair.Value != nil {
+				plan.rows = append(plan.rows, pair)
+			}
+		}
+		return nil
+	})
+}
+
+// remove deletes whichever rows a piece has. Damage does not stop that, but it can keep the slots from being freed.
+func (plan *placement) remove(db *pebble.DB, key []byte, pointers map[string]pieceRow) (err error) {
+	pointer, again := pointers[string(key)]
+	var own []byte
+	if !again {
+		if pointer, err = pointerOf(db, key); err == nil && pointer.slots == nil {
+			own, err = getRow(db, key)
+		}
+	}
+	switch {
+	case pointer.slots != nil:
+		plan.rows = append(plan.rows, kv.Pair{Key: pointerKey(key)})
+		plan.disown(pointer, pointer.slots)
+	case errors.Is(err, kv.ErrDamaged):
+		plan.rows = append(plan.rows, kv.Pair{Key: key}, kv.Pair{Key: pointerKey(key)})
+	case err != nil:
+		return err
+	case again || own != nil:
+		plan.rows = append(plan.rows, kv.Pair{Key: key})
+	}
+	return nil
+}
+
+func (plan *placement) disown(row pieceRow, ended []slots.Slot) {
+	plan.rows, plan.ended = append(plan.rows, kv.Pair{Key: row.ownerKey()}), append(plan.ended, ended...)
+}
+
+// commitPlacement keeps all pointers still while one is worked out and committed.
+func (d *database) commitPlacement(db *pebble.DB, options *pebble.WriteOptions, workOut func(*placement) error) error {
+	p := &d.disk.pieces
+	p.placing.Lock()
+	defer p.placing.Unlock()
+	var plan placement
+	err := workOut(&plan)
+	if err == nil {
+		err = d.commit(db, plan.rows, options)
+	}
+	if err != nil {
+		p.Release(plan.taken)
+	} else if options.Sync {
+		p.Release(plan.ended)
+	} else {
+		p.ended = append(p.ended, plan.ended...)
+	}
+	return err
+}
+
+// sync makes all earlier commits durable.
+func (d *database) sync(db *pebble.DB) error {
+	p := &d.disk.pieces
+	p.placing.Lock()
+	ended := p.ended
+	p.ended = nil
+	p.placing.Unlock()
+	err := db.LogData(nil, pebble.Sync)
+	if err == nil {
+		p.Release(ended)
+	}
+	return err
+}
+
+func getRow(db *pebble.DB, key []byte) ([]byte, error) {
+	value, closer, err := db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, asDamage(err)
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
