@@ -57,6 +57,8 @@ type vitalFile struct {
 	disk    *disk
 	name    string
 	written atomic.Int64
+	// These belong to its one writer.
+	size, synced, filled int64
 }
 
 func (f *vitalFile) Write(p []byte) (int, error) {
@@ -64,11 +66,18 @@ func (f *vitalFile) Write(p []byte) (int, error) {
 		f.disk.pieces.beforeLogWrite()
 	}
 	n, err := f.disk.writeAll(f.File, p)
-	if f.written.Add(int64(n)); isLog(f.name) {
-		f.disk.usage.files.Add(int64(n))
+	if end := f.written.Add(int64(n)); isLog(f.name) {
+		f.grewTo(end)
 		f.disk.usage.logged.Add(int64(n))
 	}
 	return n, err
+}
+
+func (f *vitalFile) grewTo(end int64) {
+	if end > f.size {
+		f.disk.usage.files.Add(end - f.size)
+		f.size = end
+	}
 }
 
 // Preallocate does nothing. Pebble asks for a whole memtable's space for even the shortest log.
@@ -80,10 +89,18 @@ func (f *vitalFile) SyncData() error { return f.witnessed(f.File.SyncData) }
 
 func (f *vitalFile) witnessed(sync func() error) error {
 	length := f.written.Load()
+	withinFiller := length < f.filled
+	if !withinFiller && isLog(f.name) && length > logSlack && !f.disk.unsynced {
+		f.fillAhead(length)
+	}
 	if err := sync(); err != nil || !isLog(f.name) && !isManifest(f.name) {
 		return err
 	}
-	return f.disk.untilItFits(func() error { return f.disk.witness.synced(f.name, length) })
+	from := f.synced
+	if f.synced = length; withinFiller && !hasSliver(from, length) {
+		return f.disk.untilItFits(func() error { return f.disk.witness.note(f.name, length) })
+	}
+	return f.disk.untilItFits(func() error { return f.disk.witness.synced(f.name, length, f.filled) })
 }
 
 // tableFile keeps to tableFloor. Pebble repeats a failed table for ever, which only helps a disk that is full.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -23,10 +24,13 @@ func (w *witness) infer(manifest string) (lengths, error) {
 		return nil, damaged(w.files.PathJoin(w.dir, "*.log"), "is missing")
 	}
 	newest := slices.MaxFunc(logs, func(a, b string) int { return cmp.Compare(fileNumber(a), fileNumber(b)) })
-	end, err := w.tail(w.files.PathJoin(w.dir, newest), trailerBytes)
+	end, err := w.tail(w.files.PathJoin(w.dir, newest), math.MaxInt64)
 	if err != nil {
 		return nil, err
 	}
+	end = trimFiller(0, end)
+	logBytes := int64(len(end))
+	end = end[max(0, len(end)-trailerBytes):]
 	closed := len(end) == trailerBytes && [6]byte(end) == [6]byte{} && binary.LittleEndian.Uint32(end[7:]) == uint32(fileNumber(newest)+1)
 	for _, name := range []string{newest, manifest} {
 		path := w.files.PathJoin(w.dir, name)
@@ -44,7 +48,9 @@ func (w *witness) infer(manifest string) (lengths, error) {
 		if err != nil {
 			return nil, err
 		} else if closed || holdsLaterRecord(name, whole, rest) || !isCutShort(name, whole, rest) {
-			inferred[name] = info.Size()
+			if inferred[name] = info.Size(); name == newest {
+				inferred[name] = logBytes
+			}
 		}
 	}
 	w.unchecked = !closed
@@ -107,7 +113,7 @@ func holdsLaterRecord(name string, offset int64, rest []byte) bool {
 	return false
 }
 
-// isCutShort reports whether rest, which is a file from an offset on, is right as far as it goes.
+// isCutShort reports whether rest, which is a file from an offset on, is right as far as it goes, or up to a sector that is still filler.
 func isCutShort(name string, offset int64, rest []byte) bool {
 	for {
 		skip := padding(offset, rest)
@@ -115,10 +121,14 @@ func isCutShort(name string, offset int64, rest []byte) bool {
 			return true
 		}
 		c := chunk{name, rest}
-		if !c.isWhole() {
-			return c.end() > len(rest) && c.end() <= roomInBlock(offset) && !c.endsAnywhere()
+		if c.isWhole() {
+			offset, rest = offset+int64(c.end()), rest[c.end():]
+			continue
 		}
-		offset, rest = offset+int64(c.end()), rest[c.end():]
+		// A log that was closed has its trailer before the filler.
+		unbegun := isFiller(offset, rest[:trailerBytes]) || isFiller(offset+trailerBytes, rest[trailerBytes:mostHeader]) || showsFiller(offset, rest, mostHeader)
+		unfinished := c.end() <= roomInBlock(offset) && (c.end() > len(rest) || showsFiller(offset, rest, c.end()))
+		return unbegun || unfinished && !c.endsAnywhere()
 	}
 }
 

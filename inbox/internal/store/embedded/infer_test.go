@@ -11,9 +11,20 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
+// ofEarlierRelease returns a copy without the witness, or filler in its logs.
+func (f folder) ofEarlierRelease() folder {
+	f = f.with(witnessName, nil)
+	for name, content := range f {
+		if isLog(name) {
+			f[name] = trimFiller(0, content)
+		}
+	}
+	return f
+}
+
 func TestDamageIsRefusedAfterAnEarlierReleaseWasKilled(t *testing.T) {
 	killed, _ := savedFolders(t)
-	f := killed.with(witnessName, nil)
+	f := killed.ofEarlierRelease()
 	log, manifest := f.newest(isLog), f.newest(isManifest)
 	for name, end := range map[string]int{log: bytes.Index(f[log], []byte("m10")), manifest: bytes.Index(f[manifest], []byte("m02"))} {
 		if end < 0 {
@@ -27,7 +38,7 @@ func TestDamageIsRefusedAfterAnEarlierReleaseWasKilled(t *testing.T) {
 
 func TestDamageToTheLastWriteOfAnEarlierReleaseIsRefused(t *testing.T) {
 	killed, _ := savedFolders(t)
-	f := killed.with(witnessName, nil)
+	f := killed.ofEarlierRelease()
 	for _, name := range []string{f.newest(isLog), f.newest(isManifest)} {
 		size := len(f[name])
 		for at := size - 120; at < size; at++ {
@@ -49,9 +60,9 @@ func TestAStoreThatMayHaveBeenCutShortSaysSo(t *testing.T) {
 		warns bool
 	}{
 		"killed":                        {killed, false},
-		"stopped by an earlier release": {stopped.with(witnessName, nil), false},
-		"cut short":                     {killed.with(witnessName, nil).with(log, killed[log][:len(killed[log])-1]), true},
-		"given an empty log":            {killed.with(witnessName, nil).with(log, nil).with("000001.log", []byte{}), true},
+		"stopped by an earlier release": {stopped.ofEarlierRelease(), false},
+		"cut short":                     {killed.ofEarlierRelease().with(log, killed[log][:len(trimFiller(0, killed[log]))-1]), true},
+		"given an empty log":            {killed.ofEarlierRelease().with(log, nil).with("000001.log", []byte{}), true},
 	} {
 		var said strings.Builder
 		disk := c.disk(t)
@@ -69,7 +80,7 @@ func TestDamageToTheFirstLogOfAnEarlierReleaseIsRefused(t *testing.T) {
 	for row := range savedRows {
 		testkit.Must(0, put(t, db, fmt.Sprint("m", row), []byte("a tip")))
 	}
-	f := folderOf(disk).with(witnessName, nil)
+	f := folderOf(disk).ofEarlierRelease()
 	testkit.Must(0, db.Close())
 	for log, at := f.newest(isLog), 0; at < len(f[log]); at += 2 {
 		wantWholeOrRefused(t, f.with(log, flipped(f[log], at)), log)
@@ -85,7 +96,7 @@ func TestNoStartOfAFileIsTakenForDamage(t *testing.T) {
 			testkit.Must(0, errors.Join(put(t, db, "a", []byte{1}), flushNow(db)))
 		}
 		testkit.Must(0, errors.Join(put(t, db, "m", make([]byte, blockBytes-58+round/2)), put(t, db, "z", make([]byte, 40<<10)), put(t, db, "z", []byte{1})))
-		f := folderOf(disk)
+		f := folderOf(disk).ofEarlierRelease()
 		testkit.Must(0, db.Close())
 		for _, name := range []string{f.newest(isLog), f.newest(isManifest)} {
 			for size := range len(f[name]) + 1 {
@@ -103,7 +114,7 @@ func TestATornWriteOfAnEarlierReleaseIsNotRefused(t *testing.T) {
 		disk := newDisk(t, 1<<30)
 		db := testkit.Must(disk.open())
 		testkit.Must(0, errors.Join(put(t, db, "m", make([]byte, size)), put(t, db, "z", testkit.Random(80<<10))))
-		f := folderOf(disk).with(witnessName, nil)
+		f := folderOf(disk).ofEarlierRelease()
 		testkit.Must(0, db.Close())
 		log := f.newest(isLog)
 		db = testkit.Must(f.with(log, f[log][:len(f[log])-1000]).disk(t).open())
@@ -149,7 +160,7 @@ func TestABlankSectorBeforeTheLastWriteIsRefused(t *testing.T) {
 	disk := newDisk(t, 1<<30)
 	db := testkit.Must(disk.open())
 	testkit.Must(0, errors.Join(put(t, db, "m1", testkit.Random(4000)), put(t, db, "m2", []byte("a tip"))))
-	f := folderOf(disk).with(witnessName, nil)
+	f := folderOf(disk).ofEarlierRelease()
 	testkit.Must(0, db.Close())
 	log := f.newest(isLog)
 	blanked := bytes.Clone(f[log])

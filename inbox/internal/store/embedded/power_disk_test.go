@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,7 @@ const diskSector = 512
 type powerDisk struct {
 	roomyDisk
 	dir     string
+	syncs   atomic.Int64
 	changed func() // is called with the lock held, before each change or sync
 
 	mu sync.Mutex
@@ -192,6 +194,7 @@ func (f *powerFile) Truncate(size int64) error {
 }
 
 func (f *powerFile) Sync() error {
+	f.disk.syncs.Add(1)
 	return f.disk.do(func() error {
 		for _, e := range f.edits {
 			f.synced = e.apply(f.synced)

@@ -39,8 +39,11 @@ func fileNumber(name string) uint64 {
 	return number
 }
 
-// lengths says how much of each log and manifest is known to have been synced.
+// lengths says how much of each log and manifest is known to have been synced, and under
+// a log's name and filledSuffix, where its filler ends.
 type lengths map[string]int64
+
+const filledSuffix = " filled"
 
 func (l lengths) encode() []byte {
 	text, _ := json.Marshal(l) // a map of numbers cannot fail
@@ -59,6 +62,7 @@ func decodeLengths(content []byte) (l lengths) {
 // witness keeps the lengths in a file. Pebble takes damage in a log or a manifest for a write that
 // a crash tore, opens without the rest, and deletes it. The witness tells the two apart.
 // It is written after each sync, so a crash may leave it behind the files, but never ahead.
+// It is synced too, unless the write lay within a log's filler, which tells the same.
 type witness struct {
 	files vfs.FS
 	dir   string
@@ -150,7 +154,8 @@ func (w *witness) check() error {
 		} else if name != manifest {
 			continue
 		}
-		switch whole, err := w.wholeBytes(name); {
+		whole, err := w.wholeBytes(name)
+		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			return damaged(path, "is missing")
 		case err != nil:
@@ -158,8 +163,29 @@ func (w *witness) check() error {
 		case whole < least:
 			return damaged(path, fmt.Sprintf("is whole only for %d of its %d bytes", whole, w.lengths[name]))
 		}
+		if err := w.checkFiller(name, whole); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// checkFiller fails unless a log has all its filler, and at most a torn write after its whole records.
+func (w *witness) checkFiller(name string, whole int64) error {
+	path, filled := w.files.PathJoin(w.dir, name), w.lengths[name+filledSuffix]
+	if whole >= filled || w.file != nil { // once it is open, the lengths are exact, and a write may be under way
+		return nil
+	}
+	file, err := w.files.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	rest, err := io.ReadAll(io.NewSectionReader(file, whole, filled-whole))
+	if err == nil && (int64(len(rest)) < filled-whole || !isCutShort(name, whole, rest)) {
+		return damaged(path, fmt.Sprintf("is whole only for %d of its %d bytes", whole, filled))
+	}
+	return err
 }
 
 func damaged(path, how string) error {
@@ -192,11 +218,21 @@ func withNumber[N ~uint64](newReader func(io.Reader, N) *record.Reader, file io.
 	return newReader(file, N(number))
 }
 
-// synced notes a file's length. A commit waits for this, so no power cut can hide what was acknowledged.
-func (w *witness) synced(name string, length int64) error {
+// note writes a file's length, and leaves it to the system to take that to the disk.
+func (w *witness) note(name string, length int64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.lengths[name] = length
+	return w.write()
+}
+
+// synced saves a file's length and its filler's end. A commit waits for this, so no power cut can hide what was acknowledged.
+func (w *witness) synced(name string, length, filled int64) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.lengths[name] = length; filled > 0 {
+		w.lengths[name+filledSuffix] = filled
+	}
 	return w.save()
 }
 
@@ -208,11 +244,17 @@ func (w *witness) forget(name string) error {
 		return nil
 	}
 	delete(w.lengths, name)
+	delete(w.lengths, name+filledSuffix)
 	return w.save()
 }
 
+func (w *witness) write() error {
+	_, err := w.file.WriteAt(w.lengths.encode(), 0)
+	return err
+}
+
 func (w *witness) save() error {
-	if _, err := w.file.WriteAt(w.lengths.encode(), 0); err != nil {
+	if err := w.write(); err != nil {
 		return err
 	}
 	return w.file.SyncData()

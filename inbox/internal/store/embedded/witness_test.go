@@ -115,8 +115,9 @@ func wantWholeOrRefused(t *testing.T, f folder, name string) {
 
 func TestDamageNeverOpensSilently(t *testing.T) {
 	killed, stopped := savedFolders(t)
-	for how, f := range map[string]folder{"killed": killed, "stopped": stopped, "stopped by an earlier release": stopped.with(witnessName, nil)} {
+	for how, f := range map[string]folder{"killed": killed, "stopped": stopped, "stopped by an earlier release": stopped.ofEarlierRelease(), "without its witness": stopped.with(witnessName, nil)} {
 		t.Run(how, func(t *testing.T) {
+			t.Parallel()
 			for _, name := range []string{f.newest(isLog), f.newest(isManifest)} {
 				content := f[name]
 				for at := len(content) - 1; at >= 0; at -= 13 {
