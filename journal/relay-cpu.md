@@ -156,6 +156,9 @@ These ran two at a time on 32 quiet cores: the referee's `peak` for 10 s, on see
 We took 8 ms for forwarders, without the rest. That saves about a fifth, and costs about 10 ms at the median. The p99's change is within these runs' noise.
 The machine's load is now read by a raw call, so nothing wakes a sleeping monitor, and a forwarder polls its other sockets itself every 50 ms.
 
+The testnet's emulator held each outgoing datagram on a timer, which a nap makes late. On one machine it now labels datagrams as it does for a switch, and its TCP line reuses its buffers.
+That is a gain of the rig, and of no use to a relay. In one pair of runs side by side, the network took 16.0 cores per Gbit/s in place of 16.4, and the warm p99 was 549 ms in place of 563.
+
 ## Offload
 
 The referee's devices have no offload, so there the kernel cuts a train up itself, and only the route lookups are saved. A real train can stay

@@ -1,11 +1,11 @@
 package netem
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,9 +50,12 @@ func (l *Line) reserve(at time.Duration, size int) (taken int, when time.Duratio
 // piece is bytes on their way out, or an action such as closing that follows them.
 type piece struct {
 	due  time.Duration
-	data []byte
+	data *bytes.Buffer
 	then func() error
 }
+
+// buffers are for large pieces.
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 type conn struct {
 	net.Conn
@@ -151,19 +154,29 @@ func (c *conn) Write(b []byte) (n int, err error) {
 			next = when
 			continue
 		}
-		c.send(piece{due: max(when-timerSlack, c.openAt) + c.roundTrip, data: slices.Clone(b[n : n+taken])})
+		c.send(piece{due: max(when-timerSlack, c.openAt) + c.roundTrip}, b[n:n+taken]...)
 		n += taken
 	}
 	return n, nil
 }
 
-// send queues a piece. A goroutine runs only while some are queued.
-func (c *conn) send(p piece) {
+// send queues a piece, or adds its bytes to a waiting one that is due with it, for one system call.
+// A goroutine runs only while some are queued.
+func (c *conn) send(p piece, data ...byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.held += len(p.data)
-	c.leaving = append(c.leaving, p)
-	if len(c.leaving) == 1 {
+	c.held += len(data)
+	if p.then == nil {
+		if n := len(c.leaving); n > 0 && c.leaving[n-1].data != nil && p.due <= c.leaving[n-1].due+timerSlack {
+			c.leaving[n-1].data.Write(data)
+			return
+		}
+		if p.data = new(bytes.Buffer); len(data) > burstBytes {
+			p.data = buffers.Get().(*bytes.Buffer)
+		}
+		p.data.Write(data)
+	}
+	if c.leaving = append(c.leaving, p); len(c.leaving) == 1 {
 		go c.deliver(p)
 	}
 }
@@ -171,23 +184,18 @@ func (c *conn) send(p piece) {
 func (c *conn) deliver(next piece) {
 	for more := true; more; {
 		time.Sleep(next.due - c.link.now())
-		var err error
-		pieces, size := 1, 0
+		size, err := 0, error(nil)
 		if next.then != nil {
 			err = next.then()
 		} else {
-			var due []byte
-			due, pieces = c.dueData()
-			size = len(due)
-			_, err = c.Conn.Write(due)
+			size, err = c.writeFirst(next.data)
 		}
 		c.mu.Lock()
 		c.held -= size
 		if c.err == nil {
 			c.err = err
 		}
-		clear(c.leaving[:pieces])
-		c.leaving = c.leaving[pieces:]
+		c.leaving[0], c.leaving = piece{}, c.leaving[1:]
 		if len(c.leaving) > 0 {
 			next = c.leaving[0]
 		} else {
@@ -197,23 +205,18 @@ func (c *conn) deliver(next piece) {
 	}
 }
 
-// dueData returns the first piece's bytes, and those of the next that are nearly due, for one system call.
-func (c *conn) dueData() (due []byte, pieces int) {
-	limit := c.link.now() + timerSlack
+// writeFirst closes the first piece to more bytes, and writes its own.
+func (c *conn) writeFirst(data *bytes.Buffer) (size int, err error) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, p := range c.leaving {
-		if p.then != nil || p.due > limit {
-			break
-		}
-		pieces++
-		if pieces == 1 {
-			due = p.data
-		} else {
-			due = append(due, p.data...)
-		}
+	c.leaving[0].data = nil
+	c.mu.Unlock()
+	size = data.Len()
+	_, err = c.Conn.Write(data.Bytes())
+	if size > burstBytes {
+		data.Reset()
+		buffers.Put(data)
 	}
-	return due, pieces
+	return size, err
 }
 
 // CloseWrite ends this direction once what was written has arrived.

@@ -26,6 +26,9 @@ type Geography struct {
 	Trunk  *Trunk // or nil
 	// Switch, if set, takes all the host's datagrams. Its peers must then have switches too.
 	Switch netip.AddrPort
+	// Direct says that all the host's peers are emulated on this machine. It then labels datagrams as for a switch,
+	// and hands them over itself. So it needs no timer, which a nap would make late.
+	Direct bool
 	// Nearest is the least delay to any peer.
 	Nearest time.Duration
 }

@@ -3,6 +3,7 @@ package netem
 import (
 	"errors"
 	"math"
+	"net/netip"
 	"os"
 	"sync"
 	"time"
@@ -52,7 +53,7 @@ type socket struct {
 // WrapSocket puts a UDP socket behind the link. Its MTU is 1500.
 func (l *Link) WrapSocket(inner udp.Socket) udp.Socket {
 	s := &socket{Socket: inner, link: l}
-	if l.geography.Switch.IsValid() {
+	if l.geography.Switch.IsValid() || l.geography.Direct {
 		s.viaSwitch = newViaSwitch(l)
 	}
 	s.write.timer = time.AfterFunc(math.MaxInt64, s.flush)
@@ -164,6 +165,8 @@ func (s *socket) Read(batch []udp.Datagram) (int, error) {
 func (s *socket) dispatch(batch []udp.Datagram, more bool) {
 	link, now := s.link, s.link.now()
 	s.seenUntil = now
+	var peer netip.AddrPort
+	var delay time.Duration
 	for _, d := range batch {
 		at := now
 		if !d.Arrived.IsZero() {
@@ -176,8 +179,11 @@ func (s *socket) dispatch(batch []udp.Datagram, more bool) {
 		if s.viaSwitch != nil {
 			d, sent = s.viaSwitch.unlabel(d, at)
 		}
+		if d.Addr != peer || !peer.IsValid() {
+			peer, delay = d.Addr, link.geography.Delay(d.Addr)
+		}
 		if len(d.Data) <= maxDatagram {
-			s.travelling.put(max(sent+link.geography.Delay(d.Addr), at), newPacket(d))
+			s.travelling.put(max(sent+delay, at), newPacket(d))
 		}
 	}
 	for s.travelling.next() <= s.seenUntil+timerSlack/2 {

@@ -52,6 +52,10 @@ func (v *viaSwitch) label(batch []udp.Datagram, d udp.Datagram, at time.Duration
 		v.labelled = v.labelled[:0]
 	}
 	label := bundle.Label{Peer: d.Addr, At: v.started + at}
+	if v.Direct {
+		d.Data = v.attach(label, d.Data)
+		return append(batch, d)
+	}
 	if v.Listed {
 		label.Spare = cmp.Or(v.Delay(d.Addr), v.Nearest)
 	}
@@ -64,9 +68,14 @@ func (v *viaSwitch) label(batch []udp.Datagram, d udp.Datagram, at time.Duration
 			v.source = v.Switch.Addr()
 		}
 	}
+	return append(batch, udp.Datagram{Addr: v.Switch, Local: v.source, Train: d.Train, Data: v.attach(label, d.Data)})
+}
+
+// attach returns a labelled copy, which lasts until the next batch.
+func (v *viaSwitch) attach(label bundle.Label, data []byte) []byte {
 	from := len(v.labelled)
-	v.labelled = label.Append(append(v.labelled, d.Data...))
-	return append(batch, udp.Datagram{Addr: v.Switch, Local: v.source, Train: d.Train, Data: v.labelled[from:]})
+	v.labelled = label.Append(append(v.labelled, data...))
+	return v.labelled[from:]
 }
 
 // room returns a batch that has room for labels.
@@ -80,6 +89,9 @@ func (v *viaSwitch) room(n int) []udp.Datagram {
 // unlabel returns a datagram that came at a time as it was sent, and when it would have come without a switch.
 func (v *viaSwitch) unlabel(d udp.Datagram, came time.Duration) (udp.Datagram, time.Duration) {
 	data, label, ok := bundle.CutLabel(d.Data)
+	if ok && v.Direct {
+		return udp.Datagram{Addr: d.Addr, Data: data}, label.At - v.started
+	}
 	if !ok || d.Addr.Addr() != v.Switch.Addr() || d.Addr.Port()-v.Switch.Port() >= bundle.Ports {
 		return d, came
 	}

@@ -38,7 +38,22 @@ func twoMachines(t *testing.T) (switches []netip.AddrPort, stop func() bundle.St
 
 func TestSwitchesKeepEachDatagramsSourceOrderAndDelay(t *testing.T) {
 	switches, stop := twoMachines(t)
-	const count, delay = 60, 200 * time.Millisecond
+	checkTrips(t, switches, func(g *Geography, i int) { g.Switch = switches[i] })
+	if stats := stop(); stats.Lost+stats.Refused+stats.Overflows != 0 || stats.Sent < 2*tripDatagrams || stats.Bundles > stats.Sent/5 {
+		t.Errorf("the switches count %+v", stats)
+	}
+}
+
+func TestDirectLabelsKeepEachDatagramsSourceOrderAndDelay(t *testing.T) {
+	here := netip.MustParseAddrPort("127.0.0.1:0")
+	checkTrips(t, []netip.AddrPort{here, here}, func(g *Geography, _ int) { g.Direct = true })
+}
+
+const tripDatagrams = 60
+
+func checkTrips(t *testing.T, machines []netip.AddrPort, place func(g *Geography, machine int)) {
+	t.Helper()
+	const count, delay = tripDatagrams, 200 * time.Millisecond
 	far := func(netip.AddrPort) time.Duration { return delay }
 	for name, ends := range map[string][2]Geography{
 		"to a listed host":      {{Delay: far, Listed: true}, {Delay: far, Listed: true}},
@@ -47,8 +62,8 @@ func TestSwitchesKeepEachDatagramsSourceOrderAndDelay(t *testing.T) {
 	} {
 		var sockets [2]udp.Socket
 		for i, g := range ends {
-			g.Switch = switches[i]
-			sockets[i] = NewLink(Settings{Mbit: 1000}, g).WrapSocket(testkit.Must(udp.Listen(netip.AddrPortFrom(g.Switch.Addr(), 0))))
+			place(&g, i)
+			sockets[i] = NewLink(Settings{Mbit: 1000}, g).WrapSocket(testkit.Must(udp.Listen(netip.AddrPortFrom(machines[i].Addr(), 0))))
 			defer sockets[i].Close()
 		}
 		var sent [count]time.Time
@@ -72,9 +87,6 @@ func TestSwitchesKeepEachDatagramsSourceOrderAndDelay(t *testing.T) {
 				t.Fatalf("%s: datagram %d took only %v", name, i, took)
 			}
 		}
-	}
-	if stats := stop(); stats.Lost+stats.Refused+stats.Overflows != 0 || stats.Sent < 2*count || stats.Bundles > stats.Sent/5 {
-		t.Errorf("the switches count %+v", stats)
 	}
 }
 

@@ -165,6 +165,7 @@ func (m *Machine) describe() error {
 		return err
 	}
 	m.Network, m.Atlas = n, node.NewAtlas(p.Scenario, n)
+	m.Atlas.Direct = !p.Bundles && len(m.Addresses) == 1 && m.PlanDir != "" // without a plan, real clients may join
 	if p.Bundles {
 		m.Atlas.Switch = m.switchConfig().Addr()
 	}

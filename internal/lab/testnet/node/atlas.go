@@ -22,6 +22,7 @@ type Atlas struct {
 	Inboxes map[int]string            // by host
 	Trunks  map[int]scenario.Trunk    // by host
 	Switch  netip.AddrPort            // this machine's, if it has one
+	Direct  bool                      // see netem.Geography
 }
 
 // NewAtlas describes a network.
@@ -66,7 +67,7 @@ func (a *Atlas) delay(from, to int) time.Duration { return a.Delays[a.Regions[fr
 // Geography places one host. Only relays take datagrams at a listed address.
 func (a *Atlas) Geography(host int, kind scenario.Kind) netem.Geography {
 	nearest := slices.Min(a.Delays[a.Regions[host]])
-	return netem.Geography{Listed: kind == scenario.Relay, Switch: a.Switch, Nearest: nearest, Delay: func(addr netip.AddrPort) time.Duration {
+	return netem.Geography{Listed: kind == scenario.Relay, Switch: a.Switch, Direct: a.Direct, Nearest: nearest, Delay: func(addr netip.AddrPort) time.Duration {
 		if peer, listed := a.Hosts[addr]; listed {
 			return a.delay(host, int(peer))
 		}
