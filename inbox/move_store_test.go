@@ -51,8 +51,8 @@ func newMovingInbox(t *testing.T, options InitOptions) *movingInbox {
 	return m
 }
 
-// runAll gives each new peer a copy of the folder without its store.
-func (m *movingInbox) runAll() {
+// addMachines gives each new peer a copy of the folder without its store.
+func (m *movingInbox) addMachines() {
 	for len(m.machines) < len(settingsIn(m.config.Dir).Peers) {
 		dir := m.t.TempDir()
 		for _, name := range folderFiles {
@@ -62,6 +62,10 @@ func (m *movingInbox) runAll() {
 		}
 		m.machines = append(m.machines, &peerRig{rig: &rig{t: m.t, ctx: m.ctx, config: settingsIn(dir)}})
 	}
+}
+
+func (m *movingInbox) runAll() {
+	m.addMachines()
 	for _, p := range m.machines {
 		p.config = settingsIn(p.config.Dir)
 		p.run()
@@ -220,6 +224,30 @@ func TestSourcesAndConsumersCarryOnAcrossABackupThatLacksNothing(t *testing.T) {
 					}
 				}
 			})
+		})
+	}
+}
+
+func TestABackupChangesTheNumberOfMachines(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 4})
+	for _, count := range []int{4, 0} {
+		m.carriesOnAcross(func() {
+			var backup bytes.Buffer
+			m.backUpTo(&backup)
+			m.stopAll()
+			peers := append([]string{}, peerAddresses(count)...)
+			check(os.RemoveAll(filepath.Join(m.config.Dir, storeDir)))
+			check(m.config.replaceSettings(fmt.Appendf(nil, "peers = %s", quote(peers)), "peers"))
+			m.machines = m.machines[:1]
+			m.addMachines()
+			for i, p := range m.machines {
+				c := settingsIn(p.config.Dir)
+				if count > 0 {
+					c.Peer = peers[i]
+				}
+				must(Restore(m.ctx, c, bytes.NewReader(backup.Bytes())))
+			}
 		})
 	}
 }

@@ -37,6 +37,7 @@ type ReplicaStatus struct {
 type Problem struct {
 	Shards []int  `json:"shards"`
 	What   string `json:"what"`
+	Cause  string `json:"cause,omitzero"` // an error of the network
 	Remedy string `json:"remedy"`
 }
 
@@ -58,7 +59,7 @@ func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 			for _, p := range group.Problems {
 				at := slices.IndexFunc(all.Problems, func(known Problem) bool { return known.What == p.What })
 				if at < 0 {
-					at, all.Problems = len(all.Problems), append(all.Problems, Problem{What: p.What, Remedy: p.Remedy})
+					at, all.Problems = len(all.Problems), append(all.Problems, Problem{What: p.What, Cause: p.Cause, Remedy: p.Remedy})
 				}
 				all.Problems[at].Shards = append(all.Problems[at].Shards, i+1)
 			}

@@ -5,7 +5,7 @@
 When an inbox's database machine died, every source waited until a person promoted a standby, and a primary on an old disk could lose saved messages.
 We wanted a store that outlives one machine by itself, resumes within 3 s, loses nothing to an old or empty disk, and still erases what is deleted.
 
-`inbox/internal/store/replica` is that store, as a `kv.DB` for each group of three. No command uses it yet.
+`inbox/internal/store/replica` is that store, as a `kv.DB` for each group of three.
 
 ## The engines
 
@@ -79,12 +79,11 @@ A test of power cuts lost everything once in 16 runs. The replica had synced the
 
 The usual snapshot pins a view of the database, and keeps the log from there on. Both hold what was deleted, and a busy inbox erases every few seconds. So either erasing waits, or no long snapshot ever ends.
 
-Ours pins nothing. It walks the live state, and sends in the same stream every write to a key that it has passed. Requests to erase go that way too. The receiver writes a second state,
-so it needs room for both, and one rename of the log exchanges them. Until then its old state and log keep what has been deleted since it left.
+Ours pins nothing. It walks the live state, and sends in the same stream every write to a key that it has passed. Requests to erase go that way too. It walks [only the keys that the receiver has missed](catching-up.md), if it knows them.
 `BenchmarkRefill` copied 512 MiB at 212 MB a second, with 64 MiB of live heap for all three replicas, while small commits had a p99 of 14 ms.
 
 `Reclaim` is an entry, at which each replica rewrites its tables and cuts its log. A cut waits up to 3 s for a peer that is behind, or until it has been silent for 2 s. `Reclaim` does not wait for that,
-since the store rests twenty times as long as it takes. **The price is that a replica which is away across an erasing needs a whole snapshot.** Otherwise up to 64 MiB of log is kept for it.
+since the store rests twenty times as long as it takes. A replica which is away across an erasing therefore needs a snapshot. Otherwise up to 64 MiB of log is kept for it.
 A new leader erases what the last one deleted.
 
 ## Reads and elections
@@ -96,6 +95,26 @@ The library draws its election timeouts from a global source, so no seed could r
 
 The log is synced in the replica's goroutine, so a leader whose disk hangs falls silent and is replaced. With syncs of 500 ms, the simulation keeps its leader.
 The state is written in another goroutine, because `Reclaim` pauses it. A leader gives way if its state does not answer for 3 s, or is damaged while a peer's is sound.
+
+## Handing over
+
+A stop cost an election, of 1.0 to 1.4 s. A leader that is to stop now ends its commit, takes no other, and has Raft transfer the lead. So no call is left in doubt, and the simulation has the next commit within 60 ms.
+
+Counting each machine's leaders would need agreement among the groups, and could swing. Each group instead has a home, and the homes are spread when the groups are placed. A leader hands over to its home once all three replicas
+have kept up and heard each other for 5 s. The wait doubles with each return, up to 320 s, so a machine that keeps failing costs few elections. While one of three machines is down, its groups go to the others in turn.
+
+Three processes with six shards forwarded 1,000 messages a second on four shared cores. Two were each stopped for 12 s, and then a backup ran. The stops took 0.33 and 0.34 s, all were current 0.9 and 0.7 s after the starts,
+and every shard went home. After the first 5 s no receipt took over 162 ms, and all 60,216 messages arrived once. That was one run, with a store of 15 MB.
+
+All groups share one connection for each pair of machines. We had guessed that they were cheap at rest, but each had a timer of its own, so each heartbeat had its own packet and wake-up. These are single runs of `BenchmarkRest`.
+
+| Groups on a machine | 1 | 8 | 32 |
+| --- | --- | --- | --- |
+| Share of a core, with a timer each | 1.3% | 5.4% | 13.8% |
+| With one timer for all | 1.0% | 2.9% | 6.4% |
+| Go's heap, MiB | 0.7 | 2.7 | 9.1 |
+
+Letting idle groups sleep would save the rest, but would need a second way to detect failures.
 
 ## What a commit costs
 
@@ -148,7 +167,7 @@ The runs made 140 to 870 commits a second, with values of 400 or 16,000 bytes, o
 | The same without its token | 6 | Until the other returns, and 0.75 more |
 | A bad disk returns beside a replica that is behind, while the leader is dead | 14 | Until the leader returns, and 1.81 more |
 | Eight random faults follow a bad disk's return | 20 | 1.64 |
-| The leader is killed just after a follower's pause | 6 | 6.44, which is open |
+| The leader is killed just after a follower's pause | 6 | 6.44, [since mended](catching-up.md) |
 
 In stores of up to 128 MiB, the value had left the connected replicas within 0.9 s of `Reclaim`, and one that returned within 1.2 s of its being current. When the leader died
 between the deletion and `Reclaim`, the others had erased it within 4.7 s. A replica that runs but is cut off cannot hear of a deletion.
@@ -157,26 +176,3 @@ One run used a real disk, and ten a tmpfs. Three earlier runs on the disk are no
 and the clients' queue grew to 20 s. Two writes that were still in that queue during the last read were reported lost. The program then waited for all calls before that read, and no such report came again.
 
 We did not try power cuts, several groups, a converted store or a slow network.
-
-### Open: a short absence costs a whole copy
-
-Both faults below last as long as a snapshot, so they grow with the store. These times are for 1 GiB, on a tmpfs and loopback.
-
-**Writes can stop for more than 3 s with only one machine down.**
-
-1. A follower is paused for about 3 s. After 2 s a `Reclaim` cuts the others' logs past it.
-2. It resumes, and needs a snapshot.
-3. The leader is killed 0.3 s later. The third replica can commit nothing until it has copied its whole state to the follower.
-
-Writes stopped for 5.2 and 6.4 s, and for 2.1 and 2.4 s with 128 MiB. Without the erasing, they stopped for 1.0 and 1.1 s with 1 GiB. A busy inbox erases every few seconds, so almost any absence of over 2 s opens this window.
-
-**A running replica keeps what is deleted while it is being copied to.**
-
-1. A follower has a value, and comes to need a snapshot as above.
-2. After it has resumed, the value is deleted and `Reclaim` returns.
-3. The value stays in the follower's old files until the snapshot is installed. That took 3.7, 4.0 and 4.4 s more.
-
-By the code, a copy starts again whenever 64 MiB waits for it, so a follower that is slower than the writes would keep the value without limit. We did not run that case.
-
-Neither has a small mend. The follower cannot drop its old files first, since that would make it a bad disk. Sending only the keys that have changed since it left would shorten both,
-but the others would have to remember those keys, deleted ones too.

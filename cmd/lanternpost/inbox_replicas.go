@@ -34,6 +34,9 @@ func printReplicas(ctx context.Context, remote *inbox.Remote) error {
 		if len(p.Shards) < len(all.Shards) {
 			shards = "shard " + strings.ReplaceAll(strings.Trim(fmt.Sprint(p.Shards), "[]"), " ", ", ")
 		}
+		if p.Cause != "" {
+			p.What += ": " + p.Cause
+		}
 		lines = append(lines, fmt.Sprintf("problem    %s: %s", shards, p.What), "           To do: "+p.Remedy+".")
 	}
 	if err := printLine("%s", strings.Join(lines, "\n")); err != nil || leaderless == 0 {

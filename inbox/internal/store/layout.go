@@ -9,6 +9,7 @@ import (
 	"hash"
 	"sync"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
@@ -66,17 +67,10 @@ func (k keyBuilder) byte(b byte) keyBuilder     { return append(k, b) }
 func (k keyBuilder) number(n uint64) keyBuilder { return binary.BigEndian.AppendUint64(k, n) }
 
 // end returns the first key after all those that start with k.
-func (k keyBuilder) end() key {
-	end := append(key{}, k...)
-	for end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	end[len(end)-1]++
-	return end
-}
+func (k keyBuilder) end() key { return kv.End(k) }
 
 // after returns the first key after k.
-func after(k key) key { return append(k[:len(k):len(k)], 0) }
+func after(k key) key { return kv.After(k) }
 
 // lastNumber returns the number that ends k.
 func lastNumber(k key) uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) }

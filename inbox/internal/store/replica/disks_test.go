@@ -24,7 +24,7 @@ func (m *machine) awaitProblem(what, remedy string) {
 	m.cluster.t.Helper()
 	testkit.Eventually(m.cluster.t, "a status with: "+what, func() bool {
 		return slices.ContainsFunc(m.group().Status().Problems, func(p Problem) bool {
-			return strings.Contains(p.What, what) && strings.Contains(p.Remedy, remedy)
+			return strings.Contains(p.What+p.Cause, what) && strings.Contains(p.Remedy, remedy)
 		})
 	})
 }

@@ -39,8 +39,8 @@ type Replica struct {
 	Lag uint64
 }
 
-// Problem is what is wrong, and what an operator should do.
-type Problem struct{ What, Remedy string }
+// Problem is what is wrong, and what an operator should do. Cause is any error of the network, which each machine words differently.
+type Problem struct{ What, Remedy, Cause string }
 
 type sighting struct {
 	core.Status
@@ -59,7 +59,7 @@ func (g *Group) Status() Status {
 	v := g.view.Load()
 	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, LogBytes: seen.LogBytes}
 	note := func(remedy, format string, args ...any) {
-		s.Problems = append(s.Problems, Problem{fmt.Sprintf(format, args...), remedy})
+		s.Problems = append(s.Problems, Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
 	own, halted := g.host.Address(g.host.config.Self), seen.Members[g.id-1].Phase == core.Halted
 	switch {
@@ -106,7 +106,7 @@ func (g *Group) Status() Status {
 
 func (h *Host) silence(machine int) Problem {
 	remedy, cause := h.whyUnreachable(machine)
-	return Problem{fmt.Sprintf("the replica on %s does not answer: %v", h.Address(machine), cause), remedy}
+	return Problem{fmt.Sprintf("the replica on %s does not answer", h.Address(machine)), remedy, cause.Error()}
 }
 
 func (h *Host) whyUnreachable(machine int) (remedy string, cause error) {

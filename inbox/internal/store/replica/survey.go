@@ -102,7 +102,7 @@ func (h *Host) combine(group int, answers []map[int]Status) Status {
 			}
 		}
 		for _, problem := range seen.Problems {
-			if !slices.Contains(sum.Problems, problem) {
+			if !slices.ContainsFunc(sum.Problems, func(known Problem) bool { return known.What == problem.What }) {
 				sum.Problems = append(sum.Problems, problem)
 			}
 		}
