@@ -16,8 +16,8 @@ type Attachment struct {
 
 	// ResumeKey, if set, names the upload within its stream. Attach with the same
 	// key, even from another process, sends only what the inbox lacks, and the
-	// service gets the file once. That costs one round trip, so a file of up to 64 KiB
-	// is sent whole instead. If the content has changed since, Attach fails with ErrForked,
+	// service gets the file once. A file of up to 1 MiB is sent from its start until the inbox has said what it holds.
+	// If the content has changed since, Attach fails with ErrForked,
 	// unless a restore has lost the first. So give changed content a new key.
 	// The inbox recognises the keys of a stream's last 1,024 finished files, and takes an older one for new.
 	ResumeKey string
@@ -26,17 +26,30 @@ type Attachment struct {
 	Progress func(saved int64)
 }
 
-// Attach sends a file on a circuit of its own, so that the stream's messages do
+// Attach sends a file on a circuit beside the stream's own, so that the stream's messages do
 // not wait behind it, and carries on through broken circuits. It returns nil once
 // the whole file is saved, which is also when the service first sees it. Its
 // errors wrap ErrRefused or ErrUnknown. From then on the stream's State shows the
 // file, so that an inbox that loses it says so.
 //
 // A [*LossError] is about the stream: attach the file again under the same ResumeKey once that has
-// resumed. Eight of a stream's uploads move at once, and the others wait their turn.
+// resumed. Calls for files of up to 1 MiB share one circuit and its round trips, and end in any order.
+// Eight larger uploads move at once, and the others wait their turn.
 func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
 	s.client.core.health.setAsleep(false)
 	return s.inner.Attach(ctx, message.Attachment(attachment))
+}
+
+// AttachAll is Attach for files that the service is to see in order. None waits for the receipt of the one before,
+// so they take about as long as one file of their total size. It returns how many are saved, and an error is the
+// outcome of the next. Unless that is ErrRefused, later ones may be saved too, so repeat them under their ResumeKeys.
+func (s *Stream) AttachAll(ctx context.Context, attachments ...Attachment) (saved int, _ error) {
+	s.client.core.health.setAsleep(false)
+	files := make([]message.Attachment, len(attachments))
+	for i, attachment := range attachments {
+		files[i] = message.Attachment(attachment)
+	}
+	return s.inner.AttachAll(ctx, files, nil)
 }
 
 // AttachFile is Attach, with the Content and Size of the file at path. It fails if the file changes meanwhile.

@@ -87,7 +87,7 @@ func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
 	must(source.Welcome(r.ctx))
 	open, outcomes := make(chan struct{}), make(chan error)
 	for i := range 4 {
-		upload := file(fmt.Sprint("late", i), noise(10), "")
+		upload := file(fmt.Sprint("late", i), noise(message.SmallFile+1), "") // so each has its own connection and marks
 		upload.Content = gated{upload.Content, open}
 		go func() { outcomes <- source.Attach(r.ctx, upload) }()
 	}

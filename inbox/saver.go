@@ -22,32 +22,47 @@ func (s *session) save() {
 func (s *session) runSaver() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.due && !s.ended {
-		s.startSender()
+	for (s.due || len(s.steps.unsaved) > 0) && !s.ended {
+		if s.startSender(); len(s.steps.unsaved) > 0 && !s.batch.First {
+			s.saveSteps()
+			continue
+		}
 		batch, borrowed, confirm := s.takeBatch()
-		s.mu.Unlock()
-		s.in.beat.update(func(r *rhythm) {
-			r.noteBatch(s.stream, len(batch.Messages), time.Now())
-			r.backlog = r.backlog || borrowed.chat+borrowed.bulk >= readAhead
-		})
-		outcome, err := s.in.store.Append(s.in.ctx, batch)
-		if err == nil { // else a commit may still be reading them
-			recycle(batch)
-		}
+		outcome := s.commit([]store.Batch{batch}, borrowed, batch.First || confirm || batch.Arriving || len(batch.Messages) > 0)[0]
 		s.in.transit.repay(borrowed)
-		if outcome.Known && (batch.First || confirm || batch.Arriving || len(batch.Messages) > 0) && s.in.leads(s) {
-			s.in.seats.active(&s.seat, time.Now())
-		}
-		s.mu.Lock()
-		if err != nil {
-			outcome = store.Outcome{Saved: batch.After, Refusal: message.ErrBusy}
-		}
 		s.answer(batch, outcome, confirm)
 	}
 	s.saving = false
 	s.progress.Broadcast()
 	if s.claimSender() {
 		s.send() // on this goroutine, which saves a receipt one hand-over
+	}
+}
+
+// commit is called with the lock held, and releases it while the store works. inUse says that the source has asked for this.
+func (s *session) commit(batches []store.Batch, borrowed loan, inUse bool) []store.Outcome {
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	s.in.beat.update(func(r *rhythm) {
+		r.noteBatch(s.stream, len(batches[0].Messages)+len(batches)-1, time.Now())
+		r.backlog = r.backlog || borrowed.chat+borrowed.bulk >= readAhead || len(batches) == mostRuns
+	})
+	outcomes, err := s.in.store.AppendAll(s.in.ctx, batches)
+	if err != nil { // a commit may still be reading the bodies
+		return []store.Outcome{{Saved: batches[0].After, Refusal: message.ErrBusy}}
+	}
+	for _, batch := range batches[:len(outcomes)] {
+		recycle(batch)
+	}
+	if outcomes[len(outcomes)-1].Known && inUse && s.in.leads(s) {
+		s.in.seats.active(&s.seat, time.Now())
+	}
+	return outcomes
+}
+
+func (s *session) noteMark(shown message.MarkSet, outcome store.Outcome) {
+	if outcome.Checked {
+		s.marks.replace(shown, outcome.Mark, outcome.Tally)
 	}
 }
 
@@ -76,9 +91,7 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 			s.spools = slices.DeleteFunc(s.spools, func(body store.BodyID) bool { return body == incoming.Of })
 		}
 	}
-	if outcome.Checked {
-		s.marks.replace(batch.Shown, outcome.Mark, outcome.Tally)
-	}
+	s.noteMark(batch.Shown, outcome)
 	if outcome.Refusal == 0 && (confirm || outcome.File != 0) {
 		s.out.welcome, s.out.print = new(outcome.Welcome), outcome.Print
 		s.out.welcomed, s.out.last = true, outcome.Replies

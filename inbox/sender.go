@@ -140,11 +140,11 @@ func (s *session) refuse(refusal message.Refusal, additions message.Additions) {
 }
 
 func (s *session) mayReply() bool {
-	return s.out.due && s.out.welcomed && s.out.windowOpen() && !s.ended
+	return (len(s.steps.answers) > 0 || s.out.due && s.out.welcomed && s.out.windowOpen()) && !s.ended
 }
 
 func (s *session) hasAnswer() bool {
-	return s.marks.awaited || s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil || s.out.arriving || s.out.pong && s.in.peers.storeAnswers(s.stream)
+	return s.marks.awaited || s.steps.hasAnswer() || s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil || s.out.arriving || s.out.pong && s.in.peers.storeAnswers(s.stream)
 }
 
 // claimSender is called with the lock held. If it returns true, the caller must run send.
@@ -173,7 +173,9 @@ func (s *session) send() {
 		step := s.sendAnswer
 		if !s.hasAnswer() {
 			s.out.due, step = false, s.sendReplies
-			if s.download.Number != 0 {
+			if len(s.steps.answers) > 0 {
+				step = s.sendFetched
+			} else if s.download.Number != 0 {
 				step = s.sendChunk
 			}
 		}
@@ -208,7 +210,7 @@ func (s *session) takeAnswer() (frames []message.Frame) {
 	if s.out.receipt.Number != 0 {
 		frames = append(frames, message.Frame{Kind: message.KindReceipt, Fields: s.out.receipt})
 	}
-	if s.out.pong && len(frames) == 0 || spares != nil {
+	if frames = s.takeStepAnswers(frames); s.out.pong && len(frames) == 0 || spares != nil {
 		frames = append(frames, message.Frame{Kind: message.KindPong, Payload: spares})
 	}
 	if s.out.arriving && s.out.receipt.Number == 0 {

@@ -74,6 +74,7 @@ type session struct {
 	saving    bool
 	ended     bool // nothing more is saved
 	marks     sessionMarks
+	steps     sessionSteps
 	out       outbox
 }
 
@@ -253,13 +254,17 @@ func (s *session) read() error {
 		kind, size, err := message.ReadHeader(s.frames)
 		switch {
 		case err != nil:
+		case kind == message.KindPiece && hello.Attachment == message.ManyFiles:
+			err = s.readPieceStep(size)
+		case kind == message.KindFetch && hello.Attachment == message.ManyFiles:
+			err = s.readFetch(size)
 		case kind == message.KindProgress:
 			err = s.readProgress(size)
 		case kind == message.KindKey && !s.side:
 			next.Name, _, err = readFields[[16]byte](s.frames, size)
 		case kind == message.KindPing || !kind.Known():
 			err = s.skip(kind, size)
-		case kind != message.KindMessage, size < message.HashSize, s.side && size > message.HashSize+message.ChunkSize:
+		case kind != message.KindMessage, hello.Attachment == message.ManyFiles, size < message.HashSize, s.side && size > message.HashSize+message.ChunkSize:
 			err = message.ErrProtocol
 		default:
 			err = s.readMessage(next, size-message.HashSize)
@@ -356,6 +361,8 @@ func (s *session) onRead(size int) {
 	if (s.side || len(s.spools) > 0) && time.Since(s.fedAt) > store.MaxAttemptPause/4 {
 		if s.batch.Arriving = true; len(s.spools) > 0 {
 			s.batch.Spool = s.spools[len(s.spools)-1]
+		} else if s.steps.arriving != (message.AttachmentID{}) {
+			s.noteSlowPiece()
 		}
 		s.save()
 	}

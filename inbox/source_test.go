@@ -73,15 +73,15 @@ func TestUploadsThatWaitForTheirContentLetOthersPass(t *testing.T) {
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	source, open := r.source(), make(chan struct{})
 	var uploads sync.WaitGroup
-	for i := range 10 {
-		upload := file(fmt.Sprint(i), noise(10), "")
+	for i := range 20 {
+		upload := file(fmt.Sprint(i), noise(10+i%2*message.SmallFile), "")
 		upload.Content = gated{upload.Content, open}
 		uploads.Go(func() { check(source.Attach(r.ctx, upload)) })
 	}
-	r.eventually("all have connected", func() bool { return r.connections(source) > 10 })
+	r.eventually("all have connected", func() bool { return r.connections(source) > 11 })
 	check(source.Attach(r.ctx, file("first", noise(10), "")))
 	close(open)
-	if uploads.Wait(); len(r.all()) != 11 {
+	if uploads.Wait(); len(r.all()) != 21 {
 		t.Errorf("the inbox holds %q", r.contents())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"lanternpost"
+	"lanternpost/internal/base/steady"
 )
 
 // ProgressListener is told how many bytes of a file are across, on the thread that moves it.
@@ -49,6 +50,61 @@ func (s *Stream) Attach(scope *Scope, name string, content Content, resumeKey st
 // AttachFile is Attach for the file at path.
 func (s *Stream) AttachFile(scope *Scope, name, path, resumeKey string, progress ProgressListener) error {
 	return s.inner.AttachFile(scope.context(), path, lanternpost.Attachment{Name: name, ResumeKey: resumeKey, Progress: reporter(progress)})
+}
+
+// FileList is files to send in order. It is not safe for several threads.
+type FileList struct {
+	files []lanternpost.Attachment
+	paths []string
+	saved int
+}
+
+// NewFileList returns an empty one.
+func NewFileList() *FileList { return new(FileList) }
+
+// Add appends a file, with the arguments of AttachFile.
+func (l *FileList) Add(name, path, resumeKey string, progress ProgressListener) {
+	l.files, l.paths = append(l.files, lanternpost.Attachment{Name: name, ResumeKey: resumeKey, Progress: reporter(progress)}), append(l.paths, path)
+}
+
+// Saved is how many of the first files AttachAll knows to be saved.
+func (l *FileList) Saved() int { return l.saved }
+
+// AttachAll sends the files of a list that are not yet saved, in about the time of one file of their total size.
+// A failure is that of the first which is left. Store State afterwards, even then.
+func (s *Stream) AttachAll(scope *Scope, list *FileList) error {
+	if list == nil {
+		return errors.New("the list is null")
+	}
+	for list.saved < len(list.files) {
+		if err := s.attachSome(scope, list); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attachSome sends as many files as it can open.
+func (s *Stream) attachSome(scope *Scope, list *FileList) error {
+	var opened []lanternpost.Attachment
+	for i := list.saved; i < len(list.files); i++ {
+		file, err := steady.Open(list.paths[i])
+		if err != nil && opened == nil { // the library knows what that means for a key that was used before
+			if err = s.inner.AttachFile(scope.context(), list.paths[i], list.files[i]); err == nil {
+				list.saved++
+			}
+			return err
+		} else if err != nil {
+			break
+		}
+		defer file.Close()
+		next := list.files[i]
+		next.Content, next.Size = file, file.Size()
+		opened = append(opened, next)
+	}
+	saved, err := s.inner.AttachAll(scope.context(), opened...)
+	list.saved += saved
+	return err
 }
 
 // RemoteFile is a file that the service has sent. Store its fields to download it later.

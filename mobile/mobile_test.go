@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -65,5 +66,30 @@ func TestATimeoutIsNotMistakenForTheLastAttemptsFailure(t *testing.T) {
 func TestAnUncheckedCopyIsNotCalledRemoved(t *testing.T) {
 	if cause := mobile.Cause(errors.Join(lanternpost.ErrRemoved, lanternpost.ErrUnchecked)); cause != mobile.CauseUnchecked {
 		t.Errorf("the cause is %s", cause)
+	}
+}
+
+func TestAListGoesOnFromTheFileThatFailed(t *testing.T) {
+	network, dir, list := lanterntest.New(t), t.TempDir(), mobile.NewFileList()
+	client := testkit.Must(mobile.Start(&mobile.Config{NetworkFile: network.NetworkFile, MemoryOnly: true}))
+	defer client.Close()
+	stream := testkit.Must(client.OpenStream(network.InboxAddress))
+	for _, name := range []string{"a", "b", "c"} {
+		list.Add(name, filepath.Join(dir, name), name, nil)
+	}
+	for want, names := range [][]string{1: {"a", "c"}, 3: {"b"}} {
+		for _, name := range names {
+			testkit.Must(0, os.WriteFile(filepath.Join(dir, name), []byte(name), 0o600))
+		}
+		if err := stream.AttachAll(nil, list); names != nil && (list.Saved() != want || mobile.Refused(err) != (want < 3)) {
+			t.Fatalf("%d are saved: %v", list.Saved(), err)
+		}
+	}
+	var held string
+	for _, m := range testkit.Must(network.Inbox.Next(t.Context(), "test", inbox.Step{})) {
+		held += m.Attachment.Name
+	}
+	if held != "abc" {
+		t.Errorf("the inbox holds %q", held)
 	}
 }

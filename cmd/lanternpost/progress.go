@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"time"
@@ -9,21 +8,14 @@ import (
 	"lanternpost/internal/base/inert"
 )
 
-const eraseLine = "\r\x1b[K"
-
-// transfer moves a file for as long as the command makes progress. Of a large one, it shows how far it has got.
-func (l *line) transfer(ctx context.Context, name string, size int64, move func(ctx context.Context, report func(done int64)) error) error {
-	shown := size > smallFile
-	meter := progress{name: inert.Name(name), size: size, terminal: shown && isTerminal(os.Stderr)}
-	defer meter.clear()
-	return l.patience.limit(ctx, l.moved, func(ctx context.Context) error {
-		return move(ctx, func(done int64) {
-			l.patience.moved()
-			if shown {
-				meter.show(done, time.Now())
-			}
-		})
-	})
+// reporter returns what takes a file's progress. Of a large one, it shows how far that has got.
+func (l *line) reporter(name string, size int64) func(done int64) {
+	meter := progress{name: inert.Name(name), size: size, terminal: size > smallFile && isTerminal(os.Stderr)}
+	return func(done int64) {
+		if l.patience.moved(); size > smallFile {
+			meter.show(done, time.Now())
+		}
+	}
 }
 
 // progress shows how much of a file is saved: in place on a terminal, and
@@ -52,15 +44,15 @@ func (p *progress) show(saved int64, now time.Time) {
 	} else if rate := float64(saved-p.atStart) / now.Sub(p.start).Seconds(); rate > 0 {
 		line += fmt.Sprintf(", %s/s, %v left", showSize(int64(rate)), time.Duration(float64(p.size-saved)/rate)*time.Second)
 	}
-	p.clear()
+	clearProgress()
 	if !p.terminal {
 		line += "\n"
 	}
 	fmt.Fprint(os.Stderr, line)
 }
 
-func (p *progress) clear() {
-	if p.terminal {
-		fmt.Fprint(os.Stderr, eraseLine)
+func clearProgress() {
+	if isTerminal(os.Stderr) {
+		fmt.Fprint(os.Stderr, "\r\x1b[K")
 	}
 }

@@ -94,7 +94,7 @@ type source struct {
 }
 
 func (f sourceFlags) newSource(client *lanternpost.Client, file *conversation.File) source {
-	s := source{client, file, &patience{timeout: f.Timeout}, inWords{}, &holdups{to: os.Stderr, terminal: isTerminal(os.Stderr), saidAt: map[lanternpost.Awaited]time.Time{}}}
+	s := source{client, file, &patience{timeout: f.Timeout}, inWords{}, &holdups{to: os.Stderr, saidAt: map[lanternpost.Awaited]time.Time{}}}
 	if f.JSON {
 		s.output = inJSON{}
 	}

@@ -44,9 +44,7 @@ func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into
 		part = &partialFile{File: opened, final: path, size: file.Size}
 		to = part
 	}
-	err := l.transfer(ctx, file.Name, file.Size, func(ctx context.Context, report func(int64)) error {
-		return l.Download(ctx, file, to, report)
-	})
+	err := l.fetch(ctx, file, to)
 	if part != nil {
 		if err == nil && !part.ended { // an earlier run's, which matches the inbox's digest
 			err = part.finish()
@@ -65,13 +63,18 @@ func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into
 
 // confirmSaved has the inbox record a download that an earlier run finished.
 func (l *line) confirmSaved(ctx context.Context, file lanternpost.File) error {
-	err := l.transfer(ctx, file.Name, file.Size, func(ctx context.Context, report func(int64)) error {
-		return l.Download(ctx, file, &savedFile{size: file.Size}, report)
-	})
+	err := l.fetch(ctx, file, &savedFile{size: file.Size})
 	if errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrUnchecked) {
 		return nil
 	}
 	return err
+}
+
+func (l *line) fetch(ctx context.Context, file lanternpost.File, to lanternpost.Destination) error {
+	if file.Size > smallFile {
+		defer clearProgress()
+	}
+	return l.await(ctx, func(ctx context.Context) error { return l.Download(ctx, file, to, l.reporter(file.Name, file.Size)) })
 }
 
 func exists(path string) bool {

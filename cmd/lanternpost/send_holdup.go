@@ -26,8 +26,7 @@ var holdupWords = map[lanternpost.Awaited][2]string{
 
 // holdups says what a command is waiting for. It is safe for concurrent use.
 type holdups struct {
-	to       io.Writer
-	terminal bool // which may be showing a file's progress
+	to io.Writer
 
 	mu     sync.Mutex
 	saidAt map[lanternpost.Awaited]time.Time
@@ -43,8 +42,6 @@ func (h *holdups) tell(holdup lanternpost.Holdup) {
 	if h.saidAt[holdup.Awaits] = time.Now(); holdup.Problem != nil {
 		words[0] += fmt.Sprintf(" (%s)", inert.Line(plainWords.Replace(holdup.Problem.Error())))
 	}
-	if h.terminal {
-		fmt.Fprint(h.to, eraseLine)
-	}
+	clearProgress()
 	fmt.Fprintf(h.to, "Still waiting for %s. %s.\n", words[0], words[1])
 }

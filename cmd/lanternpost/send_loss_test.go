@@ -304,7 +304,7 @@ func TestAnOldRetryOfFilesIsWarnedOf(t *testing.T) {
 	file := testkit.Must(conversation.Open(filepath.Join(r.dir, "conversation.toml"), nil))
 	r.check(file.Update(func(c *conversation.Conversation) {
 		for range 1100 {
-			c.NumberLastFile(message.State{})
+			c.NumberFile(message.Print{})
 		}
 	}))
 	r.run("all that it delivered may arrive twice", send...)

@@ -15,7 +15,7 @@ func TestAFailedSendPromisesOnceOnlyIfNoReplyWasReadMeanwhile(t *testing.T) {
 	for _, replied := range []bool{false, true} {
 		r := newRestorable(t)
 		r.run("is saved", "inbox", "reply", r.stream, "thanks")
-		r.write("spoilt", []byte("first"))
+		r.write("spoilt", make([]byte, 20<<20)) // more than is read ahead
 		said := r.across(r.command("send", "yes", "--file", "big", "--file", "spoilt"), func() {
 			r.stall.Store(true) // so that it cannot end before the reply
 			if replied {

@@ -5,10 +5,12 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+
+	"lanternpost/internal/message"
 )
 
 // A small download costs mostly round trips, so this many travel at once. A larger one fills the line, and goes alone.
-const filesAtOnce, smallFile = 8, 1 << 20
+const filesAtOnce, smallFile = 500, message.SmallFile
 
 // job moves one file.
 type job struct {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"lanternpost"
 	"lanternpost/internal/base/steady"
@@ -120,7 +121,7 @@ func (s source) deliver(ctx context.Context, text []byte, attempt conversation.A
 	return err
 }
 
-// sendFiles sends one file at a time, so that they arrive in order. It returns how many are saved.
+// sendFiles returns how many are saved.
 func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, files []steady.File) (saved int, _ error) {
 	l, _, err := s.connect(ctx)
 	if err != nil {
@@ -131,64 +132,83 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, fi
 	if err != nil {
 		return 0, err
 	}
-	for i, file := range files {
-		number, err := l.sendFile(ctx, sending, file, uploads[i])
-		if err == nil {
-			err = s.output.savedFile(number, file.Name(), file.Size())
+	for restarts := 0; saved < len(files); {
+		count, err := l.upload(ctx, sending, files[saved:], uploads[saved:])
+		if saved += count; count > 0 {
+			restarts = 0
 		}
-		if err != nil {
-			return i, err
-		}
-	}
-	return len(files), nil
-}
-
-// sendFile returns the file's number, once the conversation's file shows it as saved.
-func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file steady.File, upload conversation.Upload) (number uint64, _ error) {
-	err := l.upload(ctx, sending, file, upload)
-	for restarts := range mostRestarts {
 		spoilt := errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved)
-		if !spoilt && !errors.Is(err, conversation.ErrOthersUpload) {
-			break
-		} else if spoilt && restarts == 0 {
+		if err == nil {
+			continue
+		} else if restarts++; !spoilt && !errors.Is(err, conversation.ErrOthersUpload) || restarts > mostRestarts {
+			return saved, err
+		} else if spoilt && restarts == 1 {
 			fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
 		}
-		if upload, err = sending.RestartFile(file.Path()); err == nil {
-			err = l.upload(ctx, sending, file, upload)
+		if uploads[saved], err = sending.RestartFile(files[saved].Path()); err != nil {
+			return saved, err
 		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	err = l.progress(func(c *conversation.Conversation, began, reached message.State) error {
-		sending.FileSaved(c, file.Path())
-		number = c.NumberLastFile(reached)
-		return c.Advance(began, reached)
-	})
-	return number, err
+	return saved, nil
 }
 
-// upload carries on another command's upload only if the inbox holds it unfinished. It says so only of a large file.
-func (l *line) upload(ctx context.Context, sending *conversation.Sending, file steady.File, upload conversation.Upload) error {
-	size := file.Size()
-	if upload.Inherited && size <= smallFile {
-		return conversation.ErrOthersUpload
+// upload sends the files up to the next that another command began, and returns how many it has recorded as saved.
+func (l *line) upload(ctx context.Context, sending *conversation.Sending, files []steady.File, uploads []conversation.Upload) (recorded int, _ error) {
+	if inherited := slices.IndexFunc(uploads, func(u conversation.Upload) bool { return u.Inherited }); inherited >= 0 {
+		files = files[:max(inherited, 1)]
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var unrecorded error
-	err := l.transfer(ctx, file.Name(), size, func(ctx context.Context, report func(int64)) error {
-		return l.Attach(ctx, lanternpost.Attachment{Name: file.Name(), Content: file, Size: size, ResumeKey: upload.ResumeKey, Progress: func(saved int64) {
-			if upload.Inherited && saved < size {
-				if upload.Inherited, unrecorded = false, sending.CarriesOn(file.Path()); unrecorded != nil {
-					stop()
-				}
+	record := func(change func() error) {
+		if unrecorded == nil {
+			if unrecorded = change(); unrecorded != nil {
+				stop()
+			}
+		}
+	}
+	others := uploads[0].Inherited // until the inbox shows that it holds the file unfinished
+	attachments := make([]message.Attachment, len(files))
+	for i, file := range files {
+		report := l.reporter(file.Name(), file.Size())
+		attachments[i] = message.Attachment{Name: file.Name(), Content: file, Size: file.Size(), ResumeKey: uploads[i].ResumeKey, Progress: func(saved int64) {
+			if others && saved < file.Size() {
+				others = false
+				record(func() error { return sending.CarriesOn(file.Path()) })
 			}
 			report(saved)
-		}})
-	})
-	if err == nil && upload.Inherited {
-		return conversation.ErrOthersUpload
+		}}
 	}
-	return cmp.Or(unrecorded, err)
+	defer clearProgress()
+	err := l.await(ctx, func(ctx context.Context) error {
+		_, err := l.inner.AttachAll(ctx, attachments, func(items []message.Item) {
+			record(func() (err error) {
+				if others {
+					return conversation.ErrOthersUpload
+				} else if err = l.recordFiles(sending, files[recorded:], items); err == nil {
+					recorded += len(items)
+				}
+				return err
+			})
+		})
+		return err
+	})
+	return recorded, cmp.Or(unrecorded, err)
+}
+
+// recordFiles says that the first few files are saved, once the conversation's file shows it.
+func (l *line) recordFiles(sending *conversation.Sending, files []steady.File, saved []message.Item) error {
+	numbers := make([]uint64, len(saved))
+	err := l.progress(func(c *conversation.Conversation, began, reached message.State) error {
+		for i, item := range saved {
+			sending.FileSaved(c, files[i].Path())
+			numbers[i] = c.NumberFile(item.Print)
+		}
+		return c.Advance(began, reached)
+	})
+	clearProgress()
+	for i := 0; i < len(saved) && err == nil; i++ {
+		err = l.output.savedFile(numbers[i], files[i].Name(), files[i].Size())
+	}
+	return err
 }

@@ -197,12 +197,8 @@ func (r *Reading) KnowsAllShown() bool { return !r.replies.partial }
 // FilesSaved returns how many files the source has been told are saved.
 func (c *Conversation) FilesSaved() uint64 { return c.files.last }
 
-// NumberLastFile returns the number of the file that reached has last had a receipt for.
-func (c *Conversation) NumberLastFile(reached message.State) uint64 {
-	var last message.Print
-	if files := itemsOf(reached, message.ItemFile); len(files) > 0 {
-		last = files[len(files)-1].Print
-	}
-	number, _ := c.files.take(last, maxFiles)
+// NumberFile returns the number of a file that has had its receipt.
+func (c *Conversation) NumberFile(saved message.Print) uint64 {
+	number, _ := c.files.take(saved, maxFiles)
 	return number
 }

@@ -23,7 +23,7 @@ func TestACloseDoesNotHideTheRefusalThatMovedTheState(t *testing.T) {
 	case <-stream.ctx.Done():
 	case <-time.After(100 * time.Millisecond):
 	}
-	_ = (&connection{stream: stream}).onRefusal(Encode(nil, Refusal{Code: ErrForked, Held: Position{Number: 3}}))
+	_ = (&connection{channel: &stream.channel}).onRefusal(Encode(nil, Refusal{Code: ErrForked, Held: Position{Number: 3}}))
 	stream.mu.Unlock()
 	<-closed
 	if status, _ := stream.Status(); !errors.Is(status.Problem, ErrForked) {

@@ -30,9 +30,9 @@ type secureConn interface {
 	ConnectionState() tls.ConnectionState
 }
 
-// connection is a stream's use of one circuit.
+// connection is a channel's use of one circuit.
 type connection struct {
-	stream   *Stream
+	channel  *channel
 	place    place
 	raw      net.Conn
 	circuit  Circuit         // raw, if that is one
@@ -51,11 +51,27 @@ type connection struct {
 	described, converses bool
 
 	// Under the stream's lock.
-	written     int      // how many of the queue were handed to this connection
+	exchange
+	written   int     // how many messages or pieces it has taken that have no answer
+	shown     MarkSet // the marks that the inbox holds for this connection, or will
+	tally     Tally   // of the marks that arrive
+	marked    bool    // a mark has arrived
+	welcomed  bool
+	repeats   bool // it sends again what it sent as early data
+	retiring  bool // it ends at the next lull
+	spent     bool // a receipt or a reply arrived after the circuit's term was over
+	monitor   monitor
+	timer     *time.Timer        // the monitor's
+	callOff   context.CancelFunc // ends the search for a successor, if there is one
+	successor *connection        // that has won a race against this one
+	// outdated is set if it sent its hello as a challenger. It reports whether the stream has moved on since.
+	outdated func() bool
+}
+
+// exchange is what only a stream's own connection has.
+type exchange struct {
+	accepted    bool     // the stream has taken its first welcome
 	told        Progress // what the inbox last heard
-	shown       MarkSet  // the marks that the inbox holds for this connection, or will
-	tally       Tally    // of the marks that arrive
-	marked      bool     // a mark has arrived
 	recalled    *State   // whose recent list its hello had, if any
 	asked       uint64   // the Kept that it was last asked to confirm
 	polled      bool     // it has asked for a welcome, and had none since
@@ -64,15 +80,6 @@ type connection struct {
 	replyBytes  uint64     // of all the replies that arrived on this connection
 	lastWaiting uint64     // the last reply that the inbox has announced
 	digest      FileDigest // the latest
-	welcomed    bool
-	repeats     bool // it sends again what it sent as early data
-	retiring    bool // it ends at the next lull
-	spent       bool // a receipt or a reply arrived after the circuit's term was over
-	monitor     monitor
-	timer       *time.Timer        // the monitor's
-	callOff     context.CancelFunc // ends the search for a successor, if there is one
-	successor   *connection        // that has won a race against this one
-	ahead       *State             // from which it sent its hello as a challenger, if it did
 }
 
 // close ends the connection at once, and keeps its circuit for the next. Closing raw, not secure,
@@ -88,14 +95,14 @@ func (c *connection) close() {
 // serve carries the stream until the connection fails, loses a race, or has expired and
 // drained. It returns the successor, if there is one.
 func (c *connection) serve() (successor *connection, err error) {
-	s := c.stream
-	s.mu.Lock()
-	s.serving, c.monitor.challenger, c.monitor.slowness = c, false, 1
+	ch := c.channel
+	ch.mu.Lock()
+	ch.serving, c.monitor.challenger, c.monitor.slowness = c, false, 1
 	c.expect(true)
-	if c.ahead != nil {
-		s.carrier = c
+	if c.outdated != nil {
+		ch.carrier = c
 	}
-	s.mu.Unlock()
+	ch.mu.Unlock()
 	if c.secure == nil {
 		err = c.encrypt(true)
 	}
@@ -106,23 +113,23 @@ func (c *connection) serve() (successor *connection, err error) {
 		c.fail(errRetired)
 	}
 	c.judge(err)
-	s.mu.Lock()
+	ch.mu.Lock()
 	c.close() // under the lock, so that no helper starts later
-	s.mu.Unlock()
+	ch.mu.Unlock()
 	c.helpers.Wait()
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.serving = nil
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	ch.serving = nil
 	c.expect(false)
 	if c.welcomed && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, reason.Reset)) {
-		s.hungUpAt = c.place.hostPort
+		ch.hungUpAt = c.place.hostPort
 	}
 	if err != nil && successor != nil { // a failure must not hasten the next draw
 		successor.close()
 		successor = nil
 	}
-	if c.successor != nil && c.successor.outdated() {
+	if c.successor != nil && c.successor.outdated != nil && c.successor.outdated() {
 		c.successor.close()
 		c.successor = nil
 	}
@@ -132,7 +139,7 @@ func (c *connection) serve() (successor *connection, err error) {
 // carry moves the stream's traffic.
 func (c *connection) carry() (successor *connection, err error) {
 	var hello []Frame
-	if c.ahead == nil {
+	if c.outdated == nil {
 		hello = append(hello, c.greet())
 	}
 	c.helpers.Go(func() { c.fail(c.read(c.secure)) })
@@ -158,9 +165,9 @@ func (c *connection) write(hello []Frame) (*connection, error) {
 		answered  bool
 	)
 	for frames := hello; ; frames = nil {
-		frames, inFlight := c.collect(frames, answered, c.draining.Load())
+		frames, inFlight, small := c.collect(frames, answered)
 		if len(frames) > 0 {
-			c.describe(frames)
+			c.describe(small)
 			if err := WriteFrames(c.secure, frames...); err != nil {
 				return successor, err
 			}
@@ -173,7 +180,7 @@ func (c *connection) write(hello []Frame) (*connection, error) {
 			return successor, nil
 		}
 		select {
-		case <-c.stream.wake:
+		case <-c.channel.wake:
 		case successor = <-dialed:
 			answered = true
 		case <-c.ctx.Done():
@@ -188,10 +195,36 @@ func isTraffic(f Frame) bool { return f.Kind != KindHello && f.Kind != KindPing 
 // mostSmall is the longest payload of a frame that belongs to a conversation.
 const mostSmall = 8 << 10
 
-// describe tells the circuit whether frames are all small. It sees only their bytes, and
-// would take a backlog of small messages for a transfer, which an overloaded network serves last.
-func (c *connection) describe(frames []Frame) {
-	small := !slices.ContainsFunc(frames, func(f Frame) bool { return len(f.Payload)+f.Follows > mostSmall })
+func (c *connection) greet() Frame {
+	c.channel.mu.Lock()
+	c.channel.carrier = c
+	hello := c.channel.cargo.greet(c)
+	c.channel.mu.Unlock()
+	return hello()
+}
+
+// collect appends what is due to frames. It counts the messages in flight, and says whether the frames are chat.
+func (c *connection) collect(frames []Frame, retiring bool) (_ []Frame, inFlight int, small bool) {
+	ch := c.channel
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	c.sealOldest()
+	before := c.written
+	c.retiring, frames = retiring, ch.cargo.collect(c, frames, c.draining.Load())
+	if c.monitor.pingDue {
+		c.monitor.pingDue, c.monitor.pinged = false, true
+		frames = append(frames, Frame{Kind: KindPing})
+	}
+	if before == 0 && c.written > 0 || !c.monitor.running {
+		c.watch()
+	}
+	bulk := ch.parent != nil && ch.cargo.load().bytes > mostSmall // however small its files are
+	return frames, c.written, !bulk && !slices.ContainsFunc(frames, func(f Frame) bool { return len(f.Payload) > mostSmall })
+}
+
+// describe tells the circuit whether what follows is chat. It sees only bytes, and would take
+// a backlog of small messages for a transfer, which an overloaded network serves last.
+func (c *connection) describe(small bool) {
 	if !c.described || small != c.converses {
 		c.circuit.Converse(small)
 		c.described, c.converses = true, small

@@ -29,17 +29,17 @@ func (h hearsay) Unwrap() error { return h.error }
 func (c *connection) attribute(err error) error {
 	if c.circuit != (direct{}) {
 		exit, only := c.circuit.Exit()
-		return hearsay{err, exit, only, c.stream.knowsInbox() || c.place.listed()}
+		return hearsay{err, exit, only, c.channel.knowsInbox() || c.place.listed()}
 	}
 	return err
 }
 
 // knowsInbox reports whether the inbox has ever answered the stream, or the stream of a transfer.
-func (s *Stream) knowsInbox() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	answered := s.welcome != nil || s.state.Saved.Number != 0 || s.state.Had != Had{} || s.state.Losses != 0 || s.state.Download.Number != 0
-	return answered || s.parent != nil && s.parent.knowsInbox()
+func (ch *channel) knowsInbox() bool {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	answered := ch.welcome != nil || ch.state.Saved.Number != 0 || ch.state.Had != Had{} || ch.state.Losses != 0 || ch.state.Download.Number != 0
+	return answered || ch.parent != nil && ch.parent.knowsInbox()
 }
 
 // listsInbox reports whether a consensus has a prekey that an inbox has signed, with this key or a later one.

@@ -38,14 +38,9 @@ type Destination interface {
 	Sync() error
 }
 
-// Download fetches what to lacks of file, on a circuit of its own. It returns nil once all is known
+// Download fetches what to lacks of file, beside the stream's own circuit. It returns nil once all is known
 // to be synced, and the inbox has recorded that or no longer has the file. An error is the download's own.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
-	turn := &turn{ctx: ctx, stream: s, places: s.downloads}
-	if err := turn.take(); err != nil {
-		return err
-	}
-	defer turn.release()
 	have, err := to.Seek(0, io.SeekEnd)
 	if err != nil {
 		return err
@@ -64,24 +59,32 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 var errWrongStart = errors.New("the destination began with other content")
 
 func (s *Stream) downloadAfter(ctx context.Context, file File, skipped uint64, to Destination, progress func(have int64)) error {
-	download := s.openSide(s.life, Hello{Download: file.Reply, Had: Had{Taken: Position{Number: skipped}}}, false)
-	err := download.copyChunks(ctx, file, skipped, to, progress)
-	copied := err == nil
-	if copied {
-		err = download.Flush(ctx)
+	j, err := s.startJob(ctx, true, file.Size <= SmallFile)
+	if err != nil {
+		return err
 	}
-	download.Close()
+	d := download{job: j, file: file, asked: skipped, last: new(step)}
+	err = d.copyChunks(to, progress)
 	// An inbox may delete a file the moment that it is taken. If word of that was lost or
 	// repeated, in this call or an earlier one, the answer is that the file is gone.
-	if isGone(err) && copied {
-		err = nil
+	if err == nil {
+		err = d.awaitConfirmation()
 	} else if isGone(err) {
-		err = settleWithout(file, to, err, download.wasTaken)
+		err = settleWithout(file, to, err, d.last.answer.Held.Number != 0)
 	}
-	if err = s.endDownload(download, err); errors.Is(err, errOfferedSince) {
+	if err = d.conclude(err); errors.Is(err, errOfferedSince) {
 		return s.downloadAfter(ctx, file, skipped, to, progress)
 	}
 	return err
+}
+
+// download is one attempt at a file.
+type download struct {
+	*job
+	file    File
+	asked   uint64  // the last chunk that a step has asked for
+	pending []*step // oldest first
+	last    *step   // that has been waited for
 }
 
 // errOfferedSince means that a file which was gone may be back, and has been dropped as a repeat.
@@ -89,45 +92,88 @@ var errOfferedSince = errors.New("the file may have been offered again")
 
 func isGone(err error) bool { return errors.Is(err, ErrRemoved) || errors.Is(err, ErrLost) }
 
-// endDownload takes what a closed download has learnt into the state, and returns its outcome.
-func (s *Stream) endDownload(download *Stream, outcome error) error {
+// conclude takes what the download has learnt into the stream's state, closes it, and returns its outcome.
+func (d *download) conclude(outcome error) error {
+	defer d.close(outcome)
 	if outcome != nil && !isGone(outcome) {
 		return outcome
 	}
-	download.mu.Lock()
-	defer download.mu.Unlock()
+	s := d.parent
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.life.Err() != nil { // the application may have taken its last state
 		return context.Cause(s.life)
-	} else if outcome != nil && download.filesPassed != s.filesPassed {
+	} else if outcome != nil && d.filesPassed != s.filesPassed {
 		return errOfferedSince
 	}
-	if s.takeMarks(download); outcome == nil {
-		s.state.noteTransfer(ReplyItem(ItemDownload, download.state.Download), AttachmentID{})
+	if d.giveMarks(); outcome == nil {
+		s.state.noteTransfer(ReplyItem(ItemDownload, d.file.Reply), AttachmentID{})
 	} else { // so that the application is offered the file again, if it comes back
-		s.state.recent.remove(ReplyItem(ItemReply, download.state.Download))
-		maps.DeleteFunc(s.dropping, func(reply Position, _ arrival) bool { return reply.Hash == download.state.Download.Hash })
-		if download.estranged {
-			s.insistOnLoss()
-		}
+		s.state.recent.remove(ReplyItem(ItemReply, d.file.Reply))
+		maps.DeleteFunc(s.dropping, func(reply Position, _ arrival) bool { return reply.Hash == d.file.Reply.Hash })
+	}
+	if outcome != nil && d.recalls > 0 || d.recalls != d.last.recalls { // the second has dropped the mark of the confirmation
+		s.insistOnLoss()
 	}
 	return outcome
 }
 
 // confirmAgain tells the inbox that the source has all of a file, which a restore has made it forget.
 func (s *Stream) confirmAgain(file File) error {
-	length := DownloadLength(file.Size)
-	download := s.openSide(s.ctx, Hello{Download: file.Reply, Had: Had{Taken: Position{Number: length}, Kept: length}}, false)
-	download.Keep(length)
-	err := download.Flush(s.ctx)
-	if err != nil {
-		err = context.Cause(download.ctx)
+	d := download{job: s.assign(&job{caller: s.ctx, turn: new(turn), small: true}, true), file: file, asked: DownloadLength(file.Size)}
+	d.keep(d.asked)
+	return d.conclude(d.awaitConfirmation())
+}
+
+// keep tells the inbox how many chunks are synced.
+func (d *download) keep(chunks uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	word := &step{fetch: Fetch{Reply: d.file.Reply, Kept: chunks}}
+	d.queue(word)
+	d.pending = append(d.pending, word)
+}
+
+func (d *download) awaitConfirmation() error {
+	if _, err := d.next(); !isGone(err) {
+		return err
 	}
-	if download.Close(); isGone(err) {
-		err = nil
+	return nil
+}
+
+// next waits for the next chunk, or else until every step is answered.
+func (d *download) next() (chunk []byte, err error) {
+	for chunk == nil && err == nil {
+		if err = d.ask(); err != nil || len(d.pending) == 0 {
+			break
+		}
+		d.last = d.pending[0]
+		if chunk, err = d.take(d.caller, d.last); chunk == nil {
+			shift(&d.pending)
+		}
 	}
-	return s.endDownload(download, err)
+	return chunk, err
+}
+
+// ask fills the window. It waits for room only if it has nothing else to wait for.
+func (d *download) ask() error {
+	for length := DownloadLength(d.file.Size); d.asked < length; {
+		d.mu.Lock()
+		room := d.hasRoom() && d.ctx.Err() == nil
+		d.mu.Unlock()
+		if !room && len(d.pending) > 0 {
+			break
+		}
+		count := min(length-d.asked, syncChunks)
+		more := &step{fetch: Fetch{Reply: d.file.Reply, After: d.asked, Count: uint8(count)}, cost: int(min(d.file.Size, SmallFile))}
+		if err := d.add(more); err != nil {
+			return err
+		}
+		d.pending, d.asked = append(d.pending, more), d.asked+count
+	}
+	return nil
 }
 
 // settleWithout returns the outcome of a download whose file is gone, for the reason given. Another call may have finished it.
@@ -163,36 +209,36 @@ func (f File) differsFrom(to Destination, end []byte) (bool, error) {
 	return Digest(sum.Sum(nil)) != f.Digest, nil
 }
 
-// copyChunks writes the chunks that follow the first few, and syncs the last.
-func (s *Stream) copyChunks(ctx context.Context, file File, skipped uint64, to Destination, progress func(have int64)) error {
+// copyChunks writes the chunks that are yet to be asked for, and syncs the last.
+func (d *download) copyChunks(to Destination, progress func(have int64)) error {
+	file, skipped := d.file, d.asked
 	have, err := to.Seek(int64(skipped)*ChunkSize, io.SeekStart)
 	if err != nil {
 		return err
 	}
 	for number, length := skipped+1, DownloadLength(file.Size); number <= length; number++ {
-		chunk, err := s.Receive(ctx)
-		err = cmp.Or(err, ctx.Err()) // Receive returns what has arrived, cancelled or not
+		chunk, err := d.next()
 		if err != nil {
 			return err
-		} else if int64(len(chunk.Body)) != min(file.Size-have, ChunkSize) {
+		} else if int64(len(chunk)) != min(file.Size-have, ChunkSize) {
 			return fmt.Errorf("%w: the file is not of the size given", ErrProtocol)
 		}
 		if number == length && skipped > 0 {
 			// A start that cannot be checked is taken on the caller's word.
-			if differs, _ := file.differsFrom(to, chunk.Body); differs {
+			if differs, _ := file.differsFrom(to, chunk); differs {
 				return errWrongStart
 			}
 		}
-		if _, err := to.Write(chunk.Body); err != nil {
+		if _, err := to.Write(chunk); err != nil {
 			return err
 		}
 		if number%syncChunks == 0 || number == length {
 			if err := to.Sync(); err != nil {
 				return err
 			}
-			s.Keep(number)
+			d.keep(number)
 		}
-		have += int64(len(chunk.Body))
+		have += int64(len(chunk))
 		if progress != nil {
 			progress(have)
 		}

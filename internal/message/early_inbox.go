@@ -231,7 +231,7 @@ func (c *earlyInbox) Close() error {
 	return err
 }
 
-func closed(signal <-chan struct{}) bool {
+func closed[T any](signal <-chan T) bool {
 	select {
 	case <-signal:
 		return true

@@ -1,8 +1,6 @@
 package message
 
-import (
-	"lanternpost/internal/base/fields"
-)
+import "lanternpost/internal/base/fields"
 
 // Hello opens a connection. The messages that follow it are numbered from Saved,
 // and the replies from Taken. Its additions prove whose stream it is.
@@ -107,3 +105,6 @@ func (a Additions) Get(tag byte) []byte {
 func DecodeWithAdditions[Fields any](body []byte) (Fields, Additions, error) {
 	return Decode[Fields](body)
 }
+
+// Side reports whether the hello is that of a transfer.
+func (h Hello) Side() bool { return h.Attachment != AttachmentID{} || h.Download.Number != 0 }

@@ -64,8 +64,17 @@ const (
 	KindTally
 )
 
+// The frames of a transfer, beside the replies that hold a download's chunks.
+const (
+	KindPiece Kind = iota + 20
+	KindFetch
+	KindAnswer
+)
+
 // Known reports whether this version has the kind. A reader skips any other frame.
-func (k Kind) Known() bool { return k >= KindHello && k <= KindTally || k == KindProbe }
+func (k Kind) Known() bool {
+	return k >= KindHello && k <= KindTally || k >= KindPiece && k <= KindAnswer || k == KindProbe
+}
 
 const (
 	// HeaderSize is that of a frame's kind and length.
@@ -83,6 +92,8 @@ func (k Kind) maxSize() int {
 		return HashSize + MaxSize
 	case KindReply:
 		return positionSize + MaxSize
+	case KindPiece:
+		return binary.Size(Piece{}) + ChunkSize
 	default:
 		return maxOtherSize
 	}

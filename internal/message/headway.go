@@ -1,9 +1,6 @@
 package message
 
-import (
-	"cmp"
-	"slices"
-)
+import "cmp"
 
 const (
 	// headwayStep is more than heartbeats add up to between two looks.
@@ -36,7 +33,10 @@ type Headway struct {
 // Headway looks at the stream and its transfers.
 func (s *Stream) Headway() Headway {
 	s.mu.Lock()
-	all := append(slices.Clone(s.transfers), s) // their locks come before this one
+	all := []*channel{&s.channel}
+	for _, t := range s.transfers { // their locks come before this one
+		all = append(all, &t.channel)
+	}
 	s.mu.Unlock()
 	var sum Headway
 	for _, part := range all {
@@ -50,31 +50,31 @@ func (s *Stream) Headway() Headway {
 }
 
 // lookAhead counts the steps since its last call.
-func (s *Stream) lookAhead() (h Headway) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c, waiting := s.serving, s.waiting()
-	if h.Problem = s.trouble; c != nil && waiting {
-		h.Problem = cmp.Or(c.circuit.Problem(), s.trouble)
+func (ch *channel) lookAhead() (h Headway) {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	c, load := ch.serving, ch.cargo.load()
+	if h.Problem = ch.trouble; c != nil && load.waiting {
+		h.Problem = cmp.Or(c.circuit.Problem(), ch.trouble)
 	}
 	if c != nil && c.welcomed {
-		if seen := c.see(); s.pace.made(c, seen, c.monitor.meter.count(seen), s.queueBytes) {
+		if seen := c.see(); ch.pace.made(c, seen, c.monitor.meter.count(seen), load.bytes) {
 			h.Steps++
 		}
 	}
 	switch {
-	case s.ctx.Err() != nil || s.sleepy() || !waiting && s.trouble == nil:
-	case c == nil && s.listing:
+	case ch.ctx.Err() != nil || ch.sleepy() || !load.waiting && ch.trouble == nil:
+	case c == nil && ch.listing:
 		h.Need = NeedsDirectory
 	case c == nil && h.Problem == nil:
 		h.Need = NeedsCircuit
 	case c == nil || !c.welcomed:
 		h.Need = NeedsWelcome
-	case c.debt().oldest != nil:
+	case ch.cargo.debt(c).oldest != nil:
 		h.Need = NeedsReceipt
-	case s.midFrame || c.lastReply < c.lastWaiting && len(s.replies) == 0:
+	case ch.midFrame || ch.cargo.debt(c).replies:
 		h.Need = NeedsReply
-	case c.debt().owed || s.trouble != nil:
+	case ch.cargo.debt(c).owed || ch.trouble != nil:
 		h.Need = NeedsWelcome
 	}
 	return h

@@ -6,9 +6,9 @@ import (
 )
 
 // HelloFrame returns the hello for a connection that Handshake has secured, or that may use early data.
-func (s State) HelloFrame(secure net.Conn) Frame { return s.helloFrame(secure, false, s.File.Number) }
+func (s State) HelloFrame(secure net.Conn) Frame { return s.helloFrame(secure, false) }
 
-func (s State) helloFrame(secure net.Conn, recalling bool, finished uint64) Frame {
+func (s State) helloFrame(secure net.Conn, recalling bool) Frame {
 	var proof Additions
 	if s.Signs() {
 		key := s.Secret.signingKey()
@@ -18,7 +18,7 @@ func (s State) helloFrame(secure net.Conn, recalling bool, finished uint64) Fram
 		proof = proof.With(tagSecret, Encode(nil, secretProof{s.Secret, s.Expiry}))
 	}
 	if s.Attachment != (AttachmentID{}) {
-		proof = proof.With(tagFinished, Encode(nil, finished))
+		proof = proof.With(tagFinished, Encode(nil, s.File.Number))
 	}
 	if recalling {
 		proof = proof.WithRecent(Recent{s.recent.base.marks, s.Recent()})
@@ -28,16 +28,15 @@ func (s State) helloFrame(secure net.Conn, recalling bool, finished uint64) Fram
 
 // hello is called with the lock held. It notes what the connection tells the inbox, and returns a
 // function that makes the frame, which may have to wait for the handshake.
-func (c *connection) hello() func() Frame {
-	s := c.stream
-	state, recalling, finished := s.state, s.recalling, s.finished
+func (s *Stream) hello(c *connection) func() Frame {
+	state, recalling := s.state, s.recalling
 	c.told, c.lastReply, c.shown = Progress{Taken: state.Taken, Kept: state.Kept}, state.Taken.Number, state.Marks
 	if recalling {
 		c.recalled = new(state)
 	}
-	age := Age{Heard: s.heardFences, WantsFence: s.route.Resumed || s.repeated}
+	age := Age{Heard: s.heardFences, WantsFence: s.route.Resumed}
 	return func() Frame {
-		hello := age.addTo(state.helloFrame(c.secure, recalling, finished))
+		hello := age.addTo(state.helloFrame(c.secure, recalling))
 		if s.countsOnly {
 			hello.Payload = Additions(hello.Payload).With(tagCountsOnly, []byte{1})
 		}

@@ -78,7 +78,7 @@ func TestAStateOfVersion2OpensWithItsID(t *testing.T) {
 func TestAProofOfWorkDoesNotTellHowFastTheDeviceIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		challenge := Challenge{Bits: 12}
-		stream := &Stream{ctx: t.Context(), state: NewState(Address{}, time.Now()), challenge: &challenge}
+		stream := &channel{ctx: t.Context(), state: NewState(Address{}, time.Now()), challenge: &challenge}
 		stream.meetChallenge()
 		first := stream.state.Work
 		if first < 1<<24 || !challenge.Met(stream.state.ID(), first) {

@@ -32,56 +32,56 @@ type loanKey struct{}
 // borrow is called with the lock held, for a connection that is still waiting. If that is a transfer's and has twice been
 // found refused for load, it gives way to one on the stream's circuit. It reports whether it has.
 func (c *connection) borrow(problem error) bool {
-	s := c.stream
-	if s.parent == nil || c.welcomed || c.monitor.challenger || !errors.Is(problem, reason.Overloaded) || !errors.Is(s.trouble, reason.Overloaded) {
+	ch := c.channel
+	if ch.parent == nil || c.welcomed || c.monitor.challenger || !errors.Is(problem, reason.Overloaded) || !errors.Is(ch.trouble, reason.Overloaded) {
 		return false
 	}
-	if s.loan = s.parent.lend(s.ctx); s.loan != nil {
+	if ch.loan = ch.parent.lend(ch.ctx); ch.loan != nil {
 		c.fail(errLent)
 	}
-	return s.loan != nil
+	return ch.loan != nil
 }
 
 // lend gives up the stream's connection and returns its circuit, or nil if the stream needs that.
-func (s *Stream) lend(borrower context.Context) *loan {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.carrier
-	if c == nil || c.ctx.Err() != nil || !c.welcomed || c.monitor.racing || !s.idle() || s.midFrame {
+func (ch *channel) lend(borrower context.Context) *loan {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	c := ch.carrier
+	if c == nil || c.ctx.Err() != nil || !c.welcomed || c.monitor.racing || !ch.cargo.load().idle || ch.midFrame {
 		return nil
 	}
 	if c.circuit == (direct{}) || c.monitor.awaits(c.see()) {
 		return nil
 	}
-	s.loan = &loan{circuit: c.circuit, keeping: c.keeping}
-	s.loan.ctx, s.loan.end = context.WithTimeout(borrower, longestLoan)
+	ch.loan = &loan{circuit: c.circuit, keeping: c.keeping}
+	ch.loan.ctx, ch.loan.end = context.WithTimeout(borrower, longestLoan)
 	c.circuit.Lend()
 	c.fail(errLent)
 	c.close()
-	return s.loan
+	return ch.loan
 }
 
 // redial is connect for the connection that is to carry the stream, after one on the circuit that has failed.
-func (s *Stream) redial(failed Circuit, failures int) (*connection, error) {
-	s.mu.Lock()
-	l := s.loan
-	s.loan = nil
-	s.mu.Unlock()
+func (ch *channel) redial(failed Circuit, failures int) (*connection, error) {
+	ch.mu.Lock()
+	l := ch.loan
+	ch.loan = nil
+	ch.mu.Unlock()
 	switch {
-	case l != nil && s.parent != nil:
-		return l.use(s, failures)
+	case l != nil && ch.parent != nil:
+		return l.use(ch, failures)
 	case l != nil:
-		s.awaitReturn(l)
+		ch.awaitReturn(l)
 	}
-	return s.connect(failed.Succession(s.ctx), failures, false)
+	return ch.connect(failed.Succession(ch.ctx), failures, false)
 }
 
 // use connects a transfer over the circuit. The loan lasts no longer than that connection.
-func (l *loan) use(s *Stream, failures int) (c *connection, err error) {
+func (l *loan) use(ch *channel, failures int) (c *connection, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.ctx.Err() == nil {
-		c, err = s.connect(context.WithValue(l.circuit.Succession(l.ctx), loanKey{}, l), failures, false)
+		c, err = ch.connect(context.WithValue(l.circuit.Succession(l.ctx), loanKey{}, l), failures, false)
 	}
 	if c == nil {
 		if l.ctx.Err() != nil {
@@ -96,20 +96,20 @@ func (l *loan) use(s *Stream, failures int) (c *connection, err error) {
 }
 
 // awaitReturn waits until the transfer is done with the stream's circuit, and takes that back if the stream needs it sooner.
-func (s *Stream) awaitReturn(l *loan) {
-	for idle := true; idle && l.ctx.Err() == nil && s.ctx.Err() == nil; {
-		s.mu.Lock()
-		idle = s.idle()
-		s.mu.Unlock()
+func (ch *channel) awaitReturn(l *loan) {
+	for idle := true; idle && l.ctx.Err() == nil && ch.ctx.Err() == nil; {
+		ch.mu.Lock()
+		idle = ch.cargo.load().idle
+		ch.mu.Unlock()
 		if idle {
 			select {
-			case <-s.wake:
+			case <-ch.wake:
 			case <-l.ctx.Done():
-			case <-s.ctx.Done():
+			case <-ch.ctx.Done():
 			}
 		}
 	}
-	if s.ctx.Err() != nil { // a transfer may outlast its stream
+	if ch.ctx.Err() != nil { // a transfer may outlast its stream
 		return
 	}
 	l.end()

@@ -93,8 +93,7 @@ type finding struct {
 
 // onLost is called with the lock held. It returns the cause of the stream's end, or ErrBusy if the inbox must be asked again.
 // The state stays before the loss until Tell, so that a copy which is stored meanwhile meets the loss again.
-func (c *connection) onLost(additions Additions) error {
-	s := c.stream
+func (s *Stream) onLost(c *connection, additions Additions) error {
 	if c.recalled == nil {
 		return ErrVersion // only an inbox from before there were marks says so unasked
 	}

@@ -58,15 +58,13 @@ func (s *State) checkpoint() checkpoint {
 
 // Adopt moves the state on to a message that the inbox holds.
 func (s *State) Adopt(message Position) {
-	if !s.Side() {
-		s.recent.add(MessageItem(message), s.checkpoint())
-	}
+	s.recent.add(MessageItem(message), s.checkpoint())
 	s.reach(message)
 }
 
 // reach is Adopt for a message that is listed. Only the state's marks vouch for those that it leaps over.
 func (s *State) reach(message Position) {
-	for n := s.Saved.Number + 1; n < message.Number && !s.Side(); n++ {
+	for n := s.Saved.Number + 1; n < message.Number; n++ {
 		if !slices.ContainsFunc(s.Recent(), func(item Item) bool { return item.Kind == ItemMessage && item.Number == n }) {
 			s.recent.rebase(s.checkpoint())
 			break

@@ -75,21 +75,21 @@ func (p *places) next(state *State, failed bool, listed func(wanted func(string)
 }
 
 // dial opens a circuit to one of the inbox's places.
-func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
-	encoded, now, err := s.listed(ctx)
+func (ch *channel) dial(ctx context.Context) (_ net.Conn, to place, err error) {
+	encoded, now, err := ch.listed(ctx)
 	if err != nil {
 		return nil, to, err
 	}
-	s.mu.Lock()
-	s.listing = false
-	s.shareInbox()
-	inbox := s.state.Inbox.Key
+	ch.mu.Lock()
+	ch.listing = false
+	ch.shareInbox()
+	inbox := ch.state.Inbox.Key
 	prekeys := prekeysOf(encoded, inbox)
 	to.listed = func() bool { return listsInbox(encoded, inbox, now) }
-	to.hostPort = s.places.next(&s.state, s.trouble != nil, func(wanted func(string) bool) string {
+	to.hostPort = ch.places.next(&ch.state, ch.trouble != nil, func(wanted func(string) bool) string {
 		anyOf := func(prekeys []*Prekey) string {
 			for _, i := range rand.Perm(len(prekeys)) {
-				if place := cmp.Or(prekeys[i].Place, s.state.Inbox.HostPort); wanted(place) && prekeys[i].valid(now) {
+				if place := cmp.Or(prekeys[i].Place, ch.state.Inbox.HostPort); wanted(place) && prekeys[i].valid(now) {
 					return place
 				}
 			}
@@ -101,24 +101,24 @@ func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
 		return anyOf(successorsPrekeys(encoded, inbox))
 	})
 	// The hello of an older stream holds its secret, which early data would not protect for good.
-	early := !s.route.NoEarlyData && s.state.Signs()
-	if to.hostPort != s.state.Inbox.HostPort && to.hostPort != s.state.Former {
+	early := !ch.route.NoEarlyData && ch.state.Signs()
+	if to.hostPort != ch.state.Inbox.HostPort && to.hostPort != ch.state.Former {
 		prekeys = slices.DeleteFunc(prekeys, func(p *Prekey) bool { return p.Place == "" }) // those are the address's
 	}
-	s.mu.Unlock()
+	ch.mu.Unlock()
 	if early {
 		to.prekey = newestFor(prekeys, to.hostPort, now)
 	}
-	raw, err := s.route.Dial(ctx, to.hostPort)
+	raw, err := ch.route.Dial(ctx, to.hostPort)
 	return raw, to, err
 }
 
 // triedAddress reports whether the last dial was to the inbox's own address. A refusal at one of its
 // processes says nothing of the inbox, since a listed place may be stale or not yet allowed.
-func (s *Stream) triedAddress() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.places.current == s.state.Inbox.HostPort || s.places.current == s.state.Former
+func (ch *channel) triedAddress() bool {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return ch.places.current == ch.state.Inbox.HostPort || ch.places.current == ch.state.Former
 }
 
 // followKey is called with the lock held, once the inbox has answered. An earlier key is no longer accepted after that.
@@ -126,16 +126,16 @@ func (c *connection) followKey() {
 	if c.secure == nil {
 		return
 	}
-	state, chain := &c.stream.state, c.secure.ConnectionState().PeerCertificates
+	state, chain := &c.channel.state, c.secure.ConnectionState().PeerCertificates
 	if steps, succeeds := handovers(chain, state.Inbox.Key); succeeds { // or else a transfer has learnt a later key
 		state.Inbox.Key, state.handovers = KeyOf(chain[0]), state.handovers+steps
 	}
-	c.stream.shareInbox()
+	c.channel.shareInbox()
 }
 
 // follow is called with the lock held, at a connection's first welcome. It takes the inbox's places from there.
 func (c *connection) follow(additions Additions) {
-	c.stream.places = places{current: c.place.hostPort, works: true, spares: hostPorts(additions.Get(TagPlaces))}
+	c.channel.places = places{current: c.place.hostPort, works: true, spares: hostPorts(additions.Get(TagPlaces))}
 	c.followAddress(moveTo(additions))
 }
 
@@ -149,7 +149,7 @@ func moveTo(additions Additions) string {
 
 // followAddress is called with the lock held. It keeps the address that has answered, to fall back on if the inbox is moving to another.
 func (c *connection) followAddress(to string) {
-	state, reached := &c.stream.state, c.place.hostPort
+	state, reached := &c.channel.state, c.place.hostPort
 	hostPort, former := state.Inbox.HostPort, state.Former
 	if reached == state.Inbox.HostPort || reached == state.Former {
 		state.Inbox.HostPort, state.Former = reached, ""
@@ -160,13 +160,13 @@ func (c *connection) followAddress(to string) {
 	if hostPort != state.Inbox.HostPort || former != state.Former {
 		state.moves++
 	}
-	c.stream.shareInbox()
+	c.channel.shareInbox()
 }
 
 // noteSpares is called with the lock held. It takes the inbox's word that its processes have changed.
-func (s *Stream) noteSpares(additions Additions) {
+func (ch *channel) noteSpares(additions Additions) {
 	if spares := hostPorts(additions.Get(TagPlaces)); len(spares) > 0 {
-		s.places.spares = spares
+		ch.places.spares = spares
 	}
 }
 
@@ -181,8 +181,19 @@ func hostPorts(list []byte) (valid []string) {
 }
 
 // AwaitMove waits until the stream knows its inbox by another key or place than known does.
-func (s *Stream) AwaitMove(ctx context.Context, known State) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.await(ctx, func() bool { return s.state.Inbox != known.Inbox || s.state.Former != known.Former })
+func (ch *channel) AwaitMove(ctx context.Context, known State) error {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return ch.await(ctx, func() bool { return ch.state.Inbox != known.Inbox || ch.state.Former != known.Former })
+}
+
+// shareInbox is called with the lock held. It gives a transfer and its stream whichever is the newer of their addresses.
+func (ch *channel) shareInbox() {
+	if parent := ch.parent; parent != nil {
+		parent.mu.Lock()
+		defer parent.mu.Unlock()
+		ch.state.learnInbox(&parent.state)
+		parent.state.learnInbox(&ch.state)
+		parent.announce()
+	}
 }

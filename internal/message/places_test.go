@@ -23,7 +23,7 @@ func TestAStreamTriesEachPlaceInTurn(t *testing.T) {
 	forged := signPrekey(identity, time.Now().Add(time.Hour), make([]byte, prekeyPublicSize), "forged.test:1")
 	forged[len(forged)-1]++
 	rapid.Check(t, func(r *rapid.T) {
-		s := &Stream{ctx: t.Context(), state: NewState(Address{identity.ID(), all[0]}, time.Now()), route: Route{
+		s := &channel{ctx: t.Context(), state: NewState(Address{identity.ID(), all[0]}, time.Now()), route: Route{
 			Dial:   func(context.Context, string) (net.Conn, error) { return nil, nil },
 			Listed: func(context.Context) ([][]byte, time.Time, error) { return append(listed, forged), time.Now(), nil },
 		}}
@@ -38,7 +38,7 @@ func TestAStreamTriesEachPlaceInTurn(t *testing.T) {
 					r.Fatalf("dialled %s with the wrong prekey", to.hostPort)
 				}
 				if tried = append(tried, to.hostPort); to.hostPort == working {
-					(&connection{stream: s, place: to}).follow(Additions(nil).With(TagPlaces, []byte(all[4])))
+					(&connection{channel: s, place: to}).follow(Additions(nil).With(TagPlaces, []byte(all[4])))
 					break
 				}
 			}

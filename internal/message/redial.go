@@ -27,19 +27,19 @@ const (
 )
 
 // run keeps the stream connected until it ends.
-func (s *Stream) run() {
-	defer close(s.stopped)
+func (ch *channel) run() {
+	defer close(ch.stopped)
 	var (
 		conn         *connection
 		failed       Circuit = direct{} // whose successor the next circuit is
 		failingSince time.Time
 		denied       denials
 	)
-	for failures, began := 0, time.Now(); s.ctx.Err() == nil; {
+	for failures, began := 0, time.Now(); ch.ctx.Err() == nil; {
 		var err error
 		var spread time.Duration
 		if conn == nil {
-			conn, err = s.redial(failed, failures)
+			conn, err = ch.redial(failed, failures)
 		}
 		if err == nil {
 			old := conn
@@ -52,59 +52,59 @@ func (s *Stream) run() {
 				failures = 0
 			}
 		}
-		if conn != nil || err == nil || s.ctx.Err() != nil {
+		if conn != nil || err == nil || ch.ctx.Err() != nil {
 			continue
 		}
 		if failures == 0 {
 			failingSince = time.Now()
 		}
 		failures++
-		s.noteFailure(err, s.triedAddress() && denied.conclusive(err))
-		s.meetChallenge()
-		s.pause(err, failures, time.Since(failingSince), spread)
+		ch.noteFailure(err, ch.triedAddress() && denied.conclusive(err))
+		ch.meetChallenge()
+		ch.pause(err, failures, time.Since(failingSince), spread)
 	}
 	if conn != nil {
 		conn.close()
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.end(nil, nil)
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	ch.end(nil, nil)
 }
 
 // spread returns the time over which to spread the next dial, if the stream is idle. A failure that
 // the stream's own heartbeat has found is spread already, and the inbox paces its own refusals.
 func (c *connection) spread(streamBegan time.Time, err error) time.Duration {
-	s := c.stream
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if c.circuit == (direct{}) || c.monitor.pinged || s.loan != nil || errors.As(err, new(Code)) || errors.Is(err, net.ErrClosed) {
+	ch := c.channel
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	if c.circuit == (direct{}) || c.monitor.pinged || ch.loan != nil || errors.As(err, new(Code)) || errors.Is(err, net.ErrClosed) {
 		return 0
 	}
-	idle := min(time.Since(streamBegan), time.Since(s.sentAt), longestSpread)
-	if len(s.places.spares) > 0 { // other processes take over at once, so no backlog builds up
+	idle := min(time.Since(streamBegan), time.Since(ch.sentAt), longestSpread)
+	if len(ch.places.spares) > 0 { // other processes take over at once, so no backlog builds up
 		return idle
 	}
 	return min(idleSpread*idle, longestSpread)
 }
 
 // noteFailure records why a connection failed, and ends the stream if no other can do better.
-func (s *Stream) noteFailure(err error, denied bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.trouble = err
-	s.announce()
-	neverReached := s.welcome == nil && s.state.Saved.Number == 0 && s.state.Former == ""
+func (ch *channel) noteFailure(err error, denied bool) {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	ch.trouble = err
+	ch.announce()
+	neverReached := ch.welcome == nil && ch.state.Saved.Number == 0 && ch.state.Former == ""
 	if errors.Is(err, ErrProtocol) || errors.Is(err, ErrTooLarge) || neverReached && denied {
-		s.end(err, nil)
+		ch.end(err, nil)
 	}
 }
 
 // pause waits for the next attempt. A message that is sent meanwhile may bring that forward.
-func (s *Stream) pause(err error, failures int, outage, spread time.Duration) {
+func (ch *channel) pause(err error, failures int, outage, spread time.Duration) {
 	start, jitter := time.Now(), rand.Float64()
 	for {
 		limit := maxBackoff
-		waiting, inUse := s.activity()
+		waiting, inUse := ch.activity()
 		if inUse && (errors.Is(err, reason.Unreachable) || errors.Is(err, reason.Reset)) {
 			limit = min(max(outage/outagePart, firstBackoff), maxBackoff)
 		}
@@ -116,23 +116,19 @@ func (s *Stream) pause(err error, failures int, outage, spread time.Duration) {
 		select {
 		case <-time.After(pause - time.Since(start)):
 			return
-		case <-s.wake:
-		case <-s.ctx.Done():
+		case <-ch.wake:
+		case <-ch.ctx.Done():
 			return
 		}
 	}
 }
 
 // activity reports whether the stream's user is waiting for the inbox, and whether it is or lately was.
-func (s *Stream) activity() (waiting, inUse bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.waiting(), len(s.queue) > 0 || time.Since(s.sentAt) < inUseFor
-}
-
-func (s *Stream) waiting() bool {
-	return len(s.queue) > 0 || s.midFrame || s.askingAgain || s.parent != nil || s.polls > 0 ||
-		s.keepDue() || s.welcome == nil || s.welcome.Replies > s.state.Taken.Number
+func (ch *channel) activity() (waiting, inUse bool) {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	load := ch.cargo.load()
+	return load.waiting, load.sending || time.Since(ch.sentAt) < inUseFor
 }
 
 // backoff returns the pause after a run of failures: none after the first,
@@ -154,26 +150,26 @@ func backoff(err error, failures int, limit time.Duration, jitter float64) time.
 }
 
 // connect dials a circuit. A challenger is one that has to prove itself before it gets the stream.
-func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*connection, error) {
-	raw, place, err := s.dial(ctx)
+func (ch *channel) connect(ctx context.Context, failures int, challenger bool) (*connection, error) {
+	raw, place, err := ch.dial(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{stream: s, place: place, raw: raw, circuit: direct{}}
-	s.mu.Lock()
-	c.keeping = s.keepingContext()
+	c := &connection{channel: ch, place: place, raw: raw, circuit: direct{}}
+	ch.mu.Lock()
+	c.keeping = ch.keepingContext()
 	if l, ok := ctx.Value(loanKey{}).(*loan); ok { // the circuit stays the lender's, and no successor may take it
 		c.keeping, c.borrowed = l.keeping, true
 	}
-	if place.hostPort == s.hungUpAt {
+	if place.hostPort == ch.hungUpAt {
 		c.place.prekey = nil
 	}
-	s.mu.Unlock()
+	ch.mu.Unlock()
 	if circuit, ok := raw.(Circuit); ok {
 		c.circuit = circuit
 	}
 	c.monitor = monitor{opened: time.Now(), challenger: challenger, slowness: 1 << min(failures/2, 2)} // an exit is tried through both entries with the same patience
-	c.ctx, c.fail = context.WithCancelCause(s.ctx)
+	c.ctx, c.fail = context.WithCancelCause(ch.ctx)
 	context.AfterFunc(c.ctx, c.close)
 	c.circuit.OnDeserted(func() { go c.onDeserted() })
 	return c, nil
@@ -181,7 +177,7 @@ func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*c
 
 // encrypt completes the TLS handshake, unless the connection may and can use early data.
 func (c *connection) encrypt(early bool) (err error) {
-	inbox, raw := c.stream.State().Inbox.Key, countedConn{c.raw, &c.received}
+	inbox, raw := c.channel.State().Inbox.Key, countedConn{c.raw, &c.received}
 	if early && c.place.prekey != nil {
 		c.secure, err = startEarly(raw, inbox, c.place.prekey, c.onDeclined)
 		return err
@@ -196,10 +192,10 @@ func (c *connection) encrypt(early bool) (err error) {
 
 // onDeclined notes that the exit holds a copy of what was sent. Unless that is spent, an inbox may yet take it.
 func (c *connection) onDeclined(spent bool) {
-	c.stream.mu.Lock()
-	defer c.stream.mu.Unlock()
+	c.channel.mu.Lock()
+	defer c.channel.mu.Unlock()
 	c.repeats = true
 	if !spent {
-		c.reassign(new(connection))
+		c.channel.cargo.reassign(c, new(connection))
 	}
 }

@@ -24,7 +24,7 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	reply := s.takeOldest()
 	s.state.received, s.state.unkept = s.state.received+1, s.state.unkept+1
 	s.noteRun(run{s.state.received, reply.Number})
-	if reply.Number = s.state.received; !reply.Withdrawn && !s.state.Side() {
+	if reply.Number = s.state.received; !reply.Withdrawn {
 		s.state.recent.add(ReplyItem(ItemReply, reply.Position), s.state.checkpoint())
 	}
 	s.passRepeats()
@@ -42,7 +42,7 @@ func (s *Stream) takeOldest() Reply {
 		s.state.recent.noteReplayed(reply.Number)
 	}
 	// With the last reply at hand taken, the inbox may owe the next, and the writer starts the watchdog.
-	if _, due := s.carrier.progress(); due || s.carrier.debt().owed && !s.carrier.monitor.running {
+	if _, due := s.progress(s.carrier); due || s.debt(s.carrier).owed && !s.carrier.monitor.running {
 		s.wakeWriter()
 	}
 	return reply
@@ -114,17 +114,15 @@ func (s *Stream) confirmed() uint64 {
 
 // progress returns what the inbox should now be told, if anything. Replies that are
 // only taken need no word until they fill a quarter of the window.
-func (c *connection) progress() (_ Progress, due bool) {
-	s := c.stream
+func (s *Stream) progress(c *connection) (_ Progress, due bool) {
 	now := Progress{Taken: s.state.Taken, Kept: s.state.Kept, Bytes: c.replyBytes - uint64(s.replyBytes)}
 	// One question is out at a time, since the inbox may answer two with one welcome, and nothing would show which.
 	now.Confirm = c.welcomed && !c.polled && (s.toConfirm() > max(c.asked, s.confirmed()) || s.polling())
 	wide := !WindowOpen(4*int(now.Taken.Number-c.told.Taken.Number), 4*int(now.Bytes-c.told.Bytes))
-	return now, now.Confirm || wide || now.Kept != c.told.Kept || c.unshown() != ""
+	return now, now.Confirm || wide || now.Kept != c.told.Kept || s.unshown(c) != ""
 }
 
-func (c *connection) onReply(kind Kind, body []byte) error {
-	s := c.stream
+func (s *Stream) onReply(c *connection, kind Kind, body []byte) error {
 	position, payload, err := Decode[Position](body)
 	if err != nil {
 		return err

@@ -57,56 +57,51 @@ func (z *Sleep) add(s *Stream) {
 }
 
 // sleepy is called with the lock held. It reports whether the stream should do without a connection.
-func (s *Stream) sleepy() bool { return s.route.Sleep.IsSet() && s.idle() }
-
-// idle is called with the lock held. It reports whether the stream's user waits for nothing but replies.
-func (s *Stream) idle() bool {
-	return len(s.queue) == 0 && !s.keepDue() && !s.askingAgain && s.polls == 0
-}
+func (ch *channel) sleepy() bool { return ch.route.Sleep.IsSet() && ch.cargo.load().idle }
 
 // doze is called with the lock held. It closes the connection and the spare circuits that sleep makes needless.
-func (s *Stream) doze() {
-	if !s.sleepy() {
+func (ch *channel) doze() {
+	if !ch.sleepy() {
 		return
 	}
-	if s.awake != nil {
-		s.fallAsleep()
+	if ch.awake != nil {
+		ch.fallAsleep()
 	}
-	if s.carrier != nil {
-		go s.carrier.raw.Close() // outside the lock, since it may wait for a write
+	if ch.carrier != nil {
+		go ch.carrier.raw.Close() // outside the lock, since it may wait for a write
 	}
 }
 
 // keepingContext is called with the lock held. What it returns lasts until the stream sleeps or ends.
-func (s *Stream) keepingContext() context.Context {
-	if s.awake == nil || s.awake.Err() != nil {
-		s.awake, s.fallAsleep = context.WithCancel(s.ctx)
+func (ch *channel) keepingContext() context.Context {
+	if ch.awake == nil || ch.awake.Err() != nil {
+		ch.awake, ch.fallAsleep = context.WithCancel(ch.ctx)
 	}
-	return s.awake
+	return ch.awake
 }
 
 // awaitWaking returns once the stream needs a connection. What it returns lasts for as long as it does.
-func (s *Stream) awaitWaking(ctx context.Context) (awake context.Context, _ error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.sleepy() {
-		s.trouble = errSlept
+func (ch *channel) awaitWaking(ctx context.Context) (awake context.Context, _ error) {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	if ch.sleepy() {
+		ch.trouble = errSlept
 	}
-	err := s.await(ctx, func() bool { return !s.sleepy() })
-	s.listing = true
-	return s.keepingContext(), err
+	err := ch.await(ctx, func() bool { return !ch.sleepy() })
+	ch.listing = true
+	return ch.keepingContext(), err
 }
 
 // listed is the route's Listed, which it gives up if the stream falls asleep meanwhile.
-func (s *Stream) listed(ctx context.Context) (prekeys [][]byte, now time.Time, _ error) {
-	awake, err := s.awaitWaking(ctx)
-	if err != nil || s.route.Listed == nil {
+func (ch *channel) listed(ctx context.Context) (prekeys [][]byte, now time.Time, _ error) {
+	awake, err := ch.awaitWaking(ctx)
+	if err != nil || ch.route.Listed == nil {
 		return nil, now, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(awake, cancel)()
-	if prekeys, now, err = s.route.Listed(ctx); err != nil && awake.Err() != nil {
+	if prekeys, now, err = ch.route.Listed(ctx); err != nil && awake.Err() != nil {
 		err = errSlept
 	}
 	return prekeys, now, err

@@ -69,7 +69,7 @@ func TestAStateStaysSmallWhateverItHasBeenThrough(t *testing.T) {
 	if text := state.Text(); len(text) >= 4000 || len(state.Recent()) != MaxRecent || testkit.Must(ParseState(text)) != state {
 		t.Errorf("a state of %d bytes did not come back, or is too long", len(text))
 	}
-	hello := state.helloFrame(&declined{}, true, 0)
+	hello := state.helloFrame(&declined{}, true)
 	if size := len(Encode(nil, hello.Fields)) + len(hello.Payload); size > maxOtherSize-64 {
 		t.Errorf("its hello has %d bytes", size)
 	}

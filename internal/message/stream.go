@@ -2,9 +2,8 @@ package message
 
 import (
 	"context"
-	"fmt"
 	"net"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -18,32 +17,26 @@ type DialAt func(ctx context.Context, hostPort string) (net.Conn, error)
 // Stream is the source's end of a stream. It outlives its connections, and is
 // safe for concurrent use.
 type Stream struct {
+	channel
+
 	// Fixed at construction.
-	route    Route
-	repeated bool            // an earlier upload had this one's key
-	parent   *Stream         // of a transfer; its lock may be taken under the transfer's
-	life     context.Context // ends with Close. Transfers last that long, since a refusal of the stream is none of theirs.
-	endLife  context.CancelCauseFunc
-	ctx      context.Context // ends with the stream, and holds the reason
-	cancel   context.CancelCauseFunc
-	stopped  chan struct{} // closed once every goroutine has returned
-	wake     chan struct{} // tells the writer to look again
-	steps    atomic.Uint64 // see Headway
-	// These hold a token for each transfer whose turn it is.
+	life       context.Context // ends with Close. Transfers last that long, since a refusal of the stream is none of theirs.
+	endLife    context.CancelCauseFunc
+	countsOnly bool // it has no use for the replies' bodies
+	// These hold a token for each job whose turn it is.
 	uploads, downloads chan struct{}
 
-	mu              sync.Mutex
-	changed         chan struct{} // closed at any change that a caller may wait for; made on demand
-	state           State
-	chain           *Chain
-	carrier         *connection     // the latest that has sent a hello
-	serving         *connection     // from before its handshake to its end
-	awake           context.Context // see keepingContext
-	fallAsleep      context.CancelFunc
-	sentAt          time.Time // of the latest message
-	ride            ride
-	queue           []*Delivery // without a receipt, oldest first
-	queueBytes      int
+	steps atomic.Uint64 // see Headway
+
+	// Messages. These and all that follow are under the lock.
+	chain      *Chain
+	ride       ride
+	queue      []*Delivery // without a receipt, oldest first
+	queueBytes int
+	fenced     bool  // the refusal that ended the stream stops every copy of what it refused
+	unsaved    error // the outcome of the oldest message that the stream's end left without a receipt
+
+	// Replies.
 	replies         []arrival // not yet taken
 	replyBytes      int
 	runs            []run    // of the replies that were received and are not yet kept
@@ -56,34 +49,17 @@ type Stream struct {
 	// Those calls are numbered. answeredPoll is the last that began before the latest welcome was asked for.
 	lastPoll, answeredPoll uint64
 	dropping               map[Position]arrival // the repeats to come that Waiting has left out, which may leave the recent list first
-	countsOnly             bool                 // it has no use for the replies' bodies
-	challenge              *Challenge           // what the next hello must answer
-	places                 places
-	loan                   *loan // that the stream has made or the transfer has got, until its next dial
-	// hungUpAt is a place that has ended a connection without a word, until another has worked. Its process has
-	// likely restarted and lost its prekey, so early data would only double the cost of coming back.
-	hungUpAt    string
-	welcome     *Welcome        // the latest
-	askingAgain bool            // a transfer has met a loss, and no new connection has been welcomed since
-	recalling   bool            // the inbox has asked for the recent list
-	finished    uint64          // how many attachments an upload has heard of, from its stream or by ErrStale
-	heardFences uint64          // the count that ErrFenced last gave
-	fenced      bool            // the refusal that ended the stream stops every copy of what it refused
-	midFrame    bool            // a frame has begun to arrive, and neither it nor a later one has ended
-	crawls      uint            // how often a message or reply has been given up as too slow, since the last that got through
-	trouble     error           // why the last connection failed; nil once one works
-	unsaved     error           // the outcome of the oldest message that the stream's end left without a receipt
-	loss        *LossError      // that ended the stream
-	untold      *finding        // of that loss, until a call has returned it
-	inherited   MarkSet         // the marks of a transfer's stream, for which its own stand
-	print       Print           // of the finished upload, from the latest welcome
-	filesPassed uint64          // how many files the stream has dropped as repeats, or for a download had when it began
-	estranged   bool            // the download has met a store that lacks its stream's marks
-	wasTaken    bool            // the inbox no longer has the download's file, and says that the source had all of it
-	transfers   []*Stream       // that are running
+
+	// Losses.
+	askingAgain bool       // a transfer has met a loss, and no new connection has been welcomed since
+	recalling   bool       // the inbox has asked for the recent list
+	loss        *LossError // that ended the stream
+	untold      *finding   // of that loss, until a call has returned it
+
+	// Files.
+	transfers   []*transfer     // that are running
+	filesPassed uint64          // how many the stream has dropped as repeats
 	tried       map[string]bool // the resume keys of the uploads that are saved, or may be
-	pace        pace
-	listing     bool // it is waiting for a consensus
 }
 
 // Delivery follows one message to its outcome.
@@ -117,19 +93,13 @@ func OpenAt(ctx context.Context, state State, route Route) *Stream {
 
 func newStream(ctx context.Context, state State, route Route) *Stream {
 	state.Kept = min(state.Kept, state.Taken.Number)
-	s := &Stream{
-		route:   route,
-		stopped: make(chan struct{}),
-		wake:    make(chan struct{}, 1),
-		state:   state,
-		tried:   map[string]bool{},
-		chain:   NewChain(state.Secret, state.Attachment),
-	}
+	s := &Stream{tried: map[string]bool{}, chain: NewChain(state.Secret, state.Attachment)}
 	if state.unkept == state.Taken.Number-state.Kept { // or else they are kept only all at once
 		s.runs = []run{{state.received - state.unkept + 1, state.Kept + 1}}
 	}
 	s.life, s.endLife = context.WithCancelCause(ctx)
-	s.ctx, s.cancel = context.WithCancelCause(s.life)
+	s.begin(s.life, s, state, route)
+	s.ahead = s.firstFew
 	return s
 }
 
@@ -205,20 +175,17 @@ func (s *Stream) Welcome(ctx context.Context) (_ Welcome, err error) {
 	return *s.welcome, nil
 }
 
-// State returns the point from which Open can carry on.
-func (s *Stream) State() State {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.state
-}
-
 // Close ends the stream and waits for its goroutines. It returns the outcome of
 // the oldest message without a receipt, or else a loss that no call has returned.
 // Its result is often dropped, so the state stays before that loss.
 func (s *Stream) Close() error {
 	s.mu.Lock() // so that a refusal which is moving the state is also the cause of the stream's end
 	s.endLife(ErrClosed)
+	transfers := slices.Clone(s.transfers)
 	s.mu.Unlock()
+	for _, t := range transfers {
+		<-t.stopped
+	}
 	<-s.stopped
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -226,56 +193,6 @@ func (s *Stream) Close() error {
 		return s.loss
 	}
 	return s.unsaved
-}
-
-// await is called with the lock held, and releases it until ready is true.
-func (s *Stream) await(ctx context.Context, ready func() bool) error {
-	for !ready() {
-		if s.ctx.Err() != nil {
-			return context.Cause(s.ctx)
-		}
-		if ctx.Err() != nil {
-			return s.explain(ctx.Err())
-		}
-		changed := s.changes()
-		s.mu.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		case <-s.ctx.Done():
-		}
-		s.mu.Lock()
-	}
-	return nil
-}
-
-// explain adds to a caller's timeout the reason that there is no connection.
-func (s *Stream) explain(err error) error {
-	if s.trouble == nil {
-		return err
-	}
-	return fmt.Errorf("%w; the last attempt failed: %w", err, s.trouble)
-}
-
-func (s *Stream) changes() <-chan struct{} {
-	if s.changed == nil {
-		s.changed = make(chan struct{})
-	}
-	return s.changed
-}
-
-func (s *Stream) announce() {
-	if s.changed != nil {
-		close(s.changed)
-		s.changed = nil
-	}
-}
-
-func (s *Stream) wakeWriter() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
 }
 
 // settle gives the oldest message in the queue its outcome.
@@ -291,12 +208,9 @@ func (s *Stream) settle(outcome error) {
 	close(delivery.done)
 }
 
-// end settles the whole queue. A message is refused only if no copy of it can
+// settleAll calls a message refused only if no copy of it can
 // still arrive: it never left, or left only by refusedOn, where the inbox refused it, or is fenced off.
-func (s *Stream) end(cause error, refusedOn *connection) {
-	s.cancel(cause)
-	s.announce()
-	cause = context.Cause(s.ctx)
+func (s *Stream) settleAll(cause error, refusedOn *connection) {
 	for len(s.queue) > 0 {
 		outcome := unknown(cause)
 		if sent := s.queue[0].firstSent; sent == nil || sent == refusedOn || s.fenced {

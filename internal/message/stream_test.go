@@ -379,13 +379,12 @@ func FuzzInboxFrames(f *testing.F) {
 		Frame{Kind: KindReceipt, Fields: saved}, Frame{Kind: KindRefusal, Fields: Refusal{Code: ErrWork}, Payload: Additions(nil).With(TagChallenge, Encode(nil, Challenge{}))})
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		s := &Stream{chain: NewChain(Secret{}, AttachmentID{})}
-		s.ctx, s.cancel = context.WithCancelCause(t.Context())
+		s := newStream(t.Context(), State{}, Route{})
 		delivery, _ := s.Send(t.Context(), nil)
-		c := &connection{stream: s, circuit: direct{}, ctx: s.ctx}
+		c := &connection{channel: &s.channel, circuit: direct{}, ctx: s.ctx}
 		s.carrier, s.state.Replay, s.state.Skip = c, 1, 1
 		defer s.cancel(nil)
-		c.collect(nil, false, false)
+		c.collect(nil, false)
 		_ = c.read(bytes.NewReader(input))
 		if delivery.settled() && delivery.outcome == nil && !bytes.Contains(input, Encode(nil, saved)) {
 			t.Error("saved without a receipt")

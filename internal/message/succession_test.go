@@ -29,7 +29,7 @@ func TestAStreamWithAnEarlierKeyFindsTheInboxsOtherProcesses(t *testing.T) {
 		}
 	}
 	for age, known := range append(identities[:4:4], keys.Generate()) {
-		s := &Stream{ctx: t.Context(), state: NewState(Address{known.ID(), "address.test:1"}, time.Now()), route: Route{
+		s := &channel{ctx: t.Context(), state: NewState(Address{known.ID(), "address.test:1"}, time.Now()), route: Route{
 			Dial:   func(context.Context, string) (net.Conn, error) { return nil, nil },
 			Listed: func(context.Context) ([][]byte, time.Time, error) { return listed, time.Now(), nil },
 		}}

@@ -18,8 +18,8 @@ var errReplaced = errors.New("another circuit has reached the inbox first")
 // time is not passed on, or an exit could keep a stream for good by hanging up after each receipt.
 // The exception is again a next exit that is full.
 func (c *connection) predecessor() Circuit {
-	c.stream.mu.Lock()
-	defer c.stream.mu.Unlock()
+	c.channel.mu.Lock()
+	defer c.channel.mu.Unlock()
 	if c.borrowed || c.spent && !c.outstays.Load() {
 		return direct{}
 	}
@@ -29,9 +29,9 @@ func (c *connection) predecessor() Circuit {
 // seekSuccessor dials until a connection completes its handshake, and then ends this one in its
 // favour. Messages ride with the handshake only if the exit seems gone, so a race adds little to a network that is only slow.
 func (c *connection) seekSuccessor(ctx context.Context) {
-	s := c.stream
+	ch := c.channel
 	for failures := 0; ctx.Err() == nil; failures++ {
-		next, err := s.prepare(c.predecessor().Succession(ctx), failures, errors.Is(c.circuit.Problem(), reason.ExitLost))
+		next, err := ch.prepare(c.predecessor().Succession(ctx), failures, errors.Is(c.circuit.Problem(), reason.ExitLost))
 		if err == nil {
 			c.giveWayTo(ctx, next)
 			return
@@ -44,8 +44,8 @@ func (c *connection) seekSuccessor(ctx context.Context) {
 }
 
 func (c *connection) giveWayTo(race context.Context, next *connection) {
-	c.stream.mu.Lock()
-	defer c.stream.mu.Unlock()
+	c.channel.mu.Lock()
+	defer c.channel.mu.Unlock()
 	if race.Err() != nil {
 		next.close()
 		return
@@ -55,8 +55,8 @@ func (c *connection) giveWayTo(race context.Context, next *connection) {
 }
 
 // prepare returns a challenger whose handshake is done. An eager one may have sent early data.
-func (s *Stream) prepare(ctx context.Context, failures int, eager bool) (*connection, error) {
-	c, err := s.connect(ctx, failures, true)
+func (ch *channel) prepare(ctx context.Context, failures int, eager bool) (*connection, error) {
+	c, err := ch.connect(ctx, failures, true)
 	if err != nil {
 		return nil, err
 	}
@@ -65,16 +65,16 @@ func (s *Stream) prepare(ctx context.Context, failures int, eager bool) (*connec
 
 // shakeHands returns a challenger once its handshake is done, or closes it.
 func (c *connection) shakeHands(ctx context.Context, eager bool) (_ *connection, err error) {
-	s := c.stream
+	ch := c.channel
 	watch := func(on bool) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+		ch.mu.Lock()
+		defer ch.mu.Unlock()
 		c.expect(on)
 	}
 	watch(true)
 	defer watch(false)
 	stop := context.AfterFunc(ctx, func() { c.fail(net.ErrClosed) })
-	if eager && c.place.prekey != nil {
+	if eager && ch.ahead != nil && c.place.prekey != nil {
 		err = c.sendAhead()
 	} else {
 		err = c.encrypt(false)
@@ -90,28 +90,16 @@ func (c *connection) shakeHands(ctx context.Context, eager bool) (_ *connection,
 	return c, nil
 }
 
-// sendAhead sends a challenger's hello and the first few messages as early data, and awaits the
-// handshake. The other connection still has the stream, so this changes nothing that it relies on.
+// sendAhead sends a challenger's hello and the first few messages as early data, and awaits the handshake.
 func (c *connection) sendAhead() error {
-	const mostAhead = 4 << 10 // bytes
 	if err := c.encrypt(true); err != nil {
 		return err
 	}
-	s := c.stream
-	s.mu.Lock()
-	hello, frames, size := c.hello(), []Frame{{}}, 0
-	c.ahead = new(s.state)
-	for _, delivery := range s.queue {
-		if size += len(delivery.body); size > mostAhead {
-			break
-		}
-		delivery.firstSent = new(connection) // neither connection's refusal speaks for both copies
-		frames = delivery.appendFrames(frames)
-		c.written++
-	}
-	s.mu.Unlock()
-	frames[0] = hello()
-	err := WriteFrames(c.secure, frames...)
+	ch := c.channel
+	ch.mu.Lock()
+	hello, frames := ch.ahead(c)
+	ch.mu.Unlock()
+	err := WriteFrames(c.secure, append([]Frame{hello()}, frames...)...)
 	if err == nil {
 		err = c.secure.(*earlySource).awaitHandshake()
 	}
@@ -121,23 +109,17 @@ func (c *connection) sendAhead() error {
 	return nil
 }
 
-// outdated is called with the lock held. It reports whether the stream has moved on since this connection sent its hello ahead.
-func (c *connection) outdated() bool {
-	s := c.stream
-	return c.ahead != nil && (c.ahead.Saved != s.state.Saved || c.ahead.Taken != s.state.Taken || len(s.replies) > 0)
-}
-
 // judge tells the circuit how the connection has fared.
 func (c *connection) judge(err error) {
-	c.stream.mu.Lock()
-	defer c.stream.mu.Unlock()
-	c.obey(c.monitor.ended(c.see(), err, c.stream.ctx.Err() != nil), nil)
+	c.channel.mu.Lock()
+	defer c.channel.mu.Unlock()
+	c.obey(c.monitor.ended(c.see(), err, c.channel.ctx.Err() != nil), nil)
 }
 
 // offerNext sends a connection of the next term, or nil if none could be made. While that term's exit itself refuses
 // for load, this connection goes on, and the same draw is tried again. No one other relay can feign that refusal.
 func (c *connection) offerNext(to chan<- *connection) {
-	s := c.stream
+	ch := c.channel
 	var attempt atomic.Pointer[connection]
 	drain := time.NewTicker(overlap)
 	c.helpers.Go(func() {
@@ -153,7 +135,7 @@ func (c *connection) offerNext(to chan<- *connection) {
 	var next *connection
 	ctx := c.circuit.Handover(c.ctx)
 	for failures := 1; c.ctx.Err() == nil; failures++ {
-		dialled, err := s.connect(ctx, 0, true)
+		dialled, err := ch.connect(ctx, 0, true)
 		if attempt.Store(dialled); err == nil {
 			next, err = dialled.shakeHands(c.ctx, false)
 		}
@@ -181,7 +163,7 @@ func (c *connection) offerNext(to chan<- *connection) {
 
 func (c *connection) setDraining(draining bool) {
 	c.draining.Store(draining)
-	c.stream.wakeWriter()
+	c.channel.wakeWriter()
 }
 
 // exitIsFull reports whether a connection's exit has refused it for load. It is false of nil.

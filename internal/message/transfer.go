@@ -1,127 +1,282 @@
 package message
 
 import (
+	"cmp"
 	"context"
-	"io"
+	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 )
 
-// MaxTransfers is how many uploads of one stream move at once, and how many downloads. The others
-// wait their turn, since a slow line that too many share brings none of them through its handshake.
-const MaxTransfers = 8
+const (
+	// A transfer's window is leastWindow and what it has moved in about the last windowTime. So it outgrows any
+	// round trip that is shorter, and a slow line or disk costs little memory. mostWindow is 330 Mbit/s at 400 ms.
+	leastWindow, mostWindow = 2 << 20, 16 << 20
+	windowTime              = time.Second
+	// stepCost is what a step takes of the window, beside its content.
+	stepCost = 512
+	// mostSteps may lack an answer. That is too few files for the inbox to call the last one stale.
+	mostSteps = 1000
+	// readAhead is how much content may wait for the connection. So a slow path does not fill the window.
+	readAhead = 2 * ChunkSize
+)
 
-// lendAfter is how long an upload may wait for its content before another gets its turn.
-const lendAfter = time.Second
+// transfer carries the steps of uploads, or of downloads, on a circuit beside its stream's. Each step
+// says all that the inbox needs, so a new connection only sends those again that have no answer.
+type transfer struct {
+	channel
+	fetches bool // it is for downloads
 
-// turn is one transfer's claim on one of a stream's places for transfers.
-type turn struct {
-	ctx    context.Context
-	stream *Stream
-	places chan struct{}
-	held   bool
+	// Under its own lock.
+	sent, unsent       []*step // oldest first
+	bytes, unsentBytes int     // of the content of both, and of the second
+	window             window
+	answers            uint64
+	answersAtHello     uint64
+	wary               bool   // the last connection broke before any answer, so this one sends little until it has had one
+	finished           uint64 // how many attachments it has heard of
+	recalls            int    // how often it has met a store that lacks its marks
+	lastJob            *job   // of the last step that was sent
+
+	// inherited are the marks of its stream for which its own stand. It changes under both locks.
+	inherited MarkSet
+
+	// Under its stream's lock.
+	jobs    int
+	shared  bool // its jobs are single small files, and others may join them
+	retired bool // none may
+	linger  *time.Timer
 }
 
-func (t *turn) take() error {
-	select {
-	case t.places <- struct{}{}:
-		t.held = true
-		return nil
-	case <-t.ctx.Done():
-		return t.ctx.Err()
-	case <-t.stream.life.Done():
-		return context.Cause(t.stream.life)
+// step is a Piece or a Fetch.
+type step struct {
+	job  *job
+	cost int
+	// chunks has what it has fetched, and is closed once it is settled.
+	chunks chan []byte
+
+	fetch Fetch // what is left of it
+
+	upload          *upload
+	after, position Position
+	body            []byte
+	firstSent       *connection
+
+	// Its outcome. A piece that the inbox does not need has neither an answer nor a failure.
+	settled bool
+	answer  Answer
+	failure error
+	refused bool // no copy of it can still be saved
+	recalls int  // the transfer's, by then
+}
+
+// asks reports whether the step is a question about an upload, on which no later one depends.
+func (s *step) asks() bool { return s.upload != nil && s.body == nil }
+
+// window bounds the bytes that a transfer's jobs have asked it to move, and have yet to see settled.
+type window struct {
+	held   int
+	recent float64 // what was moved in about the windowTime before at
+	at     time.Time
+}
+
+func (w *window) isOpen() bool { return w.held < min(leastWindow+int(w.recent), mostWindow) }
+
+func (w *window) moved(bytes int, now time.Time) {
+	w.recent = min(w.recent*math.Exp(-float64(now.Sub(w.at))/float64(windowTime))+float64(bytes), mostWindow)
+	w.held, w.at = w.held-bytes, now
+}
+
+// openTransfer is called with the lock held. The transfer starts at the process that the stream itself uses.
+func (s *Stream) openTransfer(fetches bool) *transfer {
+	state, route := s.state, s.route
+	// Only the stream's own hello has what OldMark is checked against.
+	state.Hello, state.Past = Hello{Version: Version, Attachment: ManyFiles, Work: state.Work}, Past{Marks: state.Marks.Without(SetOf(OldMark))}
+	state.recent.base.tally = s.state.covered
+	route.Sleep = nil // a transfer goes on to its end
+	t := &transfer{fetches: fetches, inherited: state.Marks, finished: s.state.File.Number}
+	t.begin(s.life, t, state, route)
+	if t.parent, t.places.spares = s, s.places.spares; s.places.works && s.trouble == nil {
+		t.places.current, t.places.works = s.places.current, true
 	}
-}
-
-func (t *turn) release() {
-	if t.held {
-		<-t.places
-	}
-}
-
-// lending is content that gives up its upload's turn while a read is slow. It may be waiting for a later upload.
-type lending struct {
-	io.ReaderAt
-	turn *turn
-}
-
-func (l lending) ReadAt(p []byte, offset int64) (int, error) {
-	lend := time.AfterFunc(lendAfter, func() { <-l.turn.places })
-	read, err := l.ReaderAt.ReadAt(p, offset)
-	if !lend.Stop() {
-		l.turn.held = false
-		if err := l.turn.take(); err != nil {
-			return 0, err
+	stopAtLoss := func() {
+		if cause := context.Cause(s.ctx); !fetches && errors.Is(cause, ErrLost) {
+			t.cancel(cause)
 		}
 	}
-	return read, err
-}
-
-// openSide starts a sequence that runs beside the stream's own, at the process that the stream itself uses. It ends with ctx.
-// repeated says that an earlier upload may have had its key.
-func (s *Stream) openSide(ctx context.Context, hello Hello, repeated bool) *Stream {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	state := s.state
-	hello.Version, hello.Work = Version, state.Work
-	// Only the stream's own hello has what OldMark is checked against.
-	state.Hello, state.Past, state.unkept = hello, Past{Marks: state.Marks.Without(SetOf(OldMark)), received: hello.Taken.Number}, 0
-	state.recent.base.tally = s.state.covered
-	known := places{spares: s.places.spares}
-	if s.places.works && s.trouble == nil {
-		known.current, known.works = s.places.current, true
-	}
-	route := s.route
-	route.Sleep = nil     // a transfer goes on to its end
-	route.Resumed = false // Attach allows for that
-	side := newStream(ctx, state, route)
-	side.parent, side.places, side.repeated = s, known, repeated
-	side.inherited, side.finished, side.filesPassed = state.Marks, s.state.File.Number, s.filesPassed
-	s.transfers = append(s.transfers, side)
-	s.announce()
+	stopAtLoss()
+	s.transfers = append(s.transfers, t)
 	go func() {
-		side.run()
+		defer context.AfterFunc(s.ctx, stopAtLoss)()
+		t.run()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.transfers = slices.DeleteFunc(s.transfers, func(other *Stream) bool { return other == side })
+		s.transfers = slices.DeleteFunc(s.transfers, func(other *transfer) bool { return other == t })
 	}()
-	return side
+	return t
 }
 
-// takeMarks is called with both locks held, as a transfer ends.
-func (s *Stream) takeMarks(transfer *Stream) {
-	if transfer.state.Marks != transfer.inherited || transfer.welcome != nil {
-		s.state.join(transfer.inherited, &transfer.state)
-		s.wakeWriter()
+// giveMarks is called with both locks held, as a file ends.
+func (t *transfer) giveMarks() {
+	if t.state.Marks != t.inherited || t.welcome != nil {
+		t.parent.state.join(t.inherited, &t.state)
+		t.inherited = t.state.Marks
 	}
 }
 
-// GiveWay is for a stream that is being resumed from state. If it has ended, it stops its transfers, since no state that the
-// application goes on with would show a file that it finished later. It returns state with the transfers that it has finished or given up.
-func (s *Stream) GiveWay(state State) State {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ctx.Err() == nil {
-		return state
-	}
-	s.endLife(ErrClosed)
-	if state.dropGivenUp(state.Recent(), &s.state); s.state.Losses == state.Losses {
-		state.LearnTransfers(s.state)
-	}
-	return state
+func (t *transfer) greet(c *connection) func() Frame {
+	t.wary, t.answersAtHello = len(t.sent) > 0 && t.answers == t.answersAtHello, t.answers
+	t.sent, t.unsent, t.unsentBytes, t.lastJob = nil, slices.Concat(t.sent, t.unsent), t.bytes, nil
+	state, age := t.state, Age{Heard: t.heardFences}
+	return func() Frame { return age.addTo(state.HelloFrame(c.secure)) }
 }
 
-// Side reports whether the hello is that of an attachment or a download.
-func (h Hello) Side() bool { return h.Attachment != AttachmentID{} || h.Download.Number != 0 }
-
-// shareInbox is called with the lock held. It gives a transfer and its stream whichever is the newer of their addresses.
-func (s *Stream) shareInbox() {
-	if parent := s.parent; parent != nil {
-		parent.mu.Lock()
-		defer parent.mu.Unlock()
-		s.state.learnInbox(&parent.state)
-		parent.state.learnInbox(&s.state)
-		parent.announce()
+// collect takes a little at a time, since an answer may yet show that the inbox has the rest.
+func (t *transfer) collect(c *connection, frames []Frame, draining bool) []Frame {
+	for size := 0; !draining && len(t.unsent) > 0 && len(t.sent) < mostSteps; t.announce() {
+		if t.wary && t.answers == t.answersAtHello && t.bytes-t.unsentBytes >= readAhead {
+			break
+		} else if size >= readAhead {
+			t.wakeWriter()
+			break
+		}
+		next := shift(&t.unsent)
+		switch t.unsentBytes -= len(next.body); {
+		case next.job.over:
+			t.settle(next, ErrClosed)
+			continue
+		case t.fetches:
+			frames = append(frames, Frame{Kind: KindFetch, Fields: next.fetch})
+		case next.position.Number < next.upload.held.Number:
+			t.settle(next, nil)
+			continue
+		case next.position.Number == next.upload.held.Number && next.position != next.upload.held:
+			next.refused = true
+			t.settle(next, ErrForked)
+			continue
+		default:
+			frames, size = append(frames, t.pieceOf(next)), size+len(next.body)
+			c.written++
+		}
+		t.sent, t.lastJob, next.firstSent = append(t.sent, next), next.job, cmp.Or(next.firstSent, c)
+		if next.asks() {
+			t.lastJob = nil
+		}
 	}
+	return frames
+}
+
+func (t *transfer) pieceOf(s *step) Frame {
+	u, body := s.upload, s.body
+	piece := Piece{u.id, s.after, s.position.Hash, t.finished, u.repeated, s.job == t.lastJob, s.position.Number == u.messages()}
+	if s.position == u.held {
+		piece.After, body = s.position, nil
+	}
+	return Frame{Kind: KindPiece, Fields: piece, Payload: body}
+}
+
+func shift(steps *[]*step) *step {
+	first := (*steps)[0]
+	(*steps)[0], *steps = nil, (*steps)[1:]
+	return first
+}
+
+func (t *transfer) handle(c *connection, kind Kind, body []byte) error {
+	switch kind {
+	case KindWelcome:
+		return nil
+	case KindReply:
+		return t.onChunk(c, body)
+	case KindAnswer:
+		return t.onAnswer(c, body)
+	}
+	return outOfPlace(kind)
+}
+
+func (t *transfer) onChunk(c *connection, body []byte) error {
+	position, chunk, err := Decode[Position](body)
+	if err != nil || len(t.sent) == 0 || t.sent[0].fetch.Count == 0 || position.Number != t.sent[0].fetch.After+1 || len(chunk) > ChunkSize {
+		return fmt.Errorf("%w: a chunk that was not asked for", ErrProtocol)
+	}
+	oldest := t.sent[0]
+	oldest.fetch.After, oldest.fetch.Count, t.answers = position.Number, oldest.fetch.Count-1, t.answers+1
+	oldest.chunks <- chunk
+	c.noteDelivery()
+	return nil
+}
+
+func (t *transfer) onAnswer(c *connection, body []byte) error {
+	answer, _, err := Decode[Answer](body)
+	if err != nil || answer.Steps == 0 || int(answer.Steps) > len(t.sent) {
+		return fmt.Errorf("%w: an answer to steps that were not sent", ErrProtocol)
+	}
+	if u := t.sent[0].upload; u != nil && answer.Code == 0 {
+		if u.held = answer.Held; answer.File != 0 || u.held.Number > u.messages() {
+			u.held.Number = u.messages()
+		}
+	}
+	for range answer.Steps {
+		oldest := shift(&t.sent)
+		if oldest.answer = answer; answer.Code == 0 {
+			t.settle(oldest, nil)
+			continue
+		}
+		oldest.refused = answer.Fenced || showsLack(answer.Code) || oldest.firstSent == c && c.speaksForAll(answer.Code) && answer.Code != ErrForgotten
+		t.settle(oldest, answer.Code)
+	}
+	t.answers, t.finished, c.written = t.answers+1, max(t.finished, answer.File), min(c.written, len(t.sent))
+	c.noteDelivery()
+	t.wakeWriter()
+	return nil
+}
+
+func (t *transfer) onRefusal(_ *connection, refusal Refusal, _ Additions) error {
+	switch {
+	case refusal.Code == ErrStale:
+		t.finished = refusal.Held.Number
+	case refusal.Code == ErrRecall && !t.fetches:
+		return ErrLost // the stream's own connection finds out what is
+	case refusal.Code == ErrRecall: // a download is of use from any store that has its file
+		t.parent.mu.Lock()
+		defer t.parent.mu.Unlock()
+		t.state.Marks, t.state.recent.base, t.inherited, t.recalls, t.retired = "", checkpoint{}, "", t.recalls+1, true
+	}
+	return refusal.Code
+}
+
+func (t *transfer) debt(c *connection) debt {
+	d := debt{owed: c == t.carrier && len(t.sent) > 0, answers: t.answers, fetching: t.fetches}
+	if d.replies = d.owed && t.fetches; d.owed && !t.fetches {
+		d.oldest, d.bytes = t.sent[0], len(t.sent[0].body)
+	}
+	return d
+}
+
+func (t *transfer) load() load {
+	busy := len(t.sent)+len(t.unsent) > 0
+	return load{waiting: busy, sending: busy && !t.fetches, bytes: t.bytes}
+}
+
+func (t *transfer) reassign(from, to *connection) {
+	for _, s := range t.sent {
+		if s.firstSent == from {
+			s.firstSent = to
+		}
+	}
+}
+
+func (t *transfer) settleAll(cause error, refusedOn *connection) {
+	for _, s := range slices.Concat(t.sent, t.unsent) {
+		s.refused = s.firstSent == nil || s.firstSent == refusedOn
+		t.settle(s, cause)
+	}
+	t.sent, t.unsent = nil, nil
+}
+
+func (t *transfer) settle(s *step, failure error) {
+	t.bytes -= len(s.body)
+	s.settled, s.failure, s.recalls, s.job.over = true, failure, t.recalls, s.job.over || failure != nil && !s.asks()
+	close(s.chunks)
 }

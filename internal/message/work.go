@@ -46,24 +46,24 @@ func (c Challenge) Solve(ctx context.Context, stream StreamID, nonce uint64) (ui
 // meetChallenge does the work that the inbox last asked for, if any. It counts on from the last
 // answer, which will often do for a higher price too. The first count starts at random, so
 // that a nonce does not say how many were tried.
-func (s *Stream) meetChallenge() {
-	s.mu.Lock()
-	challenge, state := s.challenge, s.state
-	s.challenge = nil
-	s.mu.Unlock()
+func (ch *channel) meetChallenge() {
+	ch.mu.Lock()
+	challenge, state := ch.challenge, ch.state
+	ch.challenge = nil
+	ch.mu.Unlock()
 	if challenge == nil {
 		return
 	}
 	first, began := cmp.Or(state.Work, rand.Uint64()), time.Now()
-	nonce, err := challenge.Solve(s.ctx, state.ID(), first)
+	nonce, err := challenge.Solve(ch.ctx, state.ID(), first)
 	if err != nil {
 		return
 	}
 	select {
 	case <-time.After(time.Duration(nonce-first)*time.Second/workRate - time.Since(began)):
-	case <-s.ctx.Done():
+	case <-ch.ctx.Done():
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.state.Work = nonce
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	ch.state.Work = nonce
 }

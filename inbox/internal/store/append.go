@@ -32,6 +32,8 @@ type Batch struct {
 	// Arriving says that more of the attachment, or else of the body Spool, is slowly coming in.
 	Arriving bool
 	Spool    BodyID
+	// Ends says that the attachment has no message beyond the batch.
+	Ends bool
 }
 
 // isTransfer reports whether a batch is that of an upload or a download.

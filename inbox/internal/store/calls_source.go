@@ -61,7 +61,7 @@ func (a *appendCall) request(c *codec) {
 	numbers(c, &b.Work, &b.Rejoin, &b.Kept, &b.Age.Heard, &b.Age.Reached)
 	numbers(c, &b.Expiry)
 	numbers(c, &b.Losses)
-	c.flags(&b.First, &b.Old, &b.Arriving, &b.Age.WantsFence)
+	c.flags(&b.First, &b.Old, &b.Arriving, &b.Age.WantsFence, &b.Ends)
 	characters(&b.Shown, c)
 	optional(c, &b.Recent, func(recent *message.Recent, c *codec) {
 		characters(&recent.Base, c)

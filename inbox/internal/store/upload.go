@@ -104,6 +104,9 @@ func (t *txn) repeatedUpload(s *stream, r closedRecord, batch Batch) Outcome {
 	if count := len(batch.Messages); count > 0 {
 		outcome.Saved = batch.Messages[count-1].Position
 	}
+	if batch.Ends && outcome.Saved.Hash != r.Hash { // so that no file is saved which was to follow this one
+		return Outcome{Saved: batch.After, Refusal: message.ErrForked}
+	}
 	return outcome
 }
 

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"lanternpost/inbox/internal/store/route"
+	"lanternpost/internal/base/kv"
+)
+
+// AppendAll is Append for the batches of several files of one stream, in one transaction.
+// It returns the outcomes of the first few, at least one, and stops at a refusal.
+func (store *Store) AppendAll(ctx context.Context, batches []Batch) ([]Outcome, error) {
+	if len(batches) == 1 {
+		outcome, err := store.Append(ctx, batches[0])
+		return []Outcome{outcome}, err
+	}
+	call := appendAllCall{batches: slices.Clone(batches)}
+	err := store.do(ctx, store.of(batches[0].Stream), &call)
+	return call.outcomes, err
+}
+
+type appendAllCall struct {
+	batches  []Batch
+	outcomes []Outcome
+}
+
+func (a *appendAllCall) on(ctx context.Context, s *shard) (err error) {
+	if len(a.batches) == 0 {
+		return nil
+	}
+	id := a.batches[0].Stream
+	op := operation{fromSource: true, only: &id}
+	for _, batch := range a.batches {
+		bytes, _ := batch.weigh()
+		op.bytes, op.expect = op.bytes+bytes, append(op.expect, s.expectedBy(batch)...)
+	}
+	a.outcomes, err = onStream(ctx, s, id, op, func(t *txn, stream *stream) (outcomes []Outcome, _ error) {
+		for _, batch := range a.batches {
+			if outcomes = append(outcomes, s.take(t, stream, batch, true)); outcomes[len(outcomes)-1].Refusal != 0 {
+				break
+			}
+		}
+		return outcomes, nil
+	})
+	if errors.Is(err, kv.ErrFull) { // the first may fit
+		a.outcomes = make([]Outcome, 1)
+		a.outcomes[0], err = s.save(ctx, a.batches[0])
+	}
+	return err
+}
+
+func (*appendAllCall) shape() route.Shape { return route.Shape{Class: route.Files, Firm: true} }
+
+func (a *appendAllCall) request(c *codec) {
+	many(c, &a.batches, func(batch *Batch, c *codec) {
+		one := appendCall{batch: *batch}
+		if one.request(c); c.reading {
+			*batch = one.batch
+		}
+	})
+}
+
+func (a *appendAllCall) answer(c *codec) {
+	many(c, &a.outcomes, func(outcome *Outcome, c *codec) {
+		one := appendCall{outcome: *outcome}
+		if one.answer(c); c.reading {
+			*outcome = one.outcome
+		}
+	})
+}
