@@ -59,3 +59,14 @@ func TestTheSameWordsAnswerAReplyWhosePrintingWasHeldUp(t *testing.T) {
 		t.Error("the answer did not arrive")
 	}
 }
+
+func TestANewCommandDeliversOnceWhatAKilledOneNeverReached(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	r.write("a", []byte("a"))
+	r.write("b", nil)
+	killed := r.command("send", "--file", "big", "--file", "a", "--file", "b")
+	r.across(killed, func() { r.check(killed.Process.Kill()) })
+	r.run("Saved: a.*Saved: b", "send", "--file", "a", "--file", "b")
+	r.expectHeld("one a b")
+}

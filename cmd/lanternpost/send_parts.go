@@ -128,7 +128,7 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, fi
 		return 0, err
 	}
 	defer l.close()
-	uploads, err := sending.BeginFiles(pathsOf(files)...)
+	uploads, err := beginFiles(sending, files)
 	if err != nil {
 		return 0, err
 	}
@@ -150,6 +150,15 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, fi
 		}
 	}
 	return saved, nil
+}
+
+// beginFiles takes over no other command's upload of a small file. That may be finished before the inbox has shown whether it was.
+func beginFiles(sending *conversation.Sending, files []steady.File) ([]conversation.Upload, error) {
+	small := slices.DeleteFunc(slices.Clone(files), func(file steady.File) bool { return file.Size() > smallFile })
+	if err := sending.Disinherit(pathsOf(small)); err != nil {
+		return nil, err
+	}
+	return sending.BeginFiles(pathsOf(files)...)
 }
 
 // upload sends the files up to the next that another command began, and returns how many it has recorded as saved.

@@ -225,6 +225,23 @@ type Upload struct {
 // BeginFiles returns the uploads of the files at paths, once they are on disk.
 func (s *Sending) BeginFiles(paths ...string) ([]Upload, error) { return s.uploads(paths, false) }
 
+// Disinherit gives new uploads to those of the files at paths that have another command's.
+func (s *Sending) Disinherit(paths []string) error {
+	own := s.file.record(s.head.ID)
+	if own == nil {
+		return nil
+	}
+	inherited := slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		p := own.part(s.nameOf(path))
+		return p == nil || !p.Inherited
+	})
+	if len(inherited) == 0 {
+		return nil
+	}
+	_, err := s.uploads(inherited, true)
+	return err
+}
+
 // RestartFile returns a new upload of the file at path.
 func (s *Sending) RestartFile(path string) (Upload, error) {
 	uploads, err := s.uploads([]string{path}, true)
