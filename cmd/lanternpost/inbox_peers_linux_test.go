@@ -45,7 +45,7 @@ func TestThreePeersOutliveAnyOne(t *testing.T) {
 	service := testkit.Must(inbox.Connect(testkit.Must(inbox.LoadConfig(filepath.Join(n.dir, "tips", inbox.ConfigFile)))))
 	defer service.Close()
 	cfg := testkit.Must(lanternpost.LoadConfig(n.network))
-	cfg.MemoryOnly = true
+	cfg.MemoryOnly, cfg.KeepAlive = true, time.Second
 	client := testkit.Must(lanternpost.New(cfg))
 	defer client.Close()
 	var serving, chatting sync.WaitGroup

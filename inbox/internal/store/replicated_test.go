@@ -1,8 +1,11 @@
 package store
 
 import (
+	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"lanternpost/inbox/internal/store/machine/machinetest"
 	"lanternpost/internal/base/kv"
@@ -79,4 +82,70 @@ func TestTheRulesHoldOnReplicas(t *testing.T) {
 		TestASweepReachesEveryPartOfALargeTable,
 		TestAnOldStateGetsNoWrongAnswer,
 	)
+}
+
+func TestATicketStaysUntilItsCallHasReturnedOrItsProcessHasGone(t *testing.T) {
+	t.Parallel()
+	machinetest.Rerun(t, machinetest.Steady, func(t *testing.T) {
+		p, s := start(t, nil, roomy), newSource(1)
+		p.send(s)
+		open := p.replicas.tickets[0].issue()
+		earlierRuns, anothers := ticket{run: open.run + 1, serial: 9}, ticket{machine: 9, serial: 1}
+		for _, k := range []ticket{open, earlierRuns, anothers} {
+			p.onLeader(s.id, func(leader *shard) error { return leader.ban(t.Context(), k, s.id, false) })
+		}
+		testkit.Must(p.reply(s, nil, ""))
+		wantRows := func(want int) {
+			p.onLeader(s.id, func(leader *shard) error {
+				rows, err := leader.db.Scan(t.Context(), in(tableTicket), in(tableTicket).end(), 9)
+				if err == nil && len(rows) != want {
+					t.Errorf("%d tickets are stored, want %d", len(rows), want)
+				}
+				return err
+			})
+		}
+		wantRows(4)
+		p.pass(0)
+		wantRows(3)
+		p.replicas.tickets[0].retire(open)
+		p.pass(0)
+		wantRows(1)
+	})
+}
+
+// The machines' boot clocks cannot be compared, and the store saves its reading only once in ten minutes.
+func TestTheRetentionIsNeitherLateNorEarlyAfterAFailover(t *testing.T) {
+	t.Parallel()
+	for _, othersAhead := range []time.Duration{0, 48 * time.Hour} {
+		p, system := process{t: t, passed: new(atomic.Int64), cluster: new(machinetest.Cluster)}, SystemClocks()
+		machines, limits, began := p.cluster.Start(t, 1), roomy, time.Now().Truncate(time.Hour)
+		limits.Retention, limits.TimeStep = time.Hour, 10*time.Minute
+		uptime := func() time.Duration { return system.Uptime() + time.Duration(p.passed.Load()) }
+		var ahead atomic.Int64
+		p.machines = openOn(t, machines, func(machine int) Options {
+			return Options{Limits: limits, Logger: slog.New(slog.DiscardHandler), Clocks: Clocks{
+				Now: func() time.Time { return began.Add(uptime() + time.Duration(ahead.Load())) }, Uptime: uptime,
+				Boot: func() Boot { return Boot{[16]byte{byte(machine)}, uptime() + time.Duration(machine)*time.Hour} },
+			}}
+		})
+		p.Store = p.machines[0]
+		s := newSource(1)
+		p.send(s, []byte("tip"))
+		p.pass(0)
+		p.pass(8 * time.Minute)
+		for _, machine := range p.machines { // each has then heard of the reading
+			testkit.Must(machine.Status(t.Context()))
+		}
+		first := slices.IndexFunc(p.machines, func(m *Store) bool { return m.replicas.Router.Lead(0).Local != nil })
+		testkit.Must(0, p.machines[max(first, 1)].Close())
+		p.machines = slices.Delete(slices.Clone(p.machines), max(first, 1), max(first, 1)+1)
+		ahead.Store(int64(othersAhead))
+		p.status()
+		if p.pass(59 * time.Minute); len(p.entries()) != 1 {
+			t.Errorf("with clocks %v ahead, the message went early", othersAhead)
+		}
+		if p.pass(4 * time.Minute); len(p.entries()) != 0 {
+			t.Errorf("with clocks %v ahead, the message is late", othersAhead)
+		}
+	}
 }
