@@ -25,7 +25,8 @@ import (
 // peerRig is a machine with a copy of a replicated inbox's folder. Its links pass through proxies, which can hold their bytes.
 type peerRig struct {
 	*rig
-	cut atomic.Bool
+	cut         atomic.Bool
+	cutFromLast atomic.Bool
 }
 
 const peerShards = 3
@@ -52,7 +53,7 @@ func startPeers(t *testing.T) (peers []*peerRig) {
 	for i, from := range peers {
 		for j, address := range from.config.Peers[i+1:] {
 			hold := func([]byte) error {
-				for (from.cut.Load() || peers[i+1+j].cut.Load()) && from.ctx.Err() == nil {
+				for (from.cut.Load() || peers[i+1+j].cut.Load() || i+1+j == 2 && from.cutFromLast.Load()) && from.ctx.Err() == nil {
 					time.Sleep(5 * time.Millisecond)
 				}
 				return nil
@@ -201,6 +202,19 @@ func TestAMachineThatIsCutOffGivesNoReceiptAndNoPage(t *testing.T) {
 	brief, cancel := context.WithTimeout(old.ctx, 100*time.Millisecond)
 	defer cancel()
 	old.wantError(delivery.Wait(brief), context.DeadlineExceeded)
+}
+
+func TestTwoMachinesWithoutALinkCallEachOtherThroughTheThird(t *testing.T) {
+	t.Parallel()
+	peers := startPeers(t)
+	first, last := peers[0], peers[2]
+	first.cutFromLast.Store(true)
+	source := first.sourceIn(2)
+	check(errors.Join(first.send(source, "there"), last.send(last.sourceIn(0), "back")))
+	must(last.Reply(last.ctx, source.State().ID(), []byte("news"), ""))
+	if reply := must(source.Receive(first.ctx)); string(reply.Body) != "news" {
+		t.Errorf("got %q", reply.Body)
+	}
 }
 
 // Nothing more happens once the machine is back, so no later notice can stand in for those that it missed.

@@ -55,9 +55,8 @@ func (store *Store) do(ctx context.Context, index int, c call) error {
 	if store.replicas == nil {
 		return c.on(ctx, store.shards[index])
 	}
-	var own *ticket
 	if ticketed, ok := c.(interface{ ownTicket() *ticket }); ok {
-		own = ticketed.ownTicket()
+		own := ticketed.ownTicket()
 		*own = store.replicas.tickets[index].issue()
 		defer store.replicas.tickets[index].retire(*own)
 	}
@@ -74,8 +73,8 @@ func (store *Store) do(ctx context.Context, index int, c call) error {
 		if !again { // however long the first attempt has taken, as when this machine was paused
 			deadline = time.Now().Add(route.Patience)
 		}
-		if own != nil {
-			own.again = true
+		if aware, ok := c.(interface{ repeat() }); ok {
+			aware.repeat()
 		}
 	}
 }

@@ -88,7 +88,7 @@ func (d *draftsCall) shape() route.Shape {
 }
 
 func (d *draftsCall) request(c *codec) {
-	d.ticket.fields(c)
+	d.ticketFields(c)
 	many(c, &d.drafts, (*Draft).fields)
 	c.damaged = c.damaged || len(d.drafts) == 0
 }
@@ -116,7 +116,7 @@ func (w *withdrawCall) on(ctx context.Context, s *shard) error {
 }
 
 func (w *withdrawCall) request(c *codec) {
-	w.ticket.fields(c)
+	w.ticketFields(c)
 	c.array(w.stream[:])
 	w.ref.fields(c)
 	characters(&w.key, c)
@@ -176,7 +176,7 @@ func (e *endFileCall) on(ctx context.Context, s *shard) (err error) {
 }
 
 func (e *endFileCall) request(c *codec) {
-	e.ticket.fields(c)
+	e.ticketFields(c)
 	e.file.fields(c)
 	c.array(e.digest[:])
 }

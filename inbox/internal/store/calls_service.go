@@ -23,7 +23,7 @@ type voidCall struct {
 }
 
 func (v *voidCall) on(ctx context.Context, s *shard) error { return s.voidTickets(ctx, v.oldest) }
-func (v *voidCall) request(c *codec)                       { v.oldest.fields(c) }
+func (v *voidCall) request(c *codec)                       { v.oldest.ticketFields(c) }
 
 // entriesResult is that of a call which reads a page.
 type entriesResult struct {
@@ -206,7 +206,7 @@ func (d *deleteCall) on(ctx context.Context, s *shard) error {
 }
 
 func (d *deleteCall) request(c *codec) {
-	d.ticket.fields(c)
+	d.ticketFields(c)
 	d.ref.fields(c)
 }
 
@@ -237,7 +237,7 @@ func (b *banCall) on(ctx context.Context, s *shard) error {
 }
 
 func (b *banCall) request(c *codec) {
-	b.ticket.fields(c)
+	b.ticketFields(c)
 	c.array(b.stream[:])
 	c.flags(&b.banned)
 }

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 
 	"lanternpost/inbox/internal/store/route"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
@@ -16,10 +18,27 @@ func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 	}
 	call := appendCall{batch: batch}
 	err := store.do(ctx, store.of(batch.Stream), &call)
-	return call.outcome, err
+	return call.outcome, cmp.Or(err, call.doubt(call.outcome))
+}
+
+// repetition is embedded in a call that saves messages. It stays with the caller.
+type repetition struct{ repeated bool }
+
+func (r *repetition) repeat() { r.repeated = true }
+
+// doubt withholds a refusal that did not look for the messages, if an earlier attempt may have saved them.
+// The source then asks again, and knows that it has sent them twice.
+func (r repetition) doubt(outcomes ...Outcome) error {
+	for _, o := range outcomes {
+		if r.repeated && (o.Refusal == message.ErrBanned || o.Refusal == message.ErrExpired || o.Refusal == message.ErrStale) {
+			return kv.ErrUnavailable
+		}
+	}
+	return nil
 }
 
 type appendCall struct {
+	repetition
 	batch   Batch
 	outcome Outcome
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -148,4 +149,21 @@ func TestTheRetentionIsNeitherLateNorEarlyAfterAFailover(t *testing.T) {
 			t.Errorf("with clocks %v ahead, the message is late", othersAhead)
 		}
 	}
+}
+
+func TestAMessageThatALostLeaderSavedIsNeverRefused(t *testing.T) {
+	t.Parallel()
+	machinetest.Rerun(t, machinetest.Fickle, func(t *testing.T) {
+		p, s := start(t, nil, roomy), newSource(1)
+		attempts := 0
+		beforeEachAttempt := WithCaller(t.Context(), func() bool {
+			if attempts++; attempts == 2 {
+				testkit.Must(0, p.Ban(t.Context(), s.id, true))
+			}
+			return false
+		})
+		if outcome, err := p.Append(beforeEachAttempt, s.batch([]byte("tip"))); !errors.Is(err, kv.ErrUnavailable) || len(p.entries()) != 1 {
+			t.Errorf("got %q and %v", outcome.Refusal, err)
+		}
+	})
 }

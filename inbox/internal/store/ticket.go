@@ -17,7 +17,7 @@ type ticket struct {
 	again       bool // an earlier attempt may have been committed
 }
 
-func (k *ticket) fields(c *codec) {
+func (k *ticket) ticketFields(c *codec) {
 	c.byte(&k.machine)
 	numbers(c, &k.run, &k.serial)
 	c.flags(&k.again)
@@ -25,6 +25,8 @@ func (k *ticket) fields(c *codec) {
 
 // ownTicket is how a call that embeds one is known.
 func (k *ticket) ownTicket() *ticket { return k }
+
+func (k *ticket) repeat() { k.again = true }
 
 func (k ticket) row() key { return in(tableTicket).byte(k.machine).number(k.run).number(k.serial) }
 

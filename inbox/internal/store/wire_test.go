@@ -13,7 +13,9 @@ import (
 )
 
 // staysHome are the fields that the other machine has no use for.
-var staysHome = map[string]bool{"Draft.digest": true, "Draft.request": true, "foreignFile.from": true, "foreignFile.digest": true}
+var staysHome = map[string]bool{
+	"repetition.repeated": true, "Draft.digest": true, "Draft.request": true, "foreignFile.from": true, "foreignFile.digest": true,
+}
 
 // fill gives every field that travels a random value, but for errors.
 func fill(v reflect.Value, random *rand.Rand) {

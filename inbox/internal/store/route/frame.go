@@ -2,9 +2,9 @@ package route
 
 import "encoding/binary"
 
-// A frame is a header and then items. Numbers are big-endian.
+// A frame is a header, the places of its sender and its recipient, and then items. Numbers are big-endian.
 const (
-	headerBytes     = 4 * 8
+	headerBytes     = 4*8 + 2
 	itemHeaderBytes = 1 + 1 + 8 + 4
 )
 
@@ -30,6 +30,15 @@ func (h header) alone() []byte { return h.put(make([]byte, headerBytes)) }
 func headerOf(frame []byte) header {
 	number := binary.BigEndian.Uint64
 	return header{name{number(frame), number(frame[8:])}, number(frame[16:]), number(frame[24:])}
+}
+
+func withEnds(frame []byte, sender, recipient int) []byte {
+	frame[headerBytes-2], frame[headerBytes-1] = uint8(sender), uint8(recipient)
+	return frame
+}
+
+func endsOf(frame []byte) (sender, recipient int) {
+	return int(frame[headerBytes-2]), int(frame[headerBytes-1])
 }
 
 // The kinds of item. A machine skips those that it does not know.

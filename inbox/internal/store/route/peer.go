@@ -3,6 +3,7 @@ package route
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,8 +22,10 @@ type peer struct {
 	*Router
 	place          int
 	arrived, ready chan struct{} // there are frames to read, or to send
+	unheard        atomic.Int32  // ticks since a frame came straight from it
 
 	// These belong to the goroutine of run.
+	detour  int             // the machine that passes frames on while the link is silent
 	first   uint64          // of the latest session, or of the hello that asks for one
 	drained <-chan struct{} // closed once the calls of all earlier sessions have returned
 
@@ -42,7 +45,7 @@ type arrival struct {
 func newPeer(r *Router, place int) *peer {
 	drained := make(chan struct{})
 	close(drained)
-	return &peer{Router: r, place: place, arrived: make(chan struct{}, 1), ready: make(chan struct{}, 1), drained: drained}
+	return &peer{Router: r, place: place, detour: place, arrived: make(chan struct{}, 1), ready: make(chan struct{}, 1), drained: drained}
 }
 
 func draw() uint64 { return rand.Uint64() | 1 }
@@ -102,6 +105,7 @@ func (p *peer) readAll() {
 }
 
 func (p *peer) onTick() {
+	p.tendLink()
 	switch s := p.session; {
 	case s == nil && p.greets():
 		p.sendFirst(p.first)
@@ -115,7 +119,7 @@ func (p *peer) onTick() {
 }
 
 func (p *peer) sendFirst(first uint64) {
-	p.send(p.place, Chat, header{name: name{first: first}}.alone())
+	p.transmit(Chat, header{name: name{first: first}}.alone())
 }
 
 func (p *peer) read(class Class, h header, items []byte) {

@@ -67,8 +67,9 @@ type Router struct {
 	leads   []atomic.Pointer[Lead]
 
 	// Set by Start.
-	send  func(to int, class Class, frame []byte)
-	heard func(shard int, news []byte)
+	send    func(to int, class Class, frame []byte)
+	heard   func(shard int, news []byte)
+	started atomic.Bool
 
 	stop    chan struct{}
 	running sync.WaitGroup
@@ -126,6 +127,7 @@ func (r *Router) Self() int { return r.self }
 // nil whenever a shard can be reached after some of its news may have been missed.
 func (r *Router) Start(send func(to int, class Class, frame []byte), heard func(shard int, news []byte)) {
 	r.send, r.heard = send, heard
+	r.started.Store(true)
 	for _, p := range r.peers {
 		if p != nil {
 			r.running.Go(p.run)
@@ -137,13 +139,6 @@ func (r *Router) Start(send func(to int, class Class, frame []byte), heard func(
 func (r *Router) Close() {
 	close(r.stop)
 	r.running.Wait()
-}
-
-// Receive takes over a frame that another machine has sent. It never blocks.
-func (r *Router) Receive(from int, class Class, frame []byte) {
-	if class < Classes && len(frame) >= headerBytes {
-		r.peers[from].receive(class, frame)
-	}
 }
 
 // Serve offers a shard to all machines until ctx ends. Of several offers, they take the one with the highest term.

@@ -186,6 +186,23 @@ func TestCallsLeaveASilentLeaderAsSoonAsThereIsAnother(t *testing.T) {
 	})
 }
 
+func TestCallsGoRoundALinkForAsLongAsItIsDown(t *testing.T) {
+	for _, ends := range [][2]int{{0, 2}, {1, 0}} {
+		inNetwork(t, func(n *network) {
+			n.serve(ends[1], 1, echo)
+			n.lose(func(from, to int, _ Class) bool { return from+to == ends[0]+ends[1] })
+			for _, hops := range []int64{4, 2} {
+				time.Sleep(2900 * time.Millisecond)
+				start := time.Now()
+				if _, err := n.call(n.t.Context(), ends[0], Shape{}, nil); err != nil || time.Since(start).Milliseconds() != hops {
+					t.Errorf("got %v after %v, want %d hops", err, time.Since(start), hops)
+				}
+				n.lose(nil)
+			}
+		})
+	}
+}
+
 func TestAMachineThatIsCutOffGivesUpEarly(t *testing.T) {
 	inNetwork(t, func(n *network) {
 		start := time.Now()
@@ -276,6 +293,8 @@ func FuzzItems(f *testing.F) {
 		p := r.peers[0]
 		p.read(Chat, header{name: name{first: 1}}, nil)
 		p.read(Chat, header{name: p.session.name}, items)
+		r.Receive(0, Chat, items)
+		p.readAll()
 		p.endSession()
 		if r.Close(); r.Lead(0).Local == nil {
 			t.Error("a peer that has gone still leads")

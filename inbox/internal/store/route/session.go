@@ -25,8 +25,11 @@ type session struct {
 	name    name
 	earlier <-chan struct{} // the peer's drained, as it began
 	served  sync.WaitGroup
-	silence int // in ticks; it belongs to the peer's goroutine
 	overrun atomic.Bool
+
+	// These belong to the peer's goroutine.
+	answered bool
+	silence  int // in ticks
 
 	lines   [Classes]line
 	items   int // queued since the last flush
@@ -57,7 +60,7 @@ func newSession(p *peer, n name) *session {
 // queue is called with the lock held. It copies the item.
 func (s *session) queue(class Class, i item) {
 	l, size := &s.lines[class], itemHeaderBytes+len(i.body)
-	if s != s.peer.session {
+	if s != s.session { // it has ended
 		return
 	} else if i.kind == kindNews && l.queued-l.sent > newsBacklog {
 		s.overrun.Store(true)
@@ -91,11 +94,11 @@ func (s *session) flush(beat bool) (items int) {
 	for class := range Classes {
 		l, count := &s.lines[class], 0
 		for ; count < len(l.frames) && l.sent-l.acknowledged < window; count++ {
-			s.send(s.place, class, header{s.name, l.sent, l.received}.put(l.frames[count]))
+			s.transmit(class, header{s.name, l.sent, l.received}.put(l.frames[count]))
 			l.sent, l.told = l.sent+uint64(len(l.frames[count])-headerBytes), l.received
 		}
 		if l.frames = slices.Delete(l.frames, 0, count); count == 0 && (beat || l.owesWord()) {
-			s.send(s.place, class, header{s.name, l.sent, l.received}.alone())
+			s.transmit(class, header{s.name, l.sent, l.received}.alone())
 			l.told = l.received
 		}
 	}
@@ -110,7 +113,7 @@ func (s *session) read(class Class, h header, items []byte) bool {
 	if !s.account(&s.lines[class], h, len(items)) {
 		return false
 	}
-	s.silence = 0
+	s.silence, s.answered = 0, true
 	var calls map[*tenure][]*Call
 	defer func() {
 		for t, calls := range calls {

@@ -19,7 +19,6 @@ import (
 	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 )
 
 // Machine is what machine.Start returns.
@@ -45,7 +44,11 @@ func (cluster *Cluster) Start(t testing.TB, shards int) []Machine {
 	c := replica.Config{Identity: keys.Generate(), Memory: 16 << 20, Logger: slog.New(slog.DiscardHandler)}
 	machines, listeners := make([]Machine, len(cluster.disks)), []net.Listener{}
 	for i := range machines {
-		listeners = append(listeners, testkit.Must(net.Listen("tcp", "127.0.0.1:0")))
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		listeners = append(listeners, listener)
 		c.Machines = append(c.Machines, replica.Machine{Address: listeners[i].Addr().String(), Key: c.Identity.ID()})
 	}
 	for shard, on := range replica.Place(3, shards) {
@@ -57,7 +60,10 @@ func (cluster *Cluster) Start(t testing.TB, shards int) []Machine {
 		}
 		c.Self, c.Listener, c.Files = i, listeners[i], cluster.disks[i]
 		host, replicas, err := machine.Start(c)
-		machines[i] = Machine{testkit.Must(host, err), replicas}
+		if err != nil {
+			t.Fatal(err)
+		}
+		machines[i] = Machine{host, replicas}
 		t.Cleanup(func() { _ = host.Close() })
 		for shard, group := range replicas.Groups {
 			if group != nil && strings.Contains(t.Name(), "/"+Fickle+"/") {

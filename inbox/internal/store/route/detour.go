@@ -1,0 +1,47 @@
+package route
+
+// When only the link between two machines is down, neither loses a shard, so their frames go by way of a third.
+
+// Receive takes over a frame that another machine has sent. It never blocks.
+func (r *Router) Receive(from int, class Class, frame []byte) {
+	if class >= Classes || len(frame) < headerBytes {
+		return
+	}
+	switch sender, recipient := endsOf(frame); {
+	case max(sender, recipient) >= len(r.peers) || sender == r.self:
+	case recipient == r.self:
+		r.peers[from].unheard.Store(0)
+		r.peers[sender].receive(class, frame)
+	case sender == from && r.started.Load():
+		r.send(recipient, class, frame)
+	}
+}
+
+// isLinked reports whether frames come straight from the peer.
+func (p *peer) isLinked() bool { return p.unheard.Load() <= silentTicks }
+
+// transmit belongs to the goroutine of run.
+func (p *peer) transmit(class Class, frame []byte) {
+	next := p.place
+	if !p.isLinked() {
+		next = p.detour
+	}
+	p.send(next, class, withEnds(frame, p.self, p.place))
+}
+
+// tendLink runs each tick. It probes a silent link, and tries each detour in turn until one is answered.
+func (p *peer) tendLink() {
+	if p.isLinked() && p.unheard.Add(1) <= silentTicks {
+		return
+	}
+	p.send(p.place, Chat, withEnds(header{}.alone(), p.self, p.place))
+	if p.session != nil && p.session.answered && p.session.silence < silentTicks {
+		return
+	}
+	for range p.peers {
+		if p.detour = (p.detour + 1) % len(p.peers); p.detour != p.self && p.peers[p.detour].isLinked() {
+			return
+		}
+	}
+	p.detour = p.place
+}
