@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,10 +19,11 @@ func (store *Store) AppendAll(ctx context.Context, batches []Batch) ([]Outcome, 
 	}
 	call := appendAllCall{batches: slices.Clone(batches)}
 	err := store.do(ctx, store.of(batches[0].Stream), &call)
-	return call.outcomes, err
+	return call.outcomes, cmp.Or(err, call.doubt(call.outcomes...))
 }
 
 type appendAllCall struct {
+	repetition
 	batches  []Batch
 	outcomes []Outcome
 }

@@ -66,7 +66,7 @@ type view struct {
 
 func startGroup(h *Host, number int) (*Group, error) {
 	g := &Group{
-		host: h, Placement: h.config.Groups[number], number: number, logger: h.config.Logger.With("group", number),
+		host: h, Placement: h.config.Groups[number], number: number, logger: h.config.Logger.With("shard", number+1),
 		events: newQueue[func()](), jobs: newQueue[core.Job](), turn: make(chan struct{}, 1),
 		ticks: make(chan struct{}, 1), left: make(chan struct{}), stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
