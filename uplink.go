@@ -33,7 +33,7 @@ func (c *core) dialMirror(ctx context.Context, entry *consensus.Relay) (net.Conn
 
 func (c *core) listen() (udp.Socket, error) {
 	if c.cfg.hooks.Dedicated {
-		return udp.ListenDedicated(c.cfg.hooks.Listen, nil)
+		return udp.ListenForGateway(c.cfg.hooks.Listen)
 	}
 	return udp.Listen(c.cfg.hooks.Listen)
 }

@@ -2,8 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
-	"os"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -84,24 +82,19 @@ func (x *exitCircuit) giveUpAfter(wait time.Duration) {
 	d.giveUp.Reset(wait)
 }
 
-// discardAnswer reads what a destination writes after its circuit's end. The caller holds the lock.
-func (x *exitCircuit) discardAnswer(d *destination, buffer *copyBuffer) {
-	e := x.relay.endpoint
-	left := leastAnswer + answerPerByte*(d.taken+int64(x.Stream.Readable()*flow.MaxSegment))
-	for !d.closed && !d.downloaded && left > 0 {
-		chunk := buffer.upTo(flow.MaxSegment)
-		e.Unlock()
-		n, err := d.conn.Read(chunk)
-		e.Lock()
-		if errors.Is(err, os.ErrDeadlineExceeded) { // of the download's busy period
-			err = d.conn.SetReadDeadline(time.Time{})
-		}
-		left, d.downloaded = left-int64(n), err != nil
-		size, acks := withHeaders(n)
-		_, wait := e.ReceivedExternal(&d.external, size, acks)
-		e.PauseExternal(&d.external, wait)
+// discardAnswer orders the next read of what a destination writes after its circuit's end.
+func (d *download) discardAnswer() {
+	x := d.circuit
+	if !d.discarding {
+		d.discarding, d.unwanted = true, leastAnswer+answerPerByte*(d.taken+int64(x.Stream.Readable()*flow.MaxSegment))
+		d.buffer.release()
+	}
+	if !d.closed && d.err == nil && d.unwanted > 0 {
+		d.orders <- order{room: d.buffer.upTo(flow.MaxSegment)}
+		return
 	}
 	d.downloaded = true
+	d.stop()
 	x.finish()
 }
 

@@ -213,7 +213,7 @@ func (x *exitCircuit) Carry(c *cell.Cell) {
 		r.endpoint.Cells.Free(c)
 		return
 	}
-	if !x.sealer.Seal(c) {
+	if !x.sealer.SealForLink(c) {
 		r.endpoint.Cells.Free(c)
 		x.Fail(&reason.Error{Code: reason.Expired})
 		return
@@ -316,7 +316,7 @@ func (l *exitLeg) receive(_ *peer, c *cell.Cell) bool {
 		x.relay.endpoint.Cells.Free(c)
 		return inOrder
 	}
-	authentic, first := opener.Open(c)
+	authentic, first := opener.OpenFrom(x.relay.endpoint, c)
 	if !authentic {
 		x.relay.endpoint.Cells.Free(c)
 		if !x.begun {

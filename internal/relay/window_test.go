@@ -18,8 +18,8 @@ func (c *bufferedConn) SetReadBuffer(bytes int) error {
 	return nil
 }
 
-// download has a window read a megabyte that leaves more in the socket.
-func download(w *receiveWindow, budget *socketBudget) *bufferedConn {
+// followDownload has a window read a megabyte that leaves more in the socket.
+func followDownload(w *receiveWindow, budget *socketBudget) *bufferedConn {
 	conn := new(bufferedConn)
 	w.start(conn, budget)
 	w.follow(conn, time.Second, 1<<20, false, 10e6)
@@ -31,7 +31,7 @@ func TestUnreadDownloadsShareABudgetOfSocketBuffers(t *testing.T) {
 	budget, _ := newSocketBudgets(2 * memory)
 	windows, total := make([]receiveWindow, downloads), 0
 	for i := range windows {
-		conn := download(&windows[i], budget)
+		conn := followDownload(&windows[i], budget)
 		if total += conn.buffer; i == 0 && conn.buffer < 1<<20 {
 			t.Errorf("a lone download has a buffer of %d bytes", conn.buffer)
 		}
@@ -48,13 +48,13 @@ func TestOnlyAnEmptyBufferIsTakenBackForOthers(t *testing.T) {
 	budget, _ := newSocketBudgets(16 << 20)
 	windows, conns := make([]receiveWindow, 100), make([]*bufferedConn, 100)
 	for i := range windows {
-		conns[i] = download(&windows[i], budget)
+		conns[i] = followDownload(&windows[i], budget)
 	}
 	sweep := func() int {
 		for i := range windows {
 			windows[i].rest(conns[i], time.Minute)
 		}
-		return download(new(receiveWindow), budget).buffer
+		return followDownload(new(receiveWindow), budget).buffer
 	}
 	if got := sweep(); got > 2*leastReadBuffer {
 		t.Errorf("beside full buffers, a new one has %d bytes", got)

@@ -13,7 +13,6 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"runtime/pprof"
-	"syscall"
 	"time"
 
 	"lanternpost/internal/base/crypt"
@@ -92,7 +91,7 @@ func serve(requests *json.Decoder, answers *json.Encoder) error {
 	go func() { log.Fatal(r.Run(context.Background())) }()
 	err = answers.Encode(listed)
 	for first := true; err == nil && requests.Decode(new(any)) == nil; first = false {
-		sample := Sample{r.Stats(), CPUTime(), allocations()}
+		sample := Sample{r.Stats(), threads.CPUTime(), allocations()}
 		pprof.StopCPUProfile()
 		if first && o.Profile != "" {
 			err = startProfile(o.Profile)
@@ -108,13 +107,6 @@ func startProfile(path string) error {
 		return err
 	}
 	return pprof.StartCPUProfile(file)
-}
-
-// CPUTime returns what this process has used.
-func CPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for wrong arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func allocations() uint64 {

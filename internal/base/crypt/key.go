@@ -34,12 +34,37 @@ func (s Secret) Derive(label string) Secret {
 // Format implements fmt.Formatter, and hides the secret.
 func (Secret) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[secret]") }
 
-// Key seals or opens texts in place. Its sealer must never repeat a counter.
+// Cipher is an expanded Key, which any goroutine may use. Two that are equal have the same secret.
+type Cipher struct{ aead cipher.AEAD }
+
+// Nonce is where one goroutine's nonces are made, so that none is allocated.
+type Nonce [12]byte
+
+func (n *Nonce) of(counter uint64) []byte {
+	binary.BigEndian.PutUint64(n[4:], counter)
+	return n[:]
+}
+
+// IsZero reports whether c is no cipher.
+func (c Cipher) IsZero() bool { return c.aead == nil }
+
+// Seal encrypts text into room, which may be text itself, and appends the tag.
+func (c Cipher) Seal(nonce *Nonce, counter uint64, room, text, header []byte) []byte {
+	return c.aead.Seal(room[:0], nonce.of(counter), text, header)
+}
+
+// Open is the inverse of Seal. A failure destroys what was in room.
+func (c Cipher) Open(nonce *Nonce, counter uint64, room, sealed, header []byte) (text []byte, ok bool) {
+	text, err := c.aead.Open(room[:0], nonce.of(counter), sealed, header)
+	return text, err == nil
+}
+
+// Key seals or opens texts in place. Its sealer must never use a counter for two texts.
 // It is not safe for concurrent use.
 type Key struct {
+	cipher Cipher // zero until its next use, after Shrink
 	secret Secret
-	nonce  [12]byte    // here, so that it is not allocated for each text
-	aead   cipher.AEAD // nil until its next use, after Shrink
+	nonce  Nonce
 }
 
 // NewKey returns the key for secret.
@@ -47,13 +72,12 @@ func NewKey(secret Secret) Key { return Key{secret: secret} }
 
 // Seal encrypts text and appends the tag, for which text should have capacity.
 func (k *Key) Seal(counter uint64, text, header []byte) []byte {
-	return k.ready(counter).Seal(text[:0], k.nonce[:], text, header)
+	return k.Cipher().Seal(&k.nonce, counter, text, text, header)
 }
 
 // Open is the inverse of Seal. A failure destroys sealed.
 func (k *Key) Open(counter uint64, sealed, header []byte) (text []byte, ok bool) {
-	text, err := k.ready(counter).Open(sealed[:0], k.nonce[:], sealed, header)
-	return text, err == nil
+	return k.Cipher().Open(&k.nonce, counter, sealed, sealed, header)
 }
 
 // Next returns the key that follows k in a one-way chain. It is Noise's REKEY,
@@ -64,14 +88,14 @@ func (k *Key) Next() Key {
 
 // Shrink frees the expanded key, which is ten times the size of the rest, until
 // its next use.
-func (k *Key) Shrink() { k.aead = nil }
+func (k *Key) Shrink() { k.cipher = Cipher{} }
 
-func (k *Key) ready(counter uint64) cipher.AEAD {
-	if k.aead == nil {
-		k.aead = must(cipher.NewGCM(must(aes.NewCipher(k.secret[:]))))
+// Cipher returns the same one until Shrink.
+func (k *Key) Cipher() Cipher {
+	if k.cipher.IsZero() {
+		k.cipher.aead = must(cipher.NewGCM(must(aes.NewCipher(k.secret[:]))))
 	}
-	binary.BigEndian.PutUint64(k.nonce[4:], counter)
-	return k.aead
+	return k.cipher
 }
 
 // must is for errors that only a wrong constant can cause.

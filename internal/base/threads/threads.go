@@ -43,6 +43,7 @@ var (
 	most    int // 0 until Allow
 	process load
 	reduced atomic.Bool
+	allowed atomic.Bool // several
 )
 
 // Allow lets Follow change the process's threads, between one and n. It starts at n.
@@ -52,6 +53,7 @@ func Allow(n int) {
 	most, process = n, load{at: time.Now(), used: CPUTime()}
 	runtime.GOMAXPROCS(n)
 	reduced.Store(false)
+	allowed.Store(n > 1)
 }
 
 // Follow fits the threads to the process's load. It must be called every few periods while there
@@ -71,6 +73,9 @@ func Follow(now time.Time) {
 		runtime.GOMAXPROCS(most)
 	}
 }
+
+// Several reports whether Allow has given the process several threads, and its load still needs them.
+func Several() bool { return allowed.Load() && !reduced.Load() }
 
 // Reduced reports whether Follow has taken threads away.
 func Reduced() bool { return reduced.Load() }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	counterSize = 4
+	counterSize = cell.CounterSize
 	// LayerSize is what one layer adds to a cell.
-	LayerSize = counterSize + crypt.TagSize
+	LayerSize = cell.LayerSize
 	// earlyBit, in a counter, marks the key that is used before the exit has answered.
 	earlyBit = 1 << 31
 	// An Opener that has had this many cells within about busySpan may be a fast transfer's, whose
@@ -60,6 +60,16 @@ func (s *Sealer) Seal(c *cell.Cell) bool {
 	return true
 }
 
+// SealForLink is Seal for a cell that only links will see from now on. They encipher Data as they send it.
+func (s *Sealer) SealForLink(c *cell.Cell) bool {
+	if c.Kind != cell.Data || s.counter == s.last {
+		return s.Seal(c)
+	}
+	s.counter++
+	c.SealLater(s.key.Cipher(), s.counter)
+	return true
+}
+
 // Shrink frees memory until the next use.
 func (s *Sealer) Shrink() { s.key.Shrink() }
 
@@ -78,13 +88,26 @@ func NewOpener(secret crypt.Secret) Opener { return Opener{key: crypt.NewKey(sec
 
 // Open removes the layer. It reports whether the cell is authentic, and whether
 // this is its first arrival.
-func (o *Opener) Open(c *cell.Cell) (authentic, first bool) {
+func (o *Opener) Open(c *cell.Cell) (authentic, first bool) { return o.OpenFrom(nil, c) }
+
+// Ahead is a link.Endpoint, which may decipher a layer before it delivers the cell.
+type Ahead interface {
+	OpenAhead(circuit uint32, key *crypt.Key)
+}
+
+// OpenFrom is Open for a cell that is being delivered. It lets the endpoint decipher the circuit's next ones.
+func (o *Opener) OpenFrom(endpoint Ahead, c *cell.Cell) (authentic, first bool) {
 	if c.Len() < LayerSize {
 		return false, false
 	}
 	counter := uint64(be.Uint32(c.Strip(counterSize)))
-	text, ok := o.key.Open(counter, c.Body(), kindOf(c))
-	c.Resize(len(text))
+	var ok bool
+	if opened := c.TakeOpened(); !opened.IsZero() {
+		ok = opened == o.key.Cipher()
+	} else if _, ok = o.key.Open(counter, c.Body(), kindOf(c)); ok && endpoint != nil {
+		endpoint.OpenAhead(c.Circuit, &o.key)
+	}
+	c.Resize(c.Len() - crypt.TagSize)
 	if !ok || !o.replay.Accept(counter) {
 		return ok, false
 	}

@@ -64,14 +64,9 @@ func (p *Pipe) ReadLocked(b []byte) (int, error) {
 }
 
 // Write implements net.Conn. Its return is no receipt. Other goroutines' bytes never come between its own.
-func (p *Pipe) Write(b []byte) (int, error) {
+func (p *Pipe) Write(b []byte) (n int, err error) {
 	p.endpoint.Lock()
 	defer p.endpoint.Unlock()
-	return p.WriteLocked(b)
-}
-
-// WriteLocked is Write for a caller that holds the lock.
-func (p *Pipe) WriteLocked(b []byte) (n int, err error) {
 	if len(b) == 0 {
 		return 0, nil
 	}
@@ -84,7 +79,7 @@ func (p *Pipe) WriteLocked(b []byte) (n int, err error) {
 	p.inWrite = true
 	defer p.endWrite()
 	for n < len(b) {
-		if _, err := p.AwaitRoom(); err != nil {
+		if err := p.awaitRoom(); err != nil {
 			return n, err
 		}
 		n += p.Stream.Write(p.endpoint.Now(), b[n:])
@@ -102,12 +97,17 @@ func (p *Pipe) endWrite() {
 	}
 }
 
-// AwaitRoom blocks until the stream takes bytes, and returns how many. The caller holds the lock.
-func (p *Pipe) AwaitRoom() (int, error) {
+// awaitRoom blocks until the stream takes bytes.
+func (p *Pipe) awaitRoom() error {
 	err := p.wait(&p.writing, func() bool { return p.err != nil || p.Stream.Writable() > 0 })
+	return cmp.Or(err, p.err)
+}
+
+// WriteRoom returns how many bytes the stream takes now, or why it never will. The caller holds the lock.
+func (p *Pipe) WriteRoom() (int, error) {
 	switch {
-	case err != nil:
-		return 0, err
+	case p.closedAt != 0:
+		return 0, net.ErrClosed
 	case p.err != nil:
 		return 0, p.err
 	}
@@ -150,7 +150,7 @@ func (p *Pipe) closeWrite() {
 	if p.err == nil && (!p.inWrite || p.closedAt != 0) {
 		p.Stream.CloseWrite()
 	}
-	p.writing.Broadcast()
+	p.wakeWriter()
 	p.Update()
 }
 

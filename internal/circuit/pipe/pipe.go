@@ -39,6 +39,8 @@ type Pipe struct {
 	Stream flow.Stream
 	// OnReadable, if set, is called whenever a Read would not block.
 	OnReadable func()
+	// OnWritable, if set, is called whenever a Write that is blocked would look again.
+	OnWritable func()
 	// OnFarewell, if set, hears the peer's reason for ending, and reports whether it has restarted the stream.
 	OnFarewell func(reason.Code) bool
 
@@ -104,6 +106,13 @@ func (p *Pipe) wakeReader() {
 	}
 }
 
+func (p *Pipe) wakeWriter() {
+	p.writing.Broadcast()
+	if p.OnWritable != nil {
+		p.OnWritable()
+	}
+}
+
 // Readable reports whether a Read would not block.
 func (p *Pipe) Readable() bool { return p.Stream.Readable() > 0 || p.Stream.Arrived() || p.err != nil }
 
@@ -124,7 +133,7 @@ func (p *Pipe) Refill() {
 	p.pumping = false
 	// Waking the writer for each free cell would cost a system call each.
 	if room := p.Stream.Writable(); room >= 24*flow.MaxSegment || room > 0 && p.Stream.Drained() {
-		p.writing.Broadcast()
+		p.wakeWriter()
 	}
 	p.wakeBy(min(p.Stream.Deadline(now), p.readBy))
 }
@@ -223,7 +232,7 @@ func (p *Pipe) Fail(err *reason.Error) {
 	if p.closedAt != 0 {
 		p.Stream.Release()
 	}
-	p.writing.Broadcast()
+	p.wakeWriter()
 	p.wakeReader()
 	p.carrier.OnUpdate(p.endpoint.Now())
 }

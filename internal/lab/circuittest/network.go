@@ -52,6 +52,8 @@ type Spec struct {
 	Wrap func(udp.Socket) udp.Socket
 	// Sockets, if set, bounds an exit's connections.
 	Sockets int
+	// Spread, if set, says when the relay spreads its work.
+	Spread func() bool
 	// BeforeDial, if set, is called before an exit on the wire connects. Its error fails the attempt.
 	BeforeDial func() error
 }
@@ -162,7 +164,7 @@ func isExit(s Spec) bool { return s.Side == consensus.Exit }
 func (node *Node) run() {
 	n := node.network
 	node.Relay, node.stop = n.RunRelay(node.index, func(c *relay.Config) {
-		c.Memory, c.Sockets = cmp.Or(node.Memory, 256<<20), node.Sockets
+		c.Memory, c.Sockets, c.Spread = cmp.Or(node.Memory, 256<<20), node.Sockets, node.Spread
 		if n.kernel.udp {
 			c.Socket = node.Link.WrapSocket(testkit.Must(udp.Listen(node.Listed.Addr)))
 		}

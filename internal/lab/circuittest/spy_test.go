@@ -129,7 +129,7 @@ func (s *spy) walk(v reflect.Value, seen map[visit]bool) {
 		s.texts[(*netip.AddrPort)(v.Addr().UnsafePointer()).String()] = true
 	case t == reflect.TypeFor[*cell.Cell]() && !v.IsNil():
 		if c := (*cell.Cell)(v.UnsafePointer()); c.Kind != cell.Mirror {
-			s.texts[string(c.Body())] = true // the rest of its buffer may be another relay's
+			s.texts[string(c.Encode(nil)[cell.HeaderSize:])] = true // the rest of its buffer may be another relay's
 		}
 		s.walk(v.Elem().FieldByName("next"), seen)
 	case !private(t):

@@ -135,9 +135,8 @@ func TuneRuntime(cfg Config) error {
 	}
 	hugepages.Use(l.memory - l.sockets)
 	debug.SetMemoryLimit(relay.RuntimeMemory(l.memory - l.sockets))
-	// Forwarding is one loop. More threads only spin, until there is enough garbage
-	// collection and TCP to keep one busy.
-	const bitsPerThread = 400e6
+	// A slower line cannot keep a further thread busy. The relay takes them only while one is too few.
+	const bitsPerThread = 300e6
 	threads.Allow(min(1+int(cfg.Bandwidth/bitsPerThread), runtime.GOMAXPROCS(0)))
 	return nil
 }

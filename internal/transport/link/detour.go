@@ -60,7 +60,7 @@ func (e *Endpoint) freshDetour() *detour {
 
 // serveDetour runs without the lock until the socket fails or is closed.
 func (e *Endpoint) serveDetour(d *detour) {
-	for batch := newBatch(); ; {
+	for batch := newBatch(batchSize); ; {
 		n, err := d.socket.Read(batch)
 		if err != nil {
 			return

@@ -1,9 +1,10 @@
 package link
 
 import (
-	"sync"
+	"cmp"
 	"time"
 
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/pace"
 )
@@ -17,35 +18,31 @@ type External struct {
 	// In and Out are the Precedence of the circuit's bulk, each way.
 	In, Out cell.Precedence
 
-	inflow  pace.Inflow
-	bucket  pace.Bucket
-	held    bool
-	inMeter pace.Meter
+	inflow      pace.Inflow
+	bucket      pace.Bucket
+	held        bool
+	inMeter     pace.Meter
+	pausedUntil clock.Time // at the latest, or zero unless its pause follows the grant
 
 	meter   pace.Meter
 	waiting int // bytes, for their turn
-	served  sync.Cond
+	acks    int
+	served  func()
 	turn    turn
 }
 
 // ExternalTurn returns how much an External should send at a time.
 func (e *Endpoint) ExternalTurn() int { return max(e.quantum(Bulk), pace.WholeCircuit*MaxPacket) }
 
-// SendExternal waits until x may send size bytes, which will bring acks bytes back.
-// It releases the lock meanwhile.
-func (e *Endpoint) SendExternal(x *External, size, acks int, bulk bool) {
+// SendExternal calls served once x may send size bytes, which will bring acks bytes back. That must not use the Endpoint.
+func (e *Endpoint) SendExternal(x *External, size, acks int, bulk bool, served func()) {
 	level, factor := Bulk, x.Out.Factor()
 	if !bulk && x.meter.Chat(e.now, e.lineForChat(), size) {
 		level, factor = Chat, 1
 	}
-	x.waiting, x.served.L = size, e
+	x.waiting, x.acks, x.served = size, acks, served
 	e.scheduler.list(level, &x.turn, x, pace.WholeCircuit, pace.WholeCircuit*factor)
 	e.Transmit()
-	for x.waiting > 0 {
-		x.served.Wait()
-	}
-	e.arrived(acks)
-	e.countExternalChat(acks)
 }
 
 // PeersSeeQueue reports whether the outbound line is in doubt, so that WroteExternal is worth a system call.
@@ -75,7 +72,9 @@ func (e *Endpoint) countExternalChat(size int) {
 
 func (x *External) send(e *Endpoint, _ Class) (size int, more bool) {
 	size, x.waiting = x.waiting, 0
-	x.served.Signal()
+	x.served()
+	e.arrived(x.acks)
+	e.countExternalChat(x.acks)
 	e.spend(size)
 	e.access.out.poll.Delivered(size)
 	return size, false
@@ -93,6 +92,7 @@ func (e *Endpoint) ReceivedExternal(x *External, size, acks int) (grant float64,
 	x.inflow.Weigh(x.In.Factor())
 	grant, wasFull := e.refillExternal(x)
 	x.bucket.Take(size)
+	x.pausedUntil = 0
 	wait = e.externalDebt(x, grant)
 	x.held = wait > 0 || x.held && !wasFull
 	if !x.held && x.inflow.Rate() == 0 && x.inMeter.Chat(e.now, 0, size) {
@@ -119,26 +119,36 @@ func (e *Endpoint) externalDebt(x *External, grant float64) time.Duration {
 	return 0
 }
 
-// PauseExternal makes x's reader wait, for a second at most, and releases the lock meanwhile. A burst of chat
-// leaves bulk almost nothing for a moment, so a long wait follows the grant, or the line would then stand idle.
-// The readers of a crowd look less often.
-func (e *Endpoint) PauseExternal(x *External, wait time.Duration) {
-	const longest, leastStep, stepPerCircuit = time.Second, 100 * time.Millisecond, time.Millisecond
-	bulk, until := &e.access.intakes[Bulk], e.now+longest
-	step := max(leastStep, time.Duration(bulk.Circuits())*stepPerCircuit)
-	for wait = min(wait, longest); wait > step && !e.ShortOfCPU(); {
-		e.sleep(step)
-		bulk.Count(e.now, &x.inflow, 0, pace.WholeCircuit, x.held)
-		grant, _ := e.refillExternal(x)
-		wait = min(max(e.externalDebt(x, grant), e.access.bulkPausedUntil-e.now), until-e.now)
+// ExternalStretch returns how many times longer than usual an External's bursts may be, since its grant is of the CPU and not of the line.
+func (e *Endpoint) ExternalStretch() float64 {
+	const most = 12
+	if a := &e.access; a.cpu.rate > 0 {
+		return min(max(a.in.Rate()/a.cpu.rate, 1), most)
 	}
-	e.sleep(wait)
+	return 1
 }
 
-func (e *Endpoint) sleep(wait time.Duration) {
-	if wait > 0 {
-		e.Unlock()
-		time.Sleep(wait)
-		e.Lock()
+// PauseExternal returns how much of a wait x's reader should sleep, before it calls ResumeExternal. It waits for a second
+// at most after a read. A burst of chat leaves bulk almost nothing for a moment, so a long wait follows the grant, or the
+// line would then stand idle. The readers of a crowd look less often.
+func (e *Endpoint) PauseExternal(x *External, wait time.Duration) time.Duration {
+	const longest, leastStep, stepPerCircuit = time.Second, 100 * time.Millisecond, time.Millisecond
+	step := max(leastStep, time.Duration(e.access.intakes[Bulk].Circuits())*stepPerCircuit)
+	until := cmp.Or(x.pausedUntil, e.now+longest)
+	if wait = min(wait, longest); wait > step && !e.ShortOfCPU() {
+		x.pausedUntil = until
+		return step
 	}
+	x.pausedUntil = 0
+	return wait
+}
+
+// ResumeExternal returns how much longer x's reader must wait.
+func (e *Endpoint) ResumeExternal(x *External) time.Duration {
+	if x.pausedUntil == 0 {
+		return 0
+	}
+	e.access.intakes[Bulk].Count(e.now, &x.inflow, 0, pace.WholeCircuit, x.held)
+	grant, _ := e.refillExternal(x)
+	return min(max(e.externalDebt(x, grant), e.access.bulkPausedUntil-e.now), x.pausedUntil-e.now)
 }

@@ -26,17 +26,22 @@ func TestAPausedDownloadGoesOnWhenItsGrantReturns(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		e := r.server
 		e.setMbit(10)
+		var x External
+		var wait time.Duration
 		e.do(func() {
-			var x External
 			bulk := &e.access.intakes[Bulk]
 			bulk.Update(e.now, 0)
-			_, wait := e.ReceivedExternal(&x, 2*externalBurst, 0)
+			_, wait = e.ReceivedExternal(&x, 2*externalBurst, 0)
 			within(t, "the wait in s at the least grant", wait.Seconds(), 1, 20)
 			bulk.Update(e.now, e.Bandwidth())
-			began := time.Now()
-			e.PauseExternal(&x, wait)
-			within(t, "the pause in s", time.Since(began).Seconds(), 0.01, 0.2)
 		})
+		began := time.Now()
+		for wait > 0 {
+			e.do(func() { wait = e.PauseExternal(&x, wait) })
+			time.Sleep(wait)
+			e.do(func() { wait = e.ResumeExternal(&x) })
+		}
+		within(t, "the pause in s", time.Since(began).Seconds(), 0.01, 0.2)
 	})
 }
 

@@ -41,8 +41,21 @@ func (o *offload) delivered(inTrain bool, node *offloadRecord) {
 	if inTrain {
 		o.credit = min(o.credit+2, mostOffload)
 		node.add(1)
-	} else if o.credit < firstOffload {
-		o.credit += 1.0 / retryOffload
+	} else {
+		o.retry(1.0 / retryOffload)
+	}
+}
+
+// retry gives a link that has little credit a part of one more try.
+func (o *offload) retry(part float32) {
+	if o.credit < firstOffload {
+		o.credit += part
+	}
+}
+
+func (o *offload) refund(inTrain bool) {
+	if inTrain {
+		o.credit++
 	}
 }
 

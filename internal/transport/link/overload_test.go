@@ -34,11 +34,11 @@ func TestALateNodeReadsItsBacklogBeforeItsTimersFireAgain(t *testing.T) {
 		for j := range batch {
 			batch[j].Arrived = server.started.Add(time.Minute - time.Second + i*ms)
 		}
-		server.receiveAll(batch)
+		server.receiveAll(&delivery{datagrams: batch})
 		server.work()
 	}
 	within(t, "the timers fired during the backlog", float64(woken), pollers, pollers)
-	server.receiveAll(nil)
+	server.receiveAll(new(delivery))
 	server.work()
 	within(t, "the timers fired after it", float64(woken), 2*pollers, 2*pollers)
 }

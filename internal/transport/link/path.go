@@ -30,7 +30,10 @@ type path struct {
 	round    pace.Round
 	roundAt  clock.Time
 	// shortened is how many packets a train has lost of its length. Some paths drop trains whole.
-	shortened  float32
+	shortened float32
+	// excused counts the recent losses that were put down to the peer's full socket, and overflowed says that the last was.
+	excused    float32
+	overflowed bool
 	offload    offload
 	mtu        mtu
 	lostInARow int
@@ -120,7 +123,6 @@ func (l *Link) delivered(size int) {
 	p.round.Packets++
 	p.round.Delivered += size
 	l.sized(size, false)
-	p.shortened = max(p.shortened-1.0/64, 0)
 	l.traffic.Delivered += uint64(size)
 	e.access.out.poll.Delivered(size)
 	if id := l.identity(); id != nil {
@@ -163,10 +165,12 @@ func (l *Link) endLosses() {
 	if e.now < e.cutOffUntil {
 		return
 	}
-	if lost > 1 { // it may have been the end of a train
-		p.shortened = max(p.shortened, float32(mostTrain-l.Train()))
+	if !p.overflowed {
+		if lost > 1 { // it may have been the end of a train
+			p.shortened = max(p.shortened, float32(mostTrain-l.Train()))
+		}
+		p.shortened = min(p.shortened+float32(lost), mostTrain)
 	}
-	p.shortened = min(p.shortened+float32(lost), mostTrain)
 	if lost > outageLosses {
 		if e.now-p.outageAt > outageGap {
 			p.outages = 0

@@ -34,9 +34,10 @@ func encode(packet []byte, c *cell.Cell) []byte {
 
 // cut makes c stand for its head, and queues its tail. The cell stays whole, so that it can still be rescued.
 func (l *Link) cut(c *cell.Cell) {
-	out := &l.out
+	e, out := l.endpoint, &l.out
 	out.lastPiece = max(out.lastPiece+2, 2)
-	tail := l.endpoint.Cells.New(cell.Piece, out.lastPiece+1).Append(c.Body()[headSize-cell.HeaderSize:]...)
+	whole := c.Encode(e.packet())
+	tail := e.Cells.New(cell.Piece, out.lastPiece+1).Append(whole[headSize:]...)
 	c.Piece, tail.Bulk, tail.Precedence = out.lastPiece, c.Bulk, c.Precedence
 	if c.Bulk {
 		out.tails.Push(tail)

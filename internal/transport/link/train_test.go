@@ -110,11 +110,11 @@ func TestTrainsShortenOnAPathThatDropsThemThoughThePeerIsBusy(t *testing.T) {
 }
 
 func TestChatWaitsLittleBehindTrainsOnANarrowPathToABusyPeer(t *testing.T) {
-	for mbit, mostMs := range map[float64]float64{0.5: 220, 2: 150, 10: 150} {
-		t.Run(fmt.Sprint(mbit), func(t *testing.T) {
+	for _, c := range []struct{ mbit, granted, mostMs float64 }{{0.5, 20, 220}, {2, 20, 150}, {10, 20, 150}, {2, 1.6, 150}} {
+		t.Run(fmt.Sprint(c.mbit, c.granted), func(t *testing.T) {
 			simulate(t, func(t *testing.T, r *rig) {
-				r.fastStar(1, 200e6, 20)[0].out.to.keepBusy()
-				line := &bottleneck{mbit: mbit, buffer: 500 * ms}
+				r.fastStar(1, 200e6, c.granted)[0].out.to.keepBusy()
+				line := &bottleneck{mbit: c.mbit, buffer: 500 * ms}
 				r.from(r.server, line.carry)
 				r.pass(10 * time.Second)
 				waits := make([]float64, 500)
@@ -126,7 +126,7 @@ func TestChatWaitsLittleBehindTrainsOnANarrowPathToABusyPeer(t *testing.T) {
 				}
 				slices.Sort(waits)
 				t.Logf("p50 %.0f ms, p95 %.0f ms", waits[250], waits[475])
-				within(t, "the p95 of the line's queue in ms", waits[475], 0, mostMs)
+				within(t, "the p95 of the line's queue in ms", waits[475], 0, c.mostMs)
 			})
 		})
 	}

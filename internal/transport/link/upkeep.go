@@ -80,5 +80,5 @@ func (l *Link) ShortOfCPU() bool {
 	return e.ShortOfCPU() || l.in.peerIsBusy && e.now-l.heardAt < grantMemory
 }
 
-// ShortOfCPU reports whether packets lie unread for longer than the naps of a calm node explain.
-func (e *Endpoint) ShortOfCPU() bool { return e.access.lateness > calmLateness }
+// ShortOfCPU reports whether packets lie unread for longer than the naps of a calm node explain, or would but for its grants.
+func (e *Endpoint) ShortOfCPU() bool { return e.access.lateness > calmLateness || e.access.cpu.binds() }

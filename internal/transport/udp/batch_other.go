@@ -35,8 +35,7 @@ func (b *batcher) read(batch []Datagram, _ bool) (int, error) {
 
 func (b *batcher) write(batch []Datagram) {
 	for i, d := range batch {
-		b.fragmenting.prepare(b.raw, batch[i:i+1])
-		_, _ = b.conn.WriteToUDPAddrPort(d.Data, d.Addr)
+		b.fragmenting.send(b.raw, batch[i:i+1], func([]Datagram) { _, _ = b.conn.WriteToUDPAddrPort(d.Data, d.Addr) })
 	}
 }
 

@@ -1,6 +1,8 @@
 package udp
 
 import (
+	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -13,13 +15,17 @@ const (
 	maxPending    = 256 // datagrams, after which Write waits
 )
 
-// pipeline returns a socket that sends large batches from a second goroutine.
-// Sending is half of a busy relay's work, and this puts it on another core.
-func pipeline(s Socket) Socket {
+// ListenForGateway is ListenDedicated for a client of many users. Sending is much of
+// its work, so if it has a second core, large batches are sent from there.
+func ListenForGateway(addr netip.AddrPort) (Socket, error) {
+	s, err := ListenDedicated(addr, nil)
+	if err != nil || runtime.GOMAXPROCS(0) == 1 {
+		return s, err
+	}
 	p := &pipelined{Socket: s}
 	p.changed.L = &p.mu
 	go p.run()
-	return p
+	return p, nil
 }
 
 type pipelined struct {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"runtime"
 	"time"
 )
 
@@ -48,9 +47,6 @@ func ListenDedicated(addr netip.AddrPort, hasStreams func() bool) (Socket, error
 	s, err := dedicate(kernel, hasStreams)
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
-	}
-	if runtime.GOMAXPROCS(0) > 1 {
-		s = pipeline(s)
 	}
 	return s, nil
 }

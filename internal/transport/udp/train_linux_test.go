@@ -33,7 +33,7 @@ func trains(random *rand.Rand, to []Socket) (batch []Datagram) {
 func TestTrainsArriveAsTheirDatagramsInOrder(t *testing.T) {
 	for name, prepare := range map[string]func(*socket){
 		"with offload":            func(*socket) {},
-		"on a kernel without any": func(s *socket) { s.segments = false },
+		"on a kernel without any": func(s *socket) { s.segments.Store(false) },
 		"on a route that refuses trains": func(s *socket) {
 			_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1) })
 		},
@@ -63,13 +63,13 @@ func TestTrainsArriveAsTheirDatagramsInOrder(t *testing.T) {
 
 func TestOnlyMarkedDatagramsShareAMessage(t *testing.T) {
 	s := listen(t, loopback).(*socket)
-	if !s.segments {
+	if !s.segments.Load() {
 		t.Skip("this kernel has no segmentation offload")
 	}
 	for train, messages := range map[bool]int{false: 8, true: 1} {
 		s.Write(slices.Repeat([]Datagram{{Addr: s.LocalAddr(), Data: make([]byte, 1000), Train: train}}, 8))
-		if s.out.done != messages {
-			t.Errorf("train %v: %d messages", train, s.out.done)
+		if s.out.idle[0].done != messages {
+			t.Errorf("train %v: %d messages", train, s.out.idle[0].done)
 		}
 	}
 }

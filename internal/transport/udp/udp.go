@@ -33,7 +33,7 @@ type Socket interface {
 	// after Close, net.ErrClosed. One goroutine reads.
 	Read(batch []Datagram) (int, error)
 	// Write sends the datagrams without waiting for the network, drops any that
-	// it cannot send, and keeps no reference to them. Calls do not overlap.
+	// it cannot send, and keeps no reference to them. Calls may overlap on a kernel socket.
 	Write(batch []Datagram)
 	// SetReadDeadline also applies to a Read in progress. Any goroutine may call it.
 	SetReadDeadline(time.Time) error

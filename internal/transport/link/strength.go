@@ -1,0 +1,43 @@
+package link
+
+import (
+	"math"
+	"time"
+)
+
+// strength is the rate that a node's CPU has lately been able to read. Without this memory, a node that had caught up
+// would grant its whole line again, and every sender's backlog would overflow its socket at once.
+type strength struct {
+	rate float64 // or zero, if the line is the limit
+	// behind is how long packets have kept waiting, less a part of the time since. calm is the time since.
+	behind, calm time.Duration
+}
+
+// binds reports whether the node keeps up only because it grants no more.
+func (s *strength) binds() bool { return s.rate > 0 && s.calm < time.Second }
+
+// update takes a period in which the node read at a rate. late is how long packets waited, as a part of what they may.
+func (s *strength) update(elapsed time.Duration, read, late, line float64) {
+	const (
+		// A node must stay behind for proof, of which one pause is at most longestStep.
+		proof, longestStep = 150 * time.Millisecond, 40 * time.Millisecond
+		memory, kept       = 200 * time.Millisecond, 0.97
+		// The rate grows by these parts a second. That is slow at first, since a grant takes some 200 ms to show.
+		growth, acceleration = 0.6, 0.2
+	)
+	if late < 1 {
+		s.behind, s.calm = max(s.behind-elapsed/4, 0), s.calm+elapsed
+		calm := s.calm.Seconds()
+		if s.rate *= math.Exp(min((growth*(1-late)+acceleration*calm*calm)*elapsed.Seconds(), 20)); s.rate > line {
+			s.rate = 0
+		}
+		return
+	}
+	elapsed = min(elapsed, longestStep)
+	s.behind, s.calm = min(s.behind+elapsed, proof), 0
+	if s.rate > 0 {
+		s.rate += float64(elapsed) / float64(memory) * (kept*read - s.rate)
+	} else if s.behind == proof {
+		s.rate = kept * read
+	}
+}

@@ -1,0 +1,83 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/lab/memnet"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/transport/pace"
+	"lanternpost/internal/transport/udp"
+)
+
+// weakSocket is read by a CPU that pays for each packet, and more for each train. It overflows as a kernel's does.
+type weakSocket struct {
+	*memnet.Socket
+	lastLink uint32
+}
+
+const weakPacketCost, weakTrainCost = 100 * time.Microsecond, 400 * time.Microsecond
+
+func (s *weakSocket) Read(batch []udp.Datagram) (int, error) {
+	const room = 100 * ms
+	n, err := s.Socket.Read(batch)
+	for i, d := range batch[:n] {
+		if time.Since(d.Arrived) > room {
+			batch[i].Data = d.Data[:0]
+			continue
+		}
+		cost := weakPacketCost
+		if link := be.Uint32(d.Data[1:]); link != s.lastLink {
+			s.lastLink, cost = link, cost+weakTrainCost
+		}
+		time.Sleep(cost)
+	}
+	return n, err
+}
+
+func TestANodeThatIsOfferedFarTooMuchKeepsItsGoodput(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		socket := r.wire.Listen(r.wire.NewAddr())
+		weak := newNode(socket, &serverKey, 1e9)
+		weak.Endpoint.socket = &weakSocket{Socket: socket}
+		go func() { _ = weak.Run() }()
+		defer time.Sleep(time.Second)
+		defer weak.Close()
+		var bulk feeds
+		for range 5 {
+			n := r.start(r.wire.NewAddr(), new(crypt.NewPair(crypt.NewSecret())))
+			n.setMbit(1000)
+			for range 30 {
+				n.do(func() {
+					n.link = testkit.Must(n.Dial(socket.LocalAddr(), serverKey.Public, Policy{Patience: time.Minute, Capacity: 1e8}))
+				})
+				r.pass(50 * ms)
+				bulk = append(bulk, r.flood(way{n.link, n, weak}, Bulk, 1)...)
+			}
+		}
+		r.pass(15 * time.Second)
+		best := FullPacket * 8 / 1e6 / (weakPacketCost + weakTrainCost/8).Seconds()
+		t.Logf("%.0f Mbit/s of %.0f", bulk.mbit(5*time.Second), best)
+		within(t, "the goodput, as a part of that in trains of eight", bulk.mbit(5*time.Second)/best, 0.75, 1.5)
+	})
+}
+
+func TestOnlyALastingBacklogLimitsANodeAndNotForLong(t *testing.T) {
+	const line, read = 1e8, 1e6
+	var s strength
+	pass := func(length time.Duration, late float64) {
+		for range length / pace.IntakePeriod {
+			s.update(pace.IntakePeriod, read, late, line)
+		}
+	}
+	for range 10 {
+		s.update(5*time.Second, read, 100, line)
+		within(t, "the limit after a pause", s.rate, 0, 0)
+		pass(time.Second, 0)
+	}
+	pass(time.Second, 2)
+	within(t, "the limit while it is behind", s.rate, 0.9*read, read)
+	pass(4*time.Second, 0)
+	within(t, "the limit once it has been calm", s.rate, 0, 0)
+}
