@@ -31,6 +31,7 @@ type term struct {
 	onTrial bool
 	// tentativeUntil follows a refusal for load. See Conn.tentative.
 	tentativeUntil clock.Time
+	second         *term // see forFiles
 }
 
 // NewSession returns a session whose circuits cannot be linked to another's beyond the entry.
@@ -60,7 +61,7 @@ func (s *Session) newConn(ctx context.Context, doc *consensus.Document, address 
 	if before := s.predecessor(ctx); before != nil && before.passesTermOn() {
 		conn.term, conn.spares, conn.persists = before.term, before.spares, before.address == address
 	} else {
-		conn.term, conn.spares = s.currentTerm(doc), new([]*Conn)
+		conn.term, conn.spares = s.termFor(ctx, doc), new([]*Conn)
 	}
 	return conn, nil
 }
