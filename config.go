@@ -56,6 +56,12 @@ type Config struct {
 	// circuit's build, and lacks forward secrecy until the inbox erases its prekey, within three hours.
 	NoEarlyData bool
 
+	// TwoExits spreads the files that a stream moves at once over two exits. Otherwise only a stream
+	// whose exit is among the slowest does so. On a busy network it shortens the longest waits for files
+	// by about a fifth. It is off because twice as many exits then see the stream, which doubles the odds
+	// that one is hostile. Turn it on only where those waits matter more. See journal/balance.md.
+	TwoExits bool
+
 	// KeepAlive is how long a stream may be idle before its whole path and its inbox are tested.
 	// For a plain connection, only the link to the entry is. An idle stream gets over a relay's
 	// death about 3 s after that. A test is one small exchange. It is 25 s if zero, and

@@ -63,6 +63,8 @@ type Config struct {
 	MemoryOnly bool
 	// NoEarlyData gives a stream's first message forward secrecy at once, for one more round trip.
 	NoEarlyData bool
+	// TwoExits spreads every stream's files over two exits, which is quicker on a busy network, and doubles the odds of a hostile one.
+	TwoExits bool
 	// Proxy is the URL of an HTTP or SOCKS5 proxy for all traffic. The system's setting is not read.
 	Proxy string
 	// KeepAliveMillis is how long a Stream may be idle before its path and its inbox are tested: from
@@ -87,6 +89,7 @@ func Start(config *Config) (*Client, error) {
 		return nil, err
 	}
 	cfg.StateDir, cfg.MemoryOnly, cfg.NoEarlyData, cfg.Proxy = config.StateDir, config.MemoryOnly, config.NoEarlyData, config.Proxy
+	cfg.TwoExits = config.TwoExits
 	if hasNoHome && cfg.StateDir == "" && !cfg.MemoryOnly {
 		cfg.StateDir = filepath.Join(filepath.Dir(config.NetworkFile), stateFolder)
 	}

@@ -93,13 +93,14 @@ func (s *Stream) startJob(ctx context.Context, fetches, small bool) (*job, error
 func (s *Stream) assign(j *job, fetches bool) *job {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	second := s.takesSecondExit()
 	if i := slices.IndexFunc(s.transfers, func(t *transfer) bool {
 		fits := t.jobs > 0 && t.shared && j.small || t.jobs == 0 && t.inherited == s.state.Marks
-		return fits && t.fetches == fetches && !t.retired && t.ctx.Err() == nil && (fetches || s.loss == nil)
+		return fits && t.fetches == fetches && t.second == second && !t.retired && t.ctx.Err() == nil && (fetches || s.loss == nil)
 	}); i >= 0 {
 		j.transfer = s.transfers[i]
 	} else {
-		j.transfer = s.openTransfer(fetches)
+		j.transfer = s.openTransfer(fetches, second)
 	}
 	j.jobs, j.shared, j.filesPassed = j.jobs+1, j.small, s.filesPassed
 	return j

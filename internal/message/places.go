@@ -16,6 +16,8 @@ const MaxSpares = 3
 // Route is how a stream reaches its inbox. Only Dial is required.
 type Route struct {
 	Dial DialAt
+	// SecondExit may be nil.
+	SecondExit *SecondExit
 	// Listed waits for a consensus, and returns its prekeys and the network's time.
 	Listed func(context.Context) (prekeys [][]byte, now time.Time, err error)
 	// NoEarlyData makes every connection wait for its handshake.

@@ -28,6 +28,7 @@ const (
 type transfer struct {
 	channel
 	fetches bool // it is for downloads
+	second  bool // it takes the route's SecondExit
 
 	// Under its own lock.
 	sent, unsent       []*step // oldest first
@@ -90,13 +91,16 @@ func (w *window) moved(bytes int, now time.Time) {
 }
 
 // openTransfer is called with the lock held. The transfer starts at the process that the stream itself uses.
-func (s *Stream) openTransfer(fetches bool) *transfer {
+func (s *Stream) openTransfer(fetches, second bool) *transfer {
 	state, route := s.state, s.route
 	// Only the stream's own hello has what OldMark is checked against.
 	state.Hello, state.Past = Hello{Version: Version, Attachment: ManyFiles, Work: state.Work}, Past{Marks: state.Marks.Without(SetOf(OldMark))}
 	state.recent.base.tally = s.state.covered
 	route.Sleep = nil // a transfer goes on to its end
-	t := &transfer{fetches: fetches, inherited: state.Marks, finished: s.state.File.Number}
+	if second {
+		route.Dial = route.SecondExit.Dial
+	}
+	t := &transfer{fetches: fetches, second: second, inherited: state.Marks, finished: s.state.File.Number}
 	t.begin(s.life, t, state, route)
 	if t.parent, t.places.spares = s, s.places.spares; s.places.works && s.trouble == nil {
 		t.places.current, t.places.works = s.places.current, true
