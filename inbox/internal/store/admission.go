@@ -46,7 +46,7 @@ func (a *admission) price(burst int64, pending int, uptime time.Duration) uint8 
 func (s *shard) price(t *txn) uint8 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.admission.price(max(leastBurst, min(t.free()/burstBytes, int64(s.Burst))), t.admitted, s.Uptime())
+	return s.admission.price(max(leastBurst, min(t.free()/burstBytes, int64(s.Burst))), t.admittedBefore+t.admitted, s.Uptime())
 }
 
 // bars returns why a batch's stream is over or shut out, or 0.

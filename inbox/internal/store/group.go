@@ -1,6 +1,9 @@
 package store
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	maxGroup = 4096 // operations in one commit
@@ -8,6 +11,10 @@ const (
 	// and as much of each kind over bulkSize, since all wait for the one sync.
 	groupBytes = 1 << 20
 	bulkSize   = 32 << 10
+	// The store is behind if lateCount small operations have each waited for lateAfter. A commit then takes
+	// only one of bulk, so files stop being read, and leave the CPU and the disk to chat.
+	lateCount = 64
+	lateAfter = 50 * time.Millisecond
 )
 
 // grouper decides which operations share a commit. Each kind has a queue of its own, so that a
@@ -24,7 +31,9 @@ func newGrouper(bytes int) grouper {
 }
 
 func (g grouper) queueFor(op *operation) chan *operation {
-	if op.bytes > bulkSize && op.chat {
+	if op.chat && !op.fromSource {
+		return g.service
+	} else if op.bytes > bulkSize && op.chat {
 		return g.backlogs
 	} else if op.bytes > bulkSize {
 		return g.bulk
@@ -58,21 +67,52 @@ func (g grouper) first(stop <-chan struct{}, sourcesAt time.Time) *operation {
 	}
 }
 
-// next waits for a first operation, calls gather if it is not nil, and returns all that then waits,
-// up to a commit's share of each kind. It returns nothing once stop is closed.
-func (g grouper) next(stop <-chan struct{}, sourcesAt time.Time, gather func()) (group []*operation) {
-	first := g.first(stop, sourcesAt)
-	if first == nil {
-		return nil
+// next waits for a first operation unless the group has begun, calls gather if it is not nil, and adds
+// all that then waits. It returns nothing once stop is closed.
+func (g grouper) next(stop <-chan struct{}, sourcesAt time.Time, gather func(), group ...*operation) []*operation {
+	if len(group) == 0 {
+		first := g.first(stop, sourcesAt)
+		if first == nil {
+			return nil
+		}
+		group = append(group, first)
 	}
 	if gather != nil {
 		gather()
 	}
-	group = append(group, first)
-	for _, queue := range []chan *operation{g.service, g.bulk, g.backlogs, g.sources} {
-		for bytes, most := 0, len(group)+maxGroup; len(queue) > 0 && bytes < g.bytes && len(group) < most; bytes += group[len(group)-1].bytes {
+	return g.fill(group)
+}
+
+// fill adds the operations that wait to a group, up to a commit's share of each kind.
+func (g grouper) fill(group []*operation) []*operation {
+	group = slices.Grow(group, len(g.service)+len(g.sources))
+	for _, queue := range []chan *operation{g.service, g.backlogs, g.sources} {
+		group = g.take(group, queue, maxGroup)
+	}
+	if len(g.bulk) > 0 && isLate(group) {
+		return g.take(group, g.bulk, 1)
+	}
+	return g.take(group, g.bulk, maxGroup)
+}
+
+func (g grouper) take(group []*operation, queue chan *operation, most int) []*operation {
+	for i, count, bytes := 0, 0, 0; len(queue) > 0 && count < most && bytes < g.bytes; i++ {
+		if i == len(group) {
 			group = append(group, <-queue)
+		}
+		if g.queueFor(group[i]) == queue {
+			count, bytes = count+1, bytes+group[i].bytes
 		}
 	}
 	return group
+}
+
+func isLate(group []*operation) bool {
+	late, since := 0, time.Now().Add(-lateAfter)
+	for _, op := range group {
+		if op.bytes <= bulkSize && op.queued.Before(since) {
+			late++
+		}
+	}
+	return late >= lateCount
 }

@@ -28,3 +28,20 @@ func TestABacklogOfOneKindHoldsUpNoOther(t *testing.T) {
 		t.Errorf("a group of %d bytes has the small message: %v", bytes, slices.Contains(group, chat))
 	}
 }
+
+func TestBulkGivesWayOnlyWhileChatIsLate(t *testing.T) {
+	for waited, wantBulk := range map[time.Duration]int{-time.Hour: 8, 2 * lateAfter: 1} {
+		g := newGrouper(groupBytes)
+		add := func(count int, op operation) {
+			for op.queued = time.Now().Add(-waited); count > 0; count-- {
+				g.queueFor(&op) <- new(op)
+			}
+		}
+		add(20, operation{fromSource: true, bytes: groupBytes / 8})
+		add(lateCount, operation{fromSource: true, bytes: 100})
+		add(2, operation{chat: true, bytes: 4 * bulkSize}) // pages of replies
+		if g.next(nil, time.Time{}, nil); len(g.bulk) != 20-wantBulk || len(g.sources)+len(g.service)+len(g.backlogs) > 0 {
+			t.Errorf("after a wait of %v, a commit leaves %d of bulk and %d of chat", waited, len(g.bulk), len(g.sources)+len(g.service))
+		}
+	}
+}

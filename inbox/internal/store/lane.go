@@ -34,6 +34,7 @@ type operation struct {
 	looks      bool              // it will hardly ever write
 	apply      func(*txn)
 	done       chan error
+	queued     time.Time
 }
 
 // lane commits the operations on a fixed part of the streams. In a shared database the lanes
@@ -44,13 +45,14 @@ type lane struct {
 	groups  grouper
 	stopped chan struct{} // closed when no more operations will finish
 
-	turn      chan struct{} // holds a token during a commit, which owns the rest
-	unbroken  bool          // the store cannot have been restored since the last commit
-	failed    bool
-	owed      []notice // for commits that failed, and may yet have taken effect
-	backup    *backup  // or nil
-	upgraded  key      // where the upgrade goes on
-	unwritten int64    // what open spools are yet to write, if the disk is this process's own
+	turn       chan struct{} // holds a token during a commit, which owns the rest
+	unbroken   bool          // the store cannot have been restored since the last commit
+	failed     bool
+	lastWriter *snapshot // of the last commit that wrote, or nil if one has failed since
+	owed       []notice  // for commits that failed, and may yet have taken effect
+	backup     *backup   // or nil
+	upgraded   key       // where the upgrade goes on
+	unwritten  int64     // what open spools are yet to write, if the disk is this process's own
 }
 
 // sight is what a transaction has seen of the database.
@@ -67,25 +69,28 @@ func (s sight) replaces(earlier sight) bool {
 // transact runs apply in a lane's next commit, and returns once that is durable. An
 // error from apply does not undo its writes. It may be run more than once: see snapshot.
 func transact[T any](ctx context.Context, l *lane, op operation, apply func(*txn) (T, error)) (none T, _ error) {
-	var result T
-	var refusal error
-	var leftovers bool
-	op.apply = func(t *txn) {
+	call := &struct { // in one allocation
+		operation
+		result    T
+		refusal   error
+		leftovers bool
+	}{operation: op}
+	call.apply = func(t *txn) {
 		before := t.leftovers
-		if result, refusal = *new(T), op.abandoned(ctx); refusal == nil {
-			result, refusal = apply(t)
+		if call.result, call.refusal = *new(T), call.abandoned(ctx); call.refusal == nil {
+			call.result, call.refusal = apply(t)
 		}
-		leftovers = t.leftovers > before
+		call.leftovers = t.leftovers > before
 	}
-	if err := l.submit(ctx, &op); err != nil {
+	if err := l.submit(ctx, &call.operation); err != nil {
 		return none, err
 	}
-	if leftovers && !op.fromSource { // a source does not wait for it, and a sweep follows
+	if call.leftovers && !op.fromSource { // a source does not wait for it, and a sweep follows
 		if err := l.eraseLeftovers(ctx); err != nil {
 			return none, err
 		}
 	}
-	return result, refusal
+	return call.result, call.refusal
 }
 
 // submit returns once an operation has been committed. In a database of this process's own, one
@@ -95,12 +100,17 @@ func (l *lane) submit(ctx context.Context, op *operation) error {
 	if op.looks && l.isPrivate() {
 		queue = nil
 	} else {
-		op.done, turn = make(chan error, 1), nil
+		op.done, op.queued, turn = make(chan error, 1), time.Now(), nil
+	}
+	select { // which is far cheaper than the one below
+	case queue <- op:
+		queue = nil
+	default:
 	}
 	for {
 		select {
 		case turn <- struct{}{}:
-			return l.commit([]*operation{op})
+			return l.commit([]*operation{op}, nil)
 		case queue <- op:
 			queue = nil
 		case err := <-op.done:
@@ -125,22 +135,26 @@ func (l *lane) change(ctx context.Context, op operation, apply func(*txn)) error
 // commitLoop lets all that came during one commit share the next.
 func (l *lane) commitLoop() {
 	defer close(l.stopped)
+	var pipeline pipeline
 	for sourcesAt := (time.Time{}); l.ctx.Err() == nil; {
-		group := l.groups.next(l.ctx.Done(), sourcesAt, l.Gather)
+		group := l.groups.next(l.ctx.Done(), sourcesAt, l.Gather, pipeline.begun()...)
 		if len(group) == 0 {
 			return
 		}
 		began, bytes := time.Now(), 0
 		aroundDamage(group, func(part []*operation) error {
 			l.turn <- struct{}{}
-			return l.commit(part)
+			if len(part) < len(group) {
+				return l.commit(part, nil)
+			}
+			return l.commit(group, &pipeline)
 		}, func(part []*operation, err error) {
 			for _, op := range part {
 				bytes += op.bytes
 				op.done <- err
 			}
 		})
-		if l.db.Shared() && bytes < groupBytes/4 {
+		if pipeline.pass(); l.db.Shared() && bytes < groupBytes/4 {
 			all, sources := l.rests(len(group))
 			time.Sleep(all - time.Since(began))
 			sourcesAt = began.Add(sources)
@@ -181,12 +195,18 @@ func (l *lane) report(err error) {
 }
 
 // commit applies a group in one transaction, and gives back the token. If the store is of an
-// older format, it upgrades that first.
-func (l *lane) commit(group []*operation) error {
-	defer func() { <-l.turn }()
+// older format, it upgrades that first. With a pipeline, it may overlap with its neighbours.
+func (l *lane) commit(group []*operation, p *pipeline) error {
+	defer func() {
+		if p != nil && p.next != nil {
+			close(p.next.ended)
+		} else {
+			<-l.turn
+		}
+	}()
 	named := l.names.Load()
 	for turn := l.turnFor(group, named); ; {
-		switch upgrading, err := l.attempt(turn, named, group); {
+		switch upgrading, err := l.attempt(turn, named, group, p); {
 		case errors.Is(err, errAllLanes):
 			turn = kv.Turn{Lane: l.number, All: true}
 		case err != nil || !upgrading:
@@ -232,7 +252,7 @@ func (l *lane) tallyOf(turn kv.Turn) int {
 }
 
 // attempt makes one transaction, which is either the group's or a step of an upgrade.
-func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgrading bool, _ error) {
+func (l *lane) attempt(turn kv.Turn, named *names, group []*operation, p *pipeline) (upgrading bool, _ error) {
 	free, err := l.db.Free()
 	if err != nil {
 		return false, err
@@ -253,10 +273,12 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 			l.upgraded = nil // the database may have gone back to before that place
 		}
 		for {
-			t = newTxn(read, l.names.Load())
-			t.turn, t.tallies, t.tally, t.ordinal = turn, l.tallies(), l.tallyOf(turn), l.ordinal
-			t.seals, t.limits, t.room, t.writes = l.seals, l.Limits, free-l.Reserve-l.unwritten, make([]kv.Pair, 0, 4*len(group))
-			t.begin()
+			room, rest := free-l.Reserve-l.unwritten, group
+			if t = p.resume(l.lastWriter, read, room); t != nil {
+				rest = group[len(p.begun()):]
+			} else {
+				t = l.begin(read, turn, room, 4*len(group))
+			}
 			if len(turn.Claims) > 0 && t.names.secret != named.secret {
 				t.needAllLanes() // the claims name no stream
 			}
@@ -264,7 +286,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 			if t.headerBefore.Version == 0 && l.ordinal.Count > 1 && !l.surveyed.Load() {
 				t.note(errUnsurveyed) // an empty database gets its ordinal for good, so the list is first checked against all the others
 			}
-			upgrading = l.run(t, now.replaces(before), group)
+			upgrading = l.run(t, now.replaces(before), rest)
 			var writes []kv.Pair
 			if len(read.missing) == 0 {
 				writes = t.finish()
@@ -276,21 +298,41 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 			} else if t.err != nil {
 				return kv.Changes{}, t.err
 			} else {
-				l.owed = append(l.owed, t.notices...)
+				if l.owed = append(l.owed, t.notices...); p != nil && !upgrading {
+					p.next = l.runAhead(t)
+				}
 				return kv.Changes{Writes: writes, News: l.news(l.owed)}, nil
 			}
 		}
 	})
 	if l.backUp(t, err); err != nil {
-		l.owed = inDoubt(l.owed)
+		l.owed, l.lastWriter = inDoubt(l.owed), nil
 		return false, err
+	} else if len(t.writes) > 0 {
+		l.lastWriter = t.snapshot
 	}
 	if upgrading {
 		return true, l.afterUpgradeStep(t)
 	}
-	l.committed(t, before, now)
-	t.recycle()
+	if l.committed(t, before, now); p == nil || p.next == nil {
+		t.recycle()
+	}
 	return false, nil
+}
+
+// begin starts a transaction that will write about so many rows.
+func (l *lane) begin(read *snapshot, turn kv.Turn, room int64, rows int) *txn {
+	t := newTxn(read, l.names.Load())
+	t.turn, t.tallies, t.tally, t.ordinal = turn, l.tallies(), l.tallyOf(turn), l.ordinal
+	t.seals, t.limits, t.room, t.writes = l.seals, l.Limits, room, make([]kv.Pair, 0, rows)
+	t.begin()
+	return t
+}
+
+func (s *shard) readClock(t *txn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.earliest, t.now = s.clock.read(t.Clock, s.Now(), s.Uptime())
 }
 
 // expectedBy returns the keys to read as a transaction begins.
@@ -318,17 +360,11 @@ func (l *lane) run(t *txn, replaced bool, group []*operation) (upgrading bool) {
 		t.upgrade(l.upgraded, l.Now())
 		return true
 	}
-	l.mu.Lock()
-	t.earliest, t.now = l.clock.read(t.Clock, l.Now(), l.Uptime())
-	l.mu.Unlock()
+	l.readClock(t)
 	if !l.unbroken || replaced || t.headerBefore.Version == 0 {
 		l.restart(t, replaced)
 	}
-	for _, op := range group {
-		if t.err == nil {
-			op.apply(t)
-		}
-	}
+	t.apply(group)
 	return false
 }
 

@@ -123,6 +123,7 @@ func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft) ([]Resu
 			op.expect = append(op.expect, streamKey(named.alias(d.Stream)), idempotencyKey(d.digest))
 		}
 	}
+	op.chat = op.bytes <= len(drafts)*InlineSize
 	return transact(ctx, s.laneOf(drafts[0].Stream), op, func(t *txn) ([]Result, error) {
 		stalled := map[message.StreamID]error{}
 		return t.once(k, len(drafts), func(i int) (Ref, error) {

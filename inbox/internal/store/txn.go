@@ -81,6 +81,7 @@ type txn struct {
 	// As the transaction found them.
 	headerBefore      header
 	sumBefore, ownRow laneRecord
+	admittedBefore    int // by a commit that was still under way
 
 	streams   map[message.StreamID]*stream
 	opened    []*stream // the same
@@ -164,6 +165,14 @@ func (t *txn) begin() {
 		t.Version, t.Secret = formatVersion, t.names.secret
 	} else if t.Secret != t.names.secret {
 		t.names = newNames(t.Secret)
+	}
+}
+
+func (t *txn) apply(group []*operation) {
+	for _, op := range group {
+		if t.err == nil {
+			op.apply(t)
+		}
 	}
 }
 

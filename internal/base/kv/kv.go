@@ -127,6 +127,8 @@ type DB interface {
 type Peeker interface {
 	// Peek shows those as the last durable commit has left them. look must not block, since commits wait for it.
 	Peek(look func(Reader))
+	// Cached reads as cheaply as a transaction does. It must not be asked for a key that a commit is writing.
+	Cached() Reader
 }
 
 // Stager is a DB that can save pieces ahead of the transaction that writes them, so that no other waits for their bytes.

@@ -113,6 +113,9 @@ func (r cachedReader) Get(ctx context.Context, keys ...[]byte) ([][]byte, error)
 	return values, nil
 }
 
+// Cached implements kv.Peeker.
+func (d *database) Cached() kv.Reader { return cachedReader{d, d.records} }
+
 // Peek implements kv.Peeker. The cache takes in a commit as a whole, and only after its sync.
 func (d *database) Peek(look func(kv.Reader)) {
 	d.records.mu.RLock()
