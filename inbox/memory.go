@@ -69,7 +69,7 @@ func defaultMemory(connections int) Size {
 // A pool's memory waits only for the store. What waits for a source is its connection's own,
 // so one that stalls holds up nobody, and every wait ends, in order of arrival.
 type transit struct {
-	chatIn, bulkIn, chatOut, bulkOut *semaphore.Weighted
+	chatIn, longIn, bulkIn, chatOut, bulkOut *semaphore.Weighted
 	// These wait for the service too, within a deadline.
 	posted, files, pages *semaphore.Weighted
 }
@@ -77,7 +77,7 @@ type transit struct {
 func newTransit(size int64) transit {
 	eighths := func(n int64) *semaphore.Weighted { return semaphore.NewWeighted(n * size / 8) }
 	return transit{
-		eighths(2), eighths(3), eighths(1), eighths(2),
+		eighths(1), eighths(1), eighths(3), eighths(1), eighths(2),
 		semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(pagesBeside(size)),
 	}
 }
@@ -119,14 +119,21 @@ func (l *pageLoan) keep(answer int) {
 }
 
 // loan is memory that a connection holds for what it has read.
-type loan struct{ chat, bulk int64 }
+type loan struct{ chat, long, bulk int64 }
 
-func (l *loan) add(other loan) { l.chat, l.bulk = l.chat+other.chat, l.bulk+other.bulk }
+func (l *loan) add(other loan) {
+	*l = loan{l.chat + other.chat, l.long + other.long, l.bulk + other.bulk}
+}
 
-// borrow waits for the memory of a frame or a piece.
-func (t transit) borrow(ctx context.Context, size int) (loan, error) {
+func (l loan) size() int64 { return l.chat + l.long + l.bulk }
+
+// borrow waits for the memory of a frame or a piece. A long message of one piece has a pool of its
+// own, so that it neither waits behind uploads nor holds up short ones.
+func (t transit) borrow(ctx context.Context, size int, whole bool) (loan, error) {
 	cost := int64(size + frameCost)
-	if size > smallFrame {
+	if size > smallFrame && whole {
+		return loan{long: cost}, t.longIn.Acquire(ctx, cost)
+	} else if size > smallFrame {
 		return loan{bulk: cost}, t.bulkIn.Acquire(ctx, cost)
 	}
 	return loan{chat: cost}, t.chatIn.Acquire(ctx, cost)
@@ -134,6 +141,9 @@ func (t transit) borrow(ctx context.Context, size int) (loan, error) {
 
 func (t transit) repay(l loan) {
 	t.chatIn.Release(l.chat)
+	if l.long > 0 {
+		t.longIn.Release(l.long)
+	}
 	if l.bulk > 0 {
 		t.bulkIn.Release(l.bulk)
 	}

@@ -45,7 +45,7 @@ func (s *session) commit(batches []store.Batch, borrowed loan, inUse bool) []sto
 	defer s.mu.Lock()
 	s.in.beat.update(func(r *rhythm) {
 		r.noteBatch(s.stream, len(batches[0].Messages)+len(batches)-1, time.Now())
-		r.backlog = r.backlog || borrowed.chat+borrowed.bulk >= readAhead || len(batches) == mostRuns
+		r.backlog = r.backlog || borrowed.size() >= readAhead || len(batches) == mostRuns
 	})
 	outcomes, err := s.in.store.AppendAll(s.in.ctx, batches)
 	if err != nil { // a commit may still be reading the bodies

@@ -310,7 +310,7 @@ func (s *session) readMessage(incoming store.Incoming, size int) error {
 		incoming.Of, incoming.Size = store.NewBodyID(), int64(size)
 	}
 	for {
-		body, borrowed, err := s.readPiece(min(size-int(incoming.Offset), message.ChunkSize))
+		body, borrowed, err := s.readPiece(min(size-int(incoming.Offset), message.ChunkSize), incoming.Size == 0 && !s.side)
 		if err != nil {
 			return err
 		}
@@ -325,7 +325,7 @@ func (s *session) readMessage(incoming store.Incoming, size int) error {
 	}
 }
 
-func (s *session) readPiece(size int) ([]byte, loan, error) {
+func (s *session) readPiece(size int, whole bool) ([]byte, loan, error) {
 	if size > smallFrame {
 		s.expectWithin(stallTimeout)
 		defer s.expectWithin(0)
@@ -338,7 +338,7 @@ func (s *session) readPiece(size int) ([]byte, loan, error) {
 			s.tellArriving()
 		}
 	}
-	borrowed, err := s.in.transit.borrow(s.ctx, size)
+	borrowed, err := s.in.transit.borrow(s.ctx, size, whole)
 	return body, borrowed, err
 }
 
@@ -381,7 +381,7 @@ func (s *session) onMessage(incoming store.Incoming, borrowed loan) error {
 	s.batch.Messages = append(s.batch.Messages, incoming)
 	s.loan.add(borrowed)
 	s.save()
-	for !s.ended && (s.loan.chat+s.loan.bulk >= readAhead || len(s.batch.Messages) >= message.WindowCount) {
+	for !s.ended && (s.loan.size() >= readAhead || len(s.batch.Messages) >= message.WindowCount) {
 		s.progress.Wait()
 	}
 	return nil

@@ -45,7 +45,7 @@ func (s *session) readPieceStep(size int) error {
 	s.mu.Lock()
 	s.steps.arriving, s.untoldSince = piece.Attachment, time.Now()
 	s.mu.Unlock()
-	body, borrowed, err := s.readPiece(size - head)
+	body, borrowed, err := s.readPiece(size-head, false)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (s *session) onStep(next run) error {
 	}
 	s.steps.add(next)
 	s.save()
-	for !s.ended && (s.steps.loan.chat+s.steps.loan.bulk >= readAhead || s.steps.count >= message.WindowCount) {
+	for !s.ended && (s.steps.loan.size() >= readAhead || s.steps.count >= message.WindowCount) {
 		s.progress.Wait()
 	}
 	return nil
