@@ -84,7 +84,8 @@ func (r *rhythm) next(now time.Time) time.Time {
 type beat struct {
 	napper *threads.Napper // nil unless the inbox owns its process, and has the embedded store
 
-	mu sync.Mutex
+	mu       sync.Mutex
+	gathered chan struct{} // while one shard waits for the beat, the others wait for this
 	rhythm
 }
 
@@ -101,11 +102,23 @@ func (b *beat) noteCall() { b.update(func(r *rhythm) { r.calls++ }) }
 func (b *beat) gather(hasWork func() bool) {
 	start := time.Now()
 	b.mu.Lock()
-	due := b.next(start)
-	b.mu.Unlock()
-	if !due.After(start) {
+	if gathered := b.gathered; gathered != nil {
+		b.mu.Unlock()
+		<-gathered
 		return
 	}
+	defer b.mu.Unlock()
+	if due := b.next(start); due.After(start) {
+		b.gathered = make(chan struct{})
+		b.mu.Unlock()
+		b.wait(due, hasWork)
+		b.mu.Lock()
+		close(b.gathered)
+		b.gathered = nil
+	}
+}
+
+func (b *beat) wait(due time.Time, hasWork func() bool) {
 	naps := b.napper != nil && threads.Reduced()
 	if naps {
 		b.napper.Yield() // the last commit's answers go out first
