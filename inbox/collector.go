@@ -72,7 +72,9 @@ func (in *Inbox) limitProcess(c Config) {
 	hugepages.Use(int64(c.Memory))
 	debug.SetMemoryLimit(c.heapLimit())
 	most := runtime.GOMAXPROCS(0)
-	threads.Allow(most)
+	if threads.Allow(most); in.beat.napper != nil {
+		threads.AllowBatching(most)
+	}
 	defer threads.Allow(most)
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var rest restWatch
