@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	jsonv2 "github.com/go-json-experiment/json"
+
 	"lanternpost/inbox/internal/store"
 )
 
@@ -280,12 +282,14 @@ func (r *request) respond(result any, err error) {
 			}
 		}
 	default:
-		text, err := json.Marshal(result)
-		if err != nil {
+		buffer := answers.Get().(*bytes.Buffer)
+		defer reuseAnswer(buffer)
+		if err := jsonv2.MarshalWrite(buffer, result, asEver); err != nil {
 			r.respond(nil, err)
 			return
 		}
-		text = append(text, '\n')
+		buffer.WriteByte('\n')
+		text := buffer.Bytes()
 		r.pages.keep(len(text))
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("Content-Length", strconv.Itoa(len(text)))

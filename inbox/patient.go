@@ -21,7 +21,8 @@ const (
 type patientConn struct {
 	net.Conn
 	onRead   func(size int)
-	patience atomic.Int64 // of a read, or 0 for no limit
+	patience atomic.Int64              // of a read, or 0 for no limit
+	retry    atomic.Pointer[time.Time] // the deadline of writes
 }
 
 // expectWithin sets the longest silence that later reads allow, or with 0 lifts the limit.
@@ -40,10 +41,20 @@ func (c *patientConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// retryAt moves the deadline of writes only if it is near, since that costs as much as sealing a record.
+func (c *patientConn) retryAt() time.Time {
+	retry := c.retry.Load()
+	if retry == nil || time.Until(*retry) < writeRetry/2 {
+		retry = new(time.Now().Add(writeRetry))
+		c.retry.Store(retry)
+		_ = c.SetWriteDeadline(*retry)
+	}
+	return *retry
+}
+
 func (c *patientConn) Write(p []byte) (written int, _ error) {
 	for moved := time.Now(); ; {
-		retry := time.Now().Add(writeRetry)
-		_ = c.SetWriteDeadline(retry)
+		retry := c.retryAt()
 		n, err := c.Conn.Write(p[written:])
 		if written += n; n > 0 {
 			moved = time.Now()

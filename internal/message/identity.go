@@ -65,9 +65,12 @@ func (id StreamID) String() string { return hex.EncodeToString(id[:]) }
 // MarshalText implements encoding.TextMarshaler.
 func (id StreamID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
+// AppendText implements encoding.TextAppender.
+func (id StreamID) AppendText(text []byte) ([]byte, error) { return hex.AppendEncode(text, id[:]), nil }
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (id *StreamID) UnmarshalText(text []byte) error {
-	raw, err := hex.DecodeString(string(text))
+	raw, err := hex.AppendDecode(make([]byte, 0, len(id)), text)
 	if err != nil || len(raw) != len(id) {
 		return fmt.Errorf("%q is not a stream: want 32 hexadecimal digits", text)
 	}

@@ -42,6 +42,9 @@ type MarkSet string
 
 // SetOf returns the set of some marks.
 func SetOf(marks ...Mark) MarkSet {
+	if len(marks) == 1 && marks[0] != (Mark{}) { // as with every message
+		return MarkSet(marks[0].text())
+	}
 	texts := make([]string, 0, len(marks))
 	for _, mark := range marks {
 		if mark != (Mark{}) {
@@ -93,14 +96,18 @@ func (s MarkSet) Has(mark Mark) bool {
 func (s MarkSet) With(other MarkSet) MarkSet {
 	if s == "" || s == other {
 		return other
+	} else if other == "" {
+		return s
 	}
 	return SetOf(slices.Collect((s + other).All())...)
 }
 
 // Without returns the marks that other does not list.
 func (s MarkSet) Without(other MarkSet) MarkSet {
-	if s == other {
+	if s == other || s == "" {
 		return ""
+	} else if other == "" || s.Len() == 1 && other.Len() == 1 {
+		return s
 	}
 	return SetOf(slices.DeleteFunc(slices.Collect(s.All()), other.Has)...)
 }

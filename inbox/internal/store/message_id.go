@@ -45,6 +45,11 @@ func (id MessageID) String() string { return hex.EncodeToString(id[:]) }
 // MarshalText implements encoding.TextMarshaler.
 func (id MessageID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
+// AppendText implements encoding.TextAppender.
+func (id MessageID) AppendText(text []byte) ([]byte, error) {
+	return hex.AppendEncode(text, id[:]), nil
+}
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (id *MessageID) UnmarshalText(text []byte) error {
 	if (*message.StreamID)(id).UnmarshalText(text) != nil {

@@ -67,14 +67,20 @@ func (r Ref) cut(digits uint8) Ref {
 }
 
 func (r Ref) String() string {
-	if !r.HasID() {
-		return strconv.FormatUint(r.Number, 10)
+	text, _ := r.AppendText(nil)
+	return string(text)
+}
+
+// AppendText implements encoding.TextAppender.
+func (r Ref) AppendText(text []byte) ([]byte, error) {
+	if text = strconv.AppendUint(text, r.Number, 10); !r.HasID() {
+		return text, nil
 	}
-	return strconv.FormatUint(r.Number, 10) + "-" + r.id.String()[:r.digits]
+	return hex.AppendEncode(append(text, '-'), r.id[:])[:len(text)+1+int(r.digits)], nil
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (r Ref) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+func (r Ref) MarshalText() ([]byte, error) { return r.AppendText(nil) }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Ref) UnmarshalText(text []byte) (err error) {
