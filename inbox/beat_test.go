@@ -1,7 +1,9 @@
 package inbox
 
 import (
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,4 +67,18 @@ func TestOnlyAReaderThatIsBehindStopsTheBeat(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestShardsShareOneBeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		b := beat{rhythm: rhythm{beatAt: start, busyUntil: start.Add(time.Hour)}}
+		var shards sync.WaitGroup
+		for range 6 {
+			shards.Go(func() { b.gather(nil) })
+		}
+		if shards.Wait(); time.Since(start) != shortBeat {
+			t.Errorf("the last waited for %v", time.Since(start))
+		}
+	})
 }
