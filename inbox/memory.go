@@ -77,7 +77,7 @@ type transit struct {
 func newTransit(size int64) transit {
 	eighths := func(n int64) *semaphore.Weighted { return semaphore.NewWeighted(n * size / 8) }
 	return transit{
-		eighths(1), eighths(1), eighths(3), eighths(1), eighths(2),
+		eighths(2), eighths(1), eighths(3), eighths(1), eighths(2),
 		semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(pagesBeside(size)),
 	}
 }
@@ -119,20 +119,26 @@ func (l *pageLoan) keep(answer int) {
 }
 
 // loan is memory that a connection holds for what it has read.
-type loan struct{ chat, long, bulk int64 }
+type loan struct{ chat, long, bulk int64 } // long is a part of chat
 
 func (l *loan) add(other loan) {
 	*l = loan{l.chat + other.chat, l.long + other.long, l.bulk + other.bulk}
 }
 
-func (l loan) size() int64 { return l.chat + l.long + l.bulk }
+func (l loan) size() int64 { return l.chat + l.bulk }
 
-// borrow waits for the memory of a frame or a piece. A long message of one piece has a pool of its
-// own, so that it neither waits behind uploads nor holds up short ones.
+// borrow waits for the memory of a frame or a piece. A long message of one piece is chat, so that it does
+// not wait behind uploads. longIn keeps those to half of chat's pool, so that they hold up no short one.
 func (t transit) borrow(ctx context.Context, size int, whole bool) (loan, error) {
 	cost := int64(size + frameCost)
 	if size > smallFrame && whole {
-		return loan{long: cost}, t.longIn.Acquire(ctx, cost)
+		err := t.longIn.Acquire(ctx, cost)
+		if err == nil {
+			if err = t.chatIn.Acquire(ctx, cost); err != nil {
+				t.longIn.Release(cost)
+			}
+		}
+		return loan{chat: cost, long: cost}, err
 	} else if size > smallFrame {
 		return loan{bulk: cost}, t.bulkIn.Acquire(ctx, cost)
 	}
