@@ -162,3 +162,24 @@ func FuzzSteps(f *testing.F) {
 		check(r.send(r.source(), "next"))
 	})
 }
+
+func TestAnOlderProgramNamesItsDownloadInItsHello(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	source, file := r.offer(noise(message.ChunkSize + 1))
+	state := source.State()
+	state.Hello = message.Hello{Version: message.Version, Download: file.Reply}
+	conn := r.helloWith(state, nil)
+	for chunks, taken := 0, false; !taken; {
+		kind, body, err := message.ReadFrame(conn, anyFrame)
+		if check(err); kind == message.KindReply {
+			chunks++
+			check(message.WriteFrames(conn, message.Frame{Kind: message.KindProgress, Fields: message.Progress{Kept: uint64(chunks), Confirm: true}}))
+		}
+		welcome, _, _ := message.Decode[message.Welcome](body)
+		taken = kind == message.KindWelcome && welcome.Kept == 2
+	}
+	if !r.takenReplies(state.ID())[0] {
+		t.Error("the file still waits")
+	}
+}

@@ -148,7 +148,7 @@ type Frame struct {
 
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
 
-// WriteFrames writes frames in as few TLS records as they fit, but small ones apart from a large one that follows.
+// WriteFrames writes frames in as few TLS records as they fit, but small ones apart from a large one or the steps that follow.
 func WriteFrames(w io.Writer, frames ...Frame) error {
 	buffer := writers.Get().(*bufio.Writer)
 	defer writers.Put(buffer)
@@ -156,7 +156,7 @@ func WriteFrames(w io.Writer, frames ...Frame) error {
 	buffer.Reset(w)
 	small := true
 	for _, frame := range frames {
-		if small && len(frame.Payload) > buffer.Size() { // which will go as bulk
+		if small && (len(frame.Payload) > buffer.Size() || frame.Kind == KindPiece || frame.Kind == KindFetch) { // bulk, which waits for a circuit's build
 			small, _ = false, buffer.Flush()
 		}
 		head := append(buffer.AvailableBuffer(), make([]byte, HeaderSize)...)

@@ -30,11 +30,11 @@ func (s *Stream) mayRepeat(resumeKey string) bool {
 	return resumeKey != "" && (s.route.Resumed || s.tried[resumeKey])
 }
 
-// unattached returns the outcome of an upload, given that of its latest try. An earlier one under its key may have finished it.
-func (s *Stream) unattached(resumeKey string, err error) error {
+// unattached returns the outcome of an upload, given that of its latest try. An earlier one may have finished it, under its key or, if retried is set, in this call.
+func (s *Stream) unattached(resumeKey string, retried bool, err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if refusal, ok := errors.AsType[refusedError](err); ok && !refusal.fenced && !showsLack(err) && s.mayRepeat(resumeKey) {
+	if refusal, ok := errors.AsType[refusedError](err); ok && !refusal.fenced && !showsLack(err) && (retried || s.mayRepeat(resumeKey)) {
 		err = unknown(refusal.cause)
 	}
 	if resumeKey != "" && !errors.Is(err, ErrRefused) {
@@ -45,5 +45,5 @@ func (s *Stream) unattached(resumeKey string, err error) error {
 
 // RefuseAttachment returns the outcome of an upload that could not begin.
 func (s *Stream) RefuseAttachment(resumeKey string, cause error) error {
-	return s.unattached(resumeKey, refused(cause))
+	return s.unattached(resumeKey, false, refused(cause))
 }

@@ -40,19 +40,23 @@ func (s *Stream) AttachAll(ctx context.Context, files []Attachment, onSaved func
 		uploads[i] = upload{Attachment: a, id: AttachmentID(digest[:16]), repeated: s.mayRepeat(a.ResumeKey)}
 	}
 	s.mu.Unlock()
+	retried := false
 	for again := false; saved < len(files) && err == nil; again = true {
 		err = s.attach(ctx, slices.Clone(uploads[saved:]), again, func(items []Item) {
 			if saved += len(items); onSaved != nil && len(items) > 0 {
 				onSaved(items)
 			}
 		})
-		err = s.unlessWorthRetry(ctx, err, again)
+		mayArrive := err != nil && !errors.Is(err, ErrRefused)
+		if err = s.unlessWorthRetry(ctx, err, again); err == nil && mayArrive {
+			retried = true
+		}
 	}
 	for i, a := range files {
 		if i == saved {
-			err = s.unattached(a.ResumeKey, err)
+			err = s.unattached(a.ResumeKey, retried, err)
 		} else if i < saved || !errors.Is(err, ErrRefused) {
-			_ = s.unattached(a.ResumeKey, nil) // which only notes the key
+			_ = s.unattached(a.ResumeKey, false, nil) // which only notes the key
 		}
 	}
 	return saved, s.Tell(err)

@@ -16,11 +16,16 @@ import (
 // hostInboxBehind runs a real inbox, with its real timeouts. Each connection is first shown to
 // meddle, which plays the exit or the inbox's host, and returns what goes on to the inbox, or nil.
 func (n *Network) hostInboxBehind(meddle func(net.Conn) net.Conn) message.Address {
+	_, address := n.openInboxBehind(meddle)
+	return address
+}
+
+func (n *Network) openInboxBehind(meddle func(net.Conn) net.Conn) (*inbox.Inbox, message.Address) {
 	identity, listener := keys.Generate(), &handedListener{conns: make(chan net.Conn), closed: make(chan struct{})}
 	in := testkit.Must(rig.OpenInbox(inbox.Config{Dir: "memory", Identity: identity.Ed25519()}, replay.MemoryDB(), time.Now)).(*inbox.Inbox)
 	go func() { _ = in.Serve(listener) }()
 	n.t.Cleanup(func() { _ = in.Close() })
-	return message.Address{Key: identity.ID(), HostPort: n.Host(func(conn net.Conn) {
+	return in, message.Address{Key: identity.ID(), HostPort: n.Host(func(conn net.Conn) {
 		if conn = meddle(conn); conn != nil {
 			listener.hand(conn)
 		}
