@@ -74,7 +74,7 @@ Quicker verdicts do cost successors where an exit is only just silent long enoug
 
 Of four fresh seeds, one has 2.69 s for an exit, where `faa8cd6` has 2.12. Three busy users make most of its slowest hundredth, and their successors took 1.9 to 2.3 s from the dial to the answer.
 
-A sender whose receipt has come and whose reply is lost is an idle recipient. It waits for its next message or its heartbeat, which is up to 26 s for at most a message or two in a run.
+A sender whose receipt has come and whose reply is lost is an idle recipient. It waited for its next message or its heartbeat, which was up to 26 s for at most a message or two in a run. [It now tests its path](lost-replies.md).
 
 ## Steering
 

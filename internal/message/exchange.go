@@ -1,6 +1,9 @@
 package message
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // A stream is the cargo of its own channel.
 
@@ -62,7 +65,7 @@ func (d *Delivery) appendFrames(frames []Frame) []Frame {
 }
 
 func (s *Stream) debt(c *connection) debt {
-	d := debt{answers: s.state.Saved.Number + c.lastReply, fetching: s.state.Download.Number != 0}
+	d := debt{answers: s.state.Saved.Number + c.lastReply, receiving: s.receivers > 0}
 	if c.written > 0 && len(s.queue) > 0 {
 		d.oldest, d.bytes = s.queue[0], len(s.queue[0].body)
 	}
@@ -122,6 +125,7 @@ func (s *Stream) onReceipt(c *connection, body []byte) error {
 		return fmt.Errorf("%w: a receipt for a message that was not sent", ErrProtocol)
 	}
 	c.noteDelivery()
+	c.monitor.saved(count, time.Now())
 	c.tally = c.tally.Through(receipt.Number)
 	s.state.covered = s.state.covered.Max(c.tally)
 	for range count {

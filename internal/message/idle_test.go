@@ -167,3 +167,41 @@ func TestASlowInboxHasThePathTestedSoonAndSeldom(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAnAwaitedReplyThatIsMissingHasThePathTested(t *testing.T) {
+	for name, test := range map[string]struct {
+		receives bool
+		replies  uint64 // to so many of the first messages
+		asks     int32
+	}{
+		"nobody waits":         {false, 0, 0},
+		"no reply comes":       {true, 0, 1},
+		"one reply is missing": {true, 2, 1},
+		"every reply comes":    {true, 3, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				inbox := &script{onCircuits: true, answer: func(circuit int, position Position) []Frame {
+					if position.Number > test.replies {
+						return receipt(circuit, position)
+					}
+					return append(receipt(circuit, position), reply(position.Number))
+				}}
+				stream := inbox.open(t)
+				go func() {
+					for waits := test.receives; waits; {
+						_, err := stream.Receive(t.Context())
+						waits = err == nil
+					}
+				}()
+				time.Sleep(5 * time.Second)
+				for range 3 {
+					timeToSave(t, stream)
+				}
+				if time.Sleep(time.Minute); inbox.asks.Load() != test.asks {
+					t.Errorf("the path was tested %d times", inbox.asks.Load())
+				}
+			})
+		})
+	}
+}

@@ -18,6 +18,8 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	defer func() { err = s.Tell(err) }()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.receivers++
+	defer func() { s.receivers-- }()
 	if err := s.await(ctx, func() bool { return len(s.replies) > 0 && !s.passing() }); err != nil {
 		return Reply{}, err
 	}
@@ -150,6 +152,7 @@ func (s *Stream) onReply(c *connection, kind Kind, body []byte) error {
 	}
 	c.lastReply = position.Number
 	c.noteDelivery()
+	c.monitor.replied()
 	c.replyBytes += uint64(len(reply.Body))
 	next := s.judge(reply)
 	if s.replies = append(s.replies, next); next.repeat && reply.File != nil {

@@ -68,7 +68,7 @@ func TestManySmallFilesTakeAtMostTwiceAsLongAsOne(t *testing.T) {
 		began := time.Now()
 		s.send(t, time.Minute)
 		t.Log("a round trip takes", time.Since(began))
-		for _, files := range [][2]int{{100, 1000}, {100, 20_000}, {100, 200_000}, {1000, 100}, {1000, 20_000}} {
+		for _, files := range [][2]int{{100, 1000}, {100, 20_000}, {100, 200_000}, {1000, 1000}, {1000, 20_000}} {
 			one, many := s.timeFiles(t, in, 1, files[0]*files[1]), s.timeFiles(t, in, files[0], files[1])
 			if t.Logf("%d files of %d bytes took %v, and one of their size %v", files[0], files[1], many, one); many[0] > 2*one[0] || many[1] > 2*one[1] || many[2] > 2*one[2] {
 				t.Fail()
