@@ -282,14 +282,12 @@ func (r *request) respond(result any, err error) {
 			}
 		}
 	default:
-		buffer := answers.Get().(*bytes.Buffer)
-		defer reuseAnswer(buffer)
-		if err := jsonv2.MarshalWrite(buffer, result, asEver); err != nil {
+		text, err := jsonv2.Marshal(result, asEver)
+		if err != nil {
 			r.respond(nil, err)
 			return
 		}
-		buffer.WriteByte('\n')
-		text := buffer.Bytes()
+		text = append(text, '\n')
 		r.pages.keep(len(text))
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("Content-Length", strconv.Itoa(len(text)))

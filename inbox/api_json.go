@@ -1,18 +1,14 @@
 package inbox
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"sync"
 	"unicode/utf8"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
-
-	"lanternpost/internal/message"
 )
 
 var errLongBatch = fmt.Errorf("%w: a request has at most %d replies or refs", ErrTooLarge, MaxPage)
@@ -26,15 +22,6 @@ var strictly = jsonv2.JoinOptions(
 
 // asEver writes what encoding/json does.
 var asEver = jsonv1.DefaultOptionsV1()
-
-var answers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-// reuseAnswer keeps only what a connection may hold as its own.
-func reuseAnswer(buffer *bytes.Buffer) {
-	if buffer.Reset(); buffer.Cap() <= 2*message.ChunkSize {
-		answers.Put(buffer)
-	}
-}
 
 // upToPage is an array that is refused as soon as it passes MaxPage items.
 type upToPage[Item any] []Item

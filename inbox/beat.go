@@ -24,26 +24,35 @@ const (
 	catchUpFor    = 100 * time.Millisecond
 	lockstepBeats = 8
 	hurryFor      = time.Second
+
+	// An inbox is strained if strainedBeats commits in a row each begin lateBeat after the last, with a crowd
+	// waiting. It then keeps all its threads for strainedFor, since on a full machine its CPU time would not show the need.
+	strainedBeats = 3
+	lateBeat      = 4 * shortBeat
+	strainedFor   = 3 * time.Second
 )
 
 // rhythm decides when the next commit starts.
 type rhythm struct {
-	lastStream  StreamID
-	windowAt    time.Time
-	turns       int    // in this window
-	arrivals    [2]int // the messages in this window, and in the last
-	busyUntil   time.Time
-	hurryUntil  time.Time
-	backlog     bool // a connection has stopped reading, and waits for the store
-	calls       int  // the service's single writes in this beat
-	before      int  // and in the last
-	lockstep    int  // beats in a row with as many
-	beatAt      time.Time
-	napsAreLate time.Duration // smoothed
+	lastStream    StreamID
+	windowAt      time.Time
+	turns         int    // in this window
+	arrivals      [2]int // the messages in this window, and in the last
+	busyUntil     time.Time
+	hurryUntil    time.Time
+	backlog       bool // a connection has stopped reading, and waits for the store
+	calls         int  // the service's single writes in this beat
+	before        int  // and in the last
+	lockstep      int  // beats in a row with as many
+	beatAt        time.Time
+	napsAreLate   time.Duration // smoothed
+	batches       int           // in this beat
+	lateBeats     int           // in a row
+	strainedUntil time.Time
 }
 
 func (r *rhythm) noteBatch(stream StreamID, messages int, now time.Time) {
-	if now.Sub(r.windowAt) > busyWindow {
+	if r.batches++; now.Sub(r.windowAt) > busyWindow {
 		r.windowAt, r.turns, r.arrivals = now, 0, [2]int{0, r.arrivals[0]}
 	}
 	if r.arrivals[0] += messages; stream == r.lastStream {
@@ -69,6 +78,11 @@ func (r *rhythm) next(now time.Time) time.Time {
 	} else if r.lockstep++; r.lockstep == lockstepBeats {
 		r.lockstep, r.hurryUntil = 0, now.Add(hurryFor)
 	}
+	if now.Sub(r.beatAt) < lateBeat || r.batches < busyTurns {
+		r.lateBeats = 0
+	} else if r.lateBeats++; r.lateBeats >= strainedBeats {
+		r.strainedUntil = now.Add(strainedFor)
+	}
 	due := r.beatAt.Add(shortBeat)
 	if r.napsAreLate > lateNap {
 		due = due.Add(shortBeat)
@@ -76,7 +90,7 @@ func (r *rhythm) next(now time.Time) time.Time {
 	if r.backlog || now.After(r.busyUntil) || now.Before(r.hurryUntil) || now.After(due) {
 		due = now
 	}
-	r.before, r.calls, r.backlog, r.beatAt = r.calls, 0, false, due
+	r.before, r.calls, r.batches, r.backlog, r.beatAt = r.calls, 0, 0, false, due
 	return due
 }
 
@@ -93,6 +107,11 @@ func (b *beat) update(change func(*rhythm)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	change(&b.rhythm)
+}
+
+func (b *beat) isStrained(now time.Time) (strained bool) {
+	b.update(func(r *rhythm) { strained = now.Before(r.strainedUntil) })
+	return strained
 }
 
 func (b *beat) noteCall() { b.update(func(r *rhythm) { r.calls++ }) }

@@ -82,3 +82,24 @@ func TestShardsShareOneBeat(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyACrowdThatWaitsLongStrainsTheInbox(t *testing.T) {
+	for _, test := range []struct {
+		gap      time.Duration
+		batches  int
+		strained bool
+	}{{2 * shortBeat, 1000, false}, {time.Second, 3, false}, {lateBeat, busyTurns, true}} {
+		var b beat
+		now := time.Unix(1e9, 0)
+		for range 2 * strainedBeats {
+			for i := range test.batches {
+				b.noteBatch(StreamID{byte(i)}, 1, now)
+			}
+			now = now.Add(test.gap)
+			b.next(now)
+		}
+		if b.isStrained(now) != test.strained || b.isStrained(now.Add(strainedFor)) {
+			t.Errorf("with %+v, it is strained until %v", test, b.strainedUntil)
+		}
+	}
+}

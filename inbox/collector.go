@@ -72,19 +72,21 @@ func (in *Inbox) limitProcess(c Config) {
 	hugepages.Use(int64(c.Memory))
 	debug.SetMemoryLimit(c.heapLimit())
 	most := runtime.GOMAXPROCS(0)
-	if threads.Allow(most); in.beat.napper != nil {
-		threads.AllowBatching(most)
+	allow := threads.Allow
+	if in.beat.napper != nil {
+		allow = threads.AllowBatching
 	}
+	allow(most)
 	defer threads.Allow(most)
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var rest restWatch
 	var kept garbage
 	for last := 0; in.ctx.Err() == nil; pause.For(in.ctx, limitInterval) {
 		now := time.Now()
-		if in.replicas == nil && in.peers.othersHeard() == 0 {
+		if in.replicas == nil && in.peers.othersHeard() == 0 && !in.beat.isStrained(now) {
 			threads.Follow(now)
-		} else { // the other processes would all wait while a commit waits to run
-			threads.Allow(most)
+		} else { // any other processes would all wait while a commit waits to run
+			allow(most)
 		}
 		runtimemetrics.Read(heap)
 		live, allocated := heap[0].Value.Uint64(), heap[1].Value.Uint64()
