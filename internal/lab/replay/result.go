@@ -19,6 +19,8 @@ type Result struct {
 	Drills   []Drill
 	// Distance is what propagation alone would make small messages wait, on their shortest legs.
 	Distance figures.Waits
+	// Least is the same for attachments.
+	Least LeastWaits
 	// Goodput counts the messages that were answered by the time of the last send.
 	Goodput figures.Goodput
 	// GivenUp counts connections that a sender dropped for lack of progress, or a stream for a successor.
