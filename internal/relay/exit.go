@@ -172,7 +172,7 @@ func (x *exitCircuit) attach(middle *peer, id uint32, j *onion.Join) {
 	middle.setHop(id, leg)
 	x.legs[slot], x.generations[slot], x.used[slot] = leg, j.Generation, true
 	x.Stream.ForgetLeg(slot)
-	x.Stream.Joined(slot)
+	x.Stream.Joined(x.relay.endpoint.Now(), slot)
 	if stranded {
 		x.fan.Discard()
 		x.Stream.Rewind()

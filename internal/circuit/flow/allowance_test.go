@@ -13,7 +13,7 @@ func TestAShortCellWaitsOnlyIfAWriteCanFillIt(t *testing.T) {
 		var s Stream
 		s.Init(&memory, now)
 		s.StartAtExit()
-		s.Joined(0)
+		s.Joined(0, 0)
 		s.Write(now, make([]byte, written*MaxSegment-100))
 		for c := s.Next(now, true); c != nil; c = s.Next(now, true) {
 			memory.Cells.Free(c)

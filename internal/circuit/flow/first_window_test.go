@@ -3,6 +3,8 @@ package flow
 import (
 	"testing"
 	"time"
+
+	"lanternpost/internal/circuit/split"
 )
 
 // exitPath returns a path whose sender is an exit with much to send.
@@ -14,9 +16,12 @@ func exitPath(cellTime time.Duration) *path {
 	return p
 }
 
-// The line has 64 kbit/s. A backlog that outlasts the longest timeout would be sent again.
+// The line has 64 kbit/s. The very first window is a backlog that outlasts the longest timeout, and must not be sent again. No later one may be as long.
 func TestAnExitsFirstWindowDoesNotSwampASlowLine(t *testing.T) {
 	p := exitPath(180 * ms)
+	first := p.run(trialWindow * p.cellTime)
+	within(t, "the cells sent again", first.count(resent), 0, 1) // a timeout tries one
+	within(t, "the cells that have arrived", p.arrived(), trialWindow-4, trialWindow)
 	for range 2 {
 		for range 60 {
 			p.run(time.Second)
@@ -30,4 +35,19 @@ func TestAnExitsFirstWindowDoesNotSwampASlowLine(t *testing.T) {
 
 func TestAnExitsWindowSoonFillsAFastLine(t *testing.T) {
 	within(t, "the cells sent in a second", exitPath(0).run(time.Second).count(fresh), 4*usualWindow, 100_000)
+}
+
+func TestAShortTransferNamesItsLongLegs(t *testing.T) {
+	p := exitPath(0)
+	for slot := range split.Legs {
+		p.from.ForgetLeg(slot)
+		p.from.Joined(p.now+time.Duration(slot)*40*ms, slot)
+	}
+	route := p.from.route(p.now, true, false)
+	for slot := range split.Legs {
+		within(t, "a detour in ms", int(route.Detour(slot)/ms), 40*slot, 40*slot)
+	}
+	if p.run(time.Second); p.from.route(p.now, true, false).HasDetours() {
+		t.Error("a long transfer spares a leg")
+	}
 }

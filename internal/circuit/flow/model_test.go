@@ -87,7 +87,7 @@ func newModel(t rapid.TB, w weather) *model {
 		e.unwritten, e.memory.Cells = e.wrote, &cell.Pool{Limit: w.CellLimits[i]}
 		e.Init(&e.memory, m.now+e.offset)
 		for slot := range split.Legs {
-			e.Joined(slot)
+			e.Joined(0, slot)
 		}
 		e.Answers, m.ends[i] = i == 1, e
 	}

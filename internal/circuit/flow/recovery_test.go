@@ -43,7 +43,7 @@ func newPath() *path {
 	for _, s := range []*Stream{&p.from, &p.to} {
 		s.Init(&Memory{Cells: &cell.Pool{Limit: 1 << 20}}, p.now)
 		for slot := range split.Legs {
-			s.Joined(slot)
+			s.Joined(0, slot)
 		}
 	}
 	p.to.Answers = true

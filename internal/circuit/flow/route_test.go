@@ -14,7 +14,7 @@ func framesOf(size int, joins ...int) (cells []*cell.Cell) {
 	var s Stream
 	s.Init(&Memory{Cells: &cell.Pool{Limit: 10_000}}, time.Second)
 	for _, slot := range joins {
-		s.Joined(slot)
+		s.Joined(0, slot)
 	}
 	s.Write(time.Second, make([]byte, size))
 	for c := s.Next(time.Second, true); c != nil; c = s.Next(time.Second, true) {

@@ -175,6 +175,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 		s.memory.Resent++
 	} else {
 		snd.sent++
+		snd.window.used++
 		s.memory.fresh++
 	}
 	seg.repeated, seg.lost, seg.sentAt, seg.tries = seg.lost, false, now, min(seg.tries, 254)+1
@@ -187,7 +188,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 	}
 	if s.Answers {
 		s.askIfSpent(f)
-		if snd.window.unproven > 0 && snd.sent == trialWindow && seg.bulk && !seg.repeated {
+		if snd.window.unproven > 0 && snd.sent == slowWindow && seg.bulk && !seg.repeated {
 			f.flags |= isQuestion
 		}
 	}

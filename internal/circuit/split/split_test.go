@@ -3,6 +3,7 @@ package split
 import (
 	"math"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -43,10 +44,14 @@ func TestRouteKeepsItsAdvice(t *testing.T) {
 		rank := [Legs]int(rapid.Permutation([]int{0, 1, 2, 3}).Draw(t, "rank"))
 		avoid := [Legs]bool(rapid.SliceOfN(rapid.Bool(), Legs, Legs).Draw(t, "avoid"))
 		copies := rapid.IntRange(0, Legs).Draw(t, "copies")
-		route := Advice{rank, avoid, copies}.Route()
-		route[1], route[2] = route[1]|0x80, rapid.Byte().Draw(t, "addition")
+		var detours [Legs]time.Duration
+		for i := range detours {
+			detours[i] = time.Duration(rapid.IntRange(0, 2*longestDetour).Draw(t, "detour")) * detourStep
+		}
+		route := Advice{rank, avoid, copies, detours}.Route()
+		route[1] |= 0x80 // for a later release to use
 		for i := range Legs {
-			if route.Rank(i) != rank[i] || route.Avoids(i) != avoid[i] || route.Copies() != max(copies, 1) || route.Ranked() != (copies > 0) {
+			if route.Rank(i) != rank[i] || route.Avoids(i) != avoid[i] || route.Detour(i) != min(detours[i], longestDetour*detourStep) || route.Copies() != max(copies, 1) || route.Ranked() != (copies > 0) {
 				t.Fatalf("place %d differs", i)
 			}
 		}

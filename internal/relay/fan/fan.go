@@ -17,7 +17,7 @@ import (
 const leastHeld, mostHeld, freeDepth = 2, 64, 32
 
 // These are how long bulk and chat may wait at a leg whose link is held back.
-const backlog, chatBacklog = 100 * time.Millisecond, 50 * time.Millisecond
+const backlog, chatBacklog = 60 * time.Millisecond, 50 * time.Millisecond
 
 // Leg is where one of a circuit's legs leaves this relay.
 type Leg struct {
@@ -60,6 +60,8 @@ type Fan struct {
 	splitter split.Splitter
 	// The leg in runSlot gets the next runLeft cells, so that they leave as one train.
 	runSlot, runLeft int
+	// Bulk has kept finding no leg with room from blockedSince to blockedAt.
+	blockedSince, blockedAt clock.Time
 }
 
 // Set puts a leg in a slot, or empties the slot if leg is nil. What waited for the
@@ -207,6 +209,8 @@ func (f *Fan) deal() {
 		if f.runLeft == 0 || weights[f.runSlot] == 0 {
 			slot := f.splitter.Peek(weights)
 			if slot < 0 {
+				now := f.Endpoint.Now()
+				f.blockedSince, f.blockedAt = now-f.blockedFor(), now
 				return
 			}
 			f.runSlot, f.runLeft = slot, f.legs[slot].train()
@@ -232,8 +236,14 @@ func (f *Fan) weights(route split.Route) (open [split.Legs]int) {
 		usable[slot] = leg != nil && (!answering || leg.Link.Silence() == 0)
 		wanted = wanted || usable[slot] && !route.Avoids(slot)
 	}
+	for slot := range usable {
+		usable[slot] = usable[slot] && (!wanted || !route.Avoids(slot))
+	}
+	if route.HasDetours() {
+		f.spareDetours(route, &usable)
+	}
 	for place := range split.Legs {
-		if slot := route.Rank(place); usable[slot] && (!wanted || !route.Avoids(slot)) && !f.legs[slot].full() {
+		if slot := route.Rank(place); usable[slot] && !f.legs[slot].full() {
 			open[slot] = f.legs[slot].weight()
 			if route.Ranked() {
 				break
@@ -241,4 +251,28 @@ func (f *Fan) weights(route split.Route) (open [split.Legs]int) {
 		}
 	}
 	return open
+}
+
+// spareDetours rules out the legs whose detour is longer than the wait for the others. Slow relays
+// stay in, since they carry their share only if every transfer uses them.
+func (f *Fan) spareDetours(route split.Route, usable *[split.Legs]bool) {
+	const slowRelay = 5e6 // bits a second
+	nearest, rate := clock.Never, 1.0
+	for slot, leg := range f.legs {
+		if usable[slot] {
+			nearest, rate = min(nearest, route.Detour(slot)), rate+leg.Link.Rate(link.Bulk)
+		}
+	}
+	wait := max(f.blockedFor(), time.Duration(float64(f.waiting.Len()*link.MaxPacket)/rate*float64(time.Second)))
+	for slot, leg := range f.legs {
+		usable[slot] = usable[slot] && (route.Detour(slot)-nearest <= wait || leg.Link.Capacity < slowRelay)
+	}
+}
+
+func (f *Fan) blockedFor() time.Duration {
+	const lull = 100 * time.Millisecond
+	if now := f.Endpoint.Now(); now-f.blockedAt <= lull {
+		return now - f.blockedSince
+	}
+	return 0
 }

@@ -147,3 +147,24 @@ func TestSlowLegTakesItsShareOfABurst(t *testing.T) {
 func (h *host) numbered(i int) *cell.Cell {
 	return h.Cells.New(cell.Data, 0).Append(byte(i>>8), byte(i)).Append(make([]byte, 1100)...)
 }
+
+func TestADetourIsTakenOnlyWhenItSavesTime(t *testing.T) {
+	route := split.Advice{Rank: [split.Legs]int{0, 1, 2, 3}, Detour: [split.Legs]time.Duration{3: 120 * time.Millisecond}}.Route()
+	for cells, taken := range map[int]bool{100: false, 2000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			entry, middles := fanOut(t, [split.Legs]int64{20, 20, 20, 20})
+			entry.Lock()
+			for i := range cells {
+				c := entry.numbered(i)
+				c.Route, c.Bulk = route, true
+				entry.fan.Send(c, cells)
+			}
+			entry.Unlock()
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			if far := len(middles[3].arrived); far > cells/8 != taken || far > 0 != taken {
+				t.Errorf("the long leg took %d of %d cells", far, cells)
+			}
+		})
+	}
+}

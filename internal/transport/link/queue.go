@@ -23,18 +23,12 @@ type Queue struct {
 // Len returns the number of cells waiting.
 func (q *Queue) Len() int { return q.flows[Chat].cells.Len() + q.flows[Bulk].cells.Len() }
 
-// Backlog returns how long the link will take over q's bulk. A link that has only just been
-// held back counts on more than its rate, since a first grant is cautious.
+// Backlog returns how long the link will take over q's bulk.
 func (l *Link) Backlog(q *Queue) time.Duration {
-	const rampUp = 4
 	if !l.keyed || l.repair.probes > 0 {
 		return clock.Never
 	}
-	rate := l.Rate(Bulk)
-	if l.endpoint.now-l.out.heldAt < grantLife {
-		rate = max(rate, min(rampUp*rate, float64(l.Capacity)/8))
-	}
-	return time.Duration(float64(q.Len()*l.out.circuits()*MaxPacket) / rate * float64(time.Second))
+	return time.Duration(float64(q.Len()*l.out.circuits()*MaxPacket) / l.Rate(Bulk) * float64(time.Second))
 }
 
 // ChatBacklog returns how long the link's rate will hold back q's chat.

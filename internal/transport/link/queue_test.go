@@ -130,14 +130,14 @@ func TestALinkSaysWhenItHoldsBulkBackAndForHowLong(t *testing.T) {
 		s, told := r.star(1, relayPolicy)[0], new(refills)
 		q := &Queue{Source: told}
 		r.server.do(func() {
-			for range 100 { // 50 ms at the peer's capacity
+			for range 100 { // 200 ms at the first rate
 				s.out.SendBulk(q, r.server.full(1))
 			}
 			r.server.Transmit()
 			if left := 100 - q.Len(); !s.out.Held() || int(*told) <= left {
 				t.Errorf("held: %v; %d cells left, and their source was called %d times", s.out.Held(), left, *told)
 			}
-			within(t, "the backlog in ms", s.out.Backlog(q).Seconds()*1000, 40, 150)
+			within(t, "the backlog in ms", s.out.Backlog(q).Seconds()*1000, 150, 200)
 		})
 	})
 }

@@ -201,8 +201,15 @@ func (in *Intake) fill(level float64) float64 {
 // gets only part of the spare capacity, because others may start when it does.
 func (in *Intake) Grant(f *Inflow, leastWeight int) float64 {
 	spare := max((in.capacity-in.demand)/6, in.capacity/32)
+	if in.Overbooks {
+		spare = max(spare, SlowLineShare(in.capacity-in.demand))
+	}
 	return max(min(in.level*f.share(leastWeight), f.wants()+spare*f.weight(leastWeight), in.capacity), LeastGrant) / (1 + in.squeeze)
 }
+
+// SlowLineShare returns what a transfer that starts may take of a line's free rate, however cautious it is otherwise. Few start
+// together on a slow line, and a small part of it would hold up their first cells for longer than a whole file takes.
+func SlowLineShare(free float64) float64 { return min(0.6*free, 6e6/8) }
 
 // Circuits returns how many whole circuits the senders speak for.
 func (in *Intake) Circuits() float64 { return in.weights / WholeCircuit }
