@@ -86,10 +86,14 @@ func (s *Stream) SuspectSince(slot int) clock.Time {
 	if !l.joined {
 		return 0
 	}
+	since := l.missingSince
 	if l.standing == overtaken {
-		return l.overtakenAt
+		since = l.overtakenAt
 	}
-	return l.missingSince
+	if since == 0 {
+		return 0
+	}
+	return max(since, s.legs.drainedAt) // until then no report was believed, so none could clear it
 }
 
 // testAt returns when the suspect legs are next tested.
