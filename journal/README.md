@@ -32,6 +32,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Congestion control](congestion-control.md): why grants and a window
 - [Bottlenecks that nobody announces](bottlenecks.md)
 - [Filling a line with one transfer](long-transfers.md)
+- [How long an attachment must wait](short-transfers.md)
 - [Attachments at a full exit](precedence.md)
 - [Lines that chat nearly fills](full-of-chat.md)
 - [Overload of the CPU, and by chat](overload.md)
