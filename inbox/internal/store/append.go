@@ -218,6 +218,7 @@ func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 	}
 	if incoming.Ends() {
 		t.delete(spoolKey(s.alias, incoming.Of))
+		t.discardAttempts(s, &s.Sent, [16]byte{})
 		t.saveEntry(s, entryRecord{Number: incoming.Number, ID: incoming.id(s.id), content: content{Body: incoming.Of, Size: size}})
 	}
 	return 0

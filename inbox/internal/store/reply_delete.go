@@ -59,6 +59,9 @@ func (t *txn) deleteReply(s *stream, number uint64, record replyRecord) {
 			t.announce(noticeChange, s, 0)
 		}
 	}
+	if record.Retried {
+		t.discardAttempts(s, &s.Received, record.Key)
+	}
 	if record.isIndexed() {
 		t.delete(t.names.fileReplyKey(s.id, record.Tag))
 	}

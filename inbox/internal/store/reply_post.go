@@ -102,7 +102,9 @@ func (s *shard) spoolPart(ctx context.Context, id message.StreamID, part Incomin
 func (s *shard) endFile(ctx context.Context, k ticket, file postedFile, digest origin) (Ref, error) {
 	record := replyRecord{File: true, content: file.content, Origin: digest, Digested: true, Tail: []byte(file.name)}
 	return onStream(ctx, s, file.draft.Stream, operation{}, func(t *txn, stream *stream) (Ref, error) {
-		result := t.once(k, 1, func(int) (Ref, error) { return t.addSpooled(stream, t.withDigest(file.draft), record) })[0]
+		d := t.withDigest(file.draft)
+		record.Retried = d.Key != "" && len(t.spoolsOf(stream, &stream.Received, d.digest)) > 1
+		result := t.once(k, 1, func(int) (Ref, error) { return t.addSpooled(stream, d, record) })[0]
 		return result.Ref, result.Err
 	})
 }

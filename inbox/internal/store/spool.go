@@ -120,6 +120,24 @@ func (t *txn) discard(s *stream, body BodyID) {
 	}
 }
 
+// spoolsOf returns the spools of one of a stream's accounts that have a key, or with zero none.
+func (t *txn) spoolsOf(s *stream, a *account, key [16]byte) (bodies []BodyID) {
+	spools, _ := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
+	for body, spool := range spools {
+		if spool.account(s) == a && spool.Key == key {
+			bodies = append(bodies, body)
+		}
+	}
+	return bodies
+}
+
+// discardAttempts deletes those. A process that has died leaves its own behind, with text that the service may then delete.
+func (t *txn) discardAttempts(s *stream, a *account, key [16]byte) {
+	for _, body := range t.spoolsOf(s, a, key) {
+		t.discard(s, body)
+	}
+}
+
 // discardSpools deletes the spools under a prefix that are given up, by their last sign of life.
 func (s *shard) discardSpools(ctx context.Context, prefix keyBuilder, givenUp func(t *txn, active int64) bool) error {
 	return s.each(ctx, prefix, func(pair kv.Pair) (task, error) {
