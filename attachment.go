@@ -22,7 +22,7 @@ type Attachment struct {
 	// The inbox recognises the keys of a stream's last 1,024 finished files, and takes an older one for new.
 	ResumeKey string
 
-	// Progress, if set, is told how many bytes are saved so far.
+	// Progress, if set, is told how many bytes are saved so far. It never runs during a read of Content.
 	Progress func(saved int64)
 }
 

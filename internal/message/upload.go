@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // errManyMarks means that the state has no room for an upload's mark. Another transfer shows all that it has, and so replaces them.
@@ -19,9 +20,10 @@ type upload struct {
 	id       AttachmentID
 	repeated bool // an earlier call may have had its key
 	// ctx ends with the attempt, or once no more of the file will be queued.
-	ctx    context.Context
-	giveUp context.CancelCauseFunc
-	held   Position // what the inbox last said that it has; under the transfer's lock
+	ctx     context.Context
+	giveUp  context.CancelCauseFunc
+	calling *sync.Mutex // keeps the calls of Content and of Progress apart
+	held    Position    // what the inbox last said that it has; under the transfer's lock
 }
 
 // Attach is AttachAll for one file.
@@ -98,6 +100,7 @@ func (s *Stream) attach(ctx context.Context, uploads []upload, again bool, tell 
 		p.ask(uploads, again)
 		for i := range uploads {
 			u := &uploads[i]
+			u.calling = new(sync.Mutex)
 			u.ctx, u.giveUp = context.WithCancelCause(ctx)
 			if err := p.feed(u); err != nil {
 				unfed = refused(err)
@@ -148,7 +151,9 @@ func (p pipeline) feed(u *upload) error {
 		if len(p.spare) > 0 && a.offset(last.Number+1)-a.offset(last.Number) == ChunkSize {
 			spare = <-p.spare
 		}
+		u.calling.Lock()
 		body, err := a.after(last.Number, spare)
+		u.calling.Unlock()
 		if err != nil {
 			return err
 		}
@@ -195,7 +200,9 @@ func (p pipeline) follow(tell func([]Item)) error {
 		}
 		ends := s.position.Number == s.upload.messages()
 		if ends || s.answer.Steps > 0 && s.answer.File == 0 {
+			s.upload.calling.Lock()
 			s.upload.report(s.position.Number)
+			s.upload.calling.Unlock()
 		}
 		if ends {
 			if err := p.finish(s); err != nil {
