@@ -21,6 +21,8 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Which legs a small message takes, and how many middles](small-messages.md)
 - [Failing over without being steered](failover.md): the second release's rules, since replaced
 - [Silence starts a successor, and no relay can force a draw](successors.md)
+- [One monitor for a stream's connection](monitor.md)
+- [A path that dies between a receipt and its reply](lost-replies.md)
 - [A circuit outlives its connection](spares.md)
 - [Stand-ins: what a network sees when it fails the first entry](stand-ins.md)
 - [Leases, and what a late cell may cause](leases-and-lateness.md)
@@ -70,6 +72,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 ## Messages and sources
 
 - [Message streams](message-streams.md): the rules that sequences of events settled
+- [Many small files](many-files.md)
 - [The first message in one round trip](cold-message.md)
 - [A hello without the secret](signed-hello.md)
 - [A stream's state is exported only by an explicit call](exporting-a-state.md)
