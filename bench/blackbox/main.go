@@ -43,7 +43,7 @@ func (c checkCommand) Run() error {
 	if len(verdict.Violations) > 0 {
 		return errors.New("a promise was broken")
 	}
-	if verdict.Counts["messages saved and read"] == 0 || verdict.Counts["connections clean"] == 0 {
+	if verdict.Counts["messages saved and read"] == 0 || verdict.Counts["connections clean"]+verdict.Counts[check.Searches] == 0 {
 		return errors.New("nothing got through, so the record proves nothing")
 	}
 	fmt.Println("Every promise held.")

@@ -54,6 +54,13 @@ func observe(plan *lab.Plan, log journal.Log) (*observer, error) {
 		for _, process := range h.Processes() {
 			service.Addresses = append(service.Addresses, process.SecondAddress())
 		}
+		if plan.Replicas > 0 {
+			service.Trash = actor.NewTrash()
+			for _, process := range h.Processes() {
+				go service.Audit(o.ctx, process.SecondAddress())
+				go service.Trash.Search(o.ctx, process.Disk, process.Log)
+			}
+		}
 		o.tasks.Go(func() error { return service.Run(o.ctx) })
 	}
 	for _, h := range lab.With(plan.Hosts, lab.Inbox, lab.Process) {

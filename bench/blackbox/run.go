@@ -72,7 +72,11 @@ func playAlone(plan *lab.Plan) error {
 		return err
 	}
 	m.endClients()
-	return errors.Join(await(plan, check.Lost), m.observer.end(), m.end())
+	erased := time.Now().Add(check.Erasing)
+	if err = await(plan, check.Lost); plan.Replicas > 0 {
+		time.Sleep(time.Until(erased)) // so that the last deletions fall due
+	}
+	return errors.Join(err, m.observer.end(), m.end())
 }
 
 // printLoad prints how much of their caps the relays of each role used during work.

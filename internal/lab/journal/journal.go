@@ -26,7 +26,7 @@ type Kind string
 const (
 	// Of the lab. Text is the fault, or the host's role.
 	Joined   Kind = "joined" // Peer is the host's address
-	Struck   Kind = "struck"
+	Struck   Kind = "struck" // of a replica, Number is how many connections sources had to it
 	Mended   Kind = "mended"
 	Burdened Kind = "burdened"  // a fault that excuses no broken connection
 	DiskLost Kind = "disk-lost" // Number is how many so far, if known. Backup is what takes its place, or 0 for nothing
@@ -67,6 +67,12 @@ const (
 	Posted       Kind = "posted"
 	Taken        Kind = "taken" // the inbox says so of a reply
 
+	// Of a replicated inbox.
+	AllCurrent Kind = "all-current" // its status says so of the replicas, after a wait since Began
+	NotCurrent Kind = "not-current" // that wait was given up. Text is the status
+	Listed     Kind = "listed"      // the process at Peer, asked at Began, shows the Numbers of a stream's messages
+	Searched   Kind = "searched"    // a machine holds Number deleted texts. The oldest is Text, deleted at Began, in the file Name
+
 	// Of a SOCKS connection, which Stream names.
 	Dialled    Kind = "dialled"
 	Declined   Kind = "declined" // Text is the cause
@@ -79,6 +85,9 @@ const (
 	Current  Kind = "current"
 	Archived Kind = "archived"
 )
+
+// AndDeleted is the Text of an Acknowledged event whose call also deleted the messages.
+const AndDeleted = "and deleted"
 
 // PrekeyRequest stands for the stream of a connection on which a destination is taken for an inbox.
 const PrekeyRequest = "prekey request"
@@ -121,6 +130,8 @@ type Event struct {
 	Place  uint64        `json:"place,omitzero"`
 	Shard  int           `json:"shard,omitzero"` // which of an inbox's databases, from 1
 	Backup uint64        `json:"backup,omitzero"`
+
+	Numbers []uint64 `json:"numbers,omitempty"`
 
 	// In ToldLost:
 	Files   uint32 `json:"files,omitzero"`

@@ -42,6 +42,9 @@ type reply struct {
 	missed, connected int // the outbox's counts as that began
 }
 
+// erased reports whether the inbox is to delete the reply once it is taken.
+func (r *reply) erased() bool { return r.serial%2 == 0 }
+
 // due reports whether the manual says to post a reply again. The service does so at no other time, so an event that fails to come loses a reply.
 func (o *outbox) due(r *reply) bool {
 	return r.posted && (r.missed != o.missed || r.notFound && r.connected != o.connected[r.stream])
@@ -76,7 +79,7 @@ func (s *Service) post(ctx context.Context, r *reply) error {
 	if r.serial%24 < 2 {
 		form = "files?name=" + journal.Digest(r.body) + "&"
 	}
-	got := s.insist(ctx, http.MethodPost, fmt.Sprintf("streams/%s/%skey=%s&serial=%d&erase=%v", r.stream, form, r.key, r.serial, r.serial%2 == 0), r.body)
+	got := s.insist(ctx, http.MethodPost, fmt.Sprintf("streams/%s/%skey=%s&serial=%d&erase=%v", r.stream, form, r.key, r.serial, r.erased()), r.body)
 	if err := got.decode(&posted); err != nil && got.status != http.StatusNotFound { // which means that the stream went with the disk
 		return fmt.Errorf("a reply got %w", err)
 	}
@@ -168,7 +171,9 @@ func (s *Service) dropTaken(ctx context.Context, stream string) error {
 	for key, r := range s.outbox.replies {
 		if r.id != "" && taken[r.id] {
 			s.Log.Add(journal.Event{Kind: journal.Taken, Stream: stream, Digest: journal.Digest(r.body), Key: r.id})
-			delete(s.outbox.replies, key)
+			if delete(s.outbox.replies, key); r.erased() {
+				s.Trash.add("reply "+r.id, r.body)
+			}
 		}
 	}
 	return nil

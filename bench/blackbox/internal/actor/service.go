@@ -49,6 +49,7 @@ type Service struct {
 	Pause         time.Duration // the mean time between pages
 	DeletesUnread bool          // now and then, so that a restore brings back what its consumer has passed
 	Log           journal.Log
+	Trash         *Trash
 	acted         sync.Map // by ID
 	outbox        outbox
 }
@@ -124,15 +125,26 @@ func (s *Service) Run(ctx context.Context) error {
 
 func (s *Service) consume(ctx context.Context, shard int) error {
 	var looked time.Time
-	for acted := []string{}; traffic.Sleep(ctx, rand.N(2*s.Pause)); {
+	for acted := []message{}; traffic.Sleep(ctx, rand.N(2*s.Pause)); {
 		var page []message
-		step, _ := json.Marshal(map[string]any{"ack": acted, "delete": rand.IntN(8) > 0, "shard": shard, "wait": 1}) // it holds only plain values
+		refs, deletes := []string{}, rand.IntN(8) > 0
+		for _, m := range acted {
+			refs = append(refs, m.Ref)
+		}
+		step, _ := json.Marshal(map[string]any{"ack": refs, "delete": deletes, "shard": shard, "wait": 1}) // it holds only plain values
 		given := s.insist(ctx, http.MethodPost, "consumers/service/next", step)
 		err := given.decode(&page)
 		if err != nil || given.status == 0 {
 			return err
 		}
-		s.Log.Add(journal.Event{Kind: journal.Acknowledged, Shard: shard, Time: given.ended})
+		acknowledged := journal.Event{Kind: journal.Acknowledged, Shard: shard, Time: given.ended}
+		if deletes {
+			acknowledged.Text = journal.AndDeleted
+			for _, m := range acted {
+				s.Trash.add(fmt.Sprintf("message %s of %d bytes", m.Ref, len(m.Body)), m.Body)
+			}
+		}
+		s.Log.Add(acknowledged)
 		if acted, err = s.take(ctx, shard, given, page); err == nil && len(page) > 0 && time.Since(looked) > time.Second/2 {
 			looked, err = time.Now(), s.look(ctx, page[rand.IntN(len(page))].Stream, s.DeletesUnread)
 		}
@@ -143,17 +155,17 @@ func (s *Service) consume(ctx context.Context, shard int) error {
 	return nil
 }
 
-// take answers the messages whose IDs are new, and returns the refs of those that it has whole.
-func (s *Service) take(ctx context.Context, shard int, given answer, page []message) ([]string, error) {
+// take answers the messages whose IDs are new, and returns those that it has whole.
+func (s *Service) take(ctx context.Context, shard int, given answer, page []message) ([]message, error) {
 	var replies errgroup.Group
 	replies.SetLimit(16)
-	acted := []string{}
+	var acted []message
 	for _, m := range page {
 		if !s.fetch(ctx, &m) {
 			break // It went with the disk, or else the next page has it again.
 		}
 		read := given.about(journal.Read, m)
-		read.Shard, acted = shard, append(acted, m.Ref)
+		read.Shard, acted = shard, append(acted, m)
 		s.Log.Add(read)
 		_, repeat := s.acted.LoadOrStore(m.ID, true)
 		if f, intact := messages.ParseFrame(m.Body); intact && f.ReplyBytes > 0 && !repeat {

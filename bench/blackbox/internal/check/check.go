@@ -40,6 +40,10 @@ const (
 	Side         Rule = "side"
 	Leak         Rule = "leak"
 	Crash        Rule = "crash"
+	SlowFailover Rule = "slow failover"
+	SlowMove     Rule = "slow move"
+	Stale        Rule = "stale"
+	Unerased     Rule = "unerased"
 	Incomplete   Rule = "incomplete"
 )
 
@@ -82,6 +86,7 @@ func Record(events []journal.Event) Verdict {
 	}
 	v.messages(events)
 	v.ids(events)
+	v.replicas(events)
 	v.connections(events)
 	v.directory(events)
 	return v

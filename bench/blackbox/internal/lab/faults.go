@@ -112,6 +112,9 @@ func (p *Plan) mayStrike(e fault.Episode) bool {
 
 // Storm plays what is still to come of a machine's faults, and returns once all are mended.
 func (p *Plan) Storm(machine int, start time.Time) error {
+	if p.Replicas > 0 {
+		return p.tryReplicas(start)
+	}
 	late, schedule := time.Since(start), p.schedule()
 	play := func(h *Host, from, to time.Duration) error {
 		for _, e := range schedule {
@@ -210,18 +213,33 @@ func (h *Host) suffer(kind fault.Kind, until time.Time) error {
 		return hardship.play(h, string(kind.Begin), until)
 	}
 	defer h.struck(faultNames[kind])()
+	return h.during(kind, func() error {
+		defer func() { time.Sleep(time.Until(until)) }()
+		switch {
+		case kind == kill:
+			return h.backUp(time.Now())
+		case kind.LosesDisk() && h.restored():
+			return h.loseStore(kind)
+		case kind.LosesDisk():
+			h.Log.Add(journal.Event{Kind: journal.DiskLost})
+		}
+		return nil
+	})
+}
+
+// during takes some steps between a fault's beginning and its end.
+func (h *Host) during(kind fault.Kind, steps ...func() error) error {
 	err := h.do(kind.Begin)
-	switch {
-	case errors.Is(err, fault.ErrOutlived):
+	if errors.Is(err, fault.ErrOutlived) {
 		h.Log.Add(journal.Event{Kind: journal.Crashed, Text: err.Error()})
 		err = nil
-	case kind == kill:
-		err = h.backUp(time.Now())
-	case kind.LosesDisk() && h.restored():
-		err = h.loseStore(kind)
-	case kind.LosesDisk():
-		h.Log.Add(journal.Event{Kind: journal.DiskLost})
 	}
-	time.Sleep(time.Until(until))
-	return errors.Join(err, h.do(kind.End))
+	return errors.Join(err, inTurn(steps), h.do(kind.End))
+}
+
+func inTurn(steps []func() error) (errs error) {
+	for _, step := range steps {
+		errs = errors.Join(errs, step())
+	}
+	return errs
 }

@@ -103,16 +103,19 @@ func (h *Host) narrow(until time.Time) error {
 
 // tamper applies nftables rules to the UDP that a host sends.
 func tamper(rules ...string) func(*Host, time.Time) error {
-	table := "table ip hostile { chain out { type filter hook output priority 0; "
+	chain := "chain out { type filter hook output priority 0; "
 	for _, rule := range rules {
-		table += "meta l4proto udp " + rule + "; "
+		chain += "meta l4proto udp " + rule + "; "
 	}
-	return func(h *Host, until time.Time) error {
-		_, err := fault.Run(h.inside("nft", table+"}; }")...)
-		time.Sleep(time.Until(until))
-		_, mendErr := fault.Run(h.inside("nft", "delete table ip hostile")...)
-		return errors.Join(err, mendErr)
-	}
+	return func(h *Host, until time.Time) error { return h.filtering(chain+"}; ", wait(time.Until(until))) }
+}
+
+// filtering gives a host some nftables chains during some steps.
+func (h *Host) filtering(chains string, steps ...func() error) error {
+	_, err := fault.Run(h.inside("nft", "table ip hostile { "+chains+"}")...)
+	err = errors.Join(err, inTurn(steps))
+	_, mendErr := fault.Run(h.inside("nft", "delete table ip hostile")...)
+	return errors.Join(err, mendErr)
 }
 
 func (h *Host) stepClock(until time.Time) error {

@@ -76,6 +76,9 @@ func (h *Host) Launch(command []string, ended func(crash error)) (*fault.Process
 	command = h.inside(command...)
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Env = append(cmd.Environ(), "BLACKBOX_CLOCK="+h.clockPath())
+	if h.plan.Replicas > 0 {
+		cmd.Env = append(cmd.Env, "RUNTIME_DIRECTORY="+h.memory())
+	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return fault.Spawn(cmd, h.logPath(), ended)
 }

@@ -129,6 +129,9 @@ func (h *Host) install() error {
 	if h.Role == Database {
 		return errors.Join(h.initDatabase(), fault.Sync(h.folder))
 	}
+	if node.Kind == scenario.Destination && p.Replicas > 0 {
+		return h.installReplica()
+	}
 	if node.Kind == scenario.Destination {
 		node = h.inbox().node
 		node.Addr = h.inbox().Front()

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"lanternpost/internal/base/config"
@@ -77,6 +78,9 @@ type Conditions struct {
 	HangUps bool        `help:"Hang up on every connection to an inbox, after a random number of bytes." xor:"front"`
 	Trunk   int         `placeholder:"MBIT" help:"Put all clients behind one line of this rate."`
 	Memory  config.Size `placeholder:"SIZE" help:"Every relay's memory setting."`
+
+	Replicas int      `placeholder:"N" help:"Run one inbox that is replicated on N machines, and strike only those, with one fault after another."`
+	Only     []string `placeholder:"FAULT" help:"With --replicas, play only the faults whose names start so."`
 }
 
 // Plan is all that the machines share. Every key follows from its seed.
@@ -91,6 +95,8 @@ type Plan struct {
 	Hosts   []*Host `json:"-"`
 	disks   string
 	network *layout.Network
+
+	initialised sync.Once // the replicated inbox's folder
 }
 
 func (p *Plan) path(name string) string { return filepath.Join(p.Dir, name) }
@@ -130,6 +136,9 @@ func (p *Plan) On(machine int) []*Host {
 func (p *Plan) layOut() error {
 	if !p.Alone() && len(p.Machines) < leastMachines {
 		return fmt.Errorf("the plan needs %d machines or more", leastMachines)
+	}
+	if p.Replicas > 0 {
+		return p.layOutReplicas()
 	}
 	p.add(Authority, 100, 100, 100, 100)
 	p.add(Entry, 30, 25, 20)

@@ -36,10 +36,10 @@ func (p *Plan) databases() databases {
 	return databases{hosts[0], hosts[1], nil, hosts[2:]}
 }
 
-// Shards is how many databases each inbox has.
+// Shards is how many shards each inbox has.
 func (p *Plan) Shards() int {
 	if p.Postgres == "" {
-		return 1
+		return max(1, 2*p.Replicas)
 	}
 	return len(p.databases().lone)
 }

@@ -1,0 +1,55 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	. "lanternpost/internal/lab/journal"
+)
+
+func TestEachPlantedFaultOfAReplicaIsFound(t *testing.T) {
+	second := func(n int) time.Time { return time.Unix(1000+int64(n), 0) }
+	at := func(n int, e Event) []Event { e.Time = second(n); return []Event{e} }
+	send := func(stream string, number uint64, sent, saved int) []Event {
+		return append(at(sent, Event{Kind: Sent, Stream: stream, Number: number}), at(saved, Event{Kind: Saved, Stream: stream, Number: number})...)
+	}
+	strike := func(host string, connections uint64) []Event {
+		return append(at(10, Event{Kind: Struck, Host: host, Number: connections}), at(40, Event{Kind: AllCurrent})...)
+	}
+	list := func(asked int, numbers ...uint64) []Event {
+		return at(9, Event{Kind: Listed, Stream: "a", Began: second(asked), Numbers: numbers})
+	}
+	found := func(host string, n int) []Event {
+		return at(n, Event{Kind: Searched, Host: host, Number: 1, Began: second(11)})
+	}
+	healthy := slices.Concat(at(0, Event{Kind: AllCurrent}), send("a", 1, 1, 2), at(3, Event{Kind: Read, Stream: "a", Number: 1}),
+		at(3, Event{Kind: Read, Stream: "b", Number: 1}), at(5, Event{Kind: Acknowledged, Text: AndDeleted}), send("a", 2, 6, 7))
+	otherGoesOn := slices.Concat(send("b", 2, 10, 12), send("b", 3, 14, 15))
+	for name, c := range map[string]struct {
+		events [][]Event
+		broken []Rule
+	}{
+		"a source moves in time":             {[][]Event{strike("x", 1), otherGoesOn, send("a", 3, 10, 15)}, nil},
+		"a source moves late":                {[][]Event{strike("x", 1), otherGoesOn, send("a", 3, 10, 17)}, []Rule{SlowMove}},
+		"another machine's source waits":     {[][]Event{strike("x", 0), otherGoesOn, send("a", 3, 10, 15)}, []Rule{SlowFailover}},
+		"a shard is silent":                  {[][]Event{strike("x", 1), send("a", 3, 10, 14)}, []Rule{SlowFailover}},
+		"two machines are out":               {[][]Event{strike("x", 1), strike("y", 1), send("a", 3, 10, 30)}, nil},
+		"a list is fresh":                    {[][]Event{list(8, 2)}, nil},
+		"a list overlaps the changes":        {[][]Event{list(4, 1)}, nil},
+		"a list has a deleted message":       {[][]Event{list(8, 1, 2)}, []Rule{Stale}},
+		"a list lacks a saved message":       {[][]Event{list(8)}, []Rule{Stale}},
+		"a dead machine keeps text":          {[][]Event{strike("x", 0), found("x", 35), found("x", 50)}, nil},
+		"it keeps that long after it's back": {[][]Event{strike("x", 0), found("x", 61)}, []Rule{Unerased}},
+		"it holds up another's erasing":      {[][]Event{strike("x", 0), found("y", 35)}, []Rule{Unerased}},
+		"a replica never catches up":         {[][]Event{at(70, Event{Kind: NotCurrent})}, []Rule{Stuck}},
+	} {
+		events := slices.Concat(healthy, slices.Concat(c.events...))
+		slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
+		v := Verdict{Counts: map[string]int{}, Violations: map[Rule][]string{}}
+		if v.replicas(events); !slices.Equal(slices.Sorted(maps.Keys(v.Violations)), c.broken) {
+			t.Errorf("%s: found %v, and wanted %v", name, v.Violations, c.broken)
+		}
+	}
+}
