@@ -30,9 +30,9 @@ The rule is number 5. It applies in each epoch in which a quorum of the votes na
 
 ## Sparing a shrunken entry
 
-[Floors](crowded-entries.md) moved a sixth of a halved entry's clients for good, and left it at 83%. Now 44% use their second entry until it recovers, and they leave only under half of the floor.
+[Floors](crowded-entries.md) moved a sixth of a halved entry's clients for good, and left it at 83%. In the first design 44% used their second entry until it recovered, and they left only under half of the floor.
 
-| | Before | Headroom alone | With sparing too |
+| | Before | Headroom alone | With sparing through any entry |
 | --- | --- | --- | --- |
 | `noisy-shifts`: circuits over 90% at any relay, and at an end | 5.9%, 3.0% | 5.7%, 2.7% | 4.5%, 1.7% |
 | Clients moved for good | 2.5% | 2.3% | 0.25% |
@@ -41,15 +41,67 @@ The rule is number 5. It applies in each epoch in which a quorum of the votes na
 | Clients that used their second entry for it | | | 32% |
 | The flooder's gain in traffic, and in clients at the end | 1.06, 1.22 | 1.07, 1.23 | 1.05, 1.16 |
 
-The price is that the second entry, and the user's networks, see each other in use. Over a whole flood the flooder's entries so meet more users than before, about 1.35 times their share by arithmetic, against 1.22.
-They hold no more at any time, and no flood takes a user beyond its two entries, both of which a stall could bring out already.
+The price is that the second entry, and the user's networks, see each other in use. Over a whole flood the flooder's entries so met more users than before, about 1.35 times their share by arithmetic, against 1.22.
+No flood takes a user beyond its two entries, both of which a stall could bring out already.
 
 The first design had two holes. It sent users to a second entry that had shrunk as well. And detours lead only away from the first entry, so a hostile second could have stalled every run until one drew its accomplice.
 A stall there now lowers the user's stored floor, which ends the sparing until the first entry shrinks further.
 
+### Only a witness may relieve
+
+Since 1.35 is over the limit, the consensus now marks the named witnesses, and a user spares its entry only if its second is one. A halved entry so sheds about 30%.
+Two other ways fell on paper. Sparing at the old floor meets as many users as leaving did, and more once relays [lower their claims](true-claims.md). Letting only a fifth of the users ever spare leaves an entry at 35% of its capacity fuller than before.
+
+These figures include the claims. They are the users that the flooder holds at the end, with those that came to it and went home again, over its share.
+
+| Flooder | Before | Now |
+| --- | --- | --- |
+| `flood-entries`, seeds 9501 and 9502 | 1.16 to 1.22 | 0.98 to 1.00 |
+| `herding` with 1,500 relays, which floods for three days (9501) | 1.51 | 1.20 |
+| `flood-entries`, if all of its relays are named witnesses (9501) | 1.32 | 1.53, of which it holds 1.28 |
+
+So the price falls on the trust in witnesses. A flooder's share of the entries' weight also rises, from 1.23 to 1.34 before to 1.26 to 1.39, since its victims fall sooner. That reaches only the users who draw an entry meanwhile.
+
+## A second exit for files
+
+A term whose first exit is among the slowest tenth of the weight has a second draw. The question was which exit a file takes. These are the flow model's p99s with headroom, for the worse of seeds 9401 and 9402.
+
+| A file takes | For slow first exits | For all |
+| --- | --- | --- |
+| The first | 6.3 s | |
+| The larger | 7.9 | |
+| The one with fewer files for its capacity, counted up to 100 Mbit/s | 7.8 | 13.5 |
+| Each in turn | 5.6 | |
+| The one with fewer files, and each in turn if they are level | 5.5 | 4.6 |
+| **The one with fewer files, and the first if they are level** | 5.4 | 4.4 |
+| The one that should finish it first, by their speeds so far | 5.3 | 3.6 |
+
+We had expected capacities to help. But the weights have already allowed for them, so using them again overfills the large exits. Speeds gain nothing by default, and taking turns would give up a warm circuit.
+So an app that sends one file at a time, or one list, stays on the first exit.
+
+A hostile exit that every entry helps sees 1.09 times its weight's share of users, and 1.10 of bytes. With headroom that is 1.17 times its share of capacity for a witness. With two exits for all it is 1.96 and 1.91.
+Without named witnesses, the second exit alone gives 6.5 s.
+
+The replay's plain connections have no second exit, and its streams send one file at a time. So for these runs of `-messages -load 0.8 peak` we made every attachment an upload that starts when it is due.
+They were not exact, and the luck of a heavy user's draw moves a p99 a long way.
+
+| Attachments' p99, in seconds | 9501 | 9502 | 9503 |
+| --- | --- | --- | --- |
+| dadca897 | 22.7 | 20.7 | 16.9 |
+| At "Let one connection carry the steps of many files" | 45.6 | 16.6 | 36.2 |
+| **That, with a second exit for slow ones** | 26.9 | 22.9 | 35.1 |
+| That, with two exits for all | 15.0 | 15.6 | 16.5 |
+| A second exit for slow ones, and files share a circuit only once eight are open | 17.1 | 19.3 | 16.1 |
+
+Files that share a circuit get one share of a full exit between them, which seems to cost a heavy user more than the second exit gains.
+
 ## What attackers gain
 
-These are mean gains in weight, with the best epoch's in brackets. The spec `po` had 1,000 relays, 24 epochs and seeds 9301 to 9308, and its peaks have a standard error of 0.1.
+With every change in place we ran each attacker's spec again, on seeds 9501 and 9502. No mean gain in weight rose by over 0.02, except for two that vary widely between seeds: the links of `fat-link`, which stayed under 1.05,
+and the probes-only newcomers of `prices`, from 0.74 to 0.87 up to 0.86 to 0.95. So we ran `po` on 24 new seeds. Its newcomers went from 1.09 to 1.04, and their peaks from 2.44 to 2.32. Its large founders stayed at 1.69.
+The flooder of exits in `steering` went from 1.17 to 1.19 times its share of traffic. The simulator has no second exits, whose tenth would come on top for a relay that is no slow exit.
+
+The table is from the first design of sparing. These are mean gains in weight, with the best epoch's in brackets. The spec `po` had 1,000 relays, 24 epochs and seeds 9301 to 9308, and its peaks have a standard error of 0.1.
 
 | Attacker | Before | Headroom alone | With sparing too |
 | --- | --- | --- | --- |
@@ -80,4 +132,30 @@ On `newcomers`, three drills gave 18 of 24 against 17. An earlier seed's 23 had 
 With one drill, the late ones have the dips that missed drills cause, and forgiving more is just what identities that take turns on a line would gain.
 With three, most start at 3 to 17% instead of 21%, since a silence in their first epoch counts twice, and the growth limit then holds them.
 
-Three drills would pause attachments for about 8 s of each hour instead of 2.6, hold chat back three times as often, and triple the padding. Only the last option met the goal, barely, and no attacker was run against it. So we kept one drill.
+Three drills would pause attachments for about 8 s of each hour instead of 2.6, hold chat back three times as often, and triple the padding. Only the last option met the goal, barely, and no attacker was run against it.
+
+A second attempt, on seeds 1 to 8, did no better.
+
+| Option | In time |
+| --- | --- |
+| Forgive a second silence from the eighth drill on. Identities that take turns then gained 1.58, over their bound of 1.55. | 47 of 60 |
+| Let a size pass the relay's setting by a fifth, since exact settings read low | 62 of 80, or 66 with two drills |
+| Overlook a large newcomer's silences for four epochs, with two drills or three | 65 or 70 of 80 |
+
+So we kept one drill. On new seeds, 80 of 80 are in time with the simulator's default of 5% noise and 1% missed. With 20% noise and 2% missed, 182 of 200 are, and with a tenth missed 58 of 80.
+Before these changes the last two were 191 and 65. The median weights are the same, and we found no cause for the difference.
+
+## The goals, on seeds 9501 to 9503
+
+| Figure | Goal | Before | Now |
+| --- | --- | --- | --- |
+| `noisy-shifts`: circuits over 90% at any relay | 3.5% | 6.3* | 2.6, 2.6 and 3.3 |
+| At an end | 1.3% | 3.4* | 0.8, 0.9 and **1.7** |
+| `flood-entries` (9501): clients moved, and the gain in traffic | 1%, 1.2 | 16*, 1.08* | 0.06, 1.03 |
+| The flow model's p99 at load 0.7 | 7 s, and 0.6 of before | 10.2 | 5.2 |
+| Its chat on full exits at load 0.65 | 0.5% | 1.7 | 0.4 |
+| The replay's p99 at load 0.8 | 0.8 of before | 22.7 | **35.1** |
+| With two exits | 14 s | | **16.5** |
+| With two exits at load 0.5, and seven lines halved (9501 and 9502) | 8 s | 36.6 on the first | **34.1 and 21.1** |
+
+A single figure is the worst seed's, bold ones miss, and a star marks seeds from 7201. A whole file cannot leave an exit that has halved, and the trials that met the last two goals cut files into pieces.

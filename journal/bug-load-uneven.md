@@ -1,13 +1,17 @@
-# Weights lag behind changes of capacity
+# Ends are full until the next consensus, and under heavy load
 
 Status: open
 
 **Found by** the review of what the project's own journal and manual admit (K50 to K52).
 
-**Cause.** A weight follows the median of several drills, so that no single one can move it. Stand-ins and small exits can also be overfilled.
+**What is left.** Relays [lower their own claims](true-claims.md), and users [spare a shrunken entry](balance.md). These remain:
+
+- In the epoch in which lines shrink, nothing moves. Only a consensus may steer users, since a relay could feign anything else.
+- An entry that has halved keeps about 70% of its users, because only a witness may relieve it. A dead entry's users can overfill its stand-ins.
+- At load 0.8 a heavy user's files still wait long at an exit that is small, but not among the slowest. Two exits for everyone would double their exposure.
+- A newcomer needs nine epochs for its weight. One that misses a tenth of its drills needs over ten in about one case of four.
+- Settings that are far too high can cut a founding's capacities.
 
 **Does it break a promise?** Yes: that relays are loaded alike.
 
-**Why it stays.** No fix was tried. Following one drill would let a flood in that second cut a rival, and tuning this is speed work.
-
-**Test.** `TestKnownBugLoadUneven`, in which 43% of circuits cross a nearly full relay in the worst epoch.
+**Tests.** `TestKnownBugLoadUneven` has the worst epoch of a halving. The others are `TestKnownBugANewcomerTakesOverEightEpochs` and `TestKnownBugWildClaimsCutANamedFounding`.
