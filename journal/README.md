@@ -96,6 +96,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [One database for many processes](one-database.md)
 - [Several databases](several-databases.md)
 - [Replicating the store](replication.md)
+- [A replicated inbox on many machines](replicas-on-machines.md)
 - [A replica catches up with only what changed](catching-up.md)
 - [Backing up and moving a store](live-backups.md)
 - [Routing calls to a shard's leader](routing.md)

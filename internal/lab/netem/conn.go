@@ -184,7 +184,8 @@ func (c *conn) send(p piece, data ...byte) {
 func (c *conn) deliver(next piece) {
 	for more := true; more; {
 		time.Sleep(next.due - c.link.now())
-		size, err := 0, error(nil)
+		var size int
+		var err error
 		if next.then != nil {
 			err = next.then()
 		} else {
