@@ -155,8 +155,11 @@ func TestNobodyOnTheOtherMachinesNoticesAFailover(t *testing.T) {
 				})
 			}
 			progress := func() {
-				for i := range echoes {
-					goal := echoes[i].Load() + 3
+				goals := make([]int64, len(echoes))
+				for i := range goals {
+					goals[i] = echoes[i].Load() + 3
+				}
+				for i, goal := range goals {
 					victim.eventually("echoes", func() bool { return echoes[i].Load() >= goal || t.Failed() })
 				}
 			}

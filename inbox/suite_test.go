@@ -209,9 +209,10 @@ func (u upTo) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // interrupt sends a until the inbox has saved some of it, and returns how much at least.
-func (r *rig) interrupt(source *message.Stream, a message.Attachment) (saved int64) {
-	a.Content = upTo{a.Content, func(int64) bool { return saved > 0 }}
-	a.Progress = func(n int64) { saved = n }
+func (r *rig) interrupt(source *message.Stream, a message.Attachment) int64 {
+	var saved atomic.Int64
+	a.Content = upTo{a.Content, func(int64) bool { return saved.Load() > 0 }}
+	a.Progress = saved.Store
 	r.wantError(source.Attach(r.ctx, a), context.Canceled)
 	r.eventually("the inbox has read the last of the upload", func() bool {
 		r.mu.Lock()
@@ -219,7 +220,7 @@ func (r *rig) interrupt(source *message.Stream, a message.Attachment) (saved int
 		sessions := r.sessions[source.State().ID()]
 		return r.seats.taken() == len(sessions) && !slices.ContainsFunc(sessions, func(s *session) bool { return s.side })
 	})
-	return saved
+	return saved.Load()
 }
 
 func testAttachmentResumes(t *testing.T, r *rig) {

@@ -61,17 +61,17 @@ func (store *Store) do(ctx context.Context, index int, c call) error {
 		defer store.replicas.tickets[index].retire(*own)
 	}
 	deadline := time.Now().Add(route.Patience)
-	for again := false; ; again = true {
+	for last := (*route.Lead)(nil); ; {
 		lead, err := store.replicas.Router.Await(ctx, index, deadline)
 		if err != nil {
 			return err
-		} else if err = callAt(ctx, lead, c); !isInterruption(err) || again && time.Now().After(deadline) {
+		} else if err = callAt(ctx, lead, c); !isInterruption(err) || lead == last && time.Now().After(deadline) {
 			return err
 		} else if err := lead.Pause(ctx); err != nil {
 			return err
 		}
-		if !again { // however long the first attempt has taken, as when this machine was paused
-			deadline = time.Now().Add(route.Patience)
+		if lead != last { // each failover has its own time, however long the call has waited before
+			last, deadline = lead, time.Now().Add(route.Patience)
 		}
 		if aware, ok := c.(interface{ repeat() }); ok {
 			aware.repeat()
