@@ -52,6 +52,8 @@ func (c *Config) completePeers() error {
 			return fmt.Errorf("peers has %q: want HOST or HOST:PORT", peer)
 		} else if slices.Contains(c.Peers[:i], c.Peers[i]) {
 			return fmt.Errorf("peers has %q twice", peer)
+		} else if c.Peers[i] == c.addressOfPeer(i) {
+			return fmt.Errorf("peers has %q, whose port is the one for sources: leave it out, or give another", peer)
 		}
 	}
 	switch c.Shards = cmp.Or(c.Shards, min(shardsPerPeer*len(c.Peers), store.MaxShards)); {
@@ -139,7 +141,7 @@ func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ 
 		}
 	}
 	if len(places) == 1 && c.Peer == "" {
-		return 0, nil, fmt.Errorf("this folder's store belongs to the peer %s; to make another peer, copy the folder without %s/: %w", c.Peers[places[0]], storeDir, err)
+		return 0, nil, fmt.Errorf("this folder's store belongs to the peer %s, which runs already or is another machine; to make another peer, copy the folder without %s/: %w", c.Peers[places[0]], storeDir, err)
 	}
 	return 0, nil, fmt.Errorf("this machine can listen at no peer's address; if it is behind NAT, say which peer it is with --peer: %w", err)
 }

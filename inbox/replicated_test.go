@@ -276,6 +276,7 @@ func TestSettingsThatDoNotSuitTheReplicasAreRefused(t *testing.T) {
 	for want, change := range map[string]func(*Config){
 		"from 3 to":           func(c *Config) { c.Peers = c.Peers[:2] },
 		"twice":               func(c *Config) { c.Peers = []string{"127.0.0.1", "127.0.0.2", " 127.0.0.1:7402"} },
+		"the one for sources": func(c *Config) { c.Peers[2] = "127.0.0.1:7400" },
 		"want HOST":           func(c *Config) { c.Peers[2] = "" },
 		"cannot go with":      func(c *Config) { c.Postgres = "postgres://127.0.0.1:1" },
 		"want one of peers":   func(c *Config) { c.Peer = "127.0.0.9" },

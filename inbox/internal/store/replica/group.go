@@ -73,7 +73,7 @@ func startGroup(h *Host, number int) (*Group, error) {
 	g.id = g.idOf(h.config.Self)
 	g.view.Store(&view{changed: make(chan struct{})})
 	if err := g.open(); err != nil {
-		return nil, fmt.Errorf("group %d: %w", number, err)
+		return nil, fmt.Errorf("shard %d: %w", number+1, err)
 	}
 	g.publish()
 	go g.run()
@@ -198,7 +198,7 @@ func (g *Group) finish() error {
 	}
 	g.publish()
 	if err := g.replica.Unerased(); err != nil {
-		return errors.Join(fmt.Errorf("what was deleted may stay in group %d's files until it runs again: %w", g.number, err), g.closeFolder())
+		return errors.Join(fmt.Errorf("what was deleted may stay in shard %d's files until it runs again: %w", g.number+1, err), g.closeFolder())
 	}
 	return g.closeFolder()
 }

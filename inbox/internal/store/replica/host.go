@@ -68,7 +68,7 @@ type Config struct {
 	// TokenDir lets a process that restarts carry on while a peer is down, unless its machine has rebooted. It must
 	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.
 	TokenDir string
-	// Receive, if set, is given what other machines Send, to keep. It must not block. All pairs of machines are then linked.
+	// Receive, if set, is given what other machines Send, to keep. It must not block.
 	Receive func(from int, channel mesh.Channel, frame []byte)
 
 	limits core.Limits // smaller in tests
@@ -94,7 +94,7 @@ func Start(c Config) (*Host, error) {
 	terms, err := c.terms()
 	if err == nil {
 		h.mesh, err = mesh.New(mesh.Config{
-			Machines: c.Machines, Self: c.Self, Identity: c.Identity, Listener: c.Listener, Terms: terms, Needs: h.shares, Receive: h.receive,
+			Machines: c.Machines, Self: c.Self, Identity: c.Identity, Listener: c.Listener, Terms: terms, Needs: func(int) bool { return true }, Receive: h.receive,
 		})
 	}
 	for i := 0; i < len(c.Groups) && err == nil; i++ {
@@ -160,10 +160,6 @@ func (c Config) terms() (digest [32]byte, _ error) {
 		text = fmt.Append(text, group.Machines)
 	}
 	return sha256.Sum256(text), nil
-}
-
-func (h *Host) shares(machine int) bool {
-	return h.config.Receive != nil || slices.ContainsFunc(h.groups, func(g *Group) bool { return g != nil && g.idOf(machine) != 0 })
 }
 
 func channelOf(group int, class core.Class) mesh.Channel {

@@ -84,7 +84,7 @@ func (g *Group) Status() Status {
 		switch {
 		case halted:
 		case m.Phase == core.Foreign:
-			note("find out which folder is the wrong one, move it away, and start its machine again", "the replica on %s holds another store", address)
+			s.Problems = append(s.Problems, g.host.foreignness(machine))
 		case m.Awaited:
 			remedy, cause := g.host.whyUnreachable(machine)
 			note(remedy, "the replica on %s cannot tell whether its disk is old until it hears from %s: %v", own, address, cause)
@@ -104,6 +104,13 @@ func (g *Group) Status() Status {
 	return s
 }
 
+func (h *Host) foreignness(machine int) Problem {
+	return Problem{
+		What:   fmt.Sprintf("the replica on %s holds another store", h.Address(machine)),
+		Remedy: "find out which folder is the wrong one, move it away, and start its machine again",
+	}
+}
+
 func (h *Host) silence(machine int) Problem {
 	remedy, cause := h.whyUnreachable(machine)
 	return Problem{fmt.Sprintf("the replica on %s does not answer", h.Address(machine)), remedy, cause.Error()}
@@ -116,7 +123,7 @@ func (h *Host) whyUnreachable(machine int) (remedy string, cause error) {
 	case errors.Is(cause, mesh.ErrWrongKey) || errors.Is(cause, mesh.ErrDiffers):
 		return "give every machine the same lists of machines, keys and groups", cause
 	}
-	return "start that machine or mend the network; if it is gone for good and the other two disks are current, start an empty one in its place", cause
+	return "start that machine, mend the network, or give it the same key as its peers; if it is gone for good and the other two disks are current, start an empty one in its place", cause
 }
 
 // explain says what to do about a folder that does not open.

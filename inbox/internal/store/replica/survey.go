@@ -83,34 +83,48 @@ func (h *Host) Survey(ctx context.Context) []Status {
 	return all
 }
 
-// combine calls a replica current only if every answer does. Otherwise it prefers the replica's own word.
+// isOddOne reports whether a replica takes both others for foreign.
+func (s Status) isOddOne() bool {
+	return len(slices.DeleteFunc(s.Replicas[:], func(r Replica) bool { return r.Phase == core.Foreign })) == 1
+}
+
+// combine calls a replica current only if it has answered, and every answer does. Otherwise it prefers the replica's own word.
 func (h *Host) combine(group int, answers []map[int]Status) Status {
-	sum, places, heard := Status{Leader: -1}, h.config.Groups[group].Machines, false
-	for _, from := range places {
+	sum, places, twoAgree := Status{Leader: -1}, h.config.Groups[group].Machines, false
+	said := map[string]bool{}
+	for i, machine := range places {
+		own, answered := answers[machine][group]
+		sum.Replicas[i], twoAgree = Replica{Machine: machine, Phase: core.Current}, twoAgree || answered && !own.isOddOne()
+		said[h.silence(machine).What] = own.Replicas[i].Phase == core.Halted // it says why itself
+	}
+	for own, from := range places {
 		seen, answered := answers[from][group]
 		if !answered {
 			continue
+		} else if twoAgree && seen.isOddOne() {
+			seen = Status{Replicas: sum.Replicas, Problems: []Problem{h.foreignness(from)}}
+			seen.Replicas[own].Phase = core.Foreign
 		} else if slices.Contains(places[:], seen.Leader) && seen.Term >= sum.Term {
 			sum.Leader, sum.Term, sum.LogBytes = seen.Leader, seen.Term, seen.LogBytes
 		}
+		hearsOthers := seen.Replicas[own].Phase != core.Halted
 		for i, r := range seen.Replicas {
-			if known := &sum.Replicas[i]; !heard || r.Phase != core.Current && (known.Phase == core.Current || places[i] == from) {
+			if known := &sum.Replicas[i]; r.Phase != core.Current && (i == own || hearsOthers && known.Phase == core.Current) {
 				known.Phase = r.Phase
 			}
-			if places[i] == from || answers[places[i]] == nil { // what the others know of it is a moment old
+			if i == own || answers[places[i]] == nil { // what the others know of it is a moment old
 				sum.Replicas[i].Lag = max(sum.Replicas[i].Lag, r.Lag)
 			}
 		}
 		for _, problem := range seen.Problems {
-			if !slices.ContainsFunc(sum.Problems, func(known Problem) bool { return known.What == problem.What }) {
-				sum.Problems = append(sum.Problems, problem)
+			if !said[problem.What] {
+				said[problem.What], sum.Problems = true, append(sum.Problems, problem)
 			}
 		}
-		heard = true
 	}
 	for i, machine := range places {
-		if sum.Replicas[i].Machine = machine; !heard {
-			sum.Problems = append(sum.Problems, h.silence(machine))
+		if _, answered := answers[machine][group]; !answered && sum.Replicas[i].Phase != core.Unreachable {
+			sum.Replicas[i].Phase, sum.Problems = core.Unreachable, append(sum.Problems, h.silence(machine))
 		}
 	}
 	return sum

@@ -27,3 +27,23 @@ func TestASurveyShowsGroupsThatAreElsewhere(t *testing.T) {
 		return len(s.Problems) == 3 && strings.Contains(s.Problems[0].Remedy, "start that machine")
 	})
 }
+
+func TestASurveyBelievesOnlyThoseWhoCanKnow(t *testing.T) {
+	t.Parallel()
+	const current, foreign, gone, halted = core.Current, core.Foreign, core.Unreachable, core.Halted
+	host := startCluster(t).machines[0].host.Load()
+	for want, views := range map[[3]core.Phase][][3]core.Phase{
+		{current, current, gone}:    {{current, current, current}, {current, current, current}},
+		{foreign, current, current}: {{core.Waiting, foreign, foreign}, {foreign, current, current}, {foreign, current, current}},
+		{halted, current, current}:  {{halted, gone, gone}, {gone, current, current}, {gone, current, current}},
+	} {
+		answers := make([]map[int]Status, 3)
+		for from, v := range views {
+			answers[from] = map[int]Status{0: {Replicas: [3]Replica{{0, v[0], 0}, {1, v[1], 0}, {2, v[2], 0}}}}
+		}
+		got := host.combine(0, answers)
+		if got.Replicas != [3]Replica{{0, want[0], 0}, {1, want[1], 0}, {2, want[2], 0}} || want[0] != halted && len(got.Problems) != 1 {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}
