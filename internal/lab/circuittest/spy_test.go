@@ -132,7 +132,7 @@ func (s *spy) walk(v reflect.Value, seen map[visit]bool) {
 			s.texts[string(c.Encode(nil)[cell.HeaderSize:])] = true // the rest of its buffer may be another relay's
 		}
 		s.walk(v.Elem().FieldByName("next"), seen)
-	case !private(t):
+	case !private(t), t == reflect.TypeFor[[]func()](): // which shows nothing, and changes without the lock
 	case t == reflect.TypeFor[[]byte]() && v.CanAddr():
 		s.texts[snapshot((*[]byte)(v.Addr().UnsafePointer()))] = true
 	case v.Kind() == reflect.String:

@@ -23,12 +23,12 @@ func (s *strength) update(elapsed time.Duration, read, late, line float64) {
 		proof, longestStep = 150 * time.Millisecond, 40 * time.Millisecond
 		memory, kept       = 200 * time.Millisecond, 0.97
 		// The rate grows by these parts a second. That is slow at first, since a grant takes some 200 ms to show.
-		growth, acceleration = 0.6, 0.2
+		growth, acceleration = 0.6, 3
 	)
 	if late < 1 {
 		s.behind, s.calm = max(s.behind-elapsed/4, 0), s.calm+elapsed
 		calm := s.calm.Seconds()
-		if s.rate *= math.Exp(min((growth*(1-late)+acceleration*calm*calm)*elapsed.Seconds(), 20)); s.rate > line {
+		if s.rate *= math.Exp(min((growth+acceleration*calm*calm*calm)*(1-late)*elapsed.Seconds(), 20)); s.rate > line {
 			s.rate = 0
 		}
 		return

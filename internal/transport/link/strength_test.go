@@ -63,6 +63,17 @@ func TestANodeThatIsOfferedFarTooMuchKeepsItsGoodput(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsLateWithoutBulkLearnsNoLimitForIt(t *testing.T) {
+	e := NewEndpoint(Config{Bandwidth: 1e9})
+	var chat pace.Inflow
+	for e.now = time.Minute; e.now < time.Minute+time.Second; e.now += pace.IntakePeriod {
+		e.access.waited(100 * ms)
+		e.access.intakes[Chat].Count(e.now, &chat, 1000, 1, false)
+		e.access.update(e.now, &e.scheduler)
+	}
+	within(t, "the limit", e.access.cpu.rate, 0, 0)
+}
+
 func TestOnlyALastingBacklogLimitsANodeAndNotForLong(t *testing.T) {
 	const line, read = 1e8, 1e6
 	var s strength
@@ -78,6 +89,6 @@ func TestOnlyALastingBacklogLimitsANodeAndNotForLong(t *testing.T) {
 	}
 	pass(time.Second, 2)
 	within(t, "the limit while it is behind", s.rate, 0.9*read, read)
-	pass(4*time.Second, 0)
+	pass(1600*ms, 0)
 	within(t, "the limit once it has been calm", s.rate, 0, 0)
 }
