@@ -39,6 +39,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Lines that chat nearly fills](full-of-chat.md)
 - [Overload of the CPU, and by chat](overload.md)
 - [When a node's CPU is short](short-cpu.md)
+- [Overload that fed itself](whole-trains.md)
 - [A sudden surge](surge.md): six times the calm load
 - [Which mechanisms earn their place](mechanisms.md)
 - [Each rule of congestion control, switched off](rules-switched-off.md)
@@ -46,6 +47,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 ## Relays and their operators
 
 - [A relay's CPU](relay-cpu.md)
+- [A relay on several cores](crews.md): a crew, and why not shards
 - [Monthly quotas](quota.md)
 - [Reloads that can fail, and probes that spare other servers](services.md)
 

@@ -14,7 +14,7 @@ const (
 	mostTrain           = batchSize // packets
 	// The small grants of a peer that is short of CPU would shorten trains, and so make each cell dearer for it.
 	// It is sent whole trains less often instead, and its own queue is not taken for a narrow path.
-	busyTrainTime, busyTrainGap = 60 * time.Millisecond, 250 * time.Millisecond
+	busyTrainTime, busyTrainGap = 60 * time.Millisecond, 200 * time.Millisecond
 	// So many packets may be put down to its full socket. That is few, since a policer of trains looks the same.
 	mostExcused = 2 * mostTrain
 	// gatherTime is the least that a relay's bulk waits for a whole train. The wait ends at a shared wake-up.

@@ -1,0 +1,72 @@
+# A relay on several cores
+
+## The problem
+
+A relay had one loop under one lock, and a second goroutine that sent its packets. Four cores carried only 1.5 times what one did. On the slice of the full network, the fastest exit ran short of CPU first, and so set everyone's limit.
+
+`bench/carry` plays one relay's neighbours over sparse links, and raises the load in stairs. Its figure is the best stair with a p99 under 500 ms.
+
+    taskset -c 4-15 go run ./bench/carry --relay-cpus 0-3 --position middle --class bulk --factor 1.2
+
+## Shards lost
+
+A prototype made a relay several whole relays with one identity, each with its own port, lock and loop. The client's ephemeral key named the shard, so that a circuit's four legs met in one.
+On four cores it carried 2.4 to 3.2 times what dadca897 does, and 1.3 to 3.2 in a slower spell. That is more than we chose. It lost on everything else, by reasoning and not by trial.
+
+| Way to reach a shard | Why not |
+| --- | --- |
+| A port for each | An operator's firewall opens one port. And a client or relay of dadca897 knows only that one, so any old relay on a path would force the whole circuit into the first shard. |
+| One port, and the kernel picks by the peer's address | A circuit's legs then land in different shards of its exit. Worse, a middle's shard shows in the link that it uses onward, so the exit would learn two bits of the entry's address from each of four middles. |
+| One port, and a rule in the kernel picks by the link's id | The peer then chooses the shard, and can use it as a tag. A client's ids change at random, and the kernel steers a whole train by its first packet, though it may hold several links'. |
+| Either, with cells that cross between shards | Entries and exits deal each cell by the present state of four links. That would need a second kind of flow control between shards. |
+
+Each way also needs the line's rate, the memory, each sender's limits, drills, draining and the filter of replays to be shared again, and multiplies the links between fast relays.
+
+## What we built
+
+Profiles on one core put system calls at 41 to 44% of a middle, and ciphers and copies at about a fifth. Neither decides anything. So the decisions stay in one place, and a *crew* takes the rest to other cores.
+What is left under the lock is 29 to 35% of the work, so the roofline is about three times one core, however many there are. That is several times the largest line that the network plans for.
+
+- **Reading.** The reader deciphers the link's seal and the circuit's layer, with keys from a cache that the turns fill. A turn believes the result only under the cipher and counter that it would itself have used, and does its own checks for replays.
+- **Sending.** A turn writes only a packet's headers. Senders copy the cells, add the layer and the seal, and call the kernel side by side. Each peer has one sender, so its packets keep their order. A freed cell is not used again while a sender may read it.
+- **An exit's connections** used to take the lock three times for each message, one goroutine after another. They now leave their results for whoever holds it.
+- **By itself.** The crew exists only while the process has more than one thread, which it takes at three quarters of a core.
+
+The cache first named a layer's key by the link's id and the circuit. A hostile entry could then have closed its link, opened a client's link under the same id, and had the relay peel a cell that it forwards unchecked. The name now includes the link's cipher (`TestALayerIsOpenedAheadOnlyOnItsOwnLink`).
+
+The first crew carried less than dadca897: 1,200 of 1,830 Mbit/s, with a p99 of 660 ms. A node cut its grants once 500 packets waited, and counted those that had already left its socket. It now allows for what its crew can hold.
+
+## Results
+
+The relay had four cores of a 32-core AMD EPYC guest, and two cases ran at a time. Each figure is one run, with stairs a fifth apart and 0.6 s long. The exit's chat has `--chats 8000`.
+
+| | dadca897 | With a crew |
+| --- | --- | --- |
+| Entry, bulk, Gbit/s | none, none | 4.9, none |
+| Middle, bulk | none, 1.9 | 4.4, 4.8 |
+| Exit, bulk | none, 2.0 | 3.6, 3.7 |
+| Entry, chat, thousands a second | 70, 77 | 130, 147 |
+| Middle, chat | 78, 72 | 162, 167 |
+| Exit, chat | 49, 48 | 59, 75 |
+
+"None" means that the sudden first stair, of 1.1 to 2.1 Gbit/s, was never recovered from. The crew's case led to [a further rule](whole-trains.md#a-limit-learnt-from-the-wrong-load).
+Other runs are left out because the guest waited for its host's CPUs for 86 s or more in all. Both versions then often carried no stair at all.
+
+The aim was twice dadca897 in every position. A middle meets it, an entry's chat is just under it, and an exit misses it. On loopback an exit also pays for its destinations' side of TCP.
+A crew costs about a third more CPU for the same load (7.0 against 4.4 to 5.8 µs a cell), which is why a relay does without one for as long as it can.
+
+| One change, in one run | Effect |
+| --- | --- |
+| Without reading a batch's links ahead of its turn (`warm`) | An entry's and a middle's chat fell by 10 and 12%. The exit's rose by 7%, which is within a stair. |
+| One thread more than there are cores (not kept) | From 1% less to 9% more. |
+
+The change to the exit's connections was not measured by itself.
+
+## Other options that lost
+
+| Option | Result |
+| --- | --- |
+| AES-GCM in 540 lines of our own assembly, with AVX-512 | It saved a busy relay 10 to 25%, and the whole system 4%. Nobody can review it for us, so it must not land. |
+| A second socket for bulk | Chat's p99 at an overloaded middle fell from 199 to 292 ms to 40 to 69. It shows each packet's class on the wire, and costs 1 to 3%. |
+| Dropping the link's seal | Not built. It would show the same bytes on both sides of an entry. |
+| io_uring | Not built. It mainly saves the entry to the kernel, which batches already share. |
