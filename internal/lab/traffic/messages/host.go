@@ -88,7 +88,7 @@ func (h *Host) Inspect(look func(*Ledger)) {
 	look(h.ledger)
 }
 
-// Play plays one stream until ctx ends, or the run itself cannot go on. It calls opened once the inbox has answered.
+// Play plays one stream until ctx ends, or the run itself cannot go on. It calls opened once the inbox has answered, or at once if the stream is cold.
 func (h *Host) Play(ctx context.Context, index int, opened func()) error {
 	s := &sender{Host: h, index: index, schedule: h.Streams[index]}
 	ctx, s.fail = context.WithCancelCause(ctx)

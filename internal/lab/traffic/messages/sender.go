@@ -276,8 +276,10 @@ func (s *sender) bookmark() {
 
 // receive takes replies, and is the first to learn that the stream has ended.
 func (s *sender) receive(ctx context.Context, opened func()) error {
-	if _, err := s.stream.Waiting(ctx); err != nil {
-		return err
+	if !s.schedule.Cold() { // the question can take a round trip of its own, for which a first reply would lie unread
+		if _, err := s.stream.Waiting(ctx); err != nil {
+			return err
+		}
 	}
 	for opened(); ; {
 		if err := s.download(ctx); err != nil {
