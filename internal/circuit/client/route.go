@@ -66,6 +66,7 @@ func (w *routeWatch) Wake(now clock.Time) {
 	if w.route != 0 && route != w.route && w.link.Open() {
 		w.link.PathChanged()
 	}
+	w.link.SetTunnelled(w.client.routes.Tunnels(w.link.Addr()))
 	w.route, w.traffic, w.running = route, total, false
 	if report.Lost+report.Missed > 0 {
 		w.lostAt = now

@@ -45,6 +45,7 @@ type Link struct {
 	opening     *opening // until the peer has answered under the link's keys
 	keyed       bool
 	closed      bool
+	tunnelled   bool
 	move        *move
 	timer       clock.Timer
 	sentAt      clock.Time
@@ -136,13 +137,16 @@ func (l *Link) Ping() {
 
 func (l *Link) launchPing(size int) {
 	var ping cell.FIFO
-	ping.Push(l.endpoint.Cells.New(cell.Ping, 0).Append(make([]byte, size)...))
+	ping.Push(l.newPing().Append(make([]byte, size-challengeSize)...))
 	l.holdChat(1)
 	l.endpoint.sentUnscheduled(l.launch(ping))
 }
 
 func (l *Link) newPing() *cell.Cell {
 	var padding [challengeSize]byte // so that it earns a Challenge
+	if l.tunnelled {
+		padding[0] = tunnelledFlag
+	}
 	return l.endpoint.Cells.New(cell.Ping, 0).Append(padding[:]...)
 }
 
@@ -238,6 +242,8 @@ func (l *Link) control(c *cell.Cell) {
 	case c.Kind == cell.Response && l.move != nil && string(c.Body()) == string(l.move.challenge[:]):
 		l.addr, l.aliases.current, l.local, l.move = l.move.addr, l.move.alias, l.localForReply(), nil
 		l.PathChanged() // the ping's answer shows what the old address swallowed
+	case c.Kind == cell.Ping && c.Len() > 0 && l.Whole && l.endpoint.key != nil:
+		l.tunnelled = c.Body()[0]&tunnelledFlag != 0
 	case c.Kind == cell.Bye:
 		l.end(reason.Reset)
 	}

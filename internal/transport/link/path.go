@@ -215,6 +215,10 @@ func (l *Link) endRound() {
 	now, r := l.endpoint.now, l.path.round
 	r.Elapsed, r.RoundTrip, r.Trip = max(now-l.path.roundAt, stampUnit), l.repair.least.Value(), min(l.repair.latest, l.repair.smoothed)
 	r.Circuits = float64(min(l.weight(Bulk, l.out.circuits()), maxWeight)) / pace.WholeCircuit
+	if r.Queue != pace.Unknown {
+		r.Queue = max(r.Queue-l.repairPause(), 0)
+	}
+	r.Pause = l.repairPause()
 	if r.Queue >= pathQueue/2 && r.Queue < mostJitter && r.Packets < roundPackets {
 		r.Queue = pace.Unknown
 	}

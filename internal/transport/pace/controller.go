@@ -39,6 +39,8 @@ type Round struct {
 	RoundTrip time.Duration
 	// Trip is the latest round trip, or zero if that is unknown.
 	Trip time.Duration
+	// Pause is how long the line may hold up packets that it has room for.
+	Pause time.Duration
 	// Circuits is how many have cells waiting. Each may take as much as a TCP connection.
 	Circuits float64
 	// BulkHeld and ChatHeld say that there was more to send than the Controller allowed.
@@ -133,7 +135,7 @@ func (c *Controller) Proven() float64 { return c.proven }
 
 // Update takes a round that has just ended. It reports whether the route has grown longer, so that the least round trip is out of date.
 func (c *Controller) Update(now clock.Time, r Round) (longer bool) {
-	c.delivered += min(float64(r.Elapsed)/float64(r.delay()), 1) * (float64(r.Delivered)/r.Elapsed.Seconds() - c.delivered)
+	c.delivered += min(float64(r.Elapsed)/float64(r.delay()+r.Pause), 1) * (float64(r.Delivered)/r.Elapsed.Seconds() - c.delivered)
 	packetGap := Packet * r.Circuits / c.all.capacity
 	target := c.limits.Queue + min(seconds(math.Sqrt(fairQueue.Seconds()*packetGap)), mostFairQueue)
 	if longer = c.distance.observe(now, &r, c.delivered, c.limits.Queue); longer { // slowing down was in vain
@@ -142,7 +144,7 @@ func (c *Controller) Update(now clock.Time, r Round) (longer bool) {
 		c.chat.resume(c.distance.usual)
 		c.standing, c.throughput, c.overflowUntil = standingQueue{}, throughput{}, 0
 	}
-	c.proven, c.held = c.delivered*r.delay().Seconds(), r.BulkHeld || r.ChatHeld
+	c.proven, c.held = c.delivered*(r.delay()+r.Pause).Seconds(), r.BulkHeld || r.ChatHeld
 	// Loss is the line's own while we are not filling it: with little to send, or just after a cut.
 	sinceCut := now - c.all.cutAt - r.delay()
 	unfilled := !c.held || sinceCut > r.Elapsed && sinceCut < 4*r.delay()

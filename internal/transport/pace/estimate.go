@@ -111,7 +111,7 @@ func (e *estimate) update(now clock.Time, s signal) {
 	}
 	e.capacity = min(max(e.capacity, s.limits.Floor), s.limits.Ceiling)
 	e.rate = max(e.capacity*min(1-0.7*excess, 1), s.limits.Floor)
-	e.window = e.capacity * (s.RoundTrip + s.longerBack + s.target + ackSlack).Seconds()
+	e.window = e.capacity * (s.RoundTrip + max(s.longerBack, s.Pause) + s.target + ackSlack).Seconds()
 }
 
 // resume goes back to a rate that it should not have left.

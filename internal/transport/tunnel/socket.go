@@ -346,6 +346,13 @@ func (s *Socket) Problem() error {
 	return nil
 }
 
+// Tunnels reports whether datagrams for the entry at addr go by TLS.
+func (s *Socket) Tunnels(addr netip.AddrPort) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.peers[addr] != nil && s.peers[addr].tunnelled
+}
+
 // Refused reports whether the entry at addr is silent, and its TCP port closed. Any router on the way can feign that.
 func (s *Socket) Refused(addr netip.AddrPort) bool {
 	s.mu.Lock()
