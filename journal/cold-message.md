@@ -56,6 +56,9 @@ These were settled by sequences of events, which `internal/message/early_test.go
 Authorities first asked all destinations in one round. A web server among them, which waits for more than one byte, held the round up
 for 5 s, and a founding consensus listed no prekey. The tests had only inboxes as destinations. Timing the library on a standing testnet showed it.
 
+Later the testnet showed a cold message's p99 at 2.7 times its distance, where it had been 2.2. We suspected the exit's small first buffers, and its rule for early data. But only messages with a reply were late.
+`Waiting` had come to ask the inbox anew, and the simulated users called it before their first `Receive`. The fault was the measure's: with 480 ms of distance and every link cold, `fde07fa` took 1,120 ms and `dadca897` 1,700. Without that call it takes 1,010.
+
 ## Each way in
 
 Medians in milliseconds, on a standing testnet of twelve 50 Mbit/s relays, 30 ms apart, so that a round trip takes 180. Small is 200 bytes (20 or 30 tries),

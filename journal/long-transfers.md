@@ -80,9 +80,19 @@ but the legs reorder the first window, and at 64 kbit/s the reader may then see 
 Any transfer that filled its line for 10 s was moved to TLS for a trial. UDP that carries 8 Mbit/s is now left alone. The price is that a throttle above that rate is kept.
 A trial on a slower line still interrupts UDP. One that runs beside it would need the entry to answer padding.
 
+## Inside a tunnel
+
+TCP's repairs looked like a queue and a silence to the link. At 20 Mbit/s, 300 ms and 1% loss, an upload got 1.3 Mbit/s where plain TCP got 18.
+Both ends now allow two more round trips. Two uploads then got 12.0 and 11.0 Mbit/s, which is just under the goal of two thirds, and one download got 14.9.
+The price, which we did not measure, is that a tunnelled user's chat can wait up to those two round trips longer behind the user's own transfer.
+
+## What a second reading found
+
+- Forbidding all fragments closed UDP to paths under 1,280 bytes. Allowing them only after `EMSGSIZE` failed too, since Linux never learns a path that is under its `min_pmtu`. The socket's setting now follows the packet.
+- Allowing 8% loss at the start took a short line's policer for random loss, and left it 5.9 of 10 Mbit/s. That now applies only beyond 60 ms.
+
 ## Left
 
 - The fixed grid misses twice: an upload at 200 Mbit/s, 340 ms and 5% loss gets 0.43, and one at 20 Mbit/s gets 0.81 after its round trip grows to 340 ms. Both met their goal in earlier builds, so they lie near it.
-- Inside a tunnel, TCP's repairs look like a queue and a silence to the link, so a long lossy line gets a tenth of plain TCP. Both ends would need to know of the tunnel, and allow two more round trips of delay.
 - Where relays of 1.5 Mbit/s are 270 ms apart, a download gets 0.65 and an upload 0.81, as before.
 - At 200 Mbit/s and 340 ms with a buffer of 50 ms, an overflow passes for TCP's, and the cut of three tenths leaves about 0.83.
