@@ -62,6 +62,8 @@ A crew costs about a third more CPU for the same load (7.0 against 4.4 to 5.8 µ
 
 The change to the exit's connections was not measured by itself.
 
+The scenario `gigabit-exit` offers the only exit 800 Mbit/s of payload for 25 s. With `--lanes 250 --probe-rate 4000Mbit/s --drain 8s` on 32 cores, all its 183,427 messages were acknowledged. That run's waits were not kept.
+
 ## Other options that lost
 
 | Option | Result |

@@ -50,6 +50,8 @@ The prototype ignored the path's rate and excused every loss whenever the peer w
 | The same, only while the grant is under the path's rate | 173, 106 | 3.7, 9.7 |
 | 60 ms, and 64 excuses (kept) | 173, 106 | 9.6, 9.7 |
 
+The four uploads of `bench/networks/offload.sh` take 3.9 to 5.9 s of the 15 that they may.
+
 ## A slow node with many links
 
 `TestANodeThatIsOfferedFarTooMuchKeepsItsGoodput` floods a simulated CPU over 150 links. In trains of eight it could read 79 Mbit/s. The rules that had served the fast relay did little here.
