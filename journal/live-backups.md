@@ -24,7 +24,12 @@ The backup is a stream, so it can be piped to a program that encrypts, and a res
 A restore writes the rows as they were, and tells the store nothing, as [the rules](restores.md) ask. Sources find what is lost by their marks.
 
 A restored replica begins a new log, whose origin comes from the backup's digest. Machines that restore the same file therefore agree without talking, and one that was left out is refused as foreign.
-With the old origin, its longer log would have silently undone the restore. That can still happen when the same file is restored a second time, and a machine is left out only then.
+With the old origin, its longer log would have silently undone the restore.
+
+That was not enough. When one file was restored twice, a machine that was left out the second time had the same origin, and did undo it. A random origin would need the machines to agree on one.
+So each restored replica draws a number, and a group remembers the first that it sees in each of its three places. A replica that is restored again contradicts that, while one that is merely restored late fills a gap.
+
+At first the two restored replicas also waited for ever for the third's greeting. A foreign disk now counts as an empty one, which is the one bad disk that the guard allows.
 
 ## Growing and importing
 

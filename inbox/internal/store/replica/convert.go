@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,7 +54,7 @@ func convert(files vfs.FS, dir string, origin uint64, logger *slog.Logger) error
 		return err
 	}
 	log := raftlog.New(files, inner)
-	head := raftlog.Head{Term: converted.Term, Commit: converted.Index, Cut: converted, Origin: origin}
+	head := raftlog.Head{Term: converted.Term, Commit: converted.Index, Cut: converted, Origin: origin, Founder: rand.Uint64() | 1}
 	return errors.Join(log.Replace(raftlog.Record{Head: head}), log.Close())
 }
 

@@ -107,7 +107,7 @@ func (g *Group) Status() Status {
 func (h *Host) foreignness(machine int) Problem {
 	return Problem{
 		What:   fmt.Sprintf("the replica on %s holds another store", h.Address(machine)),
-		Remedy: "find out which folder is the wrong one, move it away, and start its machine again",
+		Remedy: "if the other two hold the store that you want, stop its machine, move its store away and start it again; otherwise stop every machine, and restore one backup on each",
 	}
 }
 

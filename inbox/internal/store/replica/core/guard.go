@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -26,6 +27,7 @@ const lostTicks = 3 * electionTicks
 // start is rule 6, and the beginning of rule 3.
 func (r *Replica) start(kept raftlog.Token) {
 	found := r.log.Token
+	r.log.Founders[r.id-1] = cmp.Or(r.log.Founders[r.id-1], r.log.Founder)
 	r.log.Token = raftlog.Token{Process: r.rand.Uint64() | 1}
 	if kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
 		r.join()
@@ -44,7 +46,10 @@ func (r *Replica) saveToken(token raftlog.Token) {
 
 // readGreeting is rules 2 to 5. It refuses the link to a replica of another store.
 func (r *Replica) readGreeting(p *peer, link linkID, g greeting) {
-	if p.foreign = g.Origin != r.log.Origin && g.End.Index > 0 && r.log.last() > 0; p.foreign {
+	if p.foreign = !r.recognises(p, g); p.foreign {
+		if r.joinIfGreeted() {
+			r.synced()
+		}
 		return
 	}
 	deposed := r.overrates(p, g.End)
@@ -57,9 +62,8 @@ func (r *Replica) readGreeting(p *peer, link linkID, g greeting) {
 	}
 	if r.node == nil {
 		r.log.Term, r.log.Vote = max(r.log.Term, g.Term), r.id
-		if r.save(r.file.Append, nil); r.halted == nil && r.peers[0].met && r.peers[1].met {
-			r.join()
-		}
+		r.save(r.file.Append, nil)
+		r.joinIfGreeted()
 	}
 	if r.halted != nil {
 		return
@@ -69,6 +73,17 @@ func (r *Replica) readGreeting(p *peer, link linkID, g greeting) {
 	if deposed { // it stands at once, and despite the lease that it was given itself
 		_ = r.node.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.id)})
 	}
+}
+
+// joinIfGreeted ends the wait of rule 2. A peer with another store has nothing of this one, just as if its disk were empty.
+func (r *Replica) joinIfGreeted() bool {
+	a, b := r.peers[0], r.peers[1]
+	greeted := a.met && (b.met || b.foreign) || b.met && a.foreign
+	if !greeted || r.node != nil || r.halted != nil {
+		return false
+	}
+	r.join()
+	return true
 }
 
 // progress returns a leader's record of a peer.

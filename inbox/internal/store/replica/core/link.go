@@ -15,9 +15,10 @@ type linkID struct{ Dialer, Acceptor uint64 }
 
 // greeting is what a replica has synced.
 type greeting struct {
-	Term   uint64
-	End    raftlog.Position
-	Origin uint64
+	Term     uint64
+	End      raftlog.Position
+	Origin   uint64
+	Founders [3]uint64
 }
 
 // report is what a replica says of itself several times a second. No vote or commit rests on it.
@@ -86,7 +87,7 @@ func (r *Replica) tickLink(p *peer) {
 }
 
 func (r *Replica) greet(p *peer, link linkID) {
-	mine := greeting{Term: r.log.Term, End: r.log.end(), Origin: r.log.Origin}
+	mine := greeting{Term: r.log.Term, End: r.log.end(), Origin: r.log.Origin, Founders: r.log.Founders}
 	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine}.encode())
 }
 

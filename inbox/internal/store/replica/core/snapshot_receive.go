@@ -71,8 +71,8 @@ func (r *Replica) beginIncoming(p *peer, first piece) {
 		r.send(p, Control, frame{kind: kindReceipt, receipt: receipt{Copy: first.Copy, Needless: needless, TooNew: tooNew}})
 		return
 	}
-	if r.log.Origin != first.Origin {
-		r.log.Origin = first.Origin
+	if r.log.Origin != first.Origin || r.log.last() == 0 && r.log.Founders != first.Founders {
+		r.log.Origin, r.log.Founders = first.Origin, first.Founders
 		r.save(r.file.Append, nil)
 	}
 	for _, other := range r.peers { // it may have led a moment ago

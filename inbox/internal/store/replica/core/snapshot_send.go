@@ -26,10 +26,11 @@ const (
 
 // piece heads some writes of a snapshot.
 type piece struct {
-	Term   uint64
-	Copy   uint64 // counts the sender's snapshots
-	Number uint64 // from 0
-	Origin uint64
+	Term     uint64
+	Copy     uint64 // counts the sender's snapshots
+	Number   uint64 // from 0
+	Origin   uint64
+	Founders [3]uint64
 	// Mark is the sender's, at a time when it had made no write that has not been sent. With the Last piece it is the copy's.
 	Mark Mark
 	Last bool
@@ -203,7 +204,8 @@ func (r *Replica) forward(p *peer, writes []kv.Pair) {
 func (r *Replica) enqueue(p *peer, ends, writes []kv.Pair) {
 	out := p.outgoing
 	f := frame{kind: kindPiece, writes: appendWrites(appendWrites(make([]byte, 0, sizeOf(ends...)+sizeOf(writes...)), ends), writes), piece: piece{
-		Term: out.term, Copy: out.copy, Number: out.receipts + uint64(len(out.queue)), Origin: r.log.Origin, Mark: out.mark, Last: out.scanned,
+		Term: out.term, Copy: out.copy, Number: out.receipts + uint64(len(out.queue)), Mark: out.mark, Last: out.scanned,
+		Origin: r.log.Origin, Founders: r.log.Founders,
 		Since: out.since, Newest: cmp.Or(r.applied.Ahead, r.applied.Position), Spans: uint32(len(ends)), Prefix: uint8(out.prefix),
 	}}
 	out.queue, out.queued = append(out.queue, f), out.queued+cost(f)

@@ -26,6 +26,10 @@ type Head struct {
 	Cut Position
 	// Origin tells apart stores that began differently.
 	Origin uint64
+	// Founder is drawn when a store is made a replica, and is 0 in one that began empty. Founders are
+	// those of the group's three, as far as they are known. They tell apart groups that began alike.
+	Founder  uint64
+	Founders [3]uint64
 	// Token has the Process of the record before it in the file, and one more sync.
 	Token Token
 }
