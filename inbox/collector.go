@@ -72,11 +72,7 @@ func (in *Inbox) limitProcess(c Config) {
 	hugepages.Use(int64(c.Memory))
 	debug.SetMemoryLimit(c.heapLimit())
 	most := runtime.GOMAXPROCS(0)
-	allow := threads.Allow
-	if in.beat.napper != nil {
-		allow = threads.AllowBatching
-	}
-	allow(most)
+	threads.Allow(most)
 	defer threads.Allow(most)
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var rest restWatch
@@ -86,7 +82,7 @@ func (in *Inbox) limitProcess(c Config) {
 		if in.replicas == nil && in.peers.othersHeard() == 0 && !in.beat.isStrained(now) {
 			threads.Follow(now)
 		} else { // any other processes would all wait while a commit waits to run
-			allow(most)
+			threads.Allow(most)
 		}
 		runtimemetrics.Read(heap)
 		live, allocated := heap[0].Value.Uint64(), heap[1].Value.Uint64()

@@ -17,32 +17,25 @@ const Period = 50 * time.Millisecond
 const (
 	fullCore, calmCore = 0.75, 0.6
 	calmPeriods        = 4
-	// One that naps takes its work in batches. Several threads cannot nap, and make that work about 1.4 times as dear.
-	fullBatching, calmBatching = 0.92, 1.15
 )
 
 // load judges whether one thread is enough. It goes by CPU time, and not by how long work waits. Work
 // also waits on a crowded machine, and there more threads only take the CPUs from the neighbours.
 type load struct {
-	at       time.Time
-	used     time.Duration
-	calm     int // periods in a row
-	light    bool
-	batching bool
+	at    time.Time
+	used  time.Duration
+	calm  int // periods in a row
+	light bool
 }
 
 // add takes the process's CPU time so far, or 0 if that is unknown.
 func (l *load) add(now time.Time, used time.Duration) {
 	cores := (used - l.used).Seconds() / now.Sub(l.at).Seconds()
 	l.at, l.used, l.calm = now, used, min(l.calm+1, calmPeriods)
-	full, calm := fullCore, calmCore
-	if l.batching {
-		full, calm = fullBatching, calmBatching
-	}
-	if cores >= calm || used == 0 {
+	if cores >= calmCore || used == 0 {
 		l.calm = 0
 	}
-	l.light = l.light && cores < full || l.calm == calmPeriods
+	l.light = l.light && cores < fullCore || l.calm == calmPeriods
 }
 
 var (
@@ -54,15 +47,10 @@ var (
 )
 
 // Allow lets Follow change the process's threads, between one and n. It starts at n.
-func Allow(n int) { allow(n, false) }
-
-// AllowBatching is Allow, for a process that uses a Napper.
-func AllowBatching(n int) { allow(n, true) }
-
-func allow(n int, batching bool) {
+func Allow(n int) {
 	mu.Lock()
 	defer mu.Unlock()
-	most, process = n, load{batching: batching, at: time.Now(), used: CPUTime()}
+	most, process = n, load{at: time.Now(), used: CPUTime()}
 	runtime.GOMAXPROCS(n)
 	reduced.Store(false)
 	allowed.Store(n > 1)

@@ -31,21 +31,6 @@ func TestAProcessGetsThreadsOnceItFillsACoreAndGivesThemUpSlowly(t *testing.T) {
 	}
 }
 
-func TestABatchingProcessStaysLongerOnOneThread(t *testing.T) {
-	l := load{batching: true, light: true}
-	for _, step := range []struct {
-		cores float64
-		light bool
-	}{{0.85, true}, {1.3, false}, {0.85, true}} {
-		for range calmPeriods {
-			l.add(l.at.Add(Period), l.used+time.Duration(step.cores*float64(Period)))
-		}
-		if l.light != step.light {
-			t.Errorf("at %v cores, light is %v", step.cores, l.light)
-		}
-	}
-}
-
 func TestAProcessKeepsItsThreadsWhereItsCPUTimeIsUnknown(t *testing.T) {
 	var l load
 	for now, i := time.Now(), 0; i < 2*calmPeriods; i++ {
