@@ -9,6 +9,20 @@ which take 23 µs in the kernel on loopback, and 6 more in TLS.
 **Method.** `bench/inbox/forwarding.sh --rate 5000 --for 8s` runs 2,000 uneven users, the service and the inbox, and checks every message.
 The profiles are from `perf`, on four cores of a busy AMD EPYC guest, where the same build varies by a fifth.
 
+## The result
+
+**The goal of 120 µs was missed.** These runs alternated on a 32-core guest. The inbox had four cores, and its load four others. Two loads ran side by side for dadca897,
+and four for the new code, on one disk.
+
+| Offered a second | Carried | CPU for each, µs | Receipts' median, ms | Their p99, ms |
+| --- | --- | --- | --- | --- |
+| 5,000 to dadca897 | All | 349, 315, 331 | 84, 34, 44 | 211, 94, 123 |
+| 5,000 | All | 256, 226, 237 | 13, 12, 13 | 54, 48, 196 |
+| 5,000 through the library, whose service counts too | All | 232, 198, 224 | 13, 12, 13 | 84, 55, 52 |
+| 10,000 to dadca897 | 7,700, 8,550, 8,260 | 257, 225, 232 | 626, 403, 474 | 2,030, 1,210, 1,390 |
+| 10,000 | All | 200, 176, 192 | 22, 18, 21 | 118, 141, 153 |
+| 22,000 | 14,300, 16,700, 15,500 | 183, 159, 175 | 63, 47, 54 | 323, 170, 175 |
+
 ## What each change gains
 
 Each row is one part of the profile, before and after. The row for allocation overlaps with those above it.
@@ -20,7 +34,6 @@ Each row is one part of the profile, before and after. The row for allocation ov
 | JSON is read in one pass, by Go's second JSON package | Parsing | 21 | 4 |
 | Savers and senders reuse their goroutines | Starting them, and growing their stacks | 14 | 2 |
 | Transactions, streams and keyed hashes are reused | Allocating and collecting | 48 | 27 |
-| One thread does the work until it is nearly full | The scheduler | 24 | 2 |
 
 The old cache left out records over 640 bytes, which a stream's soon is, and was emptied whenever it filled. The 8 µs that stay look for each
 reply's key, which is nearly always absent.
@@ -37,15 +50,33 @@ trace. A reader that misses anything starts again with the turn. Replicas and Po
 | **The next commit's rules run while the last is written** | No change of format, and nothing changes at a light load | Two cores at most, beside those that read, parse and send |
 
 The head start begins after a commit of 1,024 rows. It reads that commit's writes, and takes in operations until its own turn comes, so nothing waits longer
-for it. If that commit fails, or another comes between, the operations are run again.
+for it. If that commit fails, or another comes between, the operations are run again. Its own gain is not shown: our only runs without it were on a crowded machine, and disagreed.
 
 ## One thread or several
 
-A process on one thread [sleeps between beats](inbox-beat.md). With several, each packet wakes one. At 5,000 a second, staying on one thread took the cost from 212 µs
-to 173, and a receipt's median from 14 ms to 27, where dadca897 had 63.
+A process on one thread [sleeps between beats](inbox-beat.md). With several, each packet wakes one, and the scheduler takes 25 µs a message. So the commit
+"Keep a lone inbox on one thread until that is nearly full" raised the limit from 0.75 of a core to 0.92. At 5,000 a second the cost fell to 166 to 197 µs,
+where dadca897 took 290 to 309. But receipts' p99 was 164 to 245 ms against 101 to 188, so we took it out again.
 
-Our first rule went by CPU time alone. On a crowded machine one thread never gets 0.92 of a core, so an inbox that was far behind kept to it, and carried 5,700 a second
-where several threads carried 12,700. It now also takes all its threads when its commits come late.
+That try also showed that CPU time hides a need on a crowded machine. An inbox that was far behind carried 5,700 a second, where one with the lower limit
+carried 12,700. So an inbox now also takes all its threads when its commits come late.
+
+## A surge
+
+A message of one piece no longer waits for the uploads' memory, nor a page of small replies in their queue. While chat is late, a commit takes only one operation of bulk.
+The scenario now has a client host for every 750 users. These runs of `sudden-surge --users 3000` had `--epoch 1h --warm-up 15s`, and lost nothing.
+
+| Case | Chat's p99, s | Its p99.9, s | The goal |
+| --- | --- | --- | --- |
+| `--chat 0.35`, seed 7, on four cores of a busy guest, before the last changes | 2.3 | 3.0 | |
+| Seeds 9100 to 9102, on five cores each, with five testnets on one guest and one disk | 6.2, 7.1, 5.0 | 6.7, 7.7, 5.6 | 1.5 and 2.5 |
+| All the chat, seed 9103, beside those | 37.6 | 40.4 | About 27 |
+
+**Both goals were missed.** We did not run dadca897 beside them, so we do not know how much is due to the sharing. Alone, it had a p99 of 1.9 and 2.7 s on other seeds.
+
+The fifth testnet played `chat-stairs`. It carried about 7,000 a second, which puts the least p99 of the last row near 18 s, and left 7 messages unanswered after its drain.
+It shows a likely cause: once the inbox was overloaded, its service read only 4,000 a second. A reader gets one page of 1,000 for each commit, and commits grow longer with the backlog.
+The next thing to try is to bound the sources' share of a commit while a reader is behind.
 
 ## What failed
 
@@ -54,6 +85,8 @@ where several threads carried 12,700. It now also takes all its threads when its
 - A pool of buffers for the API's answers dropped the large ones, so a service that was behind cost 5 µs a message in place of 2.5.
 
 ## What is left
+
+Reading the sockets once a beat, from a poller of the inbox's own, could save the scheduler's part on any number of threads.
 
 A message still writes about eight rows, three of which are its streams' whole records. Pebble takes about 40 µs for those, with its log, flushes and compactions.
 A log of our own could hold only the changes, and most messages would be deleted before they reached Pebble. That needs a new format, and new rules for damage and erasure.
