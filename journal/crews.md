@@ -38,21 +38,21 @@ The first crew carried less than dadca897: 1,200 of 1,830 Mbit/s, with a p99 of 
 
 ## Results
 
-The relay had four cores of a 32-core AMD EPYC guest, and two cases ran at a time. Each figure is one run, with stairs a fifth apart and 0.6 s long. The exit's chat has `--chats 8000`.
+The relay had four cores of a 32-core AMD EPYC guest, and two cases ran at a time. Each figure is one run, with stairs a fifth apart and 0.6 s long. Only the third is of the final code. The exit's chat has `--chats 8000`.
 
 | | dadca897 | With a crew |
 | --- | --- | --- |
-| Entry, bulk, Gbit/s | none, none | 4.9, none |
-| Middle, bulk | none, 1.9 | 4.4, 4.8 |
-| Exit, bulk | none, 2.0 | 3.6, 3.7 |
-| Entry, chat, thousands a second | 70, 77 | 130, 147 |
-| Middle, chat | 78, 72 | 162, 167 |
-| Exit, chat | 49, 48 | 59, 75 |
+| Entry, bulk, Gbit/s | none, none, 2.0 | 4.9, none, 4.5 |
+| Middle, bulk | none, 1.9, 1.7 | 4.4, 4.8, 4.5 |
+| Exit, bulk | none, 2.0, 2.1 | 3.6, 3.7, 4.3 |
+| Entry, chat, thousands a second | 70, 77, 62 | 130, 147, 120 |
+| Middle, chat | 78, 72, 80 | 162, 167, 229 |
+| Exit, chat | 49, 48, 59 | 59, 75, 97 |
 
 "None" means that the sudden first stair, of 1.1 to 2.1 Gbit/s, was never recovered from. The crew's case led to [a further rule](whole-trains.md#a-limit-learnt-from-the-wrong-load).
 Other runs are left out because the guest waited for its host's CPUs for 86 s or more in all. Both versions then often carried no stair at all.
 
-The aim was twice dadca897 in every position. A middle meets it, an entry's chat is just under it, and an exit misses it. On loopback an exit also pays for its destinations' side of TCP.
+The aim was twice dadca897 in every position. The final run meets it in bulk, and in a middle's chat. An entry's chat has 1.9 times, and an exit's 1.6. On loopback an exit also pays for its destinations' side of TCP.
 A crew costs about a third more CPU for the same load (7.0 against 4.4 to 5.8 µs a cell), which is why a relay does without one for as long as it can.
 
 | One change, in one run | Effect |
@@ -62,7 +62,7 @@ A crew costs about a third more CPU for the same load (7.0 against 4.4 to 5.8 µ
 
 The change to the exit's connections was not measured by itself.
 
-The scenario `gigabit-exit` offers the only exit 800 Mbit/s of payload for 25 s. With `--lanes 250 --probe-rate 4000Mbit/s --drain 8s` on 32 cores, all its 183,427 messages were acknowledged. That run's waits were not kept.
+The scenario `gigabit-exit` offers the only exit 800 Mbit/s of payload for 25 s. With `--lanes 250 --probe-rate 4000Mbit/s --drain 8s` on 32 cores, every message was acknowledged in two runs. Only the second's waits were kept. Its warm p99 was 759 ms, where distance takes 504, so the aim of 1.15 times is missed. The cause was not looked for.
 
 ## Other options that lost
 

@@ -31,7 +31,9 @@ On one core of a quiet machine, with trains up to 250 ms apart, one run each:
 | A middle of dadca897, and this one | 1,220; 1,544 | 646; 1,390 |
 | An exit of dadca897, and this one | 1,207; 1,203 | 866; 1,089 |
 
-On the busy machine an exit kept only 1,083 of its 1,764. And a relay on four cores kept only half to two thirds of its best in the second after a rising load had passed its limit by half.
+With the final code and a sudden 3,000, an entry, a middle and an exit kept 1,426, 1,677 and 1,174, where a rising load reached 1,210, 1,400 and 1,180.
+
+On the busy machine an exit kept only 1,083 of its 1,764. **On four cores the aim of 90% is missed.** From 3 to 6 s into a sudden load, a middle kept 2,053 of its 4,523 when offered 9,600, and an exit 3,358 of its 4,313 when offered 7,400. The middle's cells then cost twice as much, so its trains had probably shortened.
 
 ## A limit learnt from the wrong load
 
