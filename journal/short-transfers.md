@@ -35,5 +35,9 @@ What is left lies mostly at small exits. A file of median size waited 210 ms ove
 
 ## The price
 
-On a line of 64 kbit/s, a circuit's very first download is a backlog of 23 s at the entry, where it was 6. The exit remembers that queue, and starts later ones with 32 cells.
+**The exit's 128 cells were taken back,** so the figures above are better than today's. On a line of 64 kbit/s they made a first download a backlog of 23 s, where it was 6, and passed only a loosened
+`TestAnExitsFirstWindowDoesNotSwampASlowLine`. With 32 cells and that test as it was, the replay's medians on seeds 3 and 4 are 1,284 and 1,040 ms, against 1,155 and 834. The commit is "Start short transfers faster, and keep them off long legs".
+
+The next thing to try is a larger first window that the client asks for, only on a circuit that it opens to fetch a file, and only on a line that it has seen to be fast. That exit would learn as much a round trip later.
+
 A route now tells the entry roughly how much longer each leg is. It could already time the legs' answers.

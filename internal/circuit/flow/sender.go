@@ -188,7 +188,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 	}
 	if s.Answers {
 		s.askIfSpent(f)
-		if snd.window.unproven > 0 && snd.sent == slowWindow && seg.bulk && !seg.repeated {
+		if snd.window.unproven > 0 && snd.sent == trialWindow && seg.bulk && !seg.repeated {
 			f.flags |= isQuestion
 		}
 	}

@@ -13,9 +13,7 @@ const (
 	minWindow, maxWindow = 2, 8192
 	// But an exit cannot feel the client's line, so all that it sends waits at the entry, and an initialWindow would wait 45 s
 	// at 64 kbit/s. So it sends trialWindow first, and goes on to initialWindow if provingCells pass with under provingQueue.
-	trialWindow, provingCells, provingQueue = 128, 24, 100 * time.Millisecond
-	// Once it has met a long queue it starts with slowWindow instead, which is six seconds of such a line.
-	slowWindow = 32
+	trialWindow, provingCells, provingQueue = 32, 24, 100 * time.Millisecond
 	// That proof holds for so long after the window's last use.
 	proofLife = 5 * time.Minute
 	// leastCalmWindow lets a conversation send again without waiting, once a queue has gone.
@@ -44,7 +42,6 @@ type window struct {
 	full      bool // it has held a cell back since the last adjustment
 	// unproven is how many more cells must pass an exit's trial.
 	unproven int
-	slow     bool // the path, as an exit last found it
 	atExit   bool
 }
 
@@ -52,9 +49,6 @@ func (w *window) reset() {
 	w.used = 0
 	if w.cells = initialWindow; w.unproven > 0 {
 		w.cells, w.unproven = trialWindow, provingCells
-	}
-	if w.slow {
-		w.cells = slowWindow
 	}
 }
 
@@ -64,11 +58,11 @@ func (w *window) prove(arrived int, queue time.Duration) {
 	case !w.atExit || arrived <= 0:
 	case w.unproven == 0 && queue <= longTrip:
 	case queue > provingQueue:
-		w.unproven, w.slow = provingCells, w.slow || queue > longTrip
+		w.unproven = provingCells
 	case arrived < w.unproven:
 		w.unproven -= arrived
 	default:
-		w.cells, w.unproven, w.slow = max(w.cells, initialWindow), 0, false
+		w.cells, w.unproven = max(w.cells, initialWindow), 0
 	}
 }
 
