@@ -268,7 +268,7 @@ func (r *request) respond(result any, err error) {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Disposition", "attachment")
 		w.Header().Set(nameHeader, url.PathEscape(result.Name))
-		_, _ = io.Copy(timelyAnswer{r, chunkTimeout}, result)
+		_, _ = io.Copy(timelyAnswer{r, chunkTimeout}, result.ReadCloser)
 	case []byte:
 		r.pages.keep(len(result))
 		w.Header().Set("Content-Length", strconv.Itoa(len(result)))

@@ -231,15 +231,33 @@ func (s *shard) reader(ctx context.Context, c content) *PieceReader {
 }
 
 func (r *PieceReader) Read(p []byte) (int, error) {
-	if len(r.unread) == 0 {
-		if r.next == message.Chunks(r.Size) {
-			return 0, io.EOF
-		} else if r.unread, r.err = r.Piece(r.next); r.err != nil {
-			return 0, r.err
-		}
-		r.next++
-	}
+	err := r.fill()
 	n := copy(p, r.unread)
 	r.unread = r.unread[n:]
-	return n, nil
+	return n, err
+}
+
+// WriteTo spares io.Copy a copy, and writes each piece at once.
+func (r *PieceReader) WriteTo(w io.Writer) (written int64, _ error) {
+	for {
+		if err := r.fill(); err != nil {
+			return written, r.err
+		}
+		n, err := w.Write(r.unread)
+		if written, r.unread = written+int64(n), r.unread[n:]; err != nil {
+			return written, err
+		}
+	}
+}
+
+// fill reads the next piece, once the last is used up.
+func (r *PieceReader) fill() error {
+	if len(r.unread) > 0 {
+		return nil
+	} else if r.next == message.Chunks(r.Size) {
+		return io.EOF
+	} else if r.unread, r.err = r.Piece(r.next); r.err == nil {
+		r.next++
+	}
+	return r.err
 }
