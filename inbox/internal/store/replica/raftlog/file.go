@@ -138,7 +138,11 @@ func (f *File) Replace(r Record) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(content, 0); err == nil {
+	// Linux keeps what one write brought as one unit, and would go over all of it for each later change of the header.
+	if _, err = file.WriteAt(content[:headerBytes], 0); err == nil {
+		_, err = file.WriteAt(content[headerBytes:], headerBytes)
+	}
+	if err == nil {
 		err = file.SyncData()
 	}
 	if err != nil {
