@@ -23,9 +23,7 @@ func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, er
 		if err != nil {
 			return nil, err
 		}
-		table, buffer := tableFile{file, d}, writeBuffers.Get().(*bufio.Writer)
-		buffer.Reset(table)
-		return &bufferedFile{table, buffer}, nil
+		return buffered(tableFile{file, d}), nil
 	}
 	vital := &vitalFile{disk: d, name: d.PathBase(path)}
 	if err := d.untilItFits(func() (err error) {
@@ -33,6 +31,9 @@ func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, er
 		return err
 	}); err != nil {
 		return nil, err
+	}
+	if d.unsynced && isLog(path) { // nobody waits for its writes, and each may need a sync of the pieces
+		return buffered(vital), nil
 	}
 	return vital, nil
 }
@@ -141,6 +142,12 @@ func fatalUnlessFull(err error) error {
 type bufferedFile struct {
 	vfs.File
 	buffer *bufio.Writer
+}
+
+func buffered(file vfs.File) *bufferedFile {
+	buffer := writeBuffers.Get().(*bufio.Writer)
+	buffer.Reset(file)
+	return &bufferedFile{file, buffer}
 }
 
 func (f *bufferedFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
