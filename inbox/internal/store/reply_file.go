@@ -115,10 +115,11 @@ func (t *txn) addSpooled(s *stream, d Draft, file replyRecord) (Ref, error) {
 	return t.addReply(s, d, file), nil
 }
 
-// readFile passes on a file of exactly size bytes, in parts that use may keep.
+// readFile passes on a file of exactly size bytes, in parts that use may keep only if it fails.
 func readFile(from io.Reader, size int64, use func(offset int64, part []byte) error) error {
+	part := make([]byte, min(size, groupBytes/2))
 	for offset := int64(0); offset < size; {
-		part := make([]byte, min(size-offset, groupBytes/2))
+		part = part[:min(size-offset, int64(len(part)))]
 		if _, err := io.ReadFull(from, part); err != nil {
 			return fmt.Errorf("%w: reading the file: %w", ErrInvalid, err)
 		} else if err := use(offset, part); err != nil {
