@@ -104,6 +104,9 @@ func (s *storm) value(size int) []byte {
 		}
 		value = binary.BigEndian.AppendUint64(value, s.random.Uint64())
 	}
+	if size < len(valueMark)+8 { // a neighbour in a file could complete part of a mark
+		clear(value)
+	}
 	return value[:size]
 }
 
