@@ -97,7 +97,6 @@ func (s *shard) save(ctx context.Context, batch Batch) (Outcome, error) {
 func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, error) {
 	op := operation{fromSource: true, only: &batch.Stream, expect: s.expectedBy(batch)}
 	op.bytes, op.chat = batch.weigh()
-	defer s.stage(batch.bodiesToStage()...)()
 	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
 		return s.take(t, stream, batch, upkeep), nil
 	})

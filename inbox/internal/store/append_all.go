@@ -34,13 +34,10 @@ func (a *appendAllCall) on(ctx context.Context, s *shard) (err error) {
 	}
 	id := a.batches[0].Stream
 	op := operation{fromSource: true, only: &id}
-	var bodies [][]byte
 	for _, batch := range a.batches {
 		bytes, _ := batch.weigh()
 		op.bytes, op.expect = op.bytes+bytes, append(op.expect, s.expectedBy(batch)...)
-		bodies = append(bodies, batch.bodiesToStage()...)
 	}
-	defer s.stage(bodies...)()
 	a.outcomes, err = onStream(ctx, s, id, op, func(t *txn, stream *stream) (outcomes []Outcome, _ error) {
 		for _, batch := range a.batches {
 			if outcomes = append(outcomes, s.take(t, stream, batch, true)); outcomes[len(outcomes)-1].Refusal != 0 {

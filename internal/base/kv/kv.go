@@ -131,13 +131,6 @@ type Peeker interface {
 	Cached() Reader
 }
 
-// Stager is a DB that can save pieces ahead of the transaction that writes them, so that no other waits for their bytes.
-type Stager interface {
-	// Stage saves what it can of some values. A transaction knows each by its memory, which must not change
-	// until unstage is called. That reports whether any went unused, and so is left for Reclaim.
-	Stage(values [][]byte) (unstage func() (wasted bool))
-}
-
 // Timekeeper is a DB on a server with a clock of its own.
 type Timekeeper interface {
 	// Clock returns how far that is ahead of this machine's, as of the last transaction to begin. It is zero before the first.

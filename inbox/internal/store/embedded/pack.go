@@ -15,7 +15,7 @@ import (
 const (
 	// packStep is how many pieces move in one commit.
 	packStep = 64
-	// packRounds allows for pieces that were on their way to the file's end as the first began.
+	// packRounds allows for what is written or deleted during the first.
 	packRounds = 2
 )
 

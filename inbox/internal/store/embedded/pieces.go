@@ -24,17 +24,9 @@ type pieces struct {
 	path       string
 	unsurveyed error         // some owners cannot be read, so all slots that the file had count as held
 	named      atomic.Uint64 // the writes to which rows may point
-	staged     sync.Map      // from a value's first byte to its *written
 
 	placing sync.Mutex   // held from reading pointers until their changes are committed
 	ended   []slots.Slot // of rows whose end may not have been synced
-}
-
-// written is a piece that is in its slots.
-type written struct {
-	pointer pieceRow
-	size    int
-	writes  uint64 // how many of the file's must be synced
 }
 
 // beforeLogWrite makes durable all that the log may be about to name.
@@ -131,58 +123,19 @@ func (d *database) readPiece(pointer pieceRow) ([]byte, error) {
 	return append(value, pointer.rest...), nil
 }
 
-func (d *database) writePiece(value []byte) (*written, error) {
+// writePiece needs the lock for placing, and returns the pointer.
+func (d *database) writePiece(value []byte) (none pieceRow, _ error) {
 	if err := d.disk.need(logFloor + int64(len(value))); err != nil {
-		return nil, err
+		return none, err
 	}
 	size := len(value) - len(value)%slots.Size
 	sum := crc32.Checksum(value[:size], castagnoli)
 	held, err := d.disk.pieces.Add(value[:size])
 	if fatalUnlessFull(err) != nil {
-		return nil, fmt.Errorf("%w: %w", kv.ErrFull, err)
+		return none, fmt.Errorf("%w: %w", kv.ErrFull, err)
 	}
-	return &written{pieceRow{sum, held, value[size:]}, len(value), d.disk.pieces.Writes()}, nil
-}
-
-// Stage implements kv.Stager.
-func (d *database) Stage(values [][]byte) (unstage func() (wasted bool)) {
-	p, own := &d.disk.pieces, map[*byte]*written{}
-	_ = d.use(func(*pebble.DB) error { // the commit writes what is left, or says why it cannot
-		var writes uint64
-		for _, value := range values {
-			if !fillsASlot(value) {
-				continue
-			}
-			piece, err := d.writePiece(value)
-			if err != nil {
-				break
-			} else if _, twice := p.staged.LoadOrStore(&value[0], piece); twice {
-				p.Release(piece.pointer.slots)
-			} else {
-				own[&value[0]], writes = piece, piece.writes
-			}
-		}
-		p.Sync(writes)
-		return nil
-	})
-	return func() (wasted bool) {
-		for first, piece := range own {
-			if p.staged.CompareAndDelete(first, piece) {
-				p.Release(piece.pointer.slots)
-				wasted = true
-			}
-		}
-		return wasted
-	}
-}
-
-// place writes a value, unless it has been staged.
-func (d *database) place(value []byte) (*written, error) {
-	staged := &d.disk.pieces.staged
-	if piece, found := staged.Load(&value[0]); found && piece.(*written).size == len(value) && staged.CompareAndDelete(&value[0], piece) {
-		return piece.(*written), nil
-	}
-	return d.writePiece(value)
+	d.disk.pieces.named.Store(d.disk.pieces.Writes())
+	return pieceRow{sum, held, value[size:]}, nil
 }
 
 // placement is a commit as Pebble is to see it.
@@ -208,13 +161,12 @@ func (d *database) commitWithPieces(db *pebble.DB, writes []kv.Pair, options *pe
 			}
 			pointers[string(pair.Key)] = pieceRow{}
 			if fillsASlot(pair.Value) {
-				piece, err := d.place(pair.Value)
+				pointer, err := d.writePiece(pair.Value)
 				if err != nil {
 					return err
 				}
-				plan.rows, plan.taken = append(plan.rows, piece.pointer.writes(pair.Key)...), append(plan.taken, piece.pointer.slots...)
-				pointers[string(pair.Key)] = piece.pointer
-				d.disk.pieces.named.Store(max(d.disk.pieces.named.Load(), piece.writes))
+				plan.rows, plan.taken = append(plan.rows, pointer.writes(pair.Key)...), append(plan.taken, pointer.slots...)
+				pointers[string(pair.Key)] = pointer
 			} else if pair.Value != nil {
 				plan.rows = append(plan.rows, pair)
 			}

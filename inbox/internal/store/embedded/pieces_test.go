@@ -44,7 +44,7 @@ func wantPieces(t *testing.T, db kv.DB, values [][]byte) {
 	}
 }
 
-// piecesDisk hears of each write to the file of pieces, and with no bytes of each sync.
+// piecesDisk hears of each write to the file of pieces.
 type piecesDisk struct {
 	*smallDisk
 	hook func(bytes int) error
@@ -67,8 +67,6 @@ type hookedFile struct {
 	hook func(bytes int) error
 }
 
-func (f hookedFile) SyncData() error { return f.hook(0) }
-
 func (f hookedFile) WriteAt(p []byte, at int64) (int, error) {
 	if err := f.hook(len(p)); err != nil {
 		n, _ := f.File.WriteAt(p[:len(p)/2], at)
@@ -81,35 +79,11 @@ func TestAPieceIsWrittenOnce(t *testing.T) {
 	const count = 100
 	disk := newDisk(t, 1<<30)
 	db := piecesDisk{disk, func(bytes int) error { disk.written.Add(int64(bytes)); return nil }}.open()
-	for number := range count {
-		value := testkit.Random(kv.PieceBytes)
-		unstage := db.(kv.Stager).Stage([][]byte{value}[:number%2])
-		if testkit.Must(0, put(t, db, string(keyOfPiece(number)), value)); unstage() {
-			t.Error("the commit has not used what was staged")
-		}
-	}
+	putPieces(t, db, count)
 	testkit.Must(0, errors.Join(db.Reclaim(t.Context()), db.Close()))
 	if written := disk.written.Load(); written > count*kv.PieceBytes*102/100 {
 		t.Errorf("%d bytes were written for %d", written, count*kv.PieceBytes)
 	}
-}
-
-func TestNoCommitWaitsForAPieceThatIsBeingStaged(t *testing.T) {
-	syncing, done := make(chan bool), make(chan bool)
-	db := piecesDisk{newDisk(t, 1<<30), func(bytes int) error {
-		if bytes == 0 {
-			close(syncing)
-			<-done
-		}
-		return nil
-	}}.open()
-	var staging sync.WaitGroup
-	staging.Go(func() { db.(kv.Stager).Stage([][]byte{testkit.Random(kv.PieceBytes)})() })
-	<-syncing
-	testkit.Must(0, errors.Join(put(t, db, "m", []byte("a tip")), put(t, db, string(keyOfPiece(0)), nil)))
-	close(done)
-	staging.Wait()
-	testkit.Must(0, db.Close())
 }
 
 func TestReadersGetWholePiecesWhileTheFileIsPacked(t *testing.T) {
@@ -136,7 +110,8 @@ func TestReadersGetWholePiecesWhileTheFileIsPacked(t *testing.T) {
 	for round := range rounds {
 		for range count / rounds {
 			deletePiece(t, db, int(deleting.Add(1)-1))
-			db.(kv.Stager).Stage([][]byte{make([]byte, kv.PieceBytes)})()
+			testkit.Must(0, put(t, db, string(keyOfPiece(count)), make([]byte, kv.PieceBytes)))
+			deletePiece(t, db, count)
 		}
 		testkit.Must(0, db.Reclaim(t.Context()))
 		if size, want := len(folderOf(disk)[piecesName]), (rounds-1-round)*count/rounds*kv.PieceBytes; size != want {
@@ -235,8 +210,8 @@ func TestAnEarlierReleasesPiecesLieAmongTheNew(t *testing.T) {
 func TestAPieceThatMeetsAFullDiskIsRefusedAndErased(t *testing.T) {
 	var full atomic.Bool
 	disk := newDisk(t, 1<<30)
-	db := piecesDisk{disk, func(bytes int) error {
-		if full.Load() && bytes > 0 {
+	db := piecesDisk{disk, func(int) error {
+		if full.Load() {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -244,11 +219,9 @@ func TestAPieceThatMeetsAFullDiskIsRefusedAndErased(t *testing.T) {
 	defer db.Close()
 	values, refused := putPieces(t, db, 2), testkit.Random(kv.PieceBytes)
 	full.Store(true)
-	unstage := db.(kv.Stager).Stage([][]byte{refused})
 	if err := put(t, db, string(keyOfPiece(1)), refused); !errors.Is(err, kv.ErrFull) {
 		t.Errorf("the write gave %v", err)
 	}
-	unstage()
 	full.Store(false)
 	testkit.Must(0, db.Reclaim(t.Context()))
 	if wantPieces(t, db, values); bytes.Contains(folderOf(disk)[piecesName], refused[:40]) {

@@ -128,11 +128,6 @@ func (s *storm) writes() (writes []kv.Pair) {
 // commit reports whether the writes are saved.
 func (s *storm) commit(db stormStore, writes []kv.Pair) bool {
 	if !s.unsynced {
-		staged := [][]byte{s.value(s.random.IntN(20 << 10))} // which is refused
-		for _, pair := range writes[:s.random.IntN(len(writes)+1)] {
-			staged = append(staged, pair.Value)
-		}
-		defer db.Stage(staged)()
 		testkit.Must(0, db.Update(s.t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
 		return true
 	}
