@@ -12,7 +12,6 @@ import (
 // is empty, that the store still holds all that the source has been told.
 func (s *session) save() {
 	s.due = true
-	s.steps.endGathering()
 	if !s.saving && !s.ended {
 		s.saving = true
 		s.help(s.runSaver)
@@ -23,7 +22,7 @@ func (s *session) save() {
 func (s *session) runSaver() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for (s.due || s.steps.due()) && !s.ended {
+	for (s.due || len(s.steps.unsaved) > 0) && !s.ended {
 		if s.startSender(); len(s.steps.unsaved) > 0 && !s.batch.First {
 			s.saveSteps()
 			continue

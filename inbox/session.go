@@ -115,7 +115,6 @@ func (s *session) converse() {
 	defer s.finish()
 	code, refusing := errors.AsType[message.Code](s.read())
 	s.mu.Lock()
-	s.saveGathered()
 	for s.saving {
 		s.progress.Wait()
 	}

@@ -8,22 +8,17 @@ import (
 	"lanternpost/internal/message"
 )
 
-const (
-	// mostRuns bounds a transaction, which other streams wait for.
-	mostRuns = 64
-	// gatherFor is how long a piece that does not end its file may wait for more. A batch costs as much as several pieces do.
-	gatherFor = 20 * time.Millisecond
-)
+// mostRuns bounds a transaction, which other streams wait for.
+const mostRuns = 64
 
 // sessionSteps is what a connection for many files has read, and has yet to answer. It is under the session's lock.
 type sessionSteps struct {
-	unsaved   []run
-	loan      loan // of those
-	answers   []runAnswer
-	count     int                  // of the steps in both
-	broken    bool                 // the last step was refused
-	arriving  message.AttachmentID // of the last piece that has begun
-	gathering *time.Timer          // is set while all the unsaved can wait
+	unsaved  []run
+	loan     loan // of those
+	answers  []runAnswer
+	count    int                  // of the steps in both
+	broken   bool                 // the last step was refused
+	arriving message.AttachmentID // of the last piece that has begun
 }
 
 // run is some steps of one file, which make one batch.
@@ -89,41 +84,13 @@ func (s *session) onStep(next run) error {
 	if s.ended {
 		return message.ErrBusy // already refused, so this only starts the discarding
 	}
-	s.saveOrGather(next)
+	s.steps.add(next)
+	s.save()
 	for !s.ended && (s.steps.loan.size() >= readAhead || s.steps.count >= message.WindowCount) {
 		s.progress.Wait()
 	}
 	return nil
 }
-
-func (s *session) saveOrGather(next run) {
-	q := &s.steps
-	first := len(q.unsaved) == 0
-	if q.add(next); next.Ends || len(next.Messages) == 0 || q.loan.size() >= readAhead {
-		s.save()
-	} else if first {
-		q.gathering = time.AfterFunc(gatherFor, func() {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.saveGathered()
-		})
-	}
-}
-
-func (s *session) saveGathered() {
-	if s.steps.gathering != nil {
-		s.save()
-	}
-}
-
-func (q *sessionSteps) endGathering() {
-	if q.gathering != nil {
-		q.gathering.Stop()
-		q.gathering = nil
-	}
-}
-
-func (q *sessionSteps) due() bool { return len(q.unsaved) > 0 && q.gathering == nil }
 
 // add joins a piece to the run that it goes on from, if that is the last.
 func (q *sessionSteps) add(next run) {
@@ -149,7 +116,6 @@ func (s *session) noteSlowPiece() {
 // saveSteps saves what has been read, in as few transactions as it can, and releases the lock during each.
 func (s *session) saveSteps() {
 	q := &s.steps
-	q.endGathering()
 	runs, borrowed := q.unsaved, q.loan
 	defer s.in.transit.repay(borrowed)
 	q.unsaved, q.loan, s.due, s.checkedAt, s.fedAt = nil, loan{}, false, time.Now(), time.Now()

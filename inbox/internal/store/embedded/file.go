@@ -23,7 +23,9 @@ func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, er
 		if err != nil {
 			return nil, err
 		}
-		return buffered(tableFile{file, d}), nil
+		table, buffer := tableFile{file, d}, writeBuffers.Get().(*bufio.Writer)
+		buffer.Reset(table)
+		return &bufferedFile{table, buffer}, nil
 	}
 	vital := &vitalFile{disk: d, name: d.PathBase(path)}
 	if err := d.untilItFits(func() (err error) {
@@ -31,9 +33,6 @@ func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, er
 		return err
 	}); err != nil {
 		return nil, err
-	}
-	if d.unsynced && isLog(path) { // nobody waits for its writes, and each may need a sync of the pieces
-		return buffered(vital), nil
 	}
 	return vital, nil
 }
@@ -142,12 +141,6 @@ func fatalUnlessFull(err error) error {
 type bufferedFile struct {
 	vfs.File
 	buffer *bufio.Writer
-}
-
-func buffered(file vfs.File) *bufferedFile {
-	buffer := writeBuffers.Get().(*bufio.Writer)
-	buffer.Reset(file)
-	return &bufferedFile{file, buffer}
 }
 
 func (f *bufferedFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
