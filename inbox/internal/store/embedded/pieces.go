@@ -27,6 +27,7 @@ type pieces struct {
 
 	placing sync.Mutex   // held from reading pointers until their changes are committed
 	ended   []slots.Slot // of rows whose end may not have been synced
+	freeing sync.Mutex   // held from taking those until they are free
 }
 
 // beforeLogWrite makes durable all that the log may be about to name.
@@ -222,9 +223,11 @@ func (d *database) commitPlacement(db *pebble.DB, options *pebble.WriteOptions, 
 	return err
 }
 
-// sync makes all earlier commits durable.
+// sync makes all earlier commits durable, and frees the slots of what they have deleted.
 func (d *database) sync(db *pebble.DB) error {
 	p := &d.disk.pieces
+	p.freeing.Lock()
+	defer p.freeing.Unlock()
 	p.placing.Lock()
 	ended := p.ended
 	p.ended = nil

@@ -229,6 +229,24 @@ func TestAPieceThatMeetsAFullDiskIsRefusedAndErased(t *testing.T) {
 	}
 }
 
+// A replica syncs its state, to cut its log, just as it begins to erase.
+func TestASyncHidesNoDeletedPieceFromErasing(t *testing.T) {
+	state := testkit.Must(OpenUnsynced(roomyDisk{vfs.NewMem()}, "", MaxMemory, slog.New(slog.DiscardHandler)))
+	defer state.Close()
+	for range 2000 {
+		testkit.Must(0, state.Apply([]kv.Pair{{Key: keyOfPiece(0), Value: blobContent}, {Key: keyOfPiece(0)}}))
+		var held slots.Slot
+		var both sync.WaitGroup
+		both.Go(func() { testkit.Must(0, state.db.erasePieces(t.Context())); held, _ = state.db.disk.pieces.Usage() })
+		both.Go(func() { testkit.Must(0, state.Sync()) })
+		both.Wait()
+		left := make([]byte, slots.Size)
+		if testkit.Must(0, state.db.disk.pieces.Read([]slots.Slot{0}, left)); held > 0 || bytes.HasPrefix(blobContent, left) {
+			t.Fatal("the piece is still in the file")
+		}
+	}
+}
+
 func FuzzParsePieceRow(f *testing.F) {
 	f.Add(pieceRow{7, []slots.Slot{1, 2}, []byte("rest")}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
