@@ -97,6 +97,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [One address, many processes](one-address.md)
 - [One database for many processes](one-database.md)
 - [Several databases](several-databases.md)
+- [Writing large bodies once, and one sync a commit](bodies.md)
 - [Replicating the store](replication.md)
 - [A replicated inbox on many machines](replicas-on-machines.md)
 - [A replica catches up with only what changed](catching-up.md)

@@ -22,6 +22,7 @@ Now the ends of a damaged table are fences, which no new table crosses. An older
 This only changes where Pebble cuts its files, and drops nothing. `TestADamagedTableStopsNoErasingAroundIt` tries a wrong bit and a bad sector. The cost is a second reclaiming when a process first meets the damage.
 
 **What stays.** Pebble cannot rewrite a table that it cannot read. So the deleted rows of that table, which holds up to about 8 MB, stay in the files, with older rows in its range. If it is in level 0, so may newer ones. `TestKnownBugDamageStopsDeleting` shows it.
+Most bytes of files are now [outside the tables](bodies.md), where damage stops no erasing. But a piece stays if the row that says where it is cannot be read.
 
 **What failed.** The next step was to split the table itself around the bad block, with Pebble's `Excise` of a span that holds no key, and then to blank the rest of its file.
 But Pebble 2.1.7 does not check for a failed read at the cut, and takes it for the end of the table. In a trial with 16 saved rows and one bad block, a cut beside that block made all 16 absent, and a cut after it two. Neither returned an error.

@@ -136,7 +136,7 @@ The rooflines only append the bytes to a file and sync it, the second with two p
 | Replicated | 107, 46, 64 | 18, 44, 34 | 10.4, 15.7, 13.6 |
 
 A small commit is within 1.4 times its roofline, and takes little longer than the embedded store's two syncs. Large values reach a quarter to two fifths of theirs, because each of three Pebbles rewrites them.
-So file bodies should stay out of the log. We have measured neither real network delay nor separate disks.
+File bodies have since [left Pebble](bodies.md). We have measured neither real network delay nor separate disks.
 
 ## The simulation
 
