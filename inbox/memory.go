@@ -145,6 +145,12 @@ func (t transit) borrow(ctx context.Context, size int, whole bool) (loan, error)
 	return loan{chat: cost}, t.chatIn.Acquire(ctx, cost)
 }
 
+// borrowAtOnce is borrow for a small message, if that need not wait.
+func (t transit) borrowAtOnce(size int) (_ loan, lent bool) {
+	cost := int64(size + frameCost)
+	return loan{chat: cost}, size <= smallFrame && t.chatIn.TryAcquire(cost)
+}
+
 func (t transit) repay(l loan) {
 	t.chatIn.Release(l.chat)
 	if l.long > 0 {

@@ -29,9 +29,10 @@ type outbox struct {
 	cut      bool
 	linger   *time.Timer
 	pong     bool
-	arriving bool   // more of a slow message has been read
-	edition  uint32 // of the peers, when the source last heard of them
-	running  bool   // the sender
+	unread   *time.Timer // see pauseReading
+	arriving bool        // more of a slow message has been read
+	edition  uint32      // of the peers, when the source last heard of them
+	running  bool        // the sender
 
 	// Replies, which in a download are the file's chunks.
 	welcomed              bool
@@ -210,7 +211,10 @@ func (s *session) takeAnswer() (frames []message.Frame) {
 	if s.out.receipt.Number != 0 {
 		frames = append(frames, message.Frame{Kind: message.KindReceipt, Fields: s.out.receipt})
 	}
-	if frames = s.takeStepAnswers(frames); s.out.pong && len(frames) == 0 || spares != nil {
+	if frames = s.takeStepAnswers(frames); len(frames) > 0 && s.out.unread != nil { // the source's wait begins anew
+		s.out.unread.Reset(message.PingDue)
+	}
+	if s.out.pong && len(frames) == 0 || spares != nil {
 		frames = append(frames, message.Frame{Kind: message.KindPong, Payload: spares})
 	}
 	if s.out.arriving && s.out.receipt.Number == 0 {

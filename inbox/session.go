@@ -338,8 +338,38 @@ func (s *session) readPiece(size int, whole bool) ([]byte, loan, error) {
 			s.tellArriving()
 		}
 	}
+	if borrowed, lent := s.in.transit.borrowAtOnce(size); lent {
+		return body, borrowed, nil
+	}
+	s.mu.Lock()
+	s.pauseReading()
+	s.mu.Unlock()
 	borrowed, err := s.in.transit.borrow(s.ctx, size, whole)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.resumeReading()
 	return body, borrowed, err
+}
+
+// pauseReading is called with the lock held. It answers the ping that will go unread, or
+// the source would take a process that is only full for a silent one, and try another.
+func (s *session) pauseReading() {
+	if s.out.unread == nil && s.in.peers.edition.Load() > 0 {
+		s.out.unread = time.AfterFunc(message.PingDue, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.out.pong = s.out.pong || s.out.welcomed && !s.ended
+			s.startSender()
+		})
+	}
+}
+
+// resumeReading is called with the lock held.
+func (s *session) resumeReading() {
+	if s.out.unread != nil {
+		s.out.unread.Stop()
+		s.out.unread = nil
+	}
 }
 
 // tellArriving keeps a source from giving up on a message that is slow only behind the exit, where it cannot see.
@@ -382,8 +412,10 @@ func (s *session) onMessage(incoming store.Incoming, borrowed loan) error {
 	s.loan.add(borrowed)
 	s.save()
 	for !s.ended && (s.loan.size() >= readAhead || len(s.batch.Messages) >= message.WindowCount) {
+		s.pauseReading()
 		s.progress.Wait()
 	}
+	s.resumeReading()
 	return nil
 }
 

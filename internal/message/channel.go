@@ -38,6 +38,7 @@ type channel struct {
 	welcome     *Welcome // the latest
 	heardFences uint64   // the count that ErrFenced last gave
 	midFrame    bool     // a frame has begun to arrive, and neither it nor a later one has ended
+	sidestepped bool     // see path
 	crawls      uint     // see path
 	trouble     error    // why the last connection failed; nil once one works
 	pace        pace

@@ -35,6 +35,8 @@ type place struct {
 	prekey   *Prekey // for early data, or nil
 	// listed reports whether the consensus listed the inbox at the dial.
 	listed func() bool
+	// amongOthers says that it listed a process at another place too.
+	amongOthers bool
 }
 
 // places chooses among an inbox's processes, which are all alike. A stream stays with one
@@ -102,6 +104,7 @@ func (ch *channel) dial(ctx context.Context) (_ net.Conn, to place, err error) {
 		}
 		return anyOf(successorsPrekeys(encoded, inbox))
 	})
+	to.amongOthers = slices.ContainsFunc(prekeys, func(p *Prekey) bool { return p.Place != "" && p.Place != to.hostPort && p.valid(now) })
 	// The hello of an older stream holds its secret, which early data would not protect for good.
 	early := !ch.route.NoEarlyData && ch.state.Signs()
 	if to.hostPort != ch.state.Inbox.HostPort && to.hostPort != ch.state.Former {
