@@ -240,6 +240,9 @@ func (in *Inbox) Serve(listener net.Listener) error {
 	return in.do(context.Background(), func(ctx context.Context) error {
 		in.peers.listeners.Add(1)
 		defer in.peers.listeners.Add(-1)
+		if in.peers.place != "" {
+			in.peers.announceSoon()
+		}
 		return accept.Serve(ctx, seating{listener, in, ctx}, func(conn net.Conn) { conn.(*session).converse() })
 	})
 }

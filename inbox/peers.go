@@ -39,6 +39,7 @@ type peers struct {
 	draining    atomic.Bool
 	echoedAt    []atomic.Pointer[time.Time] // when its own announcement last came back from each database
 	edition     atomic.Uint32               // changes with the set of others
+	news        chan struct{}               // asks for an announcement before the next round
 
 	mu     sync.Mutex
 	others map[string]*peer // by name; only those that take streams at a place of their own
@@ -53,6 +54,7 @@ type peer struct {
 
 func newPeers(place string, databases int) *peers {
 	p := &peers{name: rand.Text()[:10], place: place, others: map[string]*peer{}, echoedAt: make([]atomic.Pointer[time.Time], databases)}
+	p.news = make(chan struct{}, 1)
 	for i := range p.echoedAt {
 		p.echoedAt[i].Store(new(time.Now()))
 	}
@@ -91,8 +93,18 @@ func (in *Inbox) onAnnounce(database int, text string) {
 	} else if wanted && known == nil {
 		p.others[heard.name] = &peer{presence: heard, heardAt: time.Now()}
 		p.edition.Add(1)
+		p.announceSoon()
 	} else if wanted {
 		known.presence, known.heardAt = heard, time.Now()
+	}
+}
+
+// announceSoon lets a new process and the others know each other at once. In a rolling restart,
+// the next one to stop would otherwise have only one to hand its streams to.
+func (p *peers) announceSoon() {
+	select {
+	case p.news <- struct{}{}:
+	default:
 	}
 }
 
@@ -179,6 +191,8 @@ func (in *Inbox) keepInTouch() {
 		in.announce()
 		select {
 		case <-ticks:
+		case <-in.peers.news:
+			continue
 		case <-in.ctx.Done():
 			return
 		}
