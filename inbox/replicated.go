@@ -166,7 +166,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	c.OwnAddress = cmp.Or(c.OwnAddress, c.addressOfPeer(self))
 
 	own := replica.Config{Self: self, Identity: key, Listener: listener, Files: vfs.Default, Logger: c.Logger, TokenDir: tokens}
-	own.Memory = c.budget().store / int64(c.embeddedStores())
+	own.Memory, own.Reserve = c.budget().store/int64(c.embeddedStores()), int64(c.Reserve)
 	for _, peer := range c.Peers {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}

@@ -106,6 +106,9 @@ have kept up and heard each other for 5 s. The wait doubles with each return, up
 Three processes with six shards forwarded 1,000 messages a second on four shared cores. Two were each stopped for 12 s, and then a backup ran. The stops took 0.33 and 0.34 s, all were current 0.9 and 0.7 s after the starts,
 and every shard went home. After the first 5 s no receipt took over 162 ms, and all 60,216 messages arrived once. That was one run, with a store of 15 MB.
 
+A leader whose disk was down to its reserve refused sources for good, though two replicas had room. It now counts what the second roomiest disk can take, and hands over if both others have an eighth and 32 MiB more.
+Handing over alone would still refuse those who came in the meantime. Above 8 GiB of room all disks count as equal, or the smallest machine would never lead.
+
 All groups share one connection for each pair of machines. We had guessed that they were cheap at rest, but each had a timer of its own, so each heartbeat had its own packet and wake-up. These are single runs of `BenchmarkRest`.
 
 | Groups on a machine | 1 | 8 | 32 |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"lanternpost/inbox/internal/store/replica/core"
@@ -173,7 +174,7 @@ func (t tenure) prepare(ctx context.Context, expect [][]byte, change func(kv.Tx)
 	return core.Encode(changes.Writes)
 }
 
-// Free returns what both this disk and the roomier of its running peers' can take.
+// Free returns what two running replicas' disks can take. If this one has much less, it is about to hand over.
 func (d database) Free() (int64, error) {
 	t, err := d.group.tenure()
 	if err != nil {
@@ -183,16 +184,15 @@ func (d database) Free() (int64, error) {
 	if d.group.view.Load() != t.view {
 		return 0, d.group.notLeader()
 	}
-	peers, known := int64(0), false
+	var known [3]int64
+	free := append(known[:0], own)
 	for i, m := range d.group.status.Load().Members {
-		if core.ID(i+1) != d.group.id && m.Phase == core.Current && (!known || m.Free > peers) {
-			peers, known = m.Free, true
+		if core.ID(i+1) != d.group.id && m.Phase == core.Current {
+			free = append(free, m.Free)
 		}
 	}
-	if known {
-		own = min(own, peers)
-	}
-	return own, err
+	slices.Sort(free)
+	return free[max(0, len(free)-2)], err
 }
 
 // Reclaim has every running replica erase what was deleted, and returns once this one's tables are clean. Each

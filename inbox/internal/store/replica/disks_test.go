@@ -214,6 +214,26 @@ func TestAReplicaCarriesOnAfterAFullDisk(t *testing.T) {
 	c.expect("k", []byte("v"))
 }
 
+func TestALeaderThatIsDownToItsReserveRefusesNothingAndHandsOver(t *testing.T) {
+	t.Parallel()
+	const reserve = 4 << 30
+	c := newCluster(t)
+	for _, m := range c.machines {
+		m.reserve = reserve
+		m.disk().free.Store(reserve + 300<<20)
+	}
+	c.start().settle()
+	testkit.Eventually(t, "a clean status", func() bool { return c.leader().group().Status().Problems == nil })
+	full := c.leader()
+	full.disk().free.Store(reserve)
+	testkit.Eventually(t, "another leader", func() bool {
+		if free, err := full.group().DB().Free(); err == nil && free <= reserve && full.group().Status().Problems == nil {
+			t.Fatal("it has no room, though two disks do")
+		}
+		return c.leader() != full
+	})
+}
+
 func TestFreeIsWhatTwoMachinesCanTake(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

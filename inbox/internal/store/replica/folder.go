@@ -49,7 +49,7 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 
 // openFolder also returns what the core needs of it.
 func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, core.Config, error) {
-	outer, found := c.Groups[group].Dir, core.Config{ID: id, Limits: c.limits}
+	outer, found := c.Groups[group].Dir, core.Config{ID: id, Limits: c.limits, Reserve: c.Reserve}
 	lock, err := lockFolder(c.Files, outer)
 	if err != nil {
 		return nil, found, err

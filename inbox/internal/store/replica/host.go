@@ -64,6 +64,7 @@ type Config struct {
 	Listener net.Listener // for the other machines; the host closes it
 	Files    vfs.FS       // vfs.Default for the real disk
 	Memory   int64        // for each state, as in embedded.Open
+	Reserve  int64        // a leader whose disk nears it hands over to one with room
 	Logger   *slog.Logger
 	// TokenDir lets a process that restarts carry on while a peer is down, unless its machine has rebooted. It must
 	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.

@@ -78,6 +78,7 @@ type machine struct {
 	tokens   string
 	limits   core.Limits
 	memory   int64
+	reserve  int64
 	host     atomic.Pointer[Host] // nil while it is down
 	cut      atomic.Bool
 }
@@ -156,7 +157,7 @@ func proxy(near *net.TCPConn, from, to *machine) {
 func (m *machine) dir(group int) string { return fmt.Sprint(m.root, "/store-", group) }
 
 func (m *machine) config() Config {
-	c := Config{Self: m.place, Identity: m.identity, Files: m.files, Memory: m.memory, Logger: quiet, TokenDir: m.tokens, limits: m.limits}
+	c := Config{Self: m.place, Identity: m.identity, Files: m.files, Memory: m.memory, Reserve: m.reserve, Logger: quiet, TokenDir: m.tokens, limits: m.limits}
 	for i, peer := range m.cluster.machines {
 		c.Machines = append(c.Machines, Machine{Address: m.proxies[i], Key: peer.identity.ID()})
 	}

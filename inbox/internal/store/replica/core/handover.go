@@ -12,11 +12,14 @@ const (
 	forgiveTicks  = 600 * second
 	// freshTicks is how lately an heir must have been heard.
 	freshTicks = 2 * reportTicks
+	// A disk with ampleRoom is as good as any. Below that, one is better if it has slackRoom and an eighth more.
+	ampleRoom, slackRoom = 8 << 30, 32 << 20
 )
 
 // balancer decides when a leader hands over.
 type balancer struct {
 	leaving           bool
+	reserve           int64
 	steadyFor         int
 	doublings, wentAt int
 	// commits are the commit index at the last two whole seconds, the earlier first.
@@ -80,12 +83,32 @@ func (r *Replica) chooseHeir() {
 				}
 			}
 		}
-	} else if r.id != homeID && r.steadyFor >= steadyTicks<<r.doublings {
+	} else if a, b := r.peers[0], r.peers[1]; r.steadyFor >= second && r.cramped(r.free, a.report.Free, b.report.Free) {
+		heir, r.steadyFor = a, 0
+		if b.id < a.id {
+			heir = b
+		}
+	} else if r.id != homeID && r.steadyFor >= steadyTicks<<r.doublings && r.homeHasRoom() {
 		heir, r.steadyFor, r.doublings, r.wentAt = r.peer(homeID), 0, min(r.doublings+1, mostDoublings), r.now
 	}
 	if heir != nil {
 		r.handOver = &handOver{heir: heir, beganAt: r.now}
 	}
+}
+
+// cramped reports whether a disk with so much free would refuse what the other two could take.
+func (r *Replica) cramped(free, other, third int64) bool {
+	room := max(0, free-r.reserve)
+	return room < ampleRoom && min(other, third)-r.reserve > room+room/8+slackRoom
+}
+
+// homeHasRoom asks for a little more than it takes to keep the lead, so that the lead does not swing.
+func (r *Replica) homeHasRoom() bool {
+	home, third := r.peers[0], r.peers[1]
+	if third.id == homeID {
+		home, third = third, home
+	}
+	return !r.cramped(home.report.Free-slackRoom/2, r.free, third.report.Free)
 }
 
 // askHeir reports whether it has asked Raft to hand over, which it does once.

@@ -86,3 +86,21 @@ func TestTheLeadStaysAwayFromAHomeThatIsPartlyCutOff(t *testing.T) {
 		s.expect(!s.await(time.Minute, func() bool { return leader.shown != view }), "the leader has changed")
 	})
 }
+
+func TestTheLeadStaysAwayFromTheOnlyFullDisk(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, _, _, _ *machine) {
+		home := s.machines[homeID-1]
+		isHome := func() bool { return s.leader() == home }
+		stays := func() bool {
+			leader, view := s.leader(), s.leader().shown
+			return !s.await(time.Minute, func() bool { return leader.shown != view })
+		}
+		s.await(time.Minute, isHome)
+		home.disk.state.taken = 1 << 30
+		s.pass(2 * time.Second)
+		s.expect(!isHome() && stays(), "it leads, or the lead swings")
+		s.machines[2].disk.state.taken = 1 << 30
+		s.expect(s.await(time.Minute, isHome) && stays(), "the lead does not rest at home, though no two have more room")
+	})
+}

@@ -153,6 +153,7 @@ type memory struct {
 	rows, synced map[string][]byte
 	unsynced     [][]kv.Pair
 	residue      [][]byte
+	taken        int64         // of its disk, by others
 	marked       func(*memory) // hears of each write of the mark
 }
 
@@ -200,7 +201,7 @@ func (m *memory) Reclaim() error {
 	return errors.Join(m.Sync(), m.disk.do(func() { m.residue = nil }))
 }
 
-func (m *memory) Free() (int64, error) { return 1 << 30, nil }
+func (m *memory) Free() (int64, error) { return 1<<30 - m.taken, nil }
 
 func (m *memory) digest(mark Mark) (sum uint64) {
 	for key, value := range m.rows {
