@@ -21,6 +21,8 @@ const (
 	// Each round, a process announces itself through the store. After missedRounds it counts as gone.
 	round        = 2 * time.Second
 	missedRounds = 3
+	// One that is overdue may be gone, and is sent no streams.
+	overdue = round + round/8
 	// A process that has been sent this many streams, and still has none, gets no more for a while.
 	unreachedAfter = 4 * firstGift
 	unreachedPause = time.Minute
@@ -141,7 +143,9 @@ func placesAddition(places string) message.Additions {
 func (p *peers) plan(own presence) (moves []string, unreached string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	others := slices.DeleteFunc(p.living(), func(other *peer) bool { return other.load == 0 && time.Since(other.pausedAt) < unreachedPause })
+	others := slices.DeleteFunc(p.living(), func(other *peer) bool {
+		return time.Since(other.heardAt) > overdue || other.load == 0 && time.Since(other.pausedAt) < unreachedPause
+	})
 	presences := make([]presence, len(others))
 	for i, other := range others {
 		presences[i] = other.presence

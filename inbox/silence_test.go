@@ -60,3 +60,16 @@ func TestAProcessAnnouncesItselfAtOnceWhenItServesAndWhenAnotherAppears(t *testi
 		}
 	})
 }
+
+func TestNoStreamIsSentToAProcessThatHasMissedARound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := &Inbox{peers: newPeers("own.test:1", 1)}
+		in.onAnnounce(0, presence{name: "other", place: "other.test:1", load: 1, room: 100}.String())
+		for _, sends := range []bool{true, false} {
+			time.Sleep(round)
+			if moves, _ := in.peers.plan(presence{load: 50, room: 100}); (len(moves) > 0) != sends {
+				t.Errorf("it sends %d", len(moves))
+			}
+		}
+	})
+}
