@@ -329,6 +329,7 @@ func (s *session) readPiece(size int, whole bool) ([]byte, loan, error) {
 	if size > smallFrame {
 		s.expectWithin(stallTimeout)
 		defer s.expectWithin(0)
+		defer s.fallBehind()()
 	}
 	body := newBody(size)
 	for step := range slices.Chunk(body, message.ArrivalStep) {
@@ -341,18 +342,25 @@ func (s *session) readPiece(size int, whole bool) ([]byte, loan, error) {
 	if borrowed, lent := s.in.transit.borrowAtOnce(size); lent {
 		return body, borrowed, nil
 	}
-	s.mu.Lock()
-	s.pauseReading()
-	s.mu.Unlock()
+	defer s.fallBehind()()
 	borrowed, err := s.in.transit.borrow(s.ctx, size, whole)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.resumeReading()
 	return body, borrowed, err
 }
 
+// fallBehind counts the reader as paused, until what it returns is called.
+func (s *session) fallBehind() (catchUp func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pauseReading()
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.resumeReading()
+	}
+}
+
 // pauseReading is called with the lock held. It answers the ping that will go unread, or
-// the source would take a process that is only full for a silent one, and try another.
+// the source would take a process that is only slow for a silent one, and try another.
 func (s *session) pauseReading() {
 	if s.out.unread == nil && s.in.peers.edition.Load() > 0 {
 		s.out.unread = time.AfterFunc(message.PingDue, func() {

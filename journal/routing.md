@@ -71,10 +71,4 @@ We had guessed that a beat would save a quarter, as it did in the prototype. It 
 Every message arrived once and in order. In one run each, chat's p99 was 12 ms beside tiny files, 70 ms beside uploads of 40 MB a second that were also read and deleted, and 21 ms beside replies of 30 MB a second.
 We have not measured separate machines, or more than 4,000 a second.
 
-## Open: the sources of a silent machine
-
-A source that waits for a receipt tries another process after 12 s, and an idle one only after its heartbeat, so a reply took up to 42 s. In an independent test, a `send` that dialled a paused machine took 30 s. The aim is 6 s.
-It cannot tell a silent inbox from a slow one, so less patience would turn an overload into a stampede. A living process would first have to say that it is working, without giving an exit a way to hold the stream.
-
-One run with a pause never ended, since a few sources kept dialling the paused machine. They had no consensus, and had probably been welcomed in its first 2 s, before it knew of other processes to name.
-The run in the table connected them 1.5 s later.
+The wait after a pause has since been [shortened](silent-machines.md).

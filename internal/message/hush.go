@@ -49,7 +49,7 @@ func (m *monitor) listen(s sight) verdict {
 	h := &m.hush
 	switch h.at = (time.Time{}); {
 	case !s.maySidestep || m.challenger || m.racing || s.crowded:
-	case s.welcomed && s.bulk(): // a ping would wait behind it
+	case s.welcomed && (s.fetching || s.midFrame): // a pong would wait behind that
 	case s.received != h.received:
 		h.heard(s)
 	case !h.asked:
@@ -57,7 +57,9 @@ func (m *monitor) listen(s sight) verdict {
 			m.pingDue = true
 			return sendPing
 		}
-	case s.problem != nil || s.sending && s.taken == h.taken: // the path may be the cause
+	case s.large() && s.taken != h.taken: // the exit is still taking it
+		h.taken, h.at = s.taken, s.now.Add(max(promptAnswer, h.lastWait))
+	case s.problem != nil || !s.large() && s.sending && s.taken == h.taken: // the path may be the cause
 		h.at = s.now.Add(pongPatience)
 	default:
 		return m.trouble(s) | m.race() | countSidestep

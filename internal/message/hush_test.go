@@ -73,7 +73,7 @@ func (p *twoProcesses) open(t *testing.T) *Stream {
 		}
 		return nil
 	}
-	route := Route{NoEarlyData: true, Dial: func(ctx context.Context, place string) (net.Conn, error) {
+	route := Route{NoEarlyData: true, KeepAlive: p.keepAlive, Dial: func(ctx context.Context, place string) (net.Conn, error) {
 		number := p.dials.Add(1)
 		if p.places.Store(int(number), place); ctx.Value(successorKey{}) == nil {
 			p.draws.Add(1)
@@ -108,13 +108,19 @@ func (p *twoProcesses) expectOneSidestep(t *testing.T, took time.Duration) {
 }
 
 func TestAStreamLeavesASilentProcessOnTheSamePath(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		inbox := new(twoProcesses)
-		stream := inbox.open(t)
-		timeToSave(t, stream)
-		inbox.silentUpTo.Store(1)
-		inbox.expectOneSidestep(t, timeToSave(t, stream))
-	})
+	for _, size := range []int{5, 200_000} {
+		synctest.Test(t, func(t *testing.T) {
+			inbox := new(twoProcesses)
+			stream := inbox.open(t)
+			timeToSave(t, stream)
+			inbox.silentUpTo.Store(1)
+			began := time.Now()
+			if delivery, err := stream.Send(t.Context(), make([]byte, size)); err != nil || delivery.Wait(t.Context()) != nil {
+				t.Fatal("it is not saved")
+			}
+			inbox.expectOneSidestep(t, time.Since(began))
+		})
+	}
 }
 
 func TestADialOfASilentProcessRacesAnother(t *testing.T) {
