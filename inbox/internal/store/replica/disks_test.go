@@ -179,6 +179,25 @@ func TestADamagedReplicaDoesNotStart(t *testing.T) {
 	c.settle()
 }
 
+func TestADamagedReplicaLeavesItsMachinesOthersRunning(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Place(3, 2)...)
+	c.settle()
+	m := c.machines[0]
+	m.stop()
+	testkit.Must(0, m.files.Remove(m.dir(1)+"/replica/"+raftlog.Name))
+	m.start()
+	c.settle()
+	c.onLeader(1, func(ctx context.Context, db kv.DB) error {
+		return write(ctx, db, kv.Pair{Key: []byte("k"), Value: []byte("v")})
+	})
+	if got := m.host.Load().Survey(t.Context())[1]; got.Replicas[m.host.Load().Group(1).id-1].Phase != core.Halted || !strings.Contains(fmt.Sprint(got.Problems), m.dir(1)) {
+		t.Errorf("the status is %v", got)
+	}
+	c.machines[1].stop()
+	c.put("k", []byte("v"))
+}
+
 func TestALeaderWithADamagedTableGivesWay(t *testing.T) {
 	t.Parallel()
 	c, value := startCluster(t), testkit.Random(20<<10)

@@ -72,7 +72,10 @@ func startGroup(h *Host, number int) (*Group, error) {
 	}
 	g.id = g.idOf(h.config.Self)
 	g.view.Store(&view{changed: make(chan struct{})})
-	if err := g.open(); err != nil {
+	if err := g.open(); isDamage(err) {
+		g.replica, g.said = core.Unopened(g.id, err), true
+		g.logger.Error("this replica cannot start", "error", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", number+1, err)
 	}
 	g.publish()

@@ -86,7 +86,7 @@ type Host struct {
 	surveys    sync.Map // a channel for the answer, by the question's number
 }
 
-// Start opens this machine's replicas, and returns without waiting for any peer.
+// Start opens this machine's replicas, and returns without waiting for any peer. A damaged one stays halted, unless all are.
 func Start(c Config) (*Host, error) {
 	if c.limits == (core.Limits{}) {
 		c.limits = c.sharedLimits()
@@ -103,6 +103,9 @@ func Start(c Config) (*Host, error) {
 			h.groups[i], err = startGroup(h, i)
 		}
 	}
+	if err == nil {
+		err = h.checkAnyOpened()
+	}
 	if err != nil {
 		return nil, errors.Join(err, h.stopGroups(), c.Listener.Close())
 	}
@@ -115,6 +118,18 @@ func Start(c Config) (*Host, error) {
 		return errors.Join(<-meshEnded, h.stopGroups())
 	})
 	return h, nil
+}
+
+// checkAnyOpened returns the damage of a machine that has no sound replica.
+func (h *Host) checkAnyOpened() (damage error) {
+	for _, g := range h.running() {
+		failure := g.status.Load().Failure
+		if failure == nil {
+			return nil
+		}
+		damage = errors.Join(damage, fmt.Errorf("shard %d: %w", g.number+1, failure))
+	}
+	return damage
 }
 
 // tick wakes all groups at once, so that their heartbeats share packets.

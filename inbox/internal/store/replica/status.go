@@ -10,6 +10,7 @@ import (
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
 )
 
 // staleAfter is the age at which a status shows that its replica is stuck in a write to the log.
@@ -126,9 +127,13 @@ func (h *Host) whyUnreachable(machine int) (remedy string, cause error) {
 	return "start that machine, mend the network, or give it the same key as its peers; if it is gone for good and the other two disks are current, start an empty one in its place", cause
 }
 
+func isDamage(err error) bool {
+	return errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, core.ErrMismatch) || errors.Is(err, kv.ErrDamaged)
+}
+
 // explain says what to do about a folder that does not open.
 func explain(dir string, err error) error {
-	if errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, core.ErrMismatch) {
+	if isDamage(err) {
 		return fmt.Errorf("opening the replica in %s: %w; %s", dir, err, refill)
 	}
 	return fmt.Errorf("opening the replica in %s: %w", dir, err)
