@@ -109,7 +109,9 @@ func (h *Host) combine(group int, answers []map[int]Status) Status {
 		}
 		hearsOthers := seen.Replicas[own].Phase != core.Halted
 		for i, r := range seen.Replicas {
-			if known := &sum.Replicas[i]; r.Phase != core.Current && (i == own || hearsOthers && known.Phase == core.Current) {
+			if known := &sum.Replicas[i]; r.Phase == core.Foreign || known.Phase == core.Foreign {
+				known.Phase = core.Foreign // of two that differ, only the third can tell which is odd
+			} else if r.Phase != core.Current && (i == own || hearsOthers && known.Phase == core.Current) {
 				known.Phase = r.Phase
 			}
 			if i == own || answers[places[i]] == nil { // what the others know of it is a moment old
