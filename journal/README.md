@@ -103,6 +103,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [A replica catches up with only what changed](catching-up.md)
 - [Backing up and moving a store](live-backups.md)
 - [Routing calls to a shard's leader](routing.md)
+- [Leaving a silent machine](silent-machines.md)
 - [A primary is used only once every standby has been compared with it](standbys-compared.md)
 - [Who may seal an earlier release's database](unsealed-stores.md)
 - [Stored times, and whose word the retention takes](stored-times.md)

@@ -9,6 +9,6 @@ and by reading, a download or a long reply that is under way waits 12 to 30 s. N
 
 **Cause.** An idle source expects nothing, so only its heartbeat can find the silence. In a download the pong would wait behind the file, so [a ping](silent-machines.md) cannot tell silent from slow.
 
-**Not taken.** A heartbeat every 3 s would cost ten times the idle traffic, and keep phones' radios on.
+**Not taken.** A heartbeat every 3 s would multiply the idle traffic, and keep phones' radios on.
 
 **Test.** `TestKnownBugSilentMachineHoldsReplies`.
