@@ -96,6 +96,7 @@ func (b *backupCall) on(ctx context.Context, s *shard) (err error) {
 	if s.db.Shared() {
 		return fmt.Errorf("%w: PostgreSQL is backed up with its own tools", ErrInvalid)
 	}
+	defer func() { err = s.nameHolder(ctx, err) }() // once the lane has its turn back
 	l := s.lanes[0]
 	select {
 	case l.turn <- struct{}{}:

@@ -116,13 +116,20 @@ func (s *shard) replies(ctx context.Context, id message.StreamID, after uint64, 
 			}
 		}
 	}
-	joined, err := s.join(ctx, bodies)
+	joined, damage, err := s.joinSound(ctx, bodies)
+	if err != nil {
+		return nil, err
+	}
 	for i, body := range joined {
-		if large[i].Body = body; body == nil {
+		if before := large[i].Number - replies[0].Number; damage[i] != nil && before > 0 {
+			return replies[:before], nil
+		} else if damage[i] != nil {
+			return nil, damagedReply(damage[i], id, large[i].Ref())
+		} else if large[i].Body = body; body == nil {
 			*large[i] = large[i].gone()
 		}
 	}
-	return replies, err
+	return replies, nil
 }
 
 // replyAt returns a reply that the stream has had.

@@ -66,6 +66,7 @@ func stoppedShort(pairs []kv.Pair, limit int) bool {
 }
 
 // entriesIn returns the entries in the log's first rows, about 4 MiB with their bodies. It leaves out one whose body has just been deleted.
+// It also leaves out one whose body is damaged, with the rest of its stream, and fails if that leaves none.
 func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair) (entries []Entry, _ error) {
 	var large []int
 	var bodies []content
@@ -78,13 +79,18 @@ func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair) (entries []Entry,
 		}
 		entries, size = append(entries, record.at(placeOf(rows[i]))), size+len(record.Tail)
 	}
-	joined, err := s.join(ctx, bodies)
+	joined, damage, err := s.joinSound(ctx, bodies)
 	if err != nil {
 		return nil, err
 	}
-	for i, body := range slices.Backward(joined) {
-		if entries[large[i]].Body = body; body == nil {
-			entries = slices.Delete(entries, large[i], large[i]+1)
+	for i, at := range slices.Backward(large) {
+		if entry := entries[at]; damage[i] != nil {
+			others := slices.DeleteFunc(entries[at:], func(e Entry) bool { return e.Stream == entry.Stream })
+			if entries = entries[:at+len(others)]; len(entries) == 0 {
+				return nil, damagedMessage(damage[i], entry.Ref())
+			}
+		} else if entries[at].Body = joined[i]; joined[i] == nil {
+			entries = slices.Delete(entries, at, at+1)
 		}
 	}
 	return entries, nil

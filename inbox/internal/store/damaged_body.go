@@ -1,0 +1,92 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/message"
+)
+
+// Deleting what holds a damaged body is the only way past it, so the errors name that.
+
+func damagedMessage(cause error, ref Ref) error {
+	return fmt.Errorf("%w; message %s cannot be read, so delete it to go on", cause, ref.Short())
+}
+
+func damagedReply(cause error, stream message.StreamID, ref Ref) error {
+	return fmt.Errorf("%w; reply %s to stream %s cannot be read, so delete it to go on", cause, ref.Short(), stream)
+}
+
+// joinSound is join, but a damaged body has an error of its own.
+func (s *shard) joinSound(ctx context.Context, bodies []content) (joined [][]byte, damage []error, _ error) {
+	var result outcome
+	var read [][]byte
+	aroundDamage(bodies, func(part []content) (err error) {
+		read, err = s.join(ctx, part)
+		return err
+	}, func(part []content, err error) {
+		if result.note(err); err != nil {
+			read = make([][]byte, len(part))
+		}
+		for _, body := range read {
+			joined, damage = append(joined, body), append(damage, err)
+		}
+	})
+	return joined, damage, result.failure
+}
+
+// nameHolder adds to the error of a scan that met a damaged piece. No row leads from a body to its holder, so it searches.
+func (s *shard) nameHolder(ctx context.Context, failure error) error {
+	body, found := s.bodyThatStopped(ctx, failure)
+	if !found {
+		return failure
+	} else if k, entry := search(ctx, s, tableLog, func(r entryRecord) bool { return r.Body == body }); k != nil {
+		return damagedMessage(failure, entry.at(Place(lastNumber(k))).Ref())
+	} else if k, _ := search(ctx, s, tableUpload, func(r uploadRecord) bool { return r.Body == body }); k != nil {
+		return fmt.Errorf("%w; it is in an unfinished attachment of stream %s", failure, s.names.Load().streamOf(k))
+	}
+	k, _ := search(ctx, s, tableReply, func(r replyRecord) bool { return r.Body == body })
+	if k == nil {
+		return failure
+	}
+	id := s.names.Load().streamOf(k)
+	ref, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) (Ref, error) {
+		return t.replyAt(stream, lastNumber(k)).Ref(), nil
+	})
+	if err != nil {
+		return failure
+	}
+	return damagedReply(failure, id, ref)
+}
+
+func (s *shard) bodyThatStopped(ctx context.Context, scan error) (none BodyID, found bool) {
+	damage, ok := errors.AsType[*kv.DamageError](scan)
+	if !ok {
+		return none, false
+	}
+	next, _ := damage.Resume()
+	if len(next) < kv.PieceKeyBytes || next[0] != tablePiece {
+		return none, false
+	}
+	_, err := s.need(ctx, next[:kv.PieceKeyBytes])
+	return BodyID(next[1:]), errors.Is(err, kv.ErrDamaged)
+}
+
+// search returns a table's first row that matches. There is no key if it could read none.
+func search[R any, P recordOf[R]](ctx context.Context, s *shard, table byte, matches func(R) bool) (_ key, none R) {
+	for from := key(in(table)); ctx.Err() == nil; {
+		rows, _ := s.db.Scan(ctx, from, in(table).end(), pageRows)
+		if len(rows) == 0 {
+			break
+		}
+		for _, row := range rows {
+			if record, err := decode[R, P](row.Value); err == nil && matches(record) {
+				return row.Key, record
+			}
+		}
+		from = after(rows[len(rows)-1].Key)
+	}
+	return nil, none
+}
