@@ -18,7 +18,9 @@ type engine struct {
 }
 
 func (c *Config) openEngine(ctx context.Context, identity *keys.Identity) (engine, error) {
-	if c.isReplicated() {
+	if err := c.removeDraft(); err != nil {
+		return engine{}, err
+	} else if c.isReplicated() {
 		return c.startReplicas(ctx)
 	}
 	dbs, err := openDatabases(ctx, *c, identity)

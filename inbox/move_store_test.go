@@ -313,3 +313,19 @@ func TestReplacingSettingsLeavesTheOthersAsWritten(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAStartRemovesTheDraftOfAKilledRestore(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Shards: 2})
+	m.stopAll()
+	draft := must(m.config.draftStore())
+	check(draft.atHome().removeDraft())
+	if _, err := os.Stat(draft.Dir); err != nil {
+		t.Fatalf("a draft in the making: %v", err)
+	}
+	draft.unlock(0)
+	m.runAll()
+	if _, err := os.Stat(draft.Dir); err == nil {
+		t.Error("the draft is still there")
+	}
+}

@@ -74,10 +74,23 @@ func (d *storeDraft) unlock(kept int) {
 	d.locks = d.locks[:kept]
 }
 
-// discard removes what has not been put in place. If it fails, the next draft does so.
+// discard removes what has not been put in place. If it fails, the next draft or start does so.
 func (d *storeDraft) discard() {
 	_ = os.RemoveAll(d.Dir)
 	d.unlock(0)
+}
+
+// removeDraft removes one whose command was killed. Its texts would outlast their deletion.
+func (c Config) removeDraft() error {
+	dir := filepath.Join(c.Dir, storeDir)
+	draft := filepath.Join(dir, draftDir)
+	if _, err := os.Lstat(draft); err == nil {
+		if lock, err := pebble.LockDirectory(dir, vfs.Default); err == nil { // or else it is still being made
+			c.Logger.Warn("removing what an interrupted restore or import has left")
+			return errors.Join(os.RemoveAll(draft), config.SyncDir(dir), lock.Close())
+		}
+	}
+	return nil
 }
 
 // fill makes a shard anew.

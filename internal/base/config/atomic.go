@@ -85,7 +85,7 @@ func WriteNew(path string, data []byte, perm fs.FileMode) error {
 }
 
 // CopyNew is WriteNew for content of any size. The name appears only once all is on disk.
-// It first erases what a copy that was killed has left.
+// It first erases what copies that were killed have left in the folder, under any name.
 func CopyNew(path string, content io.Reader, perm fs.FileMode) error {
 	unlock, err := lockForUpdate(path)
 	if err != nil {
@@ -95,7 +95,23 @@ func CopyNew(path string, content io.Reader, perm fs.FileMode) error {
 	if err := WipeLeftovers(path); err != nil {
 		return err
 	}
+	wipeAbandoned(filepath.Dir(path))
 	return placeNew(path, bufio.NewReader(content), perm)
+}
+
+// wipeAbandoned knows a killed update by its lock's file, which nobody holds. It passes over what it may not erase, such as another user's.
+func wipeAbandoned(dir string) {
+	const suffix = "." + updateLock + "." + lockSuffix
+	locks, _ := fs.Glob(os.DirFS(dir), ".?*"+suffix) // the pattern is sound
+	for _, lock := range locks {
+		path := filepath.Join(dir, lock[1:len(lock)-len(suffix)])
+		if _, err := os.Lstat(path); err == nil { // it was finished
+			continue
+		} else if unlock, _ := TryLock(path, updateLock); unlock != nil {
+			_ = WipeLeftovers(path)
+			unlock()
+		}
+	}
 }
 
 func placeNew(path string, content io.WriterTo, perm fs.FileMode) error {

@@ -97,3 +97,18 @@ func TestACopyErasesWhatAKilledOneLeft(t *testing.T) {
 		t.Errorf("left: %v", left)
 	}
 }
+
+func TestACopyErasesWhatWasKilledUnderAnotherName(t *testing.T) {
+	dir := t.TempDir()
+	killed, running := filepath.Join(dir, ".monday.tar.1"+unfinished), filepath.Join(dir, ".other.1"+unfinished)
+	for _, path := range []string{killed, running, lockPath(filepath.Join(dir, "monday.tar"), updateLock)} {
+		check(t, os.WriteFile(path, nil, 0o600))
+	}
+	unlock, err := lockForUpdate(filepath.Join(dir, "other"))
+	check(t, err)
+	check(t, CopyNew(filepath.Join(dir, "tuesday.tar"), strings.NewReader("all"), 0o600))
+	unlock()
+	if left, _ := filepath.Glob(filepath.Join(dir, ".*")); len(left) != 1 || left[0] != running {
+		t.Errorf("left: %v", left)
+	}
+}

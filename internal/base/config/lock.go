@@ -15,6 +15,7 @@ import (
 
 const (
 	lockSuffix = "lock"
+	updateLock = "update"
 	lockPoll   = 5 * time.Millisecond
 	// updateTimeout ends the wait for a process that was stopped in mid-update.
 	updateTimeout = time.Minute
@@ -125,5 +126,5 @@ func UpdateLarge(path string, perm fs.FileMode, content io.WriterTo, replaces fu
 func lockForUpdate(path string) (unlock func(), err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), updateTimeout)
 	defer cancel()
-	return Lock(ctx, path, "update")
+	return Lock(ctx, path, updateLock)
 }
