@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -58,6 +59,7 @@ type Inbox struct {
 	// working counts everything that may touch the store.
 	working   sync.WaitGroup
 	warned    [message.LastCode + 1]rate.Sometimes // by code
+	metDamage atomic.Bool                          // in a piece of a reply
 	listeners listeners
 	rechecks  rechecks
 

@@ -187,6 +187,8 @@ func (s *session) send() {
 			s.save() // the saver gives the reason, after any receipt that is due
 		} else if errors.Is(err, message.ErrRecall) && !s.batch.Old {
 			s.refuse(message.Refusal{Code: message.ErrRecall}, nil)
+		} else if s.download.Number != 0 && s.in.isLastingDamage(err) {
+			s.refuse(message.Refusal{Code: message.ErrDamaged}, nil)
 		} else if err != nil {
 			s.refuse(message.Refusal{Code: message.ErrBusy}, nil)
 		}
@@ -272,6 +274,7 @@ func (s *session) sendReplies() error {
 	shown := s.marks.set
 	s.mu.Unlock()
 	replies, newest, err := s.in.store.Pending(s.ctx, s.stream, shown, s.out.sent.Number, s.replay, limit)
+	replies = s.beforeDamage(replies)
 	s.mu.Lock()
 	if len(replies) > 0 { // otherwise nothing depends on the mark
 		s.marks.replace(shown, newest.Mark, newest.Tally)
@@ -385,6 +388,8 @@ func (s *session) withPiece(ctx context.Context, reply message.Position, index i
 	if err == nil {
 		s.seat.busyFor(stallTimeout) // the source says nothing while buffers drain
 		use(piece)
+	} else if s.in.isLastingDamage(err) {
+		s.in.metDamage.Store(true)
 	}
 	return err
 }

@@ -195,7 +195,12 @@ func (s *session) sendFetched() error {
 		s.mu.Unlock()
 		s.write(frames...)
 	})
-	if err != nil { // if the file has just been deleted, the next connection hears so
+	if s.in.isLastingDamage(err) { // which must not hold up the connection's other files
+		s.in.noteRefusal(message.ErrDamaged)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.steps.answers[0] = runAnswer{Answer: message.Answer{Steps: 1, Code: message.ErrDamaged}}
+	} else if err != nil { // if the file has just been deleted, the next connection hears so
 		return message.ErrBusy
 	}
 	return nil

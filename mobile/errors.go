@@ -16,6 +16,7 @@ const (
 	CauseExpired    = "expired"
 	CauseRemoved    = "removed"
 	CauseUnchecked  = "unchecked"
+	CauseDamaged    = "damaged"
 	CauseBanned     = "banned"
 	CauseTooLarge   = "too_large"
 	CauseWrongInbox = "wrong_inbox"
@@ -41,6 +42,7 @@ var causes = []struct {
 	{lanternpost.ErrInboxLost, CauseInboxLost},
 	{lanternpost.ErrStreamExpired, CauseExpired},
 	{lanternpost.ErrRemoved, CauseRemoved},
+	{lanternpost.ErrDamaged, CauseDamaged},
 	{lanternpost.ErrBanned, CauseBanned},
 	{lanternpost.ErrTooLarge, CauseTooLarge},
 	{lanternpost.ErrWrongInbox, CauseWrongInbox},

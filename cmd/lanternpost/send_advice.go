@@ -61,6 +61,8 @@ func adviceFor(err error, answered bool, again string) string {
 		return "An earlier run has probably delivered this text. The same command would now send it as a new message"
 	case errors.Is(err, lanternpost.ErrInboxLost):
 		return "The conversation itself goes on, once the inbox has settled on one copy of its store. " + then
+	case errors.Is(err, lanternpost.ErrDamaged):
+		return "Ask the newsroom to send it again"
 	case errors.Is(err, lanternpost.ErrStreamExpired):
 		return "Start a new conversation, with --to and a new --conversation file"
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):

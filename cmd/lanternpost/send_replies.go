@@ -56,7 +56,7 @@ func makeFolder(path string) error {
 func (s source) showReplies(ctx context.Context, all, wait bool, into string) error {
 	r := &reader{source: s, all: all, wait: wait, into: into}
 	err := s.throughLosses(ctx, func() error { return r.read(ctx) })
-	if err == nil && !r.shownNew {
+	if err = errors.Join(err, r.damaged); err == nil && !r.shownNew {
 		fmt.Fprintln(os.Stderr, "No new replies.")
 	}
 	return err
@@ -70,6 +70,7 @@ type reader struct {
 
 	numbers             *conversation.Reading
 	shownNew, saidWaits bool
+	damaged             error // names the files that it has gone on without
 }
 
 func (r *reader) read(ctx context.Context) error {
@@ -126,7 +127,7 @@ func (r *reader) showNew(ctx context.Context, l *line, replies []received) error
 	}); err != nil {
 		return err
 	}
-	shown, err := l.showBatch(ctx, replies, r.into, func(reply received, paths []string) error {
+	shown, err := r.showBatch(ctx, l, replies, func(reply received, paths []string) error {
 		if reply.seen && (paths == nil || reply.Withdrawn) { // a restored inbox has sent it again
 			return nil
 		} else if reply.seen {
@@ -169,7 +170,7 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 			}
 		}
 		left -= len(replies)
-		_, err = l.showBatch(ctx, slices.DeleteFunc(replies, func(reply received) bool { return !reply.seen }), r.into, r.output.reply)
+		_, err = r.showBatch(ctx, l, slices.DeleteFunc(replies, func(reply received) bool { return !reply.seen }), r.output.reply)
 		err = errors.Join(err, receiveErr)
 	}
 	if r.into == "" {
@@ -221,8 +222,9 @@ func (l *line) receiveSome(ctx context.Context, announced int) (replies []receiv
 	return replies, err
 }
 
-// showBatch saves the replies' files if into names a folder, has show print the replies in order, and returns how many it printed.
-func (l *line) showBatch(ctx context.Context, replies []received, into string, show func(received, []string) error) (shown int, _ error) {
+// showBatch saves the replies' files if it has a folder for them, has show print the replies in order, and returns how many it printed.
+func (r *reader) showBatch(ctx context.Context, l *line, replies []received, show func(received, []string) error) (shown int, _ error) {
+	into := r.into
 	if into != "" && slices.ContainsFunc(replies, func(r received) bool { return r.File != nil || r.Withdrawn }) {
 		done, err := l.takeTurn(ctx, "download")
 		if err != nil {
@@ -249,6 +251,12 @@ func (l *line) showBatch(ctx context.Context, replies []received, into string, s
 		jobs = append(jobs, job{reply.File != nil && reply.File.Size > smallFile, move, func(err error) error {
 			if paths != nil && reply.File != nil {
 				l.downloaded = append(l.downloaded, reply.id)
+			}
+			if errors.Is(err, lanternpost.ErrDamaged) {
+				if paths == nil && into != "" {
+					r.damaged = errors.Join(r.damaged, fmt.Errorf("reply %d was not saved: %w", reply.as.Number, err))
+				}
+				err = nil
 			}
 			if err == nil || paths != nil {
 				err = errors.Join(err, show(reply, paths))

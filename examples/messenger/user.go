@@ -116,7 +116,7 @@ func (u *user) fetch(ctx context.Context, stream *lanternpost.Stream) error {
 	for i := 0; i < len(u.Received) && err == nil; i++ {
 		if l := &u.Received[i]; l.Due != nil {
 			err = stream.DownloadFile(ctx, *l.Due, l.File, nil)
-			if err == nil || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
+			if err == nil || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrDamaged) || errors.Is(err, lanternpost.ErrInboxLost) {
 				if err != nil {
 					if _, printErr := fmt.Printf("warning: %s cannot be fetched: %v\n", l.File, err); printErr != nil {
 						return errors.Join(fmt.Errorf("%s cannot be fetched", l.File), printErr)

@@ -28,9 +28,10 @@ const (
 	ErrRecall
 	ErrStale
 	ErrFenced
+	ErrDamaged
 
 	// LastCode is the highest that this version knows.
-	LastCode = ErrFenced
+	LastCode = ErrDamaged
 	// firstTemporary starts the codes that later versions may add, and after which a source tries again.
 	firstTemporary Code = 128
 )
@@ -59,6 +60,7 @@ var codes = map[Code]struct{ name, text string }{
 	ErrRecall:    {"recall", "the inbox lacks one of the source's marks, and asks what the source has had"},
 	ErrStale:     {"stale", "the upload was begun so many files ago that it may be a late copy of one that is saved"},
 	ErrFenced:    {"fenced", "the inbox has refused this before, and asks whether it is being sent anew"},
+	ErrDamaged:   {"damaged", "the inbox's copy of the file is damaged"},
 }
 
 // Is lets ErrForgotten pass for ErrForked, since a source goes on from both in the same way.

@@ -1,0 +1,61 @@
+package inbox
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"lanternpost/internal/message"
+)
+
+func TestADamagedFileFailsOnlyItsOwnDownload(t *testing.T) {
+	t.Parallel()
+	m, spoilt, sound := newMovingInbox(t, InitOptions{}), noise(3*message.ChunkSize), noise(3*message.ChunkSize)
+	source, first := m.offer(spoilt)
+	must(m.ReplyFile(m.ctx, source.State().ID(), Attachment{"sound", int64(len(sound))}, bytes.NewReader(sound), ""))
+	second, to, outcome := *must(source.Receive(m.ctx)).File, destination(t), make(chan error)
+	m.damage(spoilt)
+	go func() { outcome <- source.Download(m.ctx, second, to, nil) }()
+	m.wantError(source.Download(m.ctx, first, destination(t), nil), message.ErrDamaged)
+	check(<-outcome)
+	if taken := m.takenReplies(source.State().ID()); taken[0] || !taken[1] || !bytes.Equal(must(os.ReadFile(to.Name())), sound) {
+		t.Errorf("the sound file differs, or these are taken: %v", taken)
+	}
+	wantNamed(t, "reply 1-", m.tryBackup())
+}
+
+func TestADamagedReplyStopsBreakingItsStreamsConnections(t *testing.T) {
+	t.Parallel()
+	m, spoilt := newMovingInbox(t, InitOptions{}), noise(3*message.ChunkSize)
+	check(m.send(m.sources[0], "ask"))
+	check(m.sources[0].Close())
+	state := m.sources[0].State()
+	var refs []Ref
+	for _, body := range [][]byte{[]byte("before"), spoilt, []byte("after")} {
+		refs = append(refs, must(m.Post(m.ctx, Outgoing{Stream: state.ID(), Body: body})))
+	}
+	m.damage(spoilt)
+
+	var dials atomic.Int32
+	source := m.resumeVia(state, func(ctx context.Context) (net.Conn, error) { dials.Add(1); return m.dial(ctx) })
+	m.eventually("the damage to be met", m.metDamage.Load)
+	for range 20 {
+		check(m.send(source, "more"))
+	}
+	if listed := must(m.Replies(m.ctx, state.ID(), 0, 10)); dials.Load() != 2 || len(listed) != 1 {
+		t.Errorf("the source dialled %d times, and %d replies are listed", dials.Load(), len(listed))
+	}
+	_, err := m.Replies(m.ctx, state.ID(), 1, 10)
+	wantNamed(t, fmt.Sprintf("reply %s to stream %s", refs[1].Short(), state.ID()), err, m.tryBackup())
+
+	check(m.Withdraw(m.ctx, state.ID(), refs[1].Short()))
+	for _, want := range []string{"before", "", "after"} {
+		if got := must(source.Receive(m.ctx)); string(got.Body) != want {
+			t.Errorf("got %.20q, want %q", got.Body, want)
+		}
+	}
+}
