@@ -70,8 +70,6 @@ func (f *fences) spanFrom(start []byte) (pebble.SpanPolicy, []byte, error) {
 	end := []byte{start[0] + 1}
 	if fence := f.after(start); fence != nil && fence[0] == start[0] {
 		end = fence
-	} else if start[0] == ownerTable { // which is the last
-		end = nil
 	}
 	return pebble.SpanPolicy{}, end, nil
 }

@@ -11,7 +11,8 @@ import (
 
 // A piece that fills a slot or more has two rows in place of its own. Its pointer is under its key and a zero.
 // Its owner is under ownerTable and its highest slot, and tells which slots are held, and by what.
-const ownerTable = 255
+// Earlier releases cannot write a table for a key that starts with 255, so with that they would hang before they refused the store.
+const ownerTable = 0
 
 var errPieceRow = fmt.Errorf("%w: the row of a piece is malformed", kv.ErrDamaged)
 

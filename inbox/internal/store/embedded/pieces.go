@@ -48,7 +48,7 @@ func (d *database) surveyPieces(db *pebble.DB) error {
 		return err
 	}
 	var needed int64
-	err = eachOwner(db, []byte{ownerTable}, nil, func(owner pieceRow) bool {
+	err = eachOwner(db, ownerKey(0), []byte{ownerTable + 1}, func(owner pieceRow) bool {
 		p.Hold(owner.slots...)
 		needed = max(needed, (int64(slices.Max(owner.slots))+1)*slots.Size)
 		return true

@@ -159,7 +159,7 @@ func TestDamagedOwnersFreeNoSlot(t *testing.T) {
 	levels := testkit.Must(db.(*database).db.SSTables())
 	tables := levels[len(levels)-1]
 	testkit.Must(0, db.Close())
-	f, owners := folderOf(disk), tables[len(tables)-1].FileNum.String()+".sst"
+	f, owners := folderOf(disk), tables[0].FileNum.String()+".sst"
 	db = testkit.Must(f.with(owners, flipped(f[owners], 9)).disk(t).open())
 	defer db.Close()
 	values = append(values, testkit.Random(kv.PieceBytes))
@@ -254,4 +254,13 @@ func FuzzParsePieceRow(f *testing.F) {
 			t.Errorf("%v does not survive encoding", row)
 		}
 	})
+}
+
+// An earlier release opens Pebble before it reads the store's format, and would never finish the table for such a row.
+func TestNoRowOfAPieceStartsWith255(t *testing.T) {
+	for _, row := range (pieceRow{slots: []slots.Slot{0}}).writes(keyOfPiece(0)) {
+		if row.Key[0] == 255 {
+			t.Errorf("one has the key %x", row.Key)
+		}
+	}
 }
