@@ -18,7 +18,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 
 - [Whether the first data rides with the build](early-data.md)
 - [What a dial does once its early data has left](early-dials.md)
-- [Which legs a small message takes, and how many middles](small-messages.md)
+- [Which legs a small message takes, and how many middles](chat-legs.md)
 - [Failing over without being steered](failover.md): the second release's rules, since replaced
 - [Silence starts a successor, and no relay can force a draw](successors.md)
 - [One monitor for a stream's connection](monitor.md)
@@ -120,7 +120,6 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 
 ## Runs and scale
 
-- [Three changes that are built and held back](changes-held-back.md)
 - [The baseline](baseline.md): the commit that later figures are compared with
 - [Past runs](past-runs.md): those that led up to the first release
 - [The second release's figures](second-release.md)

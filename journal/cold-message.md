@@ -19,7 +19,7 @@ builds side by side). Two seeds each. Bytes are those sent by all hosts.
 On `peak --relays 24 --seed 11`, 60 cold users went from 541 and 1,350 ms to 288 and 841.
 
 The bytes are the price. The first flight grows from 1.5 to 3.0 kB, since it holds two post-quantum key shares and the message, and those
-commits copied a cold circuit's cells onto all four legs. [small-messages.md](small-messages.md) is about the copies.
+commits copied a cold circuit's cells onto all four legs. [chat-legs.md](chat-legs.md) is about the copies.
 With one copy (`8f43b49`, a third seed), early data takes 386 and 839 ms for 36 kB, and TLS alone 593 and 1,310 ms for 30 kB. Neither meets the
 aim of 25 kB: 4.8 kB of handshake fills five cells on each of four hops. Waits come first, so early data stays.
 TLS alone remains for an inbox that has no prekey listed, and for a circuit that nothing waits for.

@@ -50,7 +50,7 @@ The two tests in `internal/lab/replay/conversation_test.go` are these cases by t
 | All | 0.74 | 0.75 | 2.2 | 5.1 | 0.63 to 0.82 |
 
 **The aim is missed** where an exit's line is too narrow for its users. Only weights that leave more room on exits of 10 to 30 Mbit/s would make that rarer, and
-[those cost goodput](small-messages.md#exits-that-their-users-fill).
+[those cost goodput](chat-legs.md#exits-that-their-users-fill).
 
 The whole table was played on seeds 1 and 2, at `bbd3be3` and at `37b403e`, which has other changes too. The 63 bottlenecks carried 3.01 and 3.00 Mbit/s on average, and then 3.00 and 3.01.
 Beside TCP our share went from 1.03 to 1.02, and TCP's from 0.91 to 0.92. `trunk-deep-uploads` misses its bound on most seeds at both commits, with a mean of 2.5 and 2.4 Mbit/s over 16.

@@ -71,4 +71,4 @@ We did not find out how much of that was the sources'.
 That turned the beat off for good: with `bench/inbox forward` at 2,000 a second, receipts took 28 to 40 ms (p50), against 10 to 17 once a page that is shorter than its call's refs no longer counted.
 
 A full page alone came too late. A service that replied to one message after another fell up to 2 s behind, where `dadca897` kept it within 0.3 s (`TestABusyInboxLetsASerialServiceKeepUp`).
-At the peak, a tenth of the replies were made over 489 ms after their receipts had arrived, which [showed in failovers](changes-held-back.md). So a page that is longer than the arrivals of 100 ms counts too, and that test's p99 fell from 1,923 ms to about 235.
+At the peak, a tenth of the replies were made over 489 ms after their receipts had arrived, which made `FailoverAtPeak` fail. So a page that is longer than the arrivals of 100 ms counts too, and that test's p99 fell from 1,923 ms to about 235.

@@ -10,7 +10,7 @@ func TestEveryRecipeWritesAScenarioThatReads(t *testing.T) {
 	for name := range recipes {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
-			if err := (command{Name: name, Dir: dir, Seed: 1, Users: 10}).Run(); err != nil {
+			if err := (command{Name: name, Dir: dir, Seed: 1, Users: 10, Chat: 1}).Run(); err != nil {
 				t.Fatal(err)
 			}
 			s, err := scenario.Read(dir)
