@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -173,11 +174,10 @@ func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error 
 		return err
 	}
 	var replies []inbox.Reply
+	var unlisted error // a damaged reply must not hide the messages
 	for after := uint64(0); ; after = replies[len(replies)-1].Number {
 		page, err := remote.Replies(ctx, id, after, 0)
-		if err != nil {
-			return err
-		} else if len(page) == 0 {
+		if unlisted = err; len(page) == 0 {
 			break
 		}
 		replies = append(replies, page...)
@@ -201,7 +201,7 @@ func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error 
 			return err
 		}
 	}
-	return nil
+	return unlisted
 }
 
 type inboxSaveCommand struct {
@@ -234,6 +234,8 @@ func (c *inboxSaveCommand) Run(ctx context.Context, parent *inboxCommand) error 
 	// Whole and synced before it has its name, because the next command may well delete the original.
 	if err := config.CopyNew(path, content, 0o600); errors.Is(err, fs.ErrExist) {
 		return exists
+	} else if errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the inbox broke off the file: it has stopped, or the file has just been deleted, or else its log says that the store is damaged")
 	} else if err != nil {
 		return err
 	}

@@ -8,6 +8,10 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
+func (r *restorable) damage(text string) {
+	r.restart(func() { r.check(testkit.Damage(filepath.Join(r.dir, "tips", "store", "PIECES"), []byte(text))) })
+}
+
 func TestRepliesGoOnPastADamagedFile(t *testing.T) {
 	t.Parallel()
 	r := newRestorable(t)
@@ -16,7 +20,16 @@ func TestRepliesGoOnPastADamagedFile(t *testing.T) {
 		r.run("is saved", "inbox", "reply", r.stream, "--file", name)
 	}
 	r.run("is saved", "inbox", "reply", r.stream, "later")
-	r.restart(func() { r.check(testkit.Damage(filepath.Join(r.dir, "tips", "store", "PIECES"), []byte("spoilt"))) })
+	r.damage("spoilt")
 	r.fails(`Saved as \S+sound.*later.*reply 1 was not saved.*damaged. Ask the newsroom`, "replies", "--into", "in")
 	r.run("No new replies", "replies", "--into", "in")
+}
+
+func TestReadingGoesOnPastADamagedReplyAndNamesIt(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	r.run("Saved", "send", "question")
+	r.run("is saved", "inbox", "reply", r.stream, strings.Repeat("spoilt", 12_000))
+	r.damage("spoilt")
+	r.fails("question.*reply 1-[0-9a-f]+ to stream "+r.stream, "inbox", "read", r.stream)
 }
