@@ -111,7 +111,10 @@ func TestAStateOfVersion1MayHaveSentFiles(t *testing.T) {
 func TestAnEarlierStateSkipsNoReplyOnTheStoresWord(t *testing.T) {
 	for version := 1; version <= 7; version++ {
 		s := testkit.Must(ParseState(string(testkit.Must(os.ReadFile(fmt.Sprintf("testdata/state-v%d.txt", version))))))
-		skip := s.Skip
+		skip, based := s.Skip, s
+		if based.pass(&finding{Remains: Remains{Extent: Extent{Replies: 9, HasBase: true}}}); based.Skip > s.Taken.Number {
+			t.Errorf("version %d has had %d replies, and skips %d", version, s.Taken.Number, based.Skip)
+		}
 		if s.pass(&finding{Remains: Remains{Extent: Extent{Replies: 9}}}); skip != 0 || s.Skip != 0 {
 			t.Errorf("version %d skips %d replies, and %d after a loss", version, skip, s.Skip)
 		}
