@@ -188,8 +188,11 @@ func (w *witness) checkFiller(name string, whole int64) error {
 	return err
 }
 
+// ErrIncomplete keeps a store from opening with less than it has saved.
+var ErrIncomplete = errors.New("the store is damaged, and would lose what it has saved")
+
 func damaged(path, how string) error {
-	return fmt.Errorf("the store is damaged, and would lose what it has saved: %s %s; keep the folder, and see \"A damaged store\" in docs/database.md", path, how)
+	return fmt.Errorf("%w: %s %s; keep the folder, and see \"A damaged store\" in docs/database.md", ErrIncomplete, path, how)
 }
 
 // wholeBytes returns where the first record that Pebble cannot read begins.

@@ -181,11 +181,17 @@ func TestADamagedReplicaDoesNotStart(t *testing.T) {
 
 func TestADamagedReplicaLeavesItsMachinesOthersRunning(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, Place(3, 2)...)
+	c := startCluster(t, Place(3, 3)...)
 	c.settle()
 	m := c.machines[0]
 	m.stop()
 	testkit.Must(0, m.files.Remove(m.dir(1)+"/replica/"+raftlog.Name))
+	state := m.dir(2) + "/replica/" + stateName + "/"
+	for _, name := range testkit.Must(m.files.List(state)) {
+		if strings.HasPrefix(name, "MANIFEST") {
+			testkit.Must(0, m.files.Remove(state+name))
+		}
+	}
 	m.start()
 	c.settle()
 	c.onLeader(1, func(ctx context.Context, db kv.DB) error {

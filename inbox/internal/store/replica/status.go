@@ -128,7 +128,7 @@ func (h *Host) whyUnreachable(machine int) (remedy string, cause error) {
 }
 
 func isDamage(err error) bool {
-	return errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, core.ErrMismatch) || errors.Is(err, kv.ErrDamaged)
+	return errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, core.ErrMismatch) || errors.Is(err, kv.ErrDamaged) || errors.Is(err, embedded.ErrIncomplete)
 }
 
 // explain says what to do about a folder that does not open.
