@@ -70,6 +70,15 @@ the 9% of a peer's profile that writing and syncing `PIECES` takes. It would hal
 
 A test that failed one run in several found that a state's sync could take the slots of deleted pieces, and free them just after an erasing had looked (`TestASyncHidesNoDeletedPieceFromErasing`).
 
+## Damage
+
+A tester cut `PIECES` short, lengthened it as the manual says, and sent a lost file again under its key. It was called saved, since the record that recognises a repeat did not lead to the content.
+In a lone store it now has the file's place, but only while the file is held, since a place would date a deleted one. A repeat reads the file first, outside any commit and at most once a minute, and is saved anew if that fails.
+Searching the stream's entries would have covered earlier releases' files too, but would let a few bytes from a source cost a scan of them all.
+
+A read that fails marks its entry, and deleting such an entry drops its stream's marks, so the source asks what remains as it does after a restore. It is not told sooner, since a disk may read again and a repeat may come.
+Nothing records which mark came with the entry, so all go, and the source also hears that earlier things may be lost.
+
 ## The storms
 
 `go test ./inbox/internal/store/embedded -run Storms -storms N` cuts the power at any call to the disk, tears sectors, and then damages any file. It wants all that was saved, no wrong answer, and no orphan after a reclaiming.

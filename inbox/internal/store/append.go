@@ -95,6 +95,9 @@ func (s *shard) save(ctx context.Context, batch Batch) (Outcome, error) {
 
 // append makes one attempt. Without upkeep, it leaves out the writes that the source does not need.
 func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, error) {
+	if err := s.checkRepeat(ctx, batch); err != nil {
+		return Outcome{}, err
+	}
 	op := operation{fromSource: true, only: &batch.Stream, expect: s.expectedBy(batch)}
 	op.bytes, op.chat = batch.weigh()
 	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {

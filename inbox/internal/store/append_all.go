@@ -35,6 +35,9 @@ func (a *appendAllCall) on(ctx context.Context, s *shard) (err error) {
 	id := a.batches[0].Stream
 	op := operation{fromSource: true, only: &id}
 	for _, batch := range a.batches {
+		if err := s.checkRepeat(ctx, batch); err != nil {
+			return err
+		}
 		bytes, _ := batch.weigh()
 		op.bytes, op.expect = op.bytes+bytes, append(op.expect, s.expectedBy(batch)...)
 	}

@@ -125,7 +125,7 @@ func (c fileCopies) copy(ctx context.Context, file *foreignFile) {
 
 func (s *shard) openCopy(ctx context.Context, copied content) error {
 	return s.update(ctx, nobody, operation{}, func(t *txn, s *stream) error {
-		return t.openReplySpool(s, copied, [16]byte{}, need{size: copied.Size + entryCost})
+		return t.openReplySpool(s, copied, spoolRecord{}, need{size: copied.Size + entryCost})
 	})
 }
 

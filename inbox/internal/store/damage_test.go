@@ -154,3 +154,15 @@ func TestClosingErasesWhatWasDeleted(t *testing.T) {
 		t.Errorf("the deleted text is still in %s", found)
 	}
 }
+
+func TestTheRepeatOfAReplyThatSharesADamagedFileFails(t *testing.T) {
+	dir, s, file := t.TempDir(), newSource(1), testkit.Random(1<<15)
+	p := start(t, openFolder(dir), roomy)
+	p.attach(s, randomID(), file)
+	draft := Draft{Stream: s.id, Key: "key", File: &FileRef{Ref: p.entries()[0].Ref()}}
+	testkit.Must(p.Reply(t.Context(), draft))
+	testkit.Must(0, errors.Join(p.Close(), testkit.Damage(filepath.Join(dir, "PIECES"), file[:32])))
+	if _, err := start(t, openFolder(dir), roomy).Reply(t.Context(), draft); !errors.Is(err, kv.ErrDamaged) {
+		t.Errorf("the repeat gave %v", err)
+	}
+}

@@ -43,7 +43,9 @@ func (s *shard) nameHolder(ctx context.Context, failure error) error {
 	if !found {
 		return failure
 	} else if k, entry := search(ctx, s, tableLog, func(r entryRecord) bool { return r.Body == body }); k != nil {
-		return damagedMessage(failure, entry.at(Place(lastNumber(k))).Ref())
+		holder := entry.at(Place(lastNumber(k)))
+		_ = s.spoil(ctx, holder) // as in Chunk
+		return damagedMessage(failure, holder.Ref())
 	} else if k, _ := search(ctx, s, tableUpload, func(r uploadRecord) bool { return r.Body == body }); k != nil {
 		return fmt.Errorf("%w; it is in an unfinished attachment of stream %s", failure, s.names.Load().streamOf(k))
 	}

@@ -93,7 +93,7 @@ func (t *txn) findFiles(s *stream, items []message.Item) map[message.Print]bool 
 	for _, file := range ended {
 		if !wanted[t.printStartOf(file.Hash)] {
 			continue
-		} else if closed, _ := load[closedRecord](t, closedKey(s.alias, file.Hash)); closed.Number != 0 {
+		} else if closed, _ := load[closedRecord](t, closedKey(s.alias, file.Hash)); closed.Number != 0 && !closed.Spoilt {
 			found[t.filePrint(s, file.Hash, closed)] = true
 		}
 	}

@@ -325,6 +325,7 @@ func (l *lane) begin(read *snapshot, turn kv.Turn, room int64, rows int) *txn {
 	t := newTxn(read, l.names.Load())
 	t.turn, t.tallies, t.tally, t.ordinal = turn, l.tallies(), l.tallyOf(turn), l.ordinal
 	t.seals, t.limits, t.room, t.writes = l.seals, l.Limits, room, make([]kv.Pair, 0, rows)
+	t.private = l.isPrivate()
 	t.begin()
 	return t
 }

@@ -50,6 +50,10 @@ func (t *txn) removeSame(place Place, seen entryRecord) bool {
 func (t *txn) remove(place Place, entry entryRecord) {
 	s := t.stream(entry.Stream)
 	t.unlist(s, place)
+	t.changeClosed(s, place, entry, func(closed *closedRecord) { closed.Held = 0 })
+	if entry.Spoilt {
+		t.giveUp(s, entry)
+	}
 	if entry.Body != (BodyID{}) {
 		t.release(entry.content)
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -85,6 +86,7 @@ func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair) (entries []Entry,
 	}
 	for i, at := range slices.Backward(large) {
 		if entry := entries[at]; damage[i] != nil {
+			_ = s.spoil(ctx, entry) // else the next read does
 			others := slices.DeleteFunc(entries[at:], func(e Entry) bool { return e.Stream == entry.Stream })
 			if entries = entries[:at+len(others)]; len(entries) == 0 {
 				return nil, damagedMessage(damage[i], entry.Ref())
@@ -202,7 +204,13 @@ func (store *Store) Attachment(ctx context.Context, ref Ref) (Entry, error) {
 
 // Chunk returns one piece of an attachment's content.
 func (store *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([]byte, error) {
-	return store.pieceIn(ctx, store.of(attachment.Stream), attachment.parts, index)
+	shard := store.of(attachment.Stream)
+	piece, err := store.pieceIn(ctx, shard, attachment.parts, index)
+	if errors.Is(err, kv.ErrDamaged) && store.replicas == nil {
+		_ = store.shards[shard].spoil(ctx, attachment) // else the next read does
+		return nil, damagedMessage(err, attachment.Ref())
+	}
+	return piece, err
 }
 
 func (store *Store) pieceIn(ctx context.Context, shard int, body BodyID, index int64) ([]byte, error) {

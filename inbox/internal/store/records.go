@@ -82,18 +82,23 @@ type entryRecord struct {
 	Stream  message.StreamID
 	Number  uint64 // 0 for an attachment
 	Time    int64
-	content           // zero for a message that is not in pieces
-	ID      MessageID // zero if it was saved before format 4
-	Tail    []byte    // a message that is not in pieces, or an attachment's name
+	content                      // zero for a message that is not in pieces
+	ID      MessageID            // zero if it was saved before format 4
+	Spoilt  bool                 // its body could not be read
+	Upload  message.AttachmentID // of a file, if its closedRecord was given its place
+	Tail    []byte               // a message that is not in pieces, or an attachment's name
 }
 
 func (r *entryRecord) fields(c *codec) {
 	c.array(r.Stream[:])
 	numbers(c, &r.Number)
 	numbers(c, &r.Time)
-	hasID := r.ID != MessageID{}
-	if r.content.fields(c, &hasID); hasID {
+	hasID, hasUpload := r.ID != MessageID{}, r.Upload != message.AttachmentID{}
+	if r.content.fields(c, &hasID, &hasUpload, &r.Spoilt); hasID {
 		c.array(r.ID[:])
+	}
+	if hasUpload {
+		c.array(r.Upload[:])
 	}
 	c.rest(&r.Tail)
 }

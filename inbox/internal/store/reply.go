@@ -62,8 +62,11 @@ func (t *txn) addDraft(s *stream, d Draft, ahead error) (Ref, error) {
 	} else if len(d.Body) > message.MaxSize {
 		return Ref{}, message.ErrTooLarge
 	}
-	if earlier, err := t.checkDraft(s, d, func(held replyRecord) error { return conflictUnless(t.says(held, d.Body)) }); earlier.Number != 0 || err != nil {
-		return earlier, err
+	if earlier, err := t.checkDraft(s, d, func(held replyRecord) error { return conflictUnless(t.says(held, d.Body)) }); err != nil {
+		return Ref{}, err
+	} else if earlier.Number != 0 {
+		t.mendText(s, earlier.Number, d.Body)
+		return earlier, nil
 	} else if ahead != nil {
 		return Ref{}, ahead
 	}

@@ -104,8 +104,10 @@ func (t *txn) addSpooled(s *stream, d Draft, file replyRecord) (Ref, error) {
 	d.request = fileRequest(d.Key, self, stored)
 	if earlier, err := t.checkDraft(s, d, func(held replyRecord) error {
 		return conflictUnless(held.File && held.Body == d.alike && string(held.Tail) == self.Name)
-	}); earlier.Number != 0 || err != nil {
-		return earlier, err
+	}); err != nil {
+		return Ref{}, err
+	} else if earlier.Number != 0 {
+		return earlier, t.mendFile(s, earlier.Number, file.content)
 	}
 	if spool, found := load[spoolRecord](t, spoolKey(s.alias, file.Body)); !found || spool.Received != file.Size {
 		return Ref{}, message.ErrBusy // a retry, a sweep or a restore has taken all or part of it

@@ -11,7 +11,7 @@ import (
 )
 
 // ReplyFile is Reply for size bytes of content, which the source will download, in place of the draft's
-// Body and File. A repeat of its key stores nothing, but its content is read, to see that it is the same.
+// Body and File. A repeat of its key is read, to see that it is the same, and is stored only if the first is damaged.
 func (store *Store) ReplyFile(ctx context.Context, d Draft, name string, size int64, from io.Reader) (Ref, error) {
 	if size < 0 || len(name) > message.MaxNameSize {
 		return Ref{}, fmt.Errorf("%w: a file needs a size, and a name of at most %d bytes", ErrInvalid, message.MaxNameSize)
@@ -48,14 +48,24 @@ type postedFile struct {
 	content
 }
 
-// beginFile opens a spool for a file, unless its key has been used.
+// beginFile opens a spool for a file, unless its key has been used for one that is sound or deleted.
 func (s *shard) beginFile(ctx context.Context, file postedFile) (keyRecord, error) {
+	used, err := s.beginSpool(ctx, file, false)
+	if err != nil {
+		return used, err
+	} else if damaged, err := s.holdsDamagedFile(ctx, file.draft.Stream, used); !damaged {
+		return used, err
+	}
+	return s.beginSpool(ctx, file, true)
+}
+
+func (s *shard) beginSpool(ctx context.Context, file postedFile, mends bool) (keyRecord, error) {
 	return onStream(ctx, s, file.draft.Stream, operation{}, func(t *txn, stream *stream) (keyRecord, error) {
 		d := t.withDigest(file.draft)
-		if used, err := t.usedKey(stream, d); used.Number != 0 || err != nil {
+		if used, err := t.usedKey(stream, d); used.Number != 0 && !mends || err != nil {
 			return used, err
 		}
-		return keyRecord{}, t.openReplySpool(stream, file.content, d.digest, need{
+		return keyRecord{}, t.openReplySpool(stream, file.content, spoolRecord{Key: d.digest, Mends: mends}, need{
 			size:     min(file.Size, math.MaxInt64/2) + int64(len(file.name)) + entryCost,
 			replaces: func(spool spoolRecord) bool { return d.Key != "" && spool.Key == d.digest },
 		})
@@ -63,13 +73,14 @@ func (s *shard) beginFile(ctx context.Context, file postedFile) (keyRecord, erro
 }
 
 // openReplySpool does nothing if it is repeated.
-func (t *txn) openReplySpool(s *stream, file content, key [16]byte, n need) error {
+func (t *txn) openReplySpool(s *stream, file content, record spoolRecord, n need) error {
 	if n.account = &s.Received; t.get(spoolKey(s.alias, file.Body)) != nil {
 		return nil
 	} else if refusal := t.makeRoom(s, n); refusal != 0 {
 		return refusal
 	}
-	t.openSpool(s, file.Body, spoolRecord{Size: file.Size, Reply: true, Key: key})
+	record.Size, record.Reply = file.Size, true
+	t.openSpool(s, file.Body, record)
 	return nil
 }
 

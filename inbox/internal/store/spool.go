@@ -206,13 +206,14 @@ type spoolRecord struct {
 	Size, Received, Active int64
 	Reply                  bool     // it is charged to what the stream receives
 	Shared                 bool     // as in content
+	Mends                  bool     // it is to replace the damaged file of the reply with its key
 	Key                    [16]byte // as in replyRecord
 }
 
 func (r *spoolRecord) fields(c *codec) {
 	numbers(c, &r.Size, &r.Received, &r.Active)
 	hasKey := r.Key != [16]byte{}
-	if c.flags(&r.Reply, &r.Shared, &hasKey); hasKey {
+	if c.flags(&r.Reply, &r.Shared, &hasKey, &r.Mends); hasKey {
 		c.array(r.Key[:])
 	}
 }

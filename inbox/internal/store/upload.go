@@ -38,7 +38,7 @@ func (s *stream) isStale(batch Batch) bool {
 func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	upload, begun := load[uploadRecord](t, uploadKey(s.alias, batch.Attachment))
 	if !begun {
-		if closed, ended := load[closedRecord](t, closedKey(s.alias, batch.Attachment)); ended {
+		if closed, ended := load[closedRecord](t, closedKey(s.alias, batch.Attachment)); ended && !closed.Spoilt {
 			return t.repeatedUpload(s, closed, batch)
 		}
 		upload.Body = NewBodyID()
@@ -53,16 +53,47 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	before := chunks.Count
 	outcome := t.extend(s, chunks, batch, func(incoming Incoming) message.Code { return t.saveChunk(s, batch.Attachment, &upload, incoming) })
 	if chunks.Count > 0 && upload.Received == upload.Size {
-		t.saveEntry(s, entryRecord{ID: newMessageID(s.id, batch.Attachment, chunks.last()), content: upload.content, Tail: upload.Name})
-		s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(batch.Attachment)}
-		closed := closedRecord{Number: s.LastFile.Number, Hash: chunks.last().Hash}
+		closed, refusal := t.finishUpload(s, batch.Attachment, &upload)
+		if refusal != 0 {
+			return Outcome{Saved: batch.After, Refusal: refusal}
+		}
 		outcome.File, outcome.Print = closed.Number, t.filePrint(s, batch.Attachment, closed)
-		t.closeUpload(s, batch.Attachment, &upload, closed)
 	} else if chunks.Count != before || begun && batch.Arriving {
 		upload.Active = t.now.UnixMilli()
 		t.save(uploadKey(s.alias, batch.Attachment), &upload)
 	}
 	return outcome
+}
+
+// finishUpload publishes a whole file. One that replaces a spoilt file keeps that one's number, but gets a new place, so that the service sees it.
+func (t *txn) finishUpload(s *stream, id message.AttachmentID, upload *uploadRecord) (closedRecord, message.Code) {
+	last := t.chunks(upload).last()
+	earlier, _ := load[closedRecord](t, closedKey(s.alias, id))
+	if earlier.Spoilt && earlier.Hash != last.Hash {
+		t.evict(s, id, upload)
+		return earlier, message.ErrForked
+	}
+	entry := entryRecord{ID: newMessageID(s.id, id, last), content: upload.content, Tail: upload.Name}
+	closed := closedRecord{Number: earlier.Number, Hash: last.Hash}
+	if t.private {
+		entry.Upload = id
+	}
+	if t.saveEntry(s, entry); t.private {
+		closed.Held = s.newestEntry().Place
+	}
+	if earlier.Spoilt {
+		if damaged, held := load[entryRecord](t, logKey(earlier.Held)); held {
+			damaged.Spoilt = false // nothing is lost
+			t.remove(earlier.Held, damaged)
+		}
+		t.dropUpload(s, id, upload)
+		t.save(closedKey(s.alias, id), &closed)
+		return closed, 0
+	}
+	s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(id)}
+	closed.Number = s.LastFile.Number
+	t.closeUpload(s, id, upload, closed)
+	return closed, 0
 }
 
 // saveChunk takes an upload's next message. The first holds its size and name.
@@ -159,11 +190,16 @@ func (r *uploadRecord) fields(c *codec) {
 type closedRecord struct {
 	Number  uint64 // among the stream's finished attachments, from 1
 	Hash    message.Hash
-	Removed bool // it was deleted before it was finished
+	Removed bool  // it was deleted before it was finished
+	Spoilt  bool  // it could not be read, so a retry is saved anew
+	Held    Place // in a lone store, until it is deleted
 }
 
 func (r *closedRecord) fields(c *codec) {
 	numbers(c, &r.Number)
 	c.array(r.Hash[:])
-	c.flags(&r.Removed)
+	held := r.Held != 0
+	if c.flags(&r.Removed, &r.Spoilt, &held); held {
+		numbers(c, &r.Held)
+	}
 }
