@@ -23,13 +23,13 @@ An exit could let each handshake through and nothing else, and so never be blame
 
 ## Results
 
-These are single runs of `bench/blackbox/replicas.sh 2 --for 60s --only 'cut,hears nobody,reaches nobody,pause'`, on a busy virtual machine. Before the change, sources mostly waited until the fault ended.
+These are one run before and two after of `bench/blackbox/replicas.sh 2 --for 60s --only 'cut,hears nobody,reaches nobody,pause'`, on a busy virtual machine. Before the change, sources mostly waited until the fault ended.
 
 | Longest wait for a receipt, s | Before | After |
 | --- | --- | --- |
-| Cut off | 7.6 | 3.6 |
-| Hears nobody | 8.3 | 3.2 |
-| Reaches nobody | 10.8 | 3.5 |
+| Cut off | 7.6 | 3.6, 3.4 |
+| Hears nobody | 8.3 | 3.2, 3.4 |
+| Reaches nobody | 10.8 | 3.5, 4.4 |
 
 A pause cost 3.3 s. The slowest of twelve `send` commands beside a paused machine took 4.1 s, where five had taken 30 s. [Replies can still wait](bug-silent-machine-holds-replies.md).
 
