@@ -252,6 +252,7 @@ func (in *Inbox) Serve(listener net.Listener) error {
 func (in *Inbox) sweep() {
 	clockWarnings := rate.Sometimes{Interval: time.Hour}
 	for interval := min(sweepInterval, max(in.store.Retention/2, time.Second)); in.ctx.Err() == nil; {
+		began := time.Now()
 		clockError, err := in.store.Sweep(in.ctx)
 		if err != nil && in.ctx.Err() == nil {
 			in.logger.Warn("could not apply the retention", "error", err)
@@ -262,7 +263,7 @@ func (in *Inbox) sweep() {
 				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock; the retention leaves out jumps, and any time for which the machine was off", "by", clockError.Round(time.Minute))
 			})
 		}
-		rest := interval
+		rest := max(interval-time.Since(began), interval/2) // so that one shard's wait does not put off the others' erasing
 		if in.replicas == nil { // a database's processes share the work, whereas each leader has its own
 			rest += rand.N(1 + 2*interval*time.Duration(in.peers.othersHeard()))
 		}

@@ -70,6 +70,10 @@ the 9% of a peer's profile that writing and syncing `PIECES` takes. It would hal
 
 A test that failed one run in several found that a state's sync could take the slots of deleted pieces, and free them just after an erasing had looked (`TestASyncHidesNoDeletedPieceFromErasing`).
 
+A tester found deleted text in running replicas for up to 57 s. The cause was the sweep, which rested for twenty times as long as an erasing had taken.
+On loop devices and busy cores, erasing a small shard took 1.2 to 2.9 s. Of that time, a shard now counts at most a second for each 100 MB that it holds, so one under 50 MB erases in every sweep.
+Sweeps also begin ten seconds apart, where they had paused for ten after the slowest shard's.
+
 ## Damage
 
 A tester cut `PIECES` short, lengthened it as the manual says, and sent a lost file again under its key. It was called saved, since the record that recognises a repeat did not lead to the content.

@@ -31,6 +31,9 @@ const (
 	// Replies are promised to go on time, so their walk goes on for at least replyWalk.
 	replyWalk = 500 * time.Millisecond
 
+	// A reclaiming is followed by a rest of reclaimRest times its work, which is taken to go at reclaimSpeed bytes a second or more.
+	reclaimRest  = 20
+	reclaimSpeed = 100 << 20
 	// lastReclaim bounds how long closing waits for deleted data to leave the files.
 	lastReclaim = time.Minute
 )
@@ -49,6 +52,7 @@ type clockReading struct {
 	earliest, latest time.Time     // as in txn
 	savedIn          time.Time     // the period in which the watches were last saved
 	seeded           time.Duration // by Uptime
+	held             int64         // the shard's bytes just then
 }
 
 func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error) {
@@ -83,7 +87,7 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 // The embedded store's files keep the order of writes, so a write in every sweep would date the messages between them.
 // There it writes only as a step begins, or a challenge's life does if that is shorter, or when the clock has jumped.
 func (s *shard) readClocks(t *txn, last clockReading) clockReading {
-	now := clockReading{s.readWatches(t, last.watches), t.earliest, t.now, last.savedIn, last.seeded}
+	now := clockReading{s.readWatches(t, last.watches), t.earliest, t.now, last.savedIn, last.seeded, t.Bytes}
 	period := t.now.Truncate(min(s.TimeStep, seedLifetime))
 	if !t.hasRoom(0) || !s.db.Shared() && period.Equal(last.savedIn) && now.sameJumps(last.watches) {
 		return now
@@ -308,7 +312,7 @@ func (d deadlines) ended(pair kv.Pair) (task, error) {
 }
 
 // reclaim takes what was deleted or overwritten out of the database's files. Unless the disk is
-// short, it spends at most a twentieth of the time on that.
+// short, it rests afterwards.
 func (s *shard) reclaim(ctx context.Context) error {
 	start := s.Uptime()
 	if !s.short.Load() && (start < s.sweeper.nextReclaim || !s.deleted.Load()) {
@@ -318,7 +322,7 @@ func (s *shard) reclaim(ctx context.Context) error {
 	s.short.Store(false)
 	began := time.Now()
 	err := s.db.Reclaim(ctx)
-	s.sweeper.nextReclaim = start + 20*time.Since(began)
+	s.sweeper.nextReclaim = start + reclaimRest*s.workIn(time.Since(began))
 	if err != nil && deleted {
 		s.deleted.Store(true)
 	}
@@ -326,6 +330,14 @@ func (s *shard) reclaim(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// workIn returns how much of a reclaiming's time can have been work. In a small store it is spent waiting for syncs and for peers.
+func (s *shard) workIn(took time.Duration) time.Duration {
+	if s.db.Shared() {
+		return took
+	}
+	return min(took, time.Duration(s.sweeper.clocks.held/(reclaimSpeed/1000))*time.Millisecond)
 }
 
 // reclaimLast leaves nothing that was deleted in the files of a database that is about to be closed.
