@@ -74,6 +74,9 @@ A tester found deleted text in running replicas for up to 57 s. The cause was th
 On loop devices and busy cores, erasing a small shard took 1.2 to 2.9 s. Of that time, a shard now counts at most a second for each 100 MB that it holds, so one under 50 MB erases in every sweep.
 Sweeps also begin ten seconds apart, where they had paused for ten after the slowest shard's.
 
+A file reply whose process died left its spool for ten minutes, and without a key nothing ties that to the retry which is later deleted. A short limit on pauses would fail slow services.
+So the process renews the spool every 2 s, and a sweep erases one that has gone 10 s without.
+
 ## Damage
 
 A tester cut `PIECES` short, lengthened it as the manual says, and sent a lost file again under its key. It was called saved, since the record that recognises a repeat did not lead to the content.

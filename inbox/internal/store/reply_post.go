@@ -23,6 +23,7 @@ func (store *Store) ReplyFile(ctx context.Context, d Draft, name string, size in
 	if err != nil {
 		return Ref{}, err
 	}
+	defer store.keepSpool(d.Stream, file.Body)()
 	sum := sha256.New()
 	if from = io.TeeReader(from, sum); begin.used.Number != 0 {
 		err = readFile(from, size, func(int64, []byte) error { return nil })
@@ -65,7 +66,7 @@ func (s *shard) beginSpool(ctx context.Context, file postedFile, mends bool) (ke
 		if used, err := t.usedKey(stream, d); used.Number != 0 && !mends || err != nil {
 			return used, err
 		}
-		return keyRecord{}, t.openReplySpool(stream, file.content, spoolRecord{Key: d.digest, Mends: mends}, need{
+		return keyRecord{}, t.openReplySpool(stream, file.content, spoolRecord{Key: d.digest, Mends: mends, Renewed: t.leaseStart()}, need{
 			size:     min(file.Size, math.MaxInt64/2) + int64(len(file.name)) + entryCost,
 			replaces: func(spool spoolRecord) bool { return d.Key != "" && spool.Key == d.digest },
 		})

@@ -204,6 +204,7 @@ func (s *shard) join(ctx context.Context, bodies []content) ([][]byte, error) {
 
 type spoolRecord struct {
 	Size, Received, Active int64
+	Renewed                int64    // by its process, or 0 if it has no lease
 	Reply                  bool     // it is charged to what the stream receives
 	Shared                 bool     // as in content
 	Mends                  bool     // it is to replace the damaged file of the reply with its key
@@ -212,9 +213,12 @@ type spoolRecord struct {
 
 func (r *spoolRecord) fields(c *codec) {
 	numbers(c, &r.Size, &r.Received, &r.Active)
-	hasKey := r.Key != [16]byte{}
-	if c.flags(&r.Reply, &r.Shared, &hasKey, &r.Mends); hasKey {
+	hasKey, leased := r.Key != [16]byte{}, r.Renewed != 0
+	if c.flags(&r.Reply, &r.Shared, &hasKey, &r.Mends, &leased); hasKey {
 		c.array(r.Key[:])
+	}
+	if leased {
+		numbers(c, &r.Renewed)
 	}
 }
 

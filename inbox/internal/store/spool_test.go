@@ -1,7 +1,10 @@
 package store
 
 import (
+	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
@@ -39,4 +42,28 @@ func TestAnAttemptOfADeadProcessDoesNotOutlastItsRetry(t *testing.T) {
 			t.Errorf("%s leaves %d rows, and the status %+v", name, rows, p.status())
 		}
 	}
+}
+
+func TestAFileReplysSpoolLastsOnlyAsLongAsItsProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := newMemory()
+		p, s := start(t, db, roomy), newSource(1)
+		p.send(s)
+		orphan := Incoming{Body: make([]byte, message.ChunkSize), Of: NewBodyID(), Size: 2 * message.ChunkSize}
+		testkit.Must(p.shardOf(s.id).beginFile(t.Context(), postedFile{draft: Draft{Stream: s.id}, content: content{Body: orphan.Of, Size: orphan.Size}}))
+		testkit.Must(0, p.shardOf(s.id).spoolPart(t.Context(), s.id, orphan))
+		slow, service := io.Pipe()
+		go func() {
+			time.Sleep(11 * time.Second)
+			p.pass(0)
+			if rows, _ := db.size(tablePiece); rows > 0 {
+				t.Error("the dead process's text is still stored")
+			}
+			testkit.Must(service.Write([]byte("x")))
+			service.Close()
+		}()
+		if _, err := p.ReplyFile(t.Context(), Draft{Stream: s.id}, "plan", 1, slow); err != nil {
+			t.Errorf("a slow file of a live process gave %v", err)
+		}
+	})
 }

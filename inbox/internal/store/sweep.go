@@ -242,7 +242,7 @@ func (d deadlines) uploads() func(kv.Pair) (task, error) {
 
 func (d deadlines) spools() func(kv.Pair) (task, error) {
 	stale := func(r spoolRecord) bool {
-		return r.Active < d.now.Add(-maxSpoolPause).UnixMilli() || r.Active > d.misdated
+		return r.Active < d.now.Add(-maxSpoolPause).UnixMilli() || r.Active > d.misdated || r.hasLapsed(d.now)
 	}
 	due := func(r spoolRecord) bool { return stale(r) || d.blurred(r.Active) != r.Active }
 	return whenDue(d.shard, due, func(t *txn, s *stream, k key, record spoolRecord) {
