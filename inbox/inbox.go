@@ -263,7 +263,8 @@ func (in *Inbox) sweep() {
 				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock; the retention leaves out jumps, and any time for which the machine was off", "by", clockError.Round(time.Minute))
 			})
 		}
-		rest := max(interval-time.Since(began), interval/2) // so that one shard's wait does not put off the others' erasing
+		// The sweep's own time counts, so that one shard's wait does not put off the others' erasing.
+		rest := max(interval-time.Since(began), interval/2)
 		if in.replicas == nil { // a database's processes share the work, whereas each leader has its own
 			rest += rand.N(1 + 2*interval*time.Duration(in.peers.othersHeard()))
 		}
