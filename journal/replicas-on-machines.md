@@ -19,3 +19,8 @@ It is a single run of d7790884, with stairs of 12 s. The waits are the worse of 
 | Cores of the six inbox processes | 10.0 | 13.5 | 16.8 | 18.1 | 19.3 |
 
 Every message arrived once and in order. Saving kept up throughout, but forwarding stopped at about 28,000 a second, with no machine over 70% busy.
+
+## The second cluster
+
+Its question: when 400,000 users need 28 inbox machines, so that each pair of them shares few calls, what does a message cost, and how many shards are best?
+One machine has neither the cores nor the open files for that. It takes 28 inbox machines with four cores, 21 with two for the users, and one with four for the service.

@@ -6,9 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"log/slog"
-	"net"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,17 +19,11 @@ import (
 // it starts with, and then deletes it. It has a reader for each shard.
 type forward struct {
 	Dir     string        `required:"" help:"The inbox's folder."`
+	API     []string      `help:"The HOST:PORT of several processes' APIs, among which to divide the shards. The default is the folder's."`
 	Library bool          `help:"Open the inbox in this process, in place of calling the HTTP API."`
 	Serial  bool          `help:"Read, reply to and delete one page at a time, in place of doing all three at once."`
 	Idle    time.Duration `default:"20s" help:"End after this long without a message, once there has been one."`
-}
-
-// service is what an Inbox and a Remote have in common.
-type service interface {
-	Next(context.Context, string, inbox.Step) ([]inbox.Message, error)
-	ReplyAll(context.Context, []inbox.Outgoing) ([]inbox.Sent, error)
-	Status(context.Context) (inbox.Status, error)
-	Close() error
+	Report  time.Duration `help:"How often to print what each stage has done."`
 }
 
 // pagesAhead is how far a stage may get ahead of the next.
@@ -41,51 +32,39 @@ const pagesAhead = 128
 // worker forwards one shard's messages.
 type worker struct {
 	forward
-	in       service
+	caller   *caller
 	consumer string
 	shard    int
 	given    *atomic.Int64 // to all workers
-}
-
-func (f forward) open(ctx context.Context) (service, error) {
-	config, err := inbox.LoadConfig(filepath.Join(f.Dir, inbox.ConfigFile))
-	if err != nil {
-		return nil, err
-	} else if !f.Library {
-		return inbox.Connect(config)
-	}
-	config.Logger, config.OwnsProcess = slog.Default(), true
-	in, err := inbox.Open(ctx, config)
-	if err != nil || config.Postgres != "" { // whose other processes serve the sources
-		return in, err
-	}
-	listener, err := net.Listen("tcp", config.Listen)
-	if err != nil {
-		return nil, errors.Join(err, in.Close())
-	}
-	go func() { _ = in.Serve(listener) }() // the users report an inbox that does not answer
-	return in, nil
+	stages   *stages
 }
 
 func (f forward) Run(ctx context.Context) error {
-	in, err := f.open(ctx)
+	processes, err := f.open(ctx)
 	if err != nil {
 		return err
 	}
-	defer in.Close()
-	var status inbox.Status
-	askStatus := func() (err error) {
-		status, err = in.Status(ctx)
-		return err
+	for _, in := range processes {
+		defer in.Close()
 	}
-	if err := retry(ctx, askStatus); err != nil {
+	var status inbox.Status
+	askStatus := func() error {
+		return newCaller(processes, 0).retry(ctx, func(ctx context.Context, in service) (err error) {
+			status, err = in.Status(ctx)
+			return err
+		})
+	}
+	if err := askStatus(); err != nil {
 		return err
 	}
 	var given atomic.Int64
 	consumer := inbox.TemporaryConsumer + rand.Text() // a run that reads ahead starts from all that is held
 	workers, working := errgroup.WithContext(ctx)
+	stages := new(stages)
+	go stages.report(working, f.Report)
 	for shard := range status.Shards {
-		workers.Go(func() error { return worker{f, in, consumer, shard + 1, &given}.work(working) })
+		caller := newCaller(processes, shard*len(processes)/status.Shards)
+		workers.Go(func() error { return worker{f, caller, consumer, shard + 1, &given, stages}.work(working) })
 	}
 	if err := workers.Wait(); err != nil {
 		return err
@@ -156,8 +135,15 @@ func gathered(pages <-chan []inbox.Message) iter.Seq[[]inbox.Message] {
 }
 
 func (w worker) next(ctx context.Context, step inbox.Step) (page []inbox.Message, _ error) {
-	err := retry(ctx, func() (err error) {
-		page, err = w.in.Next(ctx, w.consumer, step)
+	defer func(began time.Time) {
+		if step.Wait > 0 {
+			w.stages.reading.note(len(page), began)
+		} else {
+			w.stages.deleting.note(len(step.Ack), began)
+		}
+	}(time.Now())
+	err := w.caller.retry(ctx, func(ctx context.Context, in service) (err error) {
+		page, err = in.Next(ctx, w.consumer, step)
 		return err
 	})
 	return page, err
@@ -166,18 +152,21 @@ func (w worker) next(ctx context.Context, step inbox.Step) (page []inbox.Message
 // read hands on every page, having checked that each stream's messages come once and in order.
 func (w worker) read(ctx context.Context, handle func([]inbox.Message) error) error {
 	last := map[inbox.StreamID]uint64{}
-	for step := (inbox.Step{Delete: w.Serial, Shard: w.shard, Wait: w.Idle}); ; {
-		before := w.given.Load()
+	given, givenAt := int64(0), time.Now()
+	for step := (inbox.Step{Delete: w.Serial, Shard: w.shard, Wait: readWait}); ; {
 		page, err := w.next(ctx, step)
-		if err != nil || len(page) == 0 && before > 0 && w.given.Load() == before {
+		if err != nil {
 			return err
+		} else if now := w.given.Add(int64(len(page))); now != given {
+			given, givenAt = now, time.Now()
+		} else if given > 0 && time.Since(givenAt) >= w.Idle {
+			return nil
 		}
 		for _, m := range page {
 			if last[m.Stream]++; m.Number != last[m.Stream] || len(m.Body) < len(inbox.StreamID{}) {
 				return errors.New("a message is missing, repeated or out of order; the inbox must start empty")
 			}
 		}
-		w.given.Add(int64(len(page)))
 		step.Ack = inbox.Refs(page)
 		if err := handle(page); err != nil {
 			return err
@@ -200,8 +189,9 @@ func (w worker) reply(ctx context.Context, messages []inbox.Message) error {
 	for _, part := range parts {
 		calls.Go(func() error {
 			for replies := range slices.Chunk(part, inbox.MaxPage) {
-				if err := retry(ctx, func() error {
-					results, err := w.in.ReplyAll(ctx, replies)
+				if err := w.caller.retry(ctx, func(ctx context.Context, in service) error {
+					defer w.stages.replying.note(len(replies), time.Now())
+					results, err := in.ReplyAll(ctx, replies)
 					if i := slices.IndexFunc(results, func(sent inbox.Sent) bool { return sent.Err != nil }); i >= 0 {
 						return results[i].Err
 					}
@@ -214,13 +204,4 @@ func (w worker) reply(ctx context.Context, messages []inbox.Message) error {
 		})
 	}
 	return calls.Wait()
-}
-
-// retry rides out a minute of failures, as of a database that fails over.
-func retry(ctx context.Context, call func() error) error {
-	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
-		if err := call(); err == nil || ctx.Err() != nil || time.Since(start) > time.Minute {
-			return err
-		}
-	}
 }

@@ -35,6 +35,8 @@ type users struct {
 
 const (
 	busyUsers = 5
+	// lateReceipt is the goal for the p99. Counts of later ones can be added up across machines, as quantiles cannot.
+	lateReceipt = 250 * time.Millisecond
 	// A letter is its recipient's ID, its sender's place among the users, its number among the
 	// sender's, when it was due, the step of the run that it belongs to, and noise.
 	letterHeader = 16 + 4*8
@@ -50,8 +52,15 @@ type user struct {
 // step is the part of a run that has one rate.
 type step struct {
 	offered, arrived atomic.Int64
+	late             atomic.Int64
 	receipts, trips  figures.Meter
 	lastArrival      atomic.Int64
+}
+
+func (s *step) noteReceipt(wait time.Duration) {
+	if s.receipts.Add(wait); wait >= lateReceipt {
+		s.late.Add(1)
+	}
 }
 
 type crowd struct {
@@ -161,7 +170,7 @@ func (c *crowd) offer(ctx context.Context) error {
 			return err
 		}
 		group.Go(func() error {
-			defer func() { step.receipts.Add(time.Since(c.start) - sentAt) }()
+			defer func() { step.noteReceipt(time.Since(c.start) - sentAt) }()
 			return delivery.Wait(ctx)
 		})
 		due += time.Duration(rand.ExpFloat64() / c.Rate[number] * float64(time.Second))
@@ -204,8 +213,9 @@ func (c *crowd) report() {
 		step := &c.steps[i]
 		receipts, trips := step.receipts.Take(), step.trips.Take()
 		took := max(c.For, time.Duration(step.lastArrival.Load())-time.Duration(i)*c.For)
-		fmt.Printf("offered %.0f a second, carried %.0f; in ms: receipt p50 %.0f, p99 %.0f, most %.0f; to the recipient p50 %.0f, p99 %.0f, most %.0f\n",
+		fmt.Printf("offered %.0f a second, carried %.0f; in ms: receipt p50 %.0f, p99 %.0f, most %.0f; to the recipient p50 %.0f, p99 %.0f, most %.0f; %d of %d receipts took %v or more\n",
 			c.Rate[i], float64(step.arrived.Load())/took.Seconds(),
-			receipts.Quantile(0.5), receipts.Quantile(0.99), receipts.Quantile(1), trips.Quantile(0.5), trips.Quantile(0.99), trips.Quantile(1))
+			receipts.Quantile(0.5), receipts.Quantile(0.99), receipts.Quantile(1), trips.Quantile(0.5), trips.Quantile(0.99), trips.Quantile(1),
+			step.late.Load(), step.offered.Load(), lateReceipt)
 	}
 }
