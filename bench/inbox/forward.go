@@ -26,8 +26,12 @@ type forward struct {
 	Report  time.Duration `help:"How often to print what each stage has done."`
 }
 
-// pagesAhead is how far a stage may get ahead of the next.
-const pagesAhead = 128
+const (
+	// pagesAhead is how far a stage may get ahead of the next.
+	pagesAhead = 128
+	// deletesAtOnce leaves a process memory for the reader's pages.
+	deletesAtOnce = 4
+)
 
 // worker forwards one shard's messages.
 type worker struct {
@@ -101,10 +105,8 @@ func (w worker) work(ctx context.Context) error {
 	})
 	stages.Go(func() error {
 		for messages := range gathered(answered) {
-			for part := range slices.Chunk(messages, inbox.MaxPage) {
-				if _, err := w.next(ctx, inbox.Step{Ack: inbox.Refs(part), Delete: true, Shard: w.shard, Limit: 1}); err != nil {
-					return err
-				}
+			if err := w.delete(ctx, messages); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -201,6 +203,19 @@ func (w worker) reply(ctx context.Context, messages []inbox.Message) error {
 				}
 			}
 			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+// delete makes several calls at once, since each takes about five round trips between replicas.
+func (w worker) delete(ctx context.Context, messages []inbox.Message) error {
+	var calls errgroup.Group
+	calls.SetLimit(deletesAtOnce)
+	for part := range slices.Chunk(messages, inbox.MaxPage) {
+		calls.Go(func() error {
+			_, err := w.next(ctx, inbox.Step{Ack: inbox.Refs(part), Delete: true, Shard: w.shard, Limit: 1})
+			return err
 		})
 	}
 	return calls.Wait()
