@@ -13,6 +13,10 @@ const (
 	silentTicks = 10
 	// pace is the least time between the writes of a busy session, since a write costs more than the calls in it.
 	pace = time.Millisecond
+	// All of a machine's sessions share machineWrites a second, or each would have too few calls to gather any.
+	// Each may still write once in slowestPace. See journal/replicas-on-machines.md.
+	machineWrites = 2500
+	slowestPace   = 10 * time.Millisecond
 	// unreadBytes is more than a peer that keeps to its windows can send ahead.
 	unreadBytes = int(Classes) * 2 * (window + MaxBody)
 )
@@ -80,9 +84,9 @@ func (p *peer) run() {
 		case <-p.arrived:
 			p.readAll()
 		case <-ready:
-			if p.session != nil && p.session.flush(false) > 1 {
+			if pause := p.write(); pause > 0 {
 				ready = nil
-				rest.Reset(pace)
+				rest.Reset(pause)
 			}
 		case <-rest.C:
 			ready = p.ready
@@ -92,6 +96,20 @@ func (p *peer) run() {
 			return
 		}
 	}
+}
+
+// write sends what waits, and returns how long to let more gather.
+func (p *peer) write() (pause time.Duration) {
+	if p.session == nil {
+		return 0
+	}
+	items := p.session.flush(false)
+	if items == 0 {
+		return 0
+	} else if items > 1 {
+		pause = pace
+	}
+	return max(pause, p.writes.Reserve().Delay())
 }
 
 func (p *peer) readAll() {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lanternpost/internal/base/kv"
 )
 
@@ -65,6 +67,7 @@ type Router struct {
 	peers   []*peer // nil for this machine
 	tenures []atomic.Pointer[tenure]
 	leads   []atomic.Pointer[Lead]
+	writes  *rate.Limiter
 
 	// Set by Start.
 	send    func(to int, class Class, frame []byte)
@@ -103,6 +106,7 @@ func New(self, machines, shards int) *Router {
 	r := &Router{
 		self: self, peers: make([]*peer, machines), tenures: make([]atomic.Pointer[tenure], shards), leads: make([]atomic.Pointer[Lead], shards),
 		stop: make(chan struct{}), claims: map[*session][]uint64{}, aloneAt: time.Now().Add(Patience),
+		writes: rate.NewLimiter(max(machineWrites, rate.Every(slowestPace/time.Duration(machines))), machines),
 	}
 	for place := range r.peers {
 		if place != self {

@@ -280,6 +280,35 @@ func TestBusyCallsShareFrames(t *testing.T) {
 	})
 }
 
+func TestAMachineWithManyPeersGathersItsWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const notices = 1000
+		var frames, heard atomic.Int64
+		routers := make([]*Router, 28)
+		for place := range routers {
+			routers[place] = New(place, len(routers), 1)
+		}
+		for from, r := range routers {
+			r.Start(func(to int, class Class, frame []byte) {
+				if from == 0 {
+					frames.Add(1)
+				}
+				routers[to].Receive(from, class, frame)
+			}, func(_ int, news []byte) { heard.Add(int64(len(news))) })
+			defer r.Close()
+		}
+		time.Sleep(2 * tick)
+		for range notices {
+			routers[0].Publish(0, []byte{1})
+			time.Sleep(time.Second / notices)
+		}
+		time.Sleep(2 * slowestPace)
+		if want := int64(notices * (len(routers) - 1)); heard.Load() != want || frames.Load() > 2*machineWrites {
+			t.Errorf("%d of %d notices came in time, in %d frames", heard.Load(), want, frames.Load())
+		}
+	})
+}
+
 func FuzzItems(f *testing.F) {
 	var all []byte
 	for kind := range uint8(kindNotHere + 2) {
