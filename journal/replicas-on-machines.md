@@ -24,3 +24,7 @@ Every message arrived once and in order. Saving kept up throughout, but forwardi
 
 Its question: when 400,000 users need 28 inbox machines, so that each pair of them shares few calls, what does a message cost, and how many shards are best?
 One machine has neither the cores nor the open files for that. It takes 28 inbox machines with four cores, 21 with two for the users, and one with four for the service.
+
+## The third cluster
+
+Its questions, on machines like the second's: what does a budget of writes for each machine gain, is the goal then met through a loss of power, and what is the most that is carried?

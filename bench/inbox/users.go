@@ -87,8 +87,11 @@ func (u users) Run(ctx context.Context) error {
 	for _, recipient := range c.all {
 		go func() { fail(c.receive(ctx, recipient)) }()
 	}
-	err := c.offer(ctx)
-	for deadline := time.Now().Add(u.Drain); err == nil && c.awaited() > 0; time.Sleep(100 * time.Millisecond) {
+	deadline := c.start.Add(u.For*time.Duration(len(c.steps)) + u.Drain)
+	offering, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := c.offer(offering)
+	for ; err == nil && c.awaited() > 0; time.Sleep(100 * time.Millisecond) {
 		if err = context.Cause(ctx); err == nil && time.Now().After(deadline) {
 			err = fmt.Errorf("%d messages never arrived", c.awaited())
 		}
