@@ -9,7 +9,8 @@ import (
 	"lanternpost/internal/lab/journal"
 )
 
-const newcomerKbit = 5000
+// A relay starts in a position with at most the larger of these, the second being of its capacity.
+const newcomerKbit, newcomerPercent = 5000, 21
 
 type sighting struct {
 	document
@@ -126,7 +127,7 @@ func (v Verdict) growth(parent, child sighting, past map[[32]byte]relay, at posi
 		}
 		tooFast := 4*now > 5*before || 4*now*totalBefore > 5*before*totalNow
 		if before == 0 {
-			tooFast = now > max(newcomerKbit, past[id].weight[at])
+			tooFast = now > max(newcomerKbit, listed.capacity*newcomerPercent/100, past[id].weight[at])
 		}
 		if tooFast {
 			v.broke(Growth, child.first, "in epoch %d, position %d, %x went from %d of %d to %d of %d",
