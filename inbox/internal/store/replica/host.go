@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/mesh"
@@ -94,8 +95,12 @@ func Start(c Config) (*Host, error) {
 	h := &Host{config: c, groups: make([]*Group, len(c.Groups))}
 	terms, err := c.terms()
 	if err == nil {
+		warnings := rate.Sometimes{Interval: time.Minute}
 		h.mesh, err = mesh.New(mesh.Config{
 			Machines: c.Machines, Self: c.Self, Identity: c.Identity, Listener: c.Listener, Terms: terms, Needs: func(int) bool { return true }, Receive: h.receive,
+			OnWrongKey: func() {
+				warnings.Do(func() { c.Logger.Warn("a machine on the peers' port has another peers.key", "remedy", shareKey) })
+			},
 		})
 	}
 	for i := 0; i < len(c.Groups) && err == nil; i++ {

@@ -18,6 +18,7 @@ const staleAfter = 2 * time.Second
 
 const (
 	refill      = "once both other replicas are current, stop its machine, move its folder away and start it again, and they will fill it"
+	shareKey    = "give every machine the same peers.key: run `inbox init` once, and copy its folder to the others"
 	touchNoDisk = "leave the other two running, and their disks alone"
 )
 
@@ -121,7 +122,11 @@ func (h *Host) whyUnreachable(machine int) (remedy string, cause error) {
 	switch cause = h.mesh.Trouble(machine); {
 	case cause == nil:
 		return "see the status on that machine", errors.New("its machine is connected")
-	case errors.Is(cause, mesh.ErrWrongKey) || errors.Is(cause, mesh.ErrDiffers):
+	case errors.Is(cause, mesh.ErrWrongKey):
+		return shareKey, cause
+	case errors.Is(cause, mesh.ErrStranger):
+		return "if that machine is running, " + shareKey, cause
+	case errors.Is(cause, mesh.ErrDiffers):
 		return "give every machine the same lists of machines, keys and groups", cause
 	}
 	return "start that machine, mend the network, or give it the same key as its peers; if it is gone for good and the other two disks are current, start an empty one in its place", cause

@@ -12,6 +12,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/base/accept"
@@ -29,12 +30,16 @@ const (
 	openTimeout   = 2 * time.Second
 	redialPause   = 100 * time.Millisecond
 	strangerSeats = 256
+	// A machine with another key calls again well within strangerMemory.
+	strangerMemory = 2 * openTimeout
 )
 
 // Why there is no link to a machine, other than the network's own errors.
 var (
 	ErrNoCall   = errors.New("it has not connected")
 	ErrWrongKey = errors.New("it does not hold the key that is listed for it")
+	// ErrStranger is only a hint, since a handshake that fails does not show who called.
+	ErrStranger = fmt.Errorf("%w, and a caller with another key has tried", ErrNoCall)
 	ErrDiffers  = errors.New("its list of machines or of groups is not the same")
 )
 
@@ -62,6 +67,8 @@ type Config struct {
 	Needs func(machine int) bool
 	// Receive is given each message to keep, and must not block.
 	Receive func(from int, channel Channel, message []byte)
+	// OnWrongKey is called for each handshake that fails because its ends hold different keys.
+	OnWrongKey func()
 }
 
 // hello is the first that each end sends.
@@ -73,8 +80,9 @@ type hello struct {
 // Mesh is safe for concurrent use.
 type Mesh struct {
 	Config
-	tls   *tls.Config
-	peers []peer
+	tls        *tls.Config
+	peers      []peer
+	strangerAt atomic.Pointer[time.Time] // when one last called
 }
 
 type peer struct {
@@ -128,7 +136,9 @@ func (m *Mesh) Run(ctx context.Context) error {
 func (m *Mesh) keepDialing(ctx context.Context, to int) {
 	for {
 		if err := m.dial(ctx, to); err != nil {
-			m.peers[to].fail(nil, err)
+			if m.peers[to].fail(nil, err); errors.Is(err, ErrWrongKey) {
+				m.OnWrongKey()
+			}
 		}
 		select {
 		case <-time.After(redialPause):
@@ -163,7 +173,11 @@ func (m *Mesh) answer(raw net.Conn) {
 	_ = raw.SetDeadline(time.Now().Add(openTimeout))
 	conn := accept.TLS(raw, m.tls)
 	var theirs hello
-	if binary.Read(conn, binary.BigEndian, &theirs) != nil {
+	if err := binary.Read(conn, binary.BigEndian, &theirs); err != nil {
+		if errors.Is(err, ErrWrongKey) || refusesOurKey(err) {
+			m.strangerAt.Store(new(time.Now()))
+			m.OnWrongKey()
+		}
 		return
 	}
 	from := int(theirs.From)
@@ -174,6 +188,13 @@ func (m *Mesh) answer(raw net.Conn) {
 		return
 	}
 	m.carry(from, raw, conn)
+}
+
+// refusesOurKey compares texts, since crypto/tls does not export the type of an alert that it has received.
+func refusesOurKey(err error) bool {
+	const badCertificate = tls.AlertError(42)
+	remote, ok := errors.AsType[*net.OpError](err)
+	return ok && remote.Err.Error() == badCertificate.Error()
 }
 
 func (m *Mesh) sayHello(conn net.Conn, to int) error {
@@ -228,5 +249,8 @@ func (m *Mesh) Trouble(machine int) error {
 	p := &m.peers[machine]
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if at := m.strangerAt.Load(); at != nil && time.Since(*at) < strangerMemory && machine < m.Self && p.link == nil && !errors.Is(p.trouble, ErrDiffers) {
+		return ErrStranger
+	}
 	return p.trouble
 }

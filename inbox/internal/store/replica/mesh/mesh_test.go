@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 
 	"lanternpost/internal/base/keys"
@@ -18,7 +19,7 @@ func pair() (a, b Config, received chan []byte) {
 	a.Identity, b.Identity, b.Self = keys.Generate(), keys.Generate(), 1
 	for _, c := range []*Config{&a, &b} {
 		a.Machines = append(a.Machines, Machine{testkit.ServerAddress(), c.Identity.ID()})
-		c.Needs = func(int) bool { return true }
+		c.Needs, c.OnWrongKey = func(int) bool { return true }, func() {}
 	}
 	b.Machines = append(b.Machines, a.Machines...)
 	b.Receive = func(_ int, _ Channel, message []byte) { received <- message }
@@ -95,6 +96,19 @@ func TestOnlyListedMachinesOnTheSameTermsAreLinked(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBothEndsLearnThatTheirKeysDiffer(t *testing.T) {
+	t.Parallel()
+	a, b, _ := pair()
+	a.Machines[1].Key, b.Machines[0].Key = a.Identity.ID(), b.Identity.ID()
+	var told [2]atomic.Bool
+	a.OnWrongKey, b.OnWrongKey = func() { told[0].Store(true) }, func() { told[1].Store(true) }
+	acceptor, _ := run(t, b)
+	dialer, _ := run(t, a)
+	testkit.Eventually(t, "both to know", func() bool {
+		return errors.Is(dialer.Trouble(1), ErrWrongKey) && errors.Is(acceptor.Trouble(0), ErrStranger) && told[0].Load() && told[1].Load()
+	})
 }
 
 func TestALinkEndsWhenTheFarEndFallsSilent(t *testing.T) {
