@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/message"
 )
 
@@ -24,6 +25,8 @@ const (
 	AwaitsNothing Awaited = ""
 	// AwaitsDirectory means that the client has no current list of relays.
 	AwaitsDirectory Awaited = "directory"
+	// AwaitsLine means that packets queue between the device and its entry, as when its own connection is slow or busy.
+	AwaitsLine Awaited = "line"
 	// AwaitsEntry means that the user's entry does not answer, as when the device is offline.
 	AwaitsEntry Awaited = "entry"
 	// AwaitsCircuit means that the relays beyond the entry are silent or overloaded.
@@ -57,10 +60,10 @@ func (s *Stream) WatchHoldups(ctx context.Context) <-chan Holdup {
 				return
 			}
 			headway, holdup := s.inner.Headway(), Holdup{}
-			if headway.Steps != steps {
-				steps, since = headway.Steps, time.Now()
-			} else if time.Since(since) >= holdupAfter {
-				holdup = s.holdup(headway)
+			if count := headway.Steps + headway.Stirs; count != steps {
+				steps, since = count, time.Now()
+			} else if wait := time.Since(since); wait >= holdupAfter {
+				holdup = s.holdup(headway, wait)
 			}
 			if holdup.Awaits != told {
 				replaceUpdate(updates, holdup)
@@ -81,15 +84,22 @@ func (s *Stream) WatchHoldups(ctx context.Context) <-chan Holdup {
 	return updates
 }
 
-func (s *Stream) holdup(headway message.Headway) Holdup {
+func (s *Stream) holdup(headway message.Headway, wait time.Duration) Holdup {
 	if headway.Need == message.NeedsNothing {
 		return Holdup{}
 	} else if headway.Need == message.NeedsDirectory {
 		return Holdup{AwaitsDirectory, s.client.Status().Problem}
+	} else if onlyLate(headway.Problem) && s.client.user.LineExplains(wait) {
+		return Holdup{Awaits: AwaitsLine}
 	} else if s.client.user.Offline() {
 		return Holdup{AwaitsEntry, s.client.Status().Problem}
 	}
 	return Holdup{awaitedBy(headway), publicError(headway.Problem)}
+}
+
+// onlyLate reports whether no more is known than that an answer has not come, which a full line explains.
+func onlyLate(problem error) bool {
+	return problem == nil || errors.Is(problem, message.ErrSilent) || client.Unanswered(problem)
 }
 
 func awaitedBy(headway message.Headway) Awaited {

@@ -29,7 +29,7 @@ func (s *Stream) Status() *StreamStatus {
 	return status
 }
 
-// HoldupListener is called on a thread of the library's. awaits is "directory", "entry", "circuit", "inbox", "room",
+// HoldupListener is called on a thread of the library's. awaits is "directory", "line", "entry", "circuit", "inbox", "room",
 // "receipt" or "reply", or is empty once the Stream moves on. problem is the last failure, or is empty.
 type HoldupListener interface{ OnHoldup(awaits, problem string) }
 

@@ -16,12 +16,13 @@ const repeatHoldup = time.Minute
 // holdupWords has what a source is waiting for, and what it can do.
 var holdupWords = map[lanternpost.Awaited][2]string{
 	lanternpost.AwaitsDirectory: {"the list of relays", "Check your connection, and that your network file is the newsroom's latest"},
+	lanternpost.AwaitsLine:      {"your connection", "Data is queueing between you and the network. Keep waiting, or try a faster connection"},
 	lanternpost.AwaitsEntry:     {"your entry to the network", "Check your connection, or try another"},
 	lanternpost.AwaitsCircuit:   {"a circuit through the network", "Some relays are slow or down, which mostly passes by itself"},
 	lanternpost.AwaitsInbox:     {"the inbox to answer", "It may be down, or its address wrong"},
 	lanternpost.AwaitsRoom:      {"room at the inbox", "Keep waiting, or try again later"},
-	lanternpost.AwaitsReceipt:   {"the inbox's receipt", "The inbox is slow, and nothing counts as saved until you see \"Saved\""},
-	lanternpost.AwaitsReply:     {"the rest of the replies", "The inbox is slow, and keeps them if you stop"},
+	lanternpost.AwaitsReceipt:   {"the inbox's receipt", "Nothing counts as saved until you see \"Saved\""},
+	lanternpost.AwaitsReply:     {"the rest of the replies", "The inbox keeps them if you stop"},
 }
 
 // holdups says what a command is waiting for. It is safe for concurrent use.

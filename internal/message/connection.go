@@ -66,6 +66,8 @@ type connection struct {
 	successor *connection        // that has won a race against this one
 	// outdated is set if it sent its hello as a challenger. It reports whether the stream has moved on since.
 	outdated func() bool
+
+	carriedSteps uint64 // see stirred
 }
 
 // exchange is what only a stream's own connection has.

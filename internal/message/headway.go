@@ -25,7 +25,9 @@ const (
 // Headway is how far a stream and its transfers have got.
 type Headway struct {
 	// Steps goes up when a message, a reply or a file has got further, if only by some bytes. Handshakes and heartbeats do not count.
-	Steps   uint64
+	Steps uint64
+	// Stirs goes up when a connection without trouble has carried some bytes, though they be of a handshake or of no frame yet.
+	Stirs   uint64
 	Need    Need
 	Problem error // what stands in the way, if that is known
 }
@@ -41,11 +43,12 @@ func (s *Stream) Headway() Headway {
 	var sum Headway
 	for _, part := range all {
 		one := part.lookAhead()
+		sum.Stirs += one.Stirs
 		if sum.Steps += one.Steps; one.Need > sum.Need {
 			sum.Need, sum.Problem = one.Need, one.Problem
 		}
 	}
-	sum.Steps = s.steps.Add(sum.Steps)
+	sum.Steps, sum.Stirs = s.steps.Add(sum.Steps), s.stirs.Add(sum.Stirs)
 	return sum
 }
 
@@ -61,6 +64,9 @@ func (ch *channel) lookAhead() (h Headway) {
 		if seen := c.see(); ch.pace.made(c, seen, c.monitor.meter.count(seen), load.bytes) {
 			h.Steps++
 		}
+	}
+	if c != nil && ch.trouble == nil && ch.pace.restarts <= freshRestarts && c.stirred() {
+		h.Stirs++
 	}
 	switch {
 	case ch.ctx.Err() != nil || ch.sleepy() || !load.waiting && ch.trouble == nil:
@@ -78,6 +84,13 @@ func (ch *channel) lookAhead() (h Headway) {
 		h.Need = NeedsWelcome
 	}
 	return h
+}
+
+// stirred reports whether the circuit has carried another headwayStep.
+func (c *connection) stirred() bool {
+	before := c.carriedSteps
+	c.carriedSteps = c.circuit.Carried() / headwayStep
+	return c.carriedSteps > before
 }
 
 // pace follows the next message or reply from one connection to another.

@@ -26,7 +26,7 @@ type Stream struct {
 	// These hold a token for each job whose turn it is.
 	uploads, downloads chan struct{}
 
-	steps atomic.Uint64 // see Headway
+	steps, stirs atomic.Uint64 // see Headway
 
 	// Messages. These and all that follow are under the lock.
 	chain      *Chain

@@ -2,8 +2,11 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"time"
 
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
 )
 
@@ -56,6 +59,29 @@ func (c *Conn) whyDialFailed() *reason.Error {
 		return new(c.refusal)
 	}
 	return why
+}
+
+// Unanswered reports whether a circuit's problem is of a kind that the client infers from silence.
+func Unanswered(problem error) bool {
+	why, ok := errors.AsType[*reason.Error](problem)
+	return ok && (why.Code == reason.EntryLost || why.Code == reason.Silent || why.Code == reason.PathLost || why.Text == unansweredText)
+}
+
+// LineExplains reports whether a queue between the user and one of its entries accounts for a wait of this length.
+// Answers are then late or lost, however well the relays work.
+func (u *User) LineExplains(wait time.Duration) (explains bool) {
+	u.client.locked(func() {
+		explains = slices.ContainsFunc(u.guards, func(g *guard) bool { return g.link != nil && g.queueExplains(wait) })
+	})
+	return explains
+}
+
+// queueExplains trusts a queue on the way out only for a while, since repeats into a dead path fill a slow line too.
+func (g *guard) queueExplains(wait time.Duration) bool {
+	const aftermath = 10 * time.Second // in which what a queue has dropped is sent again
+	t, now := g.link.Traffic(), g.user.client.endpoint.Now()
+	lately := func(at clock.Time) bool { return at != 0 && now-at < aftermath }
+	return lately(t.QueuedInAt) || lately(t.QueuedOutAt) && wait < t.Queue+aftermath
 }
 
 // packets counts those of an entry's link. The counts wrap, and lost ones are of both directions.

@@ -66,6 +66,8 @@ type Traffic struct {
 	Delivered, BytesIn uint64
 	// Queue is how long packets last waited on their way to the peer.
 	Queue time.Duration
+	// QueuedOutAt and QueuedInAt are when a large packet last waited on its way for longer than jitter explains.
+	QueuedOutAt, QueuedInAt clock.Time
 	// Limited says that cells are waiting for the link's rate, at either end.
 	Limited bool
 }
@@ -75,6 +77,13 @@ func (l *Link) Traffic() Traffic {
 	t := l.traffic
 	t.Limited = t.Limited || l.out.held[Bulk] && l.Rate(Bulk) == l.path.Rate()
 	return t
+}
+
+// noteQueue leaves out small packets, which are late on an idle radio too.
+func (l *Link) noteQueue(at *clock.Time, size int, queue time.Duration) {
+	if queue > mostJitter && size > MaxPacket/2 {
+		*at = l.endpoint.now
+	}
 }
 
 // PathChanged forgets what was measured of the way to the peer, and pings it.
@@ -124,6 +133,7 @@ func (l *Link) delivered(size int) {
 	p.round.Delivered += size
 	l.sized(size, false)
 	l.traffic.Delivered += uint64(size)
+	l.noteQueue(&l.traffic.QueuedOutAt, size, l.traffic.Queue)
 	e.access.out.poll.Delivered(size)
 	if id := l.identity(); id != nil {
 		e.access.out.poll.Packet(e.now, &id.out, false)
