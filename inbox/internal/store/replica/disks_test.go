@@ -293,7 +293,7 @@ func TestStatusShowsLagAndWhatIsWrong(t *testing.T) {
 	away.stop()
 	away.identity = keys.Generate()
 	away.start()
-	watcher.awaitProblem("does not hold the key", "the same lists")
+	watcher.awaitProblem("does not hold the key", "the same peers.key")
 }
 
 func TestBadPlacementsAreRefused(t *testing.T) {

@@ -18,7 +18,7 @@ const staleAfter = 2 * time.Second
 
 const (
 	refill      = "once both other replicas are current, stop its machine, move its folder away and start it again, and they will fill it"
-	shareKey    = "give every machine the same peers.key: run `inbox init` once, and copy its folder to the others"
+	shareKey    = "give every machine the same peers.key: all need a copy of one folder, without store/, and no init of their own"
 	touchNoDisk = "leave the other two running, and their disks alone"
 )
 
