@@ -94,6 +94,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [The inbox's store](inbox-store.md): formats 1 and 2
 - [An inbox that works on a beat](inbox-beat.md)
 - [What a small message costs an inbox](small-messages.md)
+- [A reader that falls behind in a surge](lagging-readers.md)
 - [One address, many processes](one-address.md)
 - [One database for many processes](one-database.md)
 - [Several databases](several-databases.md)

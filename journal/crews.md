@@ -62,7 +62,23 @@ A crew costs about a third more CPU for the same load (7.0 against 4.4 to 5.8 µ
 
 The change to the exit's connections was not measured by itself.
 
-The scenario `gigabit-exit` offers the only exit 800 Mbit/s of payload for 25 s. With `--lanes 250 --probe-rate 4000Mbit/s --drain 8s` on 32 cores, every message was acknowledged in two runs. Only the second's waits were kept. Its warm p99 was 759 ms, where distance takes 504, so the aim of 1.15 times is missed. The cause was not looked for.
+The scenario `gigabit-exit` offers the only exit 800 Mbit/s of payload for 25 s. With `--lanes 250 --probe-rate 4000Mbit/s --drain 8s` on 32 cores, every message was acknowledged in two runs. Only the second's waits were kept. Its warm p99 was 759 ms, where distance takes 504, so the aim of 1.15 times is missed.
+
+That figure did not come back, and its cause is unknown. Later code played seconds 2 to 19, with `--epoch 1h --warm-up 3s --drain 4s`, so no epoch changed. Each figure is one run's warm p99 in ms, and the aim is 580.
+The full size ran alone. The runs with a fifth of the users and of every line ran side by side, on four cores each.
+
+| Case | Full size | A fifth |
+| --- | --- | --- |
+| dadca897 | 610 | 842 |
+| The new code | 597 | 635 |
+| Every line twice as fast | 608 | 626 |
+| No random loss | | 596 |
+| Both | | 569 |
+| Chat alone, with the loss | | 577 |
+
+So it is 1.18 times distance, and no worse than before. We suspected the exit's full line, but doubling it gains nothing. The exit took 1.6 cores. The largest part that we found is the entries' random loss
+of 0.2 to 0.5%, which puts resent cells at the 99th percentile. The next things to try are a quicker repair of a message's last cell, and a run across a change of epoch.
+In the full run with doubled lines, relays dropped 441 packets as malformed, and one was measured at 0.35 of its line. We did not look into either.
 
 ## Other options that lost
 

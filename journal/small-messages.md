@@ -72,11 +72,7 @@ The scenario now has a client host for every 750 users. These runs of `sudden-su
 | Seeds 9100 to 9102, on five cores each, with five testnets on one guest and one disk | 6.2, 7.1, 5.0 | 6.7, 7.7, 5.6 | 1.5 and 2.5 |
 | All the chat, seed 9103, beside those | 37.6 | 40.4 | About 27 |
 
-**Both goals were missed.** We did not run dadca897 beside them, so we do not know how much is due to the sharing. Alone, it had a p99 of 1.9 and 2.7 s on other seeds.
-
-The fifth testnet played `chat-stairs`. It carried about 7,000 a second, which puts the least p99 of the last row near 18 s, and left 7 messages unanswered after its drain.
-It shows a likely cause: once the inbox was overloaded, its service read only 4,000 a second. A reader gets one page of 1,000 for each commit, and commits grow longer with the backlog.
-The next thing to try is to bound the sources' share of a commit while a reader is behind.
+**Both goals were missed.** The slowest messages were saved in time, and then [waited for the service to read them](lagging-readers.md). That entry has the mend, and dadca897's figures beside it.
 
 ## What failed
 

@@ -98,7 +98,7 @@ func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, 
 	if err := s.checkRepeat(ctx, batch); err != nil {
 		return Outcome{}, err
 	}
-	op := operation{fromSource: true, only: &batch.Stream, expect: s.expectedBy(batch)}
+	op := operation{fromSource: true, messages: len(batch.Messages), only: &batch.Stream, expect: s.expectedBy(batch)}
 	op.bytes, op.chat = batch.weigh()
 	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
 		return s.take(t, stream, batch, upkeep), nil
