@@ -13,6 +13,8 @@ import (
 const (
 	// MaxAttemptPause is how long an unfinished body keeps room that its stream needs, without a sign of life.
 	MaxAttemptPause = time.Minute
+	// leastSignGap is how long a sign of life stands for any that follow it.
+	leastSignGap = 5 * time.Second
 	// maxCrowdedPause is the same for room that other streams need.
 	maxCrowdedPause = time.Hour
 	// maxAttempts is how many spools, and how many uploads, are looked at in one go.
@@ -77,9 +79,12 @@ func (t *txn) makeRoom(s *stream, n need) message.Code {
 }
 
 // hasPaused judges the time of an attempt's last sign of life, which a wrong clock may have put ahead.
-func (t *txn) hasPaused(active int64) bool {
-	return t.now.Sub(time.UnixMilli(active)).Abs() >= MaxAttemptPause
-}
+func (t *txn) hasPaused(active int64) bool { return apart(t.now, active) >= MaxAttemptPause }
+
+// needsSign reports whether a sign of life is worth a write. One in a call that is repeated after a failover is not.
+func (t *txn) needsSign(active int64) bool { return apart(t.now, active) >= leastSignGap }
+
+func apart(now time.Time, date int64) time.Duration { return now.Sub(time.UnixMilli(date)).Abs() }
 
 // meetsAfter is meets, as if some bytes had been freed, and some more were needed.
 func (t *txn) meetsAfter(s *stream, n need, freed, more int64) message.Code {

@@ -48,7 +48,7 @@ func (t *txn) openSpool(s *stream, body BodyID, record spoolRecord) {
 
 // touchSpool notes that a spool, if it is there, has not been given up.
 func (t *txn) touchSpool(s *stream, body BodyID) {
-	if record, found := load[spoolRecord](t, spoolKey(s.alias, body)); found {
+	if record, found := load[spoolRecord](t, spoolKey(s.alias, body)); found && t.needsSign(record.Active) {
 		record.Active = t.now.UnixMilli()
 		t.save(spoolKey(s.alias, body), &record)
 	}

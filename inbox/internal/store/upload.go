@@ -58,7 +58,7 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 			return Outcome{Saved: batch.After, Refusal: refusal}
 		}
 		outcome.File, outcome.Print = closed.Number, t.filePrint(s, batch.Attachment, closed)
-	} else if chunks.Count != before || begun && batch.Arriving {
+	} else if chunks.Count != before || begun && batch.Arriving && t.needsSign(upload.Active) {
 		upload.Active = t.now.UnixMilli()
 		t.save(uploadKey(s.alias, batch.Attachment), &upload)
 	}
