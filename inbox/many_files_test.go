@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -96,9 +97,13 @@ func TestNoFileIsSavedBehindOneThatFails(t *testing.T) {
 
 func TestSmallFilesShareAConnectionAndNotARefusal(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, onDisk(vfs.NewMem()), Config{Quota: 1 << 20})
+	onFakeTime(t, Config{Quota: 1 << 20}, testSmallFilesShare)
+}
+
+func testSmallFilesShare(r *rig, l lines) {
 	var dials atomic.Int32
-	source := r.resumeVia(r.newState(), func(ctx context.Context) (net.Conn, error) { dials.Add(1); return r.dial(ctx) })
+	t, source := r.t, r.resumeVia(r.newState(), func(context.Context) (net.Conn, error) { dials.Add(1); return l.line(0), nil })
+	defer source.Close()
 	last, open, outcome := file("last", noise(10), ""), make(chan struct{}), make(chan error)
 	last.Content = gated{last.Content, open} // so the connection is never idle
 	go func() { outcome <- source.Attach(r.ctx, last) }()
@@ -120,6 +125,23 @@ func TestSmallFilesShareAConnectionAndNotARefusal(t *testing.T) {
 	if check(<-outcome); dials.Load() != 2 || len(r.all()) != 91 {
 		t.Errorf("%d files arrived over %d connections", len(r.all()), dials.Load())
 	}
+}
+
+func TestLaterSmallFilesGetCircuitsOfTheirOwnUpToALimit(t *testing.T) {
+	t.Parallel()
+	onFakeTime(t, Config{}, func(r *rig, l lines) {
+		source := r.resumeVia(r.newState(), func(context.Context) (net.Conn, error) { return l.line(time.Second), nil })
+		defer source.Close()
+		var uploads sync.WaitGroup
+		for i := range 3 * message.MaxTransfers {
+			uploads.Go(func() { check(source.Attach(r.ctx, file(fmt.Sprint(i), noise(50_000), ""))) })
+			time.Sleep(time.Second / 2)
+		}
+		count := r.connections(source)
+		if uploads.Wait(); count != 1+message.MaxTransfers || len(r.all()) != 3*message.MaxTransfers {
+			r.t.Errorf("%d files arrived over %d connections", len(r.all()), count)
+		}
+	})
 }
 
 func TestMoreFilesThanAnInboxRemembersGoInOneCall(t *testing.T) {

@@ -8,11 +8,13 @@ import (
 )
 
 const (
-	// SmallFile is the size up to which a stream's files share one circuit each way, since they cost mostly round trips.
+	// SmallFile is the size up to which a stream's files may share one circuit each way, since they cost mostly round trips.
 	SmallFile = syncChunks * ChunkSize
 	// MaxTransfers is how many other uploads of one stream move at once, and how many downloads. The rest
 	// wait their turn, since a slow line that too many share brings none of them through its handshake.
 	MaxTransfers = 8
+	// burstTime is how long after a shared circuit's first job others join it, although they could have their own.
+	burstTime = 100 * time.Millisecond
 	// lendAfter is how long an upload may wait for its content before another gets its turn.
 	lendAfter = time.Second
 	// lingerTime is how long a transfer waits for another job, which then needs no circuit, handshake or slow start.
@@ -94,6 +96,7 @@ func (s *Stream) assign(j *job, fetches bool) *job {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	second := s.takesSecondExit()
+	j.small = j.small && !s.goesApart(fetches, second)
 	if i := slices.IndexFunc(s.transfers, func(t *transfer) bool {
 		fits := t.jobs > 0 && t.shared && j.small || t.jobs == 0 && t.inherited == s.state.Marks
 		return fits && t.fetches == fetches && t.second == second && !t.retired && t.ctx.Err() == nil && (fetches || s.loss == nil)
@@ -102,8 +105,23 @@ func (s *Stream) assign(j *job, fetches bool) *job {
 	} else {
 		j.transfer = s.openTransfer(fetches, second)
 	}
+	if j.jobs == 0 {
+		j.busySince = time.Now()
+	}
 	j.jobs, j.shared, j.filesPassed = j.jobs+1, j.small, s.filesPassed
 	return j
+}
+
+// goesApart is called with the lock held, and reports whether a small file is to go as a large one does. Files that come
+// together cost least on one circuit. But one that comes later would wait behind them, and share their part of a full exit.
+func (s *Stream) goesApart(fetches, second bool) bool {
+	busy, late := 0, false
+	for _, t := range s.transfers {
+		if t.fetches == fetches && t.jobs > 0 {
+			busy, late = busy+1, late || t.shared && t.second == second && time.Since(t.busySince) >= burstTime
+		}
+	}
+	return late && busy < MaxTransfers
 }
 
 // hasRoom is called with the lock held.

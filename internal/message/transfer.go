@@ -45,10 +45,11 @@ type transfer struct {
 	inherited MarkSet
 
 	// Under its stream's lock.
-	jobs    int
-	shared  bool // its jobs are single small files, and others may join them
-	retired bool // none may
-	linger  *time.Timer
+	jobs      int
+	busySince time.Time // when it last had none
+	shared    bool      // its jobs are single small files, and others may join them
+	retired   bool      // none may
+	linger    *time.Timer
 }
 
 // step is a Piece or a Fetch.
