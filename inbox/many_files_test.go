@@ -108,7 +108,13 @@ func testSmallFilesShare(r *rig, l lines) {
 	last.Content = gated{last.Content, open} // so the connection is never idle
 	go func() { outcome <- source.Attach(r.ctx, last) }()
 	r.eventually("it connects", func() bool { return r.connections(source) == 2 })
-	var uploads sync.WaitGroup
+	var uploads, others sync.WaitGroup
+	for range message.MaxTransfers - 1 { // so that no more circuits may open
+		other := file("other", noise(10_000), "")
+		other.Content = gated{other.Content, open}
+		others.Go(func() { check(source.Attach(r.ctx, other)) })
+	}
+	r.eventually("they connect", func() bool { return r.connections(source) == 1+message.MaxTransfers })
 	for i := range 100 {
 		size, want := 100, error(nil)
 		if i%10 == 0 {
@@ -122,7 +128,8 @@ func testSmallFilesShare(r *rig, l lines) {
 	}
 	uploads.Wait()
 	close(open)
-	if check(<-outcome); dials.Load() != 2 || len(r.all()) != 91 {
+	others.Wait()
+	if check(<-outcome); dials.Load() != 1+message.MaxTransfers || len(r.all()) != 90+message.MaxTransfers {
 		t.Errorf("%d files arrived over %d connections", len(r.all()), dials.Load())
 	}
 }

@@ -93,7 +93,16 @@ They were not exact, and the luck of a heavy user's draw moves a p99 a long way.
 | That, with two exits for all | 15.0 | 15.6 | 16.5 |
 | A second exit for slow ones, and files share a circuit only once eight are open | 17.1 | 19.3 | 16.1 |
 
-Files that share a circuit get one share of a full exit between them, which seems to cost a heavy user more than the second exit gains.
+Files that share a circuit get one share of a full exit between them, which seems to cost a heavy user more than the second exit gains. So we tried three rules on later code, once for each seed.
+
+| A small file shares a circuit | Attachments' p99, s | Small messages' p99, s |
+| --- | --- | --- |
+| Always | 36.4, 16.1, 17.4 | 1.1, 1.5, 2.7 |
+| Within 100 ms of that circuit's first file, or once eight are busy | 15.3, 19.0, 26.7 | 2.0, 1.1, 1.6 |
+| **Only once eight are busy** | 16.5, 16.1, 15.6 | 1.4, 1.2, 1.3 |
+
+The first rule's two sets of runs differ widely, so only the worst seeds say much. The second is the commit "Give a small file that comes after a burst a circuit of its own".
+With the third, 100 files of 1 kB took 2.0 times as long as one over 64 kbit/s, since each circuit costs a handshake. So files of up to 8 KiB always share. We did not replay that exception.
 
 ## What attackers gain
 

@@ -45,11 +45,10 @@ type transfer struct {
 	inherited MarkSet
 
 	// Under its stream's lock.
-	jobs      int
-	busySince time.Time // when it last had none
-	shared    bool      // its jobs are single small files, and others may join them
-	retired   bool      // none may
-	linger    *time.Timer
+	jobs    int
+	shared  bool // its jobs are single small files, and others may join them
+	retired bool // none may
+	linger  *time.Timer
 }
 
 // step is a Piece or a Fetch.
