@@ -33,7 +33,7 @@ type Attachment struct {
 // file, so that an inbox that loses it says so.
 //
 // A [*LossError] is about the stream: attach the file again under the same ResumeKey once that has
-// resumed. Calls for files of up to 1 MiB share a few circuits and their round trips, and end in any order.
+// resumed. Calls for files of up to 1 MiB share one circuit and its round trips, and end in any order.
 // Eight larger uploads move at once, and the others wait their turn.
 func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
 	s.client.core.health.setAsleep(false)

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -97,24 +96,14 @@ func TestNoFileIsSavedBehindOneThatFails(t *testing.T) {
 
 func TestSmallFilesShareAConnectionAndNotARefusal(t *testing.T) {
 	t.Parallel()
-	onFakeTime(t, Config{Quota: 1 << 20}, testSmallFilesShare)
-}
-
-func testSmallFilesShare(r *rig, l lines) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{Quota: 1 << 20})
 	var dials atomic.Int32
-	t, source := r.t, r.resumeVia(r.newState(), func(context.Context) (net.Conn, error) { dials.Add(1); return l.line(0), nil })
-	defer source.Close()
+	source := r.resumeVia(r.newState(), func(ctx context.Context) (net.Conn, error) { dials.Add(1); return r.dial(ctx) })
 	last, open, outcome := file("last", noise(10), ""), make(chan struct{}), make(chan error)
 	last.Content = gated{last.Content, open} // so the connection is never idle
 	go func() { outcome <- source.Attach(r.ctx, last) }()
 	r.eventually("it connects", func() bool { return r.connections(source) == 2 })
-	var uploads, others sync.WaitGroup
-	for range message.MaxTransfers - 1 { // so that no more circuits may open
-		other := file("other", noise(10_000), "")
-		other.Content = gated{other.Content, open}
-		others.Go(func() { check(source.Attach(r.ctx, other)) })
-	}
-	r.eventually("they connect", func() bool { return r.connections(source) == 1+message.MaxTransfers })
+	var uploads sync.WaitGroup
 	for i := range 100 {
 		size, want := 100, error(nil)
 		if i%10 == 0 {
@@ -128,27 +117,9 @@ func testSmallFilesShare(r *rig, l lines) {
 	}
 	uploads.Wait()
 	close(open)
-	others.Wait()
-	if check(<-outcome); dials.Load() != 1+message.MaxTransfers || len(r.all()) != 90+message.MaxTransfers {
+	if check(<-outcome); dials.Load() != 2 || len(r.all()) != 91 {
 		t.Errorf("%d files arrived over %d connections", len(r.all()), dials.Load())
 	}
-}
-
-func TestLaterSmallFilesGetCircuitsOfTheirOwnUpToALimit(t *testing.T) {
-	t.Parallel()
-	onFakeTime(t, Config{}, func(r *rig, l lines) {
-		source := r.resumeVia(r.newState(), func(context.Context) (net.Conn, error) { return l.line(time.Second), nil })
-		defer source.Close()
-		var uploads sync.WaitGroup
-		for i := range 3 * message.MaxTransfers {
-			uploads.Go(func() { check(source.Attach(r.ctx, file(fmt.Sprint(i), noise(50_000), ""))) })
-			time.Sleep(time.Second / 2)
-		}
-		count := r.connections(source)
-		if uploads.Wait(); count != 1+message.MaxTransfers || len(r.all()) != 3*message.MaxTransfers {
-			r.t.Errorf("%d files arrived over %d connections", len(r.all()), count)
-		}
-	})
 }
 
 func TestMoreFilesThanAnInboxRemembersGoInOneCall(t *testing.T) {

@@ -97,12 +97,14 @@ Files that share a circuit get one share of a full exit between them, which seem
 
 | A small file shares a circuit | Attachments' p99, s | Small messages' p99, s |
 | --- | --- | --- |
-| Always | 36.4, 16.1, 17.4 | 1.1, 1.5, 2.7 |
+| **Always** | 36.4, 16.1, 17.4 | 1.1, 1.5, 2.7 |
 | Within 100 ms of that circuit's first file, or once eight are busy | 15.3, 19.0, 26.7 | 2.0, 1.1, 1.6 |
-| **Only once eight are busy** | 16.5, 16.1, 15.6 | 1.4, 1.2, 1.3 |
+| Only once eight are busy | 16.5, 16.1, 15.6 | 1.4, 1.2, 1.3 |
 
 The first rule's two sets of runs differ widely, so only the worst seeds say much. The second is the commit "Give a small file that comes after a burst a circuit of its own".
-With the third, 100 files of 1 kB took 2.0 times as long as one over 64 kbit/s, since each circuit costs a handshake. So files of up to 8 KiB always share. We did not replay that exception.
+With the third, 100 files of 1 kB took 2.0 times as long as one over 64 kbit/s, since each circuit costs a handshake. Letting files of up to 8 KiB always share made that 1.3.
+But in one of its two runs on that line, 30 uploads of 20 kB took 496 s, where one file of their size took 101 s. We have not found why, so files still always share.
+That rule is the commit "Share a circuit only for tiny files, or once eight are busy". It also opened one connection more than `TestTransfersTakeTurns` allows.
 
 ## What attackers gain
 

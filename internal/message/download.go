@@ -59,7 +59,7 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 var errWrongStart = errors.New("the destination began with other content")
 
 func (s *Stream) downloadAfter(ctx context.Context, file File, skipped uint64, to Destination, progress func(have int64)) error {
-	j, err := s.startJob(ctx, true, true, file.Size)
+	j, err := s.startJob(ctx, true, file.Size <= SmallFile)
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (d *download) conclude(outcome error) error {
 
 // confirmAgain tells the inbox that the source has all of a file, which a restore has made it forget.
 func (s *Stream) confirmAgain(file File) error {
-	d := download{job: s.assign(&job{caller: s.ctx, turn: new(turn), small: true, tiny: true}, true), file: file, asked: DownloadLength(file.Size)}
+	d := download{job: s.assign(&job{caller: s.ctx, turn: new(turn), small: true}, true), file: file, asked: DownloadLength(file.Size)}
 	d.keep(d.asked)
 	return d.conclude(d.awaitConfirmation())
 }

@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// SmallFile is the size up to which a stream's files may share one circuit each way, since they cost mostly round trips.
+	// SmallFile is the size up to which a stream's files share one circuit each way, since they cost mostly round trips.
 	SmallFile = syncChunks * ChunkSize
-	// tinyFile is the size up to which they always do, since a handshake would cost about as much.
-	tinyFile = 8 << 10
 	// MaxTransfers is how many other uploads of one stream move at once, and how many downloads. The rest
 	// wait their turn, since a slow line that too many share brings none of them through its handshake.
 	MaxTransfers = 8
@@ -71,7 +69,7 @@ type job struct {
 	*transfer
 	caller      context.Context
 	turn        *turn
-	small, tiny bool
+	small       bool
 	filesPassed uint64 // the stream's, when the job began
 
 	// Under the transfer's lock.
@@ -80,8 +78,8 @@ type job struct {
 }
 
 // startJob waits for a turn, which a small file needs only until it is queued. The job must be closed.
-func (s *Stream) startJob(ctx context.Context, fetches, single bool, size int64) (*job, error) {
-	j := &job{caller: ctx, turn: &turn{ctx: ctx, stream: s, places: s.uploads}, small: single && size <= SmallFile, tiny: size <= tinyFile}
+func (s *Stream) startJob(ctx context.Context, fetches, small bool) (*job, error) {
+	j := &job{caller: ctx, turn: &turn{ctx: ctx, stream: s, places: s.uploads}, small: small}
 	if fetches {
 		j.turn.places = s.downloads
 	}
@@ -96,7 +94,6 @@ func (s *Stream) assign(j *job, fetches bool) *job {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	second := s.takesSecondExit()
-	j.small = j.small && (j.tiny || !s.goesApart(fetches, second))
 	if i := slices.IndexFunc(s.transfers, func(t *transfer) bool {
 		fits := t.jobs > 0 && t.shared && j.small || t.jobs == 0 && t.inherited == s.state.Marks
 		return fits && t.fetches == fetches && t.second == second && !t.retired && t.ctx.Err() == nil && (fetches || s.loss == nil)
@@ -107,18 +104,6 @@ func (s *Stream) assign(j *job, fetches bool) *job {
 	}
 	j.jobs, j.shared, j.filesPassed = j.jobs+1, j.small, s.filesPassed
 	return j
-}
-
-// goesApart is called with the lock held, and reports whether a small file is to go as a large one does. Files that share
-// a circuit get one part of a full exit between them, so they do that only once MaxTransfers are busy.
-func (s *Stream) goesApart(fetches, second bool) bool {
-	busy, wouldShare := 0, false
-	for _, t := range s.transfers {
-		if t.fetches == fetches && t.jobs > 0 {
-			busy, wouldShare = busy+1, wouldShare || t.shared && t.second == second
-		}
-	}
-	return wouldShare && busy < MaxTransfers
 }
 
 // hasRoom is called with the lock held.

@@ -88,7 +88,7 @@ func (s *Stream) attach(ctx context.Context, uploads []upload, again bool, tell 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	j, err := s.startJob(ctx, false, len(uploads) == 1, uploads[0].Size)
+	j, err := s.startJob(ctx, false, len(uploads) == 1 && uploads[0].Size <= SmallFile)
 	if err != nil {
 		return refused(err)
 	}
