@@ -54,6 +54,7 @@ Building the rules found these.
 - That `taken` always reaches `replay`. The last replies may all be taken, so the inbox ends a replay with a withdrawn frame, which the source drops.
 - That a loss may forget which replies are yet to be kept. The model stores a reply and the state in one step, but an application can resume from a state in memory, and the repeats then counted as taken.
 - That a file which is given up need only leave its own stream's list. The application may have taken the state before the download failed, so a resumed stream asks the one that it replaces.
+- That a reply always leaves the recent list before its download. That holds in one stream, but a stored state that took in only the last of many downloads kept replies without theirs, so a restore left saved files untaken. A test with 1,200 files met it once in 27 runs, and the first guess, a lost confirmation, was wrong. A merge now drops the replies that the other list has dropped, and keeps a download after its reply.
 
 ## What testers found
 

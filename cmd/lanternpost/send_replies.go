@@ -178,7 +178,7 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 	}
 	return errors.Join(err, l.progress(func(c *conversation.Conversation, began, now message.State) error {
 		if c.State.Losses == began.Losses { // or else its marks may be among those that were lost
-			c.State.LearnTransfers(now)
+			c.State.LearnRewound(state, now)
 		}
 		return nil
 	}))

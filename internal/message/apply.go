@@ -44,7 +44,7 @@ func (s *State) applyChange(before, after *State) {
 		s.Taken, s.Kept, s.unkept = after.Taken, after.Kept, after.unkept
 	}
 	had, listed := before.Recent(), s.Recent()
-	s.takeItems(&before.recent, &after.recent, func(item Item) bool {
+	s.takeItems(&before.recent, after, func(item Item) bool {
 		// A listed download would drop its reply, which s may have yet to be given.
 		reply := Item{Kind: ItemReply, Print: item.Print}
 		early := item.Kind == ItemDownload && slices.ContainsFunc(had, reply.is) && !slices.ContainsFunc(listed, reply.is) && s.received < before.received
@@ -65,12 +65,15 @@ func (s *State) applyChange(before, after *State) {
 	}
 }
 
-// takeItems adds the wanted items of a list that has grown from another. s has the marks for them.
-func (s *State) takeItems(from, grown *recentList, wanted func(Item) bool) {
-	if grown.outgrew(from) { // only the marks vouch for what came and left in between
+// takeItems adds the wanted items of a state whose list has grown from another. s has the marks for them.
+func (s *State) takeItems(from *recentList, grown *State, wanted func(Item) bool) {
+	if grown.recent.outgrew(from) { // only the marks vouch for what came and left in between
 		s.recent.rebase(s.checkpoint())
 	}
-	for _, item := range grown.items() {
+	if grown.recent.base.marks != from.base.marks { // the replies that have left its list may have had downloads, which left too
+		s.dropGivenUp(s.Recent(), grown)
+	}
+	for _, item := range grown.Recent() {
 		if wanted(item) {
 			s.recent.renew(item, s.checkpoint())
 		}
@@ -89,9 +92,15 @@ func (s *State) LearnTransfers(other State) {
 	wanted := func(item Item) bool { return (item.Kind == ItemFile || item.Kind == ItemDownload) && !own.has(item) }
 	if slices.ContainsFunc(other.Recent(), wanted) || other.recent.outgrew(&own) {
 		s.join("", &other)
-		s.takeItems(&own, &other.recent, wanted)
+		s.takeItems(&own, &other, wanted)
 		s.raiseFile(other.File)
 	}
+}
+
+// LearnRewound is LearnTransfers for a stream that began at from.Rewound(), and so has counted from's replies anew.
+func (s *State) LearnRewound(from, reached State) {
+	reached.received = from.received
+	s.LearnTransfers(reached)
 }
 
 // dropGivenUp takes off the list those of some replies that another copy of the state has been given and no longer

@@ -15,6 +15,7 @@ const (
 )
 
 // recentList is a state's last items. It is made of strings, so that a state can be copied and compared.
+// A reply must not outlast its download in it, or a loss would have the file passed over and never confirmed.
 type recentList struct {
 	base   checkpoint    // vouches for all that has left the list
 	groups [groups]group // oldest first
@@ -73,10 +74,16 @@ func (l *recentList) add(item Item, now checkpoint) {
 	last.checkpoint = now
 }
 
-// renew is add, for an item that may be in the list already.
+// renew is add, for an item that may be in the list already. A reply's download stays after it.
 func (l *recentList) renew(item Item, now checkpoint) {
 	l.remove(item)
-	l.add(item, now)
+	if l.add(item, now); item.Kind != ItemReply {
+		return
+	}
+	items := l.items()
+	if i := slices.IndexFunc(items, Item{Kind: ItemDownload, Print: item.Print}.is); i >= 0 {
+		l.renew(items[i], now)
+	}
 }
 
 func (l *recentList) remove(items ...Item) {
