@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -98,7 +99,7 @@ func (u users) Run(ctx context.Context) error {
 	}
 	c.report()
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err) // a recipient's complaint also ends the sending
 	}
 	var flushing errgroup.Group
 	flushing.SetLimit(512)
