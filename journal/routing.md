@@ -14,7 +14,7 @@ So most calls must travel, and a failover must neither repeat one nor break a co
 | **Whole calls on one shard** | The rules stay in one place. What spans shards, such as copying a file, stays with the caller, in steps that can each be repeated. |
 
 Calls share the replicas' links, in three classes: chat, pages and files. Each class has a budget of calls and a window of bytes, so files hold up nothing and every queue is bounded.
-A busy pair of machines writes once a millisecond. The sources' calls in one frame become one operation of the leader's, with no goroutine each.
+A busy pair of machines writes once a millisecond, and less often once a machine makes about 2,500 writes a second in all. The sources' calls in one frame become one operation of the leader's, with no goroutine each.
 
 The links may lose frames. We send nothing again: a gap or 2 s of silence ends the pair's *session*, which is then handled like a failover. So there is one way to recover, and every fault tests it.
 Leaders announce their terms, and callers follow the highest. A call therefore leaves a paused leader as soon as there is another, without a timeout, even on a machine that has no replica of the shard.
@@ -69,6 +69,6 @@ We had guessed that a beat would save a quarter, as it did in the prototype. It 
 | Paused, counting its own sources | 12.1 |
 
 Every message arrived once and in order. In one run each, chat's p99 was 12 ms beside tiny files, 70 ms beside uploads of 40 MB a second that were also read and deleted, and 21 ms beside replies of 30 MB a second.
-We have not measured separate machines, or more than 4,000 a second.
+[Another entry](replicas-on-machines.md) has runs on separate machines.
 
 The wait after a pause has since been [shortened](silent-machines.md).
