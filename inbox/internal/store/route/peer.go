@@ -75,7 +75,7 @@ func (p *peer) receive(class Class, frame []byte) {
 
 func (p *peer) run() {
 	defer p.endSession()
-	ticks, rest := time.NewTicker(tick), time.NewTimer(0)
+	ticks, rest := time.NewTicker(tick), time.NewTimer(pace) // in virtual time, timers of 0 crash the race detector
 	defer ticks.Stop()
 	defer rest.Stop()
 	p.startAgain()

@@ -54,9 +54,11 @@ func (n *network) start(from int) {
 				for {
 					select {
 					case f := <-wires[to][class]:
-						select {
-						case <-time.After(time.Until(f.due)):
-						case <-n.t.Context().Done():
+						if wait := time.Until(f.due); wait > 0 { // timers that are already due crash the race detector
+							select {
+							case <-time.After(wait):
+							case <-n.t.Context().Done():
+							}
 						}
 						n.routers[to].Load().Receive(from, class, f.frame)
 					case <-n.t.Context().Done():
