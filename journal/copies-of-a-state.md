@@ -46,3 +46,11 @@ A state from an earlier release has an empty list, so its first losses can do th
 
 A copy has no trace of what another sent after its own last connection. Nor does deleting a taken reply make a mark, which would alarm every source whose replies are erased.
 So a copy that was told of that deletion is not sent the reply when a restore brings it back.
+
+## A warning that the black-box check called false
+
+`blackbox run --seed 65002 --restores 8 --for 90s` reported sources that were warned of earlier messages after a loss of under 64 items. Our first guess was the counts above.
+Two more runs gave three cases, all with an older cause. The source went back to an old disk, met a fork, and leapt over one to seven messages that its other copy had sent. A restore then took those very messages.
+A leap moves the base to the present marks, so the store lacked the base. The state had no receipt for what was gone, which is when the manual says that it warns. In all three, the range that it named was in fact the whole loss.
+
+The check now allows the warning if the first loss after a fork names a message that the state leapt over, and the store may lack that message. It allows nothing for other items without a receipt, since no record has shown that case.

@@ -33,9 +33,18 @@ type losses struct {
 	items    []time.Time      // of its receipts and replies
 	heard    time.Time        // no answer that it has yet to get is older
 	wentOnIn int              // how many losses the store had had at its latest receipt
+	reached  uint64           // its state's message number
+	forked   bool             // its stream has just ended because the state was an old copy
+	leapt    []uint64         // the messages that its state has leapt over at a fork, since it was last told of a loss
 }
 
-func (l *losses) forgetAfter(saved uint64) {
+// resume takes the message number of the state that a stream is opened from.
+func (l *losses) resume(saved uint64) {
+	for n := l.reached + 1; l.forked && n < saved; n++ {
+		l.leapt = append(l.leapt, n)
+	}
+	l.reached, l.forked = saved, false
+	l.leapt = slices.DeleteFunc(l.leapt, func(number uint64) bool { return number >= saved })
 	maps.DeleteFunc(l.untold, func(number uint64, _ *fate) bool { return number > saved })
 }
 
@@ -45,7 +54,7 @@ func (c conversations) goOn(s *stream, f *fate, e journal.Event) {
 	if e.Name != "" {
 		return
 	}
-	if s.saved = e.Number; f.sentAgain.After(s.heard) {
+	if s.saved, s.reached = e.Number, e.Number; f.sentAgain.After(s.heard) {
 		s.heard = f.sentAgain
 	}
 	if s.wentOnIn < s.store.losses() && s.store.keptSince(f.sentAgain) {
@@ -79,16 +88,23 @@ func (c conversations) tell(s *stream, e journal.Event) {
 		c.broke(FalseAlarm, e, "the inbox claims a loss, though it kept its disk")
 	case s.store.keptSince(agreed.from) && !forgot:
 		c.broke(FalseAlarm, e, "it is told of one loss twice")
-	case e.Earlier && !forgot && in.has(s.beforeRecent(agreed)):
+	case e.Earlier && !forgot && !s.lostWhatItLeapt(e, in) && in.has(s.beforeRecent(agreed)):
 		c.broke(FalseAlarm, e, "it is warned of earlier messages, though the store has all but its last %d items", recentItems)
 	default:
 		c.checkNamed(s, e, in)
 	}
 	told := loss{e, s.resumed, s.highest}
-	s.told = append(s.told, told)
+	s.told, s.leapt = append(s.told, told), nil
 	for _, receipts := range []map[uint64]*fate{s.owed, s.untold} {
 		maps.DeleteFunc(receipts, func(number uint64, _ *fate) bool { return told.covers(number) })
 	}
+}
+
+// lostWhatItLeapt reports whether a loss takes a message that the state leapt over. It has no receipt for that one, and so must warn.
+func (s *stream) lostWhatItLeapt(e journal.Event, in view) bool {
+	return slices.ContainsFunc(s.leapt, func(n uint64) bool {
+		return e.Number <= n && n <= e.Size && !slices.ContainsFunc(s.at[place{number: n}], func(f *fate) bool { return in.has(f.held...) })
+	})
 }
 
 // beforeRecent extends a span to the source's last item that is not recent.

@@ -8,10 +8,13 @@ import (
 )
 
 // What a source is told if its stream has expired, or if its own state is an old copy.
-const expired = "the stream has expired"
+const (
+	expired = "the stream has expired"
+	forked  = "the inbox holds a different message under this number"
+)
 
 var oldState = []string{
-	"the inbox holds a different message under this number",
+	forked,
 	"the message's number is too far back for the inbox to tell whether it is a repeat",
 }
 
@@ -154,7 +157,7 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 	switch e.Kind {
 	case journal.Opened:
 		s.finished, s.resumed, s.heard = false, e.Time, e.Time
-		s.forgetAfter(e.Size)
+		s.resume(e.Size)
 	case journal.Finished:
 		s.finished = true
 	case journal.Sent:
@@ -175,6 +178,7 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 		}
 	case journal.Ended:
 		c.Counts["streams ended: "+e.Text]++
+		s.forked = e.Text == forked
 		c.end(s, e)
 	case journal.ToldLost:
 		c.tell(s, e)

@@ -51,6 +51,12 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 	announced, fetched, fileGone := keyed(Announced, 1, "r", "R"), message(Fetched, 0, "r"), message(FileGone, 0, "r")
 	longAgo := slices.Concat(posted, story{got}, delivered(2, 100), story{backUp(1), restore(1)})
 	join := slices.Concat[story]
+	wentBack := join(story{backUp(1)}, delivered(2, 3), story{backUp(2), {Kind: DiskLost, Host: "source"}, opened(1)})
+	fork := Event{Kind: Ended, Host: "source", Stream: "s", Text: forked}
+	leapt := join(wentBack, story{fork, opened(3)}, delivered(4, 4), story{finished})
+	unsure := func(first, last uint64) Event {
+		return Event{Kind: ToldLost, Stream: "s", Number: first, Size: last, Earlier: true}
+	}
 	healthy := join(story{opened(0)}, delivered(1, 1), story{finished})
 
 	for name, test := range map[string]struct {
@@ -80,6 +86,11 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		"a loss of what it leapt over":       {join(story{backUp(1), sent(2), saved(2), {Kind: DiskLost, Host: "source"}, opened(1), opened(2), sent(3), saved(3), restore(1), told(3, 3)}, delivered(4, 4), story{finished}), SilentLoss},
 		"a long loss":                        {join(story{backUp(1)}, delivered(2, 200), story{restore(1), toldEarlier}, delivered(201, 201)), ""},
 		"a short loss called long":           {join(delivered(2, 200), story{backUp(1)}, delivered(201, 201), story{restore(1), toldEarlier}), FalseAlarm},
+		"unsure of a lost leap":              {join(leapt, story{restore(1), unsure(2, 4)}), ""},
+		"unsure of a leap that is held":      {join(leapt, story{restore(2), unsure(4, 4)}), FalseAlarm},
+		"unsure of one leap twice":           {join(leapt, story{restore(1), opened(4), unsure(2, 4), opened(4), backUp(3)}, delivered(5, 5), story{restore(3), unsure(5, 5), finished}), FalseAlarm},
+		"unsure after a fork with no leap":   {join(story{backUp(1)}, delivered(2, 2), story{{Kind: DiskLost, Host: "source"}, opened(1), fork, opened(2), restore(1), unsure(2, 2), finished}), FalseAlarm},
+		"unsure with no fork":                {join(wentBack, story{opened(3), restore(1), unsure(2, 3), finished}), FalseAlarm},
 		"a held message called gone":         {join(story{backUp(1)}, delivered(2, 2), story{restore(1), told(1, 2)}), FalseAlarm},
 		"some called gone":                   {join(story{sent(2), sent(3), saved(3), backUp(1), saved(2), read(2), read(3)}, delivered(4, 4), story{restore(1), toldSome}), ""},
 		"an unsent message called gone":      {story{restore(0), told(1, 2)}, FalseAlarm},
