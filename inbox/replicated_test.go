@@ -27,6 +27,7 @@ type peerRig struct {
 	*rig
 	cut         atomic.Bool
 	cutFromLast atomic.Bool
+	lag         atomic.Int64 // nanoseconds for which its links hold each read
 }
 
 const peerShards = 3
@@ -53,6 +54,7 @@ func startPeers(t *testing.T) (peers []*peerRig) {
 	for i, from := range peers {
 		for j, address := range from.config.Peers[i+1:] {
 			hold := func([]byte) error {
+				time.Sleep(time.Duration(from.lag.Load() + peers[i+1+j].lag.Load()))
 				for (from.cut.Load() || peers[i+1+j].cut.Load() || i+1+j == 2 && from.cutFromLast.Load()) && from.ctx.Err() == nil {
 					time.Sleep(5 * time.Millisecond)
 				}
