@@ -8,6 +8,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Three cell sizes instead of one](cell-sizes.md)
 - [Packets that fill the path, and trains](packet-sizes.md)
 - [Fewer packets in a circuit](gathering.md)
+- [Cells that reach a client before their leg's key](cells-before-their-key.md)
 - [Can links do with fewer rules?](link-rules.md)
 - [Repairing a lost tail](lost-tails.md)
 - [A second port for relays](second-ports.md)

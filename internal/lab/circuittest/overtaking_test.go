@@ -40,6 +40,26 @@ func TestCellsThatOvertakeTheirBuildAreNotLost(t *testing.T) {
 	}
 }
 
+// The entry holds each middle's answer until the exit's has passed, as a link that repairs it would.
+func TestCellsThatOvertakeTheirLegsKeyAreNotLost(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(20, 1))
+	specs[0].Absent = true
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, _ bool) bool {
+			if deliver := circuit.deliver; c.Kind == cell.Created {
+				time.AfterFunc(300*time.Millisecond, func() { circuit.entry.do(deliver) })
+			}
+			return c.Kind != cell.Created
+		})
+		s, _ := n.newSession()
+		began := time.Now()
+		if echo(t, dial(t, s, n.Host(echoStream)), 2500, nil); time.Since(began) > 800*time.Millisecond {
+			t.Errorf("the echo took %v", time.Since(began))
+		}
+	})
+}
+
 func TestARelayKeepsFewCellsOfUnknownLegsAndNotForLong(t *testing.T) {
 	t.Parallel()
 	specs := spread(Standard(20, 1))
