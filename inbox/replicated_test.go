@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -126,6 +127,11 @@ func (p *peerRig) echoOnce(ctx context.Context, shard int) {
 	}
 }
 
+func underRace() bool {
+	build, _ := debug.ReadBuildInfo()
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 func TestNobodyOnTheOtherMachinesNoticesAFailover(t *testing.T) {
 	t.Parallel()
 	for lost, fault := range []string{"cut off", "stopped", "killed and emptied"} {
@@ -162,6 +168,9 @@ func TestNobodyOnTheOtherMachinesNoticesAFailover(t *testing.T) {
 					goals[i] = echoes[i].Load() + 3
 				}
 				for i, goal := range goals {
+					if !underRace() { // each source in turn, which is too slow for the race detector
+						goal = echoes[i].Load() + 3
+					}
 					victim.eventually("echoes", func() bool { return echoes[i].Load() >= goal || t.Failed() })
 				}
 			}

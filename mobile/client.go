@@ -64,6 +64,7 @@ type Config struct {
 	// NoEarlyData gives a stream's first message forward secrecy at once, for one more round trip.
 	NoEarlyData bool
 	// TwoExits spreads every stream's files over two exits, which is quicker on a busy network, and doubles the odds of a hostile one.
+	// So it is off. Turn it on only where the waits for files matter more. See journal/balance.md.
 	TwoExits bool
 	// Proxy is the URL of an HTTP or SOCKS5 proxy for all traffic. The system's setting is not read.
 	Proxy string
