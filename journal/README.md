@@ -129,3 +129,4 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [What limits a slice](busy-machines.md): its slowest machines
 - [Bundles between a testnet's machines](bundles.md)
 - [Does one machine carry its part of the full size?](bundles-on-machines.md)
+- [The whole size](full-size.md)

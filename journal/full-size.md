@@ -1,0 +1,11 @@
+# The whole size
+
+The aim is a warm p99 under 1 s with 6,000 relays, 400,000 circuits and 40 Gbit/s. Each cluster's question below was written before it started.
+
+## The rehearsal's questions
+
+A full run costs about 400 core-hours, so a rehearsal on 20 eight-core machines, and seven for the authorities, asks three things that one machine cannot answer.
+
+1. Do machines that each have a 240th of the full size carry it through a drill, an outage and stairs? [The last rehearsal](bundles-on-machines.md) had no faults, and the transport has changed since.
+2. Can a test of a few seconds pick out the slow machines? A message has four ends, so one overloaded machine in 200 touches 2% of them, and that alone would decide the p99.
+3. Do seven authorities found a network of 6,000 relay processes, how long does that take, and what do its epochs cost? This computer lacks the memory for so many processes.
