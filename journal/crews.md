@@ -78,7 +78,9 @@ The full size ran alone. The runs with a fifth of the users and of every line ra
 
 So it is 1.18 times distance, and no worse than before. We suspected the exit's full line, but doubling it gains nothing. The exit took 1.6 cores. The largest part that we found is the entries' random loss
 of 0.2 to 0.5%, which puts resent cells at the 99th percentile. The next things to try are a quicker repair of a message's last cell, and a run across a change of epoch.
-In the full run with doubled lines, relays dropped 441 packets as malformed, and one was measured at 0.35 of its line. We did not look into either.
+In the full run with doubled lines, relays dropped 441 packets as malformed, and one was measured at 0.35 of its line. We suspected a crew's buffer that was used again too early, and that was wrong.
+A trace of the same case on five cores showed 1,238 such packets, and all were Resets, in six bursts on drills' links. A lost Open earns a Reset for each packet that follows it, and a link remembers only its last 16.
+They are no longer counted as malformed. Whether the wasted round trip explains the low measurement is not known.
 
 ## Other options that lost
 
