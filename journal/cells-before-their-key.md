@@ -7,4 +7,7 @@ The user's circuit had moved to its second entry. One middle's `Created` came 16
 and dropped the message's receipt and reply. The exit then needed two timeouts to send them again.
 
 Relays already keep cells that overtake a build. A leg now keeps up to eight too, and opens them once it has its key. We did not try shorter timeouts at the exit, which would add resends to every queue.
-The longest wait on 17 seeds is now 3.6 s. The change alters the draws, so that is weak evidence, and we only infer that the first failure had the same cause. `TestCellsThatOvertakeTheirLegsKeyAreNotLost` shows the fault directly.
+The longest wait on 17 seeds is now 3.6 s. The change alters the draws, so that is weak evidence, and we only infer that the first failure had the same cause.
+
+That mend missed two cases of the same kind. Data that overtook the exit's `Joined` was still dropped, which cost a new circuit's first echo 2.5 s in place of 0.35. And a test of the second entry dropped a `Joined`
+that overtook its `Created`, so the circuit stayed at a dead entry until a later test. One list now serves all three, and `overtaking_test.go` in `internal/lab/circuittest` shows each directly.

@@ -78,16 +78,18 @@ func (c *Conn) receiveTest(t *test, in *cell.Cell) {
 		t.end()
 		return
 	}
-	in.Strip(1)
-	if in.Kind == cell.Created {
-		if verdict, secrets, err := t.pending.Open(in.Body()); err == nil && verdict.Code == reason.None {
-			t.opener = new(onion.NewOpener(secrets.Backward))
-		}
-		return
+	if in.Strip(1); in.Kind != cell.Created {
+		t.keep(in, false)
+	} else if verdict, secrets, err := t.pending.Open(in.Body()); err == nil && verdict.Code == reason.None {
+		t.opener = new(onion.NewOpener(secrets.Backward))
 	}
-	if t.opener == nil {
-		return
+	for t.opener != nil && len(t.overtakers) > 0 && t.guard.tests[t.id] == t {
+		c.onTestSealed(t, &t.takeOvertaker(0).Cell)
 	}
+}
+
+// onTestSealed handles what a test's middle has sealed.
+func (c *Conn) onTestSealed(t *test, in *cell.Cell) {
 	_, sealed := t.opener.Open(in)
 	if sealed && t.withdraws {
 		c.onWithdrawal(in)

@@ -4,9 +4,11 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
@@ -40,22 +42,53 @@ func TestCellsThatOvertakeTheirBuildAreNotLost(t *testing.T) {
 	}
 }
 
-// The entry holds each middle's answer until the exit's has passed, as a link that repairs it would.
-func TestCellsThatOvertakeTheirLegsKeyAreNotLost(t *testing.T) {
+// lateKeys is an entry's rule that holds cells of some kinds while the others pass, as a link that repairs them would.
+func lateKeys(delays map[cell.Kind]time.Duration) func(*playedCircuit, *cell.Cell, bool) bool {
+	return func(circuit *playedCircuit, c *cell.Cell, _ bool) bool {
+		delay, deliver := delays[c.Kind], circuit.deliver
+		if delay > 0 {
+			time.AfterFunc(delay, func() { circuit.entry.do(deliver) })
+		}
+		return delay == 0
+	}
+}
+
+func TestCellsThatOvertakeTheirKeysAreNotLost(t *testing.T) {
 	t.Parallel()
-	specs := spread(Standard(20, 1))
-	specs[0].Absent = true
-	Simulate(t, specs, func(t *testing.T, n *Network) {
-		n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, _ bool) bool {
-			if deliver := circuit.deliver; c.Kind == cell.Created {
-				time.AfterFunc(300*time.Millisecond, func() { circuit.entry.do(deliver) })
+	const late, later = 200 * time.Millisecond, 300 * time.Millisecond
+	for _, delays := range []map[cell.Kind]time.Duration{
+		{cell.Created: later}, {cell.Joined: later}, {cell.Created: late, cell.Joined: later}, {cell.Created: later, cell.Joined: late},
+	} {
+		specs := spread(Standard(20, 1))
+		specs[0].Absent = true
+		Simulate(t, specs, func(t *testing.T, n *Network) {
+			n.playEntry(n.Nodes[0], lateKeys(delays))
+			s, _ := n.newSession()
+			began := time.Now()
+			if echo(t, dial(t, s, n.Host(echoStream)), 2500, nil); time.Since(began) > 800*time.Millisecond {
+				t.Errorf("with delays of %v, the echo took %v", delays, time.Since(began))
 			}
-			return c.Kind != cell.Created
 		})
-		s, _ := n.newSession()
-		began := time.Now()
-		if echo(t, dial(t, s, n.Host(echoStream)), 2500, nil); time.Since(began) > 800*time.Millisecond {
-			t.Errorf("the echo took %v", time.Since(began))
+	}
+}
+
+func TestATestsAnswerThatOvertakesItsKeyMovesTheCircuit(t *testing.T) {
+	t.Parallel()
+	specs := append(Standard(20, 1), Spec{Side: consensus.Entry, Mbit: 20, Absent: true})
+	specs[0].Absent = true
+	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
+		var dead atomic.Pointer[Node]
+		pass := lateKeys(map[cell.Kind]time.Duration{cell.Created: 200 * time.Millisecond})
+		for _, entry := range []*Node{n.Nodes[0], n.Nodes[len(specs)-1]} {
+			n.playEntry(entry, func(circuit *playedCircuit, c *cell.Cell, forward bool) bool {
+				return dead.Load() != entry && pass(circuit, c, forward)
+			})
+		}
+		conn := n.dialHosted(t)
+		dead.Store(n.Node(conn.Path().Entry.ID))
+		_, _ = conn.Write([]byte{1})
+		if time.Sleep(5 * time.Second); n.Node(conn.Path().Entry.ID) == dead.Load() {
+			t.Error("the circuit is still at the entry that passes nothing")
 		}
 	})
 }
