@@ -129,16 +129,25 @@ func TestALinkSaysWhenItHoldsBulkBackAndForHowLong(t *testing.T) {
 		r.server.setMbit(100)
 		s, told := r.star(1, relayPolicy)[0], new(refills)
 		q := &Queue{Source: told}
+		s.out.to.setMbit(4)
+		var backlog time.Duration
 		r.server.do(func() {
-			for range 100 { // 200 ms at the first rate
+			for range 100 {
 				s.out.SendBulk(q, r.server.full(1))
 			}
 			r.server.Transmit()
 			if left := 100 - q.Len(); !s.out.Held() || int(*told) <= left {
 				t.Errorf("held: %v; %d cells left, and their source was called %d times", s.out.Held(), left, *told)
 			}
-			within(t, "the backlog in ms", s.out.Backlog(q).Seconds()*1000, 150, 200)
 		})
+		r.pass(150 * ms) // by when its grant is steady
+		r.server.do(func() { backlog = s.out.Backlog(q) })
+		took := time.Duration(0)
+		for waiting := true; waiting; took += ms {
+			r.pass(ms)
+			r.server.do(func() { waiting = q.Len() > 0 })
+		}
+		within(t, "the backlog, over the time that it took", backlog.Seconds()/took.Seconds(), 0.8, 1.25)
 	})
 }
 
