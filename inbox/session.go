@@ -305,7 +305,7 @@ func (s *session) readMessage(incoming store.Incoming, size int) error {
 	if _, err := io.ReadFull(s.frames, hash[:]); err != nil {
 		return err
 	}
-	s.untoldSince = time.Now()
+	incoming.Hash, s.untoldSince = hash, time.Now()
 	if size > message.ChunkSize {
 		incoming.Of, incoming.Size = store.NewBodyID(), int64(size)
 	}
@@ -315,9 +315,6 @@ func (s *session) readMessage(incoming store.Incoming, size int) error {
 			return err
 		}
 		incoming.Body = body
-		if incoming.Ends() {
-			incoming.Hash = hash
-		}
 		if err := s.onMessage(incoming, borrowed); err != nil || incoming.Ends() {
 			return err
 		}

@@ -80,8 +80,19 @@ So the process renews the spool every 2 s, and a sweep erases one that has gone 
 ## Damage
 
 A tester cut `PIECES` short, lengthened it as the manual says, and sent a lost file again under its key. It was called saved, since the record that recognises a repeat did not lead to the content.
-In a lone store it now has the file's place, but only while the file is held, since a place would date a deleted one. A repeat reads the file first, outside any commit and at most once a minute, and is saved anew if that fails.
-Searching the stream's entries would have covered earlier releases' files too, but would let a few bytes from a source cost a scan of them all.
+It now has the file's place, but only while the file is held, since a place would date a deleted one.
+
+That first fix covered only new files in a lone embedded store, and trusted a reading for a minute. PostgreSQL, replicas, earlier releases' files and all messages still gave the wrong answer. So there is now one rule:
+a transaction that meets a repeat answers nothing until the store has read its copy, outside any commit. What is new pays nothing, and a repeat waits for one more commit.
+
+| Option | Verdict |
+| --- | --- |
+| Take again whatever cannot be checked | An old record does not say whether its file was deleted, so a sound store would deliver twice. |
+| Give old records their places in the upgrade | It reads the whole log, and repeats that come meanwhile still need an answer. |
+| Search the stream's entries at a repeat | Chosen. A message is found from the newest back, and no source can make more old records. |
+
+We had feared that a search lets a few bytes cost a scan. So after its first eight reads a check takes turns with all others in its shard, and a body over 1 MiB is trusted for twenty times as long as its reading took.
+An old file is known by its `id`, or before format 3 by its body's name. Format 3 has neither, so only the order of the files tells, and deletions blur that. Then each upload that may have made a damaged file is taken again.
 
 A read that fails marks its entry, and deleting such an entry drops its stream's marks, so the source asks what remains as it does after a restore. It is not told sooner, since a disk may read again and a repeat may come.
 Nothing records which mark came with the entry, so all go, and the source also hears that earlier things may be lost.

@@ -34,6 +34,8 @@ type Batch struct {
 	Spool    BodyID
 	// Ends says that the attachment has no message beyond the batch.
 	Ends bool
+
+	checked bool // by checkRepeat
 }
 
 // isTransfer reports whether a batch is that of an upload or a download.
@@ -50,7 +52,6 @@ func (b *Batch) weigh() (bytes int, chat bool) {
 }
 
 // Incoming is a message and its place in the chain, or one piece of a large message.
-// Only the last piece has the hash.
 type Incoming struct {
 	message.Position
 	Body []byte
@@ -78,14 +79,15 @@ type Outcome struct {
 	Remains   message.Remains // with ErrLost, unless it is Checked: that is a transfer whose own start or file is gone
 	Known     bool            // the stream has exchanged something or begun to, and did not come with a flood
 
-	claimed bool // it has counted as a claim of a loss
+	claimed   bool // it has counted as a claim of a loss
+	unchecked bool
 }
 
 // save is Append, in the stream's shard.
 func (s *shard) save(ctx context.Context, batch Batch) (Outcome, error) {
-	outcome, err := s.append(ctx, batch, true)
+	outcome, err := s.appendChecked(ctx, batch, true)
 	if errors.Is(err, kv.ErrFull) && len(batch.Messages) == 0 { // a source can still read, or learn of a loss
-		outcome, err = s.append(ctx, batch, false)
+		outcome, err = s.appendChecked(ctx, batch, false)
 	}
 	if errors.Is(err, kv.ErrFull) {
 		return Outcome{Saved: batch.After, Refusal: message.ErrFull}, nil
@@ -93,11 +95,19 @@ func (s *shard) save(ctx context.Context, batch Batch) (Outcome, error) {
 	return outcome, err
 }
 
-// append makes one attempt. Without upkeep, it leaves out the writes that the source does not need.
-func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, error) {
-	if err := s.checkRepeat(ctx, batch); err != nil {
+// appendChecked is append, with a check between two attempts if the batch turns out to be a repeat.
+func (s *shard) appendChecked(ctx context.Context, batch Batch, upkeep bool) (Outcome, error) {
+	if outcome, err := s.append(ctx, batch, upkeep); !outcome.unchecked {
+		return outcome, err
+	} else if err := s.checker(batch.Stream).checkRepeat(ctx, batch); err != nil {
 		return Outcome{}, err
 	}
+	batch.checked = true
+	return s.append(ctx, batch, upkeep)
+}
+
+// append makes one attempt. Without upkeep, it leaves out the writes that the source does not need.
+func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, error) {
 	op := operation{fromSource: true, messages: len(batch.Messages), only: &batch.Stream, expect: s.expectedBy(batch)}
 	op.bytes, op.chat = batch.weigh()
 	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
@@ -172,6 +182,8 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 		return t.appendChunks(s, batch)
 	case batch.Taken.Number > s.Replies.Count: // a reply never comes without its mark
 		return Outcome{Saved: batch.After, Refusal: message.ErrProtocol}
+	case len(batch.Messages) > 0 && !batch.checked && s.Entries > 0 && t.messages(s).knows(batch.Messages[0].Number):
+		return unchecked(batch)
 	case len(batch.Messages) > 0, batch.Old: // such a program shows its Rejoin only until it is welcome
 		if refusal := t.skipLost(s, batch.After); refusal != 0 {
 			return Outcome{Saved: batch.After, Refusal: refusal}

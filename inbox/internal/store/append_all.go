@@ -32,28 +32,48 @@ func (a *appendAllCall) on(ctx context.Context, s *shard) (err error) {
 	if len(a.batches) == 0 {
 		return nil
 	}
-	id := a.batches[0].Stream
-	op := operation{fromSource: true, only: &id}
-	for _, batch := range a.batches {
-		if err := s.checkRepeat(ctx, batch); err != nil {
-			return err
+	a.outcomes, err = s.appendAll(ctx, a.batches)
+	if last := len(a.outcomes) - 1; err == nil && a.outcomes[last].unchecked {
+		if a.outcomes = a.outcomes[:last]; last == 0 { // else the caller brings the rest again
+			a.outcomes, err = s.appendRepeats(ctx, slices.Clone(a.batches))
 		}
+	}
+	if errors.Is(err, kv.ErrFull) { // the first may fit
+		a.outcomes = make([]Outcome, 1)
+		a.outcomes[0], err = s.save(ctx, a.batches[0])
+	}
+	return err
+}
+
+// appendRepeats is appendAll for as many batches as can be checked, so that one file's failure is its own.
+func (s *shard) appendRepeats(ctx context.Context, batches []Batch) ([]Outcome, error) {
+	c := s.checker(batches[0].Stream)
+	for i := range batches {
+		if err := c.checkRepeat(ctx, batches[i]); err != nil && i == 0 {
+			return nil, err
+		} else if err != nil {
+			return s.appendAll(ctx, batches[:i])
+		}
+		batches[i].checked = true
+	}
+	return s.appendAll(ctx, batches)
+}
+
+func (s *shard) appendAll(ctx context.Context, batches []Batch) ([]Outcome, error) {
+	id := batches[0].Stream
+	op := operation{fromSource: true, only: &id}
+	for _, batch := range batches {
 		bytes, _ := batch.weigh()
 		op.bytes, op.expect = op.bytes+bytes, append(op.expect, s.expectedBy(batch)...)
 	}
-	a.outcomes, err = onStream(ctx, s, id, op, func(t *txn, stream *stream) (outcomes []Outcome, _ error) {
-		for _, batch := range a.batches {
+	return onStream(ctx, s, id, op, func(t *txn, stream *stream) (outcomes []Outcome, _ error) {
+		for _, batch := range batches {
 			if outcomes = append(outcomes, s.take(t, stream, batch, true)); outcomes[len(outcomes)-1].Refusal != 0 {
 				break
 			}
 		}
 		return outcomes, nil
 	})
-	if errors.Is(err, kv.ErrFull) { // the first may fit
-		a.outcomes = make([]Outcome, 1)
-		a.outcomes[0], err = s.save(ctx, a.batches[0])
-	}
-	return err
 }
 
 func (*appendAllCall) shape() route.Shape { return route.Shape{Class: route.Files, Firm: true} }

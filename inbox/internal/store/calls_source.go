@@ -55,10 +55,11 @@ func (a *appendCall) within(t *txn, s *shard) error {
 	return nil
 }
 
-func (a *appendCall) committed(s *shard) {
+func (a *appendCall) committed(s *shard) bool {
 	if a.outcome.claimed {
 		s.claims.add(a.batch)
 	}
+	return !a.outcome.unchecked
 }
 
 func (a *appendCall) shape() route.Shape {
@@ -80,7 +81,7 @@ func (a *appendCall) request(c *codec) {
 	numbers(c, &b.Work, &b.Rejoin, &b.Kept, &b.Age.Heard, &b.Age.Reached)
 	numbers(c, &b.Expiry)
 	numbers(c, &b.Losses)
-	c.flags(&b.First, &b.Old, &b.Arriving, &b.Age.WantsFence, &b.Ends)
+	c.flags(&b.First, &b.Old, &b.Arriving, &b.Age.WantsFence, &b.Ends, &b.checked)
 	characters(&b.Shown, c)
 	optional(c, &b.Recent, func(recent *message.Recent, c *codec) {
 		characters(&recent.Base, c)
@@ -106,7 +107,7 @@ func (a *appendCall) answer(c *codec) {
 	c.positions(&o.Held, &o.Saved)
 	numbers(c, &o.Replies, &o.Kept, &o.File, &o.Fences)
 	numbers(c, &o.Expires)
-	c.flags(&o.Fenced, &o.Checked, &o.Known, &o.claimed)
+	c.flags(&o.Fenced, &o.Checked, &o.Known, &o.claimed, &o.unchecked)
 	c.standing(&o.Mark, &o.Tally)
 	c.array(o.Print[:])
 	if c.byte((*uint8)(&o.Refusal)); o.Refusal != 0 {
@@ -154,7 +155,7 @@ func (p *pendingCall) within(t *txn, _ *shard) error {
 	return err
 }
 
-func (*pendingCall) committed(*shard) {}
+func (*pendingCall) committed(*shard) bool { return true }
 
 func (p *pendingCall) shape() route.Shape {
 	return route.Shape{Class: route.Chat, Answer: min(p.limit, MaxPage) * InlineSize, Firm: true}

@@ -209,6 +209,8 @@ func (store *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([
 	if errors.Is(err, kv.ErrDamaged) && store.replicas == nil {
 		_ = store.shards[shard].spoil(ctx, attachment) // else the next read does
 		return nil, damagedMessage(err, attachment.Ref())
+	} else if errors.Is(err, ErrNotFound) && store.replicas == nil && index < message.Chunks(attachment.Size) {
+		_ = store.shards[shard].spoil(ctx, attachment) // unless it has been deleted
 	}
 	return piece, err
 }

@@ -119,12 +119,12 @@ func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft) ([]Resu
 			d.foreign = new(*d.foreign)
 		}
 		d.digest, d.request = named.idempotency(d.Stream, d.Key), textRequest(d.Key, d.Body)
-		if err := s.checkForward(ctx, *d); err != nil {
-			return nil, err
-		}
 		if op.bytes += len(d.Body); s.db.Shared() {
 			op.expect = append(op.expect, streamKey(named.alias(d.Stream)), idempotencyKey(d.digest))
 		}
+	}
+	if err := s.checkForwards(ctx, drafts); err != nil {
+		return nil, err
 	}
 	op.chat = op.bytes <= len(drafts)*InlineSize
 	return transact(ctx, s.laneOf(drafts[0].Stream), op, func(t *txn) ([]Result, error) {

@@ -52,9 +52,9 @@ type postedFile struct {
 // beginFile opens a spool for a file, unless its key has been used for one that is sound or deleted.
 func (s *shard) beginFile(ctx context.Context, file postedFile) (keyRecord, error) {
 	used, err := s.beginSpool(ctx, file, false)
-	if err != nil {
+	if err != nil || used.Number == 0 || used.isBare() { // bodyIfAlike reads the last kind
 		return used, err
-	} else if damaged, err := s.holdsDamagedFile(ctx, file.draft.Stream, used); !damaged {
+	} else if damaged, err := s.holdsDamagedFile(ctx, file.draft.Stream, used.Number); !damaged {
 		return used, err
 	}
 	return s.beginSpool(ctx, file, true)
@@ -112,10 +112,18 @@ func (s *shard) spoolPart(ctx context.Context, id message.StreamID, part Incomin
 // endFile adds the reply for a file that has been read whole.
 func (s *shard) endFile(ctx context.Context, k ticket, file postedFile, digest origin) (Ref, error) {
 	record := replyRecord{File: true, content: file.content, Origin: digest, Digested: true, Tail: []byte(file.name)}
-	return onStream(ctx, s, file.draft.Stream, operation{}, func(t *txn, stream *stream) (Ref, error) {
+	var spooled bool
+	ref, err := onStream(ctx, s, file.draft.Stream, operation{}, func(t *txn, stream *stream) (Ref, error) {
 		d := t.withDigest(file.draft)
+		spooled = t.get(spoolKey(stream.alias, file.Body)) != nil
 		record.Retried = d.Key != "" && len(t.spoolsOf(stream, &stream.Received, d.digest)) > 1
 		result := t.once(k, 1, func(int) (Ref, error) { return t.addSpooled(stream, d, record) })[0]
 		return result.Ref, result.Err
 	})
+	if err != nil || spooled {
+		return ref, err
+	} else if damaged, err := s.holdsDamagedFile(ctx, file.draft.Stream, ref.Number); !damaged {
+		return ref, err
+	}
+	return Ref{}, message.ErrBusy // a retry or a sweep has taken the spool that was to mend it
 }

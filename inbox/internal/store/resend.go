@@ -2,82 +2,136 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"hash/maphash"
-	"io"
-	"sync"
-	"time"
+	"slices"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
-// A lone store has the only copy of a body. So it reads that before it calls a repeat saved, and takes the repeat in place of one that is damaged.
+// A store calls a repeat saved only once it has read its own copy, or found that deleted. The repeat replaces a copy that cannot be read.
 
-// soundFor is how long a body that was read whole is trusted, since asking for that costs a source only a few bytes.
-const soundFor = time.Minute
-
-// soundBodies remembers the last such bodies.
-type soundBodies [1024]struct {
-	sync.Mutex
-	body  BodyID
-	until time.Duration // by Uptime
+// unchecked is the outcome of a batch that repeats something, until checkRepeat has seen it.
+func unchecked(batch Batch) Outcome {
+	return Outcome{Saved: batch.After, Refusal: message.ErrBusy, unchecked: true}
 }
 
-var soundSeed = maphash.MakeSeed()
-
-// isDamaged reads a body to its end even if the caller has gone, whose retry then finds the answer. A deleted body is not damaged.
-func (s *shard) isDamaged(c content) (bool, error) {
-	last := &s.sound[maphash.Comparable(soundSeed, c.Body)%uint64(len(s.sound))]
-	last.Lock()
-	defer last.Unlock()
-	if last.body == c.Body && s.Uptime() < last.until {
-		return false, nil
+// checkRepeat reads what the store holds of a batch.
+func (c *checker) checkRepeat(ctx context.Context, batch Batch) error {
+	if batch.Attachment != (message.AttachmentID{}) {
+		return c.checkFile(ctx, batch.Attachment)
+	} else if len(batch.Messages) > 0 {
+		return c.checkMessages(ctx, batch.Messages)
 	}
-	_, err := io.Copy(io.Discard, s.reader(s.ctx, c))
-	if err == nil {
-		last.body, last.until = c.Body, s.Uptime()+soundFor
-	}
-	return errors.Is(err, kv.ErrDamaged), unlessAbsent(unlessDamage(err))
+	return nil
 }
 
-func unlessAbsent(err error) error {
-	if errors.Is(err, ErrNotFound) {
-		return nil
+// checkFile spoils an upload's file, if that is held and cannot be read.
+func (c *checker) checkFile(ctx context.Context, id message.AttachmentID) error {
+	entries, err := c.entriesOf(ctx, id)
+	for _, entry := range entries {
+		unreadable, err := c.isUnreadable(entry.content)
+		if unreadable {
+			err = c.spoil(ctx, entry.at(entry.place))
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return err
 }
 
-// checkRepeat spoils the file that a batch begins or ends again, if that is damaged.
-func (s *shard) checkRepeat(ctx context.Context, batch Batch) error {
-	if batch.Attachment == (message.AttachmentID{}) || !s.isPrivate() || batch.After.Number > 0 && !batch.First && !batch.Ends {
-		return nil
+// entriesOf returns the entries that may be an upload's.
+func (c *checker) entriesOf(ctx context.Context, id message.AttachmentID) ([]heldEntry, error) {
+	closed, err := fetch[closedRecord](ctx, c.shard, closedKey(c.alias(c.stream), id))
+	if closed.isOld() && !closed.Spoilt {
+		old, err := c.oldFiles(ctx)
+		upload := finishedUpload{closed, id}
+		entries := old.entriesOf(upload)
+		if len(entries) > 0 && old.surelyMade(upload, entries[0]) {
+			err = nil
+		}
+		return entries, err
+	} else if closed.Held == 0 || closed.Spoilt {
+		return nil, unlessAbsent(err)
 	}
-	closed, err := fetch[closedRecord](ctx, s, closedKey(s.alias(batch.Stream), batch.Attachment))
-	if closed.Held == 0 {
-		return unlessAbsent(err)
-	}
-	entry, err := fetch[entryRecord](ctx, s, logKey(closed.Held))
+	entry, err := fetch[entryRecord](ctx, c.shard, logKey(closed.Held))
 	if err != nil {
-		return unlessAbsent(err)
-	} else if damaged, err := s.isDamaged(entry.content); !damaged {
+		return nil, unlessAbsent(err)
+	}
+	return []heldEntry{{entry, closed.Held}}, nil
+}
+
+// checkMessages mends the damaged pieces of those that are held. It fails if the entry of one may be in a damaged table.
+func (c *checker) checkMessages(ctx context.Context, messages []Incoming) error {
+	first := messages[0].Number
+	entries, damage := c.newestEntries(ctx, func(entry entryRecord) (wanted, last bool) {
+		return entry.Number >= first, entry.Number != 0 && entry.Number <= first
+	})
+	if unlessDamage(damage) != nil {
+		return damage
+	}
+	for _, incoming := range messages {
+		at := slices.IndexFunc(entries, func(entry heldEntry) bool { return entry.Number == incoming.Number })
+		if at < 0 && damage != nil {
+			return damage
+		} else if at < 0 || incoming.Size == 0 || incoming.Size != entries[at].Size {
+			continue
+		} else if err := c.mendPiece(ctx, entries[at], incoming); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mendPiece stores a piece of a large message again, if it cannot be read. They come in order, so the last makes the message whole.
+func (c *checker) mendPiece(ctx context.Context, held heldEntry, piece Incoming) error {
+	lacks, err := c.lacksPieces(held.Body, piece.Offset/message.ChunkSize, message.Chunks(piece.Offset+int64(len(piece.Body))))
+	if err != nil || !lacks && (!held.Spoilt || !piece.Ends()) {
 		return err
 	}
-	return s.spoil(ctx, entry.at(closed.Held))
+	return c.update(ctx, c.stream, operation{bytes: len(piece.Body)}, func(t *txn, s *stream) error {
+		if entry, _ := load[entryRecord](t, logKey(held.place)); entry.Body == held.Body && t.messages(s).knows(piece.Number) && t.messages(s).holds(piece.Position) {
+			t.putPieces(entry.Body, piece.Offset, piece.Body)
+			entry.Spoilt, t.deleted = !piece.Ends(), true
+			t.save(logKey(held.place), &entry)
+			t.notices = append(t.notices, notice{kind: noticeLog})
+		}
+		return nil
+	})
 }
 
 // spoil notes that an entry's body cannot be read. A file can then be sent again, even after it has been deleted.
+// If the store cannot tell which upload made it, that goes for each that may have.
 func (s *shard) spoil(ctx context.Context, e Entry) error {
-	if !s.isPrivate() {
+	if s.replicas != nil {
 		return nil
 	}
+	found, err := fetch[entryRecord](ctx, s, logKey(e.Place))
+	var old oldFiles
+	if err == nil && found.isOldFile() {
+		old, err = s.checker(e.Stream).oldFiles(ctx)
+	}
+	uploads, sure := old.uploadsOf(e.Place)
+	if err != nil && !sure {
+		return unlessAbsent(err)
+	}
 	return s.update(ctx, e.Stream, operation{}, func(t *txn, stream *stream) error {
-		if entry, found := load[entryRecord](t, logKey(e.Place)); found && !entry.Spoilt {
-			entry.Spoilt = true
-			t.save(logKey(e.Place), &entry)
-			t.changeClosed(stream, e.Place, entry, func(closed *closedRecord) { closed.Spoilt = true })
+		entry, held := load[entryRecord](t, logKey(e.Place))
+		if !held || entry.Body != e.parts || entry.Spoilt && len(uploads) == 0 {
+			return nil
 		}
+		for _, upload := range uploads {
+			if closed, _ := load[closedRecord](t, closedKey(stream.alias, upload.id)); closed.isOld() {
+				if closed.Spoilt = true; sure {
+					closed.Linked, closed.Held, entry.Upload = true, e.Place, upload.id
+				}
+				t.save(closedKey(stream.alias, upload.id), &closed)
+			}
+		}
+		entry.Spoilt = true
+		t.save(logKey(e.Place), &entry)
+		t.changeClosed(stream, e.Place, entry, func(closed *closedRecord) { closed.Spoilt = true })
 		return nil
 	})
 }
@@ -104,55 +158,64 @@ func (t *txn) changeClosed(s *stream, place Place, entry entryRecord, change fun
 	}
 }
 
-// mendText stores the body of a reply that is repeated, if its own is damaged.
+// mendText stores the body of a reply that is repeated, if its own cannot be read.
 func (t *txn) mendText(s *stream, number uint64, body []byte) {
-	if len(body) <= InlineSize || !t.private {
+	if len(body) <= InlineSize {
 		return
 	}
 	record, _ := t.reply(s, number)
+	whole := true
 	for index := range message.Chunks(record.Size) {
-		if _, err := t.snapshot.get(pieceKey(record.Body, index)); errors.Is(err, kv.ErrDamaged) {
-			fresh := content{Body: NewBodyID(), Size: record.Size}
-			t.putPieces(fresh.Body, 0, body)
-			t.replaceBody(s, number, record, fresh)
-			return
-		} else if err != nil {
-			t.note(err)
-		}
+		piece, err := t.snapshot.get(pieceKey(record.Body, index))
+		t.note(unlessDamage(err))
+		whole = whole && piece != nil
+	}
+	if _, justSaved := t.written[string(pieceKey(record.Body, 0))]; !whole && !justSaved {
+		fresh := content{Body: NewBodyID(), Size: record.Size}
+		t.putPieces(fresh.Body, 0, body)
+		t.replaceBody(s, number, record, fresh)
 	}
 }
 
-// holdsDamagedFile reports whether a key was used for a file that is held and cannot be read.
-func (s *shard) holdsDamagedFile(ctx context.Context, id message.StreamID, used keyRecord) (bool, error) {
-	if used.Number == 0 || used.isBare() || !s.isPrivate() {
-		return false, nil
-	}
-	record, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), used.Number))
+// holdsDamagedFile reports whether a reply is a file that is held and cannot be read.
+func (s *shard) holdsDamagedFile(ctx context.Context, id message.StreamID, number uint64) (bool, error) {
+	record, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), number))
 	if !record.File {
 		return false, unlessAbsent(err)
+	} else if unreadable, err := s.checker(id).isUnreadable(record.content); !unreadable {
+		return false, err
 	}
-	return s.isDamaged(record.content)
+	now, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), number))
+	return now.Body == record.Body, unlessAbsent(err)
 }
 
-// checkForward fails the repeat of a reply that shares a damaged file, since it brings nothing to mend that with.
-func (s *shard) checkForward(ctx context.Context, d Draft) error {
-	if d.File == nil || d.Key == "" || !s.isPrivate() {
+// checkForwards fails the repeat of a reply that shares a damaged file, since it brings nothing to mend that with.
+func (s *shard) checkForwards(ctx context.Context, drafts []Draft) error {
+	var streams []message.StreamID
+	var keys []key
+	for i := range drafts {
+		if d := &drafts[i]; d.File != nil && d.Key != "" {
+			streams, keys = append(streams, d.Stream), append(keys, idempotencyKey(d.digest))
+		}
+	}
+	if len(keys) == 0 {
 		return nil
 	}
-	used, err := fetch[keyRecord](ctx, s, idempotencyKey(d.digest))
-	if err != nil {
-		return unlessAbsent(err)
-	} else if damaged, err := s.holdsDamagedFile(ctx, d.Stream, used); !damaged {
-		return err
+	values, err := s.db.Get(ctx, keys...)
+	for i, value := range values {
+		if used, _ := decode[keyRecord](value); used.Number == 0 { // the transaction meets any error again
+			continue
+		} else if damaged, err := s.holdsDamagedFile(ctx, streams[i], used.Number); damaged {
+			return fmt.Errorf("%w; reply %d, which has this key, cannot be read", kv.ErrDamaged, used.Number)
+		} else if err != nil {
+			return err
+		}
 	}
-	return fmt.Errorf("%w; reply %d, which has this key, cannot be read", kv.ErrDamaged, used.Number)
+	return err
 }
 
 // mendFile gives a reply that is repeated the content of a spool, if that was opened to mend it.
 func (t *txn) mendFile(s *stream, number uint64, file content) error {
-	if !t.private {
-		return nil
-	}
 	spool, _ := load[spoolRecord](t, spoolKey(s.alias, file.Body))
 	record, held := t.reply(s, number)
 	if !spool.Mends || !held {

@@ -12,9 +12,9 @@ import (
 type joiner interface {
 	call
 	joins() bool
-	// within and committed take the place of on.
+	// within and committed take the place of on, unless committed returns false.
 	within(*txn, *shard) error
-	committed(*shard)
+	committed(*shard) bool
 }
 
 type joined struct {
@@ -37,11 +37,11 @@ func (s *shard) Serve(calls []*route.Call) {
 		}
 	}
 	if len(group) > 0 {
-		s.serveJoined(group)
+		s.serveJoined(group, &others)
 	}
 }
 
-func (s *shard) serveJoined(group []joined) {
+func (s *shard) serveJoined(group []joined, others *sync.WaitGroup) {
 	var refusals []error
 	aroundDamage(group, func(part []joined) (err error) {
 		op := operation{fromSource: true}
@@ -62,10 +62,11 @@ func (s *shard) serveJoined(group []joined) {
 		for i, j := range part {
 			if err != nil {
 				respond(j.from, nil, err)
-				continue
+			} else if j.committed(s) {
+				respond(j.from, j.joiner, refusals[i])
+			} else {
+				others.Go(func() { respond(j.from, j.joiner, j.on(j.from.Context, s)) })
 			}
-			j.committed(s)
-			respond(j.from, j.joiner, refusals[i])
 		}
 	})
 }

@@ -27,6 +27,7 @@ type snapshot struct {
 	from    kv.Reader
 	shared  bool
 	values  map[string][]byte // only if it is shared
+	damage  map[string]error  // likewise
 	one     [1]key
 	missing []key
 }
@@ -39,10 +40,21 @@ func (s *snapshot) add(keys []key, values [][]byte) {
 
 // fetch reads the keys that are missing.
 func (s *snapshot) fetch() error {
-	values, err := s.from.Get(s.ctx, s.missing...)
-	s.add(s.missing, values)
+	var result outcome
+	aroundDamage(s.missing, func(keys []key) error {
+		values, err := s.from.Get(s.ctx, keys...)
+		s.add(keys, values)
+		return err
+	}, func(keys []key, err error) {
+		if result.note(err) && err != nil {
+			if s.damage == nil {
+				s.damage = map[string]error{}
+			}
+			s.damage[string(keys[0])] = err
+		}
+	})
 	s.missing = nil
-	return err
+	return result.failure
 }
 
 func (s *snapshot) get(k key) ([]byte, error) {
@@ -58,7 +70,7 @@ func (s *snapshot) get(k key) ([]byte, error) {
 	if !read {
 		s.missing, s.values[string(k)] = append(s.missing, k), nil
 	}
-	return value, nil
+	return value, s.damage[string(k)]
 }
 
 // txn is one run of a group's operations. The first failure of the database sticks and undoes

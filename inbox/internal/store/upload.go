@@ -73,19 +73,17 @@ func (t *txn) finishUpload(s *stream, id message.AttachmentID, upload *uploadRec
 		t.evict(s, id, upload)
 		return earlier, message.ErrForked
 	}
-	entry := entryRecord{ID: newMessageID(s.id, id, last), content: upload.content, Tail: upload.Name}
-	closed := closedRecord{Number: earlier.Number, Hash: last.Hash}
-	if t.private {
-		entry.Upload = id
-	}
-	if t.saveEntry(s, entry); t.private {
-		closed.Held = s.newestEntry().Place
-	}
-	if earlier.Spoilt {
+	entry := entryRecord{ID: newMessageID(s.id, id, last), content: upload.content, Upload: id, Tail: upload.Name}
+	if earlier.Held != 0 {
 		if damaged, held := load[entryRecord](t, logKey(earlier.Held)); held {
-			damaged.Spoilt = false // nothing is lost
+			entry.ID, damaged.Spoilt = damaged.id(earlier.Held), false // nothing is lost
 			t.remove(earlier.Held, damaged)
 		}
+	}
+	t.saveEntry(s, entry)
+	closed := closedRecord{Number: earlier.Number, Hash: last.Hash, Linked: true, Held: s.newestEntry().Place}
+	if earlier.Spoilt {
+		t.deleted = true
 		t.dropUpload(s, id, upload)
 		t.save(closedKey(s.alias, id), &closed)
 		return closed, 0
@@ -130,6 +128,8 @@ func (t *txn) saveChunk(s *stream, id message.AttachmentID, upload *uploadRecord
 func (t *txn) repeatedUpload(s *stream, r closedRecord, batch Batch) Outcome {
 	if r.Removed {
 		return Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
+	} else if !batch.checked && s.Entries > 0 && (r.Held != 0 || r.isOld()) {
+		return unchecked(batch)
 	}
 	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Number}, Saved: batch.After, Print: t.filePrint(s, batch.Attachment, r)}
 	if count := len(batch.Messages); count > 0 {
@@ -192,14 +192,14 @@ type closedRecord struct {
 	Hash    message.Hash
 	Removed bool  // it was deleted before it was finished
 	Spoilt  bool  // it could not be read, so a retry is saved anew
-	Held    Place // in a lone store, until it is deleted
+	Linked  bool  // Held is kept right, which no earlier release did
+	Held    Place // until it is deleted
 }
 
 func (r *closedRecord) fields(c *codec) {
 	numbers(c, &r.Number)
 	c.array(r.Hash[:])
-	held := r.Held != 0
-	if c.flags(&r.Removed, &r.Spoilt, &held); held {
+	if c.flags(&r.Removed, &r.Spoilt, &r.Linked); r.Linked {
 		numbers(c, &r.Held)
 	}
 }

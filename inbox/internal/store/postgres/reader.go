@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"lanternpost/internal/base/kv"
 )
@@ -89,10 +92,28 @@ func valuesOf(keys [][]byte, pairs []kv.Pair) [][]byte {
 
 func (r reader) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 	pairs, err := r.query(ctx, getRows, keys)
-	if err != nil {
+	if cause := damageIn(err); cause != nil && slices.ContainsFunc(keys, isPiece) {
+		return nil, fmt.Errorf("%w: %w", kv.ErrDamaged, cause)
+	} else if err != nil {
 		return nil, err
 	}
 	return valuesOf(keys, pairs), nil
+}
+
+// Only a piece counts as damaged. Any other row that does not open may mean a wrong key, which nothing must pass over.
+func isPiece(key []byte) bool { return key[0] == kv.PieceTable }
+
+var errPieceSeal = errors.New("a piece in the database is not what was saved")
+
+// damageIn returns the cause of a read's failure, if that lies in what the database holds.
+func damageIn(err error) error {
+	const internalErrors = "XX" // the class of corrupt data and indexes
+	if failure, answered := errors.AsType[*pgconn.PgError](err); answered && strings.HasPrefix(failure.Code, internalErrors) {
+		return failure
+	} else if errors.Is(err, errSeal) {
+		return errPieceSeal
+	}
+	return nil
 }
 
 func (r reader) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// attachAsOld saves a file of one byte as an earlier release did. Format 3 gave it no ID.
+func (p process) attachAsOld(s *source, content byte, withID bool) {
+	p.attach(s, message.AttachmentID{content}, []byte{content})
+	testkit.Must(0, p.shardOf(s.id).update(p.t.Context(), s.id, operation{}, func(t *txn, s *stream) error {
+		k := closedKey(s.alias, message.AttachmentID{content})
+		closed, _ := load[closedRecord](t, k)
+		entry, _ := load[entryRecord](t, logKey(closed.Held))
+		if entry.Upload = (message.AttachmentID{}); !withID {
+			entry.ID = MessageID{}
+		}
+		t.save(logKey(closed.Held), &entry)
+		t.save(k, &closedRecord{Number: closed.Number, Hash: closed.Hash})
+		return nil
+	}))
+}
+
+func TestOnlyTheOldFilesThatMayBeDamagedAreTakenAgain(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		withID        bool
+		deleted, want string
+	}{{true, "", "c"}, {true, "a", "c"}, {true, "ac", "c"}, {false, "", "c"}, {false, "c", "c"}, {false, "a", "bc"}, {false, "e", "cd"}} {
+		db, s := newMemory(), newSource(0)
+		p := start(t, db, roomy)
+		for _, content := range []byte("abcde") {
+			p.attachAsOld(s, content, c.withID)
+		}
+		before, rows := p.entries(), db.copy()
+		delete(rows, string(pieceKey(before[2].parts, 0)))
+		db.restore(rows)
+		for _, content := range c.deleted {
+			_, _ = p.Chunk(t.Context(), before[content-'a'], 0) // which fails for one
+			testkit.Must(0, p.Delete(t.Context(), before[content-'a'].Ref()))
+		}
+		s.marks = "" // as once it has been told of any loss
+		for _, content := range []byte("abcdeabcde") {
+			if outcome := p.attach(s, message.AttachmentID{content}, []byte{content}); outcome.File != uint64(content-'a'+1) {
+				t.Errorf("%+v: file %c gave %d and %v", c, content, outcome.File, outcome.Refusal)
+			}
+		}
+		var again []byte
+		for _, entry := range p.entries() {
+			if entry.Place > before[4].Place {
+				again = append(again, testkit.Must(p.Chunk(t.Context(), entry, 0))...)
+			}
+		}
+		if slices.Sort(again); string(again) != c.want {
+			t.Errorf("%+v: %q were taken again", c, again)
+		}
+	}
+}
+
+// badRow is a database that cannot read one row.
+type badRow struct {
+	kv.DB
+	key atomic.Pointer[key]
+}
+
+func (d *badRow) Get(ctx context.Context, keys ...key) ([][]byte, error) {
+	if bad := d.key.Load(); bad != nil && slices.ContainsFunc(keys, func(k key) bool { return bytes.Equal(k, *bad) }) {
+		return nil, kv.ErrDamaged
+	}
+	return d.DB.Get(ctx, keys...)
+}
+
+func TestAMessageInADamagedTableIsNotCalledSavedAgain(t *testing.T) {
+	t.Parallel()
+	db, s := &badRow{DB: newMemory()}, newSource(0)
+	p, all := start(t, db, roomy), s.batch(repeated(50, "text")...)
+	p.show(s, all)
+	db.key.Store(new(logKey(p.entries()[20].Place)))
+	for i := 1; i < len(all.Messages); i++ {
+		_, err := p.Append(t.Context(), Batch{Stream: s.id, After: all.Messages[i-1].Position, Messages: all.Messages[i : i+1]})
+		if errors.Is(err, kv.ErrDamaged) != (i == 20) {
+			t.Errorf("repeating message %d gave %v", i+1, err)
+		}
+	}
+}
