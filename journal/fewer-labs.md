@@ -33,3 +33,8 @@ Merging saves nothing here, as it did not [the last time](testnet.md#one-of-each
 
 The rest is separate function: about 5,500 lines for the testnet, 3,100 for the replay, 3,000 for the black-box check, 2,600 for the simulator,
 2,400 for the emulated lines and TCP, and 1,900 for the referee. To lose 5,000 lines, two of those tools would have to go.
+
+## Four benchmarks went after all
+
+`bench/carry` now measures all that `bench/forward` did, and an entry too. `bench/bare`, `bench/herding` and `bench/return` had each answered one question,
+and nothing ran them. The commit "Retire four benchmarks that nothing uses" removed their 1,400 lines. Entries that name them need a checkout from before it.

@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"runtime/metrics"
 	"runtime/pprof"
 	"time"
 
@@ -47,9 +46,8 @@ type Order struct {
 
 // Sample is the relay's totals.
 type Sample struct {
-	Stats       relay.Stats
-	CPU         time.Duration
-	Allocations uint64
+	Stats relay.Stats
+	CPU   time.Duration
 }
 
 // Serve returns at once, unless Start has made this process. It is then the relay, and exits.
@@ -91,7 +89,7 @@ func serve(requests *json.Decoder, answers *json.Encoder) error {
 	go func() { log.Fatal(r.Run(context.Background())) }()
 	err = answers.Encode(listed)
 	for first := true; err == nil && requests.Decode(new(any)) == nil; first = false {
-		sample := Sample{r.Stats(), threads.CPUTime(), allocations()}
+		sample := Sample{r.Stats(), threads.CPUTime()}
 		pprof.StopCPUProfile()
 		if first && o.Profile != "" {
 			err = startProfile(o.Profile)
@@ -107,12 +105,6 @@ func startProfile(path string) error {
 		return err
 	}
 	return pprof.StartCPUProfile(file)
-}
-
-func allocations() uint64 {
-	count := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}}
-	metrics.Read(count)
-	return count[0].Value.Uint64()
 }
 
 // Process is a benchmark's hold on the relay.
