@@ -46,7 +46,6 @@ func (l leadersRows) Scan(ctx context.Context, from, to []byte, limit int) (rows
 	return rows, nil
 }
 
-// Tests that expect exact frames are left out, since the recheck after a failover may send a source a mark.
 func TestSourcesAndServicesGetTheSameFromReplicas(t *testing.T) {
 	t.Parallel()
 	// These need a leader that lasts, to count new streams, to get a refusal through, and to miss no event.
@@ -76,12 +75,14 @@ func TestSourcesAndServicesGetTheSameFromReplicas(t *testing.T) {
 		TestAnAuthoritysProbeIsAnsweredWithinItsLimit,
 		TestTheAPIRefusesWhatTheManualRefuses,
 		TestARemoteStoresNoFileThatDiffersFromItsSize,
+		TestAMarkPrecedesWhateverDependsOnIt,
 		TestRepliesAreReadOnlyForAConnectionWhoseMarksAreKnown,
 		TestARefusalFollowsRepliesToEarlyData,
 		TestASourceThatStallsInABacklogHoldsOnePiece,
 		TestACallerMayChangeTheBodiesThatItIsGiven,
 		TestStreamsFollowAChangeOfAddress,
 		TestBadInputIsRefusedByName,
+		TestFlightsAndRecordSizes,
 		TestAFileForFiftyStreamsIsStoredOnce,
 		TestWhatOthersSendASourceDoesNotStopItFromSending,
 		TestContentThatCannotBeReadIsNotSaved,

@@ -311,6 +311,9 @@ func withinPiece(replies []store.Reply) []store.Reply {
 // takeReplies is called with the lock held. It counts as sent all that fits the window,
 // up to a reply that is too large to be among the frames.
 func (s *session) takeReplies(replies []store.Reply) (frames []message.Frame, large *store.Reply) {
+	if len(replies) == 0 { // so no mark is needed, and an idle source hears nothing of a recheck
+		return nil, nil
+	}
 	frames = s.takeAnswer()
 	for _, reply := range replies {
 		if large != nil || !s.out.windowOpen() {
