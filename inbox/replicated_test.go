@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -127,13 +126,8 @@ func (p *peerRig) echoOnce(ctx context.Context, shard int) {
 	}
 }
 
-func underRace() bool {
-	build, _ := debug.ReadBuildInfo()
-	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
-
+// Its nine machines take every core, so other tests do not run beside it.
 func TestNobodyOnTheOtherMachinesNoticesAFailover(t *testing.T) {
-	t.Parallel()
 	for lost, fault := range []string{"cut off", "stopped", "killed and emptied"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
@@ -163,14 +157,8 @@ func TestNobodyOnTheOtherMachinesNoticesAFailover(t *testing.T) {
 				})
 			}
 			progress := func() {
-				goals := make([]int64, len(echoes))
-				for i := range goals {
-					goals[i] = echoes[i].Load() + 3
-				}
-				for i, goal := range goals {
-					if !underRace() { // each source in turn, which is too slow for the race detector
-						goal = echoes[i].Load() + 3
-					}
+				for i := range echoes {
+					goal := echoes[i].Load() + 3
 					victim.eventually("echoes", func() bool { return echoes[i].Load() >= goal || t.Failed() })
 				}
 			}

@@ -68,3 +68,10 @@ Another model, which wrote none of these changes either, judged them. A *planted
 One run of the black box with `--spread` and `--hang-ups` broke the rule `reply`, and the rule was right. After a restore of the inbox and of a source's own state, 64 messages without receipts came again under new numbers and IDs, and the service answered them twice. The rule stays as it is.
 
 **Cost.** One more test, which waits about 12 s for PostgreSQL.
+
+## The replicated inbox's tests
+
+| Test | What had been done | Cause, and mend |
+| --- | --- | --- |
+| `TestAMarkPrecedesWhateverDependsOnIt`, `TestFlightsAndRecordSizes` | They were dropped from the rerun on replicas. | The first was right. After a failover, a search for replies that found none still sent the source a mark. It failed 4 of 40 runs under `-race`. Such a search now sends nothing, and both passed 250 runs. |
+| `TestNobodyOnTheOtherMachinesNoticesAFailover` | Under `-race` it waited for 3 rounds in place of up to 36. | The full workload took 57 of its 60 s on five cores. The race detector maps its shadow memory anew for each large allocation, which `GORACE=clear_shadow_mmap_threshold=100000000` stops. It then takes 38 s, and no longer runs beside the package's other tests. |
