@@ -74,11 +74,14 @@ func (n newsroom) fails(want string, args ...string) {
 
 func (n newsroom) match(want string, fails bool, args []string) []string {
 	n.Helper()
-	output, err := n.command(args...).CombinedOutput()
-	output = regexp.MustCompile("(?m)^Still waiting for .*\n").ReplaceAll(output, nil) // as on a busy machine
-	match := regexp.MustCompile("(?s)" + want).FindStringSubmatch(string(output))
-	if match == nil || (err != nil) != fails || bytes.ContainsAny(output, "\x1b\a\r") {
-		n.Fatalf("%q: %v\n%s\nwant %s", args, err, output, want)
+	command, output := n.command(args...), newTranscript()
+	command.Stdout, command.Stderr = output, output
+	err := command.Run()
+	match := regexp.MustCompile("(?s)" + want).FindStringSubmatch(output.withoutDueHoldups())
+	if match == nil || (err != nil) != fails || bytes.ContainsAny(output.all, "\x1b\a\r") {
+		n.Fatalf("%q: %v\n%s\nwant %s", args, err, output.all, want)
+	} else if output.undue != nil {
+		n.Fatalf("%q said too soon, or in the wrong words: %q", args, output.undue)
 	}
 	return match
 }
