@@ -39,6 +39,8 @@ type Options struct {
 	// Middles is the number of middle-only relays, beside two entries and two exits.
 	// The default is 6.
 	Middles int
+	// Mbit is the bandwidth of each entry and exit, and twice that of a middle. The default is 60.
+	Mbit int
 	// Epoch is the life of a consensus. The default is two seconds.
 	Epoch time.Duration
 	// Logger gets every daemon's log. The default is silent.
@@ -101,7 +103,7 @@ func Start(ctx context.Context, options Options) (*Network, error) {
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	options.Middles, options.Epoch = cmp.Or(options.Middles, 6), cmp.Or(options.Epoch, 2*time.Second)
-	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Mbit, options.Logger = cmp.Or(options.Mbit, 60), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if err := n.start(ctx, options); err != nil {
 		return nil, fmt.Errorf("lanterntest: %w", errors.Join(err, n.Close()))
 	}
@@ -117,7 +119,7 @@ func (n *Network) start(ctx context.Context, options Options) error {
 		return err
 	}
 	for i := range relays {
-		n.startRelay(i, options.Logger)
+		n.startRelay(i, options)
 	}
 	watcher, err := lanternpost.New(n.Config)
 	if err != nil {

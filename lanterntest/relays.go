@@ -2,34 +2,29 @@ package lanterntest
 
 import (
 	"fmt"
-	"log/slog"
 	"net/netip"
 	"path/filepath"
 	"sync/atomic"
 
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/relay"
 	"lanternpost/internal/relay/relayd"
 	"lanternpost/internal/transport/udp"
 )
 
-const (
-	entries         = 2
-	exits           = 2
-	endBandwidth    = 60e6
-	middleBandwidth = 30e6
-)
+const entries, exits = 2, 2
 
-func (n *Network) startRelay(index int, logger *slog.Logger) {
+func (n *Network) startRelay(index int, options Options) {
 	cfg := relayd.Defaults()
 	cfg.Network, cfg.StateDir = n.NetworkFile, filepath.Join(n.dir, fmt.Sprint("relay", index))
-	cfg.Listen, cfg.Metrics, cfg.Drain, cfg.Bandwidth = anyPort, "", 0, endBandwidth
+	cfg.Listen, cfg.Metrics, cfg.Drain, cfg.Bandwidth = anyPort, "", 0, config.Rate(options.Mbit)*1e6
 	cfg.Entry, cfg.Exit = index < entries, index >= entries && index < entries+exits
 	cfg.AllowPrivate = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("::1/128")}
-	hooks := relayd.Hooks{Logger: logger.With("relay", index)}
+	hooks := relayd.Hooks{Logger: options.Logger.With("relay", index)}
 	if !cfg.Entry && !cfg.Exit {
 		m := new(middle)
 		n.middles = append(n.middles, m)
-		cfg.Bandwidth, hooks.Started = middleBandwidth, m.relay.Store
+		cfg.Bandwidth, hooks.Started = cfg.Bandwidth/2, m.relay.Store
 		hooks.WrapSocket = func(socket udp.Socket) udp.Socket { return mutedSocket{socket, &m.cut} }
 	}
 	n.run(func() error {

@@ -21,6 +21,7 @@ const newsroomChild = "LANTERNPOST_TEST_NEWSROOM"
 // The test binary stands in for the command.
 func init() {
 	if os.Getenv(newsroomChild) != "" {
+		takeChildLine()
 		main()
 		os.Exit(0)
 	}
