@@ -82,6 +82,8 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	response, err := r.transport.RoundTrip(request)
 	if errors.Is(err, errBadRequest) {
 		return nil, err
+	} else if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		return nil, fmt.Errorf("interrupted before the inbox had answered: %w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("no answer from the inbox at %s (is it running?): %w", r.base, err)
 	}
