@@ -22,11 +22,11 @@ the gaps and cuts off the end, which writes at most as much as was deleted. A cr
 ## One sync
 
 A log is now written over filler that was synced ahead of it. A power cut leaves each sector new or as it was, so a torn record shows filler and a damaged one does not. `WITNESS` has the filler's end,
-which shows a log that was cut short. It is still written after each commit, but synced only for about one in fifty. Leaving it unsynced without filler [had lost messages](bug-damage-opens-silently.md).
+which shows a log that was cut short. It is still written after each commit, but only about one in fifty waits for its sync. A timer syncs it within 100 ms of the others, since a write that the disk has confirmed and dropped shows filler too. Leaving it unsynced without filler [had lost messages](bug-damage-opens-silently.md).
 
 A test of every alignment found a record with one byte in its first sector, which a wrong bit turned into filler. So a write with fewer than four bytes in its first or last sector syncs the witness too.
 
-**What stays.** A commit with pieces syncs their file first, so it makes two. If a disk drops a write that it has confirmed, and the power fails before the system has saved the witness, that passes for a torn write.
+**What stays.** A commit with pieces syncs their file first, so it makes two. If a disk drops a write that it has confirmed, and the power fails within those 100 ms and one sync, or the disk drops the witness too, that passes for a torn write. The sources are then told of the loss.
 A disk that garbles a sector as its power fails is taken for damaged.
 
 ## What it gains

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
@@ -23,6 +24,8 @@ const (
 	witnessName = "WITNESS"
 	// witnessBytes is the file's fixed size, so that it can be rewritten on a full disk.
 	witnessBytes = 2048
+	// witnessLag is how long the file may go unsynced. Until then, a write that the disk has dropped could pass for a torn one.
+	witnessLag = 100 * time.Millisecond
 	// A log that was closed ends with a trailer. Before that it may be padded to the end of a
 	// block. Both together are shorter than any record.
 	trailerBytes = 11
@@ -62,7 +65,7 @@ func decodeLengths(content []byte) (l lengths) {
 // witness keeps the lengths in a file. Pebble takes damage in a log or a manifest for a write that
 // a crash tore, opens without the rest, and deletes it. The witness tells the two apart.
 // It is written after each sync, so a crash may leave it behind the files, but never ahead.
-// It is synced too, unless the write lay within a log's filler, which tells the same.
+// A commit waits for its sync, unless the write lay within a log's filler, which tells nearly the same.
 type witness struct {
 	files vfs.FS
 	dir   string
@@ -72,6 +75,11 @@ type witness struct {
 	mu      sync.Mutex
 	lengths lengths
 	file    vfs.File
+	lagging bool  // catchUp is due
+	failure error // of catchUp
+
+	syncing sync.Mutex // held by catchUp, which no commit waits for
+	closed  bool
 }
 
 // open checks the folder, and changes nothing if that is damaged.
@@ -221,12 +229,30 @@ func withNumber[N ~uint64](newReader func(io.Reader, N) *record.Reader, file io.
 	return newReader(file, N(number))
 }
 
-// note writes a file's length, and leaves it to the system to take that to the disk.
+// note writes a file's length, and has that synced within witnessLag.
 func (w *witness) note(name string, length int64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.lengths[name] = length
-	return w.write()
+	if w.lengths[name] = length; !w.lagging {
+		w.lagging = true
+		time.AfterFunc(witnessLag, w.catchUp)
+	}
+	return errors.Join(w.failure, w.write())
+}
+
+func (w *witness) catchUp() {
+	w.syncing.Lock()
+	defer w.syncing.Unlock()
+	w.mu.Lock()
+	w.lagging = false
+	w.mu.Unlock()
+	if w.closed {
+		return
+	} else if err := w.file.SyncData(); err != nil && !IsFull(err) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.failure = err
+	}
 }
 
 // synced saves a file's length and its filler's end. A commit waits for this, so no power cut can hide what was acknowledged.
@@ -264,8 +290,10 @@ func (w *witness) save() error {
 }
 
 func (w *witness) close() error {
-	if w.file == nil {
+	w.syncing.Lock()
+	defer w.syncing.Unlock()
+	if w.closed = true; w.file == nil {
 		return nil
 	}
-	return w.file.Close()
+	return errors.Join(w.file.SyncData(), w.file.Close())
 }

@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -195,17 +197,39 @@ func TestAPowerCutIsNotTakenForDamage(t *testing.T) {
 	}
 }
 
-func TestDamageAfterAPowerCutIsRefused(t *testing.T) {
-	disk := vfs.NewCrashableMem()
-	db := testkit.Must(Open(roomyDisk{disk}, "", MaxMemory, slog.New(slog.DiscardHandler)))
-	testkit.Must(0, put(t, db, "m", []byte("the last tip")))
+func afterPowerCut(disk *vfs.MemFS) folder {
 	cut, f := disk.CrashClone(vfs.CrashCloneCfg{}), folder{}
-	testkit.Must(0, db.Close())
 	for _, name := range testkit.Must(cut.List("")) {
 		file := testkit.Must(cut.Open(name))
 		f[name] = testkit.Must(io.ReadAll(file))
 		testkit.Must(0, file.Close())
 	}
+	return f
+}
+
+func TestAWriteThatTheDiskDroppedBeforeAPowerCutIsNoticed(t *testing.T) {
+	var before, after folder
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		db := testkit.Must(Open(roomyDisk{disk}, "", MaxMemory, slog.New(slog.DiscardHandler)))
+		testkit.Must(0, put(t, db, "m1", []byte("a tip")))
+		before = afterPowerCut(disk)
+		testkit.Must(0, put(t, db, "m2", []byte("the last tip")))
+		time.Sleep(witnessLag)
+		synctest.Wait()
+		after = afterPowerCut(disk)
+		testkit.Must(0, db.Close())
+	})
+	log := after.newest(isLog)
+	wantWholeOrRefused(t, after.with(log, before[log]), log)
+}
+
+func TestDamageAfterAPowerCutIsRefused(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	db := testkit.Must(Open(roomyDisk{disk}, "", MaxMemory, slog.New(slog.DiscardHandler)))
+	testkit.Must(0, put(t, db, "m", []byte("the last tip")))
+	f := afterPowerCut(disk)
+	testkit.Must(0, db.Close())
 	log := f.newest(isLog)
 	wantWholeOrRefused(t, f.with(log, flipped(f[log], bytes.Index(f[log], []byte("the last tip")))), log)
 }
