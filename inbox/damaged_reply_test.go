@@ -42,7 +42,14 @@ func TestADamagedReplyStopsBreakingItsStreamsConnections(t *testing.T) {
 
 	var dials atomic.Int32
 	source := m.resumeVia(state, func(ctx context.Context) (net.Conn, error) { dials.Add(1); return m.dial(ctx) })
-	m.eventually("the damage to be met", m.metDamage.Load)
+	if got := must(source.Receive(m.ctx)); string(got.Body) != "before" {
+		t.Errorf("got %.20q", got.Body)
+	}
+	for range 2 {
+		must(source.Waiting(m.ctx))
+		_, err := source.Receive(m.ctx)
+		m.wantError(err, message.ErrDamaged)
+	}
 	for range 20 {
 		check(m.send(source, "more"))
 	}
@@ -53,7 +60,7 @@ func TestADamagedReplyStopsBreakingItsStreamsConnections(t *testing.T) {
 	wantNamed(t, fmt.Sprintf("reply %s to stream %s", refs[1].Short(), state.ID()), err, m.tryBackup())
 
 	check(m.Withdraw(m.ctx, state.ID(), refs[1].Short()))
-	for _, want := range []string{"before", "", "after"} {
+	for _, want := range []string{"", "after"} {
 		if got := must(source.Receive(m.ctx)); string(got.Body) != want {
 			t.Errorf("got %.20q, want %q", got.Body, want)
 		}

@@ -273,8 +273,7 @@ func (s *session) sendReplies() error {
 	s.mu.Lock()
 	shown := s.marks.set
 	s.mu.Unlock()
-	replies, newest, err := s.in.store.Pending(s.ctx, s.stream, shown, s.out.sent.Number, s.replay, limit)
-	replies = s.beforeDamage(replies)
+	replies, newest, cut, err := s.soundReplies(shown, limit)
 	s.mu.Lock()
 	if len(replies) > 0 { // otherwise nothing depends on the mark
 		s.marks.replace(shown, newest.Mark, newest.Tally)
@@ -283,7 +282,7 @@ func (s *session) sendReplies() error {
 		store.Stamp(replies, newest.Mark)
 	}
 	piece := withinPiece(replies)
-	s.out.due, s.out.page = s.out.due || len(replies) == limit, min(4*len(replies), mostReplies)
+	s.out.due, s.out.page = s.out.due || len(replies) == limit || cut && len(replies) > 0, min(4*len(replies), mostReplies)
 	if len(piece) < len(replies) {
 		s.out.due, s.out.page = true, len(piece)+1
 	}
@@ -293,6 +292,8 @@ func (s *session) sendReplies() error {
 	s.write(frames...)
 	if large != nil {
 		s.sendLarge(*large)
+	} else if cut && len(replies) == 0 {
+		s.tellOfDamage()
 	}
 	return err
 }

@@ -62,7 +62,7 @@ func adviceFor(err error, answered bool, again string) string {
 	case errors.Is(err, lanternpost.ErrInboxLost):
 		return "The conversation itself goes on, once the inbox has settled on one copy of its store. " + then
 	case errors.Is(err, lanternpost.ErrDamaged):
-		return "Ask the newsroom to send it again"
+		return "Ask the newsroom to withdraw it and send it again"
 	case errors.Is(err, lanternpost.ErrStreamExpired):
 		return "Start a new conversation, with --to and a new --conversation file"
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):

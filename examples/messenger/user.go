@@ -113,6 +113,9 @@ func (u *user) fetch(ctx context.Context, stream *lanternpost.Stream) error {
 	for ; waiting > 0 && err == nil; waiting-- {
 		err = u.take(ctx, stream)
 	}
+	if errors.Is(err, lanternpost.ErrDamaged) { // which must not keep letters from going out
+		_, err = fmt.Println("warning:", err)
+	}
 	for i := 0; i < len(u.Received) && err == nil; i++ {
 		if l := &u.Received[i]; l.Due != nil {
 			err = stream.DownloadFile(ctx, *l.Due, l.File, nil)

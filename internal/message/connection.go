@@ -81,6 +81,7 @@ type exchange struct {
 	lastReply   uint64
 	replyBytes  uint64     // of all the replies that arrived on this connection
 	lastWaiting uint64     // the last reply that the inbox has announced
+	damaged     bool       // the inbox cannot read the one after lastReply
 	digest      FileDigest // the latest
 }
 

@@ -69,7 +69,7 @@ func (s *Stream) debt(c *connection) debt {
 	if c.written > 0 && len(s.queue) > 0 {
 		d.oldest, d.bytes = s.queue[0], len(s.queue[0].body)
 	}
-	d.replies = c.lastReply < c.lastWaiting && len(s.replies) == 0
+	d.replies = c.lastReply < c.lastWaiting && len(s.replies) == 0 && !c.damaged
 	d.owed = d.oldest != nil || c.polled || c.asked > s.confirmed() || d.replies
 	return d
 }
@@ -88,6 +88,8 @@ func (s *Stream) handle(c *connection, kind Kind, body []byte) (err error) {
 		err = s.onReceipt(c, body)
 	case KindReply, KindWithdrawn, KindFile:
 		err = s.onReply(c, kind, body)
+	case KindDamaged:
+		c.damaged = true
 	case KindDigest:
 		c.digest, _, err = Decode[FileDigest](body)
 	default:

@@ -62,6 +62,8 @@ const (
 	KindKey
 	// KindTally is the Tally of the marks that follow it.
 	KindTally
+	// KindDamaged says that the inbox cannot read the next reply, for which the later ones wait.
+	KindDamaged
 )
 
 // The frames of a transfer, beside the replies that hold a download's chunks.
@@ -73,7 +75,7 @@ const (
 
 // Known reports whether this version has the kind. A reader skips any other frame.
 func (k Kind) Known() bool {
-	return k >= KindHello && k <= KindTally || k >= KindPiece && k <= KindAnswer || k == KindProbe
+	return k >= KindHello && k <= KindDamaged || k >= KindPiece && k <= KindAnswer || k == KindProbe
 }
 
 const (

@@ -20,8 +20,11 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	defer s.mu.Unlock()
 	s.receivers++
 	defer func() { s.receivers-- }()
-	if err := s.await(ctx, func() bool { return len(s.replies) > 0 && !s.passing() }); err != nil {
+	if err := s.await(ctx, func() bool { return len(s.replies) > 0 && !s.passing() || s.hasUntoldDamage() }); err != nil {
 		return Reply{}, err
+	} else if len(s.replies) == 0 {
+		s.toldDamaged = s.carrier.lastReply + 1
+		return Reply{}, damagedReply{}
 	}
 	reply := s.takeOldest()
 	s.state.received, s.state.unkept = s.state.received+1, s.state.unkept+1
@@ -31,6 +34,18 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	}
 	s.passRepeats()
 	return reply, nil
+}
+
+func (s *Stream) hasUntoldDamage() bool {
+	return len(s.replies) == 0 && s.carrier != nil && s.carrier.damaged && s.toldDamaged != s.carrier.lastReply+1
+}
+
+// damagedReply is ErrDamaged for a text.
+type damagedReply struct{}
+
+func (damagedReply) Unwrap() error { return ErrDamaged }
+func (damagedReply) Error() string {
+	return "the inbox's copy of the next reply is damaged, and any later ones wait until it is replaced or withdrawn"
 }
 
 func (s *Stream) takeOldest() Reply {
@@ -150,7 +165,7 @@ func (s *Stream) onReply(c *connection, kind Kind, body []byte) error {
 	if position.Number != c.lastReply+1 && len(s.replies) == 0 { // a gap must not hold the window shut
 		s.passOver(Position{Number: position.Number - 1})
 	}
-	c.lastReply = position.Number
+	c.lastReply, c.damaged = position.Number, false
 	c.noteDelivery()
 	c.monitor.replied()
 	c.replyBytes += uint64(len(reply.Body))

@@ -39,6 +39,7 @@ type Stream struct {
 	// Replies.
 	replies         []arrival // not yet taken
 	replyBytes      int
+	toldDamaged     uint64   // the reply that Receive has last called damaged
 	receivers       int      // calls of Receive that are waiting
 	runs            []run    // of the replies that were received and are not yet kept
 	confirmingAgain bool     // the download of a reply that has come again is being confirmed

@@ -27,6 +27,7 @@ func (s *Stream) WaitingAtLeast(ctx context.Context) (count uint64, all bool, er
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.polls, s.lastPoll = s.polls+1, s.lastPoll+1
+	s.toldDamaged = 0 // a caller that receives as many as it is told must not wait for one
 	own := s.lastPoll
 	s.announce() // for a stream that sleeps
 	s.wakeWriter()
