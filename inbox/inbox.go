@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/postgres"
@@ -32,10 +30,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-const (
-	sweepInterval = 10 * time.Second
-	warnInterval  = time.Minute
-)
+const warnInterval = time.Minute
 
 // Inbox is an open inbox. It is safe for concurrent use.
 type Inbox struct {
@@ -180,7 +175,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		defer in.beat.close()
 		return in.store.Close()
 	})
-	in.working.Go(in.sweep)
+	in.startSweeps(on.shards())
 	in.working.Go(in.keepInTouch)
 	if in.replicas != nil {
 		in.working.Go(func() { in.recheckMissed(on.shards()) })
@@ -247,30 +242,6 @@ func (in *Inbox) Serve(listener net.Listener) error {
 		}
 		return accept.Serve(ctx, seating{listener, in, ctx}, func(conn net.Conn) { conn.(*session).converse() })
 	})
-}
-
-func (in *Inbox) sweep() {
-	clockWarnings := rate.Sometimes{Interval: time.Hour}
-	for interval := min(sweepInterval, max(in.store.Retention/2, time.Second)); in.ctx.Err() == nil; {
-		began := time.Now()
-		clockError, err := in.store.Sweep(in.ctx)
-		if err != nil && in.ctx.Err() == nil {
-			in.logger.Warn("could not apply the retention", "error", err)
-		}
-		in.metrics.clockError.Store(int64(clockError))
-		if clockError > 0 {
-			clockWarnings.Do(func() {
-				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock; the retention leaves out jumps, and any time for which the machine was off", "by", clockError.Round(time.Minute))
-			})
-		}
-		// The sweep's own time counts, so that one shard's wait does not put off the others' erasing.
-		rest := max(interval-time.Since(began), interval/2)
-		if in.replicas == nil { // a database's processes share the work, whereas each leader has its own
-			rest += rand.N(1 + 2*interval*time.Duration(in.peers.othersHeard()))
-		}
-		pause.For(in.ctx, rest)
-		in.crew.release(false)
-	}
 }
 
 // noteRefusal counts a refusal, and logs it at most once a minute for each reason.

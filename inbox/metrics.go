@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/base/metrics"
 	"lanternpost/internal/message"
 )
@@ -20,7 +21,7 @@ const (
 type counters struct {
 	receipts, replies atomic.Uint64
 	refusals          [message.LastCode + 1]atomic.Uint64 // by code
-	clockError        atomic.Int64                        // a time.Duration
+	clockErrors       [store.MaxShards]atomic.Int64       // each a time.Duration
 }
 
 func (in *Inbox) metricsHandler() http.Handler {
@@ -33,7 +34,7 @@ func (in *Inbox) collect(gauge, counter metrics.Emit) {
 	for code := message.ErrBusy; code <= message.LastCode; code++ {
 		counter("refusals_total", "Connections refused.", float64(in.metrics.refusals[code].Load()), "reason", code.Name())
 	}
-	gauge("clock_error_seconds", "How far the machine's clock is from the store's, if over an hour.", time.Duration(in.metrics.clockError.Load()).Seconds())
+	gauge("clock_error_seconds", "How far the machine's clock is from the store's, if over an hour.", in.clockError().Seconds())
 	gauge("connections", "Open connections.", float64(in.seats.taken()))
 	gauge("connections_max", "The most that the settings, memory and descriptors allow.", float64(in.seats.max))
 	gauge("processes", "Processes of the inbox that take sources, as this one hears them.", float64(in.peers.count()))

@@ -72,7 +72,8 @@ A test that failed one run in several found that a state's sync could take the s
 
 A tester found deleted text in running replicas for up to 57 s. The cause was the sweep, which rested for twenty times as long as an erasing had taken.
 On loop devices and busy cores, erasing a small shard took 1.2 to 2.9 s. Of that time, a shard now counts at most a second for each 100 MB that it holds, so one under 50 MB erases in every sweep.
-Sweeps also begin ten seconds apart, where they had paused for ten after the slowest shard's.
+Each shard also sweeps by itself, every ten seconds. While a sweep waited for all of a machine's shards, text stayed for up to 47 s at a load average of 95.
+An erasing still makes about 30 syncs, and the text is gone after the first 12. Most of the rest open Pebble anew, which is the only way to be rid of its old manifest.
 
 A file reply whose process died left its spool for ten minutes, and without a key nothing ties that to the retry which is later deleted. A short limit on pauses would fail slow services.
 So the process renews the spool every 2 s, and a sweep erases one that has gone 10 s without.
