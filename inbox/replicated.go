@@ -35,6 +35,10 @@ const (
 	replicaDescriptors = 512
 )
 
+// ShardOf returns the shard that holds a stream, from 1 to Status.Shards. [Inbox.ReplyAll] returns once every shard
+// of its batch has answered, so a busy service makes a batch for each.
+func ShardOf(stream StreamID, shards int) int { return store.DatabaseOf(stream, max(1, shards)) + 1 }
+
 // withPeerPort completes a peer's HOST or HOST:PORT.
 func withPeerPort(peer string) string {
 	peer = strings.ToLower(strings.TrimSpace(peer))

@@ -62,8 +62,7 @@ func openLibrary(ctx context.Context, config inbox.Config) (service, error) {
 	return in, nil
 }
 
-// caller keeps to one process until a call fails, and then turns to the next. Shards are divided among
-// processes since each has the memory to read only a few pages at once: see journal/replicas-on-machines.md.
+// caller keeps to one process until a call fails, and then turns to the next.
 type caller struct {
 	processes []service
 	turn      atomic.Int64

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,7 +34,7 @@ const (
 	deletesAtOnce = 4
 )
 
-// worker forwards one shard's messages.
+// worker reads and deletes one shard's messages, and sends its streams their replies.
 type worker struct {
 	forward
 	caller   *caller
@@ -41,6 +42,15 @@ type worker struct {
 	shard    int
 	given    *atomic.Int64 // to all workers
 	stages   *stages
+
+	unanswered, answered chan parcel
+	replies              uint64 // the serial of the last
+}
+
+// parcel is some messages that one worker has read.
+type parcel struct {
+	messages []inbox.Message
+	from     *worker
 }
 
 func (f forward) Run(ctx context.Context) error {
@@ -63,14 +73,17 @@ func (f forward) Run(ctx context.Context) error {
 	}
 	var given atomic.Int64
 	consumer := inbox.TemporaryConsumer + rand.Text() // a run that reads ahead starts from all that is held
-	workers, working := errgroup.WithContext(ctx)
-	stages := new(stages)
+	working, stop := context.WithCancel(ctx)
+	defer stop()
+	stages, workers := new(stages), make([]*worker, status.Shards)
 	go stages.report(working, f.Report)
-	for shard := range status.Shards {
-		caller := newCaller(processes, shard*len(processes)/status.Shards)
-		workers.Go(func() error { return worker{f, caller, consumer, shard + 1, &given, stages}.work(working) })
+	for i := range workers {
+		workers[i] = &worker{
+			forward: f, caller: newCaller(processes, i), consumer: consumer, shard: i + 1, given: &given, stages: stages,
+			unanswered: make(chan parcel, pagesAhead*len(workers)), answered: make(chan parcel, pagesAhead*len(workers)),
+		}
 	}
-	if err := workers.Wait(); err != nil {
+	if err := work(working, workers); err != nil {
 		return err
 	}
 	fmt.Printf("forwarded %d messages: each came once, in order\n", given.Load())
@@ -81,62 +94,102 @@ func (f forward) Run(ctx context.Context) error {
 	return err
 }
 
-// work has each stage take all that the one before has finished.
-func (w worker) work(ctx context.Context) error {
-	if w.Serial {
-		return w.read(ctx, func(page []inbox.Message) error { return w.reply(ctx, page) })
-	}
+// work runs every shard's stages. Each takes all that the one before has finished, and ends after it.
+func work(ctx context.Context, workers []*worker) error {
 	stages, ctx := errgroup.WithContext(ctx)
-	unanswered, answered := make(chan []inbox.Message, pagesAhead), make(chan []inbox.Message, pagesAhead)
-	stages.Go(func() error {
-		defer close(unanswered)
-		return w.read(ctx, func(page []inbox.Message) error { return pass(ctx, unanswered, page) })
-	})
-	stages.Go(func() error {
-		defer close(answered)
-		for messages := range gathered(unanswered) {
-			if err := w.reply(ctx, messages); err != nil {
-				return err
-			} else if err := pass(ctx, answered, messages); err != nil {
-				return err
-			}
+	var reading, replying sync.WaitGroup
+	reading.Add(len(workers))
+	replying.Add(len(workers))
+	for _, w := range workers {
+		stages.Go(func() error {
+			defer reading.Done()
+			return w.read(ctx, func(page []inbox.Message) error { return w.handOn(ctx, page, workers) })
+		})
+		stages.Go(func() error {
+			defer replying.Done()
+			return w.replyInTurn(ctx)
+		})
+		if !w.Serial {
+			stages.Go(func() error { return w.deleteInTurn(ctx) })
 		}
-		return nil
-	})
-	stages.Go(func() error {
-		for messages := range gathered(answered) {
-			if err := w.delete(ctx, messages); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	}
+	reading.Wait()
+	for _, w := range workers {
+		close(w.unanswered)
+	}
+	replying.Wait()
+	for _, w := range workers {
+		close(w.answered)
+	}
 	return stages.Wait()
 }
 
-func pass(ctx context.Context, to chan<- []inbox.Message, messages []inbox.Message) error {
-	select {
-	case to <- messages:
-	case <-ctx.Done():
+// handOn gives each message to the worker of its recipient's shard.
+func (w *worker) handOn(ctx context.Context, page []inbox.Message, workers []*worker) error {
+	parts := map[int][]inbox.Message{}
+	for _, m := range page {
+		shard := inbox.ShardOf(inbox.StreamID(m.Body), len(workers))
+		parts[shard] = append(parts[shard], m)
+	}
+	for shard, part := range parts {
+		pass(ctx, workers[shard-1].unanswered, parcel{part, w})
+	}
+	for i := 0; w.Serial && i < len(parts); i++ {
+		select {
+		case <-w.answered:
+		case <-ctx.Done():
+		}
 	}
 	return ctx.Err()
 }
 
-// gathered joins the pages that are waiting.
-func gathered(pages <-chan []inbox.Message) iter.Seq[[]inbox.Message] {
-	return func(yield func([]inbox.Message) bool) {
-		for messages := range pages {
-			for range len(pages) {
-				messages = append(messages, <-pages...)
+func pass(ctx context.Context, to chan<- parcel, p parcel) {
+	select {
+	case to <- p:
+	case <-ctx.Done():
+	}
+}
+
+// gathered yields all the parcels that are waiting, and their messages.
+func gathered(queue <-chan parcel) iter.Seq2[[]parcel, []inbox.Message] {
+	return func(yield func([]parcel, []inbox.Message) bool) {
+		for first := range queue {
+			parcels, messages := []parcel{first}, slices.Clip(first.messages)
+			for range len(queue) {
+				next := <-queue
+				parcels, messages = append(parcels, next), append(messages, next.messages...)
 			}
-			if !yield(messages) {
+			if !yield(parcels, messages) {
 				return
 			}
 		}
 	}
 }
 
-func (w worker) next(ctx context.Context, step inbox.Step) (page []inbox.Message, _ error) {
+// replyInTurn makes all the replies to one shard's streams. So a shard that is late holds up no other's, and a call
+// is repeated before its streams have had so many later keys that its own are forgotten.
+func (w *worker) replyInTurn(ctx context.Context) error {
+	for parcels, messages := range gathered(w.unanswered) {
+		if err := w.reply(ctx, messages); err != nil {
+			return err
+		}
+		for _, p := range parcels {
+			pass(ctx, p.from.answered, p)
+		}
+	}
+	return nil
+}
+
+func (w *worker) deleteInTurn(ctx context.Context) error {
+	for _, messages := range gathered(w.answered) {
+		if err := w.delete(ctx, messages); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *worker) next(ctx context.Context, step inbox.Step) (page []inbox.Message, _ error) {
 	defer func(began time.Time) {
 		if step.Wait > 0 {
 			w.stages.reading.note(len(page), began)
@@ -152,7 +205,7 @@ func (w worker) next(ctx context.Context, step inbox.Step) (page []inbox.Message
 }
 
 // read hands on every page, having checked that each stream's messages come once and in order.
-func (w worker) read(ctx context.Context, handle func([]inbox.Message) error) error {
+func (w *worker) read(ctx context.Context, handle func([]inbox.Message) error) error {
 	last := map[inbox.StreamID]uint64{}
 	given, givenAt := int64(0), time.Now()
 	for step := (inbox.Step{Delete: w.Serial, Shard: w.shard, Wait: readWait}); ; {
@@ -177,7 +230,7 @@ func (w worker) read(ctx context.Context, handle func([]inbox.Message) error) er
 }
 
 // reply forwards messages in several calls at once. All for one stream go in order.
-func (w worker) reply(ctx context.Context, messages []inbox.Message) error {
+func (w *worker) reply(ctx context.Context, messages []inbox.Message) error {
 	parts := make([][]inbox.Outgoing, 2*len(messages)/inbox.MaxPage+1)
 	if len(messages) <= inbox.MaxPage {
 		parts = parts[:1]
@@ -185,7 +238,8 @@ func (w worker) reply(ctx context.Context, messages []inbox.Message) error {
 	for _, m := range messages {
 		to := inbox.StreamID(m.Body)
 		part := &parts[int(to[0])%len(parts)]
-		*part = append(*part, inbox.Outgoing{Stream: to, Body: m.Body, Key: m.ID.String(), Erase: true})
+		w.replies++
+		*part = append(*part, inbox.Outgoing{Stream: to, Body: m.Body, Key: m.ID.String(), Serial: w.replies, Erase: true})
 	}
 	var calls errgroup.Group
 	for _, part := range parts {
@@ -209,7 +263,7 @@ func (w worker) reply(ctx context.Context, messages []inbox.Message) error {
 }
 
 // delete makes several calls at once, since each takes about five round trips between replicas.
-func (w worker) delete(ctx context.Context, messages []inbox.Message) error {
+func (w *worker) delete(ctx context.Context, messages []inbox.Message) error {
 	var calls errgroup.Group
 	calls.SetLimit(deletesAtOnce)
 	for part := range slices.Chunk(messages, inbox.MaxPage) {

@@ -186,15 +186,18 @@ func (c *crowd) receive(ctx context.Context, u *user) error {
 	for {
 		reply, err := u.Receive(ctx)
 		if err != nil {
-			return err
+			return fmt.Errorf("a recipient's stream has ended: %w", err)
 		}
 		var fields [4]uint64
 		if len(reply.Body) >= letterHeader {
 			_, _ = binary.Decode(reply.Body[len(u.id):], binary.BigEndian, fields[:])
 		}
 		from, number, due := fields[0], fields[1], time.Duration(fields[2])
-		if from >= uint64(len(c.all)) || !bytes.Equal(reply.Body, letter(u.id, c.all[from].id, fields)) || number <= u.last[from] {
-			return errors.New("a message is repeated, out of order or changed")
+		if from >= uint64(len(c.all)) || !bytes.Equal(reply.Body, letter(u.id, c.all[from].id, fields)) {
+			return errors.New("a message is changed")
+		} else if number <= u.last[from] {
+			return fmt.Errorf("reply %d is repeated or out of order: it is its sender's message %d, which was due %v ago, and follows %d",
+				reply.Number, number, (time.Since(c.start) - due).Round(time.Millisecond), u.last[from])
 		}
 		u.last[from] = number
 		u.Keep(reply.Number)
