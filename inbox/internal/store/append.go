@@ -140,10 +140,10 @@ func (s *shard) take(t *txn, stream *stream, batch Batch, upkeep bool) Outcome {
 	if upkeep {
 		stream.countLost(batch)
 	}
-	kept := stream.Kept
+	kept, had := stream.Kept, stream.tally()
 	outcome := t.append(stream, batch)
 	if upkeep {
-		t.ageMarks(stream, batch, len(batch.Messages) > 0 || stream.Kept > kept)
+		t.ageMarks(stream, batch, stream.tally() != had || stream.Kept > kept)
 	}
 	outcome.Mark, outcome.Tally, outcome.Checked, outcome.Fences = stream.newestMark(), stream.tally(), true, stream.Fences.count()
 	outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)

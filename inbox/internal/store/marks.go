@@ -147,8 +147,10 @@ func (t *txn) ageMarks(s *stream, batch Batch, movedOn bool) {
 			}
 		}
 	}
-	if movedOn {
-		t.dropMarkPages(s, min(m.Dropped+maxDroppedPages, (max(m.Count, marksKept)-marksKept)/markPage))
+	if old := min(m.Dropped+maxDroppedPages, (max(m.Count, marksKept)-marksKept)/markPage); movedOn {
+		t.dropMarkPages(s, old)
+	} else if len(batch.Messages) > 0 { // perhaps a dead connection's, whose source has had later marks by another
+		t.dropMarkPages(s, min(old, m.pagesPassedBy(shown)))
 	}
 	for mark := range shown.All() {
 		if m.hasDropped(mark) && spared.Len() < maxSpared {
@@ -157,6 +159,18 @@ func (t *txn) ageMarks(s *stream, batch Batch, movedOn bool) {
 	}
 	t.remember(int64(len(spared) - len(m.Spared)))
 	m.Spared = spared
+}
+
+// pagesPassedBy returns how many of the first pages a source that has shown some marks needs no more.
+// If one of those has been dropped, it has moved on marksKept after that.
+func (r *streamMarks) pagesPassedBy(shown message.MarkSet) (pages uint64) {
+	for mark := range shown.All() {
+		if r.hasDropped(mark) {
+			mark.Count += marksKept
+		}
+		pages = max(pages, pageOf(mark.Count))
+	}
+	return pages
 }
 
 // dropMarkPages deletes the pages before one.

@@ -237,3 +237,15 @@ func TestASourceThatOnlyLooksNeedNotStoreItsState(t *testing.T) {
 		p.want("the stored state", p.hello(&stored).Refusal, 0)
 	}
 }
+
+// A process that hangs can hold a dead connection's batch for any time.
+func TestAStaleRepeatDoesNotAgeASourcesMark(t *testing.T) {
+	p, s := start(t, newMemory(), roomy), newSource(1)
+	p.send(s, []byte("first"))
+	dead := *s
+	p.hello(s)
+	p.send(s, []byte("second"))
+	p.addMarks(s, marksKept+markPage)
+	p.send(&dead, []byte("second"))
+	p.want("its next hello", p.hello(s).Refusal, 0)
+}
