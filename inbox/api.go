@@ -183,7 +183,7 @@ func (in *Inbox) logged(act string, err error) error {
 // withPage makes a call once there is memory for its page.
 func (in *Inbox) withPage(r *request, call func(context.Context) (any, error)) (any, error) {
 	return r.unlessBad(func(ctx context.Context) (any, error) {
-		if err := r.pages.reserve(ctx, in.transit); err != nil {
+		if err := r.pages.reserve(ctx, in.transit, pageMemory); err != nil {
 			return nil, err
 		}
 		return call(ctx)

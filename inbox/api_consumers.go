@@ -3,8 +3,11 @@ package inbox
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
+
+	"lanternpost/inbox/internal/store"
 )
 
 const (
@@ -43,15 +46,24 @@ func (in *Inbox) serveNext(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return in.await(r.Context(), step.(Step), func(step Step) ([]Message, error) {
-		if err := r.pages.reserve(r.Context(), in.transit); err != nil {
+	within := func(memory int64, step Step) ([]Message, error) {
+		if err := r.pages.reserve(r.Context(), in.transit, memory); err != nil {
 			return nil, err
 		}
-		messages, err := in.nextNow(r.Context(), name, step)
+		messages, err := in.nextNow(r.Context(), name, step, memory < pageMemory)
 		if len(messages) == 0 {
 			r.pages.keep(0)
 		}
 		return messages, err
+	}
+	return in.await(r.Context(), step.(Step), func(step Step) ([]Message, error) {
+		if !in.server.Alone { // a step takes round trips, so many must fit at once
+			if messages, err := within(smallPageMemory, step); !errors.Is(err, store.ErrLargePage) {
+				return messages, err
+			}
+			step.Ack, step.Delete = nil, false
+		}
+		return within(pageMemory, step)
 	})
 }
 

@@ -47,13 +47,13 @@ func Refs(messages []Message) []Ref {
 // Acknowledge a message only once you have acted on it. It can come again after a crash or a restore.
 // To act only once, store its ID in the same transaction as the action, and skip one whose ID is stored.
 func (in *Inbox) Next(ctx context.Context, name string, step Step) ([]Message, error) {
-	return in.await(ctx, step, func(step Step) ([]Message, error) { return in.nextNow(ctx, name, step) })
+	return in.await(ctx, step, func(step Step) ([]Message, error) { return in.nextNow(ctx, name, step, false) })
 }
 
-// nextNow is Next, without the wait.
-func (in *Inbox) nextNow(ctx context.Context, name string, step Step) ([]Message, error) {
+// nextNow is Next, without the wait. small is as in store.Step.
+func (in *Inbox) nextNow(ctx context.Context, name string, step Step, small bool) ([]Message, error) {
 	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
-		entries, err := in.store.Next(ctx, name, store.Step{Ack: step.Ack, Delete: step.Delete, Shard: step.Shard, Limit: page(step.Limit)})
+		entries, err := in.store.Next(ctx, name, store.Step{Ack: step.Ack, Delete: step.Delete, Shard: step.Shard, Limit: page(step.Limit), Small: small})
 		full := len(entries) == page(step.Limit) && len(entries) >= len(step.Ack) // a call that is made only for its refs asks for less
 		in.beat.update(func(r *rhythm) { r.notePage(len(entries), full, time.Now()) })
 		return toMessages(entries, err)

@@ -21,6 +21,8 @@ const (
 	leastMemory = 256 << 20
 	// usualMemory is the default for everything but the connections.
 	usualMemory = 640 << 20
+	// The embedded stores get at most one part in storePart.
+	storePart = 6
 	// codeMemory is the program itself, and workMemory what commits, compactions and
 	// the service's requests use.
 	codeMemory = 32 << 20
@@ -31,7 +33,9 @@ const (
 	fileMemory = 512 << 10
 	// pageMemory is the most that a page from one database takes as JSON.
 	pageMemory = 3 * MaxMessageSize
-	maxTransit = 128 << 20
+	// smallPageMemory is the same for one of up to store.SmallPage bytes, where each message's other fields count for more.
+	smallPageMemory = 4 * store.SmallPage
+	maxTransit      = 128 << 20
 	// connectionMemory covers a connection's goroutines, and TLS buffers that have grown to their largest.
 	connectionMemory = 64 << 10
 	// busyMemory is that of a connection that is reading one piece, and writing another.
@@ -49,7 +53,7 @@ func (c Config) budget() budget {
 	memory := int64(c.Memory)
 	b := budget{transit: min(memory/12, maxTransit)}
 	if c.Postgres == "" {
-		b.store = min(memory/6, int64(c.embeddedStores())*embedded.MaxMemory)
+		b.store = min(memory/storePart, int64(c.embeddedStores())*embedded.MaxMemory)
 	}
 	// What is in transit counts twice, since it becomes garbage as fast as it arrives.
 	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-2*b.transit-pagesBeside(b.transit))/busyMemory))
@@ -59,8 +63,10 @@ func (c Config) budget() budget {
 // pagesBeside returns the memory for the API's answers.
 func pagesBeside(transit int64) int64 { return max(2*pageMemory, transit*3/4) }
 
-func defaultMemory(connections int) Size {
-	return usualMemory + Size(min(connections, math.MaxInt32))*busyMemory
+// defaultMemory has room for every connection, beside what the budget gives to any further stores.
+func (c Config) defaultMemory() Size {
+	memory := usualMemory + Size(min(c.Connections, math.MaxInt32))*busyMemory
+	return memory + min(memory/(storePart-1), Size(c.embeddedStores()-1)*embedded.MaxMemory)
 }
 
 // transit bounds the bytes on their way to and from the store. Its pools are apart so
@@ -98,11 +104,11 @@ type pageLoan struct {
 	size int64
 }
 
-// reserve waits for the memory of the largest page.
-func (l *pageLoan) reserve(ctx context.Context, t transit) error {
-	err := t.pages.Acquire(ctx, pageMemory)
+// reserve waits for the memory of a page.
+func (l *pageLoan) reserve(ctx context.Context, t transit, size int64) error {
+	err := t.pages.Acquire(ctx, size)
 	if err == nil {
-		*l = pageLoan{t.pages, pageMemory}
+		*l = pageLoan{t.pages, size}
 	}
 	return err
 }

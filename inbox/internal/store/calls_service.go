@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/message"
 )
 
@@ -62,10 +63,17 @@ func (n *nextCall) on(ctx context.Context, s *shard) (err error) {
 	return err
 }
 
+func (n *nextCall) shape() route.Shape {
+	if n.step.Small || n.step.Limit == 0 {
+		return route.Shape{Class: route.Pages, Answer: SmallPage}
+	}
+	return n.pageCall.shape()
+}
+
 func (n *nextCall) request(c *codec) {
 	characters(&n.consumer, c)
 	many(c, &n.step.Ack, (*Ref).fields)
-	c.flags(&n.step.Delete)
+	c.flags(&n.step.Delete, &n.step.Small)
 	numbers(c, &n.step.Shard, &n.step.Limit)
 }
 

@@ -14,6 +14,12 @@ import (
 // MaxPage is the most entries that Next returns, and the most refs that it takes.
 const MaxPage = 1000
 
+// SmallPage is enough bytes for a full page of chat.
+const SmallPage = 512 << 10
+
+// ErrLargePage is the answer to a Small step whose page has more. Its refs have counted.
+var ErrLargePage = errors.New("the page is not small")
+
 // Step is what a consumer asks of Next.
 type Step struct {
 	// Ack names messages that the consumer has acted on. A ref that names none any more is ignored.
@@ -24,6 +30,8 @@ type Step struct {
 	Shard int
 	// Limit is the most messages to return. It is MaxPage if it is not from 1 to that.
 	Limit int
+	// Small says that the caller has room for only SmallPage bytes.
+	Small bool
 }
 
 // Next stores a consumer's acknowledgements, and returns the oldest messages of one shard that it has not
@@ -54,7 +62,7 @@ func (store *Store) Next(ctx context.Context, name string, step Step) ([]Entry, 
 	}); err != nil {
 		return nil, err
 	} else if step.Shard == 0 {
-		return store.firstPage(ctx, turn, c, step.Limit)
+		return store.firstPage(ctx, turn, c, Step{Limit: step.Limit, Small: step.Small})
 	}
 	step.Ack = acks[step.Shard-1]
 	return store.nextIn(ctx, step.Shard-1, c, step)
@@ -109,7 +117,7 @@ func (s *shard) next(ctx context.Context, c consumer, step Step) ([]Entry, error
 				return nil, err
 			}
 		}
-		found, err := s.review(ctx, c, refs, step.Limit, settled)
+		found, err := s.review(ctx, c, refs, step, settled)
 		switch {
 		case errors.Is(err, errReconnected):
 			continue
@@ -118,6 +126,8 @@ func (s *shard) next(ctx context.Context, c consumer, step Step) ([]Entry, error
 			continue
 		case err != nil || step.Limit == 0:
 			return nil, err
+		case found.large:
+			return nil, ErrLargePage
 		}
 		s.backlog.Store(found.full())
 		if refs = nil; !found.full() && !fresh {
@@ -134,7 +144,7 @@ func (s *shard) next(ctx context.Context, c consumer, step Step) ([]Entry, error
 }
 
 // review makes the one transaction of a step. Without refs it writes nothing, and holds up no lane.
-func (s *shard) review(ctx context.Context, c consumer, refs sortedRefs, limit int, settled *settlement) (*review, error) {
+func (s *shard) review(ctx context.Context, c consumer, refs sortedRefs, step Step, settled *settlement) (*review, error) {
 	l, op := c.lane(s), operation{expect: []key{c.key(s.names.Load())}, bytes: bulkSize, looks: len(refs) == 0}
 	if op.looks {
 		l = s.onlooker
@@ -147,8 +157,11 @@ func (s *shard) review(ctx context.Context, c consumer, refs sortedRefs, limit i
 			return nil, errReconnected
 		}
 		if acked := t.acked(c); t.snapshot != walked || !slices.Equal(acked, before) {
-			r, walked, before = &review{refs: refs, limit: limit, acked: slices.Clone(acked)}, t.snapshot, acked
+			r, walked, before = &review{refs: refs, limit: step.Limit, acked: slices.Clone(acked)}, t.snapshot, acked
 			r.err = r.walk(t.snapshot.ctx, t.snapshot.from, settled.through)
+			if r.large = step.Small && r.isLarge(); r.large {
+				r.page = nil
+			}
 		}
 		if t.note(r.err); op.looks {
 			return r, nil

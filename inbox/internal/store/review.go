@@ -20,11 +20,20 @@ type review struct {
 	page   []kv.Pair
 	passed int             // messages that it has left out of a full page
 	size   int             // of the page
+	large  bool            // the page has been dropped for its size
 	damage *kv.DamageError // that ended the walk
 	err    error
 }
 
 func (r *review) full() bool { return len(r.page) >= r.limit || r.size >= kv.ScanBytes }
+
+// isLarge reports whether the page has more than SmallPage bytes, or a message in pieces.
+func (r *review) isLarge() bool {
+	return r.size > SmallPage || slices.ContainsFunc(r.page, func(row kv.Pair) bool {
+		record, _ := decode[entryRecord](row.Value) // reading the page reports any damage
+		return record.Number != 0 && record.Size != 0
+	})
+}
 
 // walk changes nothing but the review. from must be the transaction that stores acked.
 func (r *review) walk(ctx context.Context, from kv.Reader, settled Place) error {

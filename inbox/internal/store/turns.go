@@ -27,7 +27,7 @@ type answer struct {
 
 // firstPage asks the shards in turn from one on, and returns the first page that has a message. It watches
 // those that are empty until all have answered, so one that hangs holds up no other's messages.
-func (store *Store) firstPage(ctx context.Context, first int, c consumer, limit int) ([]Entry, error) {
+func (store *Store) firstPage(ctx context.Context, first int, c consumer, step Step) ([]Entry, error) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -37,13 +37,13 @@ func (store *Store) firstPage(ctx context.Context, first int, c consumer, limit 
 		var impatient <-chan time.Time
 		if asked < store.count {
 			shard := (first + asked) % store.count
-			watchers.Go(func() { store.watch(ctx, shard, c, limit, answers) })
+			watchers.Go(func() { store.watch(ctx, shard, c, step, answers) })
 			asked, impatient = asked+1, time.After(headStart)
 		}
 		select {
 		case a := <-answers:
-			if latest[a.from] = a.err; len(a.page) > 0 {
-				return a.page, nil
+			if latest[a.from] = a.err; len(a.page) > 0 || errors.Is(a.err, ErrLargePage) {
+				return a.page, a.err
 			}
 		case <-impatient:
 		case <-ctx.Done():
@@ -59,10 +59,10 @@ func (store *Store) firstPage(ctx context.Context, first int, c consumer, limit 
 }
 
 // watch reads a shard whenever the store may have more, until it has a page or an error.
-func (store *Store) watch(ctx context.Context, shard int, c consumer, limit int, answers chan<- answer) {
+func (store *Store) watch(ctx context.Context, shard int, c consumer, step Step, answers chan<- answer) {
 	for ctx.Err() == nil {
 		grown := store.Grown(shard + 1)
-		page, err := store.nextIn(ctx, shard, c, Step{Limit: limit})
+		page, err := store.nextIn(ctx, shard, c, step)
 		select {
 		case answers <- answer{shard, page, err}:
 		case <-ctx.Done():
