@@ -26,6 +26,8 @@ const (
 	// A process that has been sent this many streams, and still has none, gets no more for a while.
 	unreachedAfter = 4 * firstGift
 	unreachedPause = time.Minute
+	// A machine that its peers find slow offers one part in slowPart of its room, and so gives streams away.
+	slowPart = 16
 
 	// A process that closes hands over drainBatch connections each drainStep.
 	drainBatch = 250
@@ -144,7 +146,7 @@ func (p *peers) plan(own presence) (moves []string, unreached string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	others := slices.DeleteFunc(p.living(), func(other *peer) bool {
-		return time.Since(other.heardAt) > overdue || other.load == 0 && time.Since(other.pausedAt) < unreachedPause
+		return time.Since(other.heardAt) > overdue || other.load >= other.room || other.load == 0 && time.Since(other.pausedAt) < unreachedPause
 	})
 	presences := make([]presence, len(others))
 	for i, other := range others {
@@ -178,9 +180,13 @@ func (in *Inbox) presence() presence {
 	own := presence{name: in.peers.name, place: in.peers.place, load: in.seats.taken(), room: in.seats.max}
 	if in.peers.draining.Load() || in.peers.listeners.Load() == 0 {
 		own.room = 0
+	} else if in.isSlow() {
+		own.room = max(1, own.room/slowPart)
 	}
 	return own
 }
+
+func (in *Inbox) isSlow() bool { return in.replicas != nil && in.replicas.Slow() }
 
 func (in *Inbox) announce() {
 	ctx, cancel := context.WithTimeout(in.ctx, round)
@@ -190,7 +196,7 @@ func (in *Inbox) announce() {
 
 // keepInTouch announces this process, and sends idle streams to those that have fewer.
 func (in *Inbox) keepInTouch() {
-	warnings := rate.Sometimes{Interval: time.Hour}
+	warnings, slowWarnings := rate.Sometimes{Interval: time.Hour}, rate.Sometimes{Interval: time.Minute}
 	for ticks := time.Tick(round); ; {
 		in.announce()
 		select {
@@ -199,6 +205,11 @@ func (in *Inbox) keepInTouch() {
 			continue
 		case <-in.ctx.Done():
 			return
+		}
+		if in.isSlow() {
+			slowWarnings.Do(func() {
+				in.logger.Warn("this machine is much slower than its peers, and leaves work to them; check its load, disk and network")
+			})
 		}
 		if own := in.presence(); own.room > 0 {
 			moves, unreached := in.peers.plan(own)

@@ -47,7 +47,11 @@ func (s *session) commit(batches []store.Batch, borrowed loan, inUse bool) []sto
 		r.noteBatch(s.stream, len(batches[0].Messages)+len(batches)-1, time.Now())
 		r.backlog = r.backlog || borrowed.size() >= readAhead || len(batches) == mostRuns
 	})
-	outcomes, err := s.in.store.AppendAll(s.in.ctx, batches)
+	ctx := s.ctx
+	if borrowed.size() > smallFrame { // whose memory must stay counted while the store has it
+		ctx = s.in.ctx
+	}
+	outcomes, err := s.in.store.AppendAll(ctx, batches)
 	if err != nil { // a commit may still be reading the bodies
 		return []store.Outcome{{Saved: batches[0].After, Refusal: message.ErrBusy}}
 	}

@@ -25,6 +25,8 @@ const (
 	bulkRead = 256
 	// refusalLinger lets a refusal arrive, which closing on unread input would reset away.
 	refusalLinger = 10 * time.Second
+	// orphanPatience is how long a small batch waits for the store once its source has hung up.
+	orphanPatience = 2 * time.Second
 	// readAhead is how much a connection reads while its last batch is being saved.
 	readAhead = 512 << 10
 	// arrivalInterval is how often a source hears that its message is still coming in.
@@ -115,6 +117,9 @@ func (s *session) converse() {
 	defer s.finish()
 	code, refusing := errors.AsType[message.Code](s.read())
 	s.mu.Lock()
+	if s.saving && !refusing && !s.in.server.Alone { // its source goes from process to process, and would leave a seat taken at each
+		defer time.AfterFunc(orphanPatience, s.cancel).Stop()
+	}
 	for s.saving {
 		s.progress.Wait()
 	}

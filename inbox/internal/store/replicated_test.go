@@ -167,3 +167,13 @@ func TestAMessageThatALostLeaderSavedIsNeverRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestShardsOnOtherMachinesDoNotShrinkACommit(t *testing.T) {
+	among := func(shards uint8) int {
+		s := shard{ordinal: ordinal{Count: shards}, common: &common{replicas: new(replicas), sharers: 3}}
+		return s.part(groupBytes)
+	}
+	if among(MaxShards) != among(3) {
+		t.Errorf("a commit takes %d bytes, and %d on three machines", among(MaxShards), among(3))
+	}
+}

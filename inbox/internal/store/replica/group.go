@@ -120,12 +120,14 @@ func (g *Group) run() {
 	worker.Go(g.work)
 	defer worker.Wait()
 	defer close(g.jobs.filled)
-	for {
+	for tickedAt := time.Now(); ; {
 		select {
 		case <-g.events.filled:
 			g.handleEvents()
 		case <-g.ticks:
 			g.handleEvents() // a heartbeat that waits is not a silence
+			g.replica.Missed(max(0, int(time.Since(tickedAt)/core.Tick)-1))
+			tickedAt = time.Now()
 			g.replica.Tick()
 			g.replica.Flush()
 			g.tendHalted()

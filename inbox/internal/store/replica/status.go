@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lanternpost/inbox/internal/store/embedded"
@@ -104,6 +105,11 @@ func (g *Group) Status() Status {
 		note("wait a few seconds", "the replicas are choosing a leader")
 	}
 	return s
+}
+
+// Slow reports whether the peers of any of this machine's replicas wait much longer for it than for each other.
+func (h *Host) Slow() bool {
+	return slices.ContainsFunc(h.running(), func(g *Group) bool { return g.status.Load().Slow })
 }
 
 func (h *Host) foreignness(machine int) Problem {

@@ -11,6 +11,9 @@ const (
 	MaxBody = 16 << 20
 	// callCost is what a call counts for beside its bytes.
 	callCost = 1 << 10
+	// queuedCalls is how many of the sources' small calls may wait at one shard, from all machines together. Further ones
+	// wait with their callers, and go if those leave. So a shard that is late is left with little work that nobody wants.
+	queuedCalls = 8192
 )
 
 // budgets bound the calls that one machine has under way at another. Further ones wait with their callers.
@@ -30,14 +33,28 @@ type awaited struct {
 	answer chan []byte // closed if the shard was not there
 	budget *semaphore.Weighted
 	cost   int64
+	places *semaphore.Weighted // its lead's, if it has one of those
+}
+
+func (a awaited) leavePlace() {
+	if a.places != nil {
+		a.places.Release(1)
+	}
 }
 
 // Call returns the leader's answer to a request. After an error, the leader may or may not have acted on it.
 // Either way, a machine that still serves the call lets it return before it begins a repeat.
 func (l *Lead) Call(ctx context.Context, shape Shape, request []byte) ([]byte, error) {
 	s := l.session
-	call := awaited{make(chan []byte, 1), s.lines[shape.Class].budget, min(int64(callCost+len(request)+shape.Answer), budgets[shape.Class])}
-	if err := l.admit(ctx, call); err != nil {
+	call := awaited{make(chan []byte, 1), s.lines[shape.Class].budget, min(int64(callCost+len(request)+shape.Answer), budgets[shape.Class]), nil}
+	if shape.Firm && shape.Class == Chat {
+		if err := l.acquire(ctx, l.places, 1); err != nil {
+			return nil, err
+		}
+		call.places = l.places
+	}
+	if err := l.acquire(ctx, call.budget, call.cost); err != nil {
+		call.leavePlace()
 		return nil, err
 	}
 	sent := item{kind: kindCall, shard: uint8(l.shard), body: request}
@@ -69,14 +86,14 @@ func (l *Lead) Call(ctx context.Context, shape Shape, request []byte) ([]byte, e
 	return nil, err
 }
 
-func (l *Lead) admit(ctx context.Context, call awaited) error {
-	if call.budget.TryAcquire(call.cost) {
+func (l *Lead) acquire(ctx context.Context, pool *semaphore.Weighted, amount int64) error {
+	if pool.TryAcquire(amount) {
 		return nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(l.ctx, func() { cancel(errLost) })()
-	if call.budget.Acquire(ctx, call.cost) != nil {
+	if pool.Acquire(ctx, amount) != nil {
 		return context.Cause(ctx)
 	}
 	return nil

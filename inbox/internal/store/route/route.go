@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"lanternpost/internal/base/kv"
@@ -97,6 +98,7 @@ type Lead struct {
 	shard   int
 	term    uint64 // 0 while there is no leader
 	session *session
+	places  *semaphore.Weighted // this machine's share of queuedCalls
 	ctx     context.Context
 	end     context.CancelFunc
 }
@@ -114,12 +116,13 @@ func New(self, machines, shards int) *Router {
 		}
 	}
 	for shard := range r.leads {
-		r.leads[shard].Store(Lead{shard: shard}.begin())
+		r.leads[shard].Store(r.begin(Lead{shard: shard}))
 	}
 	return r
 }
 
-func (l Lead) begin() *Lead {
+func (r *Router) begin(l Lead) *Lead {
+	l.places = semaphore.NewWeighted(int64(queuedCalls / len(r.peers)))
 	l.ctx, l.end = context.WithCancel(context.Background())
 	return &l
 }
@@ -189,7 +192,7 @@ func (r *Router) review(change func()) {
 	for shard := range r.leads {
 		best, last := r.bestClaim(shard), r.leads[shard].Load()
 		if best.term != last.term || best.session != last.session || best.Local != last.Local {
-			r.leads[shard].Store(best.begin())
+			r.leads[shard].Store(r.begin(best))
 			if last.end(); best.term != 0 {
 				found = append(found, shard)
 			}

@@ -332,3 +332,27 @@ func FuzzItems(f *testing.F) {
 		}
 	})
 }
+
+func TestALateShardIsSparedTheCallsOfThoseWhoHaveLeft(t *testing.T) {
+	inNetwork(t, func(n *network) {
+		var served atomic.Int64
+		late, small := make(chan struct{}), Shape{Firm: true}
+		n.serve(1, 1, func(*Call) []byte {
+			<-late
+			served.Add(1)
+			return nil
+		})
+		brief, cancel := context.WithTimeout(n.t.Context(), time.Second)
+		defer cancel()
+		var callers sync.WaitGroup
+		const share = queuedCalls / 3
+		for range share + 500 {
+			callers.Go(func() { _, _ = n.call(brief, 0, small, nil) })
+		}
+		callers.Wait()
+		close(late)
+		if _, err := n.call(n.t.Context(), 0, small, nil); err != nil || served.Load() != share+1 {
+			t.Errorf("got %v, and the shard served %d calls", err, served.Load())
+		}
+	})
+}

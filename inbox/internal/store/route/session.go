@@ -194,6 +194,7 @@ func (s *session) take(i item) {
 		delete(s.awaited, i.call)
 		s.mu.Unlock()
 		if found {
+			call.leavePlace()
 			if call.budget.Release(call.cost); i.kind == kindAnswer {
 				call.answer <- i.body
 			}

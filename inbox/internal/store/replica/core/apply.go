@@ -40,7 +40,15 @@ func (r *Replica) inOrder(work func() error, then func()) {
 	})
 }
 
-func (r *Replica) stuck() bool { return r.jobs > 0 && r.now-r.movedAt > stuckTicks }
+// stalledFor returns for how many ticks the state has had work, and finished none.
+func (r *Replica) stalledFor() int {
+	if r.jobs == 0 {
+		return 0
+	}
+	return r.now - r.movedAt
+}
+
+func (r *Replica) stuck() bool { return r.stalledFor() > stuckTicks }
 
 func (r *Replica) apply(entries []*pb.Entry) {
 	if len(entries) == 0 {

@@ -18,7 +18,7 @@ const (
 )
 
 // A frame is its kind, its link, the length of its fixed part in one byte, that part, and then any
-// entries or writes. A reader skips kinds that it does not know, and additions to a fixed part.
+// entries, writes or timing. A reader skips kinds that it does not know, and additions to a fixed part.
 const (
 	kindDial = iota + 1
 	kindGreeting
@@ -36,6 +36,7 @@ type frame struct {
 
 	greeting greeting
 	report   report
+	timing   timing
 	message  *pb.Message
 	piece    piece
 	writes   []byte // the piece's
@@ -93,6 +94,9 @@ func (f frame) encode() []byte {
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, f.link.Dialer), f.link.Acceptor)
 	b, _ = binary.Append(append(b, 0), binary.BigEndian, f.fixed(&fields)) // each has a fixed size
 	b[frameHeader-1] = byte(len(b) - frameHeader)
+	if f.kind == kindReport {
+		b, _ = binary.Append(b, binary.BigEndian, &f.timing)
+	}
 	return append(raftlog.AppendEntries(b, m.GetEntries()), f.writes...)
 }
 
@@ -111,6 +115,8 @@ func parseFrame(b []byte) (f frame, err error) {
 		f.message, err = fields.message(b[end:])
 	case kindPiece:
 		f.writes = b[end:]
+	case kindReport:
+		_, _ = binary.Decode(b[end:], binary.BigEndian, &f.timing) // a peer that sends none is never called slow
 	}
 	return f, err
 }

@@ -1,6 +1,9 @@
 package core
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// homeID leads whenever all is well. That needs no agreement among groups, and so cannot swing.
@@ -76,19 +79,14 @@ func (r *Replica) chooseHeir() {
 	}
 	var heir *peer
 	if r.leaving {
-		for _, fit := range []func(*peer) bool{r.couldLead, r.keepsUp} { // the last to fit is the best
-			for id := ID(3); id > 0; id-- {
-				if id != r.id && fit(r.peer(id)) {
-					heir = r.peer(id)
-				}
-			}
-		}
+		heir = cmp.Or(r.firstPeer(r.keepsUp), r.firstPeer(r.couldLead))
 	} else if a, b := r.peers[0], r.peers[1]; r.steadyFor >= second && r.cramped(r.free, a.report.Free, b.report.Free) {
-		heir, r.steadyFor = a, 0
-		if b.id < a.id {
-			heir = b
+		heir, r.steadyFor = cmp.Or(r.firstPeer(r.isFit), r.firstPeer(r.keepsUp)), 0
+	} else if r.shouldGiveUp() {
+		if heir = r.firstPeer(r.isFit); heir != nil {
+			r.giveUp()
 		}
-	} else if r.id != homeID && r.steadyFor >= steadyTicks<<r.doublings && r.homeHasRoom() {
+	} else if r.id != homeID && r.steadyFor >= steadyTicks<<r.doublings && r.isFit(r.peer(homeID)) {
 		heir, r.steadyFor, r.doublings, r.wentAt = r.peer(homeID), 0, min(r.doublings+1, mostDoublings), r.now
 	}
 	if heir != nil {
@@ -102,13 +100,19 @@ func (r *Replica) cramped(free, other, third int64) bool {
 	return room < ampleRoom && min(other, third)-r.reserve > room+room/8+slackRoom
 }
 
-// homeHasRoom asks for a little more than it takes to keep the lead, so that the lead does not swing.
-func (r *Replica) homeHasRoom() bool {
-	home, third := r.peers[0], r.peers[1]
-	if third.id == homeID {
-		home, third = third, home
+// isFit reports whether a peer would keep the lead. It asks for a little more room than that takes, so that the lead does not swing.
+func (r *Replica) isFit(p *peer) bool {
+	return r.keepsUp(p) && !p.told.Rests && !r.cramped(p.report.Free-slackRoom/2, r.free, r.other(p).report.Free)
+}
+
+// firstPeer returns the one with the lowest ID that fits, or nil.
+func (r *Replica) firstPeer(fits func(*peer) bool) *peer {
+	for id := ID(1); id <= 3; id++ {
+		if id != r.id && fits(r.peer(id)) {
+			return r.peer(id)
+		}
 	}
-	return !r.cramped(home.report.Free-slackRoom/2, r.free, third.report.Free)
+	return nil
 }
 
 // askHeir reports whether it has asked Raft to hand over, which it does once.

@@ -104,3 +104,60 @@ func TestTheLeadStaysAwayFromTheOnlyFullDisk(t *testing.T) {
 		s.expect(s.await(time.Minute, isHome) && stays(), "the lead does not rest at home, though no two have more room")
 	})
 }
+
+// inBursts calls stall for 300 ms of every 320, while lasts holds.
+func (s *sim) inBursts(lasts func() bool, stall func(until time.Duration)) {
+	if lasts() {
+		stall(s.now + 300*time.Millisecond)
+	}
+	s.after(320*time.Millisecond, func() { s.inBursts(lasts, stall) })
+}
+
+func TestASlowLeaderGivesUpUntilItIsQuickAgain(t *testing.T) {
+	t.Parallel()
+	for name, stall := range map[string]func(m *machine, until time.Duration){
+		"CPU":     func(m *machine, until time.Duration) { m.pausedUntil = until },
+		"state":   func(m *machine, until time.Duration) { m.stuckUntil = until },
+		"log":     func(m *machine, _ time.Duration) { m.syncTime = 200 * time.Millisecond },
+		"network": func(m *machine, _ time.Duration) { m.lag = 80 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCalm(t, func(s *sim, _, _, _ *machine) {
+				home, slow := s.machines[homeID-1], true
+				isHome := func() bool { return s.leader() == home }
+				s.await(time.Minute, isHome)
+				s.load(100 * time.Millisecond)
+				s.inBursts(func() bool { return slow }, func(until time.Duration) { stall(home, until) })
+				s.expect(s.await(8*time.Second, func() bool { return !isHome() }), "it keeps leading")
+				s.expect(!s.await(40*time.Second, isHome), "it leads again while it is slow")
+				slow, home.syncTime, home.lag = false, 0, 0
+				s.expect(s.await(time.Minute, isHome), "it never leads again")
+			})
+		})
+	}
+}
+
+func TestAMachineThatIsSlowOnlyAsALeaderIsTriedEverLessOften(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, _, _, _ *machine) {
+		home, slowFor := s.machines[homeID-1], time.Duration(0)
+		s.inBursts(func() bool { return s.leader() == home }, func(until time.Duration) { home.pausedUntil, slowFor = until, slowFor+until-s.now })
+		s.pass(5 * time.Minute)
+		s.expect(slowFor > 0 && slowFor < 25*time.Second, "it has led for "+slowFor.String())
+	})
+}
+
+func TestALeaderStaysIfAllAreSlowOrOnlyAFollowerIs(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, _, _, _ *machine) {
+		home := s.machines[homeID-1]
+		s.await(time.Minute, func() bool { return s.leader() == home })
+		view := home.shown
+		for _, slow := range [][]*machine{s.machines[2:], s.machines[:]} {
+			for _, m := range slow {
+				m.lag = 80 * time.Millisecond
+			}
+			s.expect(!s.await(30*time.Second, func() bool { return home.shown != view }), "the leader has changed")
+		}
+	})
+}

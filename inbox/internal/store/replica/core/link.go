@@ -45,6 +45,7 @@ type peer struct {
 	missed   *changes // what has been cut from the log that it may lack
 	outgoing *outgoing
 	lastCopy uint64 // the number of the last snapshot that it began to send on this link
+	stopwatch
 }
 
 func (r *Replica) peer(id ID) *peer {
@@ -60,7 +61,7 @@ func (r *Replica) silent(p *peer) bool { return r.now-p.heardAt > silentTicks }
 
 // dropLink must follow a Flush, or what Raft has yet to send would go out on the next link.
 func (r *Replica) dropLink(p *peer) {
-	p.link, p.greeted, p.lastCopy = linkID{}, false, 0
+	p.link, p.greeted, p.lastCopy, p.stopwatch = linkID{}, false, 0, stopwatch{}
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
 		r.incoming = nil
@@ -100,7 +101,7 @@ func (r *Replica) send(p *peer, class Class, f frame) {
 func (r *Replica) sendReports() {
 	r.unreported = 0
 	for _, p := range r.peers {
-		r.send(p, Control, frame{kind: kindReport, report: r.report()})
+		r.send(p, Control, frame{kind: kindReport, report: r.report(), timing: r.timingFor(p)})
 	}
 }
 
@@ -133,7 +134,7 @@ func (r *Replica) Receive(from ID, encoded []byte) {
 		f.message.From, f.message.To = new(from), new(r.id)
 		r.step(f.message)
 	case kindReport:
-		p.report = f.report
+		p.report, p.told, p.toldAt = f.report, f.timing, r.now
 	case kindPiece:
 		r.receivePiece(p, f.piece, f.writes)
 	case kindReceipt:

@@ -66,6 +66,7 @@ type machine struct {
 	*process
 	pausedUntil time.Duration
 	syncTime    time.Duration
+	lag         time.Duration    // of each frame, to it or from it
 	stuckUntil  time.Duration    // its state does not answer
 	cutUntil    [3]time.Duration // what it sends to each
 	onCrash     func()           // for when its disk's fuse blows
@@ -168,7 +169,9 @@ func (m *machine) cutPower() {
 }
 
 func (p *process) tick() {
+	last := p.machine.sim.now
 	p.later(Tick+p.machine.sim.upTo(Tick/20), func() {
+		p.replica.Missed(int((p.machine.sim.now-last)/Tick) - 1)
 		p.replica.Tick()
 		p.tick()
 	})
@@ -223,7 +226,7 @@ func (p *process) Send(to ID, _ Class, encoded []byte) {
 		if s.chance(s.weather.lose) || s.now < from.cutUntil[to-1] {
 			continue
 		}
-		s.after(p.blocked()+delay, func() {
+		s.after(p.blocked()+delay+from.lag+s.machines[to-1].lag, func() {
 			if q := s.machines[to-1].process; q != nil {
 				q.later(0, func() { q.replica.Receive(from.id, s.mutant.garble(q.replica, from.id, encoded)) })
 			}

@@ -1,0 +1,120 @@
+package inbox
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/message"
+)
+
+func TestASlowMachineGivesUpItsShardAndItsSources(t *testing.T) {
+	const lag, patience = 100 * time.Millisecond, 10 * time.Second
+	peers := startPeers(t)
+	slow, healthy := peers[0], peers[1]
+	var batch []Outgoing
+	for shard := range peerShards {
+		source := healthy.sourceIn(shard)
+		check(healthy.send(source, "ask"))
+		check(source.Close())
+		batch = append(batch, Outgoing{Stream: source.State().ID(), Body: []byte("answer")})
+	}
+	timeOf := func(replies []Outgoing) time.Duration {
+		start := time.Now()
+		for _, sent := range must(healthy.ReplyAll(healthy.ctx, replies)) {
+			check(sent.Err)
+		}
+		return time.Since(start).Round(time.Millisecond)
+	}
+
+	slow.lag.Store(int64(lag))
+	defer slow.lag.Store(0)
+	for start := time.Now(); healthy.replicas.Group(0).Status().Leader == 0; {
+		if took := timeOf(batch); time.Since(start) > patience {
+			t.Fatalf("after %v the slow machine still leads, and a batch takes %v, or %v without its shard", patience, took, timeOf(batch[1:]))
+		}
+	}
+	slow.eventually("it offers less room", func() bool { return slow.presence().room < healthy.presence().room })
+}
+
+// stalling is a database whose commits wait while it is locked.
+type stalling struct {
+	kv.DB
+	sync.RWMutex
+}
+
+func (s *stalling) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+	s.RLock()
+	defer s.RUnlock()
+	return s.DB.Update(ctx, turn, expect, change)
+}
+
+// oneOfSeveral returns a process that takes itself for one of several, and its database.
+func oneOfSeveral(t *testing.T) (*rig, *stalling) {
+	db := &stalling{DB: must(onDisk(vfs.NewMem())())}
+	r := newRig(t, func() (kv.DB, error) { return db, nil }, Config{Memory: leastMemory})
+	r.server.Alone = false
+	return r, db
+}
+
+func TestSourcesThatLeaveALateShardFreeTheirSeats(t *testing.T) {
+	t.Parallel()
+	r, db := oneOfSeveral(t)
+	db.Lock()
+	defer db.Unlock()
+	conn := r.rawHello(r.newState())
+	check(message.WriteFrames(conn, messageFrame([]byte("text"))))
+	r.eventually("it waits", func() bool { return r.sessionsThat(func(s *session) bool { return s.saving }) == 1 })
+	conn.Close()
+	r.eventually("its seat is free", func() bool { return r.seats.taken() == 0 })
+}
+
+// There is memory for two large pages.
+func TestManyStepsOfChatRunAtOnceAndLargePagesStayWhole(t *testing.T) {
+	t.Parallel()
+	r, db := oneOfSeveral(t)
+	source := r.source()
+	check(r.send(source, "first"))
+	_, remote := r.serveAPI()
+	step := Step{Ack: Refs(r.all()), Delete: true}
+	check(r.transit.pages.Acquire(r.ctx, pageMemory+1))
+	var calls sync.WaitGroup
+	func() {
+		db.Lock()
+		defer db.Unlock()
+		for i := range pageMemory/smallPageMemory - 1 {
+			calls.Go(func() { must(remote.Next(r.ctx, fmt.Sprint(i), Step{})) })
+		}
+		r.eventually("all are under way", func() bool { return !has(r.transit.pages, smallPageMemory) && has(r.transit.pages, 1) })
+	}()
+	calls.Wait()
+	r.transit.pages.Release(pageMemory + 1)
+
+	for size, count := range map[int]int{store.SmallPage / 16: 20, store.SmallPage: 3} {
+		for range count {
+			check(r.send(source, strings.Repeat(".", size)))
+		}
+		page := must(remote.Next(r.ctx, "desk", step))
+		if step.Ack = Refs(page); len(page) != count || len(r.all()) != count {
+			t.Errorf("of %d messages of %d bytes, the page has %d", count, size, len(page))
+		}
+	}
+}
+
+func TestTheDefaultMemoryCoversTheConnections(t *testing.T) {
+	for _, c := range []Config{{}, {Shards: 16}, {Peers: []string{"a", "b", "c"}}, {Peers: []string{"a", "b", "c"}, Shards: store.MaxShards}} {
+		c.Dir = "."
+		for _, c.Connections = range []int{10, 15_900, 50_000, 400_000} {
+			if allowed := must(c.complete()).budget().connections; allowed != c.Connections {
+				t.Errorf("%d peers with %d shards allow %d of %d connections", len(c.Peers), c.Shards, allowed, c.Connections)
+			}
+		}
+	}
+}
