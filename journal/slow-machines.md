@@ -45,3 +45,4 @@ A machine may be quick only as a follower. So it gives up promptly each time, an
 ## Results
 
 We stopped one of four processes for 300 ms of every 320, at 1,500 messages a second on four cores. Before, it kept its shard for all 26 s. Now another led it after 4 s.
+In the last 8 s, 20% of receipts took 250 ms or more before, and 5% now, as its sources left. These are single runs. At first it counted only the ticks that it did not miss, and took 18 s to begin sending sources away.
