@@ -108,7 +108,7 @@ func (s *shard) appendChecked(ctx context.Context, batch Batch, upkeep bool) (Ou
 
 // append makes one attempt. Without upkeep, it leaves out the writes that the source does not need.
 func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, error) {
-	op := operation{fromSource: true, messages: len(batch.Messages), only: &batch.Stream, expect: s.expectedBy(batch)}
+	op := operation{fromSource: true, only: &batch.Stream, expect: s.expectedBy(batch)}
 	op.bytes, op.chat = batch.weigh()
 	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
 		return s.take(t, stream, batch, upkeep), nil

@@ -158,7 +158,7 @@ func (p *pendingCall) within(t *txn, _ *shard) error {
 func (*pendingCall) committed(*shard) bool { return true }
 
 func (p *pendingCall) shape() route.Shape {
-	return route.Shape{Class: route.Chat, Answer: min(p.limit, MaxPage) * InlineSize, Firm: true}
+	return route.Shape{Class: route.Chat, Answer: min(p.limit, kv.ScanBytes/InlineSize) * InlineSize, Firm: true}
 }
 
 func (p *pendingCall) request(c *codec) {

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,10 +15,6 @@ const (
 	// only one of bulk, so files stop being read, and leave the CPU and the disk to chat.
 	lateCount = 64
 	lateAfter = 50 * time.Millisecond
-	// A consumer gets one page for every two to four commits, and each could save more than a page. So once
-	// one that is behind has asked, the next pacedCommits take only pacedMessages of chat each.
-	pacedMessages = MaxPage / pacedCommits
-	pacedCommits  = 5
 )
 
 // grouper decides which operations share a commit. Each kind has a queue of its own, so that a
@@ -29,12 +23,11 @@ type grouper struct {
 	service, sources, bulk chan *operation
 	backlogs               chan *operation // of small messages, which would starve among files, and hold up chat
 	bytes                  int             // of each kind in a commit
-	paced                  *atomic.Int32   // how many more commits take only pacedMessages
 }
 
 func newGrouper(bytes int) grouper {
 	queue := func() chan *operation { return make(chan *operation, maxGroup) }
-	return grouper{service: queue(), sources: queue(), bulk: queue(), backlogs: queue(), bytes: bytes, paced: new(atomic.Int32)}
+	return grouper{service: queue(), sources: queue(), bulk: queue(), backlogs: queue(), bytes: bytes}
 }
 
 func (g grouper) queueFor(op *operation) chan *operation {
@@ -87,35 +80,28 @@ func (g grouper) next(stop <-chan struct{}, sourcesAt time.Time, gather func(), 
 	if gather != nil {
 		gather()
 	}
-	if group = g.fill(group); g.paced.Load() > 0 {
-		g.paced.Add(-1)
-	}
-	return group
+	return g.fill(group)
 }
 
 // fill adds the operations that wait to a group, up to a commit's share of each kind.
 func (g grouper) fill(group []*operation) []*operation {
 	group = slices.Grow(group, len(g.service)+len(g.sources))
-	messages := math.MaxInt
-	if g.paced.Load() > 0 {
-		messages = pacedMessages
-	}
 	for _, queue := range []chan *operation{g.service, g.backlogs, g.sources} {
-		group = g.take(group, queue, maxGroup, messages)
+		group = g.take(group, queue, maxGroup)
 	}
 	if len(g.bulk) > 0 && isLate(group) {
-		return g.take(group, g.bulk, 1, math.MaxInt)
+		return g.take(group, g.bulk, 1)
 	}
-	return g.take(group, g.bulk, maxGroup, math.MaxInt)
+	return g.take(group, g.bulk, maxGroup)
 }
 
-func (g grouper) take(group []*operation, queue chan *operation, most, messages int) []*operation {
-	for i, count, bytes := 0, 0, 0; len(queue) > 0 && count < most && bytes < g.bytes && messages > 0; i++ {
+func (g grouper) take(group []*operation, queue chan *operation, most int) []*operation {
+	for i, count, bytes := 0, 0, 0; len(queue) > 0 && count < most && bytes < g.bytes; i++ {
 		if i == len(group) {
 			group = append(group, <-queue)
 		}
 		if g.queueFor(group[i]) == queue {
-			count, bytes, messages = count+1, bytes+group[i].bytes, messages-group[i].messages
+			count, bytes = count+1, bytes+group[i].bytes
 		}
 	}
 	return group

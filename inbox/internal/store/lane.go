@@ -28,7 +28,6 @@ const (
 type operation struct {
 	expect     []key // keys that it will probably read, which saves a round trip
 	bytes      int
-	messages   int // that it may add to the log
 	fromSource bool
 	chat       bool              // its messages are small, however many
 	only       *message.StreamID // if set, it changes no row but this stream's own, unless it asks for all lanes

@@ -11,8 +11,9 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-// MaxPage is the most entries that Next returns, and the most refs that it takes.
-const MaxPage = 1000
+// MaxPage is the most entries that Next returns, and the most refs that it takes. A busy consumer gets a page for
+// every two or three commits, so a page holds as much chat as they can save.
+const MaxPage = 4000
 
 // SmallPage is enough bytes for a full page of chat.
 const SmallPage = 512 << 10
@@ -88,16 +89,8 @@ func (step Step) check(shards int) error {
 	return nil
 }
 
-// isBehind reports whether a step follows a full page, and does not ask for a shorter one.
-func (step Step) isBehind() bool {
-	return len(step.Ack) == MaxPage && (step.Limit == 0 || step.Limit == MaxPage)
-}
-
 // next takes a step at once. Its refs are all the shard's own, and with a limit of 0 it reads nothing.
 func (s *shard) next(ctx context.Context, c consumer, step Step) ([]Entry, error) {
-	if step.isBehind() && s.isPrivate() {
-		c.lane(s).groups.paced.Store(pacedCommits)
-	}
 	refs := sortRefs(step.Ack)
 	if step.Delete {
 		if err := s.deleteAll(ctx, refs); err != nil {

@@ -23,9 +23,9 @@ func (s syncing) Update(ctx context.Context, turn kv.Turn, expect [][]byte, chan
 	return s.DB.Update(ctx, turn, expect, change)
 }
 
-// readDuringSurge has sources offer two pages to each of so many commits, while a consumer spends some time on each page.
+// readDuringSurge has sources offer 2,000 messages to each of so many commits, while a consumer spends some time on each page.
 func readDuringSurge(t *testing.T, rounds int, perPage time.Duration) (took time.Duration, unread int) {
-	const sources, each = 40, 2 * MaxPage / 40
+	const sources, each = 40, 50
 	synctest.Test(t, func(t *testing.T) {
 		p, began := start(t, syncing{newMemory()}, roomy), time.Now()
 		var over atomic.Bool
@@ -51,15 +51,17 @@ func readDuringSurge(t *testing.T, rounds int, perPage time.Duration) (took time
 
 func TestAQuickConsumerKeepsUpWithASurge(t *testing.T) {
 	t.Parallel()
-	if _, unread := readDuringSurge(t, 16, time.Millisecond); unread > 4*MaxPage {
+	if _, unread := readDuringSurge(t, 16, time.Millisecond); unread > 4000 {
 		t.Errorf("it is %d messages behind", unread)
 	}
 }
 
-func TestASlowConsumerDoesNotSetTheSourcesPace(t *testing.T) {
+func TestNoConsumerSetsTheSourcesPace(t *testing.T) {
 	t.Parallel()
 	const rounds = 16
-	if took, _ := readDuringSurge(t, rounds, 20*syncTime); took > 3*rounds*syncTime {
-		t.Errorf("%d rounds took %v", rounds, took)
+	for _, perPage := range []time.Duration{time.Millisecond, 20 * syncTime} {
+		if took, _ := readDuringSurge(t, rounds, perPage); took > 3*rounds*syncTime {
+			t.Errorf("%d rounds took %v, beside a consumer that spends %v on a page", rounds, took, perPage)
+		}
 	}
 }
