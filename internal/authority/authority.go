@@ -49,6 +49,8 @@ type Hooks struct {
 	Prober Prober
 	// AmendReports may change the measurements that the authority votes.
 	AmendReports func([]weights.Report)
+	// BelieveFounders takes the relays at their word until the first consensus. Later drills are real.
+	BelieveFounders bool
 
 	// For this package's tests.
 	opened func(*authority)

@@ -53,7 +53,13 @@ func (s *surveyor) drill(ctx context.Context) {
 // drillFounders holds one drill in this authority's next turn, or waits a while if none is needed.
 func (s *surveyor) drillFounders(ctx context.Context) (held bool) {
 	_, changed := s.registry.changes.watch()
-	notice := s.charter.notice(len(s.registry.reachable()), true)
+	reachable := len(s.registry.reachable())
+	if reachable < s.quota() { // calls would wait behind the greetings of those still arriving, and the drill would fail
+		pause(ctx, 20*time.Millisecond, nil)
+		pause(ctx, time.Second, changed)
+		return false
+	}
+	notice := s.charter.notice(reachable, true)
 	start := s.turnAfter(s.log.Now().Add(notice))
 	pause(ctx, start.Sub(s.log.Now())-notice, nil)
 	var d *survey.Drill
@@ -102,7 +108,12 @@ func (s *surveyor) drillEpoch(ctx context.Context, state *ledger.State) {
 }
 
 func (s *surveyor) hold(ctx context.Context, d *survey.Drill, start time.Time, doc *consensus.Document) {
-	counts := s.driller.Drill(ctx, d, time.Now().Add(start.Sub(s.log.Now())), s.charter.probeLength(), doc)
+	var counts []survey.Count
+	if doc == nil && s.believing {
+		counts = d.FullCounts()
+	} else {
+		counts = s.driller.Drill(ctx, d, time.Now().Add(start.Sub(s.log.Now())), s.charter.probeLength(), doc)
+	}
 	if ctx.Err() != nil || doc == nil && s.tracker.Current() != nil { // relays that have a consensus no longer heed one authority
 		return
 	}

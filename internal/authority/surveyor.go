@@ -40,6 +40,7 @@ type surveyor struct {
 	amend       func([]weights.Report) // may be nil
 	probed      watched[struct{}]      // set after each drill
 	overNetwork bool
+	believing   bool // Hooks.BelieveFounders
 	connection  connection
 
 	mu     sync.Mutex
@@ -51,7 +52,7 @@ type surveyor struct {
 func newSurveyor(a *authority, hooks Hooks) *surveyor {
 	var secret [32]byte
 	cryptorand.Read(secret[:])
-	s := &surveyor{authority: a, prober: hooks.Prober, amend: hooks.AmendReports}
+	s := &surveyor{authority: a, prober: hooks.Prober, amend: hooks.AmendReports, believing: hooks.BelieveFounders}
 	_, s.overNetwork = hooks.Prober.(*networkProber)
 	s.driller, _ = hooks.Prober.(Driller)
 	settings := survey.Config{Interval: a.charter.probeInterval(), ProbeLength: a.charter.probeLength(), BelieveClaims: s.driller == nil}

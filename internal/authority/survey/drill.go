@@ -50,6 +50,17 @@ type Pair struct {
 // Count is a relay's answer to its call.
 type Count = drill.Count
 
+// FullCounts returns the answers of relays that received all of their padding.
+func (d *Drill) FullCounts() []Count {
+	counts := make([]Count, len(d.Calls))
+	for i, call := range d.Calls {
+		for _, pair := range call.Pairs {
+			counts[i].Kbit = append(counts[i].Kbit, pair.Kbit)
+		}
+	}
+	return counts
+}
+
 // Schedule returns the start of the drill that follows a document, if one does. Drills are at least gap apart, and never more than
 // one an epoch. Nothing that a relay does can bring one on. After one that held most chat back, this authority waits for longer.
 func (s *Survey) Schedule(doc *consensus.Document, gap, notice time.Duration) (start time.Time, due bool) {
