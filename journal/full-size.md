@@ -9,3 +9,12 @@ A full run costs about 400 core-hours, so a rehearsal on 20 eight-core machines,
 1. Do machines that each have a 240th of the full size carry it through a drill, an outage and stairs? [The last rehearsal](bundles-on-machines.md) had no faults, and the transport has changed since.
 2. Can a test of a few seconds pick out the slow machines? A message has four ends, so one overloaded machine in 200 touches 2% of them, and that alone would decide the p99.
 3. Do seven authorities found a network of 6,000 relay processes, how long does that take, and what do its epochs cost? This computer lacks the memory for so many processes.
+
+## The second rehearsal's questions
+
+It has 21 such machines. What do large TCP segments save, on the same machines? Does a gigabit exit keep up on a machine of its own? And what do the epochs of 6,000 relays cost, once a founding on their word has got them started?
+
+## The first full run's question
+
+Does the whole size hold what the slice held? Only it has 6,000 relays' sparse links, 250 peers for each switch, and 2,000 cores that share their hosts with each other.
+It takes 249 machines and not 193, since the slice had little to spare at that ratio on busy hosts.

@@ -50,9 +50,12 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: onion.Renewal, Interval:
 type kernelConn struct{ *tcp.Conn }
 
 func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error) {
-	check := r.checkAddress(address)
+	check, limit := r.checkAddress(address), tcp.Limit
+	if r.config.LargeSegments {
+		limit = tcp.LimitLoosely
+	}
 	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: func(network, address string, socket syscall.RawConn) error {
-		return cmp.Or(check(network, address, socket), tcp.ResetOnClose(socket), tcp.Limit(socket), socket.Control(startSmall))
+		return cmp.Or(check(network, address, socket), tcp.ResetOnClose(socket), limit(socket), socket.Control(startSmall))
 	}}
 	dialer.SetMultipathTCP(false)
 	conn, err := dialer.DialContext(ctx, "tcp", address)

@@ -52,15 +52,17 @@ type Recipe struct {
 	OutageAt   config.Duration `group:"Faults" help:"Begin the outage at this time instead."`
 	OutageCuts float64         `group:"Faults" help:"The share of the machines that the outage cuts off (default: 0.1)."`
 
-	Epoch         config.Duration `default:"20s" help:"Length of an epoch."`
-	ProbeInterval config.Duration `help:"Least time between drills (default: 1h, or an epoch if relays join)."`
-	ProbeRate     config.Rate     `help:"Each authority's link, in place of the scenario's."`
-	SpareWeights  bool            `help:"As a control, weigh relays by the capacity that was spare in the last epoch."`
-	Lanes         int             `help:"Spread the legs between two relays over this many links, as sparse as in a network so many times larger."`
-	Bundles       bool            `help:"Carry datagrams between machines in bundles, which needs Linux and an MTU of 60,000."`
-	Turnover      config.Duration `help:"Mean time after which each stream moves to a new circuit."`
-	WarmUp        config.Duration `help:"Time over which the warm streams open (default: up to 8s)."`
-	Drain         config.Duration `default:"30s" help:"Time after the last send in which answers still count."`
+	Epoch           config.Duration `default:"20s" help:"Length of an epoch."`
+	ProbeInterval   config.Duration `help:"Least time between drills (default: 1h, or an epoch if relays join)."`
+	ProbeRate       config.Rate     `help:"Each authority's link, in place of the scenario's."`
+	SpareWeights    bool            `help:"As a control, weigh relays by the capacity that was spare in the last epoch."`
+	Lanes           int             `help:"Spread the legs between two relays over this many links, as sparse as in a network so many times larger."`
+	Bundles         bool            `help:"Carry datagrams between machines in bundles, which needs Linux and an MTU of 60,000."`
+	LargeSegments   bool            `help:"Give exits' TCP segments of 4.9 kB, if the MTU allows."`
+	BelieveFounders bool            `help:"Found the network on the relays' word. Later drills measure them."`
+	Turnover        config.Duration `help:"Mean time after which each stream moves to a new circuit."`
+	WarmUp          config.Duration `help:"Time over which the warm streams open (default: up to 8s)."`
+	Drain           config.Duration `default:"30s" help:"Time after the last send in which answers still count."`
 }
 
 // Plan makes the plan for some machines. Relays of the rate alone or more, if it is not 0, get one each.
@@ -68,6 +70,7 @@ func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	settings := plan.Settings{
 		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines, AloneMbit: float64(alone) / 1e6,
 		Epoch: r.Epoch, Drain: r.Drain, Turnover: r.Turnover, WarmUp: r.WarmUp, SpareWeights: r.SpareWeights, Lanes: r.Lanes, Bundles: r.Bundles,
+		LargeSegments: r.LargeSegments, BelieveFounders: r.BelieveFounders,
 	}
 	s, err := r.scenario(&settings)
 	if err != nil {

@@ -39,8 +39,9 @@ type Hooks struct {
 	WrapSocket      func(udp.Socket) udp.Socket
 	WrapDestination func(net.Conn) net.Conn
 	Dial            func(ctx context.Context, network, address string) (net.Conn, error)
-	// Lanes is relay.Config.Lanes, which no setting of a relay can change.
-	Lanes int
+	// These are relay.Config's, which no setting of a relay can change.
+	Lanes         int
+	LargeSegments bool
 	// Started is called at start, and again after a pause for the quota.
 	Started func(*relay.Relay)
 }

@@ -54,7 +54,7 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	s.relay, err = relay.New(relay.Config{
 		Identity: setup.identity, Socket: socket, OpenPort: openPort, Bandwidth: bandwidth, Memory: setup.limits.relay,
 		Directory: tracker, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
-		FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination, Lanes: hooks.Lanes,
+		FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination, Lanes: hooks.Lanes, LargeSegments: hooks.LargeSegments,
 	})
 	if err != nil {
 		if listener != nil {

@@ -3,4 +3,4 @@
 package tcp
 
 // Other systems are left to their own detection of such paths.
-func setMaxSegment(uintptr) {}
+func setMaxSegment(uintptr, int) {}

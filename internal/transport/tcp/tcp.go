@@ -25,4 +25,11 @@ func limitUnlessLoopback(_, address string, socket syscall.RawConn) error {
 }
 
 // Limit gives small packets to a socket that has yet to connect.
-func Limit(socket syscall.RawConn) error { return socket.Control(setMaxSegment) }
+func Limit(socket syscall.RawConn) error { return limit(socket, maxSegment) }
+
+// LimitLoosely allows packets four times as large as Limit does, for test networks.
+func LimitLoosely(socket syscall.RawConn) error { return limit(socket, 4*maxSegment) }
+
+func limit(socket syscall.RawConn, bytes int) error {
+	return socket.Control(func(fd uintptr) { setMaxSegment(fd, bytes) })
+}

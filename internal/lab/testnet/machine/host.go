@@ -76,6 +76,7 @@ func (h *host) spawn() (*fault.Process, error) {
 	spec := node.Spec{
 		Index: h.index, Host: h.node.Host, Addr: h.node.Addr, Disk: h.Disk, Atlas: filepath.Join(m.Dir, atlasFile),
 		Plan: m.PlanDir, Journal: h.path("journal"), Watched: m.Page != "" || m.Plan.Machines > 1, Lanes: m.Plan.Lanes,
+		LargeSegments: m.Plan.LargeSegments, BelieveFounders: m.Plan.BelieveFounders,
 		Durable: m.Plan.Suffers(h.index, scenario.Restart, scenario.Restore), KeepAll: m.Plan.LosesDisk(h.index),
 	}
 	if m.Plan.SpareWeights {

@@ -173,7 +173,8 @@ func (n *node) runRelay(ctx context.Context) error {
 		}()
 	}
 	return relayd.Run(ctx, cfg, relayd.Hooks{
-		Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapDestination: n.link.WrapConn, Dial: n.dial, Started: n.relay.Store, Lanes: n.Lanes,
+		Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapDestination: n.link.WrapConn, Dial: n.dial, Started: n.relay.Store,
+		Lanes: n.Lanes, LargeSegments: n.LargeSegments,
 	})
 }
 
@@ -191,7 +192,10 @@ func (n *node) runAuthority(ctx context.Context) error {
 	group.Go(func() error {
 		return accept.Serve(ctx, n.link.WrapListener(front), func(peer net.Conn) { forward(peer, cfg.PeerListen) })
 	})
-	hooks := authority.Hooks{Logger: slog.New(drillWatch{n.logger.Handler(), n}), WrapSocket: n.link.WrapSocket, WrapListener: n.link.WrapListener, Dial: n.dial}
+	hooks := authority.Hooks{
+		Logger: slog.New(drillWatch{n.logger.Handler(), n}), WrapSocket: n.link.WrapSocket, WrapListener: n.link.WrapListener, Dial: n.dial,
+		BelieveFounders: n.BelieveFounders,
+	}
 	if n.SparePeriod > 0 {
 		use := &reportedUse{kbit: map[string]uint32{}}
 		hooks.Routes, hooks.AmendReports = use.routes, use.voteSpareCapacity

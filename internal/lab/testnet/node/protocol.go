@@ -45,8 +45,9 @@ type Spec struct {
 	DisksLost uint64
 	// SparePeriod, if set, makes weights follow the capacity that was spare over such a period.
 	SparePeriod time.Duration
-	// Lanes is the plan's.
-	Lanes int
+	// These are the plan's.
+	Lanes                          int
+	LargeSegments, BelieveFounders bool
 	// Watched has a client host put its waits in each Sample.
 	Watched bool
 }

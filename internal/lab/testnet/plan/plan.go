@@ -48,6 +48,12 @@ type Settings struct {
 	// the packets between machines. It is off because it needs Linux and a large MTU, and shuts out clients
 	// from outside. Turn it on where those packets set the limit. See journal/bundles.md.
 	Bundles bool `json:"bundles,omitempty"`
+	// LargeSegments makes exits' TCP segments four times as large, as a network card's offloads would spare a real exit that work. The lines
+	// still count small segments. It is off because it hides that cost. Turn it on with Bundles. See journal/full-size.md.
+	LargeSegments bool `json:"large_segments,omitempty"`
+	// BelieveFounders founds the network on the relays' word, which saves five minutes of drills if 6,000 relays' machines cannot fill all
+	// lines at once. It is off because the first weights are then exact. Turn it on if a founding is too dear. See journal/full-size.md.
+	BelieveFounders bool `json:"believe_founders,omitempty"`
 	// Turnover is the mean time after which a stream moves to a new circuit. Zero is never.
 	Turnover config.Duration `json:"turnover,omitzero"`
 	// WarmUp is the time over which each client host opens its warm streams. Zero is a few seconds.
