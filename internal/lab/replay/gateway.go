@@ -27,7 +27,7 @@ type gateway struct {
 }
 
 func runGateway(ctx context.Context, h *host) {
-	cfg := lanternpost.Config{Dial: h.dial, Logger: h.logger, MemoryOnly: true}
+	cfg := lanternpost.Config{Dial: h.dial, Logger: h.logger, MemoryOnly: true, TwoExits: h.world.config.TwoExits}
 	for _, a := range h.world.council.authorities {
 		cfg.Authorities = append(cfg.Authorities, lanternpost.Authority{Key: a.ID.String(), Address: a.Address})
 	}

@@ -27,8 +27,8 @@ func holdupsOf(t *testing.T, transfer Flow, changes ...string) (told []lanternpo
 		go func() {
 			defer cancel()
 			var err error
-			if len(s.attachments) > 0 {
-				content := bytes.NewReader(s.attachments[0].content(false))
+			if files := s.attachments[0].files; len(files) > 0 {
+				content := bytes.NewReader(files[0].content(false))
 				err = stream.Attach(ctx, lanternpost.Attachment{Name: "file", Content: content, Size: content.Size()})
 			} else if _, err = stream.Send(ctx, s.messages[0].content(false)); err == nil {
 				_, err = stream.Receive(ctx)

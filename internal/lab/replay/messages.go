@@ -90,13 +90,20 @@ func newPost(w *world) *post {
 		p.services[i] = &service{post: p, host: w.hosts[i]}
 	}
 	for _, stream := range w.scenario.Streams {
-		p.sources = append(p.sources, &source{Stream: stream, post: p})
+		p.sources = append(p.sources, &source{Stream: stream, post: p, attachments: []*uploads{{}}})
 	}
 	for i, send := range sends {
 		s := p.sources[send.Stream]
+		if w.config.FilesAtOnce && send.ReplyBytes > scenario.SmallLimit {
+			send.Bytes, send.ReplyBytes = send.ReplyBytes, 0
+		}
 		list, life := &s.messages, 0
 		if send.Bytes > scenario.SmallLimit { // attachments are in order only among themselves
-			list, life = &s.attachments, 1
+			if w.config.FilesAtOnce {
+				s.attachments = append(s.attachments, new(uploads))
+			}
+			life = len(s.attachments)
+			list = &s.attachments[life-1].files
 		} else if send.ReplyBytes > 0 {
 			p.awaited[i]++
 		}
@@ -126,8 +133,11 @@ func (p *post) recognise(body []byte, reply bool) (letter, bool) {
 	if len(body) >= 12 {
 		_, stream, life := history.StreamID(binary.BigEndian.Uint64(body)).Parts()
 		number := int(binary.BigEndian.Uint32(body[8:]))
-		if stream < len(p.sources) && life < 2 {
-			list := [...][]letter{p.sources[stream].messages, p.sources[stream].attachments}[life]
+		if stream < len(p.sources) && life <= len(p.sources[stream].attachments) {
+			list := p.sources[stream].messages
+			if life > 0 {
+				list = p.sources[stream].attachments[life-1].files
+			}
 			if number >= 1 && number <= len(list) && bytes.Equal(body, list[number-1].content(reply)) {
 				p.world.meter.carried.Add(int64(len(body)))
 				return list[number-1], true

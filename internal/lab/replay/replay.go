@@ -39,6 +39,10 @@ type Config struct {
 	Drain time.Duration
 	// Echoes is how many plain connections PlayMessages keeps open and checks, beside the streams.
 	Echoes int
+	// FilesAtOnce makes PlayMessages upload each attachment when it is due, and not after its stream's last. Large replies become uploads too.
+	FilesAtOnce bool
+	// TwoExits is the clients' setting of that name.
+	TwoExits bool
 	// CalmFrom, if set, makes PlayMessages require an answer to every message, and one within
 	// 5 s to those sent from this time on.
 	CalmFrom time.Duration

@@ -18,11 +18,18 @@ import (
 // host's deaths, and sends again what has no receipt.
 type source struct {
 	scenario.Stream
-	post                  *post
-	messages, attachments []letter
+	post        *post
+	messages    []letter
+	attachments []*uploads
 
-	state          lanternpost.StreamState
-	saved, uploads int // of the messages, and of the attachments
+	state lanternpost.StreamState
+	saved int // of the messages
+}
+
+// uploads are attachments that go one after another.
+type uploads struct {
+	files []letter
+	saved int
 }
 
 func (s *source) run() {
@@ -64,7 +71,9 @@ func (s *source) converse(g *gateway) error {
 	group.Go(func() error { return s.send(ctx, stream, unsaved, deliveries) })
 	group.Go(func() error { return s.takeReceipts(ctx, deliveries) })
 	group.Go(func() error { return s.takeReplies(ctx, stream) })
-	group.Go(func() error { return s.upload(ctx, stream) })
+	for _, queue := range s.attachments {
+		group.Go(func() error { return s.upload(ctx, stream, queue) })
+	}
 	err = group.Wait()
 	_ = stream.Close()
 	for s.state = stream.State(); s.saved < int(s.state.Saved()); s.saved++ {
@@ -141,14 +150,14 @@ func (s *source) takeReplies(ctx context.Context, stream *lanternpost.Stream) er
 	}
 }
 
-func (s *source) upload(ctx context.Context, stream *lanternpost.Stream) error {
-	for ; s.uploads < len(s.attachments); s.uploads++ {
-		l := s.attachments[s.uploads]
+func (s *source) upload(ctx context.Context, stream *lanternpost.Stream, queue *uploads) error {
+	for ; queue.saved < len(queue.files); queue.saved++ {
+		l := queue.files[queue.saved]
 		if err := s.begin(ctx, l); err != nil {
 			return err
 		}
 		content := l.content(false)
-		err := stream.Attach(ctx, lanternpost.Attachment{Name: "file", Content: bytes.NewReader(content), Size: int64(len(content)), ResumeKey: fmt.Sprint(l.number)})
+		err := stream.Attach(ctx, lanternpost.Attachment{Name: "file", Content: bytes.NewReader(content), Size: int64(len(content)), ResumeKey: fmt.Sprint(l.index)})
 		if err != nil {
 			return err
 		}
