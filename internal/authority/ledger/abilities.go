@@ -18,7 +18,7 @@ const rules = 5
 // hastyRules give a network a first seed before every secret is in. Stored and older votes may name the rules before them.
 const hastyRules = 4
 
-// headroomRules move weight from small exits to large witnesses, and mark the witnesses' lines.
+// headroomRules move weight from small exits to large witnesses, mark the witnesses' lines, and let shrunken entries shed clients.
 const headroomRules = 5
 
 // ErrLaterRules means that the other authorities make documents in a way that this program does not know.
@@ -79,7 +79,7 @@ func (s *State) carryAdditions(doc *consensus.Document, relays map[keys.ID]Relay
 		line.Features = descriptor.Features
 		for tag, value := range descriptor.Additions.All() {
 			added := line.Additions.With(tag, value)
-			if slices.Contains(tags, tag) && tag != consensus.TagWitness && len(added) <= consensus.MaxRelayAdditions {
+			if slices.Contains(tags, tag) && !consensus.IsMark(tag) && len(added) <= consensus.MaxRelayAdditions {
 				line.Additions = added
 			}
 		}

@@ -38,6 +38,9 @@ func Next(params Params, state State, parent *consensus.Document, in Input) (*co
 		}
 	}
 	doc.Relays = fullWeights(params, members)
+	if len(params.Witnesses) > 0 {
+		shed(params, state, members, doc.Relays)
+	}
 	if len(state.Records) == 0 || parent == nil {
 		CutTiers(doc.Relays, params.TierTargets)
 	} else {

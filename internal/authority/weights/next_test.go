@@ -416,8 +416,9 @@ func FuzzUnmarshalState(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var s State
 		if s.UnmarshalBinary(data) == nil {
-			if again, _ := s.MarshalBinary(); data[0] == stateVersion && len(again) != len(data) {
-				t.Fatal("a state changed its size")
+			var twin State
+			if again, _ := s.MarshalBinary(); twin.UnmarshalBinary(again) != nil || !slices.Equal(twin.Records, s.Records) || data[0] == again[0] && len(again) != len(data) {
+				t.Fatal("a state changed as it was written")
 			}
 		}
 	})

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	stateVersion = 4
+	stateVersion = 5
 	// SeniorAge is the Age from which a relay may stand in as a witness: three weeks of hourly epochs.
 	SeniorAge = 504
 	// maxRecords bounds the state. Past it, the relays gone longest are forgotten.
@@ -49,6 +49,8 @@ type Record struct {
 
 	Age        uint32 // the epochs that have listed it; a founder starts with SeniorAge
 	EarnedKbit uint32 // what the next drill may ask of it; 0 if no drill has shown that
+
+	Shedding Shedding // which version 4 lacks
 }
 
 func compareIDs(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) }
@@ -77,17 +79,25 @@ func (s State) after(epoch uint64, listed []Record) State {
 	return next
 }
 
-// MarshalBinary returns the same bytes for equal states.
+// MarshalBinary returns the same bytes for equal states. It writes version 4 while that holds
+// everything, since authorities of an earlier release share the state until a quorum has the rules for shedding.
 func (s State) MarshalBinary() ([]byte, error) {
-	return binary.Append(be.AppendUint64([]byte{stateVersion}, s.Epoch), be, s.Records)
+	version := byte(stateVersion)
+	records, err := binary.Append(nil, be, s.Records)
+	if !slices.ContainsFunc(s.Records, func(r Record) bool { return r.Shedding != Shedding{} }) {
+		version, records = 4, resize(records, recordSize, recordSizeV4)
+	}
+	return append(be.AppendUint64([]byte{version}, s.Epoch), records...), err
 }
 
-// UnmarshalBinary reads what MarshalBinary wrote, in this version or versions 2 and 3.
+// UnmarshalBinary reads what MarshalBinary wrote, in this version or versions 2 to 4.
 func (s *State) UnmarshalBinary(data []byte) (err error) {
 	const head = 1 + 8
 	switch {
 	case len(data) >= head && data[0] == stateVersion:
 		s.Records, err = decodeRecords[Record](data[head:])
+	case len(data) >= head && data[0] == 4 && (len(data)-head)%recordSizeV4 == 0:
+		s.Records, err = decodeRecords[Record](resize(data[head:], recordSizeV4, recordSize))
 	case len(data) >= head && data[0] == 3:
 		s.Records, err = upgrade[recordV3](data[head:])
 	case len(data) >= headV2 && data[0] == 2:

@@ -1,9 +1,23 @@
 package weights
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 )
+
+// A Record of version 4 ends before its Shedding.
+var recordSize, recordSizeV4 = binary.Size(Record{}), recordSize - binary.Size(Shedding{})
+
+// resize cuts each encoded record short, or pads it with zeros.
+func resize(records []byte, from, to int) (resized []byte) {
+	for record := range slices.Chunk(records, from) {
+		resized = append(append(resized, record[:min(from, to)]...), make([]byte, max(0, to-from))...)
+	}
+	return resized
+}
 
 // A state of version 2 has a version, an epoch and one more number before its records.
 const headV2 = 1 + 8 + 8

@@ -16,7 +16,7 @@ type Params struct {
 	EpochLength  time.Duration
 	Destinations []string
 	SubnetRule   bool // no two relays of a path share a /16
-	// Witnesses take the weight that small exits leave as headroom. With none, exits leave none.
+	// Witnesses take the weight that small exits leave as headroom, and the clients that entries shed. With none, neither happens.
 	Witnesses []keys.ID
 
 	// EntryLifetime is how long a client keeps its entry, on average. 0 means 60 days.

@@ -32,32 +32,41 @@ func TestUsersSpareAShrunkenEntryThroughTheirSecondAndComeBack(t *testing.T) {
 		u := testkit.Must(c.NewUser(""))
 		c.locked(func() {
 			first, second := u.nextEntry(doc), u.listedGuards(doc)[1]
-			entryAt := func(firstKbit, secondKbit uint32) *guard {
-				doc.Lookup(first.ID).CapacityKbit, doc.Lookup(second.ID).CapacityKbit = firstKbit, secondKbit
+			entryAt := func(firstSheds, secondSheds uint8, witnesses bool) *guard {
+				for g, percent := range map[*guard]uint8{first: firstSheds, second: secondSheds} {
+					line := doc.Lookup(g.ID)
+					line.Additions = ""
+					if line.MarkShed(percent); witnesses {
+						line.MarkWitness()
+					}
+				}
 				return u.nextEntry(doc)
 			}
-			if entryAt(9_100, 10_000) != first {
-				t.Error("noise moved a user")
+			if doc.Lookup(first.ID).CapacityKbit = 3_100; entryAt(0, 0, true) != first {
+				t.Error("a user left an entry that shed nobody")
 			}
-			if g := entryAt(5_000, 10_000); g == second {
+			doc.Lookup(first.ID).CapacityKbit = 10_000
+			if entryAt(20, 0, true) == second && entryAt(44, 0, true) != second {
+				t.Error("an entry that shed more users shed other ones")
+			}
+			if g := entryAt(44, 0, true); g == second {
 				spared++
 			} else if g != first {
 				t.Error("a user met a third entry")
 			}
-			if doc.Lookup(second.ID).Additions = ""; entryAt(3_100, 10_000) != first {
+			if entryAt(100, 0, false) != first {
 				t.Error("a user went to a second entry that is no witness")
 			}
-			doc.Lookup(second.ID).MarkWitness()
-			if second.FloorKbit = 6_000; entryAt(5_000, 5_000) != first {
+			if entryAt(100, 1, true) != first {
 				t.Error("a user went to a second entry that had shrunk too")
 			}
-			if entryAt(10_000, 10_000) != first {
+			if entryAt(0, 0, true) != first {
 				t.Error("a user did not come back")
 			}
 		})
 	}
 	if spared < 360 || spared > 530 {
-		t.Errorf("%d of %d users spared an entry that had halved", spared, users)
+		t.Errorf("%d of %d users spared an entry that shed 44%%", spared, users)
 	}
 }
 
@@ -68,11 +77,8 @@ func TestASecondEntryThatStallsGetsNoFurtherTerm(t *testing.T) {
 		p := startProcess(t, doc, file)
 		p.withEntry(t, func(*guard) { work(p.User) })
 	}
-	run(func(u *User) {
-		g := u.nextEntry(doc)
-		first, g.FloorKbit = g.ID, 6_000
-	})
-	doc.Lookup(first).CapacityKbit = 5_000
+	run(func(u *User) { first = u.nextEntry(doc).ID })
+	doc.Lookup(first).MarkShed(100)
 	run(func(u *User) {
 		g := u.nextEntry(doc)
 		if g != u.listedGuards(doc)[1] {

@@ -40,8 +40,10 @@ type history struct {
 type savedGuard struct {
 	ID    keys.ID   `json:"id"`
 	Until time.Time `json:"until"` // zero once it is given up
-	// FloorKbit says at what published capacities the user spares it and leaves it. See path.DrawFloor.
+	// FloorKbit says when the user spares it, and at what published capacity it leaves it. See path.DrawFloor.
 	FloorKbit uint32 `json:"floor_kbit,omitempty"`
+	// Borne says that the user spares it no more, since its second entry has stalled it.
+	Borne bool `json:"borne,omitempty"`
 	// Left says that the release that wrote version 2 left the entry for failing paths. It is remembered so as not to be drawn again.
 	Left bool `json:"left,omitempty"`
 	// Restricted says that the release that wrote version 2 kept it for networks that reach few entries. Stand-ins do that now.
@@ -114,10 +116,7 @@ func merge(base, ours, theirs savedState) savedState {
 	for i := range merged.Entries {
 		g := &merged.Entries[i]
 		own, _ := findEntry(ours.Entries, g.ID)
-		g.FloorKbit = cmp.Or(g.FloorKbit, own.FloorKbit)
-		if before, _ := findEntry(base.Entries, g.ID); own.FloorKbit > 0 && own.FloorKbit < before.FloorKbit {
-			g.FloorKbit = min(g.FloorKbit, own.FloorKbit)
-		}
+		g.FloorKbit, g.Borne = cmp.Or(g.FloorKbit, own.FloorKbit), g.Borne || own.Borne
 	}
 	return merged
 }

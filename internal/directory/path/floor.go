@@ -6,28 +6,25 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-// sparePercent of its capacity is what an entry must keep for none of its clients to spare it.
-// Floors are stored, on a scale that ends at floorPercent of the capacity.
-const sparePercent, floorPercent = 90, 60
+// floorPercent of an entry's capacity is the highest floor.
+const floorPercent = 60
 
-// DrawFloor returns a client's floor for an entry that has this capacity now. Floors are spread evenly, so an
-// entry that shrinks is spared only by the clients that would take its load past 100/sparePercent times what it was.
+// DrawFloor returns a client's floor for an entry that has this capacity now. Floors are
+// spread evenly, so an entry that shrinks loses its clients in proportion to the fall.
 func DrawFloor(capacityKbit uint32, rng *rand.Rand) uint32 {
 	return 1 + rng.Uint32N(1+capacityKbit/100*floorPercent)
 }
 
-// HighestFloor returns the highest floor with which a client bears an entry of this capacity.
-func HighestFloor(capacityKbit uint32) uint32 {
-	return max(1, uint32(uint64(capacityKbit)*floorPercent/sparePercent))
+// Spares reports whether a client with this floor is among those that an entry sheds. The floor's
+// last two digits decide, so an entry that sheds again and again sends the same clients away each time.
+func Spares(floorKbit uint32, entry *consensus.Relay) bool {
+	return floorKbit%100 < uint32(entry.Shed())
 }
 
-// Spares reports whether a client with this floor would rather use another entry than one of this capacity.
-func Spares(floorKbit, capacityKbit uint32) bool { return floorKbit > HighestFloor(capacityKbit) }
-
-// Relieves reports whether a client's second entry, for which it has this floor, may take it over from a first that has shrunk.
-// Only a witness may, or whoever floods entries in turn would meet over a third more users than its share.
-func Relieves(floorKbit uint32, second *consensus.Relay) bool {
-	return second.EndWeight > 0 && second.IsWitness() && !Spares(floorKbit, second.CapacityKbit)
+// Relieves reports whether a client's second entry may take it over from a first that sheds it.
+// Only a witness may, so that no stranger meets more users by flooding entries.
+func Relieves(second *consensus.Relay) bool {
+	return second.EndWeight > 0 && second.IsWitness() && second.Shed() == 0
 }
 
 // Leaves reports whether a client gives an entry up for good. That can wait where sparing sheds the load.

@@ -24,9 +24,11 @@ func TestCircuitsAvoidAShrunkenEntryUntilItRecovers(t *testing.T) {
 		// entries publishes a capacity for one relay, and returns where each user's next circuit begins.
 		entries := func(resized keys.ID, kbit uint32) (ids []keys.ID) {
 			n.handTo(n.Directory, n.edited(2, time.Now(), func(r *consensus.Relay) {
+				r.Additions = "" // of the last document
 				r.MarkWitness()
 				if r.CapacityKbit = 20_000; r.ID == resized {
 					r.CapacityKbit = kbit
+					r.MarkShed(uint8(100 - kbit/200))
 				}
 			}))
 			for _, u := range users {

@@ -25,8 +25,7 @@ type circuit struct {
 	floor       uint32 // of its home
 	shrunk      bool   // it has left a home for that, which it does once in a lifetime
 	second      int32  // through which it spares its home
-	secondFloor uint32
-	sparedTo    int32 // the last through which it has done so
+	sparedTo    int32  // the last through which it has done so
 	rate        float32
 }
 
@@ -119,7 +118,7 @@ func (c *clients) keepEntry(circuit *circuit, expired bool) {
 	switch home := circuit.home; {
 	case home == none || expired || c.usable(home) && (c.seats[home].Weight == 0 || c.leaves(circuit)):
 		circuit.home, circuit.floor = c.drawKept()
-		circuit.second, circuit.secondFloor = c.drawKept()
+		circuit.second = c.drawEntry()
 		entry = circuit.home
 	case c.usable(home) && c.spares(circuit):
 		entry = circuit.second
@@ -136,20 +135,20 @@ func (c *clients) keepEntry(circuit *circuit, expired bool) {
 // drawKept draws an entry to keep, and a floor for it.
 func (c *clients) drawKept() (entry int32, floor uint32) {
 	if entry = c.drawEntry(); entry != none {
-		floor = path.DrawFloor(c.capacity(entry), c.rng)
+		floor = path.DrawFloor(c.line(entry).CapacityKbit, c.rng)
 	}
 	return entry, floor
 }
 
 // spares reports whether a client spares its home through its second entry, and counts it if so.
 func (c *clients) spares(circuit *circuit) bool {
-	if !path.Spares(circuit.floor, c.capacity(circuit.home)) {
+	if !path.Spares(circuit.floor, c.line(circuit.home)) {
 		return false
 	}
 	if !c.usable(circuit.second) {
-		circuit.second, circuit.secondFloor = c.drawKept()
+		circuit.second = c.drawEntry()
 	}
-	if second := circuit.second; second == none || !path.Relieves(circuit.secondFloor, &c.doc.Relays[c.seats[second].Index]) {
+	if second := circuit.second; second == none || !path.Relieves(c.line(second)) {
 		return false
 	}
 	each := 1 / float64(len(c.circuits))
@@ -159,13 +158,11 @@ func (c *clients) spares(circuit *circuit) bool {
 	return true
 }
 
-func (c *clients) capacity(relay int32) uint32 {
-	return c.doc.Relays[c.seats[relay].Index].CapacityKbit
-}
+func (c *clients) line(relay int32) *consensus.Relay { return &c.doc.Relays[c.seats[relay].Index] }
 
 // leaves reports whether a client leaves a home that has weight, and counts it if so.
 func (c *clients) leaves(circuit *circuit) bool {
-	if circuit.shrunk || !path.Leaves(c.doc, circuit.floor, c.capacity(circuit.home)) {
+	if circuit.shrunk || !path.Leaves(c.doc, circuit.floor, c.line(circuit.home).CapacityKbit) {
 		return false
 	}
 	circuit.shrunk = true

@@ -1,0 +1,38 @@
+package consensus
+
+// These tag the fields that the authorities add to a relay's line.
+const tagWitness, tagShed = 2, 3
+
+// IsMark reports whether a tag is for the authorities' own word on a relay. Such a field is never copied from a descriptor.
+func IsMark(tag uint8) bool { return tag == tagWitness || tag == tagShed }
+
+// MarkWitness says in the relay's line that the charter names it as a witness.
+func (r *Relay) MarkWitness() { r.Additions = r.Additions.With(tagWitness, "") }
+
+// IsWitness reports whether the line has that mark.
+func (r *Relay) IsWitness() bool {
+	_, marked := r.mark(tagWitness)
+	return marked
+}
+
+// MarkShed says in an entry's line that this percentage of its clients should spare it.
+func (r *Relay) MarkShed(percent uint8) {
+	r.Additions = r.Additions.With(tagShed, string([]byte{percent}))
+}
+
+// Shed returns that percentage, or 0.
+func (r *Relay) Shed() (percent uint8) {
+	if value, _ := r.mark(tagShed); value != "" {
+		return value[0]
+	}
+	return 0
+}
+
+func (r *Relay) mark(wanted uint8) (value string, marked bool) {
+	for tag, value := range r.Additions.All() {
+		if tag == wanted {
+			return value, true
+		}
+	}
+	return "", false
+}
