@@ -158,8 +158,8 @@ func (c *Client) eachAdopted(do func(io.Closer) error) error {
 // NetworkChanged tells the client that the device has a new address or network.
 // It recovers without being told, only more slowly.
 func (c *Client) NetworkChanged() {
-	if c.core.tunnel != nil {
-		c.core.tunnel.Reset()
+	if c.core.routes != nil {
+		c.core.routes.Reset()
 	}
 	c.core.moved(true)
 }

@@ -7,6 +7,7 @@ import (
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/message"
+	"lanternpost/internal/transport/bridge"
 	"lanternpost/internal/transport/tunnel"
 )
 
@@ -37,6 +38,8 @@ var (
 var (
 	// ErrProxy means that the proxy could not be reached, or gave no connection.
 	ErrProxy = tunnel.ErrProxy
+	// ErrBridge means that no bridge could be reached, or that none passes anything on.
+	ErrBridge = bridge.ErrBridge
 	// ErrCrowdedAddress means that the entry takes no more TLS tunnels from the client's address for now.
 	ErrCrowdedAddress = tunnel.ErrCrowded
 	// ErrMayHaveArrived means that [Client.DialEarly] has failed, or was not waited for, after its first bytes were written. To send them again may deliver them twice.

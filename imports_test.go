@@ -16,6 +16,8 @@ import (
 // An app must not pay for the directory engine, the stores or the relay, nor need cgo.
 func TestImportsStaySmall(t *testing.T) {
 	allowed := []string{"lanternpost", "filippo.io/edwards25519", "github.com/BurntSushi/toml", "github.com/cloudflare/circl", "github.com/flynn/noise", "github.com/gofrs/flock", "golang.org/x/crypto", "golang.org/x/net", "golang.org/x/sys", "golang.org/x/text"}
+	// Bridges need a WebSocket, and a browser's TLS with its two kinds of compressed certificate.
+	allowed = append(allowed, "github.com/coder/websocket", "github.com/refraction-networking/utls", "github.com/andybalholm/brotli", "github.com/klauspost/compress")
 	serverSide := []string{"lanternpost/inbox", "lanternpost/internal/authority", "lanternpost/internal/relay", "lanternpost/internal/lab"}
 	for _, target := range []string{"linux/amd64", "darwin/arm64", "windows/amd64", "android/arm64", "ios/arm64"} {
 		system, arch, _ := strings.Cut(target, "/")

@@ -20,6 +20,7 @@ import (
 // proxy opens a client's TCP connections, through the proxy if there is one.
 type proxy struct {
 	direct, through tunnel.DialFunc
+	via             *url.URL // or nil
 	covers          func(address string) bool
 	logger          *slog.Logger
 
@@ -45,7 +46,7 @@ func (p *proxy) configure(cfg Config, getenv func(string) string) error {
 	if err != nil {
 		return err
 	}
-	p.through, p.covers = tunnel.Through(via, cfg.Dial), func(string) bool { return true }
+	p.via, p.through, p.covers = via, tunnel.Through(via, cfg.Dial), func(string) bool { return true }
 	if cfg.Proxy == "" { // the environment's, which spares loopback addresses too
 		// That package only matches NO_PROXY here. It would take a proxy that it cannot parse for none.
 		choose := (&httpproxy.Config{HTTPSProxy: "proxy.invalid", NoProxy: variable("NO_PROXY")}).ProxyFunc()

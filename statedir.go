@@ -44,7 +44,7 @@ func EraseState(dir string) error {
 		return statedir.EraseDefaults(EraseState)
 	}
 	err := eraseUserFiles(filepath.Join(dir, usersFolder))
-	for _, name := range []string{consensusFile, entryFile, usersFolder + saltSuffix} {
+	for _, name := range []string{consensusFile, entryFile, usersFolder + saltSuffix, statedir.BridgedFile} {
 		err = errors.Join(err, config.Erase(filepath.Join(dir, name)))
 	}
 	return err

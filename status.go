@@ -17,7 +17,7 @@ const (
 	Idle State = "idle"
 	// Ready heard from an exit within the last two minutes.
 	Ready State = "ready"
-	// Failing lost or was refused its last path, or no entry answers. Status.Problem says why.
+	// Failing lost or was refused its last path, or no entry or bridge answers. Status.Problem says why.
 	Failing State = "failing"
 	// Asleep follows a call of Sleep.
 	Asleep State = "asleep"
@@ -37,7 +37,7 @@ type Status struct {
 	Relays int
 	// Stale means that a newer consensus is overdue. The client carries on with the old.
 	Stale bool
-	// Tunnelled means that the entry is reached over TLS, because UDP works worse or there is a proxy.
+	// Tunnelled means that the entry is reached over TLS, because UDP works worse or there is a proxy, or else through a bridge.
 	Tunnelled bool
 	// Exposed means that Config names no Entries, so the client shows its address to
 	// an authority: at its first start, and when entries do not deliver.
@@ -59,7 +59,7 @@ func (c *Client) Status() Status {
 	tracker := c.core.tracker
 	status := Status{
 		Stale:      tracker.Stale(),
-		Tunnelled:  c.core.tunnel != nil && c.core.tunnel.Tunnelled(),
+		Tunnelled:  c.core.routes != nil && c.core.routes.Tunnelled(),
 		Exposed:    len(c.core.cfg.Entries) == 0,
 		ClockError: c.core.cfg.hooks.Clock().Round(0).Sub(tracker.Now()).Round(time.Minute),
 	}
@@ -71,6 +71,11 @@ func (c *Client) Status() Status {
 		status.Epoch, status.Relays = doc.Epoch, len(doc.Relays)
 	} else if status.State != Asleep {
 		status.State, status.Problem = Starting, tracker.LastError()
+	}
+	if problem := c.core.bridgeProblem(); problem != nil && status.Problem == nil && status.State != Asleep {
+		if status.Problem = problem; status.State != Starting {
+			status.State = Failing
+		}
 	}
 	status.Problem = c.core.explain(status.Problem)
 	if c.ctx.Err() != nil {

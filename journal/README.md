@@ -13,6 +13,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Repairing a lost tail](lost-tails.md)
 - [A second port for relays](second-ports.md)
 - [Reaching the entry where UDP is blocked](tunnel.md)
+- [Bridges: reaching the entries from a watched network](bridges.md)
 - [An idle phone's radio](idle-phones.md)
 
 ## Circuits and failover

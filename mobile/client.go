@@ -6,12 +6,15 @@ package mobile
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"time"
 
 	"lanternpost"
+	"lanternpost/internal/transport/bridge"
 )
 
 // An app on Android has no home folder, so its default StateDir is stateFolder, beside the network file.
@@ -68,6 +71,11 @@ type Config struct {
 	TwoExits bool
 	// Proxy is the URL of an HTTP or SOCKS5 proxy for all traffic. The system's setting is not read.
 	Proxy string
+	// Bridges has a bridge on each line. Unless it is empty, the Client contacts no other host.
+	Bridges string
+	// Transports has a line for each pluggable transport that Bridges may use: "obfs4=PROGRAM", or
+	// "obfs4=socks5://127.0.0.1:PORT" if the app runs it itself, as it must on iOS.
+	Transports string
 	// KeepAliveMillis is how long a Stream may be idle before its path and its inbox are tested: from
 	// 1,000 to 100,000, or 0 for 25,000.
 	KeepAliveMillis int64
@@ -91,6 +99,14 @@ func Start(config *Config) (*Client, error) {
 	}
 	cfg.StateDir, cfg.MemoryOnly, cfg.NoEarlyData, cfg.Proxy = config.StateDir, config.MemoryOnly, config.NoEarlyData, config.Proxy
 	cfg.TwoExits = config.TwoExits
+	if config.Bridges != "" {
+		if cfg.Bridges, err = bridge.ParseList(config.Bridges); err != nil {
+			return nil, fmt.Errorf("bridges: %w", err)
+		}
+	}
+	if cfg.Transports, err = bridge.ParseTransports(strings.Split(config.Transports, "\n")); err != nil {
+		return nil, err
+	}
 	if hasNoHome && cfg.StateDir == "" && !cfg.MemoryOnly {
 		cfg.StateDir = filepath.Join(filepath.Dir(config.NetworkFile), stateFolder)
 	}
@@ -131,7 +147,7 @@ type Status struct {
 	Problem string
 	// Stale means that a newer consensus is overdue.
 	Stale bool
-	// Tunnelled means that the entry is reached over TLS.
+	// Tunnelled means that the entry is reached over TLS, or through a bridge.
 	Tunnelled bool
 	// Exposed means that the network file names no entries, so an authority sees the device's address.
 	Exposed bool

@@ -28,7 +28,7 @@ faults=$(
 	grep -o '(journal/bug-[^)]*' "$source/README.md" | sed 's/.*bug-//; s/\.md.*//' | while read -r issue; do
 		grep -qF -- "$issue" README.md || echo "the archive's README lacks the known issue $issue"
 	done
-	for role in relay inbox authority; do
+	for role in relay inbox authority bridge; do
 		unit=lanternpost-$role.service
 		cmp "$unit" "$root/lib/systemd/system/$unit" 2>&1 || true
 		sed "s|^\(Exec[A-Za-z]*=\)lanternpost |\1$root/usr/bin/lanternpost |" "$unit" >"$DIST/$unit"

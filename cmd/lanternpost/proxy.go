@@ -60,5 +60,6 @@ func (c *proxyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 // needsUser reports whether a problem is one that the proxy's user can do something about.
 func needsUser(problem error) bool {
-	return errors.Is(problem, lanternpost.ErrProxy) || errors.Is(problem, lanternpost.ErrVersion) || errors.Is(problem, lanternpost.ErrCrowdedAddress)
+	return errors.Is(problem, lanternpost.ErrProxy) || errors.Is(problem, lanternpost.ErrBridge) ||
+		errors.Is(problem, lanternpost.ErrVersion) || errors.Is(problem, lanternpost.ErrCrowdedAddress)
 }

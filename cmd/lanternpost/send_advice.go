@@ -86,6 +86,8 @@ func adviceFor(err error, answered bool, again string) string {
 		return "The trouble is with that file or its disk, and not with the network: put that right. " + then
 	case errors.Is(err, lanternpost.ErrProxy):
 		return "Check the proxy that --proxy, HTTPS_PROXY, ALL_PROXY or HTTP_PROXY names. " + then
+	case errors.Is(err, lanternpost.ErrBridge):
+		return "Nothing went around your bridges. Check your connection and their lines, or get others from whoever gave you these. " + then
 	case errors.Is(err, lanternpost.ErrCrowdedAddress):
 		return "Your connection and your network file are fine. Wait a while, or move to another network or one that passes UDP. " + then
 	case errors.Is(err, lanternpost.ErrNotAllowed) && !answered:

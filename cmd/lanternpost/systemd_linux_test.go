@@ -25,7 +25,7 @@ type unit struct {
 }
 
 // startUnit returns once the daemon has said that it is ready.
-func startUnit(n newsroom, role string) unit {
+func startUnit(n newsroom, role string, more ...string) unit {
 	u := unit{newsroom: n, text: string(testkit.Must(os.ReadFile("../../packaging/lanternpost-" + role + ".service")))}
 	if !strings.Contains(u.text, "\nType=notify\n") {
 		n.Error("the unit does not wait to be notified")
@@ -33,7 +33,7 @@ func startUnit(n newsroom, role string) unit {
 	socket := "@lanternpost-test-" + keys.Generate().ID().String()
 	u.notices = testkit.Must(net.ListenPacket("unixgram", socket))
 	n.Cleanup(func() { u.notices.Close() })
-	u.daemon = n.command(u.arguments("ExecStart")...)
+	u.daemon = n.command(append(u.arguments("ExecStart"), more...)...)
 	u.daemon.Env = append(u.daemon.Env, "NOTIFY_SOCKET="+socket)
 	n.check(u.daemon.Start())
 	n.Cleanup(func() { _ = u.daemon.Wait() })
@@ -114,5 +114,15 @@ func TestAnAuthorityTellsSystemdOnceItServes(t *testing.T) {
 	address := n.foundAuthority()
 	u := startUnit(n, "authority")
 	n.check(testkit.Must(net.Dial("tcp", address)).Close())
+	u.stop()
+}
+
+func TestABridgeTellsSystemdOnceItForwards(t *testing.T) {
+	t.Parallel()
+	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
+	n.run("error.*not a loopback address", "bridge", "--plain", "0.0.0.0:0")
+	u := startUnit(n, "bridge", "--websocket", "127.0.0.1:0", "--plain", "127.0.0.1:0")
+	u.says("STATUS=waiting")
+	u.says("STATUS=forwarding")
 	u.stop()
 }

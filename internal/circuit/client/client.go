@@ -19,7 +19,6 @@ import (
 	"lanternpost/internal/directory"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
-	"lanternpost/internal/transport/tunnel"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -37,7 +36,7 @@ const (
 type Config struct {
 	Socket udp.Socket
 	// Routes, if set, is Socket, which can then choose how to reach each entry.
-	Routes    *tunnel.Socket
+	Routes    Routes
 	Directory *directory.Tracker
 	Logger    *slog.Logger // optional
 	// KeepAlive is how long a link with circuits may go unheard before it is pinged. It has a default.
@@ -51,7 +50,7 @@ type Config struct {
 // Client serves any number of users from one socket.
 type Client struct {
 	endpoint  *link.Endpoint
-	routes    *tunnel.Socket
+	routes    Routes
 	directory *directory.Tracker
 	logger    *slog.Logger
 	keepAlive time.Duration

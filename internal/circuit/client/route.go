@@ -1,6 +1,7 @@
 package client
 
 import (
+	"net/netip"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -13,6 +14,15 @@ const (
 	// A path that drops only large packets may deliver no cell, so reports go on after a loss.
 	afterLoss = 5 * time.Second
 )
+
+// Routes is a socket that chooses its ways to the entries by how their links fare. [tunnel.Socket] describes the methods.
+type Routes interface {
+	Introduce(addr, addr6 netip.AddrPort)
+	Report(addr netip.AddrPort, report tunnel.Report) (route int)
+	Tunnels(addr netip.AddrPort) bool
+	Refused(addr netip.AddrPort) bool
+	Resume()
+}
 
 // routeWatch tells the socket how a link fares, so that it can choose between UDP and
 // TLS, and among the entry's addresses. It has a timer only while the link is in use.

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"lanternpost/internal/transport/tcp"
 )
 
 // addressStagger is the head start that each of an entry's addresses has on the next (RFC 8305).
@@ -46,7 +48,7 @@ func connect(ctx context.Context, dial DialFunc, addr netip.AddrPort) (*tls.Conn
 	if err != nil {
 		return nil, err
 	}
-	stopTCPKeepAlives(raw)
+	tcp.StopKeepAlives(raw)
 	// See the package comment for why the certificate goes unchecked.
 	conn := tls.Client(raw, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
 	if err := conn.HandshakeContext(ctx); err != nil {
@@ -56,13 +58,6 @@ func connect(ctx context.Context, dial DialFunc, addr netip.AddrPort) (*tls.Conn
 		return nil, errors.Join(err, raw.Close())
 	}
 	return conn, nil
-}
-
-// stopTCPKeepAlives leaves it to the link to test a tunnel. TCP's own probes would wake a phone's radio every 15 s.
-func stopTCPKeepAlives(conn net.Conn) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		_ = tcp.SetKeepAlive(false) // fails only once closed
-	}
 }
 
 // connectAny returns the first tunnel that opens, or the first address's error.

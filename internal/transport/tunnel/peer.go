@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"lanternpost/internal/transport/frame"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -120,7 +121,7 @@ func (s *Socket) adopt(p *peer, conn *tls.Conn, visit *visit) {
 }
 
 func (s *Socket) receive(ctx context.Context, conn net.Conn, from netip.AddrPort) {
-	frames := newFrameReader(conn)
+	frames := frame.NewReader(conn)
 	for conn.SetReadDeadline(time.Now().Add(idleTimeout)) == nil {
 		datagram, err := readFrame(frames)
 		if err != nil {
@@ -148,7 +149,7 @@ func (t *clientTunnel) send(ctx context.Context, conn net.Conn) {
 		for range min(len(t.outgoing), 7) {
 			frames = appendFrame(frames, <-t.outgoing)
 		}
-		if writeFrames(conn, frames) != nil {
+		if frame.Write(conn, frames) != nil {
 			return
 		}
 	}

@@ -18,6 +18,8 @@ import (
 	"strings"
 
 	"golang.org/x/net/proxy"
+
+	"lanternpost/internal/transport/tcp"
 )
 
 // ErrProxy marks a failure at the proxy. Such errors name no address and no password.
@@ -79,9 +81,9 @@ func Through(via *url.URL, dial DialFunc) DialFunc {
 func openThrough(ctx context.Context, via *url.URL, dial DialFunc, address string) (net.Conn, error) {
 	conn, err := dial(ctx, "tcp", via.Host)
 	if err != nil {
-		return nil, fmt.Errorf("%w cannot be reached: %w", ErrProxy, withoutAddresses(err))
+		return nil, fmt.Errorf("%w cannot be reached: %w", ErrProxy, tcp.WithoutAddresses(err))
 	}
-	stopTCPKeepAlives(conn)
+	tcp.StopKeepAlives(conn)
 	interrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	through, err := askProxy(ctx, conn, via, address)
 	if !interrupt() {
@@ -92,19 +94,9 @@ func openThrough(ctx context.Context, via *url.URL, dial DialFunc, address strin
 	}
 	_ = conn.Close()
 	if !errors.Is(err, ErrProxy) {
-		err = fmt.Errorf("%w gave no connection: %w", ErrProxy, withoutAddresses(err))
+		err = fmt.Errorf("%w gave no connection: %w", ErrProxy, tcp.WithoutAddresses(err))
 	}
 	return nil, err
-}
-
-func withoutAddresses(err error) error {
-	for failure, ok := errors.AsType[*net.OpError](err); ok; failure, ok = errors.AsType[*net.OpError](err) {
-		err = failure.Err
-	}
-	if failure, ok := errors.AsType[*net.DNSError](err); ok {
-		return errors.New(failure.Err)
-	}
-	return err
 }
 
 // opened is a proxy.Dialer for a connection that is open already.
@@ -131,10 +123,10 @@ func askProxy(ctx context.Context, conn net.Conn, via *url.URL, address string) 
 	if err == nil {
 		return through, nil
 	}
-	if refusal, refused := strings.CutPrefix(withoutAddresses(err).Error(), "unknown error "); refused {
+	if refusal, refused := strings.CutPrefix(tcp.WithoutAddresses(err).Error(), "unknown error "); refused {
 		return nil, errors.New(refusal)
 	}
-	switch withoutAddresses(err).Error() { // the package has no values for these errors
+	switch tcp.WithoutAddresses(err).Error() { // the package has no values for these errors
 	case "no acceptable authentication methods", "username/password authentication failed":
 		return nil, loginError(via.User)
 	case fmt.Sprint("unexpected protocol version ", 'H'):

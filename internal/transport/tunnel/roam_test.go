@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost/internal/lab/memnet"
+	"lanternpost/internal/transport/frame"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -23,7 +24,7 @@ func TestNoTwoNetworksSeeOnePort(t *testing.T) {
 		s.network.sourceTo = func(netip.AddrPort) netip.Addr { return source }
 		echoes := make(chan struct{})
 		go func() {
-			batch := []udp.Datagram{{Data: make([]byte, maxDatagram)}}
+			batch := []udp.Datagram{{Data: make([]byte, frame.MaxBody)}}
 			for _, err := s.Read(batch); err == nil; _, err = s.Read(batch) {
 				echoes <- struct{}{}
 			}

@@ -13,6 +13,7 @@ import (
 
 	"lanternpost/internal/lab/memnet"
 	_ "lanternpost/internal/lab/seeded"
+	"lanternpost/internal/transport/frame"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -146,7 +147,7 @@ func TestAnEntryIsReachedThroughNAT64(t *testing.T) {
 			Changed: func() {},
 		})
 		defer s.Close()
-		batch := []udp.Datagram{{Data: make([]byte, maxDatagram)}}
+		batch := []udp.Datagram{{Data: make([]byte, frame.MaxBody)}}
 		for began := time.Now(); time.Since(began) < time.Second; {
 			s.Report(entry, Report{Silence: time.Since(began)})
 			s.Write([]udp.Datagram{{Addr: entry, Data: []byte("hello")}})

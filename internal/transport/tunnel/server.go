@@ -16,8 +16,10 @@ import (
 	"time"
 
 	"lanternpost/internal/base/accept"
+	"lanternpost/internal/transport/frame"
 	"lanternpost/internal/transport/link"
 	"lanternpost/internal/transport/pace"
+	"lanternpost/internal/transport/tcp"
 )
 
 // maxPerSource is how many tunnels one IPv4 address or IPv6 /64 may always have. A crowd
@@ -85,7 +87,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			return
 		}
 		defer s.release(from)
-		stopTCPKeepAlives(conn)
+		tcp.StopKeepAlives(conn)
 		raw := &openingConn{Conn: conn, server: s}
 		s.bridge(raw, accept.TLS(raw, config), from)
 	})
@@ -144,7 +146,7 @@ func (c *openingConn) Write(p []byte) (int, error) {
 // bridge keeps a tunnel only while the relay answers it, so bytes that are not
 // a link hold a place for handshakeTimeout at most.
 func (s *Server) bridge(raw *openingConn, conn net.Conn, from netip.Prefix) {
-	firstAnswer, frames := time.Now().Add(handshakeTimeout), newFrameReader(conn)
+	firstAnswer, frames := time.Now().Add(handshakeTimeout), frame.NewReader(conn)
 	_ = raw.SetDeadline(firstAnswer)
 	if _, err := frames.Peek(1); err != nil {
 		return
@@ -174,15 +176,15 @@ func (s *Server) bridge(raw *openingConn, conn net.Conn, from netip.Prefix) {
 	defer inbound.Wait()
 	defer raw.Close()
 
-	datagram, frame := make([]byte, maxDatagram), []byte(nil)
+	datagram, framed := make([]byte, frame.MaxBody), []byte(nil)
 	for deadline := firstAnswer; relay.SetReadDeadline(deadline) == nil; deadline = time.Now().Add(idleTimeout) {
 		n, err := relay.Read(datagram)
 		if err != nil {
 			return
 		}
 		s.out.Add(1)
-		frame = appendFrame(frame[:0], datagram[:n])
-		if writeFrames(conn, frame) != nil {
+		framed = appendFrame(framed[:0], datagram[:n])
+		if frame.Write(conn, framed) != nil {
 			return
 		}
 	}

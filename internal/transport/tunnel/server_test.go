@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/transport/frame"
 )
 
 func TestACrowdBehindOneAddressGetsHalfThePlacesAndThenTheReason(t *testing.T) {
@@ -23,8 +24,8 @@ func TestACrowdBehindOneAddressGetsHalfThePlacesAndThenTheReason(t *testing.T) {
 }
 
 func TestAFrameOfALaterKindIsSkipped(t *testing.T) {
-	input := appendFrame([]byte{kindDatagram + 1, 0, 3, 'n', 'e', 'w'}, []byte("known"))
-	if datagram, err := readFrame(newFrameReader(bytes.NewReader(input))); string(datagram) != "known" {
+	input := appendFrame([]byte{byte(frame.Datagram) + 1, 0, 3, 'n', 'e', 'w'}, []byte("known"))
+	if datagram, err := readFrame(frame.NewReader(bytes.NewReader(input))); string(datagram) != "known" {
 		t.Errorf("read %q, %v", datagram, err)
 	}
 }

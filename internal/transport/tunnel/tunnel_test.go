@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/transport/frame"
 	"lanternpost/internal/transport/link"
 	"lanternpost/internal/transport/udp"
 )
@@ -24,7 +25,7 @@ func must[T any](v T, err error) T {
 func listenUDP() udp.Socket { return must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))) }
 
 func echoDatagrams(socket udp.Socket) {
-	batch := []udp.Datagram{{Data: make([]byte, maxDatagram)}}
+	batch := []udp.Datagram{{Data: make([]byte, frame.MaxBody)}}
 	for n, err := socket.Read(batch); err == nil; n, err = socket.Read(batch) {
 		socket.Write(batch[:n])
 	}
@@ -79,7 +80,7 @@ func testHellosOfOneSource(t *testing.T, closeEach bool) {
 		conn := must(tls.Dial("tcp", addr.String(), &tls.Config{InsecureSkipVerify: true}))
 		defer conn.Close()
 		must(conn.Write(appendFrame(bytes.Repeat(appendFrame(nil, hello), each), []byte("last"))))
-		for frames := newFrameReader(conn); link.IsHello(must(readFrame(frames))); {
+		for frames := frame.NewReader(conn); link.IsHello(must(readFrame(frames))); {
 			answered++
 		}
 		for closeEach && server.Stats().Open > 0 {
@@ -103,20 +104,20 @@ func TestUDPFromAroundAProxyIsNotRead(t *testing.T) {
 		from.Write([]udp.Datagram{{Addr: inner.LocalAddr(), Data: []byte("are you there?")}})
 	}
 	_ = s.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
-	if n, err := s.Read([]udp.Datagram{{Data: make([]byte, maxDatagram)}}); n > 0 || err == nil {
+	if n, err := s.Read([]udp.Datagram{{Data: make([]byte, frame.MaxBody)}}); n > 0 || err == nil {
 		t.Errorf("read %d datagrams, with the error %v", n, err)
 	}
 }
 
 func FuzzFrames(f *testing.F) {
-	f.Add(appendFrame(appendFrame(nil, []byte("one")), make([]byte, maxDatagram)))
-	f.Add([]byte{kindDatagram, 0xff, 0xff, 1})
-	f.Add(appendFrame([]byte{lastKind, 0, 1, 'x'}, []byte("one")))
+	f.Add(appendFrame(appendFrame(nil, []byte("one")), make([]byte, frame.MaxBody)))
+	f.Add([]byte{byte(frame.Datagram), 0xff, 0xff, 1})
+	f.Add(appendFrame([]byte{byte(frame.LastKind), 0, 1, 'x'}, []byte("one")))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		frames, rest := newFrameReader(bytes.NewReader(input)), input
+		frames, rest := frame.NewReader(bytes.NewReader(input)), input
 		for datagram, err := readFrame(frames); err == nil; datagram, err = readFrame(frames) {
-			for rest[0] != kindDatagram {
-				rest = rest[headerBytes+int(rest[1])<<8+int(rest[2]):]
+			for rest[0] != byte(frame.Datagram) {
+				rest = rest[frame.HeaderBytes+int(rest[1])<<8+int(rest[2]):]
 			}
 			var found bool
 			if rest, found = bytes.CutPrefix(rest, appendFrame(nil, datagram)); !found {

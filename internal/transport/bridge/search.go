@@ -1,0 +1,126 @@
+package bridge
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"lanternpost/internal/transport/bridge/wire"
+)
+
+const (
+	// The first bridge has headStart to itself, so that the network sees no other while it works.
+	// Each later one has laterStart, unless it fails sooner.
+	headStart, laterStart = time.Second, 250 * time.Millisecond
+	// A bridge's tries get more time, for slow transports, and come less often.
+	firstTimeout, longestTimeout = 5 * time.Second, 40 * time.Second
+	firstPause, longestPause     = 250 * time.Millisecond, 8 * time.Second
+	// A search is given up once links have sent nothing for this long.
+	unwanted = 30 * time.Second
+)
+
+// search tries every bridge again and again, each in its own time, until one greets.
+type search struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	waiting chan wire.Datagram // the newest that were written meanwhile
+}
+
+// keep needs Socket.mu.
+func (h *search) keep(d wire.Datagram) {
+	if len(h.waiting) == cap(h.waiting) {
+		<-h.waiting
+	}
+	h.waiting <- d
+}
+
+// wait reports whether the search goes on, after a time or once sooner has closed.
+func (h *search) wait(d time.Duration, sooner <-chan struct{}) bool {
+	select {
+	case <-time.After(d):
+	case <-sooner:
+	case <-h.ctx.Done():
+	}
+	return h.ctx.Err() == nil
+}
+
+func doubled(d time.Duration, times int, most time.Duration) time.Duration {
+	return min(d<<min(times, 8), most)
+}
+
+// pauseAfter is partly random, so that a restarted bridge's users do not all come at once.
+func pauseAfter(failures int) time.Duration {
+	if failures == 0 {
+		return 0
+	}
+	half := doubled(firstPause, failures-1, longestPause) / 2
+	return half + rand.N(half)
+}
+
+// beginSearch does nothing if one is under way. It needs mu.
+func (s *Socket) beginSearch() {
+	if s.search != nil || s.ctx.Err() != nil {
+		return
+	}
+	h := &search{waiting: make(chan wire.Datagram, queueLength)}
+	h.ctx, h.cancel = context.WithCancel(s.ctx)
+	s.search = h
+	first, pause := s.next, pauseAfter(s.rounds())
+	s.workers.Go(func() {
+		var lastFailed chan struct{}
+		for i := 0; i < len(s.ways) && h.wait(pause, lastFailed); i++ {
+			failed := make(chan struct{})
+			s.workers.Go(func() { s.keepTrying(h, (first+i)%len(s.ways), sync.OnceFunc(func() { close(failed) })) })
+			if lastFailed, pause = failed, laterStart; i == 0 {
+				pause = headStart
+			}
+		}
+	})
+}
+
+// endSearch needs mu.
+func (s *Socket) endSearch() {
+	if s.search != nil {
+		s.search.cancel()
+		s.search = nil
+	}
+}
+
+func (s *Socket) keepTrying(h *search, way int, failed func()) {
+	for tries := 0; h.wait(pauseAfter(tries), nil); tries++ {
+		c, err := connect(h.ctx, s.ways[way].open, doubled(firstTimeout, tries, longestTimeout))
+		if err == nil {
+			c.way = way
+			s.found(h, c)
+			return
+		}
+		s.mu.Lock()
+		if s.search == h {
+			if s.ways[way].problem = err; time.Since(s.writtenAt) > unwanted {
+				s.endSearch()
+			}
+		}
+		s.mu.Unlock()
+		s.changed()
+		failed()
+	}
+}
+
+// found adopts a connection, unless its search has ended.
+func (s *Socket) found(h *search, c *connection) {
+	s.mu.Lock()
+	wanted, isFirst := s.search == h, s.route == 0
+	if wanted {
+		s.adopt(c, h.waiting)
+	}
+	s.mu.Unlock()
+	if !wanted {
+		_ = c.stream.Close()
+		return
+	}
+	s.changed()
+	if !isFirst {
+		s.moved()
+	}
+}
