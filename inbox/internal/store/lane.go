@@ -158,6 +158,8 @@ func (l *lane) commitLoop() {
 			all, sources := l.rests(len(group))
 			time.Sleep(all - time.Since(began))
 			sourcesAt = began.Add(sources)
+		} else if l.replicas != nil && len(group) > 2 && bytes < groupBytes/4 {
+			time.Sleep(l.replicas.Router.Pace() - time.Since(began)) // answers leave no more often, and each commit costs packets and three syncs
 		}
 	}
 }

@@ -15,8 +15,8 @@ const (
 	pace = time.Millisecond
 	// All of a machine's sessions share machineWrites a second, or each would have too few calls to gather any.
 	// Each may still write once in slowestPace. See journal/replicas-on-machines.md.
-	machineWrites = 2500
-	slowestPace   = 10 * time.Millisecond
+	machineWrites = 1000
+	slowestPace   = 25 * time.Millisecond
 	// unreadBytes is more than a peer that keeps to its windows can send ahead.
 	unreadBytes = int(Classes) * 2 * (window + MaxBody)
 )

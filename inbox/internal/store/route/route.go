@@ -108,8 +108,8 @@ func New(self, machines, shards int) *Router {
 	r := &Router{
 		self: self, peers: make([]*peer, machines), tenures: make([]atomic.Pointer[tenure], shards), leads: make([]atomic.Pointer[Lead], shards),
 		stop: make(chan struct{}), claims: map[*session][]uint64{}, aloneAt: time.Now().Add(Patience),
-		writes: rate.NewLimiter(max(machineWrites, rate.Every(slowestPace/time.Duration(machines))), machines),
 	}
+	r.writes = rate.NewLimiter(rate.Every(r.Pace()/time.Duration(machines)), machines)
 	for place := range r.peers {
 		if place != self {
 			r.peers[place] = newPeer(r, place)
@@ -125,6 +125,11 @@ func (r *Router) begin(l Lead) *Lead {
 	l.places = semaphore.NewWeighted(int64(queuedCalls / len(r.peers)))
 	l.ctx, l.end = context.WithCancel(context.Background())
 	return &l
+}
+
+// Pace returns about how often a busy machine writes to each of the others.
+func (r *Router) Pace() time.Duration {
+	return min(time.Duration(len(r.peers))*time.Second/machineWrites, slowestPace)
 }
 
 // Self returns this machine's place.
