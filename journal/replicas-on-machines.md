@@ -81,6 +81,10 @@ The users share one inbox's key, but are placed evenly on its processes from the
 The gains in the table compare different clusters, so they are rough. On one machine, with three processes at 3,000 a second, the budget of writes left the CPU as it was.
 Receipts' p99 was 95, 118 and 113 ms without it, and 48, 64 and 123 with it, in turn. We kept it. E's change is removed again until it has had the black-box fault runs. On three processes with a real disk, it saved about 1%.
 
+## With one slow machine borne
+
+The questions for two more clusters, with 28 inbox machines of six cores: does the goal hold through a loss of power, now that [a slow machine is borne](slow-machines.md)? What is the most that is carried, and what limits that?
+
 ## Open
 
 - **One slow machine brings down all.** It answers its peers, so it keeps leading. In E it lost its shard only after 93 s, and was twice given it back. Every `ReplyAll` waits for that shard, so our first guess holds here.
