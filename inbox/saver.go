@@ -11,7 +11,10 @@ import (
 // save is called with the lock held. It sees to it that the batch is saved, or if it
 // is empty, that the store still holds all that the source has been told.
 func (s *session) save() {
-	s.due = true
+	if s.due = true; s.gathering {
+		s.gathering = false
+		s.in.gatherer.remove(s)
+	}
 	if !s.saving && !s.ended {
 		s.saving = true
 		s.help(s.runSaver)
@@ -22,7 +25,7 @@ func (s *session) save() {
 func (s *session) runSaver() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for (s.due || len(s.steps.unsaved) > 0) && !s.ended {
+	for (s.due || len(s.steps.unsaved) > 0 && !s.gathering) && !s.ended {
 		if s.startSender(); len(s.steps.unsaved) > 0 && !s.batch.First {
 			s.saveSteps()
 			continue
@@ -45,7 +48,7 @@ func (s *session) commit(batches []store.Batch, borrowed loan, inUse bool) []sto
 	defer s.mu.Lock()
 	s.in.beat.update(func(r *rhythm) {
 		r.noteBatch(s.stream, len(batches[0].Messages)+len(batches)-1, time.Now())
-		r.backlog = r.backlog || borrowed.size() >= readAhead || len(batches) == mostRuns
+		r.backlog = r.backlog || borrowed.size() >= s.in.readAhead() || len(batches) == mostRuns
 	})
 	ctx := s.ctx
 	if borrowed.size() > smallFrame { // whose memory must stay counted while the store has it

@@ -27,8 +27,6 @@ const (
 	refusalLinger = 10 * time.Second
 	// orphanPatience is how long a small batch waits for the store once its source has hung up.
 	orphanPatience = 2 * time.Second
-	// readAhead is how much a connection reads while its last batch is being saved.
-	readAhead = 512 << 10
 	// arrivalInterval is how often a source hears that its message is still coming in.
 	arrivalInterval = 2 * time.Second
 	// recheckInterval is how often the store hears of a connection that only pings, which keeps its stream from expiring.
@@ -68,6 +66,7 @@ type session struct {
 	batch     store.Batch // what the saver takes next
 	loan      loan        // the batch's
 	due       bool        // the batch has something to save
+	gathering bool        // all that is unsaved may wait for the gatherer
 	confirm   bool        // the source waits for a welcome after it
 	spools    []store.BodyID
 	checkedAt time.Time // when the store last saw a batch
@@ -117,6 +116,9 @@ func (s *session) converse() {
 	defer s.finish()
 	code, refusing := errors.AsType[message.Code](s.read())
 	s.mu.Lock()
+	if s.gathering { // so that the next connection need not bring them again
+		s.save()
+	}
 	if s.saving && !refusing && !s.in.server.Alone { // its source goes from process to process, and would leave a seat taken at each
 		defer time.AfterFunc(orphanPatience, s.cancel).Stop()
 	}
@@ -152,6 +154,7 @@ func (s *session) finish() {
 		s.out.linger.Stop()
 	}
 	s.in.transit.repay(s.loan)
+	s.in.transit.repay(s.steps.loan)
 	for _, body := range s.spools {
 		_ = s.in.store.Discard(s.in.ctx, s.stream, body) // else a retry, the next start or a sweep does
 	}
@@ -419,9 +422,12 @@ func (s *session) onMessage(incoming store.Incoming, borrowed loan) error {
 		s.spools = append(s.spools, incoming.Of)
 	}
 	s.batch.Messages = append(s.batch.Messages, incoming)
-	s.loan.add(borrowed)
-	s.save()
-	for !s.ended && (s.loan.size() >= readAhead || len(s.batch.Messages) >= message.WindowCount) {
+	if s.loan.add(borrowed); incoming.Ends() {
+		s.save()
+	} else {
+		s.savePiece(len(incoming.Body), s.loan)
+	}
+	for !s.ended && (s.loan.size() >= s.in.readAhead() || len(s.batch.Messages) >= message.WindowCount) {
 		s.pauseReading()
 		s.progress.Wait()
 	}

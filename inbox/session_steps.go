@@ -84,9 +84,12 @@ func (s *session) onStep(next run) error {
 	if s.ended {
 		return message.ErrBusy // already refused, so this only starts the discarding
 	}
-	s.steps.add(next)
-	s.save()
-	for !s.ended && (s.steps.loan.size() >= readAhead || s.steps.count >= message.WindowCount) {
+	if s.steps.add(next); len(next.Messages) == 0 || next.Ends {
+		s.save()
+	} else {
+		s.savePiece(len(next.Messages[0].Body), s.steps.loan)
+	}
+	for !s.ended && (s.steps.loan.size() >= s.in.readAhead() || s.steps.count >= message.WindowCount) {
 		s.progress.Wait()
 	}
 	return nil
