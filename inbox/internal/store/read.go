@@ -78,6 +78,7 @@ func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair) (entries []Entry,
 		} else if record.Number != 0 && record.Size != 0 {
 			large, bodies, size = append(large, i), append(bodies, record.content), size+int(record.Size)
 		}
+		record.Tail = slices.Clone(record.Tail) // the row may be the cache's own
 		entries, size = append(entries, record.at(placeOf(rows[i]))), size+len(record.Tail)
 	}
 	joined, damage, err := s.joinSound(ctx, bodies)

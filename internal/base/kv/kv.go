@@ -26,6 +26,9 @@ const (
 // SeldomRead are the tables whose rows are not worth a place in a cache: the index, keys, pieces and trails.
 const SeldomRead = "egln"
 
+// LogTable has only keys of one big-endian uint64, which mostly follow each other. Its newest rows are scanned all the time.
+const LogTable = 'd'
+
 // ErrNotAtHand means that a Peeker cannot answer from its memory.
 var ErrNotAtHand = errors.New("the database would have to read its disk")
 

@@ -3,6 +3,7 @@ package embedded
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"strings"
 	"sync"
 
@@ -111,6 +112,47 @@ func (r cachedReader) Get(ctx context.Context, keys ...[]byte) ([][]byte, error)
 		}
 	}
 	return values, nil
+}
+
+// Scan takes a short range of the log key by key, if the cache has most of it.
+func (r cachedReader) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
+	keys := r.records.keysIfHeld(from, to, limit)
+	values, err := r.Get(ctx, keys...)
+	if len(keys) == 0 || err != nil { // only a scan says how to get past damage
+		return r.Reader.Scan(ctx, from, to, limit)
+	}
+	pairs := make([]kv.Pair, 0, len(keys))
+	for i, size := 0, 0; i < len(keys) && size < kv.ScanBytes; i++ {
+		if size += len(values[i]); values[i] != nil {
+			pairs = append(pairs, kv.Pair{Key: keys[i], Value: values[i]})
+		}
+	}
+	return pairs, nil
+}
+
+// keysIfHeld returns every key that a range of the log can have, or none if a scan would be cheaper.
+func (c *recordCache) keysIfHeld(from, to []byte, limit int) (keys [][]byte) {
+	const keyBytes, mostMisses = 9, 8
+	if len(from) != keyBytes || len(to) != keyBytes || from[0] != kv.LogTable {
+		return nil
+	}
+	first, end := binary.BigEndian.Uint64(from[1:]), binary.BigEndian.Uint64(to[1:])
+	if end-first > uint64(limit) {
+		return nil
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for number, misses := first, 0; number < end; number++ {
+		key := binary.BigEndian.AppendUint64(append(make([]byte, 0, keyBytes), kv.LogTable), number)
+		k, _ := recordKeyOf(key)
+		if _, held, _ := c.find(k); !held {
+			misses++
+		}
+		if keys = append(keys, key); misses > min(mostMisses, 1+len(keys)/8) {
+			return nil
+		}
+	}
+	return keys
 }
 
 // Cached implements kv.Peeker.

@@ -52,6 +52,22 @@ func TestATransactionReadsWhatWasLastWritten(t *testing.T) {
 	}
 }
 
+func TestAScanOfTheLogIsTheSameThroughTheCache(t *testing.T) {
+	db := testkit.Must(newDisk(t, 1<<30).open()).(*database)
+	defer db.Close()
+	db.records.capacity = 60 * recordCost
+	random := rand.New(rand.NewPCG(3, 4))
+	key := func() []byte { return []byte{0: kv.LogTable, 8: byte(random.IntN(40))} }
+	for i := range 1000 {
+		value := [][]byte{nil, {}, {byte(i)}, {byte(i)}, make([]byte, maxRecordBytes+1)}[random.IntN(5)]
+		testkit.Must(0, put(t, db, string(key()), value))
+		from, to, limit := key(), key(), 1+random.IntN(40)
+		if got, want := testkit.Must(db.Cached().Scan(t.Context(), from, to, limit)), testkit.Must(db.Scan(t.Context(), from, to, limit)); len(got)+len(want) > 0 && !reflect.DeepEqual(got, want) {
+			t.Fatalf("from %x to %x it gave %d rows, and the database %d", from, to, len(got), len(want))
+		}
+	}
+}
+
 func TestTheRecordCacheIsBoundedAndKeepsWhatIsInUse(t *testing.T) {
 	db := testkit.Must(newDisk(t, 1<<30).open()).(*database)
 	defer db.Close()
