@@ -71,7 +71,7 @@ func (s *session) savePiece(bytes int, unsaved loan) {
 
 // readAhead is how much a connection reads while its last batch is being saved. A commit that crosses a network must be smaller, or chat waits for it.
 func (in *Inbox) readAhead() int64 {
-	if !in.server.Alone {
+	if in.gatherer == nil {
 		return 512 << 10
 	}
 	return gatherBytes

@@ -43,7 +43,7 @@ type Inbox struct {
 	transit  transit
 	seats    *seats
 	beat     beat
-	gatherer *gatherer // nil with PostgreSQL
+	gatherer *gatherer // nil unless it is alone
 	crew     crew      // the sessions' savers and senders
 	peers    *peers
 	metrics  counters
@@ -146,10 +146,8 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	in.server.Alone, in.server.Place = c.isAlone(), c.OwnAddress
 	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, SealKey: c.sealKey, OnReply: in.onReply, OnEvent: in.listeners.tell}
 	options.OnChange, options.OnAnnounce, options.Others = in.onChange, in.onAnnounce, in.peers.othersHeard
-	if c.Postgres == "" {
-		in.gatherer = newGatherer()
-	}
 	if c.isAlone() { // round trips set a beat of their own
+		in.gatherer = newGatherer()
 		options.Gather = func() { in.beat.gather(in.server.Queueing) }
 	}
 	if c.OwnsProcess && c.isAlone() {
