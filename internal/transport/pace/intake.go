@@ -29,14 +29,32 @@ const (
 type Inflow struct {
 	// Claim, if set, is shared with the sender's other Inflows.
 	Claim *Claim
-	last  clock.Time
-	rate  float32
-	bytes int32
-	// cells counts its recent cells, and cost the same with each divided by its factor.
-	cells, cost float32
-	asked       uint16 // its weight, before the Claim's limit
-	held        bool   // the sender has more than its grant lets through
-	listed      bool
+	// While it is counted, its figures are in a place of an Intake's flows.
+	intake *Intake
+	place  int
+	fresh  weighing // since the last Count
+}
+
+// weighing counts cells, and cost the same with each divided by its factor.
+type weighing struct{ cells, cost float32 }
+
+// flow is an Inflow's figures. An Intake keeps them side by side, since each update reads them all.
+type flow struct {
+	of       *Inflow
+	claim    *Claim
+	last     clock.Time
+	rate     float32
+	bytes    int32
+	weighing        // of its recent cells
+	asked    uint16 // its weight, before the Claim's limit
+	held     bool   // the sender has more than its grant lets through
+}
+
+func (f *Inflow) figures() flow {
+	if f.intake == nil {
+		return flow{claim: f.Claim, weighing: f.fresh}
+	}
+	return f.intake.flows[f.place]
 }
 
 // Claim limits the weight of one sender, and its share too, however many Inflows it has and whatever their factors.
@@ -47,7 +65,7 @@ type Claim struct {
 }
 
 // add counts an Inflow in an update.
-func (c *Claim) add(now clock.Time, f *Inflow) {
+func (c *Claim) add(now clock.Time, f *flow) {
 	if c == nil {
 		return
 	}
@@ -58,9 +76,9 @@ func (c *Claim) add(now clock.Time, f *Inflow) {
 }
 
 // weight is what the Inflow asks for, but no less than least, within its Claim.
-func (f *Inflow) weight(least int) float64 {
+func (f *flow) weight(least int) float64 {
 	weight := float64(max(int(f.asked), least))
-	if c := f.Claim; c != nil && c.weights > c.Most {
+	if c := f.claim; c != nil && c.weights > c.Most {
 		return weight * c.Most / c.weights
 	}
 	return weight
@@ -69,11 +87,11 @@ func (f *Inflow) weight(least int) float64 {
 // Weigh takes a cell whose circuit claims factor times an ordinary share. A sender serves its circuits by
 // their factors, so the harmonic mean over its cells is the plain mean over its circuits.
 func (f *Inflow) Weigh(factor float64) {
-	f.cells, f.cost = f.cells+1, f.cost+float32(1/factor)
+	f.fresh = weighing{f.fresh.cells + 1, f.fresh.cost + float32(1/factor)}
 }
 
 // factor is the mean over the sender's circuits.
-func (f *Inflow) factor() float64 {
+func (f *flow) factor() float64 {
 	if f.cells == 0 {
 		return 1
 	}
@@ -81,25 +99,25 @@ func (f *Inflow) factor() float64 {
 }
 
 // share is the weight that it asks for times the factor, within its Claim.
-func (f *Inflow) share(least int) float64 {
+func (f *flow) share(least int) float64 {
 	share := float64(max(int(f.asked), least)) * f.factor()
-	if c := f.Claim; c != nil && c.shares > c.Most {
+	if c := f.claim; c != nil && c.shares > c.Most {
 		return share * c.Most / c.shares
 	}
 	return share
 }
 
 // Rate returns the sender's recent rate.
-func (f *Inflow) Rate() float64 { return float64(f.rate) }
+func (f *Inflow) Rate() float64 { return float64(f.figures().rate) }
 
 // wants is the sender's demand. That it is held is only its own word, so it counts
 // for no more than a few times what it does send.
-func (f *Inflow) wants() float64 {
+func (f *flow) wants() float64 {
 	const growth = 6
 	if f.held {
-		return growth * f.Rate()
+		return growth * float64(f.rate)
 	}
-	return f.Rate()
+	return float64(f.rate)
 }
 
 // Intake shares an inbound link between senders, max-min fairly. No scheduler of
@@ -112,7 +130,7 @@ type Intake struct {
 	// Overbooks lets the shares add up to more than the capacity, since transfers that start or end use only part of theirs.
 	Overbooks bool
 
-	flows            []*Inflow
+	flows            []flow
 	at               clock.Time
 	capacity, demand float64
 	weights, shares  float64
@@ -123,12 +141,31 @@ type Intake struct {
 }
 
 // Count records n bytes from a sender that speaks for weight legs.
-func (in *Intake) Count(now clock.Time, f *Inflow, n, weight int, held bool) {
-	if !f.listed {
-		in.flows = append(in.flows, f)
+func (in *Intake) Count(now clock.Time, from *Inflow, n, weight int, held bool) {
+	if from.intake == nil {
+		from.intake, from.place = in, len(in.flows)
+		in.flows = append(in.flows, flow{of: from})
 	}
-	f.last, f.listed, f.asked, f.held = now, true, uint16(weight), held
-	f.bytes += int32(n)
+	f := &in.flows[from.place]
+	f.claim, f.last, f.asked, f.held, f.bytes = from.Claim, now, uint16(weight), held, f.bytes+int32(n)
+	f.weighing, from.fresh = weighing{f.cells + from.fresh.cells, f.cost + from.fresh.cost}, weighing{}
+}
+
+// forgetIdle drops the senders that have stopped.
+func (in *Intake) forgetIdle(now clock.Time) {
+	for i := len(in.flows) - 1; i >= 0; i-- {
+		if idle, end := in.flows[i].of, len(in.flows)-1; now-in.flows[i].last > forgetAge {
+			in.flows[i] = in.flows[end]
+			in.flows[i].of.place = i
+			*idle, in.flows[end], in.flows = Inflow{}, flow{}, in.flows[:end]
+		}
+	}
+}
+
+func (in *Intake) all(yield func(*flow) bool) {
+	for i := 0; i < len(in.flows) && yield(&in.flows[i]); {
+		i++
+	}
 }
 
 // Update shares out capacity anew.
@@ -137,25 +174,19 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 	gain := 1 - math.Exp(-float64(elapsed)/float64(smoothing))
 	fade := float32(math.Exp(-float64(min(elapsed, forgetAge)) / float64(RoundLength)))
 	in.at, in.capacity, in.demand, in.held = now, capacity, 0, 0
-	kept, wanted := in.flows[:0], 0.0
+	in.forgetIdle(now)
+	wanted, perSecond := 0.0, 1/elapsed.Seconds()
 	in.weights, in.shares, in.level = 0, 0, math.Inf(1)
-	for _, f := range in.flows {
-		f.rate += float32(gain * (float64(f.bytes)/elapsed.Seconds() - f.Rate()))
+	for f := range in.all {
+		f.rate += float32(gain * (float64(f.bytes)*perSecond - float64(f.rate)))
 		f.bytes, f.cells, f.cost = 0, f.cells*fade, f.cost*fade
-		if now-f.last > forgetAge {
-			*f = Inflow{}
-			continue
-		}
-		kept = append(kept, f)
-		in.demand, wanted = in.demand+f.Rate(), wanted+f.wants()
+		in.demand, wanted = in.demand+float64(f.rate), wanted+f.wants()
 		if f.held {
-			in.held += f.Rate()
+			in.held += float64(f.rate)
 		}
-		f.Claim.add(now, f)
+		f.claim.add(now, f)
 	}
-	clear(in.flows[len(kept):])
-	in.flows = kept
-	for _, f := range kept {
+	for f := range in.all {
 		in.weights, in.shares = in.weights+f.weight(0), in.shares+f.share(0)
 	}
 	excess, step := -0.25, min(float64(elapsed)/float64(adjustTime), 1)
@@ -179,7 +210,7 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 func (in *Intake) fill(level float64) float64 {
 	for range 6 {
 		left, wanting := in.capacity, 0.0
-		for _, f := range in.flows {
+		for f := range in.all {
 			if share := f.share(0); f.wants() > level*share {
 				wanting += share
 			} else {
@@ -197,10 +228,10 @@ func (in *Intake) fill(level float64) float64 {
 	return level
 }
 
-// Grant returns the rate at which f's sender may send. Beyond what it wants, it
+// Grant returns the rate at which a sender may send. Beyond what it wants, it
 // gets only part of the spare capacity, because others may start when it does.
-func (in *Intake) Grant(f *Inflow, leastWeight int) float64 {
-	spare := max((in.capacity-in.demand)/6, in.capacity/32)
+func (in *Intake) Grant(to *Inflow, leastWeight int) float64 {
+	f, spare := to.figures(), max((in.capacity-in.demand)/6, in.capacity/32)
 	if in.Overbooks {
 		spare = max(spare, SlowLineShare(in.capacity-in.demand))
 	}

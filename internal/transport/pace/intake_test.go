@@ -18,7 +18,7 @@ func TestOnlyALineThatStaysFullIsOverbooked(t *testing.T) {
 			}
 			in.Update(now, capacity)
 		}
-		return in.level * f.share(0) / capacity
+		return in.level * new(f.figures()).share(0) / capacity
 	}
 	within(t, "its share of the line at first", run(250*time.Millisecond, true), 1, 1.2)
 	within(t, "its share after a while", run(2*time.Second, true), 1.4, 1.5)
