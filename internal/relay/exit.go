@@ -244,7 +244,8 @@ func (x *exitCircuit) OnUpdate(now clock.Time) clock.Time {
 	unanswered := x.Stream.ClosedBy() != reason.None && x.Stream.ClosedBy() != reason.Reset
 	for slot, leg := range x.legs {
 		if leg != nil && unanswered {
-			leg.middle.hops[leg.Circuit], x.legs[slot] = &closedLeg{middle: leg.middle, id: leg.Circuit, at: now}, nil
+			leg.middle.setHop(leg.Circuit, &closedLeg{middle: leg.middle, id: leg.Circuit, at: now})
+			x.legs[slot] = nil
 			x.fan.Set(slot, nil)
 		}
 		x.detach(slot, word)

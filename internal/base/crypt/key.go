@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+
+	"lanternpost/internal/base/warm"
 )
 
 // TagSize is what sealing adds to a text.
@@ -47,6 +49,9 @@ func (n *Nonce) of(counter uint64) []byte {
 
 // IsZero reports whether c is no cipher.
 func (c Cipher) IsZero() bool { return c.aead == nil }
+
+// Warm brings the expanded key into the cache.
+func (c Cipher) Warm(r *warm.Reader) { r.Pointee(c.aead) }
 
 // Seal encrypts text into room, which may be text itself, and appends the tag.
 func (c Cipher) Seal(nonce *Nonce, counter uint64, room, text, header []byte) []byte {
@@ -85,6 +90,9 @@ func (k *Key) Open(counter uint64, sealed, header []byte) (text []byte, ok bool)
 func (k *Key) Next() Key {
 	return NewKey(Secret(k.Seal(math.MaxUint64, make([]byte, len(Secret{})), nil)))
 }
+
+// Warm is Cipher.Warm, unless the key has shrunk.
+func (k *Key) Warm(r *warm.Reader) { k.cipher.Warm(r) }
 
 // Shrink frees the expanded key, which is ten times the size of the rest, until
 // its next use.

@@ -39,3 +39,11 @@ func (d *Deque[T]) Shrink() {
 		*d = Deque[T]{}
 	}
 }
+
+// Room returns where the next Push will put its item, or nil if it must first grow.
+func (d *Deque[T]) Room() *T {
+	if d.Len() == len(d.ring) {
+		return nil
+	}
+	return d.At(d.Len())
+}

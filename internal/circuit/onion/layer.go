@@ -8,6 +8,7 @@ import (
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/warm"
 	"lanternpost/internal/transport/cell"
 )
 
@@ -73,6 +74,9 @@ func (s *Sealer) SealForLink(c *cell.Cell) bool {
 // Shrink frees memory until the next use.
 func (s *Sealer) Shrink() { s.key.Shrink() }
 
+// Warm brings the key into the cache.
+func (s *Sealer) Warm(r *warm.Reader) { s.key.Warm(r) }
+
 // Opener removes one layer.
 type Opener struct {
 	key    crypt.Key
@@ -120,6 +124,9 @@ func (o *Opener) OpenFrom(endpoint Ahead, c *cell.Cell) (authentic, first bool) 
 	}
 	return true, true
 }
+
+// Warm brings the key into the cache.
+func (o *Opener) Warm(r *warm.Reader) { o.key.Warm(r) }
 
 // Counts returns how many cells have been opened, and how many their counters show to have been sealed.
 func (o *Opener) Counts() (opened, sealed int) {

@@ -3,7 +3,6 @@ package link
 import (
 	"math/bits"
 	"sync/atomic"
-	"unsafe"
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
@@ -22,7 +21,6 @@ type delivery struct {
 	contents []contents
 	stock    cell.Stock
 	nonce    crypt.Nonce
-	warmed   int // so that the compiler keeps warm's reads
 }
 
 // contents is what a sealed packet holds.
@@ -142,43 +140,4 @@ func (in *contents) next(pool *cell.Pool) (c *cell.Cell) {
 	}
 	c, in.rest = pool.Decode(in.rest)
 	return c
-}
-
-// warm reads a little of all that a batch is about to need. The processor fetches
-// those lines side by side, where each packet's turn would wait for one after another.
-func (e *Endpoint) warm(read *delivery) {
-	const cacheLine = 64
-	var links [crewBatch]*Link
-	n, sum := 0, 0
-	for i := range read.contents {
-		in := &read.contents[i]
-		if c := in.cells.Front(); c != nil {
-			sum += c.Len()
-		}
-		if in.authentic {
-			sum += int(read.datagrams[i].Data[0])
-		}
-	}
-	for i := range read.contents {
-		if read.contents[i].authentic {
-			if l := e.byID[be.Uint32(read.datagrams[i].Data[1:])]; l != nil && (n == 0 || links[n-1] != l) {
-				links[n] = l
-				n++
-			}
-		}
-	}
-	for _, l := range links[:n] {
-		whole := (*[unsafe.Sizeof(*l)]byte)(unsafe.Pointer(l))
-		for at := 0; at < len(whole); at += cacheLine {
-			sum += int(whole[at])
-		}
-	}
-	for _, l := range links[:n] {
-		if sum += int(l.aliases.known[0].id); l.repair.flight.Len() > 0 {
-			if c := l.repair.flight.At(0).cells.Front(); c != nil {
-				sum += c.Len()
-			}
-		}
-	}
-	read.warmed = sum
 }

@@ -55,7 +55,7 @@ func (a *aliases) find(id uint32) int {
 // inUse reports whether a link has shown an id. One that is only a spare gives way to a new link,
 // whose handshake has no other id to move on to.
 func (e *Endpoint) inUse(id uint32) bool {
-	l := e.byID[id]
+	l := e.byID.get(id)
 	return l != nil && l.aliases.find(id) <= formerAliases
 }
 
@@ -69,10 +69,10 @@ func (l *Link) startAliases(forward crypt.Secret) {
 // shiftAliases forgets the n oldest ids, and derives as many. One small packet can ask
 // for all the spares, so each costs only one block of AES.
 func (l *Link) shiftAliases(n int) {
-	a, byID := &l.aliases, l.endpoint.byID
+	a, byID := &l.aliases, &l.endpoint.byID
 	for i, old := range a.known[:n] {
-		if old.id != a.known[i+1].id && byID[old.id] == l {
-			delete(byID, old.id)
+		if old.id != a.known[i+1].id {
+			byID.remove(old.id, l)
 		}
 	}
 	a.known = append(a.known[:0], a.known[n:]...)
@@ -85,8 +85,8 @@ func (l *Link) shiftAliases(n int) {
 		cipher.Encrypt(bits, bits)
 		next := alias{be.Uint32(bits), be.Uint32(bits[4:]), be.Uint32(bits[8:])}
 		a.known = append(a.known, next)
-		if byID[next.id] == nil { // otherwise its packets are lost, and the link moves on
-			byID[next.id] = l
+		if byID.get(next.id) == nil { // otherwise its packets are lost, and the link moves on
+			byID.set(next.id, l)
 		}
 	}
 }
@@ -107,8 +107,6 @@ func (l *Link) changeAlias() {
 
 func (l *Link) forgetAliases() {
 	for _, known := range l.aliases.known {
-		if l.endpoint.byID[known.id] == l {
-			delete(l.endpoint.byID, known.id)
-		}
+		l.endpoint.byID.remove(known.id, l)
 	}
 }

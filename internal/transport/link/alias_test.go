@@ -102,7 +102,7 @@ func TestLinkOutlastsAnOutageThatUsesUpItsIDs(t *testing.T) {
 		r.checkCarries(100)
 		r.client.do(r.client.link.Close)
 		r.pass(time.Second)
-		if left := len(r.client.byID) + len(r.server.byID); r.server.accepted != 1 || left > 0 {
+		if left := r.client.byID.used + r.server.byID.used; r.server.accepted != 1 || left > 0 {
 			t.Errorf("%d links left %d ids", r.server.accepted, left)
 		}
 	})
@@ -110,14 +110,14 @@ func TestLinkOutlastsAnOutageThatUsesUpItsIDs(t *testing.T) {
 
 // Deriving is the costly part, and shows in what it allocates.
 func TestAClientThatSkipsEverySpareIDCostsLittleMoreThanOneThatTakesTheNext(t *testing.T) {
-	e := &Endpoint{byID: map[uint32]*Link{}}
+	e := &Endpoint{}
 	l := e.addLink(1, netip.AddrPort{}, [32]byte{})
 	l.startAliases(crypt.NewSecret())
 	cost := func(ahead int) float64 {
 		return testing.AllocsPerRun(1000, func() { l.sawAlias(formerAliases + ahead) })
 	}
-	if next, last := cost(1), cost(spareAliases); last > next+1 || len(e.byID) > len(l.aliases.known) {
-		t.Errorf("the next id costs %v allocations and the last %v, and %d ids are listed", next, last, len(e.byID))
+	if next, last := cost(1), cost(spareAliases); last > next+1 || e.byID.used > len(l.aliases.known) {
+		t.Errorf("the next id costs %v allocations and the last %v, and %d ids are listed", next, last, e.byID.used)
 	}
 }
 
@@ -129,7 +129,8 @@ func TestALinkOpensThoughItsIDIsAnothersSpare(t *testing.T) {
 			r.pass(after)
 			r.server.do(func() {
 				id := c.link.aliases.current.id
-				other.aliases.known[formerAliases+1].id, r.server.byID[id] = id, other
+				other.aliases.known[formerAliases+1].id = id
+				r.server.byID.set(id, other)
 			})
 			r.pass(time.Second)
 			c.do(func() {

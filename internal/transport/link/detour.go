@@ -68,7 +68,7 @@ func (e *Endpoint) serveDetour(d *detour) {
 		e.Lock()
 		ownPortReadUntil := e.readUntil
 		for _, datagram := range batch[:n] {
-			if len(datagram.Data) >= prefixSize && e.byID[be.Uint32(datagram.Data[1:])] != nil {
+			if len(datagram.Data) >= prefixSize && e.byID.get(be.Uint32(datagram.Data[1:])) != nil {
 				e.readUntil, e.reachedAt, e.reachedBy = e.arrivalOf(datagram), datagram.Local, d
 				e.access.packets++
 				e.receive(datagram.Addr, datagram.Data)

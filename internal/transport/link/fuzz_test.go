@@ -37,7 +37,7 @@ func FuzzPacketFromAStranger(f *testing.F) {
 		server.do(func() {
 			server.addLink(1, peer, [32]byte{}).setKeys(crypt.NewSecret(), crypt.NewSecret())
 			opening := testkit.Must(server.Dial(peer, serverKey.Public, testPolicy))
-			server.byID[2] = opening
+			server.byID.set(2, opening)
 			server.receive(stranger, packet[:min(len(packet), MaxPacket)])
 		})
 		replied := 0

@@ -8,6 +8,7 @@ import (
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/base/warm"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/pace"
 	"lanternpost/internal/transport/udp"
@@ -78,7 +79,8 @@ func (e *Endpoint) addLink(id uint32, addr netip.AddrPort, peerKey [crypt.Public
 	l := &Link{endpoint: e, place: len(e.links), addr: addr, peerKey: peerKey, heardAt: e.now, sentAt: e.now}
 	l.in.queue, l.in.ackBy = pace.Unknown, clock.Never
 	l.aliases = aliases{known: []alias{{id: id}}, current: alias{id: id}}
-	e.links, e.byID[id] = append(e.links, l), l
+	e.links = append(e.links, l)
+	e.byID.set(id, l)
 	return l
 }
 
@@ -172,6 +174,7 @@ func (l *Link) end(why reason.Code) {
 
 // Wake implements clock.Waker.
 func (l *Link) Wake(now clock.Time) {
+	warm.All(&l.endpoint.warmer, l)
 	if !l.keyed {
 		l.retryHello(now)
 		return
@@ -181,6 +184,7 @@ func (l *Link) Wake(now clock.Time) {
 		return
 	}
 	if now >= l.in.ackBy {
+		l.warmSealing()
 		l.sendOnce(l.addr, nil)
 	}
 	l.wakeBy(l.in.ackBy)

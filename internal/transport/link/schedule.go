@@ -83,6 +83,7 @@ func (l *Link) offer() {
 func (l *Link) offerClass(class Class) {
 	if !l.out.listed[class] && l.maySend(class) {
 		l.out.listed[class] = true
+		l.noteCold()
 		ring := &l.out.rings[class]
 		weight := min(l.weight(class, ring.size), maxWeight)
 		l.endpoint.scheduler.list(l.level(class), &l.out.turns[class], l, weight, min(float64(weight)*ring.factor(), l.mostShare()))
@@ -130,6 +131,7 @@ func (e *Endpoint) quantum(level Class) int {
 // Transmit sends until nothing is ready or the outbound line is full, and
 // returns when it should run again. Unlock calls it.
 func (e *Endpoint) Transmit() clock.Time {
+	e.warmSenders()
 	for {
 		level, wake := e.nextLevel()
 		if wake > e.now {

@@ -30,13 +30,13 @@ func (b *batcher) acceptTrains() {
 // trainReader cuts up trains. A message starts in the reader's own buffer, so that
 // single datagrams need no copy, and overflows into one of these.
 type trainReader struct {
-	buffers        []*[1 << 16]byte
+	buffers        [][]byte // not arrays, whose check for nil would touch a page of each
 	waiting, spare []Datagram
 }
 
 func (t *trainReader) overflow(message, head int) []byte {
 	if message == len(t.buffers) {
-		t.buffers = append(t.buffers, new([1 << 16]byte))
+		t.buffers = append(t.buffers, make([]byte, 1<<16))
 	}
 	buffer := t.buffers[message]
 	return buffer[min(head, len(buffer)):]
