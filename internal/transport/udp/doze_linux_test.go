@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,8 +45,34 @@ func TestABusyReaderLetsOtherSocketsBeServed(t *testing.T) {
 	}
 }
 
+func TestAReaderWithoutStreamsDoesTheSame(t *testing.T) {
+	t.Run("deadlines", TestADedicatedReadEndsOnlyAtItsLatestDeadline)
+	t.Run("idleness", TestAReaderStopsPollingWhenNothingComes)
+}
+
+func TestADeepNapOutlastsDatagramsAndEndsWithItsSocket(t *testing.T) {
+	d, batch := dedicated(t).(*dozing), []Datagram{{}}
+	d.Write([]Datagram{{Addr: d.LocalAddr()}})
+	read(t, d, 1, 10) // for which it listens
+	d.beat, d.wokeAt = beat{gap: CalmNap}, time.Now().Add(time.Hour)
+	var looks atomic.Int64
+	d.steps.isUp = func(fd uintptr) bool { looks.Add(1); return d.isUp(fd) }
+	d.polling.Store(true)
+	d.full = false
+	go func() {
+		for range 20 {
+			d.Write([]Datagram{{Addr: d.LocalAddr()}})
+			time.Sleep(time.Millisecond)
+		}
+		_ = d.Close()
+	}()
+	if _, err := d.Read(batch); !errors.Is(err, net.ErrClosed) || looks.Load() > 2 {
+		t.Errorf("it woke %d times, and returned %v", looks.Load(), err)
+	}
+}
+
 func dedicated(t *testing.T) Socket {
-	s, err := ListenDedicated(loopback, nil)
+	s, err := ListenDedicated(loopback, func() bool { return !strings.Contains(t.Name(), "WithoutStreams") })
 	if err != nil {
 		t.Fatal(err)
 	}
