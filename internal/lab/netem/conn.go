@@ -23,6 +23,7 @@ const (
 	streamBacklog = 2 * streamTurn
 	cutPoll       = 50 * time.Millisecond
 	windowBytes   = 4 << 20 // written but still on its way
+	pieceBytes    = 64 << 10
 	lingerLimit   = 30 * time.Second
 )
 
@@ -54,8 +55,13 @@ type piece struct {
 	then func() error
 }
 
-// buffers are for large pieces.
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+// takes reports whether so many more bytes may join the piece.
+func (p piece) takes(size int) bool {
+	return p.data != nil && p.data.Len()+size <= max(p.data.Cap(), burstBytes)
+}
+
+// buffers are for large pieces, and never grow.
+var buffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, pieceBytes)) }}
 
 type conn struct {
 	net.Conn
@@ -149,7 +155,7 @@ func (c *conn) Write(b []byte) (n int, err error) {
 			next = now + streamTurn
 			continue
 		}
-		taken, when := c.link.reserve(up, c.peer, now, len(b)-n)
+		taken, when := c.link.reserve(up, c.peer, now, min(len(b)-n, pieceBytes))
 		if taken == 0 {
 			next = when
 			continue
@@ -167,7 +173,7 @@ func (c *conn) send(p piece, data ...byte) {
 	defer c.mu.Unlock()
 	c.held += len(data)
 	if p.then == nil {
-		if n := len(c.leaving); n > 0 && c.leaving[n-1].data != nil && p.due <= c.leaving[n-1].due+timerSlack {
+		if n := len(c.leaving); n > 0 && c.leaving[n-1].takes(len(data)) && p.due <= c.leaving[n-1].due+timerSlack {
 			c.leaving[n-1].data.Write(data)
 			return
 		}
@@ -213,7 +219,7 @@ func (c *conn) writeFirst(data *bytes.Buffer) (size int, err error) {
 	c.mu.Unlock()
 	size = data.Len()
 	_, err = c.Conn.Write(data.Bytes())
-	if size > burstBytes {
+	if data.Cap() == pieceBytes {
 		data.Reset()
 		buffers.Put(data)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/base/warm"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -26,8 +27,12 @@ type socket struct {
 
 	// The reader's. A packet travels to the downlink, and arrives once it has crossed it.
 	// The kernel's stamps time both, so a reader that is late adds no queue to its link.
-	travelling, arriving timeline
-	seenUntil            time.Duration // all that the kernel had by then is in them
+	travelling roads
+	arriving   timeline
+	spool      spool
+	warmer     warm.Reader
+	delays     *knownDelays  // or nil
+	seenUntil  time.Duration // all that the kernel had by then is in them
 
 	read struct {
 		sync.Mutex
@@ -38,6 +43,7 @@ type socket struct {
 	write struct {
 		sync.Mutex
 		leaving timeline
+		spool   spool
 		timer   *time.Timer
 		closed  bool
 		sending bool // flush has packets in hand
@@ -45,16 +51,16 @@ type socket struct {
 	}
 	flushing struct {
 		sync.Mutex
-		held  []*packet
+		held  []packet
 		batch []udp.Datagram
 	}
 }
 
 // WrapSocket puts a UDP socket behind the link. Its MTU is 1500.
 func (l *Link) WrapSocket(inner udp.Socket) udp.Socket {
-	s := &socket{Socket: inner, link: l}
+	s := &socket{Socket: inner, link: l, travelling: roads{{}}}
 	if l.geography.Switch.IsValid() || l.geography.Direct {
-		s.viaSwitch = newViaSwitch(l)
+		s.viaSwitch, s.delays = newViaSwitch(l), new(knownDelays)
 	}
 	s.write.timer = time.AfterFunc(math.MaxInt64, s.flush)
 	return s
@@ -92,7 +98,7 @@ func (s *socket) Write(batch []udp.Datagram) {
 		case due <= now+timerSlack && due < armed && !w.sending:
 			w.prompt = append(w.prompt, d)
 		default:
-			w.leaving.put(due, newPacket(d))
+			w.leaving.put(w.spool.keep(due, d))
 		}
 	}
 	if len(w.prompt) > 0 {
@@ -109,7 +115,7 @@ func (s *socket) flush() {
 	f.Lock()
 	defer f.Unlock()
 	for more := true; more; {
-		f.held, more = s.takeLeaving(f.held[:0])
+		f.held, more = s.takeLeaving(f.held)
 		f.batch = f.batch[:0]
 		for _, p := range f.held {
 			f.batch = append(f.batch, udp.Datagram{Addr: p.addr, Data: p.data(), Train: p.train})
@@ -117,17 +123,18 @@ func (s *socket) flush() {
 		if more {
 			s.Socket.Write(f.batch)
 		}
-		for _, p := range f.held {
-			packets.Put(p)
-		}
 	}
 }
 
-func (s *socket) takeLeaving(due []*packet) (_ []*packet, more bool) {
+// takeLeaving frees the packets that have been sent, and returns the next in their place.
+func (s *socket) takeLeaving(sent []packet) (due []packet, more bool) {
 	w, now := &s.write, s.link.now()
 	w.Lock()
 	defer w.Unlock()
-	for len(due) < writeBatch && w.leaving.next() <= now+timerSlack/2 {
+	for _, p := range sent {
+		w.spool.free(&p)
+	}
+	for due = sent[:0]; len(due) < writeBatch && w.leaving.next() <= now+timerSlack/2; {
 		due = append(due, w.leaving.take())
 	}
 	w.sending = len(due) > 0
@@ -180,28 +187,30 @@ func (s *socket) dispatch(batch []udp.Datagram, more bool) {
 			d, sent = s.viaSwitch.unlabel(d, at)
 		}
 		if d.Addr != peer || !peer.IsValid() {
-			peer, delay = d.Addr, link.geography.Delay(d.Addr)
+			peer, delay = d.Addr, s.delays.to(d.Addr, &link.geography)
 		}
 		if len(d.Data) <= maxDatagram {
-			s.travelling.put(max(sent+delay, at), newPacket(d))
+			s.travelling.of(delay).put(s.spool.keep(max(sent+delay, at), d))
 		}
 	}
-	for s.travelling.next() <= s.seenUntil+timerSlack/2 {
-		at, p := s.travelling.next(), s.travelling.take()
-		if due, ok := link.admit(down, p.addr, at, p.size); ok {
-			s.arriving.put(due, p)
+	for road := s.travelling.first(); road.next() <= s.seenUntil+timerSlack/2; road = s.travelling.first() {
+		p, ok := road.take(), false
+		if p.due, ok = link.admit(down, p.addr, p.due, p.size()); ok {
+			s.arriving.put(p)
 		} else {
-			packets.Put(p)
+			s.spool.free(&p)
 		}
 	}
 }
 
 func (s *socket) deliver(batch []udp.Datagram) (n int) {
-	for ; n < len(batch) && s.arriving.next() <= s.seenUntil+timerSlack/2; n++ {
-		due, p := s.arriving.next(), s.arriving.take()
-		room := batch[n].Data[:cap(batch[n].Data)]
-		batch[n] = udp.Datagram{Addr: p.addr, Data: room[:copy(room, p.data())], Arrived: s.link.started.Add(due)}
-		packets.Put(p)
+	for held := s.arriving.held; n < min(len(batch), len(held)) && held[n].due <= s.seenUntil+timerSlack/2; n++ {
+		s.warmer.Bytes(held[n].data())
+	}
+	for i := range n {
+		p, room := s.arriving.take(), batch[i].Data[:cap(batch[i].Data)]
+		batch[i] = udp.Datagram{Addr: p.addr, Data: room[:copy(room, p.data())], Arrived: s.link.started.Add(p.due)}
+		s.spool.free(&p)
 	}
 	return n
 }
@@ -210,12 +219,12 @@ func (s *socket) wakeForNextDue() error {
 	r := &s.read
 	r.Lock()
 	defer r.Unlock()
-	switch {
+	switch road := s.travelling.first(); {
 	case len(s.arriving.held) > 0:
 		r.nextDue = s.link.started.Add(s.arriving.next())
-	case len(s.travelling.held) > 0:
-		first := s.travelling.held[0]
-		r.nextDue = s.link.started.Add(first.due + s.link.Down.duration(first.size+udpOverhead))
+	case len(road.held) > 0:
+		first := &road.held[0]
+		r.nextDue = s.link.started.Add(first.due + s.link.Down.duration(first.size()+udpOverhead))
 	default:
 		r.nextDue = time.Time{}
 	}

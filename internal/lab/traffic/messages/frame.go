@@ -5,6 +5,8 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"slices"
+	"sync"
 	"time"
 
 	"lanternpost/internal/lab/history"
@@ -22,16 +24,26 @@ type Frame struct {
 
 const isReply = 1<<32 - 1
 
-func (f Frame) body(size int) []byte {
+// content returns the start of a body, and the key stream that makes the size bytes after it.
+func (f Frame) content(size int) (start []byte, rest cipher.Stream) {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], uint64(f.Stream))
 	for i, word := range []uint32{f.Number, f.Reply, f.ReplyBytes, uint32(f.ReplyAt.Milliseconds()), uint32(size)} {
 		binary.BigEndian.PutUint32(seed[8+4*i:], word)
 	}
-	body := make([]byte, FrameBytes+size)
-	copy(body, seed[:FrameBytes])
 	key, _ := aes.NewCipher(seed[:]) // fails only for a key of another size
-	cipher.NewCTR(key, make([]byte, aes.BlockSize)).XORKeyStream(body[FrameBytes:], body[FrameBytes:])
+	return seed[:FrameBytes], cipher.NewCTR(key, zeros[:aes.BlockSize])
+}
+
+func (f Frame) body(size int) []byte { return f.bodyIn(nil, size) }
+
+// bodyIn uses room if that is large enough.
+func (f Frame) bodyIn(room []byte, size int) []byte {
+	start, rest := f.content(size)
+	body := slices.Grow(room[:0], FrameBytes+size)[:FrameBytes+size]
+	for chunk := range slices.Chunk(body[copy(body, start):], len(zeros)) {
+		rest.XORKeyStream(chunk, zeros[:len(chunk)])
+	}
 	return body
 }
 
@@ -39,6 +51,11 @@ func (f Frame) body(size int) []byte {
 func (f Frame) Answer(at time.Duration) []byte {
 	return Frame{f.Tag, isReply, max(at, 0)}.body(int(f.ReplyBytes))
 }
+
+var (
+	zeros   [4 << 10]byte
+	scratch = sync.Pool{New: func() any { return new([len(zeros)]byte) }}
+)
 
 // ParseFrame returns a body's frame, and whether all the rest is what follows from it.
 func ParseFrame(body []byte) (f Frame, intact bool) {
@@ -48,5 +65,13 @@ func ParseFrame(body []byte) (f Frame, intact bool) {
 	word := func(i int) uint32 { return binary.BigEndian.Uint32(body[8+4*i:]) }
 	f.Tag = journal.Tag{Stream: history.StreamID(binary.BigEndian.Uint64(body)), Number: word(0), Reply: word(1)}
 	f.ReplyBytes, f.ReplyAt = word(2), time.Duration(word(3))*time.Millisecond
-	return f, bytes.Equal(body, f.body(len(body)-FrameBytes))
+	start, rest := f.content(len(body) - FrameBytes)
+	want := scratch.Get().(*[len(zeros)]byte)
+	defer scratch.Put(want)
+	for chunk := range slices.Chunk(body[FrameBytes:], len(want)) {
+		if rest.XORKeyStream(want[:], zeros[:len(chunk)]); !bytes.Equal(chunk, want[:len(chunk)]) {
+			return f, false
+		}
+	}
+	return f, bytes.HasPrefix(body, start)
 }

@@ -221,13 +221,18 @@ func (s *sender) idle() bool {
 	return s.next == 1 || !s.ledger.Fates[s.index][s.next-2].Open(s.schedule.Messages[s.next-2])
 }
 
+var bodies = sync.Pool{New: func() any { return new([]byte) }}
+
 func (s *sender) send(ctx context.Context, helpers *sync.WaitGroup, number uint32) error {
 	m := s.schedule.Messages[number-1]
 	f := Frame{Tag: journal.Tag{Stream: s.mark.ID, Number: number, Reply: m.Reply}, ReplyBytes: uint32(m.ReplyBytes)}
 	if m.ReplyAfter > 0 {
 		f.ReplyAt = m.At + m.ReplyAfter
 	}
-	body := f.body(int(m.Bytes))
+	room := bodies.Get().(*[]byte)
+	defer bodies.Put(room) // the stream keeps a copy
+	*room = f.bodyIn(*room, int(m.Bytes))
+	body := *room
 	s.numbered++
 	sent := journal.Event{Kind: journal.Sent, Tag: journal.Tag{Number: number}, Number: s.numbered, Digest: s.digest(body)}
 	sent.Ends, _ = s.Route(s.schedule)
