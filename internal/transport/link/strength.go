@@ -11,33 +11,36 @@ type strength struct {
 	rate float64 // or zero, if the line is the limit
 	// behind is how long packets have kept waiting, less a part of the time since. calm is the time since.
 	behind, calm time.Duration
+	caution      caution
 }
 
 // binds reports whether the node keeps up only because it grants no more.
 func (s *strength) binds() bool { return s.rate > 0 && s.calm < time.Second }
 
-// update takes a period in which the node read at a rate. late is how long packets waited, as a part of what they may.
-func (s *strength) update(elapsed time.Duration, read, late, line float64) {
+// update takes a period in which the node read each class at a rate. late is how long packets waited, as a part of what they may.
+func (s *strength) update(elapsed time.Duration, chat, bulk, late, line float64) {
 	const (
 		// A node must stay behind for proof, of which one pause is at most longestStep.
-		proof, longestStep = 150 * time.Millisecond, 40 * time.Millisecond
-		memory, kept       = 200 * time.Millisecond, 0.97
+		proof, longestStep       = 150 * time.Millisecond, 40 * time.Millisecond
+		memory, kept, deepestCut = 200 * time.Millisecond, 0.97, 1.5
 		// The rate grows by these parts a second. That is slow at first, since a grant takes some 200 ms to show.
 		growth, acceleration = 0.6, 3
 	)
 	if late < 1 {
 		s.behind, s.calm = max(s.behind-elapsed/4, 0), s.calm+elapsed
 		calm := s.calm.Seconds()
-		if s.rate *= math.Exp(min((growth+acceleration*calm*calm*calm)*(1-late)*elapsed.Seconds(), 20)); s.rate > line {
+		if s.rate *= math.Exp(min((growth+float64(1-s.caution)*acceleration*calm*calm*calm)*(1-late)*elapsed.Seconds(), 20)); s.rate > line {
 			s.rate = 0
 		}
 		return
 	}
 	elapsed = min(elapsed, longestStep)
 	s.behind, s.calm = min(s.behind+elapsed, proof), 0
-	if s.rate > 0 {
-		s.rate += float64(elapsed) / float64(memory) * (kept*read - s.rate)
+	if aim := kept * (chat + bulk); s.rate > 0 {
+		// What a node reads after a stall is a backlog, so a cautious one only lowers its rate.
+		aim += float64(s.caution) * (chat + max(min(aim, s.rate)-chat, 0)/min(late, deepestCut) - aim)
+		s.rate += float64(elapsed) / float64(memory) * (aim - s.rate)
 	} else if s.behind == proof {
-		s.rate = kept * read
+		s.rate = aim
 	}
 }

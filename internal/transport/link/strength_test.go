@@ -79,11 +79,11 @@ func TestOnlyALastingBacklogLimitsANodeAndNotForLong(t *testing.T) {
 	var s strength
 	pass := func(length time.Duration, late float64) {
 		for range length / pace.IntakePeriod {
-			s.update(pace.IntakePeriod, read, late, line)
+			s.update(pace.IntakePeriod, 0, read, late, line)
 		}
 	}
 	for range 10 {
-		s.update(5*time.Second, read, 100, line)
+		s.update(5*time.Second, 0, read, 100, line)
 		within(t, "the limit after a pause", s.rate, 0, 0)
 		pass(time.Second, 0)
 	}
