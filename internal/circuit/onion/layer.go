@@ -21,6 +21,8 @@ const (
 	// An Opener that has had this many cells within about busySpan may be a fast transfer's, whose
 	// cells pass each other by a whole window. So its node's rate bounds how many take the memory for that.
 	busyCells, busySpan = 256, 4 * time.Second
+	// It keeps the memory down to this many, since a fast line that has collapsed delivers its old cells slowly.
+	drainingCells = 16
 )
 
 var (
@@ -138,7 +140,7 @@ func (o *Opener) Sweep(now clock.Time) {
 	if now-o.sweptAt < busySpan {
 		return
 	}
-	if o.opened-o.swept < busyCells {
+	if o.opened-o.swept < drainingCells {
 		o.replay.Narrow()
 	}
 	o.swept, o.sweptAt = o.opened, now

@@ -70,7 +70,7 @@ func (l *Link) Train() int { return max(int(l.train(l.Rate(Bulk))/MaxPacket), 1)
 // spreads out the train that it is given, so without this each hop would shorten it.
 func (l *Link) gathering(train float64) bool {
 	out, now := &l.out, l.endpoint.now
-	if l.endpoint.key == nil || l.Measuring || out.leaving || out.first[Bulk].Len()+out.tails.Len() > 0 {
+	if l.endpoint.key == nil || l.Measuring || out.leaving || out.overdue != nil || out.first[Bulk].Len()+out.tails.Len() > 0 {
 		return false
 	}
 	missing := int(train / MaxPacket)
