@@ -16,6 +16,8 @@ const (
 	cubicScale            = 0.4 // RFC 9438's C
 	// Loss alone never cuts it to less than this part of the best that the line has just delivered.
 	keptShare = 0.9
+	// An estimate under this part of a policer's rate regains it quickly.
+	wellUnder = 0.7
 	// ackSlack is the window's allowance for the peer's wait before it acknowledges.
 	ackSlack = 30 * time.Millisecond
 )
@@ -156,6 +158,9 @@ func (e *estimate) grow(now clock.Time, s signal, correction float64, policed bo
 			e.calm += s.Elapsed
 		}
 		growth := (slowest + acceleration*math.Pow(e.calm.Seconds(), 4)) * elapsed
+		if policed && s.Lost == 0 && e.capacity < wellUnder*e.policer { // the cut went by a round that included a pause
+			growth = max(growth, elapsed)
+		}
 		if !policed && s.Queue != Unknown {
 			empty := max(1-2*float64(s.Queue)/float64(min(s.target, fullQueue)), 0)
 			growth = max(growth, correction*(1+16*empty*e.calm.Seconds()))
