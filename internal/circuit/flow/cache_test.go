@@ -35,3 +35,18 @@ func TestAFullCacheTakesTheCellsThatFillItsGaps(t *testing.T) {
 			s.recv.next, sackCells, full, memory.PeakReordering, memory.Cells.InUse(), memory.Reordering)
 	}
 }
+
+// A gap closes, and the reader has yet to take what waited behind it.
+func TestCellsThatHadCreditAreKeptAfterAGapHasClosed(t *testing.T) {
+	const credit = 3 * usualWindow
+	memory := Memory{Cells: &cell.Pool{Limit: 1 << 20}}
+	var s Stream
+	s.Init(&memory, 0)
+	s.recv.furthest, s.recv.promised = credit, credit
+	for _, span := range [][2]uint32{{1, 5000}, {0, 1}, {5001, credit}} {
+		for seq := span[0]; seq < span[1]; seq++ {
+			s.store(0, &frame{seq: seq}, memory.Cells.New(cell.Data, 0).Append(1))
+		}
+	}
+	within(t, "the cells discarded", int(memory.Discarded), 0, 0)
+}

@@ -48,3 +48,12 @@ func TestAShortTransferNamesItsLongLegs(t *testing.T) {
 		t.Error("a long transfer spares a leg")
 	}
 }
+
+func TestTCPsFirstWindowProvesOnlyWhatTheLineSoonDelivers(t *testing.T) {
+	for cellTime, want := range map[time.Duration][2]int{0: {160, 180}, 20 * ms: {64, 125}, 180 * ms: {minWindow, trialWindow}} {
+		p := exitPath(cellTime)
+		p.unwritten, p.from.send.run, p.from.send.wroteAt = 9, transferRun, p.now // as bulk, which the path makes queue
+		p.run(9*cellTime + 60*ms)
+		within(t, "the window", int(p.from.send.window.cells), want[0], want[1])
+	}
+}

@@ -9,7 +9,8 @@ import (
 // A cell that is not full costs as many packets as one that is, and is padded. So it may wait for
 // more: briefly on a calm path, and longer on a loaded one, where delay then lowers the work.
 const (
-	// These count from the last write. A short cell in a transfer would also end a train.
+	// These count from the last write. A short cell in a transfer would also end a train,
+	// so only a short transfer whose writes are waning is taken to be over.
 	busyFlush, bulkFlush = 4 * time.Millisecond, 30 * time.Millisecond
 	// These count from the cell's first byte. Chat waits for half of what the path's queue is over calmQueue.
 	calmQueue, crowdedFlush, longestFlush = 60 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond
@@ -27,7 +28,7 @@ func (s *Stream) flushAt(now clock.Time) (at clock.Time) {
 		return 0
 	}
 	switch {
-	case snd.back().bulk:
+	case snd.back().bulk && (!snd.waning || snd.window.used >= shortTransfer):
 		at = snd.wroteAt + bulkFlush
 	case snd.busy:
 		at = snd.wroteAt + busyFlush

@@ -43,3 +43,11 @@ func TestATransferThatComesInTCPSegmentsFillsItsCells(t *testing.T) {
 	}
 	within(t, "the cells", sendings(p.sent).count(fresh), 0, segments*size/MaxSegment+5)
 }
+
+func TestAShortTransfersLastCellDoesNotWait(t *testing.T) {
+	p := newPath()
+	p.from.Write(p.now, make([]byte, 32<<10))
+	p.from.Write(p.now, make([]byte, 20_000))
+	p.run(30 * ms)
+	within(t, "the cells unsent", p.from.send.unsent(), 0, 0)
+}

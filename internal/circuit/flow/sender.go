@@ -49,6 +49,8 @@ type sender struct {
 	busy        bool
 	run         int // bytes
 	wroteAt     clock.Time
+	lastWrite   int        // bytes
+	waning      bool       // it was shorter than the one before
 	openedAt    clock.Time // of the last segment
 	closed      bool
 	covered     bool // all that is in flight
@@ -103,7 +105,7 @@ func (s *Stream) Write(now clock.Time, p []byte) int {
 	tokens := snd.light.Refill(now, busyRate, transferRun)
 	snd.busy = bulk || float64(len(p)) > tokens || snd.busy && tokens < transferRun/2
 	snd.light.Take(min(len(p), int(tokens)+transferRun/2))
-	snd.wroteAt = now
+	snd.wroteAt, snd.lastWrite, snd.waning = now, len(p), len(p) < snd.lastWrite
 	s.countMoved(now, len(p))
 	s.spell.countTalk(len(p), bulk)
 	for rest := p; len(rest) > 0; {
@@ -188,8 +190,8 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 	}
 	if s.Answers {
 		s.askIfSpent(f)
-		if snd.window.unproven > 0 && snd.sent == trialWindow && seg.bulk && !seg.repeated {
-			f.flags |= isQuestion
+		if !seg.repeated {
+			s.askForProof(f)
 		}
 	}
 	scout := f.seq%scoutGap == 0 && s.legs.bulkQueue > targetQueue
@@ -207,7 +209,7 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 		return false // it acknowledges what was never sent
 	}
 	s.timeBacklog(now, a, n)
-	bulk := snd.sent > 0 && snd.segments.At(snd.sent-1).bulk
+	s.prove(now, n)
 	for i := range n {
 		seg := snd.segments.Pop()
 		s.retire(seg)
@@ -230,9 +232,6 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	}
 	arrived := n + int(a.held) - int(snd.peer.held)
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
-	if bulk { // only a transfer's cells leave together
-		snd.window.prove(arrived, s.legs.bulkQueue)
-	}
 	snd.window.adjust(now, min(arrived, maxWindow), snd.sent+max(n, arrived), snd.window.standing(now, s.legs.windowQueue(), s.legs.inLines), s.legs.roundTrip-s.legs.queue+s.legs.bulkQueue)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
 		snd.markLost(snd.peer.gapsEnd(), false)

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -11,11 +12,6 @@ const (
 	// Links pace every hop, so a stream can start with a typical attachment's worth.
 	initialWindow        = 256 // cells
 	minWindow, maxWindow = 2, 8192
-	// But an exit cannot feel the client's line, so all that it sends waits at the entry, and an initialWindow would wait 45 s
-	// at 64 kbit/s. So it sends trialWindow first, and goes on to initialWindow if provingCells pass with under provingQueue.
-	trialWindow, provingCells, provingQueue = 32, 24, 100 * time.Millisecond
-	// That proof holds for so long after the window's last use.
-	proofLife = 5 * time.Minute
 	// leastCalmWindow lets a conversation send again without waiting, once a queue has gone.
 	leastCalmWindow = 8
 	// targetQueue is how long the stream's bulk should wait in relays: enough to
@@ -40,43 +36,14 @@ type window struct {
 	arrivals  float64
 	arrivedAt clock.Time
 	full      bool // it has held a cell back since the last adjustment
-	// unproven is how many more cells must pass an exit's trial.
-	unproven int
-	atExit   bool
+	trial     trial
 }
 
-func (w *window) reset() {
-	w.used = 0
-	if w.cells = initialWindow; w.unproven > 0 {
-		w.cells, w.unproven = trialWindow, provingCells
-	}
-}
-
-// prove takes cells that have arrived, and how long the last of them waited.
-func (w *window) prove(arrived int, queue time.Duration) {
-	switch {
-	case !w.atExit || arrived <= 0:
-	case w.unproven == 0 && queue <= longTrip:
-	case queue > provingQueue:
-		w.unproven = provingCells
-	case arrived < w.unproven:
-		w.unproven -= arrived
-	default:
-		w.cells, w.unproven = max(w.cells, initialWindow), 0
-	}
-}
-
-// StartAtExit makes a new stream the exit's end.
-func (s *Stream) StartAtExit() {
-	s.Answers, s.send.window.atExit, s.send.window.unproven = true, true, provingCells
-	s.send.window.reset()
-}
+func (w *window) reset() { w.cells, w.used = cmp.Or(w.trial.proven, initialWindow), 0 }
 
 func (w *window) admits(now clock.Time, inFlight int) bool {
 	if inFlight == 0 && now-w.usedAt > windowLife {
-		if w.atExit && now-w.usedAt > proofLife {
-			w.unproven = provingCells
-		}
+		w.trial.expire(now - w.usedAt)
 		w.reset()
 	}
 	w.usedAt = now

@@ -17,6 +17,9 @@ import (
 // cells, or after readDelay. A cell that is not full ends a write, so it is handed over at once.
 const readBatch, readDelay = 24, 30 * time.Millisecond
 
+// A transfer's first cells wait less, since they set off TCP's slow start at an exit.
+const firstReadDelay = 2 * time.Millisecond
+
 // Linger is how long a closed stream's last bytes wait for a reader that takes none of them.
 // A peer that is silent has its circuit ended sooner.
 const Linger = 15 * time.Minute
@@ -92,8 +95,11 @@ func (p *Pipe) Receive(c *cell.Cell, slot int, first bool) {
 	switch readable := p.Stream.Readable(); {
 	case readable >= readBatch || readable > 0 && !p.Stream.MoreFollows() || p.Stream.Arrived() || begun != p.Stream.Begun():
 		p.wakeReader()
-	case readable > 0:
-		p.readBy = min(p.readBy, clock.Lazy(now+readDelay))
+	case readable == 0 || p.readBy != clock.Never:
+	case p.Stream.ReadLately(now) < readBatch:
+		p.readBy = now + firstReadDelay
+	default:
+		p.readBy = clock.Lazy(now + readDelay)
 	}
 	p.Update()
 }
