@@ -6,6 +6,9 @@ import "sync"
 // receive TCP's first window. What it has beyond that comes from a socketBudget.
 const leastReadBuffer, leastWriteBuffer = 16 << 10, 8 << 10
 
+// firstReadBuffer receives TCP's first two windows. A budget is ample if a quarter of it holds hundreds of those.
+const firstReadBuffer, ampleBudget = 64 << 10, 64 << 20
+
 const leastBuffers = leastReadBuffer + leastWriteBuffer
 
 // SocketMemory returns how much of an exit's budget is for its sockets, which leaves the rest for Config.Memory.
@@ -32,6 +35,17 @@ func (b *socketBudget) short() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.used > b.size/2
+}
+
+// first returns the read buffer of a new connection. The least would cost its first download a round trip of
+// TCP's slow start. Most connections never download, so they get more only while memory is ample.
+func (b *socketBudget) first() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.size >= ampleBudget && b.used < b.size/4 {
+		return firstReadBuffer
+	}
+	return b.least
 }
 
 // debt returns what has been taken beyond the size.

@@ -55,7 +55,7 @@ func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error)
 		limit = tcp.LimitLoosely
 	}
 	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: func(network, address string, socket syscall.RawConn) error {
-		return cmp.Or(check(network, address, socket), tcp.ResetOnClose(socket), limit(socket), socket.Control(startSmall))
+		return cmp.Or(check(network, address, socket), tcp.ResetOnClose(socket), limit(socket), socket.Control(r.readBuffers.startSmall))
 	}}
 	dialer.SetMultipathTCP(false)
 	conn, err := dialer.DialContext(ctx, "tcp", address)

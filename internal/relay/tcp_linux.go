@@ -18,10 +18,10 @@ func (c kernelConn) control(work func(fd int)) {
 	}
 }
 
-// startSmall keeps a socket's first window within the least buffer, since a window cannot be taken back.
+// startSmall keeps a socket's first window within its first buffer, since a window cannot be taken back.
 // A size that stayed locked while it connects would also keep all later windows under 64 KiB.
-func startSmall(fd uintptr) {
-	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, leastReadBuffer/2)
+func (b *socketBudget) startSmall(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, b.first()/2)
 	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
 }
 

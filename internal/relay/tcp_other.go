@@ -10,7 +10,7 @@ import (
 
 // Only Linux lets an exit pace its TCP connections.
 
-func startSmall(uintptr) {}
+func (*socketBudget) startSmall(uintptr) {}
 
 func (kernelConn) budgeted(conn TCPConn, _ *socketBudget) TCPConn { return conn }
 

@@ -25,7 +25,7 @@ func TestAnAbandonedDialIsNoCleanEnd(t *testing.T) {
 		Directory:    directory.Fixed(&consensus.Document{Destinations: []string{address}}),
 		AllowPrivate: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
 	}}
-	r.writeBuffers = new(socketBudget)
+	r.readBuffers, r.writeBuffers = newSocketBudgets(0)
 	for patience, connected := time.Microsecond, 0; connected < 40; patience += patience/16 + 1 {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		conn, err := r.dialKernel(ctx, address)

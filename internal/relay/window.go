@@ -20,17 +20,19 @@ type receiveWindow struct {
 	setAt        clock.Time
 	due          int // bytes until it is worth three system calls again
 	buffer       int
+	wanted       int // the buffer that its grant calls for
 	leftover     int // at most this is unread from when the buffer was larger
 	used         [2]int
 	usedSince    clock.Time
-	readingSince clock.Time // or clock.Never
-	largest      int        // of the buffers that its grants have called for
-	step         int        // the room that pause added last, since the last read
+	readingSince clock.Time    // or clock.Never
+	largest      int           // of the buffers that its grants have called for
+	onLine       time.Duration // how long the segments of one acknowledgement take on the exit's line
+	step         int           // the room that pause added last, since the last read
 }
 
 func (w *receiveWindow) start(conn TCPConn, budget *socketBudget) {
 	w.budget, w.readingSince = budget, clock.Never
-	w.fit(conn, 0)
+	w.fit(conn, budget.first())
 }
 
 func (w *receiveWindow) fit(conn TCPConn, want int) {
@@ -58,17 +60,18 @@ func (w *receiveWindow) follow(conn TCPConn, now clock.Time, received int, empti
 	const period, slack, most = 40 * time.Millisecond, 4 * time.Millisecond, 2 << 20
 	w.count(now, received, emptied)
 	w.step = 0
-	if now-w.setAt < period || w.due > 0 {
+	if outgrown := w.buffer < w.wanted && w.due < -w.buffer/8; now-w.setAt < period && !outgrown || w.due > 0 {
 		return
 	}
 	w.setAt, w.due = now, 3*tcpSegment
 	roundTrip, segment := conn.Path()
-	window := max(min(int(rate*(roundTrip+slack).Seconds()), most, w.most()/3), 3*segment)
+	window := max(min(int(rate*(roundTrip+slack+w.onLine).Seconds()), most, w.most()/3), 3*segment)
 	earned := bufferGrowth * (w.used[0] + w.used[1])
 	if !w.budget.short() {
 		earned = max(earned, w.buffer)
 	}
-	w.fit(conn, min(max(3*window, usualBuffer), earned))
+	w.wanted = min(max(3*window, usualBuffer), w.most())
+	w.fit(conn, min(w.wanted, earned))
 	w.largest = max(w.largest, w.buffer)
 	if segment > 0 {
 		conn.SetReceiveWindow(window)

@@ -76,3 +76,15 @@ func TestAllSocketsOfAFullExitFitTheirMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestNewConnectionsTakeTCPsFirstWindowsOnlyWhileMemoryIsAmple(t *testing.T) {
+	budget, _ := newSocketBudgets(2 * ampleBudget)
+	first, last := new(bufferedConn), new(bufferedConn)
+	new(receiveWindow).start(first, budget)
+	for range 10_000 {
+		new(receiveWindow).start(last, budget)
+	}
+	if first.buffer != firstReadBuffer || last.buffer != leastReadBuffer || budget.short() {
+		t.Errorf("the first has %d bytes, the last %d, and all have taken %d", first.buffer, last.buffer, budget.used)
+	}
+}

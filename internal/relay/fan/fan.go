@@ -19,6 +19,9 @@ const leastHeld, mostHeld, freeDepth = 2, 64, 32
 // These are how long bulk and chat may wait at a leg whose link is held back.
 const backlog, chatBacklog = 60 * time.Millisecond, 50 * time.Millisecond
 
+// freeBacklog is how much of its middle's whole line may wait at any other leg.
+const freeBacklog = 80 * time.Millisecond
+
 // Leg is where one of a circuit's legs leaves this relay.
 type Leg struct {
 	Link    *link.Link
@@ -39,7 +42,10 @@ func (l *Leg) weight() int {
 // full reports whether bulk should pass the leg by.
 func (l *Leg) full() bool {
 	cells := l.queue.Len()
-	return l.Link.Held() && cells >= max(leastHeld, l.train()) && (cells >= mostHeld || l.Link.Backlog(&l.queue) > backlog)
+	if !l.Link.Held() { // which it cannot be before a burst has been dealt
+		return l.Link.Capacity > 0 && float64(cells*link.MaxPacket*8) > float64(l.Link.Capacity)*freeBacklog.Seconds()
+	}
+	return cells >= max(leastHeld, l.train()) && (cells >= mostHeld || l.Link.Backlog(&l.queue) > backlog)
 }
 
 // train returns how many cells the leg's link sends together.
