@@ -68,7 +68,7 @@ func (v *viaSwitch) label(batch []udp.Datagram, d udp.Datagram, at time.Duration
 			v.source = v.Switch.Addr()
 		}
 	}
-	return append(batch, udp.Datagram{Addr: v.Switch, Local: v.source, Train: d.Train, Data: v.attach(label, d.Data)})
+	return append(batch, udp.Datagram{Addr: v.Switch, Local: v.source, Train: d.Train, Fits: d.Fits, Data: v.attach(label, d.Data)})
 }
 
 // attach returns a labelled copy, which lasts until the next batch.

@@ -52,7 +52,7 @@ func (p *pipelined) Write(batch []Datagram) {
 		}
 		n := len(p.pending)
 		p.pending = slices.Grow(p.pending, 1)[:n+1]
-		p.pending[n] = Datagram{Addr: d.Addr, Local: d.Local, Train: d.Train, Interface: d.Interface, Data: append(p.pending[n].Data[:0], d.Data...)}
+		p.pending[n] = Datagram{Addr: d.Addr, Local: d.Local, Train: d.Train, Fits: d.Fits, Interface: d.Interface, Data: append(p.pending[n].Data[:0], d.Data...)}
 	}
 	p.changed.Broadcast()
 }
