@@ -35,6 +35,7 @@ func (e *Endpoint) warmArrivals(read *delivery) {
 	for _, l := range links {
 		warm.All(r, l)
 	}
+	e.Cells.Warm(r, len(read.datagrams)-len(read.contents))
 	for depth := range WarmDepths {
 		for i, l := range links {
 			l.warmReceiver(r, depth)
@@ -46,7 +47,7 @@ func (e *Endpoint) warmArrivals(read *delivery) {
 }
 
 func (l *Link) warmReceiver(r *warm.Reader, depth int) {
-	const likelyAcked = 8
+	const likelyAcked = ackPackets
 	flight := &l.repair.flight
 	switch depth {
 	case 0:
