@@ -46,3 +46,6 @@ A machine may be quick only as a follower. So it gives up promptly each time, an
 
 We stopped one of four processes for 300 ms of every 320, at 1,500 messages a second on four cores. Before, it kept its shard for all 26 s. Now another led it after 4 s.
 In the last 8 s, 20% of receipts took 250 ms or more before, and 5% now, as its sources left. These are single runs. At first it counted only the ticks that it did not miss, and took 18 s to begin sending sources away.
+
+Cores that all machines share are another matter. `bench/blackbox/replicas.sh 7 --harsh --for 200s` kept every promise beside 20 busy loops on its four cores. Beside 90 it gave no wrong answer, but 17 sources took up to 63 s to move.
+The whole rig then saved only two thirds of what was sent, before that fault too, so waits grew without limit. We changed nothing for that.
