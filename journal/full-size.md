@@ -18,3 +18,7 @@ It has 21 such machines. What do large TCP segments save, on the same machines? 
 
 Does the whole size hold what the slice held? Only it has 6,000 relays' sparse links, 250 peers for each switch, and 2,000 cores that share their hosts with each other.
 It takes 249 machines and not 193, since the slice had little to spare at that ratio on busy hosts.
+
+## The tunnels' question
+
+In that run the switches were 140 ms late at the p99, where the slice's were 6. Is that the number of peers, and would fewer, larger packets cure it? Two eight-core machines exchange one machine's traffic with 240 one-core machines that only echo it.

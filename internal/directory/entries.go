@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
 )
@@ -78,23 +77,19 @@ func StartingEntries(doc *consensus.Document, random *rand.Rand) []consensus.Rel
 
 // RestrictedSpares draws, by weight, the entries that a client must add to those that it
 // holds so that every restriction reaches two. What the client can reach has no part in it.
-func RestrictedSpares(doc *consensus.Document, draw func(avoid ...keys.ID) (consensus.Relay, error), held []consensus.Relay) (drawn []consensus.Relay) {
+func RestrictedSpares(doc *consensus.Document, draw func(fits func(*consensus.Relay) bool) (consensus.Relay, error), held []consensus.Relay) (drawn []consensus.Relay) {
 	const forEachRestriction = 2
 	for _, r := range slices.Backward(restrictions[:]) { // the narrowest first, whose entries serve others too
-		var unfit []keys.ID
-		for _, entry := range doc.Relays {
-			if entry.Side == consensus.Entry && !r.reaches(entry) {
-				unfit = append(unfit, entry.ID)
-			}
-		}
 		reached := slices.DeleteFunc(slices.Concat(held, drawn), func(entry consensus.Relay) bool { return !r.reaches(entry) })
-		for _, entry := range reached {
-			unfit = append(unfit, entry.ID)
+		fits := func(entry *consensus.Relay) bool {
+			return r.reaches(*entry) && !slices.ContainsFunc(reached, func(other consensus.Relay) bool { return other.ID == entry.ID })
 		}
-		for range forEachRestriction - len(reached) {
-			if entry, err := draw(unfit...); err == nil {
-				drawn, unfit = append(drawn, entry), append(unfit, entry.ID)
+		for len(reached) < forEachRestriction {
+			entry, err := draw(fits)
+			if err != nil {
+				break
 			}
+			drawn, reached = append(drawn, entry), append(reached, entry)
 		}
 	}
 	return drawn

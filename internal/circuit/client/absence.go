@@ -268,18 +268,18 @@ func (u *User) drawBeacons(now clock.Time) {
 	doc, seed := u.client.directory.Current(), path.NewSeed(crypt.NewSecret())
 	u.beacons, u.beaconsAt = nil, now
 	silent := u.silentEntries()
-	draw := func(avoid ...keys.ID) (consensus.Relay, error) {
-		if r, err := seed.Entry(doc, slices.Concat(avoid, silent, refused)...); err == nil {
+	draw := func(fits func(*consensus.Relay) bool) (consensus.Relay, error) {
+		if r, err := seed.EntryThat(doc, fits, slices.Concat(silent, refused)...); err == nil {
 			return r, nil
 		}
-		return seed.Entry(doc, slices.Concat(avoid, silent)...)
+		return seed.EntryThat(doc, fits, silent...)
 	}
-	first, err := draw()
+	first, err := draw(nil)
 	if err != nil {
 		return
 	}
 	drawn := []consensus.Relay{first}
-	if second, err := draw(first.ID); err == nil {
+	if second, err := draw(func(r *consensus.Relay) bool { return r.ID != first.ID }); err == nil {
 		drawn = append(drawn, second)
 	}
 	for _, r := range append(drawn, directory.RestrictedSpares(doc, draw, drawn)...) {

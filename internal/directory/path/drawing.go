@@ -19,6 +19,7 @@ type drawing struct {
 	rng     *rand.Rand
 	ranking *ranking // if set, it decides between relays, and rng only between tiers
 	avoid   []keys.ID
+	fits    func(*consensus.Relay) bool // if set, it must hold too
 	// apart are entries that the path may move to, which none of its relays may be related to.
 	apart []consensus.Seat
 	// former are entries that the path has had. They bar only middles, since a network that makes the user try entries must have no say in the exit.
@@ -48,7 +49,8 @@ func (d *drawing) eligible(s *consensus.Seat) bool {
 	if related(s, d.taken[:d.count]) || related(s, d.apart) || d.count >= ends && related(s, d.former) {
 		return false
 	}
-	return len(d.avoid) == 0 || !slices.Contains(d.avoid, d.relays[s.Index].ID)
+	r := &d.relays[s.Index]
+	return (d.fits == nil || d.fits(r)) && (len(d.avoid) == 0 || !slices.Contains(d.avoid, r.ID))
 }
 
 func related(s *consensus.Seat, others []consensus.Seat) bool {

@@ -44,6 +44,13 @@ func (s Seed) Entry(doc *consensus.Document, avoid ...keys.ID) (consensus.Relay,
 	return s.drawing(doc, avoid).entry()
 }
 
+// EntryThat is Entry among those that fit.
+func (s Seed) EntryThat(doc *consensus.Document, fits func(*consensus.Relay) bool, avoid ...keys.ID) (consensus.Relay, error) {
+	d := s.drawing(doc, avoid)
+	d.fits = fits
+	return d.entry()
+}
+
 // Path returns the first exit and middles, none of them in avoid, that go with entry.
 func (s Seed) Path(doc *consensus.Document, entry consensus.Relay, avoid ...keys.ID) (Path, error) {
 	return s.drawing(doc, avoid).path(doc, entry)

@@ -38,19 +38,22 @@ func StandInsOf(doc *consensus.Document, first *consensus.Relay) StandIns {
 func (s StandIns) From(place, count int) (entries []consensus.Relay) {
 	var taken []keys.ID
 	for i := range count {
-		if r, err := s.draw(fmt.Sprint("place ", (place+i)%StandInPlaces), taken); err == nil {
+		if r, err := s.draw(fmt.Sprint("place ", (place+i)%StandInPlaces), nil, taken); err == nil {
 			entries, taken = append(entries, r), append(taken, r.ID)
 		}
 	}
 	return entries
 }
 
-// Spare returns the first entry not in avoid, by one more draw. It is for networks that reach few entries.
-func (s StandIns) Spare(avoid ...keys.ID) (consensus.Relay, error) { return s.draw("spare", avoid) }
+// Spare returns the first entry that fits, by one more draw. It is for networks that reach few entries.
+func (s StandIns) Spare(fits func(*consensus.Relay) bool) (consensus.Relay, error) {
+	return s.draw("spare", fits, nil)
+}
 
 // draw takes an entry that is newer than the seed only if no other will do.
-func (s StandIns) draw(label string, avoid []keys.ID) (consensus.Relay, error) {
+func (s StandIns) draw(label string, fits func(*consensus.Relay) bool, avoid []keys.ID) (consensus.Relay, error) {
 	d := NewSeed(s.secret.Derive(label)).drawing(s.doc, append(slices.Clip(avoid), s.first))
+	d.fits = fits
 	if seat := d.from(&d.pools.StandIns, consensus.Entry); seat != nil {
 		return d.found(seat)
 	}
