@@ -2,7 +2,7 @@
 // network for secure messaging.
 //
 // Make one [Client] from the network's authorities. Then send messages with
-// receipts on a [Stream], or run an ordinary protocol over [Client.DialContext].
+// receipts in a [Conversation], or run an ordinary protocol over [Client.DialContext].
 // Nothing ever goes to a destination directly, and its name is resolved by the exit.
 //
 // [Client.Isolate] keeps two identities off the same path. [Client.Status] and

@@ -15,7 +15,7 @@ import (
 
 // An app must not pay for the directory engine, the stores or the relay, nor need cgo.
 func TestImportsStaySmall(t *testing.T) {
-	allowed := []string{"lanternpost", "filippo.io/edwards25519", "github.com/BurntSushi/toml", "github.com/cloudflare/circl", "github.com/flynn/noise", "github.com/gofrs/flock", "golang.org/x/crypto", "golang.org/x/net", "golang.org/x/sys", "golang.org/x/text"}
+	allowed := []string{"lanternpost", "filippo.io/age", "filippo.io/edwards25519", "filippo.io/hpke", "github.com/BurntSushi/toml", "github.com/cloudflare/circl", "github.com/flynn/noise", "github.com/gofrs/flock", "golang.org/x/crypto", "golang.org/x/net", "golang.org/x/sys", "golang.org/x/text"}
 	// Bridges need a WebSocket, and a browser's TLS with its two kinds of compressed certificate.
 	allowed = append(allowed, "github.com/coder/websocket", "github.com/refraction-networking/utls", "github.com/andybalholm/brotli", "github.com/klauspost/compress")
 	serverSide := []string{"lanternpost/inbox", "lanternpost/internal/authority", "lanternpost/internal/relay", "lanternpost/internal/lab"}

@@ -8,7 +8,6 @@ import (
 	"lanternpost"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
-	"lanternpost/internal/rig"
 )
 
 func TestAWatcherIsToldOfALossOnlyOnceItReads(t *testing.T) {
@@ -23,7 +22,7 @@ func TestAWatcherIsToldOfALossOnlyOnceItReads(t *testing.T) {
 	unread := testkit.Must(client.ResumeStream(state))
 	updates := unread.Watch(ctx)
 	testkit.Eventually(t, "the loss", func() bool {
-		status, _ := rig.Inside(unread).Status()
+		status, _ := unread.Inner().Status()
 		return status.Ended
 	})
 	if err := unread.Close(); !errors.Is(err, lanternpost.ErrInboxLost) || unread.State() != state {

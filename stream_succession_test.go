@@ -9,7 +9,6 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/lab/testkit"
-	"lanternpost/internal/rig"
 )
 
 // heldContent waits for its gate before any read.
@@ -53,7 +52,7 @@ func TestNoFileIsCalledSavedThatTheResumedStreamLacks(t *testing.T) {
 	if err := <-outcome; !errors.Is(err, lanternpost.ErrStreamClosed) {
 		t.Errorf("the later upload gave %v", err)
 	}
-	if rig.Inside(resumed).State().File.Number != 1 {
+	if resumed.Inner().State().File.Number != 1 {
 		t.Error("the resumed stream does not know of the earlier upload")
 	}
 }

@@ -81,6 +81,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [A hello without the secret](signed-hello.md)
 - [A stream's state is exported only by an explicit call](exporting-a-state.md)
 - [The source's commands and the library's defaults](source-commands.md)
+- [A conversation that owns its storage](conversation.md)
 
 ## Restores
 

@@ -9,23 +9,27 @@ import (
 
 // What Cause returns. Package lanternpost says what to do about each.
 const (
-	CauseInboxFull  = "inbox_full"
-	CauseQuota      = "quota"
-	CauseForked     = "forked"
-	CauseInboxLost  = "inbox_lost"
-	CauseExpired    = "expired"
-	CauseRemoved    = "removed"
-	CauseUnchecked  = "unchecked"
-	CauseDamaged    = "damaged"
-	CauseBanned     = "banned"
-	CauseTooLarge   = "too_large"
-	CauseWrongInbox = "wrong_inbox"
-	CauseNotAllowed = "not_allowed"
-	CauseVersion    = "version"
-	CauseTimeout    = "timeout"
-	CauseCancelled  = "cancelled"
-	CauseClosed     = "closed"
-	CauseOther      = "other"
+	CauseInboxFull       = "inbox_full"
+	CauseQuota           = "quota"
+	CauseForked          = "forked"
+	CauseInboxLost       = "inbox_lost"
+	CauseExpired         = "expired"
+	CauseRemoved         = "removed"
+	CauseUnchecked       = "unchecked"
+	CauseDamaged         = "damaged"
+	CauseBanned          = "banned"
+	CauseTooLarge        = "too_large"
+	CauseWrongInbox      = "wrong_inbox"
+	CauseNotAllowed      = "not_allowed"
+	CauseVersion         = "version"
+	CauseWrongPassphrase = "wrong_passphrase"
+	CauseOtherInbox      = "other_inbox"
+	CauseOutboxFull      = "outbox_full"
+	CauseUnreadable      = "unreadable"
+	CauseTimeout         = "timeout"
+	CauseCancelled       = "cancelled"
+	CauseClosed          = "closed"
+	CauseOther           = "other"
 )
 
 // causes has the end of a Scope first, since that error also tells of the last attempt's.
@@ -49,6 +53,11 @@ var causes = []struct {
 	{lanternpost.ErrNotAllowed, CauseNotAllowed},
 	{lanternpost.ErrVersion, CauseVersion},
 	{lanternpost.ErrInboxVersion, CauseVersion},
+	{lanternpost.ErrWrongPassphrase, CauseWrongPassphrase},
+	{lanternpost.ErrOtherInbox, CauseOtherInbox},
+	{lanternpost.ErrOutboxFull, CauseOutboxFull},
+	{lanternpost.ErrUnreadable, CauseUnreadable},
+	{lanternpost.ErrConversationGone, CauseClosed},
 	{lanternpost.ErrStreamClosed, CauseClosed},
 	{lanternpost.ErrClosed, CauseClosed},
 }

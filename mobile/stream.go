@@ -9,7 +9,7 @@ import (
 // MaxMessageSize is the most bytes in one message or reply.
 const MaxMessageSize = lanternpost.MaxMessageSize
 
-// Stream is a conversation with an inbox. Any thread may use it.
+// Stream is a conversation with an inbox that the app stores by itself. Any thread may use it.
 type Stream struct{ inner *lanternpost.Stream }
 
 func newStream(inner *lanternpost.Stream, err error) (*Stream, error) {
@@ -141,7 +141,11 @@ func (s *Stream) Receive(scope *Scope) (*Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reply{int64(reply.Number), reply.ID, reply.Body, newRemoteFile(reply.File), reply.Withdrawn}, nil
+	return newReply(reply), nil
+}
+
+func newReply(reply lanternpost.Reply) *Reply {
+	return &Reply{int64(reply.Number), reply.ID, reply.Body, newRemoteFile(reply.File), reply.Withdrawn}
 }
 
 // Keep tells the service that the app has stored the replies up to number.

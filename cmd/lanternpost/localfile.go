@@ -2,9 +2,8 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"io"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -47,18 +46,9 @@ func pathsOf(files []steady.File) (paths []string) {
 	return paths
 }
 
-// attachmentsOf reads the files through if they are to go under a key.
-func attachmentsOf(files []steady.File, keyed bool) (attachments []conversation.Attachment, _ error) {
-	for _, file := range files {
-		content := sha256.New()
-		if keyed {
-			if _, err := io.Copy(content, io.NewSectionReader(file, 0, file.Size())); err != nil {
-				return nil, err
-			}
-		}
-		attachments = append(attachments, conversation.Attachment{Path: file.Path(), Identity: file.Identity(), Content: string(content.Sum(nil))})
-	}
-	return attachments, nil
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 func closeFiles(files []steady.File) {

@@ -3,18 +3,39 @@ package main
 import (
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
+	"lanternpost"
 	"lanternpost/internal/base/inert"
+	"lanternpost/internal/message"
 )
 
-// reporter returns what takes a file's progress. Of a large one, it shows how far that has got.
-func (l *line) reporter(name string, size int64) func(done int64) {
-	meter := progress{name: inert.Name(name), size: size, terminal: size > smallFile && isTerminal(os.Stderr)}
-	return func(done int64) {
-		if l.patience.moved(); size > smallFile {
-			meter.show(done, time.Now())
-		}
+// meter shows the progress of large files, which move one at a time. It is safe for concurrent use.
+type meter struct {
+	mu      sync.Mutex
+	current *progress
+}
+
+func (m *meter) show(file lanternpost.Progress) {
+	if file.Size <= message.SmallFile {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if name := inert.Name(file.Name); m.current == nil || m.current.name != name || m.current.size != file.Size {
+		m.current = &progress{name: name, size: file.Size, terminal: isTerminal(os.Stderr)}
+	}
+	m.current.show(file.Done, time.Now())
+}
+
+// clear makes way for other output.
+func (m *meter) clear() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.current != nil {
+		m.current = nil
+		clearProgress()
 	}
 }
 

@@ -23,13 +23,13 @@ func isWrongAddress(err error) bool {
 var plainWords = strings.NewReplacer("lanternpost: ", "", context.DeadlineExceeded.Error(), "no answer in time", context.Canceled.Error(), "gave up", "\n", "; ")
 
 // advise adds to a source's error what to do about it. again says how to carry on, for when that may help.
-func (s source) advise(ctx context.Context, err error, again string) error {
+func (s *source) advise(ctx context.Context, err error, again string) error {
 	switch {
 	case err == nil:
 		return nil
 	case ctx.Err() != nil:
 		return errors.New("interrupted. " + again)
-	case errors.Is(err, conversation.ErrGone), errors.Is(err, lanternpost.ErrBanned):
+	case errors.Is(err, lanternpost.ErrConversationGone), errors.Is(err, lanternpost.ErrBanned):
 		return err
 	}
 	status := s.client.Status()
@@ -40,12 +40,12 @@ func (s source) advise(ctx context.Context, err error, again string) error {
 	if trouble != nil && !strings.Contains(err.Error(), trouble.Error()) && !isLocal(err) {
 		err = fmt.Errorf("%w (network: %w)", err, trouble)
 	}
-	return fmt.Errorf("%s. %s", inert.Line(plainWords.Replace(err.Error())), adviceFor(err, s.file.Answered(), again))
+	return fmt.Errorf("%s. %s", inert.Line(plainWords.Replace(err.Error())), adviceFor(err, s.conversation.Answered(), again))
 }
 
 // isLocal reports whether err is about a file on this machine.
 func isLocal(err error) bool {
-	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, steady.ErrChanged) || errors.Is(err, errBusyConversation)
+	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, steady.ErrChanged) || errors.Is(err, lanternpost.ErrConversationBusy)
 }
 
 const notAllowedAdvice = "This network does not let its relays connect to that address, whether or not an inbox is there. " +
@@ -55,7 +55,7 @@ const notAllowedAdvice = "This network does not let its relays connect to that a
 func adviceFor(err error, answered bool, again string) string {
 	then := "Then " + strings.ToLower(again[:1]) + again[1:]
 	switch {
-	case errors.As(err, new(*conversation.Loss)):
+	case errors.As(err, new(*lanternpost.Loss)):
 		return "If you need what is gone to arrive, send it again. The conversation itself goes on, but this command stopped short. " + then
 	case errors.Is(err, message.ErrForgotten):
 		return "An earlier run has probably delivered this text. The same command would now send it as a new message"
@@ -78,7 +78,7 @@ func adviceFor(err error, answered bool, again string) string {
 		return "The inbox and this program do not understand each other. Use the release of lanternpost that the newsroom publishes"
 	case errors.Is(err, conversation.ErrOldKey):
 		return "The conversation has the new key. " + then
-	case errors.Is(err, errBusyConversation):
+	case errors.Is(err, lanternpost.ErrConversationBusy):
 		return "Let it finish, or stop it. " + then
 	case errors.Is(err, steady.ErrChanged):
 		return "Wait until nothing is writing to it. " + then

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/conversation"
 )
 
 type conversationFlag struct {
@@ -32,18 +33,24 @@ type sourceFlags struct {
 	JSON    bool          `name:"json" help:"Print what is saved, received or lost as JSON, one object a line."`
 }
 
-// noConversation is the error for a missing conversation file, and for no other file.
-type noConversation string
-
-func (path noConversation) Error() string {
-	return fmt.Sprintf("there is no conversation in %s: start one with `lanternpost send --to ADDRESS`", string(path))
+func (f conversationFlag) checkExists() error {
+	if _, err := os.Stat(f.Conversation); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("there is no conversation in %s: start one with `lanternpost send --to ADDRESS`", f.Conversation)
+	}
+	return nil
 }
 
-func (f conversationFlags) openConversation(ctx context.Context) (*conversation.File, error) {
-	if _, err := os.Stat(f.Conversation); errors.Is(err, fs.ErrNotExist) {
-		return nil, noConversation(f.Conversation)
+// passphrases asks for a new one only if the conversation is to be locked, and then only once.
+func (f conversationFlags) passphrases(ctx context.Context, lock bool) func(isNew bool) (string, error) {
+	chosen := sync.OnceValues(func() (string, error) { return newPassphrase(ctx, f.PassphraseFile) })
+	return func(isNew bool) (string, error) {
+		if !isNew {
+			return readPassphrase(ctx, f.PassphraseFile, "Passphrase: ")
+		} else if !lock {
+			return "", nil
+		}
+		return chosen()
 	}
-	return conversation.Open(f.Conversation, func() (string, error) { return readPassphrase(ctx, f.PassphraseFile, "Passphrase: ") })
 }
 
 // readPassphrase takes the one line of file, or asks if that is "".
@@ -68,57 +75,75 @@ func readPassphrase(ctx context.Context, file, prompt string) (passphrase string
 	return passphrase, nil
 }
 
-// newKey asks twice, since a slip would lock the source out for good.
-func newKey(ctx context.Context, file string) (*conversation.Key, error) {
+// newPassphrase asks twice, since a slip would lock the source out for good.
+func newPassphrase(ctx context.Context, file string) (string, error) {
 	passphrase, err := readPassphrase(ctx, file, "New passphrase (five or more random words are good): ")
+	if err != nil || file != "" {
+		return passphrase, err
+	}
+	again, err := readPassphrase(ctx, "", "Once more: ")
+	if err == nil && again != passphrase {
+		return "", errors.New("the two passphrases differ; nothing was done")
+	}
+	return again, err
+}
+
+// source is a conversation, with the client that carries it and all that prints what it does.
+type source struct {
+	flags        sourceFlags
+	client       *lanternpost.Client
+	conversation *lanternpost.Conversation
+	output       output
+	meter        meter
+	stop         func()
+	// untilLoss ends the conversation's calls once the source has something to send again.
+	untilLoss context.Context
+	lost      context.CancelCauseFunc
+}
+
+func (f sourceFlags) newSource(ctx context.Context, logger *slog.Logger) (*source, error) {
+	client, stop, err := f.open(logger)
 	if err != nil {
 		return nil, err
 	}
-	if file == "" {
-		if again, err := readPassphrase(ctx, "", "Once more: "); err != nil {
-			return nil, err
-		} else if again != passphrase {
-			return nil, errors.New("the two passphrases differ; nothing was done")
-		}
-	}
-	return conversation.NewKey(passphrase), nil
-}
-
-// source is a conversation, with the client that carries it.
-type source struct {
-	client   *lanternpost.Client
-	file     *conversation.File
-	patience *patience
-	output   output
-	holdups  *holdups
-}
-
-func (f sourceFlags) newSource(client *lanternpost.Client, file *conversation.File) source {
-	s := source{client, file, &patience{timeout: f.Timeout}, inWords{}, &holdups{to: os.Stderr, saidAt: map[lanternpost.Awaited]time.Time{}}}
-	if f.JSON {
+	s := &source{flags: f, client: client, output: inWords{}}
+	s.stop = sync.OnceFunc(func() {
+		s.meter.clear()
+		_ = stop() // every send has had its say
+	})
+	if s.untilLoss, s.lost = context.WithCancelCause(ctx); f.JSON {
 		s.output = inJSON{}
 	}
-	file.AwaitTurn = s.takeTurn
-	return s
+	return s, nil
 }
 
-var errBusyConversation = errors.New("another command is still using this conversation")
-
-// takeTurn waits for other commands to finish a job, and says so if that takes long. Their progress counts as its own.
-func (s source) takeTurn(ctx context.Context, job string) (done func(), _ error) {
-	notice := time.AfterFunc(2*time.Second, func() { fmt.Fprintln(os.Stderr, "Waiting for another command that is using this conversation.") })
-	defer notice.Stop()
-	pulse := s.file.PulseOf(job)
-	var unlock func()
-	err := s.patience.limit(ctx, pulse.Heard, func(ctx context.Context) (err error) {
-		unlock, err = s.file.TakeTurn(ctx, job)
-		return err
-	})
-	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
-		return nil, errBusyConversation
-	} else if err != nil {
-		return nil, err
+// open adds the flags and the output to cfg.
+func (s *source) open(cfg lanternpost.ConversationConfig) (err error) {
+	cfg.Path, cfg.Timeout = s.flags.Conversation, s.flags.Timeout
+	cfg.OnLoss, cfg.OnSaved, cfg.OnProgress, cfg.OnNotice = s.showLoss, s.showSaved, s.meter.show, s.notice
+	cfg.OnHoldup = (&holdups{to: os.Stderr, saidAt: map[lanternpost.Awaited]time.Time{}}).tell
+	if s.conversation, err = s.client.OpenConversation(cfg); errors.Is(err, lanternpost.ErrOtherInbox) {
+		return fmt.Errorf("%w. To go on with it, leave out --to. "+
+			"To start another, name a new file with --conversation. If the same newsroom has published a new address, add --moved", err)
 	}
-	stop := s.patience.onProgress(pulse.Beat)
-	return func() { stop(); unlock() }, nil
+	return err
+}
+
+func (s *source) notice(sentences string) {
+	s.meter.clear()
+	fmt.Fprintln(os.Stderr, sentences)
+}
+
+func (s *source) showSaved(saved lanternpost.Saved) error {
+	if s.meter.clear(); saved.File == 0 {
+		return s.output.savedText(saved.Message)
+	}
+	return s.output.savedFile(saved.File, saved.Name, saved.Size)
+}
+
+func (s *source) showLoss(loss *lanternpost.Loss) error {
+	if s.meter.clear(); !loss.Harmless() {
+		s.lost(loss)
+	}
+	return errors.Join(s.output.lost(loss), syncOutput())
 }

@@ -4,19 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"lanternpost"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
-	"lanternpost/internal/message"
 )
 
 // crowd runs commands of one conversation at once, and records what they print.
@@ -114,26 +109,4 @@ func TestCommandsAtOnceTellOfEveryLossByItsNumber(t *testing.T) {
 			t.Errorf("the inbox has something twice: %q", held)
 		}
 	}
-}
-
-// Each line stands for a command. All have connected before any stores its file, so none has shown another's mark.
-func TestMoreCommandsThanAStateHasMarksTellOfNoLoss(t *testing.T) {
-	t.Parallel()
-	r := newRestorable(t)
-	client, stop, err := clientFlags{Network: r.network, MemoryOnly: true}.open(slog.New(slog.DiscardHandler))
-	r.check(err)
-	defer func() { r.check(stop()) }()
-	var lines []*line
-	for range message.MaxMarks + 2 {
-		file := testkit.Must(conversation.Open(filepath.Join(r.dir, "conversation.toml"), nil))
-		l, _, err := sourceFlags{Timeout: time.Minute}.newSource(client, file).connect(t.Context())
-		r.check(err)
-		defer l.close()
-		lines = append(lines, l)
-	}
-	for _, l := range lines {
-		r.check(l.Attach(t.Context(), lanternpost.Attachment{Name: "page", Content: strings.NewReader("x"), Size: 1}))
-		r.check(l.advance())
-	}
-	r.run("^No new replies", "replies")
 }

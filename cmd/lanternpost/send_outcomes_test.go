@@ -16,6 +16,7 @@ import (
 	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/conversation"
+	"lanternpost/internal/conversation/folder"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 	"lanternpost/lanterntest"
@@ -59,7 +60,7 @@ func testSavedFileIsTaken(p *tips) {
 	}
 	// This is what a run leaves that is stopped as the file gets its name.
 	p.run("Reply 2", "replies")
-	second := "new/folder/" + savedPrefix(2, testkit.Must(conversation.Open(filepath.Join(p.dir, "conversation.toml"), nil)).State.Taken.Hash) + "-form"
+	second := "new/folder/" + folder.Prefix(2, testkit.Must(conversation.Open(filepath.Join(p.dir, "conversation.toml"), nil)).State.Taken.Hash) + "-form"
 	p.check(os.MkdirAll(filepath.Join(p.dir, "new", "folder"), 0o700))
 	p.check(os.Symlink("unplugged/form", filepath.Join(p.dir, second)))
 	p.run("error.*is in the way", "replies", "--all", "--into", "new/folder")
@@ -88,10 +89,12 @@ func testUnknownOutcomeKeepsTheConversation(p *tips) {
 	address.HostPort = "mistyped.test:1"
 	for _, outcome := range []error{message.ErrRefused, message.ErrUnknown} {
 		file := testkit.Must(conversation.Create(filepath.Join(p.dir, "conversation.toml"), message.NewState(address, testkit.Must(os.Stat(p.dir)).ModTime()), nil))
-		sending := testkit.Must(file.Begin(p.Context(), []byte("minutes"), nil))
-		err := sending.SendText(func(conversation.Attempt) error { return fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox) })
+		sending := testkit.Must(file.BeginUnder(p.Context(), "", []byte("minutes"), nil))
+		_, err := file.SendTexts([]*conversation.Sending{sending}, func([]conversation.Attempt) (int, error) {
+			return 0, fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox)
+		})
 		sending.Close()
-		err = new(sendCommand).wrongAddress(err, file)
+		err = new(sendCommand).wrongAddress(err, file.EraseIfUnused)
 		if kept := p.read("conversation.toml") != nil; kept != errors.Is(outcome, message.ErrUnknown) || kept != strings.Contains(err.Error(), "may have arrived") {
 			p.Errorf("the file is kept: %v, after %v", kept, err)
 		}
@@ -109,7 +112,7 @@ func TestNobodyIsToldToRunACommandAgainInVain(t *testing.T) {
 		"Check the proxy":                       lanternpost.ErrProxy,
 		"your network file are fine":            lanternpost.ErrCrowdedAddress,
 		"newer network file":                    lanternpost.ErrStaleDirectory,
-		"Let it finish":                         errBusyConversation,
+		"Let it finish":                         lanternpost.ErrConversationBusy,
 		"--moved":                               lanternpost.ErrUnreachable,
 	} {
 		if advice := adviceFor(fmt.Errorf("%w: %w", lanternpost.ErrUnknown, err), true, sendAgain); !strings.Contains(advice, want) || strings.Contains(advice, sendAgain) {
@@ -125,7 +128,7 @@ func testManyFiles(p *tips) {
 		p.write(want[i], testkit.Random(1+i))
 		send = append(send, "--file", want[i])
 	}
-	p.write(want[64], testkit.Random(smallFile+1))
+	p.write(want[64], testkit.Random(message.SmallFile+1))
 	p.startStalled(send...)()
 	p.run("Saved: "+strings.Join(want, ".*Saved: "), send...)
 	got, streams := p.arrived()

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"lanternpost"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/conversation"
 )
@@ -14,9 +15,8 @@ import (
 type output interface {
 	savedText(number uint64) error
 	savedFile(number uint64, name string, size int64) error
-	// reply is given the paths at which the reply's file is saved.
-	reply(reply received, paths []string) error
-	lost(loss *conversation.Loss) error
+	reply(reply lanternpost.Received) error
+	lost(loss *lanternpost.Loss) error
 }
 
 // inWords is the output for people.
@@ -32,17 +32,21 @@ func (inWords) savedFile(number uint64, name string, size int64) error {
 	return err
 }
 
-func (inWords) reply(reply received, paths []string) error {
-	text := fmt.Sprintf("Reply %d:\n%s", reply.as.Number, quote(reply.Body))
+func (inWords) reply(reply lanternpost.Received) error {
+	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, quote(reply.Body))
 	if reply.Withdrawn {
-		text = fmt.Sprintf("Reply %d has been deleted at the inbox.\n", reply.as.Number)
+		text = fmt.Sprintf("Reply %d has been deleted at the inbox.\n", reply.Number)
 	} else if reply.File != nil {
 		text += fileLine(reply.File.Name, reply.File.Size) + "\n"
+	}
+	paths := reply.Namesakes
+	if reply.Path != "" {
+		paths = append([]string{reply.Path}, paths...)
 	}
 	for _, path := range paths {
 		text += "  Saved as " + inert.Line(path) + "\n"
 	}
-	if paths != nil && reply.isForgotten() {
+	if paths != nil && reply.ID == "" {
 		text += "  Only the number shows that, so it may be another conversation's file.\n"
 	} else if paths == nil && reply.File != nil && !reply.Withdrawn {
 		text += "  To save it, run `lanternpost replies --all --into FOLDER`.\n"
@@ -51,7 +55,7 @@ func (inWords) reply(reply received, paths []string) error {
 	return err
 }
 
-func (inWords) lost(loss *conversation.Loss) error {
+func (inWords) lost(loss *lanternpost.Loss) error {
 	advice := "Nothing that you sent is gone.\n"
 	if !loss.Harmless() {
 		advice = toSendAgain(loss.GoneMessages, "message") + toSendAgain(loss.GoneFiles, "file")
@@ -130,13 +134,13 @@ func (inJSON) savedFile(number uint64, name string, size int64) error {
 	return fields{"file": number, "attachment": attachmentFields(name, size)}.print("saved")
 }
 
-func (inJSON) reply(reply received, paths []string) error {
-	f := fields{"number": reply.as.Number, "seen": reply.seen, "withdrawn": reply.Withdrawn}
-	if !reply.isForgotten() {
+func (inJSON) reply(reply lanternpost.Received) error {
+	f := fields{"number": reply.Number, "seen": reply.Seen, "withdrawn": reply.Withdrawn}
+	if reply.ID != "" {
 		f["id"] = reply.ID
 	}
-	if paths != nil && !reply.isForgotten() { // or else it may be another conversation's
-		f.withText("path", paths[0])
+	if reply.Path != "" {
+		f.withText("path", reply.Path)
 	}
 	if reply.File != nil {
 		f["attachment"] = attachmentFields(reply.File.Name, reply.File.Size)
@@ -148,7 +152,7 @@ func (inJSON) reply(reply received, paths []string) error {
 	return f.print("reply")
 }
 
-func (inJSON) lost(loss *conversation.Loss) error {
+func (inJSON) lost(loss *lanternpost.Loss) error {
 	return fields{
 		"messages": append([]conversation.Run{}, loss.GoneMessages.Runs...), "unsure_messages": max(loss.GoneMessages.Unsure, loss.GoneMessages.Others),
 		"files": append([]conversation.Run{}, loss.GoneFiles.Runs...), "unsure_files": max(loss.GoneFiles.Unsure, loss.GoneFiles.Others),

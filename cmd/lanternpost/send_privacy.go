@@ -19,17 +19,21 @@ type lockCommand struct {
 }
 
 func (c *lockCommand) Run(ctx context.Context) error {
-	file, err := c.openConversation(ctx)
+	if err := c.checkExists(); err != nil {
+		return err
+	}
+	file, err := conversation.Open(c.Conversation, func() (string, error) { return c.passphrases(ctx, false)(false) })
 	if err != nil {
 		return err
 	}
 	var key *conversation.Key
 	outcome := "%s needs no passphrase.\n"
 	if !c.Remove {
-		if key, err = newKey(ctx, cmp.Or(c.NewPassphraseFile, c.PassphraseFile)); err != nil {
+		passphrase, err := newPassphrase(ctx, cmp.Or(c.NewPassphraseFile, c.PassphraseFile))
+		if err != nil {
 			return err
 		}
-		outcome = "%s is locked. Nobody can open it without the passphrase.\n"
+		key, outcome = conversation.NewKey(passphrase), "%s is locked. Nobody can open it without the passphrase.\n"
 	}
 	if err := file.SetKey(key); err != nil {
 		return err

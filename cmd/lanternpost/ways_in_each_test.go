@@ -28,7 +28,7 @@ type preparation func(load) (move func() error, arrived func() [][]byte)
 var waysIn = []struct {
 	name  string
 	start func(*trial) preparation
-}{{"stream", (*trial).byStream}, {"command", (*trial).byCommand}, {"socks", (*trial).bySOCKS}}
+}{{"stream", (*trial).byStream}, {"conversation", (*trial).byConversation}, {"command", (*trial).byCommand}, {"socks", (*trial).bySOCKS}}
 
 // trial is one way in, on one line.
 type trial struct {
@@ -122,6 +122,38 @@ func (t *trial) byStream() preparation {
 			}
 			return downloads.Wait()
 		}), func() [][]byte { return append(texts, readAll(paths)...) }
+	}
+}
+
+// byConversation has each load copied to the outbox, or stored as received.
+func (t *trial) byConversation() preparation {
+	talk := testkit.Must(t.client().OpenConversation(lanternpost.ConversationConfig{
+		Path: t.dir + "/conversation.toml", Inbox: t.network.InboxAddress, OnLoss: func(loss *lanternpost.Loss) error { return loss },
+	}))
+	testkit.Must(0, talk.Send(t.Context(), lanternpost.Letter{Text: []byte("hello")}, nil))
+	t.saved()
+	return func(l load) (func() error, func() [][]byte) {
+		if t.line.Way == "up" {
+			letter := lanternpost.Letter{Text: l.contents[0]}
+			for i := 0; i < l.pieces && !l.isText; i++ {
+				letter = lanternpost.Letter{Files: append(letter.Files, lanternpost.Enclosure{Path: l.paths[i]})}
+			}
+			letter.Key = rand.Text()
+			return func() error { _, err := talk.Queue(letter); return errors.Join(err, talk.Flush(t.Context())) }, t.saved
+		}
+		t.post(l)
+		var texts [][]byte
+		var paths []string
+		return func() error {
+			return talk.Receive(t.Context(), lanternpost.ReceiveOptions{Into: l.dir}, func(reply lanternpost.Received) error {
+				if l.isText {
+					texts = append(texts, reply.Body)
+				} else {
+					paths = append(paths, reply.Path)
+				}
+				return nil
+			})
+		}, func() [][]byte { return append(texts, readAll(paths)...) }
 	}
 }
 

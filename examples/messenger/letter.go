@@ -10,9 +10,11 @@ import (
 // letter is a text or the path of a file, for Peer or from Peer.
 type letter struct {
 	Peer, Text, File string
-	Key              string            // tells a letter from an equal one
-	Keyed            bool              // false in an outbox that an earlier release stored
-	Due              *lanternpost.File // yet to be downloaded
+	Key              string // tells a letter from an equal one
+
+	// Only an earlier release has set these.
+	Keyed bool              // it goes under its Key
+	Due   *lanternpost.File // yet to be downloaded
 }
 
 // storedLetter also has a letter's strings as bytes, if JSON would change them.

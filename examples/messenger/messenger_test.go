@@ -36,6 +36,25 @@ func (p person) write(timeout time.Duration, l letter) error {
 	return (&user{dir: p.dir}).act(ctx, "", l)
 }
 
+// backUp returns what puts back all that the app has stored so far. It leaves the files that have arrived since.
+func (p person) backUp() (restore func()) {
+	stored := func() []string {
+		return slices.Concat(testkit.Must(filepath.Glob(filepath.Join(p.dir, "*conversation.toml*"))), testkit.Must(filepath.Glob(filepath.Join(p.dir, "user.json"))))
+	}
+	backup := map[string][]byte{}
+	for _, path := range stored() {
+		backup[path] = testkit.Must(os.ReadFile(path))
+	}
+	return func() {
+		for _, path := range stored() {
+			testkit.Must(0, os.Remove(path))
+		}
+		for path, content := range backup {
+			testkit.Must(0, os.WriteFile(path, content, 0o600))
+		}
+	}
+}
+
 // writeFile returns the file's content.
 func (p person) writeFile(timeout time.Duration, to person, name string) ([]byte, error) {
 	path, content := filepath.Join(p.dir, name), testkit.Random(300_000)
@@ -80,10 +99,9 @@ func TestUsersWriteToEachOther(t *testing.T) {
 	testkit.Daemon(t, runInbox)
 
 	// She sends them, crashes before she can store that, and sends them again.
-	file := filepath.Join(ann.dir, "user.json")
-	unsent := testkit.Must(os.ReadFile(file))
+	restore := ann.backUp()
 	ann.expect()
-	testkit.Must(0, os.WriteFile(file, unsent, 0o600))
+	restore()
 	ann.expect()
 
 	// The service crashes after it has forwarded the first, and starts again.

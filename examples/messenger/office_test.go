@@ -7,8 +7,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lanternpost"
 	"lanternpost/inbox"
+	"lanternpost/internal/base/inert"
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/conversation/folder"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
 	"lanternpost/lanterntest"
 )
 
@@ -70,18 +75,20 @@ func (o *office) streamOf(p person) (id inbox.StreamID) {
 	return id
 }
 
-func TestAFileThatComesAgainFinishesUnderThePathThatWasShown(t *testing.T) {
+func TestAFileThatComesAgainIsShownOnceAndWhole(t *testing.T) {
 	o, backup := newOffice(t), t.TempDir()
 	photo := testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, "photo"))
 	o.stop()
 	testkit.Must(0, os.CopyFS(backup, os.DirFS(filepath.Join(o.dir, "store"))))
 	o.start()
-	shown := (&user{dir: o.bob.dir}).pathFor(1, testkit.Must(o.remote.Next(t.Context(), consumer, inbox.Step{}))[0].ID.String())
+	files := filepath.Join(o.bob.dir, "files")
 	o.forwardAll()
 	// A folder in its place stops the download.
-	testkit.Must(0, os.Mkdir(shown, 0o700))
-	if (&user{dir: o.bob.dir}).act(testkit.Context(t), "") == nil {
-		t.Fatal("the download was not stopped")
+	reply := testkit.Must(o.remote.Replies(t.Context(), o.streamOf(o.bob), 0, 1))[0]
+	shown := filepath.Join(files, inert.FileName(folder.Prefix(1, message.Hash(reply.ID)), reply.Attachment.Name))
+	testkit.Must(0, os.MkdirAll(shown, 0o700))
+	if bob := (&user{dir: o.bob.dir}); bob.act(testkit.Context(t), "") == nil || bob.Received != nil {
+		t.Fatal("the download was not stopped, or its letter was shown")
 	}
 	testkit.Must(0, os.Remove(shown))
 	o.stop()
@@ -89,8 +96,7 @@ func TestAFileThatComesAgainFinishesUnderThePathThatWasShown(t *testing.T) {
 	testkit.Must(0, os.CopyFS(filepath.Join(o.dir, "store"), os.DirFS(backup)))
 	o.start()
 	o.forwardAll()
-	o.bob.expect(o.ann.address + " photo")
-	if got, err := os.ReadFile(shown); !bytes.Equal(got, photo) {
+	if got, err := os.ReadFile(o.bob.expect(o.ann.address + " photo")[0].File); !bytes.Equal(got, photo) {
 		t.Errorf("the path that was shown holds %d bytes: %v", len(got), err)
 	}
 }
@@ -136,10 +142,9 @@ func TestLettersThatAreSetAsideOutlastARestore(t *testing.T) {
 
 func TestAUserGoesOnFromAnOldCopyOfTheirFile(t *testing.T) {
 	o := newOffice(t)
-	file := filepath.Join(o.ann.dir, "user.json")
-	old := testkit.Must(os.ReadFile(file))
+	restore := o.ann.backUp()
 	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "one"}))
-	testkit.Must(0, os.WriteFile(file, old, 0o600))
+	restore()
 	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "two"}))
 	o.forwardAll()
 	o.bob.expect(o.ann.address+" one", o.ann.address+" two")
@@ -147,10 +152,9 @@ func TestAUserGoesOnFromAnOldCopyOfTheirFile(t *testing.T) {
 
 func TestAnEqualLetterFromAnOldCopyOfTheFileIsNew(t *testing.T) {
 	o := newOffice(t)
-	file := filepath.Join(o.ann.dir, "user.json")
-	old := testkit.Must(os.ReadFile(file))
+	restore := o.ann.backUp()
 	for range 2 {
-		testkit.Must(0, os.WriteFile(file, old, 0o600))
+		restore()
 		testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "yes"}))
 	}
 	o.forwardAll()
@@ -159,12 +163,15 @@ func TestAnEqualLetterFromAnOldCopyOfTheFileIsNew(t *testing.T) {
 
 func TestALetterThatWasLeftWithoutAKeyIsStillARepeat(t *testing.T) {
 	o := newOffice(t)
-	u := &user{dir: o.ann.dir}
-	testkit.Must(0, u.load())
-	u.Outbox = []letter{{Peer: o.bob.address, Text: "yes"}}
+	path := filepath.Join(o.ann.dir, "conversation.toml")
+	former := &user{dir: o.ann.dir, State: testkit.Must(conversation.Open(path, nil)).State.Text(), Outbox: []letter{{Peer: o.bob.address, Text: "yes"}}}
 	for range 2 {
-		testkit.Must(0, u.store())
-		o.ann.expect()
+		testkit.Must(0, lanternpost.EraseConversation(path))
+		testkit.Must(0, former.store())
+		u := &user{dir: o.ann.dir}
+		if err := u.act(testkit.Context(t), ""); err != nil || u.Address != o.ann.address || u.State != "" {
+			t.Fatalf("Ann is now %s: %v", u.Address, err)
+		}
 	}
 	if page := testkit.Must(o.remote.Next(t.Context(), consumer, inbox.Step{})); len(page) != 1 || string(page[0].Body) != o.bob.address+" yes" {
 		t.Errorf("the inbox has %v", page)
@@ -173,12 +180,11 @@ func TestALetterThatWasLeftWithoutAKeyIsStillARepeat(t *testing.T) {
 
 func TestAReplyThatIsGoneIsNoEmptyLetter(t *testing.T) {
 	o := newOffice(t)
-	file := filepath.Join(o.bob.dir, "user.json")
-	old := testkit.Must(os.ReadFile(file))
+	restore := o.bob.backUp()
 	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "one"}))
 	o.forwardAll()
 	o.bob.expect(o.ann.address + " one")
-	testkit.Must(0, os.WriteFile(file, old, 0o600))
+	restore()
 	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "two"}))
 	o.forwardAll()
 	o.bob.expect(o.ann.address + " two")
@@ -186,15 +192,15 @@ func TestAReplyThatIsGoneIsNoEmptyLetter(t *testing.T) {
 
 func TestAFileThatTakesALostOnesNumberGetsAPathOfItsOwn(t *testing.T) {
 	o, backup := newOffice(t), t.TempDir()
-	store, file := filepath.Join(o.dir, "store"), filepath.Join(o.bob.dir, "user.json")
-	old := testkit.Must(os.ReadFile(file))
+	store := filepath.Join(o.dir, "store")
+	restore := o.bob.backUp()
 	o.stop()
 	testkit.Must(0, os.CopyFS(backup, os.DirFS(store)))
 	sent := map[string][]byte{}
 	for _, name := range []string{"one", "two"} {
 		testkit.Must(0, os.RemoveAll(store))
 		testkit.Must(0, os.CopyFS(store, os.DirFS(backup)))
-		testkit.Must(0, os.WriteFile(file, old, 0o600))
+		restore()
 		o.start()
 		content := testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, name))
 		o.forwardAll()

@@ -1,5 +1,5 @@
-// Package conversation is the file that lets a source's commands carry on one
-// stream: its state, and what interrupted sends have left unfinished.
+// Package conversation is the file that lets a source carry on one stream: its state, its outbox, and what interrupted
+// sends have left unfinished. A command, here, is any call of a lanternpost.Conversation, in whichever process.
 package conversation
 
 import (
@@ -23,8 +23,10 @@ type Conversation struct {
 	series []message.OldSeries
 	// These have digests of the addresses and the keys from which the inbox has handed over, oldest first.
 	former, formerKeys []string
-	// sends has the records of the sends that have yet to save all their parts, oldest first.
+	// sends has the records of the sends and the queued letters that have yet to save all their parts, oldest first.
 	sends []record
+	// letters has those with a key that have left the outbox as saved.
+	letters numbering
 	// round goes up when a reply is shown while a send is unfinished. A send is repeated only within its round.
 	round uint64
 	// unrepeatable is set once the record of an interrupted send is gone. It stays set, since nothing is left to show which later send is its repeat.

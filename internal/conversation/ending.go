@@ -65,7 +65,9 @@ func (f *File) withDead(ctx context.Context, change func(c *Conversation, dead [
 		}
 		var dead []string
 		for _, r := range c.sends {
-			if died, err := f.hasDied(r.ID); err != nil {
+			if r.isQueued() {
+				continue
+			} else if died, err := f.hasDied(r.ID); err != nil {
 				return err
 			} else if died {
 				dead = append(dead, r.ID)
@@ -92,7 +94,7 @@ func (f *File) hasDied(id string) (bool, error) {
 
 // recoverNotes adds the records in the notes of dead commands to the conversation, and returns the notes to erase.
 func (f *File) recoverNotes() (left []config.Note, _ error) {
-	notes, err := config.Notes(f.path)
+	notes, _, err := f.notes()
 	if err != nil {
 		return nil, err
 	}

@@ -1,15 +1,20 @@
 package conversation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
 )
+
+// maxFileSize is well above that of a locked file in which every list is full.
+const maxFileSize = 2 << 20
 
 // ErrGone means that another command removed or replaced the file that this one had open.
 var ErrGone = errors.New("another command has forgotten this conversation, or changed its passphrase")
@@ -29,14 +34,14 @@ type File struct {
 	key  *Key // nil unless the file is locked
 }
 
-// Create makes the file of a new stream, locked if key is set. It fails with
+// Create makes the file of a stream, locked if key is set. It fails with
 // fs.ErrExist if there is one.
 func Create(path string, state message.State, key *Key) (*File, error) {
 	path, err := config.Target(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Conversation: Conversation{State: state}, path: path, key: key}
+	f := &File{Conversation: Conversation{State: state, replies: unknownUpTo(state.Received()), files: unknownUpTo(state.File.Number)}, path: path, key: key}
 	return f, config.UpdateSecret(path, func(old []byte) ([]byte, error) {
 		if old != nil {
 			return nil, fs.ErrExist
@@ -68,7 +73,7 @@ func Open(path string, passphrase func() (string, error)) (*File, error) {
 }
 
 func readDocument(path string) (document, error) {
-	text, err := config.ReadText(path)
+	text, err := config.ReadTextUpTo(path, maxFileSize)
 	if err != nil {
 		return document{}, err
 	}
@@ -132,15 +137,20 @@ func (f *File) Update(change func(*Conversation)) error {
 // Try is Update for a change that can fail. The file then stays as it was.
 func (f *File) Try(change func(*Conversation) error) error { return f.rewrite(f.key, change) }
 
+// rewrite writes nothing if nothing has changed. It still syncs the name, which a command that was killed may not have.
 func (f *File) rewrite(key *Key, change func(*Conversation) error) error {
 	return config.UpdateSecret(f.path, func([]byte) ([]byte, error) {
 		if err := f.Reload(); err != nil {
 			return nil, err
 		}
+		before, _ := f.Conversation.encode() // a failure comes again below
 		if err := change(&f.Conversation); err != nil {
 			return nil, err
 		}
 		f.prune()
+		if after, err := f.Conversation.encode(); err == nil && bytes.Equal(after, before) && key == f.key && !f.earlier {
+			return nil, config.SyncDir(filepath.Dir(f.path))
+		}
 		return f.encode(key)
 	})
 }

@@ -29,6 +29,7 @@ type document struct {
 	Claims       *savedNumbering     `toml:"claims,omitempty"`
 	Files        *savedNumbering     `toml:"files,omitempty"`
 	Downloads    *savedNumbering     `toml:"downloads,omitempty"`
+	Letters      *savedNumbering     `toml:"letters,omitempty"`
 	Series       []message.OldSeries `toml:"series,omitempty"`
 	Sends        []savedRecord       `toml:"send,omitempty"`
 
@@ -43,6 +44,8 @@ type savedRecord struct {
 	Anywhere  string      `toml:"anywhere,omitempty"`
 	Round     uint64      `toml:"round,omitzero"`
 	MayDouble bool        `toml:"may_double,omitempty"`
+	Letter    string      `toml:"letter,omitempty"`
+	CopyKey   string      `toml:"copy_key,omitempty"`
 	Parts     []savedPart `toml:"part"`
 }
 
@@ -89,6 +92,8 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	} else if c.downloads, err = d.Downloads.load(); err != nil {
 		return c, err
+	} else if c.letters, err = d.Letters.load(); err != nil {
+		return c, err
 	}
 	c.former, c.formerKeys, c.round, c.unrepeatable = d.Former, d.FormerKeys, d.Round, d.Unrepeatable
 	earlier := savedRecord{ID: "EARLIER"}
@@ -112,7 +117,7 @@ func (d document) conversation() (c Conversation, err error) {
 
 func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Series: c.series}
-	d.Replies, d.Claims, d.Files, d.Downloads = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save()
+	d.Replies, d.Claims, d.Files, d.Downloads, d.Letters = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save(), c.letters.save()
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}
@@ -123,7 +128,7 @@ func (saved savedRecord) load() (r record, err error) {
 	if saved.ID == "" || strings.ContainsAny(saved.ID, `./\`) { // it becomes part of a file's name
 		return r, errDamagedRecord
 	}
-	r = record{ID: saved.ID, Command: saved.Command, Anywhere: saved.Anywhere, Round: saved.Round, MayDouble: saved.MayDouble}
+	r = record{ID: saved.ID, Command: saved.Command, Anywhere: saved.Anywhere, Round: saved.Round, MayDouble: saved.MayDouble, Letter: saved.Letter, CopyKey: saved.CopyKey}
 	for _, s := range saved.Parts {
 		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, Keyed: s.Keyed, Lost: s.Lost, Doubted: s.Doubted, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
 		if p.isText() {
@@ -142,7 +147,7 @@ func (saved savedRecord) load() (r record, err error) {
 }
 
 func (r record) save() savedRecord {
-	saved := savedRecord{ID: r.ID, Command: r.Command, Anywhere: r.Anywhere, Round: r.Round, MayDouble: r.MayDouble}
+	saved := savedRecord{ID: r.ID, Command: r.Command, Anywhere: r.Anywhere, Round: r.Round, MayDouble: r.MayDouble, Letter: r.Letter, CopyKey: r.CopyKey}
 	for _, p := range r.Parts {
 		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, Keyed: p.Keyed, Lost: p.Lost, Doubted: p.Doubted, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
 		if p.isText() {

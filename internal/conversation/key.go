@@ -34,7 +34,7 @@ func NewKey(passphrase string) *Key { return deriveKey(passphrase, rand.Text()) 
 
 // deriveKey normalises the passphrase, since keyboards spell accents and spaces in several ways.
 func deriveKey(passphrase, salt string) *Key {
-	key := argon2.IDKey([]byte(norm.NFKC.String(passphrase)), []byte(salt), argonPasses, argonKiB, argonThreads, chacha20poly1305.KeySize)
+	key := argon2.IDKey([]byte(norm.NFKC.String(strings.TrimSpace(passphrase))), []byte(salt), argonPasses, argonKiB, argonThreads, chacha20poly1305.KeySize)
 	aead, _ := chacha20poly1305.NewX(key) // the size is right
 	return &Key{salt, aead}
 }

@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -8,6 +9,10 @@ import (
 
 // Attachment is a file of a send.
 type Attachment struct {
+	Name string
+	Size int64
+	Data io.ReaderAt
+	// Path tells it from the send's other files.
 	Path string
 	// Identity, unless it is empty, is that of no other file, nor of this one once it has changed.
 	Identity string

@@ -35,6 +35,9 @@ type numbering struct {
 	partial bool // some are not known: they are too old, or from an earlier version
 }
 
+// unknownUpTo returns the numbering of a stream that an app has kept by itself so far.
+func unknownUpTo(last uint64) numbering { return numbering{last: last, partial: last > 0} }
+
 func (n *numbering) numberOf(p message.Print) (_ uint64, known bool) {
 	if i := slices.IndexFunc(n.known, func(old Numbered) bool { return old.Print == p }); i >= 0 {
 		return n.known[i].Number, true

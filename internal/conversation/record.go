@@ -28,8 +28,12 @@ type record struct {
 	Round uint64
 	// MayDouble is set if its first run had a part in common with another command that had died.
 	MayDouble bool
-	Parts     []part
+	// Letter is the ID of a letter in the outbox, and CopyKey opens its copy. No command owns its record, and no reply closes it.
+	Letter, CopyKey string
+	Parts           []part
 }
+
+func (r record) isQueued() bool { return r.Letter != "" }
 
 // part is a text or a file of a send. Sent again in the same way, it is one that the inbox recognises.
 type part struct {
@@ -143,14 +147,15 @@ func (c *Conversation) keepUpload(id, resumeKey string) {
 	}
 }
 
-// prune drops the records that are empty, and the oldest that are too many.
+// prune drops the records of sends that are empty, and the oldest that are too many.
 func (c *Conversation) prune() {
-	c.sends = slices.DeleteFunc(c.sends, func(r record) bool { return len(r.Parts) == 0 })
 	parts := 0
 	for i, r := range slices.Backward(c.sends) {
-		if parts += len(r.Parts); parts > maxParts {
-			c.sends, c.unrepeatable = c.sends[i+1:], true
-			return
+		if r.isQueued() {
+			continue
+		} else if parts += len(r.Parts); parts > maxParts {
+			c.sends[i].Parts, c.unrepeatable = nil, true
 		}
 	}
+	c.sends = slices.DeleteFunc(c.sends, func(r record) bool { return len(r.Parts) == 0 && !r.isQueued() })
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"lanternpost/internal/base/config"
 )
 
 const (
@@ -23,7 +21,7 @@ func (f *File) BeforeReply(ctx context.Context, wait time.Duration) error {
 	if err := f.Reload(); err != nil {
 		return err
 	}
-	notes, err := config.Notes(f.path)
+	notes, _, err := f.notes()
 	if err != nil || len(notes) == 0 && !f.roundHasSends() {
 		return err
 	}
@@ -62,5 +60,5 @@ func (s *Sending) Overtaken() bool {
 }
 
 func (c *Conversation) roundHasSends() bool {
-	return slices.ContainsFunc(c.sends, func(r record) bool { return r.Round == c.round })
+	return slices.ContainsFunc(c.sends, func(r record) bool { return r.Round == c.round && !r.isQueued() })
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/message"
 )
 
 // ErrOthersUpload means that an inherited upload cannot count for this command.
@@ -19,6 +18,8 @@ var ErrOthersUpload = errors.New("the upload is another command's")
 // Sending is one run of a send. It is a repeat only if a command with the same text and files has died
 // unfinished, and no reply has been shown since that began to deliver. Any other run is new, and so are all its parts.
 type Sending struct {
+	Text  []byte // nil if there is none
+	Files []Attachment
 	// Repeats is set if it carries on a command that died.
 	Repeats bool
 	// MayDouble is set if a command that died, and that it does not carry on, may have delivered some of the same.
@@ -33,28 +34,10 @@ type Sending struct {
 	unlock   func()
 }
 
-// Begin starts a send of text, which is nil if there is none, and of files. Call Close in the end.
-func (f *File) Begin(ctx context.Context, text []byte, files []Attachment) (*Sending, error) {
-	return f.BeginUnder(ctx, "", text, files)
-}
-
-// BeginUnder is Begin with a key, unless that is empty. Whenever the same text or
-// file is sent under the same key, the service knows it by the same id.
+// BeginUnder starts a send of text, which is nil if there is none, and of files. Call Close in the end. Whenever
+// the same text or file is sent under the same key, the service knows it by the same id. An empty key is none.
 func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []Attachment) (*Sending, error) {
-	s := &Sending{file: f, keyed: map[string]string{}, unlock: func() {}}
-	if key != "" {
-		s.key = f.digest("\x07" + key)
-	}
-	var names, bases []string
-	if text != nil {
-		s.textName = s.nameOf("\x00" + string(text)) // no path holds a zero byte
-		names = append(names, s.textName)
-	}
-	for _, file := range files {
-		p := s.partOf(file)
-		s.keyed[p.Name] = s.nameOf("\x0a" + p.Base + file.Content)
-		s.files, names, bases = append(s.files, p), append(names, p.Name), append(bases, p.Base)
-	}
+	s, names, bases := f.newSending(key, text, files)
 	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), "")), Anywhere: s.anywhere()}
 	err := f.withDead(ctx, func(c *Conversation, dead []string) (err error) {
 		s.claim(c, dead, names, bases)
@@ -71,6 +54,24 @@ func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []
 		return nil, err
 	}
 	return s, nil
+}
+
+// newSending also returns the Name of each part, and the Base of each file.
+func (f *File) newSending(key string, text []byte, files []Attachment) (_ *Sending, names, bases []string) {
+	s := &Sending{Text: text, Files: files, file: f, keyed: map[string]string{}, unlock: func() {}}
+	if key != "" {
+		s.key = f.digest("\x07" + key)
+	}
+	if text != nil {
+		s.textName = s.nameOf("\x00" + string(text)) // no path holds a zero byte
+		names = append(names, s.textName)
+	}
+	for _, file := range files {
+		p := s.partOf(file)
+		s.keyed[p.Name] = s.nameOf("\x0a" + p.Base + file.Content)
+		s.files, names, bases = append(s.files, p), append(names, p.Name), append(bases, p.Base)
+	}
+	return s, names, bases
 }
 
 // nameOf returns the digest by which records know a part. Sends under different keys have none in common.
@@ -148,72 +149,6 @@ func (s *Sending) record(c *Conversation) *record {
 
 // Close lets a later command repeat this one, unless it has finished.
 func (s *Sending) Close() { s.unlock() }
-
-// Attempt is how to send the text once.
-type Attempt struct {
-	From  message.State // which is just before the text's place
-	Key   string        // is empty if an earlier version began the text, which then goes with its Salt
-	Salt  message.Salt
-	Again bool // an earlier run may have sent it
-	// Guessed is set if version 1 left only the place, which it moved on with any text that it sent later.
-	Guessed bool
-}
-
-// SendText gives the text its place in the stream, on disk, and has deliver send it and store
-// the state that it reaches. Commands must take turns at this.
-func (s *Sending) SendText(deliver func(Attempt) error) error {
-	drop := func(c *Conversation) {
-		if p := s.record(c).part(s.textName); p != nil && p.Doubted {
-			c.passOver()
-		}
-		s.record(c).drop(s.textName)
-	}
-	for {
-		var attempt Attempt
-		if err := s.file.Update(func(c *Conversation) { attempt = s.place(c) }); err != nil {
-			return err
-		}
-		err := deliver(attempt)
-		switch {
-		case err == nil:
-			return s.file.Update(func(c *Conversation) {
-				if p := s.record(c).part(s.textName); p != nil {
-					p.Doubted = false
-				}
-				c.placeTaken(s.head.ID, attempt.From.Saved)
-			})
-		case attempt.Again && errors.Is(err, message.ErrForgotten):
-			return errors.Join(message.ErrForgotten, s.file.Update(drop))
-		case errors.Is(err, message.ErrForked): // another text has the place, so this one was never saved
-			if err := s.file.Update(func(c *Conversation) { drop(c); c.passOver() }); err != nil {
-				return err
-			}
-		case !attempt.Again && errors.Is(err, message.ErrRefused):
-			return errors.Join(err, s.file.Update(drop))
-		default:
-			return err
-		}
-	}
-}
-
-// place records the text at the stream's end, unless an earlier run has recorded it in a place that is not lost.
-func (s *Sending) place(c *Conversation) Attempt {
-	own := s.record(c)
-	earlier := own.part(s.textName)
-	attempt := Attempt{From: c.State, Again: earlier != nil && !earlier.Lost}
-	if !attempt.Again {
-		if earlier != nil && earlier.Doubted {
-			c.passOver()
-		}
-		own.set(part{Name: s.textName, After: c.State.Saved, Keyed: true})
-	}
-	text := own.part(s.textName)
-	if text.Keyed { // the record's ID is random, and lasts from run to run
-		attempt.Key = cmp.Or(s.key, own.ID)
-	}
-	attempt.From.Saved, attempt.Salt, attempt.Guessed = text.After, text.Salt, text.Inherited
-	return attempt
-}
 
 // Upload is how to send one file.
 type Upload struct {

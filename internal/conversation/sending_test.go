@@ -1,7 +1,7 @@
 package conversation
 
 import (
-	"crypto/sha256"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -17,6 +17,22 @@ import (
 	"lanternpost/internal/message"
 )
 
+// Begin starts a send without a key.
+func (f *File) Begin(ctx context.Context, text []byte, files []Attachment) (*Sending, error) {
+	return f.BeginUnder(ctx, "", text, files)
+}
+
+// SendText is SendTexts for one.
+func (s *Sending) SendText(deliver func(Attempt) error) error {
+	_, err := s.file.SendTexts([]*Sending{s}, func(row []Attempt) (int, error) {
+		if err := deliver(row[0]); err != nil {
+			return 0, err
+		}
+		return 1, nil
+	})
+	return err
+}
+
 // inbox keeps one stream by the inbox's rule.
 type inbox struct {
 	texts     []string
@@ -25,8 +41,7 @@ type inbox struct {
 
 // deliver returns the number under which it holds text.
 func (in *inbox) deliver(a Attempt, text string) (message.Position, error) {
-	salt := sha256.Sum256([]byte(a.Key))
-	next := message.Salt(salt[:]).Chain(a.From.Secret).Next(a.From.Saved, []byte(text))
+	next := a.From.Secret.NameOf(a.Key, []byte(text)).Chain(a.From.Secret).Next(a.From.Saved, []byte(text))
 	if int(next.Number) == len(in.positions)+1 {
 		in.texts, in.positions = append(in.texts, text), append(in.positions, next)
 	}

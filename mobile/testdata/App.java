@@ -36,8 +36,49 @@ public class App {
         }
     }
 
+    static void converse(Client client, Scope scope, Path dir, String inbox, Path photo) throws Exception {
+        ConversationConfig config = new ConversationConfig();
+        config.setPath(dir.resolve("conversation.toml").toString());
+        config.setInbox(inbox);
+        config.setPassphrase("five random words go here");
+        check(!config.toString().contains("five"), "a config does not print its passphrase");
+        AtomicLong receipts = new AtomicLong();
+        ConversationListener listener = new ConversationListener() {
+            public void onLoss(Loss loss, String words) throws Exception { throw new Exception(words); }
+            public void onSaved(String letter, long message, long file) { receipts.incrementAndGet(); }
+            public void onProgress(String letter, String name, long done, long size) {}
+            public void onHoldup(String awaits, String problem) {}
+        };
+        Letter letter = new Letter("key", "hello".getBytes(UTF_8));
+        letter.addFile("photo.jpg", photo.toString());
+        Conversation first = new Conversation(client, config, listener);
+        String id = first.queue(letter);
+        check(first.cancel(scope, first.queue(new Letter("", "never".getBytes(UTF_8)))), "a letter is cancelled");
+        first.close();
+
+        Conversation talk = new Conversation(client, config, listener);
+        StringBuilder seen = new StringBuilder();
+        talk.outbox((queued, text, files, problem) -> seen.append(queued.equals(id)).append(files));
+        talk.flush(scope);
+        check(seen.toString().equals("true1") && receipts.get() == 2, "the outbox outlasts a close");
+        ReceiveOptions options = new ReceiveOptions();
+        options.setInto(dir.resolveSibling("files").toString());
+        options.setFollow(true);
+        check(failure(() -> talk.receive(scope, options, (reply, path) -> { throw new Exception("full"); })).getMessage().equals("full"), "a handler throws");
+        Scope following = new Scope(60_000);
+        failure(() -> talk.receive(following, options, (reply, path) -> {
+            seen.append(path.isEmpty() ? new String(reply.getBody(), UTF_8) : Files.mismatch(Path.of(path), photo));
+            if (reply.getNumber() == 2) following.cancel();
+        }));
+        check(seen.toString().equals("true1hello-1"), "both replies come, not " + seen);
+        config.setPassphrase("another");
+        check(Mobile.cause(failure(() -> new Conversation(client, config, listener))).equals(Mobile.CauseWrongPassphrase), "it is locked");
+        talk.forget();
+        check(dir.toFile().list().length == 0, "nothing is left of the conversation");
+    }
+
     static void run(String[] args) throws Exception {
-        for (Class<?> type : new Class<?>[] {Client.class, Stream.class, State.class, Delivery.class, Scope.class}) {
+        for (Class<?> type : new Class<?>[] {Client.class, Stream.class, State.class, Delivery.class, Scope.class, Conversation.class, Letter.class}) {
             check(failure(type::getConstructor) instanceof NoSuchMethodException, type + " has an empty constructor");
         }
         check(!Mobile.cause(failure(() -> new State("no state"))).isEmpty(), "a constructor's exception has a cause");
@@ -88,6 +129,7 @@ public class App {
         stream.attachFile(scope, "again.jpg", copy.toString(), "", null);
         check(stream.receive(scope).getFile().getSize() == photo.length, "a file goes by its path");
         stream.flush(scope);
+        converse(client, scope, home.resolve("talk"), args[1], copy);
 
         scope.cancel();
         check(Mobile.cause(failure(() -> stream.receive(scope))).equals(Mobile.CauseCancelled), "a cancelled call");

@@ -2,6 +2,7 @@ package config
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,16 +31,23 @@ func Notes(path string) (notes []Note, _ error) {
 
 // Write returns once a new note is on disk. A crash can leave only the start of it.
 func (n Note) Write(content []byte) error {
+	return n.Fill(func(to io.Writer) error { _, err := to.Write(content); return err })
+}
+
+// Fill is Write for content of any size.
+func (n Note) Fill(write func(io.Writer) error) error {
 	file, err := os.OpenFile(n.path(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close(), SyncDir(filepath.Dir(n.path())))
+	return errors.Join(write(file), file.Sync(), file.Close(), SyncDir(filepath.Dir(n.path())))
 }
 
 // Read returns what the note holds.
 func (n Note) Read() ([]byte, error) { return os.ReadFile(n.path()) }
+
+// Open opens the note for reading.
+func (n Note) Open() (*os.File, error) { return os.Open(n.path()) }
 
 // Blank returns once zeros are on disk in place of the note.
 func (n Note) Blank() error { return blank(n.path()) }

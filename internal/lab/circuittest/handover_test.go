@@ -7,7 +7,6 @@ import (
 
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/lab/testkit"
-	"lanternpost/internal/rig"
 )
 
 // chatInACrowd has a stream chat for over two terms, while a crowd keeps a relay full. It returns the longest wait.
@@ -16,7 +15,7 @@ func (n *Network) chatInACrowd(t *testing.T, full *Node) time.Duration {
 	app := n.libraryClient(func(string, *client.Conn) { circuits.Add(1) })
 	defer app.Close()
 	stream := testkit.Must(app.OpenStream(n.hostInbox(new(atomic.Bool)).String()))
-	s, address := &source{stream: rig.Inside(stream)}, n.Host(echoStream)
+	s, address := &source{library: stream}, n.Host(echoStream)
 	s.send(t, time.Minute)
 	newcomer := func() {
 		crowd, _ := n.newSession()

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/path"
@@ -65,6 +66,7 @@ type source struct {
 	client      *client.Client
 	user        *client.User
 	stream      *message.Stream
+	library     *lanternpost.Stream // which sends in its place, if it is set
 	lastExit    atomic.Pointer[keys.ID]
 	lastCircuit atomic.Pointer[client.Conn]
 	connections atomic.Int32
@@ -155,6 +157,10 @@ func (s *source) stop() {
 func (s *source) send(t *testing.T, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
+	if s.library != nil {
+		delivery, err := s.library.Send(ctx, []byte("hello"))
+		return err == nil && delivery.Wait(ctx) == nil
+	}
 	delivery, err := s.stream.Send(ctx, []byte("hello"))
 	return err == nil && delivery.Wait(ctx) == nil
 }

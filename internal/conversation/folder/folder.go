@@ -1,7 +1,7 @@
-package main
+// Package folder saves the files among a source's replies, so that only a whole one has its name.
+package folder
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,21 +10,23 @@ import (
 	"slices"
 	"strings"
 
-	"lanternpost"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/message"
 )
 
-// savedPrefix starts the name of a reply's file. The end of its ID keeps apart the files of two conversations.
-func savedPrefix(number uint64, id message.Hash) string {
+// Prefix starts the name of a reply's file. The end of its ID keeps apart the files of two conversations.
+func Prefix(number uint64, id message.Hash) string {
 	return fmt.Sprintf("reply-%d-%x", number, id[len(id)-4:])
 }
 
-// download saves a reply's file in a folder, and has the inbox record that. It returns the
+// Fetch downloads a reply's file.
+type Fetch func(to message.Destination) error
+
+// Save saves a reply's file in a folder, and has the inbox record that. It returns the
 // file's path if the file is whole, which it can be although the inbox has not answered.
 // There is no path and no error if the inbox has deleted the file.
-func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into string) ([]string, error) {
-	path := filepath.Join(into, inert.FileName(prefix, file.Name))
+func Save(into, prefix, name string, size int64, fetch Fetch) ([]string, error) {
+	path := filepath.Join(into, inert.FileName(prefix, name))
 	if strings.HasSuffix(path, partSuffix) {
 		path += "_" // or it would pass for one that is not whole
 	}
@@ -34,17 +36,17 @@ func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into
 	if exists(path) && !isFile(path) {
 		return nil, fmt.Errorf("%s is in the way, and is neither a file nor a link to one", inert.Line(path))
 	}
-	var to lanternpost.Destination = &savedFile{size: file.Size}
+	var to message.Destination = &savedFile{size: size}
 	var part *partialFile
 	if !exists(path) {
 		opened, err := os.OpenFile(path+partSuffix, os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
 			return nil, err
 		}
-		part = &partialFile{File: opened, final: path, size: file.Size}
+		part = &partialFile{File: opened, final: path, size: size}
 		to = part
 	}
-	err := l.fetch(ctx, file, to)
+	err := fetch(to)
 	if part != nil {
 		if err == nil && !part.ended { // an earlier run's, which matches the inbox's digest
 			err = part.finish()
@@ -52,7 +54,7 @@ func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into
 		_ = part.Close() // a finished one is closed already
 	}
 	// Only a whole file has its final name, so an unchecked one is either that or a spoilt part.
-	if err == nil || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrUnchecked) {
+	if err == nil || errors.Is(err, message.ErrRemoved) || errors.Is(err, message.ErrUnchecked) {
 		err = dropPart(path)
 	}
 	if !exists(path) {
@@ -61,20 +63,13 @@ func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into
 	return []string{path}, err
 }
 
-// confirmSaved has the inbox record a download that an earlier run finished.
-func (l *line) confirmSaved(ctx context.Context, file lanternpost.File) error {
-	err := l.fetch(ctx, file, &savedFile{size: file.Size})
-	if errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrUnchecked) {
+// Confirm has the inbox record a download that an earlier run finished.
+func Confirm(size int64, fetch Fetch) error {
+	err := fetch(&savedFile{size: size})
+	if errors.Is(err, message.ErrRemoved) || errors.Is(err, message.ErrUnchecked) {
 		return nil
 	}
 	return err
-}
-
-func (l *line) fetch(ctx context.Context, file lanternpost.File, to lanternpost.Destination) error {
-	if file.Size > smallFile {
-		defer clearProgress()
-	}
-	return l.await(ctx, func(ctx context.Context) error { return l.Download(ctx, file, to, l.reporter(file.Name, file.Size)) })
 }
 
 func exists(path string) bool {
@@ -87,12 +82,12 @@ func isFile(path string) bool {
 	return err == nil && info.Mode().IsRegular()
 }
 
-// earlierCopies returns the paths of what an earlier run saved of a reply that has since been deleted. It removes a copy
+// EarlierCopies returns the paths of what an earlier run saved of a reply that has since been deleted. It removes a copy
 // that can now never be whole. If the inbox has forgotten the reply's code, they are those of any reply with its number.
-func earlierCopies(reply received, into string) (paths []string, _ error) {
-	prefix := savedPrefix(reply.as.Number, reply.id)
-	if reply.isForgotten() {
-		prefix = fmt.Sprintf("reply-%d-", reply.as.Number)
+func EarlierCopies(into string, number uint64, id message.Hash) (paths []string, _ error) {
+	prefix, forgotten := Prefix(number, id), id == message.Hash{}
+	if forgotten {
+		prefix = fmt.Sprintf("reply-%d-", number)
 	}
 	entries, err := os.ReadDir(into)
 	for _, entry := range entries {
@@ -102,7 +97,7 @@ func earlierCopies(reply received, into string) (paths []string, _ error) {
 		path := filepath.Join(into, strings.TrimSuffix(entry.Name(), partSuffix))
 		if err = errors.Join(err, finishIfWhole(path)); isFile(path) {
 			paths = append(paths, path)
-		} else if err == nil && !reply.isForgotten() {
+		} else if err == nil && !forgotten {
 			err = dropPart(path)
 		}
 	}

@@ -1,10 +1,9 @@
-package main
+package lanternpost
 
 import (
 	"context"
+	"slices"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
 
 	"lanternpost/internal/message"
 )
@@ -22,42 +21,40 @@ type job struct {
 }
 
 // runJobs stops at the first error from a finish, and returns it.
-func runJobs(ctx context.Context, jobs []job) error {
+func runJobs(ctx context.Context, jobs []job) (err error) {
+	for len(jobs) > 0 && err == nil {
+		together := len(jobs)
+		if alone := slices.IndexFunc(jobs, func(j job) bool { return j.alone }); alone >= 0 {
+			together = max(alone, 1)
+		}
+		err, jobs = runTogether(ctx, jobs[:together]), jobs[together:]
+	}
+	return err
+}
+
+func runTogether(ctx context.Context, jobs []job) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var moving sync.WaitGroup
 	defer moving.Wait()
 	defer cancel()
-	places, outcomes := semaphore.NewWeighted(filesAtOnce), make([]chan error, len(jobs))
+	places, outcomes := make(chan struct{}, filesAtOnce), make([]chan error, len(jobs))
 	for i := range outcomes {
 		outcomes[i] = make(chan error, 1)
 	}
 	moving.Go(func() {
 		for i, job := range jobs {
-			if err := places.Acquire(ctx, job.places()); err != nil {
-				outcomes[i] <- err
-				continue
+			select {
+			case places <- struct{}{}:
+				moving.Go(func() { outcomes[i] <- job.move(ctx); <-places })
+			case <-ctx.Done():
+				outcomes[i] <- ctx.Err()
 			}
-			moving.Go(func() {
-				outcomes[i] <- job.move(ctx)
-				if !job.alone {
-					places.Release(job.places())
-				}
-			})
 		}
 	})
 	for i, job := range jobs {
 		if err := job.finish(<-outcomes[i]); err != nil {
 			return err
-		} else if job.alone { // only now, or the next would show its progress over this one's outcome
-			places.Release(job.places())
 		}
 	}
 	return nil
-}
-
-func (j job) places() int64 {
-	if j.alone {
-		return filesAtOnce
-	}
-	return 1
 }

@@ -1,4 +1,4 @@
-package main
+package folder
 
 import (
 	"bytes"
@@ -35,7 +35,7 @@ func digestOf(content io.Reader) ([]byte, error) {
 	return digest.Sum(nil), err
 }
 
-// Write implements lanternpost.Destination.
+// Write implements message.Destination.
 func (p *partialFile) Write(piece []byte) (int, error) {
 	offset, err := p.Seek(0, io.SeekCurrent)
 	if err == nil && offset+int64(len(piece)) == p.size {
@@ -52,7 +52,7 @@ func (p *partialFile) Write(piece []byte) (int, error) {
 	return written, err
 }
 
-// Sync implements lanternpost.Destination.
+// Sync implements message.Destination.
 func (p *partialFile) Sync() error {
 	if !p.ended {
 		return p.File.Sync()

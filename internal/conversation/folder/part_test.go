@@ -1,4 +1,4 @@
-package main
+package folder
 
 import (
 	"errors"
@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost/internal/conversation"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 )
@@ -26,7 +25,7 @@ func TestAWholeDownloadIsFoundAfterItsReplyIsDeleted(t *testing.T) {
 		"spoilt by a power cut":       {reply, []string{"min", "utes"}, true, false},
 	} {
 		into := t.TempDir()
-		final := filepath.Join(into, savedPrefix(reply.Number, reply.Hash)+"-minutes")
+		final := filepath.Join(into, Prefix(reply.Number, reply.Hash)+"-minutes")
 		part := &partialFile{File: testkit.Must(os.Create(final + partSuffix)), final: final, size: int64(len("minutes"))}
 		for _, piece := range c.written {
 			testkit.Must(part.Write([]byte(piece)))
@@ -35,9 +34,21 @@ func TestAWholeDownloadIsFoundAfterItsReplyIsDeleted(t *testing.T) {
 			testkit.Must(part.WriteAt(make([]byte, 4), 3))
 		}
 		closeErr := part.Close()
-		paths, err := earlierCopies(received{id: c.asked.Hash, as: conversation.Numbered{Number: c.asked.Number}}, into)
+		paths, err := EarlierCopies(into, c.asked.Number, c.asked.Hash)
 		if left := testkit.Must(os.ReadDir(into)); errors.Join(closeErr, err) != nil || slices.Equal(paths, []string{final}) != c.found || len(left) != len(paths) {
 			t.Errorf("%s: %q, %v, and the folder holds %v", name, paths, err, left)
 		}
+	}
+}
+
+// Download syncs a copy that it could not check, too.
+func TestASyncAloneGivesNoPartItsFinalName(t *testing.T) {
+	final := filepath.Join(t.TempDir(), "form")
+	testkit.Must(0, os.WriteFile(final+partSuffix, make([]byte, 7), 0o600))
+	part := &partialFile{File: testkit.Must(os.OpenFile(final+partSuffix, os.O_RDWR, 0)), final: final, size: 7}
+	defer part.Close()
+	testkit.Must(part.Seek(7, 0))
+	if err := part.Sync(); err != nil || exists(final) {
+		t.Errorf("the part has its final name: %v, after %v", exists(final), err)
 	}
 }

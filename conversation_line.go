@@ -1,17 +1,14 @@
-package main
+package lanternpost
 
 import (
 	"context"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"lanternpost"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
-	"lanternpost/internal/rig"
 )
 
 const (
@@ -23,9 +20,9 @@ const (
 
 // line is an open stream of a conversation. A new key or place that it learns is stored at once.
 type line struct {
-	*lanternpost.Stream
+	*Stream
 	source
-	inner        *message.Stream
+	opened       message.State
 	steps        atomic.Uint64 // of the stream's headway, at the last look
 	stopWatching func()
 	following    sync.WaitGroup
@@ -37,7 +34,7 @@ type line struct {
 
 // open starts to connect, from state.
 func (s source) open(state message.State) (*line, error) {
-	public, err := lanternpost.ParseStreamState(state.Text())
+	public, err := ParseStreamState(state.Text())
 	if err != nil {
 		return nil, err
 	}
@@ -46,21 +43,29 @@ func (s source) open(state message.State) (*line, error) {
 		return nil, err
 	}
 	watching, stop := context.WithCancel(context.Background())
-	l, file := &line{Stream: stream, stopWatching: stop, source: s, inner: rig.Inside(stream), stored: state}, s.file.Another()
-	l.following.Go(func() {
-		for holdup := range stream.WatchHoldups(watching) {
-			s.holdups.tell(holdup)
-		}
-	})
+	l, file := &line{Stream: stream, stopWatching: stop, source: s, opened: state, stored: state}, s.file.Another()
+	if s.cfg.OnHoldup != nil {
+		l.following.Go(func() { tellHoldups(stream.WatchHoldups(watching), s.cfg.OnHoldup) })
+	}
 	l.following.Go(func() {
 		for known := state; l.inner.AwaitMove(context.Background(), known) == nil; {
 			known = l.state()
 			if err := l.follow(file, func() {}); err != nil {
-				fmt.Fprintf(os.Stderr, "Warning: the inbox's new key or address is not stored: %v.\n", err)
+				s.notice(fmt.Sprintf("Warning: the inbox's new key or address is not stored: %v.", err))
 			}
 		}
 	})
 	return l, nil
+}
+
+func tellHoldups(holdups <-chan Holdup, tell func(Holdup)) {
+	var last Holdup
+	for last = range holdups {
+		tell(last)
+	}
+	if last.Awaits != AwaitsNothing {
+		tell(Holdup{})
+	}
 }
 
 // openCurrent opens the conversation as its file now has it.
@@ -104,7 +109,7 @@ func (l *line) waiting(ctx context.Context) (int, error) {
 
 // await runs a wait for a receipt or a reply, and ends it if the stream gets no further.
 func (l *line) await(ctx context.Context, wait func(context.Context) error) error {
-	return l.patience.limit(ctx, l.moved, wait)
+	return l.patience.Limit(ctx, l.moved, wait)
 }
 
 // moved reports whether the stream or a transfer has got further since the last call.

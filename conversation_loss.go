@@ -1,4 +1,4 @@
-package main
+package lanternpost
 
 import (
 	"context"
@@ -14,14 +14,22 @@ const (
 	progressJob = "progress"
 	// settleTime is the longest that a command waits for that turn.
 	settleTime = 30 * time.Second
-	// mostLosses ends a command whose inbox keeps going back.
+	// mostLosses ends a command whose inbox keeps going back, with less than settleTime in between.
 	mostLosses = 8
 )
 
-// throughLosses runs a step that starts from the conversation's file. It runs it again after a
-// loss that another command has told of, or that has taken nothing of the source's.
+// Loss is what a restored inbox lacks of a [Conversation]. GoneMessages and GoneFiles have the numbers that each [Saved] had. Its method Harmless reports
+// whether all that the user has sent is still there, and Error puts it in words. The conversation has no copy of what had left its outbox.
+type Loss = conversation.Loss
+
+// Gone is the lost messages or files. Runs has the first and the last number of each run that is surely gone, and Latest says that those are
+// the very last. Any up to the number in Unsure or in Others may be gone too: the first are too old to check, and this copy of the conversation had no receipt for the second.
+type Gone = conversation.Gone
+
+// throughLosses runs a step that starts from the conversation's file. It runs it again after each loss, once that is told.
 func (s source) throughLosses(ctx context.Context, step func() error) (err error) {
-	for range mostLosses {
+	for losses := 0; losses < mostLosses; losses++ {
+		began := time.Now()
 		if err = step(); errors.Is(err, message.ErrLost) {
 			if err := s.settleLoss(ctx); err != nil {
 				return err
@@ -29,13 +37,16 @@ func (s source) throughLosses(ctx context.Context, step func() error) (err error
 		} else if !errors.Is(err, message.ErrOvertaken) {
 			break
 		}
+		if time.Since(began) > settleTime {
+			losses = 0
+		}
 	}
 	return err
 }
 
 // settleLoss asks the inbox what it has lost of the conversation, since a command's own state lacks what the others
 // have done. They leave the file alone meanwhile. No later command will tell of the loss, so it is stored only
-// once it is printed. It returns a *conversation.Loss if the source has something to send again.
+// once OnLoss has had it.
 func (s source) settleLoss(ctx context.Context) error {
 	done, err := s.file.AskTurn(ctx, progressJob, settleTime)
 	if err != nil {
@@ -53,14 +64,16 @@ func (s source) settleLoss(ctx context.Context) error {
 		return err
 	}
 	loss := s.file.Explain(*told, l.state())
-	if err := errors.Join(s.output.lost(loss), syncOutput()); err != nil {
+	if !loss.Harmless() { // first, since OnLoss may queue them again
+		if err := s.file.Update((*conversation.Conversation).ForgetSavedLetters); err != nil {
+			return err
+		}
+	}
+	if err := s.cfg.OnLoss(loss); err != nil {
 		return err
 	}
 	err = l.store(func(c *conversation.Conversation, began, reached message.State) error {
 		return c.PassLoss(loss, began, reached)
 	})
-	if loss.Harmless() {
-		return err
-	}
-	return errors.Join(loss, err)
+	return errors.Join(context.Cause(ctx), err)
 }

@@ -1,0 +1,199 @@
+package lanternpost
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"sync"
+	"time"
+
+	"lanternpost/internal/conversation"
+)
+
+// What a [Conversation] returns, beside the errors of a [Stream].
+var (
+	// ErrWrongPassphrase means that a locked conversation did not open.
+	ErrWrongPassphrase = conversation.ErrWrongPassphrase
+	// ErrOtherInbox means that the file holds a conversation with another inbox than the one that was named.
+	ErrOtherInbox = errors.New("a conversation with another inbox")
+	// ErrConversationGone means that the conversation was forgotten, or its passphrase changed, since it was opened.
+	ErrConversationGone = conversation.ErrGone
+	// ErrConversationBusy means that another call or process has kept its turn for the Timeout, and got no further.
+	ErrConversationBusy = conversation.ErrBusy
+	// ErrOutboxFull means that 500 letters are waiting, so one more was not queued.
+	ErrOutboxFull = conversation.ErrOutboxFull
+	// ErrUnreadable means that the copy of the outbox's first letter is missing or damaged. Put it back, or cancel the letter.
+	ErrUnreadable = conversation.ErrUnreadable
+	// ErrReplyHandled comes with another error of Send if a reply was handled meanwhile, so that to call it again is no repeat.
+	ErrReplyHandled = errors.New("a reply was handled during the send")
+)
+
+// ConversationConfig describes a Conversation. Path and OnLoss are required, and a new one needs Inbox or From.
+//
+// The callbacks may run at the same time, on any goroutine. They and the handler of Receive may call Queue and Outbox.
+type ConversationConfig struct {
+	// Path is the conversation's file. Whoever has it can write as the user, and read the replies and the outbox, unless it is locked.
+	// The outbox is in hidden files beside it, so move them together.
+	Path string
+	// Inbox is the inbox's KEY@HOST:PORT. If the file exists, it must be empty or an address that the conversation has had.
+	// Until the inbox has answered, it may correct either the key or the place.
+	Inbox string
+	// Moved says that the inbox has moved to that address. Whoever holds it can then write as the user and read the replies.
+	Moved bool
+	// From is a stream that the app has stored by itself, for a new conversation to carry on. Send that stream's own outbox first.
+	From StreamState
+	// Passphrase gives that of a locked file. For a new or an unlocked one it is asked with isNew, and any answer but "" locks it.
+	Passphrase func(isNew bool) (string, error)
+	// Timeout ends a call that has got no further for so long. Zero is none. It never ends the wait for a reply that is yet to be written.
+	Timeout time.Duration
+
+	// OnLoss is told what a restored inbox lacks, and must tell the user or store that before it returns. The call that met the loss then goes on.
+	// If it fails, so does that call, and the next tells the loss again.
+	OnLoss func(*Loss) error
+	// OnSaved is told of each text and file that is on the inbox's disk, and again if an interrupted letter is repeated. An error ends the call.
+	OnSaved func(Saved) error
+	// OnProgress is told how far a file has got, in either direction.
+	OnProgress func(Progress)
+	// OnHoldup is told what [Stream.WatchHoldups] says of each of the conversation's connections.
+	OnHoldup func(Holdup)
+	// OnNotice is given English sentences for the user, such as that a repeated Send may deliver twice.
+	OnNotice func(string)
+}
+
+// Saved is the receipt of a text or a file. Each kind is numbered from 1, and a [Loss] names them by those numbers.
+type Saved struct {
+	Letter        string // the ID from Queue, or empty for Send
+	Message, File uint64 // one of the two is zero
+	Name          string // a file's
+	Size          int64  // likewise
+}
+
+// Progress is how many bytes of a file are across.
+type Progress struct {
+	Letter     string // the ID from Queue, or empty for Send and Receive
+	Name       string
+	Done, Size int64
+}
+
+// Conversation is a [Stream] that keeps itself on disk, with an outbox. Its process may be killed at any instant.
+// It works only during its calls. Any number of goroutines and processes may use one file at once.
+type Conversation struct {
+	client *Client
+	cfg    ConversationConfig
+	life   context.Context // ends with Close
+	end    context.CancelFunc
+	idle   idleLine
+	saved  sync.Map // from each send that is saved and not finished, to the function that ends it
+
+	mu sync.Mutex
+	// file returns the hold from which each call gets its own. It is a function, so that no printing by reflection reaches the secret.
+	file func() *conversation.File
+}
+
+// ID returns the name by which the service knows the conversation.
+func (c *Conversation) ID() string { return c.hold().State.ID().String() }
+
+// Answered reports whether the inbox is known to have had anything of the conversation, so that its address was once right.
+func (c *Conversation) Answered() bool {
+	file := c.hold()
+	return file.Reload() == nil && file.Answered()
+}
+
+// SetPassphrase locks the conversation and its outbox, or for "" unlocks them. Calls that are under way fail with ErrConversationGone.
+func (c *Conversation) SetPassphrase(passphrase string) error {
+	c.idle.drop()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.file().SetKey(keyOf(passphrase))
+}
+
+// Close interrupts the conversation's calls, and does not wait for them. What is in the outbox stays there. It may be called again.
+func (c *Conversation) Close() error {
+	c.end()
+	c.idle.drop()
+	return nil
+}
+
+// Forget closes the conversation, and erases it as [EraseConversation] does.
+func (c *Conversation) Forget() error { return errors.Join(c.Close(), EraseConversation(c.cfg.Path)) }
+
+// ForgetIfUnused erases the conversation if its outbox is empty and no inbox can have any of it, as after a mistyped address.
+func (c *Conversation) ForgetIfUnused() (erased bool, _ error) { return c.hold().EraseIfUnused() }
+
+// EraseConversation overwrites and removes the conversation at path, its outbox, and all that crashes have left beside it. It needs no passphrase,
+// tells the inbox nothing, and refuses any other kind of file. It leaves the files that Receive has saved, and what [EraseState] erases.
+func EraseConversation(path string) error {
+	_, err := conversation.Erase(path)
+	return err
+}
+
+// Format implements fmt.Formatter, and hides all that the conversation holds.
+func (c *Conversation) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[conversation]") }
+
+func (c *Conversation) hold() *conversation.File {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.file().Another()
+}
+
+// source is one call of a Conversation. It shares the file with the others just as a command in another process does.
+type source struct {
+	client   *Client
+	cfg      *ConversationConfig
+	idle     *idleLine
+	file     *conversation.File
+	patience *conversation.Patience
+}
+
+func (c *Conversation) call(ctx context.Context, do func(context.Context, source) error) error {
+	if c.life.Err() != nil {
+		return ErrStreamClosed
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.life, cancel)()
+	s := source{c.client, &c.cfg, &c.idle, c.hold(), &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}
+	s.file.AwaitTurn = s.takeTurn
+	err := s.file.Reload()
+	if err == nil {
+		err = do(ctx, s)
+	}
+	if c.life.Err() != nil {
+		if c.idle.drop(); errors.Is(err, context.Canceled) {
+			return ErrStreamClosed
+		}
+	}
+	return err
+}
+
+func (s source) takeTurn(ctx context.Context, job string) (done func(), _ error) {
+	return s.patience.TakeTurn(ctx, s.file, job, func() { s.notice("Waiting for another command that is using this conversation.") })
+}
+
+func (s source) notice(sentences string) { s.cfg.notice(sentences) }
+
+func (cfg *ConversationConfig) notice(sentences string) {
+	if cfg.OnNotice != nil {
+		cfg.OnNotice(sentences)
+	}
+}
+
+func (s source) tellSaved(saved Saved) error {
+	if s.cfg.OnSaved == nil {
+		return nil
+	}
+	return s.cfg.OnSaved(saved)
+}
+
+// reporter returns what takes a file's progress.
+func (s source) reporter(file Progress) func(done int64) {
+	return func(done int64) {
+		if s.patience.Moved(); s.cfg.OnProgress != nil {
+			file.Done = done
+			s.cfg.OnProgress(file)
+		}
+	}
+}

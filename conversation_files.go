@@ -1,0 +1,120 @@
+package lanternpost
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
+)
+
+// mostRestarts allows for a file whose upload under one key the inbox has removed that many times.
+const mostRestarts = 16
+
+// sendFiles returns how many are saved.
+func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, files []conversation.Attachment) (saved int, _ error) {
+	l, _, err := s.connect(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer l.close()
+	uploads, err := beginFiles(sending, files)
+	if err != nil {
+		return 0, err
+	}
+	for restarts := 0; saved < len(files); {
+		count, err := l.upload(ctx, sending, files[saved:], uploads[saved:])
+		if saved += count; count > 0 {
+			restarts = 0
+		}
+		spoilt := errors.Is(err, ErrForked) || errors.Is(err, ErrRemoved)
+		if err == nil {
+			continue
+		} else if restarts++; !spoilt && !errors.Is(err, conversation.ErrOthersUpload) || restarts > mostRestarts {
+			return saved, err
+		} else if spoilt && restarts == 1 {
+			s.notice("The file has changed, or the inbox no longer has its start. Sending all of it.")
+		}
+		if uploads[saved], err = sending.RestartFile(files[saved].Path); err != nil {
+			return saved, err
+		}
+	}
+	return saved, nil
+}
+
+// beginFiles takes over no other command's upload of a small file. That may be finished before the inbox has shown whether it was.
+func beginFiles(sending *conversation.Sending, files []conversation.Attachment) ([]conversation.Upload, error) {
+	small := slices.DeleteFunc(slices.Clone(files), func(file conversation.Attachment) bool { return file.Size > smallFile })
+	if err := sending.Disinherit(pathsOf(small)); err != nil {
+		return nil, err
+	}
+	return sending.BeginFiles(pathsOf(files)...)
+}
+
+func pathsOf(files []conversation.Attachment) (paths []string) {
+	for _, file := range files {
+		paths = append(paths, file.Path)
+	}
+	return paths
+}
+
+// upload sends the files up to the next that another command began, and returns how many it has recorded as saved.
+func (l *line) upload(ctx context.Context, sending *conversation.Sending, files []conversation.Attachment, uploads []conversation.Upload) (recorded int, _ error) {
+	if inherited := slices.IndexFunc(uploads, func(u conversation.Upload) bool { return u.Inherited }); inherited >= 0 {
+		files = files[:max(inherited, 1)]
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var unrecorded error
+	record := func(change func() error) {
+		if unrecorded == nil {
+			if unrecorded = change(); unrecorded != nil {
+				stop()
+			}
+		}
+	}
+	others := uploads[0].Inherited // until the inbox shows that it holds the file unfinished
+	attachments := make([]message.Attachment, len(files))
+	for i, file := range files {
+		report := l.reporter(Progress{Letter: sending.Letter(), Name: file.Name, Size: file.Size})
+		attachments[i] = message.Attachment{Name: file.Name, Content: file.Data, Size: file.Size, ResumeKey: uploads[i].ResumeKey, Progress: func(saved int64) {
+			if others && saved < file.Size {
+				others = false
+				record(func() error { return sending.CarriesOn(file.Path) })
+			}
+			report(saved)
+		}}
+	}
+	err := l.await(ctx, func(ctx context.Context) error {
+		_, err := l.inner.AttachAll(ctx, attachments, func(items []message.Item) {
+			record(func() (err error) {
+				if others {
+					return conversation.ErrOthersUpload
+				} else if err = l.recordFiles(sending, files[recorded:], items); err == nil {
+					recorded += len(items)
+				}
+				return err
+			})
+		})
+		return err
+	})
+	return recorded, cmp.Or(unrecorded, err)
+}
+
+// recordFiles says that the first few files are saved, once the conversation's file shows it.
+func (l *line) recordFiles(sending *conversation.Sending, files []conversation.Attachment, saved []message.Item) error {
+	numbers := make([]uint64, len(saved))
+	err := l.progress(func(c *conversation.Conversation, began, reached message.State) error {
+		for i, item := range saved {
+			sending.FileSaved(c, files[i].Path)
+			numbers[i] = c.NumberFile(item.Print)
+		}
+		return c.Advance(began, reached)
+	})
+	for i := 0; i < len(saved) && err == nil; i++ {
+		err = l.tellSaved(Saved{Letter: sending.Letter(), File: numbers[i], Name: files[i].Name, Size: files[i].Size})
+	}
+	return err
+}

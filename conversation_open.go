@@ -1,0 +1,102 @@
+package lanternpost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"lanternpost/internal/base/inert"
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
+)
+
+// OpenConversation opens the conversation at cfg.Path, or starts one there. It needs no network.
+// If there is neither a file nor an inbox to start one with, the error is [fs.ErrNotExist].
+func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error) {
+	if cfg.Path == "" || cfg.OnLoss == nil {
+		return nil, errors.New("a conversation needs a Path, and an OnLoss that tells the user what a restored inbox has lost")
+	} else if c.ctx.Err() != nil {
+		return nil, errClientClosed
+	}
+	var address message.Address
+	if cfg.Inbox != "" || cfg.Moved {
+		var err error
+		if address, err = message.ParseAddress(cfg.Inbox); err != nil {
+			return nil, err
+		}
+	}
+	file, missing, err := cfg.openFile(address)
+	if state := cfg.From.inner(); missing && !cfg.Moved && (cfg.Inbox != "" || state != message.State{}) {
+		if state == (message.State{}) {
+			state = message.NewState(address, c.now())
+		}
+		if file, err = cfg.createFile(state); errors.Is(err, fs.ErrExist) { // another process has just done so
+			file, _, err = cfg.openFile(address)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	opened := &Conversation{client: c, cfg: cfg, file: func() *conversation.File { return file }}
+	opened.life, opened.end = context.WithCancel(c.ctx)
+	return opened, nil
+}
+
+func (cfg *ConversationConfig) createFile(state message.State) (*conversation.File, error) {
+	key, err := cfg.newKey()
+	if err != nil {
+		return nil, err
+	}
+	file, err := conversation.Create(cfg.Path, state, key)
+	if err == nil {
+		cfg.notice(fmt.Sprintf("Starting a conversation. Keep %s private: it is your only way to read replies.", cfg.Path))
+	}
+	return file, err
+}
+
+// openFile takes the conversation to its new address and locks it, as far as the config says so.
+func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversation.File, missing bool, _ error) {
+	asked := false // an error from then on may be about another file
+	file, err := conversation.Open(cfg.Path, func() (string, error) {
+		if asked = true; cfg.Passphrase == nil {
+			return "", ErrWrongPassphrase
+		}
+		return cfg.Passphrase(false)
+	})
+	switch {
+	case err != nil:
+		return nil, !asked && errors.Is(err, fs.ErrNotExist), err
+	case cfg.Moved, file.Corrects(address):
+		err = file.Update(func(c *conversation.Conversation) { c.MoveTo(address) })
+	case cfg.Inbox != "" && !file.Knows(address):
+		err = fmt.Errorf("%s is %w, %s", cfg.Path, ErrOtherInbox, inert.Line(file.State.Inbox.String()))
+	}
+	if err != nil || file.Locked() {
+		return file, false, err
+	}
+	key, err := cfg.newKey()
+	if key != nil {
+		err = file.SetKey(key)
+	}
+	return file, false, err
+}
+
+// newKey returns nil if the file is to stay unlocked.
+func (cfg *ConversationConfig) newKey() (*conversation.Key, error) {
+	if cfg.Passphrase == nil {
+		return nil, nil
+	}
+	passphrase, err := cfg.Passphrase(true)
+	if err != nil {
+		return nil, err
+	}
+	return keyOf(passphrase), nil
+}
+
+func keyOf(passphrase string) *conversation.Key {
+	if passphrase == "" {
+		return nil
+	}
+	return conversation.NewKey(passphrase)
+}

@@ -1,0 +1,169 @@
+package lanternpost
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
+)
+
+// outboxJob is the turn at taking letters out of the outbox.
+const outboxJob = "outbox"
+
+// Letter is a text, up to 1,000 files, or both. The service gets the text, and then the files in order.
+type Letter struct {
+	// Key, unless it is empty, makes it harmless to give the same letter again: the service knows its parts by the same IDs. With other content it is another letter.
+	// Use a random one, such as [crypto/rand.Text]. Whoever has an unlocked conversation and knows a key can test guesses at its letter.
+	Key   string
+	Text  []byte
+	Files []Enclosure
+}
+
+// Enclosure is a file of a letter.
+type Enclosure struct {
+	// Path is that of an ordinary file, which must not change while it is read.
+	Path string
+	// Name is what the service sees, in at most 255 bytes. The default is the last element of Path.
+	Name string
+	// Content, if set, is read to its end in place of Path. Only Queue takes it.
+	Content io.Reader
+}
+
+// parts returns a nil text if the letter has none.
+func (l Letter) parts() (text []byte, files []conversation.Enclosure, _ error) {
+	switch {
+	case len(l.Text) > MaxMessageSize:
+		return nil, nil, ErrTooLarge
+	case len(l.Text)+len(l.Files) == 0 || len(l.Files) > conversation.MaxFiles:
+		return nil, nil, fmt.Errorf("a letter needs a text or a file, and takes at most %d files", conversation.MaxFiles)
+	case len(l.Text) > 0:
+		text = l.Text
+	}
+	for i, file := range l.Files {
+		if files = append(files, conversation.Enclosure(file)); len(files[i].SentName()) > message.MaxNameSize {
+			return nil, nil, fmt.Errorf("the name of a letter's file %d is longer than %d bytes", i+1, message.MaxNameSize)
+		}
+	}
+	return text, files, nil
+}
+
+// Queue puts an encrypted copy of a letter in the outbox, and returns its ID once that is on disk. It needs no network.
+// The copy stays until Flush has had it saved, so the letter's files may then change or go.
+//
+// A letter with a Key is not queued again while it is in the outbox, nor while it is among the last 1,024 such letters
+// that were saved. Once the inbox has lost something, any saved one can be queued again, even from OnLoss.
+func (c *Conversation) Queue(letter Letter) (id string, _ error) {
+	text, files, err := letter.parts()
+	if err != nil {
+		return "", err
+	}
+	err = c.call(context.Background(), func(_ context.Context, s source) (err error) {
+		id, err = s.file.Queue(letter.Key, text, files)
+		return err
+	})
+	return id, err
+}
+
+// Flush returns nil once every letter that was queued before the call is saved. Letters arrive once and in order, so a large file holds up those
+// behind it. After an error, the first in the Outbox is the one that has failed. Call Flush again, which goes on from where it stopped, or Cancel that letter.
+func (c *Conversation) Flush(ctx context.Context) error {
+	return c.call(ctx, func(ctx context.Context, s source) error {
+		awaited := s.file.Queued()
+		if awaited == nil {
+			return s.file.Sweep()
+		}
+		done, err := s.takeTurn(ctx, outboxJob)
+		if err != nil {
+			return err
+		}
+		defer done()
+		for queued := awaited; err == nil && queued != nil && slices.Contains(awaited, queued[0]); queued = s.file.Queued() {
+			err = s.throughLosses(ctx, func() error { return s.flushNext(ctx, awaited) })
+		}
+		return err
+	})
+}
+
+// flushNext sends the outbox's first letter if that is awaited, with those that can travel beside it.
+func (s source) flushNext(ctx context.Context, awaited []string) error {
+	if err := s.file.Reload(); err != nil || s.file.Queued() == nil || !slices.Contains(awaited, s.file.Queued()[0]) {
+		return err
+	}
+	letters, err := s.file.OpenNext()
+	if err != nil {
+		return err
+	}
+	for _, letter := range letters {
+		defer letter.Close()
+	}
+	first, saved, losses := letters[0], 1, s.file.State.Losses
+	if first.Text != nil {
+		saved, err = s.sendTexts(ctx, letters...)
+	}
+	if err == nil && first.Files != nil {
+		_, err = s.sendFiles(ctx, first, first.Files)
+	}
+	if err != nil {
+		return err
+	}
+	done, err := s.file.AskTurn(context.Background(), progressJob, settleTime) // another call may be telling of a loss
+	if err != nil {
+		return err
+	}
+	defer done()
+	return s.file.Retire(letters[:saved], losses)
+}
+
+// QueuedLetter is a letter in the outbox. Some of it may be saved already.
+type QueuedLetter struct {
+	ID    string
+	Text  []byte
+	Files []File // with their names and sizes only
+	// Problem, which wraps ErrUnreadable, is set in place of the text and the files.
+	Problem error
+}
+
+// Outbox returns the letters that are not yet known to be saved, oldest first.
+func (c *Conversation) Outbox() (letters []QueuedLetter, _ error) {
+	err := c.call(context.Background(), func(_ context.Context, s source) error {
+		for _, id := range s.file.Queued() {
+			letters = append(letters, describeLetter(s.file, id))
+		}
+		err := s.file.Reload() // a copy may be missing since its letter has just left
+		queued := s.file.Queued()
+		letters = slices.DeleteFunc(letters, func(letter QueuedLetter) bool { return !slices.Contains(queued, letter.ID) })
+		return err
+	})
+	return letters, err
+}
+
+func describeLetter(file *conversation.File, id string) QueuedLetter {
+	opened, err := file.OpenLetter(id)
+	if err != nil {
+		return QueuedLetter{ID: id, Problem: err}
+	}
+	defer opened.Close()
+	letter := QueuedLetter{ID: id, Text: opened.Text}
+	for _, file := range opened.Files {
+		letter.Files = append(letter.Files, File{Name: file.Name, Size: file.Size})
+	}
+	return letter
+}
+
+// Cancel erases a letter from the outbox, and reports whether it was there. What a Flush has sent of it may have arrived.
+// It waits for any Flush that is under way, so end that one's context first.
+func (c *Conversation) Cancel(ctx context.Context, id string) (found bool, _ error) {
+	err := c.call(ctx, func(ctx context.Context, s source) error {
+		done, err := s.takeTurn(ctx, outboxJob)
+		if err != nil {
+			return err
+		}
+		defer done()
+		found, err = s.file.Cancel(id)
+		return err
+	})
+	return found, err
+}

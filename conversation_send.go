@@ -1,0 +1,142 @@
+package lanternpost
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"lanternpost/internal/base/steady"
+	"lanternpost/internal/conversation"
+)
+
+const toHaveItTwice = " To send the same anew, run this once more when it has succeeded."
+
+// Send delivers a letter without the outbox, as the command `send` does, so that no copy is ever on disk. It returns nil once all is saved.
+// If it fails or its process dies, call it again with the same text and paths. That delivers only what is missing, unless a reply
+// was handled in between, to which the same words may be the answer. A reply waits up to two seconds for such a repeat.
+//
+// last, unless it is nil, runs once all is saved, and the send counts as interrupted until it has returned nil.
+// A program whose caller knows only its exit status does all else that it has to do there, and exits as soon as Send returns.
+func (c *Conversation) Send(ctx context.Context, letter Letter, last func() error) error {
+	text, enclosures, err := letter.parts()
+	if err != nil {
+		return err
+	}
+	var files []conversation.Attachment
+	for _, enclosure := range enclosures {
+		if enclosure.Content != nil || slices.ContainsFunc(files, func(file conversation.Attachment) bool { return file.Path == enclosure.Path }) {
+			return errors.New("without the outbox, each file needs a Path of its own and no Content")
+		}
+		opened, err := steady.Open(enclosure.Path)
+		if err != nil {
+			return err
+		}
+		defer opened.Close()
+		file, err := attachmentOf(opened, enclosure.SentName(), letter.Key != "")
+		if err != nil {
+			return err
+		}
+		files = append(files, file)
+	}
+	return c.call(ctx, func(ctx context.Context, s source) error {
+		if err := s.checkBeforeConverting(ctx); err != nil {
+			return err
+		}
+		sending, err := s.file.BeginUnder(ctx, letter.Key, text, files)
+		if err != nil {
+			return err
+		}
+		defer sending.Close()
+		if err := s.send(ctx, sending); err != nil && sending.Overtaken() {
+			return fmt.Errorf("%w%.0w", err, ErrReplyHandled)
+		} else if err != nil {
+			return err
+		}
+		for _, file := range files { // now, so that nothing slow is left for after the record is gone
+			_ = file.Data.(io.Closer).Close()
+		}
+		return c.finish(sending, last)
+	})
+}
+
+// attachmentOf reads the file through if it is to go under a key.
+func attachmentOf(file steady.File, name string, keyed bool) (_ conversation.Attachment, err error) {
+	content := sha256.New()
+	if keyed {
+		_, err = io.Copy(content, io.NewSectionReader(file, 0, file.Size()))
+	}
+	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Path: file.Path(), Identity: file.Identity(), Content: string(content.Sum(nil))}, err
+}
+
+// checkBeforeConverting leaves an earlier release's file as it is until the inbox has shown that it serves this one.
+func (s source) checkBeforeConverting(ctx context.Context) error {
+	if !s.file.IsEarlier() {
+		return nil
+	}
+	l, err := s.openCurrent()
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	if _, err = l.waiting(ctx); errors.Is(err, ErrInboxLost) { // the send meets it again
+		return nil
+	}
+	return err
+}
+
+// send delivers the text and then each file, and records each part before it leaves. So a second run of an
+// interrupted command sends what the inbox recognises, whatever was sent in between.
+func (s source) send(ctx context.Context, sending *conversation.Sending) (err error) {
+	if sending.MayDouble {
+		s.notice("Another send of this conversation was once interrupted, or failed. If this one has the same text or file, that may arrive twice.")
+	}
+	if sending.Text != nil {
+		err = s.throughLosses(ctx, func() error { _, err := s.sendTexts(ctx, sending); return err })
+	}
+	files := sending.Files
+	if err != nil || len(files) == 0 {
+		return err
+	} else if sending.Repeats && s.file.FilesSaved() > conversation.MaxFiles { // which leaves room for files that it has not heard of
+		s.notice("An earlier run of this command was interrupted. The inbox recognises only a conversation's last 1,024 files, so if more have been sent since that run began, all that it delivered may arrive twice.")
+	} else if sending.Repeats {
+		s.notice("An earlier run of this command was interrupted. A file that it delivered from the same path is not delivered again." + toHaveItTwice)
+	}
+	return s.throughLosses(ctx, func() error {
+		saved, err := s.sendFiles(ctx, sending, files)
+		files = files[saved:]
+		return err
+	})
+}
+
+// finish ends a send as late as it can, since no reply waits for one that has ended.
+func (c *Conversation) finish(sending *conversation.Sending, last func() error) error {
+	end := sync.OnceValue(sending.End)
+	if last != nil {
+		c.saved.Store(sending, end)
+		err := last()
+		if c.saved.Delete(sending); err != nil {
+			_ = end() // which waits for a Receive that is ending it. If it fails, the record stays in the file.
+			return err
+		}
+	}
+	err := end()
+	if err == nil {
+		err = sending.Finish()
+	}
+	if err != nil {
+		return fmt.Errorf("all was saved, but the record of this command is not erased: %w", err)
+	}
+	return nil
+}
+
+// endSavedSends keeps replies from waiting for a send that is itself waiting for them.
+func (c *Conversation) endSavedSends() (err error) {
+	for _, end := range c.saved.Range {
+		err = errors.Join(err, end.(func() error)())
+	}
+	return err
+}

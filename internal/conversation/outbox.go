@@ -1,0 +1,173 @@
+package conversation
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/message"
+)
+
+const (
+	// MaxQueued is the most letters in an outbox. Each change of the file writes all their records.
+	MaxQueued = 500
+	// maxLetters is how many saved letters are known again.
+	maxLetters = 1024
+)
+
+// ErrOutboxFull means that a letter was not queued.
+var ErrOutboxFull = fmt.Errorf("the outbox already has %d letters", MaxQueued)
+
+// Queue returns a letter's ID once a copy of it is in the outbox. With a key, it adds none that is there already, or is known to be saved.
+func (f *File) Queue(key string, text []byte, files []Enclosure) (id string, _ error) {
+	r := record{ID: rand.Text()}
+	note := f.copyOf(r)
+	unlock, err := config.Lock(context.Background(), f.path, note.Name) // so that nobody sweeps the copy away
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
+	sum, summed := sha256.New(), io.Discard
+	if key != "" {
+		summed = sum
+	}
+	if r.CopyKey, err = writeCopy(note, text, files, summed); err != nil {
+		return "", errors.Join(err, note.Remove())
+	}
+	if r.Letter = r.ID; key != "" {
+		r.Letter = f.digest("\x0b" + string(sum.Sum(nil)) + key)
+	}
+	added := false
+	err = f.Try(func(c *Conversation) error {
+		if _, saved := c.letters.numberOf(letterPrint(r.Letter)); saved || slices.Contains(c.Queued(), r.Letter) {
+			return nil
+		} else if len(c.Queued()) >= MaxQueued {
+			return ErrOutboxFull
+		}
+		c.sends, added = append(c.sends, r), true
+		return nil
+	})
+	if !added { // or else it stays even after an error, since the record may be on disk
+		err = errors.Join(err, note.Remove())
+	}
+	return r.Letter, err
+}
+
+func letterPrint(id string) message.Print {
+	sum := sha256.Sum256([]byte(id))
+	return message.Print(sum[:])
+}
+
+// Queued returns the IDs of the letters in the outbox, oldest first.
+func (c *Conversation) Queued() (ids []string) {
+	for _, r := range c.sends {
+		if r.isQueued() {
+			ids = append(ids, r.Letter)
+		}
+	}
+	return ids
+}
+
+// Letter returns the ID that Queue gave, or "" for a send that has no copy.
+func (s *Sending) Letter() string { return s.head.Letter }
+
+// OpenLetter begins a run of one that Queued has listed. Call Close in the end.
+func (f *File) OpenLetter(id string) (*Sending, error) {
+	r := f.sends[slices.IndexFunc(f.sends, func(r record) bool { return r.Letter == id })]
+	sealed, err := f.copyOf(r).Open()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	text, files, err := readCopy(sealed, r.CopyKey)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnreadable, err), sealed.Close())
+	}
+	s, _, _ := f.newSending(id, text, files)
+	s.head, s.unlock = record{ID: r.ID, Letter: id, CopyKey: r.CopyKey}, func() { _ = sealed.Close() } // it was only read
+	return s, nil
+}
+
+// OpenNext opens the first letter of the outbox. If that is only a text, it also opens those like it that can travel with it.
+func (f *File) OpenNext() (letters []*Sending, _ error) {
+	size := 0
+	for i, id := range f.Queued() {
+		letter, err := f.OpenLetter(id)
+		if err != nil && i == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		if size += len(letter.Text); i > 0 && (letters[0].Files != nil || letter.Files != nil || size > message.MaxSize) {
+			letter.Close()
+			break
+		}
+		letters = append(letters, letter)
+	}
+	return letters, nil
+}
+
+// Retire takes letters that are saved out of the outbox. If the conversation has passed
+// a loss since it had that many, they may be gone, so they stay and it returns message.ErrOvertaken.
+func (f *File) Retire(letters []*Sending, losses uint32) error {
+	return f.unqueue(func(c *Conversation) error {
+		if c.State.Losses != losses {
+			return message.ErrOvertaken
+		}
+		for _, letter := range letters {
+			if c.dropLetter(letter.Letter()); letter.Letter() != letter.head.ID { // it has a key
+				c.letters.take(letterPrint(letter.Letter()), maxLetters)
+			}
+		}
+		return nil
+	})
+}
+
+// Cancel takes a letter out of the outbox, and reports whether it was there.
+func (f *File) Cancel(id string) (found bool, _ error) {
+	err := f.unqueue(func(c *Conversation) error {
+		if found = slices.Contains(c.Queued(), id); found {
+			c.dropLetter(id)
+		}
+		return nil
+	})
+	return found, err
+}
+
+func (c *Conversation) dropLetter(id string) {
+	c.sends = slices.DeleteFunc(c.sends, func(r record) bool { return r.Letter == id })
+}
+
+// ForgetSavedLetters lets them be queued again, since the inbox may have lost any of them.
+func (c *Conversation) ForgetSavedLetters() { c.letters = numbering{} }
+
+func (f *File) unqueue(change func(*Conversation) error) error {
+	if err := f.Try(change); err != nil {
+		return err
+	}
+	return f.Sweep()
+}
+
+// Sweep reloads the file, and removes the copies whose keys it does not hold and never will.
+func (f *File) Sweep() error {
+	_, copies, err := f.notes()
+	copies = slices.DeleteFunc(copies, func(note config.Note) bool {
+		if f.holdsKeyOf(note) {
+			return true
+		}
+		ended, lockErr := f.hasDied(note.Name) // before the file is read, or its key could come in between
+		err = errors.Join(err, lockErr)
+		return !ended
+	})
+	if err := errors.Join(err, f.Reload()); err != nil {
+		return err
+	}
+	for _, note := range slices.DeleteFunc(copies, f.holdsKeyOf) {
+		err = errors.Join(err, note.Remove())
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package conversation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// ErrBusy means that another command has kept its turn without getting any further.
+var ErrBusy = errors.New("another command is still using this conversation")
+
+// Patience ends a command's waits once nothing of the command has moved for its timeout. It is safe for concurrent use.
+type Patience struct {
+	Timeout time.Duration
+	moves   atomic.Uint64
+}
+
+// Moved reports progress.
+func (p *Patience) Moved() { p.moves.Add(1) }
+
+// onProgress calls tell now and then if the command has moved, until stop returns.
+func (p *Patience) onProgress(tell func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var telling sync.WaitGroup
+	told := p.moves.Load()
+	telling.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case <-time.After(p.period()):
+			case <-ctx.Done():
+			}
+			if moves := p.moves.Load(); moves != told {
+				told = moves
+				tell()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		telling.Wait()
+	}
+}
+
+// period is the time between two looks.
+func (p *Patience) period() time.Duration {
+	return max(min(p.Timeout/20, time.Second), time.Millisecond)
+}
+
+// Limit runs wait. It asks moved now and then for progress that nobody reports.
+func (p *Patience) Limit(ctx context.Context, moved func() bool, wait func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	stalled := make(chan bool)
+	go func() {
+		gaveUp := p.watch(ctx, moved)
+		cancel()
+		stalled <- gaveUp
+	}()
+	err := wait(ctx)
+	if cancel(); <-stalled && err != nil {
+		return fmt.Errorf("no progress for %v: %w", p.Timeout, err)
+	}
+	return err
+}
+
+// watch reports whether the timeout passed before ctx ended. It counts its own looks, so a command that was suspended has its time still.
+func (p *Patience) watch(ctx context.Context, moved func() bool) bool {
+	period := p.period()
+	for still, moves := time.Duration(0), p.moves.Load(); still < p.Timeout; {
+		select {
+		case <-time.After(period):
+		case <-ctx.Done():
+			return false
+		}
+		if moved() {
+			p.Moved()
+		}
+		if still += period; p.moves.Load() != moves {
+			still, moves = 0, p.moves.Load()
+		}
+	}
+	return true
+}
+
+// TakeTurn waits for other commands to finish a job, and calls slow if that takes long. Their progress counts as its own.
+func (p *Patience) TakeTurn(ctx context.Context, file *File, job string, slow func()) (done func(), _ error) {
+	notice := time.AfterFunc(2*time.Second, slow)
+	defer notice.Stop()
+	pulse := file.PulseOf(job)
+	var unlock func()
+	err := p.Limit(ctx, pulse.Heard, func(ctx context.Context) (err error) {
+		unlock, err = file.TakeTurn(ctx, job)
+		return err
+	})
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		return nil, ErrBusy
+	} else if err != nil {
+		return nil, err
+	}
+	stop := p.onProgress(pulse.Beat)
+	return func() { stop(); unlock() }, nil
+}

@@ -1,0 +1,63 @@
+package conversation
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+func TestACommandWaitsForAnothersTurnWhileThatMoves(t *testing.T) {
+	state := message.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now())
+	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), state, nil))
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, moving = time.Second, 5 * time.Second
+		first, second := &Patience{Timeout: timeout}, &Patience{Timeout: timeout}
+		defer testkit.Must(first.TakeTurn(t.Context(), file, "send", func() {}))()
+		began := time.Now()
+		var err error
+		waited := make(chan time.Duration)
+		go func() {
+			_, err = second.TakeTurn(t.Context(), file.Another(), "send", func() {})
+			took := time.Since(began)
+			waited <- took
+		}()
+		for time.Since(began) < moving {
+			time.Sleep(timeout / 2)
+			first.Moved()
+		}
+		if took := <-waited; !errors.Is(err, ErrBusy) || took < moving || took > moving+2*timeout {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
+}
+
+func TestACommandGivesUpOnOneThatIsSuspendedAmongTheRecords(t *testing.T) {
+	state := message.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now())
+	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), state, nil))
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = time.Second
+		ctx, cancel := context.WithTimeout(t.Context(), 10*timeout)
+		defer cancel()
+		unfinished := testkit.Must(file.Begin(ctx, nil, []Attachment{{Path: "minutes"}}))
+		defer unfinished.Close()
+		testkit.Must(unfinished.BeginFiles("minutes"))
+		defer testkit.Must(file.TakeTurn(ctx, "records"))()
+
+		other, patience := file.Another(), &Patience{Timeout: timeout}
+		other.AwaitTurn = func(ctx context.Context, job string) (func(), error) {
+			return patience.TakeTurn(ctx, other, job, func() {})
+		}
+		if _, err := other.Begin(ctx, []byte("text"), nil); !errors.Is(err, ErrBusy) {
+			t.Errorf("a send: %v", err)
+		}
+		if err := other.BeforeReply(ctx, 0); !errors.Is(err, ErrBusy) {
+			t.Errorf("a reply: %v", err)
+		}
+	})
+}

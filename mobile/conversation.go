@@ -1,0 +1,173 @@
+package mobile
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"lanternpost"
+)
+
+// ConversationConfig describes a Conversation. Path is required, and a new one needs Inbox or SetFrom.
+type ConversationConfig struct {
+	// Path is the conversation's file, in a private folder that is not backed up. The outbox lies beside it.
+	Path string
+	// Inbox is the inbox's KEY@HOST:PORT. Moved says that it has moved there.
+	Inbox string
+	Moved bool
+	// TimeoutMillis, unless it is 0, ends a call that has got no further for so long.
+	TimeoutMillis int64
+
+	from, passphrase string // Java would print them if they were exported
+}
+
+// SetFrom takes the Secret of a Stream that the app has stored by itself, for a new conversation to carry on.
+func (c *ConversationConfig) SetFrom(secret string) { c.from = secret }
+
+// SetPassphrase sets what locks and opens the conversation and its outbox.
+func (c *ConversationConfig) SetPassphrase(passphrase string) { c.passphrase = passphrase }
+
+// ConversationListener is called on any thread. Only its first two methods may throw, which fails the call that they are part of.
+type ConversationListener interface {
+	// OnLoss must tell the user what a restored inbox lacks, or store that. It is not called if all that the user has sent is still there.
+	OnLoss(loss *Loss, words string) error
+	// OnSaved is given the number of a letter's text or of its file, and 0 for the other.
+	OnSaved(letterID string, message, file int64) error
+	// OnProgress has an empty letterID for a download.
+	OnProgress(letterID, name string, done, size int64)
+	// OnHoldup is as a HoldupListener's.
+	OnHoldup(awaits, problem string)
+}
+
+// Conversation keeps itself and its outbox on disk, so the app may be killed at any instant. Any thread may use it.
+type Conversation struct{ inner *lanternpost.Conversation }
+
+// NewConversation opens the conversation that config names, or starts it.
+func NewConversation(client *Client, config *ConversationConfig, listener ConversationListener) (_ *Conversation, err error) {
+	if client == nil || config == nil || listener == nil {
+		return nil, errors.New("a conversation needs a client, a config and a listener")
+	}
+	passphrase := config.passphrase
+	cfg := lanternpost.ConversationConfig{
+		Path: config.Path, Inbox: config.Inbox, Moved: config.Moved, Timeout: duration(config.TimeoutMillis),
+		Passphrase: func(bool) (string, error) { return passphrase, nil },
+		OnSaved:    func(s lanternpost.Saved) error { return listener.OnSaved(s.Letter, int64(s.Message), int64(s.File)) },
+		OnProgress: func(p lanternpost.Progress) { listener.OnProgress(p.Letter, p.Name, p.Done, p.Size) },
+		OnHoldup:   func(h lanternpost.Holdup) { listener.OnHoldup(string(h.Awaits), describe(h.Problem)) },
+		OnLoss: func(loss *lanternpost.Loss) error {
+			if loss.Harmless() {
+				return nil
+			}
+			return listener.OnLoss(LossOf(loss), loss.Error())
+		},
+	}
+	if config.from != "" {
+		if cfg.From, err = lanternpost.ParseStreamState(config.from); err != nil {
+			return nil, err
+		}
+	}
+	inner, err := client.inner.OpenConversation(cfg)
+	if err != nil {
+		return nil, err
+	}
+	return &Conversation{inner}, nil
+}
+
+// Name returns the ID by which the service knows the conversation.
+func (c *Conversation) Name() string { return c.inner.ID() }
+
+// Letter is a text, some files, or both. It is not safe for several threads.
+type Letter struct {
+	inner    lanternpost.Letter
+	contents []Content // of each file that has no path
+}
+
+// NewLetter returns one without files. key and text may be empty.
+func NewLetter(key string, text []byte) *Letter {
+	return &Letter{inner: lanternpost.Letter{Key: key, Text: bytes.Clone(text)}}
+}
+
+// AddFile appends the file at path.
+func (l *Letter) AddFile(name, path string) {
+	l.inner.Files, l.contents = append(l.inner.Files, lanternpost.Enclosure{Name: name, Path: path}), append(l.contents, nil)
+}
+
+// AddContent appends a file that has no path.
+func (l *Letter) AddContent(name string, content Content) {
+	l.inner.Files, l.contents = append(l.inner.Files, lanternpost.Enclosure{Name: name}), append(l.contents, content)
+}
+
+// Queue returns the letter's ID once a copy of it is in the outbox. It blocks while it copies.
+func (c *Conversation) Queue(letter *Letter) (string, error) {
+	if letter == nil {
+		return "", errors.New("the letter is null")
+	}
+	for i, content := range letter.contents {
+		if content != nil {
+			letter.inner.Files[i].Content = io.NewSectionReader(contentReader{content}, 0, content.Size())
+		}
+	}
+	return c.inner.Queue(letter.inner)
+}
+
+// Flush returns once every letter that was queued before the call is saved.
+func (c *Conversation) Flush(scope *Scope) error { return c.inner.Flush(scope.context()) }
+
+// OutboxListener is given each letter that is not known to be saved, oldest first. problem is empty unless it cannot be read.
+type OutboxListener interface {
+	OnLetter(letterID string, text []byte, files int, problem string)
+}
+
+// Outbox lists the outbox on the caller's thread.
+func (c *Conversation) Outbox(listener OutboxListener) error {
+	letters, err := c.inner.Outbox()
+	for i := 0; i < len(letters) && listener != nil; i++ {
+		listener.OnLetter(letters[i].ID, letters[i].Text, len(letters[i].Files), describe(letters[i].Problem))
+	}
+	return err
+}
+
+// Cancel erases a letter from the outbox, and reports whether it was there. It waits for any Flush that is under way.
+func (c *Conversation) Cancel(scope *Scope, letterID string) (bool, error) {
+	return c.inner.Cancel(scope.context(), letterID)
+}
+
+// ReplyHandler stores a reply under its Number. It comes again unless this returns. path is that of its file, or is empty.
+type ReplyHandler interface {
+	OnReply(reply *Reply, path string) error
+}
+
+// ReceiveOptions are all optional.
+type ReceiveOptions struct {
+	// Into is a folder in which to save the replies' files.
+	Into string
+	// All begins with the replies that were handled before.
+	All bool
+	// Follow goes on waiting for more, until the Scope ends.
+	Follow bool
+}
+
+// Receive gives each new reply to handler, and returns when none is left. options may be null.
+func (c *Conversation) Receive(scope *Scope, options *ReceiveOptions, handler ReplyHandler) error {
+	if handler == nil {
+		return errors.New("the handler is null")
+	} else if options == nil {
+		options = new(ReceiveOptions)
+	}
+	inner := lanternpost.ReceiveOptions{Into: options.Into, All: options.All, Follow: options.Follow}
+	return c.inner.Receive(scope.context(), inner, func(r lanternpost.Received) error { return handler.OnReply(newReply(r.Reply), r.Path) })
+}
+
+// SetPassphrase locks the conversation and its outbox, or for "" unlocks them.
+func (c *Conversation) SetPassphrase(passphrase string) error {
+	return c.inner.SetPassphrase(passphrase)
+}
+
+// Close interrupts the Conversation's calls. What is in the outbox stays there.
+func (c *Conversation) Close() error { return c.inner.Close() }
+
+// Forget closes the Conversation, and erases it with its outbox.
+func (c *Conversation) Forget() error { return c.inner.Forget() }
+
+// EraseConversation erases one that is not open, and needs no passphrase.
+func EraseConversation(path string) error { return lanternpost.EraseConversation(path) }
