@@ -68,6 +68,8 @@ type monitor struct {
 	proof     proof      // which the circuit makes
 	// cutOff is set by the circuit while its entry is silent. The user's own network may be why, so no test is made.
 	cutOff bool
+	// punctual is set by the circuit to the longest that this wait may take with nothing amiss.
+	punctual time.Duration
 	// The circuit sets these to when new data last came from the exit, and when the exit last said that it had heard the client.
 	fedAt, reachedAt clock.Time
 
@@ -145,7 +147,7 @@ func (m *monitor) next(now clock.Time, quorum int) step {
 	case m.witnesses != 0 && !m.asked && !m.witnessed(quorum):
 		m.asked = true
 		return askMiddles
-	case now < m.since+lateAfter(m.expected):
+	case now < m.lateAt():
 		return rest
 	case now >= m.lapsesAt():
 		m.condition = lapsed
@@ -169,7 +171,7 @@ func (m *monitor) due(quorum int) clock.Time {
 	case m.condition != deserted && m.witnessed(quorum): // which is no later than the path is late
 		return m.desertAt
 	case m.condition == working:
-		return m.since + lateAfter(m.expected)
+		return m.lateAt()
 	case m.cutOff:
 		return m.lapsesAt()
 	}
@@ -182,6 +184,10 @@ func (m *monitor) lapsesAt() clock.Time {
 }
 
 func (m *monitor) witnessed(quorum int) bool { return bits.OnesCount8(m.witnesses) >= quorum }
+
+func (m *monitor) lateAt() clock.Time {
+	return m.since + max(lateAfter(m.expected), min(m.punctual, leastDoubt))
+}
 
 func lateAfter(expected time.Duration) time.Duration { return max(leastLate, expected*5/4) }
 

@@ -28,6 +28,9 @@ func (s *Stream) firstTimeout() time.Duration {
 	return s.legs.slowest*3/2 + chatAckDelay + margin
 }
 
+// PunctualAck returns how long the acknowledgement of chat may take on a calm path, since the peer holds it for an answer.
+func (s *Stream) PunctualAck() time.Duration { return s.legs.roundTrip*5/4 + chatAckDelay }
+
 func (s *Stream) timeout() time.Duration {
 	return min(s.firstTimeout()<<min(s.send.timeouts, 5), longestTimeout)
 }

@@ -89,3 +89,16 @@ func TestLossyLineIsRepairedWithoutWaitingForARide(t *testing.T) {
 	r := Play(t, Config{Scenario: Small{}.With(Chat(5, 2*time.Minute)), Changes: []string{"client0 loss=8"}})
 	within(t, "the p90 beyond distance", float64(r.Small.P90-r.Distance.P90), 0, 100)
 }
+
+// The exit holds its acknowledgement for the receipt, which must not pass for a late path and have every leg pinged.
+func TestAFarInboxCostsNoPings(t *testing.T) {
+	t.Parallel()
+	packets := func(oneWay time.Duration) float64 {
+		const end = 2 * time.Minute
+		s := Small{OneWay: oneWay}.With(Flow{Users: 2, Bytes: 300, Gap: 4 * time.Second, To: end})
+		return PlayMessages(t, Config{Scenario: s}).Between(20*time.Second, end).PacketsPerMessage
+	}
+	near, far := packets(30*time.Millisecond), packets(70*time.Millisecond)
+	t.Logf("%.1f packets a message near, and %.1f far", near, far)
+	within(t, "a far message's packets over a near one's", far/near, 1, 1.5) // fewer of its links' reports get a ride
+}
