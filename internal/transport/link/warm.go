@@ -35,7 +35,6 @@ func (e *Endpoint) warmArrivals(read *delivery) {
 	for _, l := range links {
 		warm.All(r, l)
 	}
-	e.Cells.Warm(r, len(read.datagrams)-len(read.contents))
 	for depth := range WarmDepths {
 		for i, l := range links {
 			l.warmReceiver(r, depth)
