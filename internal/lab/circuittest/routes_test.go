@@ -320,6 +320,38 @@ func TestTryingTLSCostsLittleWhereTheWholePathIsBad(t *testing.T) {
 	}
 }
 
+func TestTryingTLSNeverStallsUDPThatFillsItsLine(t *testing.T) {
+	t.Parallel()
+	for name, tcp := range map[string]func(*hotspot){
+		"one line": func(h *hotspot) { h.tcpLines[0] = h.udp },
+		"crawling TCP": func(h *hotspot) {
+			h.tcpLines[0] = netem.Duplex{Up: netem.NewLine(0.05, 0), Down: netem.NewLine(0.05, 0)}
+		},
+	} {
+		for _, kind := range []string{"upload", "download"} {
+			for _, mbit := range []float64{1, 3, 6} {
+				inHotspot(t, false, func(t *testing.T, h *hotspot, s *client.Session) {
+					h.change(func() {
+						h.udp = netem.Duplex{Up: netem.NewLine(mbit, 0), Down: netem.NewLine(mbit, 0)}
+						tcp(h)
+					})
+					x, worst, moved := h.start(t, s, kind), mbit, false
+					x.watch(2 * time.Second)
+					for range 45 {
+						rate, _ := x.watch(time.Second)
+						worst, moved = min(worst, rate), moved || h.routes.Tunnelled()
+					}
+					h.change(func() {
+						if t.Logf("%s, %s at %v Mbit/s: the worst second had %.2f; %d dials; moved: %v", name, kind, mbit, worst, h.dials, moved); worst < mbit/4 || h.dials == 0 || moved {
+							t.Fail()
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
 func TestASoundPathOpensNoTunnel(t *testing.T) {
 	t.Parallel()
 	inHotspot(t, false, func(t *testing.T, h *hotspot, s *client.Session) {

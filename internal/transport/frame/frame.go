@@ -17,7 +17,7 @@ import (
 // Kind says what a frame holds.
 type Kind byte
 
-// The kinds of frame. A tunnel has only the first.
+// The kinds of frame. A tunnel has only Datagram and Padding.
 const (
 	// Datagram holds a link's packet.
 	Datagram Kind = 1
@@ -25,6 +25,8 @@ const (
 	Peer Kind = 2
 	// Greeting is the first frame of a bridge and of its client. Its body means nothing yet.
 	Greeting Kind = 3
+	// Padding tests a tunnel. A client's begins with the length, in two bytes, of the one that it wants back.
+	Padding  Kind = 4
 	LastKind Kind = 15
 )
 

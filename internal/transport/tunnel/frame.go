@@ -20,10 +20,12 @@ func appendFrame(frames, datagram []byte) []byte {
 }
 
 // readFrame returns a datagram that is valid until r's next use.
-func readFrame(r *bufio.Reader) ([]byte, error) {
+func readFrame(r *bufio.Reader, onPadding func([]byte)) ([]byte, error) {
 	for {
 		if kind, body, err := frame.Read(r); err != nil || kind == frame.Datagram {
 			return body, err
+		} else if kind == frame.Padding {
+			onPadding(body)
 		}
 	}
 }

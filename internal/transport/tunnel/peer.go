@@ -41,8 +41,12 @@ type clientTunnel struct {
 }
 
 func (t *clientTunnel) queue(datagram []byte) {
+	t.queueFrames(appendFrame(make([]byte, 0, frame.HeaderBytes+len(datagram)), datagram))
+}
+
+func (t *clientTunnel) queueFrames(frames []byte) {
 	select {
-	case t.outgoing <- bytes.Clone(datagram):
+	case t.outgoing <- frames:
 	default: // dropped, as a full router would
 	}
 }
@@ -92,14 +96,14 @@ func (s *Socket) adopt(p *peer, conn *tls.Conn, visit *visit) {
 		_ = conn.NetConn().Close()
 		return
 	}
-	if tcp, ok := conn.NetConn().(interface{ SetLinger(int) error }); ok && p.trial.running {
+	if tcp, ok := conn.NetConn().(interface{ SetLinger(int) error }); ok && p.trial.underWay() {
 		_ = tcp.SetLinger(0) // the link resends what a lost trial leaves unsent, so the kernel must not
 	}
 	p.hangUp()
 	ctx, cancel := context.WithCancel(s.ctx)
 	t := &clientTunnel{outgoing: make(chan []byte, queueLength), cancel: cancel}
-	p.tunnel, s.visit.udpFails = t, s.visit.udpFails || !p.trial.running
-	if len(p.unsure) > 0 {
+	p.tunnel, s.visit.udpFails = t, s.visit.udpFails || !p.trial.underWay()
+	if len(p.unsure) > 0 && p.tunnelled {
 		t.queue(p.unsure)
 		p.unsure = nil
 	}
@@ -109,7 +113,7 @@ func (s *Socket) adopt(p *peer, conn *tls.Conn, visit *visit) {
 		t.send(ctx, conn)
 	})
 	s.workers.Go(func() {
-		s.receive(ctx, conn, p.name)
+		s.receive(ctx, conn, p)
 		cancel()
 		s.mu.Lock()
 		if p.tunnel == t {
@@ -120,15 +124,22 @@ func (s *Socket) adopt(p *peer, conn *tls.Conn, visit *visit) {
 	})
 }
 
-func (s *Socket) receive(ctx context.Context, conn net.Conn, from netip.AddrPort) {
+func (s *Socket) receive(ctx context.Context, conn net.Conn, p *peer) {
 	frames := frame.NewReader(conn)
+	onPadding := func(body []byte) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if r := p.trial.rehearsal; r != nil {
+			r.answered(len(body))
+		}
+	}
 	for conn.SetReadDeadline(time.Now().Add(idleTimeout)) == nil {
-		datagram, err := readFrame(frames)
+		datagram, err := readFrame(frames, onPadding)
 		if err != nil {
 			return
 		}
 		select {
-		case s.received <- udp.Datagram{Addr: from, Data: bytes.Clone(datagram)}:
+		case s.received <- udp.Datagram{Addr: p.name, Data: bytes.Clone(datagram)}:
 			s.wake()
 		case <-ctx.Done():
 			return
@@ -141,13 +152,13 @@ func (t *clientTunnel) send(ctx context.Context, conn net.Conn) {
 	var frames []byte
 	for {
 		select {
-		case datagram := <-t.outgoing:
-			frames = appendFrame(frames[:0], datagram)
+		case first := <-t.outgoing:
+			frames = append(frames[:0], first...)
 		case <-ctx.Done():
 			return
 		}
 		for range min(len(t.outgoing), 7) {
-			frames = appendFrame(frames, <-t.outgoing)
+			frames = append(frames, <-t.outgoing...)
 		}
 		if frame.Write(conn, frames) != nil {
 			return

@@ -90,6 +90,8 @@ func (r *route) report(now time.Time, report Report) (wantsTunnel bool) {
 	switch r.trial.add(now, report, r.tunnelled) {
 	case tryTLS:
 		return true
+	case moveToTLS:
+		r.startTrial(now)
 	case keepTLS:
 		r.stayOnTLS(now, stayAfterTrial)
 	case backToUDP:
@@ -119,10 +121,14 @@ func (r *route) opened(now time.Time) bool {
 		r.switchTo(now, true)
 		r.stayOnTLS(now, stayAfterSilence)
 	case r.trial.begin(now):
-		r.switchTo(now, true)
-		r.probeAt = now.Add(stayAfterTrial)
+		r.startTrial(now)
 	}
-	return r.tunnelled
+	return r.tunnelled || r.trial.underWay()
+}
+
+func (r *route) startTrial(now time.Time) {
+	r.switchTo(now, true)
+	r.probeAt = now.Add(stayAfterTrial)
 }
 
 func (r *route) stayOnTLS(now time.Time, least time.Duration) {

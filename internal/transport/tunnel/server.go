@@ -47,6 +47,7 @@ type Server struct {
 	mu       sync.Mutex
 	bySource map[netip.Prefix]int // open tunnels
 	seed     maphash.Seed
+	padding  pace.Bucket
 	hellos   [helloBudgets]pace.Bucket
 }
 
@@ -161,7 +162,7 @@ func (s *Server) bridge(raw *openingConn, conn net.Conn, from netip.Prefix) {
 	inbound.Go(func() {
 		defer relay.Close()
 		for {
-			datagram, err := readFrame(frames)
+			datagram, err := readFrame(frames, func(request []byte) { s.answerPadding(conn, request) })
 			if err != nil {
 				return
 			}

@@ -25,7 +25,7 @@ func TestACrowdBehindOneAddressGetsHalfThePlacesAndThenTheReason(t *testing.T) {
 
 func TestAFrameOfALaterKindIsSkipped(t *testing.T) {
 	input := appendFrame([]byte{byte(frame.Datagram) + 1, 0, 3, 'n', 'e', 'w'}, []byte("known"))
-	if datagram, err := readFrame(frame.NewReader(bytes.NewReader(input))); string(datagram) != "known" {
+	if datagram, err := readFrame(frame.NewReader(bytes.NewReader(input)), func([]byte) {}); string(datagram) != "known" {
 		t.Errorf("read %q, %v", datagram, err)
 	}
 }

@@ -143,13 +143,19 @@ func (s *Socket) Report(addr netip.AddrPort, report Report) (route int) {
 	if report.Silence == 0 && !p.tunnelled {
 		s.visit.udpAt, p.crowded, p.refused = now, false, false
 	}
+	wasTunnelled := p.tunnelled
 	if p.report(now, report) {
 		s.dial(p, now)
+	}
+	if p.tunnelled != wasTunnelled && s.ctx.Err() == nil {
+		s.workers.Go(s.config.Changed)
 	}
 	if p.silent(now, copySilence) && !p.proxied && translatable(addr.Addr()) {
 		s.findNAT64(now)
 	}
-	if !p.tunnelled && now.Sub(p.switchedAt) > tunnelSilence { // the entry has followed by now
+	if r := p.trial.rehearsal; r != nil && p.tunnel != nil {
+		p.tunnel.queueFrames(r.due(now))
+	} else if !p.tunnelled && now.Sub(p.switchedAt) > tunnelSilence { // the entry has followed by now
 		p.hangUp()
 	}
 	return p.switches

@@ -61,24 +61,29 @@ type verdict uint8
 const (
 	carryOn verdict = iota
 	tryTLS
+	moveToTLS
 	keepTLS
 	backToUDP
 )
 
 // trial watches UDP and, where that is poor, compares it with TLS.
 type trial struct {
-	start   time.Time // of the current period
-	current span
-	held    time.Duration // the periods in a row that were limited
-	count   int           // of the periods in a row that were poor on UDP, or tried on TLS
-	run     span          // those periods, but for the first
-	rival   span          // UDP's run
-	wantAt  time.Time
-	running bool
-	pauses  backoff
+	start     time.Time // of the current period
+	current   span
+	held      time.Duration // the periods in a row that were limited
+	count     int           // of the periods in a row that were poor on UDP, or tried on TLS
+	run       span          // those periods, but for the first
+	rival     span          // UDP's run
+	wantAt    time.Time
+	rehearsal *rehearsal
+	running   bool
+	pauses    backoff
 }
 
 func (t *trial) add(now time.Time, report Report, tunnelled bool) verdict {
+	if t.rehearsal != nil {
+		return t.rehearse(now, report)
+	}
 	if t.start.IsZero() { // this report may tell of the route before
 		t.start = now
 		return carryOn
@@ -122,6 +127,20 @@ func (t *trial) add(now time.Time, report Report, tunnelled bool) verdict {
 	return tryTLS
 }
 
+func (t *trial) rehearse(now time.Time, report Report) verdict {
+	over, passed := t.rehearsal.add(now, report.Delivered)
+	passed = passed || report.Silence >= tunnelSilence // there is nothing left to interrupt
+	if over || passed {
+		t.restart(false)
+	}
+	if t.running = passed; passed {
+		return moveToTLS
+	}
+	return carryOn
+}
+
+func (t *trial) underWay() bool { return t.running || t.rehearsal != nil }
+
 func (t *trial) judge(tls span) verdict {
 	t.running = false
 	if t.loses(tls) {
@@ -140,14 +159,17 @@ func (t *trial) loses(tls span) bool {
 	return (tls.Limited > tls.length/10 || tls.stalled) && tls.rate() < wanted*t.rival.rate()
 }
 
-// begin reports whether a tunnel that has just opened is wanted for a trial.
+// begin takes a tunnel that has just opened, and reports whether the links should try it at once.
 func (t *trial) begin(now time.Time) bool {
 	t.running, t.wantAt = now.Sub(t.wantAt) <= handshakeTimeout, time.Time{}
+	if t.running && t.rival.limited() && !t.rival.lossy() {
+		t.running, t.rehearsal = false, newRehearsal(now, t.rival)
+	}
 	return t.running
 }
 
 // restart forgets what another route carried.
 func (t *trial) restart(tunnelled bool) {
 	t.start, t.current, t.held, t.count, t.run = time.Time{}, span{}, 0, 0, span{}
-	t.running = t.running && tunnelled
+	t.running, t.rehearsal = t.running && tunnelled, nil
 }

@@ -80,7 +80,7 @@ func testHellosOfOneSource(t *testing.T, closeEach bool) {
 		conn := must(tls.Dial("tcp", addr.String(), &tls.Config{InsecureSkipVerify: true}))
 		defer conn.Close()
 		must(conn.Write(appendFrame(bytes.Repeat(appendFrame(nil, hello), each), []byte("last"))))
-		for frames := frame.NewReader(conn); link.IsHello(must(readFrame(frames))); {
+		for frames := frame.NewReader(conn); link.IsHello(must(readFrame(frames, func([]byte) {}))); {
 			answered++
 		}
 		for closeEach && server.Stats().Open > 0 {
@@ -115,7 +115,7 @@ func FuzzFrames(f *testing.F) {
 	f.Add(appendFrame([]byte{byte(frame.LastKind), 0, 1, 'x'}, []byte("one")))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		frames, rest := frame.NewReader(bytes.NewReader(input)), input
-		for datagram, err := readFrame(frames); err == nil; datagram, err = readFrame(frames) {
+		for datagram, err := readFrame(frames, func([]byte) {}); err == nil; datagram, err = readFrame(frames, func([]byte) {}) {
 			for rest[0] != byte(frame.Datagram) {
 				rest = rest[frame.HeaderBytes+int(rest[1])<<8+int(rest[2]):]
 			}
