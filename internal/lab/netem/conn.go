@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternpost/internal/lab/netem/bundle"
 	"lanternpost/internal/transport/tcp"
 )
 
@@ -88,6 +89,11 @@ func (l *Link) WrapConn(inner net.Conn) net.Conn {
 	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String())
 	peer = netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port())
 	roundTrip := 2 * l.geography.Delay(peer)
+	if l.geography.Switch.IsValid() && bundle.TCPAddresses.Contains(peer.Addr()) {
+		if own, _ := netip.ParseAddrPort(inner.LocalAddr().String()); own.Addr().Unmap() != peer.Addr() {
+			roundTrip = max(roundTrip-2*bundle.TCPDelay, 0) // the switches take that
+		}
+	}
 	return &conn{Conn: inner, link: l, peer: peer, roundTrip: roundTrip, openAt: l.now() + roundTrip}
 }
 

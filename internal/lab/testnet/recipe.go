@@ -58,6 +58,7 @@ type Recipe struct {
 	SpareWeights    bool            `help:"As a control, weigh relays by the capacity that was spare in the last epoch."`
 	Lanes           int             `help:"Spread the legs between two relays over this many links, as sparse as in a network so many times larger."`
 	Bundles         bool            `help:"Carry datagrams between machines in bundles, which needs Linux and an MTU of 60,000."`
+	BundleTCP       bool            `name:"bundle-tcp" help:"Carry TCP to the inboxes in the bundles too, which needs root."`
 	LargeSegments   bool            `help:"Give exits' TCP segments of 4.9 kB, if the MTU allows."`
 	BelieveFounders bool            `help:"Found the network on the relays' word. Later drills measure them."`
 	Turnover        config.Duration `help:"Mean time after which each stream moves to a new circuit."`
@@ -70,7 +71,7 @@ func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	settings := plan.Settings{
 		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines, AloneMbit: float64(alone) / 1e6,
 		Epoch: r.Epoch, Drain: r.Drain, Turnover: r.Turnover, WarmUp: r.WarmUp, SpareWeights: r.SpareWeights, Lanes: r.Lanes, Bundles: r.Bundles,
-		LargeSegments: r.LargeSegments, BelieveFounders: r.BelieveFounders,
+		BundleTCP: r.BundleTCP, LargeSegments: r.LargeSegments, BelieveFounders: r.BelieveFounders,
 	}
 	s, err := r.scenario(&settings)
 	if err != nil {

@@ -40,6 +40,9 @@ func (t train) datagrams() iter.Seq[[]byte] { return slices.Chunk(t.data, t.stri
 func (t train) count() int { return (len(t.data) + t.stride - 1) / t.stride }
 
 func (t train) valid() bool {
+	if t.port == packetPort {
+		return t.stride == len(t.data) && t.stride > LabelSize && t.stride <= packetMTU+LabelSize
+	}
 	return t.stride >= LabelSize && t.stride <= min(MaxLabelled, len(t.data)) && t.count() <= maxTrain && (len(t.data)-1)%t.stride+1 >= LabelSize
 }
 

@@ -48,12 +48,17 @@ func CutLabel(labelled []byte) (datagram []byte, l Label, ok bool) {
 	if len(labelled) < LabelSize || len(labelled) > MaxLabelled {
 		return nil, l, false
 	}
+	datagram, l = cutLabel(labelled)
+	return datagram, l, true
+}
+
+func cutLabel(labelled []byte) ([]byte, Label) {
 	datagram, text := labelled[:len(labelled)-LabelSize], labelled[len(labelled)-LabelSize:]
 	return datagram, Label{
 		Peer:  netip.AddrPortFrom(netip.AddrFrom4([4]byte(text)), binary.BigEndian.Uint16(text[4:])),
 		At:    time.Duration(binary.BigEndian.Uint64(text[6:])),
 		Spare: time.Duration(binary.BigEndian.Uint16(text[14:])) * spareUnit,
-	}, true
+	}
 }
 
 func (l Label) due() time.Duration { return l.At + l.Spare }

@@ -29,6 +29,7 @@ func Now() time.Duration {
 type Switch struct {
 	cfg     Config
 	sockets []*socket // by port
+	device  *device   // or nil
 
 	mu        sync.Mutex
 	stats     Stats
@@ -46,7 +47,11 @@ func Open(cfg Config) (*Switch, error) {
 		}
 		s.sockets = append(s.sockets, socket)
 	}
-	if err := s.sockets[0].acceptTrains(); err != nil {
+	err := s.sockets[0].acceptTrains()
+	if err == nil && cfg.TCP {
+		s.device, err = openDevice(TCPAddr(cfg.Index), s.sockets[0].fd)
+	}
+	if err != nil {
 		s.close()
 		return nil, err
 	}
@@ -98,6 +103,9 @@ func (s *Switch) close() {
 	for _, socket := range s.sockets {
 		socket.close()
 	}
+	if s.device != nil {
+		s.device.close()
+	}
 }
 
 func (s *Switch) gathering(intake *socket) job {
@@ -117,7 +125,7 @@ func (s *Switch) gathering(intake *socket) job {
 			}
 		}
 		// A switch that is behind finds everything overdue, and smaller bundles would put it further behind.
-		more := len(messages) == readBatch
+		more := s.gatherPackets(g) || len(messages) == readBatch
 		if now-flushed > beat || !more && now-flushed > beat/2 {
 			g.flush(now)
 			flushed = now
@@ -127,9 +135,27 @@ func (s *Switch) gathering(intake *socket) job {
 	}
 }
 
+// gatherPackets reports whether the device may have more.
+func (s *Switch) gatherPackets(g *gatherer) (more bool) {
+	if s.device == nil {
+		return false
+	}
+	for range writeBatch {
+		packet := s.device.read()
+		if len(packet) == 0 {
+			return false
+		}
+		if machine := s.cfg.machineFor(packet); machine >= 0 {
+			g.takePacket(Now(), s.cfg.Machines[machine], packet)
+		}
+	}
+	return true
+}
+
 func (s *Switch) handingOut(socket *socket) job {
 	u := newUnpacker(s.cfg)
-	var trains []train
+	var trains, datagrams []train
+	var packets holder
 	return func() bool {
 		messages := socket.receive()
 		now := Now()
@@ -137,10 +163,18 @@ func (s *Switch) handingOut(socket *socket) job {
 		for _, m := range messages {
 			trains = u.open(now, m.from, m.data, trains)
 		}
-		socket.send(s.cfg.own(), trains)
+		datagrams = packets.keep(trains, datagrams[:0])
+		socket.send(s.cfg.own(), datagrams)
+		packets.release(now, s.writePacket)
 		u.handedOut(Now(), trains)
 		s.collect(&u.stats)
 		return len(messages) == readBatch
+	}
+}
+
+func (s *Switch) writePacket(packet []byte) {
+	if s.device != nil {
+		s.device.write(packet)
 	}
 }
 

@@ -74,7 +74,7 @@ func (u *unpacker) open(now time.Duration, from netip.Addr, bundle []byte, train
 	u.stats.Lost += s.hear(now, h, datagrams)
 	for _, t := range more[len(trains):] {
 		for labelled := range t.datagrams() {
-			datagram, label, _ := CutLabel(labelled)
+			datagram, label := cutLabel(labelled)
 			label.At = s.convert(label.At)
 			label.Append(datagram) // in place
 		}
@@ -85,7 +85,7 @@ func (u *unpacker) open(now time.Duration, from netip.Addr, bundle []byte, train
 // handedOut counts trains that had reached their hosts by now.
 func (u *unpacker) handedOut(now time.Duration, trains []train) {
 	for _, t := range trains {
-		_, first, _ := CutLabel(t.data[:t.stride])
+		_, first := cutLabel(t.data[:t.stride])
 		u.stats.HandedOut += int64(t.count())
 		if late := now - first.due(); late > 0 {
 			u.stats.addLate(int(min((late-1)/time.Millisecond+1, latestMillis)), int64(t.count()))

@@ -21,7 +21,7 @@ type carrier struct {
 }
 
 func (m *Machine) switchConfig() bundle.Config {
-	return bundle.Config{Machines: m.Addresses, Index: m.Index, Port: uint16(m.FirstPort), Lanes: m.Plan.Lanes}
+	return bundle.Config{Machines: m.Addresses, Index: m.Index, Port: uint16(m.FirstPort), Lanes: m.Plan.Lanes, TCP: m.Plan.BundleTCP}
 }
 
 // startSwitch returns once the switch listens, if the plan has bundles.

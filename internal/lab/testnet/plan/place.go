@@ -43,7 +43,7 @@ func (p *Plan) place() ([]int, error) {
 		switch {
 		case !shares && h.Kind == scenario.Authority && end < p.Machines:
 			placement[host] = end + slices.Index(authorities, host)%(p.Machines-end)
-		case !shares && p.standsAlone(h):
+		case !shares && !p.Joins(host) && p.standsAlone(h):
 			placement[host] = first
 			first++
 		default:
@@ -146,6 +146,9 @@ func (p *Plan) Nodes(machines []netip.Addr, firstPort int) ([]layout.Node, error
 	if p.Bundles && len(slices.Compact(slices.SortedFunc(slices.Values(machines), netip.Addr.Compare))) < len(machines) {
 		return nil, errors.New("with bundles, each machine needs an address of its own")
 	}
+	if p.Bundles && slices.ContainsFunc(machines, bundle.TCPAddresses.Contains) {
+		return nil, fmt.Errorf("with bundles, no machine's address may be in %v", bundle.TCPAddresses)
+	}
 	firstPort += p.switchPorts()
 	nodes, used := make([]layout.Node, len(p.Hosts)), map[netip.Addr]int{}
 	for i, h := range p.Hosts {
@@ -161,6 +164,8 @@ func (p *Plan) Nodes(machines []netip.Addr, firstPort int) ([]layout.Node, error
 		}
 		if h.Kind == scenario.Client {
 			port = 0
+		} else if h.Kind == scenario.Destination && p.BundleTCP {
+			addr = bundle.TCPAddr(p.Placement[i])
 		}
 		nodes[i] = layout.Node{Host: h, Addr: netip.AddrPortFrom(addr, uint16(port))}
 	}

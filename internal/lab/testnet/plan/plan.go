@@ -48,6 +48,9 @@ type Settings struct {
 	// the packets between machines. It is off because it needs Linux and a large MTU, and shuts out clients
 	// from outside. Turn it on where those packets set the limit. See journal/bundles.md.
 	Bundles bool `json:"bundles,omitempty"`
+	// BundleTCP has the switches carry exits' TCP to the inboxes too, which halves the packets that Bundles leaves. It is off because
+	// it needs root, and adds up to 34 ms to a short round trip. Turn it on for hundreds of machines. See journal/full-size.md.
+	BundleTCP bool `json:"bundle_tcp,omitempty"`
 	// LargeSegments makes exits' TCP segments four times as large, as a network card's offloads would spare a real exit that work. The lines
 	// still count small segments. It is off because it hides that cost. Turn it on with Bundles. See journal/full-size.md.
 	LargeSegments bool `json:"large_segments,omitempty"`
@@ -156,6 +159,8 @@ func (p *Plan) check() error {
 		return errors.New("a network needs a destination")
 	case len(p.Hosts) > maxHosts:
 		return fmt.Errorf("a network has at most %d hosts", maxHosts)
+	case p.BundleTCP && !p.Bundles:
+		return errors.New("TCP can be bundled only in a plan with bundles")
 	case p.Lanes < 0:
 		return errors.New("the number of lanes cannot be negative")
 	case time.Duration(p.Epoch) < time.Second:
