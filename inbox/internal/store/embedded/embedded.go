@@ -36,7 +36,8 @@ const (
 type database struct {
 	options   *pebble.Options
 	disk      *disk
-	reshaped  atomic.Bool // since workspace was worked out
+	reshaped  atomic.Bool   // since workspace was worked out
+	commits   atomic.Uint64 // that have begun
 	workspace atomic.Int64
 	unflushed atomic.Pointer[error] // why the last flush failed
 	records   *recordCache          // Update's
@@ -72,6 +73,7 @@ func open(files vfs.FS, dir string, memory int64, unsynced bool, logger *slog.Lo
 		Cleaner:                     noRecycling{},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   memory - memory/recordPart, // Pebble takes its memtables out of this
+		MaxManifestFileSize:         manifestBytes,
 		MaxOpenFiles:                OpenFiles,
 		MemTableSize:                uint64(min(memTableBytes, memory/(maxMemTables+1))),
 		MemTableStopWritesThreshold: maxMemTables,
@@ -157,6 +159,7 @@ func (d *database) commit(db *pebble.DB, writes []kv.Pair, options *pebble.Write
 	if err := d.disk.need(logFloor + int64(batch.Len())); err != nil {
 		return err
 	}
+	d.commits.Add(1)
 	return batch.Commit(options)
 }
 

@@ -24,7 +24,7 @@ func (d *database) Reclaim(ctx context.Context) error {
 }
 
 // eraseRows rewrites the tables, and then the manifest. That lists the time, the size and the first
-// and last key of every table that there has been since it was begun, and the only way to make
+// and last key of every table that there has been since it was begun, and the only sure way to make
 // Pebble begin another is to open the database anew.
 func (d *database) eraseRows(ctx context.Context) error {
 	attempt, cancel := context.WithCancel(ctx)
@@ -46,7 +46,11 @@ func (d *database) eraseRows(ctx context.Context) error {
 }
 
 func (d *database) reclaim(ctx context.Context) error {
+	commits := d.commits.Load()
 	failure := d.use(func(db *pebble.DB) error { return d.compact(ctx, db) })
+	if undamaged := d.fences.after(nil) == nil; failure == nil && undamaged && d.turnOver(ctx, commits) {
+		return nil
+	}
 	// Commits wait while it is closed, so little should be left to recover from the log.
 	if err := d.use(func(db *pebble.DB) error { return d.flush(ctx, db) }); err != nil || ctx.Err() != nil {
 		return cmp.Or(failure, err, ctx.Err())
@@ -58,6 +62,8 @@ func (d *database) reclaim(ctx context.Context) error {
 func (d *database) removeOldManifests() error {
 	current, err := pebble.Peek(d.disk.dir, d.disk)
 	if err != nil {
+		return err
+	} else if err := syncAndClose(d.disk.OpenDir(d.disk.dir)); err != nil { // Pebble may only just have marked it as the newest
 		return err
 	}
 	names, err := d.disk.List(d.disk.dir)
