@@ -12,8 +12,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"runtime"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -29,9 +27,6 @@ const (
 	headerBytes = 4096
 	keptBuffer  = 4 << 20
 )
-
-// slowToFree is the size from which a log that has been replaced is closed aside, since freeing its blocks takes milliseconds.
-const slowToFree = 1 << 20
 
 // ErrDamaged means that the log lacks something that it had synced.
 var ErrDamaged = errors.New("the replica's log is damaged")
@@ -108,8 +103,6 @@ type File struct {
 	size   int64
 	slot   int64
 	buffer []byte
-
-	freeing sync.WaitGroup // see slowToFree
 }
 
 // New returns a writer of the log in dir.
@@ -155,11 +148,7 @@ func (f *File) Replace(r Record) error {
 	if err != nil {
 		return errors.Join(err, file.Close(), f.files.Remove(draft))
 	}
-	if old := f.file; old != nil && f.size > slowToFree && runtime.GOOS != "windows" { // which replaces no open file
-		defer f.freeing.Go(func() { _ = old.Close() }) // nothing in it counts any more
-	} else {
-		err = f.closeFile()
-	}
+	err = f.closeFile()
 	f.file, f.size = file, size
 	if err != nil {
 		return err
@@ -171,7 +160,6 @@ func (f *File) Replace(r Record) error {
 
 // Close also syncs the last length.
 func (f *File) Close() error {
-	f.freeing.Wait()
 	if f.file == nil {
 		return nil
 	}
