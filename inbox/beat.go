@@ -40,7 +40,7 @@ type rhythm struct {
 	arrivals      [2]int // the messages in this window, and in the last
 	busyUntil     time.Time
 	hurryUntil    time.Time
-	backlog       bool // a connection has stopped reading, and waits for the store
+	backlog       bool // a connection has a full batch
 	calls         int  // the service's single writes in this beat
 	before        int  // and in the last
 	lockstep      int  // beats in a row with as many

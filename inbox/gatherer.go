@@ -12,6 +12,9 @@ const (
 	gatherTime  = 100 * time.Millisecond
 )
 
+// fullBatch is the size from which a batch does not wait for the beat.
+const fullBatch = 512 << 10
+
 // gatherer holds back the saving of pieces.
 type gatherer struct {
 	mu      sync.Mutex
@@ -72,7 +75,7 @@ func (s *session) savePiece(bytes int, unsaved loan) {
 // readAhead is how much a connection reads while its last batch is being saved. A commit that crosses a network must be smaller, or chat waits for it.
 func (in *Inbox) readAhead() int64 {
 	if in.gatherer == nil {
-		return 512 << 10
+		return fullBatch
 	}
 	return gatherBytes
 }

@@ -48,7 +48,7 @@ func (s *session) commit(batches []store.Batch, borrowed loan, inUse bool) []sto
 	defer s.mu.Lock()
 	s.in.beat.update(func(r *rhythm) {
 		r.noteBatch(s.stream, len(batches[0].Messages)+len(batches)-1, time.Now())
-		r.backlog = r.backlog || borrowed.size() >= s.in.readAhead() || len(batches) == mostRuns
+		r.backlog = r.backlog || borrowed.size() >= fullBatch || len(batches) == mostRuns
 	})
 	ctx := s.ctx
 	if borrowed.size() > smallFrame { // whose memory must stay counted while the store has it
