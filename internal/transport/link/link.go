@@ -26,8 +26,6 @@ type Policy struct {
 	Whole bool
 	// Measuring puts the link's bulk ahead of all other bulk, both ways.
 	Measuring bool
-	// Answers says that most of its chat answers the peer's, and may do without reports: see mayCover.
-	Answers bool
 }
 
 // Link is one encrypted association with a peer.
