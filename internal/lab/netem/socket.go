@@ -194,8 +194,9 @@ func (s *socket) dispatch(batch []udp.Datagram, more bool) {
 		}
 	}
 	for road := s.travelling.first(); road.next() <= s.seenUntil+timerSlack/2; road = s.travelling.first() {
-		p, ok := road.take(), false
-		if p.due, ok = link.admit(down, p.addr, p.due, p.size()); ok {
+		p := road.take()
+		if due, ok := link.admit(down, p.addr, p.due, p.size()); ok {
+			p.due = due
 			s.arriving.put(p)
 		} else {
 			s.spool.free(&p)
