@@ -49,6 +49,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 ## Relays and their operators
 
 - [A relay's CPU](relay-cpu.md)
+- [What the cost run spends](cost-run.md)
 - [A relay on several cores](crews.md): a crew, and why not shards
 - [Monthly quotas](quota.md)
 - [Reloads that can fail, and probes that spare other servers](services.md)
