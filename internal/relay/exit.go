@@ -137,7 +137,7 @@ func (r *Relay) startExit(j *onion.Join, starter *account) reason.Code {
 	}
 	x := &exitCircuit{
 		relay: r, tag: j.Tag(), request: request, reply: reply, starter: starter, destination: new(destination),
-		opener: onion.NewOpener(keys.Forward), sealer: onion.NewSealer(keys.Backward),
+		opener: request.Opener(keys.Forward), sealer: onion.NewSealer(keys.Backward),
 	}
 	x.Init(r.endpoint, &r.memory, x)
 	x.Stream.StartAtExit()
@@ -147,7 +147,7 @@ func (r *Relay) startExit(j *onion.Join, starter *account) reason.Code {
 	starter.circuits++
 	r.exits[x.tag] = x
 	if verdict.Early {
-		x.early = new(onion.NewOpener(request.EarlyKey()))
+		x.early = new(request.Opener(request.EarlyKey()))
 		x.begin()
 	}
 	return reason.None

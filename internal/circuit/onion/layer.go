@@ -37,6 +37,7 @@ func kindOf(c *cell.Cell) []byte { return kinds[c.Kind : c.Kind+1] }
 type Sealer struct {
 	key           crypt.Key
 	counter, last uint32
+	marks         bool
 }
 
 // NewSealer starts at a random count, so that no two layers show the same one.
@@ -45,21 +46,21 @@ func NewSealer(secret crypt.Secret) Sealer {
 	return Sealer{key: crypt.NewKey(secret), counter: be.Uint32(random[:]) >> 3, last: earlyBit - 1}
 }
 
-func newEarlySealer(secret crypt.Secret) Sealer {
-	s := NewSealer(secret)
+func (r *Request) earlySealer() Sealer {
+	s := r.sealer(r.EarlyKey())
 	s.counter, s.last = s.counter|earlyBit, s.last|earlyBit
 	return s
 }
 
 // Seal adds the layer. It returns false once the counters are used up, after
-// some two terabytes, and the circuit must then end.
+// some two terabytes or 270 GB with marks, and the circuit must then end.
 func (s *Sealer) Seal(c *cell.Cell) bool {
 	if s.counter == s.last {
 		return false
 	}
-	s.counter++
-	c.Resize(len(s.key.Seal(uint64(s.counter), c.Body(), kindOf(c))))
-	be.PutUint32(c.Prepend(counterSize), s.counter)
+	counter := s.next(c)
+	c.Resize(len(s.key.Seal(uint64(counter), c.Body(), kindOf(c))))
+	be.PutUint32(c.Prepend(counterSize), counter)
 	return true
 }
 
@@ -68,8 +69,7 @@ func (s *Sealer) SealForLink(c *cell.Cell) bool {
 	if c.Kind != cell.Data || s.counter == s.last {
 		return s.Seal(c)
 	}
-	s.counter++
-	c.SealLater(s.key.Cipher(), s.counter)
+	c.SealLater(s.key.Cipher(), s.next(c))
 	return true
 }
 
@@ -83,6 +83,7 @@ func (s *Sealer) Warm(r *warm.Reader) { s.key.Warm(r) }
 type Opener struct {
 	key    crypt.Key
 	replay crypt.Replay
+	marks  bool
 
 	opened, lowest, highest uint32
 	swept                   uint32 // opened, at sweptAt
@@ -114,6 +115,9 @@ func (o *Opener) OpenFrom(endpoint Ahead, c *cell.Cell) (authentic, first bool) 
 		endpoint.OpenAhead(c.Circuit, &o.key)
 	}
 	c.Resize(c.Len() - crypt.TagSize)
+	if o.marks {
+		counter &^= markBits
+	}
 	if !ok || !o.replay.Accept(counter) {
 		return ok, false
 	}

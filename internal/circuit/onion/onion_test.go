@@ -150,7 +150,7 @@ func TestLayerOpensOnceAndOnlyUnchanged(t *testing.T) {
 
 func TestSealerStopsBeforeItsCounterWraps(t *testing.T) {
 	var pool cell.Pool
-	for early, sealer := range map[bool]Sealer{false: NewSealer(crypt.Secret{}), true: newEarlySealer(crypt.Secret{})} {
+	for early, sealer := range map[bool]Sealer{false: NewSealer(crypt.Secret{}), true: new(Request).earlySealer()} {
 		sealer.counter = sealer.last - 2
 		for i := range 5 {
 			c := pool.New(cell.Data, 0)

@@ -5,7 +5,10 @@ package consensus
 type Features uint32
 
 // Supported are the features of this program. Version 3 began with none.
-const Supported Features = 0
+const Supported = SealedMarks
+
+// SealedMarks lets a client seal its cells' class and precedence, so that an entry cannot tag them.
+const SealedMarks Features = 1
 
 // A feature is switched on once relays with switchOnShare of the weight in every position list
 // it. It stays on down to switchOffShare, so that a few relays cannot make it come and go.

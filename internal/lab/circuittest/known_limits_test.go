@@ -14,34 +14,30 @@ import (
 	"lanternpost/internal/transport/link"
 )
 
-// An entry writes a tag into bulk cells, and an exit looks for it behind an honest middle.
+// An exit writes a tag into a bulk cell, and an entry looks for it behind an honest middle.
 func TestKnownBugEndsCanSignal(t *testing.T) {
 	t.Parallel()
-	exit, specs := newSpy(), Standard(20, 1)
-	specs[0].Absent, specs[1].Wrap = true, exit.wrap
+	specs := Standard(20, 1)
+	specs[0].Absent, specs[1].Absent = true, true
 	Simulate(t, specs, func(t *testing.T, n *Network) {
 		const tag = cell.Highest - 1
-		var queue link.Queue
-		n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, forward bool) bool {
-			if !forward || c.Kind != cell.Data {
-				return true
+		exit := n.newPuppet(n.listen(n.Nodes[1].Listed.Addr), n.Nodes[1].identity)
+		exit.do(func() {
+			exit.onCell = func(l *link.Link, c *cell.Cell) {
+				if c.Kind == cell.Data {
+					tagged := exit.Cells.New(cell.Data, c.Circuit).Append(c.Body()...)
+					tagged.Bulk, tagged.Precedence = true, tag
+					l.SendBulk(new(link.Queue), tagged)
+				}
 			}
-			tagged := circuit.entry.Cells.New(cell.Data, circuit.legs[0].id).Append(c.Body()[len(everyLeg):]...)
-			tagged.Bulk, tagged.Precedence = true, tag
-			circuit.legs[0].link.SendBulk(&queue, tagged)
-			return false
 		})
-		conn, _ := n.dialEcho(t)
-		for range 5 {
-			echo(t, conn, 100, nil)
-			time.Sleep(time.Second)
-		}
-		exit.mu.Lock()
-		defer exit.mu.Unlock()
-		for _, c := range exit.cells {
-			if c.Precedence == tag {
-				t.Fatal("the exit has read the entry's tag")
-			}
+		var read atomic.Bool
+		n.playEntry(n.Nodes[0], func(_ *playedCircuit, c *cell.Cell, forward bool) bool {
+			read.CompareAndSwap(false, !forward && c.Precedence == tag)
+			return true
+		})
+		if n.newSource(t, n.hostInbox(new(atomic.Bool))).send(t, 2*time.Second); read.Load() {
+			t.Error("the entry has read the exit's tag")
 		}
 	})
 }

@@ -147,6 +147,7 @@ func open(t testing.TB, stage *replay.Stage, specs []Spec, kernel kernelUse) *Ne
 		n.Nodes, doc.Relays = append(n.Nodes, node), append(doc.Relays, node.Listed)
 	}
 	consensus.SortRelays(doc.Relays)
+	replay.SwitchOnFeatures(doc)
 	doc.TierShares = consensus.TierSharesOf(doc.Relays)
 	testkit.Must(0, n.Directory.Offer(n.Sign(doc)))
 	for _, node := range n.Nodes {

@@ -95,11 +95,20 @@ func (c *council) publish(start time.Time, reachable func(*host) bool) error {
 	if err != nil {
 		return err
 	}
+	SwitchOnFeatures(doc)
 	if witness := c.world.witness; witness != nil {
 		witness.published(c.newest, doc)
 	}
 	c.newest, c.state = doc, state
 	return c.tracker.Offer(c.sign(doc))
+}
+
+// SwitchOnFeatures does what authorities would if every host ran this release.
+func SwitchOnFeatures(doc *consensus.Document) {
+	doc.Features = consensus.Supported
+	for i := range doc.Relays {
+		doc.Relays[i].Features = consensus.Supported
+	}
 }
 
 func (c *council) sign(doc *consensus.Document) directory.Signed {

@@ -1,0 +1,37 @@
+package onion
+
+import (
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/transport/cell"
+)
+
+func TestMarksReachTheMiddleAndCostTheExitNoCell(t *testing.T) {
+	client := testkit.Must(Start(exit.ID, exit.Keys[0].Public, Request{Marks: true}))
+	create, _, _ := client.Create(middle.ID, middle.Keys[0].Public, Terms{}, Join{})
+	order, _, _ := middle.OpenCreate(create)
+	join := testkit.Must(ParseJoin(order.Join))
+	request, _, _ := exit.OpenJoin(&join)
+	atMiddle, atExit := NewOpener(order.Forward), request.Opener(request.EarlyKey())
+	var pool cell.Pool
+	for _, sent := range []cell.Header{{}, {Bulk: true, Precedence: cell.Highest}, {Bulk: true}, {Bulk: true, Precedence: 2}, {}} {
+		c := pool.New(cell.Data, 0).Append(1)
+		c.Bulk, c.Precedence = sent.Bulk, sent.Precedence
+		client.Inner.Seal(c)
+		client.Outer.Seal(c)
+		c.Bulk, c.Precedence = !c.Bulk, 3
+		atMiddle.Open(c)
+		if ObeyMark(c); c.Bulk != sent.Bulk || c.Precedence != sent.Precedence || !IsEarly(c) {
+			t.Errorf("%+v became %v, %d", sent, c.Bulk, c.Precedence)
+		}
+		twin := pool.Clone(c)
+		_, taken := atExit.Open(c)
+		if _, again := atExit.Open(twin); !taken || again {
+			t.Errorf("%+v was taken: %v, and again: %v", sent, taken, again)
+		}
+	}
+	if client.Inner.counter |= 1<<markShift - 1; client.Inner.Seal(pool.New(cell.Data, 0).Append(1)) {
+		t.Error("the count ran into the mark")
+	}
+}
