@@ -14,6 +14,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [A second port for relays](second-ports.md)
 - [Reaching the entry where UDP is blocked](tunnel.md)
 - [Bridges: reaching the entries from a watched network](bridges.md)
+- [Sealing a cell's precedence](sealed-precedence.md)
 - [An idle phone's radio](idle-phones.md)
 
 ## Circuits and failover

@@ -40,10 +40,11 @@ func (s *Sealer) next(c *cell.Cell) uint32 {
 	return s.counter | chatMark<<markShift
 }
 
-// ObeyMark gives a cell whose outer layer has been opened the class and precedence that its client sealed.
+// ObeyMark gives a cell whose outer layer has been opened the precedence that its client sealed. Chat that
+// its entry has sent as bulk stays so, which leaves a tag of one bit: undoing that made first messages slower.
 func ObeyMark(c *cell.Cell) {
 	mark := cell.Precedence(be.Uint32(c.Body()) & markBits >> markShift)
-	if c.Bulk, c.Precedence = mark != chatMark, 0; c.Bulk {
+	if c.Bulk = c.Bulk || mark != chatMark; c.Bulk {
 		c.Precedence = min(mark, cell.Highest)
 	}
 }

@@ -15,14 +15,18 @@ func TestMarksReachTheMiddleAndCostTheExitNoCell(t *testing.T) {
 	request, _, _ := exit.OpenJoin(&join)
 	atMiddle, atExit := NewOpener(order.Forward), request.Opener(request.EarlyKey())
 	var pool cell.Pool
-	for _, sent := range []cell.Header{{}, {Bulk: true, Precedence: cell.Highest}, {Bulk: true}, {Bulk: true, Precedence: 2}, {}} {
+	chat, bulk := cell.Header{}, func(p cell.Precedence) cell.Header { return cell.Header{Bulk: true, Precedence: p} }
+	for _, headers := range [][3]cell.Header{
+		{chat, chat, chat}, {bulk(4), bulk(1), bulk(4)}, {bulk(0), bulk(3), bulk(0)}, {bulk(2), chat, bulk(2)}, {chat, bulk(3), bulk(cell.Highest)},
+	} {
+		sent, fromEntry, want := headers[0], headers[1], headers[2]
 		c := pool.New(cell.Data, 0).Append(1)
 		c.Bulk, c.Precedence = sent.Bulk, sent.Precedence
 		client.Inner.Seal(c)
 		client.Outer.Seal(c)
-		c.Bulk, c.Precedence = !c.Bulk, 3
+		c.Bulk, c.Precedence = fromEntry.Bulk, fromEntry.Precedence
 		atMiddle.Open(c)
-		if ObeyMark(c); c.Bulk != sent.Bulk || c.Precedence != sent.Precedence || !IsEarly(c) {
+		if ObeyMark(c); c.Bulk != want.Bulk || c.Precedence != want.Precedence || !IsEarly(c) {
 			t.Errorf("%+v became %v, %d", sent, c.Bulk, c.Precedence)
 		}
 		twin := pool.Clone(c)

@@ -7,7 +7,7 @@ type Features uint32
 // Supported are the features of this program. Version 3 began with none.
 const Supported = SealedMarks
 
-// SealedMarks lets a client seal its cells' class and precedence, so that an entry cannot tag them.
+// SealedMarks lets a client seal its cells' precedence, so that an entry cannot write a tag there.
 const SealedMarks Features = 1
 
 // A feature is switched on once relays with switchOnShare of the weight in every position list

@@ -8,8 +8,8 @@ import (
 	"lanternpost/internal/transport/link"
 )
 
-// An entry writes a tag into the headers of chat, and an exit looks for it behind an honest middle.
-func TestAnEntryCannotTagACell(t *testing.T) {
+// An entry writes a tag into cells' precedence, and an exit looks for it behind an honest middle.
+func TestAnEntryCannotTagAPrecedence(t *testing.T) {
 	t.Parallel()
 	exit, specs := newSpy(), Standard(20, 1)
 	specs[0].Absent, specs[1].Wrap = true, exit.wrap
@@ -33,7 +33,7 @@ func TestAnEntryCannotTagACell(t *testing.T) {
 		exit.mu.Lock()
 		defer exit.mu.Unlock()
 		for _, c := range exit.cells {
-			if c.Bulk {
+			if c.Precedence == tag {
 				t.Fatal("the exit has read the entry's tag")
 			}
 		}
