@@ -61,6 +61,23 @@ and "Gather neither pieces nor a state's log" remove the three that lost.
 and a tenth is the runtime's monitor, which each sync wakes. On that machine `dd` alone took 2.1 s to write a GB in synced runs. With `O_DIRECT` it took 0.4, but reading a GB back then took 0.9 and not 0.1,
 and a service reads each file. So we kept the system's cache.
 
+## Gathering pieces
+
+Syncs and the wake-ups around them were still two fifths of an upload's cost. The earlier try had let each connection wait for itself. Now a lone inbox holds back all pieces that end nothing
+until there are 2 MiB of them, for at most 100 ms, and a connection reads that much ahead. With a read-ahead of 1 MiB it gained under a tenth. These runs alternated and include the start. The first two rows had 32 cores of a busy host, and the others four.
+
+| Load | Before | After |
+| --- | --- | --- |
+| Four uploads of 16 MB at full speed, s a GB | 3.5, 2.9, 4.3 | 2.6, 3.2, 3.1 |
+| Uploads of 1 MB at 100 MB a second, s a GB | 5.2, 4.4, 5.3 | 4.0, 4.4, 4.6 |
+| The same at full speed beside chat, s a GB | 3.5, 3.4, 3.6 | 3.0, 3.2, 3.1 |
+| Their MB a second | 343, 330, 298 | 312, 311, 320 |
+| Chat's p99 there, ms | 21, 18, 20 | 22, 25, 23 |
+| That p99 in a busier spell | 21, 27, 58 | 168, 39, 92 |
+
+So large files are at about the aim of 3 s, and small ones still miss it. The first version let only a full read-ahead skip the [beat](inbox-beat.md), which held all uploads to 227 MB a second.
+Writing a commit's pieces in one call would save a tenth to a fifth of the 0.65 s that a plain loop takes to write and sync a GB, so we did not build it.
+
 ## Replicas
 
 Bodies travel in Raft's entries, so receipts, the guard, refills and erasing need no second protocol. Each replica writes a byte twice, to its log and to `PIECES`. Sharing that copy could save at most
@@ -68,12 +85,23 @@ the 9% of a peer's profile that writing and syncing `PIECES` takes. It would hal
 
 **Files still delay chat there,** since a commit carries up to 1 MiB of them. Chat's p99 was 5 to 9 ms alone, and 96 to 131 ms beside all the uploads that three peers on one disk could take, which was 150 to 170 MB a second.
 
+Most of that is a lack of CPU, since the peers take about 30 s a GB. With 32 cores the p99 was 29 to 45 ms at 190 MB a second, and 80 to 88 while the host withheld them. Nothing that we tried helped enough.
+These are on four busy cores, with 200 MB a second offered:
+
+| Change | Chat's p99, ms | MB a second |
+| --- | --- | --- |
+| None | 118, 108, 115, 131 | 133 to 151 |
+| A commit with chat takes only one batch of pieces | 90, 140, 111, 118 | 143 to 146 |
+| A log that was cut is freed aside, since that held the loop for 9 to 22 ms (the commit "Free a replaced Raft log off the replica's loop") | 132, 97, 142, 176 | 126 to 151 |
+| Gathering pieces ("Gather pieces on replicas too"), which at 80 MB a second saved no CPU either | 120, 102 | 144 to 151 |
+| Batches and commits of 256 KiB, which would also leave a shard 13 MB a second over a round trip of 20 ms | 88, 74 | 107 to 120 |
+
 A test that failed one run in several found that a state's sync could take the slots of deleted pieces, and free them just after an erasing had looked (`TestASyncHidesNoDeletedPieceFromErasing`).
 
 A tester found deleted text in running replicas for up to 57 s. The cause was the sweep, which rested for twenty times as long as an erasing had taken.
 On loop devices and busy cores, erasing a small shard took 1.2 to 2.9 s. Of that time, a shard now counts at most a second for each 100 MB that it holds, so one under 50 MB erases in every sweep.
 Each shard also sweeps by itself, every ten seconds. While a sweep waited for all of a machine's shards, text stayed for up to 47 s at a load average of 95.
-An erasing still makes about 30 syncs, and the text is gone after the first 12. Most of the rest open Pebble anew, which is the only way to be rid of its old manifest.
+An erasing still makes 30 to 50 syncs. In an idle store 17 of them open Pebble anew, to be rid of its old manifest.
 
 A file reply whose process died left its spool for ten minutes, and without a key nothing ties that to the retry which is later deleted. A short limit on pauses would fail slow services.
 So the process renews the spool every 2 s, and a sweep erases one that has gone 10 s without.

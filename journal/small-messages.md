@@ -74,8 +74,27 @@ The scenario now has a client host for every 750 users. These runs of `sudden-su
 
 **Both goals were missed.** The slowest messages were saved in time, and then [waited for the service to read them](lagging-readers.md). That entry has the mend, and dadca897's figures beside it.
 
+## Erasing without a stop
+
+Every ten seconds an erasing opened Pebble anew, since its manifest lists the keys and times of old tables. At 5,000 messages a second that held all commits for 50 to 75 ms, which set the receipts' p99.
+Pebble has no call for a new manifest, but begins one when that lists more changes than there are tables. So a busy store now flushes up to four times, and sees that the old files are gone. An idle, large or damaged store is opened anew as before.
+Leaving the manifest until a later erasing would have been simpler, but weakens the promise.
+
+| Change | Figure | Before | After |
+| --- | --- | --- | --- |
+| No stop | The longest commit during an erasing, where a sync takes 5 ms | 154 to 160 ms | 21 to 22 |
+| A consumer's page comes from the cache of records | Its part of the profile of a testnet's inbox at `peak` | 7% | Under 3.5% |
+| [Gathered pieces](bodies.md#gathering-pieces) | The part of the log's writes and all syncs there | 15% | 12% |
+| All three | That inbox's cores for each Gbit/s, in one run under the profiler | 4.4 | 3.9 |
+| All three | Receipts' p99 at 5,000 a second, ms | 78, 33, 178 | 34, 32, 77 |
+| All three | CPU for each message there, µs | 238, 227, 250 | 223, 213, 259 |
+
+So the cost of a forwarded message has not measurably changed. Of about 225 µs, Pebble takes 57, sockets and the scheduler 49, sessions 36, the rules 26, the API 19 and TLS 18. Even a free database would not reach the goal.
+
 ## What failed
 
+- Memtables of 4 MiB were to stay in the processor's cache, and took 214 and 222 µs against 207 and 208.
+- Two threads in place of four took 196, 185 and 231 µs, but the p99 was 46, 45 and 68 ms, beside the last rows above.
 - We expected sorting a commit's rows to halve the 19 µs in Pebble's memtable, whose search starts from the last key. It left 20.
 - We blamed the memtable's cost on small pages. A build without cgo has it in huge ones, and took 218 µs against 216.
 - A pool of buffers for the API's answers dropped the large ones, so a service that was behind cost 5 µs a message in place of 2.5.
