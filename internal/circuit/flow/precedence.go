@@ -16,6 +16,8 @@ const (
 	grace = 6500 * time.Millisecond
 	// mostBehind brings the highest precedence, and a stream that is then served amply soon gives that up.
 	mostBehind = 2 * (grace + time.Duration(cell.Highest)*cell.PrecedenceStep)
+	// Most files are small, and most bytes are of large ones. So a spell starts some steps up, and loses one for each youngBytes.
+	youngSteps, youngBytes = 2, 250_000
 	// A spell ends after this long without data.
 	spellGap = time.Second
 	// A conversation that backs up is written as bulk, and would then starve behind others that have not.
@@ -31,6 +33,7 @@ type spell struct {
 	// servedTo is how far the bytes so far would have reached at ampleRate. It is never ahead of the clock.
 	servedTo clock.Time
 	talk     int // bytes
+	moved    int // bytes, while it is young
 }
 
 func (s *Stream) inSpell(now clock.Time) bool {
@@ -41,8 +44,9 @@ func (s *Stream) inSpell(now clock.Time) bool {
 func (s *Stream) countMoved(now clock.Time, n int) {
 	p := &s.spell
 	if !s.inSpell(now) {
-		p.servedTo, p.talk = now, 0
+		p.servedTo, p.talk, p.moved = now, 0, 0
 	}
+	p.moved = min(p.moved+n, youngSteps*youngBytes)
 	served := time.Duration(float64(n) / ampleRate * float64(time.Second))
 	p.activeAt, p.servedTo = now, min(max(p.servedTo, now-mostBehind)+served, now)
 }
@@ -64,13 +68,13 @@ func (s *Stream) WritePrecedence(now clock.Time) cell.Precedence {
 	return s.behind(now)
 }
 
-// behind returns the precedence that the stream has gained by waiting.
+// behind returns the precedence that the stream has for its youth, or has gained by waiting.
 func (s *Stream) behind(now clock.Time) cell.Precedence {
 	if !s.inSpell(now) {
 		return 0
 	}
-	steps := max(now-s.spell.servedTo-grace, 0) / cell.PrecedenceStep
-	return cell.Precedence(min(steps, time.Duration(cell.Highest)))
+	steps := int(max(now-s.spell.servedTo-grace, 0) / cell.PrecedenceStep)
+	return cell.Precedence(min(max(steps, youngSteps-s.spell.moved/youngBytes), int(cell.Highest)))
 }
 
 // ReadPrecedence returns the claim of what has arrived. It is this end's own finding, not the peer's word.

@@ -7,7 +7,7 @@ import (
 	"lanternpost/internal/transport/cell"
 )
 
-func TestOnlyATransferThatHasFallenBehindClaimsMore(t *testing.T) {
+func TestOnlyATransferThatIsYoungOrHasFallenBehindClaimsMore(t *testing.T) {
 	p := newPath()
 	expect := func(when string, s *Stream, want cell.Precedence) {
 		t.Helper()
@@ -17,8 +17,10 @@ func TestOnlyATransferThatHasFallenBehindClaimsMore(t *testing.T) {
 	}
 	p.cellTime, p.unwritten = 2*ms, 1e6
 	p.run(100 * ms)
-	expect("at first", &p.from, 0)
-	p.run(20 * time.Second)
+	expect("after its first window", &p.from, 1)
+	p.run(time.Second)
+	expect("after a second", &p.from, 0)
+	p.run(19 * time.Second)
 	expect("while it is long and quick", &p.from, 0)
 
 	p.cellTime = 20 * ms
@@ -36,11 +38,11 @@ func TestOnlyATransferThatHasFallenBehindClaimsMore(t *testing.T) {
 	p.run(15 * time.Second)
 	p.unwritten = 1e6
 	p.run(100 * ms)
-	expect("after a rest", &p.from, 0)
+	expect("after a rest and a first window", &p.from, 1)
 }
 
 func TestABusyConversationKeepsUpWithTransfersThatHaveWaited(t *testing.T) {
-	for gap, want := range map[time.Duration]cell.Precedence{100 * ms: cell.Highest, 3 * time.Second: 0} {
+	for gap, want := range map[time.Duration]cell.Precedence{100 * ms: cell.Highest, 3 * time.Second: youngSteps} {
 		p := newPath()
 		for range 30 * time.Second / gap {
 			p.run(gap)
@@ -54,7 +56,7 @@ func TestABusyConversationKeepsUpWithTransfersThatHaveWaited(t *testing.T) {
 }
 
 func TestAConversationThatBacksUpKeepsItsClaimForAWhile(t *testing.T) {
-	for messages, want := range map[int]cell.Precedence{4: 0, 40: cell.Highest} {
+	for messages, want := range map[int]cell.Precedence{4: youngSteps, 40: cell.Highest} {
 		p := newPath()
 		for range messages {
 			p.say()
