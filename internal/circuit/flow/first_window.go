@@ -13,7 +13,7 @@ const (
 	// It asks after earlyCells, which TCP's first window fills, so that the answer comes while TCP gathers speed.
 	earlyCells = 8
 	// A policer passes a few cells at any speed, so each proves no more than this many.
-	mostProven = 20
+	mostProven = 8
 	// A proof holds for so long after the window's last use.
 	proofLife = 5 * time.Minute
 )

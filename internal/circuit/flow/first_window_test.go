@@ -50,7 +50,7 @@ func TestAShortTransferNamesItsLongLegs(t *testing.T) {
 }
 
 func TestTCPsFirstWindowProvesOnlyWhatTheLineSoonDelivers(t *testing.T) {
-	for cellTime, want := range map[time.Duration][2]int{0: {160, 180}, 20 * ms: {64, 125}, 180 * ms: {minWindow, trialWindow}} {
+	for cellTime, want := range map[time.Duration][2]int{0: {64, 90}, 40 * ms: {40, 63}, 180 * ms: {minWindow, trialWindow}} {
 		p := exitPath(cellTime)
 		p.unwritten, p.from.send.run, p.from.send.wroteAt = 9, transferRun, p.now // as bulk, which the path makes queue
 		p.run(9*cellTime + 60*ms)
