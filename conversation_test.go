@@ -205,8 +205,11 @@ func testReplyBetween(t *testing.T, p *post) {
 	p.crashAtReceipt("yes")
 	testkit.Must(p.Reply(t.Context(), p.id(), []byte("Are you sure?"), ""))
 	talk := p.open()
+	if err := talk.Send(testkit.Context(t), letter("", "interrupted"), func() error { return errCrash }); !errors.Is(err, errCrash) { // whose record the reply closes
+		t.Fatal(err)
+	}
 	testkit.Must(0, talk.Receive(testkit.Context(t), lanternpost.ReceiveOptions{Wait: true}, func(lanternpost.Received) error { return nil }))
-	p.flushAndExpect(talk, "yes")
+	p.flushAndExpect(talk, "yes interrupted")
 }
 
 func (p *post) restoreFrom(backup string) {

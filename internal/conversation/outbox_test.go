@@ -43,7 +43,8 @@ func TestAnOutboxDeliversEachTextOnceAndInOrder(t *testing.T) {
 		}
 		var queued []string
 		var underWay [][]Attempt
-		for _, step := range rapid.SliceOfN(rapid.SampledFrom([]string{"queue", "leave", "arrive", "send", "receipt", "reply", "flush"}), 6, 12).Draw(r, "steps") {
+		steps := rapid.SliceOfN(rapid.SampledFrom([]string{"queue", "leave", "arrive", "send", "receipt", "reply", "flush"}), 4, 10).Draw(r, "steps")
+		for _, step := range append([]string{"queue", "queue"}, steps...) {
 			switch step {
 			case "queue":
 				queued = append(queued, fmt.Sprint(len(queued)))
