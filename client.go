@@ -111,7 +111,8 @@ func (c *Client) adopt(closer io.Closer) (release func(), err error) {
 
 // Close closes the Client's connections and the Clients made from it, and waits
 // for its goroutines. That takes at most about two seconds, however many there are.
-// It may be called again.
+// If it cuts a dial or a Write short, the destination sees a reset. Other connections end as with their own Close.
+// It closes conversations and streams too, and may be called again.
 func (c *Client) Close() error { return c.close() }
 
 // shutDown closes every connection first, so that the Clients made from c then wait for their last bytes at the same time.

@@ -168,7 +168,8 @@ func (e impatientError) Unwrap() []error { return []error{e.cause, ErrMayHaveArr
 func (e impatientError) Timeout() bool   { return os.IsTimeout(e.cause) }
 func (e impatientError) Temporary() bool { return e.Timeout() }
 
-// Write implements net.Conn. It blocks while the circuit's bounded queue is full.
+// Write implements net.Conn. It blocks while the circuit's bounded queue is full. No other goroutine's bytes come between its own.
+// If Close or a deadline cuts it short, it returns an error and the number of bytes that count as written, as with TCP.
 func (c *Conn) Write(p []byte) (int, error) {
 	c.unfinished.Add(1)
 	defer c.unfinished.Add(-1)

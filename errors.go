@@ -13,7 +13,7 @@ import (
 
 // The kinds of [Error]. Test for them with errors.Is.
 var (
-	// ErrOverloaded means that a relay takes no new circuits for now, that exits could not connect through faults of their own, or that a dial had no answer from beyond a sound link to its entry.
+	// ErrOverloaded means that relays still took no new circuit after about 15 seconds of tries, that exits could not connect through faults of their own, or that a dial had no answer from beyond a sound link to its entry.
 	ErrOverloaded = errors.New("the network is overloaded")
 	// ErrNotAllowed means that exits may not connect to the destination.
 	ErrNotAllowed = errors.New("the destination is not allowed")
@@ -23,7 +23,7 @@ var (
 	ErrStaleDirectory = errors.New("no current consensus")
 	// ErrNoPath means that the consensus has too few usable relays.
 	ErrNoPath = errors.New("no usable path")
-	// ErrPathLost means that the circuit's relays stopped answering.
+	// ErrPathLost means that a relay is silent, the line to the entry loses too many packets, or the exit no longer has the circuit.
 	ErrPathLost = errors.New("the path was lost")
 	// ErrReset means that the destination reset the connection.
 	ErrReset = errors.New("the connection was reset")

@@ -24,7 +24,7 @@ type record struct {
 	Replies []string
 }
 
-// chatApp follows the steps of docs/library.md, with goroutines that send, wait and receive.
+// chatApp follows the steps in the comment of Stream.State, with goroutines that send, wait and receive.
 type chatApp struct {
 	stream     *lanternpost.Stream
 	crash      context.CancelFunc

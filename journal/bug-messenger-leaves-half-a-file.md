@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** An unfinished download keeps its path. Any other repeat of a file is printed with its new one.
 
-**Test.** `TestAFileThatComesAgainFinishesUnderThePathThatWasShown`.
+**Test.** `TestAFileThatComesAgainIsShownOnceAndWhole`.
 
 **Cost.** None.

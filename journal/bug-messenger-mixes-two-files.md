@@ -11,4 +11,4 @@ If the second file was shorter, every `sync` failed.
 
 **Fix.** The path also has a hash of the letter's ID, or of the file's if the service gave none. A download that an earlier build began keeps its stored path.
 
-**Test.** `TestAFileThatTakesALostOnesNumberGetsAPathOfItsOwn` fails without the fix. `TestAFileThatComesAgainFinishesUnderThePathThatWasShown` changed only in the path that it expects.
+**Test.** `TestAFileThatTakesALostOnesNumberGetsAPathOfItsOwn` fails without the fix. `TestAFileThatComesAgainIsShownOnceAndWhole` changed only in the path that it expects.

@@ -39,7 +39,34 @@ Two gaps lie between an app and any outbox.
 - The app may die after a loss is stored and before it has told anyone. An error cannot close that gap, so `OnLoss` is required, and runs before the loss is stored.
   A loss also clears the known keys, before `OnLoss` runs, or the app could not send a lost letter again.
 
+## What the commands' engine lacked
+
+- It sent one text on one connection. `Flush` gives a row of texts their places in one update, sends them together, and keeps the connection for 20 s.
+  Each text has its own place, since one place for the whole row would shift when a letter is cancelled.
+- A command that waits for a reply does not notice the loss of what others have sent since it connected. The next command tells of it, but an app may listen for days.
+  So `Receive` with `Follow` looks at the file once in each keep-alive, and connects anew if something was sent. The first design had missed this.
+
+## What it costs
+
+`go test ./cmd/lanternpost -run - -bench 'WaysIn/./(stream|conversation)'`, on three cores of a busy AMD EPYC. The conversation's times include its copy and its syncs, and the stream stores nothing.
+The stream connects anew for each load, which takes about 20 ms here, so one that stays connected is quicker than the first row shows. Small loads are means of five or ten, and large ones the range of three.
+
+| Load | Line | `Stream` up | `Conversation` up | `Stream` down | `Conversation` down |
+| --- | --- | --- | --- | --- | --- |
+| 200 bytes | 60 Mbit/s, no distance | 21 ms | 34 ms | 41 ms | 49 ms |
+| 100 files of 20 kB | The same | 0.38 s | 0.45 s | 0.58 s | 0.55 s |
+| 50 MB | The same | 7.5 to 7.6 s | 7.7 to 7.8 s | 7.6 to 7.7 s | 7.7 s |
+| 200 bytes | 20 Mbit/s, 160 ms | 186 ms | 184 ms | 353 ms | 362 ms |
+| 100 files of 20 kB | The same | 1.42 s | 1.78 s | 2.20 s | 2.21 s |
+
+A letter with files waits for the inbox's answer before it uploads, as `send` does, and goes alone. So put many files in one letter.
+`bench/many-files.sh` on the `fast` scenario did not change, in nine rounds each, run alternately. `send` took 0.87 to 0.94 s before and 0.88 to 0.93 s after, and `replies` 1.10 to 1.25 s and 1.11 to 1.24 s.
+
+We had guessed that the code would shrink by 300 lines. It grew by 1,336, without tests. The commands lost 1,120, which mostly moved. The outbox, the public face and its binding for phones are new,
+and the messenger's copy of the rules was only about 100 lines, of which it keeps 68 to finish an earlier release's outbox.
+
 ## Room that is left
 
 Sealing belongs inside `Queue`, between the digest and the copy. The copy then holds the ciphertext, so that every try sends the same bytes, and a repeat is still known.
 A page needs `Queue` for readers, `Outbox`, `Cancel`, the callbacks for progress and receipts, `Receive` with `All` and `Follow`, and `Forget`.
+`Send` has no copy, so a command that seals must either queue its letter or keep its ciphertext in another way.
