@@ -152,6 +152,10 @@ func (s *session) answerRun(r run, outcome store.Outcome) {
 	if r.steps == 0 {
 		return
 	} else if q.broken = code != 0; !q.broken {
+		if last := r.steps - 1; last > 1 && outcome.File != 0 && outcome.Held.Number != 0 { // a finished file's answer may be a repeat's, so it shows no progress
+			q.answer(runAnswer{Answer: message.Answer{Steps: uint16(last), Held: r.Messages[last-1].Position}})
+			answer.Steps = 1
+		}
 		r.fetch.Count = uint8(min(uint64(r.fetch.Count), outcome.Replies-min(r.fetch.After, outcome.Replies)))
 		q.answer(runAnswer{answer, r.fetch})
 		return
