@@ -59,7 +59,7 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 var errWrongStart = errors.New("the destination began with other content")
 
 func (s *Stream) downloadAfter(ctx context.Context, file File, skipped uint64, to Destination, progress func(have int64)) error {
-	j, err := s.startJob(ctx, true, file.Size <= SmallFile)
+	j, err := s.startJob(ctx, true, file.Size, file.Size <= SmallFile)
 	if err != nil {
 		return err
 	}

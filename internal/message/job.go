@@ -10,6 +10,8 @@ import (
 const (
 	// SmallFile is the size up to which a stream's files share one circuit each way, since they cost mostly round trips.
 	SmallFile = syncChunks * ChunkSize
+	// shareLimit is how much of those one circuit takes before another is opened.
+	shareLimit = 1 << 20
 	// MaxTransfers is how many other uploads of one stream move at once, and how many downloads. The rest
 	// wait their turn, since a slow line that too many share brings none of them through its handshake.
 	MaxTransfers = 8
@@ -69,7 +71,9 @@ type job struct {
 	*transfer
 	caller      context.Context
 	turn        *turn
-	small       bool
+	size        int64
+	small       bool // it is a single file that may share its transfer
+	began       time.Time
 	filesPassed uint64 // the stream's, when the job began
 
 	// Under the transfer's lock.
@@ -78,8 +82,8 @@ type job struct {
 }
 
 // startJob waits for a turn, which a small file needs only until it is queued. The job must be closed.
-func (s *Stream) startJob(ctx context.Context, fetches, small bool) (*job, error) {
-	j := &job{caller: ctx, turn: &turn{ctx: ctx, stream: s, places: s.uploads}, small: small}
+func (s *Stream) startJob(ctx context.Context, fetches bool, size int64, small bool) (*job, error) {
+	j := &job{caller: ctx, turn: &turn{ctx: ctx, stream: s, places: s.uploads}, size: size, small: small}
 	if fetches {
 		j.turn.places = s.downloads
 	}
@@ -93,17 +97,33 @@ func (s *Stream) startJob(ctx context.Context, fetches, small bool) (*job, error
 func (s *Stream) assign(j *job, fetches bool) *job {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	second := s.takesSecondExit()
+	w := way{s.takesSecondExit(fetches), fetches}
+	busy := 0
+	for _, t := range s.transfers {
+		if t.fetches == fetches && len(t.jobs) > 0 {
+			busy++
+		}
+	}
 	if i := slices.IndexFunc(s.transfers, func(t *transfer) bool {
-		fits := t.jobs > 0 && t.shared && j.small || t.jobs == 0 && t.inherited == s.state.Marks
-		return fits && t.fetches == fetches && t.second == second && !t.retired && t.ctx.Err() == nil && (fetches || s.loss == nil)
+		fits := len(t.jobs) > 0 && j.mayJoin(t.jobs, busy) || len(t.jobs) == 0 && t.inherited == s.state.Marks
+		return fits && t.way == w && !t.retired && t.ctx.Err() == nil && (fetches || s.loss == nil)
 	}); i >= 0 {
 		j.transfer = s.transfers[i]
 	} else {
-		j.transfer = s.openTransfer(fetches, second)
+		j.transfer = s.openTransfer(w)
 	}
-	j.jobs, j.shared, j.filesPassed = j.jobs+1, j.small, s.filesPassed
+	j.jobs, j.began, j.filesPassed = append(j.jobs, j), time.Now(), s.filesPassed
 	return j
+}
+
+// mayJoin reports whether the job may share a transfer with others. A circuit gets one share
+// of a full exit however many files wait on it, so it holds little while the stream may open more.
+func (j *job) mayJoin(others []*job, busy int) bool {
+	size := j.size
+	for _, other := range others {
+		size += other.size
+	}
+	return j.small && others[0].small && (size <= shareLimit || busy >= MaxTransfers)
 }
 
 // hasRoom is called with the lock held.
@@ -169,9 +189,12 @@ func (j *job) close(outcome error) {
 	j.over, t.window.held = true, t.window.held-j.held
 	t.announce()
 	s.mu.Lock()
-	t.jobs--
-	ends := t.jobs == 0 && (outcome != nil || t.load().waiting || t.serving == nil || t.serving.borrowed)
-	if t.retired = t.retired || ends; t.jobs == 0 {
+	t.jobs = slices.DeleteFunc(t.jobs, func(other *job) bool { return other == j })
+	if outcome == nil {
+		s.speeds[t.way] = j.speed(time.Now())
+	}
+	ends := len(t.jobs) == 0 && (outcome != nil || t.load().waiting || t.serving == nil || t.serving.borrowed)
+	if t.retired = t.retired || ends; len(t.jobs) == 0 {
 		s.wakeWriter() // which shows the marks that the files have added
 		if t.linger != nil {
 			t.linger.Stop()
@@ -189,7 +212,7 @@ func (j *job) close(outcome error) {
 func (t *transfer) endIfIdle() {
 	t.parent.mu.Lock()
 	defer t.parent.mu.Unlock()
-	if t.jobs == 0 {
+	if len(t.jobs) == 0 {
 		t.linger.Stop()
 		t.cancel(ErrClosed)
 	}

@@ -60,6 +60,7 @@ type Stream struct {
 
 	// Files.
 	transfers   []*transfer     // that are running
+	speeds      map[way]speed   // of the last job on each
 	filesPassed uint64          // how many the stream has dropped as repeats
 	tried       map[string]bool // the resume keys of the uploads that are saved, or may be
 }
@@ -85,6 +86,7 @@ func Open(ctx context.Context, state State, dial Dial) *Stream {
 // OpenAt starts connecting, and returns at once. The stream ends with ctx.
 func OpenAt(ctx context.Context, state State, route Route) *Stream {
 	s := newStream(ctx, state, route)
+	s.speeds = map[way]speed{}
 	s.uploads, s.downloads = make(chan struct{}, MaxTransfers), make(chan struct{}, MaxTransfers)
 	if route.Sleep != nil {
 		route.Sleep.add(s)

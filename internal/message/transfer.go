@@ -27,8 +27,7 @@ const (
 // says all that the inbox needs, so a new connection only sends those again that have no answer.
 type transfer struct {
 	channel
-	fetches bool // it is for downloads
-	second  bool // it takes the route's SecondExit
+	way
 
 	// Under its own lock.
 	sent, unsent       []*step // oldest first
@@ -45,9 +44,8 @@ type transfer struct {
 	inherited MarkSet
 
 	// Under its stream's lock.
-	jobs    int
-	shared  bool // its jobs are single small files, and others may join them
-	retired bool // none may
+	jobs    []*job
+	retired bool // no job may join it
 	linger  *time.Timer
 }
 
@@ -91,22 +89,22 @@ func (w *window) moved(bytes int, now time.Time) {
 }
 
 // openTransfer is called with the lock held. The transfer starts at the process that the stream itself uses.
-func (s *Stream) openTransfer(fetches, second bool) *transfer {
+func (s *Stream) openTransfer(w way) *transfer {
 	state, route := s.state, s.route
 	// Only the stream's own hello has what OldMark is checked against.
 	state.Hello, state.Past = Hello{Version: Version, Attachment: ManyFiles, Work: state.Work}, Past{Marks: state.Marks.Without(SetOf(OldMark))}
 	state.recent.base.tally = s.state.covered
 	route.Sleep = nil // a transfer goes on to its end
-	if second {
+	if w.second {
 		route.Dial = route.SecondExit.Dial
 	}
-	t := &transfer{fetches: fetches, second: second, inherited: state.Marks, finished: s.state.File.Number}
+	t := &transfer{way: w, inherited: state.Marks, finished: s.state.File.Number}
 	t.begin(s.life, t, state, route)
 	if t.parent, t.places.spares = s, s.places.spares; s.places.works && s.trouble == nil {
 		t.places.current, t.places.works = s.places.current, true
 	}
 	stopAtLoss := func() {
-		if cause := context.Cause(s.ctx); !fetches && errors.Is(cause, ErrLost) {
+		if cause := context.Cause(s.ctx); !w.fetches && errors.Is(cause, ErrLost) {
 			t.cancel(cause)
 		}
 	}

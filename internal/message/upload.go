@@ -88,7 +88,11 @@ func (s *Stream) attach(ctx context.Context, uploads []upload, again bool, tell 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	j, err := s.startJob(ctx, false, len(uploads) == 1 && uploads[0].Size <= SmallFile)
+	var size int64
+	for i := range uploads {
+		size += uploads[i].Size
+	}
+	j, err := s.startJob(ctx, false, size, len(uploads) == 1 && size <= SmallFile)
 	if err != nil {
 		return refused(err)
 	}
