@@ -16,7 +16,8 @@ func (c *Client) withSecondExit(id message.StreamID, route message.Route) messag
 		Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
 			return route.Dial(client.BySecondExit(ctx, always), hostPort)
 		},
-		Offered: func() bool { return c.streams.get(c.user, id, time.Now()).HasSecondExit(always) },
+		TakesLaggards: always,
+		Offered:       func() bool { return c.streams.get(c.user, id, time.Now()).HasSecondExit(always) },
 	}
 	return route
 }

@@ -40,6 +40,8 @@ type Circuit interface {
 	Succession(context.Context) context.Context
 	// Handover returns that for the circuit of the next term.
 	Handover(context.Context) context.Context
+	// Abort ends the circuit at once, and drops what it has not delivered.
+	Abort()
 	// Keep makes the circuit outlive this connection, for as long as the context lasts. A later dial may return it.
 	Keep(context.Context)
 	// Lend says that its next connection has no other circuit to turn to.
@@ -63,6 +65,7 @@ func (direct) Worked()                                        {}
 func (direct) Failed()                                        {}
 func (direct) Succession(ctx context.Context) context.Context { return ctx }
 func (direct) Handover(ctx context.Context) context.Context   { return ctx }
+func (direct) Abort()                                         {}
 func (direct) Keep(context.Context)                           {}
 func (direct) Lend()                                          {}
 

@@ -22,7 +22,7 @@ const (
 	lastWords = 500 * time.Millisecond
 )
 
-var errRetired = errors.New("the circuit's term is over")
+var errRetired = errors.New("the circuit is no longer wanted")
 
 // secureConn is a connection whose handshake is over once a Read has returned data.
 type secureConn interface {
@@ -112,7 +112,8 @@ func (c *connection) serve() (successor *connection, err error) {
 	if err == nil {
 		successor, err = c.carry()
 	}
-	if err == nil {
+	if err == nil || errors.Is(err, errRetired) {
+		err = nil
 		c.fail(errRetired)
 	}
 	c.judge(err)

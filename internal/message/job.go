@@ -4,14 +4,13 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// SmallFile is the size up to which a stream's files share one circuit each way, since they cost mostly round trips.
 	SmallFile = syncChunks * ChunkSize
-	// shareLimit is how much of those one circuit takes before another is opened.
-	shareLimit = 1 << 20
 	// MaxTransfers is how many other uploads of one stream move at once, and how many downloads. The rest
 	// wait their turn, since a slow line that too many share brings none of them through its handshake.
 	MaxTransfers = 8
@@ -74,7 +73,8 @@ type job struct {
 	size        int64
 	small       bool // it is a single file that may share its transfer
 	began       time.Time
-	filesPassed uint64 // the stream's, when the job began
+	moved       atomic.Int64 // of its size
+	filesPassed uint64       // the stream's, when the job began
 
 	// Under the transfer's lock.
 	held int  // of the window
@@ -98,14 +98,8 @@ func (s *Stream) assign(j *job, fetches bool) *job {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w := way{s.takesSecondExit(fetches), fetches}
-	busy := 0
-	for _, t := range s.transfers {
-		if t.fetches == fetches && len(t.jobs) > 0 {
-			busy++
-		}
-	}
 	if i := slices.IndexFunc(s.transfers, func(t *transfer) bool {
-		fits := len(t.jobs) > 0 && j.mayJoin(t.jobs, busy) || len(t.jobs) == 0 && t.inherited == s.state.Marks
+		fits := len(t.jobs) > 0 && t.jobs[0].small && j.small || len(t.jobs) == 0 && t.inherited == s.state.Marks
 		return fits && t.way == w && !t.retired && t.ctx.Err() == nil && (fetches || s.loss == nil)
 	}); i >= 0 {
 		j.transfer = s.transfers[i]
@@ -114,16 +108,6 @@ func (s *Stream) assign(j *job, fetches bool) *job {
 	}
 	j.jobs, j.began, j.filesPassed = append(j.jobs, j), time.Now(), s.filesPassed
 	return j
-}
-
-// mayJoin reports whether the job may share a transfer with others. A circuit gets one share
-// of a full exit however many files wait on it, so it holds little while the stream may open more.
-func (j *job) mayJoin(others []*job, busy int) bool {
-	size := j.size
-	for _, other := range others {
-		size += other.size
-	}
-	return j.small && others[0].small && (size <= shareLimit || busy >= MaxTransfers)
 }
 
 // hasRoom is called with the lock held.
@@ -166,6 +150,7 @@ func (j *job) take(ctx context.Context, s *step) ([]byte, error) {
 	select {
 	case chunk := <-s.chunks:
 		if chunk != nil {
+			j.moved.Add(int64(len(chunk)))
 			return chunk, ctx.Err()
 		}
 	case <-ctx.Done():
@@ -176,6 +161,7 @@ func (j *job) take(ctx context.Context, s *step) ([]byte, error) {
 		return nil, j.explain(ctx.Err())
 	}
 	j.held -= s.cost
+	j.moved.Add(int64(len(s.body)))
 	j.window.moved(s.cost, time.Now())
 	j.announce()
 	return nil, s.failure
@@ -191,7 +177,7 @@ func (j *job) close(outcome error) {
 	s.mu.Lock()
 	t.jobs = slices.DeleteFunc(t.jobs, func(other *job) bool { return other == j })
 	if outcome == nil {
-		s.speeds[t.way] = j.speed(time.Now())
+		s.speeds[t.way], t.moves = j.speed(time.Now()), 0
 	}
 	ends := len(t.jobs) == 0 && (outcome != nil || t.load().waiting || t.serving == nil || t.serving.borrowed)
 	if t.retired = t.retired || ends; len(t.jobs) == 0 {

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"context"
+	"net"
 	"slices"
 	"time"
 )
@@ -10,6 +12,11 @@ const (
 	roundTripBytes = 256 << 10
 	// An exit is taken to move a file at usualSpeed bytes a second, unless it has finished one within speedLasts.
 	usualSpeed, speedLasts = 500_000, time.Minute
+	// A transfer judges its exit by all that it has carried without a pause, from judgingTime on.
+	// A move to the other is taken to cost movingTime, and must promise to be worthMoving times as quick.
+	judgingTime, movingTime, worthMoving = 2 * time.Second, time.Second, 2.5
+	// mostMoves lets a transfer come back from an exit that has proved worse.
+	mostMoves = 2
 )
 
 // SecondExit is a further way to the inbox, over which a stream spreads its files.
@@ -17,6 +24,8 @@ type SecondExit struct {
 	Dial DialAt
 	// Offered reports whether there is one just now. It must not wait.
 	Offered func() bool
+	// TakesLaggards lets a transfer that is under way move to the other exit. That gains only if large exits have a second too.
+	TakesLaggards bool
 }
 
 // way is an exit and a direction.
@@ -59,4 +68,61 @@ func (s *Stream) slowness(w way) float64 {
 		rate *= 2 // an idle circuit saves a handshake and a slow start
 	}
 	return jobs / rate
+}
+
+func (t *transfer) dialItsExit(ctx context.Context, hostPort string) (net.Conn, error) {
+	dial := t.parent.route.Dial
+	t.mu.Lock()
+	if t.second {
+		dial = t.route.SecondExit.Dial
+	}
+	t.mu.Unlock()
+	return dial(ctx, hostPort)
+}
+
+// leaveSlowExits measures what the transfer's connection carries, until the transfer ends.
+func (t *transfer) leaveSlowExits() {
+	var measured *connection
+	var before uint64
+	var since time.Time
+	for {
+		select {
+		case <-time.After(judgingTime / 4):
+		case <-t.ctx.Done():
+			return
+		}
+		t.mu.Lock()
+		c := t.serving
+		// After its term, a new dial would be a new draw, which no relay may bring about.
+		if c == nil || c.borrowed || c.circuit == (direct{}) || c.circuit.Expired() || len(t.sent) == 0 {
+			measured = nil
+		} else if c != measured {
+			measured, before, since = c, c.circuit.Carried(), time.Now()
+		} else if took := time.Since(since); took >= judgingTime && c.welcomed && !c.monitor.racing {
+			t.moveIfLagging(float64(c.circuit.Carried()-before+1) / took.Seconds())
+		}
+		t.mu.Unlock()
+	}
+}
+
+// moveIfLagging is called with the lock held. It moves the transfer to the other exit if that should be much quicker
+// than this rate. The new connection sends again what has no answer, as after a failure. Where the user's own line is slow, one move shows that.
+func (t *transfer) moveIfLagging(rate float64) {
+	s, other, now := t.parent, way{!t.second, t.fetches}, time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var left float64
+	for _, j := range t.jobs {
+		left += float64(j.size - j.moved.Load())
+	}
+	if t.moves == mostMoves || left/rate < worthMoving*(movingTime.Seconds()+left*s.slowness(other)) || !s.route.SecondExit.Offered() {
+		return
+	}
+	for _, j := range t.jobs {
+		j.size, j.began = max(0, j.size-j.moved.Swap(0)), now
+	}
+	s.speeds[t.way] = speed{rate, now}
+	t.second, t.moves = other.second, t.moves+1
+	t.serving.fail(errRetired)
+	t.serving.circuit.Abort()
 }

@@ -27,7 +27,7 @@ const (
 // says all that the inbox needs, so a new connection only sends those again that have no answer.
 type transfer struct {
 	channel
-	way
+	way // whose exit changes under both locks
 
 	// Under its own lock.
 	sent, unsent       []*step // oldest first
@@ -45,6 +45,7 @@ type transfer struct {
 
 	// Under its stream's lock.
 	jobs    []*job
+	moves   int  // to the other exit, since a job last ended
 	retired bool // no job may join it
 	linger  *time.Timer
 }
@@ -95,10 +96,10 @@ func (s *Stream) openTransfer(w way) *transfer {
 	state.Hello, state.Past = Hello{Version: Version, Attachment: ManyFiles, Work: state.Work}, Past{Marks: state.Marks.Without(SetOf(OldMark))}
 	state.recent.base.tally = s.state.covered
 	route.Sleep = nil // a transfer goes on to its end
-	if w.second {
-		route.Dial = route.SecondExit.Dial
-	}
 	t := &transfer{way: w, inherited: state.Marks, finished: s.state.File.Number}
+	if route.SecondExit != nil {
+		route.Dial = t.dialItsExit
+	}
 	t.begin(s.life, t, state, route)
 	if t.parent, t.places.spares = s, s.places.spares; s.places.works && s.trouble == nil {
 		t.places.current, t.places.works = s.places.current, true
@@ -110,6 +111,9 @@ func (s *Stream) openTransfer(w way) *transfer {
 	}
 	stopAtLoss()
 	s.transfers = append(s.transfers, t)
+	if route.SecondExit != nil && route.SecondExit.TakesLaggards {
+		go t.leaveSlowExits()
+	}
 	go func() {
 		defer context.AfterFunc(s.ctx, stopAtLoss)()
 		t.run()

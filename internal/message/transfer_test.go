@@ -25,7 +25,7 @@ func FuzzAnswers(f *testing.F) {
 	f.Add(seed.Bytes(), true)
 	f.Add(seed.Bytes(), false)
 	f.Fuzz(func(t *testing.T, input []byte, fetches bool) {
-		j, steps := &job{transfer: &transfer{fetches: fetches}}, []*step{{fetch: Fetch{Count: 1}}, {fetch: Fetch{Count: 2}}}
+		j, steps := &job{transfer: &transfer{way: way{fetches: fetches}}}, []*step{{fetch: Fetch{Count: 1}}, {fetch: Fetch{Count: 2}}}
 		if u := new(upload); !fetches {
 			steps = []*step{{upload: u}, {upload: u, position: Position{Number: 1}, body: []byte("x")}}
 		}
