@@ -78,3 +78,7 @@ So the number of peers matters less than we guessed, and an otherwise idle machi
 `--bundle-tcp` aims at that. Each switch makes a network interface, and carries the IP packets between exits and inboxes in its bundles, so both still speak TCP through their kernels.
 A packet takes a fixed 25 ms, which the emulator leaves out of its own delay, since an exit takes a varying round trip for a queue. A bundle also gathers for at least 12 ms.
 Both only ever make a short path longer. Placing each region on machines of its own would save no bundles, by calculation, because nearly all are sent for one datagram within a region.
+
+## The third rehearsal's question
+
+Does bundled TCP work on the real machines, what does it save, and are large segments still worth having? Ten loaded machines are enough to say.
