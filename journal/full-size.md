@@ -82,3 +82,15 @@ Both only ever make a short path longer. Placing each region on machines of its 
 ## The third rehearsal's question
 
 Does bundled TCP work on the real machines, what does it save, and are large segments still worth having? Ten loaded machines are enough to say.
+
+| At 1,776, 2,147, 2,532 and 2,906 Mbit/s offered, which is 41 to 67 Gbit/s at the full size | Segments of 1,208 bytes | Of 4.9 kB |
+| --- | --- | --- |
+| Warm p99, s | 0.71, 0.70, 0.80, 1.04 | 0.70, 0.69, 0.74, 0.75 |
+| Cores for each Gbit/s: hosts; switches; all | 13.8; 4.1; 24.7 | 13.0; 3.2; 22.3 |
+| Packets that the busiest machine sent, a second | 9,500 | 9,700 |
+
+One machine's tunnel took 0.6 cores, where one had taken 1.1 in the first rehearsal. All cores fell from 31 for each Gbit/s, but the product had grown cheaper too.
+
+## The second full run's question
+
+Were those three causes all? It has the linear draw and bundled TCP, and hosts are placed by the test of 4 s that picks out slow machines. It takes 226 large machines, where 237 had work in the first.
