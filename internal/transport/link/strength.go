@@ -17,6 +17,16 @@ type strength struct {
 // binds reports whether the node keeps up only because it grants no more.
 func (s *strength) binds() bool { return s.rate > 0 && s.calm < time.Second }
 
+// ownWait returns how long a packet may lie unread before the rest counts as a queue in its path. While grants
+// hold the senders back, that would only shorten their trains. A node that stalls needs them to slow down too.
+func (s *strength) ownWait() time.Duration {
+	const whileGranting = 4 * mostUnread
+	if s.rate == 0 {
+		return mostUnread
+	}
+	return mostUnread + time.Duration(float64(1-s.caution)*float64(whileGranting))
+}
+
 // update takes a period in which the node read each class at a rate. late is how long packets waited, as a part of what they may.
 func (s *strength) update(elapsed time.Duration, chat, bulk, late, line float64) {
 	const (
