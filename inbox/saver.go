@@ -51,7 +51,7 @@ func (s *session) commit(batches []store.Batch, borrowed loan, inUse bool) []sto
 		r.backlog = r.backlog || borrowed.size() >= fullBatch || len(batches) == mostRuns
 	})
 	ctx := s.ctx
-	if borrowed.size() > smallFrame { // whose memory must stay counted while the store has it
+	if borrowed.size() > smallFrame && s.in.store.IsHere(s.stream) { // whose memory must stay counted while a lane has it
 		ctx = s.in.ctx
 	}
 	outcomes, err := s.in.store.AppendAll(ctx, batches)

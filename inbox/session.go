@@ -25,7 +25,7 @@ const (
 	bulkRead = 256
 	// refusalLinger lets a refusal arrive, which closing on unread input would reset away.
 	refusalLinger = 10 * time.Second
-	// orphanPatience is how long a small batch waits for the store once its source has hung up.
+	// orphanPatience is how long a batch waits for the store once its source has hung up.
 	orphanPatience = 2 * time.Second
 	// arrivalInterval is how often a source hears that its message is still coming in.
 	arrivalInterval = 2 * time.Second

@@ -76,6 +76,25 @@ func TestSourcesThatLeaveALateShardFreeTheirSeats(t *testing.T) {
 	r.eventually("its seat is free", func() bool { return r.seats.taken() == 0 })
 }
 
+func TestABacklogForAnotherMachineEndsWithItsSession(t *testing.T) {
+	t.Parallel()
+	p := startPeers(t)[0]
+	state := p.newState()
+	for p.store.IsHere(state.ID()) {
+		state = p.newState()
+	}
+	conn := p.rawHello(state)
+	defer conn.Close()
+	p.expect(conn, message.KindMark, message.KindWelcome)
+	p.eventually("it rests", func() bool { return p.sessionsThat(func(s *session) bool { return !s.saving }) == 1 })
+	p.cut.Store(true)
+	check(message.WriteFrames(conn, messageFrame(noise(4*smallFrame))))
+	p.eventually("it waits", func() bool { return p.sessionsThat(func(s *session) bool { return s.batch.After.Number == 1 }) == 1 })
+	p.eachSession(func(s *session) bool { s.cancel(); return true })
+	p.cut.Store(false)
+	p.expect(conn, message.KindRefusal)
+}
+
 // There is memory for two large pages.
 func TestManyStepsOfChatRunAtOnceAndLargePagesStayWhole(t *testing.T) {
 	t.Parallel()

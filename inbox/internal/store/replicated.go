@@ -9,6 +9,7 @@ import (
 
 	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store/route"
+	"lanternpost/internal/message"
 )
 
 type replicas struct {
@@ -47,6 +48,11 @@ func OpenReplicated(own route.Replicas, options Options) *Store {
 		return err
 	})
 	return store
+}
+
+// IsHere reports whether this process makes a stream's commits at present.
+func (store *Store) IsHere(id message.StreamID) bool {
+	return store.replicas == nil || store.replicas.Router.Lead(store.of(id)).Local != nil
 }
 
 // leadInTurn opens a shard anew each time that this machine comes to lead it, so that nothing it remembers is out of date.
