@@ -7,7 +7,7 @@ Does one replicated inbox with 400,000 connected users forward 35,000 messages a
 One machine cannot say, since its replicas share a disk, a kernel and their cores with the users, and it cannot cut one's power. The smallest cluster that may answer it has six inbox machines with eight cores,
 and eight with four cores for 50,000 users each.
 
-**So far it does not.** With 400,000 users it forwarded about 34,000 a second for 45 s, and then collapsed, before any fault. No run of that size reached its final check, so none shows that nothing is lost.
+**It does, in one run on 28 machines with six cores,** and it carried about 100,000 a second for 45 s. Five earlier runs failed.
 
 ## The first cluster
 
@@ -22,15 +22,6 @@ It is a single run of d7790884, with stairs of 12 s. The waits are the worse of 
 
 Every message arrived once and in order. Saving kept up throughout, but forwarding stopped at about 28,000 a second, with no machine over 70% busy.
 
-## The second cluster
-
-Its question: when 400,000 users need 28 inbox machines, so that each pair of them shares few calls, what does a message cost, and how many shards are best?
-One machine has neither the cores nor the open files for that. It takes 28 inbox machines with four cores, 21 with two for the users, and one with four for the service.
-
-## The third cluster
-
-Its questions, on machines like the second's: what does a budget of writes for each machine gain, is the goal then met through a loss of power, and what is the most that is carried?
-
 ## Why forwarding stopped
 
 We guessed that each `ReplyAll` waited for the slowest shard. To check, we ran three processes with twelve shards on four cores, with a proxy that added 80 ms to their round trips, and timed each stage with `forward --report`.
@@ -41,7 +32,7 @@ Replies were the quick stage. Each call of `next`, even one that only deletes, h
 | One process | 1,800 to 2,200 | 290 | 3,663 |
 | All three, with `--api` | 390 | 260 | 9,280 |
 
-So the service now divides the shards among processes. Deleting fell behind next, so it makes four such calls at once. A process still serves only eight pages at a time.
+So the service now divides the shards among processes. Deleting fell behind next, so it makes four such calls at once. A call now first takes only the memory for a page of chat, so 48 fit.
 
 ## Three clusters with 400,000 users
 
@@ -79,20 +70,43 @@ The users share one inbox's key, but are placed evenly on its processes from the
   At 126 s another machine was cut off and lost its power. Its shard had a new leader within 1.4 s. It was started 21 s later, and led again 7 s after that.
 
 The gains in the table compare different clusters, so they are rough. On one machine, with three processes at 3,000 a second, the budget of writes left the CPU as it was.
-Receipts' p99 was 95, 118 and 113 ms without it, and 48, 64 and 123 with it, in turn. We kept it. E's change is removed again until it has had the black-box fault runs. On three processes with a real disk, it saved about 1%.
+Receipts' p99 was 95, 118 and 113 ms without it, and 48, 64 and 123 with it, in turn. We kept it. E's change was taken out until `bench/blackbox/replicas.sh 31` had kept every promise with it. On three processes with a real disk, it saved about 1%.
 
 ## With one slow machine borne
 
-The questions for two more clusters, with 28 inbox machines of six cores: does the goal hold through a loss of power, now that [a slow machine is borne](slow-machines.md)? What is the most that is carried, and what limits that?
+[Another entry](slow-machines.md) has why E collapsed, and why its users' programs ended. The next cluster's questions were: does the goal now hold through a loss of power, what is the most that is carried, and what limits that?
+
+It had 28 inbox machines with six cores, 24 with three for 16,667 users each, and one with eight for the service. The host took up to three cores from some. The least round trip was 2 ms.
+The commands are those above, with `--arrivals 230` and the default `memory`. The build is "Record the fault runs on saturated cores". Users connect straight to the inbox.
+
+**Run F** offered 35,000 a second for five minutes. At 153 s one machine was cut off and lost its power, and 41 s later it was started. All 10,499,878 messages arrived once, whole and in order, and were deleted.
+
+| | Outside the 20 s of the failover | In those |
+| --- | --- | --- |
+| Receipts that took 250 ms or more | 0.24%, and 0.87% in the worst 10 s | 2.1% |
+| Receipt p50 | 50 to 56 ms | 54 ms |
+| Receipt p99 of the median users' machine, for each 10 s | 129 to 218 ms | 3.1 s |
+| The same of the worst users' machine | 137 to 751 ms | 3.1 s |
+
+The shard had a new leader after 1.4 s, and the longest wait for a receipt was 3.3 s. The dead machine's idle users got their replies [up to 33 s late](bug-silent-machine-holds-replies.md).
+Three machines were found slow at times, and one gave up its shard three times.
+
+**Run G** climbed stairs of 15 s on a new store, without a fault. All 13,872,415 messages were right.
+
+| Offered a second | 50,000 | 70,000 | 85,000 | 100,000, for 45 s | 120,000 | 140,000 | 160,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Answered, about | all | all | all | 99,000 | 116,000 | 122,000 | 92,000 |
+| Receipts that took 250 ms or more | 0.96% | 1.1% | 2.9% | 7 to 10% | 20% | 56% | 94% |
+| Receipt p99 of the median users' machine, s | 0.19 | 0.23 | 0.36 | 1.1 to 2.0 | 1.1 | 38 | 29 |
+| Cores of the 28, with their tunnels | 64 | 74 | 84 | 92 | 101 | 106 | 96 |
+
+At 35,000 they took 59 cores. So about 41 are fixed, and each further message costs 0.5 ms, a third of it outside the process. The limit was the weakest machine, which got about three cores. The backlog was gone 32 s after the last stair.
 
 ## Open
 
-- **One slow machine brings down all.** It answers its peers, so it keeps leading. In E it lost its shard only after 93 s, and was twice given it back. Every `ReplyAll` waits for that shard, so our first guess holds here.
-  Connections then grow until every machine's seats are taken, probably as waiting sources race successors. The service adds to the load too, since it repeats a call after 6 s.
-- **E may have had a wrong answer.** From 171 to 186 s, 14 of the 21 users' programs ended because a recipient failed, and a fault of the benchmark, since mended, hid why.
-  Either a stream ended with an error, or a reply was repeated, out of order or changed. The service gives no serials, so a very late repeat of its own could do that.
-  The inbox also refused some sources as `forgotten`. Pausing one of three processes for 14 s, at 2,000 a second, ended with every message right.
-- We have not found the most that it carries. Fewer, larger machines would batch better: six processes took 17 cores at 35,000 a second, and 28 took 28 to 38.
+- From 140,000, over 1% of messages waited for up to 50 s, probably the weakest machine's shard behind its dead connections' large batches. Those are now dropped too, but that has not run at this size.
+- That machine was found slow only some 15 s after those waits began, and got the shard back with its backlog 20 s later. Peers time its replica, not its queue of calls.
+- Fewer, larger machines would batch better: six processes took 17 cores at 35,000 a second, and 28 take 35.
 
 ## Against PostgreSQL
 

@@ -24,7 +24,7 @@ We first blamed only the slow CPU. But its shard stayed stuck for two minutes af
 | --- | --- |
 | A commit's size was divided by the number of shards, which suits PostgreSQL. With 28 it took 75 KB, so a slow machine's fewer commits could not grow to make up. | Only the shards on one machine share. |
 | A source without an answer tries another process every few seconds. Each left a call in the leader's queue, which grew to minutes, so no living connection was answered. | A leader holds 8,192 small calls. The rest wait with their callers. |
-| Each dead connection kept its seat until that call returned. | It gives up 2 s after its source has left. |
+| Each dead connection kept its seat until that call returned. | It gives up 2 s after its source has left, unless its batch is large and this machine leads the shard. |
 | The slow machine led, and got the lead back. | See below. |
 
 We did not make sources more patient, since an exit could use that to hold a stream.
