@@ -71,8 +71,8 @@ func (s source) openAt(ctx context.Context, text conversation.Attempt, behind bo
 		if err != nil {
 			return nil, err
 		}
-		if l.close(); text.From.Saved.Number > s.file.State.Saved.Number { // it was to follow a letter that was cancelled, and never arrived
-			return nil, ErrForked
+		if l.close(); text.From.Saved.Number > s.file.State.Saved.Number { // it was to follow a letter that was cancelled, and has not arrived
+			return nil, conversation.ErrPastTheEnd
 		}
 		from = s.file.State
 		from.Saved = text.From.Saved

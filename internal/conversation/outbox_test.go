@@ -86,7 +86,7 @@ func TestAFullOutboxRefusesALetterAndKeepsTheOthers(t *testing.T) {
 	testkit.Must(0, file.Update(func(c *Conversation) {
 		c.replies, c.downloads, c.claims, c.letters = fullNumbering(maxReplies), fullNumbering(maxReplies), fullNumbering(maxClaims), fullNumbering(maxLetters)
 		parts := slices.Repeat([]part{{Name: first, Base: first, Identity: first, ResumeKey: first, Saved: true}}, MaxFiles)
-		c.sends[0].Parts = []part{{Name: first, Keyed: true}}
+		c.sends[0].Parts = slices.Repeat([]part{{Name: first, Keyed: true}}, 1+maxEarlierPlaces)
 		c.sends = append(slices.Repeat(c.sends, MaxQueued), slices.Repeat([]record{{ID: "ABANDONED", Parts: parts}}, 3)...)
 		c.sends[0].Parts = parts
 	}))

@@ -3,9 +3,20 @@ package conversation
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"lanternpost/internal/message"
 )
+
+const (
+	// earlierPlace names the parts that hold a queued text's places behind cancelled letters. A copy that is still on its way may yet fill one.
+	earlierPlace = "earlier place"
+	// maxEarlierPlaces keeps the file small enough to read.
+	maxEarlierPlaces = 3
+)
+
+// ErrPastTheEnd is how a text is not delivered if the inbox lacks the message that it was to follow.
+var ErrPastTheEnd = errors.New("the text's place is past the end of the stream")
 
 // Attempt is how to send a text once.
 type Attempt struct {
@@ -39,7 +50,11 @@ func (f *File) SendTexts(sends []*Sending, deliver func([]Attempt) (saved int, _
 			return row[:saved], f.Update(func(c *Conversation) { c.textsSaved(row[:saved]) })
 		case row[0].Again && errors.Is(err, message.ErrForgotten):
 			return nil, errors.Join(message.ErrForgotten, f.Update(drop))
-		case errors.Is(err, message.ErrForked): // another text has the place, so this one was never saved
+		case errors.Is(err, ErrPastTheEnd) && first.head.isQueued():
+			if err := f.Update(func(c *Conversation) { c.setPlacesAside(row[0].From.Saved.Number) }); err != nil {
+				return nil, err
+			}
+		case errors.Is(err, message.ErrForked), errors.Is(err, ErrPastTheEnd): // it cannot have that place, so it was never saved
 			if err := f.Update(func(c *Conversation) { drop(c); c.passOver() }); err != nil {
 				return nil, err
 			}
@@ -49,6 +64,36 @@ func (f *File) SendTexts(sends []*Sending, deliver func([]Attempt) (saved int, _
 			return nil, err
 		}
 	}
+}
+
+// setPlacesAside lets the queued texts that follow that message, or a later one, take new places.
+func (c *Conversation) setPlacesAside(from uint64) {
+	for i := range c.sends {
+		r := &c.sends[i]
+		at := slices.IndexFunc(r.Parts, func(p part) bool { return p.isText() && p.Name != earlierPlace && p.After.Number >= from })
+		if !r.isQueued() || at < 0 {
+			continue
+		}
+		r.Parts[at].Name = earlierPlace
+		kept := 0
+		for i, p := range slices.Backward(r.Parts) {
+			if p.Name != earlierPlace {
+				continue
+			} else if kept++; kept > maxEarlierPlaces {
+				r.Parts = slices.Delete(r.Parts, i, i+1)
+			}
+		}
+	}
+}
+
+// placeOf returns the text's part, or nil if it needs a new place. It first goes back to each earlier one that the inbox has filled.
+func (s *Sending) placeOf(c *Conversation) *part {
+	own := s.record(c)
+	filled := slices.IndexFunc(own.Parts, func(p part) bool { return p.Name == earlierPlace && !p.Lost && p.After.Number < c.State.Saved.Number })
+	if filled >= 0 && own.part(s.textName) == nil {
+		own.Parts[filled].Name = s.textName
+	}
+	return own.part(s.textName)
 }
 
 func (c *Conversation) textsSaved(row []Attempt) {
@@ -69,7 +114,7 @@ func (c *Conversation) placeInRow(sends []*Sending) []Attempt {
 		if !last.Again { // that one is not saved, so neither is this one in a place that it had behind it
 			s.record(c).drop(s.textName)
 		}
-		if earlier := s.record(c).part(s.textName); earlier != nil && !earlier.follows(end) || earlier == nil && end.Number < c.State.Saved.Number {
+		if earlier := s.placeOf(c); earlier != nil && !earlier.follows(end) || earlier == nil && end.Number < c.State.Saved.Number {
 			break
 		}
 		row = append(row, s.place(c, end))
@@ -80,7 +125,7 @@ func (c *Conversation) placeInRow(sends []*Sending) []Attempt {
 // place records the text after a message, unless an earlier run has recorded it in a place that is not lost.
 func (s *Sending) place(c *Conversation, after message.Position) Attempt {
 	own := s.record(c)
-	earlier := own.part(s.textName)
+	earlier := s.placeOf(c)
 	attempt := Attempt{Sending: s, From: c.State, Again: earlier != nil && !earlier.Lost}
 	if !attempt.Again {
 		if earlier != nil && earlier.Doubted {
