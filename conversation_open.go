@@ -30,6 +30,8 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 	if state := cfg.From.inner(); missing && !cfg.Moved && (cfg.Inbox != "" || state != message.State{}) {
 		if state == (message.State{}) {
 			state = message.NewState(address, c.now())
+		} else if cfg.Inbox != "" && address != state.Inbox {
+			return nil, fmt.Errorf("the stream to carry on is %w, %s", ErrOtherInbox, inert.Line(state.Inbox.String()))
 		}
 		if file, err = cfg.createFile(state); errors.Is(err, fs.ErrExist) { // another process has just done so
 			file, _, err = cfg.openFile(address)
@@ -37,6 +39,8 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 	}
 	if err != nil {
 		return nil, err
+	} else if from := cfg.From.inner(); from != (message.State{}) && from.ID() != file.State.ID() {
+		return nil, fmt.Errorf("%s holds another conversation than the stream to carry on: %w", cfg.Path, fs.ErrExist)
 	}
 	opened := &Conversation{client: c, cfg: cfg, file: func() *conversation.File { return file }}
 	opened.life, opened.end = context.WithCancel(c.ctx)

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"lanternpost/internal/base/steady"
@@ -28,7 +30,9 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 	}
 	var files []conversation.Attachment
 	for _, enclosure := range enclosures {
-		if enclosure.Content != nil || slices.ContainsFunc(files, func(file conversation.Attachment) bool { return file.Path == enclosure.Path }) {
+		if enclosure.Content != nil || slices.ContainsFunc(files, func(file conversation.Attachment) bool {
+			return file.Path == pathUnder(enclosure.SentName(), enclosure.Path)
+		}) {
 			return errors.New("without the outbox, each file needs a Path of its own and no Content")
 		}
 		opened, err := steady.Open(enclosure.Path)
@@ -69,7 +73,15 @@ func attachmentOf(file steady.File, name string, keyed bool) (_ conversation.Att
 	if keyed {
 		_, err = io.Copy(content, io.NewSectionReader(file, 0, file.Size()))
 	}
-	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Path: file.Path(), Identity: file.Identity(), Content: string(content.Sum(nil))}, err
+	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Path: pathUnder(name, file.Path()), Identity: file.Identity(), Content: string(content.Sum(nil))}, err
+}
+
+// pathUnder returns the path by which a send's record knows a file. Its last element stands for the name that the service sees.
+func pathUnder(name, path string) string {
+	if name == filepath.Base(path) {
+		return path
+	}
+	return path + "/" + strings.ReplaceAll(name, "/", "\x00")
 }
 
 // checkBeforeConverting leaves an earlier release's file as it is until the inbox has shown that it serves this one.
