@@ -104,7 +104,7 @@ func (c *Conversation) Queue(letter *Letter) (string, error) {
 	}
 	for i, content := range letter.contents {
 		if content != nil {
-			letter.inner.Files[i].Content = io.NewSectionReader(contentReader{content}, 0, content.Size())
+			letter.inner.Files[i].Content = io.NewSectionReader(wholeContent{content, content.Size()}, 0, unlimited)
 		}
 	}
 	return c.inner.Queue(letter.inner)

@@ -3,6 +3,7 @@ package mobile
 import (
 	"errors"
 	"io"
+	"math"
 
 	"lanternpost"
 	"lanternpost/internal/base/steady"
@@ -32,6 +33,22 @@ func (c contentReader) ReadAt(p []byte, offset int64) (int, error) {
 	n := copy(p, data)
 	if err == nil && n < len(p) {
 		err = io.EOF
+	}
+	return n, err
+}
+
+const unlimited = math.MaxInt64
+
+// wholeContent fails unless it ends at its size, so that no part of a file passes for all of it.
+type wholeContent struct {
+	content Content
+	size    int64
+}
+
+func (c wholeContent) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := contentReader{c.content}.ReadAt(p, offset)
+	if end := offset + int64(n); end > c.size || end < c.size && errors.Is(err, io.EOF) {
+		return 0, errors.New("a file's content does not have the size that it gives")
 	}
 	return n, err
 }
