@@ -74,6 +74,8 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Tier shares, and room on slow relays](tier-shares.md)
 - [Entries that keep clients they cannot serve](crowded-entries.md)
 - [Ends that are full while others idle](balance.md)
+- [A ration for the clients that entries shed](shedding.md)
+- [Files that wait at a full exit](second-exit.md)
 
 ## Messages and sources
 

@@ -60,7 +60,7 @@ These figures include the claims. They are the users that the flooder holds at t
 | `herding` with 1,500 relays, which floods for three days (9501) | 1.51 | 1.20 |
 | `flood-entries`, if all of its relays are named witnesses (9501) | 1.32 | 1.53, of which it holds 1.28 |
 
-So the price falls on the trust in witnesses. A flooder's share of the entries' weight also rises, from 1.23 to 1.34 before to 1.26 to 1.39, since its victims fall sooner. That reaches only the users who draw an entry meanwhile.
+So the price fell on the trust in witnesses, until [a ration](shedding.md) limited it. A flooder's share of the entries' weight also rises, from 1.23 to 1.34 before to 1.26 to 1.39, since its victims fall sooner. That reaches only the users who draw an entry meanwhile.
 
 ## A second exit for files
 
@@ -155,6 +155,12 @@ A second attempt, on seeds 1 to 8, did no better.
 
 So we kept one drill. On new seeds, 80 of 80 are in time with the simulator's default of 5% noise and 1% missed. With 20% noise and 2% missed, 182 of 200 are, and with a tenth missed 58 of 80.
 Before these changes the last two were 191 and 65. The median weights are the same, and we found no cause for the difference.
+
+A third look, on seeds 1 to 3 of `newcomers`, had 54 of 72 in time. The fall from 65 to 58 is only 1.3 standard errors. With that noise the relays that are in time settle at about 93% of the oracle's weight.
+Half of the late ones settle just under 90%, and most others have the dips or the late start of missed drills. Reading all newcomers higher would raise cheats as much, so we changed nothing.
+
+In the replay (`-seed 9711 -relays 30 -duration 18s -set '5s authority0 drill=1s' peak`), a drill stopped attachments for 2.5 s, and their backlog took 5 s more. That is 0.2% of an hour, or 0.6% with three.
+Their p90 over the run rose from 2.5 to 4.4 s. Small messages' median rose by 65 ms in the drill's second, and none took 1 s.
 
 ## The goals, on seeds 9501 to 9503
 
