@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,6 +21,7 @@ import (
 // office is an inbox with two users, whose service forwards only when it is told to.
 type office struct {
 	*testing.T
+	network  *lanterntest.Network
 	dir      string
 	cfg      inbox.Config
 	remote   *inbox.Remote
@@ -29,13 +31,13 @@ type office struct {
 
 // newOffice has room for one of writeFile's files in each direction of a stream.
 func newOffice(t *testing.T) *office {
-	network, o := lanterntest.New(t), &office{T: t, dir: t.TempDir()}
+	o := &office{T: t, network: lanterntest.New(t), dir: t.TempDir()}
 	address := testkit.Must(inbox.Init(o.dir, inbox.InitOptions{Listen: testkit.ServerAddress(), API: testkit.ServerAddress()}))
 	o.cfg = testkit.Must(inbox.LoadConfig(filepath.Join(o.dir, inbox.ConfigFile)))
 	o.cfg.Quota = 500_000
 	o.start()
 	t.Cleanup(func() { o.remote.Close() })
-	o.ann, o.bob = join(t, network.NetworkFile, address), join(t, network.NetworkFile, address)
+	o.ann, o.bob = join(t, o.network.NetworkFile, address), join(t, o.network.NetworkFile, address)
 	return o
 }
 
@@ -75,12 +77,33 @@ func (o *office) streamOf(p person) (id inbox.StreamID) {
 	return id
 }
 
-func TestAFileThatComesAgainIsShownOnceAndWhole(t *testing.T) {
-	o, backup := newOffice(t), t.TempDir()
-	photo := testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, "photo"))
+// backUp returns what puts the inbox's store back as it is now.
+func (o *office) backUp() (restore func()) {
+	store, backup := filepath.Join(o.dir, "store"), o.TempDir()
 	o.stop()
-	testkit.Must(0, os.CopyFS(backup, os.DirFS(filepath.Join(o.dir, "store"))))
+	testkit.Must(0, os.CopyFS(backup, os.DirFS(store)))
 	o.start()
+	return func() {
+		o.stop()
+		testkit.Must(0, errors.Join(os.RemoveAll(store), os.CopyFS(store, os.DirFS(backup))))
+		o.start()
+	}
+}
+
+// expectFile returns the path of the only letter's file.
+func (p person) expectFile(want string, content []byte) string {
+	p.Helper()
+	path := p.expect(want)[0].File
+	if got, err := os.ReadFile(path); !bytes.Equal(got, content) {
+		p.Errorf("the path that was shown holds %d bytes: %v", len(got), err)
+	}
+	return path
+}
+
+func TestAFileThatComesAgainIsShownOnceAndWhole(t *testing.T) {
+	o := newOffice(t)
+	photo := testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, "photo"))
+	restore := o.backUp()
 	files := filepath.Join(o.bob.dir, "files")
 	o.forwardAll()
 	// A folder in its place stops the download.
@@ -91,13 +114,41 @@ func TestAFileThatComesAgainIsShownOnceAndWhole(t *testing.T) {
 		t.Fatal("the download was not stopped, or its letter was shown")
 	}
 	testkit.Must(0, os.Remove(shown))
-	o.stop()
-	testkit.Must(0, os.RemoveAll(filepath.Join(o.dir, "store")))
-	testkit.Must(0, os.CopyFS(filepath.Join(o.dir, "store"), os.DirFS(backup)))
-	o.start()
-	o.forwardAll()
-	if got, err := os.ReadFile(o.bob.expect(o.ann.address + " photo")[0].File); !bytes.Equal(got, photo) {
-		t.Errorf("the path that was shown holds %d bytes: %v", len(got), err)
+	talk := filepath.Join(o.bob.dir, "conversation.toml")
+	unread := testkit.Must(os.ReadFile(talk))
+	for range 2 { // the second time, he has had it
+		restore()
+		o.forwardAll()
+		o.bob.expectFile(o.ann.address+" photo", photo)
+	}
+	testkit.Must(0, os.WriteFile(talk, unread, 0o600)) // as after a crash just when the letter was stored
+	o.bob.expectFile(o.ann.address+" photo", photo)
+}
+
+func TestWhatAnEarlierReleaseLeftIsFinished(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		o := newOffice(t)
+		photo := testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, "photo"))
+		restore := o.backUp()
+		o.forwardAll()
+		path, shown := filepath.Join(o.bob.dir, "conversation.toml"), filepath.Join(o.bob.dir, "file-1")
+		stream := testkit.Must(o.network.NewClient(t).ResumeStream(testkit.Must(lanternpost.ParseStreamState(testkit.Must(conversation.Open(path, nil)).State.Text()))))
+		reply, former := testkit.Must(stream.Receive(testkit.Context(t))), &user{dir: o.bob.dir}
+		testkit.Must(0, former.take(lanternpost.Received{Reply: reply, Path: shown}))
+		former.State, former.Received[0].Due = stream.State().Export(), reply.File
+		former.Outbox = []letter{{Peer: o.ann.address, Text: "thanks", Key: "1", Keyed: true}, {Peer: o.ann.address, File: filepath.Join(o.ann.dir, "photo"), Key: "2", Keyed: true}}
+		if testkit.Must(0, stream.Close()); restored {
+			restore()
+			o.forwardAll()
+		}
+		for range 2 { // as after a crash
+			testkit.Must(0, errors.Join(lanternpost.EraseConversation(path), former.store()))
+			if got := o.bob.expectFile(o.ann.address+" photo", photo); got != shown && !restored {
+				t.Errorf("the file is at %s, and not where it was shown", got)
+			}
+		}
+		o.forwardAll()
+		o.ann.expect(o.bob.address+" thanks", o.bob.address+" photo")
 	}
 }
 
