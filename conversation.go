@@ -31,13 +31,18 @@ var (
 	ErrReplyHandled = errors.New("a reply was handled during the send")
 )
 
-// ConversationConfig describes a Conversation. Path and OnLoss are required, and a new one needs Inbox or From.
+// ConversationConfig describes a Conversation. Path and OnLoss are required, and a new one needs Invitation, Inbox or From.
 //
 // The callbacks may run at the same time, on any goroutine. They and the handler of Receive may call Queue and Outbox.
 type ConversationConfig struct {
 	// Path is the conversation's file. Whoever has it can write as the user, and read the replies and the outbox, unless it is locked.
 	// The outbox is in hidden files beside it, so move them together.
 	Path string
+	// Invitation gives the default for Inbox. If it names reporters, a new conversation is sealed for good: only they can read its
+	// letters, and it takes only the replies that they have signed. It keeps their keys, and an invitation with others gets ErrOtherReporters.
+	Invitation *Invitation
+	// NewReporters takes the Invitation's reporters in place of those. Have the user check its fingerprint first. The outbox stays sealed for the former ones.
+	NewReporters bool
 	// Inbox is the inbox's KEY@HOST:PORT. If the file exists, it must be empty or an address that the conversation has had.
 	// Until the inbox has answered, it may correct either the key or the place.
 	Inbox string
@@ -192,7 +197,7 @@ func (s source) tellSaved(saved Saved) error {
 func (s source) reporter(file Progress) func(done int64) {
 	return func(done int64) {
 		if s.patience.Moved(); s.cfg.OnProgress != nil {
-			file.Done = done
+			file.Done = min(done, file.Size) // an envelope is a little larger
 			s.cfg.OnProgress(file)
 		}
 	}

@@ -46,7 +46,7 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, fi
 
 // beginFiles takes over no other command's upload of a small file. That may be finished before the inbox has shown whether it was.
 func beginFiles(sending *conversation.Sending, files []conversation.Attachment) ([]conversation.Upload, error) {
-	small := slices.DeleteFunc(slices.Clone(files), func(file conversation.Attachment) bool { return file.Size > smallFile })
+	small := slices.DeleteFunc(slices.Clone(files), func(file conversation.Attachment) bool { _, _, size := file.Sent(); return size > smallFile })
 	if err := sending.Disinherit(pathsOf(small)); err != nil {
 		return nil, err
 	}
@@ -79,8 +79,9 @@ func (l *line) upload(ctx context.Context, sending *conversation.Sending, files 
 	attachments := make([]message.Attachment, len(files))
 	for i, file := range files {
 		report := l.reporter(Progress{Letter: sending.Letter(), Name: file.Name, Size: file.Size})
-		attachments[i] = message.Attachment{Name: file.Name, Content: file.Data, Size: file.Size, ResumeKey: uploads[i].ResumeKey, Progress: func(saved int64) {
-			if others && saved < file.Size {
+		name, content, size := file.Sent()
+		attachments[i] = message.Attachment{Name: name, Content: content, Size: size, ResumeKey: uploads[i].ResumeKey, Progress: func(saved int64) {
+			if others && saved < size {
 				others = false
 				record(func() error { return sending.CarriesOn(file.Path) })
 			}

@@ -28,8 +28,9 @@ type line struct {
 	following    sync.WaitGroup
 
 	mu         sync.Mutex
-	stored     message.State  // the stream's, when the file last took its changes
-	downloaded []message.Hash // the replies whose files it has saved since
+	stored     message.State           // the stream's, when the file last took its changes
+	downloaded []message.Hash          // the replies whose files it has saved since
+	signed     []conversation.Numbered // the reporters' replies that it has shown since
 }
 
 // open starts to connect, from state.
@@ -139,10 +140,13 @@ func (l *line) store(change func(c *conversation.Conversation, began, reached me
 		for _, id := range l.downloaded {
 			c.NoteDownloaded(id)
 		}
+		for _, reply := range l.signed {
+			c.NoteSigned(reply)
+		}
 		return change(c, l.stored, reached)
 	})
 	if err == nil {
-		l.stored, l.downloaded = reached, nil
+		l.stored, l.downloaded, l.signed = reached, nil, nil
 	}
 	return err
 }

@@ -19,6 +19,12 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 	} else if c.ctx.Err() != nil {
 		return nil, errClientClosed
 	}
+	if cfg.Inbox == "" && cfg.Invitation != nil {
+		cfg.Inbox = cfg.Invitation.Inbox()
+	}
+	if cfg.reporters() != nil && cfg.From.inner() != (message.State{}) {
+		return nil, errors.New("a stream that was begun without sealing cannot be carried on with it")
+	}
 	var address message.Address
 	if cfg.Inbox != "" || cfg.Moved {
 		var err error
@@ -52,14 +58,14 @@ func (cfg *ConversationConfig) createFile(state message.State) (*conversation.Fi
 	if err != nil {
 		return nil, err
 	}
-	file, err := conversation.Create(cfg.Path, state, key)
+	file, err := conversation.CreateFor(cfg.reporters(), cfg.Path, state, key)
 	if err == nil {
 		cfg.notice(fmt.Sprintf("Starting a conversation. Keep %s private: it is your only way to read replies.", cfg.Path))
 	}
 	return file, err
 }
 
-// openFile takes the conversation to its new address and locks it, as far as the config says so.
+// openFile takes the conversation to its new address and reporters, and locks it, as far as the config says so.
 func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversation.File, missing bool, _ error) {
 	asked := false // an error from then on may be about another file
 	file, err := conversation.Open(cfg.Path, func() (string, error) {
@@ -68,13 +74,19 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 		}
 		return cfg.Passphrase(false)
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, !asked && errors.Is(err, fs.ErrNotExist), err
-	case cfg.Moved, file.Corrects(address):
-		err = file.Update(func(c *conversation.Conversation) { c.MoveTo(address) })
-	case cfg.Inbox != "" && !file.Knows(address):
+	}
+	moves := cfg.Moved || file.Corrects(address)
+	renews, err := cfg.checkReporters(file)
+	if !moves && cfg.Inbox != "" && !file.Knows(address) {
 		err = fmt.Errorf("%s is %w, %s", cfg.Path, ErrOtherInbox, inert.Line(file.State.Inbox.String()))
+	}
+	if err == nil && moves {
+		err = file.Update(func(c *conversation.Conversation) { c.MoveTo(address) })
+	}
+	if err == nil && renews {
+		err = file.Update(func(c *conversation.Conversation) { c.Reporters = cfg.reporters() })
 	}
 	if err != nil || file.Locked() {
 		return file, false, err

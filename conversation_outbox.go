@@ -20,6 +20,9 @@ type Letter struct {
 	Key   string
 	Text  []byte
 	Files []Enclosure
+	// For names the one reporter who can open the text, the files and their names. By default, all of a sealed conversation's reporters can.
+	// A sealed letter that comes again has new IDs at the inbox, and it is the reporter's program that shows it only once.
+	For string
 }
 
 // Enclosure is a file of a letter.
@@ -60,8 +63,11 @@ func (c *Conversation) Queue(letter Letter) (id string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	err = c.call(context.Background(), func(_ context.Context, s source) (err error) {
-		id, err = s.file.Queue(letter.Key, text, files)
+	err = c.call(context.Background(), func(_ context.Context, s source) error {
+		sealer, err := s.sealerOf(letter)
+		if err == nil {
+			id, err = s.file.QueueSealed(sealer, letter.Key, text, files)
+		}
 		return err
 	})
 	return id, err
@@ -146,7 +152,7 @@ func describeLetter(file *conversation.File, id string) QueuedLetter {
 		return QueuedLetter{ID: id, Problem: err}
 	}
 	defer opened.Close()
-	letter := QueuedLetter{ID: id, Text: opened.Text}
+	letter := QueuedLetter{ID: id, Text: opened.Words}
 	for _, file := range opened.Files {
 		letter.Files = append(letter.Files, File{Name: file.Name, Size: file.Size})
 	}

@@ -13,6 +13,7 @@ import (
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/conversation/folder"
 	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
 )
 
 // Received is a reply of a [Conversation]. It keeps its Number and its ID whenever it comes again.
@@ -24,6 +25,14 @@ type Received struct {
 	Path string
 	// Namesakes are other files in that folder that may be a Withdrawn reply's. If its ID is empty, only their number shows that.
 	Namesakes []string
+
+	// From is the reporter who has signed a reply of a sealed conversation, and Written is when, by their clock.
+	From    string
+	Written time.Time
+	// Unopened is set for a sealed file that was not saved. Only its rough size is known, and anyone may have sent it.
+	Unopened bool
+	// Rejected says why a reply of a sealed conversation is not a reporter's new one. It then has no Body and no File.
+	Rejected error
 }
 
 // ReceiveOptions are all optional.
@@ -74,7 +83,8 @@ type reader struct {
 
 // show is given the paths at which the reply's file may be saved.
 func (r *reader) show(reply arrival, paths []string) error {
-	public := Received{Reply: reply.Reply, Seen: reply.seen, Namesakes: paths}
+	public := Received{Reply: reply.Reply, Seen: reply.seen, Namesakes: paths, From: reply.signed.Reporter, Written: reply.signed.Time, Rejected: reply.rejected}
+	public.Unopened = r.file.Reporters != nil && reply.File != nil && public.From == ""
 	if public.Number = reply.as.Number; paths != nil && !reply.isForgotten() {
 		public.Path, public.Namesakes = paths[0], paths[1:]
 	}
@@ -205,7 +215,14 @@ type arrival struct {
 	as    conversation.Numbered // how the source knows it
 	seen  bool                  // it has been shown before
 	saved bool                  // and its file was saved, which a restore has made the inbox forget
+
+	// In a sealed conversation:
+	envelope string // the path of its downloaded file
+	signed   seal.Reply
+	rejected error
 }
+
+func (r arrival) prefix() string { return folder.Prefix(r.as.Number, r.id) }
 
 // isForgotten reports whether the reply was deleted so long ago that the inbox no longer has its ID.
 func (r arrival) isForgotten() bool { return r.id == message.Hash{} }
@@ -257,7 +274,10 @@ func (l *line) receiveWhileCurrent(ctx context.Context, announced int) ([]arriva
 
 // showBatch saves the replies' files if it has a folder for them, gives the replies to show in order, and returns how many that has taken.
 func (r *reader) showBatch(ctx context.Context, l *line, replies []arrival, show func(arrival, []string) error) (shown int, _ error) {
-	into := r.Into
+	into, sealed := r.Into, l.file.Reporters != nil
+	if opened := show; sealed {
+		show = func(reply arrival, paths []string) error { return r.showOpened(l, reply, paths, opened) }
+	}
 	if into != "" && slices.ContainsFunc(replies, func(r arrival) bool { return r.File != nil || r.Withdrawn }) {
 		done, err := l.takeTurn(ctx, "download")
 		if err != nil {
@@ -270,15 +290,22 @@ func (r *reader) showBatch(ctx context.Context, l *line, replies []arrival, show
 		var paths []string
 		move := func(ctx context.Context) (err error) {
 			fetch := func(to message.Destination) error { return l.fetch(ctx, *reply.File, to) }
-			if into != "" && reply.Withdrawn {
+			switch {
+			case into == "" && reply.saved:
+				return folder.Confirm(reply.File.Size, fetch)
+			case into == "" || reply.File == nil && !reply.Withdrawn:
+				return nil
+			case sealed:
+				paths, err = r.saveEnvelope(&reply, fetch)
+			case reply.Withdrawn:
 				paths, err = folder.EarlierCopies(into, reply.as.Number, reply.id)
-			} else if into != "" && reply.File != nil {
-				paths, err = folder.Save(into, folder.Prefix(reply.as.Number, reply.id), reply.File.Name, reply.File.Size, fetch)
-				if reply.Withdrawn = paths == nil && err == nil; reply.Withdrawn && !reply.seen { // so it is new if it comes back
+			default:
+				paths, err = folder.Save(into, reply.prefix(), reply.File.Name, reply.File.Size, fetch)
+			}
+			if !reply.Withdrawn && paths == nil && err == nil && reply.rejected == nil {
+				if reply.Withdrawn = true; !reply.seen { // so it is new if it comes back
 					replies[i].as = reply.as.AsDeleted(reply.id)
 				}
-			} else if reply.saved {
-				err = folder.Confirm(reply.File.Size, fetch)
 			}
 			return err
 		}

@@ -17,7 +17,8 @@ import (
 
 const toHaveItTwice = " To send the same anew, run this once more when it has succeeded."
 
-// Send delivers a letter without the outbox, as the command `send` does, so that no copy is ever on disk. It returns nil once all is saved.
+// Send delivers a letter without the outbox, as the command `send` does, so that nothing on disk shows what it holds. It returns nil once all is saved.
+// Until then a sealed letter takes its size beside the conversation, in a form that only its reporters can open.
 // If it fails or its process dies, call it again with the same text and paths. That delivers only what is missing, unless a reply
 // was handled in between, to which the same words may be the answer. A reply waits up to two seconds for such a repeat.
 //
@@ -28,6 +29,9 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 	if err != nil {
 		return err
 	}
+	c.mu.Lock()
+	sealed := c.file().Reporters != nil // which never changes
+	c.mu.Unlock()
 	var files []conversation.Attachment
 	for _, enclosure := range enclosures {
 		if enclosure.Content != nil || slices.ContainsFunc(files, func(file conversation.Attachment) bool {
@@ -40,7 +44,7 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 			return err
 		}
 		defer opened.Close()
-		file, err := attachmentOf(opened, enclosure.SentName(), letter.Key != "")
+		file, err := attachmentOf(opened, enclosure.SentName(), letter.Key != "" || sealed)
 		if err != nil {
 			return err
 		}
@@ -50,7 +54,11 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 		if err := s.checkBeforeConverting(ctx); err != nil {
 			return err
 		}
-		sending, err := s.file.BeginUnder(ctx, letter.Key, text, files)
+		sealer, err := s.sealerOf(letter)
+		if err != nil {
+			return err
+		}
+		sending, err := s.file.BeginSealed(ctx, sealer, letter.Key, text, files)
 		if err != nil {
 			return err
 		}
@@ -67,10 +75,10 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 	})
 }
 
-// attachmentOf reads the file through if it is to go under a key.
-func attachmentOf(file steady.File, name string, keyed bool) (_ conversation.Attachment, err error) {
+// attachmentOf reads the file through if its digest is needed.
+func attachmentOf(file steady.File, name string, digested bool) (_ conversation.Attachment, err error) {
 	content := sha256.New()
-	if keyed {
+	if digested {
 		_, err = io.Copy(content, io.NewSectionReader(file, 0, file.Size()))
 	}
 	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Path: pathUnder(name, file.Path()), Identity: file.Identity(), Content: string(content.Sum(nil))}, err

@@ -38,8 +38,8 @@ func TestImportsStaySmall(t *testing.T) {
 
 // layers lists the folders from the bottom up. A package may import its own layer and those below it.
 var layers = [][]string{
-	{"internal/base"}, {"internal/transport"}, {"internal/directory"}, {"internal/circuit"}, {"internal/message", "internal/conversation", "internal/rig"},
-	{"internal/relay"}, {"internal/authority"}, {".", "inbox"}, {"internal/socks"}, {"cmd", "examples", "mobile"},
+	{"internal/base"}, {"internal/transport"}, {"internal/directory"}, {"internal/circuit"}, {"internal/message", "internal/seal", "internal/invitation", "internal/conversation", "internal/rig"},
+	{"internal/relay"}, {"internal/authority"}, {".", "inbox"}, {"internal/socks", "internal/reporter"}, {"cmd", "examples", "mobile"},
 	{"internal/lab", "lanterntest", "bench"},
 }
 

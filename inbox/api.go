@@ -3,7 +3,6 @@ package inbox
 import (
 	"bytes"
 	"context"
-	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -52,6 +51,7 @@ var apiErrors = []struct {
 	{ErrFull, "full", http.StatusInsufficientStorage},
 	{ErrQuota, "quota", http.StatusInsufficientStorage},
 	{ErrBanned, "banned", http.StatusForbidden},
+	{ErrForbidden, "forbidden", http.StatusForbidden},
 }
 
 const codeBadRequest = "bad_request"
@@ -70,9 +70,8 @@ type sentBody struct {
 
 func sentAs(ref Ref) sentBody { return sentBody{Number: ref.Number, Ref: ref} }
 
-// Handler returns the HTTP API, which docs/inbox.md describes. It refuses every
-// request that lacks the token, and every request at all if the token is shorter
-// than 16 characters.
+// Handler returns the HTTP API, which docs/inbox.md describes. token opens all of it, unless it is
+// shorter than 16 characters. Any other request needs a secret from [Inbox.AddToken].
 func (in *Inbox) Handler(token string) http.Handler {
 	mux := http.NewServeMux()
 	route := func(pattern string, answer func(*request) (any, error)) {
@@ -93,16 +92,21 @@ func (in *Inbox) Handler(token string) http.Handler {
 		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Replicas(ctx) })
 	})
 	route("POST /v1/backup", in.serveBackup)
+	route("GET /v1/tokens", in.serveTokens)
+	route("POST /v1/tokens/{name}", in.serveAddToken)
+	route("DELETE /v1/tokens/{name}", in.serveRevokeToken)
 	route("POST /v1/consumers/{name}/next", in.serveNext)
 	route("PUT /v1/consumers/{name}", in.serveSkip)
 	route("DELETE /v1/consumers/{name}", func(r *request) (any, error) {
 		return r.unlessBad(func(ctx context.Context) (any, error) {
-			return nil, in.logged("deleted a consumer", in.DropConsumer(ctx, r.value("name")))
+			return nil, in.logged(ctx, "deleted a consumer", in.DropConsumer(ctx, r.value("name")))
 		})
 	})
 	route("DELETE /v1/messages/{ref}", func(r *request) (any, error) {
 		ref := r.message("ref")
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Delete(ctx, ref) })
+		return r.unlessBad(func(ctx context.Context) (any, error) {
+			return nil, in.loggedIfNamed(ctx, "deleted a message", in.Delete(ctx, ref))
+		})
 	})
 	route("GET /v1/messages/{ref}/attachment", func(r *request) (any, error) {
 		ref := r.message("ref")
@@ -123,7 +127,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 			remove = in.DeleteAllButMessages
 		}
 		return r.unlessBad(func(ctx context.Context) (any, error) {
-			return nil, in.logged("deleted a stream", remove(ctx, stream))
+			return nil, in.logged(ctx, "deleted a stream", remove(ctx, stream))
 		})
 	})
 	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
@@ -142,13 +146,15 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("POST /v1/replies", in.serveReplyAll)
 	route("DELETE /v1/streams/{stream}/replies/{ref}", func(r *request) (any, error) {
 		stream, ref, key := r.stream("stream"), r.refOrNumber("ref"), r.value("key")
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.withdraw(ctx, stream, ref, key) })
+		return r.unlessBad(func(ctx context.Context) (any, error) {
+			return nil, in.loggedIfNamed(ctx, "deleted a reply", in.withdraw(ctx, stream, ref, key))
+		})
 	})
 	for method, act := range map[string]string{http.MethodPut: "banned a stream", http.MethodDelete: "lifted a ban"} {
 		route(method+" /v1/streams/{stream}/ban", func(r *request) (any, error) {
 			stream := r.stream("stream")
 			return r.unlessBad(func(ctx context.Context) (any, error) {
-				return nil, in.logged(act, in.Ban(ctx, stream, method == http.MethodPut))
+				return nil, in.logged(ctx, act, in.Ban(ctx, stream, method == http.MethodPut))
 			})
 		})
 	}
@@ -163,21 +169,23 @@ func (in *Inbox) Handler(token string) http.Handler {
 		w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
 		w.Header().Set("Cache-Control", "no-store")
 		scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		if len(token) < minToken || !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(given), []byte(token)) != 1 {
+		if !strings.EqualFold(scheme, "Bearer") {
+			given = ""
+		}
+		_, pattern := mux.Handler(r)
+		ctx, err := in.admit(r.Context(), pattern, given, token)
+		if err != nil {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			newRequest(w, r).respond(nil, errUnauthorized)
+			call := newRequest(w, r)
+			if r.ContentLength != 0 { // or a stranger could hold a connection by never sending the body
+				w.Header().Set("Connection", "close")
+				_ = call.control.SetReadDeadline(time.Now().Add(callerPatience))
+			}
+			call.respond(nil, err)
 			return
 		}
-		mux.ServeHTTP(w, r)
+		mux.ServeHTTP(w, r.WithContext(ctx))
 	})
-}
-
-// logged logs an act unless it has failed. It is not for what services do as each message comes, since the log would then date the messages.
-func (in *Inbox) logged(act string, err error) error {
-	if err == nil {
-		in.logger.Info("a caller of the API " + act)
-	}
-	return err
 }
 
 // withPage makes a call once there is memory for its page.

@@ -153,7 +153,7 @@ func (in *Inbox) serveBackup(r *request) (any, error) {
 	return in.withPage(r, func(ctx context.Context) (any, error) {
 		page, err := using(ctx, in, func(ctx context.Context) ([]byte, error) { return in.store.Backup(ctx, shard-1, id, number) })
 		if number == 0 {
-			err = in.logged("began to back up a shard", err)
+			err = in.logged(ctx, "began to back up a shard", err)
 		}
 		return page, err
 	})

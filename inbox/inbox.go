@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,7 @@ type Inbox struct {
 	peers    *peers
 	metrics  counters
 	moveTo   []byte
+	revoked  string // the path of revokedFile
 	ctx      context.Context
 	stop     context.CancelCauseFunc
 	close    func() error
@@ -108,7 +110,9 @@ func (c Config) shareDescriptors() (sources, service int) {
 	if c.isReplicated() {
 		free -= replicaDescriptors + 2*len(c.Peers)
 	}
-	service = max(least, free/32)
+	if service = max(least, free/32); c.Reporters != "" { // whose port takes as many
+		free -= service
+	}
 	return max(least, free-service), service
 }
 
@@ -133,6 +137,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		seats:    newSeats(c.allowedConnections()),
 		peers:    newPeers(c.place(), on.shards()),
 		moveTo:   []byte(c.MoveTo),
+		revoked:  filepath.Join(c.Dir, revokedFile),
 		sessions: map[StreamID][]*session{},
 	}
 	in.listeners.queues, in.rechecks.due = map[chan Event]bool{}, make(chan struct{}, 1)

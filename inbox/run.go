@@ -2,7 +2,10 @@ package inbox
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"syscall"
@@ -14,11 +17,14 @@ import (
 	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/message"
 )
 
 const (
 	openPause   = 500 * time.Millisecond
 	maxScrapers = 8
+	// smallHeader bounds a request at the ports that strangers may reach.
+	smallHeader = 16 << 10
 )
 
 // openPatiently is Open, but waits for a database that is down or a disk that is full. It returns nothing if ctx ends first.
@@ -66,8 +72,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	defer service.Close()
 	group, running := errgroup.WithContext(ctx)
-	serve := func(listener net.Listener, callers int, handler http.Handler) {
-		server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	serve := func(listener net.Listener, callers, headerBytes int, handler http.Handler) {
+		server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: headerBytes}
+		server.ErrorLog = log.New(io.Discard, "", 0) // which would name the address of each caller that fails its handshake
 		context.AfterFunc(running, func() { _ = server.Close() })
 		group.Go(func() error { return serveCallers(server, listener, callers) })
 	}
@@ -76,10 +83,17 @@ func Run(ctx context.Context, c Config) (err error) {
 		if err != nil {
 			return err
 		}
-		serve(scrapers, maxScrapers, in.metricsHandler())
+		serve(scrapers, maxScrapers, smallHeader, in.metricsHandler())
 	}
 	_, callers := c.shareDescriptors()
-	serve(service, callers, in.Handler(token))
+	if c.Reporters != "" {
+		reporters, err := c.listenForReporters()
+		if err != nil {
+			return err
+		}
+		serve(reporters, callers, smallHeader, in.Handler(""))
+	}
+	serve(service, callers, http.DefaultMaxHeaderBytes, in.Handler(token))
 	c.Logger.Info("the inbox is open", "key", in.Key(), "listen", sources.Addr(), "api", service.Addr())
 	group.Go(func() error { return in.Serve(sources) })
 	if c.Ready != nil {
@@ -91,4 +105,17 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	return nil
+}
+
+func (c Config) listenForReporters() (net.Listener, error) {
+	identity, _, err := c.identity()
+	if err != nil {
+		return nil, err
+	}
+	chain, chainErr := c.succession(identity.ID())
+	settings, err := message.ServerTLS(identity, chain[:min(len(chain), maxSuccession)]...)
+	if err := errors.Join(chainErr, err); err != nil {
+		return nil, err
+	}
+	return tls.Listen("tcp", c.Reporters, settings)
 }

@@ -50,6 +50,7 @@ var suite = []struct {
 	{"Ban", Config{}, testBan},
 	{"AFloodStopsNobody", Config{Capacity: 12 << 20}, testAFloodStopsNobody},
 	{"API", Config{}, testAPI},
+	{"Tokens", Config{}, testTokens},
 	{"Consumers", Config{}, testConsumers},
 	{"SerialsAndErasing", Config{}, testSerialsAndErasing},
 	{"BrokenCircuitsAndRestarts", Config{}, func(t *testing.T, r *rig) { crowd(t, r, r.dial, 3, r.restart) }},

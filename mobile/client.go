@@ -57,8 +57,10 @@ func (s *Scope) context() context.Context {
 
 // Config describes a Client.
 type Config struct {
-	// NetworkFile is the path of the network file. It is required.
+	// NetworkFile is the path of the network file. It is required, unless there is an Invitation.
 	NetworkFile string
+	// Invitation takes its place, and may bring bridges. On Android it needs a StateDir.
+	Invitation *Invitation
 	// StateDir is a private folder for the consensus and the choice of entry. The default
 	// is "lanternpost-state" beside the network file on Android, and elsewhere the library's.
 	StateDir string
@@ -81,6 +83,13 @@ type Config struct {
 	KeepAliveMillis int64
 }
 
+func (c *Config) network() (lanternpost.Config, error) {
+	if c.Invitation != nil {
+		return c.Invitation.inner.Config(), nil
+	}
+	return lanternpost.LoadConfig(c.NetworkFile)
+}
+
 // Client opens message streams.
 type Client struct{ inner *lanternpost.Client }
 
@@ -93,21 +102,26 @@ func Start(config *Config) (*Client, error) {
 	if config == nil {
 		config = new(Config)
 	}
-	cfg, err := lanternpost.LoadConfig(config.NetworkFile)
+	cfg, err := config.network()
 	if err != nil {
 		return nil, err
 	}
 	cfg.StateDir, cfg.MemoryOnly, cfg.NoEarlyData, cfg.Proxy = config.StateDir, config.MemoryOnly, config.NoEarlyData, config.Proxy
 	cfg.TwoExits = config.TwoExits
 	if config.Bridges != "" {
-		if cfg.Bridges, err = bridge.ParseList(config.Bridges); err != nil {
+		own, err := bridge.ParseList(config.Bridges)
+		if err != nil {
 			return nil, fmt.Errorf("bridges: %w", err)
 		}
+		cfg.Bridges = append(cfg.Bridges, own...)
 	}
 	if cfg.Transports, err = bridge.ParseTransports(strings.Split(config.Transports, "\n")); err != nil {
 		return nil, err
 	}
 	if hasNoHome && cfg.StateDir == "" && !cfg.MemoryOnly {
+		if config.NetworkFile == "" {
+			return nil, errors.New("without a network file, name a StateDir")
+		}
 		cfg.StateDir = filepath.Join(filepath.Dir(config.NetworkFile), stateFolder)
 	}
 	cfg.KeepAlive = duration(config.KeepAliveMillis)

@@ -4,14 +4,19 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"strings"
 
 	"lanternpost"
 )
 
-// ConversationConfig describes a Conversation. Path is required, and a new one needs Inbox or SetFrom.
+// ConversationConfig describes a Conversation. Path is required, and a new one needs Invitation, Inbox or SetFrom.
 type ConversationConfig struct {
 	// Path is the conversation's file, in a private folder that is not backed up. The outbox lies beside it.
 	Path string
+	// Invitation gives the default for Inbox, and seals a new conversation for its reporters.
+	// NewReporters takes those in place of the conversation's own, once the user has checked its fingerprint.
+	Invitation   *Invitation
+	NewReporters bool
 	// Inbox is the inbox's KEY@HOST:PORT. Moved says that it has moved there.
 	Inbox string
 	Moved bool
@@ -61,6 +66,9 @@ func NewConversation(client *Client, config *ConversationConfig, listener Conver
 			return listener.OnLoss(LossOf(loss), loss.Error())
 		},
 	}
+	if config.Invitation != nil {
+		cfg.Invitation, cfg.NewReporters = config.Invitation.inner, config.NewReporters
+	}
 	if config.from != "" {
 		if cfg.From, err = lanternpost.ParseStreamState(config.from); err != nil {
 			return nil, err
@@ -76,6 +84,12 @@ func NewConversation(client *Client, config *ConversationConfig, listener Conver
 // Name returns the ID by which the service knows the conversation.
 func (c *Conversation) Name() string { return c.inner.ID() }
 
+// Reporters returns, one on each line, the names of those for whom letters are sealed. It is empty if they are not.
+func (c *Conversation) Reporters() (string, error) {
+	names, err := c.inner.Reporters()
+	return strings.Join(names, "\n"), err
+}
+
 // Letter is a text, some files, or both. It is not safe for several threads.
 type Letter struct {
 	inner    lanternpost.Letter
@@ -86,6 +100,9 @@ type Letter struct {
 func NewLetter(key string, text []byte) *Letter {
 	return &Letter{inner: lanternpost.Letter{Key: key, Text: bytes.Clone(text)}}
 }
+
+// SealFor names the one reporter who can open it. By default, all of a sealed conversation's can.
+func (l *Letter) SealFor(reporter string) { l.inner.For = reporter }
 
 // AddFile appends the file at path.
 func (l *Letter) AddFile(name, path string) {
@@ -155,7 +172,13 @@ func (c *Conversation) Receive(scope *Scope, options *ReceiveOptions, handler Re
 		options = new(ReceiveOptions)
 	}
 	inner := lanternpost.ReceiveOptions{Into: options.Into, All: options.All, Follow: options.Follow}
-	return c.inner.Receive(scope.context(), inner, func(r lanternpost.Received) error { return handler.OnReply(newReply(r.Reply), r.Path) })
+	return c.inner.Receive(scope.context(), inner, func(r lanternpost.Received) error {
+		reply := newReply(r.Reply)
+		if reply.Reporter, reply.Rejected = r.From, describe(r.Rejected); r.From != "" {
+			reply.WrittenMillis = r.Written.UnixMilli()
+		}
+		return handler.OnReply(reply, r.Path)
+	})
 }
 
 // SetPassphrase locks the conversation and its outbox, or for "" unlocks them.

@@ -24,6 +24,8 @@ const (
 	CauseVersion         = "version"
 	CauseWrongPassphrase = "wrong_passphrase"
 	CauseOtherInbox      = "other_inbox"
+	CauseOtherReporters  = "other_reporters"
+	CauseNoReporter      = "no_reporter"
 	CauseOutboxFull      = "outbox_full"
 	CauseUnreadable      = "unreadable"
 	CauseTimeout         = "timeout"
@@ -55,6 +57,8 @@ var causes = []struct {
 	{lanternpost.ErrInboxVersion, CauseVersion},
 	{lanternpost.ErrWrongPassphrase, CauseWrongPassphrase},
 	{lanternpost.ErrOtherInbox, CauseOtherInbox},
+	{lanternpost.ErrOtherReporters, CauseOtherReporters},
+	{lanternpost.ErrNoReporter, CauseNoReporter},
 	{lanternpost.ErrOutboxFull, CauseOutboxFull},
 	{lanternpost.ErrUnreadable, CauseUnreadable},
 	{lanternpost.ErrConversationGone, CauseClosed},

@@ -133,6 +133,11 @@ type Reply struct {
 	File *RemoteFile
 	// Withdrawn means that the inbox deleted the reply before it was fetched.
 	Withdrawn bool
+	// Reporter has signed this reply of a sealed Conversation, at WrittenMillis since 1970. A file shows those only once it is saved.
+	Reporter      string
+	WrittenMillis int64
+	// Rejected, unless it is empty, says why such a reply is not a reporter's new one. It then has no Body and no File.
+	Rejected string
 }
 
 // Receive waits for the next reply. Store it together with State, and then call Keep.
@@ -145,7 +150,7 @@ func (s *Stream) Receive(scope *Scope) (*Reply, error) {
 }
 
 func newReply(reply lanternpost.Reply) *Reply {
-	return &Reply{int64(reply.Number), reply.ID, reply.Body, newRemoteFile(reply.File), reply.Withdrawn}
+	return &Reply{Number: int64(reply.Number), ID: reply.ID, Body: reply.Body, File: newRemoteFile(reply.File), Withdrawn: reply.Withdrawn}
 }
 
 // Keep tells the service that the app has stored the replies up to number.

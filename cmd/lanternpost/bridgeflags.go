@@ -34,7 +34,7 @@ func (f bridgeFlags) addBridges(cfg *lanternpost.Config) (err error) {
 		}
 	}
 	if cfg.Bridges = slices.Concat(cfg.Bridges, f.Bridge, listed); f.NoBridge && len(cfg.Bridges) > 0 {
-		return errors.New("--no-bridge cannot go with --bridge, --bridge-file or LANTERNPOST_BRIDGE_FILE")
+		return errors.New("--no-bridge cannot go with --bridge, --bridge-file, LANTERNPOST_BRIDGE_FILE or an invitation that has bridges")
 	}
 	cfg.Transports, err = bridge.ParseTransports(f.Transport)
 	return err

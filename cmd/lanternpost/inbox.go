@@ -32,6 +32,9 @@ type inboxCommand struct {
 	Ban      inboxBanCommand      `cmd:"" help:"Refuse all that a stream sends."`
 	Delete   inboxDeleteCommand   `cmd:"" help:"Delete a stream's messages, some messages, or a consumer."`
 
+	Invite inboxInviteCommand `cmd:"" help:"Write the one file that a source needs, with the reporters' keys."`
+	Token  inboxTokenCommand  `cmd:"" help:"Add, list and revoke the reporters' tokens."`
+
 	Backup  inboxBackupCommand  `cmd:"" help:"Copy the running inbox's keys, settings and store to a file."`
 	Restore inboxRestoreCommand `cmd:"" help:"Replace the stopped inbox's store with a backup's."`
 	Grow    inboxGrowCommand    `cmd:"" help:"Make a stopped, lone inbox one of three replicas."`
@@ -63,6 +66,7 @@ type inboxInitCommand struct {
 	Address      string   `placeholder:"HOST:PORT" help:"Where exits reach the inbox. Required, unless there are peers (default: the first one's host, port 7400)."`
 	Listen       string   `placeholder:"HOST:PORT" help:"Where to listen for them (default: the address's port, on every interface)."`
 	API          string   `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default: 127.0.0.1:7401)."`
+	Reporters    string   `placeholder:"[HOST]:PORT" help:"Where to listen for reporters on their own machines (default: nowhere)."`
 	Peers        []string `placeholder:"HOST[:PORT]" help:"Replicate the store on these three or more machines (default port: 7402). Copy the folder to each."`
 	Shards       int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: two for each peer)."`
 	Postgres     string   `placeholder:"URL" help:"Store messages in this PostgreSQL database instead of the folder."`
@@ -81,7 +85,7 @@ func (c *inboxInitCommand) Run(parent *inboxCommand) error {
 		return fmt.Errorf("the key in %s is an authority's; give the inbox a folder of its own with --dir", parent.Dir)
 	}
 	address, err := inbox.Init(parent.Dir, inbox.InitOptions{
-		Listen: c.Listen, Address: c.Address, API: c.API, Postgres: c.Postgres, MorePostgres: c.MorePostgres, Peers: c.Peers, Shards: c.Shards,
+		Listen: c.Listen, Address: c.Address, API: c.API, Reporters: c.Reporters, Postgres: c.Postgres, MorePostgres: c.MorePostgres, Peers: c.Peers, Shards: c.Shards,
 	})
 	if err == nil {
 		err = printLine("%s", address)

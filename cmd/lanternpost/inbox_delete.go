@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/reporter"
 )
 
 // deletionsAtOnce lets deletions share their syncs, and is half of the fewest connections that the API takes.
@@ -25,6 +26,10 @@ type inboxDeleteCommand struct {
 }
 
 func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	return c.runOn(ctx, parent)
+}
+
+func (c *inboxDeleteCommand) runOn(ctx context.Context, parent caller) error {
 	switch stream, messages, consumer := c.Stream != "", len(c.Message) > 0, c.Consumer != ""; {
 	case c.Through != nil:
 		return errors.New("--through has gone with cursors. Delete each message with --message REF, or the whole stream without it")
@@ -71,14 +76,14 @@ func (c *inboxDeleteCommand) deleteMessages(ctx context.Context, remote *inbox.R
 }
 
 // deleteStream deletes what it has counted, and so spares a message that arrives while it asks.
-func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent *inboxCommand) error {
-	remote, id, err := parent.find(ctx, c.Stream)
+func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent caller) error {
+	remote, id, err := findStream(ctx, parent, c.Stream)
 	if err != nil {
 		return err
 	}
 	var refs []inbox.Ref
 	files := 0
-	for m, err := range messagesOf(ctx, remote, id) {
+	for m, err := range reporter.Messages(ctx, remote, id) {
 		if err != nil {
 			return err
 		} else if refs = append(refs, m.Ref); m.Attachment != nil {

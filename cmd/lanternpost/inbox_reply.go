@@ -27,7 +27,7 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		return err
 	}
 	defer closeFiles(files)
-	remote, id, err := parent.find(ctx, c.Stream)
+	remote, id, err := findStream(ctx, parent, c.Stream)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) er
 	} else if err != nil {
 		return err
 	}
-	remote, id, err := parent.find(ctx, c.Stream)
+	remote, id, err := findStream(ctx, parent, c.Stream)
 	if err != nil {
 		return err
 	}

@@ -7,17 +7,18 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"iter"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
+	"unicode/utf8"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/inert"
+	"lanternpost/internal/reporter"
+	"lanternpost/internal/seal"
 )
 
 // shortID is 64 bits, so that a source cannot readily make a stream that looks like another's.
@@ -25,51 +26,15 @@ func shortID(id inbox.StreamID) string { return id.String()[:shortDigits] }
 
 const shortDigits = 16
 
-// showTime shows the zero time, which is all that a deletion leaves, as a dash.
-func showTime(t time.Time) string {
-	if t.IsZero() {
-		return "-"
-	}
-	return t.Local().Format(time.DateTime)
-}
+// caller is a command that can reach an inbox's API.
+type caller interface{ connect() (*inbox.Remote, error) }
 
-func allStreams(ctx context.Context, remote *inbox.Remote) (streams []inbox.Stream, _ error) {
-	for after := (inbox.StreamID{}); ; after = streams[len(streams)-1].ID {
-		page, err := remote.Streams(ctx, after, 0)
-		if len(page) == 0 || err != nil {
-			return streams, err
-		}
-		streams = append(streams, page...)
-	}
-}
-
-// messagesOf yields a stream's messages, oldest first, and ends with an error if a page fails.
-func messagesOf(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) iter.Seq2[inbox.Message, error] {
-	return func(yield func(inbox.Message, error) bool) {
-		for after := (inbox.Ref{}); ; {
-			page, err := remote.ReadStream(ctx, id, after, 0)
-			if err != nil {
-				yield(inbox.Message{}, err)
-			}
-			if len(page) == 0 || err != nil {
-				return
-			}
-			for _, m := range page {
-				if !yield(m, nil) {
-					return
-				}
-				after = m.Ref
-			}
-		}
-	}
-}
-
-// find connects, and returns the one stream whose ID starts with prefix.
-func (c *inboxCommand) find(ctx context.Context, prefix string) (_ *inbox.Remote, id inbox.StreamID, _ error) {
+// findStream connects, and returns the one stream whose ID starts with prefix.
+func findStream(ctx context.Context, c caller, prefix string) (_ *inbox.Remote, id inbox.StreamID, _ error) {
 	prefix = strings.ToLower(strings.TrimSpace(prefix))
 	digits := len(id.String())
 	if len(prefix) < 4 || len(prefix) > digits || id.UnmarshalText([]byte(prefix+strings.Repeat("0", digits-len(prefix)))) != nil {
-		return nil, id, fmt.Errorf("%q is not a stream: give 4 or more digits of an ID that `lanternpost inbox list` shows", prefix)
+		return nil, id, fmt.Errorf("%q is not a stream: give 4 or more digits of an ID that `list` shows", prefix)
 	}
 	remote, err := c.connect()
 	if err != nil || len(prefix) == digits {
@@ -99,12 +64,23 @@ func parseRef(text string) (inbox.Ref, error) {
 	return ref, err
 }
 
+func headingOf(m inbox.Message) string {
+	return fmt.Sprintf("%s  from %s  ref %s", showTime(m.Time), shortID(m.Stream), m.Ref.Short())
+}
+
 func printMessage(m inbox.Message) error {
-	return printEntry(fmt.Sprintf("%s  from %s  ref %s", showTime(m.Time), shortID(m.Stream), m.Ref.Short()), m.Attachment, m.Body)
+	return printUnlessSealed(headingOf(m), m.Attachment, m.Body)
 }
 
 func printReply(r inbox.Reply) error {
-	return printEntry(fmt.Sprintf("%s  your reply %d, %s  ref %s", showTime(r.Time), r.Number, replyState(r), r.Ref.Short()), r.Attachment, r.Body)
+	return printUnlessSealed(fmt.Sprintf("%s  your reply %d, %s  ref %s", showTime(r.Time), r.Number, replyState(r), r.Ref.Short()), r.Attachment, r.Body)
+}
+
+func printUnlessSealed(heading string, file *inbox.Attachment, body []byte) error {
+	if seal.IsSealed(body) && !utf8.Valid(body) {
+		return printLine("%s\n  Sealed, %s. Only a reporter can read and answer this stream.\n", heading, showSize(int64(len(body))))
+	}
+	return printEntry(heading, file, body)
 }
 
 func printEntry(heading string, file *inbox.Attachment, body []byte) error {
@@ -139,10 +115,15 @@ func (c *inboxListCommand) Run(ctx context.Context, parent *inboxCommand) error 
 	if err != nil {
 		return err
 	}
-	streams, err := allStreams(ctx, remote)
+	streams, err := reporter.Streams(ctx, remote)
 	if err != nil {
 		return err
 	}
+	return printStreams(streams, c.All)
+}
+
+// printStreams leaves out those that hold nothing, unless all are wanted.
+func printStreams(streams []inbox.Stream, all bool) error {
 	slices.SortFunc(streams, func(a, b inbox.Stream) int {
 		return cmp.Or(a.Active.Compare(b.Active), cmp.Compare(a.Newest, b.Newest))
 	})
@@ -156,7 +137,7 @@ func (c *inboxListCommand) Run(ctx context.Context, parent *inboxCommand) error 
 		if s.Lost > 0 {
 			note += fmt.Sprintf("\t%d lost in a restore", s.Lost)
 		}
-		if s.Bytes > 0 || s.Banned || c.All {
+		if s.Bytes > 0 || s.Banned || all {
 			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d of %d%s\n",
 				shortID(s.ID), showTime(s.Active), s.Messages, showSize(s.Bytes), s.RepliesReceived, s.Replies, note)
 		}
@@ -169,10 +150,15 @@ type inboxReadCommand struct {
 }
 
 func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	remote, id, err := parent.find(ctx, c.Stream)
+	remote, id, err := findStream(ctx, parent, c.Stream)
 	if err != nil {
 		return err
 	}
+	return printStream(ctx, remote, id, printReply, printMessage)
+}
+
+// printStream shows the messages and the replies in the order in which they came.
+func printStream(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, printReply func(inbox.Reply) error, printMessage func(inbox.Message) error) error {
 	var replies []inbox.Reply
 	var unlisted error // a damaged reply must not hide the messages
 	for after := uint64(0); ; after = replies[len(replies)-1].Number {
@@ -183,7 +169,7 @@ func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error 
 		replies = append(replies, page...)
 	}
 	replies = slices.DeleteFunc(replies, func(r inbox.Reply) bool { return r.Withdrawn })
-	for m, err := range messagesOf(ctx, remote, id) {
+	for m, err := range reporter.Messages(ctx, remote, id) {
 		if err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ type inboxBanCommand struct {
 }
 
 func (c *inboxBanCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	remote, id, err := parent.find(ctx, c.Stream)
+	remote, id, err := findStream(ctx, parent, c.Stream)
 	if err != nil {
 		return err
 	}

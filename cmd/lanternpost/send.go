@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 
 	"lanternpost"
 	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
 )
 
 const (
@@ -17,8 +19,9 @@ const (
 
 type sendCommand struct {
 	sourceFlags
-	To    string   `placeholder:"KEY@HOST:PORT" help:"The inbox's address. Needed only the first time."`
-	Moved bool     `help:"The conversation's inbox has moved to the address in --to. Whoever holds that address can then write as you, and read your replies."`
+	To    string   `placeholder:"KEY@HOST:PORT" help:"The inbox's address. Needed only the first time, and only without an invitation."`
+	For   *string  `placeholder:"NAME" help:"Seal it for this reporter alone. Default: for all whom the invitation names."`
+	Moved bool     `help:"The conversation's inbox has moved to the address in --to or in the invitation. Whoever holds that address can then write as you, and read your replies."`
 	File  []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
 	Key   string   `help:"Name this send, so that the inbox gives its text and files the same ids however often it is repeated."`
 	Lock  bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
@@ -41,12 +44,15 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer s.stop()
+	letter := lanternpost.Letter{Key: c.Key}
 	if !isNew { // a wrong passphrase or address must show before the text is typed
 		if err := s.open(cfg); err != nil {
 			return err
 		}
 	}
-	letter := lanternpost.Letter{Key: c.Key}
+	if letter.For, err = c.chooseReporter(s); err != nil {
+		return err
+	}
 	for _, file := range files {
 		letter.Files = append(letter.Files, lanternpost.Enclosure{Path: file.Path()})
 	}
@@ -61,17 +67,40 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 // prepare asks for the passphrase of a new conversation, whose file is made only once there is something to send.
 func (c *sendCommand) prepare(ctx context.Context) (cfg lanternpost.ConversationConfig, isNew bool, _ error) {
-	if c.Moved && c.To == "" {
+	hasAddress := c.To != "" || c.Invitation != nil
+	if c.Moved && !hasAddress {
 		return cfg, false, errors.New("--moved needs the new address in --to")
 	} else if _, err := message.ParseAddress(c.To); c.To != "" && err != nil {
 		return cfg, false, err
 	}
 	cfg = lanternpost.ConversationConfig{Inbox: c.To, Moved: c.Moved, Passphrase: c.passphrases(ctx, c.Lock || c.PassphraseFile != "")}
-	if err := c.checkExists(); err == nil || c.To == "" || c.Moved {
+	if err := c.checkExists(); err == nil || !hasAddress || c.Moved {
 		return cfg, false, err
 	}
 	_, err := cfg.Passphrase(true)
 	return cfg, true, err
+}
+
+// chooseReporter refuses a wrong --for before the text is typed, and tells a new source who can read that.
+func (c *sendCommand) chooseReporter(s *source) (name string, err error) {
+	var readers []string
+	if s.conversation != nil {
+		readers, err = s.conversation.Reporters()
+	} else if s.invitation != nil {
+		readers = s.invitation.Reporters()
+	}
+	if c.For != nil && err == nil {
+		name, err = seal.Find(*c.For, readers)
+		readers = []string{name}
+	}
+	switch {
+	case err != nil || s.conversation != nil || s.invitation == nil:
+	case readers == nil:
+		s.notice("This invitation names no reporters, so whoever runs the inbox can read what you send.")
+	default:
+		s.notice(fmt.Sprintf("Sealing for %s. The invitation's fingerprint is %s.", strings.Join(readers, ", "), s.invitation.Fingerprint()))
+	}
+	return name, err
 }
 
 func (c *sendCommand) send(ctx context.Context, s *source, letter lanternpost.Letter, isNew bool) error {

@@ -27,15 +27,17 @@ type conversationFlags struct {
 
 // sourceFlags are those of the commands that take a conversation to its inbox.
 type sourceFlags struct {
+	invitationFlags
 	clientFlags
 	conversationFlags
-	Timeout time.Duration `default:"5m" help:"Give up after this long without progress."`
-	JSON    bool          `name:"json" help:"Print what is saved, received or lost as JSON, one object a line."`
+	Timeout      time.Duration `default:"5m" help:"Give up after this long without progress."`
+	NewReporters bool          `help:"Take the invitation's reporters in place of the conversation's. Whoever has their keys can then read what you send."`
+	JSON         bool          `name:"json" help:"Print what is saved, received or lost as JSON, one object a line."`
 }
 
 func (f conversationFlag) checkExists() error {
 	if _, err := os.Stat(f.Conversation); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("there is no conversation in %s: start one with `lanternpost send --to ADDRESS`", f.Conversation)
+		return fmt.Errorf("there is no conversation in %s: start one with `lanternpost send --invitation FILE`, or with --to ADDRESS", f.Conversation)
 	}
 	return nil
 }
@@ -91,6 +93,7 @@ func newPassphrase(ctx context.Context, file string) (string, error) {
 // source is a conversation, with the client that carries it and all that prints what it does.
 type source struct {
 	flags        sourceFlags
+	invitation   *lanternpost.Invitation // or nil
 	client       *lanternpost.Client
 	conversation *lanternpost.Conversation
 	output       output
@@ -102,11 +105,15 @@ type source struct {
 }
 
 func (f sourceFlags) newSource(ctx context.Context, logger *slog.Logger) (*source, error) {
-	client, stop, err := f.open(logger)
+	invitation, err := f.loadInvitation()
 	if err != nil {
 		return nil, err
 	}
-	s := &source{flags: f, client: client, output: inWords{}}
+	client, stop, err := f.openFor(invitation, logger)
+	if err != nil {
+		return nil, err
+	}
+	s := &source{flags: f, invitation: invitation, client: client, output: inWords{}}
 	s.stop = sync.OnceFunc(func() {
 		s.meter.clear()
 		_ = stop() // every send has had its say
@@ -117,12 +124,29 @@ func (f sourceFlags) newSource(ctx context.Context, logger *slog.Logger) (*sourc
 	return s, nil
 }
 
+func (f sourceFlags) openFor(invitation *lanternpost.Invitation, logger *slog.Logger) (*lanternpost.Client, func() error, error) {
+	if invitation != nil {
+		return f.openWith(invitation.Config(), logger)
+	}
+	client, stop, err := f.open(logger)
+	if err != nil && !exists(f.Network) {
+		err = fmt.Errorf("%w. If you have an invitation, name it with --invitation", err)
+	}
+	return client, stop, err
+}
+
 // open adds the flags and the output to cfg.
 func (s *source) open(cfg lanternpost.ConversationConfig) (err error) {
-	cfg.Path, cfg.Timeout = s.flags.Conversation, s.flags.Timeout
+	cfg.Path, cfg.Timeout, cfg.Invitation = s.flags.Conversation, s.flags.Timeout, s.invitation
+	cfg.NewReporters = s.flags.NewReporters
 	cfg.OnLoss, cfg.OnSaved, cfg.OnProgress, cfg.OnNotice = s.showLoss, s.showSaved, s.meter.show, s.notice
 	cfg.OnHoldup = (&holdups{to: os.Stderr, saidAt: map[lanternpost.Awaited]time.Time{}}).tell
-	if s.conversation, err = s.client.OpenConversation(cfg); errors.Is(err, lanternpost.ErrOtherInbox) {
+	switch s.conversation, err = s.client.OpenConversation(cfg); {
+	case errors.Is(err, lanternpost.ErrOtherReporters):
+		return fmt.Errorf("%w. Its fingerprint is %s. Only if the reporters themselves have published that, add --new-reporters", err, s.invitation.Fingerprint())
+	case errors.Is(err, lanternpost.ErrOtherInbox) && s.invitation != nil:
+		return fmt.Errorf("%w. To start one for this invitation, name a new file with --conversation. If the same newsroom has moved, use `lanternpost send --moved`", err)
+	case errors.Is(err, lanternpost.ErrOtherInbox):
 		return fmt.Errorf("%w. To go on with it, leave out --to. "+
 			"To start another, name a new file with --conversation. If the same newsroom has published a new address, add --moved", err)
 	}

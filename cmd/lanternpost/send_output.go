@@ -33,10 +33,19 @@ func (inWords) savedFile(number uint64, name string, size int64) error {
 }
 
 func (inWords) reply(reply lanternpost.Received) error {
-	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, quote(reply.Body))
-	if reply.Withdrawn {
-		text = fmt.Sprintf("Reply %d has been deleted at the inbox.\n", reply.Number)
-	} else if reply.File != nil {
+	heading := fmt.Sprint("Reply ", reply.Number)
+	if reply.From != "" {
+		heading += fmt.Sprintf(", signed by %s on %s", reply.From, showTime(reply.Written))
+	}
+	text := heading + ":\n" + quote(reply.Body)
+	switch {
+	case reply.Rejected != nil:
+		text = fmt.Sprintf("%s is not shown, since %v.\n", heading, reply.Rejected)
+	case reply.Withdrawn:
+		text = heading + " has been deleted at the inbox.\n"
+	case reply.Unopened:
+		text += fmt.Sprintf("  A sealed file of %s. Only saving it shows its name, and whether a reporter sent it.\n", showSize(reply.File.Size))
+	case reply.File != nil:
 		text += fileLine(reply.File.Name, reply.File.Size) + "\n"
 	}
 	paths := reply.Namesakes
@@ -142,7 +151,14 @@ func (inJSON) reply(reply lanternpost.Received) error {
 	if reply.Path != "" {
 		f.withText("path", reply.Path)
 	}
-	if reply.File != nil {
+	if reply.From != "" {
+		f["from"], f["written"] = reply.From, reply.Written.UTC()
+	} else if reply.Unopened {
+		f["unopened"] = true
+	}
+	if reply.Rejected != nil {
+		f["rejected"] = reply.Rejected.Error()
+	} else if reply.File != nil {
 		f["attachment"] = attachmentFields(reply.File.Name, reply.File.Size)
 	} else if !reply.Withdrawn {
 		if f["body"] = append([]byte{}, reply.Body...); utf8.Valid(reply.Body) {

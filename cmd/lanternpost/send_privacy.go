@@ -80,6 +80,6 @@ func (c *forgetCommand) eraseState() (err error) {
 		return err
 	}
 	fmt.Println("Erased the choice of entry and the list of relays.\n" +
-		"Yours to remove: this program, the network file, files that you sent or saved, and your shell's history.")
+		"Yours to remove: this program, the invitation or network file, files that you sent or saved, and your shell's history.")
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"lanternpost/internal/message"
 )
@@ -17,6 +18,14 @@ func showSize(bytes int64) string {
 		size, units = size/1000, units[1:]
 	}
 	return fmt.Sprintf("%.3g %s", size, units[0])
+}
+
+// showTime shows the zero time, which is all that a deletion leaves, as a dash.
+func showTime(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.Local().Format(time.DateTime)
 }
 
 // count returns "1 file" or "2 files".

@@ -7,12 +7,19 @@ import (
 	"encoding/hex"
 	"errors"
 
+	"filippo.io/age"
+
 	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
 )
 
 // Conversation is what the file holds.
 type Conversation struct {
 	State message.State
+	// Reporters, unless it is nil, are those for whom all is sealed. replyKey then opens the replies, and signed has those that were shown.
+	Reporters seal.Cards
+	replyKey  *age.X25519Identity
+	signed    numbering
 	// These number the replies that were shown, and the files that were saved.
 	replies, files numbering
 	// claims has the replies that a command has numbered, and is not known to have shown.

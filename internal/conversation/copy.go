@@ -2,10 +2,13 @@ package conversation
 
 import (
 	"archive/zip"
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,11 +17,12 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/steady"
+	"lanternpost/internal/seal"
 )
 
 // A letter's copy is a note that holds an uncompressed zip archive, sealed with age. Only the conversation's file has its key,
 // so locking that locks the copy, and the update that drops the key erases it. A file's entry has its number for a name, and its name for a comment.
-const copyPrefix, textEntry = "letter-", "text"
+const copyPrefix, textEntry, unsealedEntry = "letter-", "text", "unsealed"
 
 // ErrUnreadable means that a letter in the outbox cannot be sent.
 var ErrUnreadable = errors.New("the outbox's copy of a letter is missing or damaged")
@@ -38,16 +42,19 @@ func (e Enclosure) SentName() string {
 	return cmp.Or(e.Name, filepath.Base(e.Path))
 }
 
-func (e Enclosure) copyTo(to io.Writer) (int64, error) {
+// read gives use the content, and returns how much that has taken.
+func (e Enclosure) read(use func(io.Reader) error) (int64, error) {
 	if e.Content != nil {
-		return io.Copy(to, e.Content)
+		counted := &io.LimitedReader{R: e.Content, N: math.MaxInt64}
+		err := use(counted)
+		return math.MaxInt64 - counted.N, err
 	}
 	file, err := steady.Open(e.Path)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
-	size, err := io.Copy(to, io.NewSectionReader(file, 0, file.Size()+1))
+	size, err := Enclosure{Content: io.NewSectionReader(file, 0, file.Size()+1)}.read(use)
 	if err == nil && size != file.Size() {
 		err = fmt.Errorf("%s does not have the size that its file system gives", e.Path)
 	}
@@ -68,73 +75,126 @@ func (f *File) notes() (ended, copies []config.Note, _ error) {
 	for _, note := range all {
 		if strings.HasPrefix(note.Name, copyPrefix) {
 			copies = append(copies, note)
-		} else {
+		} else if !strings.HasPrefix(note.Name, envelopePrefix) {
 			ended = append(ended, note)
 		}
 	}
 	return ended, copies, err
 }
 
-// writeCopy gives sum bytes that are the same only for the same letter.
-func writeCopy(note config.Note, text []byte, files []Enclosure, sum io.Writer) (key string, _ error) {
+// packer writes one letter's copy.
+type packer struct {
+	sum     io.Writer    // gets bytes that are the same only for the same letter
+	sealer  *seal.Source // or nil
+	labels  labeller
+	archive *zip.Writer
+}
+
+func (p packer) writeCopy(note config.Note, text []byte, files []Enclosure) (key string, _ error) {
 	identity, err := age.GenerateX25519Identity()
 	if err != nil {
 		return "", err
 	}
 	return identity.String(), note.Fill(func(disk io.Writer) error {
-		sealed, err := age.Encrypt(disk, identity.Recipient())
-		if err != nil {
-			return err
-		}
-		archive := zip.NewWriter(sealed)
-		return cmp.Or(pack(archive, text, files, sum), archive.Close(), sealed.Close())
+		return encrypt(disk, identity, func(to io.Writer) error {
+			p.archive = zip.NewWriter(to)
+			return cmp.Or(p.pack(text, files), p.archive.Close())
+		})
 	})
 }
 
-func pack(archive *zip.Writer, text []byte, files []Enclosure, sum io.Writer) error {
-	add := func(name string, file Enclosure) error {
-		entry, err := archive.CreateHeader(&zip.FileHeader{Name: name, Comment: file.SentName()})
-		if err != nil {
-			return err
-		}
-		size, err := file.copyTo(io.MultiWriter(entry, sum))
-		fmt.Fprintf(sum, " %s %x %d", name, file.SentName(), size)
+func (p packer) pack(text []byte, files []Enclosure) (err error) {
+	plain, textSealer := unsealed{text, make([]int64, len(files))}, p.sealer
+	if text == nil {
+		textSealer = nil
+	}
+	_, err = p.add(textEntry, Enclosure{Content: bytes.NewReader(text)}, textSealer, p.labels.ofText())
+	for i := 0; i < len(files) && err == nil; i++ {
+		plain.Sizes[i], err = p.add(fmt.Sprint(i), files[i], p.sealer, p.labels.ofFile(files[i].SentName(), ""))
+	}
+	if p.sealer == nil || err != nil {
 		return err
 	}
-	err := add(textEntry, Enclosure{Content: strings.NewReader(string(text))})
-	for i := 0; i < len(files) && err == nil; i++ {
-		err = add(fmt.Sprint(i), files[i])
+	fmt.Fprint(p.sum, p.sealer.Reporters)
+	entry, err := p.archive.CreateHeader(&zip.FileHeader{Name: unsealedEntry})
+	if err != nil {
+		return err
 	}
-	return err
+	return json.NewEncoder(entry).Encode(plain)
 }
 
-func readCopy(sealed *os.File, key string) (text []byte, files []Attachment, _ error) {
-	identity, keyErr := age.ParseX25519Identity(key)
-	info, err := sealed.Stat()
-	if err := cmp.Or(keyErr, err); err != nil {
-		return nil, nil, err
-	}
-	opened, size, err := age.DecryptReaderAt(sealed, info.Size(), identity)
+func (p packer) add(name string, file Enclosure, sealer *seal.Source, label seal.Label) (size int64, _ error) {
+	entry, err := p.archive.CreateHeader(&zip.FileHeader{Name: name, Comment: file.SentName()})
 	if err != nil {
-		return nil, nil, err
+		return 0, err
 	}
-	archive, err := zip.NewReader(opened, size)
+	size, err = file.read(func(content io.Reader) error {
+		if content = io.TeeReader(content, p.sum); sealer != nil {
+			return sealer.Seal(entry, label, content)
+		}
+		_, err := io.Copy(entry, content)
+		return err
+	})
+	fmt.Fprintf(p.sum, " %s %x %d", name, file.SentName(), size)
+	return size, err
+}
+
+// unsealed is the last entry of a sealed letter's copy. It has what the outbox shows, and cannot get from the envelopes.
+type unsealed struct {
+	Text  []byte
+	Sizes []int64
+}
+
+type letterCopy struct {
+	text, words []byte
+	files       []Attachment
+}
+
+func decrypt(file *os.File, key *age.X25519Identity) (*io.SectionReader, error) {
+	info, err := file.Stat()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	for _, entry := range archive.File {
-		offset, err := entry.DataOffset()
-		data := io.NewSectionReader(opened, offset, int64(entry.UncompressedSize64))
-		if entry.Name != textEntry {
-			files = append(files, Attachment{Name: entry.Comment, Size: data.Size(), Data: copied{data}, Path: entry.Name})
-		} else if err == nil && data.Size() > 0 {
-			text, err = io.ReadAll(data)
-		}
-		if err != nil {
-			return nil, nil, err
-		}
+	opened, size, err := age.DecryptReaderAt(file, info.Size(), key)
+	return io.NewSectionReader(opened, 0, size), err
+}
+
+func readCopy(file *os.File, key string) (letter letterCopy, _ error) {
+	identity, err := age.ParseX25519Identity(key)
+	if err != nil {
+		return letter, err
 	}
-	return text, files, nil
+	opened, err := decrypt(file, identity)
+	if err != nil {
+		return letter, err
+	}
+	archive, err := zip.NewReader(opened, opened.Size())
+	for i := 0; err == nil && i < len(archive.File); i++ {
+		entry := archive.File[i]
+		offset, offsetErr := entry.DataOffset()
+		err = cmp.Or(offsetErr, letter.take(entry, io.NewSectionReader(opened, offset, int64(entry.UncompressedSize64))))
+	}
+	return letter, err
+}
+
+func (l *letterCopy) take(entry *zip.File, data *io.SectionReader) (err error) {
+	switch {
+	case entry.Name == unsealedEntry:
+		var plain unsealed
+		if err = json.NewDecoder(data).Decode(&plain); err != nil || len(plain.Sizes) != len(l.files) {
+			return cmp.Or(err, zip.ErrFormat)
+		}
+		l.words = plain.Text
+		for i, file := range l.files {
+			l.files[i].Envelope, l.files[i].Size = io.NewSectionReader(file.Data, 0, file.Size), plain.Sizes[i]
+		}
+	case entry.Name != textEntry:
+		l.files = append(l.files, Attachment{Name: entry.Comment, Size: data.Size(), Data: copied{data}, Path: entry.Name})
+	case data.Size() > 0:
+		l.text, err = io.ReadAll(data)
+		l.words = l.text
+	}
+	return err
 }
 
 // copied is a file within a copy, whose damage shows only as it is read.

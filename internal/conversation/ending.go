@@ -39,7 +39,10 @@ func (s *Sending) End() error {
 // command pass for a repeat of this one. If this one is killed in Finish, every later one is told that it MayDouble.
 // If it fails, the note stays, since whoever sees the command fail may run it again.
 func (s *Sending) Finish() error {
-	err := s.note().Blank()
+	err := s.dropEnvelopes()
+	if err == nil {
+		err = s.note().Blank()
+	}
 	if s.Close(); err != nil {
 		return err
 	}
@@ -74,7 +77,10 @@ func (f *File) withDead(ctx context.Context, change func(c *Conversation, dead [
 			}
 		}
 		c.closeEarlier(dead)
-		return change(c, dead)
+		if err := change(c, dead); err != nil || c.Reporters == nil {
+			return err
+		}
+		return f.sweepEnvelopes()
 	})
 	for _, note := range left {
 		if err == nil {

@@ -9,8 +9,11 @@ import (
 	"path/filepath"
 	"time"
 
+	"filippo.io/age"
+
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
 )
 
 // maxFileSize is well above that of a locked file in which every list is full.
@@ -37,11 +40,21 @@ type File struct {
 // Create makes the file of a stream, locked if key is set. It fails with
 // fs.ErrExist if there is one.
 func Create(path string, state message.State, key *Key) (*File, error) {
+	return CreateFor(nil, path, state, key)
+}
+
+// CreateFor is Create for a conversation that is sealed, if there are reporters.
+func CreateFor(reporters seal.Cards, path string, state message.State, key *Key) (*File, error) {
 	path, err := config.Target(path)
 	if err != nil {
 		return nil, err
 	}
 	f := &File{Conversation: Conversation{State: state, replies: unknownUpTo(state.Received()), files: unknownUpTo(state.File.Number)}, path: path, key: key}
+	if f.Reporters = reporters; reporters != nil {
+		if f.replyKey, err = age.GenerateX25519Identity(); err != nil {
+			return nil, err
+		}
+	}
 	return f, config.UpdateSecret(path, func(old []byte) ([]byte, error) {
 		if old != nil {
 			return nil, fs.ErrExist

@@ -30,6 +30,7 @@ type document struct {
 	Files        *savedNumbering     `toml:"files,omitempty"`
 	Downloads    *savedNumbering     `toml:"downloads,omitempty"`
 	Letters      *savedNumbering     `toml:"letters,omitempty"`
+	Sealing      *savedSealing       `toml:"sealing,omitempty"`
 	Series       []message.OldSeries `toml:"series,omitempty"`
 	Sends        []savedRecord       `toml:"send,omitempty"`
 
@@ -94,6 +95,8 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	} else if c.letters, err = d.Letters.load(); err != nil {
 		return c, err
+	} else if err = c.loadSealing(d.Sealing); err != nil {
+		return c, err
 	}
 	c.former, c.formerKeys, c.round, c.unrepeatable = d.Former, d.FormerKeys, d.Round, d.Unrepeatable
 	earlier := savedRecord{ID: "EARLIER"}
@@ -116,7 +119,7 @@ func (d document) conversation() (c Conversation, err error) {
 }
 
 func (c *Conversation) encode() ([]byte, error) {
-	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Series: c.series}
+	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Series: c.series, Sealing: c.saveSealing()}
 	d.Replies, d.Claims, d.Files, d.Downloads, d.Letters = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save(), c.letters.save()
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())

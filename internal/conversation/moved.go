@@ -16,8 +16,10 @@ type Attachment struct {
 	Path string
 	// Identity, unless it is empty, is that of no other file, nor of this one once it has changed.
 	Identity string
-	// Content is a digest of what it holds. Only a send under a key needs it.
+	// Content is a digest of what it holds. Only a send that is sealed or under a key needs it.
 	Content string
+	// Envelope, if the file is sealed, travels in its place.
+	Envelope *io.SectionReader
 }
 
 // partOf returns the digests by which a record knows a file.

@@ -11,6 +11,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
 )
 
 const (
@@ -25,6 +26,11 @@ var ErrOutboxFull = fmt.Errorf("the outbox already has %d letters", MaxQueued)
 
 // Queue returns a letter's ID once a copy of it is in the outbox. With a key, it adds none that is there already, or is known to be saved.
 func (f *File) Queue(key string, text []byte, files []Enclosure) (id string, _ error) {
+	return f.QueueSealed(nil, key, text, files)
+}
+
+// QueueSealed is Queue. Unless sealer is nil, the copy holds envelopes, so that every try sends the same bytes.
+func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files []Enclosure) (id string, _ error) {
 	r := record{ID: rand.Text()}
 	note := f.copyOf(r)
 	unlock, err := config.Lock(context.Background(), f.path, note.Name) // so that nobody sweeps the copy away
@@ -32,11 +38,11 @@ func (f *File) Queue(key string, text []byte, files []Enclosure) (id string, _ e
 		return "", err
 	}
 	defer unlock()
-	sum, summed := sha256.New(), io.Discard
+	sum, p := sha256.New(), packer{sum: io.Discard, sealer: sealer, labels: f.labelsUnder(r.ID)}
 	if key != "" {
-		summed = sum
+		p.sum, p.labels = sum, f.labelsUnder(f.digestOfKey(key))
 	}
-	if r.CopyKey, err = writeCopy(note, text, files, summed); err != nil {
+	if r.CopyKey, err = p.writeCopy(note, text, files); err != nil {
 		return "", errors.Join(err, note.Remove())
 	}
 	if r.Letter = r.ID; key != "" {
@@ -83,11 +89,12 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	text, files, err := readCopy(sealed, r.CopyKey)
+	letter, err := readCopy(sealed, r.CopyKey)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnreadable, err), sealed.Close())
 	}
-	s, _, _ := f.newSending(id, text, files)
+	s, _, _ := f.newSending(id, "", letter.text, letter.files)
+	s.Words = letter.words
 	s.head, s.unlock = record{ID: r.ID, Letter: id, CopyKey: r.CopyKey}, func() { _ = sealed.Close() } // it was only read
 	return s, nil
 }

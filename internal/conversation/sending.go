@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/seal"
 )
 
 // ErrOthersUpload means that an inherited upload cannot count for this command.
@@ -18,26 +20,38 @@ var ErrOthersUpload = errors.New("the upload is another command's")
 // Sending is one run of a send. It is a repeat only if a command with the same text and files has died
 // unfinished, and no reply has been shown since that began to deliver. Any other run is new, and so are all its parts.
 type Sending struct {
-	Text  []byte // nil if there is none
+	Text  []byte // as it travels, or nil if there is none
+	Words []byte // a queued letter's text, as it was written
 	Files []Attachment
 	// Repeats is set if it carries on a command that died.
 	Repeats bool
 	// MayDouble is set if a command that died, and that it does not carry on, may have delivered some of the same.
 	MayDouble bool
 
-	file     *File
-	head     record // without its parts
-	key      string // a digest of the one that the source gave, if any
-	textName string
-	files    []part            // with only their digests
-	keyed    map[string]string // the first resume key of each file under the source's key, by the name of its part
-	unlock   func()
+	file      *File
+	head      record // without its parts
+	key       string // a digest of the one that the source gave, if any
+	readers   string // the reporters for whom it seals, if any
+	envelopes []keptEnvelope
+	textName  string
+	files     []part            // with only their digests
+	keyed     map[string]string // the first resume key of each file under the source's key, by the name of its part
+	unlock    func()
 }
 
 // BeginUnder starts a send of text, which is nil if there is none, and of files. Call Close in the end. Whenever
 // the same text or file is sent under the same key, the service knows it by the same id. An empty key is none.
 func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []Attachment) (*Sending, error) {
-	s, names, bases := f.newSending(key, text, files)
+	return f.BeginSealed(ctx, nil, key, text, files)
+}
+
+// BeginSealed is BeginUnder, and seals the text and the files unless sealer is nil. A send for other reporters is never a repeat.
+func (f *File) BeginSealed(ctx context.Context, sealer *seal.Source, key string, text []byte, files []Attachment) (*Sending, error) {
+	readers := ""
+	if sealer != nil {
+		readers = fmt.Sprint("\x0f", sealer.Reporters)
+	}
+	s, names, bases := f.newSending(key, readers, text, files)
 	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), "")), Anywhere: s.anywhere()}
 	err := f.withDead(ctx, func(c *Conversation, dead []string) (err error) {
 		s.claim(c, dead, names, bases)
@@ -49,6 +63,9 @@ func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []
 	if err == nil && f.record(s.head.ID) == nil { // a reply may be waiting for one that has a record
 		err = f.GiveWay(ctx, replyJob, 2*ReplyWait)
 	}
+	if err == nil && sealer != nil {
+		err = s.sealParts(ctx, sealer)
+	}
 	if err != nil {
 		s.Close()
 		return nil, err
@@ -57,10 +74,10 @@ func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []
 }
 
 // newSending also returns the Name of each part, and the Base of each file.
-func (f *File) newSending(key string, text []byte, files []Attachment) (_ *Sending, names, bases []string) {
-	s := &Sending{Text: text, Files: files, file: f, keyed: map[string]string{}, unlock: func() {}}
+func (f *File) newSending(key, readers string, text []byte, files []Attachment) (_ *Sending, names, bases []string) {
+	s := &Sending{Text: text, Files: files, file: f, readers: readers, keyed: map[string]string{}, unlock: func() {}}
 	if key != "" {
-		s.key = f.digest("\x07" + key)
+		s.key = f.digestOfKey(key)
 	}
 	if text != nil {
 		s.textName = s.nameOf("\x00" + string(text)) // no path holds a zero byte
@@ -74,12 +91,14 @@ func (f *File) newSending(key string, text []byte, files []Attachment) (_ *Sendi
 	return s, names, bases
 }
 
+func (c *Conversation) digestOfKey(key string) string { return c.digest("\x07" + key) }
+
 // nameOf returns the digest by which records know a part. Sends under different keys have none in common.
 func (s *Sending) nameOf(what string) string {
 	if s.key != "" {
 		what = "\x08" + s.key + what
 	}
-	return s.file.digest(what)
+	return s.file.digest(s.readers + what)
 }
 
 func (c *Conversation) baseDigest(path string) string { return c.digest("\x02" + filepath.Base(path)) }
@@ -148,7 +167,12 @@ func (s *Sending) record(c *Conversation) *record {
 }
 
 // Close lets a later command repeat this one, unless it has finished.
-func (s *Sending) Close() { s.unlock() }
+func (s *Sending) Close() {
+	for _, envelope := range s.envelopes {
+		_ = envelope.Close() // it was only read
+	}
+	s.unlock()
+}
 
 // Upload is how to send one file.
 type Upload struct {

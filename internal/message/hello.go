@@ -80,7 +80,7 @@ func (a Additions) provenStream(secure net.Conn) (_ StreamID, expiry Day, _ erro
 	if bound := binding(secure); err != nil || bound == nil || !proof.Key.Verify(helloPurpose, bound, proof.Signature[:]) {
 		return StreamID{}, 0, errUnsigned
 	}
-	return idOfKey(proof.Key), 0, nil
+	return IDOfKey(proof.Key), 0, nil
 }
 
 // binding returns what both ends of a connection know, and nobody can bring to another. It is

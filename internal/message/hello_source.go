@@ -11,7 +11,7 @@ func (s State) HelloFrame(secure net.Conn) Frame { return s.helloFrame(secure, f
 func (s State) helloFrame(secure net.Conn, recalling bool) Frame {
 	var proof Additions
 	if s.Signs() {
-		key := s.Secret.signingKey()
+		key := s.Secret.SigningKey()
 		signature := [ed25519.SignatureSize]byte(key.Sign(helloPurpose, binding(secure)))
 		proof = proof.With(tagSignature, Encode(nil, signatureProof{key.ID(), signature}))
 	} else {

@@ -41,14 +41,15 @@ func (d Day) Start() time.Time { return time.Unix(int64(d)*secondsADay, 0).UTC()
 // StreamID is the name by which an inbox knows a stream.
 type StreamID [16]byte
 
-// signingKey returns the key that signs a stream's hellos.
-func (s Secret) signingKey() *keys.Identity {
+// SigningKey returns the key that signs a stream's hellos and its sealed tips.
+func (s Secret) SigningKey() *keys.Identity {
 	mac := hmac.New(sha256.New, s[:])
 	mac.Write([]byte("lanternpost signing key 3")) // shorter than any input of a Chain
 	return keys.FromSeed([32]byte(mac.Sum(nil)))
 }
 
-func idOfKey(key keys.ID) StreamID {
+// IDOfKey returns the ID of the stream that signs with key.
+func IDOfKey(key keys.ID) StreamID {
 	digest := sha256.Sum256(append([]byte("lanternpost stream 3"), key[:]...))
 	return StreamID(digest[:16])
 }

@@ -80,7 +80,7 @@ type State struct {
 func NewState(inbox Address, now time.Time) State {
 	state := State{Hello: Hello{Version: Version}, Inbox: inbox, Expires: DayOf(now.Add(Lifetime))}
 	rand.Read(state.Secret[:])
-	state.Name = idOfKey(state.Secret.signingKey().ID())
+	state.Name = IDOfKey(state.Secret.SigningKey().ID())
 	// A chain that starts at random lets no later state confirm a guess at the first text.
 	rand.Read(state.Saved.Hash[:])
 	return state

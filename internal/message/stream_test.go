@@ -345,7 +345,7 @@ func TestFullQueuePushesBack(t *testing.T) {
 // The vector in docs/messages.md.
 func TestVector(t *testing.T) {
 	var secret Secret
-	got := fmt.Sprintf("%s %s %x", idOfKey(secret.signingKey().ID()), IDOf(secret, 21000), NewChain(secret, AttachmentID{}).Next(Position{}, []byte("hello")).Hash)
+	got := fmt.Sprintf("%s %s %x", IDOfKey(secret.SigningKey().ID()), IDOf(secret, 21000), NewChain(secret, AttachmentID{}).Next(Position{}, []byte("hello")).Hash)
 	if want := "e752c7267b577e9d3d23c956c2caf39d 7f578435d77b301e9f86a89ee7404565 26771e5881014caf84ff1df7ff2b628e"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

@@ -48,6 +48,7 @@ const (
 	tableSpared    = 'q' // alias → sparedFiles, if it has any
 	tableUnlisted  = 'r' // → 1, until the arrivals have what format 3 held or had deleted
 	tableMark      = 's' // alias, page → marks that a stream has had
+	tableTokens    = 't' // → tokensRecord, in the first shard
 	tableUntaken   = 'u' // alias, page → the arrivals of 1,024 replies, after the first page
 	tableFileReply = 'v' // keyed digest of a stream and a held, keyed file reply's ID → numberRecord
 	tableConsumer  = 'x' // a consumer's runs of acknowledged places

@@ -43,6 +43,17 @@ func (n Note) Fill(write func(io.Writer) error) error {
 	return errors.Join(write(file), file.Sync(), file.Close(), SyncDir(filepath.Dir(n.path())))
 }
 
+// FillWhole is Fill for a note that must have its name only once it is whole. A crash can leave one whose name goes on with "-part".
+func (n Note) FillWhole(write func(io.Writer) error) error {
+	part := Note{n.Name + "-part", n.Beside}
+	if err := part.Remove(); err != nil {
+		return err
+	} else if err := part.Fill(write); err != nil {
+		return errors.Join(err, part.Remove())
+	}
+	return errors.Join(os.Rename(part.path(), n.path()), SyncDir(filepath.Dir(n.path())))
+}
+
 // Read returns what the note holds.
 func (n Note) Read() ([]byte, error) { return os.ReadFile(n.path()) }
 

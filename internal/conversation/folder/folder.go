@@ -26,15 +26,12 @@ type Fetch func(to message.Destination) error
 // file's path if the file is whole, which it can be although the inbox has not answered.
 // There is no path and no error if the inbox has deleted the file.
 func Save(into, prefix, name string, size int64, fetch Fetch) ([]string, error) {
-	path := filepath.Join(into, inert.FileName(prefix, name))
-	if strings.HasSuffix(path, partSuffix) {
-		path += "_" // or it would pass for one that is not whole
-	}
+	path := pathOf(into, prefix, name)
 	if err := finishIfWhole(path); err != nil {
 		return nil, err
 	}
 	if exists(path) && !isFile(path) {
-		return nil, fmt.Errorf("%s is in the way, and is neither a file nor a link to one", inert.Line(path))
+		return nil, inTheWay(path)
 	}
 	var to message.Destination = &savedFile{size: size}
 	var part *partialFile
@@ -70,6 +67,10 @@ func Confirm(size int64, fetch Fetch) error {
 		return nil
 	}
 	return err
+}
+
+func inTheWay(path string) error {
+	return fmt.Errorf("%s is in the way, and is neither a file nor a link to one", inert.Line(path))
 }
 
 func exists(path string) bool {

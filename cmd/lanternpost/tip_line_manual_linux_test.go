@@ -1,0 +1,101 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/lanterntest"
+)
+
+func TestTheManualLeadsToAWorkingTipLine(t *testing.T) {
+	o := &operator{newsroom: newsroom{T: t, dir: t.TempDir()}, page: manualPages(t)["docs/tip-line.md"], bin: t.TempDir()}
+	o.check(os.Symlink(testkit.Must(os.Executable()), filepath.Join(o.bin, "lanternpost")))
+	if words := len(strings.Fields(o.page)); words >= 900 {
+		t.Errorf("the page has %d words", words)
+	}
+	steps := []string{"set -e; unset LANTERNPOST_NETWORK LANTERNPOST_INBOX", `trap 'set +e; kill $!; wait; lanternpost testnet down' EXIT`}
+	freePorts := strings.NewReplacer("127.0.0.1:7400", testkit.ServerAddress(), "127.0.0.1:7401", testkit.ServerAddress(), "127.0.0.1:7403", testkit.ServerAddress())
+	for _, block := range codeBlock.FindAllStringSubmatch(o.page, -1) {
+		steps = append(steps, freePorts.Replace(block[1]))
+	}
+	output := o.shell(append(steps, "trap - EXIT; wait; cat opened/*-minutes.txt", "! grep -r -e minutes -e March -e 'Who else' tips")...)
+	want := `(?s)It has your keys.*Sealing for alice.*Saved: minutes.txt.*\| I have the minutes.*: minutes.txt.*Reply 1, signed by alice.*\| Who else was there.*Revoked the token alice.*The board knew in March`
+	if !regexp.MustCompile(want).MatchString(output) {
+		t.Errorf("the steps printed:\n%s", output)
+	}
+}
+
+func TestSealedNewsroom(t *testing.T) {
+	t.Parallel()
+	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
+	do := func(want, line string, more ...string) []string {
+		t.Helper()
+		return n.run(want, append(strings.Fields(line), more...)...)
+	}
+	address := do(`\S+@\S+`, "inbox init --address", testkit.ServerAddress(), "--api", testkit.ServerAddress(), "--reporters", testkit.ServerAddress())[0]
+	daemon, log := n.command("inbox", "run"), testkit.Must(os.Create(filepath.Join(n.dir, "log")))
+	defer log.Close()
+	daemon.Stderr = log
+	n.check(daemon.Start())
+	t.Cleanup(func() { _ = daemon.Wait() })
+	n.awaitBytes(0)
+
+	do("error.*holds no reporter.key", "reporter list")
+	for _, line := range []string{"reporter --dir a init Alice", "reporter --dir b init bob", "reporter --dir fake init alice", "inbox token add alice --out a/inbox.token", "inbox token add bob --may-delete --out b/inbox.token"} {
+		do("", line)
+	}
+	do("alice +reads and answers\nbob +reads, answers and deletes", "inbox token list")
+	do("error.*either the reporters' cards", "inbox invite")
+	do("error.*not a reporter's card", "inbox invite a/reporter.key")
+	do("error.*name or a key of another", "inbox invite a/alice.card fake/alice.card")
+	fingerprint := do(`fingerprint +(\S+)`, "inbox invite b/bob.card a/alice.card")[1]
+	do("", "inbox invite b/bob.card fake/alice.card --out swapped.txt")
+	do("error.*do not publish", "reporter --dir a check swapped.txt")
+	do("error.*does not have that fingerprint", "send -i swapped.txt hello --fingerprint", fingerprint)
+	do("error.*no reporter to seal for", "send --for alice hello --to", address)
+	do(`error.*no reporter "carol", only alice, bob`, "send -i invitation.txt --for carol hello")
+	do(`error.*no reporter "", only`, "send -i invitation.txt hello --for", "")
+	do("error.*no conversation", "replies -i invitation.txt")
+
+	content := strings.Repeat("the board knew ", 2_000_000)
+	n.check(os.WriteFile(filepath.Join(n.dir, "minutes.pdf"), []byte(content), 0o600))
+	send := "send -i invitation.txt --for ALICE -f minutes.pdf hello --fingerprint " + strings.ToLower(fingerprint)
+	kill := n.start(append(strings.Fields(send), "--wait")...)
+	n.awaitBytes(2 << 20)
+	kill()
+	do(`earlier run.*Saved: minutes.pdf \(30 MB\). It is file 1`, send)
+	do("error.*other keys.*--new-reporters", "send -i swapped.txt again")
+
+	do("Not listed: 1 stream", "reporter --dir b list")
+	stream := do(`\n([0-9a-f]{16}) .* 2 +30\S* MB`, "reporter --dir a list")[1]
+	do("Sealed, .*sealed.age", "inbox read", stream)
+	do("Not shown: it is sealed for someone else", "reporter --dir b read", stream)
+	do("error.*no tip that is sealed for you", "reporter --dir b reply", stream, "hello")
+	for range 2 {
+		if saved := do(`^(\S+minutes.pdf)\n$`, "reporter --dir a save --into opened", stream)[1]; string(testkit.Must(os.ReadFile(saved))) != content {
+			t.Error("the file has changed")
+		}
+		do("Saved: your reply", "reporter --dir a reply --key once -f minutes.pdf", stream, "thanks")
+	}
+	do("", "inbox reply", stream, "meet me")
+	do(`\| hello.*minutes.pdf.*\| thanks.*A file of 30 MB.*reply 3.*Not yours`, "reporter --dir a read", stream)
+	do(`Reply 1, signed by alice.*\| thanks.*Reply 2:\n  A sealed file.*Reply 3 is not shown, since it is neither sealed nor signed.\n\n$`, "replies -i invitation.txt")
+	saved := do(`"name":"minutes.pdf","size":30000000.*"from":"alice".*"path":"([^"]+)".*"rejected"`, "replies -i invitation.txt --all --json --into back")[1]
+	if string(testkit.Must(os.ReadFile(saved))) != content {
+		t.Error("the reply's file has changed")
+	}
+	do("message 2", "send", "for both") // with the network file alone
+	do(`\| for both`, "reporter --dir b read", stream)
+
+	do("error.*lacks the right", "reporter --dir a delete", stream)
+	do("Deleted 2 messages and 1 file", "reporter --dir b delete", stream)
+	do("Revoked", "inbox token revoke bob")
+	do("error.*revoked", "reporter --dir b list")
+	if logged := string(testkit.Must(os.ReadFile(log.Name()))); strings.Count(logged, `deleted a message" token=bob`) != 3 || strings.Contains(logged, stream) {
+		t.Errorf("the log has:\n%s", logged)
+	}
+}

@@ -1,0 +1,174 @@
+package inbox
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
+)
+
+// Token is a reporter's named right to read and answer streams through the API.
+type Token = store.Token
+
+// ErrForbidden means that a named token lacks the right to a call.
+var ErrForbidden = errors.New("this token lacks the right to do that")
+
+// A named token may make only these calls, so a new route is closed to it. A consumer's step
+// would delete messages or hide them from a service, and events would show just when a source is connected.
+var (
+	reportersRoutes = []string{
+		"GET /v1/streams", "GET /v1/streams/{stream}/messages", "GET /v1/messages/{ref}/attachment", "GET /v1/streams/{stream}/replies",
+		"POST /v1/streams/{stream}/replies", "POST /v1/streams/{stream}/files",
+	}
+	deletersRoutes = []string{"DELETE /v1/messages/{ref}", "DELETE /v1/streams/{stream}", "DELETE /v1/streams/{stream}/replies/{ref}"}
+)
+
+// callerKey is the key under which a request's context holds the name of its token, if that has one.
+type callerKey struct{}
+
+// admit returns the context in which to serve a call to route. ownToken opens every route.
+func (in *Inbox) admit(ctx context.Context, route, given, ownToken string) (context.Context, error) {
+	if len(given) < minToken {
+		return nil, errUnauthorized
+	} else if subtle.ConstantTimeCompare([]byte(given), []byte(ownToken)) == 1 {
+		return ctx, nil
+	}
+	tokens, err := in.Tokens(ctx)
+	if err != nil { // whose cause is not for a stranger to know
+		return nil, errors.New("the inbox cannot check the token just now, since its store does not answer")
+	}
+	digest := sha256.Sum256([]byte(given))
+	i := slices.IndexFunc(tokens, func(t Token) bool { return t.Digest == digest })
+	if i < 0 {
+		return nil, errUnauthorized
+	} else if slices.Contains(reportersRoutes, route) || tokens[i].MayDelete && slices.Contains(deletersRoutes, route) {
+		return context.WithValue(ctx, callerKey{}, tokens[i].Name), nil
+	}
+	return nil, ErrForbidden
+}
+
+// logged logs an act with its token's name, unless it has failed.
+func (in *Inbox) logged(ctx context.Context, act string, err error) error {
+	name, named := ctx.Value(callerKey{}).(string)
+	if !named {
+		name = tokenFile
+	}
+	if err == nil {
+		in.logger.Info("a caller of the API "+act, "token", name)
+	} else if status, _ := describe(err); named && status == http.StatusServiceUnavailable { // or to hang up would keep it from the log
+		in.logger.Info("a caller of the API may have "+act, "token", name)
+	}
+	return err
+}
+
+// loggedIfNamed is for what services also do as each message comes. To log theirs would date the messages.
+func (in *Inbox) loggedIfNamed(ctx context.Context, act string, err error) error {
+	if ctx.Value(callerKey{}) == nil {
+		return err
+	}
+	return in.logged(ctx, act, err)
+}
+
+// AddToken makes a named token, and returns its secret, of which the store keeps only a digest. It is valid at once in
+// every process of the inbox. A name has up to 32 ASCII letters, digits, hyphens and underscores, and there may be 256.
+func (in *Inbox) AddToken(ctx context.Context, name string, mayDelete bool) (secret string, _ error) {
+	name, err := seal.ParseName(name)
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", errBadRequest, err)
+	}
+	secret = rand.Text()
+	return secret, in.do(ctx, func(ctx context.Context) error {
+		return in.store.AddToken(ctx, Token{Name: name, MayDelete: mayDelete, Digest: sha256.Sum256([]byte(secret))})
+	})
+}
+
+type secretBody struct {
+	Secret string `json:"secret"`
+}
+
+func (in *Inbox) serveTokens(r *request) (any, error) {
+	return r.unlessBad(func(ctx context.Context) (any, error) {
+		tokens, err := in.Tokens(ctx)
+		return append([]Token{}, tokens...), err
+	})
+}
+
+func (in *Inbox) serveAddToken(r *request) (any, error) {
+	name, mayDelete := r.value("name"), r.choice("may_delete", "false", "true")
+	return r.unlessBad(func(ctx context.Context) (any, error) {
+		secret, err := in.AddToken(ctx, name, mayDelete)
+		return secretBody{secret}, in.logged(ctx, "added the token "+name, err)
+	})
+}
+
+func (in *Inbox) serveRevokeToken(r *request) (any, error) {
+	name := r.value("name")
+	return r.unlessBad(func(ctx context.Context) (any, error) {
+		return nil, in.logged(ctx, "revoked the token "+name, in.RevokeToken(ctx, name))
+	})
+}
+
+// AddToken is [Inbox.AddToken].
+func (r *Remote) AddToken(ctx context.Context, name string, mayDelete bool) (secret string, _ error) {
+	answer, err := fetch[secretBody](ctx, r, http.MethodPost, fmt.Sprintf("tokens/%s?may_delete=%t", url.PathEscape(name), mayDelete), nil)
+	return answer.Secret, err
+}
+
+// RevokeToken is [Inbox.RevokeToken].
+func (r *Remote) RevokeToken(ctx context.Context, name string) error {
+	return r.delete(ctx, "tokens/%s", url.PathEscape(name))
+}
+
+// Tokens is [Inbox.Tokens].
+func (r *Remote) Tokens(ctx context.Context) ([]Token, error) { return get[[]Token](ctx, r, "tokens") }
+
+// NewPinnedRemote returns a Remote for the reporters' port at KEY@HOST:PORT. It sends a named token's
+// secret only within TLS, and only to a server that holds KEY or a key to which that has handed over.
+func NewPinnedRemote(address, secret string) (*Remote, error) {
+	parsed, err := message.ParseAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	remote := NewRemote("https://"+parsed.HostPort, secret)
+	remote.transport.ResponseHeaderTimeout = chunkTimeout
+	remote.transport.DialTLSContext = func(ctx context.Context, network, hostPort string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+		defer cancel()
+		raw, err := new(net.Dialer).DialContext(ctx, network, hostPort)
+		if err != nil {
+			return nil, err
+		}
+		secure, err := message.Handshake(ctx, raw, parsed.Key)
+		if err != nil {
+			_ = raw.Close() // nothing of the call has gone
+			return nil, err
+		}
+		return secure, nil
+	}
+	return remote, nil
+}
+
+// ReporterAddress returns the KEY@HOST:PORT of the reporters' port. If that listens on every interface, HOST is that of Address.
+func (c Config) ReporterAddress() (string, error) {
+	host, port, err := net.SplitHostPort(c.Reporters)
+	if err != nil {
+		return "", fmt.Errorf(`the inbox has no port for reporters: add reporters = ":7403" to %s, and restart it`, ConfigFile)
+	}
+	text, err := c.SourceAddress()
+	address, _ := message.ParseAddress(text) // unless there is an error, it was just written
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(address.HostPort)
+	}
+	address.HostPort = net.JoinHostPort(host, port)
+	return address.String(), err
+}

@@ -1,0 +1,35 @@
+package folder
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/inert"
+)
+
+func pathOf(into, prefix, name string) string {
+	path := filepath.Join(into, inert.FileName(prefix, name))
+	if strings.HasSuffix(path, partSuffix) {
+		path += "_" // or it would pass for one that is not whole
+	}
+	return path
+}
+
+// SaveEnvelope is Save for a sealed file, under a name that cannot pass for a reply's own.
+func SaveEnvelope(into, prefix string, size int64, fetch Fetch) ([]string, error) {
+	return Save(into, "unopened-"+prefix, "sealed", size, fetch)
+}
+
+// SaveOpened saves what an envelope holds, which gets its name only if content ends well. It leaves an earlier run's copy alone.
+func SaveOpened(into, prefix, name string, content io.Reader) (path string, err error) {
+	if path = pathOf(into, prefix, name); isFile(path) {
+		_, err = io.Copy(io.Discard, content)
+	} else if err = config.CopyNew(path, content, 0o600); errors.Is(err, fs.ErrExist) {
+		err = inTheWay(path)
+	}
+	return path, err
+}

@@ -1,0 +1,93 @@
+package conversation
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"filippo.io/age"
+
+	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
+)
+
+// savedSealing is in the file of a sealed conversation. A release that cannot seal refuses that file.
+type savedSealing struct {
+	ReplyKey  string          `toml:"reply_key"`
+	Reporters seal.Cards      `toml:"reporters"`
+	Signed    *savedNumbering `toml:"signed,omitempty"`
+}
+
+func (c *Conversation) loadSealing(saved *savedSealing) (err error) {
+	if saved == nil {
+		return nil
+	} else if c.replyKey, err = age.ParseX25519Identity(saved.ReplyKey); err != nil || len(saved.Reporters) == 0 {
+		return errors.New("its keys for sealing are damaged")
+	}
+	c.Reporters = saved.Reporters
+	c.signed, err = saved.Signed.load()
+	return err
+}
+
+func (c *Conversation) saveSealing() *savedSealing {
+	if c.Reporters == nil {
+		return nil
+	}
+	return &savedSealing{c.replyKey.String(), c.Reporters, c.signed.save()}
+}
+
+// Sealer returns what opens the conversation's replies, or nil if it is not sealed.
+func (c *Conversation) Sealer() *seal.Source {
+	if c.Reporters == nil {
+		return nil
+	}
+	return &seal.Source{Secret: c.State.Secret, ReplyKey: c.replyKey, Reporters: c.Reporters}
+}
+
+// SealerFor returns what seals a letter for one reporter, or for "" for all. That is nil if the conversation has none.
+func (c *Conversation) SealerFor(reporter string) (*seal.Source, error) {
+	sealer := c.Sealer()
+	if reporter == "" {
+		return sealer, nil
+	}
+	name, err := seal.Find(reporter, c.Reporters.Names())
+	if err != nil {
+		return nil, err
+	}
+	sealer.Reporters = seal.Cards{c.Reporters[slices.Index(c.Reporters.Names(), name)]}
+	return sealer, nil
+}
+
+// NoteSigned records the number under which a reporter's reply was shown.
+func (c *Conversation) NoteSigned(reply Numbered) { c.signed.add(reply, maxReplies) }
+
+// SignedAs returns that number.
+func (c *Conversation) SignedAs(reply message.Print) (_ uint64, shown bool) {
+	return c.signed.numberOf(reply)
+}
+
+// labeller labels the parts of one letter. Sealed again under the same key they get the same labels, so a reporter knows a repeat.
+type labeller struct {
+	*Conversation
+	key  string
+	used map[string]int
+}
+
+func (c *Conversation) labelsUnder(key string) labeller { return labeller{c, key, map[string]int{}} }
+
+func (l labeller) ofText() seal.Label { return seal.Label{Tag: l.digest("\x0c" + l.key)} }
+
+// ofFile keeps apart the files that have the same name, and the same digest of their content if that is known.
+func (l labeller) ofFile(name, content string) seal.Label {
+	l.used[content+name]++
+	return seal.Label{Tag: l.digest(fmt.Sprintf("\x0d%d %s", l.used[content+name], l.key)), IsFile: true, Name: []byte(name)}
+}
+
+// Sent returns the name, the content and the size that the inbox gets.
+func (a Attachment) Sent() (string, io.ReaderAt, int64) {
+	if a.Envelope == nil {
+		return a.Name, a.Data, a.Size
+	}
+	return seal.FileName, a.Envelope, a.Envelope.Size()
+}

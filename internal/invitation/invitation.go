@@ -1,0 +1,155 @@
+// Package invitation reads and writes the one file that a source needs. It is JSON and a checksum in
+// base 32, between two marker lines, so that no wrapping, quoting or change of letter case can harm it.
+package invitation
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/directory/network"
+	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
+	"lanternpost/internal/transport/bridge"
+)
+
+const (
+	// maxText leaves room for a long mail around the largest invitation.
+	maxText = 1 << 20
+
+	version      = 1
+	maxBridges   = 16
+	checksumSize = 5
+	lineLength   = 64
+	// fingerprintSize keeps even an invitation's maker from finding two with one fingerprint.
+	fingerprintSize = 25
+)
+
+var (
+	digits = base32.StdEncoding.WithPadding(base32.NoPadding)
+	block  = regexp.MustCompile(`BEGINLANTERNPOSTINVITATION(.*?)(ENDLANTERNPOSTINVITATION|$)`)
+
+	errDamaged = errors.New("the invitation is damaged or cut short: copy all of it again")
+)
+
+// Invitation is what the file says.
+type Invitation struct {
+	Inbox       string              `json:"inbox"`
+	Reporters   seal.Cards          `json:"reporters,omitempty"`
+	Bridges     []string            `json:"bridges,omitempty"`
+	Epoch       uint64              `json:"epoch,omitempty"`
+	Authorities []network.Authority `json:"authorities"`
+	Entries     []network.Entry     `json:"entries,omitempty"`
+}
+
+// document may gain members within a version, which a reader passes over.
+type document struct {
+	Version int `json:"version"`
+	Invitation
+}
+
+func (v Invitation) check() error {
+	_, inboxErr := message.ParseAddress(v.Inbox)
+	_, authoritiesErr := network.Parse(v.Authorities)
+	_, entriesErr := network.ParseEntries(v.Entries)
+	if len(v.Bridges) > maxBridges {
+		return fmt.Errorf("%d bridges are named, and the limit is %d", len(v.Bridges), maxBridges)
+	}
+	for i, line := range v.Bridges {
+		if _, err := bridge.Parse(line); err != nil {
+			return fmt.Errorf("bridge %d: %w", i+1, err)
+		}
+	}
+	return cmp.Or(inboxErr, authoritiesErr, entriesErr, v.Reporters.Check())
+}
+
+// Encode checks the invitation, and returns its text.
+func (v Invitation) Encode() (text string, _ Fingerprint, _ error) {
+	content, err := json.Marshal(document{version, v})
+	if err := cmp.Or(v.check(), err); err != nil {
+		return "", "", err
+	}
+	sum := sha256.Sum256(content)
+	lines := inGroups(append(content, sum[:checksumSize]...), lineLength, "\n")
+	return "-----BEGIN LANTERNPOST INVITATION-----\n" + lines + "\n-----END LANTERNPOST INVITATION-----\n", fingerprintOf(sum), nil
+}
+
+// Read is Parse for a file.
+func Read(path string) (Invitation, Fingerprint, error) {
+	text, err := config.ReadTextUpTo(path, maxText)
+	if err != nil {
+		return Invitation{}, "", err
+	}
+	v, fingerprint, err := Parse(text)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return v, fingerprint, err
+}
+
+// Parse finds the invitation in a text, such as a whole mail. It returns the reporters in the order of their names.
+func Parse(text string) (Invitation, Fingerprint, error) {
+	content, err := unwrap(text)
+	if err != nil {
+		return Invitation{}, "", err
+	}
+	var d document
+	if err = json.Unmarshal(content, &d); d.Version > version {
+		return Invitation{}, "", errors.New("the invitation needs a later release of this program")
+	} else if err := cmp.Or(err, d.check()); err != nil {
+		return Invitation{}, "", fmt.Errorf("the invitation was wrongly made: %w", err)
+	}
+	slices.SortFunc(d.Reporters, func(a, b seal.Card) int { return cmp.Compare(a.Name, b.Name) })
+	return d.Invitation, fingerprintOf(sha256.Sum256(content)), nil
+}
+
+func unwrap(text string) ([]byte, error) {
+	if len(text) > maxText {
+		return nil, errors.New("it is too long for an invitation")
+	}
+	found := block.FindAllStringSubmatch(essence(text), -1)
+	if found == nil {
+		return nil, errors.New("it holds no invitation, which starts with BEGIN LANTERNPOST INVITATION")
+	} else if slices.ContainsFunc(found, func(other []string) bool { return other[1] != found[0][1] }) {
+		return nil, errors.New("it holds several invitations: keep only one")
+	}
+	raw, err := digits.DecodeString(found[0][1])
+	end := max(len(raw)-checksumSize, 0)
+	if sum := sha256.Sum256(raw[:end]); err != nil || !bytes.Equal(raw[end:], sum[:checksumSize]) {
+		return nil, errDamaged
+	}
+	return raw[:end], nil
+}
+
+// essence keeps only letters, in upper case, and digits.
+func essence(text string) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsLetter(r) && !unicode.IsDigit(r) {
+			return -1
+		}
+		return unicode.ToUpper(r)
+	}, text)
+}
+
+func inGroups(raw []byte, length int, between string) string {
+	return string(bytes.Join(slices.Collect(slices.Chunk(digits.AppendEncode(nil, raw), length)), []byte(between)))
+}
+
+// Fingerprint covers all of an invitation, since a false bridge or entry betrays a source as a false key does a tip.
+type Fingerprint string
+
+func fingerprintOf(sum [sha256.Size]byte) Fingerprint {
+	return Fingerprint(inGroups(sum[:fingerprintSize], 5, "-"))
+}
+
+// Matches reports whether typed is all of the fingerprint, however it is spaced.
+func (f Fingerprint) Matches(typed string) bool { return essence(string(f)) == essence(typed) }

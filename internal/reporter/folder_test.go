@@ -1,0 +1,27 @@
+package reporter
+
+import (
+	"strings"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestInitNeverReplacesAKey(t *testing.T) {
+	dir := t.TempDir()
+	first := testkit.Must(LoadCard(testkit.Must(Init(dir, "alice"))))
+	_, err := Init(dir, "bob")
+	if again := testkit.Must(LoadCard(testkit.Must(Init(dir, "Alice")))); err == nil || again != first {
+		t.Errorf("another name gave %v, and the card is now %v", err, again)
+	}
+}
+
+func FuzzToken(f *testing.F) {
+	f.Add(TokenText(strings.Repeat("ab", 32)+"@127.0.0.1:7403", "SECRET"))
+	_, refusal := parseToken("")
+	f.Fuzz(func(t *testing.T, text string) {
+		if _, err := parseToken(text); err != nil && err.Error() != refusal.Error() {
+			t.Errorf("%q may show a secret", err)
+		}
+	})
+}

@@ -1,0 +1,82 @@
+package reporter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/seal"
+)
+
+// streamsAtOnce is half of the fewest connections that the API takes.
+const streamsAtOnce = 8
+
+// Streams returns all that the inbox has.
+func Streams(ctx context.Context, remote *inbox.Remote) (streams []inbox.Stream, _ error) {
+	for after := (inbox.StreamID{}); ; after = streams[len(streams)-1].ID {
+		page, err := remote.Streams(ctx, after, 0)
+		if len(page) == 0 || err != nil {
+			return streams, err
+		}
+		streams = append(streams, page...)
+	}
+}
+
+// Messages yields a stream's messages, oldest first, and ends with an error if a page fails.
+func Messages(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) iter.Seq2[inbox.Message, error] {
+	return func(yield func(inbox.Message, error) bool) {
+		for after := (inbox.Ref{}); ; {
+			page, err := remote.ReadStream(ctx, id, after, 0)
+			if err != nil {
+				yield(inbox.Message{}, err)
+			}
+			if len(page) == 0 || err != nil {
+				return
+			}
+			for _, m := range page {
+				if !yield(m, nil) {
+					return
+				}
+				after = m.Ref
+			}
+		}
+	}
+}
+
+// StreamsFor returns the streams that hold a tip for a reporter, and how many hold only other messages. Only trying the key
+// shows that. It goes on past a stream that cannot be read, and names that in its error.
+func StreamsFor(ctx context.Context, remote *inbox.Remote, key *seal.Key) (own []inbox.Stream, others int, _ error) {
+	streams, err := Streams(ctx, remote)
+	if err != nil {
+		return nil, 0, err
+	}
+	opens, failures := make([]bool, len(streams)), make([]error, len(streams))
+	var calls errgroup.Group
+	calls.SetLimit(streamsAtOnce)
+	for i, stream := range streams {
+		if stream.Messages > 0 {
+			calls.Go(func() error {
+				opens[i], failures[i] = NewThread(remote, key, stream.ID).HasTip(ctx)
+				return ctx.Err()
+			})
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, 0, err
+	}
+	for i, stream := range streams {
+		switch {
+		case opens[i]:
+			own = append(own, stream)
+		case failures[i] != nil:
+			err = errors.Join(err, fmt.Errorf("stream %s: %w", stream.ID, failures[i]))
+		case stream.Messages > 0:
+			others++
+		}
+	}
+	return own, others, err
+}

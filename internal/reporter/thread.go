@@ -1,0 +1,148 @@
+package reporter
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/inert"
+	"lanternpost/internal/seal"
+)
+
+// Thread is one source's stream, as one reporter can read it. It is not safe for concurrent use.
+type Thread struct {
+	remote *inbox.Remote
+	key    *seal.Key
+	stream inbox.StreamID
+
+	address seal.ReturnAddress             // from the last tip that was opened
+	read    map[[sha256.Size]byte]struct{} // the digests of those that were read to their ends
+	files   map[string]*inbox.Message      // by label, the first file that has it, or nil once that is read
+}
+
+// NewThread sends nothing yet.
+func NewThread(remote *inbox.Remote, key *seal.Key, stream inbox.StreamID) *Thread {
+	return &Thread{remote: remote, key: key, stream: stream, read: map[[sha256.Size]byte]struct{}{}, files: map[string]*inbox.Message{}}
+}
+
+// Item is a text or a file's name, whose writer has signed it. Save checks a file's content.
+type Item struct {
+	Text []byte
+	File *inbox.Attachment // with the size of its envelope
+	// Repeat is set if the Thread has opened the same tip before.
+	Repeat bool
+}
+
+func itemOf(opened *seal.Opened, file *inbox.Attachment) (Item, error) {
+	if file != nil {
+		return Item{File: &inbox.Attachment{Name: string(opened.Name), Size: file.Size}}, nil
+	}
+	text, err := io.ReadAll(opened)
+	if err != nil {
+		return Item{}, err
+	}
+	return Item{Text: text}, nil
+}
+
+// Open returns a message's tip. If that is not the source's own, or not for this reporter, the error is a seal.ErrRejected.
+func (t *Thread) Open(ctx context.Context, m inbox.Message) (item Item, _ error) {
+	err := t.with(ctx, m, func(opened *seal.Opened) (err error) {
+		if item, err = itemOf(opened, m.Attachment); err != nil {
+			return err
+		}
+		label := opened.Tag + string(opened.Name)
+		if first, met := t.files[label]; item.File != nil && !met { // only a second with its label makes either worth fetching
+			t.files[label] = &m
+			return nil
+		} else if first != nil {
+			t.files[label] = nil
+			_ = t.with(ctx, *first, func(first *seal.Opened) error { _, err := t.repeats(first); return err }) // or else this one counts as new
+		}
+		item.Repeat, err = t.repeats(opened)
+		return err
+	})
+	if err != nil {
+		return Item{}, err
+	}
+	return item, nil
+}
+
+func (t *Thread) repeats(opened *seal.Opened) (bool, error) {
+	if _, err := io.Copy(io.Discard, opened); err != nil {
+		return false, err
+	}
+	_, known := t.read[opened.Digest()]
+	t.read[opened.Digest()] = struct{}{}
+	return known, nil
+}
+
+func (t *Thread) with(ctx context.Context, m inbox.Message, use func(*seal.Opened) error) error {
+	var envelope io.Reader = bytes.NewReader(m.Body)
+	if m.Attachment != nil && m.Attachment.Name != seal.FileName {
+		return seal.ErrUnsealed
+	} else if m.Attachment != nil {
+		file, err := t.remote.OpenAttachment(ctx, m.Ref)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		envelope = file
+	}
+	opened, address, err := t.key.OpenTip(envelope, t.stream, m.Attachment != nil)
+	if err != nil {
+		return err
+	}
+	t.address = address
+	return use(opened)
+}
+
+// Save opens a file into a folder, and returns its path. It gets a name only once all of it is checked and on disk.
+func (t *Thread) Save(ctx context.Context, ref inbox.Ref, into string) (path string, _ error) {
+	err := t.with(ctx, inbox.Message{Ref: ref, Attachment: &inbox.Attachment{Name: seal.FileName}}, func(opened *seal.Opened) error {
+		path = filepath.Join(into, inert.FileName(ref.Short().String(), string(opened.Name)))
+		if _, err := os.Lstat(path); err != nil {
+			return config.CopyNew(path, opened, 0o600)
+		}
+		return checkSame(path, opened)
+	})
+	return path, err
+}
+
+// checkSame lets an interrupted run be repeated, and still never takes another file for the tip.
+func checkSame(path string, content io.Reader) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	held, wanted := sha256.New(), sha256.New()
+	_, heldErr := io.Copy(held, file)
+	_, wantedErr := io.Copy(wanted, content)
+	if err := errors.Join(heldErr, wantedErr); err != nil || bytes.Equal(held.Sum(nil), wanted.Sum(nil)) {
+		return err
+	}
+	return fmt.Errorf("%s exists already, and is not this file", path)
+}
+
+// HasTip reports whether the stream holds one that this reporter can open.
+func (t *Thread) HasTip(ctx context.Context) (bool, error) {
+	var unread error // which matters only if no other opens
+	for m, err := range Messages(ctx, t.remote, t.stream) {
+		if err == nil {
+			err = t.with(ctx, m, func(*seal.Opened) error { return nil })
+		}
+		if err == nil {
+			return true, nil
+		} else if !errors.Is(err, seal.ErrRejected) && !errors.Is(err, inbox.ErrNotFound) {
+			unread = err
+		}
+	}
+	return false, unread
+}

@@ -1,0 +1,83 @@
+package seal
+
+import (
+	"crypto/sha256"
+	"io"
+	"slices"
+	"time"
+
+	"filippo.io/age"
+
+	"lanternpost/internal/message"
+)
+
+// Source is a source's end of a sealed conversation.
+type Source struct {
+	Secret    message.Secret // its stream's
+	ReplyKey  *age.X25519Identity
+	Reporters Cards
+}
+
+// Seal writes a tip for all of s.Reporters. It signs with the key of which the stream's ID is a digest,
+// so nobody else can add a tip to that stream, or name another key for its replies.
+func (s *Source) Seal(to io.Writer, label Label, content io.Reader) error {
+	signer := s.Secret.SigningKey()
+	h := head{Label: label, Stream: message.IDOfKey(signer.ID()), ReplyTo: s.ReplyKey.Recipient().String()}
+	for _, card := range s.Reporters {
+		h.To = append(h.To, card.recipient)
+	}
+	return write(to, tip, signer, h, content)
+}
+
+// ReturnAddress is a stream, with the key that its own source has named for replies.
+type ReturnAddress struct {
+	stream    message.StreamID
+	recipient string
+}
+
+// OpenTip opens what the inbox holds of a stream, if that stream's source has signed it.
+func (k *Key) OpenTip(from io.Reader, stream message.StreamID, isFile bool) (*Opened, ReturnAddress, error) {
+	o, err := open(from, tip, k.identity, stream, isFile)
+	if err != nil {
+		return nil, ReturnAddress{}, err
+	} else if _, err := age.ParseX25519Recipient(o.ReplyTo); err != nil || message.IDOfKey(o.From) != stream {
+		return nil, ReturnAddress{}, ErrForged
+	}
+	return o, ReturnAddress{stream, o.ReplyTo}, nil
+}
+
+// SealReply writes a reply, which the reporter can open too. A source takes only one with each tag, so the tag must depend on the content.
+func (k *Key) SealReply(to io.Writer, address ReturnAddress, label Label, written time.Time, content io.Reader) error {
+	return write(to, reply, k.signer(), head{Label: label, Stream: address.stream, To: []string{address.recipient, k.Card().recipient}, Written: written.Unix()}, content)
+}
+
+// OpenOwnReply opens a text that SealReply wrote for a stream.
+func (k *Key) OpenOwnReply(from io.Reader, stream message.StreamID) (*Opened, error) {
+	o, err := open(from, reply, k.identity, stream, false)
+	if err == nil && o.From != k.signer().ID() {
+		return nil, ErrForged
+	}
+	return o, err
+}
+
+// Reply is an envelope that a reporter has signed.
+type Reply struct {
+	*Opened
+	Reporter string
+	Time     time.Time     // by the reporter's clock
+	Print    message.Print // the same for every copy
+}
+
+// OpenReply opens a reply, if one of s.Reporters has signed it for this conversation.
+func (s *Source) OpenReply(from io.Reader, isFile bool) (Reply, error) {
+	o, err := open(from, reply, s.ReplyKey, message.IDOfKey(s.Secret.SigningKey().ID()), isFile)
+	if err != nil {
+		return Reply{}, err
+	}
+	i := slices.IndexFunc(s.Reporters, func(c Card) bool { return c.signer == o.From })
+	if i < 0 {
+		return Reply{}, ErrForged
+	}
+	sum := sha256.Sum256(append(o.From[:], o.Tag...))
+	return Reply{o, s.Reporters[i].Name, time.Unix(o.Written, 0), message.Print(sum[:])}, nil
+}

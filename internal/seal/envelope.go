@@ -1,0 +1,176 @@
+// Package seal keeps tips and replies from an inbox's operator. Each text or file is signed
+// with Ed25519, together with who it is from and for, and then encrypted with age. docs/messages.md has the format.
+package seal
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"slices"
+
+	"filippo.io/age"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/message"
+)
+
+const (
+	// MaxText leaves room in a message for the largest envelope.
+	MaxText = message.MaxSize - 16<<10
+	// FileName is what the inbox sees of every sealed file's name.
+	FileName = "sealed.age"
+
+	ageIntro   = "age-encryption.org/v1\n"
+	bufferSize = 128 << 10
+)
+
+// Why an envelope is not accepted. Any other error is that of whatever it was read from.
+var (
+	ErrRejected  = errors.New("rejected")
+	ErrUnsealed  = fmt.Errorf("it is neither sealed nor signed%.0w", ErrRejected)
+	ErrForOthers = fmt.Errorf("it is sealed for someone else%.0w", ErrRejected)
+	ErrForged    = fmt.Errorf("it is altered, forged or from another conversation%.0w", ErrRejected)
+)
+
+// ErrNoReporter means that there is no key to seal to.
+var ErrNoReporter = errors.New("this conversation has no reporter")
+
+// direction keeps the signatures of tips and of replies apart.
+type direction string
+
+const tip, reply direction = "tip", "reply"
+
+func (d direction) ofHead() string  { return "lanternpost " + string(d) + " head 1" }
+func (d direction) ofWhole() string { return "lanternpost " + string(d) + " 1" }
+
+// Label is what a writer says of one text or file.
+type Label struct {
+	// Tag stays the same if it is sealed again for a repeat.
+	Tag    string `json:"tag"`
+	IsFile bool   `json:"file,omitzero"`
+	Name   []byte `json:"name,omitzero"`
+}
+
+type head struct {
+	Label
+	Stream  message.StreamID `json:"stream"`
+	From    keys.ID          `json:"from"`
+	To      []string         `json:"to"`
+	ReplyTo string           `json:"reply_to,omitzero"`
+	Written int64            `json:"written,omitzero"` // only a reply's, since a tip's would date its source
+}
+
+func write(to io.Writer, d direction, signer *keys.Identity, h head, content io.Reader) error {
+	var recipients []age.Recipient
+	for _, text := range h.To {
+		recipient, err := age.ParseX25519Recipient(text)
+		if err != nil {
+			return err
+		}
+		recipients = append(recipients, recipient)
+	}
+	h.From = signer.ID()
+	text, _ := json.Marshal(h) // all of it encodes
+	start := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(text))), text, signer.Sign(d.ofHead(), text))
+	sealed, err := age.Encrypt(to, recipients...)
+	if err != nil {
+		return err
+	}
+	sum := sha256.New()
+	if _, err := io.Copy(io.MultiWriter(sealed, sum), io.MultiReader(bytes.NewReader(start), content)); err != nil {
+		return err
+	} else if _, err := sealed.Write(signer.Sign(d.ofWhole(), sum.Sum(nil))); err != nil {
+		return err
+	}
+	return sealed.Close()
+}
+
+// IsSealed reports whether a text looks like an envelope.
+func IsSealed(text []byte) bool { return bytes.HasPrefix(text, []byte(ageIntro)) }
+
+// Opened is an envelope whose label is checked. Its content is its writer's only once Read has returned io.EOF.
+type Opened struct {
+	head
+	direction direction
+	carrier   *carrier
+	plain     *bufio.Reader
+	sum       hash.Hash
+	ended     error
+}
+
+// carrier remembers a failure of the disk or the network, which must not pass for a forgery.
+type carrier struct {
+	io.Reader
+	failure error
+}
+
+func (c *carrier) Read(p []byte) (int, error) {
+	n, err := c.Reader.Read(p)
+	if err != nil && err != io.EOF {
+		c.failure = err
+	}
+	return n, err
+}
+
+func (c *carrier) unlessFailed(verdict error) error {
+	if c.failure != nil {
+		return c.failure
+	}
+	return verdict
+}
+
+func open(from io.Reader, d direction, identity *age.X25519Identity, stream message.StreamID, isFile bool) (*Opened, error) {
+	o := &Opened{direction: d, carrier: &carrier{Reader: from}, sum: sha256.New()}
+	sealed := bufio.NewReader(o.carrier)
+	if intro, _ := sealed.Peek(len(ageIntro)); !IsSealed(intro) {
+		return nil, o.carrier.unlessFailed(ErrUnsealed)
+	}
+	plain, err := age.Decrypt(sealed, identity)
+	if errors.As(err, new(*age.NoIdentityMatchError)) {
+		return nil, ErrForOthers
+	}
+	if o.plain = bufio.NewReaderSize(plain, bufferSize); err != nil || !o.readHead() {
+		return nil, o.carrier.unlessFailed(ErrForged)
+	} else if o.Stream != stream || o.IsFile != isFile || max(len(o.Name), len(o.Tag)) > message.MaxNameSize || !slices.Contains(o.To, identity.Recipient().String()) {
+		return nil, ErrForged
+	}
+	return o, nil
+}
+
+func (o *Opened) readHead() (signed bool) {
+	from := io.TeeReader(o.plain, o.sum)
+	var size uint16
+	if binary.Read(from, binary.BigEndian, &size) != nil {
+		return false
+	}
+	text := make([]byte, int(size)+ed25519.SignatureSize)
+	_, err := io.ReadFull(from, text)
+	return err == nil && json.Unmarshal(text[:size], &o.head) == nil && o.From.Verify(o.direction.ofHead(), text[:size], text[size:])
+}
+
+// Read implements io.Reader. It holds back what may be the last signature, and checks that in the end.
+func (o *Opened) Read(p []byte) (int, error) {
+	if o.ended != nil || len(p) == 0 {
+		return 0, o.ended
+	}
+	ahead, err := o.plain.Peek(max(o.plain.Buffered(), ed25519.SignatureSize+1))
+	if len(ahead) > ed25519.SignatureSize {
+		n := copy(p, ahead[:len(ahead)-ed25519.SignatureSize])
+		o.sum.Write(p[:n])
+		return o.plain.Discard(n)
+	}
+	if o.ended = io.EOF; !errors.Is(err, io.EOF) || !o.From.Verify(o.direction.ofWhole(), o.sum.Sum(nil), ahead) {
+		o.ended = o.carrier.unlessFailed(ErrForged)
+	}
+	return 0, o.ended
+}
+
+// Digest covers the label and all that has been read. Two tips have the same one only if one repeats the other.
+func (o *Opened) Digest() [sha256.Size]byte { return [sha256.Size]byte(o.sum.Sum(nil)) }

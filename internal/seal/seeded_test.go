@@ -1,0 +1,3 @@
+package seal
+
+import _ "lanternpost/internal/lab/seeded"
