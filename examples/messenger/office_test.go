@@ -104,6 +104,8 @@ func TestAFileThatComesAgainIsShownOnceAndWhole(t *testing.T) {
 	o := newOffice(t)
 	photo := testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, "photo"))
 	restore := o.backUp()
+	talk := filepath.Join(o.bob.dir, "conversation.toml")
+	unread := testkit.Must(os.ReadFile(talk))
 	files := filepath.Join(o.bob.dir, "files")
 	o.forwardAll()
 	// A folder in its place stops the download.
@@ -114,15 +116,14 @@ func TestAFileThatComesAgainIsShownOnceAndWhole(t *testing.T) {
 		t.Fatal("the download was not stopped, or its letter was shown")
 	}
 	testkit.Must(0, os.Remove(shown))
-	talk := filepath.Join(o.bob.dir, "conversation.toml")
-	unread := testkit.Must(os.ReadFile(talk))
-	for range 2 { // the second time, he has had it
+	for round := range 3 {
+		if round == 2 { // only user.json knows that he has had it
+			testkit.Must(0, os.WriteFile(talk, unread, 0o600))
+		}
 		restore()
 		o.forwardAll()
 		o.bob.expectFile(o.ann.address+" photo", photo)
 	}
-	testkit.Must(0, os.WriteFile(talk, unread, 0o600)) // as after a crash just when the letter was stored
-	o.bob.expectFile(o.ann.address+" photo", photo)
 }
 
 func TestWhatAnEarlierReleaseLeftIsFinished(t *testing.T) {
