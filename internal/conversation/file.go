@@ -155,6 +155,8 @@ func (f *File) rewrite(key *Key, change func(*Conversation) error) error {
 	return config.UpdateSecret(f.path, func([]byte) ([]byte, error) {
 		if err := f.Reload(); err != nil {
 			return nil, err
+		} else if err := config.WipeLeftovers(f.path); err != nil { // or they would keep the keys and digests that a change drops
+			return nil, err
 		}
 		before, _ := f.Conversation.encode() // a failure comes again below
 		if err := change(&f.Conversation); err != nil {

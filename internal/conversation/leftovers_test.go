@@ -1,0 +1,22 @@
+package conversation
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestALettersKeyOutlivesItInNoUnfinishedUpdate(t *testing.T) {
+	dir := t.TempDir()
+	file := testkit.Must(Create(filepath.Join(dir, "c"), newState(), nil))
+	testkit.Must(file.Queue("", []byte("tip"), nil))
+	testkit.Must(0, os.WriteFile(filepath.Join(dir, ".c.1.unfinished"), testkit.Must(os.ReadFile(file.path)), 0o600))
+	letters := testkit.Must(file.OpenNext())
+	letters[0].Close()
+	testkit.Must(0, file.Retire(letters, 0))
+	if left := testkit.Must(os.ReadDir(dir)); len(left) != 1 {
+		t.Errorf("the folder has %v", left)
+	}
+}
