@@ -102,6 +102,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [An inbox that works on a beat](inbox-beat.md)
 - [What a small message costs an inbox](small-messages.md)
 - [A reader that falls behind in a surge](lagging-readers.md)
+- [Leaving room after a stall](stalls.md)
 - [One address, many processes](one-address.md)
 - [One database for many processes](one-database.md)
 - [Several databases](several-databases.md)

@@ -28,4 +28,7 @@ The store had saved 566,085 of the 572,522 messages, while only 382,547 receipts
 **A shorter test.** That script took five and a half minutes. It now plays a surge of 5 s with eight relays on one core, and took 75 s on a busy machine. Of 95,362 small messages, 35,052 were unanswered 15 s after the last. Without the surge none was.
 The inbox had under a third of the core. With a surge of 8 s, the store had saved 102,785 messages while 25,595 receipts had reached their senders, so once more most of the wait was not in the store's queue. No further fix was tried.
 
-**Later work** made the inbox cheaper and lets it shed bulk. [A surge still delays chat](small-messages.md#a-surge).
+**Later work** made the inbox cheaper and lets it shed bulk. [A surge on five cores](stalls.md#results) now delays chat by seconds at most.
+
+**The short test still fails,** with 21,589 unanswered. In a trace, the store's mean wait was never over about 0.2 s. The messages without a receipt belonged to some 50 of the busiest streams,
+while the client host carried up to 200 Mbit/s of bulk. We infer that their backlogs travel as bulk, and share the one core with attachments. With a longer drain all were answered, the slowest after 33 s.

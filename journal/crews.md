@@ -53,6 +53,9 @@ The relay had four cores of a 32-core AMD EPYC guest, and two cases ran at a tim
 Other runs are left out because the guest waited for its host's CPUs for 86 s or more in all. Both versions then often carried no stair at all.
 
 The aim was twice dadca897 in every position. The final run meets it in bulk, and in a middle's chat. An entry's chat has 1.9 times, and an exit's 1.6. On loopback an exit also pays for its destinations' side of TCP.
+After later savings in the loop, two pairs of runs with stairs a tenth apart met it in chat too. An entry carried 159 and 143 thousand a second, against dadca897's 66 and 68. An exit carried 113 and 101, against 49 and 50.
+System calls are 46% of such an exit's work, and the rest is flat.
+
 A crew costs about a third more CPU for the same load (7.0 against 4.4 to 5.8 µs a cell), which is why a relay does without one for as long as it can.
 
 | One change, in one run | Effect |
@@ -78,6 +81,7 @@ The full size ran alone. The runs with a fifth of the users and of every line ra
 
 So it is 1.18 times distance, and no worse than before. We suspected the exit's full line, but doubling it gains nothing. The exit took 1.6 cores. The largest part that we found is the entries' random loss
 of 0.2 to 0.5%, which puts resent cells at the 99th percentile. The next things to try are a quicker repair of a message's last cell, and a run across a change of epoch.
+One run of still later code had 583 ms, or 1.16 times distance.
 In the full run with doubled lines, relays dropped 441 packets as malformed, and one was measured at 0.35 of its line. We suspected a crew's buffer that was used again too early, and that was wrong.
 A trace of the same case on five cores showed 1,238 such packets, and all were Resets, in six bursts on drills' links. A lost Open earns a Reset for each packet that follows it, and a link remembers only its last 16.
 They are no longer counted as malformed. Whether the wasted round trip explains the low measurement is not known.

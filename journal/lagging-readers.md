@@ -6,7 +6,7 @@ They had their receipts after 1.1 s, but the service read them only after 4.2 to
 **Cause.** In dadca897 a reader needed no commit. A consumer's step needs one, and a trace of the lane showed it getting a page of 1,000 for every two to four commits,
 since the next has begun before it asks again. Each of those could save 1,300 messages. So the service read about 4,000 a second, however many were saved. That was a regression.
 
-**The mend.** A page now holds 4,000 messages, which is as many as three commits can save. That serves replicas and PostgreSQL too, and slows no source.
+**The mend.** A page now holds 4,000 messages, which is as many as three commits can save. That serves replicas and PostgreSQL too, and slows no source. [Its gain](stalls.md#what-we-chose) was measured only on a lone inbox.
 
 ## Pacing lost
 

@@ -33,7 +33,27 @@ On one core of a quiet machine, with trains up to 250 ms apart, one run each:
 
 With the final code and a sudden 3,000, an entry, a middle and an exit kept 1,426, 1,677 and 1,174, where a rising load reached 1,210, 1,400 and 1,180.
 
-On the busy machine an exit kept only 1,083 of its 1,764. **On four cores the aim of 90% is missed.** From 3 to 6 s into a sudden load, a middle kept 2,053 of its 4,523 when offered 9,600, and an exit 3,358 of its 4,313 when offered 7,400. The middle's cells then cost twice as much, so its trains had probably shortened.
+On the busy machine an exit kept only 1,083 of its 1,764. On four cores the aim of 90% was missed. From 3 to 6 s into a sudden load, a middle kept 2,053 of its 4,523 when offered 9,600, and an exit 3,358 of its 4,313 when offered 7,400. The middle's cells then cost twice as much, so its trains had probably shortened.
+
+## Four cores
+
+A trace showed that such a middle never learnt its limit. It bore three times what its socket and its crew held when calm, which at 400,000 packets a second is more than they can hold at all.
+It now bears 1,500 packets in the socket, on top of its crew's. That alone took one run from 1,925 to 4,702 Mbit/s. A node also no longer blames its line for what its full socket has lost.
+
+| Mbit/s, on a quiet 32-core guest | Best of a rising load | Offered | From 3 to 6 s | From 7 to 10 s |
+| --- | --- | --- | --- | --- |
+| Middle | 5,479 | 9,600 | 4,609, 4,112, 4,178, 4,029 | 5,961, 4,939, 5,072, 5,365 |
+| Exit | 3,970 | 8,000 | 3,219, 3,052 | 3,405, 3,507 |
+| Entry | 5,560 | 9,000 | 3,545, 3,541 | 3,967, 3,871 |
+
+So a middle keeps 90% once it has settled. **An exit's 87% and an entry's 70% still miss the aim.** The entry may have lost by the change: its one run without it kept 4,186 from 3 to 6 s, and one with only the first rule kept 2,316.
+We suspect that the first flood's losses shorten trains, which regrow slowly on thousands of sparse links. An exit's reads cost over four times as much in the overload, probably since on loopback they also do the destination's sending.
+
+| Tried in `train_test.go` | Result |
+| --- | --- |
+| Trains regrow by eight packets a second, not three | A policer of 10 Mbit/s passed 8.0, not 9.6. |
+| Any busy peer excuses losses, whatever its grant | It passed 4.7. |
+| Excused losses do not slow the path's rate either | No harm there. It was not measured on four cores, and so not kept. |
 
 ## A limit learnt from the wrong load
 
@@ -65,6 +85,9 @@ The four uploads of `bench/networks/offload.sh` take 3.9 to 5.9 s of the 15 that
 | Trains grow back by the second. The socket's queue still passed for a narrow path, of which a train might fill 20 ms. | 29 to 41 |
 | The remembered rate grows a quarter as fast (not kept) | 41 to 58 |
 | A train may fill 60 ms (kept) | 69 to 70 |
+
+Later code had 59 to 65 on ten seeds. The node still reported its own lateness as a queue, and senders' estimates of their paths fell from 37 Mbit/s to under 1.
+While its grants hold them back, and it is not [cautious](stalls.md), it now leaves out the first 100 ms. That gives 65 to 70 on six seeds. The figures for four cores are from before this rule.
 
 ## Cost
 

@@ -4,6 +4,7 @@ import "time"
 
 // caution is a node's memory of having kept chat waiting, from 0 to 1. Bulk fills whatever CPU a node has, and any other need
 // for it, such as the collector's or a neighbour's, then becomes a stall. So a node that has stalled sheds bulk sooner.
+// journal/stalls.md has the reasons.
 type caution float64
 
 // update takes a period in which chat has lain unread for so long.
