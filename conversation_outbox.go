@@ -15,7 +15,7 @@ const outboxJob = "outbox"
 
 // Letter is a text, up to 1,000 files, or both. The service gets the text, and then the files in order.
 type Letter struct {
-	// Key, unless it is empty, makes it harmless to give the same letter again: the service knows its parts by the same IDs. With other content it is another letter.
+	// Key, unless it is empty, makes it harmless to give the same letter again: the service knows its parts by the same IDs. Any other text or file under it is new.
 	// Use a random one, such as [crypto/rand.Text]. Whoever has an unlocked conversation and knows a key can test guesses at its letter.
 	Key   string
 	Text  []byte

@@ -111,3 +111,16 @@ func TestAStreamIsCarriedOnOnlyWithItsOwnInboxAndFile(t *testing.T) {
 		t.Errorf("with another inbox than the stream's: %v", err)
 	}
 }
+
+func TestALetterHasTheSameIDsWhetherItIsSentOrQueued(t *testing.T) {
+	t.Parallel()
+	p := newPost(t)
+	talk, tip := p.open(), enclose(t, "k", "a/x")
+	tip.Text = []byte("tip")
+	testkit.Must(0, talk.Send(testkit.Context(t), tip, nil))
+	testkit.Must(talk.Queue(tip))
+	testkit.Must(talk.Queue(letter("other", "", "twin", "twin")))
+	if p.flushAndExpect(talk, "tip a/x tip twin twin"); p.held()[0].ID != p.held()[2].ID {
+		t.Error("the service cannot tell that the text is a repeat")
+	}
+}

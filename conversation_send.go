@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"lanternpost/internal/base/steady"
@@ -35,7 +33,7 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 	var files []conversation.Attachment
 	for _, enclosure := range enclosures {
 		if enclosure.Content != nil || slices.ContainsFunc(files, func(file conversation.Attachment) bool {
-			return file.Path == pathUnder(enclosure.SentName(), enclosure.Path)
+			return file.Path == conversation.PathUnder(enclosure.SentName(), enclosure.Path)
 		}) {
 			return errors.New("without the outbox, each file needs a Path of its own and no Content")
 		}
@@ -81,15 +79,7 @@ func attachmentOf(file steady.File, name string, digested bool) (_ conversation.
 	if digested {
 		_, err = io.Copy(content, io.NewSectionReader(file, 0, file.Size()))
 	}
-	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Path: pathUnder(name, file.Path()), Identity: file.Identity(), Content: string(content.Sum(nil))}, err
-}
-
-// pathUnder returns the path by which a send's record knows a file. Its last element stands for the name that the service sees.
-func pathUnder(name, path string) string {
-	if name == filepath.Base(path) {
-		return path
-	}
-	return path + "/" + strings.ReplaceAll(name, "/", "\x00")
+	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Path: conversation.PathUnder(name, file.Path()), Identity: file.Identity(), Content: string(content.Sum(nil))}, err
 }
 
 // checkBeforeConverting leaves an earlier release's file as it is until the inbox has shown that it serves this one.

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 
 // A letter's copy is a note that holds an uncompressed zip archive, sealed with age. Only the conversation's file has its key,
 // so locking that locks the copy, and the update that drops the key erases it. A file's entry has its number for a name, and its name for a comment.
-const copyPrefix, textEntry, unsealedEntry = "letter-", "text", "unsealed"
+const copyPrefix, textEntry, unsealedEntry, keyedEntry = "letter-", "text", "unsealed", "keyed"
 
 // ErrUnreadable means that a letter in the outbox cannot be sent.
 var ErrUnreadable = errors.New("the outbox's copy of a letter is missing or damaged")
@@ -84,26 +85,49 @@ func (f *File) notes() (ended, copies []config.Note, _ error) {
 
 // packer writes one letter's copy.
 type packer struct {
-	sum     io.Writer    // gets bytes that are the same only for the same letter
+	key     string
+	sum     io.Writer    // with a key, gets bytes that are the same only for the same letter
 	sealer  *seal.Source // or nil
 	labels  labeller
 	archive *zip.Writer
+
+	digests [][]byte // with a key, those of the text and of each file
+	summed  bool     // sum has had all of the letter, even if the disk has not
 }
 
-func (p packer) writeCopy(note config.Note, text []byte, files []Enclosure) (key string, _ error) {
+func (p *packer) writeCopy(note config.Note, text []byte, files []Enclosure) (key string, _ error) {
 	identity, err := age.GenerateX25519Identity()
 	if err != nil {
 		return "", err
 	}
 	return identity.String(), note.Fill(func(disk io.Writer) error {
-		return encrypt(disk, identity, func(to io.Writer) error {
+		lenient := &lenientWriter{to: disk}
+		if p.key != "" { // the letter may turn out to need no copy
+			disk = lenient
+		}
+		err := encrypt(disk, identity, func(to io.Writer) error {
 			p.archive = zip.NewWriter(to)
 			return cmp.Or(p.pack(text, files), p.archive.Close())
 		})
+		p.summed = err == nil
+		return cmp.Or(err, lenient.err)
 	})
 }
 
-func (p packer) pack(text []byte, files []Enclosure) (err error) {
+// lenientWriter keeps its first error to itself, and discards what follows.
+type lenientWriter struct {
+	to  io.Writer
+	err error
+}
+
+func (w *lenientWriter) Write(p []byte) (int, error) {
+	if w.err == nil {
+		_, w.err = w.to.Write(p)
+	}
+	return len(p), nil
+}
+
+func (p *packer) pack(text []byte, files []Enclosure) (err error) {
 	plain, textSealer := unsealed{text, make([]int64, len(files))}, p.sealer
 	if text == nil {
 		textSealer = nil
@@ -112,31 +136,48 @@ func (p packer) pack(text []byte, files []Enclosure) (err error) {
 	for i := 0; i < len(files) && err == nil; i++ {
 		plain.Sizes[i], err = p.add(fmt.Sprint(i), files[i], p.sealer, p.labels.ofFile(files[i].SentName(), ""))
 	}
-	if p.sealer == nil || err != nil {
-		return err
+	if err == nil && p.sealer != nil {
+		fmt.Fprint(p.sum, p.sealer.Reporters)
+		return p.addJSON(unsealedEntry, plain)
+	} else if err == nil && p.key != "" {
+		return p.addJSON(keyedEntry, keyedLetter{[]byte(p.key), p.digests[1:]})
 	}
-	fmt.Fprint(p.sum, p.sealer.Reporters)
-	entry, err := p.archive.CreateHeader(&zip.FileHeader{Name: unsealedEntry})
+	return err
+}
+
+func (p *packer) addJSON(name string, value any) error {
+	entry, err := p.archive.CreateHeader(&zip.FileHeader{Name: name})
 	if err != nil {
 		return err
 	}
-	return json.NewEncoder(entry).Encode(plain)
+	return json.NewEncoder(entry).Encode(value)
 }
 
-func (p packer) add(name string, file Enclosure, sealer *seal.Source, label seal.Label) (size int64, _ error) {
+func (p *packer) add(name string, file Enclosure, sealer *seal.Source, label seal.Label) (size int64, _ error) {
 	entry, err := p.archive.CreateHeader(&zip.FileHeader{Name: name, Comment: file.SentName()})
 	if err != nil {
 		return 0, err
 	}
+	digest := sha256.New()
 	size, err = file.read(func(content io.Reader) error {
-		if content = io.TeeReader(content, p.sum); sealer != nil {
+		if p.key != "" {
+			content = io.TeeReader(content, digest)
+		}
+		if sealer != nil {
 			return sealer.Seal(entry, label, content)
 		}
 		_, err := io.Copy(entry, content)
 		return err
 	})
-	fmt.Fprintf(p.sum, " %s %x %d", name, file.SentName(), size)
+	p.digests = append(p.digests, digest.Sum(nil))
+	fmt.Fprintf(p.sum, "%x %x ", digest.Sum(nil), file.SentName())
 	return size, err
+}
+
+// keyedLetter is the last entry of an unsealed letter that has a key. It gives the parts the IDs that a send without the outbox would.
+type keyedLetter struct {
+	Key     []byte
+	Digests [][]byte
 }
 
 // unsealed is the last entry of a sealed letter's copy. It has what the outbox shows, and cannot get from the envelopes.
@@ -146,6 +187,7 @@ type unsealed struct {
 }
 
 type letterCopy struct {
+	key         string
 	text, words []byte
 	files       []Attachment
 }
@@ -188,6 +230,8 @@ func (l *letterCopy) take(entry *zip.File, data *io.SectionReader) (err error) {
 		for i, file := range l.files {
 			l.files[i].Envelope, l.files[i].Size = io.NewSectionReader(file.Data, 0, file.Size), plain.Sizes[i]
 		}
+	case entry.Name == keyedEntry:
+		return l.takeKey(data)
 	case entry.Name != textEntry:
 		l.files = append(l.files, Attachment{Name: entry.Comment, Size: data.Size(), Data: copied{data}, Path: entry.Name})
 	case data.Size() > 0:
@@ -195,6 +239,23 @@ func (l *letterCopy) take(entry *zip.File, data *io.SectionReader) (err error) {
 		l.words = l.text
 	}
 	return err
+}
+
+func (l *letterCopy) takeKey(data io.Reader) error {
+	var keyed keyedLetter
+	if err := json.NewDecoder(data).Decode(&keyed); err != nil || len(keyed.Digests) != len(l.files) {
+		return cmp.Or(err, zip.ErrFormat)
+	}
+	l.key = string(keyed.Key)
+	seen := map[string]bool{}
+	for i, file := range l.files {
+		content := string(keyed.Digests[i])
+		if l.files[i].Path, l.files[i].Content = PathUnder(file.Name, file.Path), content; seen[content+file.Name] {
+			l.files[i].Content += file.Path // so that twins both arrive
+		}
+		seen[content+file.Name] = true
+	}
+	return nil
 }
 
 // copied is a file within a copy, whose damage shows only as it is read.

@@ -20,3 +20,12 @@ func TestALettersKeyOutlivesItInNoUnfinishedUpdate(t *testing.T) {
 		t.Errorf("the folder has %v", left)
 	}
 }
+
+func TestQueueFirstFreesTheRoomOfACopyThatWasCutShort(t *testing.T) {
+	file := testkit.Must(Create(filepath.Join(t.TempDir(), "c"), newState(), nil))
+	testkit.Must(0, file.copyOf(record{ID: "KILLED"}).Write([]byte("half")))
+	testkit.Must(file.Queue("", []byte("tip"), nil))
+	if _, copies, _ := file.notes(); len(copies) != 1 {
+		t.Errorf("the copies are %v", copies)
+	}
+}

@@ -22,6 +22,14 @@ type Attachment struct {
 	Envelope *io.SectionReader
 }
 
+// PathUnder returns the path by which a send's record knows a file. Its last element stands for the name that the service sees.
+func PathUnder(name, path string) string {
+	if name == filepath.Base(path) {
+		return path
+	}
+	return path + "/" + strings.ReplaceAll(name, "/", "\x00")
+}
+
 // partOf returns the digests by which a record knows a file.
 func (s *Sending) partOf(file Attachment) part {
 	p := part{Name: s.nameOf(file.Path), Base: s.file.baseDigest(file.Path)}

@@ -1,12 +1,12 @@
 package conversation
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"lanternpost/internal/base/config"
@@ -31,6 +31,9 @@ func (f *File) Queue(key string, text []byte, files []Enclosure) (id string, _ e
 
 // QueueSealed is Queue. Unless sealer is nil, the copy holds envelopes, so that every try sends the same bytes.
 func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files []Enclosure) (id string, _ error) {
+	if err := f.Sweep(); err != nil { // a run that was killed may have left a copy in the room that this one needs
+		return "", err
+	}
 	r := record{ID: rand.Text()}
 	note := f.copyOf(r)
 	unlock, err := config.Lock(context.Background(), f.path, note.Name) // so that nobody sweeps the copy away
@@ -38,12 +41,14 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 		return "", err
 	}
 	defer unlock()
-	sum, p := sha256.New(), packer{sum: io.Discard, sealer: sealer, labels: f.labelsUnder(r.ID)}
+	sum := sha256.New()
+	p := packer{key: key, sum: sum, sealer: sealer, labels: f.labelsUnder(r.ID)}
 	if key != "" {
-		p.sum, p.labels = sum, f.labelsUnder(f.digestOfKey(key))
+		p.labels = f.labelsUnder(f.digestOfKey(key))
 	}
-	if r.CopyKey, err = p.writeCopy(note, text, files); err != nil {
-		return "", errors.Join(err, note.Remove())
+	var unwritten error
+	if r.CopyKey, unwritten = p.writeCopy(note, text, files); !p.summed {
+		return "", errors.Join(unwritten, note.Remove())
 	}
 	if r.Letter = r.ID; key != "" {
 		r.Letter = f.digest("\x0b" + string(sum.Sum(nil)) + key)
@@ -54,6 +59,8 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 			return nil
 		} else if len(c.Queued()) >= MaxQueued {
 			return ErrOutboxFull
+		} else if unwritten != nil {
+			return unwritten
 		}
 		c.sends, added = append(c.sends, r), true
 		return nil
@@ -93,7 +100,7 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnreadable, err), sealed.Close())
 	}
-	s, _, _ := f.newSending(id, "", letter.text, letter.files)
+	s, _, _ := f.newSending(cmp.Or(letter.key, id), "", letter.text, letter.files)
 	s.Words = letter.words
 	s.head, s.unlock = record{ID: r.ID, Letter: id, CopyKey: r.CopyKey}, func() { _ = sealed.Close() } // it was only read
 	return s, nil
@@ -136,12 +143,18 @@ func (f *File) Retire(letters []*Sending, losses uint32) error {
 
 // Cancel takes a letter out of the outbox, and reports whether it was there.
 func (f *File) Cancel(id string) (found bool, _ error) {
-	err := f.unqueue(func(c *Conversation) error {
-		if found = slices.Contains(c.Queued(), id); found {
+	var note config.Note
+	cancel := func(c *Conversation) error {
+		if i := slices.IndexFunc(c.sends, func(r record) bool { return r.isQueued() && r.Letter == id }); i >= 0 {
+			found, note = true, f.copyOf(c.sends[i])
 			c.dropLetter(id)
 		}
 		return nil
-	})
+	}
+	err := f.unqueue(cancel)
+	if err != nil && found && note.Remove() == nil { // on a full disk, that makes room for the update
+		err = f.unqueue(cancel)
+	}
 	return found, err
 }
 
@@ -159,7 +172,7 @@ func (f *File) unqueue(change func(*Conversation) error) error {
 	return f.Sweep()
 }
 
-// Sweep reloads the file, and removes the copies whose keys it does not hold and never will.
+// Sweep removes the copies whose keys the file does not hold and never will.
 func (f *File) Sweep() error {
 	_, copies, err := f.notes()
 	copies = slices.DeleteFunc(copies, func(note config.Note) bool {
@@ -170,7 +183,9 @@ func (f *File) Sweep() error {
 		err = errors.Join(err, lockErr)
 		return !ended
 	})
-	if err := errors.Join(err, f.Reload()); err != nil {
+	if len(copies) == 0 {
+		return err
+	} else if err := errors.Join(err, f.Reload()); err != nil {
 		return err
 	}
 	for _, note := range slices.DeleteFunc(copies, f.holdsKeyOf) {
