@@ -55,6 +55,7 @@ Goodput was 403, chat's p90 was 7 s, and 3,171 circuits were rebuilt. Two client
 They may have had less than their chat needs of a full machine. It was also that guest's first run, which [has been the worst before](surge.md#three-seeds-at-the-whole-size).
 
 We tried giving a relay all its threads once it is 80 ms late, since its CPU time cannot show the need on a full machine. On four cores the p99 was 1.07, 0.98 and 0.85 s with that, and 0.88, 0.99 and 0.95 without, so it was not kept.
+With 60 relays on five cores, offered 699 Mbit/s, it was 1.07, 1.18 and 1.29 s against 1.14, 1.17 and 1.36, for goodputs of 292 to 469 against 280 to 357.
 Those runs had no such collapse, so it is still the next thing to try on the large case.
 
 An inbox on a full machine sometimes makes 500 to 1,000 commits a second, because it takes its service for one that replies in lockstep. We guessed that chance kept that up, but asking for three times the proof did not end it.
