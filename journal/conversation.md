@@ -67,7 +67,7 @@ and the messenger's copy of the rules was only about 100 lines, of which it keep
 
 ## Room that is left
 
-Sealing belongs inside `Queue`, between the digest and the copy. The copy then holds the ciphertext, so that every try sends the same bytes, and a repeat is still known.
+[Sealing](sealed-tips.md) lies inside `Queue`, between the digest and the copy. The copy then holds the ciphertext, so that every try sends the same bytes, and a repeat is still known.
 A page needs `Queue` for readers, `Outbox`, `Cancel`, the callbacks for progress and receipts, `Receive` with `All` and `Follow`, and `Forget`.
 `Send` has no copy, so a command that seals must either queue its letter or keep its ciphertext in another way.
 
