@@ -66,3 +66,30 @@ func TestADamagedReplyStopsBreakingItsStreamsConnections(t *testing.T) {
 		}
 	}
 }
+
+// After a loss, a source counts the replies as they arrive, since some may be repeats.
+func TestADamagedReplyIsToldAfterALossToo(t *testing.T) {
+	t.Parallel()
+	m, lost, spoilt := newMovingInbox(t, InitOptions{}), noise(3*message.ChunkSize), noise(3*message.ChunkSize)
+	check(m.sources[0].Attach(m.ctx, file("minutes", lost, "key")))
+	m.postMany(m.sources[0].State().ID(), 1, "earlier")
+	must(m.sources[0].Receive(m.ctx))
+	m.damage(lost)
+	_, _ = m.readFile(m.all()[0].Ref)
+	m.deleteAll(m.all()...)
+	_ = m.lossOf(t)
+	check(m.sources[0].Close())
+	state := m.sources[0].State()
+	m.postMany(state.ID(), 1, "before")
+	m.postMany(state.ID(), 1, string(spoilt))
+	m.damage(spoilt)
+
+	source := m.resumeVia(state, m.dial)
+	for i, want := range []error{nil, message.ErrDamaged} {
+		if waiting := must(source.Waiting(m.ctx)); waiting != uint64(2-i) {
+			t.Errorf("after %d replies, %d wait", i, waiting)
+		}
+		_, err := source.Receive(m.ctx)
+		m.wantError(err, want)
+	}
+}

@@ -53,6 +53,8 @@ func (s *Stream) countArrived() (count uint64, all, counted bool) {
 	last := s.welcome.Replies
 	if !s.state.mayRepeat() && len(s.dropping) == 0 && !slices.ContainsFunc(s.replies, func(a arrival) bool { return a.repeat }) || last <= s.state.Taken.Number {
 		return last - min(last, s.state.Taken.Number), true, true
+	} else if c := s.carrier; c != nil && c.damaged && c.lastReply < last && !s.passing() { // no more will arrive
+		return s.countNew(last) + 1, false, true
 	} else if len(s.replies) == 0 || s.passing() {
 		return 0, false, false
 	}
