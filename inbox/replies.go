@@ -31,7 +31,7 @@ type Outgoing struct {
 	Stream StreamID `json:"stream"`
 	Body   []byte   `json:"body"`
 	// Key, unless it is empty, makes a retry safe: a repeat adds nothing, and other content gets ErrConflict.
-	// That holds until the reply has been deleted and its stream has had 1,024 later keys. An older repeat is
+	// That holds until the reply has been deleted and its stream has had 4,096 later keys. An older repeat is
 	// sent again, under its first ID.
 	Key  string      `json:"key,omitzero"`
 	File *StoredFile `json:"file,omitzero"` // in place of Body

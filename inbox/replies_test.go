@@ -145,7 +145,7 @@ func testSerialsAndErasing(t *testing.T, r *rig) {
 	}
 	must(remote.Post(r.ctx, reply(1)))
 	must(remote.PostFile(r.ctx, reply(2), Attachment{"a", 1}, strings.NewReader("a")))
-	const last = 1100
+	const last = 4200
 	var later []Outgoing
 	for serial := 3; serial <= last; serial++ {
 		later = append(later, reply(serial))
@@ -161,8 +161,8 @@ func testSerialsAndErasing(t *testing.T, r *rig) {
 	source.Keep(last)
 	check(source.Flush(r.ctx))
 	r.eventually("every reply is erased", func() bool { return r.summary(source.State().ID()).ReplyBytes == 0 })
-	if listed := must(remote.Replies(r.ctx, source.State().ID(), 0, 0)); listed[0].Ref != (Ref{}) || !listed[0].Taken || !listed[999].Ref.Names(listed[999].ID) {
-		t.Errorf("the replies go from %+v to %+v", listed[0], listed[999])
+	if listed := must(remote.Replies(r.ctx, source.State().ID(), 0, 0)); listed[0].Ref != (Ref{}) || !listed[0].Taken || !listed[MaxPage-1].Ref.Names(listed[MaxPage-1].ID) {
+		t.Errorf("the replies go from %+v to %+v", listed[0], listed[MaxPage-1])
 	}
 
 	_, err := remote.Post(r.ctx, reply(1))

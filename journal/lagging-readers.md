@@ -8,6 +8,9 @@ since the next has begun before it asks again. Each of those could save 1,300 me
 
 **The mend.** A page now holds 4,000 messages, which is as many as three commits can save. That serves replicas and PostgreSQL too, and slows no source. [Its gain](stalls.md#what-we-chose) was measured only on a lone inbox.
 
+**What we had missed.** Pages of 1,000 fitted within a stream's last 1,024 reply keys, and that was what made answering a page again safe. With the longer pages, a repeated batch to one stream delivered all 4,000 replies twice.
+So a stream now remembers 4,096 keys, which costs a busy one about 500 kB more. Refusing such a batch would not have helped a service that posts its replies one by one.
+
 ## Pacing lost
 
 The first mend, in the commit "Let a consumer keep up with a surge", kept pages of 1,000. Once a consumer had acknowledged a full one, the next five commits took about 200 messages of chat each.

@@ -67,7 +67,7 @@ func warnOfForgottenKeys(ctx context.Context, remote *inbox.Remote, id inbox.Str
 	before := id
 	clear(before[len(id)/2:])                                       // the first half is all that `list` shows
 	if streams, err := remote.Streams(ctx, before, 1); err != nil { // as when another stream's database is down
-		fmt.Fprintln(os.Stderr, "The inbox did not say which keys it has forgotten. If the stream has had 1,024 since yours, it is sent again, under its first ID.")
+		fmt.Fprintln(os.Stderr, "The inbox did not say which keys it has forgotten. If the stream has had 4,096 since yours, it is sent again, under its first ID.")
 	} else if len(streams) > 0 && streams[0].ID == id && streams[0].KeysForgotten > 0 {
 		fmt.Fprintf(os.Stderr, "The inbox may have forgotten this stream's first %d keys. If yours is one of those, it is sent again, under its first ID.\n", streams[0].KeysForgotten)
 	}

@@ -76,9 +76,11 @@ func TestTheLastFileIsHeldEvenWithoutItsRecord(t *testing.T) {
 // remembered. It returns the ID of the first file, which is attachment 1. The first key is "0".
 func (p process) outliveFirstKeyAndFile(s *source) MessageID {
 	p.attach(s, message.AttachmentID{1}, []byte("x"))
-	first, drafts := p.ids()[0], make([]Draft, remembered+2*trailPage)
+	first, drafts := p.ids()[0], make([]Draft, rememberedKeys+2*trailPage)
 	for i := range drafts {
 		drafts[i] = Draft{Stream: s.id, Key: fmt.Sprint(i)}
+	}
+	for range remembered + 2*trailPage {
 		p.attach(s, randomID(), []byte("x"))
 	}
 	p.ReplyAll(p.t.Context(), drafts)

@@ -68,6 +68,11 @@ func TestABatchTakesAFixedNumberOfRoundTrips(t *testing.T) {
 	}
 	const ping = 1 // of a pooled connection that has been idle
 	busy, round := sources[0], 0
+	earlier := make([]Draft, rememberedKeys-remembered)
+	for i := range earlier {
+		earlier[i] = Draft{Stream: busy.id, Key: fmt.Sprint("earlier ", i)}
+	}
+	p.ReplyAll(t.Context(), earlier)
 	// Half of each batch is one stream's, and the rest is spread over many.
 	for _, size := range []int{2 * remembered, 20, 1000} { // the first fills the trails, and prepares the statements
 		count := func(what string, most int64, call func()) {

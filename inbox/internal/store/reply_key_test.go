@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"lanternpost/internal/lab/testkit"
@@ -34,7 +36,7 @@ func TestAKeyStandsForOneContentWhetherOrNotItsReplyIsHeld(t *testing.T) {
 func TestRepliesWithoutKeysPushNoKeyOut(t *testing.T) {
 	p, s := start(t, newMemory(), roomy), newSource(1)
 	p.send(s)
-	drafts := make([]Draft, 2*remembered)
+	drafts := make([]Draft, rememberedKeys+remembered)
 	for i := range drafts {
 		drafts[i].Stream = s.id
 	}
@@ -65,5 +67,48 @@ func TestARepeatedForwardGoesByItsFilesIDAndNotItsPlace(t *testing.T) {
 	elsewhere := NewRef(uint64(file.Place)+100, file.ID).Short()
 	if _, err := p.forward(s, inItsPlace); !errors.Is(err, ErrConflict) || testkit.Must(p.forward(s, elsewhere)) != 1 {
 		t.Errorf("once it is deleted, another file in its place gave %v, or its own ID added a reply", err)
+	}
+}
+
+// A service that crashes, or gets no answer, answers its whole page again.
+func TestAPageOfRepliesToOneStreamCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	p, _, s := answerable(t)
+	for page := range 2 {
+		drafts := make([]Draft, MaxPage)
+		for i := range drafts {
+			drafts[i] = Draft{Stream: s.id, Key: fmt.Sprint(page, i), Erase: true}
+		}
+		first := p.ReplyAll(t.Context(), drafts)
+		p.take(s)
+		p.pass(0)
+		if again := p.ReplyAll(t.Context(), drafts); first[0].Err != nil || !slices.Equal(again, first) || p.summary().ReplyBytes != 0 {
+			t.Fatalf("the first reply gave %v, and then %v", first[0], again[0])
+		}
+	}
+}
+
+func TestATrailOfKeysGrowsFromTheLengthOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	const earlier = remembered + 3*trailPage + 1
+	p, _, s := answerable(t)
+	testkit.Must(0, p.shardOf(s.id).update(t.Context(), s.id, operation{}, func(t *txn, s *stream) error {
+		keys := t.keys(s)
+		keys.mostExtra = 0
+		for range earlier {
+			keys.add(make([]byte, keys.size))
+		}
+		return nil
+	}))
+	gone := p.summary().KeysForgotten
+	for count := uint64(earlier + 1); count < earlier+rememberedKeys; count++ {
+		p.post(serialDraft(s, count))
+		if got, want := p.summary().KeysForgotten, max(gone+rememberedKeys, (count-1)/trailPage*trailPage)-rememberedKeys; got != want {
+			t.Fatalf("of %d keys it has forgotten %d, and not %d", count, got, want)
+		}
+	}
+	p.take(s)
+	if p.pass(2 * message.Lifetime); p.status().Bytes != rowCost {
+		t.Errorf("in the end the status is %+v", p.status())
 	}
 }

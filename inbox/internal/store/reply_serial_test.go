@@ -22,7 +22,7 @@ func TestAnOldRetryIsRefusedWithASerialAndKeepsItsIDWithout(t *testing.T) {
 	first := p.post(plain)
 	p.postFile(serialDraft(s, 1), "gate A")
 	var drafts []Draft
-	for serial := range uint64(remembered + 2*trailPage) {
+	for serial := range uint64(rememberedKeys + 2*trailPage) {
 		drafts = append(drafts, serialDraft(s, serial+2))
 	}
 	last := p.ReplyAll(t.Context(), drafts)[len(drafts)-1].Ref
@@ -52,14 +52,14 @@ func TestNoCopyOfTheStoreTakesAKeyWithASerialTwice(t *testing.T) {
 		random, taken := rand.New(rand.NewPCG(seed, 0)), map[uint64]Ref{}
 		backups, newest, refused := []copyOfStore{{db.copy(), maps.Clone(taken)}}, uint64(1), 0
 		for step := range 40 {
-			drafts := make([]Draft, 300)
+			drafts := make([]Draft, 1200)
 			for i := range drafts {
 				newest += random.Uint64N(2)
-				drafts[i] = serialDraft(s, newest-random.Uint64N(min(newest, []uint64{1, 50, 5000}[random.IntN(3)])))
+				drafts[i] = serialDraft(s, newest-random.Uint64N(min(newest, []uint64{1, 200, 20000}[random.IntN(3)])))
 			}
 			for i, result := range p.ReplyAll(t.Context(), drafts) {
 				earlier, repeats := taken[drafts[i].Serial]
-				if errors.Is(result.Err, ErrKeyExpired) && len(taken) > remembered {
+				if errors.Is(result.Err, ErrKeyExpired) && len(taken) > rememberedKeys {
 					refused++
 				} else if result.Err != nil || repeats && result.Ref != earlier {
 					t.Fatalf("with seed %d, serial %d gave %v, and before that %v", seed, drafts[i].Serial, result, earlier)

@@ -28,9 +28,11 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 		p.send(s, repeated(each, "hello")...)
 		var drafts []Draft
 		for range each {
+			p.attach(s, randomID(), []byte("x"))
+		}
+		for range rememberedKeys + 2*trailPage {
 			count++
 			drafts = append(drafts, Draft{Stream: s.id, Key: fmt.Sprint(count)})
-			p.attach(s, randomID(), []byte("x"))
 		}
 		p.ReplyAll(t.Context(), drafts)
 		p.take(s)
@@ -44,8 +46,8 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 		t.Errorf("rounds left %v rows of %v bytes, and the status is %+v", rows, sizes, status)
 	}
 
-	if number := testkit.Must(p.reply(s, nil, fmt.Sprint(count-remembered+1))); number != uint64(count-remembered+1) {
-		t.Errorf("a key among the last %d gave reply %d", remembered, number)
+	if number := testkit.Must(p.reply(s, nil, fmt.Sprint(count-rememberedKeys+1))); number != uint64(count-rememberedKeys+1) {
+		t.Errorf("a key among the last %d gave reply %d", rememberedKeys, number)
 	}
 	if outcome := p.send(&first, []byte("hello")); outcome.Refusal != message.ErrForgotten || outcome.Held != s.saved {
 		t.Errorf("a retry that is too old to judge gave %+v", outcome)
@@ -55,7 +57,7 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 func TestAKeyIsRecognisedForAsLongAsItsReplyIsHeld(t *testing.T) {
 	p, s := start(t, newMemory(), roomy), newSource(1)
 	p.send(s)
-	drafts := make([]Draft, 3*remembered)
+	drafts := make([]Draft, rememberedKeys+2*remembered)
 	for i := range drafts {
 		drafts[i] = Draft{Stream: s.id, Key: fmt.Sprint(i)}
 	}

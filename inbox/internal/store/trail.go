@@ -7,25 +7,30 @@ import (
 )
 
 const (
-	// remembered is how many of a stream's last messages, replies, keys and files are sure to be
+	// remembered is how many of a stream's last messages, replies and files are sure to be
 	// recognised if they come again. A source never has more than this without a receipt.
 	remembered = message.WindowCount
+	// rememberedKeys is the same for replies' keys. It is over MaxPage, since a service may answer a whole page again.
+	rememberedKeys = 4096
 	// trailPage is how many items of a trail share a row.
 	trailPage = 8
+	// extraShift is where a trail's Extra is stored in its Count. So one that an earlier release stored has none.
+	extraShift = 48
 )
 
 // trailKind says what a trail's items are.
 type trailKind struct {
-	letter byte // in the keys of its pages
-	size   int  // of an item
+	letter    byte   // in the keys of its pages
+	size      int    // of an item
+	mostExtra uint64 // items that it keeps beyond remembered
 }
 
 var (
-	messageTrail = trailKind{'m', 16}
-	replyTrail   = trailKind{'r', 32}
-	keyTrail     = trailKind{'k', 24}
-	fileTrail    = trailKind{'f', 16}
-	chunkTrail   = trailKind{'c', 16}
+	messageTrail = trailKind{'m', 16, 0}
+	replyTrail   = trailKind{'r', 32, 0}
+	keyTrail     = trailKind{'k', 24, rememberedKeys - remembered}
+	fileTrail    = trailKind{'f', 16, 0}
+	chunkTrail   = trailKind{'c', 16, 0}
 )
 
 // trail is the end of a list that only grows, whose items are numbered from 1. The last
@@ -33,11 +38,16 @@ var (
 // Those before are in pages, and the oldest page goes as a new one is filled.
 type trail struct {
 	Count uint64
+	Extra uint64 // items that it has beyond remembered
 	Tail  []byte // the items of the last page, which may be full
 }
 
 func (r *trail) fields(c *codec, kind trailKind) {
-	numbers(c, &r.Count)
+	if both := r.Count | r.Extra<<extraShift; kind.mostExtra == 0 {
+		numbers(c, &r.Count)
+	} else if numbers(c, &both); c.reading {
+		r.Count, r.Extra = both&(1<<extraShift-1), both>>extraShift
+	}
 	c.slice(&r.Tail, int(r.Count-r.paged())*kind.size)
 }
 
@@ -45,7 +55,7 @@ func (r *trail) fields(c *codec, kind trailKind) {
 func (r *trail) paged() uint64 { return (max(r.Count, 1) - 1) / trailPage * trailPage }
 
 // forgotten returns how many of the first items are gone.
-func (r *trail) forgotten() uint64 { return max(r.paged(), remembered) - remembered }
+func (r *trail) forgotten() uint64 { return max(r.paged(), remembered) - remembered - r.Extra }
 
 // openTrail is a trail within a transaction.
 type openTrail struct {
@@ -110,7 +120,9 @@ func (o openTrail) set(number uint64, offset int, part [16]byte) {
 func (o openTrail) add(item []byte) {
 	if len(o.Tail) == trailPage*o.size {
 		o.t.put(o.pageKey(o.Count), o.Tail)
-		if o.Count > remembered {
+		if o.Count > remembered && o.Extra < o.mostExtra {
+			o.Extra += trailPage
+		} else if o.Count > remembered {
 			o.dropPage(o.forgotten() + 1)
 		}
 		o.Tail = nil
@@ -141,7 +153,7 @@ func (o openTrail) restart(count uint64) {
 	for first := o.forgotten() + 1; first <= o.Count; first += trailPage {
 		o.dropPage(first)
 	}
-	o.Count = count
+	o.Count, o.Extra = count, 0
 	o.Tail = make([]byte, int(count-o.paged())*o.size)
 	o.t.remember(int64(count-o.forgotten()) * o.itemCost())
 }
