@@ -84,7 +84,7 @@ func (c *checker) checkMessages(ctx context.Context, messages []Incoming) error 
 	return nil
 }
 
-// mendPiece stores a piece of a large message again, if it cannot be read. They come in order, so the last makes the message whole.
+// mendPiece stores a piece of a large message again, if it cannot be read. The service may take the message as soon as all can.
 func (c *checker) mendPiece(ctx context.Context, held heldEntry, piece Incoming) error {
 	lacks, err := c.lacksPieces(held.Body, piece.Offset/message.ChunkSize, message.Chunks(piece.Offset+int64(len(piece.Body))))
 	if err != nil || !lacks && (!held.Spoilt || !piece.Ends()) {
@@ -93,7 +93,7 @@ func (c *checker) mendPiece(ctx context.Context, held heldEntry, piece Incoming)
 	return c.update(ctx, c.stream, operation{bytes: len(piece.Body)}, func(t *txn, s *stream) error {
 		if entry, _ := load[entryRecord](t, logKey(held.place)); entry.Body == held.Body && t.messages(s).knows(piece.Number) && t.messages(s).holds(piece.Position) {
 			t.putPieces(entry.Body, piece.Offset, piece.Body)
-			entry.Spoilt, t.deleted = !piece.Ends(), true
+			entry.Spoilt, t.deleted = !t.canRead(entry.content), true
 			t.save(logKey(held.place), &entry)
 			t.notices = append(t.notices, notice{kind: noticeLog})
 		}
@@ -119,6 +119,8 @@ func (s *shard) spoil(ctx context.Context, e Entry) error {
 	return s.update(ctx, e.Stream, operation{}, func(t *txn, stream *stream) error {
 		entry, held := load[entryRecord](t, logKey(e.Place))
 		if !held || entry.Body != e.parts || entry.Spoilt && len(uploads) == 0 {
+			return nil
+		} else if entry.Number != 0 && t.canRead(entry.content) { // a repeat has mended it meanwhile
 			return nil
 		}
 		for _, upload := range uploads {
@@ -158,19 +160,26 @@ func (t *txn) changeClosed(s *stream, place Place, entry entryRecord, change fun
 	}
 }
 
+// canRead reports whether a text has all its pieces. It asks for each, so that a shared database takes one round trip.
+func (t *txn) canRead(text content) bool {
+	whole := true
+	for index := range message.Chunks(text.Size) {
+		k := pieceKey(text.Body, index)
+		if _, justSaved := t.written[string(k)]; !justSaved {
+			piece, err := t.snapshot.get(k)
+			t.note(unlessDamage(err))
+			whole = whole && piece != nil
+		}
+	}
+	return whole
+}
+
 // mendText stores the body of a reply that is repeated, if its own cannot be read.
 func (t *txn) mendText(s *stream, number uint64, body []byte) {
 	if len(body) <= InlineSize {
 		return
 	}
-	record, _ := t.reply(s, number)
-	whole := true
-	for index := range message.Chunks(record.Size) {
-		piece, err := t.snapshot.get(pieceKey(record.Body, index))
-		t.note(unlessDamage(err))
-		whole = whole && piece != nil
-	}
-	if _, justSaved := t.written[string(pieceKey(record.Body, 0))]; !whole && !justSaved {
+	if record, _ := t.reply(s, number); !t.canRead(record.content) {
 		fresh := content{Body: NewBodyID(), Size: record.Size}
 		t.putPieces(fresh.Body, 0, body)
 		t.replaceBody(s, number, record, fresh)

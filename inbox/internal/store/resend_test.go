@@ -91,3 +91,27 @@ func TestAMessageInADamagedTableIsNotCalledSavedAgain(t *testing.T) {
 		}
 	}
 }
+
+// A service reads a message as soon as it can, which may be long before the repeat's last piece.
+func TestDeletingAMessageThatARepeatHasMendedIsNoLoss(t *testing.T) {
+	t.Parallel()
+	for _, mends := range []bool{false, true} {
+		db, s := newMemory(), newSource(0)
+		p, pieces := start(t, db, roomy), s.pieces(4)
+		p.want("the first copy", p.offer(pieces...), 0)
+		entry, rows := p.entries()[0], db.copy()
+		delete(rows, string(pieceKey(entry.parts, 0)))
+		delete(rows, string(pieceKey(entry.parts, 1)))
+		db.restore(rows)
+		testkit.Must(0, p.shardOf(s.id).spoil(t.Context(), entry))
+		p.hello(s)
+		repeat, want := s.pieces(4), message.ErrRecall
+		if p.offer(repeat[0]); mends {
+			p.offer(repeat[1])
+			testkit.Must(0, p.shardOf(s.id).spoil(t.Context(), entry)) // for a read that failed just before
+			want = 0
+		}
+		testkit.Must(0, p.Delete(t.Context(), entry.Ref()))
+		p.want("the next hello", p.hello(s).Refusal, want)
+	}
+}
