@@ -31,6 +31,7 @@ type losses struct {
 	untold   map[uint64]*fate // the messages whose receipts its state has, and that have not been told lost
 	owed     map[uint64]*fate // those with any receipt, that have been neither passed nor told lost
 	items    []time.Time      // of its receipts and replies
+	uploaded time.Time        // of its latest receipt for a file
 	heard    time.Time        // no answer that it has yet to get is older
 	wentOnIn int              // how many losses the store had had at its latest receipt
 	reached  uint64           // its state's message number
@@ -52,6 +53,7 @@ func (l *losses) resume(saved uint64) {
 func (c conversations) goOn(s *stream, f *fate, e journal.Event) {
 	s.items = append(s.items, e.Time)
 	if e.Name != "" {
+		s.uploaded = e.Time
 		return
 	}
 	if s.saved, s.reached = e.Number, e.Number; f.sentAgain.After(s.heard) {
@@ -88,7 +90,7 @@ func (c conversations) tell(s *stream, e journal.Event) {
 		c.broke(FalseAlarm, e, "the inbox claims a loss, though it kept its disk")
 	case s.store.keptSince(agreed.from) && !forgot:
 		c.broke(FalseAlarm, e, "it is told of one loss twice")
-	case e.Earlier && !forgot && !s.lostWhatItLeapt(e, in) && in.has(s.beforeRecent(agreed)):
+	case e.Earlier && !forgot && !s.lostWhatItLeapt(e, in) && !s.lostWhatAFileOvertook(in) && in.has(s.beforeRecent(agreed)):
 		c.broke(FalseAlarm, e, "it is warned of earlier messages, though the store has all but its last %d items", recentItems)
 	default:
 		c.checkNamed(s, e, in)
@@ -104,6 +106,14 @@ func (c conversations) tell(s *stream, e journal.Event) {
 func (s *stream) lostWhatItLeapt(e journal.Event, in view) bool {
 	return slices.ContainsFunc(s.leapt, func(n uint64) bool {
 		return e.Number <= n && n <= e.Size && !slices.ContainsFunc(s.at[place{number: n}], func(f *fate) bool { return in.has(f.held...) })
+	})
+}
+
+// lostWhatAFileOvertook reports whether a loss takes a message that the store surely had, and whose receipt a file's has overtaken.
+// The file's mark covers that message, which may as well be another copy's, so the source must warn.
+func (s *stream) lostWhatAFileOvertook(in view) bool {
+	return slices.ContainsFunc(s.at[place{number: s.reached + 1}], func(f *fate) bool {
+		return len(f.held) > 0 && f.sentAgain.Before(s.uploaded) && !in.has(f.held...)
 	})
 }
 

@@ -57,6 +57,7 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 	unsure := func(first, last uint64) Event {
 		return Event{Kind: ToldLost, Stream: "s", Number: first, Size: last, Earlier: true}
 	}
+	overtaken := story{sent(2), read(2), file(Sent, "x"), file(Saved, "x"), file(Read, "x")}
 	healthy := join(story{opened(0)}, delivered(1, 1), story{finished})
 
 	for name, test := range map[string]struct {
@@ -91,6 +92,9 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		"unsure of one leap twice":           {join(leapt, story{restore(1), opened(4), unsure(2, 4), opened(4), backUp(3)}, delivered(5, 5), story{restore(3), unsure(5, 5), finished}), FalseAlarm},
 		"unsure after a fork with no leap":   {join(story{backUp(1)}, delivered(2, 2), story{{Kind: DiskLost, Host: "source"}, opened(1), fork, opened(2), restore(1), unsure(2, 2), finished}), FalseAlarm},
 		"unsure with no fork":                {join(wentBack, story{opened(3), restore(1), unsure(2, 3), finished}), FalseAlarm},
+		"unsure of what a file overtook":     {join(story{backUp(1)}, overtaken, story{restore(1), toldEarlier}), ""},
+		"unsure, though that is held":        {join(overtaken, story{backUp(1), restore(1), toldEarlier}), FalseAlarm},
+		"unsure, though no file overtook":    {story{backUp(1), sent(2), read(2), restore(1), toldEarlier}, FalseAlarm},
 		"a held message called gone":         {join(story{backUp(1)}, delivered(2, 2), story{restore(1), told(1, 2)}), FalseAlarm},
 		"some called gone":                   {join(story{sent(2), sent(3), saved(3), backUp(1), saved(2), read(2), read(3)}, delivered(4, 4), story{restore(1), toldSome}), ""},
 		"an unsent message called gone":      {story{restore(0), told(1, 2)}, FalseAlarm},
