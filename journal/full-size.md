@@ -94,3 +94,20 @@ One machine's tunnel took 0.6 cores, where one had taken 1.1 in the first rehear
 ## The second full run's question
 
 Were those three causes all? It has the linear draw and bundled TCP, and hosts are placed by the test of 4 s that picks out slow machines. It takes 226 large machines, where 237 had work in the first.
+
+**They were enough for the steady load.** Commit cd1baa1a carried 40.7 Gbit/s with a warm p99 of 0.85 s, and [the results](../docs/results.md#the-full-size) have the rest. The run cost 403 core-hours.
+The two runs differ in all three remedies and in the product's CPU, so they do not say what each gained by itself. These measures belong mainly to one each:
+
+| | First run | Second |
+| --- | --- | --- |
+| Senders' lateness, p99 in ms (the draw) | 663 | 18 |
+| Goodput in the outage's worst 5 s, Gbit/s (the draw) | 9 | 34 |
+| Switches' lateness, p99 in ms (bundled TCP) | 154 | 35 |
+| Hosts' cores for each Gbit/s (the draw, and cheaper relays) | 16.9 | 13.6 |
+| Machines over 80% busy (all, with the placement) | 6 | 1 |
+
+- **The test of 4 s found the worst machine, but we gave it too much.** It scored 61% of a good one, and then lost 55% of its time. Its client host shed nearly all bulk, and ever more of its streams stopped for good. A machine that scores so low should get nothing. `bench/machine-speed.py` is a tidied copy of that test.
+  Another was sound until second 175, and then as bad, which no test beforehand can find.
+- **The return from the outage is still worse than the outage,** as it was [at the first full size](scale.md#what-broke). About two fifths of the slow messages then touched those two machines.
+- **The slice still flatters.** It carried its part of 67 Gbit/s with a p99 of 0.75 s, where the whole had 1.08 s at 47.
+- We missed the aim of 200 machines and 270 core-hours. Starting the machines takes three minutes, which we had not counted.

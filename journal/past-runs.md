@@ -516,3 +516,45 @@ No entry lost its weight. The backlog takes nearly all of the default `--drain` 
 can break *stuck* while it still makes progress. The ten machines had `--drain 150s`, and four cores for
 the first three. That run is of commit `1638d12`, which differs in the shedding of bulk and in one rule for tiers.
 
+
+## The third release on a slice
+
+The previous release here is faa8cd6. The [slice](../docs/testnet.md#a-slice-of-the-full-size) is 204 relays, 13,600 users and 17 inboxes on 17 machines, with links as sparse as among 6,000 relays.
+Packets between the machines pass through a virtual network that takes about half of their CPU. The load rises in eight stairs of 10 s. It is *carried*
+if the warm p99 is under 1 s and 99% of attachment bytes arrive. Commit 4722eb6 and the previous release, with lanes added, ran alternately on the same machines and placement, with `--load 0.15 --surge 0.36`.
+
+| Seeds 42, 43 and 44 | Previous release | Now |
+| --- | --- | --- |
+| Highest load carried, Mbit/s | 767, 598, 758 | 1,250, 1,331, 1,421 |
+| Warm p99 where about 1,280 Mbit/s is offered, s | 8.0, never, 7.9 | 0.93, 0.99, 0.81 |
+| Goodput on the last stair, where about 1,580 is offered | 397, 578, 524 | 1,163, 1,379, 1,357 |
+| Warm p99 on that stair, s | never | 1.33, 1.64, 1.23 |
+| Small messages never answered | 4,986, 16,954, 2,604 | 0 |
+| Circuits ended while their ends were alive | 8, 31, 8 | 0 |
+
+So the load carried is 1.63, 2.23 and 1.87 times as high. The second would be 1.75, had the previous release not missed 759 Mbit/s by a tenth of a percent of its attachments.
+On seed 41, with stairs from 700 to 2,270 Mbit/s, we carried 1,177 and the previous release none. On faster machines, at bf47de4, one pair carried 2,107 and 1,206. No run lost, repeated or reordered a message.
+
+| Single runs | Result |
+| --- | --- |
+| A steady 550 Mbit/s (`--load 0.18 --duration 40s --seed 24`, at 5b9b6bf) | The warm p99 is 653 ms, where distance alone takes 610. Each Gbit/s takes 26.3 cores and 581,000 packets a second. |
+| A steady 1,410 Mbit/s for two minutes (`--load 0.46 --duration 120s --seed 24`, at 5b9b6bf) | **Not carried.** The warm p99 is 0.90 s, but only 92% of the bytes arrive, since the fastest exit is short of CPU. Each Gbit/s takes 16.8 cores. On the faster machines, a minute of seed 22 was carried with a p99 of 0.67 s. |
+| A drill every 20 s (`--load 0.2 --duration 70s --epoch 20s --probe-interval 20s --seed 29`) | The warm p99 is 0.71 s. In each of five epochs the capacity bands have 0.87 to 1.38 of the network's use. |
+| An outage of 20 s that spares the authority (`--load 0.2 --duration 70s --outage 20s --seed 25`, at 49a6a82) | Users whose ends are intact have a p99 of 0.66 s during it, and 0.64 s in the 10 s after. |
+| [Two rehearsals](scale.md#rehearsals-with-the-third-transport) of the full-size run, on 21 machines for six minutes (at 48363fa) | At 1,510 Mbit/s, which is 36 Gbit/s at the full size, the warm p99 is 0.82 and 0.98 s. Offered 2,110, they carry 1,457 and 1,629 with a p99 of 1.8 and 2.5 s. No circuit ends, in the outage either. |
+| Offered more than it carries, for a minute (the upper stairs of seed 41) | Goodput falls from 1,290 to about 1,000 Mbit/s, because [transfers that trickle cost more](busy-machines.md#a-lasting-overload). The warm p99 reaches 3.8 s, and no circuit ends. |
+
+**Short stairs flatter, and the full size has not been run with this code.** Multiplying the slice by 29.4 gives 35 to 42 Gbit/s, which is an optimistic projection.
+The previous release carried [10.4 Gbit/s at the full size](second-release.md#the-full-size), where its slice projects 24.
+
+## The third release in a surge
+
+A surge is **only partly cured**. Chat's p99 stays at 2 to 3 s while attachments catch up, and half of six runs left up to three attachments unanswered.
+`sudden-surge` (`--epoch 1h --warm-up 15s`) offers 400 relays on 32 cores 3,370 Mbit/s for 20 s in place of 560, a fifth of it chat. The same machine carried 348, 404 and 454 of chat alone.
+
+| | Previous release, on similar runs a day earlier | Commit 4722eb6, seeds 24701 to 24703 |
+| --- | --- | --- |
+| Goodput in the surge, Mbit/s | 20, 53, 75 | 174, 348, 325. The first seed's [repeats](surge.md#three-seeds-at-the-whole-size) had 138, 333 and 310. |
+| Circuits broken | 6,986, 1,699, 2,403 | 0 |
+| Small messages never answered | 1,313,476, 412,372, 380,525 | 0 |
+| Their p99 35 s after it, s | never | 2.3, 2.1, 2.2 |
