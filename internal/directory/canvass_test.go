@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -42,6 +43,7 @@ func TestAClientWithEntriesNeverContactsAnAuthority(t *testing.T) {
 			w.name(relay.ServeMirror, silent, relay.ServeMirror, silent, silent, silent, silent)
 			client := w.follow(dir, skew, relay.ServeMirror)
 			w.drawsFromTheTruth(client, 20*time.Second)
+			synctest.Wait() // an entry that was asked in the same instant may not be counted yet
 			others := client.others.Load()
 			w.inStep(2*epoch, client)
 			if client.others.Load() != others {
