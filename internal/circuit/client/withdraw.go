@@ -21,6 +21,8 @@ func (c *Conn) withdraw(now clock.Time) {
 	due := c.dialledAt + withdrawAfter
 	if n := len(c.withdrawals); n > 0 {
 		due = c.withdrawals[n-1].since + withdrawalGap
+	} else if c.drawnTooLate() {
+		due = now
 	}
 	switch g := c.guard; {
 	case now < due:

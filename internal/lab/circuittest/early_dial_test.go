@@ -162,6 +162,35 @@ func TestAnEarlyDialOnAnOldConsensusIsDrawnAgain(t *testing.T) {
 	})
 }
 
+// Its clock is slow, so it sends its data. The exit would take its hello, since honest ones name the last epoch too.
+func TestAnEarlyDialThatMissedAnEpochsStartIsDrawnAgain(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+		const missed = 5 * time.Minute
+		d, length := n.hostTill(), n.Directory.Current().Length
+		time.Sleep(4 * length)
+		began := time.Now().Add(-missed)
+		old, corrected := n.edited(2, began.Add(-length), func(*consensus.Relay) {}), time.Now().Add(time.Second)
+		s, tracker := n.sessionWithClock(t, old, func() time.Time {
+			if time.Now().Before(corrected) {
+				return time.Now().Add(-2 * missed)
+			}
+			return time.Now()
+		})
+		conn := d.pay(t, s)
+		next := n.edited(3, began, func(*consensus.Relay) {})
+		next.Parent = old.Hash()
+		n.handTo(n.Directory, next)
+		time.Sleep(time.Second)
+		n.handTo(tracker, next)
+		time.Sleep(4 * time.Second)
+		if d.payments.Load() != 1 || conn.Epoch() != next.Epoch {
+			t.Errorf("%d payments have arrived, by a path of epoch %d, in epoch %d", d.payments.Load(), conn.Epoch(), next.Epoch)
+		}
+		d.wantPaidOnce(t, conn)
+	})
+}
+
 func TestAnEarlyDialOutlastsItsOnlyEntrysRestart(t *testing.T) {
 	t.Parallel()
 	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {

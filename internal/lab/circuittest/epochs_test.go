@@ -71,9 +71,11 @@ func TestMiddleThatBecomesAnEntryBuildsOverItsOldLinks(t *testing.T) {
 
 // ownSession returns a session whose client has its own consensus and its own clock.
 func (n *Network) ownSession(t *testing.T, doc *consensus.Document, skew time.Duration) (*client.Session, *directory.Tracker) {
-	tracker := testkit.Must(directory.NewTracker(directory.TrackerConfig{
-		Authorities: n.Authorities, Clock: func() time.Time { return time.Now().Add(skew) },
-	}))
+	return n.sessionWithClock(t, doc, func() time.Time { return time.Now().Add(skew) })
+}
+
+func (n *Network) sessionWithClock(t *testing.T, doc *consensus.Document, now func() time.Time) (*client.Session, *directory.Tracker) {
+	tracker := testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: n.Authorities, Clock: now}))
 	n.handTo(tracker, doc)
 	socket, _ := n.Socket(100)
 	c := client.New(client.Config{Socket: socket, Directory: tracker})
