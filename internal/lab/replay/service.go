@@ -18,6 +18,9 @@ type service struct {
 	disk  disk
 	acted map[inbox.Ref]bool // by ref, so that a message which is saved twice shows as a repeat
 	gone  chan struct{}      // closed when its last life has ended
+
+	// answer, if it is set, takes each message and file in place of the scenario.
+	answer func(context.Context, *inbox.Inbox, inbox.Message) error
 }
 
 func (s *service) run(ctx context.Context) {
@@ -75,6 +78,9 @@ func (s *service) handle(ctx context.Context, in *inbox.Inbox, m inbox.Message) 
 		if m.Body, err = io.ReadAll(file); err != nil {
 			return err
 		}
+	}
+	if s.answer != nil {
+		return s.answer(ctx, in, m)
 	}
 	l, known := s.post.recognise(m.Body, false)
 	if !known {
