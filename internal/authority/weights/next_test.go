@@ -411,13 +411,15 @@ func TestANewEntryLendsWhatItsFewClientsLeaveFree(t *testing.T) {
 func FuzzUnmarshalState(f *testing.F) {
 	n := newNetwork().crowd(3, 100)
 	n.run(f, 1)
-	encoded, _ := n.state.MarshalBinary()
-	f.Add(encoded)
+	for _, state := range []State{n.state, witnessed(f, 3).state} {
+		encoded, _ := state.MarshalBinary()
+		f.Add(encoded)
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var s State
 		if s.UnmarshalBinary(data) == nil {
 			var twin State
-			if again, _ := s.MarshalBinary(); twin.UnmarshalBinary(again) != nil || !slices.Equal(twin.Records, s.Records) || data[0] == again[0] && len(again) != len(data) {
+			if again, _ := s.MarshalBinary(); twin.UnmarshalBinary(again) != nil || twin.Epoch != s.Epoch || !slices.Equal(twin.Records, s.Records) || data[0] == again[0] && len(again) != len(data) {
 				t.Fatal("a state changed as it was written")
 			}
 		}

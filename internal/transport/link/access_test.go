@@ -39,7 +39,7 @@ func TestALinkWithoutAFreshGrantStartsCautiously(t *testing.T) {
 			r.server.do(func() { mbit = s.out.Rate(Bulk) * 8 / 1e6 })
 			return mbit
 		}
-		within(t, "the first rate", rate(), 1, 4)
+		within(t, "the first rate", rate(), 2.4, 2.6)
 		s.out.to.setMbit(0.5)
 		bulk := r.flood(s.out, Bulk, 1)
 		r.pass(time.Second)
@@ -47,7 +47,7 @@ func TestALinkWithoutAFreshGrantStartsCautiously(t *testing.T) {
 		r.pass(2 * time.Second)
 		within(t, "the rate soon after a small grant", rate(), 0, 0.5)
 		r.pass(10 * time.Second)
-		within(t, "the rate long after", rate(), 1, 4)
+		within(t, "the rate long after", rate(), 2.4, 2.6)
 	})
 }
 
