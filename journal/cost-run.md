@@ -41,6 +41,36 @@ The price is that a client with a round trip of over 144 ms asks its middles up 
 | Keeping a stream's last `State` | The profile did not change. Making a new one is 6% of a client host. |
 | Fetching fresh cells ahead | It was never paired. It kept freed cells in a relay's pool, on which `TestNoRelayLearnsBothEnds` stumbled. |
 
+## The result: 0.74, so the goal is missed
+
+The two commits alternated on a quiet 32-core AMD EPYC guest, on seeds 9111 to 9113. The inbox's gain is from other work.
+
+| | dadca897 | 80d6d58d |
+| --- | --- | --- |
+| Cores per Gbit/s | 18.1, 16.4, 16.5 | 11.7, 12.5, 12.2 |
+| Relays; clients; inboxes, at the median | 8.7; 3.1; 4.9 | 6.7; 2.9; 2.6 |
+| Warm p99 and that of distance, ms | 553/504, 571/508, 534/504 | 550/504, 544/494, 545/504 |
+| The rig inside the hosts, in one half-size pair on a shared guest | 12.7% | 10.7% |
+
+Without the rig the ratio is thus about 0.76. Three half-size runs in turn on the shared guest gave 0.86, 0.69 and 0.72.
+There the new build's p99 was 1,710, 760 and 561 ms, against 537, 955 and 567. We did not trace the first.
+
+## The most load: not shown
+
+The goal is 1.6 times dadca897's load for two minutes. This network has a gigabit exit, and ran on 32 cores, once for each cell.
+
+    lanternpost testnet run peak --relays 240 --median 40Mbit/s --users 16000 --clients 20 --inboxes 20 --authorities 1 --lanes 25 \
+        --probe-rate 4000Mbit/s --probe-interval 24h --epoch 1m --turnover 10m --load 0.3 --duration 25s --drain 8s --seed 9201
+
+| Run | dadca897 | This tree |
+| --- | --- | --- |
+| 25 s, before the changes above | At 1.44 Gbit/s the p99 was 3.1 s. | At 1.96 it was 0.97 s, with 99.97% of the bytes. At 2.6 goodput fell to 0.6. |
+| 120 s, while the host withheld 10 to 16% of the CPUs | It collapsed at 1.18. | It collapsed at 1.96. |
+| 120 s, while it withheld 15 to 31% | At 1.05 the run did not end in four minutes. | At 1.70 goodput was 0.65. |
+
+On five cores with 36 relays, dadca897 carried 238 Mbit/s for two minutes, with a p99 of 0.73 s. This tree failed twice at 1.6 times that, and dadca897 at 298, but other programs took about 30% of the cores in those three.
+So no valid pair exists, and the costs alone suggest about 1.35. The runs do show that a machine which is offered too much keeps only a third to a half of its goodput.
+
 ## What is left
 
 - Lone reports are still a quarter of the kernel's messages. Longer waits would save perhaps half, but about one message in 150 meets a loss, and would then move the p99.
