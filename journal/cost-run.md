@@ -69,7 +69,7 @@ The goal is 1.6 times dadca897's load for two minutes. This network has a gigabi
 | 120 s, while it withheld 15 to 31% | At 1.05 the run did not end in four minutes. | At 1.70 goodput was 0.65. |
 
 On five cores with 36 relays, dadca897 carried 238 Mbit/s for two minutes, with a p99 of 0.73 s. This tree failed twice at 1.6 times that, and dadca897 at 298, but other programs took about 30% of the cores in those three.
-So no valid pair exists, and the costs alone suggest about 1.35. The runs do show that a machine which is offered too much keeps only a third to a half of its goodput.
+So no valid pair exists, and the costs alone suggest about 1.35. The runs do show that a machine which is offered too much keeps only a quarter to a half of its goodput.
 
 ## What is left
 
