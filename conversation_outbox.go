@@ -128,7 +128,7 @@ type QueuedLetter struct {
 	ID    string
 	Text  []byte
 	Files []File // with their names and sizes only
-	// Problem, which wraps ErrUnreadable, is set in place of the text and the files.
+	// Problem, which wraps ErrUnreadable, is why it cannot leave. If its copy is damaged, it has no text and no files.
 	Problem error
 }
 
@@ -152,7 +152,7 @@ func describeLetter(file *conversation.File, id string) QueuedLetter {
 		return QueuedLetter{ID: id, Problem: err}
 	}
 	defer opened.Close()
-	letter := QueuedLetter{ID: id, Text: opened.Words}
+	letter := QueuedLetter{ID: id, Text: opened.Words, Problem: opened.Problem}
 	for _, file := range opened.Files {
 		letter.Files = append(letter.Files, File{Name: file.Name, Size: file.Size})
 	}

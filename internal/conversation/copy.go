@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -128,21 +129,35 @@ func (w *lenientWriter) Write(p []byte) (int, error) {
 }
 
 func (p *packer) pack(text []byte, files []Enclosure) (err error) {
-	plain, textSealer := unsealed{text, make([]int64, len(files))}, p.sealer
+	plain, textSealer := unsealed{text, make([]int64, len(files)), nil}, p.sealer
 	if text == nil {
 		textSealer = nil
 	}
 	_, err = p.add(textEntry, Enclosure{Content: bytes.NewReader(text)}, textSealer, p.labels.ofText())
 	for i := 0; i < len(files) && err == nil; i++ {
-		plain.Sizes[i], err = p.add(fmt.Sprint(i), files[i], p.sealer, p.labels.ofFile(files[i].SentName(), ""))
+		var label seal.Label
+		if label, err = p.labelOf(files[i], files); err == nil {
+			plain.Sizes[i], err = p.add(fmt.Sprint(i), files[i], p.sealer, label)
+		}
 	}
 	if err == nil && p.sealer != nil {
-		fmt.Fprint(p.sum, p.sealer.Reporters)
+		plain.Readers = p.sealer.Reporters
+		fmt.Fprint(p.sum, plain.Readers)
 		return p.addJSON(unsealedEntry, plain)
 	} else if err == nil && p.key != "" {
 		return p.addJSON(keyedEntry, keyedLetter{[]byte(p.key), p.digests[1:]})
 	}
 	return err
+}
+
+// labelOf returns the label that a send without the outbox would give. Only among namesakes does that depend on the content.
+func (p *packer) labelOf(file Enclosure, all []Enclosure) (_ seal.Label, err error) {
+	content := sha256.New()
+	isNamesake := func(other Enclosure) bool { return other.Path != file.Path && other.SentName() == file.SentName() }
+	if p.sealer != nil && p.key != "" && file.Content == nil && slices.ContainsFunc(all, isNamesake) {
+		_, err = file.read(func(from io.Reader) error { _, err := io.Copy(content, from); return err })
+	}
+	return p.labels.ofFile(file.SentName(), string(content.Sum(nil))), err
 }
 
 func (p *packer) addJSON(name string, value any) error {
@@ -182,14 +197,16 @@ type keyedLetter struct {
 
 // unsealed is the last entry of a sealed letter's copy. It has what the outbox shows, and cannot get from the envelopes.
 type unsealed struct {
-	Text  []byte
-	Sizes []int64
+	Text    []byte
+	Sizes   []int64
+	Readers seal.Cards
 }
 
 type letterCopy struct {
 	key         string
 	text, words []byte
 	files       []Attachment
+	readers     seal.Cards
 }
 
 func decrypt(file *os.File, key *age.X25519Identity) (*io.SectionReader, error) {
@@ -226,7 +243,7 @@ func (l *letterCopy) take(entry *zip.File, data *io.SectionReader) (err error) {
 		if err = json.NewDecoder(data).Decode(&plain); err != nil || len(plain.Sizes) != len(l.files) {
 			return cmp.Or(err, zip.ErrFormat)
 		}
-		l.words = plain.Text
+		l.words, l.readers = plain.Text, plain.Readers
 		for i, file := range l.files {
 			l.files[i].Envelope, l.files[i].Size = io.NewSectionReader(file.Data, 0, file.Size), plain.Sizes[i]
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -21,11 +22,12 @@ import (
 // once more under the conversation's reply key, or whoever found it could match it with what the inbox holds.
 const envelopePrefix = "envelope-"
 
-// sealParts puts envelopes in the place of the send's text and files. They are those of an earlier run, if it repeats one.
+// sealParts puts envelopes in the place of the send's text and files. They are those of an earlier run, if it repeats one for the same keys.
 func (s *Sending) sealParts(ctx context.Context, sealer *seal.Source) error {
 	labels := s.file.labelsUnder(cmp.Or(s.key, s.head.ID))
+	readers := fmt.Sprint(sealer.Reporters)
 	if s.Text != nil {
-		envelope, err := s.envelope(ctx, sealer, labels.ofText(), s.textName, bytes.NewReader(s.Text))
+		envelope, err := s.envelope(ctx, sealer, labels.ofText(), s.nameOf("\x0e"+readers+s.textName), bytes.NewReader(s.Text))
 		if err != nil {
 			return err
 		} else if s.Text, err = io.ReadAll(envelope); err != nil {
@@ -34,7 +36,7 @@ func (s *Sending) sealParts(ctx context.Context, sealer *seal.Source) error {
 	}
 	for i, file := range s.Files {
 		label := labels.ofFile(file.Name, file.Content)
-		name := s.nameOf("\x0e" + s.head.ID + label.Tag + file.Content + file.Name)
+		name := s.nameOf("\x0e" + readers + s.head.ID + label.Tag + file.Content + file.Name)
 		envelope, err := s.envelope(ctx, sealer, label, name, io.NewSectionReader(file.Data, 0, file.Size))
 		if err != nil {
 			return err
@@ -107,12 +109,33 @@ func encrypt(disk io.Writer, key *age.X25519Identity, write func(io.Writer) erro
 }
 
 // dropEnvelopes follows a send that is saved. Should that be repeated after all, the reporter knows it by its labels.
-func (s *Sending) dropEnvelopes() (err error) {
+func (s *Sending) dropEnvelopes() error {
+	if s.envelopes == nil {
+		return nil
+	}
+	notes, err := config.Notes(s.file.path)
 	for _, envelope := range s.envelopes {
-		err = errors.Join(err, envelope.Close(), envelope.Remove())
+		err = errors.Join(err, envelope.Close())
+	}
+	for _, note := range notes { // with those of an earlier run, whose files or reporters have changed
+		if strings.HasPrefix(note.Name, envelopePrefix+s.head.ID+"-") {
+			err = errors.Join(err, note.Remove())
+		}
 	}
 	s.envelopes = nil
 	return err
+}
+
+// sweepUnrecorded removes the envelopes of a send that died before it began to deliver, and so has no record.
+func (f *File) sweepUnrecorded(ctx context.Context) error {
+	if f.Reporters == nil {
+		return nil
+	}
+	notes, err := config.Notes(f.path)
+	if !slices.ContainsFunc(notes, func(note config.Note) bool { return strings.HasPrefix(note.Name, envelopePrefix) }) {
+		return err
+	}
+	return f.withDead(ctx, func(*Conversation, []string) error { return nil })
 }
 
 // sweepEnvelopes removes those that no command can use again. It needs the turn at the records, and the file's lock.

@@ -51,7 +51,7 @@ func (s *Sending) anywhere() string {
 	if slices.Sort(identities); identities == nil {
 		return ""
 	}
-	return s.file.digest("\x04" + s.textName + "\x00" + strings.Join(identities, ""))
+	return s.file.digest("\x04" + s.textName + "\x00" + strings.Join(identities, "") + s.reporter)
 }
 
 // repeated returns the record of a dead command with this one's text, and either its paths or its very files.

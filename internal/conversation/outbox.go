@@ -24,6 +24,9 @@ const (
 // ErrOutboxFull means that a letter was not queued.
 var ErrOutboxFull = fmt.Errorf("the outbox already has %d letters", MaxQueued)
 
+// The copy has only envelopes, so it cannot be sealed anew. The key that it is for may be lost, or a thief's.
+var errFormerKey = fmt.Errorf("a queued letter is sealed for a reporter's key that the conversation has given up: cancel it, and queue it again%.0w", ErrUnreadable)
+
 // Queue returns a letter's ID once a copy of it is in the outbox. With a key, it adds none that is there already, or is known to be saved.
 func (f *File) Queue(key string, text []byte, files []Enclosure) (id string, _ error) {
 	return f.QueueSealed(nil, key, text, files)
@@ -100,8 +103,11 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnreadable, err), sealed.Close())
 	}
-	s, _, _ := f.newSending(cmp.Or(letter.key, id), "", letter.text, letter.files)
+	s, _, _ := f.newSending(cmp.Or(letter.key, id), letter.text, letter.files)
 	s.Words = letter.words
+	if slices.ContainsFunc(letter.readers, func(card seal.Card) bool { return !slices.Contains(f.Reporters, card) }) {
+		s.Problem = errFormerKey
+	}
 	s.head, s.unlock = record{ID: r.ID, Letter: id, CopyKey: r.CopyKey}, func() { _ = sealed.Close() } // it was only read
 	return s, nil
 }
@@ -111,6 +117,10 @@ func (f *File) OpenNext() (letters []*Sending, _ error) {
 	size := 0
 	for i, id := range f.Queued() {
 		letter, err := f.OpenLetter(id)
+		if err == nil && letter.Problem != nil {
+			letter.Close()
+			err = letter.Problem
+		}
 		if err != nil && i == 0 {
 			return nil, err
 		} else if err != nil {

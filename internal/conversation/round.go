@@ -22,8 +22,10 @@ func (f *File) BeforeReply(ctx context.Context, wait time.Duration) error {
 		return err
 	}
 	notes, _, err := f.notes()
-	if err != nil || len(notes) == 0 && !f.roundHasSends() {
+	if err != nil {
 		return err
+	} else if len(notes) == 0 && !f.roundHasSends() {
+		return f.sweepUnrecorded(ctx)
 	}
 	done, err := f.AskTurn(ctx, replyJob, 2*wait)
 	if err != nil {

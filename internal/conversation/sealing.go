@@ -55,7 +55,7 @@ func (c *Conversation) SealerFor(reporter string) (*seal.Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	sealer.Reporters = seal.Cards{c.Reporters[slices.Index(c.Reporters.Names(), name)]}
+	sealer.For, sealer.Reporters = name, seal.Cards{c.Reporters[slices.Index(c.Reporters.Names(), name)]}
 	return sealer, nil
 }
 

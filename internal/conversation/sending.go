@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,11 +26,13 @@ type Sending struct {
 	Repeats bool
 	// MayDouble is set if a command that died, and that it does not carry on, may have delivered some of the same.
 	MayDouble bool
+	// Problem is why a queued letter must not leave.
+	Problem error
 
 	file      *File
 	head      record // without its parts
 	key       string // a digest of the one that the source gave, if any
-	readers   string // the reporters for whom it seals, if any
+	reporter  string // a digest of the name of the one who alone is to open it, if any
 	envelopes []keptEnvelope
 	textName  string
 	files     []part            // with only their digests
@@ -45,14 +46,14 @@ func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []
 	return f.BeginSealed(ctx, nil, key, text, files)
 }
 
-// BeginSealed is BeginUnder, and seals the text and the files unless sealer is nil. A send for other reporters is never a repeat.
+// BeginSealed is BeginUnder, and seals the text and the files unless sealer is nil.
+// A send for another reporter is never a repeat, but one whose reporters have only changed is.
 func (f *File) BeginSealed(ctx context.Context, sealer *seal.Source, key string, text []byte, files []Attachment) (*Sending, error) {
-	readers := ""
-	if sealer != nil {
-		readers = fmt.Sprint("\x0f", sealer.Reporters)
+	s, names, bases := f.newSending(key, text, files)
+	if sealer != nil && sealer.For != "" {
+		s.reporter = f.digest("\x0f" + sealer.For)
 	}
-	s, names, bases := f.newSending(key, readers, text, files)
-	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), "")), Anywhere: s.anywhere()}
+	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), "") + s.reporter), Anywhere: s.anywhere()}
 	err := f.withDead(ctx, func(c *Conversation, dead []string) (err error) {
 		s.claim(c, dead, names, bases)
 		s.noteIdentities(c)
@@ -74,8 +75,8 @@ func (f *File) BeginSealed(ctx context.Context, sealer *seal.Source, key string,
 }
 
 // newSending also returns the Name of each part, and the Base of each file.
-func (f *File) newSending(key, readers string, text []byte, files []Attachment) (_ *Sending, names, bases []string) {
-	s := &Sending{Text: text, Files: files, file: f, readers: readers, keyed: map[string]string{}, unlock: func() {}}
+func (f *File) newSending(key string, text []byte, files []Attachment) (_ *Sending, names, bases []string) {
+	s := &Sending{Text: text, Files: files, file: f, keyed: map[string]string{}, unlock: func() {}}
 	if key != "" {
 		s.key = f.digestOfKey(key)
 	}
@@ -98,7 +99,7 @@ func (s *Sending) nameOf(what string) string {
 	if s.key != "" {
 		what = "\x08" + s.key + what
 	}
-	return s.file.digest(s.readers + what)
+	return s.file.digest(what)
 }
 
 func (c *Conversation) baseDigest(path string) string { return c.digest("\x02" + filepath.Base(path)) }

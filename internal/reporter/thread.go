@@ -63,9 +63,9 @@ func (t *Thread) Open(ctx context.Context, m inbox.Message) (item Item, _ error)
 			return nil
 		} else if first != nil {
 			t.files[label] = nil
-			_ = t.with(ctx, *first, func(first *seal.Opened) error { _, err := t.repeats(first); return err }) // or else this one counts as new
+			_ = t.with(ctx, *first, func(first *seal.Opened) error { _, err := t.repeats(first.Label, first); return err }) // or else this one counts as new
 		}
-		item.Repeat, err = t.repeats(opened)
+		item.Repeat, err = t.repeats(opened.Label, io.MultiReader(bytes.NewReader(item.Text), opened))
 		return err
 	})
 	if err != nil {
@@ -74,12 +74,16 @@ func (t *Thread) Open(ctx context.Context, m inbox.Message) (item Item, _ error)
 	return item, nil
 }
 
-func (t *Thread) repeats(opened *seal.Opened) (bool, error) {
-	if _, err := io.Copy(io.Discard, opened); err != nil {
+// repeats leaves aside who else can open a tip, since the reporters may have changed between two runs of a send.
+func (t *Thread) repeats(label seal.Label, content io.Reader) (bool, error) {
+	sum := sha256.New()
+	fmt.Fprintf(sum, "%q %t %q ", label.Tag, label.IsFile, label.Name)
+	if _, err := io.Copy(sum, content); err != nil {
 		return false, err
 	}
-	_, known := t.read[opened.Digest()]
-	t.read[opened.Digest()] = struct{}{}
+	digest := [sha256.Size]byte(sum.Sum(nil))
+	_, known := t.read[digest]
+	t.read[digest] = struct{}{}
 	return known, nil
 }
 

@@ -16,6 +16,7 @@ type Source struct {
 	Secret    message.Secret // its stream's
 	ReplyKey  *age.X25519Identity
 	Reporters Cards
+	For       string // the one whom a letter's writer has chosen, if any
 }
 
 // Seal writes a tip for all of s.Reporters. It signs with the key of which the stream's ID is a digest,

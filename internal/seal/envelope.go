@@ -171,6 +171,3 @@ func (o *Opened) Read(p []byte) (int, error) {
 	}
 	return 0, o.ended
 }
-
-// Digest covers the label and all that has been read. Two tips have the same one only if one repeats the other.
-func (o *Opened) Digest() [sha256.Size]byte { return [sha256.Size]byte(o.sum.Sum(nil)) }
