@@ -25,6 +25,7 @@ type rehearsal struct {
 	upwards           bool
 	size, asked       int // bytes in a frame, and frames so far
 	padding, udp      uint64
+	heard             bool // any padding
 }
 
 func newRehearsal(now time.Time, rival span) *rehearsal {
@@ -50,17 +51,18 @@ func (r *rehearsal) answered(size int) {
 	if r.upwards {
 		size = r.size
 	}
-	r.padding += uint64(size)
+	r.padding, r.heard = r.padding+uint64(size), true
 }
 
-// add takes what UDP has delivered.
+// add takes what UDP has delivered. If the entry has answered no padding at all, only a trial can tell.
 func (r *rehearsal) add(now time.Time, delivered uint64) (over, passed bool) {
 	if r.udp += delivered; r.countsFrom.IsZero() || now.Sub(r.began) <= period {
 		r.countsFrom, r.udp, r.padding = now, 0, 0
 	}
 	alone := r.rival * now.Sub(r.countsFrom).Seconds()
 	over = now.Sub(r.began) >= rehearsalLength
-	return over, over && float64(r.padding) > paddingNeeded*alone && float64(r.padding+r.udp) > bothNeeded*alone
+	gained := float64(r.padding) > paddingNeeded*alone && float64(r.padding+r.udp) > bothNeeded*alone
+	return over, over && (gained || !r.heard)
 }
 
 // answerPadding sends the padding that a client's asks for, if the server can spare it.

@@ -26,3 +26,22 @@ func TestAnEntrySendsLittlePaddingHoweverMuchIsAskedFor(t *testing.T) {
 		}
 	})
 }
+
+func TestATunnelIsTriedIfItsEntryAnswersNoPaddingAtAll(t *testing.T) {
+	const rate, step = 60_000, 100 * time.Millisecond
+	for answers, want := range []verdict{moveToTLS, carryOn} {
+		now, rival := time.Now(), span{length: time.Second}
+		rival.Delivered = rate
+		test, got := trial{rehearsal: newRehearsal(now, rival)}, carryOn
+		for range answers {
+			test.rehearsal.answered(1000)
+		}
+		for test.rehearsal != nil {
+			now = now.Add(step)
+			got = test.add(now, Report{Traffic: Traffic{Delivered: rate / 10}}, false)
+		}
+		if got != want {
+			t.Errorf("after %d answers the verdict is %d, want %d", answers, got, want)
+		}
+	}
+}
