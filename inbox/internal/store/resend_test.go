@@ -106,8 +106,8 @@ func TestDeletingAMessageThatARepeatHasMendedIsNoLoss(t *testing.T) {
 		testkit.Must(0, p.shardOf(s.id).spoil(t.Context(), entry))
 		p.hello(s)
 		repeat, want := s.pieces(4), message.ErrRecall
-		if p.offer(repeat[0]); mends {
-			p.offer(repeat[1])
+		if p.want("one piece", p.offer(repeat[0]), 0); mends {
+			p.want("another", p.offer(repeat[1]), 0)
 			testkit.Must(0, p.shardOf(s.id).spoil(t.Context(), entry)) // for a read that failed just before
 			want = 0
 		}
