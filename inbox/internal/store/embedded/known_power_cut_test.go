@@ -10,8 +10,9 @@ import (
 // The file system has made room for a write that never reached the disk. Damage to acknowledged writes can leave the same zeros.
 func TestKnownBugPowerCutCalledDamage(t *testing.T) {
 	killed, _ := savedFolders(t)
+	killed = killed.ofEarlierRelease() // whose log has no filler
 	log := killed.newest(isLog)
-	db, err := killed.with(witnessName, nil).with(log, append(bytes.Clone(killed[log]), make([]byte, 4096)...)).disk(t).open()
+	db, err := killed.with(log, append(bytes.Clone(killed[log]), make([]byte, 4096)...)).disk(t).open()
 	if err != nil {
 		t.Fatal(err)
 	}
