@@ -67,7 +67,7 @@ func (r *reader) saveEnvelope(reply *arrival, fetch folder.Fetch) ([]string, err
 	size := int64(0)
 	if reply.Withdrawn {
 		fetch = func(message.Destination) error { return ErrRemoved }
-	} else if size = reply.File.Size; reply.File.Name != seal.FileName {
+	} else if size = reply.File.Size; !seal.IsFileName(reply.File.Name) {
 		reply.rejected = seal.ErrUnsealed
 		return nil, nil
 	}

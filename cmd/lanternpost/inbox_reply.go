@@ -114,6 +114,10 @@ type inboxWithdrawCommand struct {
 }
 
 func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	return c.runOn(ctx, parent)
+}
+
+func (c *inboxWithdrawCommand) runOn(ctx context.Context, parent caller) error {
 	ref, err := parseRef(c.Ref)
 	if number, numberErr := strconv.ParseUint(c.Ref, 10, 63); c.Key != "" && numberErr == nil {
 		ref = inbox.Ref{Number: number}

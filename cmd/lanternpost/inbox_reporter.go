@@ -159,16 +159,7 @@ func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error 
 
 // printStream shows the messages and the replies in the order in which they came.
 func printStream(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, printReply func(inbox.Reply) error, printMessage func(inbox.Message) error) error {
-	var replies []inbox.Reply
-	var unlisted error // a damaged reply must not hide the messages
-	for after := uint64(0); ; after = replies[len(replies)-1].Number {
-		page, err := remote.Replies(ctx, id, after, 0)
-		if unlisted = err; len(page) == 0 {
-			break
-		}
-		replies = append(replies, page...)
-	}
-	replies = slices.DeleteFunc(replies, func(r inbox.Reply) bool { return r.Withdrawn })
+	replies, unlisted := reporter.Replies(ctx, remote, id) // a damaged reply must not hide the messages
 	for m, err := range reporter.Messages(ctx, remote, id) {
 		if err != nil {
 			return err

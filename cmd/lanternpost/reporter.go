@@ -18,13 +18,14 @@ import (
 type reporterCommand struct {
 	Dir string `default:"." env:"LANTERNPOST_REPORTER" type:"path" help:"Your folder, with reporter.key and inbox.token."`
 
-	Init   reporterInitCommand   `cmd:"" help:"Make your key, and a card for the inbox's operator."`
-	Check  reporterCheckCommand  `cmd:"" help:"Check that an invitation has your own keys, and show its fingerprint."`
-	List   reporterListCommand   `cmd:"" help:"List the streams that hold a tip for you, most recent last."`
-	Read   reporterReadCommand   `cmd:"" help:"Open one stream's tips."`
-	Save   reporterSaveCommand   `cmd:"" help:"Open a stream's files into a folder."`
-	Reply  reporterReplyCommand  `cmd:"" help:"Answer a source, sealed and signed."`
-	Delete reporterDeleteCommand `cmd:"" help:"Delete a stream's messages or some of them, if your token may."`
+	Init     reporterInitCommand     `cmd:"" help:"Make your key, and a card for the inbox's operator."`
+	Check    reporterCheckCommand    `cmd:"" help:"Check that an invitation has your own keys, and show its fingerprint."`
+	List     reporterListCommand     `cmd:"" help:"List the streams that hold a tip for you, most recent last."`
+	Read     reporterReadCommand     `cmd:"" help:"Open one stream's tips."`
+	Save     reporterSaveCommand     `cmd:"" help:"Open a stream's files into a folder."`
+	Reply    reporterReplyCommand    `cmd:"" help:"Answer a source, sealed and signed."`
+	Delete   reporterDeleteCommand   `cmd:"" help:"Delete a stream's messages or some of them, if your token may."`
+	Withdraw reporterWithdrawCommand `cmd:"" help:"Delete one reply, if your token may."`
 }
 
 func (c *reporterCommand) connect() (*inbox.Remote, error) { return reporter.Connect(c.Dir) }
@@ -180,20 +181,35 @@ func (c *reporterReplyCommand) Run(ctx context.Context, parent *reporterCommand)
 		return err
 	}
 	key := cmp.Or(c.Key, rand.Text()[:10])
-	if text != nil {
-		if err = t.Reply(ctx, key, text); err == nil {
-			err = printLine("Saved: your reply.")
+	var deleted error // which must not keep an interrupted command's later parts from leaving
+	printOutcome := func(part string, err error) error {
+		if errors.Is(err, reporter.ErrDeleted) {
+			deleted = errors.Join(deleted, fmt.Errorf("%s was not sent: %w", part, err))
+			return nil
+		} else if err != nil {
+			return err
 		}
+		return printLine("Saved: %s.", part)
+	}
+	if text != nil {
+		err = printOutcome("your reply", t.Reply(ctx, key, text))
 	}
 	for i := 0; i < len(files) && err == nil; i++ {
-		if err = t.ReplyFile(ctx, fmt.Sprintf("%s file %d", key, i+1), files[i].Name(), files[i]); err == nil {
-			err = printLine("Saved: %s.", showFile(files[i].Name(), files[i].Size()))
-		}
+		err = printOutcome(showFile(files[i].Name(), files[i].Size()), t.ReplyFile(ctx, fmt.Sprintf("%s file %d", key, i+1), files[i].Name(), files[i]))
 	}
 	if err == nil || errors.Is(err, reporter.ErrNoTip) || errors.Is(err, inbox.ErrTooLarge) {
-		return err
+		return cmp.Or(err, deleted)
 	}
 	return adviseReply(err, key)
+}
+
+type reporterWithdrawCommand struct {
+	Stream string `arg:"" help:"The start of the stream's ID."`
+	Ref    string `arg:"" help:"The reply's ref."`
+}
+
+func (c *reporterWithdrawCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	return (&inboxWithdrawCommand{Stream: c.Stream, Ref: c.Ref}).runOn(ctx, parent)
 }
 
 type reporterDeleteCommand struct {

@@ -67,6 +67,8 @@ func adviceFor(err error, answered bool, again string) string {
 		return "Start a new conversation, with --to and a new --conversation file"
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):
 		return "Send less, or try again once the newsroom has made room"
+	case errors.Is(err, lanternpost.ErrTooLarge):
+		return "Trying the same again will not help"
 	case errors.Is(err, lanternpost.ErrInboxVersion):
 		return "This program and the inbox are of different versions, so trying again will not help. " +
 			"Wait until the newsroom has upgraded its inbox, or use the release of lanternpost that it publishes. " +

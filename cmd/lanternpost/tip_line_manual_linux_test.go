@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternpost"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
@@ -26,6 +27,12 @@ func TestTheManualLeadsToAWorkingTipLine(t *testing.T) {
 	want := `(?s)It has your keys.*Sealing for alice.*Saved: minutes.txt.*\| I have the minutes.*: minutes.txt.*Reply 1, signed by alice.*\| Who else was there.*Revoked the token alice.*The board knew in March`
 	if !regexp.MustCompile(want).MatchString(output) {
 		t.Errorf("the steps printed:\n%s", output)
+	}
+}
+
+func TestATextThatIsTooLongToSealIsNotWorthAnotherTry(t *testing.T) {
+	if advice := adviceFor(lanternpost.ErrTooLarge, true, sendAgain); !strings.Contains(advice, "will not help") {
+		t.Error(advice)
 	}
 }
 
@@ -91,6 +98,10 @@ func TestSealedNewsroom(t *testing.T) {
 	do("message 2", "send", "for both") // with the network file alone
 	do(`\| for both`, "reporter --dir b read", stream)
 
+	thanks := do(`your reply 1, received +ref (\S+)`, "reporter --dir a read", stream)[1]
+	do("error.*lacks the right", "reporter --dir a withdraw", stream, thanks)
+	do("Reply 1 is deleted", "reporter --dir b withdraw", stream, thanks)
+	do("error.*your reply was not sent.*use another key", "reporter --dir a reply --key once", stream, "thanks")
 	do("error.*lacks the right", "reporter --dir a delete", stream)
 	do("Deleted 2 messages and 1 file", "reporter --dir b delete", stream)
 	do("Revoked", "inbox token revoke bob")

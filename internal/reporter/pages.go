@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,6 +45,17 @@ func Messages(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) iter
 				after = m.Ref
 			}
 		}
+	}
+}
+
+// Replies returns those of a stream's that are not deleted. After an error, it returns those before it.
+func Replies(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) (replies []inbox.Reply, _ error) {
+	for after := uint64(0); ; after = replies[len(replies)-1].Number {
+		page, err := remote.Replies(ctx, id, after, 0)
+		if len(page) == 0 {
+			return slices.DeleteFunc(replies, func(r inbox.Reply) bool { return r.Withdrawn }), err
+		}
+		replies = append(replies, page...)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"lanternpost/inbox"
@@ -18,6 +19,9 @@ import (
 
 // ErrNoTip means that nothing shows the key to which a reply would be sealed.
 var ErrNoTip = errors.New("the stream holds no tip that is sealed for you, and an answer needs the key in one")
+
+// ErrDeleted means that a repeat has sent nothing, although the source may never have had the reply.
+var ErrDeleted = errors.New("it was saved earlier under that key, and has since been deleted. To send it again, use another key")
 
 // Reply seals, signs and posts a text. Under the same key, the same text is saved only once.
 func (t *Thread) Reply(ctx context.Context, key string, text []byte) error {
@@ -32,7 +36,11 @@ func (t *Thread) Reply(ctx context.Context, key string, text []byte) error {
 	if err != nil {
 		return err
 	}
-	return unlessRepeat(t.remote.Post(ctx, inbox.Outgoing{Stream: t.stream, Key: tag, Body: envelope.Bytes()}))
+	_, err = t.remote.Post(ctx, inbox.Outgoing{Stream: t.stream, Key: tag, Body: envelope.Bytes()})
+	return t.unlessHeld(ctx, err, func(held inbox.Reply) bool {
+		own, err := t.key.OpenOwnReply(bytes.NewReader(held.Body), t.stream)
+		return err == nil && own.Tag == tag
+	})
 }
 
 // ReplyFile is Reply for a file, which it reads twice and never copies.
@@ -44,15 +52,22 @@ func (t *Thread) ReplyFile(ctx context.Context, key, name string, content io.Rea
 	envelope, to := io.Pipe()
 	defer envelope.Close()
 	go func() { to.CloseWithError(write(to)) }()
-	return unlessRepeat(t.remote.PostFile(ctx, inbox.Outgoing{Stream: t.stream, Key: tag}, inbox.Attachment{Name: seal.FileName, Size: size}, envelope))
+	file := inbox.Attachment{Name: seal.ReplyFileName(tag), Size: size}
+	_, err = t.remote.PostFile(ctx, inbox.Outgoing{Stream: t.stream, Key: tag}, file, envelope)
+	return t.unlessHeld(ctx, err, func(held inbox.Reply) bool { return held.Attachment != nil && held.Attachment.Name == file.Name })
 }
 
-// unlessRepeat takes a conflict for success. The tag covers the content, so the inbox holds the same in another envelope.
-func unlessRepeat(_ inbox.Ref, err error) error {
-	if errors.Is(err, inbox.ErrConflict) {
+// unlessHeld takes a conflict for success, if the inbox can still give the source the earlier
+// reply. The tag covers the content, so that is the same in another envelope.
+func (t *Thread) unlessHeld(ctx context.Context, refusal error, isEarlier func(inbox.Reply) bool) error {
+	if !errors.Is(refusal, inbox.ErrConflict) {
+		return refusal
+	}
+	replies, err := Replies(ctx, t.remote, t.stream)
+	if slices.ContainsFunc(replies, isEarlier) {
 		return nil
 	}
-	return err
+	return cmp.Or(err, ErrDeleted)
 }
 
 // prepare seals content once to learn its digest and its envelope's size, and returns what seals it in earnest.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"regexp"
 	"slices"
 
 	"filippo.io/age"
@@ -24,7 +25,7 @@ import (
 const (
 	// MaxText leaves room in a message for the largest envelope.
 	MaxText = message.MaxSize - 16<<10
-	// FileName is what the inbox sees of every sealed file's name.
+	// FileName is what the inbox sees of the name of every tip's file.
 	FileName = "sealed.age"
 
 	ageIntro   = "age-encryption.org/v1\n"
@@ -38,6 +39,13 @@ var (
 	ErrForOthers = fmt.Errorf("it is sealed for someone else%.0w", ErrRejected)
 	ErrForged    = fmt.Errorf("it is altered, forged or from another conversation%.0w", ErrRejected)
 )
+
+// ReplyFileName is what the inbox sees of the name of a reply's file. It has the tag, which the
+// inbox knows as the reply's key, so that the reporter can find its own reply again.
+func ReplyFileName(tag string) string { return fmt.Sprintf("sealed-%.16s.age", tag) }
+
+// IsFileName reports whether a name is FileName, or one from ReplyFileName.
+var IsFileName = regexp.MustCompile(`^sealed(-[0-9a-f]{16})?\.age$`).MatchString
 
 // ErrNoReporter means that there is no key to seal to.
 var ErrNoReporter = errors.New("this conversation has no reporter")

@@ -104,7 +104,9 @@ func (t *txn) addSpooled(s *stream, d Draft, file replyRecord) (Ref, error) {
 	d.request = fileRequest(d.Key, self, stored)
 	if earlier, err := t.checkDraft(s, d, func(held replyRecord) error {
 		return conflictUnless(held.File && held.Body == d.alike && string(held.Tail) == self.Name)
-	}); err != nil {
+	}); errors.Is(err, ErrConflict) {
+		return Ref{}, cmp.Or(t.unmended(s, d, file.content), err)
+	} else if err != nil {
 		return Ref{}, err
 	} else if earlier.Number != 0 {
 		return earlier, t.mendFile(s, earlier.Number, file.content)

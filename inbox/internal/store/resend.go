@@ -238,6 +238,17 @@ func (t *txn) mendFile(s *stream, number uint64, file content) error {
 	return nil
 }
 
+// unmended names the damaged reply that a spool with other content was opened to mend, if there is one.
+// A sealed repeat always has other bytes, so its writer would take a conflict to mean that the first is sound.
+func (t *txn) unmended(s *stream, d Draft, file content) error {
+	number := t.keyOf(s, d.digest).Number
+	spool, _ := load[spoolRecord](t, spoolKey(s.alias, file.Body))
+	if _, held := t.reply(s, number); !spool.Mends || !held {
+		return nil
+	}
+	return damagedReply(fmt.Errorf("%w: only the same bytes can mend a damaged file", ErrInvalid), s.id, t.replyAt(s, number).Ref())
+}
+
 func (t *txn) replaceBody(s *stream, number uint64, record replyRecord, fresh content) {
 	t.release(record.content)
 	record.content, t.deleted = fresh, true
