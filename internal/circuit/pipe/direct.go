@@ -34,9 +34,10 @@ func NewDirect(e *link.Endpoint, memory *flow.Memory, l *link.Link, circuit uint
 // Room implements Carrier.
 func (d *Direct) Room() bool { return d.queue.Len() < 2 }
 
-// Carry implements Carrier.
+// Carry implements Carrier. A client that is short of CPU sheds nearly all bulk, and can build no circuit
+// without the consensus. So it is sent that as chat, within the link's limit for any one circuit.
 func (d *Direct) Carry(c *cell.Cell) {
-	c.Kind, c.Circuit = cell.Mirror, d.circuit
+	c.Kind, c.Circuit, c.Bulk = cell.Mirror, d.circuit, c.Bulk && !d.link.PeerIsShortOfCPU()
 	d.link.Forward(&d.queue, c)
 }
 

@@ -3,7 +3,9 @@ package replay
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"lanternpost"
@@ -96,6 +98,11 @@ func (c *council) publish(start time.Time, reachable func(*host) bool) error {
 		return err
 	}
 	SwitchOnFeatures(doc)
+	if size := c.world.config.Difference; size > 0 { // every difference has all the prekeys, and a client passes over those that it cannot read
+		noise := make([]byte, size)
+		_, _ = rand.NewChaCha8(doc.Parent).Read(noise)
+		doc.Prekeys = slices.Collect(slices.Chunk(noise, consensus.MaxPrekeySize))
+	}
 	if witness := c.world.witness; witness != nil {
 		witness.published(c.newest, doc)
 	}

@@ -33,6 +33,8 @@ type Config struct {
 	Seed uint64
 	// Epoch is the length of an epoch: an hour if zero.
 	Epoch time.Duration
+	// Difference is how many bytes, at most 128 KiB, are added to each consensus's difference from the last, as in a larger network.
+	Difference int
 	// Patience is how long a sender goes without progress before it reconnects: 10 s if zero.
 	Patience time.Duration
 	// Drain is how long after the last send answers still count: 30 s if zero.

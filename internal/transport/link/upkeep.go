@@ -75,9 +75,11 @@ func (l *Link) ackWait(bulk bool) time.Duration {
 }
 
 // ShortOfCPU reports whether either end is. The link then trades delay for fewer packets and wake-ups.
-func (l *Link) ShortOfCPU() bool {
-	e := l.endpoint
-	return e.ShortOfCPU() || l.in.peerIsBusy && e.now-l.heardAt < grantMemory
+func (l *Link) ShortOfCPU() bool { return l.endpoint.ShortOfCPU() || l.PeerIsShortOfCPU() }
+
+// PeerIsShortOfCPU reports whether the peer has lately said that it is.
+func (l *Link) PeerIsShortOfCPU() bool {
+	return l.in.peerIsBusy && l.endpoint.now-l.heardAt < grantMemory
 }
 
 // ShortOfCPU reports whether packets lie unread for longer than the naps of a calm node explain, or would but for its grants.
