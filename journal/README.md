@@ -139,3 +139,4 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Bundles between a testnet's machines](bundles.md)
 - [Does one machine carry its part of the full size?](bundles-on-machines.md)
 - [The whole size](full-size.md)
+- [Stuck streams, and the return from an outage](return-from-an-outage.md)
