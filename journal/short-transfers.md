@@ -41,3 +41,60 @@ What is left lies mostly at small exits. A file of median size waited 210 ms ove
 The next thing to try is a larger first window that the client asks for, only on a circuit that it opens to fetch a file, and only on a line that it has seen to be fast. That exit would learn as much a round trip later.
 
 A route now tells the entry roughly how much longer each leg is. It could already time the legs' answers.
+
+## Where the time goes
+
+A second trace timed each stage, on `-duration 8s -users 500 peak` with seeds 3 to 6. These are files of 150 to 600 kB that had their stream to themselves, in ms from when they were due.
+The circuit's round trip was about 200 ms, and TCP's from the exit to the destination 55.
+
+| Upload | ms | Download | ms |
+| --- | --- | --- | --- |
+| The first cell reaches the exit | 119 | The answer's first byte reaches the exit | 164 |
+| The exit has a batch, and starts TCP | 167 | It has sent 32 cells, after two of TCP's rounds | 236 |
+| Half of the cells have arrived | 316 | Their acknowledgement opens the window | 463 |
+| The last has | 537 | It has read the last byte | 714 |
+| The destination has all | 723 | It has sent the last cell | 768 |
+| **The receipt is back** | **870** | **That has arrived** | **1,037** |
+| Distance and the lines allow | 362 | | 360 |
+| With TCP's slow start | 543 | | 508 |
+
+Another 18% of the files waited behind an earlier one of their stream. With every cheap wait removed, the median was 897 ms at load 0.5 and still 739 at load 0.1.
+The last cell takes about 100 ms longer than the shortest leg allows, because slow and distant middles carry their share. **So 0.7 of Tor's would cost the use of slow relays.**
+
+The referee showed a cost that the replay's TCP does not have. An exit's socket began with 16 KiB, so a download's rounds had brought 8, 16, 39 and 88 kB where they now bring 12, 36, 84 and 181.
+
+## What each change gave
+
+Runs differ by about 2% for no reason. The lower rows use a model of HyStart that goes by a round's least delay, as Linux's does. The committed one leaves slow start at any late packet, which costs 4%.
+
+| Change, by itself | Median, ms | Band | Kept |
+| --- | --- | --- | --- |
+| None | 1,055 | 0.92 | |
+| A link starts at an eighth of its peer's line again, not three fifths | 1,050 | 0.89 | Yes. Two senders could overfill a slow relay, for no gain. |
+| The last cell does not wait 30 ms for more | 1,037 | 0.91 | When writes wane |
+| The first cells do not wait for a batch | 1,031 | 0.92 | Yes |
+| An exit starts with 256 cells | 921 | 0.90 | No: see below |
+| First windows of 1,024 | 1,002 | 0.86 | No |
+| A client's link starts with 400 packets at 60 Mbit/s | 1,030 | 0.88 | No |
+| **With the other HyStart** | | | |
+| None | 1,010 | 0.90 | |
+| The three kept ones, and an exit that asks after 8 cells | 955 | 0.88 | With less proven, see below |
+| The first four, and no burst on a slow leg: the base of the rest | 887 | 0.85 | |
+| Each cell takes the leg on which it would arrive first | 867 | 0.73 | No |
+| 25 ms of backlog at a leg, not 60 | 869 | 0.76 | No |
+| No gathering of trains, or of an exit's reads | 866 | 0.85 | No, for the CPU's sake |
+| A middle claims more for a long queue | 892 | 0.86 | No |
+| First grants three times as large | 893 | 0.86 | No |
+| Nearly all of those, with bolder starts | 798 | 0.68 | No |
+
+Keeping a transfer's first 96 cells, or its last 40, off long legs gained nothing.
+
+Two steps of precedence for the first 250 kB, and one for the next, gain nothing at load 0.5. At 0.8 they took the median from 1,463 to 1,369 ms, and the p99 from 12.1 to 12.3 s. On `narrow` the p99 rose from 14.1 to 15.0 s. We kept them. At load 0.5, four steps were worse than none.
+
+## The exit's first window
+
+Any design in which a client asks for more tells the exit something about a user who only chats. One in which all clients ask alike is the large window again.
+So the exit still goes by acknowledgements, but asks after TCP's first window, and goes by how long the cells took in place of a limit on their queue, which load often broke.
+
+Letting each cell prove 20 gave medians of 922 ms, 12 gave 913 and 8 gave 956. **We kept 8.** Behind a policer of 64 kbit/s with a burst of 16 KiB, 200 kB took 28 to 52 s before, 29 to 56 s with 8, and 30 s to over a minute with 12 or 20.
+Lines of 64 to 1,000 kbit/s that queue were no slower. A policer whose burst is 32 KiB or more fools both the old proof and the new, and such a download often takes over a minute. We suspect that the legs reorder the window, and have not mended it.

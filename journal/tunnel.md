@@ -102,3 +102,18 @@ Where a policer of 1 Mbit/s takes all packets, UDP alone puts 2.5 MB on the wire
 
 None kept every run under the script's 2.8 MB, so none of those rules was committed. The script now counts the trial as 3 s of the line, and fails if TCP sends 1 MB, as it does when TLS is kept.
 That is a looser bound on the total, which was 2.66 to 3.05 MB in 21 runs.
+
+## Trying TLS beside UDP
+
+**Problem.** Any transfer that filled a line under 8 Mbit/s was moved to TLS for three seconds, however badly that worked.
+
+| Option | Why not |
+| --- | --- |
+| Send the link's packets both ways | The entry follows the newest packet's address, and would flap. |
+| End a trial as soon as it is behind | TCP's slow start is behind for four round trips on any path. |
+| **Padding in the tunnel, while the link stays on UDP** | Chosen, and the only one built. |
+
+The padding is two fifths of UDP's rate, since a TCP at full speed would take a shared line from a link that gives way to queues. On shared lines of 1 to 6 Mbit/s the worst second kept 45 to 68% of the line, and the link never moved.
+Lossy UDP still gets its trial at once. Our first version went on with the padding after UDP had fallen silent, which made a stall of 2.1 s.
+
+An entry answers padding from anyone, so it spends at most 4 Mbit/s on all of it. Whoever uses that up keeps others on throttled UDP, as does an entry of an earlier release.
