@@ -33,7 +33,6 @@ Status: fixed. The bugs that the old tests show stay open under their own names.
 | `TestKnownBugOneDrillDelaysChat` | A drill adds over 400 ms on 1 seed of 60. | waits-under-overload |
 | `TestKnownBugSuddenBottlenecksMoveCircuits` | 20 circuits move in `entry-deep-uploads`, the one case that was run. None ends. | waits-under-overload |
 | `TestKnownBugChatStaysOnLossyUDP` | The 27th run is not on TLS in time. | waits-under-overload |
-| `bench/networks/policed-uplink.sh whole-trial` | Over 2.8 MB in 2 runs of 4 | waits-under-overload |
 | Since the fix, `TestATextThatMovesIntoASlowInboxIsNotGivenUp` | `send` gave up on a text that moves slowly behind the exit. The old test was right, and its replacement covered only the source's own line. | [command-timeouts](bug-command-timeouts.md) |
 
 ## Left as they are

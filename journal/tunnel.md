@@ -117,3 +117,5 @@ The padding is two fifths of UDP's rate, since a TCP at full speed would take a 
 Lossy UDP still gets its trial at once. Our first version went on with the padding after UDP had fallen silent, which made a stall of 2.1 s.
 
 An entry answers padding from anyone, so it spends at most 4 Mbit/s on all of it. Whoever uses that up keeps others on throttled UDP, as does an entry of an earlier release.
+
+This also cured the lost trial behind a policer. Seven uploads of 2 MB put 2.61 to 2.68 MB on the wire, so `policed-uplink.sh` again counts every byte against its 2.8 MB.
