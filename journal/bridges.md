@@ -36,6 +36,9 @@ In `bench/bridge/check`, a `send` takes about 0.5 s, and 1.5 s if its first brid
 
 - **A bridge is judged by its links' answers.** A ping would pass a bridge that answers and forwards nothing, and any bytes would pass one that sends junk. It cannot forge an entry's packet.
   After two silent seconds the client looks for another, and keeps the old one until that greets. The wait doubles for each round in which all fail, so a slow line is not cut again and again.
+- **Answers alone are not enough.** A bridge that dropped packets over 600 bytes was never left. The client now also moves on if under 2 kB/s has passed for 4 s, while cells waited or most packets were lost.
+  A `send` of 1 MB then took 6.4 to 10.7 s in four such cases, against 2 s without the fault. The first version counted only losses on the way down, and missed a bridge that dropped large packets on their way up.
+  The 4 s double with each round, since a choked line or a hostile entry looks the same, and each move shows the network another bridge.
 - **Bridges are tried in order,** a second apart at first. A race would show the network every bridge at every start.
 - **A caller has one UDP port.** The prototype had one for each entry, and so a limit of 64 entries, which a gateway passes. A direct client shows one port to all its entries too.
 - **The forwarder never learns addresses.** Limits for each address are the web server's.

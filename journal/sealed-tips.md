@@ -44,6 +44,14 @@ A fingerprint of only the keys would last from month to month. But the operator 
 | A row of the store | A restore brings a revoked token back. |
 | **A row, and a file of revocations where each was made** | Each call asks the first shard. A token still comes back if the folder is lost too. |
 
+## What fault tests found
+
+Another model tested this on the real programs. Most of its finds had one cause: a sealed repeat has other bytes, so it loses what the inbox does for a repeat.
+
+- A repeated reply gets a conflict, which passed for "Saved" even if the first was damaged or deleted. The reporter now finds the first by its tag. Posting it under a new key would have made the source fetch each file twice.
+- A send's identity and a reporter's digest both covered the recipients, so a repeat after a change of reporters was shown twice. Only the kept envelopes now depend on the keys.
+- A queued letter still left for a key that its user had given up. Its copy holds only envelopes, and keeping the files too would double its room, so it is now held back with its text.
+
 ## What it costs
 
 `go test -run '^$' -bench Sealing .` times `Send` through a test network on loopback. These are three alternating runs, on three cores of a busy machine.

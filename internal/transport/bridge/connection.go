@@ -31,7 +31,9 @@ type connection struct {
 	sent     chan struct{} // closes when nothing more will be written
 	cancel   context.CancelFunc
 	openedAt time.Time
-	workedAt time.Time // when a link was last answered through it; under Socket.mu
+	workedAt time.Time // when a link was last answered through it; under Socket.mu, as are the next two
+	watch    watch
+	choked   bool // so its answers do not end the search for another
 }
 
 // connect returns errors that are fit for a log.

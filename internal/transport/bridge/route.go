@@ -20,8 +20,9 @@ var errNothingPasses = errors.New("no entry answers through it")
 func (s *Socket) Report(_ netip.AddrPort, report tunnel.Report) (route int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.leaveIfChoked(s.conn, report)
 	switch c := s.conn; {
-	case c == nil:
+	case c == nil || c.choked:
 	case report.Silence == 0 && report.Received > 0:
 		s.trust(c)
 	case s.search == nil && min(report.Silence, time.Since(c.workedAt)) >= doubled(max(firstPatience, c.opening), s.rounds(), longestPatience):
@@ -97,7 +98,7 @@ func (s *Socket) Reset() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.hangUp()
-	s.letdowns, s.muted = 0, true
+	s.letdowns, s.chokes, s.muted = 0, 0, true
 }
 
 // Resume is told that the links have learnt of a move.

@@ -66,13 +66,15 @@ func (s *Socket) beginSearch() {
 	h := &search{waiting: make(chan wire.Datagram, queueLength)}
 	h.ctx, h.cancel = context.WithCancel(s.ctx)
 	s.search = h
-	first, pause := s.next, pauseAfter(s.rounds())
+	first, pause, choked := s.next, pauseAfter(s.rounds()), s.conn != nil && s.conn.choked
 	s.workers.Go(func() {
 		var lastFailed chan struct{}
 		for i := 0; i < len(s.ways) && h.wait(pause, lastFailed); i++ {
 			failed := make(chan struct{})
 			s.workers.Go(func() { s.keepTrying(h, (first+i)%len(s.ways), sync.OnceFunc(func() { close(failed) })) })
-			if lastFailed, pause = failed, laterStart; i == 0 {
+			if lastFailed, pause = failed, laterStart; choked && i == len(s.ways)-2 { // the last is the choked one, which would greet at once
+				pause = firstTimeout
+			} else if i == 0 {
 				pause = headStart
 			}
 		}
