@@ -16,9 +16,9 @@ func TestAnOldRetryIsWarnedOf(t *testing.T) {
 	defer remote.Close()
 	id := testkit.Must(remote.Streams(t.Context(), inbox.StreamID{}, 1))[0].ID
 	reply := []string{"inbox", "reply", r.stream, "--key", "k", "thanks"}
-	for round := range 2 {
+	for round := range 8 { // which make 17 keys more than the 4,096 that are remembered
 		r.run("^Reply 1 is saved", reply...)
-		later := make([]inbox.Outgoing, 520)
+		later := make([]inbox.Outgoing, 514)
 		for i := range later {
 			later[i] = inbox.Outgoing{Stream: id, Key: fmt.Sprint(round, " ", i)}
 		}
