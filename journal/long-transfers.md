@@ -105,6 +105,6 @@ Four of its 48 missed their goal, and a fifth once the exit's window opened soon
 | --- | --- | --- | --- |
 | up 91, 227 ms, 1% | 0.58 | Met | When a gap closed, the cells behind it counted against the credit until they were read, so cells that had credit were discarded. Three timeouts then ended the wide window. |
 | up, from 189 to 1.8 Mbit/s at 299 ms | 0.08 | Met | Cells that were lost twice left newest first. The halves of cut cells aged out. And the middle, seeing few cells, forgot its wide memory of counters, and took the backlog for replays. The first two mends alone gave 0.00. |
-| down 8.1, 178 ms, 23 ms | 0.84 | Met | The first burst overflowed the buffer, the cut went by a round with a pause in it, and a policed link grew by 8% a second. It now regains seven tenths of the policer's rate quickly. Eight tenths lost too much beside TCP. |
+| down 8.1, 178 ms, 23 ms | 0.84 | Met | The first burst overflowed the buffer, the cut went by a round with a pause in it, and a policed link grew by 8% a second. It now regains seven tenths of the policer's rate quickly. Eight tenths lost too much beside TCP. Each later overflow also cut the rate twice. |
 | down, relays of 2 Mbit/s | 0.59 | 0.84 | The exit's TCP window left out the time that segments take on its own line. |
 | up, relays of 2 Mbit/s | 0.82 | 0.84 | Not found. Acknowledgements take a larger part of so slow a line. |

@@ -95,8 +95,10 @@ func (e *estimate) update(now clock.Time, s signal) {
 		e.grow(now, s, correction, now < e.policedUntil)
 	}
 	// Losses that were under way at the last cut call for no other, nor do those behind a
-	// queue over its target, for which it has just shrunk.
-	if s.loss > 0 && s.held && now-e.cutAt > s.delay() && (!s.competing || excess < 0) {
+	// queue over its target, for which it has just shrunk. Nor does a link cut again while
+	// it sends less than the line delivers, since the buffer is then draining.
+	draining := !s.competing && !s.limits.Shared && now-e.cutAt < 2*s.delay() && e.capacity < s.delivered
+	if s.loss > 0 && s.held && !draining && now-e.cutAt > s.delay() && (!s.competing || excess < 0) {
 		cut := lossCut
 		if s.competing { // only one of the circuits would slow down
 			cut = 1 - (1-competingCut)/max(s.Circuits, 1)
