@@ -39,7 +39,7 @@ func TestImportsStaySmall(t *testing.T) {
 // layers lists the folders from the bottom up. A package may import its own layer and those below it.
 var layers = [][]string{
 	{"internal/base"}, {"internal/transport"}, {"internal/directory"}, {"internal/circuit"}, {"internal/message", "internal/seal", "internal/invitation", "internal/conversation", "internal/rig"},
-	{"internal/relay"}, {"internal/authority"}, {".", "inbox"}, {"internal/socks", "internal/reporter"}, {"cmd", "examples", "mobile"},
+	{"internal/relay"}, {"internal/authority"}, {".", "inbox"}, {"internal/socks", "internal/reporter", "internal/page"}, {"cmd", "examples", "mobile"},
 	{"internal/lab", "lanterntest", "bench"},
 }
 

@@ -87,6 +87,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [The source's commands and the library's defaults](source-commands.md)
 - [A conversation that owns its storage](conversation.md)
 - [Tips that the operator cannot read](sealed-tips.md)
+- [A page in place of the terminal](source-page.md)
 
 ## Restores
 

@@ -25,14 +25,18 @@ type conversationFlags struct {
 	PassphraseFile string `env:"LANTERNPOST_PASSPHRASE_FILE" type:"path" placeholder:"FILE" help:"Take the conversation's passphrase from this file instead of asking."`
 }
 
+type newReportersFlag struct {
+	NewReporters bool `help:"Take the invitation's reporters in place of the conversation's. Whoever has their keys can then read what you send."`
+}
+
 // sourceFlags are those of the commands that take a conversation to its inbox.
 type sourceFlags struct {
 	invitationFlags
 	clientFlags
 	conversationFlags
-	Timeout      time.Duration `default:"5m" help:"Give up after this long without progress."`
-	NewReporters bool          `help:"Take the invitation's reporters in place of the conversation's. Whoever has their keys can then read what you send."`
-	JSON         bool          `name:"json" help:"Print what is saved, received or lost as JSON, one object a line."`
+	Timeout time.Duration `default:"5m" help:"Give up after this long without progress."`
+	newReportersFlag
+	JSON bool `name:"json" help:"Print what is saved, received or lost as JSON, one object a line."`
 }
 
 func (f conversationFlag) checkExists() error {
@@ -141,10 +145,16 @@ func (s *source) open(cfg lanternpost.ConversationConfig) (err error) {
 	cfg.NewReporters = s.flags.NewReporters
 	cfg.OnLoss, cfg.OnSaved, cfg.OnProgress, cfg.OnNotice = s.showLoss, s.showSaved, s.meter.show, s.notice
 	cfg.OnHoldup = (&holdups{to: os.Stderr, saidAt: map[lanternpost.Awaited]time.Time{}}).tell
-	switch s.conversation, err = s.client.OpenConversation(cfg); {
+	s.conversation, err = s.client.OpenConversation(cfg)
+	return adviseOnOpening(err, s.invitation)
+}
+
+// adviseOnOpening adds what to do if a conversation does not go with the address or the invitation, which may be nil.
+func adviseOnOpening(err error, invitation *lanternpost.Invitation) error {
+	switch {
 	case errors.Is(err, lanternpost.ErrOtherReporters):
-		return fmt.Errorf("%w. Its fingerprint is %s. Only if the reporters themselves have published that, add --new-reporters", err, s.invitation.Fingerprint())
-	case errors.Is(err, lanternpost.ErrOtherInbox) && s.invitation != nil:
+		return fmt.Errorf("%w. Its fingerprint is %s. Only if the reporters themselves have published that, add --new-reporters", err, invitation.Fingerprint())
+	case errors.Is(err, lanternpost.ErrOtherInbox) && invitation != nil:
 		return fmt.Errorf("%w. To start one for this invitation, name a new file with --conversation. If the same newsroom has moved, use `lanternpost send --moved`", err)
 	case errors.Is(err, lanternpost.ErrOtherInbox):
 		return fmt.Errorf("%w. To go on with it, leave out --to. "+

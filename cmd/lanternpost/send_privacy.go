@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"lanternpost"
@@ -67,19 +68,20 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 	if c.KeepEntry {
 		return err
 	}
-	return errors.Join(err, c.eraseState())
+	return errors.Join(err, eraseState(c.StateDir, os.Stdout))
 }
 
-func (c *forgetCommand) eraseState() (err error) {
-	if c.StateDir != "" {
-		if err = statedir.Erase(c.StateDir, lanternpost.EraseState); err == nil && exists(c.StateDir) {
-			fmt.Fprintf(os.Stderr, "Left %s, which holds other files.\n", c.StateDir)
+// eraseState erases the default state folders, and dir unless it is empty.
+func eraseState(dir string, report io.Writer) (err error) {
+	if dir != "" {
+		if err = statedir.Erase(dir, lanternpost.EraseState); err == nil && exists(dir) {
+			fmt.Fprintf(os.Stderr, "Left %s, which holds other files.\n", dir)
 		}
 	}
 	if err := errors.Join(err, lanternpost.EraseState("")); err != nil {
 		return err
 	}
-	fmt.Println("Erased the choice of entry and the list of relays.\n" +
+	fmt.Fprintln(report, "Erased the choice of entry and the list of relays.\n"+
 		"Yours to remove: this program, the invitation or network file, files that you sent or saved, and your shell's history.")
 	return nil
 }

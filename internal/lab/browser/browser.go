@@ -1,4 +1,4 @@
-// Package browser drives Chromium for tests of the network page.
+// Package browser drives Chromium for tests of the network page and the source's page.
 package browser
 
 import (
@@ -9,12 +9,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/go-rod/rod"
 	"github.com/go-rod/rod/lib/input"
 	"github.com/go-rod/rod/lib/launcher"
+	"github.com/go-rod/rod/lib/launcher/flags"
 	"github.com/go-rod/rod/lib/proto"
 
 	"lanternpost/internal/lab/testkit"
@@ -23,7 +25,8 @@ import (
 // Tab is a browser's tab, with all that it has asked for and complained of.
 type Tab struct {
 	*rod.Page
-	t *testing.T
+	t        *testing.T
+	chromium *launcher.Launcher
 
 	mu                   sync.Mutex
 	requests, complaints []string
@@ -42,7 +45,7 @@ func New(t *testing.T) *Tab {
 	address := testkit.Must(chromium.Launch())
 	t.Cleanup(chromium.Cleanup)
 	t.Cleanup(chromium.Kill)
-	b := &Tab{t: t, Page: rod.New().Context(ctx).ControlURL(address).MustConnect().WithPanic(func(err any) { t.Fatalf("%v\n%s", err, debug.Stack()) }).MustPage()}
+	b := &Tab{t: t, chromium: chromium, Page: rod.New().Context(ctx).ControlURL(address).MustConnect().WithPanic(func(err any) { t.Fatalf("%v\n%s", err, debug.Stack()) }).MustPage()}
 	note := func(list *[]string, text string) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -112,4 +115,12 @@ func (b *Tab) Heard() (requests, complaints []string) {
 // Shows reports whether an element is there, and shows some text.
 func (b *Tab) Shows(selector, want string) bool {
 	return strings.Contains(b.MustEval(`s => document.querySelector(s)?.innerText ?? ""`, selector).Str(), want)
+}
+
+// Quit ends the browser in good order, and returns the folder with all that it has stored.
+func (b *Tab) Quit() (profile string) {
+	process := testkit.Must(os.FindProcess(b.chromium.PID()))
+	_ = b.Browser().Close() // it may go before it answers
+	testkit.Eventually(b.t, "the browser has gone", func() bool { return process.Signal(syscall.Signal(0)) != nil })
+	return b.chromium.Get(flags.UserDataDir)
 }

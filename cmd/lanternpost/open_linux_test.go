@@ -1,0 +1,50 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/lanterntest"
+)
+
+// invitedSource returns a shell in which an inbox runs, and there is an invitation to write to alice.
+func invitedSource(t *testing.T) (o *operator, expect func(want string, steps ...string)) {
+	o = &operator{newsroom: newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}, bin: t.TempDir()}
+	o.check(os.Symlink(testkit.Must(os.Executable()), filepath.Join(o.bin, "lanternpost")))
+	o.run("", "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())
+	o.start("inbox", "run")
+	o.awaitBytes(0)
+	o.shell("lanternpost reporter --dir alice init alice", "lanternpost inbox invite alice/alice.card")
+	return o, func(want string, steps ...string) {
+		t.Helper()
+		if output := o.shell(append([]string{`set -e; trap 'kill $! || true' EXIT`}, steps...)...); !regexp.MustCompile("(?s)" + want).MatchString(output) {
+			t.Errorf("the steps printed:\n%s\nwant %s", output, want)
+		}
+	}
+}
+
+func TestOpenGivesTheBrowserNoSecretInItsArguments(t *testing.T) {
+	t.Parallel()
+	o, expect := invitedSource(t)
+	o.check(os.WriteFile(filepath.Join(o.dir, "browser"), []byte("#!/bin/sh\n{ echo \"given $*\"; stat -c %a \"$1\"; cat \"$1\"; } >part; mv part opened\n"), 0o600))
+	expect(`works once.*given \S+/page-\w+\.html\n600\n.*url=http://127\.0\.0\.1:\d+/#\w{26}".*nothing is left`,
+		"install browser "+filepath.Join(o.bin, "xdg-open"),
+		"lanternpost open invitation.txt &",
+		"until test -e opened; do kill -0 $!; sleep 0.1; done",
+		"kill $!; wait $!; cat opened",
+		"ls -A | grep -e page- -e conversation || echo nothing is left")
+	o.run("error.*does not have that fingerprint", "open", "invitation.txt", "--fingerprint", "other")
+}
+
+func TestTheManualsCallsOfThePagesAPIWork(t *testing.T) {
+	t.Parallel()
+	_, expect := invitedSource(t)
+	expect(`"status":"saved".*"message":1.*"status":"saved".*"name":"minutes.pdf","size":6,"number":1.*is forgotten.*nothing is left`,
+		"echo March >minutes.pdf",
+		codeBlock.FindStringSubmatch(manualPages(t)["docs/page-api.md"])[1],
+		"api forget -X POST; wait $!",
+		"find . | grep -e client- -e conversation || echo nothing is left")
+}

@@ -1,0 +1,249 @@
+package page
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/go-rod/rod/lib/input"
+	"github.com/go-rod/rod/lib/proto"
+
+	"lanternpost"
+	"lanternpost/internal/lab/browser"
+	"lanternpost/internal/lab/testkit"
+)
+
+// visitor has a narrow screen, and no mouse but to drop files.
+type visitor struct {
+	*browser.Tab
+	t *testing.T
+}
+
+func newVisitor(t *testing.T) visitor {
+	v := visitor{browser.New(t), t}
+	v.MustSetViewport(320, 640, 1, false)
+	return v
+}
+
+func (v visitor) sees(words string) {
+	v.t.Helper()
+	testkit.Eventually(v.t, "the page says "+words, func() bool {
+		text, err := v.Eval(`() => document.body.innerText`) // which fails while it loads
+		return err == nil && strings.Contains(text.Value.Str(), words)
+	})
+}
+
+// tabTo takes an ID, or the start of a button's words.
+func (v visitor) tabTo(target string) {
+	v.t.Helper()
+	for range 30 {
+		if v.MustEval(`s => (e => e.id == s || e.matches("button") && e.innerText.startsWith(s))(document.activeElement)`, target).Bool() {
+			return
+		}
+		v.Keyboard.MustType(input.Tab)
+	}
+	v.t.Fatalf("the keyboard does not reach %q", target)
+}
+
+func (v visitor) press(target string) {
+	v.t.Helper()
+	v.tabTo(target)
+	v.Keyboard.MustType(input.Enter)
+}
+func (v visitor) write(target, text string) { v.t.Helper(); v.tabTo(target); v.MustInsertText(text) }
+
+// look checks the layout, and saves pictures of it under `go test -artifacts`.
+func (v visitor) look(name string) {
+	v.t.Helper()
+	for _, width := range []int{1000, 320} {
+		for _, scheme := range []string{"dark", "light"} {
+			v.MustSetViewport(width, 640, 1, false)
+			testkit.Must(0, proto.EmulationSetEmulatedMedia{Features: []*proto.EmulationMediaFeature{{Name: "prefers-color-scheme", Value: scheme}}}.Call(v))
+			v.Holds(name+" fits", `document.documentElement.scrollWidth <= innerWidth`)
+			v.MustScreenshotFullPage(filepath.Join(v.t.ArtifactDir(), fmt.Sprintf("%s-%d-%s.png", name, width, scheme)))
+		}
+	}
+}
+
+// filesWith finds words in UTF-8 or UTF-16.
+func filesWith(dir, word string) (paths []string) {
+	_ = filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
+		if err == nil && file.Type().IsRegular() {
+			if content, _ := os.ReadFile(path); bytes.Contains(bytes.ReplaceAll(content, []byte{0}, nil), []byte(word)) {
+				paths = append(paths, path)
+			}
+		}
+		return nil
+	})
+	return paths
+}
+
+func TestASourceNeedsOnlyAKeyboardAndLeavesNothingInTheBrowser(t *testing.T) {
+	t.Parallel()
+	const passphrase, tip, answer = "otter lamp gravel", "The board knew in March.\n<b>I have</b> the minutes.", `Who else was there? <img src="/x" onerror="alert(1)">`
+	v, n, documents := newVisitor(t), newNewsroom(t, alice, bob), t.TempDir()
+	minutes, ledger, content := filepath.Join(documents, "board-minutes.pdf"), filepath.Join(documents, "ledger \"é\".csv"), string(testkit.Random(3_000_000))
+	testkit.Must(0, errors.Join(os.WriteFile(minutes, []byte(content), 0o600), os.WriteFile(ledger, []byte("1,2\n"), 0o600)))
+	origins := []string{n.server.URL() + "/", "file://" + n.home, "data:"}
+
+	v.MustNavigate("file://" + testkit.Must(n.server.Launcher(n.home)))
+	v.sees(n.cfg.Conversation.Invitation.Fingerprint())
+	n.expectEmptyHome()
+	v.write("chosen", passphrase)
+	v.press("Continue")
+	v.sees("not the same")
+	v.look("new")
+	v.write("repeated", passphrase)
+	v.press("Continue")
+	v.sees("Who is it for?")
+	v.press("send")
+	v.sees("Write a message or add a file")
+
+	v.write("text", tip)
+	v.press("send")
+	v.sees("Choose who it is for first")
+	for _, readers := range []string{"alice and bob", "alice"} {
+		v.Keyboard.MustType(input.ArrowDown)
+		v.sees("Only " + readers + " can open")
+	}
+	choose := v.MustHandleFileDialog()
+	v.press("drop")
+	choose(ledger, minutes)
+	v.sees("3 MB")
+	v.press("Remove")
+	for path, outcome := range map[string]string{documents: "A folder cannot be sent", ledger: "4 bytes"} {
+		for _, step := range []proto.InputDispatchDragEventType{"dragEnter", "dragOver", "drop"} {
+			testkit.Must(0, proto.InputDispatchDragEvent{Type: step, X: 100, Y: 100, Data: &proto.InputDragData{Items: []*proto.InputDragDataItem{}, Files: []string{path}, DragOperationsMask: 1}}.Call(v))
+		}
+		v.sees(outcome)
+	}
+	v.sees("carry their author’s name")
+	v.look("draft")
+	testkit.Must(0, n.inbox.Close())
+	v.press("send")
+	v.sees("Waiting for the newsroom’s inbox to answer")
+	v.Holds("nothing is called saved", `!document.body.innerText.includes("Saved")`)
+	v.Holds("its status is in sight", `(box => box.top > 0 && box.bottom < innerHeight)(document.querySelector(".status").getBoundingClientRect())`)
+	v.look("waiting")
+	n.startInbox(n.dir)
+	v.sees("Saved.")
+	n.expectTips(alice, tip, "board-minutes.pdf: "+content, "ledger \"é\".csv: 1,2\n")
+	n.expectTips(bob)
+
+	thread := n.threadOf(alice)
+	testkit.Must(0, errors.Join(thread.Reply(t.Context(), "1", []byte(answer)), thread.ReplyFile(t.Context(), "2", "our-questions.txt", strings.NewReader("when?"))))
+	testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte("meet me"), ""))
+	v.sees("this reply is not shown")
+	v.MustReload()
+	v.sees(answer)
+	v.press("Save the replies")
+	v.sees("It is on this computer")
+	if saved := filesWith(n.server.folder, "when?"); len(saved) != 1 || !v.Shows("#thread", saved[0]) || v.Shows("body", "meet me") {
+		t.Errorf("the reply's file is in %q, and the page says %s", saved, v.MustElement("body").MustText())
+	}
+	v.Holds("text stays text", `!document.querySelector("#thread :is(b, img)")`)
+	v.Holds("no field is checked or remembered", `[...document.querySelectorAll("input, textarea, select")].every(e => !e.spellcheck && e.autocomplete == "off" && e.type != "password")`)
+	v.Holds("only the token is stored", `location.hash + document.cookie + localStorage.length + Object.keys(sessionStorage) == "0token"`)
+	v.look("replies")
+
+	n.restart()
+	v.sees("lost touch")
+	origins = append(origins, n.server.URL()+"/")
+	v.Open(n.server.Link())
+	v.sees("This conversation is locked")
+	for _, try := range [][2]string{{"wrong", "not the passphrase"}, {passphrase, answer}} {
+		v.write("passphrase", try[0])
+		v.Keyboard.MustType(input.Enter)
+		v.sees(try[1])
+	}
+	v.write("text", "an unsent draft")
+	requests, complaints := v.Heard()
+	for _, url := range requests {
+		if !slices.ContainsFunc(origins, func(origin string) bool { return strings.HasPrefix(url, origin) }) {
+			t.Errorf("the page asked for %s", url)
+		}
+	}
+	for _, complaint := range complaints {
+		if !strings.HasPrefix(complaint, "Failed to load resource") { // as with the wrong passphrase
+			t.Errorf("the browser says: %s", complaint)
+		}
+	}
+	profile := v.Quit()
+	if filesWith(filepath.Join(profile, "Default", "History"), n.server.URL()) == nil {
+		t.Error("the browser has kept no history to search")
+	} else if filesWith(filepath.Join(profile, "Default", "History"), n.server.Token()) != nil {
+		t.Error("the history has the token")
+	}
+	for _, word := range []string{passphrase, "board knew", "else was there", "board-minutes", "our-questions", "unsent draft", "Lanternpost"} {
+		if found := filesWith(profile, word); found != nil {
+			t.Errorf("%q is in %q", word, found)
+		}
+	}
+}
+
+func TestThePageShowsALossAndForgetsEverything(t *testing.T) {
+	t.Parallel()
+	v, n := newVisitor(t), begun(t)
+	n.call(200, "POST /api/letters", textLetter("I work in accounts."))
+	restore := n.backUp()
+	v.Open(n.server.Link())
+	v.sees("whoever runs the newsroom’s inbox can read")
+	v.write("text", "The audit was changed.")
+	v.press("send")
+	v.sees("message 2")
+	restore()
+	v.sees("It has lost 1 message (number 2)")
+	v.Expect(".lost", "The audit was changed.")
+	v.look("loss")
+	v.press("I have read this")
+	testkit.Eventually(t, "the text box has the focus", func() bool { return v.MustEval(`() => document.activeElement.id == "text"`).Bool() })
+	v.press("Write it again")
+	v.press("send")
+	if again := n.awaitStatuses("saved", "lost", "saved").Entries[2]; again.Text != "The audit was changed." {
+		t.Errorf("it has sent %+v", again)
+	}
+
+	testkit.Must(0, n.inbox.Close())
+	letter := n.call(202, "POST /api/letters?wait=false", formOf(`{"key":"k","files":["audit.zip"]}`, strings.Repeat("x", 5000)))
+	n.server.board.tellProgress(lanternpost.Progress{Letter: letter.Letter, Name: "audit.zip", Done: 2000, Size: 5000})
+	v.sees("audit.zip: 2 kB of 5 kB")
+	v.look("progress")
+	v.press("Stop sending")
+	v.sees("Stopped.")
+
+	v.press("forget")
+	v.Holds("the safe answer has the focus", `document.activeElement.id == "keep"`)
+	v.look("forget")
+	v.press("Erase it")
+	v.sees("The conversation is forgotten")
+	v.Holds("nothing is left", `!/audit/.test(document.body.textContent) && sessionStorage.length == 0`)
+	v.look("forgotten")
+	n.expectEmptyHome()
+}
+
+func TestAnotherSiteAndAUsedLinkGetNothing(t *testing.T) {
+	t.Parallel()
+	v, n := newVisitor(t), begun(t)
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("<p>Another site")) }))
+	defer other.Close()
+	v.Open(other.URL)
+	v.Holds("all its requests fail", fmt.Sprintf(`Promise.allSettled([
+		fetch("%[1]s/api/forget", {method: "POST", headers: {Authorization: "Bearer %[2]s"}}), fetch("%[1]s/page.js", {mode: "no-cors"}),
+	]).then(all => all.every(one => one.status == "rejected"))`, n.server.URL(), n.server.Token()))
+	n.call(200, "POST /api/fetch", "")
+
+	link := n.server.Link()
+	n.request("POST /api/token", nil, "Ticket", link[strings.Index(link, "#")+1:])
+	v.Open(link)
+	v.sees("This link no longer works")
+	v.MustNavigate(n.server.Link())
+	v.sees("Your message")
+}

@@ -1,0 +1,158 @@
+package page
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"lanternpost"
+)
+
+// A letter's status.
+const (
+	statusQueued    = "queued"
+	statusSaved     = "saved"
+	statusCancelled = "cancelled"
+	statusLost      = "lost"
+	statusUnsure    = "unsure" // a restore may have taken it, or another program has taken it from the outbox
+)
+
+var errNotQueued = errors.New("that letter is not waiting to be sent")
+
+// queue returns the letter's entry. describe lists its files once they have been read.
+func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queued entry, _ error) {
+	id, err := s.talk.Queue(letter)
+	if err != nil {
+		return queued, err
+	}
+	s.sending.wake()
+	err = s.lookAtOutbox(func(v *view) {
+		if v.find(id, 0) == nil {
+			v.add(entry{Letter: id, Status: statusUnsure, Text: string(letter.Text), Files: describe()})
+		}
+		e := v.find(id, 0)
+		if e.Status == statusUnsure && v.Loss == nil { // Queue has left it out, since the conversation has had its receipts
+			e.Status = statusSaved
+		}
+		delete(v.Problems, s.sending.name) // it is being tried again
+		e.For, e.version = letter.For, v.Version
+		queued = e.clone()
+	})
+	return queued, err
+}
+
+// lookAtOutbox has the board agree with the outbox. then, unless it is nil, adds to that change.
+func (s *session) lookAtOutbox(then func(*view)) error {
+	s.looking.Lock()
+	defer s.looking.Unlock()
+	outbox, err := s.talk.Outbox()
+	if err != nil {
+		return err
+	}
+	s.board.set(func(v *view) {
+		waiting := map[string]bool{}
+		for _, letter := range outbox {
+			waiting[letter.ID] = true
+			v.takeQueued(letter)
+		}
+		for i := range v.Entries {
+			if e := &v.Entries[i]; e.Status == statusQueued && !waiting[e.Letter] {
+				v.mark(e, statusUnsure)
+			}
+		}
+		if !waiting[v.Upload.Letter] {
+			v.Upload = progress{}
+		}
+		if then != nil {
+			then(v)
+		}
+	})
+	return nil
+}
+
+func (v *view) takeQueued(letter lanternpost.QueuedLetter) {
+	queued := entry{Letter: letter.ID, Status: statusQueued, Text: string(letter.Text), version: v.Version}
+	for _, f := range letter.Files {
+		queued.Files = append(queued.Files, file{Name: f.Name, Size: f.Size})
+	}
+	switch e := v.find(letter.ID, 0); {
+	case e == nil:
+		v.add(queued)
+	case e.Status == statusSaved: // it leaves the outbox just after its last receipt
+	case e.Status != statusQueued, e.Text == "" && e.Files == nil: // it is back, or its copy was unreadable
+		*e = queued
+	}
+}
+
+// requeue drops a letter's receipts. Its next try brings them all again.
+func (v *view) requeue(e *entry) {
+	e.Message = 0
+	for i := range e.Files {
+		e.Files[i].Number = 0
+	}
+	v.mark(e, statusQueued)
+}
+
+func (s *session) flush(ctx context.Context) error {
+	return cmp.Or(s.talk.Flush(ctx), s.lookAtOutbox(nil))
+}
+
+// takeReceipt calls a letter saved once each of its parts has one.
+func (s *session) takeReceipt(saved lanternpost.Saved) error {
+	defer s.receiving.wake()
+	taken := false
+	take := func(v *view) {
+		e := v.find(saved.Letter, 0)
+		if taken = e != nil && e.Status == statusQueued; !taken {
+			return
+		}
+		delete(v.Problems, s.sending.name)
+		e.number(saved)
+		if e.version = v.Version; (e.Text == "" || e.Message != 0) && !e.hasFile(0) {
+			e.Status = statusSaved
+		}
+	}
+	if s.board.set(take); taken {
+		return nil
+	}
+	return s.lookAtOutbox(take) // it has overtaken the news that the letter is queued
+}
+
+func (e *entry) hasFile(number uint64) bool {
+	return slices.ContainsFunc(e.Files, func(f file) bool { return f.Number == number })
+}
+
+// number gives a part the number on its receipt, which may have come before.
+func (e *entry) number(saved lanternpost.Saved) {
+	if saved.File == 0 {
+		e.Message = saved.Message
+	} else if i := slices.Index(e.Files, file{Name: saved.Name, Size: saved.Size}); i >= 0 && !e.hasFile(saved.File) {
+		e.Files[i].Number = saved.File
+	}
+}
+
+func (s *session) cancel(ctx context.Context, id string) error {
+	return s.sending.suspend(func() error {
+		if found, err := s.talk.Cancel(ctx, id); err != nil || !found {
+			return cmp.Or(err, errNotQueued)
+		}
+		return s.lookAtOutbox(func(v *view) {
+			if e := v.find(id, 0); e != nil && e.Status == statusUnsure {
+				v.mark(e, statusCancelled)
+			}
+		})
+	})
+}
+
+// awaitReceipt returns a letter's entry once it is no longer queued, or sending has met trouble, or ctx has ended.
+func (s *session) awaitReceipt(ctx context.Context, letter entry) entry {
+	_ = s.board.await(ctx, func(v *view) bool { // its status is the answer
+		e := v.find(letter.Letter, 0)
+		if e != nil {
+			letter = e.clone()
+		}
+		return e == nil || e.Status != statusQueued || v.Loss != nil || v.Problems[s.sending.name] != ""
+	})
+	return letter
+}

@@ -1,0 +1,102 @@
+package page
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+
+	"lanternpost"
+)
+
+var (
+	errUnacknowledged = errors.New("the user has yet to see what the inbox has lost")
+	errNoLoss         = errors.New("that is not the loss that is being shown")
+)
+
+// loss is what a restored inbox lacks. It never changes.
+type loss struct {
+	ID       uint64 `json:"id"`
+	Messages gone   `json:"messages"`
+	Files    gone   `json:"files"`
+}
+
+type gone struct {
+	Runs   [][2]uint64 `json:"gone"`
+	Unsure uint64      `json:"unsure"`
+}
+
+func goneOf(told lanternpost.Gone) gone {
+	g := gone{Unsure: max(told.Unsure, told.Others)}
+	for _, run := range told.Runs {
+		g.Runs = append(g.Runs, run)
+	}
+	return g
+}
+
+// statusOf returns what has become of a saved part. Its number is zero if an earlier run had the receipt.
+func (g gone) statusOf(number uint64) string {
+	switch {
+	case slices.ContainsFunc(g.Runs, func(run [2]uint64) bool { return run[0] <= number && number <= run[1] }):
+		return statusLost
+	case number <= g.Unsure:
+		return statusUnsure
+	}
+	return statusSaved
+}
+
+func (l *loss) statusOf(letter entry) string {
+	var parts []string
+	if letter.Text != "" {
+		parts = append(parts, l.Messages.statusOf(letter.Message))
+	}
+	for _, f := range letter.Files {
+		parts = append(parts, l.Files.statusOf(f.Number))
+	}
+	for _, worst := range []string{statusLost, statusUnsure} {
+		if slices.Contains(parts, worst) {
+			return worst
+		}
+	}
+	return statusSaved
+}
+
+func (l *loss) repeats(other *loss) bool {
+	return other != nil && reflect.DeepEqual(*other, loss{other.ID, l.Messages, l.Files})
+}
+
+// tellLoss fails until a caller has acknowledged this very loss. So the conversation tells it again, even to the next process.
+func (b *board) tellLoss(told *lanternpost.Loss) error {
+	if told.Harmless() {
+		return nil
+	}
+	err := errUnacknowledged
+	b.set(func(v *view) {
+		l := &loss{v.Version, goneOf(told.GoneMessages), goneOf(told.GoneFiles)}
+		for i := range v.Entries {
+			switch e := &v.Entries[i]; e.Status {
+			case statusSaved:
+				v.mark(e, l.statusOf(*e))
+			case statusQueued:
+				v.requeue(e)
+			}
+		}
+		if l.repeats(b.acknowledged) {
+			b.acknowledged, err = nil, nil
+		} else if !l.repeats(v.Loss) {
+			v.Loss = l
+		}
+	})
+	return err
+}
+
+func (s *session) acknowledgeLoss(id uint64) error {
+	err := errNoLoss
+	s.board.set(func(v *view) {
+		if v.Loss != nil && v.Loss.ID == id {
+			s.board.acknowledged, v.Loss, err = v.Loss, nil, nil
+			s.sending.wake()
+			s.receiving.wake()
+		}
+	})
+	return err
+}

@@ -1,0 +1,79 @@
+package page
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"unicode/utf8"
+
+	"lanternpost"
+)
+
+// A reply's status.
+const statusNew, statusSeen = "new", "seen"
+
+var errNoReply = errors.New("there is no such reply")
+
+func (s *session) follow(ctx context.Context) error {
+	return s.receive(ctx, lanternpost.ReceiveOptions{Follow: true, OnWait: func() { s.report(s.receiving.name, nil) }})
+}
+
+func (s *session) fetchFiles(ctx context.Context) error {
+	s.board.set(func(v *view) { v.Fetching = true })
+	defer s.board.set(func(v *view) { v.Fetching, v.Download = false, progress{} })
+	return s.receive(ctx, lanternpost.ReceiveOptions{Into: s.folder})
+}
+
+// receive lets no reply count as received before a caller has seen it, since the inbox may then delete the only copy on disk.
+func (s *session) receive(ctx context.Context, options lanternpost.ReceiveOptions) error {
+	options.All = true
+	options.Commit = func() error {
+		return s.board.await(ctx, func(v *view) bool {
+			return !slices.ContainsFunc(v.Entries, func(e entry) bool { return e.Status == statusNew })
+		})
+	}
+	return s.talk.Receive(ctx, options, func(reply lanternpost.Received) error {
+		s.board.set(func(v *view) { v.takeReply(entryOf(reply)) })
+		return nil
+	})
+}
+
+func entryOf(reply lanternpost.Received) entry {
+	e := entry{Reply: reply.Number, Status: statusNew, Text: string(reply.Body), From: reply.From, Written: reply.Written.UTC(), Withdrawn: reply.Withdrawn}
+	if reply.Seen {
+		e.Status = statusSeen
+	}
+	if !utf8.Valid(reply.Body) {
+		e.Body = reply.Body
+	}
+	switch {
+	case reply.Rejected != nil:
+		e.Rejected = reply.Rejected.Error()
+	case reply.File != nil:
+		e.Files = []file{{Name: reply.File.Name, Size: reply.File.Size, Path: reply.Path}}
+	case reply.Path != "": // the inbox has deleted it since
+		e.Files = []file{{Path: reply.Path}}
+	}
+	return e
+}
+
+// takeReply keeps a text or a saved file, whatever becomes of it at the inbox.
+func (v *view) takeReply(reply entry) {
+	if e := v.find("", reply.Reply); e == nil {
+		v.add(reply)
+	} else if e.Files == nil && e.Withdrawn || e.Files != nil && e.Files[0].Path == "" {
+		*e = reply
+		e.version = v.Version
+	}
+}
+
+func (b *board) acknowledgeReply(number uint64) error {
+	err := errNoReply
+	b.set(func(v *view) {
+		if e := v.find("", number); e != nil {
+			v.mark(e, statusSeen)
+			err = nil
+		}
+	})
+	return err
+}

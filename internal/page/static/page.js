@@ -1,0 +1,366 @@
+// All that anyone wrote goes into the page as text nodes. The Content-Security-Policy lets no string become markup.
+const $ = id => document.getElementById(id);
+
+function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), {className});
+  made.append(...children.filter(Boolean));
+  return made;
+}
+
+const button = (label, onclick, className = "") => Object.assign(element("button", className, label), {type: "button", onclick});
+
+// setText leaves the same words alone, so that a screen reader does not repeat them.
+function setText(node, text) {
+  if (node.textContent !== text) node.textContent = text;
+}
+
+// Words
+
+const waits = {
+  directory: "Looking for the network. Check that you are online. If this lasts, ask the newsroom for its newest invitation.",
+  line: "Your connection is slow or busy, so this takes longer.",
+  entry: "Waiting to reach the network. Check that you are online.",
+  circuit: "Looking for a private route to the newsroom. This usually passes by itself.",
+  inbox: "Waiting for the newsroom’s inbox to answer. It may be switched off for now.",
+  room: "The newsroom’s inbox is busy. Waiting for your turn.",
+  receipt: "Waiting for the newsroom’s inbox to confirm that it has everything.",
+  reply: "Waiting for the rest of a reply.",
+};
+const statuses = {
+  queued: "Sending. It is not saved yet, so keep Lanternpost running.",
+  saved: "Saved. The newsroom’s inbox has it.",
+  cancelled: "Stopped. Some of it may have arrived already.",
+  lost: "Lost. The newsroom no longer has all of this, so please send it again.",
+  unsure: "It cannot be checked whether the newsroom has this. Send it again if it matters.",
+};
+const failures = {
+  sending: "Sending has not worked yet. Lanternpost will try again.",
+  receiving: "Replies cannot be fetched just now. Lanternpost will try again.",
+  fetching: "Not all of the replies’ files could be saved.",
+};
+const refusals = {
+  wrong_passphrase: "That is not the passphrase. Check capital letters and spaces, and try again.",
+  too_large: "This message is too long. Put it in a file, and add that instead.",
+};
+
+const sentence = text => text[0].toUpperCase() + text.slice(1) + ".";
+const count = (n, thing) => `${n} ${thing}${n === 1 ? "" : "s"}`;
+// plainName keeps a file from disguising its ending.
+const plainName = name => name.replace(/[\p{Cc}\p{Bidi_Control}]/gu, "\ufffd");
+
+function showSize(bytes) {
+  if (bytes < 1000) return count(bytes, "byte");
+  const power = Math.min(Math.floor(Math.log10(bytes) / 3), 3);
+  return `${+(bytes / 1000 ** power).toFixed(1)} ${["kB", "MB", "GB"][power - 1]}`;
+}
+
+function describeLoss({messages, files}) {
+  const total = ({gone}) => gone.reduce((sum, [first, last]) => sum + last - first + 1, 0);
+  const numbers = ({gone}) => gone.map(([first, last]) => first === last ? first : `${first} to ${last}`).join(", ");
+  const lost = [[messages, "message"], [files, "file"]].filter(([kind]) => total(kind))
+    .map(([kind, thing]) => `${count(total(kind), thing)} (number ${numbers(kind)})`).join(" and ");
+  return (lost && `It has lost ${lost}. `) + (messages.unsure || files.unsure ? "Some of what you sent earlier cannot be checked." : "");
+}
+
+// The API
+
+let token, state = {version: 0};
+
+// call uses XMLHttpRequest, which alone tells how far an upload has got. It streams files from the disk.
+function call(method, path, body, prepare = request => request.setRequestHeader("Authorization", "Bearer " + token)) {
+  const request = new XMLHttpRequest();
+  const answer = new Promise((resolve, reject) => {
+    const fail = (words, code) => reject(Object.assign(new Error(words), {code}));
+    // Once the program has stopped, anyone may take its port.
+    if (!$("stopped").hidden) return fail("Lanternpost does not answer, so nothing was done.");
+    request.open(method, "/api/" + path);
+    request.responseType = "json";
+    request.onerror = () => fail("That did not work. Check that Lanternpost is running, and that no file has moved or changed since you added it.");
+    request.onabort = () => fail("Stopped.");
+    request.onload = () => {
+      const {code, error = "the answer makes no sense"} = request.response ?? {};
+      if (request.status < 300 && request.response) resolve(request.response);
+      else fail(refusals[code] ?? sentence(error), code);
+    };
+    if (body instanceof FormData) request.upload.onprogress = ({loaded, total}) => $("prepared").value = total && loaded / total;
+    prepare(request);
+    request.send(body instanceof FormData ? body : JSON.stringify(body));
+  });
+  return Object.assign(answer, {abort: () => request.abort()});
+}
+
+// tell makes a call whose outcome shows in the next state.
+const tell = (method, path) => call(method, path).catch(error => {
+  if (error.code !== "not_found") complain($("compose"), error.message);
+});
+
+// withStorage keeps the token, and nothing else, for a reload. A browser that allows no storage only loses that.
+function withStorage(use) {
+  try {
+    return use(sessionStorage);
+  } catch {
+    return null;
+  }
+}
+
+async function follow() {
+  $("stopped").hidden = true;
+  try {
+    const ticket = location.hash.slice(1);
+    token ??= withStorage(storage => storage.getItem("token"));
+    if (ticket) {
+      history.replaceState(null, "", "/");
+      ({token} = await call("POST", "token", undefined, request => request.setRequestHeader("Ticket", ticket)).catch(() => ({token})));
+      if (token) withStorage(storage => storage.setItem("token", token));
+    }
+    while (state.phase !== "forgotten") show(await call("GET", "state?after=" + state.version));
+  } catch (error) {
+    if (error.code === "unauthorized") {
+      show({phase: "refused", version: 0});
+    } else if (state.phase !== "forgotten") {
+      $("stopped").hidden = false;
+      $("stopped").scrollIntoView();
+    }
+  }
+}
+
+// Showing the state
+
+const mostShown = 2000;
+const shown = new Map(); // from a letter's ID or a reply's number, to its entry and its node
+
+function show(next) {
+  if (state.phase === "forgotten") return;
+  const before = state;
+  state = next;
+  if (state.phase !== before.phase) enterPhase();
+  if (state.phase !== "open") return;
+  state.entries.forEach(showEntry);
+  showProgress();
+  $("loss").hidden = !state.loss;
+  if (state.loss && state.loss.id !== before.loss?.id) {
+    setText($("lost"), describeLoss(state.loss));
+    $("loss").scrollIntoView({block: "nearest"});
+  }
+  const {waiting, ...failed} = state.problems;
+  setText($("waiting"), state.awaits ? `${waits[state.awaits]} Lanternpost keeps trying.${waiting ? `\nDetails: ${waiting}.` : ""}` : "");
+  setText($("problems"), Object.keys(failed).sort().map(work => `${failures[work]}\nDetails: ${failed[work]}.`).join("\n"));
+  acknowledgeReplies();
+}
+
+function enterPhase() {
+  for (const section of document.querySelectorAll("section")) section.hidden = section.id !== "phase-" + state.phase;
+  for (const node of document.querySelectorAll(".fingerprint")) node.textContent = state.fingerprint ?? "";
+  for (const form of document.forms) form.reset();
+  for (const id of ["thread", "spoken"]) $(id).replaceChildren();
+  shown.clear();
+  setFiles([]);
+  const reporters = state.reporters ?? [];
+  // There is no default, or an answer to one reporter could go to all after a reload.
+  $("for").replaceChildren(new Option("Choose…", ""), new Option("All the reporters", ""), ...reporters.map(name => new Option(name, name)));
+  $("choice").hidden = reporters.length < 2;
+  showReaders();
+  $("forget").hidden = state.phase === "forgotten" || state.phase === "refused";
+  if ($("forget").hidden) {
+    $("confirm").close();
+    withStorage(storage => storage.clear());
+  }
+  $("phase-" + state.phase).querySelector("[data-first], h1[tabindex]").focus({preventScroll: true});
+}
+
+const undecided = () => !$("choice").hidden && $("for").selectedIndex < 1;
+
+function showReaders() {
+  $("readers").hidden = undecided();
+  const readers = $("for").value ? [$("for").value] : state.reporters ?? [];
+  $("readers").className = readers.length ? "soft" : "note warning";
+  $("readers").textContent = readers.length
+    ? `Only ${new Intl.ListFormat("en-GB").format(readers)} can open what you send.`
+    : "This invitation names no reporters, so whoever runs the newsroom’s inbox can read what you send.";
+}
+
+function showEntry(entry) {
+  const id = entry.letter ?? entry.reply, before = shown.get(id);
+  const node = before?.node ?? $("thread").appendChild(element("li", ""));
+  const focused = node.contains(document.activeElement);
+  node.className = `card ${entry.letter ? "letter" : "reply"} ${entry.status}`;
+  node.replaceChildren(...(entry.letter ? letterParts(entry) : replyParts(entry)).filter(Boolean));
+  if (focused) (node.querySelector("button") ?? $("text")).focus({preventScroll: true});
+  shown.set(id, {entry, node});
+  if (entry.status !== before?.entry.status && entry.status !== "seen") $("spoken").textContent = statuses[entry.status] ?? "A reply has arrived.";
+  for (const [id, {entry, node}] of shown) {
+    if (shown.size <= mostShown) break;
+    if (entry.status !== "queued" && entry.status !== "new" && shown.delete(id)) node.remove();
+  }
+}
+
+const words = text => text && Object.assign(element("p", "words", text), {dir: "auto"});
+const fileRow = ({name, size}, ...more) => element("li", "", element("bdi", "", plainName(name) || "A file"), element("span", "soft", showSize(size)), ...more);
+const meter = () => element("label", "meter soft", element("span", ""), element("progress", ""));
+
+function letterParts(letter) {
+  const queued = letter.status === "queued", numbered = (thing, number) => number && element("span", "soft", `${thing} ${number}`);
+  return [
+    element("h2", "row", element("span", "", letter.for ? `You, to ${letter.for}` : "You"), numbered("message", letter.message)),
+    words(letter.text),
+    letter.files && element("ul", "files", ...letter.files.map(file => fileRow(file, numbered("file", file.number)))),
+    queued && meter(),
+    element("p", "status", statuses[letter.status]),
+    queued && button("Stop sending", () => tell("DELETE", "letters/" + letter.letter), "quiet"),
+    !queued && letter.status !== "saved" && button("Write it again", () => rewrite(letter)),
+  ];
+}
+
+function replyParts(reply) {
+  const [file] = reply.files ?? [], toFetch = file && !file.path && !reply.withdrawn;
+  const sealed = state.reporters.length > 0, soft = text => element("p", "soft", text);
+  const written = reply.written && new Date(reply.written).toLocaleString(undefined, {dateStyle: "medium", timeStyle: "short"});
+  const heading = reply.from ? `From ${reply.from}` : sealed ? "Sender not confirmed" : "From the newsroom";
+  return [
+    element("h2", "row", element("span", "", heading), written && element("span", "soft", written)),
+    words(reply.text),
+    reply.rejected && soft(`For your safety this reply is not shown, since ${reply.rejected}.`),
+    reply.withdrawn && soft("The newsroom has deleted this reply."),
+    file && !reply.withdrawn && element("ul", "files", fileRow(file)),
+    file?.path && soft(`It is on this computer, as ${file.path}`),
+    toFetch && soft(`${sealed ? "Its name and sender show once it is saved. " : ""}No passphrase protects a saved file.`),
+    toFetch && meter(),
+    toFetch && button("Save the replies’ files on this computer", () => tell("POST", "fetch")),
+  ];
+}
+
+function showProgress() {
+  for (const {entry, node} of shown.values()) {
+    const meter = node.querySelector(".meter");
+    if (!meter) continue;
+    const moving = entry.letter ? state.upload?.letter === entry.letter && state.upload : state.fetching && (state.download ?? {});
+    meter.hidden = !moving;
+    if (!moving) continue;
+    const {name, done, size} = moving, what = entry.letter ? plainName(name) : "Fetching files";
+    meter.firstChild.textContent = size ? `${what}: ${showSize(done)} of ${showSize(size)}` : what;
+    meter.lastChild.value = size ? done / size : 0;
+  }
+}
+
+// acknowledgeReplies lets the newsroom delete them, so it waits until someone can be looking.
+function acknowledgeReplies() {
+  if (document.hidden) return;
+  for (const item of shown.values()) {
+    if (item.entry.status !== "new" || item.acknowledged) continue;
+    item.acknowledged = true;
+    call("POST", `replies/${item.entry.reply}/seen`).catch(() => item.acknowledged = false);
+  }
+}
+
+// Writing
+
+let files = [], key = crypto.randomUUID(); // which stays until the letter is queued, so that to press Send again doubles nothing
+
+function setFiles(chosen) {
+  files = chosen;
+  $("files").replaceChildren(...files.map(file => {
+    const remove = button("Remove", () => {
+      setFiles(files.filter(other => other !== file));
+      $("drop").focus();
+    }, "quiet");
+    remove.ariaLabel = "Remove " + plainName(file.name);
+    return fileRow(file, remove);
+  }));
+  $("authors").className = files.length ? "note warning" : "soft";
+}
+
+function addFiles(added) {
+  setFiles([...files, ...added]);
+  $("spoken").textContent = `${count(files.length, "file")} to send.`;
+}
+
+function rewrite(letter) {
+  if ($("draft").disabled) return;
+  $("text").value = [$("text").value, letter.text].filter(Boolean).join("\n\n");
+  if (letter.for) $("for").value = state.reporters.find(name => name.toLowerCase() === letter.for.toLowerCase());
+  showReaders();
+  complain($("compose"), letter.files ? "Add its files again before you send it." : "");
+  $("text").focus();
+}
+
+const complain = (form, text) => form.querySelector(".error").textContent = text;
+
+// onSubmit runs one submission of a form at a time, and shows why it has failed.
+function onSubmit(form, submit) {
+  form.onsubmit = async event => {
+    event.preventDefault();
+    if (form.ariaBusy === "true") return;
+    complain(form, "");
+    form.ariaBusy = "true";
+    await submit().catch(error => complain(form, error.message));
+    form.ariaBusy = "false";
+  };
+}
+
+onSubmit($("compose"), async () => {
+  const text = $("text").value;
+  if (!text.trim() && !files.length) throw new Error("Write a message or add a file first.");
+  if (undecided()) {
+    $("for").focus();
+    throw new Error("Choose who it is for first.");
+  }
+  const form = new FormData();
+  form.append("letter", JSON.stringify({key, text, for: $("for").value, files: files.map(file => file.name)}));
+  for (const file of files) form.append("file", file, "file");
+  const queueing = call("POST", "letters?wait=false", form);
+  const setBusy = busy => {
+    $("draft").disabled = $("send").hidden = busy;
+    $("preparing").hidden = !busy;
+    $(busy ? "preparing" : "text").focus();
+  };
+  $("abort").onclick = queueing.abort;
+  $("prepared").value = 0;
+  setBusy(true);
+  const letter = await queueing.finally(() => setBusy(false));
+  if (!shown.has(letter.letter)) showEntry(letter);
+  showProgress();
+  key = crypto.randomUUID();
+  $("text").value = "";
+  setFiles([]);
+  shown.get(letter.letter).node.querySelector(".status").scrollIntoView({block: "center"});
+});
+
+onSubmit($("begin"), async () => {
+  if ($("chosen").value !== $("repeated").value) throw new Error("The two passphrases are not the same. Please type them again.");
+  await call("POST", "open", {passphrase: $("chosen").value});
+});
+onSubmit($("unlock"), () => call("POST", "open", {passphrase: $("passphrase").value}).finally(() => $("unlock").reset()));
+onSubmit($("erase"), async () => {
+  await call("POST", "forget");
+  show({phase: "forgotten"});
+});
+
+$("for").onchange = showReaders;
+$("drop").onclick = () => $("picker").click();
+$("picker").onchange = () => {
+  addFiles($("picker").files);
+  $("picker").value = "";
+};
+$("understood").onclick = () => tell("POST", `losses/${state.loss.id}/seen`).then(() => $("text").focus());
+$("forget").onclick = () => $("confirm").showModal();
+$("keep").onclick = () => $("confirm").close();
+$("reconnect").onclick = follow;
+
+// The whole window takes files, since the browser would open one that misses, and put it in its history.
+for (const type of ["dragover", "dragleave", "drop"]) {
+  addEventListener(type, event => {
+    if (!event.dataTransfer.types.includes("Files")) return;
+    event.preventDefault();
+    $("drop").classList.toggle("over", type === "dragover");
+    if (type !== "drop" || state.phase !== "open" || $("draft").disabled) return;
+    const hasFolder = [...event.dataTransfer.items].some(item => item.webkitGetAsEntry()?.isDirectory);
+    complain($("compose"), hasFolder ? "A folder cannot be sent. Open it, and add the files that are in it." : "");
+    if (!hasFolder) addFiles(event.dataTransfer.files);
+  });
+}
+addEventListener("beforeunload", event => {
+  if ($("text").value || files.length) event.preventDefault(); // a draft is kept nowhere
+});
+addEventListener("hashchange", () => location.reload()); // a new link was pasted
+document.addEventListener("visibilitychange", acknowledgeReplies);
+follow();
