@@ -85,6 +85,8 @@ func (in *Inbox) AddToken(ctx context.Context, name string, mayDelete bool) (sec
 	name, err := seal.ParseName(name)
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", errBadRequest, err)
+	} else if _, err := in.Tokens(ctx); err != nil { // which frees the name of a revoked one that a restore has brought back
+		return "", err
 	}
 	secret = rand.Text()
 	return secret, in.do(ctx, func(ctx context.Context) error {

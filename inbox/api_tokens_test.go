@@ -111,6 +111,19 @@ func TestARestoreBringsNoRevokedTokenBack(t *testing.T) {
 	}
 }
 
+func TestARevokedTokenThatComesBackDoesNotKeepItsName(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	in := must(Open(ctx, Config{Dir: t.TempDir()}))
+	defer in.Close()
+	must(in.AddToken(ctx, "alice", false))
+	restored := must(in.Tokens(ctx))[0]
+	check(errors.Join(in.RevokeToken(ctx, "alice"), in.store.AddToken(ctx, restored)))
+	if _, err := in.AddToken(ctx, "alice", false); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestEveryProcessKnowsATokenAtOnce(t *testing.T) {
 	t.Parallel()
 	open := inPostgres(pgtest.URL("postgres", pgtest.Start(t)) + alone)
