@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"lanternpost"
+	"lanternpost/inbox"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -47,7 +48,10 @@ func (p *post) delayFirstConnection(size int, full func(), until int32) {
 		select {
 		case <-due:
 			_, _ = in.Write(held[:size])
-			testkit.Eventually(p.t, "the late texts", func() bool { return len(p.held()) >= 3 })
+			testkit.Eventually(p.t, "the late texts", func() bool {
+				texts, _ := p.ReadStream(p.t.Context(), p.id(), inbox.Ref{}, 0) // until they come, there is no stream
+				return len(texts) >= 3
+			})
 		case <-p.t.Context().Done():
 		}
 	})
