@@ -40,3 +40,28 @@ func TestAFoundingGoesOnOnceACutIsMended(t *testing.T) {
 		t.Errorf("it is listed as %+v", line)
 	}
 }
+
+// wholeDrills objects to a drill that leaves out a founder.
+type wholeDrills struct{ *testNetwork }
+
+func (p wholeDrills) Drill(_ context.Context, d *survey.Drill, _ time.Time, _ time.Duration, _ *consensus.Document) []survey.Count {
+	if len(d.Calls) < testRelays {
+		p.t.Errorf("a drill called %d of the %d founders", len(d.Calls), testRelays)
+	}
+	return d.FullCounts()
+}
+
+func TestNoFoundingDrillIsHeldWhileFoundersAreArriving(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.members[0].prober = wholeDrills{n}
+	n.start(n.members...)
+	for _, r := range n.relays[:testRelays-1] {
+		n.publish(r)
+	}
+	time.Sleep(2 * time.Second)
+	n.publish(n.relays[testRelays-1])
+	n.tracker = n.follow()
+	if line := n.advance(1).Lookup(n.relays[0].identity.ID()); line == nil || !n.relays[0].measuredAs(line) {
+		t.Errorf("the first founder is listed as %+v", line)
+	}
+}
