@@ -26,6 +26,8 @@ The first guess was that a busy machine made middles report a silent exit. That 
 The first three were rejected by reasoning, and not built.
 
 An old hello would show its exit that the client had been away, and would reach an exit that old weights drew. So a dial under a consensus that has run out keeps its data back, and is drawn again as before.
+That missed a client whose clock is slow, which does not know that its consensus has run out. Seed 54 of the replay showed one keep its old path, since an exit takes the last epoch's hello for half an epoch.
+Such a dial now withdraws as soon as it learns of the new epoch, and in that seed it is done in 0.3 s. A shorter time at the exit was rejected, since honest hellos name the last epoch too.
 A dial that has sent nothing takes the next exit on the word of two middles, as a stream does.
 
 ## What it costs, and what stays
