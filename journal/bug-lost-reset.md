@@ -51,4 +51,7 @@ Without that, `TestHundredsOfUnansweredResetsEndAtTheirLease` left 60 to 81 of 3
 **What failed.** The tester let such a circuit make test legs, which cleared all within 60 s but shows the user to another entry, and a test through its own entry, which did not help.
 The fix's first form also judged legs that were down, which put off their retry at each review, and no reset arrived at all.
 
+**Fourth fix.** `TestAClientThatIsClosedInMidDialResetsTheDestination` failed once on an overloaded machine, where its consensus of 2 s was probably late. On a late consensus, or after a refusal for load, a dial holds its data back until the exit accepts.
+It held its farewell back too, although the exit had connected. A plain circuit's farewell now leaves, and does not count as data. `TestADialThatHoldsItsDataBackStillResetsItsDestination` fails without that.
+
 **Also left.** An aborted circuit whose exit is dead keeps a sleeping client's radio busy until its lease, as a closed one does.

@@ -15,6 +15,9 @@ func (s *Stream) Farewell(now clock.Time, why reason.Code) *cell.Cell {
 	return s.emit(now, &f, false, true)
 }
 
+// IsFarewell reports whether a frame that is not yet sealed is a Farewell, which has no data.
+func IsFarewell(frame *cell.Cell) bool { return frame.Body()[0]&isClose != 0 }
+
 // ClosedBy returns the reason in the peer's Farewell, or None.
 func (s *Stream) ClosedBy() reason.Code { return s.closedBy }
 

@@ -11,6 +11,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/lab/testkit"
 )
@@ -178,6 +179,32 @@ func TestADialThatRunsOutOfTimeResetsItsDestination(t *testing.T) {
 			t.Fatal("the dial has succeeded")
 		}
 		awaitReset(t, ended, 10*time.Second)
+	})
+}
+
+// On a late consensus a dial holds its data back until the exit has answered, but the exit connects at once.
+func TestADialThatHoldsItsDataBackStillResetsItsDestination(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+		doc := n.Directory.Current()
+		time.Sleep(time.Until(doc.Start.Add(doc.Length + directory.Lead(doc.Length) + time.Second)))
+		session, _ := n.warmSession(t)
+		accepted, ended := make(chan struct{}), make(chan error, 1)
+		conn := testkit.Must(session.Dial(t.Context(), n.Host(func(c net.Conn) {
+			close(accepted)
+			got, err := io.ReadAll(c)
+			if len(got) > 0 {
+				t.Errorf("the destination got %q", got)
+			}
+			ended <- err
+		})))
+		testkit.Must(io.WriteString(conn, "pay"))
+		<-accepted
+		conn.Abort()
+		awaitReset(t, ended, 5*time.Second)
+		if conn.MayDeliver() {
+			t.Error("the reset counts as data that has left")
+		}
 	})
 }
 
