@@ -41,8 +41,10 @@ func (p *proxy) sendEarly(address, early string) *net.TCPConn {
 }
 
 // startDeafProxy returns a proxy that has a link and hears nothing more on it, and a destination.
+// Its consensus outlasts the test, since no early data leaves on a late one.
 func startDeafProxy(t *testing.T) (*proxy, string) {
-	network := lanterntest.New(t)
+	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{Epoch: time.Hour}))
+	t.Cleanup(func() { testkit.Must(0, network.Close()) })
 	var deaf atomic.Bool
 	hooks := rig.Of(&network.Config)
 	hooks.NoTunnel, hooks.WrapSocket = true, func(s udp.Socket) udp.Socket { return deafSocket{s, &deaf} }
@@ -55,13 +57,17 @@ func startDeafProxy(t *testing.T) (*proxy, string) {
 
 // The build has left, and the proxy gives up without an answer. It can vouch only for data that it has not sent.
 func TestARefusedRequestHasNotLeft(t *testing.T) {
-	p, address := startDeafProxy(t)
+	p, _ := startDeafProxy(t)
 	for _, early := range []string{"pay", ""} {
+		var arrived atomic.Bool
 		before := p.newest.Load()
-		conn := p.sendEarly(address, early)
+		conn := p.sendEarly(testkit.Serve(t, func(far *net.TCPConn) {
+			_, err := io.ReadFull(far, make([]byte, len(early)))
+			arrived.Store(err == nil)
+			testkit.Echo(far)
+		}), early)
 		defer conn.Close()
-		testkit.Eventually(t, "the dial", func() bool { return p.newest.Load() != before })
-		time.Sleep(500 * time.Millisecond)
+		testkit.Eventually(t, "the request to arrive", func() bool { return arrived.Load() && p.newest.Load() != before })
 		p.newest.Load().Abort()
 		answer, err := io.ReadAll(conn)
 		refused, reset := len(answer) > 1 && replyCode(answer[1]) != succeeded, len(answer) == 0 && errors.Is(err, syscall.ECONNRESET)
