@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
@@ -80,11 +81,21 @@ func TestTheOperatorsWordWaitsForAStandbyThatIsAboutToConnect(t *testing.T) {
 	t.Parallel()
 	p, spare := startPairAndSpare(t)
 	db := process(t, p.with(spare), newFolder(t))
+	// A start could outlast standbyPatience, so the standby starts beforehand, and learns of its primary at a reload.
+	primary := p.standby.SQL("select quote_literal(current_setting('primary_conninfo'))")
+	p.standby.SQL("alter system set primary_conninfo = ''")
 	p.standby.Stop()
+	p.standby.Resume()
+	p.standby.SQL("alter system set primary_conninfo = " + primary)
 	p.restartPrimary()
 	outcome := make(chan error, 1)
 	go func() { outcome <- nameGone(t, p.with(spare), spare) }()
-	p.standby.Resume()
+	select {
+	case err := <-outcome:
+		t.Fatalf("the command did not wait: %v", err)
+	case <-time.After(2 * standbyPause):
+	}
+	p.standby.SQL("select pg_reload_conf()")
 	testkit.Must(0, <-outcome)
 	testkit.Must(0, db.Prepare(t.Context()))
 	testkit.Must(0, writeWithin(t, testkit.Patience, db, kv.Changes{}))
