@@ -16,8 +16,10 @@ import (
 
 func (n *testNetwork) problem(want string) {
 	n.t.Helper()
-	testkit.Eventually(n.t, "the problem to be "+want, func() bool {
-		got := text(n.charter.CallRoll(testkit.Context(n.t)).Problem())
+	var got string
+	defer func() { n.t.Logf("the problem was %q", got) }()
+	testkit.Eventually(n.t, fmt.Sprintf("the problem to be %q", want), func() bool {
+		got = text(n.charter.CallRoll(testkit.Context(n.t)).Problem())
 		return strings.Contains(got, want) && (got == "") == (want == "")
 	})
 }
