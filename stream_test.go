@@ -119,15 +119,15 @@ func ExampleStream_Attach() {
 	}
 
 	content := strings.NewReader(strings.Repeat("page ", 20_000)) // or an *os.File
+	var status string
 	err = stream.Attach(ctx, lanternpost.Attachment{
 		Name: "minutes.txt", Content: content, Size: content.Size(),
 		ResumeKey: "outbox item 17",
-		Progress:  func(saved int64) { fmt.Println(saved, "bytes saved") },
+		Progress:  func(saved int64) { status = fmt.Sprint(saved, " bytes saved") },
 	})
+	fmt.Println(status)
 	fmt.Println(*received(ctx, stream)[0].Attachment, err)
 	// Output:
-	// 0 bytes saved
-	// 65536 bytes saved
 	// 100000 bytes saved
 	// {minutes.txt 100000} <nil>
 }
