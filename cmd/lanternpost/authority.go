@@ -25,17 +25,28 @@ import (
 )
 
 type authorityCommand struct {
-	Serve   authorityRunCommand     `cmd:"" name:"run" default:"withargs" help:"Run a directory authority (the default)."`
-	Init    authorityInitCommand    `cmd:"" help:"Write a new authority's key, configuration and member file."`
-	Found   authorityFoundCommand   `cmd:"" help:"Write a new network's charter and network file from its members' files."`
-	Witness authorityWitnessCommand `cmd:"" help:"Name in a charter the relays that are trusted to measure the others."`
-	Replace authorityReplaceCommand `cmd:"" help:"Put a new member in another's place in a charter, and renew the network file."`
-	Check   authorityCheckCommand   `cmd:"" help:"Check a configuration and its charter, and print the effective values."`
-	Status  authorityStatusCommand  `cmd:"" help:"Ask each of a charter's authorities how far it is."`
+	Serve    authorityRunCommand      `cmd:"" name:"run" default:"withargs" help:"Run a directory authority (the default). SIGHUP reloads."`
+	Init     authorityInitCommand     `cmd:"" help:"Write a new authority's key, configuration and member file."`
+	Found    authorityFoundCommand    `cmd:"" help:"Write a new network's charter and network file from its members' files."`
+	Witness  authorityWitnessCommand  `cmd:"" help:"Name in a charter the relays that are trusted to measure the others."`
+	Replace  authorityReplaceCommand  `cmd:"" help:"Put a new member in another's place in a charter, and renew the network file."`
+	Allow    authorityAllowCommand    `cmd:"" help:"Have the running authority vote to let exits reach an inbox or another destination."`
+	Disallow authorityDisallowCommand `cmd:"" help:"Have the running authority vote to take a destination off the list."`
+	Reload   authorityReloadCommand   `cmd:"" help:"Have the running authority read its charter's destinations again, and fail if it refuses."`
+	Check    authorityCheckCommand    `cmd:"" help:"Check a configuration and its charter, and print the effective values."`
+	Status   authorityStatusCommand   `cmd:"" help:"Ask each of a charter's authorities how far it is."`
 }
 
 type authorityConfigFlag struct {
 	Config string `short:"c" default:"authority.toml" placeholder:"FILE" help:"The authority's configuration (${default})."`
+}
+
+func (f authorityConfigFlag) load() (authority.Config, error) {
+	cfg, err := authority.Load(f.Config)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w; run this in the authority's folder, or name the file with --config", err)
+	}
+	return cfg, err
 }
 
 type authorityRunCommand struct {
@@ -44,7 +55,9 @@ type authorityRunCommand struct {
 }
 
 func (c *authorityRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	cfg, err := authority.Load(c.Config)
+	r := newReloader(c.load, logger)
+	defer r.close()
+	cfg, err := c.load()
 	if err != nil {
 		return err
 	}
@@ -52,7 +65,7 @@ func (c *authorityRunCommand) Run(ctx context.Context, logger *slog.Logger) erro
 		return err
 	}
 	cfg.TrustDisk = c.TrustDisk
-	return authority.Run(ctx, cfg, authority.Hooks{Logger: logger, Ready: serviceManager{logger}.ready})
+	return authority.Run(ctx, cfg, authority.Hooks{Logger: logger, Reload: r.configs, Reloaded: r.reloaded, Ready: func() { r.ready(cfg.StateDir) }})
 }
 
 type authorityInitCommand struct {
@@ -121,7 +134,7 @@ func (c *authorityFoundCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Then give %s to every authority.\n"+
 		"Once there is a consensus, run `lanternpost network-file`, and give sources the file that it writes.\n", filepath.Join(c.Dir, authority.CharterFile))
-	printCharterWarnings(charter)
+	printCharterWarnings(charter.Warnings())
 	return nil
 }
 
@@ -156,8 +169,8 @@ func (c *authorityWitnessCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func printCharterWarnings(charter authority.Charter) {
-	for _, warning := range charter.Warnings() {
+func printCharterWarnings(warnings []string) {
+	for _, warning := range warnings {
 		fmt.Fprintf(os.Stderr, "Warning: %s.\n", warning)
 	}
 }
@@ -229,7 +242,7 @@ func renewNetworkFile(ctx context.Context, path string, outgoing, incoming []con
 type authorityCheckCommand struct{ authorityConfigFlag }
 
 func (c *authorityCheckCommand) Run() error {
-	cfg, err := authority.Load(c.Config)
+	cfg, err := c.load()
 	if err != nil {
 		return err
 	}
@@ -244,7 +257,7 @@ func (c *authorityCheckCommand) Run() error {
 	if cfg.CircuitListen == "" && !charter.PrivateNetwork {
 		fmt.Println("probes        from its own address, so an entry can recognise them and serve only those; see circuit_listen")
 	}
-	printCharterWarnings(charter)
+	printCharterWarnings(charter.Warnings())
 	return nil
 }
 

@@ -44,7 +44,7 @@ func (o obstacle) advice(name string) string {
 		return fmt.Sprintf("%s is a private address, which exits refuse unless their `allow_private` covers it; set `%s` to a public one", name, o.setting)
 	}
 	return fmt.Sprintf("the network does not allow exits to connect to %s, so no source can reach it; "+
-		"ask the authorities to add it to `destinations` in their charter, or correct `%s`", name, o.setting)
+		"ask the authorities' operators to add it with `lanternpost authority allow`, or correct `%s`", name, o.setting)
 }
 
 func obstacles(cfg inbox.Config, doc *consensus.Document) (found []obstacle) {

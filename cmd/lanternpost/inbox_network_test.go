@@ -23,7 +23,7 @@ func TestAnInboxThatTheNetworkDoesNotAllowIsNamedToItsOperatorAndItsSource(t *te
 	n.check(daemon.Start())
 	t.Cleanup(func() { _ = daemon.Wait() })
 	giveUp := time.AfterFunc(time.Minute, func() { _ = daemon.Process.Kill() })
-	for !strings.Contains(log.Text(), "`destinations`") {
+	for !strings.Contains(log.Text(), "authority allow") {
 		if !log.Scan() {
 			t.Fatal("the inbox has logged no warning")
 		}
@@ -31,7 +31,7 @@ func TestAnInboxThatTheNetworkDoesNotAllowIsNamedToItsOperatorAndItsSource(t *te
 	giveUp.Stop()
 	n.awaitBytes(0)
 
-	n.fails("problem .*not allow exits to connect to 127.0.0.2:7400.*`destinations`", "inbox", "status")
+	n.fails("problem .*not allow exits to connect to 127.0.0.2:7400.*authority allow", "inbox", "status")
 	n.run("network +not checked.*--network", "inbox", "status", "--network", "missing.toml")
 	n.run("error.*does not let.*tell the newsroom.*authorities", "send", "--to", address, "hello")
 }

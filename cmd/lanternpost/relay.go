@@ -7,9 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/netip"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/relay/relayd"
@@ -77,8 +74,8 @@ func (c *relayCheckCommand) Run(ctx context.Context) error {
 type relayRunCommand struct{ relayConfigFlag }
 
 func (c *relayRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	hangUps := make(chan os.Signal, 1)
-	signal.Notify(hangUps, syscall.SIGHUP)
+	r := newReloader(c.load, logger)
+	defer r.close()
 	cfg, err := c.load()
 	if err != nil {
 		return err
@@ -89,21 +86,17 @@ func (c *relayRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err := relayd.TuneRuntime(cfg); err != nil {
 		return err
 	}
-	r := &reloader{file: c.relayConfigFlag, logger: logger, manager: serviceManager{logger}, configs: make(chan relayd.Config), verdicts: make(chan error, 1)}
-	go func() {
-		for range hangUps {
-			_ = r.reload() // which logs a refusal
-		}
-	}()
-	stopListening := func() {}
-	defer func() { stopListening() }()
-	return relayd.Run(ctx, cfg, relayd.Hooks{
-		Logger: logger, Reload: r.configs, Reloaded: func(err error) { r.verdicts <- err },
-		Ready: func() {
-			stopListening = r.listen(cfg.StateDir)
-			r.manager.ready()
-		},
-	})
+	return relayd.Run(ctx, cfg, relayd.Hooks{Logger: logger, Reload: r.configs, Reloaded: r.reloaded, Ready: func() { r.ready(cfg.StateDir) }})
+}
+
+type relayReloadCommand struct{ relayConfigFlag }
+
+func (c *relayReloadCommand) Run(ctx context.Context) error {
+	cfg, err := c.load()
+	if err != nil {
+		return nothingChanged(err)
+	}
+	return reloadDaemon(ctx, "relay", cfg.StateDir)
 }
 
 type relayFamilyCommand struct {

@@ -114,6 +114,11 @@ func TestAnAuthorityTellsSystemdOnceItServes(t *testing.T) {
 	address := n.foundAuthority()
 	u := startUnit(n, "authority")
 	n.check(testkit.Must(net.Dial("tcp", address)).Close())
+	n.run("Reloaded", u.arguments("ExecReload")...)
+	u.says("STATUS=Reloaded")
+	n.run("Witnesses named", "authority", "witness", keys.Generate().ID().String())
+	n.check(u.daemon.Process.Signal(syscall.SIGHUP))
+	u.says("STATUS=The last reload was refused")
 	u.stop()
 }
 

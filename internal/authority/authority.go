@@ -37,6 +37,10 @@ type Hooks struct {
 	Logger *slog.Logger
 	// Ready is called once the authority has opened its state and its HTTP port. It may not be voting yet.
 	Ready func()
+	// Reload delivers the configuration anew, to have the charter's destinations read again. If more has changed, it is logged and ignored.
+	Reload <-chan Config
+	// Reloaded is told of each reload, with the reason if it was ignored.
+	Reloaded func(error)
 	// WrapSocket wraps each UDP socket that probes go through.
 	WrapSocket func(udp.Socket) udp.Socket
 	// WrapListener wraps the HTTP listener.
@@ -59,7 +63,7 @@ type Hooks struct {
 
 type authority struct {
 	identity *keys.Identity
-	charter  Charter
+	charter  Charter // as at the start
 	book     memberBook
 	logger   *slog.Logger
 	client   *http.Client
@@ -74,6 +78,9 @@ type authority struct {
 	registry *registry
 	surveyor *surveyor
 	inboxes  inboxFinder
+
+	// destinations are the charter's, as it was last loaded.
+	destinations watched[[]string]
 
 	agreed  watched[agreed]
 	ballot  watched[ownBallot]
@@ -140,6 +147,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		identity: identity, charter: charter, logger: hooks.Logger, client: fetch.NewClient(hooks.Dial), started: time.Now(),
 		archive: cfg.archive(), pending: cfg.pendingFile(), registry: newRegistry(time.Duration(charter.Epoch)), trustsDisk: cfg.TrustDisk,
 	}
+	a.destinations.set(charter.Destinations)
 	a.registry.own, _ = relay.OwnAddresses() // where a sandbox hides them, every relay counts as being elsewhere
 	a.warnOfClock.Interval, a.warnOfPending.Interval = time.Hour, time.Hour
 	a.warnOfServing.Interval, a.warnOfCharter.Interval = warnEvery, warnEvery
@@ -175,7 +183,8 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })
 	collectPrekeys := func(ctx context.Context) { a.collectPrekeys(ctx, charter.destinationDialer(hooks.Dial)) }
-	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.drill, a.surveyor.tryCircuits} {
+	followReloads := func(ctx context.Context) { a.followReloads(ctx, cfg, hooks) }
+	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, followReloads, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.drill, a.surveyor.tryCircuits} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

@@ -139,11 +139,15 @@ func (c Charter) Save(dir string) error {
 	return errors.Join(config.Write(filepath.Join(dir, CharterFile), c), file.Save(filepath.Join(dir, NetworkFile)))
 }
 
+func lockCharter(ctx context.Context, path string) (unlock func(), err error) {
+	return config.Lock(ctx, path, "change")
+}
+
 // ChangeCharter keeps other commands off the charter in dir while change runs, and then saves what change
 // returns. old is nil if there is no charter, and only then is the network file written: a changed charter is not in force yet.
 func ChangeCharter(ctx context.Context, dir string, change func(old *Charter) (Charter, error)) error {
 	path := filepath.Join(dir, CharterFile)
-	unlock, err := config.Lock(ctx, path, "change")
+	unlock, err := lockCharter(ctx, path)
 	if err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ func (m Member) peer() engine.Peer {
 // wantedTerms returns the terms to vote for. They are the charter's, but for a change that would
 // stop the network or unbind its cheats. withheld says what is left out, and what to do.
 func (a *authority) wantedTerms(state *ledger.State) (terms ledger.Terms, withheld error) {
-	terms = a.charter.terms()
+	terms = a.charterTerms()
 	if state.Latest() == nil {
 		return terms, nil
 	}

@@ -19,8 +19,11 @@ const (
 
 // collectPrekeys keeps asking each destination for an inbox's prekey, for the next vote.
 func (a *authority) collectPrekeys(ctx context.Context, dial fetch.Dial) {
-	destinations := plainDestinations(a.charter.Destinations)
-	for wait := time.Duration(0); pause(ctx, wait, nil); {
+	var reloaded <-chan struct{}
+	for wait := time.Duration(0); pause(ctx, wait, reloaded); {
+		var destinations []string
+		destinations, reloaded = a.destinations.watch()
+		destinations = plainDestinations(destinations)
 		offered := make([][]byte, len(destinations))
 		var fetching errgroup.Group
 		fetching.SetLimit(prekeyFetches)

@@ -51,6 +51,8 @@ type Status struct {
 	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
 	ClockError time.Duration
 	Members    []keys.ID // in force
+	// Charter is a digest of its charter's members and rules.
+	Charter string
 	// CharterInForce says that the agreed members and rules are those of this authority's charter.
 	CharterInForce bool
 	Height         int64
@@ -65,14 +67,15 @@ type Status struct {
 func (a *authority) status() Status {
 	state, reports, members := a.agreed.value(), a.surveyor.reports(), a.log.Validators()
 	_, withheld := a.wantedTerms(state.State)
+	terms := a.charterTerms()
 	status := Status{
 		Version: directory.Version, Network: a.charter.Name, Key: a.identity.ID(), CaughtUp: closed(a.log.CaughtUp()), Height: a.log.Height(),
-		Members: members, CharterInForce: state.Terms.Equal(a.charter.terms()) && slices.Equal(members, state.Terms.Members), Absent: a.log.Absent(),
+		Members: members, CharterInForce: state.Terms.Equal(terms) && slices.Equal(members, state.Terms.Members), Absent: a.log.Absent(),
 		Withheld: text(withheld), Unfollowed: a.unfollowed(state.State), Retired: !slices.Contains(slices.Concat(members, a.charter.memberKeys()), a.identity.ID()),
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
 		NoPath: state.noPath, Trouble: text(a.log.Trouble()), Stalled: a.stall(), Unpublished: text(a.unpublished.value()),
 		Unwitnessed: a.surveyor.unwitnessed(), Addresses: a.wantedAddresses(state.State), Moves: a.wantedMoves(state.State),
-		SignedTwice: a.log.SignedTwice(),
+		SignedTwice: a.log.SignedTwice(), Charter: terms.Digest(),
 	}
 	if doc := state.Latest(); doc != nil {
 		status.Epoch, status.Start, status.Listed = doc.Epoch, doc.Start, len(doc.Relays)

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -42,6 +44,9 @@ func decodeTerms(data []byte) (t Terms, err error) {
 
 // Equal reports whether two sets of terms are the same.
 func (t Terms) Equal(other Terms) bool { return bytes.Equal(t.encode(), other.encode()) }
+
+// Digest is the same for terms that are Equal.
+func (t Terms) Digest() string { return fmt.Sprintf("%x", sha256.Sum256(t.encode())) }
 
 // Admit returns why a relay may not be listed, if it may not.
 func (t Terms) Admit(d directory.Descriptor) error {

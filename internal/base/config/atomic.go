@@ -22,6 +22,25 @@ func WriteAtomic(path string, data []byte, perm fs.FileMode) error {
 	return replace(path, bytes.NewReader(data), perm)
 }
 
+// Rewrite is WriteAtomic for a file that exists. It keeps the file's mode and, if the caller may
+// give files away, its owner, so that a daemon can still read what root has changed.
+func Rewrite(path string, data []byte) error {
+	target, err := Target(path)
+	if err != nil {
+		return err
+	}
+	old, err := os.Stat(target)
+	if err != nil {
+		return err
+	}
+	return place(target, bytes.NewReader(data), old.Mode().Perm(), func(temporary, target string) error {
+		if err := copyOwner(temporary, old); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+		return os.Rename(temporary, target)
+	})
+}
+
 func replace(path string, content io.WriterTo, perm fs.FileMode) error {
 	target, err := Target(path)
 	if err != nil {

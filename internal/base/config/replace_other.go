@@ -4,6 +4,7 @@ package config
 
 import (
 	"crypto/rand"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -15,3 +16,6 @@ func holdEarlier(path string) (release func() error, _ error) {
 	_ = os.Link(path, earlier)
 	return func() error { return wipeLeftover(earlier, path) }, nil
 }
+
+// copyOwner has nothing to do where a new file takes its folder's rights.
+func copyOwner(string, fs.FileInfo) error { return nil }

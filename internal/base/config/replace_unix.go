@@ -4,8 +4,15 @@ package config
 
 import (
 	"errors"
+	"io/fs"
+	"os"
 	"syscall"
 )
+
+func copyOwner(path string, from fs.FileInfo) error {
+	owner := from.Sys().(*syscall.Stat_t)
+	return os.Lchown(path, int(owner.Uid), int(owner.Gid))
+}
 
 // holdEarlier keeps hold of the file at path, which is about to be replaced. release
 // overwrites it, unless it still has a name, as after a failed write or in a backup of hard links.
