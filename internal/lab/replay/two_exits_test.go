@@ -70,7 +70,7 @@ func TestDownloadsThatChangeExitsArriveWholeThroughFaults(t *testing.T) {
 				for number := range byte(3) {
 					name := []byte{byte(user), number}
 					testkit.Must(stream.Send(ctx, name))
-					file, path := testkit.Must(stream.Receive(ctx)).File, filepath.Join(dir, fmt.Sprint(name))
+					file, path := testkit.Must(stream.Receive(ctx)).File, filepath.Join(dir, fmt.Sprintf("%x", name))
 					all.Go(func() {
 						err := stream.DownloadFile(ctx, *file, path, nil)
 						if got, unread := os.ReadFile(path); err != nil || !bytes.Equal(got, content(name)) {
