@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
 )
 
 // storedFile is an attachment, or the file in a reply.
@@ -104,7 +105,7 @@ func (t *txn) addSpooled(s *stream, d Draft, file replyRecord) (Ref, error) {
 	d.request = fileRequest(d.Key, self, stored)
 	if earlier, err := t.checkDraft(s, d, func(held replyRecord) error {
 		return conflictUnless(held.File && held.Body == d.alike && string(held.Tail) == self.Name)
-	}); errors.Is(err, ErrConflict) {
+	}); errors.Is(err, ErrConflict) && seal.IsFileName(self.Name) {
 		return Ref{}, cmp.Or(t.unmended(s, d, file.content), err)
 	} else if err != nil {
 		return Ref{}, err
