@@ -22,6 +22,7 @@ type Letter struct {
 	Files []Enclosure
 	// For names the one reporter who can open the text, the files and their names. By default, all of a sealed conversation's reporters can.
 	// A sealed letter that comes again has new IDs at the inbox, and it is the reporter's program that shows it only once.
+	// Its files that share a name count as the same only if they are given in the same way, by Path or by Content.
 	For string
 }
 
