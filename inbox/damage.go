@@ -9,9 +9,9 @@ import (
 	"lanternpost/internal/message"
 )
 
-// isLastingDamage reports whether another try at a read would fail too. A damaged replica gives way to a sound one.
+// isLastingDamage reports whether another try at a read would fail too. A damaged replica gives way to a sound one, if there is any.
 func (in *Inbox) isLastingDamage(err error) bool {
-	return in.replicas == nil && errors.Is(err, kv.ErrDamaged)
+	return in.replicas == nil && errors.Is(err, kv.ErrDamaged) || errors.Is(err, kv.ErrNoSoundReplica)
 }
 
 // soundReplies returns the next replies that can be read, and whether damage may follow them.

@@ -82,6 +82,19 @@ func TestRepeatsMendTheEmbeddedStore(t *testing.T) {
 	checkRepeatsMend(t, m.rig, m.damage)
 }
 
+// damageReplicas damages a body's first piece on running machines.
+func (m *movingInbox) damageReplicas(body []byte, machines ...*peerRig) {
+	for _, machine := range machines {
+		m.eventually("the file to be damaged", func() (damaged bool) {
+			check(filepath.WalkDir(machine.config.Dir, func(path string, _ fs.DirEntry, _ error) error {
+				damaged = damaged || filepath.Base(path) == "PIECES" && testkit.Damage(path, body[:32]) == nil
+				return nil
+			}))
+			return damaged
+		})
+	}
+}
+
 func TestReplicasCallARepeatSavedOnlyIfOneCanReadIt(t *testing.T) {
 	t.Parallel()
 	m, content := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 1}), noise(3*message.ChunkSize)
@@ -89,15 +102,7 @@ func TestReplicasCallARepeatSavedOnlyIfOneCanReadIt(t *testing.T) {
 	m.stopAll()
 	m.runAll() // so that each has applied it
 	check(m.sources[0].Attach(m.ctx, file("minutes", content, "key")))
-	for _, machine := range m.machines {
-		m.eventually("the file to be damaged", func() (damaged bool) {
-			check(filepath.WalkDir(machine.config.Dir, func(path string, _ fs.DirEntry, _ error) error {
-				damaged = damaged || filepath.Base(path) == "PIECES" && testkit.Damage(path, content[:32]) == nil
-				return nil
-			}))
-			return damaged
-		})
-	}
+	m.damageReplicas(content, m.machines...)
 	ctx, cancel := context.WithTimeout(m.ctx, 3*time.Second)
 	defer cancel()
 	m.wantError(m.sources[0].Attach(ctx, file("minutes", content, "key")), message.ErrUnknown)

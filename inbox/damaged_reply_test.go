@@ -93,3 +93,37 @@ func TestADamagedReplyIsToldAfterALossToo(t *testing.T) {
 		m.wantError(err, want)
 	}
 }
+
+// replicatedReplies returns three replicas that hold a file which the first source has been offered, and a text which a resumed state is yet to get.
+func replicatedReplies(t *testing.T, content, text []byte) (*movingInbox, message.File, message.State) {
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 1})
+	m.sendRound()
+	must(m.ReplyFile(m.ctx, m.sources[0].State().ID(), Attachment{"plan", int64(len(content))}, bytes.NewReader(content), ""))
+	offered := *must(m.sources[0].Receive(m.ctx)).File
+	check(m.sources[1].Close())
+	state := m.sources[1].State()
+	must(m.Post(m.ctx, Outgoing{Stream: state.ID(), Body: text}))
+	m.stopAll()
+	m.runAll() // so that each has applied them
+	return m, offered, state
+}
+
+func TestASourceIsToldOfDamageOnlyIfEveryReplicaHasIt(t *testing.T) {
+	t.Parallel()
+	for damaged, want := range map[int]error{2: nil, 3: message.ErrDamaged} {
+		t.Run(fmt.Sprint(damaged), func(t *testing.T) {
+			t.Parallel()
+			content, text := noise(3*message.ChunkSize), noise(3*message.ChunkSize)
+			m, offered, state := replicatedReplies(t, content, text)
+			m.damageReplicas(content, m.machines[:damaged]...)
+			m.damageReplicas(text, m.machines[:damaged]...)
+			source := m.resume(state)
+			got, err := source.Receive(m.ctx)
+			if m.wantError(err, want); err == nil && !bytes.Equal(got.Body, text) {
+				t.Errorf("got %.20q", got.Body)
+			}
+			m.wantError(m.sources[0].Download(m.ctx, offered, destination(t), nil), want)
+			check(m.send(source, "the stream goes on"))
+		})
+	}
+}

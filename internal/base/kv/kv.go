@@ -52,6 +52,9 @@ var ErrNotNow = errors.New("the database was reclaimed a moment ago")
 // ErrDamaged means that a read needed a damaged part of the database. Other reads may succeed.
 var ErrDamaged = errors.New("part of the store is damaged")
 
+// ErrNoSoundReplica comes with the ErrDamaged of a replica whose peers are damaged too, so that none will take over.
+var ErrNoSoundReplica = errors.New("every replica is damaged")
+
 // DamageError is the ErrDamaged of a scan.
 type DamageError struct {
 	Cause error

@@ -83,16 +83,24 @@ func (t tenure) ask(ctx context.Context, request func(r *core.Replica, term uint
 }
 
 // noteDamage makes a leader give way to a sound replica, before the call that met damage is answered.
-func (t tenure) noteDamage(err error) {
-	if errors.Is(err, kv.ErrDamaged) {
-		t.group.events.add(func() { t.group.replica.NoteDamage(t.state, err) })
+// It returns that call's error. A peer that is away may be sound.
+func (t tenure) noteDamage(err error) error {
+	if !errors.Is(err, kv.ErrDamaged) {
+		return err
 	}
+	t.group.events.add(func() { t.group.replica.NoteDamage(t.state, err) })
+	for i, m := range t.group.status.Load().Members {
+		if core.ID(i+1) != t.group.id && m.Phase != core.Damaged {
+			return err
+		}
+	}
+	return fmt.Errorf("%w; %w", err, kv.ErrNoSoundReplica)
 }
 
 // Get and Scan are a transaction's. They fail rather than show it a state that has changed since it began.
 func (t tenure) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 	values, err := t.state.GetCached(ctx, keys...)
-	if t.noteDamage(err); t.group.view.Load() != t.view {
+	if err = t.noteDamage(err); t.group.view.Load() != t.view {
 		return nil, t.group.notLeader()
 	}
 	return values, err
@@ -100,7 +108,7 @@ func (t tenure) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 
 func (t tenure) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
 	pairs, err := t.state.Scan(ctx, from, to, limit)
-	if t.noteDamage(err); t.group.view.Load() != t.view {
+	if err = t.noteDamage(err); t.group.view.Load() != t.view {
 		return nil, t.group.notLeader()
 	}
 	return pairs, err
@@ -113,7 +121,7 @@ func readLatest[T any](ctx context.Context, g *Group, read func(*state) (T, erro
 		return none, err
 	}
 	result, err := read(t.state)
-	t.noteDamage(err)
+	err = t.noteDamage(err)
 	if stale := t.ask(ctx, (*core.Replica).Confirm, nil); stale != nil {
 		return none, stale
 	}
