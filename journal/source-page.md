@@ -25,6 +25,15 @@ Replies' files go to a folder, since a browser's download would put their names 
 
 The first version chose "All the reporters" by default. A screenshot taken after a reload showed an answer to one reporter about to go to all, so there is no default now.
 
+## Beside the commands
+
+The first version took its own callbacks for all that happens to the conversation. A tester, a model, showed on the real programs that this was wrong.
+A letter that was missing from the outbox passed for saved, so 591 of 647 calls that raced with a cancel got status 200 from an inbox that was switched off.
+A letter also stayed "Saved" once `replies` had taken the news of its loss, and a page that had sent nothing fetched no reply to a `send`.
+
+The server now reads the conversation's file each second, and at each look at the outbox. Without a receipt of its own, it calls a letter saved only if the file does.
+The file counts losses but does not keep what they took, so after another program's loss the saved letters become unsure. Opening a locked conversation derives its key twice for this.
+
 ## Time to the receipt
 
 These are the means of three alternating runs of `BenchmarkReceipt` in `internal/page`, for sealed letters through `lanterntest`'s relays. Each run has 100 texts, and 3 of each other letter.

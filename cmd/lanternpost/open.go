@@ -47,7 +47,7 @@ func (c *openCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	stop := sync.OnceFunc(func() { _ = closeClient() }) // what is not saved stays in the outbox
 	defer stop()
-	cfg.Client, cfg.EraseState = client, func() error { stop(); return eraseState(c.StateDir, os.Stderr) }
+	cfg.Client, cfg.EraseState = client, func() error { stop(); return errors.Join(eraseLaunchers(), eraseState(c.StateDir, os.Stderr)) }
 	server, err := page.Listen(cfg)
 	if err != nil {
 		return adviseOnOpening(err, invitation)
@@ -106,4 +106,12 @@ func openBrowser(server *page.Server) {
 		browser.Stdout, browser.Stderr = nil, nil
 		go func() { warn(browser.OpenURL(path)) }() // which may last as long as the browser
 	}
+}
+
+// eraseLaunchers erases the files that openBrowser has written for runs that were killed.
+func eraseLaunchers() error {
+	if home, err := os.UserHomeDir(); err == nil { // or else it has written none
+		return page.EraseLaunchers(home)
+	}
+	return nil
 }

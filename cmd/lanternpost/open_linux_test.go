@@ -48,3 +48,25 @@ func TestTheManualsCallsOfThePagesAPIWork(t *testing.T) {
 		"api forget -X POST; wait $!",
 		"find . | grep -e client- -e conversation || echo nothing is left")
 }
+
+func TestForgettingLeavesNothingOfAKilledPage(t *testing.T) {
+	t.Parallel()
+	o, expect := invitedSource(t)
+	o.check(os.WriteFile(filepath.Join(o.dir, "browser"), []byte("#!/bin/sh\ntouch opened\n"), 0o600))
+	for _, forget := range []string{
+		"lanternpost forget",
+		`lanternpost open invitation.txt --json >api.json & until test -s api.json; do kill -0 $!; sleep 0.1; done
+		curl -sS --noproxy '*' -X POST -H "Authorization: Bearer $(jq -r .token api.json)" "$(jq -r .url api.json)/api/forget"; wait $!`,
+	} {
+		expect(`left: page-one\.html\.`,
+			"install browser "+filepath.Join(o.bin, "xdg-open"),
+			"lanternpost open invitation.txt &",
+			"until test -e opened; do kill -0 $!; sleep 0.1; done",
+			"kill -9 $!; wait $! || rm opened",
+			"mkdir -p conversation.toml-files",
+			"for name in reply-1-0123abcd-form unopened-reply-2-0123abcd-sealed.part .reply-3-0123abcd-form.sha256; do echo x >conversation.toml-files/$name; done",
+			"echo mine >page-one.html",
+			forget,
+			`echo left: $(ls -A | grep -e page- -e conversation).`)
+	}
+}

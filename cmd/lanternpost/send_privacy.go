@@ -11,6 +11,7 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/statedir"
 	"lanternpost/internal/conversation"
+	"lanternpost/internal/page"
 )
 
 type lockCommand struct {
@@ -56,7 +57,7 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	existed, err := conversation.Erase(c.Conversation)
+	existed, err := page.Erase(c.Conversation)
 	switch {
 	case errors.Is(err, conversation.ErrNotConversation):
 		return err
@@ -65,7 +66,7 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 	case err == nil:
 		fmt.Fprintf(os.Stderr, "Found no conversation in %s. If yours is elsewhere, name it with --conversation.\n", c.Conversation)
 	}
-	if c.KeepEntry {
+	if err = errors.Join(err, eraseLaunchers()); c.KeepEntry {
 		return err
 	}
 	return errors.Join(err, eraseState(c.StateDir, os.Stdout))

@@ -58,7 +58,7 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 	}
 	added := false
 	err = f.Try(func(c *Conversation) error {
-		if _, saved := c.letters.numberOf(letterPrint(r.Letter)); saved || slices.Contains(c.Queued(), r.Letter) {
+		if c.HasSaved(r.Letter) || slices.Contains(c.Queued(), r.Letter) {
 			return nil
 		} else if len(c.Queued()) >= MaxQueued {
 			return ErrOutboxFull
@@ -77,6 +77,12 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 func letterPrint(id string) message.Print {
 	sum := sha256.Sum256([]byte(id))
 	return message.Print(sum[:])
+}
+
+// HasSaved reports whether a letter with a key is known to be saved.
+func (c *Conversation) HasSaved(id string) bool {
+	_, saved := c.letters.numberOf(letterPrint(id))
+	return saved
 }
 
 // Queued returns the IDs of the letters in the outbox, oldest first.

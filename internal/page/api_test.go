@@ -199,7 +199,7 @@ func TestAFileStreamsToDiskAndForgettingDoesNotWaitForIt(t *testing.T) {
 		return copies != nil && testkit.Must(os.Stat(copies[0])).Size() > 2<<20
 	})
 	own := filepath.Join(n.server.folder, "notes.txt")
-	testkit.Must(0, errors.Join(os.Mkdir(n.server.folder, 0o700), os.WriteFile(own, nil, 0o600), os.WriteFile(filepath.Join(n.server.folder, "reply-1-00-form"), []byte("x"), 0o600)))
+	testkit.Must(0, errors.Join(os.Mkdir(n.server.folder, 0o700), os.WriteFile(own, nil, 0o600), os.WriteFile(filepath.Join(n.server.folder, "reply-1-0123abcd-form"), []byte("x"), 0o600)))
 	n.call(500, "POST /api/forget", "")
 	testkit.Must(0, os.Remove(own))
 	n.call(200, "POST /api/forget", "")

@@ -247,3 +247,17 @@ func TestAnotherSiteAndAUsedLinkGetNothing(t *testing.T) {
 	v.MustNavigate(n.server.Link())
 	v.sees("Your message")
 }
+
+func TestASecondTabFollowsToTheEnd(t *testing.T) {
+	t.Parallel()
+	v, n := newVisitor(t), begun(t, alice)
+	v.Open(n.server.Link())
+	v.sees("Your message")
+	v.MustEval(`() => { document.getElementById("text").value = "\ud83d\ude00 and half of one: \ud83d" }`)
+	v.press("send")
+	v.sees("Saved.")
+	n.expectTips(alice, "\U0001f600 and half of one: \ufffd")
+	n.call(200, "POST /api/forget", "")
+	v.sees("The conversation is forgotten")
+	n.call(200, "GET /api/state", "") // as from a tab that is slower
+}

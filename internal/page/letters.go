@@ -26,13 +26,14 @@ func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queu
 	if err != nil {
 		return queued, err
 	}
+	s.unused.Store(false) // it may arrive even if it is cancelled
 	s.sending.wake()
 	err = s.lookAtOutbox(func(v *view) {
 		if v.find(id, 0) == nil {
 			v.add(entry{Letter: id, Status: statusUnsure, Text: string(letter.Text), Files: describe()})
 		}
 		e := v.find(id, 0)
-		if e.Status == statusUnsure && v.Loss == nil { // Queue has left it out, since the conversation has had its receipts
+		if s.isSaved(v, id) { // so Queue has left it out
 			e.Status = statusSaved
 		}
 		delete(v.Problems, s.sending.name) // it is being tried again
@@ -47,7 +48,7 @@ func (s *session) lookAtOutbox(then func(*view)) error {
 	s.looking.Lock()
 	defer s.looking.Unlock()
 	outbox, err := s.talk.Outbox()
-	if err != nil {
+	if err = cmp.Or(err, s.lookAtFile()); err != nil { // second, so that it knows what has become of a letter that has left
 		return err
 	}
 	s.board.set(func(v *view) {
@@ -57,7 +58,11 @@ func (s *session) lookAtOutbox(then func(*view)) error {
 			v.takeQueued(letter)
 		}
 		for i := range v.Entries {
-			if e := &v.Entries[i]; e.Status == statusQueued && !waiting[e.Letter] {
+			switch e := &v.Entries[i]; {
+			case e.Status != statusQueued || waiting[e.Letter]:
+			case s.isSaved(v, e.Letter): // another program has had its receipts
+				v.mark(e, statusSaved)
+			default:
 				v.mark(e, statusUnsure)
 			}
 		}
@@ -69,6 +74,12 @@ func (s *session) lookAtOutbox(then func(*view)) error {
 		}
 	})
 	return nil
+}
+
+// isSaved believes the conversation's file, unless that has yet to pass a loss. It is for use within lookAtOutbox.
+func (s *session) isSaved(v *view, letter string) bool {
+	latest := cmp.Or(v.Loss, s.board.acknowledged)
+	return s.file.HasSaved(letter) && (latest == nil || latest.earlier < s.file.State.Losses)
 }
 
 func (v *view) takeQueued(letter lanternpost.QueuedLetter) {
@@ -137,6 +148,7 @@ func (s *session) cancel(ctx context.Context, id string) error {
 		if found, err := s.talk.Cancel(ctx, id); err != nil || !found {
 			return cmp.Or(err, errNotQueued)
 		}
+		s.receiving.wake() // what has arrived of it may be answered
 		return s.lookAtOutbox(func(v *view) {
 			if e := v.find(id, 0); e != nil && e.Status == statusUnsure {
 				v.mark(e, statusCancelled)

@@ -18,6 +18,8 @@ type loss struct {
 	ID       uint64 `json:"id"`
 	Messages gone   `json:"messages"`
 	Files    gone   `json:"files"`
+
+	earlier uint32 // how many the conversation had passed
 }
 
 type gone struct {
@@ -61,17 +63,29 @@ func (l *loss) statusOf(letter entry) string {
 }
 
 func (l *loss) repeats(other *loss) bool {
-	return other != nil && reflect.DeepEqual(*other, loss{other.ID, l.Messages, l.Files})
+	return other != nil && reflect.DeepEqual(*other, loss{other.ID, l.Messages, l.Files, l.earlier})
 }
 
 // tellLoss fails until a caller has acknowledged this very loss. So the conversation tells it again, even to the next process.
-func (b *board) tellLoss(told *lanternpost.Loss) error {
+func (s *session) tellLoss(told *lanternpost.Loss) error {
+	s.looking.Lock()
+	defer s.looking.Unlock()
+	if err := s.lookAtFile(); err != nil {
+		return err
+	} else if err := s.board.showLoss(told, s.file.State.Losses); err != nil {
+		return err
+	}
+	s.losses = s.file.State.Losses + 1
+	return nil
+}
+
+func (b *board) showLoss(told *lanternpost.Loss, earlier uint32) error {
 	if told.Harmless() {
 		return nil
 	}
 	err := errUnacknowledged
 	b.set(func(v *view) {
-		l := &loss{v.Version, goneOf(told.GoneMessages), goneOf(told.GoneFiles)}
+		l := &loss{v.Version, goneOf(told.GoneMessages), goneOf(told.GoneFiles), earlier}
 		for i := range v.Entries {
 			switch e := &v.Entries[i]; e.Status {
 			case statusSaved:

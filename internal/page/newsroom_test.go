@@ -77,6 +77,7 @@ func begun(t testing.TB, reporters ...*seal.Key) *newsroom {
 
 func (n *newsroom) start() {
 	server := testkit.Must(Listen(n.cfg))
+	server.linger = testkit.Patience
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() { testkit.Must(server.Serve(ctx)) })

@@ -21,7 +21,8 @@ type Server struct {
 	*session
 	listener net.Listener
 	token    string
-	tickets  sync.Map // from each unused one's digest, to what runs at its end
+	tickets  sync.Map      // from each unused one's digest, to what runs at its end
+	linger   time.Duration // lets other tabs hear that all is forgotten
 }
 
 // Listen takes a free port on loopback. Call Serve next.
@@ -34,7 +35,7 @@ func Listen(cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	return &Server{session: session, listener: listener, token: rand.Text()}, nil
+	return &Server{session: session, listener: listener, token: rand.Text(), linger: time.Second}, nil
 }
 
 // URL returns the server's origin.
@@ -50,6 +51,10 @@ func (s *Server) Serve(ctx context.Context) (forgotten bool, err error) {
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(s.listener); cancel() }()
 	forgotten = s.board.await(ctx, func(v *view) bool { return v.Phase == phaseForgotten }) == nil
+	select {
+	case <-ctx.Done():
+	case <-time.After(s.linger):
+	}
 	cancel()
 
 	lastAnswers, stop := context.WithTimeout(context.Background(), 2*time.Second)

@@ -8,12 +8,11 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"strings"
 	"sync"
+	"sync/atomic"
 
 	"lanternpost"
-	"lanternpost/internal/base/config"
+	"lanternpost/internal/conversation"
 )
 
 // Config describes what a Server serves.
@@ -44,20 +43,23 @@ type session struct {
 
 	sending, receiving, fetching *job
 	jobs                         sync.WaitGroup
-	looking                      sync.Mutex // puts looks at the outbox in order
 
-	mu      sync.RWMutex // is read for as long as a request uses talk
-	talk    *lanternpost.Conversation
-	created bool
+	looking sync.Mutex         // puts looks at the outbox and the file in order
+	file    *conversation.File // is only read
+	losses  uint32             // how many of the file's the board has taken in
+
+	mu     sync.RWMutex // is read for as long as a request uses talk
+	talk   *lanternpost.Conversation
+	unused atomic.Bool // this run has created the file, and queued nothing
 }
 
 // newSession opens the conversation if it exists, and needs no passphrase from the user.
 func newSession(cfg Config) (*session, error) {
-	target, err := config.Target(cfg.Conversation.Path) // a link may lead into an encrypted volume
+	folder, err := folderOf(cfg.Conversation.Path)
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Config: cfg, folder: target + "-files", board: newBoard(), sending: newJob("sending"), receiving: newJob("receiving"), fetching: newJob("fetching")}
+	s := &session{Config: cfg, folder: folder, board: newBoard(), sending: newJob("sending"), receiving: newJob("receiving"), fetching: newJob("fetching")}
 	s.fetching.once = true // a later try would save files that the user has not asked for
 	s.life, s.end = context.WithCancel(context.Background())
 	invited, isNew := cfg.Conversation.Invitation, s.isNew()
@@ -98,7 +100,7 @@ func (s *session) open(passphrase string) error {
 		}
 		return passphrase, nil
 	}
-	cfg.OnLoss, cfg.OnSaved, cfg.OnProgress = s.board.tellLoss, s.takeReceipt, s.board.tellProgress
+	cfg.OnLoss, cfg.OnSaved, cfg.OnProgress = s.tellLoss, s.takeReceipt, s.board.tellProgress
 	cfg.OnHoldup = func(holdup lanternpost.Holdup) {
 		s.board.set(func(v *view) { v.Awaits = holdup.Awaits })
 		s.report("waiting", holdup.Problem)
@@ -107,12 +109,17 @@ func (s *session) open(passphrase string) error {
 	if err != nil {
 		return err
 	}
-	s.talk, s.created = talk, isNew
+	if s.file, err = conversation.Open(cfg.Path, func() (string, error) { return passphrase, nil }); err != nil {
+		return errors.Join(err, talk.Close())
+	}
+	s.talk, s.losses = talk, s.file.State.Losses
+	s.unused.Store(isNew)
 	s.report(s.sending.name, s.lookAtOutbox(nil))
 	s.board.set(func(v *view) { v.Phase = phaseOpen })
 	for j, work := range map[*job]func(context.Context) error{s.sending: s.flush, s.receiving: s.follow, s.fetching: s.fetchFiles} {
 		s.jobs.Go(func() { j.run(s.life, work, s.report) })
 	}
+	s.jobs.Go(s.watchOthers)
 	if !isNew { // the inbox hears of a new one only with its first letter
 		s.sending.wake()
 		s.receiving.wake()
@@ -153,7 +160,7 @@ func (s *session) stop(last func() error) error {
 // close leaves no file for someone who has only looked.
 func (s *session) close() error {
 	return s.stop(func() (err error) {
-		if s.created && !s.isNew() {
+		if s.unused.Load() && !s.isNew() {
 			_, err = s.talk.ForgetIfUnused()
 		}
 		return err
@@ -164,27 +171,10 @@ func (s *session) close() error {
 func (s *session) forget() error {
 	return s.stop(func() error {
 		s.board.clear(phaseForgetting)
-		err := errors.Join(lanternpost.EraseConversation(s.Conversation.Path), eraseReplies(s.folder), s.EraseState())
-		if err == nil {
+		_, err := Erase(s.Conversation.Path)
+		if err = errors.Join(err, s.EraseState()); err == nil {
 			s.board.clear(phaseForgotten)
 		}
 		return err
 	})
-}
-
-// eraseReplies erases the files of replies, whole or not. It fails if the user has put others in their folder.
-func eraseReplies(folder string) error {
-	files, err := os.ReadDir(folder)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, file := range files {
-		if file.Type().IsRegular() && strings.Contains(file.Name(), "reply-") {
-			err = errors.Join(err, config.Erase(filepath.Join(folder, file.Name())))
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return os.Remove(folder)
 }

@@ -298,7 +298,7 @@ function onSubmit(form, submit) {
 }
 
 onSubmit($("compose"), async () => {
-  const text = $("text").value;
+  const text = $("text").value.replace(/\p{Surrogate}/gu, "\ufffd"); // half a character has no UTF-8
   if (!text.trim() && !files.length) throw new Error("Write a message or add a file first.");
   if (undecided()) {
     $("for").focus();

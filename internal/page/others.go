@@ -1,0 +1,60 @@
+package page
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"lanternpost"
+)
+
+// watchStep is the time between two looks at what other programs have done to the conversation.
+const watchStep = time.Second
+
+// watchOthers keeps the board true while commands use the conversation too.
+func (s *session) watchOthers() {
+	beginReceiving := sync.OnceFunc(s.receiving.wake)
+	for {
+		select {
+		case <-s.life.Done():
+			return
+		case <-time.After(watchStep):
+		}
+		s.looking.Lock()
+		err := s.lookAtFile() // any other failure is for the jobs to tell
+		answered := s.file.Answered()
+		s.looking.Unlock()
+		if errors.Is(err, lanternpost.ErrConversationGone) && s.isNew() {
+			go s.blankPage() // which waits for this goroutine
+			return
+		} else if answered {
+			beginReceiving()
+		}
+	}
+}
+
+// blankPage follows a command that has erased the conversation. That cannot erase the state of a client that is running.
+func (s *session) blankPage() {
+	_ = s.stop(func() error {
+		if s.board.phase() == phaseOpen {
+			s.board.clear(phaseForgetting)
+		}
+		return nil
+	})
+}
+
+// lookAtFile reloads s.file, and needs s.looking. If another program was told of a loss, only that one knows which letters are gone.
+func (s *session) lookAtFile() error {
+	if err := s.file.Reload(); err != nil || s.file.State.Losses <= s.losses {
+		return err
+	}
+	s.losses = s.file.State.Losses
+	s.board.set(func(v *view) {
+		for i := range v.Entries {
+			if e := &v.Entries[i]; e.Status == statusSaved && !s.file.HasSaved(e.Letter) {
+				v.mark(e, statusUnsure)
+			}
+		}
+	})
+	return nil
+}
