@@ -5,6 +5,7 @@ Status: open
 **Found by** the review of what the project's own journal and manual admit (K25, K48, K49, K53, K55, K56, K59, K60, K62).
 
 **Cause.** There are several, and some are not traced. [Surges](surge.md) and [bottlenecks](bottlenecks.md) have the figures.
+[Shedding after a stall](stalls.md) protects chat, but leaves a machine that is paused half the time with 11 of 96 Mbit/s, where it would carry 27. No test shows that yet.
 
 **Does it break a promise?** Yes: that a bottleneck only slows the senders. Nothing is lost.
 
