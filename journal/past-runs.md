@@ -558,3 +558,20 @@ A surge is **only partly cured**. Chat's p99 stays at 2 to 3 s while attachments
 | Circuits broken | 6,986, 1,699, 2,403 | 0 |
 | Small messages never answered | 1,313,476, 412,372, 380,525 | 0 |
 | Their p99 35 s after it, s | never | 2.3, 2.1, 2.2 |
+
+## The new rules for restores under faults
+
+The [black-box check](../docs/testing.md#the-black-box-check) ran with `--for 60s` on eight cores of a busy machine, on commits from 1c952e8d to 6e89e1f6.
+
+| Seed and flags | Messages with a receipt that were read | Losses told | Verdict |
+| --- | --- | --- | --- |
+| 63001, `--restores 8` | 39,175 | 263 | Held |
+| 63009, `--restores 12 --gap 3s` | 42,263 | 461 | Held |
+| 63002, `--restores 6 --postgres` | 42,009 | 216 | Held |
+| 63003, `--restores 8 --postgres --spread` | 38,559 | 134 | Held |
+| 63004, `--restores 6 --postgres --spread --together` | 40,787 | 174 | Held |
+| 63005, `--harsh` | 43,605 | 102 | Held |
+| 63007, `--harsh --restores 8` | 43,308 | 327 | Held |
+| 63006 and 63008, an overload with no faults: `--gap 1h --users 150 --bulk 20 --drain 420s`, and then `300s` | 437,652 | 0 | **Failed.** Nothing was lost, but the proxy [reset](early-dials.md) 642 and 509 dials. dadca897 reset 1,709. |
+
+On several machines it last ran at ce69074, where it held with power loss and a partition.
