@@ -38,7 +38,9 @@ type Conversation struct {
 	round uint64
 	// unrepeatable is set once the record of an interrupted send is gone. It stays set, since nothing is left to show which later send is its repeat.
 	unrepeatable bool
-	earlier      bool
+	// cancelled is set if a letter was cancelled, which may have arrived. It is stored only until the inbox has answered.
+	cancelled bool
+	earlier   bool
 }
 
 // IsEarlier reports whether it was read from an earlier version's file, which that version cannot read once it is changed.
@@ -52,6 +54,11 @@ func (c *Conversation) digest(of string) string {
 // Answered reports whether the inbox is known to have had anything of the conversation.
 func (c *Conversation) Answered() bool {
 	return c.State.Saved.Number > 0 || c.replies.last > 0 || c.files.last > 0
+}
+
+// Used reports whether an inbox may have had, or is about to get, a text or a file of the conversation.
+func (c *Conversation) Used() bool {
+	return c.Answered() || len(c.sends) > 0 || c.cancelled || c.unrepeatable || c.State.Losses > 0 || c.beganInVersion1()
 }
 
 // AdoptInto moves a state on to the inbox's last message, unless another command has saved one since. The inbox

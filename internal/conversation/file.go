@@ -22,6 +22,9 @@ const maxFileSize = 2 << 20
 // ErrGone means that another command removed or replaced the file that this one had open.
 var ErrGone = errors.New("another command has forgotten this conversation, or changed its passphrase")
 
+// ErrReplaced is the ErrGone of a file that is seen to hold another conversation.
+var ErrReplaced = fmt.Errorf("%w", ErrGone)
+
 // ErrNotConversation is why Erase has left a file alone.
 var ErrNotConversation = errors.New("if it is a conversation all the same, delete it yourself and run this again")
 
@@ -133,7 +136,7 @@ func (f *File) Reload() error {
 	if err != nil {
 		return err
 	} else if c.State.ID() != f.State.ID() {
-		return ErrGone
+		return ErrReplaced
 	}
 	f.Conversation = c
 	return nil
@@ -216,7 +219,7 @@ func (f *File) GiveWay(ctx context.Context, job string, limit time.Duration) err
 
 // EraseIfUnused erases the file if it is certain that no inbox has any of its texts or files.
 func (f *File) EraseIfUnused() (erased bool, _ error) {
-	return config.EraseIf(f.path, func() bool { return f.Reload() == nil && !f.Answered() && len(f.sends) == 0 })
+	return config.EraseIf(f.path, func() bool { return f.Reload() == nil && !f.Used() })
 }
 
 // Erase removes the file at path, locked or not, and a link to it. It refuses any

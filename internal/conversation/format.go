@@ -25,6 +25,7 @@ type document struct {
 	FormerKeys   []string            `toml:"former_keys,omitempty"`
 	Round        uint64              `toml:"round,omitzero"`
 	Unrepeatable bool                `toml:"unrepeatable,omitempty"`
+	Cancelled    bool                `toml:"cancelled,omitempty"`
 	Replies      *savedNumbering     `toml:"replies,omitempty"`
 	Claims       *savedNumbering     `toml:"claims,omitempty"`
 	Files        *savedNumbering     `toml:"files,omitempty"`
@@ -98,7 +99,7 @@ func (d document) conversation() (c Conversation, err error) {
 	} else if err = c.loadSealing(d.Sealing); err != nil {
 		return c, err
 	}
-	c.former, c.formerKeys, c.round, c.unrepeatable = d.Former, d.FormerKeys, d.Round, d.Unrepeatable
+	c.former, c.formerKeys, c.round, c.unrepeatable, c.cancelled = d.Former, d.FormerKeys, d.Round, d.Unrepeatable, d.Cancelled
 	earlier := savedRecord{ID: "EARLIER"}
 	for _, name := range slices.Sorted(maps.Keys(d.Uploads)) {
 		earlier.Parts = append(earlier.Parts, savedPart{Name: name, ResumeKey: d.Uploads[name]})
@@ -119,7 +120,7 @@ func (d document) conversation() (c Conversation, err error) {
 }
 
 func (c *Conversation) encode() ([]byte, error) {
-	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Series: c.series, Sealing: c.saveSealing()}
+	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Cancelled: c.cancelled && !c.Answered(), Series: c.series, Sealing: c.saveSealing()}
 	d.Replies, d.Claims, d.Files, d.Downloads, d.Letters = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save(), c.letters.save()
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())

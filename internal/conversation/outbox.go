@@ -164,6 +164,7 @@ func (f *File) Cancel(id string) (found bool, _ error) {
 		if i := slices.IndexFunc(c.sends, func(r record) bool { return r.isQueued() && r.Letter == id }); i >= 0 {
 			found, note = true, f.copyOf(c.sends[i])
 			c.dropLetter(id)
+			c.cancelled = true
 		}
 		return nil
 	}

@@ -22,11 +22,13 @@ var errNotQueued = errors.New("that letter is not waiting to be sent")
 
 // queue returns the letter's entry. describe lists its files once they have been read.
 func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queued entry, _ error) {
+	if err := s.checkReporters(); err != nil {
+		return queued, err
+	}
 	id, err := s.talk.Queue(letter)
 	if err != nil {
 		return queued, err
 	}
-	s.unused.Store(false) // it may arrive even if it is cancelled
 	s.sending.wake()
 	err = s.lookAtOutbox(func(v *view) {
 		if v.find(id, 0) == nil {

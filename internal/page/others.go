@@ -2,10 +2,12 @@ package page
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"lanternpost"
+	"lanternpost/internal/conversation"
 )
 
 // watchStep is the time between two looks at what other programs have done to the conversation.
@@ -22,12 +24,12 @@ func (s *session) watchOthers() {
 		}
 		s.looking.Lock()
 		err := s.lookAtFile() // any other failure is for the jobs to tell
-		answered := s.file.Answered()
+		used := s.file.Used()
 		s.looking.Unlock()
-		if errors.Is(err, lanternpost.ErrConversationGone) && s.isNew() {
+		if errors.Is(err, conversation.ErrReplaced) || errors.Is(err, lanternpost.ErrConversationGone) && s.isNew() {
 			go s.blankPage() // which waits for this goroutine
 			return
-		} else if answered {
+		} else if used {
 			beginReceiving()
 		}
 	}
@@ -37,10 +39,20 @@ func (s *session) watchOthers() {
 func (s *session) blankPage() {
 	_ = s.stop(func() error {
 		if s.board.phase() == phaseOpen {
+			s.erased = true
 			s.board.clear(phaseForgetting)
 		}
 		return nil
 	})
+}
+
+// checkReporters keeps a letter from being sealed for others than the user was shown.
+func (s *session) checkReporters() error {
+	now := s.opened.Another()
+	if err := now.Reload(); err != nil || slices.Equal(now.Reporters, s.opened.Reporters) {
+		return err
+	}
+	return errors.New("another program has given this conversation new reporters: copy your message, and start again with the new invitation")
 }
 
 // lookAtFile reloads s.file, and needs s.looking. If another program was told of a loss, only that one knows which letters are gone.

@@ -5,9 +5,13 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"lanternpost"
+	"lanternpost/inbox"
+	"lanternpost/internal/conversation"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/seal"
 )
 
 // command opens the page's conversation as another program would.
@@ -106,5 +110,68 @@ func TestForgettingSparesTheUsersOwnFile(t *testing.T) {
 	n.call(500, "POST /api/forget", "")
 	if content, err := os.ReadFile(own); string(content) != "mine" {
 		t.Errorf("it holds %q: %v", content, err)
+	}
+}
+
+func TestTheInboxHearsNothingOfAFileThatAKilledPageHasLeft(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t, alice)
+	n.command() // creates the file
+	n.restart()
+	time.Sleep(2 * watchStep)
+	if streams := testkit.Must(n.inbox.Streams(t.Context(), inbox.StreamID{}, 0)); len(streams) > 0 {
+		t.Errorf("the inbox has %+v", streams)
+	}
+	n.call(200, "POST /api/letters", textLetter("hello"))
+}
+
+func TestAReplyToAStoppedLetterWithNoReceiptIsShown(t *testing.T) {
+	t.Parallel()
+	for name, restarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := begun(t)
+			other, path := n.command(), n.cfg.Conversation.Path
+			elsewhere := *n // has the receipt instead
+			elsewhere.cfg.Conversation.Path = filepath.Join(t.TempDir(), "copy.toml")
+			testkit.Must(0, os.WriteFile(elsewhere.cfg.Conversation.Path, testkit.Must(os.ReadFile(path)), 0o600))
+			letter := lanternpost.Letter{Text: []byte("hello")}
+			testkit.Must(0, elsewhere.command().Send(t.Context(), letter, nil))
+			testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte("thanks"), ""))
+			testkit.Must(other.Cancel(t.Context(), testkit.Must(other.Queue(letter))))
+			if restarted {
+				if n.restart(); n.server.isNew() {
+					t.Fatal("the conversation is erased")
+				}
+			}
+			n.await("the reply", func(v view) bool { return v.find("", 1) != nil })
+		})
+	}
+}
+
+// The page would say "Only alice can open what you send" of a letter for bob.
+func TestNoLetterIsSealedForReportersThatThePageDoesNotName(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	file := testkit.Must(conversation.Open(n.cfg.Conversation.Path, nil))
+	testkit.Must(0, file.Update(func(c *conversation.Conversation) { c.Reporters = seal.Cards{bob.Card()} }))
+	n.call(500, "POST /api/letters", textLetter("for alice's eyes"))
+}
+
+func TestThePageSparesTheConversationThatFollowedItsOwn(t *testing.T) {
+	t.Parallel()
+	for name, noticed := range map[string]bool{"later": true, "at once": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, isBlank := begun(t), func(v view) bool { return v.Phase == phaseForgetting }
+			if testkit.Must(0, n.command().Forget()); noticed {
+				n.await("its end", isBlank)
+			}
+			n.command() // begins the next
+			n.await("its end", isBlank)
+			if n.call(200, "POST /api/forget", ""); n.server.isNew() {
+				t.Error("the new conversation is erased")
+			}
+		})
 	}
 }

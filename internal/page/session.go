@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"sync"
-	"sync/atomic"
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
@@ -48,9 +47,11 @@ type session struct {
 	file    *conversation.File // is only read
 	losses  uint32             // how many of the file's the board has taken in
 
-	mu     sync.RWMutex // is read for as long as a request uses talk
-	talk   *lanternpost.Conversation
-	unused atomic.Bool // this run has created the file, and queued nothing
+	mu      sync.RWMutex // is read for as long as a request uses talk
+	talk    *lanternpost.Conversation
+	opened  conversation.File // as it was then, with the reporters that the board names
+	created bool              // by this run
+	erased  bool              // by another program
 }
 
 // newSession opens the conversation if it exists, and needs no passphrase from the user.
@@ -113,14 +114,14 @@ func (s *session) open(passphrase string) error {
 		return errors.Join(err, talk.Close())
 	}
 	s.talk, s.losses = talk, s.file.State.Losses
-	s.unused.Store(isNew)
+	s.created, s.opened = isNew, *s.file
 	s.report(s.sending.name, s.lookAtOutbox(nil))
 	s.board.set(func(v *view) { v.Phase = phaseOpen })
 	for j, work := range map[*job]func(context.Context) error{s.sending: s.flush, s.receiving: s.follow, s.fetching: s.fetchFiles} {
 		s.jobs.Go(func() { j.run(s.life, work, s.report) })
 	}
 	s.jobs.Go(s.watchOthers)
-	if !isNew { // the inbox hears of a new one only with its first letter
+	if s.opened.Used() { // the inbox hears of a conversation only with its first letter
 		s.sending.wake()
 		s.receiving.wake()
 	}
@@ -160,7 +161,7 @@ func (s *session) stop(last func() error) error {
 // close leaves no file for someone who has only looked.
 func (s *session) close() error {
 	return s.stop(func() (err error) {
-		if s.unused.Load() && !s.isNew() {
+		if s.created && !s.isNew() {
 			_, err = s.talk.ForgetIfUnused()
 		}
 		return err
@@ -169,9 +170,11 @@ func (s *session) close() error {
 
 // forget may be called again if it has failed.
 func (s *session) forget() error {
-	return s.stop(func() error {
+	return s.stop(func() (err error) {
 		s.board.clear(phaseForgetting)
-		_, err := Erase(s.Conversation.Path)
+		if !s.erased || s.isNew() { // or else the file is a later conversation's
+			_, err = Erase(s.Conversation.Path)
+		}
 		if err = errors.Join(err, s.EraseState()); err == nil {
 			s.board.clear(phaseForgotten)
 		}
