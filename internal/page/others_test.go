@@ -175,3 +175,20 @@ func TestThePageSparesTheConversationThatFollowedItsOwn(t *testing.T) {
 		})
 	}
 }
+
+// replaceByLocked puts another conversation in the place of the page's, between two of its looks.
+func (n *newsroom) replaceByLocked() {
+	next := *n
+	next.cfg.Conversation.Path = filepath.Join(n.TempDir(), "next.toml")
+	testkit.Must(0, next.command().SetPassphrase("five words"))
+	testkit.Must(0, os.Rename(next.cfg.Conversation.Path, n.cfg.Conversation.Path))
+}
+
+func TestThePageErasesNoFileThatItCanNoLongerOpen(t *testing.T) {
+	t.Parallel()
+	n := begun(t)
+	n.replaceByLocked()
+	if n.call(500, "POST /api/forget", ""); n.server.isNew() {
+		t.Error("the new conversation is erased")
+	}
+}

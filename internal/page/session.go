@@ -172,12 +172,23 @@ func (s *session) close() error {
 func (s *session) forget() error {
 	return s.stop(func() (err error) {
 		s.board.clear(phaseForgetting)
-		if !s.erased || s.isNew() { // or else the file is a later conversation's
-			_, err = Erase(s.Conversation.Path)
-		}
+		err = s.eraseOwn()
 		if err = errors.Join(err, s.EraseState()); err == nil {
 			s.board.clear(phaseForgotten)
 		}
 		return err
 	})
+}
+
+// eraseOwn spares a file that is, or may be, a later conversation's.
+func (s *session) eraseOwn() error {
+	if s.talk != nil && !s.isNew() {
+		if err := s.opened.Another().Reload(); s.erased || errors.Is(err, conversation.ErrReplaced) {
+			return nil
+		} else if errors.Is(err, conversation.ErrGone) {
+			return errors.New("another program has locked or replaced the conversation's file: to erase that too, run \"lanternpost forget\"")
+		}
+	}
+	_, err := Erase(s.Conversation.Path)
+	return err
 }
