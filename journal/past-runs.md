@@ -575,3 +575,13 @@ The [black-box check](../docs/testing.md#the-black-box-check) ran with `--for 60
 | 63006 and 63008, an overload with no faults: `--gap 1h --users 150 --bulk 20 --drain 420s`, and then `300s` | 437,652 | 0 | **Failed.** Nothing was lost, but the proxy [reset](early-dials.md) 642 and 509 dials. dadca897 reset 1,709. |
 
 On several machines it last ran at ce69074, where it held with power loss and a partition.
+
+## The third release on `narrow` and `stall`
+
+**`narrow` is still worse than the previous release,** by 11 and 18% on two seeds of three. These ran on 16 cores (`bench/measure.sh lanternpost -seed N narrow`), and all were valid.
+Only the third seed's pairs ran one after the other. [The journal](gathering.md#overbooking-and-chat) has what is known of the cause.
+
+| Small p99 in ms, seeds 9411 to 9413 | `narrow` | `stall` |
+| --- | --- | --- |
+| Previous release | 605, 743, 684 | 577, 659, 653 |
+| Commit 97889e6 | 673, 873, 666 | 591, 708, 645 |

@@ -112,3 +112,45 @@ The referee played `peak` for 30 s, Tor and we alternately, at the commit "Let a
 | 7302, 0.8 | 2,147, 5,012 | 18.0, 24.3 | 1,331, 1,211 | 39.7, 25.2 |
 | 7303, 0.5 | 2,428, 10,709 | 20.8, 37.2 | 2,697, 1,809 | 43.1, 41.2 |
 | 7303, 0.8 | 3,267, 1,359 | never, 20.9 | 1,905, 666 | 42.9, 24.8 |
+
+## `peak` beside Tor
+
+This is commit a1bd5191 and Tor with `TCP_NODELAY`, alternately, alone on 32 cores of AMD EPYC. The command was `bench/measure.sh tor|lanternpost -seed N -duration 20s peak`.
+All six runs were valid. The host withheld 7 CPU seconds from Tor's first, and at most 2 from any other.
+
+| Seeds 7401 to 7403 | Tor | Lanternpost | Ratios | Median ratio |
+| --- | --- | --- | --- | --- |
+| Small p99, ms | 694, 744, 952 | 566, 583, 711 | 0.82, 0.78, 0.75 | 0.78 |
+| Attachments' median, ms | 1,145, 960, 1,242 | 967, 829, 1,030 | 0.84, 0.86, 0.83 | 0.84 |
+| Their p99, s | 8.6, 16.5, 14.3 | 8.7, 6.3, 5.9 | 1.01, 0.38, 0.41 | 0.41 |
+| Relay CPU, s/GB | 38.0, 41.3, 38.8 | 19.7, 18.9, 19.1 | 0.52, 0.46, 0.49 | 0.49 |
+
+The attachments' median misses its goal of 0.7.
+
+## `narrow` beside faa8cd6
+
+These ran alternately on the same machine, from `bench/measure.sh lanternpost -seed N -duration 20s narrow`. The trunks were narrow for 10 s. Every message was answered.
+
+| Seed | Commit | Small p50 and p99, ms | Attachments' median and p99, s | Goodput, Mbit/s | Relay CPU, s/GB | CPU withheld, s | Valid |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7411 | faa8cd6 | 305, 640 | 1.69, 19.6 | 139.5 | 28.6 | 1,073 | Yes |
+| | a1bd5191 | 348, 744 | 1.32, 14.8 | 163.7 | 21.6 | 81 | Yes |
+| 7412 | faa8cd6 | 255, 641 | 1.23, 14.3 | 157.1 | 25.3 | 1 | Yes |
+| | a1bd5191 | 278, 633 | 1.08, 11.6 | 164.1 | 21.0 | 1 | No: senders woke 14 ms late |
+| 7413 | faa8cd6 | 247, 660 | 1.15, 22.0 | 153.0 | 24.8 | 1 | Yes |
+| | a1bd5191 | 287, 722 | 1.04, 11.5 | 163.9 | 20.0 | 1 | Yes |
+
+**Small messages' p99 is 104 and 62 ms worse in the valid pairs,** and 8 ms better in the invalid one. Their median is 23 to 43 ms worse in all three. Attachments, goodput and CPU are better in all three.
+Only seed 7413 is both valid and undisturbed by the host.
+
+An earlier gap of 170 ms came from a busy machine, with `-load 0.25` and every delay set to 50 ms. These repeat that on 4 cores. A star marks an invalid run, so no pair is valid.
+
+| Seed | faa8cd6: small p99, ms | Its CPUs' use | f6920590: small p99, ms | Its CPUs' use |
+| --- | --- | --- | --- | --- |
+| 7421 | 881\* | 79% | 927 | 64% |
+| 7422 | 724\* | 69% | 822\* | 66% |
+| 7423 | 772\* | 83% | 958\* | 70% |
+| 12 | 726\* | 75% | 1,480\* | 94% |
+| 11 | 9,492\* | 100% | 1,777\* | 97% |
+
+Two runs of dadca897, on seeds 12 and 11, ended without a report. We did not trace why.
