@@ -5,7 +5,7 @@ import (
 	"io"
 
 	"lanternpost/internal/base/steady"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // Attachment is a file to send with [Stream.Attach].
@@ -37,7 +37,7 @@ type Attachment struct {
 // Eight larger uploads move at once, and the others wait their turn.
 func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
 	s.client.core.health.setAsleep(false)
-	return s.inner.Attach(ctx, message.Attachment(attachment))
+	return s.inner.Attach(ctx, sourceside.Attachment(attachment))
 }
 
 // AttachAll is Attach for files that the service is to see in order. None waits for the receipt of the one before,
@@ -45,9 +45,9 @@ func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
 // outcome of the next. Unless that is ErrRefused, later ones may be saved too, so repeat them under their ResumeKeys.
 func (s *Stream) AttachAll(ctx context.Context, attachments ...Attachment) (saved int, _ error) {
 	s.client.core.health.setAsleep(false)
-	files := make([]message.Attachment, len(attachments))
+	files := make([]sourceside.Attachment, len(attachments))
 	for i, attachment := range attachments {
-		files[i] = message.Attachment(attachment)
+		files[i] = sourceside.Attachment(attachment)
 	}
 	return s.inner.AttachAll(ctx, files, nil)
 }

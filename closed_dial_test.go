@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // watchEnd serves one connection. It reads nothing until told, and then reports how the connection ended.

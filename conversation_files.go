@@ -8,6 +8,7 @@ import (
 
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // mostRestarts allows for a file whose upload under one key the inbox has removed that many times.
@@ -76,11 +77,11 @@ func (l *line) upload(ctx context.Context, sending *conversation.Sending, files 
 		}
 	}
 	others := uploads[0].Inherited // until the inbox shows that it holds the file unfinished
-	attachments := make([]message.Attachment, len(files))
+	attachments := make([]sourceside.Attachment, len(files))
 	for i, file := range files {
 		report := l.reporter(Progress{Letter: sending.Letter(), Name: file.Name, Size: file.Size})
 		name, content, size := file.Sent()
-		attachments[i] = message.Attachment{Name: name, Content: content, Size: size, ResumeKey: uploads[i].ResumeKey, Progress: func(saved int64) {
+		attachments[i] = sourceside.Attachment{Name: name, Content: content, Size: size, ResumeKey: uploads[i].ResumeKey, Progress: func(saved int64) {
 			if others && saved < size {
 				others = false
 				record(func() error { return sending.CarriesOn(file.Path) })
@@ -107,7 +108,7 @@ func (l *line) upload(ctx context.Context, sending *conversation.Sending, files 
 // recordFiles says that the first few files are saved, once the conversation's file shows it.
 func (l *line) recordFiles(sending *conversation.Sending, files []conversation.Attachment, saved []message.Item) error {
 	numbers := make([]uint64, len(saved))
-	err := l.progress(func(c *conversation.Conversation, began, reached message.State) error {
+	err := l.progress(func(c *conversation.Conversation, began, reached sourceside.State) error {
 		for i, item := range saved {
 			sending.FileSaved(c, files[i].Path)
 			numbers[i] = c.NumberFile(item.Print)

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"sync"
 
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // A small download costs mostly round trips, so this many travel at once. A larger one fills the line, and goes alone.
-const filesAtOnce, smallFile = 500, message.SmallFile
+const filesAtOnce, smallFile = 500, sourceside.SmallFile
 
 // job moves one file.
 type job struct {

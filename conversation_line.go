@@ -9,11 +9,12 @@ import (
 
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 const (
 	// manyMarks is fewer than a recent list can hold for its items.
-	manyMarks = message.MaxTransfers
+	manyMarks = sourceside.MaxTransfers
 	// gatherTime is the longest that other commands are kept waiting for gatherMarks.
 	gatherTime = 5 * time.Second
 )
@@ -22,19 +23,19 @@ const (
 type line struct {
 	*Stream
 	source
-	opened       message.State
+	opened       sourceside.State
 	steps        atomic.Uint64 // of the stream's headway, at the last look
 	stopWatching func()
 	following    sync.WaitGroup
 
 	mu         sync.Mutex
-	stored     message.State           // the stream's, when the file last took its changes
+	stored     sourceside.State        // the stream's, when the file last took its changes
 	downloaded []message.Hash          // the replies whose files it has saved since
 	signed     []conversation.Numbered // the reporters' replies that it has shown since
 }
 
 // open starts to connect, from state.
-func (s source) open(state message.State) (*line, error) {
+func (s source) open(state sourceside.State) (*line, error) {
 	public, err := ParseStreamState(state.Text())
 	if err != nil {
 		return nil, err
@@ -86,7 +87,7 @@ func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
 	}
 	if waiting, err = l.waiting(ctx); err == nil {
 		welcome, _ := l.inner.Welcome(ctx) // it has come
-		err = l.progress(func(c *conversation.Conversation, began, reached message.State) error {
+		err = l.progress(func(c *conversation.Conversation, began, reached sourceside.State) error {
 			c.AdoptInto(&reached, welcome.Held)
 			return c.Advance(began, reached)
 		})
@@ -126,13 +127,13 @@ func (l *line) close() {
 }
 
 // state is as it would be read back from the file.
-func (l *line) state() message.State {
-	state, _ := message.ParseState(l.State().Export()) // it cannot fail on a stream's own
+func (l *line) state() sourceside.State {
+	state, _ := sourceside.ParseState(l.State().Export()) // it cannot fail on a stream's own
 	return state
 }
 
 // store makes a change, under the file's lock, that takes in what the stream has done since the last.
-func (l *line) store(change func(c *conversation.Conversation, began, reached message.State) error) error {
+func (l *line) store(change func(c *conversation.Conversation, began, reached sourceside.State) error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	reached := l.state()
@@ -164,14 +165,14 @@ func (l *line) follow(file *conversation.File, also func()) error {
 }
 
 // lastStored returns the stream's state as it was when the file last took it in.
-func (l *line) lastStored() message.State {
+func (l *line) lastStored() sourceside.State {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.stored
 }
 
 // progress is store that first waits while another command settles a loss.
-func (l *line) progress(change func(c *conversation.Conversation, began, reached message.State) error) error {
+func (l *line) progress(change func(c *conversation.Conversation, began, reached sourceside.State) error) error {
 	done, err := l.file.AskTurn(context.Background(), progressJob, settleTime) // an interrupted command stores too
 	if err != nil {
 		return err

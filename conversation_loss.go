@@ -7,6 +7,7 @@ import (
 
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 const (
@@ -34,7 +35,7 @@ func (s source) throughLosses(ctx context.Context, step func() error) (err error
 			if err := s.settleLoss(ctx); err != nil {
 				return err
 			}
-		} else if !errors.Is(err, message.ErrOvertaken) {
+		} else if !errors.Is(err, sourceside.ErrOvertaken) {
 			break
 		}
 		if time.Since(began) > settleTime {
@@ -59,7 +60,7 @@ func (s source) settleLoss(ctx context.Context) error {
 	}
 	defer l.close()
 	_, err = l.waiting(ctx)
-	told, lost := errors.AsType[*message.LossError](err)
+	told, lost := errors.AsType[*sourceside.LossError](err)
 	if !lost {
 		return err
 	}
@@ -72,7 +73,7 @@ func (s source) settleLoss(ctx context.Context) error {
 	if err := s.cfg.OnLoss(loss); err != nil {
 		return err
 	}
-	err = l.store(func(c *conversation.Conversation, began, reached message.State) error {
+	err = l.store(func(c *conversation.Conversation, began, reached sourceside.State) error {
 		return c.PassLoss(loss, began, reached)
 	})
 	return errors.Join(context.Cause(ctx), err)

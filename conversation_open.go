@@ -9,6 +9,7 @@ import (
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // OpenConversation opens the conversation at cfg.Path, or starts one there. It needs no network.
@@ -22,7 +23,7 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 	if cfg.Inbox == "" && cfg.Invitation != nil {
 		cfg.Inbox = cfg.Invitation.Inbox()
 	}
-	if cfg.reporters() != nil && cfg.From.inner() != (message.State{}) {
+	if cfg.reporters() != nil && cfg.From.inner() != (sourceside.State{}) {
 		return nil, errors.New("a stream that was begun without sealing cannot be carried on with it")
 	}
 	var address message.Address
@@ -33,9 +34,9 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 		}
 	}
 	file, missing, err := cfg.openFile(address)
-	if state := cfg.From.inner(); missing && !cfg.Moved && (cfg.Inbox != "" || state != message.State{}) {
-		if state == (message.State{}) {
-			state = message.NewState(address, c.now())
+	if state := cfg.From.inner(); missing && !cfg.Moved && (cfg.Inbox != "" || state != sourceside.State{}) {
+		if state == (sourceside.State{}) {
+			state = sourceside.NewState(address, c.now())
 		} else if cfg.Inbox != "" && address != state.Inbox {
 			return nil, fmt.Errorf("the stream to carry on is %w, %s", ErrOtherInbox, inert.Line(state.Inbox.String()))
 		}
@@ -45,7 +46,7 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 	}
 	if err != nil {
 		return nil, err
-	} else if from := cfg.From.inner(); from != (message.State{}) && from.ID() != file.State.ID() {
+	} else if from := cfg.From.inner(); from != (sourceside.State{}) && from.ID() != file.State.ID() {
 		return nil, fmt.Errorf("%s holds another conversation than the stream to carry on: %w", cfg.Path, fs.ErrExist)
 	}
 	opened := &Conversation{client: c, cfg: cfg, file: func() *conversation.File { return file }}
@@ -53,7 +54,7 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 	return opened, nil
 }
 
-func (cfg *ConversationConfig) createFile(state message.State) (*conversation.File, error) {
+func (cfg *ConversationConfig) createFile(state sourceside.State) (*conversation.File, error) {
 	key, err := cfg.newKey()
 	if err != nil {
 		return nil, err

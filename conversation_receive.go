@@ -13,6 +13,7 @@ import (
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/conversation/folder"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 	"lanternpost/internal/seal"
 )
 
@@ -170,7 +171,7 @@ func (r *reader) showNew(ctx context.Context, l *line, replies []arrival) error 
 }
 
 // showAgain shows the replies that state has had, under the numbers that they had then. The inbox has accepted state.
-func (r *reader) showAgain(ctx context.Context, state message.State) error {
+func (r *reader) showAgain(ctx context.Context, state sourceside.State) error {
 	through := max(state.Taken.Number, state.Replay)
 	if through == 0 {
 		return nil
@@ -199,7 +200,7 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 	if r.Into == "" {
 		return err
 	}
-	return errors.Join(err, l.progress(func(c *conversation.Conversation, began, now message.State) error {
+	return errors.Join(err, l.progress(func(c *conversation.Conversation, began, now sourceside.State) error {
 		if c.State.Losses == began.Losses { // or else its marks may be among those that were lost
 			c.State.LearnRewound(state, now)
 		}
@@ -211,7 +212,7 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 type arrival struct {
 	Reply
 	id    message.Hash
-	state message.State
+	state sourceside.State
 	as    conversation.Numbered // how the source knows it
 	seen  bool                  // it has been shown before
 	saved bool                  // and its file was saved, which a restore has made the inbox forget
@@ -262,7 +263,7 @@ func (l *line) receiveWhileCurrent(ctx context.Context, announced int) ([]arriva
 		ranOut := period.Err() != nil && ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded)
 		if cancel(); !ranOut {
 			return replies, err
-		} else if status, _ := l.inner.Status(); !status.Connected || l.inner.Headway().Need != message.NeedsNothing {
+		} else if status, _ := l.inner.Status(); !status.Connected || l.inner.Headway().Need != sourceside.NeedsNothing {
 			continue
 		} else if err := l.file.Reload(); err != nil {
 			return nil, err
@@ -289,7 +290,7 @@ func (r *reader) showBatch(ctx context.Context, l *line, replies []arrival, show
 	for i, reply := range replies {
 		var paths []string
 		move := func(ctx context.Context) (err error) {
-			fetch := func(to message.Destination) error { return l.fetch(ctx, *reply.File, to) }
+			fetch := func(to sourceside.Destination) error { return l.fetch(ctx, *reply.File, to) }
 			switch {
 			case into == "" && reply.saved:
 				return folder.Confirm(reply.File.Size, fetch)
@@ -339,8 +340,8 @@ func (l *line) fetch(ctx context.Context, file File, to Destination) error {
 }
 
 // record stores that replies were shown, once commit has returned. latest is the state after the last that
-// was received, shown or not. It returns message.ErrOvertaken if another command has stored a loss since the line opened.
-func (l *line) record(shown []arrival, latest message.State, commit func() error) error {
+// was received, shown or not. It returns sourceside.ErrOvertaken if another command has stored a loss since the line opened.
+func (l *line) record(shown []arrival, latest sourceside.State, commit func() error) error {
 	if len(shown) == 0 {
 		return nil
 	} else if commit != nil {
@@ -349,7 +350,7 @@ func (l *line) record(shown []arrival, latest message.State, commit func() error
 		}
 	}
 	last := shown[len(shown)-1]
-	err := l.progress(func(c *conversation.Conversation, began, now message.State) error {
+	err := l.progress(func(c *conversation.Conversation, began, now sourceside.State) error {
 		for _, reply := range shown {
 			c.NoteShown(reply.as)
 		}
@@ -364,7 +365,7 @@ func (l *line) record(shown []arrival, latest message.State, commit func() error
 	if err != nil {
 		return err
 	} else if l.Keep(last.Number); l.file.State.Losses != l.lastStored().Losses {
-		return message.ErrOvertaken
+		return sourceside.ErrOvertaken
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/conversation/folder"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 	"lanternpost/internal/seal"
 )
 
@@ -66,7 +66,7 @@ func (s source) sealerOf(letter Letter) (*seal.Source, error) {
 func (r *reader) saveEnvelope(reply *arrival, fetch folder.Fetch) ([]string, error) {
 	size := int64(0)
 	if reply.Withdrawn {
-		fetch = func(message.Destination) error { return ErrRemoved }
+		fetch = func(sourceside.Destination) error { return ErrRemoved }
 	} else if size = reply.File.Size; !seal.IsFileName(reply.File.Name) {
 		reply.rejected = seal.ErrUnsealed
 		return nil, nil

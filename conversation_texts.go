@@ -8,6 +8,7 @@ import (
 
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // sendTexts returns how many of the texts are saved, which is at least one unless it fails.
@@ -84,7 +85,7 @@ func (s source) openAt(ctx context.Context, text conversation.Attempt, behind bo
 	return l, err
 }
 
-func (l *line) isAt(wanted message.State) bool {
+func (l *line) isAt(wanted sourceside.State) bool {
 	status, _ := l.inner.Status()
 	own := l.state()
 	return !status.Ended && own.Saved == wanted.Saved && own.File == wanted.File && own.Losses == wanted.Losses && own.Inbox == wanted.Inbox

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // Inner returns the stream that s wraps.
-func (s *Stream) Inner() *message.Stream { return s.inner }
+func (s *Stream) Inner() *sourceside.Stream { return s.inner }
 
 // Connect opens a connection as a call does. store takes what that has done into the file.
 func (c *Conversation) Connect(ctx context.Context) (_ *Stream, store func() error, _ error) {

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // recent is how long a working path counts as evidence.
@@ -20,7 +20,7 @@ type health struct {
 	workedAt atomic.Int64
 
 	switching sync.Mutex // keeps streams and asleep in step
-	streams   message.Sleep
+	streams   sourceside.Sleep
 
 	mu      sync.Mutex
 	problem error

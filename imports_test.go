@@ -13,15 +13,35 @@ import (
 	"testing"
 )
 
+var (
+	// baseModules are the cryptography and the plumbing that every role needs.
+	baseModules = []string{"lanternpost", "filippo.io/edwards25519", "github.com/BurntSushi/toml", "github.com/cloudflare/circl", "github.com/flynn/noise", "github.com/gofrs/flock", "golang.org/x/crypto", "golang.org/x/net", "golang.org/x/sys", "golang.org/x/text"}
+	// Bridges need a WebSocket, and a browser's TLS with its two kinds of compressed certificate.
+	bridgeModules  = []string{"github.com/coder/websocket", "github.com/refraction-networking/utls", "github.com/andybalholm/brotli", "github.com/klauspost/compress"}
+	libraryModules = slices.Concat(baseModules, bridgeModules, []string{"filippo.io/age", "filippo.io/hpke"})
+	commandModules = []string{"github.com/alecthomas/kong", "github.com/coreos/go-systemd/v22", "golang.org/x/sync", "golang.org/x/term", "golang.org/x/time"}
+	metricsModules = []string{"github.com/prometheus/client_golang", "github.com/prometheus/client_model", "github.com/prometheus/common", "github.com/prometheus/procfs", "github.com/beorn7/perks", "github.com/cespare/xxhash/v2", "github.com/munnerz/goautoneg", "google.golang.org/protobuf"}
+)
+
 // An app must not pay for the directory engine, the stores or the relay, nor need cgo.
 func TestImportsStaySmall(t *testing.T) {
-	allowed := []string{"lanternpost", "filippo.io/age", "filippo.io/edwards25519", "filippo.io/hpke", "github.com/BurntSushi/toml", "github.com/cloudflare/circl", "github.com/flynn/noise", "github.com/gofrs/flock", "golang.org/x/crypto", "golang.org/x/net", "golang.org/x/sys", "golang.org/x/text"}
-	// Bridges need a WebSocket, and a browser's TLS with its two kinds of compressed certificate.
-	allowed = append(allowed, "github.com/coder/websocket", "github.com/refraction-networking/utls", "github.com/andybalholm/brotli", "github.com/klauspost/compress")
-	serverSide := []string{"lanternpost/inbox", "lanternpost/internal/authority", "lanternpost/internal/relay", "lanternpost/internal/lab"}
-	for _, target := range []string{"linux/amd64", "darwin/arm64", "windows/amd64", "android/arm64", "ios/arm64"} {
+	checkLinked(t, ".", libraryModules, "internal/relay", "android/arm64", "ios/arm64")
+}
+
+func TestTheSourcesProgramLinksNoServer(t *testing.T) {
+	checkLinked(t, "./cmd/lanternpost-source", slices.Concat(libraryModules, commandModules, []string{"github.com/go-json-experiment/json", "github.com/pkg/browser"}), "internal/relay")
+}
+
+func TestTheVolunteersProgramLinksNoOtherRole(t *testing.T) {
+	checkLinked(t, "./cmd/lanternpost-relay", slices.Concat(baseModules, commandModules, metricsModules, []string{"github.com/coder/websocket", "github.com/KimMachineGun/automemlimit", "github.com/pbnjay/memory"}), "internal/conversation")
+}
+
+// checkLinked fails if root links a module that is not listed, the inbox, the authority, the lab or the barred folder.
+func checkLinked(t *testing.T, root string, modules []string, barred string, moreTargets ...string) {
+	folders := []string{barred, "inbox", "internal/authority", "internal/testkit", "lab", "lanterntest", "bench"}
+	for _, target := range append(moreTargets, "linux/amd64", "darwin/arm64", "windows/amd64") {
 		system, arch, _ := strings.Cut(target, "/")
-		list := exec.Command("go", "list", "-deps", "-f", "{{if .Module}}{{.Module.Path}} {{.ImportPath}}{{end}}", ".")
+		list := exec.Command("go", "list", "-deps", "-f", "{{if .Module}}{{.Module.Path}} {{.ImportPath}}{{end}}", root)
 		list.Env, list.Stderr = append(os.Environ(), "CGO_ENABLED=0", "GOOS="+system, "GOARCH="+arch), os.Stderr
 		output, err := list.Output()
 		if err != nil || len(output) == 0 {
@@ -29,8 +49,8 @@ func TestImportsStaySmall(t *testing.T) {
 		}
 		for line := range strings.Lines(string(output)) {
 			module, pkg, _ := strings.Cut(strings.TrimSpace(line), " ")
-			if !slices.Contains(allowed, module) || slices.ContainsFunc(serverSide, func(p string) bool { return strings.HasPrefix(pkg, p) }) {
-				t.Errorf("%s: the library imports %s", target, pkg)
+			if !slices.Contains(modules, module) || slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(pkg, "lanternpost/"+folder) }) {
+				t.Errorf("%s: it links %s", target, pkg)
 			}
 		}
 	}
@@ -39,12 +59,12 @@ func TestImportsStaySmall(t *testing.T) {
 // layers lists the folders from the bottom up. A package may import its own layer and those below it.
 var layers = [][]string{
 	{"internal/base"}, {"internal/transport"}, {"internal/directory"}, {"internal/circuit"}, {"internal/message", "internal/seal", "internal/invitation", "internal/conversation", "internal/rig"},
-	{"internal/relay"}, {"internal/authority"}, {".", "inbox"}, {"internal/socks", "internal/reporter", "internal/page"}, {"cmd", "examples", "mobile"},
-	{"internal/lab", "lanterntest", "bench"},
+	{"internal/relay"}, {"internal/authority"}, {".", "inbox"}, {"internal/socks", "internal/reporter", "internal/page"}, {"internal/cli"}, {"cmd", "examples", "mobile"},
+	{"internal/testkit"}, {"lab", "lanterntest", "bench"},
 }
 
-// doors are the files through which the one binary reaches the lab.
-var doors = []string{"cmd/lanternpost/testnet*.go", "cmd/lanternpost/demo.go", "cmd/lanternpost/sim*.go"}
+// The one program that has every command reaches the lab by this import, and nothing else does.
+const doorFile, doorFolder = "cmd/lanternpost/main.go", "lab/cli/"
 
 func layerOf(folder string) int {
 	return slices.IndexFunc(layers, func(roots []string) bool {
@@ -72,10 +92,9 @@ func TestImportsPointDownAndKeepTheLabOut(t *testing.T) {
 		if own < 0 {
 			t.Errorf("%s is in no layer", name)
 		}
-		door := slices.ContainsFunc(doors, func(pattern string) bool { matches, _ := path.Match(pattern, name); return matches })
 		for _, spec := range file.Imports {
 			folder, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`)+"/", "lanternpost/")
-			if ours && !door && layerOf(path.Clean(folder)) > own {
+			if door := name == doorFile && folder == doorFolder; ours && !door && layerOf(path.Clean(folder)) > own {
 				t.Errorf("%s imports %s, which is above it", name, spec.Path.Value)
 			}
 		}
@@ -96,5 +115,12 @@ func TestDecisionsImportNoSockets(t *testing.T) {
 		if slices.Contains(strings.Fields(string(output)), banned) {
 			t.Errorf("flow or split imports %s", banned)
 		}
+	}
+}
+
+func TestTheInboxDoesNotImportTheSourcesSide(t *testing.T) {
+	output, err := exec.Command("go", "list", "-deps", "./inbox").Output()
+	if err != nil || slices.Contains(strings.Fields(string(output)), "lanternpost/internal/message/sourceside") {
+		t.Errorf("it does, or could not be listed: %v", err)
 	}
 }

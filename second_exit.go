@@ -7,12 +7,13 @@ import (
 
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // withSecondExit lets a stream's files take the second exit of any term that has one.
-func (c *Client) withSecondExit(id message.StreamID, route message.Route) message.Route {
+func (c *Client) withSecondExit(id message.StreamID, route sourceside.Route) sourceside.Route {
 	always := c.core.cfg.TwoExits
-	route.SecondExit = &message.SecondExit{
+	route.SecondExit = &sourceside.SecondExit{
 		Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
 			return route.Dial(client.BySecondExit(ctx, always), hostPort)
 		},

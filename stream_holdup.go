@@ -8,6 +8,7 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 const (
@@ -70,7 +71,7 @@ func (s *Stream) WatchHoldups(ctx context.Context) <-chan Holdup {
 				told = holdup.Awaits
 			}
 			var poll <-chan time.Time // an idle stream has no timer
-			if headway.Need != message.NeedsNothing {
+			if headway.Need != sourceside.NeedsNothing {
 				poll, changed = time.After(holdupPoll), nil
 			}
 			select {
@@ -84,10 +85,10 @@ func (s *Stream) WatchHoldups(ctx context.Context) <-chan Holdup {
 	return updates
 }
 
-func (s *Stream) holdup(headway message.Headway, wait time.Duration) Holdup {
-	if headway.Need == message.NeedsNothing {
+func (s *Stream) holdup(headway sourceside.Headway, wait time.Duration) Holdup {
+	if headway.Need == sourceside.NeedsNothing {
 		return Holdup{}
-	} else if headway.Need == message.NeedsDirectory {
+	} else if headway.Need == sourceside.NeedsDirectory {
 		return Holdup{AwaitsDirectory, s.client.Status().Problem}
 	} else if onlyLate(headway.Problem) && s.client.user.LineExplains(wait) {
 		return Holdup{Awaits: AwaitsLine}
@@ -99,10 +100,10 @@ func (s *Stream) holdup(headway message.Headway, wait time.Duration) Holdup {
 
 // onlyLate reports whether no more is known than that an answer has not come, which a full line explains.
 func onlyLate(problem error) bool {
-	return problem == nil || errors.Is(problem, message.ErrSilent) || client.Unanswered(problem)
+	return problem == nil || errors.Is(problem, sourceside.ErrSilent) || client.Unanswered(problem)
 }
 
-func awaitedBy(headway message.Headway) Awaited {
+func awaitedBy(headway sourceside.Headway) Awaited {
 	refusal, _ := errors.AsType[message.Code](headway.Problem)
 	switch code, ofCircuit := errors.AsType[reason.Code](headway.Problem); {
 	case code == reason.StaleEpoch:
@@ -111,13 +112,13 @@ func awaitedBy(headway message.Headway) Awaited {
 		return AwaitsEntry
 	case code == reason.Unreachable || code == reason.Reset || code == reason.NotAllowed:
 		return AwaitsInbox
-	case ofCircuit || headway.Need == message.NeedsCircuit:
+	case ofCircuit || headway.Need == sourceside.NeedsCircuit:
 		return AwaitsCircuit
 	case refusal == message.ErrBusy || refusal == message.ErrCrowded || refusal == message.ErrWork:
 		return AwaitsRoom
-	case headway.Need == message.NeedsReceipt:
+	case headway.Need == sourceside.NeedsReceipt:
 		return AwaitsReceipt
-	case headway.Need == message.NeedsReply:
+	case headway.Need == sourceside.NeedsReply:
 		return AwaitsReply
 	}
 	return AwaitsInbox

@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/internal/testkit"
 )
 
 func TestAWatcherIsToldOfALossOnlyOnceItReads(t *testing.T) {
@@ -15,7 +16,7 @@ func TestAWatcherIsToldOfALossOnlyOnceItReads(t *testing.T) {
 	network, ctx := sharedNetwork(t), testkit.Context(t)
 	client := network.NewClient(t)
 	// The inbox knows nothing of this state's message, as after an empty start.
-	ahead := message.NewState(testkit.Must(message.ParseAddress(network.InboxAddress)), time.Now())
+	ahead := sourceside.NewState(testkit.Must(message.ParseAddress(network.InboxAddress)), time.Now())
 	ahead.Saved.Number, ahead.Marks = 1, message.SetOf(message.Mark{}.Next())
 	state := testkit.Must(lanternpost.ParseStreamState(ahead.Text()))
 

@@ -9,6 +9,7 @@ import (
 	"unique"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // StreamState is what an application stores to carry on a stream later. It holds no message text, but
@@ -31,18 +32,18 @@ var errNotExported = errors.New("a lanternpost.StreamState is secret and is neve
 // MarshalText fails. It is not StreamState's own method, so that a direct call, whose error may be dropped, does not compile.
 func (sealedState) MarshalText() ([]byte, error) { return nil, errNotExported }
 
-func publicState(state message.State) StreamState {
-	if state == (message.State{}) {
+func publicState(state sourceside.State) StreamState {
+	if state == (sourceside.State{}) {
 		return StreamState{}
 	}
 	return StreamState{sealedState{unique.Make[any](state)}}
 }
 
-func (s StreamState) inner() message.State {
+func (s StreamState) inner() sourceside.State {
 	if s == (StreamState{}) {
-		return message.State{}
+		return sourceside.State{}
 	}
-	return s.Sealed.held.Value().(message.State)
+	return s.Sealed.held.Value().(sourceside.State)
 }
 
 // Export returns the state as one line of under 4 kB, secret included. It is empty for the zero state.
@@ -55,7 +56,7 @@ func (s StreamState) Export() string {
 
 // ParseStreamState reads what Export returned, or what any earlier release encoded.
 func ParseStreamState(text string) (StreamState, error) {
-	state, err := message.ParseState(text)
+	state, err := sourceside.ParseState(text)
 	return publicState(state), err
 }
 

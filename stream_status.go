@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // Connection says whether a stream is in touch with its inbox.
@@ -33,7 +33,7 @@ type StreamStatus struct {
 	Problem    error // why it is down or has ended
 }
 
-func publicStatus(status message.Status) StreamStatus {
+func publicStatus(status sourceside.Status) StreamStatus {
 	if _, public := errors.AsType[*Error](status.Problem); !public && !status.Ended { // as during a loan to a transfer
 		status.Problem = publicError(status.Problem)
 	}
@@ -62,10 +62,10 @@ func (s *Stream) Status() StreamStatus {
 }
 
 // status adds what the stream cannot see: its circuit outlasts a short outage of the user's own network.
-func (s *Stream) status() (_ message.Status, changed <-chan struct{}) {
+func (s *Stream) status() (_ sourceside.Status, changed <-chan struct{}) {
 	status, changed := s.inner.Status()
 	if !status.Ended && !status.Asleep && s.client.user.Offline() {
-		status = message.Status{Problem: errOffline}
+		status = sourceside.Status{Problem: errOffline}
 	}
 	return status, changed
 }

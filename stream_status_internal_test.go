@@ -7,6 +7,7 @@ import (
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 func TestAStreamTellsItsPathFromItsInbox(t *testing.T) {
@@ -15,7 +16,7 @@ func TestAStreamTellsItsPathFromItsInbox(t *testing.T) {
 		InboxDown: {reason.Unreachable, reason.Reset, io.EOF, message.ErrBusy, message.ErrCrowded},
 	} {
 		for _, problem := range problems {
-			if got := publicStatus(message.Status{Problem: publicError(problem)}).Connection; got != want {
+			if got := publicStatus(sourceside.Status{Problem: publicError(problem)}).Connection; got != want {
 				t.Errorf("after %v it is %s", problem, got)
 			}
 		}
@@ -24,7 +25,7 @@ func TestAStreamTellsItsPathFromItsInbox(t *testing.T) {
 
 // No circuit makes that problem, so none has made it public.
 func TestAStreamThatHasLentItsCircuitDoesNotBlameItsInbox(t *testing.T) {
-	status := publicStatus(message.Status{Problem: &reason.Error{Code: reason.Overloaded}})
+	status := publicStatus(sourceside.Status{Problem: &reason.Error{Code: reason.Overloaded}})
 	if status.Connection != PathDown || !errors.Is(status.Problem, ErrOverloaded) {
 		t.Errorf("it is %s, since %v", status.Connection, status.Problem)
 	}
@@ -35,7 +36,7 @@ func TestAHoldupNamesTheCauseBeforeTheNeed(t *testing.T) {
 		AwaitsDirectory: reason.StaleEpoch, AwaitsEntry: reason.EntryLost, AwaitsCircuit: reason.Overloaded,
 		AwaitsInbox: reason.Unreachable, AwaitsRoom: message.ErrCrowded, AwaitsReceipt: nil,
 	} {
-		if got := awaitedBy(message.Headway{Need: message.NeedsReceipt, Problem: publicError(problem)}); got != want {
+		if got := awaitedBy(sourceside.Headway{Need: sourceside.NeedsReceipt, Problem: publicError(problem)}); got != want {
 			t.Errorf("after %v it awaits %q", problem, got)
 		}
 	}

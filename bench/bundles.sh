@@ -1,5 +1,5 @@
 #!/bin/bash
-# Plays one plan on machines in network namespaces, without and with bundles in turn, and prints a line for each run.
+# Plays one plan on machines in network namespaces, without bundles, with them, and with bundled TCP, and prints a line for each run.
 # It needs root, jq, and lanternpost on the PATH. Usage: [MACHINES=3] [ROUNDS=3] [START=+12s] bench/bundles.sh OUTDIR [PLAN-FLAGS]
 set -eu -o pipefail
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --mount "$0" "$@"
@@ -33,4 +33,5 @@ printf 'run\tp50\tfloor\tp99\tfloor\tfile p50\thosts sent\tresent %%\tbetween/s\
 for round in $(seq "${ROUNDS:-3}"); do
 	play "plain$round" --seed "$round" "$@"
 	play "bundles$round" --seed "$round" --bundles "$@"
+	play "tcp$round" --seed "$round" --bundles --bundle-tcp "$@"
 done

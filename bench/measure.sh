@@ -11,6 +11,7 @@ out=$(realpath -m "${OUT:-$work/out}")
 cd "$(dirname "$0")/.."
 
 go build -buildvcs=false -o "$work/bin/" ./cmd/lanternpost ./bench/referee-adapter ./bench/referee/cmd/...
+packaging/build.sh lanternpost-relay measured "$work/bin"
 export PATH="$work/bin:$PATH"
 case $system in
 lanternpost) adapter=referee-adapter ;;

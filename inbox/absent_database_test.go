@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/store"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 func TestAProcessStartsWhileOneDatabaseIsDown(t *testing.T) {
@@ -28,12 +29,12 @@ func TestAProcessStartsWhileOneDatabaseIsDown(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go in.Serve(listener) //nolint:errcheck // the sources would fail
 	sendTo := func(database int) {
-		var state message.State
+		var state sourceside.State
 		for found := false; !found; found = store.DatabaseOf(state.ID(), 2) == database {
-			state = message.NewState(must(message.ParseAddress(in.Key()+"@inbox.test:1")), store.SystemClocks().Now())
+			state = sourceside.NewState(must(message.ParseAddress(in.Key()+"@inbox.test:1")), store.SystemClocks().Now())
 		}
 		ctx := testkit.Context(t)
-		source := message.OpenAt(ctx, state, message.Route{Dial: func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", listener.Addr().String()) }})
+		source := sourceside.OpenAt(ctx, state, sourceside.Route{Dial: func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", listener.Addr().String()) }})
 		defer source.Close()
 		check(must(source.Send(ctx, []byte("hello"))).Wait(ctx))
 	}

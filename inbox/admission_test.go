@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 func testBan(t *testing.T, r *rig) {
@@ -42,7 +43,7 @@ func testAFloodStopsNobody(t *testing.T, r *rig) {
 	r.wantError(r.send(r.source(), string(noise(60_000))), ErrFull)
 
 	check(answered.Attach(r.ctx, file("a.pdf", noise(400_000), "")))
-	for _, source := range []*message.Stream{answered, unanswered, r.source()} {
+	for _, source := range []*sourceside.Stream{answered, unanswered, r.source()} {
 		check(r.send(source, string(noise(1000)), string(noise(1000))))
 		number := must(r.Reply(r.ctx, source.State().ID(), []byte("still here"), ""))
 		for must(source.Receive(r.ctx)).Number < number {
@@ -69,9 +70,9 @@ func TestNewStreamsPayInAFloodAndOthersDoNot(t *testing.T) {
 	// One that does the work drives the price up. A newcomer pays it too.
 	for must(r.Status(r.ctx)).WorkBits < 18 {
 		flood, cancel := context.WithCancel(r.ctx)
-		var streams []*message.Stream
+		var streams []*sourceside.Stream
 		for range 4 {
-			streams = append(streams, message.Open(flood, r.newState(), r.dial))
+			streams = append(streams, sourceside.Open(flood, r.newState(), r.dial))
 		}
 		for _, stream := range streams {
 			must(stream.Welcome(r.ctx))

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 var restoreSeeds = flag.Uint64("restore-seeds", 12, "how many sequences of restores to play")
@@ -49,7 +50,7 @@ func (h holding) clone() holding {
 
 // visitor is a source's app, with all that it has stored.
 type visitor struct {
-	state    message.State
+	state    sourceside.State
 	items    int             // how many have entered its recent list
 	had      map[string]int  // replies, with the count of items when each came
 	toldLost map[uint64]bool // messages
@@ -59,7 +60,7 @@ type visitor struct {
 	restored bool            // since it last had a welcome
 }
 
-func (v *visitor) store(source *message.Stream, held *holding) {
+func (v *visitor) store(source *sourceside.Stream, held *holding) {
 	v.state, v.unlisted = stored(source), len(held.files) > len(v.files)
 	for number := range held.messages {
 		v.unlisted = v.unlisted || number > v.state.Saved.Number || v.toldLost[number]
@@ -181,7 +182,7 @@ func (s *restoreStory) visit(who int) {
 	source := s.resume(v.state)
 	defer func() { source.Close() }()
 	if _, err := source.Welcome(s.ctx); err != nil {
-		loss, ok := errors.AsType[*message.LossError](err)
+		loss, ok := errors.AsType[*sourceside.LossError](err)
 		if !ok || !v.restored {
 			s.fail("the source was told: %v", err)
 		} else if crashes {
@@ -235,8 +236,8 @@ func (s *restoreStory) visit(who int) {
 
 func (h holding) lacksFile(name string) bool { return !slices.Contains(h.files, name) }
 
-func (s *restoreStory) acceptLoss(v *visitor, held *holding, loss message.LossError) {
-	loss, others := message.OwnLoss(loss)
+func (s *restoreStory) acceptLoss(v *visitor, held *holding, loss sourceside.LossError) {
+	loss, others := sourceside.OwnLoss(loss)
 	if others && !v.unlisted || loss.EarlierMessages && v.items < message.MaxRecent || loss.RepliesMayRepeat && v.state.Received() == 0 {
 		s.fail("after %d items the source was told %+v", v.items, loss)
 	}
@@ -256,7 +257,7 @@ func (s *restoreStory) acceptLoss(v *visitor, held *holding, loss message.LossEr
 }
 
 // receive takes some of the replies that the app has not had, which must come in order. It returns those and any repeats.
-func (s *restoreStory) receive(v *visitor, held *holding, source *message.Stream) (taken []string) {
+func (s *restoreStory) receive(v *visitor, held *holding, source *sourceside.Stream) (taken []string) {
 	due := slices.DeleteFunc(slices.Clone(held.replies), func(reply string) bool { return v.had[reply] != 0 || held.withdrawn[reply] })
 	due = due[:min(len(due), s.random.IntN(2*len(due)+1))]
 	for number := v.state.Received() + 1; len(due) > 0; number++ {

@@ -70,8 +70,14 @@ type sentBody struct {
 
 func sentAs(ref Ref) sentBody { return sentBody{Number: ref.Number, Ref: ref} }
 
-// Handler returns the HTTP API, which docs/inbox.md describes. token opens all of it, unless it is
+// Handler returns the HTTP API, which docs/inbox-api.md describes. token opens all of it, unless it is
 // shorter than 16 characters. Any other request needs a secret from [Inbox.AddToken].
+//
+// Calls with large bodies or answers wait their turn for memory. A caller is cut off if it takes 15 s over 64 KiB
+// of a page, or a minute over as much of a file. Once a caller has closed its connection, its call changes nothing more.
+//
+// The log says which token deleted a stream or a consumer, or changed a ban, without naming them. It has
+// other deletions only if a named token made them, since the times of a service's would date its messages.
 func (in *Inbox) Handler(token string) http.Handler {
 	mux := http.NewServeMux()
 	route := func(pattern string, answer func(*request) (any, error)) {

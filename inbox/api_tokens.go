@@ -14,6 +14,7 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 	"lanternpost/internal/seal"
 )
 
@@ -150,7 +151,7 @@ func NewPinnedRemote(address, secret string) (*Remote, error) {
 		if err != nil {
 			return nil, err
 		}
-		secure, err := message.Handshake(ctx, raw, parsed.Key)
+		secure, err := encryption.Handshake(ctx, raw, parsed.Key)
 		if err != nil {
 			_ = raw.Close() // nothing of the call has gone
 			return nil, err

@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 func testTokens(t *testing.T, r *rig) {
@@ -83,7 +83,7 @@ func TestTheReportersPortTakesOnlyNamedTokensUnderTheInboxsKey(t *testing.T) {
 	secret := must(must(Connect(c)).AddToken(ctx, "alice", true))
 	list := func(remote *Remote) error { _, err := remote.Streams(ctx, StreamID{}, 0); return err }
 	check(list(must(NewPinnedRemote(address, secret))))
-	if err := list(must(NewPinnedRemote(keys.Generate().ID().String()+"@"+c.Reporters, secret))); !errors.Is(err, message.ErrWrongInbox) {
+	if err := list(must(NewPinnedRemote(keys.Generate().ID().String()+"@"+c.Reporters, secret))); !errors.Is(err, encryption.ErrWrongInbox) {
 		t.Errorf("another inbox's token gave %v", err)
 	} else if list(must(NewPinnedRemote(address, must(c.token())))) == nil || list(NewRemote("http://"+c.Reporters, secret)) == nil {
 		t.Error("the port takes the operator's token, or one in the clear")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 func testAClockFarAheadDeletesNothing(t *testing.T, r *rig) {
@@ -44,7 +45,7 @@ func testAClockFarAheadDeletesNothing(t *testing.T, r *rig) {
 	if held := must(r.ReadStream(r.ctx, start.ID(), Ref{}, 0)); len(held) > 0 {
 		t.Error("a retry was saved again")
 	}
-	r.wantError(retryAfter(message.Lifetime+100*day), message.ErrRefused, message.ErrExpired)
+	r.wantError(retryAfter(message.Lifetime+100*day), sourceside.ErrRefused, message.ErrExpired)
 }
 
 func testRetentionOutlastsAWrongClock(_ *testing.T, r *rig) {
@@ -75,7 +76,7 @@ func testRetentionOutlastsAWrongClock(_ *testing.T, r *rig) {
 
 func testADevicesClockDoesNotMatter(t *testing.T, r *rig) {
 	for _, wrongBy := range []time.Duration{-50 * 365 * day, -300 * day, 0, 400 * day} {
-		source := r.resume(message.NewState(r.newState().Inbox, time.Now().Add(wrongBy)))
+		source := r.resume(sourceside.NewState(r.newState().Inbox, time.Now().Add(wrongBy)))
 		check(r.send(source, "hello"))
 		expires := stored(source).Expires.Start()
 		if left := time.Until(expires); left < 365*day || left > 460*day || expires != r.summary(source.State().ID()).Expires {

@@ -46,6 +46,10 @@ func Refs(messages []Message) []Ref {
 //
 // Acknowledge a message only once you have acted on it. It can come again after a crash or a restore.
 // To act only once, store its ID in the same transaction as the action, and skip one whose ID is stored.
+// Keep each ID for as long as a backup or a source's retry could bring its message back.
+//
+// To read ahead of its actions, a service can take a new name at each start, acknowledge at once, and acknowledge
+// again with Delete once it has acted. A consumer may leave up to 4,096 gaps among what it has acknowledged.
 func (in *Inbox) Next(ctx context.Context, name string, step Step) ([]Message, error) {
 	return in.await(ctx, step, func(step Step) ([]Message, error) { return in.nextNow(ctx, name, step, false) })
 }

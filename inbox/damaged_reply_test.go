@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 func TestADamagedFileFailsOnlyItsOwnDownload(t *testing.T) {
@@ -95,7 +96,7 @@ func TestADamagedReplyIsToldAfterALossToo(t *testing.T) {
 }
 
 // replicatedReplies returns three replicas that hold a file which the first source has been offered, and a text which a resumed state is yet to get.
-func replicatedReplies(t *testing.T, content, text []byte) (*movingInbox, message.File, message.State) {
+func replicatedReplies(t *testing.T, content, text []byte) (*movingInbox, sourceside.File, sourceside.State) {
 	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 1})
 	m.sendRound()
 	must(m.ReplyFile(m.ctx, m.sources[0].State().ID(), Attachment{"plan", int64(len(content))}, bytes.NewReader(content), ""))

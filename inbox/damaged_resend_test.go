@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 func (m *movingInbox) readFile(ref Ref) ([]byte, error) {
@@ -14,12 +15,12 @@ func (m *movingInbox) readFile(ref Ref) ([]byte, error) {
 }
 
 // lossOf returns what the first source is told as it next connects, and resumes it.
-func (m *movingInbox) lossOf(t *testing.T) *message.LossError {
+func (m *movingInbox) lossOf(t *testing.T) *sourceside.LossError {
 	t.Helper()
 	_ = m.sources[0].Close()
 	source := m.resumeVia(m.sources[0].State(), m.dial)
 	err := m.send(source, "anything")
-	loss, told := errors.AsType[*message.LossError](err)
+	loss, told := errors.AsType[*sourceside.LossError](err)
 	if !told {
 		t.Fatalf("the source was told %v", err)
 	}
@@ -29,7 +30,7 @@ func (m *movingInbox) lossOf(t *testing.T) *message.LossError {
 
 func TestAFileThatIsSentAgainReplacesItsDamagedCopy(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{2 * message.ChunkSize, message.SmallFile + 3*message.ChunkSize} {
+	for _, size := range []int{2 * message.ChunkSize, sourceside.SmallFile + 3*message.ChunkSize} {
 		m, content := newMovingInbox(t, InitOptions{}), noise(size)
 		check(m.sources[0].Attach(m.ctx, file("minutes", content, "key")))
 		first := m.all()[0]

@@ -15,6 +15,7 @@ import (
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 func testAReplyIsTakenOnlyOnceKept(t *testing.T, r *rig) {
@@ -48,7 +49,7 @@ func testAReplyIsTakenOnlyOnceKept(t *testing.T, r *rig) {
 
 func testRepliesCountAgainstTheLimits(t *testing.T, r *rig) {
 	first, second := r.source(), r.source()
-	fill := func(source *message.Stream) (count int, err error) {
+	fill := func(source *sourceside.Stream) (count int, err error) {
 		must(source.Welcome(r.ctx))
 		for ; err == nil && count < 30; count++ {
 			_, err = r.Reply(r.ctx, source.State().ID(), noise(1_000_000), "")

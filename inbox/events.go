@@ -65,6 +65,7 @@ func (l *listeners) add() (queue chan Event, remove func()) {
 
 // Events reports what sources do, until ctx ends or the inbox closes, which is its last
 // item's error. The first event is Missed, and all that happens after it is reported.
+// Missed also comes when a shard changes its leader, and on PostgreSQL 6 to 8 s after this process has connected or another has stopped.
 func (in *Inbox) Events(ctx context.Context) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		queue, remove := in.listeners.add()

@@ -20,18 +20,20 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+	"lanternpost/internal/message/sourceside"
 )
 
 // crowd has many sources send through circuits that keep breaking, while fault
 // strikes so many times. Then each message must be there once and in order. Between
 // faults the service answers, and each reply must arrive likewise.
-func crowd(t *testing.T, r *rig, dial message.Dial, faults int, fault func()) {
+func crowd(t *testing.T, r *rig, dial sourceside.Dial, faults int, fault func()) {
 	const sources = 12
 	var (
 		stop    atomic.Bool
 		saved   atomic.Int64
 		sending sync.WaitGroup
-		streams [sources]*message.Stream
+		streams [sources]*sourceside.Stream
 	)
 	text := func(id StreamID, number uint64) string { return fmt.Sprintf("%s %0*d", id, number*37%2000, number) }
 	for i := range streams {
@@ -146,7 +148,7 @@ func TestOldOrEmptyDisk(t *testing.T) {
 		disk = backup
 		r.restart()
 
-		r.wantError(r.send(r.resume(source.State()), "three"), message.ErrRefused, message.ErrLost)
+		r.wantError(r.send(r.resume(source.State()), "three"), sourceside.ErrRefused, message.ErrLost)
 		if old { // a different reply now has the number of the one that was taken
 			must(r.Reply(r.ctx, reader.State().ID(), []byte("second"), ""))
 		}
@@ -175,7 +177,7 @@ func TestFullDiskRefusesAndStillDeletes(t *testing.T) {
 	check(source.Close())
 	free = defaultReserve - 1
 	r.restart()
-	r.wantError(r.send(r.resume(source.State()), "two"), message.ErrRefused, ErrFull)
+	r.wantError(r.send(r.resume(source.State()), "two"), sourceside.ErrRefused, ErrFull)
 	check(r.Delete(r.ctx, r.all()[0].Ref))
 	r.pass(0)
 	r.wantEmpty()
@@ -224,7 +226,7 @@ func TestExitCannotForgeReceipts(t *testing.T) {
 	impostor := newRig(t, onDisk(vfs.NewMem()), Config{})
 	impostor.identity = keys.Generate()
 	impostor.restart()
-	r.wantError(r.send(r.resumeVia(r.newState(), impostor.dial), "secret"), message.ErrRefused, message.ErrWrongInbox)
+	r.wantError(r.send(r.resumeVia(r.newState(), impostor.dial), "secret"), sourceside.ErrRefused, encryption.ErrWrongInbox)
 	impostor.wantTexts()
 
 	for _, replay := range []bool{true, false} {
@@ -257,7 +259,7 @@ func TestExitCannotForgeReceipts(t *testing.T) {
 		swallow.Store(true)
 		must(source.Send(r.ctx, []byte("two")))
 		r.eventually("the source leaves the circuit", func() bool { return dials.Load() > 1 })
-		r.wantError(source.Close(), message.ErrUnknown)
+		r.wantError(source.Close(), sourceside.ErrUnknown)
 		check(r.send(r.resume(source.State()), "two"))
 	}
 	r.wantTexts("one", "two", "one", "two")

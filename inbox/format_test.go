@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 )
 
 func anyFrame(int) error { return nil }
@@ -15,7 +16,7 @@ func anyFrame(int) error { return nil }
 func TestAnInboxSkipsWhatALaterSourceAdds(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
-	conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
+	conn := must(encryption.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
 	defer conn.Close()
 	future := message.Additions(nil).With(200, []byte("from the future"))
 	hello := r.newState().HelloFrame(conn)
@@ -34,8 +35,8 @@ func TestAnInboxSkipsWhatALaterSourceAdds(t *testing.T) {
 func TestAHelloIsGoodForOneConnectionOnly(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
-	first := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
-	second := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
+	first := must(encryption.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
+	second := must(encryption.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
 	defer first.Close()
 	defer second.Close()
 	check(message.WriteFrames(second, r.newState().HelloFrame(first)))

@@ -9,7 +9,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // abandoned is a connection that stays open at the inbox after its source has gone.
@@ -38,7 +38,7 @@ func BenchmarkIdleConnection(b *testing.B) {
 			use := func() {
 				conn := must(r.dial(r.ctx))
 				b.Cleanup(func() { conn.Close() })
-				source := message.OpenAt(r.ctx, r.newState(), message.Route{
+				source := sourceside.OpenAt(r.ctx, r.newState(), sourceside.Route{
 					Dial:   func(context.Context, string) (net.Conn, error) { return abandoned{conn}, nil },
 					Listed: func(context.Context) ([][]byte, time.Time, error) { return [][]byte{*r.prekey.Load()}, time.Now(), nil },
 				})

@@ -29,6 +29,7 @@ import (
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/base/threads"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 )
 
 const warnInterval = time.Minute
@@ -37,7 +38,7 @@ const warnInterval = time.Minute
 type Inbox struct {
 	// Fixed at construction.
 	key      keys.ID
-	server   *message.Server
+	server   *encryption.Server
 	store    *store.Store
 	replicas *replica.Host // or nil
 	logger   *slog.Logger

@@ -14,18 +14,19 @@ import (
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // nextRun resumes a stream as an app does, which cannot know what its last run has sent.
-func (r *rig) nextRun(state message.State, dial message.Dial) *message.Stream {
-	stream := message.OpenAt(r.ctx, state, message.Route{Resumed: true, Dial: func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) }})
+func (r *rig) nextRun(state sourceside.State, dial sourceside.Dial) *sourceside.Stream {
+	stream := sourceside.OpenAt(r.ctx, state, sourceside.Route{Resumed: true, Dial: func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) }})
 	r.t.Cleanup(func() { stream.Close() })
 	return stream
 }
 
 // crash runs send until an exit stalls with its content, or with its hello too. That run can dial no more.
 // deliver ends the stall, and returns once the run has a receipt or wants another connection.
-func (r *rig) crash(state message.State, helloToo bool, send func(*message.Stream) error) (deliver func()) {
+func (r *rig) crash(state sourceside.State, helloToo bool, send func(*sourceside.Stream) error) (deliver func()) {
 	stalled, release, over := make(chan struct{}, 1), make(chan struct{}), make(chan struct{}, 100)
 	var armed, dead atomic.Bool
 	stall := func(p []byte) error {
@@ -75,7 +76,7 @@ func TestWhatIsRefusedDoesNotArriveLate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, onDisk(vfs.NewMem()), test.config)
-			send := func(source *message.Stream) error {
+			send := func(source *sourceside.Stream) error {
 				if test.upload {
 					return source.Attach(r.ctx, file("scan", content, "key"))
 				}
@@ -86,10 +87,10 @@ func TestWhatIsRefusedDoesNotArriveLate(t *testing.T) {
 			state := stored(source)
 			deliver := r.crash(state, test.hello, send)
 
-			r.wantError(send(r.nextRun(state, r.dial)), message.ErrRefused, test.want)
+			r.wantError(send(r.nextRun(state, r.dial)), sourceside.ErrRefused, test.want)
 			again := r.nextRun(state, r.dial)
 			for i := range test.others {
-				r.wantError(again.Attach(r.ctx, file("other", content, fmt.Sprint(i))), message.ErrRefused, test.want)
+				r.wantError(again.Attach(r.ctx, file("other", content, fmt.Sprint(i))), sourceside.ErrRefused, test.want)
 			}
 			check(r.Delete(r.ctx, r.all()[0].Ref))
 			deliver()
@@ -109,7 +110,7 @@ func TestAFenceOutlastsARestartAndStopsWhatFollowsARepeat(t *testing.T) {
 	source, first := r.source(), string(noise(30_000))
 	check(errors.Join(r.send(source, string(noise(30_000))), source.Close()))
 	state := stored(source)
-	r.wantError(r.send(r.nextRun(state, r.dial), first, "second"), message.ErrRefused, message.ErrQuota)
+	r.wantError(r.send(r.nextRun(state, r.dial), first, "second"), sourceside.ErrRefused, message.ErrQuota)
 	check(r.Delete(r.ctx, r.all()[0].Ref))
 	r.restart()
 	again := r.nextRun(state, r.dial)
@@ -156,8 +157,8 @@ func TestAResumedStreamCallsNothingRefusedThatIsNotFenced(t *testing.T) {
 	must(closed.Welcome(r.ctx))
 	must(refused.Welcome(r.ctx))
 	check(closed.Close())
-	r.wantError(r.send(closed, "tip"), message.ErrUnknown, message.ErrClosed)
+	r.wantError(r.send(closed, "tip"), sourceside.ErrUnknown, sourceside.ErrClosed)
 	full.Store(true)
 	defer full.Store(false)
-	r.wantError(r.send(refused, "tip"), message.ErrUnknown, ErrFull)
+	r.wantError(r.send(refused, "tip"), sourceside.ErrUnknown, ErrFull)
 }

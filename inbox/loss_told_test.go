@@ -15,9 +15,10 @@ import (
 	"time"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
-func (r *rig) awaitEnd(source *message.Stream) {
+func (r *rig) awaitEnd(source *sourceside.Stream) {
 	r.eventually("the stream ends", func() bool {
 		status, _ := source.Status()
 		return status.Ended
@@ -43,17 +44,17 @@ func TestAStatePassesALossOnlyOnceACallHasReturnedIt(t *testing.T) {
 	r.wantError(source.Close(), message.ErrLost)
 	untold := stored(source)
 
-	for name, call := range map[string]func(*message.Stream) error{
-		"Flush":   func(s *message.Stream) error { return s.Flush(r.ctx) },
-		"Send":    func(s *message.Stream) error { _, err := s.Send(r.ctx, nil); return err },
-		"Receive": func(s *message.Stream) error { _, err := s.Receive(r.ctx); return err },
-		"Attach":  func(s *message.Stream) error { return s.Attach(r.ctx, file("a.pdf", noise(10), "")) },
+	for name, call := range map[string]func(*sourceside.Stream) error{
+		"Flush":   func(s *sourceside.Stream) error { return s.Flush(r.ctx) },
+		"Send":    func(s *sourceside.Stream) error { _, err := s.Send(r.ctx, nil); return err },
+		"Receive": func(s *sourceside.Stream) error { _, err := s.Receive(r.ctx); return err },
+		"Attach":  func(s *sourceside.Stream) error { return s.Attach(r.ctx, file("a.pdf", noise(10), "")) },
 	} {
 		source = r.resume(untold)
 		if r.awaitEnd(source); stored(source) != untold {
 			t.Fatal("the state has moved with no call")
 		}
-		if loss, _ := errors.AsType[*message.LossError](call(source)); loss == nil || *loss != (message.LossError{FirstMessage: 2, LastMessage: 2}) {
+		if loss, _ := errors.AsType[*sourceside.LossError](call(source)); loss == nil || *loss != (sourceside.LossError{FirstMessage: 2, LastMessage: 2}) {
 			t.Fatalf("%s told of %v", name, loss)
 		}
 	}
@@ -87,7 +88,7 @@ func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
 	must(source.Welcome(r.ctx))
 	open, outcomes := make(chan struct{}), make(chan error)
 	for i := range 4 {
-		upload := file(fmt.Sprint("late", i), noise(message.SmallFile+1), "") // so each has its own connection and marks
+		upload := file(fmt.Sprint("late", i), noise(sourceside.SmallFile+1), "") // so each has its own connection and marks
 		upload.Content = gated{upload.Content, open}
 		go func() { outcomes <- source.Attach(r.ctx, upload) }()
 	}
@@ -101,7 +102,7 @@ func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
 		check(<-outcomes) // they began before the lost files, so the store knows their marks
 	}
 	_, loss := r.comeBack(stored(source))
-	if held := r.contents(); len(held) != 5 || loss != (message.LossError{EarlierFiles: true}) {
+	if held := r.contents(); len(held) != 5 || loss != (sourceside.LossError{EarlierFiles: true}) {
 		t.Errorf("the inbox holds %q, and the source was told %+v", held, loss)
 	}
 }
@@ -140,7 +141,7 @@ func TestEveryFileThatWasCalledSavedIsThereOrToldLost(t *testing.T) {
 				gone++
 			}
 		}
-		if loss, _ := errors.AsType[*message.LossError](err); loss == nil || loss.Files < gone && !loss.EarlierFiles {
+		if loss, _ := errors.AsType[*sourceside.LossError](err); loss == nil || loss.Files < gone && !loss.EarlierFiles {
 			t.Errorf("seed %d: %d files are gone, and the source was told: %v", seed, gone, err)
 		}
 		check(r.Close())
@@ -148,11 +149,11 @@ func TestEveryFileThatWasCalledSavedIsThereOrToldLost(t *testing.T) {
 }
 
 // applied returns a shared file's state, once a command has stored its change.
-func applied(file, before, after message.State) message.State {
-	if err := file.Apply(before, after); !errors.Is(err, message.ErrOvertaken) {
+func applied(file, before, after sourceside.State) sourceside.State {
+	if err := file.Apply(before, after); !errors.Is(err, sourceside.ErrOvertaken) {
 		check(err)
 	}
-	return must(message.ParseState(file.Text()))
+	return must(sourceside.ParseState(file.Text()))
 }
 
 // Two commands share a conversation. One saves a file that is then lost, and the other saves two in the restored store.
@@ -172,10 +173,10 @@ func TestMergingStatesHidesNoLostFile(t *testing.T) {
 		check(errors.Join(second.Attach(r.ctx, file("b", noise(10), "")), second.Attach(r.ctx, file("c", noise(10), ""))))
 
 		source, loss := r.comeBack(applied(stored(first), start, stored(second)))
-		if told := loss != (message.LossError{}); told != restored {
+		if told := loss != (sourceside.LossError{}); told != restored {
 			t.Errorf("restored: %v, and the source was told %+v", restored, loss)
 		}
-		if _, loss := r.comeBack(stored(source)); loss != (message.LossError{}) {
+		if _, loss := r.comeBack(stored(source)); loss != (sourceside.LossError{}) {
 			t.Errorf("the source was told again: %+v", loss)
 		}
 	}
@@ -196,7 +197,7 @@ func TestMergingStatesWidensNoLoss(t *testing.T) {
 	_, err := slow.Welcome(r.ctx)
 	r.wantError(err, message.ErrLost)
 
-	for want, merged := range map[message.LossError]message.State{
+	for want, merged := range map[sourceside.LossError]sourceside.State{
 		{FirstMessage: 2, LastMessage: 3, Files: 1}: applied(stored(source), older, stored(slow)),
 		{FirstMessage: 3, LastMessage: 3, Files: 1}: applied(stored(slow), older, stored(source)),
 	} {
@@ -212,12 +213,12 @@ func TestMessagesOfAnotherHistoryAreNotTakenForTheSourcesOwn(t *testing.T) {
 	const many = message.MaxRecent + 10
 	for _, test := range []struct {
 		theirs, own int
-		want        message.LossError
+		want        sourceside.LossError
 	}{
-		{1, 2, message.LossError{FirstMessage: 2, LastMessage: 3}},
-		{4, 2, message.LossError{FirstMessage: 2, LastMessage: 3}},
-		{many - 1, many, message.LossError{FirstMessage: 33, LastMessage: many + 1, EarlierMessages: true}},
-		{1, many, message.LossError{FirstMessage: 3, LastMessage: many + 1, EarlierMessages: true}},
+		{1, 2, sourceside.LossError{FirstMessage: 2, LastMessage: 3}},
+		{4, 2, sourceside.LossError{FirstMessage: 2, LastMessage: 3}},
+		{many - 1, many, sourceside.LossError{FirstMessage: 33, LastMessage: many + 1, EarlierMessages: true}},
+		{1, many, sourceside.LossError{FirstMessage: 3, LastMessage: many + 1, EarlierMessages: true}},
 	} {
 		r := newRestorable(t)
 		source := r.source()
@@ -261,7 +262,7 @@ func TestATransferDoesNotTakeItsStreamsError(t *testing.T) {
 		t.Fatalf("a file that is still there gave %v", err)
 	}
 	must(got.ReadFrom(io.NewSectionReader(to, 0, answer.Size)))
-	if _, loss := r.comeBack(stored(source)); !bytes.Equal(got.Bytes(), content) || loss != (message.LossError{FirstMessage: 3, LastMessage: 3, Files: 1, RepliesMayRepeat: true}) {
+	if _, loss := r.comeBack(stored(source)); !bytes.Equal(got.Bytes(), content) || loss != (sourceside.LossError{FirstMessage: 3, LastMessage: 3, Files: 1, RepliesMayRepeat: true}) {
 		t.Errorf("the download has %d bytes, and the source was then told %+v", got.Len(), loss)
 	}
 }
@@ -278,7 +279,7 @@ func TestALossCoversTheMessagesThatAnOldCopyLeaptOver(t *testing.T) {
 		r.restore()
 		beside := old
 		beside.Replay++ // so that it takes in the change, and not the whole state
-		for _, state := range []message.State{stored(forked), applied(beside, old, stored(forked))} {
+		for _, state := range []sourceside.State{stored(forked), applied(beside, old, stored(forked))} {
 			if _, loss := r.comeBack(state); loss.FirstMessage != 2 || loss.LastMessage != uint64(1+leapt) {
 				t.Errorf("after a leap over %d, it was told %+v", leapt, loss)
 			}
@@ -295,7 +296,7 @@ func TestASecondSmallLossIsExactToo(t *testing.T) {
 		r.backUp()
 		check(errors.Join(r.send(source, slices.Repeat([]string{"lost"}, counts[1])...), source.Close()))
 		r.restore()
-		var loss message.LossError
+		var loss sourceside.LossError
 		if source, loss = r.comeBack(stored(source)); loss.FirstMessage == 0 || loss.EarlierMessages {
 			t.Errorf("it was told %+v", loss)
 		}

@@ -17,14 +17,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // manyFiles returns files of uneven sizes, from empty to large, that are named by their places.
-func manyFiles(random *rand.Rand, count int) (files []message.Attachment, contents [][]byte) {
+func manyFiles(random *rand.Rand, count int) (files []sourceside.Attachment, contents [][]byte) {
 	for i := range count {
 		content := noise(random.IntN(1 + []int{0, 100, 100, 5000, 5000, 20_000, 3 * message.ChunkSize}[random.IntN(7)]))
 		if i%100 == 50 {
-			content = noise(message.SmallFile + i)
+			content = noise(sourceside.SmallFile + i)
 		}
 		files, contents = append(files, file(fmt.Sprint(i), content, fmt.Sprint(i))), append(contents, content)
 	}
@@ -77,7 +78,7 @@ func TestManyFilesArriveOnceAndInOrderThroughBrokenCircuits(t *testing.T) {
 
 func TestNoFileIsSavedBehindOneThatFails(t *testing.T) {
 	t.Parallel()
-	for want, second := range map[error]message.Attachment{
+	for want, second := range map[error]sourceside.Attachment{
 		message.ErrQuota:  file("second", noise(2<<20), ""),
 		message.ErrForked: file("earlier", []byte("changed"), "key"),
 		io.EOF:            {Name: "second", Content: bytes.NewReader(nil), Size: 1},
@@ -85,8 +86,8 @@ func TestNoFileIsSavedBehindOneThatFails(t *testing.T) {
 		r := newRig(t, onDisk(vfs.NewMem()), Config{Quota: 1 << 20})
 		source := r.source()
 		check(source.Attach(r.ctx, file("earlier", []byte("initial"), "key")))
-		saved, err := source.AttachAll(r.ctx, []message.Attachment{file("first", nil, ""), second, file("third", nil, "")}, nil)
-		r.wantError(err, message.ErrRefused, want)
+		saved, err := source.AttachAll(r.ctx, []sourceside.Attachment{file("first", nil, ""), second, file("third", nil, "")}, nil)
+		r.wantError(err, sourceside.ErrRefused, want)
 		r.eventually("the transfer ends", func() bool { return r.connections(source) <= 1 })
 		if saved != 1 || len(r.all()) != 2 {
 			t.Errorf("at %v, %d were called saved, and the inbox holds %q", want, saved, r.contents())
@@ -107,7 +108,7 @@ func TestSmallFilesShareAConnectionAndNotARefusal(t *testing.T) {
 	for i := range 100 {
 		size, want := 100, error(nil)
 		if i%10 == 0 {
-			size, want = message.SmallFile, message.ErrQuota
+			size, want = sourceside.SmallFile, message.ErrQuota
 		}
 		uploads.Go(func() {
 			if err := source.Attach(r.ctx, file(fmt.Sprint(i), noise(size), "")); !errors.Is(err, want) {
@@ -126,7 +127,7 @@ func TestMoreFilesThanAnInboxRemembersGoInOneCall(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	source := r.source()
-	must(source.AttachAll(r.ctx, slices.Repeat([]message.Attachment{file("empty", nil, "")}, 3*beyondMemory), nil))
+	must(source.AttachAll(r.ctx, slices.Repeat([]sourceside.Attachment{file("empty", nil, "")}, 3*beyondMemory), nil))
 	if count := r.summary(source.State().ID()).Messages; count != 3*beyondMemory {
 		t.Errorf("the stream has %d", count)
 	}
@@ -137,10 +138,10 @@ func TestARestoreInAListOfFilesIsTold(t *testing.T) {
 	r := newRestorable(t)
 	source := r.resume(r.asker())
 	r.backUp()
-	files, open := []message.Attachment{file("lost", noise(10), "1"), file("next", noise(10), "2")}, make(chan struct{})
+	files, open := []sourceside.Attachment{file("lost", noise(10), "1"), file("next", noise(10), "2")}, make(chan struct{})
 	files[1].Content = gated{files[1].Content, open}
 	saved, err := source.AttachAll(r.ctx, files, func([]message.Item) { r.restore(); close(open) })
-	if loss, _ := errors.AsType[*message.LossError](err); saved != 1 || loss == nil || *loss != (message.LossError{Files: 1}) || len(r.all()) != 1 {
+	if loss, _ := errors.AsType[*sourceside.LossError](err); saved != 1 || loss == nil || *loss != (sourceside.LossError{Files: 1}) || len(r.all()) != 1 {
 		t.Errorf("%d were called saved, the inbox holds %q, and the source was told: %v", saved, r.contents(), err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 )
 
 func has(pool *semaphore.Weighted, bytes int64) bool {
@@ -133,7 +134,7 @@ func TestSourcesThatDoNotReadHoldUpNobodysReplies(t *testing.T) {
 				near, far := net.Pipe()
 				defer near.Close()
 				listener <- far
-				deaf := must(message.Handshake(r.ctx, near, r.identity.ID()))
+				deaf := must(encryption.Handshake(r.ctx, near, r.identity.ID()))
 				check(message.WriteFrames(deaf, source.State().HelloFrame(deaf)))
 				must(deaf.Read(make([]byte, 1))) // the welcome
 			}

@@ -36,7 +36,7 @@ func Grow(ctx context.Context, dir string, peers []string) error {
 	case lone.Postgres != "":
 		return errors.New("the store is in PostgreSQL: first bring it here with `lanternpost inbox import`")
 	case len(peers) != 3:
-		return errors.New("an inbox grows to three machines; for more, restore a backup on each, as docs/operating-replicas.md says")
+		return errors.New("an inbox grows to three machines; for more, restore a backup on each, as docs/replicas.md says")
 	}
 	grown := lone
 	grown.Peers, grown.Shards = peers, max(1, lone.Shards)

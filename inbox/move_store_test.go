@@ -11,16 +11,17 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 // movingInbox has sources and a consumer that outlast its processes. The sources reach its first machine.
 type movingInbox struct {
 	*rig
 	machines []*peerRig
-	sources  []*message.Stream
+	sources  []*sourceside.Stream
 	rounds   int
 }
 

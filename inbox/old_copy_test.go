@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 func TestAnOldCopySkipsNoReplyAfterTwoRestores(t *testing.T) {
@@ -50,7 +51,7 @@ func TestAnOldCopyThatOnlyLookedIsToldOfAnotherCopysLostMessage(t *testing.T) {
 	check(r.send(r.stream, "tip"))
 	r.stream, _ = r.comeBack(old)
 	loss := r.after(r.restore)
-	if own, others := message.OwnLoss(loss); !loss.EarlierMessages || !others || own != (message.LossError{}) {
+	if own, others := sourceside.OwnLoss(loss); !loss.EarlierMessages || !others || own != (sourceside.LossError{}) {
 		t.Errorf("a saved message is gone, and the old copy was told %#v", loss)
 	}
 }
@@ -70,7 +71,7 @@ func TestShortRestoresRepeatNothingAndAreToldExactly(t *testing.T) {
 		r.attach(fmt.Sprint("lost", round))
 		last := r.stream.State().Saved.Number
 		loss := r.after(r.restore)
-		if again := r.takeAll(r.stream); again != nil || loss != (message.LossError{FirstMessage: last, LastMessage: last, Files: 1, RepliesMayRepeat: true}) {
+		if again := r.takeAll(r.stream); again != nil || loss != (sourceside.LossError{FirstMessage: last, LastMessage: last, Files: 1, RepliesMayRepeat: true}) {
 			t.Fatalf("after restore %d the source was told %#v, and got %d repeats", round+1, loss, len(again))
 		}
 	}
@@ -86,7 +87,7 @@ func lacking(has, wanted map[string]bool) []string {
 }
 
 type stateCopy struct {
-	message.State
+	sourceside.State
 	history
 }
 
@@ -97,6 +98,9 @@ func (r *restorable) visit(c *stateCopy, held history) {
 		if told := map[byte]bool{'m': loss.FirstMessage != 0 || loss.EarlierMessages, 'f': loss.Files != 0 || loss.EarlierFiles}; !told[gone[0]] {
 			r.t.Fatalf("%s is gone, and a copy was told %#v", gone, loss)
 		}
+	}
+	if loss.EarlierMessages && !slices.ContainsFunc(lacking(held.sent, c.sent), func(gone string) bool { return gone[0] == 'm' }) {
+		r.t.Fatalf("no message is gone, and a copy was told %#v", loss)
 	}
 	for _, text := range r.takeAll(source) {
 		c.replies[text] = true

@@ -11,8 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lanternpost/internal/lab/pgtest"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/lab/pgtest"
 )
 
 // No consensus lists the second process, and it starts after the stream's welcome.
@@ -21,7 +22,7 @@ func TestAnIdleStreamLearnsOfAnAddedProcessAndFindsItAfterACrash(t *testing.T) {
 	url := pgtest.URL("postgres", pgtest.Start(t)) + alone
 	first := newRig(t, inPostgres(url), Config{Postgres: url, Address: "inbox.test:1"})
 	var second atomic.Pointer[rig]
-	source := message.OpenAt(first.ctx, first.newState(), message.Route{
+	source := sourceside.OpenAt(first.ctx, first.newState(), sourceside.Route{
 		KeepAlive: 50 * time.Millisecond,
 		Dial: func(ctx context.Context, place string) (net.Conn, error) {
 			if place == "second.test:1" {

@@ -21,9 +21,10 @@ import (
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 func inPostgres(address string) func() (kv.DB, error) {
@@ -145,7 +146,7 @@ func TestNoReceiptWithoutTheStandby(t *testing.T) {
 	if messages, err := r.Next(brief, "service", Step{}); err == nil {
 		t.Fatalf("the service read %d messages while there was no standby", len(messages))
 	}
-	r.wantError(delivery.Wait(brief), message.ErrUnknown)
+	r.wantError(delivery.Wait(brief), sourceside.ErrUnknown)
 
 	primary.Destroy()
 	standby.Resume()
@@ -342,7 +343,7 @@ func TestRestoresUnderRunningInboxes(t *testing.T) {
 			t.Errorf("after the loss the source got %q", got.Body)
 		}
 		// One that had taken none of the lost replies is told that nothing of its own is gone, and gets all of the new ones.
-		if loss, told := errors.AsType[*message.LossError](p.send(unread, "ask again")); !told || *loss != (message.LossError{}) {
+		if loss, told := errors.AsType[*sourceside.LossError](p.send(unread, "ask again")); !told || *loss != (sourceside.LossError{}) {
 			t.Errorf("the other source was told %v", loss)
 		}
 		unread = p.resume(stored(unread))

@@ -11,13 +11,15 @@ import (
 
 	"lanternpost/internal/base/fields"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+	"lanternpost/internal/message/sourceside"
 )
 
 const tagShown, tagRecent = 18, 19
 
 // helloWith connects as a state does, but with other additions in place of its marks.
-func (r *rig) helloWith(state message.State, additions message.Additions, more ...message.Frame) *tls.Conn {
-	conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
+func (r *rig) helloWith(state sourceside.State, additions message.Additions, more ...message.Frame) *tls.Conn {
+	conn := must(encryption.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
 	r.t.Cleanup(func() { conn.Close() })
 	hello := state.HelloFrame(conn)
 	for tag, value := range fields.List(hello.Payload).All() {

@@ -5,16 +5,17 @@ import (
 	"testing"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // comeBack resumes a stored state as an app does: it notes a loss, and resumes again.
-func (r *rig) comeBack(state message.State) (*message.Stream, message.LossError) {
+func (r *rig) comeBack(state sourceside.State) (*sourceside.Stream, sourceside.LossError) {
 	source := r.resume(state)
 	_, err := source.Welcome(r.ctx)
-	loss, lost := errors.AsType[*message.LossError](err)
+	loss, lost := errors.AsType[*sourceside.LossError](err)
 	if !lost {
 		check(err)
-		return source, message.LossError{}
+		return source, sourceside.LossError{}
 	}
 	r.wantError(err, message.ErrLost)
 	source = r.resume(stored(source))
@@ -23,9 +24,9 @@ func (r *rig) comeBack(state message.State) (*message.Stream, message.LossError)
 }
 
 // sendAfterFork sends a text, and once more if the inbox has another in its place.
-func (r *rig) sendAfterFork(source *message.Stream, text string) {
+func (r *rig) sendAfterFork(source *sourceside.Stream, text string) {
 	if err := r.send(source, text); err != nil {
-		r.wantError(err, message.ErrRefused, message.ErrForked)
+		r.wantError(err, sourceside.ErrRefused, message.ErrForked)
 		check(r.send(r.resume(stored(source)), text))
 	}
 }
@@ -48,7 +49,7 @@ func TestAfterARestoreASourceGoesOnAndIsToldWhatIsLost(t *testing.T) {
 
 	must(r.Reply(r.ctx, id, []byte("after the restore"), ""))
 	source, loss := r.comeBack(stored(source))
-	if want := (message.LossError{FirstMessage: 2, LastMessage: 3, Files: 1, RepliesMayRepeat: true}); loss != want || source.State().ID() != id {
+	if want := (sourceside.LossError{FirstMessage: 2, LastMessage: 3, Files: 1, RepliesMayRepeat: true}); loss != want || source.State().ID() != id {
 		t.Errorf("the source was told %+v, want %+v", loss, want)
 	}
 	if reply := must(source.Receive(r.ctx)); string(reply.Body) != "after the restore" || reply.Number != 2 {
@@ -62,7 +63,7 @@ func TestAfterARestoreASourceGoesOnAndIsToldWhatIsLost(t *testing.T) {
 
 	late, loss = r.comeBack(stored(late))
 	check(r.send(late, "again"))
-	if last := r.all()[4]; loss != (message.LossError{FirstMessage: 1, LastMessage: 1}) || last.Stream != late.State().ID() || last.Number != 2 {
+	if last := r.all()[4]; loss != (sourceside.LossError{FirstMessage: 1, LastMessage: 1}) || last.Stream != late.State().ID() || last.Number != 2 {
 		t.Errorf("the late source was told %+v, and wrote %+v", loss, last)
 	}
 }
@@ -103,7 +104,7 @@ func TestALostMessageThatComesAgainIsNotCalledSaved(t *testing.T) {
 	check(r.send(source, "three"))
 
 	source = r.resume(before)
-	r.wantError(r.send(source, "two"), message.ErrRefused, message.ErrForked)
+	r.wantError(r.send(source, "two"), sourceside.ErrRefused, message.ErrForked)
 	check(r.send(r.resume(stored(source)), "two"))
 	r.wantTexts("one", "three", "two")
 }
@@ -123,7 +124,7 @@ func TestMessagesInThePlacesOfOthersAreCalledLost(t *testing.T) {
 		check(errors.Join(r.send(source, "two", "three"), source.Close()))
 		r.restore()
 		source, loss := r.comeBack(stored(source))
-		if r.sendAfterFork(source, "four"); loss != (message.LossError{FirstMessage: 2, LastMessage: 3}) {
+		if r.sendAfterFork(source, "four"); loss != (sourceside.LossError{FirstMessage: 2, LastMessage: 3}) {
 			t.Errorf("after %d unanswered messages the source was told %+v", len(unanswered), loss)
 		}
 	}

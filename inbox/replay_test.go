@@ -13,13 +13,14 @@ import (
 	"testing"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // beyondMemory is more files or replies than a stream remembers.
 const beyondMemory = message.WindowCount + 16
 
 // asker returns the state of a source that has written and left.
-func (r *rig) asker() message.State {
+func (r *rig) asker() sourceside.State {
 	source := r.source()
 	check(errors.Join(r.send(source, "question"), source.Close()))
 	return stored(source)
@@ -36,7 +37,7 @@ func (r *rig) postMany(id StreamID, count int, text string) (refs []Ref) {
 }
 
 // takeAll receives and keeps all that waits, and closes the stream. A withdrawn reply's text is a dash.
-func (r *rig) takeAll(source *message.Stream) (texts []string) {
+func (r *rig) takeAll(source *sourceside.Stream) (texts []string) {
 	r.t.Helper()
 	for number := source.State().Received() + 1; must(source.Waiting(r.ctx)) > 0; number++ {
 		reply := must(source.Receive(r.ctx))
@@ -120,7 +121,7 @@ func TestAfterARestoreOnlyTheRepliesThatASourceLacksCome(t *testing.T) {
 	r.takeAll(source)
 	toRival()
 	source, loss := r.comeBack(stored(source))
-	if got := r.takeAll(source); !slices.Equal(got, []string{"rival"}) || loss != (message.LossError{RepliesMayRepeat: true}) {
+	if got := r.takeAll(source); !slices.Equal(got, []string{"rival"}) || loss != (sourceside.LossError{RepliesMayRepeat: true}) {
 		t.Errorf("the source was told %+v, and got %q", loss, got)
 	}
 }
@@ -200,7 +201,7 @@ func TestAReplyWithAForgottenIDVouchesForNoneBeforeIt(t *testing.T) {
 			}
 
 			source, loss := r.comeBack(stored(source))
-			if told := loss != (message.LossError{}); told != (c.backedUp < 5) || slices.Contains(r.takenReplies(id)[c.backedUp:], true) {
+			if told := loss != (sourceside.LossError{}); told != (c.backedUp < 5) || slices.Contains(r.takenReplies(id)[c.backedUp:], true) {
 				t.Errorf("the source was told %+v, and the inbox says %+v", loss, r.summary(id))
 			}
 			if got := r.takeAll(source); !slices.Equal(got, slices.Repeat([]string{"new"}, held)) {
@@ -254,8 +255,8 @@ func TestAReplyThatARestoreBringsBackIsDeliveredBeforeItCountsAsTaken(t *testing
 
 func TestAnOldCopyOfAStateGetsTheRepliesThatALaterOneTook(t *testing.T) {
 	t.Parallel()
-	for name, play := range map[string]func(*restorable, message.State) (old message.State){
-		"its marks are forgotten": func(r *restorable, old message.State) message.State {
+	for name, play := range map[string]func(*restorable, sourceside.State) (old sourceside.State){
+		"its marks are forgotten": func(r *restorable, old sourceside.State) sourceside.State {
 			r.postMany(old.ID(), 1, "later")
 			source := r.resume(old)
 			for range 4200 {
@@ -269,12 +270,12 @@ func TestAnOldCopyOfAStateGetsTheRepliesThatALaterOneTook(t *testing.T) {
 			}
 			return old
 		},
-		"it is from before a restore": func(r *restorable, state message.State) message.State {
+		"it is from before a restore": func(r *restorable, state sourceside.State) sourceside.State {
 			old, told := r.loseAReply(state)
 			r.takeAll(told)
 			return old
 		},
-		"it is from just after a restore": func(r *restorable, state message.State) message.State {
+		"it is from just after a restore": func(r *restorable, state sourceside.State) sourceside.State {
 			_, told := r.loseAReply(state)
 			old := stored(told)
 			r.takeAll(told)
@@ -296,7 +297,7 @@ func TestAnOldCopyOfAStateGetsTheRepliesThatALaterOneTook(t *testing.T) {
 }
 
 // loseAReply has a state take a reply, whose number a restore then gives to "later".
-func (r *restorable) loseAReply(state message.State) (before message.State, told *message.Stream) {
+func (r *restorable) loseAReply(state sourceside.State) (before sourceside.State, told *sourceside.Stream) {
 	r.backUp()
 	r.postMany(state.ID(), 1, "lost")
 	source := r.resume(state)
@@ -318,7 +319,7 @@ func TestARemovedFileThatARestoreBringsBackIsOfferedAgain(t *testing.T) {
 	check(source.Close())
 	other := r.resume(offered)
 	check(errors.Join(r.send(other, "beside"), other.Close()))
-	for _, state := range []message.State{stored(source), applied(stored(other), offered, stored(source))} {
+	for _, state := range []sourceside.State{stored(source), applied(stored(other), offered, stored(source))} {
 		r.restore()
 		if again, _ := r.comeBack(state); len(r.takeAll(again)) != 1 {
 			t.Error("the file was passed over")

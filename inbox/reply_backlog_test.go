@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 )
 
 func TestASourceThatStallsInABacklogHoldsOnePiece(t *testing.T) {
@@ -24,7 +25,7 @@ func TestASourceThatStallsInABacklogHoldsOnePiece(t *testing.T) {
 	near, far := net.Pipe()
 	defer near.Close()
 	listener <- far
-	slow := must(message.Handshake(r.ctx, near, r.identity.ID()))
+	slow := must(encryption.Handshake(r.ctx, near, r.identity.ID()))
 	check(message.WriteFrames(slow, source.State().HelloFrame(slow)))
 	const read = 180_000
 	must(io.CopyN(io.Discard, slow, read))

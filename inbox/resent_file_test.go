@@ -9,12 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // resender is an app that attaches files under keys, while the inbox goes from backup to backup.
 type resender struct {
 	*restorable
-	stream *message.Stream
+	stream *sourceside.Stream
 }
 
 func newResender(t *testing.T) *resender {
@@ -31,7 +32,7 @@ func (r *resender) attach(names string) {
 }
 
 // after returns what the app is told once the inbox has been restored.
-func (r *resender) after(restore func()) (loss message.LossError) {
+func (r *resender) after(restore func()) (loss sourceside.LossError) {
 	check(r.stream.Close())
 	restore()
 	r.stream, loss = r.comeBack(stored(r.stream))
@@ -49,30 +50,29 @@ func numbered(name string, count int) (names string) {
 // A file keeps its ID under its key, so both copies can have it in one place, after different files.
 func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
 	t.Parallel()
-	some, many := numbered("photo", 96), numbered("photo", message.MaxRecent)
+	some := numbered("photo", 96)
 	for _, test := range []struct {
 		theirs, own   string
 		stateGoesBack bool // so that the source meets no loss at first
-		want          message.LossError
+		want          sourceside.LossError
 	}{
-		{"draft photo", "minutes photo", false, message.LossError{EarlierFiles: true}},
-		{"draft photo", "minutes photo", true, message.LossError{EarlierFiles: true}},
-		{"cover draft photo", "cover minutes photo", false, message.LossError{EarlierFiles: true}},
-		{"cover draft photo more", "cover minutes photo", false, message.LossError{EarlierFiles: true}},
-		{"cover draft photo", "cover minutes photo last", false, message.LossError{Files: 1, EarlierFiles: true}},
-		{"cover photo", "cover photo last", false, message.LossError{Files: 1}},
-		{"cover draft photo", "draft cover photo", false, message.LossError{}},
-		{"draft photo", "draft photo", false, message.LossError{}},
-		{"report#first", "report#edited", false, message.LossError{Files: 1}},
-		{"report#first", "report#edited", true, message.LossError{Files: 1}},
-		{"report#first photo", "report#edited photo", false, message.LossError{EarlierFiles: true}},
-		{"cover report#first", "report#edited", false, message.LossError{Files: 1}},
-		{"draft photo", "photo draft", false, message.LossError{}},
-		{"draft photo", "photo", false, message.LossError{}},
-		{"draft photo", "photo draft last", false, message.LossError{Files: 1}},
-		{"draft photo", "minutes photo draft", false, message.LossError{EarlierFiles: true}},
-		{"draft" + some, "minutes" + some, false, message.LossError{EarlierFiles: true}},
-		{"draft" + many, "minutes" + many, false, message.LossError{EarlierMessages: true, EarlierFiles: true}},
+		{"draft photo", "minutes photo", false, sourceside.LossError{EarlierFiles: true}},
+		{"draft photo", "minutes photo", true, sourceside.LossError{EarlierFiles: true}},
+		{"cover draft photo", "cover minutes photo", false, sourceside.LossError{EarlierFiles: true}},
+		{"cover draft photo more", "cover minutes photo", false, sourceside.LossError{EarlierFiles: true}},
+		{"cover draft photo", "cover minutes photo last", false, sourceside.LossError{Files: 1, EarlierFiles: true}},
+		{"cover photo", "cover photo last", false, sourceside.LossError{Files: 1}},
+		{"cover draft photo", "draft cover photo", false, sourceside.LossError{}},
+		{"draft photo", "draft photo", false, sourceside.LossError{}},
+		{"report#first", "report#edited", false, sourceside.LossError{Files: 1}},
+		{"report#first", "report#edited", true, sourceside.LossError{Files: 1}},
+		{"report#first photo", "report#edited photo", false, sourceside.LossError{EarlierFiles: true}},
+		{"cover report#first", "report#edited", false, sourceside.LossError{Files: 1}},
+		{"draft photo", "photo draft", false, sourceside.LossError{}},
+		{"draft photo", "photo", false, sourceside.LossError{}},
+		{"draft photo", "photo draft last", false, sourceside.LossError{Files: 1}},
+		{"draft photo", "minutes photo draft", false, sourceside.LossError{EarlierFiles: true}},
+		{"draft" + some, "minutes" + some, false, sourceside.LossError{EarlierFiles: true}},
 	} {
 		t.Run(fmt.Sprintf("%.25s for %.25s", test.theirs, test.own), func(t *testing.T) {
 			t.Parallel()
@@ -88,7 +88,7 @@ func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
 				t.Errorf("the source was told %+v", loss)
 			}
 			r.attach("later")
-			if loss := r.after(r.restart); loss != (message.LossError{}) {
+			if loss := r.after(r.restart); loss != (sourceside.LossError{}) {
 				t.Errorf("the source was told again: %+v", loss)
 			}
 		})
@@ -112,11 +112,11 @@ func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
 	for _, retry := range []string{"", "cover"} {
 		r := newResender(t)
 		backups := r.copies("cover minutes last", "cover photo last", "photo cover last")
-		if loss := r.after(backups[1]); loss != (message.LossError{}) {
+		if loss := r.after(backups[1]); loss != (sourceside.LossError{}) {
 			t.Errorf("the inbox has every file, and the source was told %+v", loss)
 		}
 		r.attach(retry)
-		if loss := r.after(backups[0]); loss != (message.LossError{EarlierFiles: true}) {
+		if loss := r.after(backups[0]); loss != (sourceside.LossError{EarlierFiles: true}) {
 			t.Errorf("the photo is gone, and the source was told %+v", loss)
 		}
 	}
@@ -133,14 +133,14 @@ func TestARetryOfAnUnnotedFileHidesNoLostOne(t *testing.T) {
 	r.attach("last")
 	r.after(backups[1])
 	r.attach("cover")
-	if loss := r.after(backups[0]); loss != (message.LossError{EarlierFiles: true}) {
+	if loss := r.after(backups[0]); loss != (sourceside.LossError{EarlierFiles: true}) {
 		t.Errorf("the photo is gone, and the source was told %+v", loss)
 	}
 }
 
 func TestAFileThatWasSentAgainToAnEmptyStoreIsFoundInTheBackup(t *testing.T) {
 	t.Parallel()
-	for name, want := range map[string]message.LossError{"report#first": {}, "report#edited": {Files: 1}} {
+	for name, want := range map[string]sourceside.LossError{"report#first": {}, "report#edited": {Files: 1}} {
 		r := newResender(t)
 		r.attach("report#first")
 		r.backUp()
@@ -166,10 +166,10 @@ func TestALossDoesNotNameTheLastFileIfReceiptsCameInAnotherOrder(t *testing.T) {
 	r.attach("second first")
 	afterBoth := r.snapshot()
 	r.attach("third")
-	if loss := r.after(afterBoth); loss != (message.LossError{Files: 1}) {
+	if loss := r.after(afterBoth); loss != (sourceside.LossError{Files: 1}) {
 		t.Errorf("only the third is lost, and the source is told %+v", loss)
 	}
-	if loss := r.after(betweenBoth); loss != (message.LossError{EarlierFiles: true}) {
+	if loss := r.after(betweenBoth); loss != (sourceside.LossError{EarlierFiles: true}) {
 		t.Errorf("the second is lost, though the first was confirmed later, and the source is told %+v", loss)
 	}
 }
@@ -189,7 +189,7 @@ func TestALostFileIsToldHoweverManyTheStreamHasHad(t *testing.T) {
 			monday := r.snapshot()
 			r.attach(numbered("tuesday", c.beforeTuesday))
 			tuesday := r.snapshot()
-			if _, loss := r.comeBack(oldCopy); loss != (message.LossError{}) {
+			if _, loss := r.comeBack(oldCopy); loss != (sourceside.LossError{}) {
 				t.Errorf("with no restore, an old copy of the state is told: %v", &loss)
 			}
 
@@ -198,7 +198,7 @@ func TestALostFileIsToldHoweverManyTheStreamHasHad(t *testing.T) {
 			if loss := r.after(tuesday); loss.Files == 0 {
 				t.Error("the file that was saved after the first restore is lost untold")
 			}
-			if loss := r.after(r.restart); loss != (message.LossError{}) {
+			if loss := r.after(r.restart); loss != (sourceside.LossError{}) {
 				t.Errorf("the source is told again: %v", &loss)
 			}
 		})
@@ -210,12 +210,12 @@ func TestAKeyedMessageKeepsItsIDUnderAnotherNumber(t *testing.T) {
 	t.Parallel()
 	for _, tip := range [][]byte{[]byte("tip"), noise(3 * message.ChunkSize)} {
 		r := newRestorable(t)
-		send := func(from message.State, texts ...string) message.State {
+		send := func(from sourceside.State, texts ...string) sourceside.State {
 			source := r.resume(from)
 			check(errors.Join(r.send(source, texts...), source.Close()))
 			return stored(source)
 		}
-		sendTip := func(source *message.Stream) error {
+		sendTip := func(source *sourceside.Stream) error {
 			delivery, err := source.SendKeyed(r.ctx, "key", tip)
 			if err != nil {
 				return err
@@ -242,5 +242,18 @@ func TestAKeyedMessageKeepsItsIDUnderAnotherNumber(t *testing.T) {
 		if check(r.send(source, string(tip))); again.ID != first.ID || again.Number == first.Number || last().ID == first.ID {
 			t.Errorf("message %d had the ID %v, and comes again as %d with %v. The next has %v", first.Number, first.ID, again.Number, again.ID, last().ID)
 		}
+	}
+}
+
+func TestAFileThatIsSentAgainHidesNoLostOneBeyondTheList(t *testing.T) {
+	t.Parallel()
+	r, many := newResender(t), numbered("photo", message.MaxRecent)
+	loss := r.after(r.copies("draft"+many, "minutes"+many)[0])
+	if !loss.EarlierFiles || loss.Files != 0 || loss.EarlierMessages || loss.LastMessage != 0 || !strings.HasSuffix(loss.Error(), "one or more files may be gone") || loss.FirstMessage != 0 || loss.SomeMayRemain {
+		t.Errorf("the source was told %#v", loss)
+	}
+	r.attach("later")
+	if loss := r.after(r.restart); loss != (sourceside.LossError{}) {
+		t.Errorf("the source was told again: %+v", loss)
 	}
 }

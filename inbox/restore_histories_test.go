@@ -14,6 +14,7 @@ import (
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // The reply is sent from one backup and not received, and then passed as deleted in another.
@@ -117,14 +118,14 @@ func TestHeldFilesOfAnOldStateAreNotCalledLost(t *testing.T) {
 	r := &resender{restorable: &restorable{disk: vfs.NewCrashableMem()}}
 	must(vfs.Clone(vfs.Default, r.disk, filepath.Join(dir, storeDir), "store", vfs.CloneSync))
 	r.rig = newRigAt(t, func() (kv.DB, error) { return onDisk(r.disk)() }, Config{}, time.Until(old.Written))
-	r.stream = r.resume(must(message.ParseState(old.States["last"])))
+	r.stream = r.resume(must(sourceside.ParseState(old.States["last"])))
 	must(r.stream.Welcome(r.ctx))
 	monday := r.snapshot()
 	r.attach("draft photo")
 	tuesday := r.snapshot()
 	r.after(monday)
 	r.attach("photo draft")
-	if loss := r.after(tuesday); loss != (message.LossError{RepliesMayRepeat: true}) {
+	if loss := r.after(tuesday); loss != (sourceside.LossError{RepliesMayRepeat: true}) {
 		t.Errorf("the inbox has every file, and the source was told %+v", loss)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // restorable is an embedded inbox with a backup.
@@ -49,7 +50,7 @@ func TestALostAttachmentIsReported(t *testing.T) {
 
 	// Another file takes the lost one's place first.
 	check(r.resume(before).Attach(r.ctx, file("other.pdf", noise(30), "")))
-	r.wantError(r.send(r.resume(stored(source)), "two"), message.ErrRefused, message.ErrLost)
+	r.wantError(r.send(r.resume(stored(source)), "two"), sourceside.ErrRefused, message.ErrLost)
 	r.wantError(r.resume(stored(source)).Attach(r.ctx, file("next.pdf", noise(40), "")), message.ErrLost)
 
 	// A file that the service deleted is not lost.

@@ -21,6 +21,8 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+	"lanternpost/internal/message/sourceside"
 )
 
 // rig is an inbox on loopback that a test can restart, and whose clock it can move.
@@ -159,18 +161,18 @@ func (r *rig) dial(ctx context.Context) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", r.address.Load().(string))
 }
 
-func (r *rig) newState() message.State {
-	return message.NewState(message.Address{Key: r.identity.ID(), HostPort: "inbox.test:1"}, time.Now())
+func (r *rig) newState() sourceside.State {
+	return sourceside.NewState(message.Address{Key: r.identity.ID(), HostPort: "inbox.test:1"}, time.Now())
 }
 
 func (r *rig) publishPrekey() {
 	conn := must(r.dial(r.ctx))
 	defer conn.Close()
-	r.prekey.Store(new(must(message.FetchPrekey(conn, time.Now()))))
+	r.prekey.Store(new(must(encryption.FetchPrekey(conn, time.Now()))))
 }
 
-func (r *rig) resumeVia(state message.State, dial message.Dial) *message.Stream {
-	stream := message.OpenAt(r.ctx, state, message.Route{
+func (r *rig) resumeVia(state sourceside.State, dial sourceside.Dial) *sourceside.Stream {
+	stream := sourceside.OpenAt(r.ctx, state, sourceside.Route{
 		Dial: func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) },
 		Listed: func(context.Context) (listed [][]byte, _ time.Time, _ error) {
 			if prekey := r.prekey.Load(); prekey != nil {
@@ -183,11 +185,11 @@ func (r *rig) resumeVia(state message.State, dial message.Dial) *message.Stream 
 	return stream
 }
 
-func (r *rig) resume(state message.State) *message.Stream { return r.resumeVia(state, r.dial) }
-func (r *rig) source() *message.Stream                    { return r.resume(r.newState()) }
+func (r *rig) resume(state sourceside.State) *sourceside.Stream { return r.resumeVia(state, r.dial) }
+func (r *rig) source() *sourceside.Stream                       { return r.resume(r.newState()) }
 
 // send pipelines texts, and returns the outcome of the first that is not saved.
-func (r *rig) send(stream *message.Stream, texts ...string) error {
+func (r *rig) send(stream *sourceside.Stream, texts ...string) error {
 	for _, text := range texts {
 		if _, err := stream.Send(r.ctx, []byte(text)); err != nil {
 			return cmp.Or(stream.Close(), err)
@@ -225,8 +227,8 @@ func (r *rig) deleteAll(messages ...Message) {
 }
 
 // stored returns a stream's state as its application would find it after a crash.
-func stored(stream *message.Stream) message.State {
-	return must(message.ParseState(stream.State().Text()))
+func stored(stream *sourceside.Stream) sourceside.State {
+	return must(sourceside.ParseState(stream.State().Text()))
 }
 
 func (r *rig) summary(id StreamID) Stream {
@@ -235,7 +237,7 @@ func (r *rig) summary(id StreamID) Stream {
 }
 
 // session returns a source's latest connection, or nil.
-func (r *rig) session(source *message.Stream) (latest *session) {
+func (r *rig) session(source *sourceside.Stream) (latest *session) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range r.sessions[source.State().ID()] {
@@ -329,7 +331,7 @@ func (e exit) Write(p []byte) (int, error) {
 	return e.Conn.Write(p)
 }
 
-func (r *rig) via(down, up func([]byte) error) message.Dial {
+func (r *rig) via(down, up func([]byte) error) sourceside.Dial {
 	return func(ctx context.Context) (net.Conn, error) {
 		conn, err := r.dial(ctx)
 		return exit{conn, down, up}, err

@@ -11,7 +11,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 )
 
 // maxSuccession is how many certificates fit in a handshake. Each has 183 bytes, and crypto/tls takes 256 KiB.
@@ -37,14 +37,14 @@ func (c Config) succession(key keys.ID) (chain [][]byte, _ error) {
 			return nil, damaged
 		}
 		// A rotation that was interrupted leaves a certificate for a key that was never used.
-		if len(chain) > 0 || message.KeyOf(certificate) == key {
+		if len(chain) > 0 || encryption.KeyOf(certificate) == key {
 			chain = append(chain, block.Bytes)
 		}
 	}
 	return chain, nil
 }
 
-func (c Config) server(identity *keys.Identity, now func() time.Time) (*message.Server, error) {
+func (c Config) server(identity *keys.Identity, now func() time.Time) (*encryption.Server, error) {
 	chain, err := c.succession(identity.ID())
 	if err != nil {
 		return nil, err
@@ -53,13 +53,14 @@ func (c Config) server(identity *keys.Identity, now func() time.Time) (*message.
 		c.Logger.Warn("a handshake has no room for all of "+successionFile+", so sources that know only its oldest keys need the new address", "room", maxSuccession)
 		chain = chain[:maxSuccession]
 	}
-	return message.NewServer(identity, now, chain...)
+	return encryption.NewServer(identity, now, chain...)
 }
 
 // RotateKey gives the inbox in dir a new key, which the old one vouches for, and deletes
 // the old one. It returns the new address. From the inbox's next start, every stream moves
 // to the new key as it connects, and the old address still works. Backups of dir are then
 // out of date, and the inbox's other machines need its store.key, succession.pem and identity.key.
+// A handshake has room for 1,400 changes of key, so a further one is refused.
 func RotateKey(dir string) (address string, _ error) {
 	c, err := LoadConfig(filepath.Join(dir, ConfigFile))
 	if err != nil {
@@ -109,7 +110,7 @@ func (c Config) handOver(next keys.ID) error {
 		return fmt.Errorf("a handshake has room for only %d changes of key; delete the last certificates from %s, which shuts out sources that know only the oldest keys",
 			maxSuccession, filepath.Join(c.Dir, successionFile))
 	}
-	certificate, err := message.Endorse(old, next)
+	certificate, err := encryption.Endorse(old, next)
 	if err := errors.Join(chainErr, err, c.keepStoreKey(old)); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 )
 
 // An earlier release let the succession grow past what a handshake can carry.
@@ -25,12 +25,12 @@ func TestManyRotationsShutNoSourceOut(t *testing.T) {
 	earlier := []*keys.Identity{r.identity}
 	for i := range rotations {
 		earlier = append(earlier, keys.Generate())
-		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(message.Endorse(earlier[i+1], earlier[i].ID()))})...)
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(encryption.Endorse(earlier[i+1], earlier[i].ID()))})...)
 	}
 	check(os.WriteFile(filepath.Join(dir, successionFile), text, 0o600))
 	r.restart()
 	for _, age := range []int{0, reach} {
-		if _, err := message.Handshake(r.ctx, must(r.dial(r.ctx)), earlier[age].ID()); err != nil {
+		if _, err := encryption.Handshake(r.ctx, must(r.dial(r.ctx)), earlier[age].ID()); err != nil {
 			t.Errorf("a source that is %d keys behind: %v", age, err)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+	"lanternpost/internal/message/sourceside"
 )
 
 func TestStreamsOutliveAChangeOfKey(t *testing.T) {
@@ -46,8 +48,8 @@ func TestStreamsOutliveAChangeOfKey(t *testing.T) {
 	r.wantTexts("away", "here", "here", "back")
 
 	// Having moved on, it no longer accepts the first key.
-	_, err := message.Handshake(r.ctx, must(thief.dial(r.ctx)), stored(back).Inbox.Key)
-	r.wantError(err, message.ErrWrongInbox)
+	_, err := encryption.Handshake(r.ctx, must(thief.dial(r.ctx)), stored(back).Inbox.Key)
+	r.wantError(err, encryption.ErrWrongInbox)
 
 	check(os.WriteFile(filepath.Join(dir, successionFile), nil, 0o600))
 	if _, err := Open(r.ctx, Config{Dir: dir}); err == nil {
@@ -78,9 +80,9 @@ func TestStreamsFollowAChangeOfAddress(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{MoveTo: "New.test:2"})
 	var reachable atomic.Value
-	visit := func(state message.State, place string) message.State {
+	visit := func(state sourceside.State, place string) sourceside.State {
 		reachable.Store(place)
-		source := message.OpenAt(r.ctx, state, message.Route{Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
+		source := sourceside.OpenAt(r.ctx, state, sourceside.Route{Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
 			if hostPort != reachable.Load() {
 				return nil, errCut
 			}

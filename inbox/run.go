@@ -17,7 +17,7 @@ import (
 	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 )
 
 const (
@@ -113,7 +113,7 @@ func (c Config) listenForReporters() (net.Listener, error) {
 		return nil, err
 	}
 	chain, chainErr := c.succession(identity.ID())
-	settings, err := message.ServerTLS(identity, chain[:min(len(chain), maxSuccession)]...)
+	settings, err := encryption.ServerTLS(identity, chain[:min(len(chain), maxSuccession)]...)
 	if err := errors.Join(chainErr, err); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ var ErrUnsealed = postgres.ErrUnsealed
 // Seal seals the PostgreSQL store of an earlier release under the inbox's key, which [Open] requires. Nothing in such
 // a store says whose it is, and afterwards only this inbox opens it. So Seal first names the database to confirm,
 // and changes nothing if that fails. Stop the earlier release's processes first. If there is nothing to seal, it returns false.
+// Sealed rows do not compress, so it needs free room of one and a half times the table, or of Status.Bytes if that is more.
 func Seal(ctx context.Context, c Config, confirm func(database string) error) (sealed bool, err error) {
 	if c, err = c.complete(); err != nil || c.Postgres == "" {
 		return false, err

@@ -13,6 +13,7 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 	"lanternpost/internal/transport/tcp"
 )
 
@@ -207,7 +208,7 @@ func (s *session) parseHello() (message.Greeting, error) {
 		return message.Greeting{}, err
 	}
 	if kind == message.KindProbe {
-		return message.Greeting{}, cmp.Or(message.AnswerProbe(struct {
+		return message.Greeting{}, cmp.Or(encryption.AnswerProbe(struct {
 			io.Reader
 			io.Writer
 		}{s.frames, s.secure}, body), io.EOF)
@@ -216,7 +217,7 @@ func (s *session) parseHello() (message.Greeting, error) {
 	if kind != message.KindHello {
 		return message.Greeting{}, message.ErrProtocol
 	}
-	return message.ParseHello(s.secure, body)
+	return message.ParseHello(encryption.Binding(s.secure), body)
 }
 
 // greet reads the hello, and starts on the welcome.

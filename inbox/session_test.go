@@ -12,10 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+	"lanternpost/internal/message/sourceside"
 )
 
-func (r *rig) rawHello(state message.State) *tls.Conn {
-	conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
+func (r *rig) rawHello(state sourceside.State) *tls.Conn {
+	conn := must(encryption.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
 	check(message.WriteFrames(conn, state.HelloFrame(conn)))
 	return conn
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 func TestAFileForFiftyStreamsIsStoredOnce(t *testing.T) {
@@ -20,7 +20,7 @@ func TestAFileForFiftyStreamsIsStoredOnce(t *testing.T) {
 	defer remote.Close()
 	check(r.source().Attach(r.ctx, file("photo.jpg", content, "")))
 	ref := r.all()[0].Ref
-	var group []*message.Stream
+	var group []*sourceside.Stream
 	var letters []Outgoing
 	for range 50 {
 		member := r.source()
@@ -41,7 +41,7 @@ func TestAFileForFiftyStreamsIsStoredOnce(t *testing.T) {
 	if held := must(r.Status(r.ctx)).Bytes; held > 3_100_000 {
 		t.Errorf("the inbox holds %d bytes", held)
 	}
-	for _, member := range []*message.Stream{group[1], group[49]} {
+	for _, member := range []*sourceside.Stream{group[1], group[49]} {
 		offered, to := *must(member.Receive(r.ctx)).File, destination(t)
 		if check(member.Download(r.ctx, offered, to, nil)); offered.Name != "shared.jpg" || !bytes.Equal(must(os.ReadFile(to.Name())), content) {
 			t.Errorf("%s did not arrive whole", offered.Name)

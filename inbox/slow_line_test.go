@@ -16,6 +16,8 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+	"lanternpost/internal/message/sourceside"
 )
 
 // lines is a listener in memory.
@@ -85,8 +87,8 @@ func onFakeTimeWith(t *testing.T, disk vfs.FS, c Config, test func(*rig, lines))
 }
 
 // greet speaks for a source by hand, so that none of a source's own timers plays a part.
-func (r *rig) greet(raw net.Conn, state message.State) net.Conn {
-	conn := must(message.Handshake(r.ctx, raw, r.identity.ID()))
+func (r *rig) greet(raw net.Conn, state sourceside.State) net.Conn {
+	conn := must(encryption.Handshake(r.ctx, raw, r.identity.ID()))
 	check(message.WriteFrames(conn, state.HelloFrame(conn)))
 	check(awaitFrame(conn, message.KindWelcome))
 	return conn

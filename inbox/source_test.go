@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // failing is content whose every read fails, with nothing or with all that was asked for.
@@ -32,8 +32,8 @@ func TestContentThatCannotBeReadIsNotSaved(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	source := r.source()
-	r.wantError(source.Attach(r.ctx, message.Attachment{Name: "empty", Content: failing{}}), message.ErrRefused, errUnreadable)
-	r.wantError(source.Attach(r.ctx, message.Attachment{Name: "spoilt", Content: failing{true}, Size: 10}), message.ErrRefused, errUnreadable)
+	r.wantError(source.Attach(r.ctx, sourceside.Attachment{Name: "empty", Content: failing{}}), sourceside.ErrRefused, errUnreadable)
+	r.wantError(source.Attach(r.ctx, sourceside.Attachment{Name: "spoilt", Content: failing{true}, Size: 10}), sourceside.ErrRefused, errUnreadable)
 	r.wantTexts()
 }
 
@@ -74,7 +74,7 @@ func TestUploadsThatWaitForTheirContentLetOthersPass(t *testing.T) {
 	source, open := r.source(), make(chan struct{})
 	var uploads sync.WaitGroup
 	for i := range 20 {
-		upload := file(fmt.Sprint(i), noise(10+i%2*message.SmallFile), "")
+		upload := file(fmt.Sprint(i), noise(10+i%2*sourceside.SmallFile), "")
 		upload.Content = gated{upload.Content, open}
 		uploads.Go(func() { check(source.Attach(r.ctx, upload)) })
 	}
@@ -86,7 +86,7 @@ func TestUploadsThatWaitForTheirContentLetOthersPass(t *testing.T) {
 	}
 }
 
-func (r *rig) connections(source *message.Stream) int {
+func (r *rig) connections(source *sourceside.Stream) int {
 	id := source.State().ID()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -119,7 +119,7 @@ func TestANewKeyIsNeverTakenBack(t *testing.T) {
 	})
 	r.eventually("the stream dials", func() bool { return dials.Load() == 1 })
 	check(source.Attach(r.ctx, file("a.pdf", noise(10), "")))
-	for name, state := range map[string]message.State{"the stream": stored(source), "a file that it changes": applied(old, old, stored(source)), "a file that an older copy changes": applied(stored(source), old, old)} {
+	for name, state := range map[string]sourceside.State{"the stream": stored(source), "a file that it changes": applied(old, old, stored(source)), "a file that an older copy changes": applied(stored(source), old, old)} {
 		if state.Inbox.String() != address {
 			t.Errorf("%s has the old key", name)
 		}

@@ -16,6 +16,7 @@ import (
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 const day = 24 * time.Hour
@@ -92,15 +93,15 @@ func noise(size int) []byte {
 	return content
 }
 
-func file(name string, content []byte, key string) message.Attachment {
-	return message.Attachment{Name: name, Content: bytes.NewReader(content), Size: int64(len(content)), ResumeKey: key}
+func file(name string, content []byte, key string) sourceside.Attachment {
+	return sourceside.Attachment{Name: name, Content: bytes.NewReader(content), Size: int64(len(content)), ResumeKey: key}
 }
 
 func testConversation(t *testing.T, r *rig) {
 	source, largest := r.source(), string(noise(MaxMessageSize))
 	check(r.send(source, "one", "", largest))
 	_, err := source.Send(r.ctx, []byte(largest+"!"))
-	r.wantError(err, message.ErrRefused, ErrTooLarge)
+	r.wantError(err, sourceside.ErrRefused, ErrTooLarge)
 	r.wantTexts("one", "", largest)
 
 	id := source.State().ID()
@@ -170,7 +171,7 @@ func testSourceRestoredFromBackup(_ *testing.T, r *rig) {
 	check(r.send(source, "two", "three", "four"))
 
 	restored := r.resume(backup)
-	r.wantError(r.send(restored, "two", "new", "newer", "newest"), message.ErrRefused, message.ErrForked)
+	r.wantError(r.send(restored, "two", "new", "newer", "newest"), sourceside.ErrRefused, message.ErrForked)
 	r.wantTexts("one", "two", "three", "four")
 	check(r.send(r.resume(restored.State()), "new"))
 	r.wantTexts("one", "two", "three", "four", "new")
@@ -210,7 +211,7 @@ func (u upTo) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // interrupt sends a until the inbox has saved some of it, and returns how much at least.
-func (r *rig) interrupt(source *message.Stream, a message.Attachment) int64 {
+func (r *rig) interrupt(source *sourceside.Stream, a sourceside.Attachment) int64 {
 	var saved atomic.Int64
 	a.Content = upTo{a.Content, func(int64) bool { return saved.Load() > 0 }}
 	a.Progress = saved.Store
@@ -231,7 +232,7 @@ func testAttachmentResumes(t *testing.T, r *rig) {
 	r.restart()
 
 	changed := append([]byte{^content[0]}, content[1:]...)
-	r.wantError(source.Attach(r.ctx, file("a.pdf", changed, "key")), message.ErrRefused, message.ErrForked)
+	r.wantError(source.Attach(r.ctx, file("a.pdf", changed, "key")), sourceside.ErrRefused, message.ErrForked)
 
 	var sent atomic.Int64
 	again := r.resumeVia(source.State(), r.via(nil, func(p []byte) error {
@@ -264,7 +265,7 @@ func testAttachmentResumes(t *testing.T, r *rig) {
 	r.interrupt(source, file("b.pdf", content, "abandoned"))
 	r.pass(6 * day)
 	r.pass(2 * day)
-	r.wantError(source.Attach(r.ctx, file("b.pdf", content, "abandoned")), message.ErrRefused, message.ErrRemoved)
+	r.wantError(source.Attach(r.ctx, file("b.pdf", content, "abandoned")), sourceside.ErrRefused, message.ErrRemoved)
 	r.interrupt(source, file("c.pdf", content, "deleted"))
 	check(r.DeleteStream(r.ctx, source.State().ID()))
 	r.wantEmpty()
@@ -284,7 +285,7 @@ func testASmallAttachmentIsSentAgainWithoutAsking(t *testing.T, r *rig) {
 		t.Errorf("only %d bytes were sent, so the source waited to hear what the inbox holds", sent.Load())
 	}
 	for _, changed := range [][]byte{append([]byte{^content[0]}, content[1:]...), content[1:], nil} {
-		r.wantError(again.Attach(r.ctx, file("a.pdf", changed, "key")), message.ErrRefused, message.ErrForked)
+		r.wantError(again.Attach(r.ctx, file("a.pdf", changed, "key")), sourceside.ErrRefused, message.ErrForked)
 	}
 	messages := r.all()
 	if len(messages) != 1 || !bytes.Equal(must(io.ReadAll(must(r.OpenAttachment(r.ctx, messages[0].Ref)))), content) {
@@ -301,19 +302,19 @@ func testDeletionDuringAnUpload(t *testing.T, r *rig) {
 			deletion()
 		}
 	}
-	r.wantError(source.Attach(r.ctx, upload), message.ErrRefused, message.ErrRemoved)
+	r.wantError(source.Attach(r.ctx, upload), sourceside.ErrRefused, message.ErrRemoved)
 	r.wantEmpty()
 }
 
 func testQuota(t *testing.T, r *rig) {
 	big := strings.Repeat("x", 60_000)
 	source := r.source()
-	r.wantError(r.send(source, big, big, "small"), message.ErrRefused, message.ErrQuota)
+	r.wantError(r.send(source, big, big, "small"), sourceside.ErrRefused, message.ErrQuota)
 	r.wantTexts(big)
 
 	other := r.source()
-	r.wantError(other.Attach(r.ctx, file("f", noise(100_000), "")), message.ErrRefused, message.ErrQuota)
-	r.wantError(r.send(other, big, big[:35_000]), message.ErrRefused, ErrFull)
+	r.wantError(other.Attach(r.ctx, file("f", noise(100_000), "")), sourceside.ErrRefused, message.ErrQuota)
+	r.wantError(r.send(other, big, big[:35_000]), sourceside.ErrRefused, ErrFull)
 	if status := must(r.Status(r.ctx)); status.Bytes+status.Room != 150_000 || status.Room > 30_000 {
 		t.Errorf("status %+v", status)
 	}
@@ -360,6 +361,6 @@ func testExpiry(t *testing.T, r *rig) {
 	if streams := must(r.Streams(r.ctx, StreamID{}, 0)); len(streams) != 0 {
 		t.Fatalf("the inbox still knows %v", streams)
 	}
-	r.wantError(r.send(r.resume(start), "one"), message.ErrRefused, message.ErrExpired)
+	r.wantError(r.send(r.resume(start), "one"), sourceside.ErrRefused, message.ErrExpired)
 	r.wantEmpty()
 }

@@ -15,6 +15,7 @@ import (
 )
 
 // tokenDir returns a peer's folder in memory, by which a process that restarts knows that its disk is current.
+// It is in $RUNTIME_DIRECTORY, which must be a tmpfs, or else in /dev/shm. After a reboot, each replica waits for both others instead.
 func (c Config) tokenDir(key *keys.Identity, place int) (string, error) {
 	if c.withoutTokens {
 		return "", nil

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // resumeSlowly resumes a stream whose own first connection is late, so that a transfer's is ahead of it.
-func (r *rig) resumeSlowly(state message.State) *message.Stream {
+func (r *rig) resumeSlowly(state sourceside.State) *sourceside.Stream {
 	var dials atomic.Int32
 	dialling := make(chan struct{})
 	source := r.resumeVia(state, func(ctx context.Context) (net.Conn, error) {
@@ -37,7 +37,7 @@ func TestATransferThatMeetsALossFirstTellsAllOfItOnce(t *testing.T) {
 
 	source = r.resumeSlowly(stored(source))
 	err := source.Attach(r.ctx, file("next.pdf", noise(20), ""))
-	if loss, _ := errors.AsType[*message.LossError](err); loss == nil || *loss != (message.LossError{FirstMessage: 2, LastMessage: 2, Files: 1}) {
+	if loss, _ := errors.AsType[*sourceside.LossError](err); loss == nil || *loss != (sourceside.LossError{FirstMessage: 2, LastMessage: 2, Files: 1}) {
 		t.Fatalf("the source was told: %v", err)
 	}
 	if err := r.resumeSlowly(stored(source)).Attach(r.ctx, file("next.pdf", noise(20), "")); err != nil {

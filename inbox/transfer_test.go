@@ -12,10 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // offer sends a new source a file, and returns how that source knows it.
-func (r *rig) offer(content []byte) (*message.Stream, message.File) {
+func (r *rig) offer(content []byte) (*sourceside.Stream, sourceside.File) {
 	source := r.source()
 	check(r.send(source, "ask"))
 	must(r.ReplyFile(r.ctx, source.State().ID(), Attachment{"draft.pdf", int64(len(content))}, bytes.NewReader(content), ""))

@@ -24,6 +24,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // oldStores are what a release wrote: an embedded store, a dump of a PostgreSQL store, and notes on
@@ -80,7 +81,7 @@ func (r *rig) unreadAfter(cursor Place) []Message {
 }
 
 // finishUploads attaches files under their keys, and wants every held one to be as it is here.
-func (r *rig) finishUploads(source *message.Stream, contents map[string][]byte) {
+func (r *rig) finishUploads(source *sourceside.Stream, contents map[string][]byte) {
 	r.t.Helper()
 	for key, content := range contents {
 		before := r.summary(source.State().ID()).Bytes
@@ -96,7 +97,7 @@ func (r *rig) finishUploads(source *message.Stream, contents map[string][]byte) 
 	}
 }
 
-func (r *rig) wantDownload(t *testing.T, source *message.Stream, file message.File, want []byte) {
+func (r *rig) wantDownload(t *testing.T, source *sourceside.Stream, file sourceside.File, want []byte) {
 	t.Helper()
 	to := must(os.Create(filepath.Join(t.TempDir(), "download")))
 	defer to.Close()
@@ -170,8 +171,8 @@ func checkFormat1(t *testing.T, notes string, open func() (kv.DB, error)) {
 	must(fmt.Sscan(string(must(fs.ReadFile(oldStores(t, 1), notes))), &written, &cursor, &first, &last, &emptied))
 	interruptUpgrade(t, open, 2)
 	r := newRigAt(t, open, Config{}, time.Until(time.Unix(written, 0).Add(time.Hour)))
-	resume := func(text string) *message.Stream { return r.resume(must(message.ParseState(text))) }
-	id := must(message.ParseState(last)).ID()
+	resume := func(text string) *sourceside.Stream { return r.resume(must(sourceside.ParseState(text))) }
+	id := must(sourceside.ParseState(last)).ID()
 
 	large := strings.Repeat("large ", 20_000)
 	r.wantTexts("kept", large, "")
@@ -181,7 +182,7 @@ func checkFormat1(t *testing.T, notes string, open func() (kv.DB, error)) {
 	for _, row := range r.rows() {
 		wantNoTrace(t, row, time.Time{}, 54321) // the size of a deleted attachment
 	}
-	if summary := r.summary(must(message.ParseState(emptied)).ID()); !summary.Active.IsZero() || summary.Bytes != 0 {
+	if summary := r.summary(must(sourceside.ParseState(emptied)).ID()); !summary.Active.IsZero() || summary.Bytes != 0 {
 		t.Errorf("an emptied stream is %+v", summary)
 	}
 
@@ -221,8 +222,8 @@ func checkNotesOfFormat2(t *testing.T, name string, open func() (kv.DB, error)) 
 	}
 	check(json.Unmarshal(must(fs.ReadFile(oldStores(t, 2), name)), &old))
 	r := newRigAt(t, open, Config{}, time.Until(old.Written))
-	resume := func(name string) *message.Stream { return r.resume(must(message.ParseState(old.States[name]))) }
-	id := must(message.ParseState(old.States["last"])).ID()
+	resume := func(name string) *sourceside.Stream { return r.resume(must(sourceside.ParseState(old.States[name]))) }
+	id := must(sourceside.ParseState(old.States["last"])).ID()
 
 	r.pass(0)
 	streams, status := must(r.Streams(r.ctx, StreamID{}, 0)), must(r.Status(r.ctx))
@@ -300,7 +301,7 @@ func checkOldInbox(t *testing.T, c Config, beside fs.FS) {
 		Written   time.Time
 		Cursor    Place // of the second message
 		States    map[string]string
-		Announced message.File // its source has stored word of it, and nothing more
+		Announced sourceside.File // its source has stored word of it, and nothing more
 		Messages  []oldMessage
 		Replies   []Reply
 	}
@@ -309,8 +310,8 @@ func checkOldInbox(t *testing.T, c Config, beside fs.FS) {
 		dbs := must(openDatabases(t.Context(), must(c.complete()), keys.FromSeed([32]byte{1})))
 		return spread{dbs[0], dbs}, nil
 	}, c, time.Until(old.Written))
-	resume := func(name string) *message.Stream { return r.resume(must(message.ParseState(old.States[name]))) }
-	id := must(message.ParseState(old.States["last"])).ID()
+	resume := func(name string) *sourceside.Stream { return r.resume(must(sourceside.ParseState(old.States[name]))) }
+	id := must(sourceside.ParseState(old.States["last"])).ID()
 
 	for _, left := range must(os.ReadDir(c.Dir)) {
 		if !slices.Contains([]string{storeDir, storeKeyFile, countFile, "store.mounted"}, left.Name()) {

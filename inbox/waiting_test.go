@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 func TestWaitingCountsAllRepliesAfterALoss(t *testing.T) {
@@ -31,7 +32,7 @@ func TestWaitingCountsAllRepliesAfterALoss(t *testing.T) {
 		if waiting := must(source.Waiting(r.ctx)); waiting != uint64(count) || fetched.Load() > 2*message.WindowBytes {
 			t.Fatalf("%d of %d are waiting, which took %d bytes to say", waiting, count, fetched.Load())
 		}
-		var last message.Reply
+		var last sourceside.Reply
 		for range count {
 			last = must(source.Receive(r.ctx))
 		}

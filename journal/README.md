@@ -85,6 +85,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [A hello without the secret](signed-hello.md)
 - [A stream's state is exported only by an explicit call](exporting-a-state.md)
 - [The source's commands and the library's defaults](source-commands.md)
+- [Small programs for sources and volunteers](small-programs.md)
 - [A conversation that owns its storage](conversation.md)
 - [Tips that the operator cannot read](sealed-tips.md)
 - [A page in place of the terminal](source-page.md)
@@ -95,6 +96,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Going on after a restore](restores-by-series.md): the rules up to dadca897, since replaced
 - [Storing marks, and answering a recent list](storing-marks.md)
 - [A copy of a state trusts only its own marks](copies-of-a-state.md)
+- [A mark names the last message and file that it covers](last-saves.md)
 - [Named consumers in place of cursors](consumers.md)
 - [Naming replies, and knowing which were taken](naming-replies.md)
 
@@ -105,10 +107,12 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [What a small message costs an inbox](small-messages.md)
 - [A reader that falls behind in a surge](lagging-readers.md)
 - [Leaving room after a stall](stalls.md)
+- [Telling a pause from a lack of CPU](pauses.md)
 - [One address, many processes](one-address.md)
 - [One database for many processes](one-database.md)
 - [Several databases](several-databases.md)
 - [Writing large bodies once, and one sync a commit](bodies.md)
+- [Syncs that keep their thread](inline-syncs.md)
 - [Replicating the store](replication.md)
 - [A replicated inbox on many machines](replicas-on-machines.md)
 - [A replica catches up with only what changed](catching-up.md)
@@ -141,3 +145,5 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Does one machine carry its part of the full size?](bundles-on-machines.md)
 - [The whole size](full-size.md)
 - [Stuck streams, and the return from an outage](return-from-an-outage.md)
+- [Replies that a client's chat has earned](earned-answers.md)
+- [Measuring the release](release-figures.md): how the results were measured, and the figures that they replaced.

@@ -76,7 +76,14 @@ until there are 2 MiB of them, for at most 100 ms, and a connection reads that m
 | That p99 in a busier spell | 21, 27, 58 | 168, 39, 92 |
 
 So large files are at about the aim of 3 s, and small ones still miss it. The first version let only a full read-ahead skip the [beat](inbox-beat.md), which held all uploads to 227 MB a second.
-Writing a commit's pieces in one call would save a tenth to a fifth of the 0.65 s that a plain loop takes to write and sync a GB, so we did not build it.
+
+Later, [syncs kept their thread](inline-syncs.md), which has since been taken back, and then a commit's pieces were written eight at a time. A plain loop writes and syncs a GB in 0.62 to 0.75 s by pieces, and in 0.44 to 0.51 by megabytes.
+These five pairs alternated on four busy cores. Large files gain about a twentieth, and the small ones' gain is within the noise.
+
+| s a GB | One piece to a write | Eight |
+| --- | --- | --- |
+| Four uploads of 16 MB | 2.61, 2.35, 2.32, 2.33, 2.24 | 2.25, 2.18, 2.23, 2.21, 2.14 |
+| Uploads of 1 MB | 3.8, 3.3, 3.6, 3.5, 3.2 | 3.6, 3.5, 3.1, 3.0, 3.3 |
 
 ## Replicas
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** In a surge on far too few cores, the busiest conversations fall behind by half a minute, while attachments still move.
+
 **Found by** the review of what the project had admitted (K17, K16). In a surge, a stream with over 32 KiB of small messages waiting joined the store's queue for bulk, behind every upload.
 
 **Cause.** The queue was chosen by an operation's size alone.
@@ -32,3 +34,7 @@ The inbox had under a third of the core. With a surge of 8 s, the store had save
 
 **The short test still fails,** with 21,589 unanswered. In a trace, the store's mean wait was never over about 0.2 s. The messages without a receipt belonged to some 50 of the busiest streams,
 while the client host carried up to 200 Mbit/s of bulk. We infer that their backlogs travel as bulk, and share the one core with attachments. With a longer drain all were answered, the slowest after 33 s.
+
+**Bulk is about half of it.** A trace showed the late client host holding its uploads to under 1 Mbit/s, and regaining that slowly. Two runs left 24,322 and 26,278 unanswered. Without that limit they left 17,311 and 13,638.
+With no bound on how much of a conversation stays chat behind a short CPU, and no meter on links, they left 12,858 and 10,938. None of these was kept: each removes a protection, and the test still fails.
+In the runs where we looked, the senders themselves were 14 s late, so passing probably needs cheaper messages too.

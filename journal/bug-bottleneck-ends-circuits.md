@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** If 160 busy connections share a line of 100 kbit/s for 20 minutes, up to a dozen of them end in about one run of three. Use a few dozen at once.
+
 The tester of the core, a model, found it (the script tester-core/08). With 120 busy connections on a line of 100 kbit/s, half ended within six minutes. In simulation, 91 ended within ten.
 
 **Causes.** Each circuit repeated its oldest cell as chat every 8 s, which together was more than the line. Acknowledgements waited behind those repeats. Legs were replaced for being late, and circuits moved between their two entries, which cost more builds. The lease also ignored data that came from the exit.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** A damaged table of the embedded store keeps its deleted rows, and some others in its range, in the files, and each stop then ends with an error. Restore a backup.
+
 **Found by** the tester of the service's side, with the script service/07. One bit among the streams' records failed whole batches and other callers' commits, and stopped retention and erasing.
 
 **Cause.** A failed read undid its whole transaction, the sweep returned at its first error, and one step of reclaiming covered 32 MB of all tables.

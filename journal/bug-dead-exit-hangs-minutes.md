@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** A plain or SOCKS5 connection whose exit has died hangs for five to eight minutes, since that looks like a cut. Set deadlines.
+
 **Found by** a reading of the project's own changelog, which admits it. The connection ended after five minutes, or eight if it was idle, where the second release took 30 s.
 
 **Cause.** A plain connection cannot change its exit, and the client took silence for the only sign of death. Silence must not end a circuit before its lease, since the exit may be paused or cut off.

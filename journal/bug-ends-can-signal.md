@@ -2,6 +2,8 @@
 
 Status: open
 
+**In short.** An exit can mark a user's returning cells for an entry, an entry can mark chat by sending it as bulk, and an inbox can mark a stream for an exit.
+
 **Found by** the review of what the project's own journal and manual admit (K27, K46).
 
 **Cause.** No seal covers a returning cell's precedence, so an exit can write a tag there, which an entry reads. Forward cells have a [sealed precedence](sealed-precedence.md), but an entry can still send chosen chat as bulk. An inbox can also send one stream to an address of its own.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** If a user's first entry and all eight of its stand-ins die in one epoch, its connections end, and new ones fail until the next consensus. An open connection cannot enter through its own middles, so in a small network it can end sooner, as after 6 of 12 entries have died.
+
 **Found by** the core tester, a model, with the script core/02. After three to five deaths in one epoch the client tried no further entry.
 
 **Cause.** A visit had two stand-ins however many died. Its beacons lasted ten minutes, even if they were dead too. `TestCircuitsOutliveEntriesThatDieForGood` hid it, by handing out a new consensus after each death.

@@ -2,6 +2,8 @@
 
 Status: open, no fix is possible
 
+**In short.** An entry can recognise the authorities' probes, serve only them and keep its weight, unless they have a `circuit_listen` that it does not know.
+
 **Found by** the review of what the project's own journal and manual admit (K30).
 
 **Cause.** By default the probes come from the authorities' own addresses, which every entry knows.

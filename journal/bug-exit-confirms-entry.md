@@ -2,6 +2,8 @@
 
 Status: open, no fix is possible while builds are free
 
+**In short.** A hostile exit can confirm a guess at a circuit's entry, by flooding through it.
+
 The journal of vouching admitted it. An exit tells a middle that its part is spent, and floods that middle through a guessed entry. A user's new legs lose the mark of vouching only if they come through that entry. `TestKnownBugExitConfirmsEntry` shows it.
 
 **Cause.** The mark says that a leg's sender has lately sent few builds, and the exit can change that for one sender.

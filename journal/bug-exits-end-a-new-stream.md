@@ -2,6 +2,8 @@
 
 Status: partly fixed, and no fix is possible for the rest
 
+**In short.** If the consensus does not list an inbox's key, two hostile exits can end a stream that has never reached it. Name the inbox in full in the charter, or resume the stream.
+
 **Found by** the model that listed the promises, as a difference between the threat model and the Go doc of `ErrWrongInbox`.
 
 **How it showed.** After three wrong keys or "not allowed" answers through two exits, a stream that had never reached its inbox ended. So did an upload or a download of any stream, since each starts with no history of its own.

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** A transfer always needed a circuit of its own, at its stream's exit.
 
-**Fix.** A transfer that has been refused for load at two looks in a row borrows its idle stream's circuit (`internal/message/loan.go`). The stream takes it back when the transfer ends, when it has something to send, or after a minute.
+**Fix.** A transfer that has been refused for load at two looks in a row borrows its idle stream's circuit (`internal/message/sourceside/circuit_lending.go`). The stream takes it back when the transfer ends, when it has something to send, or after a minute.
 It needs no change in relays, and so serves for a full entry or middle too.
 
 The model that tried the fix found two faults on real processes. A transfer stopped looking for a loan after 28 s, so the tenth of twelve files, or one behind a busy chat, waited for ever.

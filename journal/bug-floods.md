@@ -2,6 +2,8 @@
 
 Status: open
 
+**In short.** A sender with many links or streams can delay others' circuits, or fill an inbox's space for files.
+
 **Found by** the review of what the project's own journal and manual admit (K37, K42).
 
 **Cause.** Anonymous links and streams cannot be told from many honest users, so each gets a share of its own.

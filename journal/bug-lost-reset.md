@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** The destination can see a reset up to eight minutes late: if no path works in the 2 s for which a closing `Client` waits, or if a dial is given up just as a relay crashes. Give destinations a timeout.
+
 **Found by** the model that tested the last changes to circuits.
 
 **How it showed.** At 10% loss, an app aborted an upload and closed its Client, or closed it in mid-write. 7 of 120 destinations stayed open until the exit gave the circuit up. None saw a clean end.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** Outside Linux, or with a split VPN, or if one interface swaps its IPv6 address, a new network can see the old port and link id. That is at most the packets of about a second on Linux.
+
 **Found by** the privacy tester, a model, with the script privacy/06.
 
 **Cause.** The socket looked at its route only every 100 ms. When it did notice, it sent the batch that it held, sealed under the old ids, and the links learnt of the move later.

@@ -2,6 +2,8 @@
 
 Status: open, no fix is possible
 
+**In short.** A network can recognise a user whose circuit has been stalled, or whose NAT has changed unseen.
+
 **Found by** the review of what the project's own journal and manual admit (K28, K29, K44).
 
 **Cause.** After a relay or an inbox has stalled a circuit, the client turns to its second entry, and the pair names most users. A stall by the network leaves one bit for the next network. A NAT that changes unseen shows one port to two networks.

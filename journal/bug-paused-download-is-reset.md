@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** If plain downloads pause for minutes at an exit that is nearly full and has spent its TCP buffers, one whose destination has already closed can end with `ErrReset`. Keep reading, or give the exit more `memory`.
+
 A tester of the exit's memory, a model, found it. Forty downloads from a destination 60 ms away rested, resumed, and were then not read. Through an exit of 2 GiB, 2 ended with `ErrReset` after a pause of 70 s, and 30 did not finish after one of 110 s. Over plain TCP all finished.
 It is older than the budget for sockets: before that, 3 of 40 ended after 60 s at an exit of 128 MiB. No byte was wrong, and no cut download looked whole.
 

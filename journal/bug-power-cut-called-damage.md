@@ -2,6 +2,8 @@
 
 Status: open, no fix is possible
 
+**In short.** If an earlier release loses its power in mid-write and is upgraded before it runs again, the inbox can call its embedded store damaged and not start. [Three steps](../docs/database.md#a-damaged-store) open it with nothing lost.
+
 **Found by** the tester of the fix for [damage that opened silently](bug-damage-opens-silently.md), a model, on the real programs. That fix brought it.
 
 **How it shows.** An earlier release loses its power in mid-write, and is upgraded before it has run again. The inbox then calls the store damaged, and does not start. Under a full load of writes, 5 of 1,473 cuts on ext4 did so.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** No test holds the parts of [the promises](../docs/promises.md) that one machine cannot show: what timing reveals, the full scale, and running on other systems.
+
 **Found by** the review of what the project's own journal and manual admit (K72).
 
 **Cause.** docs/promises.md marked parts that no test held. Some measurements asserted nothing, and CI ran no real daemons under faults.

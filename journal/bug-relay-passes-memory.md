@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** With `memory` under 64 MiB, a busy exit can pass it, as can any relay that shares the program's file with another process or runs outside Linux. Set 64 MiB or more.
+
 The tester of overload, a model, found it (the scripts overload/10 and overload/05). Uploads on admitted circuits took an entry's cells to four times their share, and unread downloads made an exit's sockets hold more than its whole budget.
 
 **Cause.** The floor of four cells applied to each of a circuit's six queues. An exit's TCP buffers were outside its budget, and each was at least 128 KiB.

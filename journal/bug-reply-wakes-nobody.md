@@ -1,6 +1,8 @@
 # A confirmed reply never reached a waiting source, if the process that saved it died
 
-Status: partly fixed
+Status: fixed
+
+**In short.** If one of several inbox processes has been silent for over 6 s, as after a pause, and then dies in its first commit, a waiting reader or source gets that item only with the next. Repeat a reply that was not confirmed.
 
 **Found by** the tester of the core, a model.
 
@@ -14,9 +16,9 @@ It needs no clock, and a process that hears nothing itself counts nothing. A rep
 
 That first missed a process which died within 2 s of its own or the other's start. A process's first commit now carries news, and one that begins to listen assumes another that it has not heard of (`TestAProcessThatDiesBeforeItsFirstAnnouncementIsMissed`, `TestAProcessThatHasJustBegunToListenMakesUpForAnyThatDies`).
 
-**Left.** By reading, a process is not missed if it has been silent for over 6 s, as when it was paused or could not reach that database at its start, and then dies in its first commit. For a reply that also takes a call that is never repeated. `TestKnownBugReplyWakesNobody` shows it.
+It also missed a process that had been silent for over 6 s, and then died in its first commit. A commit that follows 3 s without news now holds a greeting, by the server's own clock (`TestAProcessThatWasTakenForGoneIsMissedAgain`, `TestOnlyACommitAfterASilenceGreetsEvenIfItsNewsIsLost`).
 
-**Not taken.** News inside the commit would make all commits wait for one lock, and would come before they are durable.
+**Not taken.** News inside every commit would make all commits wait for one lock, and would come before they are durable.
 
 **Test.** `TestWhatAProcessCommitsAsItDiesWakesTheOthers` and `TestARepeatedReplyWakesItsSource` both failed before. The tester's script now shows the reply at once, and after 5 s if the call is never repeated.
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** Messages can outstay `retention`, since time for which the machine was off does not count, and one that was saved under a fast clock can stay twice as long.
+
 **Found by** the tester of the service's side, with the script service/17, and by the review of what the project had admitted (K58).
 
 **Causes.** Time spent stopped was made up at a day an hour. And a sweep looked at only 2,048 replies unless many were due, so a round of a million took over an hour.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** With a `probe_length` of 300 ms or less on a busy machine, relays are measured too low, and one of about 1 Mbit/s can fall to the least capacity. Keep the default.
+
 **Found by** the tester of the operator's tools. With drills of 150 ms, relays of 1 Mbit/s were founded at about half of their line and went on falling, even after `bandwidth` was raised. At the default of 1 s they held.
 
 **Cause.** On a crowded machine a relay naps for up to 20 ms, so it deals and reads padding in bursts. A build that printed every pair showed starts that mostly agreed within 15 ms, padding at full pace,

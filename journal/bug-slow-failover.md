@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** Some failures cost 11 s or more instead of two. An idle stream whose exit dies can wait a minute, and a user whose entry and first ten beacons have crashed waits 30 s.
+
 **Found by** a reading of the project's own journal, which admits it. One case is fixed: see [standbys-never-witness](bug-standbys-never-witness.md). These remain.
 
 | Case | Why it stays |

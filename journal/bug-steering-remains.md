@@ -2,6 +2,8 @@
 
 Status: open
 
+**In short.** Relays, networks and lying authorities can still shift a user's draws and stand-ins a little, or hold a message for minutes.
+
 **Found by** the review of what the project's own journal and manual admit (K31 to K34, K43).
 
 **Cause.** Whoever can fail a path gets some retries, which can only be rationed. An entry stalls one short run in nine, and a user who then gives up draws a new exit. The gain from slowing files has not been measured.

@@ -2,6 +2,8 @@
 
 Status: open
 
+**In short.** An inbox's stolen memory opens three hours of early data, backups keep what was deleted, and retired authorities' keys can mislead a client with an old network file.
+
 **Found by** the review of what the project's own journal and manual admit (K36, K39, K45).
 
 **Cause.** Early data has no forward secrecy for three hours, a backup keeps what it copied, and a client cannot know of a retirement that nobody shows it.

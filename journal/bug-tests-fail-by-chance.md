@@ -22,4 +22,4 @@ Two others checked the change. The first found that it counts less than before. 
 That rate has a median of 120 kB a second, but was 70 to 74 in those runs. TLS then carried 132 to 147, which is over the margin of 1.75, and was kept. The file arrived, with 3.0 to 3.4 MB on the wire.
 So the script is right, and shows a wrong choice between UDP and TLS. A longer sample of UDP would delay every trial, which is a matter of speed, and was not tried.
 
-**The table of bottlenecks (K65)** fails 8 of 126 runs on other seeds, because goodput falls: `go test ./internal/lab/replay -run ThreeTimes/trunk-deep-uploads -every-bottleneck -seed 4-7`. No fix was tried, since it is speed work.
+**The table of bottlenecks (K65)** fails 8 of 126 runs on other seeds, because goodput falls: `go test ./lab/replay -run ThreeTimes/trunk-deep-uploads -every-bottleneck -seed 4-7`. No fix was tried, since it is speed work.

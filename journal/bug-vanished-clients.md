@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In short.** Some 200 clients that vanish in mid-download slow an exit of about 96 MiB for up to eight minutes. More `memory` takes more of them.
+
 The journal admitted it, and the tester of overload, a model, showed it (the script overload/04). After 120 clients vanished in mid-download, a newcomer got 18 kB/s for eight minutes.
 
 **Cause.** An exit must keep unacknowledged cells for the lease, and large windows had taken them all. Four cells never earned a prompt acknowledgement.

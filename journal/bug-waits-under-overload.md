@@ -2,6 +2,8 @@
 
 Status: open
 
+**In short.** Under overload, in drills, or on a wrong choice between UDP and TLS, messages wait for seconds and goodput falls. A machine that its host often pauses sheds nearly all attachments, even with CPU to spare.
+
 **Found by** the review of what the project's own journal and manual admit (K25, K48, K49, K53, K55, K56, K59, K60, K62).
 
 **Cause.** There are several, and some are not traced. [Surges](surge.md) and [bottlenecks](bottlenecks.md) have the figures.

@@ -32,7 +32,7 @@ hours, and the secrets of streams that connected in them and are no longer conne
 
 ## Why this shape
 
-These were settled by sequences of events, which `internal/message/early_test.go` replays.
+These were settled by sequences of events, which `internal/message/encryption/early_test.go` replays.
 
 - **The key comes from the consensus.** One kept from the last session has expired when a user comes back the next day, and a new
   stream has none. One handed out by an entry could differ for each client, and tell a colluding inbox whose stream it is.

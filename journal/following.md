@@ -34,6 +34,8 @@ hostile relay could leave a client able to build only through its friends.
 and admits the old epoch. With 2 s epochs on a machine at ten times its cores, four such builds were
 seen, up to 5.7 s late. It takes every relay of a path to be behind, or a slow build.
 
+One cost remains: each false consensus from a hostile entry takes a client about a second of CPU.
+
 ## Keeping sources from the authorities
 
 **Problem.** A first start, a start after a week and every memory-only run fetched from an authority, and the first

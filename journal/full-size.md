@@ -95,7 +95,17 @@ One machine's tunnel took 0.6 cores, where one had taken 1.1 in the first rehear
 
 Were those three causes all? It has the linear draw and bundled TCP, and hosts are placed by the test of 4 s that picks out slow machines. It takes 226 large machines, where 237 had work in the first.
 
-**They were enough for the steady load.** Commit cd1baa1a carried 40.7 Gbit/s with a warm p99 of 0.85 s, and [the results](../docs/results.md#the-full-size) have the rest. The run cost 403 core-hours.
+**They were enough for the steady load.** Commit cd1baa1a carried 40.7 Gbit/s with a warm p99 of 0.85 s, but left 52,136 small messages unanswered. Attachments' p99 was 74 s. The run cost 403 core-hours.
+
+| | Steady, 190 s | Outage, 20 s | Next 10 s | Next 20 s | Five stairs of 15 s |
+| --- | --- | --- | --- | --- | --- |
+| Offered, Gbit/s | 41.3 | 41.4 | 41.4 | 41.4 | 47, 52, 57, 62, 68 |
+| Goodput | **40.7** | 35.3 | 41.5 | 45.0 | 44, 47, 48, 48, 49 |
+| Warm p99 of users with intact ends, s | **0.85** | 0.99 | 3.1 | 1.2 | 1.1, 1.3, 1.6, 1.3, 1.3 |
+| In the worst 10 s | **0.93** | 1.04 | 3.1 | 1.7 | At most 1.74 |
+| Attachments' bytes that arrived, % | 99.8 | 99.4 | 99.1 | 98.8 | 98.5 to 97.1 |
+| Cells held out of order, GB | 0.7 | 0.8 | 1.0 | 1.1 | At most 2.4 |
+
 The two runs differ in all three remedies and in the product's CPU, so they do not say what each gained by itself. These measures belong mainly to one each:
 
 | | First run | Second |
@@ -111,3 +121,74 @@ The two runs differ in all three remedies and in the product's CPU, so they do n
 - **The return from the outage is still worse than the outage,** as it was [at the first full size](scale.md#what-broke). About two fifths of the slow messages then touched those two machines.
 - **The slice still flatters.** It carried its part of 67 Gbit/s with a p99 of 0.75 s, where the whole had 1.08 s at 47.
 - We missed the aim of 200 machines and 270 core-hours. Starting the machines takes three minutes, which we had not counted.
+
+That run's plan differed from the first's in `--bundle-tcp --inboxes 426 --outage-cuts 0.052 --seed 47102`, and in its machines.
+
+## What the second run's records say
+
+**Hosts cost what their lines predict.** On machines that lost under 8% of their time, a client host took 0.275 cores and an inbox 0.282. An exit of m Mbit/s took 0.011 m^0.3 + 0.00075 m, and another relay 0.0095 m^0.25 + 0.00041 m.
+By least squares, a core of exits made its machine 1.6 cores busier, one of other relays 2.1, and one of clients or inboxes 1.1. The placement now uses these figures.
+We had guessed that the old one was uneven. By this model it was already within 5%, so the measured 2.2 to 3.0 cores of nine machines in ten come from their processors and from chance.
+It now also spreads inboxes and client hosts. With that run's sizes, 22 machines have three inboxes, where 59 had.
+
+**A machine that loses half its time copes if it has little enough.** One with 2.0 cores of hosts kept a p99 of 0.8 s, one with 2.4 shed nearly all bulk, and one with a full load and three inboxes stood seconds behind.
+The test beforehand is a weak guide: none of the 75 best lost over 15%, but the one that collapsed had scored 98%. So a lower load on all is the only sure remedy.
+
+**Changes of epoch do not show.** In the steps that began with one, 2.3 to 4.7% of small messages took over 700 ms. In the other steady steps without the drill, 2.0 to 4.1% did.
+
+**Bundled TCP does not flatter.** `bench/bundles.sh` played three seeds on one busy computer, with 24 relays and 400 users. The third had twice the load.
+
+| | Plain | Bundles | And TCP |
+| --- | --- | --- | --- |
+| Median wait beyond distance, ms | 33, 31, 45 | 34, 34, 47 | 40, 39, 76 |
+| Warm p99, ms | 542, 538, 577 | 540, 541, 590 | 547, 548, 634 |
+| MB that hosts sent | 411, 395, 792 | 413, 387, 776 | 404, 392, 799 |
+| Hosts' cores for each Gbit/s | 48, 40, 29 | 37, 41, 40 | 39, 39, 40 |
+
+## The fourth rehearsal's questions
+
+The machine that collapsed had a switch that was a second late, though that goes before all else. Did our client hosts and inboxes, at a niceness of -10, starve the machine's own network?
+Fourteen machines try three orders of priority, each on a machine from which a busy loop takes half of every core. They also ask whether machines can size and plan a run by themselves, and where a returning gateway's ten seconds go.
+
+They could, but two runs did not separate the priorities from the machines. So a fifth rehearsal on as many asks again, and changes the order on the same machines every 12 s.
+A sixth repeats it with equal priorities, and asks whether [earned answers](earned-answers.md) end the stuck conversations that the fifth showed.
+
+| Fifth rehearsal: who goes first on a machine | Share over 1 s in each period, % |
+| --- | --- |
+| Client hosts and inboxes | 2.1, 2.6, 1.8 |
+| **Nobody** | 0.9, 1.9, 0.7, 2.9 |
+| Each host by its cost, and all after the machine's network | 0.4, 4.1, 2.1 |
+
+So our guess about the network was not borne out, and no order won. All hosts are now equal, which [suits a full machine](stalls.md).
+
+## The seventh rehearsal's question
+
+Do the full run's own commands work on 24 machines, through its whole timeline, with earned answers and the new shedding? It is an eleventh of the full size, at the same load for each machine.
+
+They do. Commit deae1ea5 had a steady p99 of 0.71 s, and 0.90 s after the outage. It carried all five stairs, though one machine lost up to 47% of its time. Eighteen attachments outlasted the drain of 30 s.
+
+## The third full run's question
+
+With earned answers, shedding that allows for pauses and no part for the slowest machines, does the full size keep its p99 after the outage, answer every small message and carry a stair?
+Each slice has flattered, because it meets too few bad machines, so only the full size can say. It takes 246 machines, since some will be left out.
+
+**It answered every small message and kept 1.44 s after the outage, but lost the steady p99.** Commit deae1ea5 (seed 47103) carried 41.1 Gbit/s with a warm p99 of 1.00 s, and 2.55 s in the worst 10 s. The run cost 421 core-hours.
+The hosts took as much as in the second run: 8% of the time on average, and over 30% on six machines where they had on four. But a typical machine's users had a p99 of about 0.93 s, where they had 0.82.
+
+## The fourth full run's question
+
+We suspect [the new shedding](pauses.md), which had cost up to 0.16 s behind pauses on one machine. Machines that lost 40% of their time now carried all their bulk, and their switches were 135 to 160 ms late.
+But the priorities and the placement changed too, and the slice shows no such harm. So this run differs from the third only in the old shedding, a new seed and its machines. Which shedding should a network have?
+
+**The old one.** Commit b95fea1b (seed 47104) is in [the results](../docs/results.md#the-full-size). It cost 387 core-hours. Its hosts also took 8% on average, but over 30% on only two machines, so luck may explain part of the difference.
+
+| | Third run, new shedding | Fourth, old shedding |
+| --- | --- | --- |
+| Steady p99, and its worst 10 s | 1.00, 2.55 | 0.85, 1.06 |
+| Worst 10 s with intact ends, in and after the outage | 1.50 | 1.40 |
+| p99 on the five stairs | 1.14, 1.24, 1.54, 1.66, 1.64 | 1.04, 0.90, 0.95, 1.16, 1.68 |
+| Goodput on the last, Gbit/s | 57 | 53 |
+| Attachments' steady p99, s | 20 | 35 |
+| Attachments unfinished after the drain | 7,034 | 5,460 |
+
+The drill is what remains. It fills every line at once, and in its step the machines' sockets dropped 900,000 packets and the switches were 94 ms late. We would next find out whether relays or the rig drop them.

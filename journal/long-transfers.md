@@ -9,7 +9,7 @@ The goal is 85% of the narrowest line from 1 to 200 Mbit/s and from 20 to 340 ms
 A lost packet holds up all later cells for one more round trip. At 1% loss some packet is lost twice about every half second, and at 5% three times.
 So the ends must hold three to four round trips' cells, which is about 20,000 or 27 MB. They held 2,048.
 
-**The measure** is `go run ./bench/replay lines fixed`: 68 transfers in virtual time, on one seed. On the transport of `dadca897`, 48 met their goal.
+**The measure** is `go run ./bench/replay lines fixed`: 68 transfers in virtual time, on one seed, each measured from 10 to 20 s after its start or its line's change. On the transport of `dadca897`, 48 met their goal.
 
 ## What each change gained
 
@@ -84,6 +84,7 @@ A trial on a slower line still interrupts UDP. One that runs beside it would nee
 
 TCP's repairs looked like a queue and a silence to the link. At 20 Mbit/s, 300 ms and 1% loss, an upload got 1.3 Mbit/s where plain TCP got 18.
 Both ends now allow two more round trips. Two uploads then got 12.0 and 11.0 Mbit/s, which is just under the goal of two thirds, and one download got 14.9.
+Later runs on that line gave an upload 68 to 73% of what plain TCP with BBR gets, and a download 77%.
 The price, which we did not measure, is that a tunnelled user's chat can wait up to those two round trips longer behind the user's own transfer.
 
 ## What a second reading found
@@ -94,7 +95,7 @@ The price, which we did not measure, is that a tunnelled user's chat can wait up
 ## Left
 
 - The fixed grid misses twice: an upload at 200 Mbit/s, 340 ms and 5% loss gets 0.43, and one at 20 Mbit/s gets 0.81 after its round trip grows to 340 ms. Both met their goal in earlier builds, so they lie near it.
-- Where relays of 1.5 Mbit/s are 270 ms apart, a download gets 0.65 and an upload 0.81, as before.
+- Where relays of 1.5 Mbit/s are 270 ms apart, a download gets 0.65 and an upload 0.81, as before. With relays of 2 to 3 Mbit/s, a transfer gets 0.75 to 0.84.
 - At 200 Mbit/s and 340 ms with a buffer of 50 ms, an overflow passes for TCP's, and the cut of three tenths leaves about 0.83.
 
 ## The lines of seed 81
@@ -108,3 +109,48 @@ Four of its 48 missed their goal, and a fifth once the exit's window opened soon
 | down 8.1, 178 ms, 23 ms | 0.84 | Met | The first burst overflowed the buffer, the cut went by a round with a pause in it, and a policed link grew by 8% a second. It now regains seven tenths of the policer's rate quickly. Eight tenths lost too much beside TCP. Each later overflow also cut the rate twice. |
 | down, relays of 2 Mbit/s | 0.59 | 0.84 | The exit's TCP window left out the time that segments take on its own line. |
 | up, relays of 2 Mbit/s | 0.82 | 0.84 | Not found. Acknowledgements take a larger part of so slow a line. |
+
+## Slow relays, and long lines with short buffers
+
+The misses that were left were of these two kinds.
+
+**A slow relay cut its grants for a queue of one or two packets.** A full node cuts them by 1% for each millisecond of queue, and at 2 Mbit/s a packet takes 6.
+The shares below are of 16 lines with relays of 1 to 10 Mbit/s, on seed 1. The p99 is small messages' on `-duration 8s -users 500 peak`, as a mean of seeds 9201 to 9208.
+
+| Change | Mean share | p99, ms |
+| --- | --- | --- |
+| None | 0.839 | 586 |
+| The exit's TCP window allows for 6 segments on its line, or 9, not 3 | 0.839, 0.843 | |
+| One packet is taken off the queue, or two | 0.861, 0.877 | |
+| Two are, with the window for 6 | 0.882 | 587 |
+| No queue cuts the grants | 0.883 | |
+| A queue of up to three packets cuts nothing | 0.874 | 595 |
+| **The same, but only while chat is under 4% of the bulk** | 0.864 | 587 |
+
+The TCP window was our wrong guess. Taking two packets off looks best, and is the thing to try next. It also softens the cut at 20 Mbit/s, which `TestAShortQueueStandsOnlyWhileSendersAreBehind` forbids, and we did not play it on `narrow`.
+With the kept rule, 23 of the 32 runs on seeds 1 and 2 met their goal, where 13 did. All uploads but one did. These are the lines that we tuned to. Downloads through relays of 1 to 5 Mbit/s can still get 0.75 to 0.85, and in a test an upload at 1.5 Mbit/s and 270 ms got 0.82 under the row above it.
+On `-duration 16s -users 500 narrow`, the p99 went from 697 to 702 ms over the same eight seeds, each of which moved by -15 to 43. The last row was measured on a later commit than the others.
+
+**One overflow cut a link twice.** A second cut must wait for a round trip with its queue, but that time shrinks as the queue drains, while the last losses are still being reported. So the rate halved.
+A link now makes no second cut while it sends less than the line delivers, unless TCP is known to hold the queue. The means are of 14 lines of 200 to 340 ms with buffers of 40 to 100 ms.
+
+| Change | Mean share | 133 Mbit/s, 317 ms, 58 ms: down, up | Fair shares beside four TCP flows, at most 2 |
+| --- | --- | --- | --- |
+| None | 0.879 | 0.84, 0.84 | 1.97 |
+| No second cut, even beside TCP | 0.892 | 0.89, 0.90 | 2.07 |
+| **No second cut unless a queue has outlasted backing off** | 0.890 | 0.89, 0.90 | 1.97 |
+| Behind a long queue, the rate keeps to its ceiling | 0.870 | 0.84, 0.84 | Passed |
+
+An upload at 20 Mbit/s whose round trip has grown to 340 ms still gets 0.83. Its own queue drains so slowly that it passes for TCP's.
+
+## Slow downloads on a testnet
+
+Through the testnet's relays of 50 Mbit/s, 20 MB went up in 4.4 s and came down in 13.1. With the kernel's TCP and relays of 100 Mbit/s, 50 MB took 9.5 s each way on a home line. Each is one run.
+The emulator books a connection's line only during a read, and returns at most 5 ms of it. The exit takes such a short read for an empty socket and pauses, and the emulated line then stands idle.
+
+The commit "Let one read of an emulated connection take several turns" brought the 13.1 s to 6.4. It was removed again, since it changes the rig of the full-size run and had not been tried on many machines. It is worth restoring. Until then, a testnet understates downloads.
+
+## Uploads that take three seconds more
+
+A few real uploads of 8 MB took 4.5 s in place of 1.5. That is the pause of files around a drill, in epochs of 60 s. In a repeat, four uploads were slow, and each held one of the four drills.
+One upload of 42 s on `testnet up` did not recur in 35 more. That network has an exit of 2.7 Mbit/s, through which 8 MB takes at least 26 s, but we do not know that it was drawn.

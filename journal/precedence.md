@@ -103,6 +103,6 @@ The reserve on slow exits is the one strong lever. The model, with slow start, g
 | 6 | 2.15 | 271.1 | 16 | 1 |
 
 On the referee, `95cb334` had 280, 277 and 276 Mbit/s on seeds 9301 to 9303, medians of 2.2, 1.8 and 1.5 s, and p99s of 16, 16 and 42 s. `8b727a2` had 266, 275 and 272; 2.5, 1.7 and 1.6; and 22, 47 and 42.
-Of [the later three pairs](../docs/results.md#beside-tor), we lost the last in goodput and median. That run took 25 s of CPU for each GB and not 17, and 4.61 wire bytes for each of payload and not 4.52. It was not traced.
+Of [the later three pairs](release-figures.md#beside-tor), we lost the last in goodput and median. That run took 25 s of CPU for each GB and not 17, and 4.61 wire bytes for each of payload and not 4.52. It was not traced.
 
 [Lines that chat nearly fills](full-of-chat.md) has the same limit for small messages.

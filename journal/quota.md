@@ -22,3 +22,6 @@ a clean stop. That is about 400 writes a month, and none on an idle relay.
 
 **Counting.** The relay counts its own bytes and estimates TCP's headers, since interface counters
 would include other programs. `bench/relay-limits.sh` compares the two.
+
+**Running out.** The relay asks to be left out of the consensus two hours or a tenth of the allowance ahead, whichever is less. With 1% left it takes no new circuits.
+A relay that cannot record its count pauses once it has used the 0.5% that it wrote ahead. After a change of `reset_day`, the use so far counts until the new day next comes.

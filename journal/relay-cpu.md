@@ -159,6 +159,46 @@ The machine's load is now read by a raw call, so nothing wakes a sleeping monito
 The testnet's emulator held each outgoing datagram on a timer, which a nap makes late. On one machine it now labels datagrams as it does for a switch, and its TCP line reuses its buffers.
 That is a gain of the rig, and of no use to a relay. In one pair of runs side by side, the network took 16.0 cores per Gbit/s in place of 16.4, and the warm p99 was 549 ms in place of 563.
 
+## Fifth round: cheaper wake-ups
+
+Relays took 0.49 of Tor's CPU, and naps were not to grow. Among 24 relays a packet cost about 9 µs and a wake-up about 75, so each made half of the whole. Five exits took over a third.
+
+| Change | Its own gain |
+| --- | --- |
+| A forwarder holds its thread in a nap, and idles to the runtime only once in 50 ms. That is enough to keep the monitor asleep. | 5% of forwarders |
+| A turn fetches its endpoint and its next free cells ahead | 3% of forwarders, which is near the noise |
+| The first 8 MB of the heap go on huge pages too | Not measured alone. It costs 3 MB. |
+| The release of `lanternpost-relay` is [optimised by a profile](../packaging/profile.sh). That small program compiles again in 60 CPU seconds. | 3% |
+
+Two runs differ by more than any of these. So for the first two rows one build switched between the variants four times a second, and we sorted its `perf` samples by their times.
+These builds then ran side by side on the referee's `peak`, with 44 relays for 12 s, on seeds 701 to 706. That kept 70% of 32 cores busy, so all naps were longer than on a calm machine.
+
+| Build | CPU s per GB | Mean | Small p99, ms |
+| --- | --- | --- | --- |
+| Before | 21.5, 20.4, 21.0, 21.3, 20.6, 20.8 | 20.9 | 646 to 735 |
+| The first three changes | 19.8, 19.7, 19.4, 19.8, 19.6, 20.4 | 19.8 | 618 to 724 |
+| The same as `lanternpost-relay`, which takes 28 MB in place of 71 | 19.7, 20.0, 19.7, 19.9, 20.2, 20.5 | 20.0 | 628 to 730 |
+| And with a profile | 19.6, 18.8, 19.4, 19.3, 19.3, 19.9 | 19.4 | 635 to 740 |
+
+**The goal of 0.45 is met on `peak`, but not on a network a third of its size.** These runs of 20 s alternated with Tor's.
+
+| CPU s per GB | Tor `-nodelay` | Relays | Their share |
+| --- | --- | --- | --- |
+| 60 relays on 32 quiet cores, seeds 8811 to 8813 | 41.4, 40.2, 42.6 | 18.1, 16.7, 16.4 | 0.44, 0.42, 0.38 |
+| 20 relays on four cores of a busy guest, seeds 821 to 823 | 34.6, 37.4, 35.9 | 19.6, 17.3, 18.5 | 0.57, 0.46, 0.52 |
+
+On the latter seeds the old build took 18.4, 20.1 and 20.2, and the new one in turn 16.1, 20.1 and 17.4. Small messages' p99 was 672, 750 and 635 ms, and then 705, 738 and 725.
+
+A profile of the cost run shows 7% less in forwarders, and no gain in exits. With its short epochs a relay's timers wake the monitor four times a second, which now takes longer to fall asleep again.
+
+The price is that a busy forwarder's directory traffic and timers may again wait 50 ms. A second port is served after every nap.
+
+| What lost | Result |
+| --- | --- |
+| Reading the hot code as data after each nap: a line of each page, 1,900 lines or 4,000 | Within 2% for forwarders, and within the noise for exits. The reads cost about what they save. |
+| Fetching ahead a socket's headers, a link's other circuits, and a download's circuit | Within 1% |
+| Letting an exit's monitor sleep, by raw socket options and 12 ms of idle naps in each 128 | The monitor fell from 6% of exits to 3%, and the idle naps cost as much. With one idle nap in 50 ms it did not fall. |
+
 ## Offload
 
 The referee's devices have no offload, so there the kernel cuts a train up itself, and only the route lookups are saved. A real train can stay

@@ -26,6 +26,9 @@ These replays have differences of 120 kB and epochs of 32 s. The gateway takes 2
 We had guessed that a starved entry would hold the consensus back too. It did not: with a third to three quarters of its downloads held up, new streams waited at most 0.6 s under the old rule.
 The fetch gets no more chat than any one circuit may have, so a client gains nothing new by feigning a shortage. The slow gateway's own p99 during the fetch was 0.9 to 2.3 s before, and is 1.5 to 2.7 s now.
 
+**Its tester,** a model, added loss, pauses, a slow line and slower CPUs, and new streams waited at most 2.4 s. With a socket of only 100 packets, which drops chat too, some were unanswered after 25 s on one seed of six.
+Pacing the fetch, so that none of it spills into bulk, made that two of six, and was not kept.
+
 **A false reproduction.** Pausing every entry for 100 ms in each 150 also stopped new streams for good. The replay's authorities had looked during a pause, and listed no entry.
 
 ## Who waited after the outage
@@ -43,7 +46,16 @@ In the 10 s after it, 55,800 of 2.70 million messages with intact ends took over
 It shed bulk from before the return, and for 10 s its switch alone was a second late at the p99. It held three inboxes and a relay of 588 Mbit/s, so it also slowed other machines' users.
 
 Of the 81,700 messages that took over 1 s in the first 10 s, its hosts were an end 41,100 times, and those of the next machine 6,100 times. A message with two ends there counts twice.
-The records do not name the ends of those over 1.5 s, so they cannot show that the goal would have been met without that machine. The return's extra load may also have deepened its collapse.
+The records do not name the ends of those over 1.5 s. So we fitted each sound machine's count of them, by least squares, to the ends of its messages over 1 s.
+
+| Over 1.5 s from sound machines, by the fit | First 10 s | Next 20 s |
+| --- | --- | --- |
+| With an end on machine 115 | 28,800 | 19,100 |
+| On four other machines that lost much time | 2,400 | none |
+| On a machine that had been cut off | 1,600 | 2,100 |
+| None of these, which includes all that returned middles caused | 2,800 | 1,200 |
+
+With its own users, that machine thus had three fifths of the slow messages, and the returning users and hosts a quarter. Without it there would have been about 22,000, which is within the goal. The return's extra load may have deepened its collapse.
 
 We replayed an outage of 20 s with 32 relays of 4 Mbit/s, 20 lanes, ten client hosts and 17 Mbit/s. An epoch began during it. This was before the change above.
 
@@ -61,5 +73,8 @@ Those refusals meet only new circuits. We left failover as it was.
 
 - **A returning gateway needs CPU for its backlog.** In a replay with 620 users, the p99 was normal 4 s after the return if packets cost nothing. At 0.3 ms each that took 12 s, and the busiest conversations came last. The change above did not clearly shorten a return.
 - On three of the twelve machines, some new streams waited until 30, 45 and 58 s after the return, though files moved as usual. They went on together, which points to the consensus again. Replays with loss, jitter or a short CPU at the return did not show it.
-- A difference could leave out the prekeys that its base has. That needs a new format.
+  Nor did twelve real gateways on three cores: they had it 9 to 15 s after their return with that run's program, and 4 to 10 s with the change above.
+  But the code could explain such waits. A fetch that began within the grace, as these did, had no rival for two minutes while it trickled. Now another entry is asked once an answer has taken 2 s more than it would at 16 kB a second.
+  In a test with an entry that sends 2 kB a second, the wait is at most 12 s, where the answer takes 60.
+- A difference could leave out the prekeys that its base has. But an inbox makes a new one each hour, so with epochs of an hour that saves nothing, and [short epochs do not show in the waits](full-size.md#what-the-second-runs-records-say).
 - An entry whose line is full also slows the fetch. At 1.5 Mbit/s, new streams waited 9 s after an epoch began, and 0.9 s if the consensus always went as chat. An epoch of an hour leaves over two minutes for the fetch, where one of 32 s leaves a few seconds.

@@ -20,6 +20,20 @@ An envelope that is made again has another `id` at the inbox, so it carries a ta
 
 The first version swept envelopes before a reply had closed their send's record, so they stayed until the next send. It now sweeps after each such change.
 
+## The same file under one key
+
+`Send`, the outbox's sealed copy and its unsealed copy each had their own idea of a repeat. We knew of one double: sealed files of one name, given once by path and once as content.
+A test that gives random letters under one key found more, and failed on all of its eight runs. The unsealed outbox knew a twin (a second file of the same name and content) or a nameless file by its place, so another order delivered it again. An unsealed `Send` delivered only one of two twins.
+
+Now there is one rule: a file is its key, name and content, and the number of twins before it in its letter. The difficulty is that a label is sealed before the content is read.
+
+| Option | Against |
+| --- | --- |
+| Number the files of one name in order | A repeat in another order, or of only some files, doubles. |
+| Take twins for one file | A letter of two files arrives as one, though both are called saved. |
+| Put the number after the content | Reporters' programs would have to upgrade first. |
+| **Read a file twice if an earlier one has its name** | One that is given as content waits on disk, encrypted, while it is sealed. |
+
 ## Who wrote it
 
 age authenticates no sender, so an operator could add a tip with its own reply key to a source's stream.

@@ -49,3 +49,14 @@ A relay that slows its rival can now send more bytes to its accomplice. The [pri
 | With two exits and halved lines | 8 | **10.1** | 7.7 |
 
 Bold figures miss. Small messages' p99 at load 0.8 was 4.6 s on seed 9711 against dadca897's 1.9, and 1.1 against 2.1 on seed 1. With two exits it was 2.4 and 3.2. We have not traced that.
+
+We later ran the defaults at load 0.8 once on each of three more seeds, without pinning exits. The new build was "Let a backup from before the upgrade vouch for what it holds", and dadca897 had only `-files-at-once` added to its replay.
+
+| P99 in seconds | 9901 | 9902 | 9903 |
+| --- | --- | --- | --- |
+| Attachments, dadca897 | 41.8, and 14 did not arrive | 28.9 | 17.6 |
+| Attachments, now | 36.7 | 22.9 | 22.7 |
+| Small messages, dadca897 | 1.6 | 1.7 | 1.2 |
+| Small messages, now | 1.0 | 1.4 | 1.3 |
+
+The attachments' mean is 0.93 of dadca897's, where the model gave 0.91 and the goal is 0.8. The seeds differ by far more than the builds do. In the model only two exits for all reach the goal, and that doubles exposure.

@@ -41,7 +41,7 @@ and a backup made of hard links would be destroyed, so a file that still has a n
 
 ## Many small files
 
-`bench/many-files.sh --scenario $PWD/internal/lab/testnet/testdata/fast` moves 200 files of 20 kB, with 5 ms between hosts. These are three rounds each on a busy 32-core AMD EPYC.
+`bench/many-files.sh --scenario $PWD/lab/testnet/testdata/fast` moves 200 files of 20 kB, with 5 ms between hosts. These are three rounds each on a busy 32-core AMD EPYC.
 The last two rows had four cores to themselves, and the first did not.
 
 | Files at once | `send` | `replies --into` |
@@ -123,3 +123,7 @@ It escapes the same characters as the plain output, since JSON is often read in 
 Commands that run side by side each add a mark to the file, and a state with no room left for marks tells of a loss. A test of 40 processes did not show that, since their files shared transactions, and so marks.
 With 34 files saved one after another it did (`TestMoreCommandsThanAStateHasMarksTellOfNoLoss`). A limit on commands would have made them wait for each other's uploads.
 So the command that stores the eighth mark connects once more while the others wait, and the inbox replaces them all by one.
+
+## The lock
+
+The key comes from Argon2id (64 MiB, 3 passes), and the file is sealed with XChaCha20-Poly1305. Whoever copies it can try several passphrases a second on each core.

@@ -34,6 +34,9 @@ A letter also stayed "Saved" once `replies` had taken the news of its loss, and 
 The server now reads the conversation's file each second, and at each look at the outbox. Without a receipt of its own, it calls a letter saved only if the file does.
 The file counts losses but does not keep what they took, so after another program's loss the saved letters become unsure. Opening a locked conversation derives its key twice for this.
 
+A file that the page can no longer open may have a new passphrase, or be a locked conversation that has followed a forgotten one. The page cannot tell which, and at first kept its texts on show.
+It now drops them in both cases. The draft stays folded away, for a user who has only run `lock`, until the file is seen to be gone or another's.
+
 ## Time to the receipt
 
 These are the means of three alternating runs of `BenchmarkReceipt` in `internal/page`, for sealed letters through `lanterntest`'s relays. Each run has 100 texts, and 3 of each other letter.

@@ -1,5 +1,7 @@
 # Leaving room after a stall
 
+[A later design](pauses.md) tried to replace the caution that this entry describes, and lost at the full size.
+
 ## The problem
 
 In [a surge whose chat fits](lagging-readers.md), chat's p99 was 1.6 to 2.7 s. Without the attachments, the same chat on the same cores had 0.69 s, which is the floor. So bulk cost chat a second or more.

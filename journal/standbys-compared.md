@@ -51,3 +51,5 @@ If one is silent, that takes half a second, or five for a run's first comparison
 
 PostgreSQL cannot keep standbys from overwriting their log, so the manual recovers by a dump. If every standby with the later commits has been named as gone, been put back too, or overwritten its log, only a folder's note shows an old disk.
 Nothing on that disk can say which folders know better, so it is served until one of them reaches it.
+
+Nothing is acknowledged while every standby takes the log and does not replay it. A long query can cause that for up to `max_standby_streaming_delay`, which is 30 s by default.

@@ -41,3 +41,5 @@ Reading the rest for the same fault found three more ways to delete early:
 - chrony can correct a clock by running it a twelfth fast. `CLOCK_BOOTTIME` runs fast with it, and each sweep's change was too small to count as a jump. The retention now reads the raw clock, and adds small changes up (`TestAClockThatRunsFastDeletesNothingEarly`).
 - Of more than 64 jumps the least was believed, though it could be days. Two are now joined (`TestManyStartsDoNotMakeAWrongClockBelieved`). The first try joined the two nearest in age, so the oldest kept moving on and never ended, and a message of two hours was over a minute late. The gap that a join leaves now decides.
 - An unfinished upload's week was judged by a clock that follows a wrong one at a day an hour. It now has a watch of its own (`TestAnUnfinishedUploadLastsItsWeekUnderAClockThatIsAhead`).
+
+**What remains.** No wrong clock deletes more than five seconds early, except that correcting a clock that was behind can take four minutes off, and eight more for each further process.

@@ -19,7 +19,7 @@ proof that UDP worked. With only outgoing UDP blocked, a download was reset afte
 links report whether they are answered, and what they carry. Silence turns at once. UDP that is only poor may be
 throttled, or the whole path may be bad, and nothing but trying TLS tells which.
 
-On a 10 Mbit/s line in virtual time (`routes_test.go` in `internal/lab/circuittest`):
+On a 10 Mbit/s line in virtual time (`routes_test.go` in `lab/circuittest`):
 
 | Rule for keeping TLS | What happened |
 | --- | --- |
@@ -67,6 +67,8 @@ no entry has answered by UDP, and `stuck-udp-flow.sh` connects after 8.2 s. Chan
 
 **A crowded address.** 70 sources behind one address delivered 64 messages, and the other six were told to check their connection. A higher fixed limit would let fewer addresses fill an entry.
 An address may now exceed 64 while half the places are free, and all 70 deliver. The refusal is a bare TLS alert, since a frame inside TLS would cost the entry a handshake.
+
+A client never follows its entry to a new address, since a network could otherwise keep the link after the user has left it.
 
 ## Figures from the second release
 

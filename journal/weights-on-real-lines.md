@@ -1,7 +1,7 @@
 # Shared limits, missed calls, and networks without witnesses
 
 [witnesses.md](witnesses.md) left several faults. This entry records what mended them, and the aims that we could not meet.
-Unless a row says otherwise, figures are from `lanternpost sim run examples/sim/SPEC.toml`, as a range over three seeds that had no part in the tuning.
+Unless a row says otherwise, figures are from `lanternpost sim run lab/sim/specs/SPEC.toml`, as a range over three seeds that had no part in the tuning.
 
 ## Settings that are too high, behind a shared limit
 

@@ -38,3 +38,8 @@ The roster of stream IDs stays in the clear, because the API lists streams in th
 
 A message that is older than that can be called neither saved nor refused, so it gets a code of its own, whose outcome is unknown. A reply's key also lasts while the reply is held: a service that repeats a few pages
 after a crash can have sent one busy stream more than 1,024.
+
+## What a stream leaves
+
+With 4,096 reply keys, a stream without files leaves at most about 800 kB. Beside each key is a digest of its reply, so someone who has the store and guesses the key can test a guess at the content. A random key or a message's `id` prevents that.
+Once a stream has been expired for a week and holds nothing, only its ID is left, for ten years.

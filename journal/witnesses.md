@@ -10,7 +10,7 @@ counted in the next, so a cheat that stayed for weeks had no bound. [measurement
 - **Named with probes** (08f6854, in the simulator only) names witnesses, and keeps those probes as the measure.
 - **Named, drills alone** (0ed7006 to e8f4e0a) is what we kept. Its last column is the same code with no names, where senior relays stand in.
 
-Figures are from `lanternpost sim run examples/sim/SPEC.toml --seeds 701`, one seed each. The attackers' specs, `noisy` and `noisy-shifts` have 20% noise and miss a tenth of the calls,
+Figures are from `lanternpost sim run lab/sim/specs/SPEC.toml --seeds 701`, one seed each. The attackers' specs, `noisy` and `noisy-shifts` have 20% noise and miss a tenth of the calls,
 which is harsher than earlier entries' runs. Specs that last four days were cut to 24 or 48 epochs. The `months` specs have 500 relays. A star marks a run of f14f96b.
 
 | Gain: mean; best epoch | Anonymous | Named with probes | Named, drills alone | No names |
@@ -42,6 +42,14 @@ relay carries an upload. One that does not pause them reads spare capacity, or e
 
 Without names we are no better than before against a large cheat, and worse against a small one at a founding. It needs only claims that outweigh the honest ones, where it used to need as many identities.
 Starting the climb from the median whenever most relays' best pairs pass brought `months-sixth` to 1.8 in its first twelve epochs. But real relays behind a shared limit pass their best pairs too, and lost their proportions, so we did not keep it.
+
+## How tight the bound is
+
+With honest witnesses, [a line counts once](../docs/weights.md#why-a-line-counts-once). No drill changes who is a witness, so that holds for any time and any number of identities. Beside the forgiven drills, these loosen it:
+
+- Pairs whose witness was silent are assumed to have done as well as the others.
+- Honest relays read somewhat under their lines, because of noise and their users' messages.
+- If cheats hold a part *x* of the witnesses' size, a line counts up to 1/(1 − 1.25*x*) times. With a `probe_length` under 400 ms, one that once proved more can keep 1/(1 − 3*x*) times.
 
 ## A founding needs names
 

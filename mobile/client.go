@@ -1,6 +1,12 @@
 // Package mobile is package lanternpost in the types that gomobile binds to Java
 // and Objective-C. Each method does what its namesake there does. Those that take
 // a [Scope] block, so call them off the main thread.
+//
+// [Cause] and [Refused] take the place of errors.Is, and [LossOf] gives the fields of a loss.
+// Listeners take the place of callbacks and channels. They are called on any thread, and may
+// throw only where that is declared. An empty array is null, so test a reply's body before you use it.
+//
+// Plain connections, Isolate, NewUser, a conversation's Send and a stream's Watch are not bound.
 package mobile
 
 import (

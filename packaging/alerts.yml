@@ -22,7 +22,7 @@ groups:
         for: 3h
         labels: {severity: warning}
         annotations:
-          summary: The consensus does not list the relay. `lanternpost status` says why.
+          summary: The consensus does not list the relay. `lanternpost-relay status` says why.
       - alert: LanternpostRelayConsensusStale
         expr: lanternpost_relay_consensus_stale == 1
         for: 30m

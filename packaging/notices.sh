@@ -1,8 +1,10 @@
 #!/bin/sh
-# Prints the licence notices of all that is linked into the program for $GOOS and $GOARCH.
+# Prints the licence notices of all that is linked into a program for $GOOS and $GOARCH.
 # It fails if a module has none.
+# Usage: packaging/notices.sh PROGRAM
 set -eu
 cd "$(dirname "$0")/.."
+program=${1:?usage: packaging/notices.sh PROGRAM}
 
 # notices_in DIR... lists the notices that lie directly in those folders.
 notices_in() {
@@ -28,9 +30,9 @@ show() {
 
 tab=$(printf '\t')
 packages=$(CGO_ENABLED=0 go list -deps \
-	-f "{{with .Module}}{{if not .Main}}{{.Path}} {{.Version}}$tab{{.Dir}}$tab{{\$.Dir}}{{end}}{{end}}" ./cmd/lanternpost)
+	-f "{{with .Module}}{{if not .Main}}{{.Path}} {{.Version}}$tab{{.Dir}}$tab{{\$.Dir}}{{end}}{{end}}" "./cmd/$program")
 
-echo "The lanternpost program includes the following software, unchanged, under these terms."
+echo "The $program program includes the following software, unchanged, under these terms."
 echo "The source of each is the Go module of that name and version: go mod download NAME@VERSION."
 show "Go $(go env GOVERSION)" "$(go env GOROOT)"
 printf '%s\n' "$packages" | LC_ALL=C sort |

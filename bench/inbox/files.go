@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // largestFile bounds the log-normal sizes.
@@ -71,7 +71,7 @@ func (f files) send(ctx context.Context, remote *inbox.Remote, sources []*source
 		begun += size
 		group.Go(func() (err error) {
 			s, at := sources[i%len(sources)], rand.IntN(largestFile)
-			file := message.Attachment{Name: strconv.Itoa(at), Content: bytes.NewReader(content[at : at+size]), Size: int64(size)}
+			file := sourceside.Attachment{Name: strconv.Itoa(at), Content: bytes.NewReader(content[at : at+size]), Size: int64(size)}
 			if !f.Replies {
 				return s.Attach(ctx, file)
 			}

@@ -21,8 +21,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/lab/figures"
 )
 
 type load struct {
@@ -37,7 +38,7 @@ type load struct {
 }
 
 type source struct {
-	*message.Stream
+	*sourceside.Stream
 	id   inbox.StreamID
 	sent uint64
 
@@ -48,7 +49,7 @@ type source struct {
 
 type pending struct {
 	due      time.Time
-	delivery *message.Delivery
+	delivery *sourceside.Delivery
 }
 
 func main() {
@@ -136,8 +137,8 @@ func (l load) connect(ctx context.Context, config inbox.Config) ([]*source, erro
 	group.SetLimit(64)
 	for i := range sources {
 		group.Go(func() error {
-			state := message.NewState(address, time.Now())
-			sources[i] = &source{Stream: message.Open(ctx, state, dial), id: state.ID()}
+			state := sourceside.NewState(address, time.Now())
+			sources[i] = &source{Stream: sourceside.Open(ctx, state, dial), id: state.ID()}
 			patient, cancel := context.WithTimeout(ctx, 20*time.Second)
 			defer cancel()
 			_, err := sources[i].Welcome(patient)
@@ -217,7 +218,7 @@ func (s *source) await(ctx context.Context) (err error) {
 
 func upload(ctx context.Context, s *source) (total int64) {
 	content := noise(16 << 20)
-	for s.Attach(ctx, message.Attachment{Content: bytes.NewReader(content), Size: int64(len(content))}) == nil {
+	for s.Attach(ctx, sourceside.Attachment{Content: bytes.NewReader(content), Size: int64(len(content))}) == nil {
 		total += int64(len(content))
 	}
 	return total

@@ -17,8 +17,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/lab/figures"
 )
 
 // users write to each other through the forward command, and check all that they get.
@@ -44,7 +45,7 @@ const (
 )
 
 type user struct {
-	*message.Stream
+	*sourceside.Stream
 	id   inbox.StreamID
 	sent uint64
 	last map[uint64]uint64 // the number of the last letter from each sender
@@ -126,12 +127,12 @@ func (c *crowd) connect(ctx context.Context) error {
 	group.SetLimit(1024)
 	for i := range c.all {
 		address.HostPort = c.Processes[i%len(c.Processes)]
-		state := message.NewState(address, time.Now())
+		state := sourceside.NewState(address, time.Now())
 		if err := arrivals.Wait(ctx); err != nil {
 			return err
 		}
 		group.Go(func() error {
-			stream := message.OpenAt(ctx, state, message.Route{KeepAlive: 30 * time.Second, Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
+			stream := sourceside.OpenAt(ctx, state, sourceside.Route{KeepAlive: 30 * time.Second, Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
 				return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
 			}})
 			c.all[i] = &user{Stream: stream, id: state.ID(), last: map[uint64]uint64{}}

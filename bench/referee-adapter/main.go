@@ -17,16 +17,16 @@ import (
 	"lanternpost/internal/authority"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/testnet/layout"
+	"lanternpost/lab/scenario"
+	"lanternpost/lab/testnet/layout"
 )
 
 const port = 9030
 
 var commands = map[scenario.Kind]string{
-	scenario.Authority: "authority --config " + authority.ConfigFile,
-	scenario.Relay:     "relay run --config " + layout.RelayFile,
-	scenario.Client:    "proxy --gateway --listen 127.0.0.1:9050 --state-dir state --network " + layout.NetworkFile,
+	scenario.Authority: "lanternpost authority --config " + authority.ConfigFile,
+	scenario.Relay:     "lanternpost-relay relay run --config " + layout.RelayFile,
+	scenario.Client:    "lanternpost proxy --gateway --listen 127.0.0.1:9050 --state-dir state --network " + layout.NetworkFile,
 }
 
 func main() {
@@ -51,10 +51,6 @@ func main() {
 
 // prepare writes every host's keys, configuration and launcher.
 func prepare(workDir string, nodes []layout.Node) error {
-	program, err := exec.LookPath("lanternpost")
-	if err != nil {
-		return err
-	}
 	private := layout.New(rand.Uint64(), nodes, time.Hour)
 	for _, node := range nodes {
 		if node.Kind == scenario.Destination {
@@ -69,7 +65,12 @@ func prepare(workDir string, nodes []layout.Node) error {
 		if err := private.Write(dir, node); err != nil {
 			return err
 		}
-		launcher := fmt.Appendf(nil, "#!/bin/sh\nexec '%s' %s\n", strings.ReplaceAll(program, "'", `'\''`), commands[node.Kind])
+		name, arguments, _ := strings.Cut(commands[node.Kind], " ")
+		program, err := exec.LookPath(name)
+		if err != nil {
+			return err
+		}
+		launcher := fmt.Appendf(nil, "#!/bin/sh\nexec '%s' %s\n", strings.ReplaceAll(program, "'", `'\''`), arguments)
 		if err := os.WriteFile(filepath.Join(dir, "launch"), launcher, 0o755); err != nil {
 			return err
 		}

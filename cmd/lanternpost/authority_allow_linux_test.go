@@ -11,7 +11,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // awaitOutput repeats a command until it prints want so many times.
@@ -95,7 +95,7 @@ func TestAllowingChangesOnlyTheListOrElseNothing(t *testing.T) {
 	leaves(edited, "error.*nothing was changed: no authority answers", "allow", inbox)
 	n.start("authority")
 	n.awaitOutput(1, "Reloaded", "authority", "reload")
-	if mode := testkit.Must(os.Stat(filepath.Join(n.dir, "state", reloadSocket))).Mode(); mode.Perm() != 0o600 {
+	if mode := testkit.Must(os.Stat(filepath.Join(n.dir, "state", "reload.sock"))).Mode(); mode.Perm() != 0o600 {
 		t.Errorf("the socket has mode %v", mode)
 	}
 

@@ -8,7 +8,7 @@ import (
 )
 
 func TestKnownBugPromisesUntested(t *testing.T) {
-	if untested := strings.Count(manualPages(t)["docs/promises.md"], "**none**"); untested > 0 {
+	if untested := strings.Count(manualPages(t)["docs/promises.md"], "**untested**"); untested > 0 {
 		t.Errorf("no test holds %d parts of the promises", untested)
 	}
 }

@@ -11,6 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"lanternpost/internal/cli"
+	"lanternpost/internal/cli/relaycmd"
+	"lanternpost/internal/cli/sourcecmd"
+
 	"github.com/alecthomas/kong"
 )
 
@@ -69,7 +73,7 @@ func TestLinksLeadToFilesAndHeadings(t *testing.T) {
 	pages := readTree(t, ".md")
 	link := regexp.MustCompile(`\]\(([^):\s]+)\)`)
 	for name, text := range pages {
-		if name == "packaging/archive-readme.md" {
+		if path.Dir(name) == "packaging/readmes" {
 			continue // its links count from a release archive
 		}
 		prose := inlineCode.ReplaceAllString(fencedCode.ReplaceAllString(text, ""), "")
@@ -120,20 +124,21 @@ func TestThePromisesNameTestsThatExist(t *testing.T) {
 }
 
 func TestDocumentedCommandsAndFlagsExist(t *testing.T) {
-	grammar, err := kong.New(&commands{}, append(exactArguments, kong.Vars{"version": ""})...)
-	if err != nil {
-		t.Fatal(err)
+	grammars := map[string]*kong.Node{
+		"":        everyRole.Model(),
+		"-source": cli.Program{Roles: []any{new(sourcecmd.Commands)}}.Model(),
+		"-relay":  cli.Program{Roles: []any{new(relaycmd.Commands)}}.Model(),
 	}
 	// A command line starts with the program's name. In a sentence, one with a flag may leave that out.
-	commandLine := regexp.MustCompile("(?m)(?:^|[ (`])lanternpost ([a-z][^`#)\n]*)|`((?:send|replies|lock|forget|inbox|relay|authority|testnet|sim) [^`\n]*--[^`\n]*)`")
-	// The name is also a system user's, a flag's value, and the start of signatures' contexts.
-	otherUse := regexp.MustCompile("useradd .*|-u lanternpost|--program lanternpost|`lanternpost [a-z ]+ [0-9]`")
+	commandLine := regexp.MustCompile("(?m)(?:^|[ (`])lanternpost(-source|-relay)? ([a-z][^`#)\n]*)|`((?:send|replies|lock|forget|inbox|relay|authority|testnet|sim) [^`\n]*--[^`\n]*)`")
+	// The name is also a system user's, a unit's, a flag's value, and the start of signatures' contexts.
+	otherUse := regexp.MustCompile("useradd .*|systemctl [^`\n]*|-u lanternpost|--program lanternpost|`lanternpost [a-z ]+ [0-9]`")
 	checked := 0
 	for name, text := range manualPages(t) {
 		text = otherUse.ReplaceAllString(strings.ReplaceAll(text, "\\\n", ""), "")
 		for _, match := range commandLine.FindAllStringSubmatch(text, -1) {
 			checked++
-			if word := unknownWord(grammar.Model.Node, strings.Fields(match[1]+match[2])); word != "" {
+			if word := unknownWord(grammars[match[1]], strings.Fields(match[2]+match[3])); word != "" {
 				t.Errorf("%s: the program does not know %q in %s", name, word, match[0])
 			}
 		}

@@ -2,19 +2,16 @@ package main
 
 import (
 	"fmt"
-	"path/filepath"
 	"testing"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnOldRetryIsWarnedOf(t *testing.T) {
 	t.Parallel()
 	r := newRestorable(t)
-	remote := testkit.Must((&inboxCommand{Dir: filepath.Join(r.dir, "tips")}).connect())
-	defer remote.Close()
-	id := testkit.Must(remote.Streams(t.Context(), inbox.StreamID{}, 1))[0].ID
+	remote, id := r.remote()
 	reply := []string{"inbox", "reply", r.stream, "--key", "k", "thanks"}
 	for round := range 8 { // which make 17 keys more than the 4,096 that are remembered
 		r.run("^Reply 1 is saved", reply...)

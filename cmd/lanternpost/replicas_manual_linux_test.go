@@ -8,10 +8,10 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
-// fleet does what docs/operating-replicas.md says. Each machine is a folder, and ports on loopback.
+// fleet does what docs/replicas.md says. Each machine is a folder, and ports on loopback.
 type fleet struct {
 	machines []*operator
 	peers    []string
@@ -20,7 +20,7 @@ type fleet struct {
 
 // newFleet takes a machine that has an inbox.
 func newFleet(first *operator) *fleet {
-	first.page = manualPages(first.T)["docs/operating-replicas.md"] + first.page
+	first.page = manualPages(first.T)["docs/replicas.md"] + first.page
 	f := &fleet{machines: []*operator{first, nil, nil}, tokens: testkit.Must(os.MkdirTemp("/dev/shm", "lanternpost-test-"))}
 	first.Cleanup(func() { first.check(os.RemoveAll(f.tokens)) })
 	for range f.machines {

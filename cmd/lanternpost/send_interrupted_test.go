@@ -16,7 +16,7 @@ import (
 	"testing"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 
@@ -242,16 +242,5 @@ func testLinkedConversation(p *tips) {
 	p.run("Erased", "forget")
 	if left := p.files(); len(left) != 1 {
 		p.Errorf("left: %q", left)
-	}
-}
-
-func TestAFileThatChangesIsNotSent(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "growing")
-	testkit.Must(0, os.WriteFile(path, []byte("start"), 0o600))
-	files := testkit.Must(openFiles([]string{path, path}))
-	defer closeFiles(files)
-	testkit.Must(0, os.WriteFile(path, []byte("start and more"), 0o600))
-	if _, err := files[0].ReadAt(make([]byte, 5), 0); err == nil || len(files) != 1 {
-		t.Errorf("%d files, and a read gave %v", len(files), err)
 	}
 }

@@ -2,23 +2,22 @@ package main
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
+	"time"
 
-	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/conversation/folder"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 
@@ -29,7 +28,7 @@ func TestSourceIsToldTheTruth(t *testing.T) {
 		"texts and paths are used as given":             testExactArguments,
 		"a file that is on disk counts as received":     testSavedFileIsTaken,
 		"many files arrive in order, each of them once": testManyFiles,
-		"a message that may be saved keeps its file":    testUnknownOutcomeKeepsTheConversation,
+		"a message for a wrong host reaches the right":  testUnknownOutcomeAtAWrongHost,
 	} {
 		t.Run(name, func(t *testing.T) { test(newTips(t, network)) })
 	}
@@ -83,42 +82,17 @@ func testSavedFileIsTaken(p *tips) {
 	p.run("Reply 2 has been deleted at the inbox.\n  Saved as .*"+second, "replies", "--all", "--into", "new/folder")
 }
 
-// One exit can pass on early data and then fake a wrong key, so only a refusal lets the file go.
-func testUnknownOutcomeKeepsTheConversation(p *tips) {
+func testUnknownOutcomeAtAWrongHost(p *tips) {
 	address := testkit.Must(message.ParseAddress(p.address))
 	address.HostPort = "mistyped.test:1"
-	for _, outcome := range []error{message.ErrRefused, message.ErrUnknown} {
-		file := testkit.Must(conversation.Create(filepath.Join(p.dir, "conversation.toml"), message.NewState(address, testkit.Must(os.Stat(p.dir)).ModTime()), nil))
-		sending := testkit.Must(file.BeginUnder(p.Context(), "", []byte("minutes"), nil))
-		_, err := file.SendTexts([]*conversation.Sending{sending}, func([]conversation.Attempt) (int, error) {
-			return 0, fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox)
-		})
-		sending.Close()
-		err = new(sendCommand).wrongAddress(err, file.EraseIfUnused)
-		if kept := p.read("conversation.toml") != nil; kept != errors.Is(outcome, message.ErrUnknown) || kept != strings.Contains(err.Error(), "may have arrived") {
-			p.Errorf("the file is kept: %v, after %v", kept, err)
-		}
-	}
+	file := testkit.Must(conversation.Create(filepath.Join(p.dir, "conversation.toml"), sourceside.NewState(address, time.Now()), nil))
+	sending := testkit.Must(file.BeginUnder(p.Context(), "", []byte("minutes"), nil))
+	_, _ = file.SendTexts([]*conversation.Sending{sending}, func([]conversation.Attempt) (int, error) {
+		return 0, fmt.Errorf("%w: %w", sourceside.ErrUnknown, encryption.ErrWrongInbox)
+	})
+	sending.Close()
 	p.run("Saved", "send", "--to", p.address, "minutes") // the same key at its right host
 	p.expect("minutes")
-}
-
-func TestNobodyIsToldToRunACommandAgainInVain(t *testing.T) {
-	for want, err := range map[string]error{
-		"the inbox are of different versions":   message.ErrVersion,
-		"the network are of different versions": lanternpost.ErrVersion,
-		"release of lanternpost":                message.ErrProtocol,
-		"not with the network":                  &fs.PathError{Op: "write", Path: "form.part", Err: syscall.ENOSPC},
-		"Check the proxy":                       lanternpost.ErrProxy,
-		"your network file are fine":            lanternpost.ErrCrowdedAddress,
-		"newer network file":                    lanternpost.ErrStaleDirectory,
-		"Let it finish":                         lanternpost.ErrConversationBusy,
-		"--moved":                               lanternpost.ErrUnreachable,
-	} {
-		if advice := adviceFor(fmt.Errorf("%w: %w", lanternpost.ErrUnknown, err), true, sendAgain); !strings.Contains(advice, want) || strings.Contains(advice, sendAgain) {
-			t.Errorf("for %q the advice is %q", err, advice)
-		}
-	}
 }
 
 func testManyFiles(p *tips) {
@@ -128,7 +102,7 @@ func testManyFiles(p *tips) {
 		p.write(want[i], testkit.Random(1+i))
 		send = append(send, "--file", want[i])
 	}
-	p.write(want[64], testkit.Random(message.SmallFile+1))
+	p.write(want[64], testkit.Random(sourceside.SmallFile+1))
 	p.startStalled(send...)()
 	p.run("Saved: "+strings.Join(want, ".*Saved: "), send...)
 	got, streams := p.arrived()

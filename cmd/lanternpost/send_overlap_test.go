@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // restorable is a conversation with an inbox that can go back to a backup.
@@ -68,21 +68,21 @@ func TestCommandsThatOverlap(t *testing.T) {
 				r.stall.Store(true) // so that it cannot finish before the loss is told
 				r.run("Saved", "send", "--file", "small")
 				r.restore()
-				r.run("error.*the last file", "replies")
+				r.fails("Warning.*the last file.*error", "replies")
 				r.stall.Store(false)
 				r.restart(func() {})
 			}); !upload.ProcessState.Success() {
 				r.Fatal(said)
 			}
 			r.restore()
-			r.run("error.*the last file", "replies")
+			r.fails("Warning.*the last file.*error", "replies")
 		},
 		"a reply that a waiting command shows is not new again": func(r *restorable) {
 			r.backUp()
 			_, rest := r.startWaiting("replies", "--wait")
 			r.run("Saved", "send", "two")
 			r.restore()
-			r.run("error.*message 2", "replies")
+			r.fails("Warning.*message 2.*error", "replies")
 			r.run("is saved", "inbox", "reply", r.stream, "thanks")
 			if shown := rest(); !strings.Contains(shown, "thanks") {
 				r.Fatal(shown)
@@ -111,7 +111,7 @@ func TestCommandsThatOverlap(t *testing.T) {
 			defer readOnly.Close()
 			replies.Stdout = readOnly
 			r.across(replies, r.restore)
-			r.run("error.*message 2", "replies")
+			r.fails("Warning.*message 2.*error", "replies")
 			r.run("^Reply 1:", "replies")
 		},
 		"an upload that a command has carried on is its own": func(r *restorable) {

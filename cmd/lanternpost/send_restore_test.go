@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 
@@ -38,7 +38,7 @@ func TestCommandsAcrossRestores(t *testing.T) {
 	p.killAfter("Waiting for a reply", 0, "send", "--wait", "two")
 	p.run("Saved", "send", "three")
 	swap("later", "")
-	p.run("error.*messages 1 to 3", "send", "two")
+	p.fails("Warning.*messages 1 to 3.*error", "send", "two")
 	p.run("^Saved", "send", "two")
 	p.run(`two`, "inbox", "read", stream)
 	p.run("is saved", "inbox", "reply", stream, "between")
@@ -46,7 +46,7 @@ func TestCommandsAcrossRestores(t *testing.T) {
 
 	swap("empty", "full")
 	p.run("is saved", "inbox", "reply", stream, "new")
-	p.run("error.*: message 4\\.", "replies") // it has been told of 2 and 3
+	p.fails("Warning.*: message 4\\..*error", "replies") // it has been told of 2 and 3
 	p.run("^Reply 4:\n[^\n]*new\n\n$", "replies")
 	p.run("^Reply 1:.*old.*Reply 2:.*unread.*Reply 4:.*new", "replies", "--all")
 }

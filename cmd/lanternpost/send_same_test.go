@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 
@@ -110,11 +110,5 @@ func TestCommandsGiveUpOnlyWithoutProgress(t *testing.T) {
 	command.Stdin = strings.NewReader(long)
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, output)
-	}
-}
-
-func TestALineThatATerminalMayHaveCutIsRefused(t *testing.T) {
-	if checkTyped([]byte(strings.Repeat("a short line\n", 1000))) != nil || checkTyped([]byte("one\n"+strings.Repeat("x", 4095)+"\ntwo")) == nil {
-		t.Error("only a line that fills the terminal's buffer is to be refused")
 	}
 }

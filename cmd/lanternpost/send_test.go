@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 
@@ -40,9 +40,8 @@ func (n newsroom) check(err error) {
 }
 
 func (n newsroom) command(args ...string) *exec.Cmd {
-	self, err := os.Executable()
-	n.check(err)
-	command := exec.CommandContext(n.Context(), self, args...)
+	program, args := n.programFor(args)
+	command := exec.CommandContext(n.Context(), program, args...)
 	command.Dir = n.dir
 	command.Env = append(os.Environ(), newsroomChild+"=1", "LANTERNPOST_NETWORK="+n.network, "LANTERNPOST_INBOX=tips",
 		"HOME="+n.dir, "XDG_CONFIG_HOME="+n.dir)
@@ -201,7 +200,7 @@ func TestEveryCommandReportsAFileThatTheInboxLost(t *testing.T) {
 	unaware := testkit.Must(os.ReadFile(path))
 	for _, args := range [][]string{{"replies"}, {"send", "second"}, {"send", "--file", "minutes.pdf"}} {
 		n.check(os.WriteFile(path, unaware, 0o600))
-		n.run("error.*has lost.*the last file.*send it again", args...)
+		n.fails(`Warning: the inbox has lost.*the last file.*error: the warning above says what may be lost\. This command.*send it again`, args...)
 		n.run("Saved|No new replies", args...)
 	}
 	n.run(`\n[0-9a-f]{16} +\S+ \S+ +3 `, "inbox", "list")

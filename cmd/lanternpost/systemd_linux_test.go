@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 
@@ -42,7 +42,7 @@ func startUnit(n newsroom, role string, more ...string) unit {
 }
 
 func (u unit) arguments(key string) []string {
-	return strings.Fields(regexp.MustCompile(`\n` + key + `=lanternpost (.*)`).FindStringSubmatch(u.text)[1])
+	return strings.Fields(regexp.MustCompile(`\n` + key + `=(?:lanternpost )?(.*)`).FindStringSubmatch(u.text)[1])
 }
 
 func (u unit) says(want string) {

@@ -17,13 +17,12 @@ import (
 	"lanternpost/internal/authority/engine"
 	"lanternpost/internal/authority/health"
 	"lanternpost/internal/authority/ledger"
-	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 	"lanternpost/internal/relay"
 	"lanternpost/internal/transport/tcp"
 	"lanternpost/internal/transport/udp"
@@ -47,12 +46,8 @@ type Hooks struct {
 	WrapListener func(net.Listener) net.Listener
 	// Dial opens every connection to another authority.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Routes adds pages to the HTTP service.
-	Routes func(*http.ServeMux)
 	// Prober stands in for the real probes.
 	Prober Prober
-	// AmendReports may change the measurements that the authority votes.
-	AmendReports func([]weights.Report)
 	// BelieveFounders takes the relays at their word until the first consensus. Later drills are real.
 	BelieveFounders bool
 
@@ -113,7 +108,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
-	if err := message.CheckTLS(); err != nil {
+	if err := encryption.CheckTLS(); err != nil {
 		return err
 	}
 	if hooks.Logger == nil {
@@ -181,7 +176,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })
+	group.Go(func() error { return a.serve(ctx, listener) })
 	collectPrekeys := func(ctx context.Context) { a.collectPrekeys(ctx, charter.destinationDialer(hooks.Dial)) }
 	followReloads := func(ctx context.Context) { a.followReloads(ctx, cfg, hooks) }
 	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, followReloads, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.drill, a.surveyor.tryCircuits} {

@@ -24,7 +24,7 @@ const (
 	spareDescriptors = 512
 )
 
-func (a *authority) serve(ctx context.Context, listener net.Listener, extra func(*http.ServeMux)) error {
+func (a *authority) serve(ctx context.Context, listener net.Listener) error {
 	descriptors := accept.Descriptors()
 	if descriptors < spareDescriptors*3/2 {
 		return fmt.Errorf("only %d files may be open; raise the limit with ulimit -n or LimitNOFILE", descriptors)
@@ -34,9 +34,6 @@ func (a *authority) serve(ctx context.Context, listener net.Listener, extra func
 	a.tracker.Routes(public, a.identity)
 	public.HandleFunc("GET /v1/consensus/{epoch}", a.serveConsensus)
 	a.page().Routes(public)
-	if extra != nil {
-		extra(public)
-	}
 	mux := http.NewServeMux()
 	a.log.Routes(mux)
 	mux.HandleFunc("GET /v1/ballot/{step}", a.serveBallot)

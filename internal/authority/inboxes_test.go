@@ -11,14 +11,14 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+	"lanternpost/internal/testkit"
 )
 
 func TestProbesSpareAServerThatIsNoInbox(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const inbox, ssh = "inbox.example:7400", "ssh.example:22"
-		server := testkit.Must(message.NewServer(keys.Generate(), time.Now))
+		server := testkit.Must(encryption.NewServer(keys.Generate(), time.Now))
 		defer server.Close()
 		var inboxIsUp atomic.Bool
 		visits := map[string]int{}

@@ -9,7 +9,7 @@ import (
 
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 )
 
 const (
@@ -58,7 +58,7 @@ func (f *inboxFinder) fetchPrekey(ctx context.Context, dial fetch.Dial, destinat
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	prekey, err := message.FetchPrekey(conn, now)
+	prekey, err := encryption.FetchPrekey(conn, now)
 	f.note(destination, err == nil)
 	return prekey, err
 }

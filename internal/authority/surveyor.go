@@ -36,9 +36,8 @@ type Driller interface {
 type surveyor struct {
 	*authority
 	prober      Prober
-	driller     Driller                // may be nil
-	amend       func([]weights.Report) // may be nil
-	probed      watched[struct{}]      // set after each drill
+	driller     Driller           // may be nil
+	probed      watched[struct{}] // set after each drill
 	overNetwork bool
 	believing   bool // Hooks.BelieveFounders
 	connection  connection
@@ -52,7 +51,7 @@ type surveyor struct {
 func newSurveyor(a *authority, hooks Hooks) *surveyor {
 	var secret [32]byte
 	cryptorand.Read(secret[:])
-	s := &surveyor{authority: a, prober: hooks.Prober, amend: hooks.AmendReports, believing: hooks.BelieveFounders}
+	s := &surveyor{authority: a, prober: hooks.Prober, believing: hooks.BelieveFounders}
 	_, s.overNetwork = hooks.Prober.(*networkProber)
 	s.driller, _ = hooks.Prober.(Driller)
 	settings := survey.Config{Interval: a.charter.probeInterval(), ProbeLength: a.charter.probeLength(), BelieveClaims: s.driller == nil}
@@ -82,9 +81,6 @@ func (s *surveyor) reports() (reports []weights.Report) {
 			}
 		}
 	})
-	if s.amend != nil {
-		s.amend(reports)
-	}
 	return reports
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // maxFormer bounds the earlier addresses, and the earlier keys, that are remembered. The first always is.
@@ -37,7 +38,7 @@ func (c *Conversation) MoveTo(address message.Address) {
 
 // Follow takes only the inbox's key and place from reached. A change that another command has stored since
 // began stands, so none is ever undone, and whoever holds a key that the conversation has left gets ErrOldKey.
-func (c *Conversation) Follow(began, reached message.State) error {
+func (c *Conversation) Follow(began, reached sourceside.State) error {
 	before := c.State.Inbox
 	if before.Key != began.Inbox.Key && before.Key != reached.Inbox.Key {
 		return ErrOldKey

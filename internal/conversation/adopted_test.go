@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/internal/testkit"
 )
 
 // A command that reads replies finds the text at the inbox before its send has stored the receipt.
 func TestASendThatSucceedsBringsNoWarningOfADouble(t *testing.T) {
-	state := testkit.Must(message.ParseState(testkit.Must(parseDocument(testkit.Must(config.ReadText("testdata/version1.toml")))).Stream))
+	state := testkit.Must(sourceside.ParseState(testkit.Must(parseDocument(testkit.Must(config.ReadText("testdata/version1.toml")))).Stream))
 	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), state, nil))
 	first := testkit.Must(file.Begin(t.Context(), []byte("first"), nil))
 	testkit.Must(0, first.SendText(func(Attempt) error {

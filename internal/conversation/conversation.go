@@ -10,12 +10,13 @@ import (
 	"filippo.io/age"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 	"lanternpost/internal/seal"
 )
 
 // Conversation is what the file holds.
 type Conversation struct {
-	State message.State
+	State sourceside.State
 	// Reporters, unless it is nil, are those for whom all is sealed. replyKey then opens the replies, and signed has those that were shown.
 	Reporters seal.Cards
 	replyKey  *age.X25519Identity
@@ -27,7 +28,7 @@ type Conversation struct {
 	// downloads has the replies whose files were saved.
 	downloads numbering
 	// series has the numbers of the replies that an earlier version showed after a loss.
-	series []message.OldSeries
+	series []sourceside.OldSeries
 	// These have digests of the addresses and the keys from which the inbox has handed over, oldest first.
 	former, formerKeys []string
 	// sends has the records of the sends and the queued letters that have yet to save all their parts, oldest first.
@@ -63,7 +64,7 @@ func (c *Conversation) Used() bool {
 
 // AdoptInto moves a state on to the inbox's last message, unless another command has saved one since. The inbox
 // has then not been asked for that one, and may have another in its place.
-func (c *Conversation) AdoptInto(reached *message.State, held message.Position) {
+func (c *Conversation) AdoptInto(reached *sourceside.State, held message.Position) {
 	if held.Number > reached.Saved.Number && reached.Saved == c.State.Saved {
 		if held.Number > reached.Saved.Number+1 || !c.beganInVersion1() || !c.doubtTextsAfter(reached.Saved) {
 			c.passOver()
@@ -82,13 +83,13 @@ func (c *Conversation) passOver() {
 
 // Advance adds what one command has done, from began to reached, to what the others have. If one of
 // them has stored a loss meanwhile, or reached has passed one that the file is ahead of, their Losses differ afterwards.
-func (c *Conversation) Advance(began, reached message.State) error {
+func (c *Conversation) Advance(began, reached sourceside.State) error {
 	if err := c.Follow(began, reached); err != nil {
 		return err
 	}
 	inbox, former := c.State.Inbox, c.State.Former
 	err := c.State.Apply(began, reached)
-	if c.State.Inbox, c.State.Former = inbox, former; errors.Is(err, message.ErrOvertaken) {
+	if c.State.Inbox, c.State.Former = inbox, former; errors.Is(err, sourceside.ErrOvertaken) {
 		return nil // it has taken all that is safe
 	}
 	return err

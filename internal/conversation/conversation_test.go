@@ -12,12 +12,13 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/internal/testkit"
 )
 
-func newState() message.State {
-	return message.NewState(message.Address{Key: keys.Generate().ID(), HostPort: "tips.example.org:7400"}, time.Now())
+func newState() sourceside.State {
+	return sourceside.NewState(message.Address{Key: keys.Generate().ID(), HostPort: "tips.example.org:7400"}, time.Now())
 }
 
 // The file was written by a send that was interrupted in mid-upload, after one text and one reply.
@@ -104,7 +105,7 @@ func TestNoCommandTakesAConversationBackToAnOldKey(t *testing.T) {
 	stolen.Inbox.Key, stolen.Saved.Number = keys.Generate().ID(), 7
 	c := Conversation{State: first}
 	testkit.Must(0, c.Follow(first, second))
-	for _, reached := range []message.State{first, stolen} {
+	for _, reached := range []sourceside.State{first, stolen} {
 		if err := c.Advance(first, reached); !errors.Is(err, ErrOldKey) || c.State != second {
 			t.Errorf("%v, and the conversation is with %v", err, c.State.Inbox)
 		}

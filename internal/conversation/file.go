@@ -12,7 +12,7 @@ import (
 	"filippo.io/age"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 	"lanternpost/internal/seal"
 )
 
@@ -42,12 +42,12 @@ type File struct {
 
 // Create makes the file of a stream, locked if key is set. It fails with
 // fs.ErrExist if there is one.
-func Create(path string, state message.State, key *Key) (*File, error) {
+func Create(path string, state sourceside.State, key *Key) (*File, error) {
 	return CreateFor(nil, path, state, key)
 }
 
 // CreateFor is Create for a conversation that is sealed, if there are reporters.
-func CreateFor(reporters seal.Cards, path string, state message.State, key *Key) (*File, error) {
+func CreateFor(reporters seal.Cards, path string, state sourceside.State, key *Key) (*File, error) {
 	path, err := config.Target(path)
 	if err != nil {
 		return nil, err

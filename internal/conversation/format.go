@@ -10,6 +10,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 const version = 5
@@ -17,23 +18,23 @@ const version = 5
 // document is the file's TOML. A locked one has only Version, Salt and Sealed,
 // which opens to an unlocked document.
 type document struct {
-	Version      int                 `toml:"version"`
-	Salt         string              `toml:"salt,omitempty"`
-	Sealed       string              `toml:"sealed,omitempty"`
-	Stream       string              `toml:"stream,omitempty"`
-	Former       []string            `toml:"former_addresses,omitempty"`
-	FormerKeys   []string            `toml:"former_keys,omitempty"`
-	Round        uint64              `toml:"round,omitzero"`
-	Unrepeatable bool                `toml:"unrepeatable,omitempty"`
-	Cancelled    bool                `toml:"cancelled,omitempty"`
-	Replies      *savedNumbering     `toml:"replies,omitempty"`
-	Claims       *savedNumbering     `toml:"claims,omitempty"`
-	Files        *savedNumbering     `toml:"files,omitempty"`
-	Downloads    *savedNumbering     `toml:"downloads,omitempty"`
-	Letters      *savedNumbering     `toml:"letters,omitempty"`
-	Sealing      *savedSealing       `toml:"sealing,omitempty"`
-	Series       []message.OldSeries `toml:"series,omitempty"`
-	Sends        []savedRecord       `toml:"send,omitempty"`
+	Version      int                    `toml:"version"`
+	Salt         string                 `toml:"salt,omitempty"`
+	Sealed       string                 `toml:"sealed,omitempty"`
+	Stream       string                 `toml:"stream,omitempty"`
+	Former       []string               `toml:"former_addresses,omitempty"`
+	FormerKeys   []string               `toml:"former_keys,omitempty"`
+	Round        uint64                 `toml:"round,omitzero"`
+	Unrepeatable bool                   `toml:"unrepeatable,omitempty"`
+	Cancelled    bool                   `toml:"cancelled,omitempty"`
+	Replies      *savedNumbering        `toml:"replies,omitempty"`
+	Claims       *savedNumbering        `toml:"claims,omitempty"`
+	Files        *savedNumbering        `toml:"files,omitempty"`
+	Downloads    *savedNumbering        `toml:"downloads,omitempty"`
+	Letters      *savedNumbering        `toml:"letters,omitempty"`
+	Sealing      *savedSealing          `toml:"sealing,omitempty"`
+	Series       []sourceside.OldSeries `toml:"series,omitempty"`
+	Sends        []savedRecord          `toml:"send,omitempty"`
 
 	Shown      string            `toml:"shown,omitempty"`      // version 4's series of replies, which nothing reads
 	Unfinished []savedPart       `toml:"unfinished,omitempty"` // of versions 2 and 3, which name no command
@@ -79,11 +80,11 @@ func parseDocument(text string) (d document, _ error) {
 }
 
 func (d document) conversation() (c Conversation, err error) {
-	if c.State, err = message.ParseState(d.Stream); err != nil {
+	if c.State, err = sourceside.ParseState(d.Stream); err != nil {
 		return c, err
 	}
 	if c.series, c.earlier = d.Series, d.Version < 5; c.earlier {
-		c.series = message.ShiftedSeries(d.Stream)
+		c.series = sourceside.ShiftedSeries(d.Stream)
 		d.Replies, d.Files = &savedNumbering{Last: c.State.Received(), Partial: true}, &savedNumbering{Last: c.State.File.Number, Partial: true}
 	}
 	if c.replies, err = d.Replies.load(); err != nil {

@@ -9,8 +9,9 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/internal/testkit"
 )
 
 // Version 1 left the state before a send's text until its files were saved too, and recorded only those.
@@ -66,7 +67,7 @@ func TestASendIsToldOfADoubleOnceATextOfVersion1IsPassedOver(t *testing.T) {
 		for _, version1 := range []bool{true, false} {
 			state := newState()
 			if version1 {
-				state = testkit.Must(message.ParseState(testkit.Must(parseDocument(testkit.Must(config.ReadText("testdata/version1.toml")))).Stream))
+				state = testkit.Must(sourceside.ParseState(testkit.Must(parseDocument(testkit.Must(config.ReadText("testdata/version1.toml")))).Stream))
 			}
 			file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), state, nil))
 			c.between(file)
@@ -113,7 +114,7 @@ func TestAPartThatVersion3LeftTwiceIsRepeatedOnce(t *testing.T) {
 
 func TestALossWarnsOfTheFilesThatVersion1DidNotCount(t *testing.T) {
 	c := testkit.Must(Open("testdata/version1.toml", nil))
-	if gone := c.Explain(message.LossError{EarlierMessages: true, EarlierFiles: true}, c.State).GoneFiles; gone.Unsure == 0 || !gone.Unnumbered {
+	if gone := c.Explain(sourceside.LossError{EarlierMessages: true, EarlierFiles: true}, c.State).GoneFiles; gone.Unsure == 0 || !gone.Unnumbered {
 		t.Errorf("got %+v", gone)
 	}
 }

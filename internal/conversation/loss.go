@@ -5,11 +5,12 @@ import (
 	"slices"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // Loss is what the inbox has lost, under the numbers that the source was given.
 type Loss struct {
-	message.LossError
+	sourceside.LossError
 	GoneMessages, GoneFiles Gone
 }
 
@@ -74,12 +75,12 @@ func (l *Loss) DoubtsOthers() bool { return l.GoneMessages.Others+l.GoneFiles.Ot
 func (l *Loss) Unwrap() error { return &l.LossError }
 func (l *Loss) Error() string { return l.LossError.Error() }
 
-func itemsOf(state message.State, kind message.ItemKind) []message.Item {
+func itemsOf(state sourceside.State, kind message.ItemKind) []message.Item {
 	return slices.DeleteFunc(state.Recent(), func(item message.Item) bool { return item.Kind != kind })
 }
 
 // compare returns the numbers of one kind that the inbox has answered for, and those of them that it lacks.
-func (c *Conversation) compare(told message.LossError, after message.State, kind message.ItemKind) (listed, missing runs) {
+func (c *Conversation) compare(told sourceside.LossError, after sourceside.State, kind message.ItemKind) (listed, missing runs) {
 	left := itemsOf(after, kind)
 	for _, item := range itemsOf(c.State, kind) {
 		number := item.Number
@@ -87,7 +88,7 @@ func (c *Conversation) compare(told message.LossError, after message.State, kind
 			number, _ = c.files.numberOf(item.Print)
 		}
 		gone := !slices.ContainsFunc(left, func(held message.Item) bool { return held.Print == item.Print })
-		if number == 0 || gone && message.IsUnsure(told, item) {
+		if number == 0 || gone && sourceside.IsUnsure(told, item) {
 			continue
 		} else if listed = append(listed, Run{number, number}); gone {
 			missing = append(missing, Run{number, number})
@@ -105,9 +106,19 @@ func goneOf(listed, missing runs, last uint64, unlisted bool) Gone {
 	return gone
 }
 
+// ownAmongLast returns how many of the last files that the source was given numbers for are surely among the stream's last count.
+// The stream also has those of other copies, and after a loss, its files need not be the source's latest.
+func (c *Conversation) ownAmongLast(count uint64) uint64 {
+	if c.State.Losses > 0 {
+		return 0
+	}
+	others := c.State.File.Number - min(c.State.File.Number, c.files.last)
+	return count - min(count, others)
+}
+
 // Explain describes the loss that took the conversation's own state to after.
-func (c *Conversation) Explain(whole message.LossError, after message.State) *Loss {
-	told, _ := message.OwnLoss(whole)
+func (c *Conversation) Explain(whole sourceside.LossError, after sourceside.State) *Loss {
+	told, _ := sourceside.OwnLoss(whole)
 	loss := &Loss{LossError: told}
 	listed, missing := c.compare(told, after, message.ItemMessage)
 	if last := listed.highestBeside(told.LastMessage); told.EarlierMessages && !told.SomeMayRemain && told.FirstMessage != 0 && told.FirstMessage <= last {
@@ -116,28 +127,33 @@ func (c *Conversation) Explain(whole message.LossError, after message.State) *Lo
 	loss.GoneMessages = goneOf(listed, missing, c.State.Saved.Number, told.EarlierMessages)
 
 	listed, missing = c.compare(told, after, message.ItemFile)
-	if count := min(told.Files, c.files.last); count > uint64(len(missing)) {
+	if told.EarlierFiles {
+		loss.Files = min(told.Files, max(c.ownAmongLast(told.Files), uint64(len(missing))))
+	}
+	if count := min(loss.Files, c.files.last); count > uint64(len(missing)) {
 		missing = append(missing, Run{c.files.last - count + 1, c.files.last})
 	}
 	loss.GoneFiles = goneOf(listed, missing, c.files.last, told.EarlierFiles)
 	if told.EarlierMessages && c.beganInVersion1() {
 		loss.GoneFiles.Unsure, loss.GoneFiles.Unnumbered = max(loss.GoneFiles.Unsure, 1), true
 	}
+	covered := c.State.Covered()
 	if whole.EarlierMessages && !told.EarlierMessages {
-		loss.GoneMessages.Others = c.State.Covered().LastMessage
+		loss.GoneMessages.Others = covered.LastMessage
 	}
-	if whole.EarlierFiles && !told.EarlierFiles {
-		loss.GoneFiles.Others = max(c.State.Covered().Files, c.files.last)
+	// The doubt about the source's own files reaches only as far as its numbers.
+	if whole.EarlierFiles && (!told.EarlierFiles || covered.Files > c.files.last && !loss.GoneFiles.Unnumbered) {
+		loss.GoneFiles.Others = max(covered.Files, c.files.last)
 	}
 
-	loss.EarlierMessages, loss.EarlierFiles = loss.GoneMessages.Unsure > 0, loss.GoneFiles.Unsure > 0 || loss.GoneFiles.Count() > told.Files
+	loss.EarlierMessages, loss.EarlierFiles = loss.GoneMessages.Unsure > 0, loss.GoneFiles.Unsure > 0 || loss.GoneFiles.Count() > loss.Files
 	loss.RepliesMayRepeat = told.RepliesMayRepeat && c.replies.partial
 	return loss
 }
 
 // PassLoss takes the conversation past a loss that the source has been told of, unless it has moved on from
 // began, the state for which that was worked out. An unfinished send whose text is gone will give it a new place.
-func (c *Conversation) PassLoss(loss *Loss, began, reached message.State) error {
+func (c *Conversation) PassLoss(loss *Loss, began, reached sourceside.State) error {
 	losses := c.State.Losses
 	if err := c.Advance(began, reached); err != nil || c.State.Losses == losses {
 		return err

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 const (
@@ -185,7 +186,7 @@ func (c *Conversation) HasDownloaded(id message.Hash) bool {
 }
 
 // GuessNumber returns the number under which a reply was probably shown, if a Reading does not find it.
-func (c *Conversation) GuessNumber(state message.State, reply message.Position) uint64 {
+func (c *Conversation) GuessNumber(state sourceside.State, reply message.Position) uint64 {
 	for _, series := range c.series {
 		if series.Start == [8]byte(reply.Hash[:]) && reply.Number <= series.Last {
 			return reply.Number + series.Shift

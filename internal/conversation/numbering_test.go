@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/internal/testkit"
 )
 
 // idOf returns IDs that begin alike, as those of an earlier release's replies do.
@@ -87,7 +88,7 @@ func TestAReadingGivesNoReplyTheNumberOfOneThatAnotherHasShown(t *testing.T) {
 
 // Neither has stored what it shows, and a restore has come between their replies.
 func TestTwoReadingsAtOnceGiveTwoRepliesTwoNumbers(t *testing.T) {
-	c := Conversation{State: message.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now())}
+	c := Conversation{State: sourceside.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now())}
 	one, other := c.BeginReading(), c.BeginReading()
 	x, _ := one.Take(message.Position{Hash: idOf('x')}, false)
 	c = testkit.Must(testkit.Must(parseDocument(string(testkit.Must(c.encode())))).conversation())

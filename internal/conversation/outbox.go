@@ -2,7 +2,6 @@ package conversation
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -11,6 +10,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 	"lanternpost/internal/seal"
 )
 
@@ -38,16 +38,15 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 		return "", err
 	}
 	r := record{ID: rand.Text()}
-	note := f.copyOf(r)
-	unlock, err := config.Lock(context.Background(), f.path, note.Name) // so that nobody sweeps the copy away
+	note, unlock, err := f.holdCopy(r)
 	if err != nil {
 		return "", err
 	}
 	defer unlock()
 	sum := sha256.New()
-	p := packer{key: key, sum: sum, sealer: sealer, labels: f.labelsUnder(r.ID)}
+	p := packer{key: key, sum: sum, sealer: sealer, file: f, labelKey: r.ID, met: twins{}}
 	if key != "" {
-		p.labels = f.labelsUnder(f.digestOfKey(key))
+		p.labelKey = f.digestOfKey(key)
 	}
 	var unwritten error
 	if r.CopyKey, unwritten = p.writeCopy(note, text, files); !p.summed {
@@ -142,11 +141,11 @@ func (f *File) OpenNext() (letters []*Sending, _ error) {
 }
 
 // Retire takes letters that are saved out of the outbox. If the conversation has passed
-// a loss since it had that many, they may be gone, so they stay and it returns message.ErrOvertaken.
+// a loss since it had that many, they may be gone, so they stay and it returns sourceside.ErrOvertaken.
 func (f *File) Retire(letters []*Sending, losses uint32) error {
 	return f.unqueue(func(c *Conversation) error {
 		if c.State.Losses != losses {
-			return message.ErrOvertaken
+			return sourceside.ErrOvertaken
 		}
 		for _, letter := range letters {
 			if c.dropLetter(letter.Letter()); letter.Letter() != letter.head.ID { // it has a key

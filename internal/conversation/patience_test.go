@@ -8,12 +8,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
+	"lanternpost/internal/testkit"
 )
 
 func TestACommandWaitsForAnothersTurnWhileThatMoves(t *testing.T) {
-	state := message.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now())
+	state := sourceside.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now())
 	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), state, nil))
 	synctest.Test(t, func(t *testing.T) {
 		const timeout, moving = time.Second, 5 * time.Second
@@ -38,7 +39,7 @@ func TestACommandWaitsForAnothersTurnWhileThatMoves(t *testing.T) {
 }
 
 func TestACommandGivesUpOnOneThatIsSuspendedAmongTheRecords(t *testing.T) {
-	state := message.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now())
+	state := sourceside.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now())
 	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), state, nil))
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = time.Second

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 const (
@@ -21,8 +22,8 @@ var ErrPastTheEnd = errors.New("the text's place is past the end of the stream")
 // Attempt is how to send a text once.
 type Attempt struct {
 	*Sending
-	From  message.State // which is just before the text's place
-	Key   string        // is empty if an earlier version began the text, which then goes with its Salt
+	From  sourceside.State // which is just before the text's place
+	Key   string           // is empty if an earlier version began the text, which then goes with its Salt
 	Salt  message.Salt
 	Again bool // an earlier run may have sent it
 	// Guessed is set if version 1 left only the place, which it moved on with any text that it sent later.
@@ -58,7 +59,7 @@ func (f *File) SendTexts(sends []*Sending, deliver func([]Attempt) (saved int, _
 			if err := f.Update(func(c *Conversation) { drop(c); c.passOver() }); err != nil {
 				return nil, err
 			}
-		case !row[0].Again && errors.Is(err, message.ErrRefused):
+		case !row[0].Again && errors.Is(err, sourceside.ErrRefused):
 			return nil, errors.Join(err, f.Update(drop))
 		default:
 			return nil, err

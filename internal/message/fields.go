@@ -66,8 +66,8 @@ const (
 	TagPlaces = 5
 	// TagChallenge is the Challenge of ErrWork.
 	TagChallenge = 6
-	// tagSuccession is a prekey's newest certificates from Endorse, one after another.
-	tagSuccession = 11
+	// TagSuccession is a prekey's newest certificates from Endorse, one after another.
+	TagSuccession = 11
 	// tagFinished dates an upload's hello, by how many attachments the source has been told are finished.
 	tagFinished = 13
 	// tagWantsFence holds the WantsFence of a hello's Age.
@@ -78,6 +78,8 @@ const (
 	tagCountsOnly = 30
 	// These have their encoders in mark_frames.go.
 	tagShown, tagRecent, tagRemains, tagPrint, tagTally = 18, 19, 20, 21, 22
+	// These are explained in last_saves.go.
+	tagLastSaves, tagSaveSets, tagIntact = 23, 24, 25
 )
 
 // Additions are the optional fields of a frame or a prekey, as a fields.List.

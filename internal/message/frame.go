@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Protocol values, which both ends must agree on.
@@ -21,6 +22,8 @@ const (
 	ChunkSize = 64 << 10
 	// ArrivalStep is the least that one KindArriving stands for.
 	ArrivalStep = 16 << 10
+	// PingDue is a wait for an answer after which a source has sent a ping, and still awaits the pong.
+	PingDue = 1500 * time.Millisecond
 
 	// A side sends a further message or reply only while those that are not yet
 	// acknowledged are below both limits.
@@ -60,7 +63,7 @@ const (
 	KindMark
 	// KindKey comes from the source, and gives its next message a name.
 	KindKey
-	// KindTally is the Tally of the marks that follow it.
+	// KindTally is the Tally and the LastSaves of the marks that follow it.
 	KindTally
 	// KindDamaged says that the inbox cannot read the next reply, for which the later ones wait.
 	KindDamaged
@@ -72,6 +75,10 @@ const (
 	KindFetch
 	KindAnswer
 )
+
+// KindProbe opens a connection in place of a hello. It is how an authority tests that
+// relays carry data, with what looks to them like a message and its receipt or reply.
+const KindProbe Kind = 0x40
 
 // Known reports whether this version has the kind. A reader skips any other frame.
 func (k Kind) Known() bool {

@@ -2,21 +2,14 @@ package message
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
-	"crypto/tls"
 	"errors"
-	"net"
-	"slices"
 
 	"lanternpost/internal/base/keys"
 )
 
 // A hello proves that the source owns its stream by signing a binding, which stands for this
 // one connection. So whoever reads a hello, now or later, cannot pass for the source.
-const (
-	helloPurpose = "lanternpost hello 3"
-	bindingLabel = "EXPORTER-lanternpost-hello"
-)
+const helloPurpose = "lanternpost hello 3"
 
 // errUnsigned is no Code, so the inbox hangs up without a refusal. An exit can cause it, by changing
 // or removing an opening, and must not be able to end a stream or to have the inbox take the blame.
@@ -33,7 +26,7 @@ type secretProof struct {
 	Expiry Day
 }
 
-// Greeting is a hello whose proof has been checked.
+// Greeting is a hello with its additions. ParseHello returns one only if its proof is good.
 type Greeting struct {
 	Hello
 	Stream StreamID
@@ -48,8 +41,45 @@ type Greeting struct {
 	Old bool
 }
 
-// ParseHello reads the body of a hello that arrived on secure, which Server.Accept returned.
-func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
+// Age shows an inbox whether a hello was made after a refusal. One that was not may be a crashed run's, which an
+// exit delivers late. The order of arrival cannot show that, since a hello can be as late as its messages.
+type Age struct {
+	// Heard is how many fenced refusals the inbox has told this run of.
+	Heard uint64
+	// Reached is how many messages the source knew to be saved, or for an upload how many files.
+	Reached uint64
+	// WantsFence says that other copies of what follows may be on their way, which a refusal must stop.
+	WantsFence bool
+}
+
+// Frame returns the hello for the connection with this binding. It shows the stream's secret only if the ID is a hash of that.
+func (g Greeting) Frame(secret Secret, binding []byte) Frame {
+	var additions Additions
+	if g.Stream == IDOf(secret, g.Expiry) {
+		additions = additions.With(tagSecret, Encode(nil, secretProof{secret, g.Expiry}))
+	} else {
+		key := secret.SigningKey()
+		signature := [ed25519.SignatureSize]byte(key.Sign(helloPurpose, binding))
+		additions = additions.With(tagSignature, Encode(nil, signatureProof{key.ID(), signature}))
+	}
+	if g.Attachment != (AttachmentID{}) {
+		additions = additions.With(tagFinished, Encode(nil, g.File.Number))
+	}
+	if g.Recent != nil {
+		additions = additions.WithRecent(*g.Recent)
+	}
+	additions = additions.WithShown(g.Shown, g.Reader).With(tagWantsFence, Encode(nil, g.Age.WantsFence))
+	if g.Age.Heard != 0 {
+		additions = additions.With(TagFence, Encode(nil, g.Age.Heard))
+	}
+	if g.CountsOnly {
+		additions = additions.With(tagCountsOnly, []byte{1})
+	}
+	return Frame{Kind: KindHello, Fields: g.Hello, Payload: additions}
+}
+
+// ParseHello reads the body of a hello that arrived on the connection with this binding.
+func ParseHello(binding, body []byte) (Greeting, error) {
 	if len(body) > 0 && body[0] != Version {
 		return Greeting{}, ErrVersion
 	}
@@ -58,7 +88,7 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 		return Greeting{}, err
 	}
 	greeting := Greeting{Hello: hello, Age: hello.age(additions), CountsOnly: additions.Get(tagCountsOnly) != nil}
-	if greeting.Stream, greeting.Expiry, err = additions.provenStream(secure); err != nil {
+	if greeting.Stream, greeting.Expiry, err = additions.provenStream(binding); err != nil {
 		return Greeting{}, err
 	}
 	if greeting.Old = additions.Get(tagShown) == nil; greeting.Old {
@@ -72,38 +102,24 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 }
 
 // provenStream checks a hello's proof, and returns whose it is.
-func (a Additions) provenStream(secure net.Conn) (_ StreamID, expiry Day, _ error) {
+func (a Additions) provenStream(binding []byte) (_ StreamID, expiry Day, _ error) {
 	if old, _, err := Decode[secretProof](a.Get(tagSecret)); err == nil {
 		return IDOf(old.Secret, old.Expiry), old.Expiry, nil
 	}
 	proof, _, err := Decode[signatureProof](a.Get(tagSignature))
-	if bound := binding(secure); err != nil || bound == nil || !proof.Key.Verify(helloPurpose, bound, proof.Signature[:]) {
+	if err != nil || binding == nil || !proof.Key.Verify(helloPurpose, binding, proof.Signature[:]) {
 		return StreamID{}, 0, errUnsigned
 	}
 	return IDOfKey(proof.Key), 0, nil
 }
 
-// binding returns what both ends of a connection know, and nobody can bring to another. It is
-// nil if the handshake has failed.
-func binding(secure net.Conn) []byte {
-	switch secure := secure.(type) {
-	case interface{ earlyBinding() []byte }:
-		return secure.earlyBinding()
-	case interface{ ConnectionState() tls.ConnectionState }:
-		if state := secure.ConnectionState(); state.HandshakeComplete {
-			exported, _ := state.ExportKeyingMaterial(bindingLabel, nil, sha256.Size)
-			return exported
-		}
+// age takes an addition that is missing for zero.
+func (h Hello) age(additions Additions) Age {
+	age := Age{Reached: h.Saved.Number}
+	age.WantsFence, _, _ = Decode[bool](additions.Get(tagWantsFence))
+	age.Heard, _, _ = Decode[uint64](additions.Get(TagFence))
+	if h.Side() {
+		age.Reached, _, _ = Decode[uint64](additions.Get(tagFinished))
 	}
-	return nil
+	return age
 }
-
-// openingDigest is the binding of a connection that began with early data, taken or declined. It
-// covers the source's fresh keys for HPKE and for TLS, so it is needed before the handshake ends.
-type openingDigest [sha256.Size]byte
-
-func digestOpening(head *opening, clientHello []byte) openingDigest {
-	return sha256.Sum256(slices.Concat(head.Encap[:], clientHello))
-}
-
-func (d *openingDigest) earlyBinding() []byte { return d[:] }

@@ -1,6 +1,3 @@
-// Package message is the end-to-end layer: the wire format that a source and an
-// inbox speak inside TLS, and the source's side of a stream. docs/messages.md
-// specifies it.
 package message
 
 import (
@@ -9,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"hash"
 	"io"
 	"log/slog"
 	"time"
@@ -26,6 +22,9 @@ func (Secret) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[secret]")
 
 // LogValue implements slog.LogValuer, and hides the secret.
 func (Secret) LogValue() slog.Value { return slog.StringValue("[secret]") }
+
+// Lifetime is the least time that a stream lasts, from its latest connection.
+const Lifetime = 365 * 24 * time.Hour
 
 // Day counts days since 1970.
 type Day uint32
@@ -81,33 +80,3 @@ func (id *StreamID) UnmarshalText(text []byte) error {
 
 // AttachmentID names one attachment of a stream. Zero is the stream itself.
 type AttachmentID [16]byte
-
-// Hash stands for a message and for all those before it.
-type Hash [16]byte
-
-// Position is a point in a sequence. Number 0 is before the first.
-type Position struct {
-	Number uint64
-	Hash   Hash
-}
-
-// Chain computes positions. It is keyed with the secret, so the hashes that an inbox
-// stores confirm no guess at a deleted text. It is not safe for concurrent use.
-type Chain struct {
-	mac        hash.Hash
-	attachment AttachmentID
-	scratch    [sha256.Size]byte
-}
-
-// NewChain returns the chain of a stream, or of one of its attachments.
-func NewChain(secret Secret, attachment AttachmentID) *Chain {
-	return &Chain{mac: hmac.New(sha256.New, secret[:]), attachment: attachment}
-}
-
-// Next returns the position of body when it follows last.
-func (c *Chain) Next(last Position, body []byte) Position {
-	c.mac.Reset()
-	c.mac.Write(append(append(c.scratch[:0], c.attachment[:]...), last.Hash[:]...))
-	c.mac.Write(body)
-	return Position{last.Number + 1, Hash(c.mac.Sum(c.scratch[:0]))}
-}

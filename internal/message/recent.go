@@ -26,6 +26,9 @@ type Item struct {
 	Print  Print
 }
 
+// Is reports whether two items name one thing, which a loss may have given another number.
+func (i Item) Is(other Item) bool { return i.Kind == other.Kind && i.Print == other.Print }
+
 // MessageItem returns a saved message's Item. Its print is a hash of the position, whose own bytes would help to confirm a guess at the text.
 func MessageItem(saved Position) Item {
 	sum := sha256.Sum256(Encode([]byte("lanternpost print 3"), saved))
@@ -40,15 +43,18 @@ func ReplyItem(kind ItemKind, reply Position) Item {
 
 // Recent is what a source tells an inbox that has refused it with ErrRecall.
 type Recent struct {
-	Base  MarkSet // a store that knows these holds all that is older than Items
-	Items []Item  // oldest first
+	Base  MarkSet   // a store that knows these holds all that is older than Items
+	Items []Item    // oldest first
+	Saves *SaveSets // nil if the source does not ask
 }
 
 // Remains is an inbox's answer to a Recent, when it lacks one of the source's marks.
 type Remains struct {
 	Extent
-	Tally Tally  // of the Mark
-	Has   []bool // for each of the Items
+	Tally  Tally     // of the Mark
+	Has    []bool    // for each of the Items
+	Saves  LastSaves // of the Mark
+	Intact Intact
 }
 
 // Extent is how far a stream goes in one copy of a store.

@@ -18,7 +18,7 @@ func (s *session) watchOthers() {
 	beginReceiving := sync.OnceFunc(s.receiving.wake)
 	for {
 		select {
-		case <-s.life.Done():
+		case <-s.watching.Done():
 			return
 		case <-time.After(watchStep):
 		}
@@ -26,21 +26,24 @@ func (s *session) watchOthers() {
 		err := s.lookAtFile() // any other failure is for the jobs to tell
 		used := s.file.Used()
 		s.looking.Unlock()
-		if errors.Is(err, conversation.ErrReplaced) || errors.Is(err, lanternpost.ErrConversationGone) && s.isNew() {
-			go s.blankPage() // which waits for this goroutine
+		switch gone := errors.Is(err, lanternpost.ErrConversationGone); {
+		case errors.Is(err, conversation.ErrReplaced) || gone && s.isNew():
+			s.blankPage(phaseForgetting) // a command cannot erase the state of a client that is running
 			return
-		} else if used {
+		case gone: // it has another passphrase, or is forgotten and a locked file is in its place
+			s.blankPage(phaseClosed)
+		case used:
 			beginReceiving()
 		}
 	}
 }
 
-// blankPage follows a command that has erased the conversation. That cannot erase the state of a client that is running.
-func (s *session) blankPage() {
+// blankPage ends the use of a conversation that a command has taken away.
+func (s *session) blankPage(phase string) {
 	_ = s.stop(func() error {
-		if s.board.phase() == phaseOpen {
-			s.erased = true
-			s.board.clear(phaseForgetting)
+		if now := s.board.phase(); now != phase && (now == phaseOpen || now == phaseClosed) {
+			s.erased = phase == phaseForgetting
+			s.board.clear(phase)
 		}
 		return nil
 	})

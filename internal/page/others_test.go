@@ -10,8 +10,8 @@ import (
 	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
 )
 
 // command opens the page's conversation as another program would.
@@ -190,5 +190,32 @@ func TestThePageErasesNoFileThatItCanNoLongerOpen(t *testing.T) {
 	n.replaceByLocked()
 	if n.call(500, "POST /api/forget", ""); n.server.isNew() {
 		t.Error("the new conversation is erased")
+	}
+}
+
+func TestThePageShowsNothingOfAFileThatItCanNoLongerOpen(t *testing.T) {
+	t.Parallel()
+	n := begun(t)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	n.replaceByLocked()
+	time.Sleep(3 * watchStep)
+	if left := n.server.board.since(0); left.Entries != nil || left.Phase != phaseClosed {
+		t.Errorf("it shows %+v", left)
+	}
+	n.call(409, "POST /api/letters", textLetter("more"))
+	if n.call(500, "POST /api/forget", ""); n.server.isNew() {
+		t.Error("the new conversation is erased")
+	}
+}
+
+func TestAClosedPageStillCountsItsUnsavedLetters(t *testing.T) {
+	t.Parallel()
+	n := begun(t)
+	testkit.Must(0, n.inbox.Close())
+	n.call(202, "POST /api/letters?wait=false", textLetter("hello"))
+	testkit.Must(0, n.command().SetPassphrase("five words"))
+	n.await("its end", func(v view) bool { return v.Phase == phaseClosed })
+	if unsaved := n.server.Unsaved(); unsaved != 1 {
+		t.Errorf("it counts %d", unsaved)
 	}
 }

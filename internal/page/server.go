@@ -72,13 +72,9 @@ func (s *Server) Serve(ctx context.Context) (forgotten bool, err error) {
 }
 
 // Unsaved returns how many letters are waiting to be sent.
-func (s *Server) Unsaved() (count int) {
-	for _, e := range s.board.since(0).Entries {
-		if e.Status == statusQueued {
-			count++
-		}
-	}
-	return count
+func (s *Server) Unsaved() int {
+	v := s.board.since(0)
+	return v.unsaved()
 }
 
 func (s *Server) routes() http.Handler {

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"lanternpost"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/conversation"
 )
 
@@ -43,6 +44,10 @@ type session struct {
 	sending, receiving, fetching *job
 	jobs                         sync.WaitGroup
 
+	watching    context.Context // outlasts life, since a closed page may still hold a draft
+	endWatching context.CancelFunc
+	watcher     sync.WaitGroup
+
 	looking sync.Mutex         // puts looks at the outbox and the file in order
 	file    *conversation.File // is only read
 	losses  uint32             // how many of the file's the board has taken in
@@ -63,6 +68,7 @@ func newSession(cfg Config) (*session, error) {
 	s := &session{Config: cfg, folder: folder, board: newBoard(), sending: newJob("sending"), receiving: newJob("receiving"), fetching: newJob("fetching")}
 	s.fetching.once = true // a later try would save files that the user has not asked for
 	s.life, s.end = context.WithCancel(context.Background())
+	s.watching, s.endWatching = context.WithCancel(context.Background())
 	invited, isNew := cfg.Conversation.Invitation, s.isNew()
 	s.board.set(func(v *view) {
 		v.Phase, v.Fingerprint, v.Reporters, v.Folder = phaseLocked, invited.Fingerprint(), invited.Reporters(), s.folder
@@ -120,7 +126,7 @@ func (s *session) open(passphrase string) error {
 	for j, work := range map[*job]func(context.Context) error{s.sending: s.flush, s.receiving: s.follow, s.fetching: s.fetchFiles} {
 		s.jobs.Go(func() { j.run(s.life, work, s.report) })
 	}
-	s.jobs.Go(s.watchOthers)
+	s.watcher.Go(s.watchOthers)
 	if s.opened.Used() { // the inbox hears of a conversation only with its first letter
 		s.sending.wake()
 		s.receiving.wake()
@@ -160,6 +166,8 @@ func (s *session) stop(last func() error) error {
 
 // close leaves no file for someone who has only looked.
 func (s *session) close() error {
+	s.endWatching()
+	defer s.watcher.Wait()
 	return s.stop(func() (err error) {
 		if s.created && !s.isNew() {
 			_, err = s.talk.ForgetIfUnused()
@@ -186,7 +194,7 @@ func (s *session) eraseOwn() error {
 		if err := s.opened.Another().Reload(); s.erased || errors.Is(err, conversation.ErrReplaced) {
 			return nil
 		} else if errors.Is(err, conversation.ErrGone) {
-			return errors.New("another program has locked or replaced the conversation's file: to erase that too, run \"lanternpost forget\"")
+			return errors.New("another program has locked or replaced the conversation's file: to erase that too, run " + program.Command("forget"))
 		}
 	}
 	_, err := Erase(s.Conversation.Path)

@@ -85,6 +85,10 @@ func (a *appendCall) request(c *codec) {
 	characters(&b.Shown, c)
 	optional(c, &b.Recent, func(recent *message.Recent, c *codec) {
 		characters(&recent.Base, c)
+		optional(c, &recent.Saves, func(sets *message.SaveSets, c *codec) {
+			characters(&sets.Messages, c)
+			characters(&sets.Files, c)
+		})
 		many(c, &recent.Items, func(item *message.Item, c *codec) {
 			c.byte((*uint8)(&item.Kind))
 			numbers(c, &item.Number)
@@ -108,14 +112,14 @@ func (a *appendCall) answer(c *codec) {
 	numbers(c, &o.Replies, &o.Kept, &o.File, &o.Fences)
 	numbers(c, &o.Expires)
 	c.flags(&o.Fenced, &o.Checked, &o.Known, &o.claimed, &o.unchecked)
-	c.standing(&o.Mark, &o.Tally)
+	c.standing(&o.Mark, &o.Tally, &o.Saves)
 	c.array(o.Print[:])
 	if c.byte((*uint8)(&o.Refusal)); o.Refusal != 0 {
 		c.array(o.Challenge.Seed[:])
 		c.byte(&o.Challenge.Bits)
-		c.standing(&r.Mark, &r.Tally)
+		c.standing(&r.Mark, &r.Tally, &r.Saves)
 		numbers(c, &r.Messages, &r.Files, &r.Replies, &r.Forgotten.Messages, &r.Forgotten.Files)
-		c.flags(&r.HasBase)
+		c.flags(&r.HasBase, &r.Intact.Messages, &r.Intact.Files)
 		many(c, &r.Has, func(has *bool, c *codec) { c.flags(has) })
 	}
 }
@@ -170,7 +174,7 @@ func (p *pendingCall) request(c *codec) {
 
 func (p *pendingCall) answer(c *codec) {
 	many(c, &p.replies, (*Reply).fields)
-	c.standing(&p.newest.Mark, &p.newest.Tally)
+	c.standing(&p.newest.Mark, &p.newest.Tally, &p.newest.Saves)
 }
 
 func (r *Reply) fields(c *codec) {

@@ -303,7 +303,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation, p *pipeli
 				if l.owed = append(l.owed, t.notices...); p != nil && !upgrading {
 					p.next = l.runAhead(t)
 				}
-				return kv.Changes{Writes: writes, News: l.news(l.owed)}, nil
+				return kv.Changes{Writes: writes, News: l.news(l.owed), Greeting: l.origin[:]}, nil
 			}
 		}
 	})

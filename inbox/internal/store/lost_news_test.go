@@ -7,15 +7,15 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // wired is a process's line to a shared database, which passes its news to a listener unless it is cut.
 type wired struct {
 	kv.DB
-	listener *atomic.Pointer[shard]
-	cut      atomic.Bool
+	listener       *atomic.Pointer[shard]
+	cut, wasSilent atomic.Bool
 }
 
 func (w *wired) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
@@ -24,7 +24,13 @@ func (w *wired) Update(ctx context.Context, turn kv.Turn, expect [][]byte, chang
 		changes, err = change(tx)
 		return changes, err
 	})
-	if listener := w.listener.Load(); listener != nil && err == nil && !w.cut.Load() {
+	if w.cut.Load() {
+		changes.News = nil
+	}
+	if w.wasSilent.Load() && changes.Greeting != nil {
+		changes.News = append(changes.News, changes.Greeting)
+	}
+	if listener := w.listener.Load(); listener != nil && err == nil {
 		for _, item := range changes.News {
 			listener.heardNews(item)
 		}
@@ -106,6 +112,17 @@ func TestAProcessThatDiesBeforeItsFirstAnnouncementIsMissed(t *testing.T) {
 	s.dying = start(t, s.line, roomy)
 	if !s.wakesReaders() || len(s.woken) != 1 {
 		t.Error("readers and sources were not all woken once")
+	}
+}
+
+func TestAProcessThatWasTakenForGoneIsMissedAgain(t *testing.T) {
+	s := newSurvivor(t)
+	testkit.Must(0, s.dying.Announce(t.Context(), "alive"))
+	for range 10 {
+		testkit.Must(0, s.Announce(t.Context(), "alive"))
+	}
+	if s.line.wasSilent.Store(true); !s.wakesReaders() {
+		t.Error("no reader was woken")
 	}
 }
 

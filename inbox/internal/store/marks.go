@@ -30,6 +30,7 @@ type streamMarks struct {
 	Dropped uint64          // how many of the first pages are gone
 	Tail    []byte          // the random parts of the last page, which may be full
 	Spared  message.MarkSet // what the source may still show, however old it gets
+	Saves   message.LastSaves
 
 	fresh bool // this transaction has made the newest
 }
@@ -53,10 +54,26 @@ func (r *streamMarks) fields(c *codec) {
 }
 
 // newestMark returns the mark that stands for all that a stream has had.
-func (s *stream) newestMark() message.Mark {
-	mark := message.Mark{Count: s.Marks.Count}
-	copy(mark.Random[:], s.Marks.Tail[max(0, len(s.Marks.Tail)-markRandom):])
+func (r *streamRecord) newestMark() message.Mark {
+	mark := message.Mark{Count: r.Marks.Count}
+	copy(mark.Random[:], r.Marks.Tail[max(0, len(r.Marks.Tail)-markRandom):])
 	return mark
+}
+
+// savesFields ends a stream's record. One that lacks them, as all did at first, counts everything as saved with its newest mark.
+func (r *streamRecord) savesFields(c *codec) {
+	saves, implied := &r.Marks.Saves, message.AllAt(r.newestMark())
+	if c.reading && len(c.data) == 0 {
+		*saves = implied
+	} else if c.reading || *saves != implied {
+		c.marks(&saves.Message, &saves.File)
+		c.damaged = c.damaged || *saves == implied
+	}
+}
+
+// standing returns the newest mark, with what it covers.
+func (s *stream) standing() message.Standing {
+	return message.Standing{Mark: s.newestMark(), Tally: s.tally(), Saves: s.Marks.Saves}
 }
 
 // tally counts what the newest mark covers.
@@ -71,6 +88,9 @@ func (t *txn) mark(s *stream) {
 		return
 	}
 	next := s.newestMark().Next()
+	if !m.any() && max(s.Messages.Count, s.LastFile.Number) > 0 { // from before there were marks
+		m.Saves = message.AllAt(next)
+	}
 	if len(m.Tail) == markPage*markRandom {
 		t.put(markPageKey(s.alias, pageOf(m.Count)), m.Tail)
 		m.Tail = nil
@@ -86,6 +106,7 @@ func (t *txn) markUnmarked(s *stream) {
 		if t.mark(s); t.wasUpgraded() {
 			first := t.seals.digest(tableMark, s.id, t.Upgrade)
 			m.Tail, m.fresh = first[:markRandom], false
+			m.Saves = t.oldSaves(s)
 		}
 	}
 }

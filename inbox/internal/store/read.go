@@ -94,6 +94,10 @@ func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair) (entries []Entry,
 			}
 		} else if entries[at].Body = joined[i]; joined[i] == nil {
 			entries = slices.Delete(entries, at, at+1)
+		} else if record, _ := decode[entryRecord](rows[at].Value); record.Spoilt {
+			if err := s.acquit(ctx, entry); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return entries, nil
@@ -207,11 +211,11 @@ func (store *Store) Attachment(ctx context.Context, ref Ref) (Entry, error) {
 func (store *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([]byte, error) {
 	shard := store.of(attachment.Stream)
 	piece, err := store.pieceIn(ctx, shard, attachment.parts, index)
-	if errors.Is(err, kv.ErrDamaged) && store.replicas == nil {
-		_ = store.shards[shard].spoil(ctx, attachment) // else the next read does
+	if errors.Is(err, kv.ErrDamaged) {
+		_ = store.do(ctx, shard, &spoilCall{entry: attachment}) // else the next read does
 		return nil, damagedMessage(err, attachment.Ref())
-	} else if errors.Is(err, ErrNotFound) && store.replicas == nil && index < message.Chunks(attachment.Size) {
-		_ = store.shards[shard].spoil(ctx, attachment) // unless it has been deleted
+	} else if errors.Is(err, ErrNotFound) && index < message.Chunks(attachment.Size) {
+		_ = store.do(ctx, shard, &spoilCall{entry: attachment}) // unless it has been deleted
 	}
 	return piece, err
 }

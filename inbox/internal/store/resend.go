@@ -104,9 +104,6 @@ func (c *checker) mendPiece(ctx context.Context, held heldEntry, piece Incoming)
 // spoil notes that an entry's body cannot be read. A file can then be sent again, even after it has been deleted.
 // If the store cannot tell which upload made it, that goes for each that may have.
 func (s *shard) spoil(ctx context.Context, e Entry) error {
-	if s.replicas != nil {
-		return nil
-	}
 	found, err := fetch[entryRecord](ctx, s, logKey(e.Place))
 	var old oldFiles
 	if err == nil && found.isOldFile() {
@@ -136,6 +133,30 @@ func (s *shard) spoil(ctx context.Context, e Entry) error {
 		t.changeClosed(stream, e.Place, entry, func(closed *closedRecord) { closed.Spoilt = true })
 		return nil
 	})
+}
+
+// acquit undoes spoil for a body that has just been read whole, as a replica may after another could not.
+func (s *shard) acquit(ctx context.Context, e Entry) error {
+	return s.update(ctx, e.Stream, operation{}, func(t *txn, stream *stream) error {
+		if entry, _ := load[entryRecord](t, logKey(e.Place)); entry.Spoilt && entry.Body == e.parts {
+			entry.Spoilt = false
+			t.save(logKey(e.Place), &entry)
+			t.changeClosed(stream, e.Place, entry, func(closed *closedRecord) { closed.Spoilt = false })
+		}
+		return nil
+	})
+}
+
+// reread acquits a file that another replica may have spoilt, if this one can read it.
+func (s *shard) reread(ctx context.Context, entry entryRecord, place Place) error {
+	if !entry.Spoilt || s.replicas == nil {
+		return nil
+	}
+	e := entry.at(place)
+	if unreadable, err := s.checker(e.Stream).isUnreadable(entry.content); unreadable || err != nil {
+		return unlessDamage(err)
+	}
+	return s.acquit(ctx, e)
 }
 
 // giveUp has the source of a spoilt entry told that it is lost. The stream's marks begin anew, so it asks what remains, as after a restore.

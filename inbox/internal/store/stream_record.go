@@ -82,4 +82,5 @@ func (r *streamRecord) fields(c *codec) {
 		numbers(c, &entry.Place)
 		numbers(c, &entry.Time)
 	})
+	r.savesFields(c)
 }

@@ -105,9 +105,9 @@ func (c *codec) moment(field *time.Time) {
 	}
 }
 
-func (c *codec) standing(mark *message.Mark, tally *message.Tally) {
-	numbers(c, &mark.Count, &tally.LastMessage, &tally.Messages, &tally.Files)
-	c.array(mark.Random[:])
+func (c *codec) standing(mark *message.Mark, tally *message.Tally, saves *message.LastSaves) {
+	numbers(c, &tally.LastMessage, &tally.Messages, &tally.Files)
+	c.marks(mark, &saves.Message, &saves.File)
 }
 
 // knownErrors keep their identity between machines, as does a message.Code. New ones go at the end.

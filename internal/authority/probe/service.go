@@ -14,7 +14,7 @@ import (
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/directory/path"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 )
 
 const (
@@ -76,16 +76,16 @@ func (s *Service) Try(ctx context.Context, p path.Path, destination string, bulk
 		return conn.Established(ctx)
 	}
 	defer context.AfterFunc(ctx, conn.Abort)()
-	err = request.SendAsSource(ctx, conn, inbox, message.PrekeyFor(s.directory.Current().Prekeys, inbox, destination, s.directory.Now()))
-	if errors.Is(err, message.ErrWrongInbox) {
+	err = request.SendAsSource(ctx, conn, inbox, encryption.PrekeyFor(s.directory.Current().Prekeys, inbox, destination, s.directory.Now()))
+	if errors.Is(err, encryption.ErrWrongInbox) {
 		s.doubt(destination)
 	}
 	return err
 }
 
 // drawRequest returns the sizes of a message with its receipt, or of an upload or a download, and their time limit.
-func drawRequest(p path.Path, bulk bool) (message.Probe, time.Duration) {
-	request := message.Probe{Up: 200 + rand.Uint32N(1500), Down: 100 + rand.Uint32N(100)}
+func drawRequest(p path.Path, bulk bool) (encryption.Probe, time.Duration) {
+	request := encryption.Probe{Up: 200 + rand.Uint32N(1500), Down: 100 + rand.Uint32N(100)}
 	if !bulk {
 		return request, chatLimit
 	}
@@ -147,7 +147,7 @@ func (s *Service) identify(ctx context.Context, destination string) (keys.ID, er
 		return keys.ID{}, err
 	}
 	defer raw.Close()
-	return message.Identify(ctx, raw)
+	return encryption.Identify(ctx, raw)
 }
 
 // doubt makes the next probe ask the destination again, whose key may have changed.

@@ -2,7 +2,7 @@
 // results into its vote. It does no I/O, and is handed its time and randomness.
 //
 // Once an epoch a drill has all relays prove their capacity to witnesses at the same moment. Service
-// probes then check that users get what was measured. docs/weights.md proves the bound that this gives.
+// probes then check that users get what was measured. docs/weights.md explains the bound that this gives.
 package survey
 
 import (

@@ -54,3 +54,20 @@ func TestAnExitIsNotToldThatTheEntryIsShortOfCPU(t *testing.T) {
 		t.Errorf("%d cells are unacknowledged; the exit knows: %v", p.to.Unacknowledged(), p.to.waitsForCPU())
 	}
 }
+
+func TestAnswersStayChatOnlyAsFarAsTheClientsChatEarnsThem(t *testing.T) {
+	for asked, keepsUp := range map[int]bool{1000: true, 100: false} {
+		p := newPath()
+		p.from.Converses, p.from.FirstHop = true, hop(true)
+		p.queues = [split.Legs]time.Duration{600 * ms, 600 * ms, 600 * ms, 600 * ms}
+		for i := range 200 {
+			if p.from.Write(p.now, make([]byte, asked)); i > 20 {
+				p.to.Write(p.now, make([]byte, 1500))
+			}
+			p.run(100 * ms)
+		}
+		if p.to.Write(p.now, make([]byte, 1500)); p.to.WritesBulk() == keepsUp {
+			t.Errorf("for questions of %d bytes, the answers go as bulk: %v", asked, keepsUp)
+		}
+	}
+}

@@ -28,6 +28,7 @@ type segment struct {
 	sentAt           clock.Time
 	bulk, lost, last bool
 	covered          bool
+	earned           bool // see takeAnswer
 	repeated         bool // its last sending was out of turn
 	queues           bool // its last sending was as bulk
 	continues        bool // a write that filled the segment before
@@ -46,6 +47,7 @@ type sender struct {
 	window      window
 	chat, light pace.Bucket
 	talk        pace.Bucket
+	answerable  int // bytes
 	busy        bool
 	run         int // bytes
 	wroteAt     clock.Time
@@ -98,7 +100,10 @@ func (s *Stream) Write(now clock.Time, p []byte) int {
 	modest := float64(len(p)) <= snd.chat.Refill(now, chatRate, chatBurst)
 	bulk := !modest || max(snd.run, snd.unsent()*MaxSegment) > transferRun
 	p = p[:min(len(p), s.Writable())]
-	if bulk && s.Converses && s.waitsForCPU() {
+	earned := s.takeAnswer(now, len(p))
+	if earned {
+		bulk, snd.run = false, 0
+	} else if bulk && s.Converses && s.waitsForCPU() {
 		bulk = !snd.talk.Allow(now, busyRate, catchUp, len(p))
 	}
 	snd.chat.Take(len(p))
@@ -116,7 +121,7 @@ func (s *Stream) Write(now clock.Time, p []byte) int {
 		back := snd.back()
 		n := min(len(rest), MaxSegment-back.data.Len())
 		back.data.Append(rest[:n]...)
-		back.bulk, rest = bulk, rest[n:]
+		back.bulk, back.earned, rest = bulk, earned, rest[n:]
 	}
 	return len(p)
 }

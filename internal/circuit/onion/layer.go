@@ -1,5 +1,9 @@
 // Package onion is the cryptography and the formats of circuits: the messages
 // that build them, and the two layers that their cells wear inside the links.
+//
+// Only the client seals with the outer key, which all its middles share. A relay seals only with keys that
+// depend on an ephemeral key of its own, so no replayed handshake makes it repeat a key and nonce.
+// The entry and the exit never see the same bytes or counter.
 package onion
 
 import (

@@ -12,6 +12,7 @@ import (
 
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/message"
+	"lanternpost/internal/message/sourceside"
 )
 
 // Prefix starts the name of a reply's file. The end of its ID keeps apart the files of two conversations.
@@ -20,7 +21,7 @@ func Prefix(number uint64, id message.Hash) string {
 }
 
 // Fetch downloads a reply's file.
-type Fetch func(to message.Destination) error
+type Fetch func(to sourceside.Destination) error
 
 // Save saves a reply's file in a folder, and has the inbox record that. It returns the
 // file's path if the file is whole, which it can be although the inbox has not answered.
@@ -33,7 +34,7 @@ func Save(into, prefix, name string, size int64, fetch Fetch) ([]string, error) 
 	if exists(path) && !isFile(path) {
 		return nil, inTheWay(path)
 	}
-	var to message.Destination = &savedFile{size: size}
+	var to sourceside.Destination = &savedFile{size: size}
 	var part *partialFile
 	if !exists(path) {
 		opened, err := os.OpenFile(path+partSuffix, os.O_RDWR|os.O_CREATE, 0o600)
@@ -51,7 +52,7 @@ func Save(into, prefix, name string, size int64, fetch Fetch) ([]string, error) 
 		_ = part.Close() // a finished one is closed already
 	}
 	// Only a whole file has its final name, so an unchecked one is either that or a spoilt part.
-	if err == nil || errors.Is(err, message.ErrRemoved) || errors.Is(err, message.ErrUnchecked) {
+	if err == nil || errors.Is(err, message.ErrRemoved) || errors.Is(err, sourceside.ErrUnchecked) {
 		err = dropPart(path)
 	}
 	if !exists(path) {
@@ -63,7 +64,7 @@ func Save(into, prefix, name string, size int64, fetch Fetch) ([]string, error) 
 // Confirm has the inbox record a download that an earlier run finished.
 func Confirm(size int64, fetch Fetch) error {
 	err := fetch(&savedFile{size: size})
-	if errors.Is(err, message.ErrRemoved) || errors.Is(err, message.ErrUnchecked) {
+	if errors.Is(err, message.ErrRemoved) || errors.Is(err, sourceside.ErrUnchecked) {
 		return nil
 	}
 	return err

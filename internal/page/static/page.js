@@ -151,6 +151,9 @@ function show(next) {
 function enterPhase() {
   for (const section of document.querySelectorAll("section")) section.hidden = section.id !== "phase-" + state.phase;
   for (const node of document.querySelectorAll(".fingerprint")) node.textContent = state.fingerprint ?? "";
+  $("kept").textContent = state.phase === "closed" ? $("text").value : "";
+  $("stranded").hidden = !state.stranded;
+  $("unsent").hidden = !$("kept").textContent;
   for (const form of document.forms) form.reset();
   for (const id of ["thread", "spoken"]) $(id).replaceChildren();
   shown.clear();
@@ -317,6 +320,7 @@ onSubmit($("compose"), async () => {
   $("prepared").value = 0;
   setBusy(true);
   const letter = await queueing.finally(() => setBusy(false));
+  if (state.phase !== "open") return;
   if (!shown.has(letter.letter)) showEntry(letter);
   showProgress();
   key = crypto.randomUUID();

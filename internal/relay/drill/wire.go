@@ -1,5 +1,5 @@
 // Package drill is how relays prove their capacity: at the authorities' call, all of them send
-// each other padding for a moment, and count what arrives. docs/weights.md describes it.
+// each other padding for a moment, and count what arrives. docs/weights.md explains it, and docs/directory.md has the format.
 // All of it runs under an Endpoint's lock.
 package drill
 
@@ -27,7 +27,7 @@ const (
 // What an Echo cell holds is told by its circuit number. A reader skips a number that it does not
 // know, and any bytes after the last field that it knows of a record or a cell.
 const (
-	// Greeting is empty from an authority, and holds the relay's newest signed header in reply.
+	// Greeting holds an authority's address or nothing, and the relay's newest signed header in reply.
 	Greeting uint32 = iota
 	callPart
 	countPart

@@ -189,6 +189,7 @@ func (c *Controller) Update(now clock.Time, r Round) (longer bool) {
 	}
 	contested := foreign > 0 && queued || now < c.overflowUntil && r.Queue > target/5
 	s.target, s.held, s.competing = target+foreign, c.held, contested && now >= c.aloneUntil
+	s.refilled = s.competing && foreign > 0
 	c.all.update(now, s)
 	if c.all.calm == 0 && (s.loss > 0 || s.Queue > s.target) {
 		c.filled, c.throughput.full, c.throughput.fullAt = true, s.best, now

@@ -35,6 +35,7 @@ type signal struct {
 	loss       float64 // zero unless it is congestion's
 	held       bool    // it had more to send
 	competing  bool    // with TCP, which keeps the queue full
+	refilled   bool    // it is competing, and backing off has not drained the queue
 	turn       turn
 	retesting  bool
 }
@@ -96,8 +97,8 @@ func (e *estimate) update(now clock.Time, s signal) {
 	}
 	// Losses that were under way at the last cut call for no other, nor do those behind a
 	// queue over its target, for which it has just shrunk. Nor does a link cut again while
-	// it sends less than the line delivers, since the buffer is then draining.
-	draining := !s.competing && !s.limits.Shared && now-e.cutAt < 2*s.delay() && e.capacity < s.delivered
+	// it sends less than the line delivers, since the buffer is then draining, unless TCP is known to refill it.
+	draining := !s.refilled && !s.limits.Shared && now-e.cutAt < 2*s.delay() && e.capacity < s.delivered
 	if s.loss > 0 && s.held && !draining && now-e.cutAt > s.delay() && (!s.competing || excess < 0) {
 		cut := lossCut
 		if s.competing { // only one of the circuits would slow down

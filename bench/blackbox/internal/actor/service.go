@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/traffic"
-	"lanternpost/internal/lab/traffic/messages"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/traffic"
+	"lanternpost/lab/traffic/messages"
 )
 
 var web = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
@@ -41,7 +41,7 @@ func call(ctx context.Context, method, url, token string, body []byte) (int, []b
 	return response.StatusCode, answer, err
 }
 
-// Service reads an inbox as docs/inbox.md says, with a worker for each shard. It answers some messages, and deletes most that it has read.
+// Service reads an inbox as docs/inbox-api.md says, with a worker for each shard. It answers some messages, and deletes most that it has read.
 type Service struct {
 	Addresses     []string // of the inbox's processes. Each request goes to one at random.
 	Token         string

@@ -1,5 +1,3 @@
-// Package check holds a record to the promises in docs/promises.md. It is
-// written from the documents, and shares no code with what it checks.
 package check
 
 import (
@@ -10,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // Rule names a promise.

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestKnownBugDamageStopsDeleting(t *testing.T) {

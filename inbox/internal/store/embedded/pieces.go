@@ -15,7 +15,11 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-const piecesName = "PIECES"
+const (
+	piecesName = "PIECES"
+	// piecesAtOnce share a write, which saves the kernel more than joining them costs.
+	piecesAtOnce = 8
+)
 
 // pieces keeps large bodies out of Pebble, which would write them three times or more. A slot is synced
 // before a row that names it can reach the disk, and is free only once that row's end has been synced.
@@ -26,6 +30,7 @@ type pieces struct {
 	named      atomic.Uint64 // the writes to which rows may point
 
 	placing sync.Mutex   // held from reading pointers until their changes are committed
+	joined  []byte       // the last write's
 	ended   []slots.Slot // of rows whose end may not have been synced
 	freeing sync.Mutex   // held from taking those until they are free
 }
@@ -124,20 +129,39 @@ func (d *database) readPiece(pointer pieceRow) ([]byte, error) {
 	return append(value, pointer.rest...), nil
 }
 
-// writePiece needs the lock for placing, and returns the pointer.
-func (d *database) writePiece(value []byte) (none pieceRow, _ error) {
-	if err := d.disk.need(logFloor + int64(len(value))); err != nil {
-		return none, err
+// writePieces needs the lock for placing, and returns the pointers of those writes that are pieces and fill a slot.
+func (d *database) writePieces(plan *placement, writes []kv.Pair) (pointers []pieceRow, _ error) {
+	var values [][]byte
+	for _, pair := range writes {
+		if isPieceKey(pair.Key) && fillsASlot(pair.Value) {
+			values = append(values, pair.Value)
+		}
 	}
-	size := len(value) - len(value)%slots.Size
-	sum := crc32.Checksum(value[:size], castagnoli)
-	held, err := d.disk.pieces.Add(value[:size])
-	if fatalUnlessFull(err) != nil {
-		return none, fmt.Errorf("%w: %w", kv.ErrFull, err)
+	p := &d.disk.pieces
+	for part := range slices.Chunk(values, piecesAtOnce) {
+		p.joined = p.joined[:0]
+		for _, value := range part {
+			p.joined = append(p.joined, inSlots(value)...)
+		}
+		if err := d.disk.need(logFloor + int64(len(p.joined))); err != nil {
+			return nil, err
+		}
+		held, err := p.Add(p.joined)
+		if fatalUnlessFull(err) != nil {
+			return nil, fmt.Errorf("%w: %w", kv.ErrFull, err)
+		}
+		p.named.Store(p.Writes())
+		plan.taken = append(plan.taken, held...)
+		for _, value := range part {
+			whole, count := inSlots(value), len(value)/slots.Size
+			pointers = append(pointers, pieceRow{crc32.Checksum(whole, castagnoli), held[:count], value[len(whole):]})
+			held = held[count:]
+		}
 	}
-	d.disk.pieces.named.Store(d.disk.pieces.Writes())
-	return pieceRow{sum, held, value[size:]}, nil
+	return pointers, nil
 }
+
+func inSlots(value []byte) []byte { return value[:len(value)-len(value)%slots.Size] }
 
 // placement is a commit as Pebble is to see it.
 type placement struct {
@@ -151,6 +175,10 @@ func (d *database) commitWithPieces(db *pebble.DB, writes []kv.Pair, options *pe
 		return d.commit(db, writes, options)
 	}
 	return d.commitPlacement(db, options, func(plan *placement) error {
+		written, err := d.writePieces(plan, writes)
+		if err != nil {
+			return err
+		}
 		plan.rows = make([]kv.Pair, 0, 2*len(writes))
 		pointers := map[string]pieceRow{} // as the writes so far have left them
 		for _, pair := range writes {
@@ -162,12 +190,8 @@ func (d *database) commitWithPieces(db *pebble.DB, writes []kv.Pair, options *pe
 			}
 			pointers[string(pair.Key)] = pieceRow{}
 			if fillsASlot(pair.Value) {
-				pointer, err := d.writePiece(pair.Value)
-				if err != nil {
-					return err
-				}
-				plan.rows, plan.taken = append(plan.rows, pointer.writes(pair.Key)...), append(plan.taken, pointer.slots...)
-				pointers[string(pair.Key)] = pointer
+				plan.rows = append(plan.rows, written[0].writes(pair.Key)...)
+				pointers[string(pair.Key)], written = written[0], written[1:]
 			} else if pair.Value != nil {
 				plan.rows = append(plan.rows, pair)
 			}

@@ -48,9 +48,11 @@ type lengths map[string]int64
 
 const filledSuffix = " filled"
 
+var witnessPadding = strings.Repeat(" ", witnessBytes-10)
+
 func (l lengths) encode() []byte {
 	text, _ := json.Marshal(l) // a map of numbers cannot fail
-	return fmt.Appendf(nil, "%08x %-*s\n", crc32.ChecksumIEEE(text), witnessBytes-10, text)
+	return fmt.Appendf(nil, "%08x %s%s\n", crc32.ChecksumIEEE(text), text, witnessPadding[min(len(text), len(witnessPadding)):])
 }
 
 // decodeLengths returns nil unless content is whole.

@@ -71,6 +71,7 @@ type DB struct {
 	pool     *pgxpool.Pool
 	failures atomic.Uint64
 	newsLost atomic.Bool  // a commit may have taken effect, and told nobody, so the next in any lane must
+	lastNews atomic.Int64 // when the last commit with news began, in the server's microseconds
 	movable  atomic.Int64 // rows, before Reuse frees their space
 	alone    bool         // no standby is required
 	writers  [kv.Onlooker + 1]writer

@@ -61,6 +61,8 @@ const (
 	// time. It is sent along with the commit, so the server passes it on even if this process dies,
 	// unless that cuts the batch in two.
 	tellNews = "select pg_notify('" + channel + "', item) from unnest($1::text[]) item"
+	// tellGreeting takes the server's time of the last news. The server judges the silence, since this process may be paused at any point.
+	tellGreeting = "select pg_notify('" + channel + "', $1) where clock_timestamp() not between $2::timestamptz and $2::timestamptz + interval '3s'"
 )
 
 var (
@@ -249,6 +251,9 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		var batch pgx.Batch
 		if len(changes.Writes) > 0 {
 			batch.Queue(writeRows, keys, values, deleted)
+			if len(changes.News) > 0 && changes.Greeting != nil {
+				batch.Queue(tellGreeting, w.sealNews([][]byte{changes.Greeting})[0], time.UnixMicro(w.lastNews.Load()))
+			}
 		}
 		written := w.conn.PgConn().TxStatus() == 'I'
 		if !written {
@@ -273,6 +278,8 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		full := hasCode(err, diskFull) && !written
 		if err != nil && (makesUp || len(changes.News) > 0 && !full) {
 			w.newsLost.Store(true)
+		} else if err == nil && len(changes.News) > 0 {
+			w.lastNews.Store(table.clock.UnixMicro())
 		}
 		switch {
 		case full:

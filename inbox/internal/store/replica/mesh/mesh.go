@@ -17,7 +17,7 @@ import (
 
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
 )
 
 const (
@@ -98,7 +98,7 @@ func New(c Config) (*Mesh, error) {
 	} else if c.Machines[c.Self].Key != c.Identity.ID() {
 		return nil, errors.New("this machine's key is not the one that is listed for it")
 	}
-	config, err := message.ServerTLS(c.Identity)
+	config, err := encryption.ServerTLS(c.Identity)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func New(c Config) (*Mesh, error) {
 	return m, nil
 }
 
-func keyOf(state tls.ConnectionState) keys.ID { return message.KeyOf(state.PeerCertificates[0]) }
+func keyOf(state tls.ConnectionState) keys.ID { return encryption.KeyOf(state.PeerCertificates[0]) }
 
 // Run keeps the links up until ctx ends, and then closes the listener.
 func (m *Mesh) Run(ctx context.Context) error {

@@ -1,0 +1,16 @@
+// Command lanternpost-source has a source's commands, and no others.
+package main
+
+import (
+	"lanternpost/internal/cli"
+	"lanternpost/internal/cli/sourcecmd"
+)
+
+func main() {
+	cli.Program{
+		Name:        "lanternpost-source",
+		Description: "Send tips to a newsroom anonymously, and read its replies. The program lanternpost has every other command.",
+		Roles:       []any{new(sourcecmd.Commands)},
+		FromDesktop: sourcecmd.FromDesktop,
+	}.Main()
+}

@@ -1,0 +1,104 @@
+package inboxcmd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/cli/console"
+)
+
+type inboxBackupCommand struct {
+	File string `arg:"" help:"The new file, or - for standard output."`
+}
+
+func (c *inboxBackupCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	cfg, err := parent.load()
+	if err != nil {
+		return err
+	} else if c.File == "-" {
+		if console.IsTerminal(os.Stdout) {
+			return errors.New("a backup is not for a terminal: name a file, or pipe it to a program")
+		}
+		return inbox.Backup(ctx, cfg, os.Stdout)
+	} else if _, err := os.Lstat(c.File); err == nil {
+		return fmt.Errorf("%s exists, and a backup replaces no file", c.File)
+	}
+	content, writer := io.Pipe()
+	defer content.Close()
+	go func() { writer.CloseWithError(inbox.Backup(ctx, cfg, writer)) }()
+	if err := config.CopyNew(c.File, content, 0o600); err != nil {
+		return err
+	}
+	return console.PrintLine("Wrote %s. It holds the keys and the texts in the clear.", c.File)
+}
+
+type inboxRestoreCommand struct {
+	File string `arg:"" help:"The backup, or - for standard input."`
+	Peer string `placeholder:"HOST[:PORT]" help:"Which of more than three peers this machine is, if it cannot listen at that address."`
+	Yes  bool   `short:"y" help:"Do not ask."`
+}
+
+func (c *inboxRestoreCommand) Run(ctx context.Context, parent *inboxCommand) (err error) {
+	cfg, backup := inbox.Config{Dir: parent.Dir}, os.Stdin
+	if parent.hasInbox() {
+		if cfg, err = parent.load(); err != nil {
+			return err
+		} else if !c.Yes && c.File == "-" {
+			return errors.New("a restore from standard input cannot ask, so give --yes")
+		} else if !c.Yes && console.Confirm(ctx, "The inbox will lose all that it has saved since the backup. Restore it?") != nil {
+			return errors.New("nothing was restored")
+		}
+	}
+	if c.File != "-" {
+		if backup, err = os.Open(c.File); err != nil {
+			return err
+		}
+		defer backup.Close()
+	}
+	cfg.Peer = cmp.Or(c.Peer, cfg.Peer)
+	aside, err := inbox.Restore(ctx, cfg, backup)
+	if err != nil {
+		return err
+	} else if aside == "" {
+		return console.PrintLine("Restored.")
+	}
+	return console.PrintLine("Restored. The old store is in %s. It still holds texts, so delete it once the inbox has what you expect.", aside)
+}
+
+func (c *inboxCommand) hasInbox() bool {
+	_, err := os.Stat(filepath.Join(c.Dir, inbox.ConfigFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+type inboxGrowCommand struct {
+	Peers []string `required:"" placeholder:"HOST[:PORT]" help:"The three machines, of which this is one (default port: 7402)."`
+}
+
+func (c *inboxGrowCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	if _, err := parent.load(); err != nil {
+		return err
+	} else if err := inbox.Grow(ctx, parent.Dir, c.Peers); err != nil {
+		return err
+	}
+	return console.PrintLine("Copy this folder without store/ to the other two machines, and start all three. It holds the only copy until they are current.")
+}
+
+type inboxImportCommand struct{}
+
+func (inboxImportCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	if _, err := parent.load(); err != nil {
+		return err
+	} else if err := inbox.Import(ctx, parent.Dir); err != nil {
+		return err
+	}
+	return console.PrintLine("Imported and checked. The store is now in this folder, and is not encrypted. The old settings are in %s.\n"+
+		"Start no process on PostgreSQL again, since what it saved would not come here.", inbox.PostgresConfigFile)
+}

@@ -1,3 +1,0 @@
-package message
-
-import _ "lanternpost/internal/lab/seeded"

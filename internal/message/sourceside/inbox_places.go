@@ -1,0 +1,176 @@
+package sourceside
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+
+	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+)
+
+// place is where a connection goes: the inbox's address, or one of its processes.
+type place struct {
+	hostPort string
+	prekey   *encryption.Prekey // for early data, or nil
+	// listed reports whether the consensus listed the inbox at the dial.
+	listed func() bool
+	// amongOthers says that it listed a process at another place too.
+	amongOthers bool
+}
+
+// places chooses among an inbox's processes, which are all alike. A stream stays with one
+// that works, and otherwise tries each in turn.
+type places struct {
+	current string   // the last that was dialled
+	works   bool     // it has sent a welcome
+	sentTo  string   // where the inbox asked the stream to go
+	spares  []string // as the last welcome named them
+	tried   []string // since that welcome
+}
+
+// next returns where to dial. listed yields a process that the consensus lists and that is wanted, or "".
+func (p *places) next(state *State, failed bool, listed func(wanted func(string) bool) string) string {
+	if failed || !p.works {
+		p.tried = append(p.tried, p.current)
+	}
+	untried := func(hostPort string) bool { return hostPort != "" && !slices.Contains(p.tried, hostPort) }
+	choose := func() string {
+		preferred := []string{p.sentTo, "", p.current}
+		if state.Former != "" {
+			preferred[1] = state.Inbox.HostPort // the inbox is moving there
+		}
+		preferred = append(preferred, p.spares...)
+		if i := slices.IndexFunc(preferred, untried); i >= 0 {
+			return preferred[i]
+		} else if process := listed(untried); process != "" {
+			return process
+		}
+		addresses := []string{state.Inbox.HostPort, state.Former, ""}
+		return addresses[slices.IndexFunc(addresses, func(hostPort string) bool { return hostPort == "" || untried(hostPort) })]
+	}
+	choice := choose()
+	if choice == "" {
+		p.tried, p.current = nil, ""
+		choice = choose()
+	}
+	p.current, p.works, p.sentTo = choice, false, ""
+	return choice
+}
+
+// dial opens a circuit to one of the inbox's places.
+func (ch *channel) dial(ctx context.Context) (_ net.Conn, to place, err error) {
+	encoded, now, err := ch.listed(ctx)
+	if err != nil {
+		return nil, to, err
+	}
+	ch.mu.Lock()
+	ch.listing = false
+	ch.shareInbox()
+	inbox := ch.state.Inbox.Key
+	prekeys := encryption.PrekeysOf(encoded, inbox)
+	to.listed = func() bool { return listsInbox(encoded, inbox, now) }
+	to.hostPort = ch.places.next(&ch.state, ch.trouble != nil, func(wanted func(string) bool) string {
+		anyOf := func(prekeys []*encryption.Prekey) string {
+			for _, i := range rand.Perm(len(prekeys)) {
+				if place := cmp.Or(prekeys[i].Place, ch.state.Inbox.HostPort); wanted(place) && prekeys[i].Valid(now) {
+					return place
+				}
+			}
+			return ""
+		}
+		if place := anyOf(prekeys); place != "" {
+			return place
+		}
+		return anyOf(encryption.SuccessorsPrekeys(encoded, inbox))
+	})
+	to.amongOthers = slices.ContainsFunc(prekeys, func(p *encryption.Prekey) bool { return p.Place != "" && p.Place != to.hostPort && p.Valid(now) })
+	// The hello of an older stream holds its secret, which early data would not protect for good.
+	early := !ch.route.NoEarlyData && ch.state.Signs()
+	if to.hostPort != ch.state.Inbox.HostPort && to.hostPort != ch.state.Former {
+		prekeys = slices.DeleteFunc(prekeys, func(p *encryption.Prekey) bool { return p.Place == "" }) // those are the address's
+	}
+	ch.mu.Unlock()
+	if early {
+		to.prekey = encryption.NewestFor(prekeys, to.hostPort, now)
+	}
+	raw, err := ch.route.Dial(ctx, to.hostPort)
+	return raw, to, err
+}
+
+// triedAddress reports whether the last dial was to the inbox's own address. A refusal at one of its
+// processes says nothing of the inbox, since a listed place may be stale or not yet allowed.
+func (ch *channel) triedAddress() bool {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return ch.places.current == ch.state.Inbox.HostPort || ch.places.current == ch.state.Former
+}
+
+// followKey is called with the lock held, once the inbox has answered. An earlier key is no longer accepted after that.
+func (c *connection) followKey() {
+	if c.secure == nil {
+		return
+	}
+	state, chain := &c.channel.state, c.secure.ConnectionState().PeerCertificates
+	if steps, succeeds := encryption.Handovers(chain, state.Inbox.Key); succeeds { // or else a transfer has learnt a later key
+		state.Inbox.Key, state.handovers = encryption.KeyOf(chain[0]), state.handovers+steps
+	}
+	c.channel.shareInbox()
+}
+
+// follow is called with the lock held, at a connection's first welcome. It takes the inbox's places from there.
+func (c *connection) follow(additions message.Additions) {
+	c.channel.places = places{current: c.place.hostPort, works: true, spares: additions.HostPorts(message.TagPlaces)}
+	c.followAddress(moveTo(additions))
+}
+
+// moveTo returns the new address that a frame names, or "".
+func moveTo(additions message.Additions) string {
+	if named := additions.HostPorts(message.TagMoveTo); len(named) > 0 {
+		return named[0]
+	}
+	return ""
+}
+
+// followAddress is called with the lock held. It keeps the address that has answered, to fall back on if the inbox is moving to another.
+func (c *connection) followAddress(to string) {
+	state, reached := &c.channel.state, c.place.hostPort
+	hostPort, former := state.Inbox.HostPort, state.Former
+	if reached == state.Inbox.HostPort || reached == state.Former {
+		state.Inbox.HostPort, state.Former = reached, ""
+	}
+	if to != "" && to != state.Inbox.HostPort {
+		state.Inbox.HostPort, state.Former = to, state.Inbox.HostPort
+	}
+	if hostPort != state.Inbox.HostPort || former != state.Former {
+		state.moves++
+	}
+	c.channel.shareInbox()
+}
+
+// noteSpares is called with the lock held. It takes the inbox's word that its processes have changed.
+func (ch *channel) noteSpares(additions message.Additions) {
+	if spares := additions.HostPorts(message.TagPlaces); len(spares) > 0 {
+		ch.places.spares = spares
+	}
+}
+
+// AwaitMove waits until the stream knows its inbox by another key or place than known does.
+func (ch *channel) AwaitMove(ctx context.Context, known State) error {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return ch.await(ctx, func() bool { return ch.state.Inbox != known.Inbox || ch.state.Former != known.Former })
+}
+
+// shareInbox is called with the lock held. It gives a transfer and its stream whichever is the newer of their addresses.
+func (ch *channel) shareInbox() {
+	if parent := ch.parent; parent != nil {
+		parent.mu.Lock()
+		defer parent.mu.Unlock()
+		ch.state.learnInbox(&parent.state)
+		parent.state.learnInbox(&ch.state)
+		parent.announce()
+	}
+}

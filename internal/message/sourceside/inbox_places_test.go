@@ -1,0 +1,52 @@
+package sourceside
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/message"
+)
+
+// Whichever single place works, a stream finds it before it tries any other twice.
+func TestAStreamTriesEachPlaceInTurn(t *testing.T) {
+	identity := keys.Generate()
+	all := []string{"address.test:1", "a.test:1", "b.test:1", "c.test:1", "spare.test:1"}
+	var listed [][]byte
+	for _, place := range all[1:4] {
+		_, prekey := inboxAt(t, identity, place)
+		listed = append(listed, prekey)
+	}
+	_, forged := inboxAt(t, identity, "forged.test:1")
+	forged[len(forged)-1]++
+	rapid.Check(t, func(r *rapid.T) {
+		s := &channel{ctx: t.Context(), state: NewState(message.Address{Key: identity.ID(), HostPort: all[0]}, time.Now()), route: Route{
+			Dial:   func(context.Context, string) (net.Conn, error) { return nil, nil },
+			Listed: func(context.Context) ([][]byte, time.Time, error) { return append(listed, forged), time.Now(), nil },
+		}}
+		s.places.spares = all[4:]
+		for _, working := range rapid.SliceOfN(rapid.SampledFrom(all), 1, 5).Draw(r, "working") {
+			var tried []string
+			for {
+				_, to, _ := s.dial(t.Context())
+				if !slices.Contains(all, to.hostPort) || slices.Contains(tried, to.hostPort) {
+					r.Fatalf("dialled %s after %v", to.hostPort, tried)
+				} else if (to.prekey != nil) != slices.Contains(all[1:4], to.hostPort) || to.prekey != nil && to.prekey.Place != to.hostPort {
+					r.Fatalf("dialled %s with the wrong prekey", to.hostPort)
+				}
+				if tried = append(tried, to.hostPort); to.hostPort == working {
+					(&connection{channel: s, place: to}).follow(message.Additions(nil).With(message.TagPlaces, []byte(all[4])))
+					break
+				}
+			}
+			if s.state.Inbox.HostPort != all[0] {
+				r.Fatalf("the address became %s", s.state.Inbox.HostPort)
+			}
+		}
+	})
+}

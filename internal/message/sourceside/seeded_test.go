@@ -1,0 +1,3 @@
+package sourceside
+
+import _ "lanternpost/internal/testkit/seeded"

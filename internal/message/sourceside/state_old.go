@@ -1,0 +1,120 @@
+package sourceside
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"lanternpost/internal/message"
+)
+
+// These are the states of versions 1 to 6. What they held to recognise a restored store is skipped, since OldMark stands for it.
+
+type storedStateV1 struct {
+	Version      uint8
+	Secret       message.Secret
+	Expiry       message.Day
+	Attachment   message.AttachmentID
+	Saved, Taken message.Position
+}
+
+type storedStateV2 struct {
+	Secret             message.Secret
+	Expiry, Expires    message.Day
+	Saved, Taken, File message.Position
+}
+
+type storedStateV3 struct {
+	V2            storedStateV2
+	Name          message.StreamID
+	_             uint32 // its losses
+	Rejoin, Shift uint64 // Shift is how far the application's numbers for replies are ahead of the inbox's
+	_             uint64
+	ListSizes     [3]uint16
+}
+
+type storedStateV4 struct {
+	V3               storedStateV3
+	Handovers, Moves uint32
+	_                [2*(8+96*4) + 8]byte
+}
+
+type storedStateV5 struct {
+	V4       storedStateV4
+	ListSize uint16
+}
+
+// storedStateV6 is followed by the lists, and then the addresses.
+type storedStateV6 struct {
+	V5 storedStateV5
+	_  [16]byte
+}
+
+func decodeOldState(version string, raw []byte) (_ State, addresses string, err error) {
+	var v6 storedStateV6
+	v4 := &v6.V5.V4
+	v3, v2 := &v4.V3, &v4.V3.V2
+	switch version {
+	case "lanternpost-stream-v6":
+		v6, raw, err = message.Decode[storedStateV6](raw)
+	case "lanternpost-stream-v5":
+		v6.V5, raw, err = message.Decode[storedStateV5](raw)
+	case "lanternpost-stream-v4":
+		*v4, raw, err = message.Decode[storedStateV4](raw)
+	case "lanternpost-stream-v3":
+		*v3, raw, err = message.Decode[storedStateV3](raw)
+	case "lanternpost-stream-v2":
+		*v2, raw, err = message.Decode[storedStateV2](raw)
+	case "lanternpost-stream-v1":
+		var v1 storedStateV1
+		v1, raw, err = message.Decode[storedStateV1](raw)
+		*v2 = storedStateV2{Secret: v1.Secret, Expiry: v1.Expiry, Expires: v1.Expiry, Saved: v1.Saved, Taken: v1.Taken}
+	default:
+		err = errDamagedState
+	}
+	lists := int(v6.V5.ListSize)
+	for _, size := range v3.ListSizes {
+		lists += int(size)
+	}
+	if err != nil || lists > len(raw) {
+		return State{}, "", errDamagedState
+	}
+	s := State{
+		Hello:  message.Hello{Saved: v2.Saved, Had: message.Had{Taken: v2.Taken, File: v2.File}, Rejoin: v3.Rejoin},
+		Past:   Past{received: v2.Taken.Number + v3.Shift},
+		Secret: v2.Secret, Name: v3.Name, Expiry: v2.Expiry, Expires: v2.Expires,
+		handovers: v4.Handovers, moves: v4.Moves,
+	}
+	if s.Saved.Number != 0 || s.Had != (message.Had{}) || s.Expiry != 0 { // version 1 kept no trace of a file
+		held := s.Saved.Number
+		if s.Rejoin != 0 {
+			held = min(held, s.Rejoin-1)
+		}
+		s.Marks = message.SetOf(message.OldMark)
+		s.recent.base = checkpoint{s.Marks, s.Taken.Number, message.Tally{LastMessage: held, Messages: held, Files: s.File.Number}}
+	}
+	return s, string(raw[lists:]), nil
+}
+
+// OldSeries is some replies that a state of version 3 to 6 has had, and how far the application's numbers for them are ahead.
+type OldSeries struct {
+	Start       [8]byte // of their IDs
+	Last, Shift uint64
+}
+
+// ShiftedSeries returns a state's series, unless it has none with a Shift. ParseState must have accepted the text.
+func ShiftedSeries(text string) []OldSeries {
+	version, encoded, _ := strings.Cut(strings.Trim(text, "\ufeff \t\r\n"), ":")
+	head := map[string]any{"3": storedStateV3{}, "4": storedStateV4{}, "5": storedStateV5{}, "6": storedStateV6{}}[strings.TrimPrefix(version, "lanternpost-stream-v")]
+	if head == nil {
+		return nil
+	}
+	raw, _ := base64.RawURLEncoding.DecodeString(encoded)
+	v3, _, _ := message.Decode[storedStateV3](raw)
+	all := make([]OldSeries, int(v3.ListSizes[0])/binary.Size(OldSeries{}))
+	if _, err := binary.Decode(raw[binary.Size(head):], binary.BigEndian, all); err != nil || !slices.ContainsFunc(all, func(s OldSeries) bool { return s.Shift != 0 }) {
+		return nil
+	}
+	return all
+}

@@ -1,0 +1,172 @@
+package sourceside
+
+import (
+	"fmt"
+	"time"
+
+	"lanternpost/internal/message"
+)
+
+// A stream is the cargo of its own channel.
+
+// greet drops the replies that are not yet taken, which will come again.
+func (s *Stream) greet(c *connection) func() message.Frame {
+	s.replies, s.replyBytes, c.poll = nil, 0, s.lastPoll
+	return s.hello(c)
+}
+
+// firstFew returns a challenger's hello and messages. Another connection still has the stream, so this changes nothing that it relies on.
+func (s *Stream) firstFew(c *connection) (hello func() message.Frame, frames []message.Frame) {
+	const mostAhead = 4 << 10 // bytes
+	saved, taken, size := s.state.Saved, s.state.Taken, 0
+	c.outdated = func() bool { return saved != s.state.Saved || taken != s.state.Taken || len(s.replies) > 0 }
+	for _, delivery := range s.queue {
+		if size += len(delivery.body); size > mostAhead {
+			break
+		}
+		delivery.firstSent = new(connection) // neither connection's refusal speaks for both copies
+		frames = delivery.appendFrames(frames)
+		c.written++
+	}
+	return s.hello(c), frames
+}
+
+func (s *Stream) collect(c *connection, frames []message.Frame, draining bool) []message.Frame {
+	progress, due := s.progress(c)
+	if due {
+		if c.told = progress; c.welcomed {
+			s.toldKept = progress.Kept
+		}
+		if progress.Confirm {
+			c.asked, c.polled, c.poll = progress.Kept, true, s.lastPoll
+		}
+		var marks message.Additions
+		if added := s.unshown(c); added != "" {
+			c.shown, marks = c.shown.With(added), marks.WithShown(added, s.state.Reader)
+		}
+		frames = append(frames, message.Frame{Kind: message.KindProgress, Fields: progress, Payload: marks})
+	}
+	if !draining && c.written < len(s.queue) {
+		for _, delivery := range s.queue[c.written:] {
+			if delivery.firstSent == nil {
+				delivery.firstSent = c
+			}
+			frames = delivery.appendFrames(frames)
+		}
+		c.written = len(s.queue)
+		s.announce()
+	}
+	return frames
+}
+
+func (d *Delivery) appendFrames(frames []message.Frame) []message.Frame {
+	if d.name != (message.Salt{}) {
+		frames = append(frames, message.KeyFrame(d.name))
+	}
+	return append(frames, message.Frame{Kind: message.KindMessage, Fields: &d.position.Hash, Payload: d.body})
+}
+
+func (s *Stream) debt(c *connection) debt {
+	d := debt{answers: s.state.Saved.Number + c.lastReply, receiving: s.receivers > 0}
+	if c.written > 0 && len(s.queue) > 0 {
+		d.oldest, d.bytes = s.queue[0], len(s.queue[0].body)
+	}
+	d.replies = c.lastReply < c.lastWaiting && len(s.replies) == 0 && !c.damaged
+	d.owed = d.oldest != nil || c.polled || c.asked > s.confirmed() || d.replies
+	return d
+}
+
+func (s *Stream) load() load {
+	idle := len(s.queue) == 0 && !s.keepDue() && !s.askingAgain && s.polls == 0
+	waiting := !idle || s.midFrame || s.welcome == nil || s.welcome.Replies > s.state.Taken.Number
+	return load{idle, waiting, len(s.queue) > 0, s.queueBytes}
+}
+
+func (s *Stream) handle(c *connection, kind message.Kind, body []byte) (err error) {
+	switch kind {
+	case message.KindWelcome:
+		s.onWelcome(c)
+	case message.KindReceipt:
+		err = s.onReceipt(c, body)
+	case message.KindReply, message.KindWithdrawn, message.KindFile:
+		err = s.onReply(c, kind, body)
+	case message.KindDamaged:
+		c.damaged = true
+	case message.KindDigest:
+		c.digest, _, err = message.Decode[message.FileDigest](body)
+	default:
+		err = outOfPlace(kind)
+	}
+	return err
+}
+
+// unshown is called with the lock held. It returns the marks that transfers have added since the inbox last heard.
+func (s *Stream) unshown(c *connection) message.MarkSet {
+	if !c.welcomed {
+		return ""
+	}
+	return s.state.Marks.Without(c.shown)
+}
+
+func (s *Stream) onWelcome(c *connection) {
+	if !c.accepted {
+		c.accepted, s.askingAgain, s.recalling = true, false, false
+	}
+	c.polled, c.lastWaiting = false, s.welcome.Replies
+	s.answeredPoll, s.toldKept = max(s.answeredPoll, c.poll), c.told.Kept
+	if _, due := s.progress(c); due {
+		s.wakeWriter()
+	}
+}
+
+func (s *Stream) onReceipt(c *connection, body []byte) error {
+	receipt, _, err := message.Decode[message.Position](body)
+	if err != nil {
+		return err
+	}
+	count := receipt.Number - s.state.Saved.Number
+	if count == 0 || count > uint64(c.written) || s.queue[count-1].position != receipt {
+		return fmt.Errorf("%w: a receipt for a message that was not sent", message.ErrProtocol)
+	}
+	c.noteDelivery()
+	c.monitor.saved(count, time.Now())
+	c.heard.onReceipt(receipt.Number)
+	s.state.replaceMarks("", c.heard.standing())
+	for range count {
+		s.settle(nil)
+	}
+	c.written -= int(count)
+	if c.written == 0 && c.retiring {
+		s.wakeWriter() // its successor waits for this lull
+	}
+	return nil
+}
+
+func (s *Stream) onRefusal(c *connection, refusal message.Refusal, additions message.Additions) error {
+	switch refusal.Code {
+	case message.ErrLost:
+		return s.onLost(c, additions)
+	case message.ErrRecall:
+		if s.recalling = true; !c.repeats && !c.welcomed {
+			s.reassign(c, nil) // no copy is on its way
+		}
+	case message.ErrQuota, message.ErrFull:
+		s.fenced = additions.Get(message.TagFence) != nil
+	case message.ErrForgotten:
+		s.state.Adopt(refusal.Held)
+		for _, delivery := range s.queue {
+			delivery.firstSent = new(connection) // an earlier run may have had it saved
+		}
+	case message.ErrForked:
+		s.state.Adopt(refusal.Held)
+	}
+	return refusal.Code
+}
+
+func (s *Stream) reassign(from, to *connection) {
+	for _, delivery := range s.queue {
+		if delivery.firstSent == from {
+			delivery.firstSent = to
+		}
+	}
+}

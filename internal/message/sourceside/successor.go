@@ -1,0 +1,175 @@
+package sourceside
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/message"
+	"lanternpost/internal/message/encryption"
+)
+
+var errReplaced = errors.New("another circuit has reached the inbox first")
+
+// predecessor returns the circuit whose term a successor keeps. A term that has delivered after its
+// time is not passed on, or an exit could keep a stream for good by hanging up after each receipt.
+// The exception is again a next exit that is full.
+func (c *connection) predecessor() Circuit {
+	c.channel.mu.Lock()
+	defer c.channel.mu.Unlock()
+	if c.borrowed || c.spent && !c.outstays.Load() {
+		return direct{}
+	}
+	return c.circuit
+}
+
+// seekSuccessor dials until a connection completes its handshake, and then ends this one in its
+// favour. Messages ride with the handshake only if the exit seems gone, so a race adds little to a network that is only slow.
+func (c *connection) seekSuccessor(ctx context.Context) {
+	ch := c.channel
+	for failures := 0; ctx.Err() == nil; failures++ {
+		next, err := ch.prepare(c.predecessor().Succession(ctx), failures, errors.Is(c.circuit.Problem(), reason.ExitLost))
+		if err == nil {
+			c.giveWayTo(ctx, next)
+			return
+		}
+		select {
+		case <-time.After(backoff(err, failures+1, maxBackoff, rand.Float64())):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *connection) giveWayTo(race context.Context, next *connection) {
+	c.channel.mu.Lock()
+	defer c.channel.mu.Unlock()
+	if race.Err() == nil {
+		c.obey(c.monitor.reprieve(c.see()), nil)
+	}
+	if race.Err() != nil {
+		next.close()
+		return
+	}
+	c.successor = next
+	c.fail(errReplaced)
+}
+
+// prepare returns a challenger whose handshake is done. An eager one may have sent early data.
+func (ch *channel) prepare(ctx context.Context, failures int, eager bool) (*connection, error) {
+	c, err := ch.connect(ctx, failures, true)
+	if err != nil {
+		return nil, err
+	}
+	return c.shakeHands(ctx, eager)
+}
+
+// shakeHands returns a challenger once its handshake is done, or closes it.
+func (c *connection) shakeHands(ctx context.Context, eager bool) (_ *connection, err error) {
+	ch := c.channel
+	watch := func(on bool) {
+		ch.mu.Lock()
+		defer ch.mu.Unlock()
+		c.expect(on)
+	}
+	watch(true)
+	defer watch(false)
+	stop := context.AfterFunc(ctx, func() { c.fail(net.ErrClosed) })
+	if eager && ch.ahead != nil && c.place.prekey != nil {
+		err = c.sendAhead()
+	} else {
+		err = c.encrypt(false)
+	}
+	if !stop() && err == nil {
+		err = net.ErrClosed
+	}
+	if err != nil {
+		c.judge(err)
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// sendAhead sends a challenger's hello and the first few messages as early data, and awaits the handshake.
+func (c *connection) sendAhead() error {
+	if err := c.encrypt(true); err != nil {
+		return err
+	}
+	ch := c.channel
+	ch.mu.Lock()
+	hello, frames := ch.ahead(c)
+	ch.mu.Unlock()
+	err := message.WriteFrames(c.secure, append([]message.Frame{hello()}, frames...)...)
+	if err == nil {
+		err = c.secure.(*encryption.EarlyConn).AwaitHandshake()
+	}
+	if err != nil {
+		return cmp.Or(context.Cause(c.ctx), err)
+	}
+	return nil
+}
+
+// judge tells the circuit how the connection has fared.
+func (c *connection) judge(err error) {
+	c.channel.mu.Lock()
+	defer c.channel.mu.Unlock()
+	c.obey(c.monitor.ended(c.see(), err, c.channel.ctx.Err() != nil), nil)
+}
+
+// offerNext sends a connection of the next term, or nil if none could be made. While that term's exit itself refuses
+// for load, this connection goes on, and the same draw is tried again. No one other relay can feign that refusal.
+func (c *connection) offerNext(to chan<- *connection) {
+	ch := c.channel
+	var attempt atomic.Pointer[connection]
+	drain := time.NewTicker(overlap)
+	c.helpers.Go(func() {
+		defer drain.Stop()
+		for c.ctx.Err() == nil {
+			select {
+			case <-drain.C:
+				c.setDraining(!attempt.Load().exitIsFull())
+			case <-c.ctx.Done():
+			}
+		}
+	})
+	var next *connection
+	ctx := c.circuit.Handover(c.ctx)
+	for failures := 1; c.ctx.Err() == nil; failures++ {
+		dialled, err := ch.connect(ctx, 0, true)
+		if attempt.Store(dialled); err == nil {
+			next, err = dialled.shakeHands(c.ctx, false)
+		}
+		full := dialled.exitIsFull()
+		cutShort := c.ctx.Err() != nil && !c.draining.Load()
+		if c.outstays.Store(full || cutShort && c.outstays.Load()); err == nil || !full {
+			break
+		}
+		pause := backoff(err, failures, maxBackoff, rand.Float64())
+		drain.Reset(pause + overlap)
+		c.setDraining(false)
+		select {
+		case <-time.After(pause):
+		case <-c.ctx.Done():
+		}
+	}
+	select {
+	case to <- next:
+	case <-c.ctx.Done():
+		if next != nil {
+			next.close()
+		}
+	}
+}
+
+func (c *connection) setDraining(draining bool) {
+	c.draining.Store(draining)
+	c.channel.wakeWriter()
+}
+
+// exitIsFull reports whether a connection's exit has refused it for load. It is false of nil.
+func (c *connection) exitIsFull() bool { return c != nil && c.circuit.ExitIsFull() }
