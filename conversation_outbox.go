@@ -16,13 +16,13 @@ const outboxJob = "outbox"
 // Letter is a text, up to 1,000 files, or both. The service gets the text, and then the files in order.
 type Letter struct {
 	// Key, unless it is empty, makes it harmless to give the same letter again: the service knows its parts by the same IDs. Any other text or file under it is new.
+	// A file is known by its name and content, however and in whatever order it is given. Equal files within one letter all arrive.
 	// Use a random one, such as [crypto/rand.Text]. Whoever has an unlocked conversation and knows a key can test guesses at its letter.
 	Key   string
 	Text  []byte
 	Files []Enclosure
 	// For names the one reporter who can open the text, the files and their names. By default, all of a sealed conversation's reporters can.
 	// A sealed letter that comes again has new IDs at the inbox, and it is the reporter's program that shows it only once.
-	// Its files that share a name count as the same only if they are given in the same way, by Path or by Content.
 	For string
 }
 

@@ -4,6 +4,8 @@ import (
 	"archive/zip"
 	"bytes"
 	"cmp"
+	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -12,7 +14,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -25,6 +26,9 @@ import (
 // A letter's copy is a note that holds an uncompressed zip archive, sealed with age. Only the conversation's file has its key,
 // so locking that locks the copy, and the update that drops the key erases it. A file's entry has its number for a name, and its name for a comment.
 const copyPrefix, textEntry, unsealedEntry, keyedEntry = "letter-", "text", "unsealed", "keyed"
+
+// noName ends the path of a file that has none, which its place in the letter would otherwise stand for.
+const noName = "\x00no name"
 
 // ErrUnreadable means that a letter in the outbox cannot be sent.
 var ErrUnreadable = errors.New("the outbox's copy of a letter is missing or damaged")
@@ -67,6 +71,13 @@ func (f *File) copyOf(r record) config.Note {
 	return config.Note{Name: copyPrefix + r.ID, Beside: f.path}
 }
 
+// holdCopy keeps a copy from being swept away while the file has no key for it.
+func (f *File) holdCopy(r record) (_ config.Note, release func(), _ error) {
+	note := f.copyOf(r)
+	release, err := config.Lock(context.Background(), f.path, note.Name)
+	return note, release, err
+}
+
 func (f *File) holdsKeyOf(note config.Note) bool {
 	return f.record(strings.TrimPrefix(note.Name, copyPrefix)) != nil
 }
@@ -86,14 +97,16 @@ func (f *File) notes() (ended, copies []config.Note, _ error) {
 
 // packer writes one letter's copy.
 type packer struct {
-	key     string
-	sum     io.Writer    // with a key, gets bytes that are the same only for the same letter
-	sealer  *seal.Source // or nil
-	labels  labeller
-	archive *zip.Writer
+	key      string
+	sum      io.Writer    // with a key, gets bytes that are the same only for the same letter
+	sealer   *seal.Source // or nil
+	file     *File
+	labelKey string
+	archive  *zip.Writer
 
-	digests [][]byte // with a key, those of the text and of each file
-	summed  bool     // sum has had all of the letter, even if the disk has not
+	met    twins
+	keyed  keyedLetter
+	summed bool // sum has had all of the letter, even if the disk has not
 }
 
 func (p *packer) writeCopy(note config.Note, text []byte, files []Enclosure) (key string, _ error) {
@@ -133,31 +146,71 @@ func (p *packer) pack(text []byte, files []Enclosure) (err error) {
 	if text == nil {
 		textSealer = nil
 	}
-	_, err = p.add(textEntry, Enclosure{Content: bytes.NewReader(text)}, textSealer, p.labels.ofText())
+	_, _, err = p.add(textEntry, Enclosure{Content: bytes.NewReader(text)}, textSealer, p.file.textLabel(p.labelKey))
 	for i := 0; i < len(files) && err == nil; i++ {
-		var label seal.Label
-		if label, err = p.labelOf(files[i], files); err == nil {
-			plain.Sizes[i], err = p.add(fmt.Sprint(i), files[i], p.sealer, label)
-		}
+		plain.Sizes[i], err = p.addFile(fmt.Sprint(i), files[i])
 	}
 	if err == nil && p.sealer != nil {
 		plain.Readers = p.sealer.Reporters
 		fmt.Fprint(p.sum, plain.Readers)
 		return p.addJSON(unsealedEntry, plain)
 	} else if err == nil && p.key != "" {
-		return p.addJSON(keyedEntry, keyedLetter{[]byte(p.key), p.digests[1:]})
+		p.keyed.Key = []byte(p.key)
+		return p.addJSON(keyedEntry, p.keyed)
 	}
 	return err
 }
 
-// labelOf returns the label that a send without the outbox would give. Only among namesakes does that depend on the content.
-func (p *packer) labelOf(file Enclosure, all []Enclosure) (_ seal.Label, err error) {
-	content := sha256.New()
-	isNamesake := func(other Enclosure) bool { return other.Path != file.Path && other.SentName() == file.SentName() }
-	if p.sealer != nil && p.key != "" && file.Content == nil && slices.ContainsFunc(all, isNamesake) {
-		_, err = file.read(func(from io.Reader) error { _, err := io.Copy(content, from); return err })
+func (p *packer) addFile(entry string, file Enclosure) (size int64, err error) {
+	name, digest := file.SentName(), []byte(nil)
+	add := func(file Enclosure, foreseen []byte) (err error) {
+		size, digest, err = p.add(entry, file, p.sealer, p.file.fileLabel(p.labelKey, name, p.met[name][string(foreseen)]))
+		return err
 	}
-	return p.labels.ofFile(file.SentName(), string(content.Sum(nil))), err
+	if p.sealer != nil && p.key != "" && p.met[name] != nil { // it may be a twin, and its label goes before its content
+		err = p.file.digestFirst(file, add)
+	} else {
+		err = add(file, nil)
+	}
+	p.keyed.Digests, p.keyed.Twins = append(p.keyed.Digests, digest), append(p.keyed.Twins, p.met.add(name, string(digest)))
+	return size, err
+}
+
+// digestFirst gives use a file and the digest of its content. What can be read only once waits on disk, under a key that is never stored.
+func (f *File) digestFirst(file Enclosure, use func(_ Enclosure, digest []byte) error) (err error) {
+	digest := sha256.New()
+	readInto := func(to io.Writer) error {
+		_, err := file.read(func(from io.Reader) error { _, err := io.Copy(io.MultiWriter(to, digest), from); return err })
+		return err
+	}
+	if file.Content == nil {
+		if err := readInto(io.Discard); err != nil {
+			return err
+		}
+		return use(file, digest.Sum(nil))
+	}
+	key, err := age.GenerateX25519Identity()
+	if err != nil {
+		return err
+	}
+	note, release, err := f.holdCopy(record{ID: rand.Text()})
+	if err != nil {
+		return err
+	}
+	defer release()
+	defer func() { err = errors.Join(err, note.Remove()) }()
+	if err := note.Fill(func(disk io.Writer) error { return encrypt(disk, key, readInto) }); err != nil {
+		return err
+	}
+	kept, err := note.Open()
+	if err != nil {
+		return err
+	}
+	defer kept.Close()
+	if file.Content, err = decrypt(kept, key); err != nil {
+		return err
+	}
+	return use(file, digest.Sum(nil))
 }
 
 func (p *packer) addJSON(name string, value any) error {
@@ -168,15 +221,16 @@ func (p *packer) addJSON(name string, value any) error {
 	return json.NewEncoder(entry).Encode(value)
 }
 
-func (p *packer) add(name string, file Enclosure, sealer *seal.Source, label seal.Label) (size int64, _ error) {
+// add returns a digest of the content only if the letter has a key.
+func (p *packer) add(name string, file Enclosure, sealer *seal.Source, label seal.Label) (size int64, digest []byte, _ error) {
 	entry, err := p.archive.CreateHeader(&zip.FileHeader{Name: name, Comment: file.SentName()})
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	digest := sha256.New()
+	sum := sha256.New()
 	size, err = file.read(func(content io.Reader) error {
 		if p.key != "" {
-			content = io.TeeReader(content, digest)
+			content = io.TeeReader(content, sum)
 		}
 		if sealer != nil {
 			return sealer.Seal(entry, label, content)
@@ -184,15 +238,18 @@ func (p *packer) add(name string, file Enclosure, sealer *seal.Source, label sea
 		_, err := io.Copy(entry, content)
 		return err
 	})
-	p.digests = append(p.digests, digest.Sum(nil))
-	fmt.Fprintf(p.sum, "%x %x ", digest.Sum(nil), file.SentName())
-	return size, err
+	if p.key != "" {
+		digest = sum.Sum(nil)
+		fmt.Fprintf(p.sum, "%x %x ", digest, file.SentName())
+	}
+	return size, digest, err
 }
 
 // keyedLetter is the last entry of an unsealed letter that has a key. It gives the parts the IDs that a send without the outbox would.
 type keyedLetter struct {
 	Key     []byte
 	Digests [][]byte
+	Twins   []int // how many came before each file
 }
 
 // unsealed is the last entry of a sealed letter's copy. It has what the outbox shows, and cannot get from the envelopes.
@@ -260,17 +317,22 @@ func (l *letterCopy) take(entry *zip.File, data *io.SectionReader) (err error) {
 
 func (l *letterCopy) takeKey(data io.Reader) error {
 	var keyed keyedLetter
-	if err := json.NewDecoder(data).Decode(&keyed); err != nil || len(keyed.Digests) != len(l.files) {
+	err := json.NewDecoder(data).Decode(&keyed)
+	if err != nil || len(keyed.Digests) != len(l.files) || keyed.Twins != nil && len(keyed.Twins) != len(l.files) {
 		return cmp.Or(err, zip.ErrFormat)
 	}
 	l.key = string(keyed.Key)
-	seen := map[string]bool{}
-	for i, file := range l.files {
-		content := string(keyed.Digests[i])
-		if l.files[i].Path, l.files[i].Content = PathUnder(file.Name, file.Path), content; seen[content+file.Name] {
-			l.files[i].Content += file.Path // so that twins both arrive
+	met := twins{}
+	for i := range l.files {
+		file := &l.files[i]
+		if file.Content = string(keyed.Digests[i]); keyed.Twins != nil {
+			file.Path, file.twinsBefore = PathUnder(cmp.Or(file.Name, noName), file.Path), keyed.Twins[i]
+			continue
 		}
-		seen[content+file.Name] = true
+		// An earlier release knew a twin, or a file without a name, by its place. It may have begun to deliver them so.
+		if file.Path = PathUnder(file.Name, file.Path); met.add(file.Name, file.Content) > 0 {
+			file.twinsBefore = i
+		}
 	}
 	return nil
 }

@@ -24,10 +24,10 @@ const envelopePrefix = "envelope-"
 
 // sealParts puts envelopes in the place of the send's text and files. They are those of an earlier run, if it repeats one for the same keys.
 func (s *Sending) sealParts(ctx context.Context, sealer *seal.Source) error {
-	labels := s.file.labelsUnder(cmp.Or(s.key, s.head.ID))
+	key := cmp.Or(s.key, s.head.ID)
 	readers := fmt.Sprint(sealer.Reporters)
 	if s.Text != nil {
-		envelope, err := s.envelope(ctx, sealer, labels.ofText(), s.nameOf("\x0e"+readers+s.textName), bytes.NewReader(s.Text))
+		envelope, err := s.envelope(ctx, sealer, s.file.textLabel(key), s.nameOf("\x0e"+readers+s.textName), bytes.NewReader(s.Text))
 		if err != nil {
 			return err
 		} else if s.Text, err = io.ReadAll(envelope); err != nil {
@@ -35,7 +35,7 @@ func (s *Sending) sealParts(ctx context.Context, sealer *seal.Source) error {
 		}
 	}
 	for i, file := range s.Files {
-		label := labels.ofFile(file.Name, file.Content)
+		label := s.file.fileLabel(key, file.Name, file.twinsBefore)
 		name := s.nameOf("\x0e" + readers + s.head.ID + label.Tag + file.Content + file.Name)
 		envelope, err := s.envelope(ctx, sealer, label, name, io.NewSectionReader(file.Data, 0, file.Size))
 		if err != nil {

@@ -20,6 +20,8 @@ type Attachment struct {
 	Content string
 	// Envelope, if the file is sealed, travels in its place.
 	Envelope *io.SectionReader
+
+	twinsBefore int
 }
 
 // PathUnder returns the path by which a send's record knows a file. Its last element stands for the name that the service sees.

@@ -2,7 +2,6 @@ package conversation
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -38,16 +37,15 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 		return "", err
 	}
 	r := record{ID: rand.Text()}
-	note := f.copyOf(r)
-	unlock, err := config.Lock(context.Background(), f.path, note.Name) // so that nobody sweeps the copy away
+	note, unlock, err := f.holdCopy(r)
 	if err != nil {
 		return "", err
 	}
 	defer unlock()
 	sum := sha256.New()
-	p := packer{key: key, sum: sum, sealer: sealer, labels: f.labelsUnder(r.ID)}
+	p := packer{key: key, sum: sum, sealer: sealer, file: f, labelKey: r.ID, met: twins{}}
 	if key != "" {
-		p.labels = f.labelsUnder(f.digestOfKey(key))
+		p.labelKey = f.digestOfKey(key)
 	}
 	var unwritten error
 	if r.CopyKey, unwritten = p.writeCopy(note, text, files); !p.summed {

@@ -2,7 +2,6 @@ package conversation
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 
@@ -65,23 +64,6 @@ func (c *Conversation) NoteSigned(reply Numbered) { c.signed.add(reply, maxRepli
 // SignedAs returns that number.
 func (c *Conversation) SignedAs(reply message.Print) (_ uint64, shown bool) {
 	return c.signed.numberOf(reply)
-}
-
-// labeller labels the parts of one letter. Sealed again under the same key they get the same labels, so a reporter knows a repeat.
-type labeller struct {
-	*Conversation
-	key  string
-	used map[string]int
-}
-
-func (c *Conversation) labelsUnder(key string) labeller { return labeller{c, key, map[string]int{}} }
-
-func (l labeller) ofText() seal.Label { return seal.Label{Tag: l.digest("\x0c" + l.key)} }
-
-// ofFile keeps apart the files that have the same name, and the same digest of their content if that is known.
-func (l labeller) ofFile(name, content string) seal.Label {
-	l.used[content+name]++
-	return seal.Label{Tag: l.digest(fmt.Sprintf("\x0d%d %s", l.used[content+name], l.key)), IsFile: true, Name: []byte(name)}
 }
 
 // Sent returns the name, the content and the size that the inbox gets.

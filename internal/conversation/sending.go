@@ -49,6 +49,10 @@ func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []
 // BeginSealed is BeginUnder, and seals the text and the files unless sealer is nil.
 // A send for another reporter is never a repeat, but one whose reporters have only changed is.
 func (f *File) BeginSealed(ctx context.Context, sealer *seal.Source, key string, text []byte, files []Attachment) (*Sending, error) {
+	met := twins{}
+	for i, file := range files {
+		files[i].twinsBefore = met.add(file.Name, file.Content)
+	}
 	s, names, bases := f.newSending(key, text, files)
 	if sealer != nil && sealer.For != "" {
 		s.reporter = f.digest("\x0f" + sealer.For)
@@ -86,7 +90,7 @@ func (f *File) newSending(key string, text []byte, files []Attachment) (_ *Sendi
 	}
 	for _, file := range files {
 		p := s.partOf(file)
-		s.keyed[p.Name] = s.nameOf("\x0a" + p.Base + file.Content)
+		s.keyed[p.Name] = s.firstResumeKey(p.Base, file)
 		s.files, names, bases = append(s.files, p), append(names, p.Name), append(bases, p.Base)
 	}
 	return s, names, bases
