@@ -16,7 +16,7 @@ import (
 
 type inboxReplyCommand struct {
 	Stream string   `arg:"" help:"The start of the stream's ID."`
-	Text   *string  `arg:"" optional:"" type:"bytes" help:"The reply, or - to read it from standard input (the default without --file)."`
+	Text   *string  `arg:"" optional:"" type:"bytes" help:"The reply, or - to read it from standard input (the default, though beside --file it is not asked for)."`
 	File   []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to send, as a reply of its own. May be repeated."`
 	Key    string   `help:"Names the reply, so that repeating the command adds nothing."`
 }
@@ -31,7 +31,7 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 	if err != nil {
 		return err
 	}
-	text, err := readTextBeside(ctx, c.Text, files)
+	text, checkLate, err := readTextBeside(ctx, c.Text, files)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 			return adviseReply(err, key)
 		}
 	}
-	return nil
+	return checkLate()
 }
 
 // warnOfForgottenKeys tells whoever gives a key that it may be too old for the inbox to recognise.

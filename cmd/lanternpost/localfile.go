@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -55,21 +54,6 @@ func closeFiles(files []steady.File) {
 	for _, file := range files {
 		_ = file.Close() // it was only read
 	}
-}
-
-// readTextBeside is readText for an argument that may be left out: then there is
-// no text if there are files, and otherwise it is on standard input.
-func readTextBeside(ctx context.Context, argument *string, files []steady.File) ([]byte, error) {
-	switch {
-	case argument != nil:
-		if err := checkNotPath(*argument, pathsOf(files)); err != nil {
-			return nil, err
-		}
-		return readText(ctx, *argument)
-	case len(files) == 0:
-		return readText(ctx, "-")
-	}
-	return nil, nil
 }
 
 func showFile(name string, size int64) string {

@@ -176,7 +176,7 @@ func (c *reporterReplyCommand) Run(ctx context.Context, parent *reporterCommand)
 	if err != nil {
 		return err
 	}
-	text, err := readTextBeside(ctx, c.Text, files)
+	text, checkLate, err := readTextBeside(ctx, c.Text, files)
 	if err != nil {
 		return err
 	}
@@ -198,7 +198,7 @@ func (c *reporterReplyCommand) Run(ctx context.Context, parent *reporterCommand)
 		err = printOutcome(showFile(files[i].Name(), files[i].Size()), t.ReplyFile(ctx, fmt.Sprintf("%s file %d", key, i+1), files[i].Name(), files[i]))
 	}
 	if err == nil || errors.Is(err, reporter.ErrNoTip) || errors.Is(err, inbox.ErrTooLarge) {
-		return cmp.Or(err, deleted)
+		return cmp.Or(err, deleted, checkLate())
 	}
 	return adviseReply(err, key)
 }

@@ -26,7 +26,7 @@ type sendCommand struct {
 	Key   string   `help:"Name this send, so that the inbox gives its text and files the same ids however often it is repeated."`
 	Lock  bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
 	Wait  bool     `help:"Then wait for a reply."`
-	Text  *string  `arg:"" optional:"" type:"bytes" help:"The message, or - to read it from standard input (the default without --file)."`
+	Text  *string  `arg:"" optional:"" type:"bytes" help:"The message, or - to read it from standard input (the default, though beside --file it is not asked for)."`
 }
 
 func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -56,13 +56,17 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	for _, file := range files {
 		letter.Files = append(letter.Files, lanternpost.Enclosure{Path: file.Path()})
 	}
-	if letter.Text, err = readTextBeside(ctx, c.Text, files); err == nil && isNew {
+	var checkLate func() error
+	if letter.Text, checkLate, err = readTextBeside(ctx, c.Text, files); err == nil && isNew {
 		err = s.open(cfg)
 	}
 	if err != nil {
 		return err
 	}
-	return c.send(ctx, s, letter, isNew)
+	if err := c.send(ctx, s, letter, isNew); err != nil {
+		return err
+	}
+	return checkLate()
 }
 
 // prepare asks for the passphrase of a new conversation, whose file is made only once there is something to send.
