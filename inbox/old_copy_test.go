@@ -98,6 +98,9 @@ func (r *restorable) visit(c *stateCopy, held history) {
 			r.t.Fatalf("%s is gone, and a copy was told %#v", gone, loss)
 		}
 	}
+	if loss.EarlierMessages && !slices.ContainsFunc(lacking(held.sent, c.sent), func(gone string) bool { return gone[0] == 'm' }) {
+		r.t.Fatalf("no message is gone, and a copy was told %#v", loss)
+	}
 	for _, text := range r.takeAll(source) {
 		c.replies[text] = true
 	}

@@ -49,7 +49,7 @@ func numbered(name string, count int) (names string) {
 // A file keeps its ID under its key, so both copies can have it in one place, after different files.
 func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
 	t.Parallel()
-	some, many := numbered("photo", 96), numbered("photo", message.MaxRecent)
+	some := numbered("photo", 96)
 	for _, test := range []struct {
 		theirs, own   string
 		stateGoesBack bool // so that the source meets no loss at first
@@ -72,7 +72,6 @@ func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
 		{"draft photo", "photo draft last", false, message.LossError{Files: 1}},
 		{"draft photo", "minutes photo draft", false, message.LossError{EarlierFiles: true}},
 		{"draft" + some, "minutes" + some, false, message.LossError{EarlierFiles: true}},
-		{"draft" + many, "minutes" + many, false, message.LossError{EarlierMessages: true, EarlierFiles: true}},
 	} {
 		t.Run(fmt.Sprintf("%.25s for %.25s", test.theirs, test.own), func(t *testing.T) {
 			t.Parallel()
@@ -242,5 +241,18 @@ func TestAKeyedMessageKeepsItsIDUnderAnotherNumber(t *testing.T) {
 		if check(r.send(source, string(tip))); again.ID != first.ID || again.Number == first.Number || last().ID == first.ID {
 			t.Errorf("message %d had the ID %v, and comes again as %d with %v. The next has %v", first.Number, first.ID, again.Number, again.ID, last().ID)
 		}
+	}
+}
+
+func TestAFileThatIsSentAgainHidesNoLostOneBeyondTheList(t *testing.T) {
+	t.Parallel()
+	r, many := newResender(t), numbered("photo", message.MaxRecent)
+	loss := r.after(r.copies("draft"+many, "minutes"+many)[0])
+	if !loss.EarlierFiles || loss.Files != 0 || loss.EarlierMessages || loss.LastMessage != 0 || !strings.HasSuffix(loss.Error(), "one or more files may be gone") || loss.FirstMessage != 0 || loss.SomeMayRemain {
+		t.Errorf("the source was told %#v", loss)
+	}
+	r.attach("later")
+	if loss := r.after(r.restart); loss != (message.LossError{}) {
+		t.Errorf("the source was told again: %+v", loss)
 	}
 }

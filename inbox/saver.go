@@ -69,7 +69,7 @@ func (s *session) commit(batches []store.Batch, borrowed loan, inUse bool) []sto
 
 func (s *session) noteMark(shown message.MarkSet, outcome store.Outcome) {
 	if outcome.Checked {
-		s.marks.replace(shown, outcome.Mark, outcome.Tally)
+		s.marks.replace(shown, outcome.Standing)
 	}
 }
 

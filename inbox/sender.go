@@ -276,7 +276,7 @@ func (s *session) sendReplies() error {
 	replies, newest, cut, err := s.soundReplies(shown, limit)
 	s.mu.Lock()
 	if len(replies) > 0 { // otherwise nothing depends on the mark
-		s.marks.replace(shown, newest.Mark, newest.Tally)
+		s.marks.replace(shown, newest)
 	}
 	if s.batch.Old {
 		store.Stamp(replies, newest.Mark)

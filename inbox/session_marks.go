@@ -16,13 +16,15 @@ type sessionMarks struct {
 	untold []untoldMark
 	// awaited says that untold answers the source, and does not wait for a frame that depends on it.
 	awaited bool
-	// tally is the source's reckoning, from the tallies and receipts that it was sent.
+	// These are the source's reckoning, from the tallies and receipts that it was sent.
 	tally message.Tally
+	saves message.LastSaves
 }
 
 type untoldMark struct {
 	message.Replacement
 	tally message.Tally
+	saves message.LastSaves
 }
 
 // show adds marks that the source has named.
@@ -31,14 +33,17 @@ func (m *sessionMarks) show(marks message.MarkSet) {
 }
 
 // replace follows a transaction which has found that the stream has some marks.
-func (m *sessionMarks) replace(checked message.MarkSet, mark message.Mark, tally message.Tally) {
-	unanswered := m.unanswered.Without(checked)
+func (m *sessionMarks) replace(checked message.MarkSet, now message.Standing) {
+	mark, unanswered := now.Mark, m.unanswered.Without(checked)
 	answers := !m.greeted || unanswered != m.unanswered
 	m.set, m.unanswered, m.greeted = m.set.Replace(checked, mark), unanswered, true
 	if !answers && checked == message.SetOf(mark) {
 		return
 	}
 	m.untold = slices.DeleteFunc(m.untold, func(earlier untoldMark) bool {
+		if earlier.Newest == mark {
+			now.Saves = now.Saves.Latest(earlier.saves)
+		}
 		covered := earlier.Newest == mark || message.SetOf(earlier.Newest).Without(checked) == ""
 		if covered {
 			checked = checked.With(earlier.Checked)
@@ -47,16 +52,19 @@ func (m *sessionMarks) replace(checked message.MarkSet, mark message.Mark, tally
 	})
 	strange := checked.Without(m.known).With(message.SetOf(mark))
 	change := message.Replacement{Newest: mark, Checked: checked.Without(strange)}
-	m.untold, m.awaited = append(m.untold, untoldMark{change, tally}), m.awaited || answers
+	m.untold, m.awaited = append(m.untold, untoldMark{change, now.Tally, now.Saves}), m.awaited || answers
 }
 
 // tell returns the frames that must precede anything else that is sent now. saved is the message whose receipt follows them, or zero.
 func (m *sessionMarks) tell(saved uint64) (frames []message.Frame) {
-	for _, change := range m.untold {
-		if tally := m.tally.Max(change.tally); tally != m.tally.Through(saved) {
-			frames, m.tally = append(frames, tally.Frame()), tally
+	for i, change := range m.untold {
+		if i == len(m.untold)-1 && saved > m.tally.LastMessage {
+			m.saves.Message = change.Newest // as the receipt would imply
 		}
-		frames = append(frames, change.Frame())
+		if tally := m.tally.Max(change.tally); tally != m.tally.Through(saved) || change.saves != m.saves {
+			frames, m.tally = append(frames, tally.Frame(change.saves)), tally
+		}
+		frames, m.saves = append(frames, change.Frame()), change.saves
 		m.known = newest(m.known.Replace(change.Checked, change.Newest))
 	}
 	m.untold, m.awaited, m.tally = nil, false, m.tally.Through(saved)

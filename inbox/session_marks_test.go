@@ -38,7 +38,7 @@ func (w *markWorld) change() {
 // transact begins a transaction, unless the store lacks a mark, or else ends the one that has begun.
 func (w *markWorld) transact(who int) {
 	if done := w.running[who]; w.busy[who] {
-		w.replace(done.Checked, done.Newest, message.Tally{})
+		w.replace(done.Checked, message.Standing{Mark: done.Newest})
 		w.busy[who], w.pending = false, w.pending|w.holds[done.Newest]
 	} else if w.changesOf(w.set)&^w.holds[w.newest] == 0 {
 		w.running[who], w.busy[who] = message.Replacement{Newest: w.newest, Checked: w.set}, true
@@ -110,7 +110,7 @@ func TestASourceThatShowsMarksAndDoesNotReadHoldsOneFrame(t *testing.T) {
 	for range 10 * message.MaxMarks {
 		mark = mark.Next()
 		marks.show(message.SetOf(mark))
-		marks.replace(marks.set, mark, message.Tally{})
+		marks.replace(marks.set, message.Standing{Mark: mark})
 	}
 	sizes := []int{len(marks.untold), marks.set.Len(), marks.unanswered.Len(), marks.known.Len(), marks.untold[0].Checked.Len()}
 	if !slices.Equal(sizes, []int{1, 1, 0, message.MaxMarks, message.MaxMarks - 1}) {

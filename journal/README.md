@@ -95,6 +95,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Going on after a restore](restores-by-series.md): the rules up to dadca897, since replaced
 - [Storing marks, and answering a recent list](storing-marks.md)
 - [A copy of a state trusts only its own marks](copies-of-a-state.md)
+- [A mark names the last message and file that it covers](last-saves.md)
 - [Named consumers in place of cursors](consumers.md)
 - [Naming replies, and knowing which were taken](naming-replies.md)
 
@@ -141,3 +142,4 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Does one machine carry its part of the full size?](bundles-on-machines.md)
 - [The whole size](full-size.md)
 - [Stuck streams, and the return from an outage](return-from-an-outage.md)
+- [The work that was not released](unreleased-work.md)

@@ -1,6 +1,6 @@
 # After a restore, a source can be warned that earlier messages may be gone when none is
 
-Status: open
+Status: fixed
 
 **Found by** a black-box run with `--postgres` and `--hang-ups` (seed 66008), in 1 of the 64 losses that it told.
 
@@ -14,6 +14,10 @@ The record holds no marks, so this cause comes from repeating its order of event
 **Wrong guess.** We first blamed a receipt that was still awaited, for which the warning is documented. The test awaits none.
 
 **Not taken.** Without the doubt, another copy's loss could hide, as in `TestAFileInARestoredStoreHidesNoUnlistedOne`. Showing the stream's present marks in each of a transfer's hellos would cover this run, but no receipt that comes while the transfer stays connected.
-A whole fix needs a tally that names its messages, such as by the last one's fingerprint, which adds to the wire format and the stored state.
 
-**Test.** `TestKnownBugNeedlessDoubt`. It passes if its second message is saved before the download begins.
+**Fix.** Each mark comes with [the marks that saved its last message and file](last-saves.md). A store that knows those of one kind holds all of that kind, so the source doubts none of it.
+[Some doubt remains](bug-loss-casts-doubt-on-the-rest.md) where something really is lost.
+
+**Tests.** `TestADownloadsLostMarkCastsNoDoubtOnMessages` and `TestWhatAStoreStillHoldsIsNotDoubted`.
+
+**Cost.** A stream's state goes to version 9. The store reads one more row in each transaction for a source, and writes it with most marks of a stream that has replies or files.

@@ -49,6 +49,10 @@ func TestASourceAcrossARestore(t *testing.T) {
 		"it can tell what to send again":                           testWhatToSendAgain,
 		"a program can tell what to send again":                    testLossInJSON,
 		"a loss beyond the recent list is told":                    testLongLoss,
+		"another copy's files are not counted as its own":          testLongLossOfACopy,
+		"another copy's part of a long loss is told":               testLongLossOfBothCopies,
+		"a long loss of files casts no doubt on messages":          testLongLossOfFilesAlone,
+		"a file that has come back is not called gone":             testLongLossAfterAnother,
 		"a loss of nothing that was sent stops nothing":            testHarmlessLoss,
 		"a waiting command tells of another's message":             testLossBesideAWait,
 		"a repeat delivers its lost text once":                     testLostTextOfARepeat,
@@ -97,17 +101,88 @@ func testLossInJSON(r *restorable) {
 	}
 }
 
-func testLongLoss(r *restorable) {
-	r.backUp()
-	send := []string{"send", "two"}
-	for i := range message.MaxRecent + 2 {
+// manyPages is more than the recent list holds.
+const manyPages = message.MaxRecent + 2
+
+// runWithPages adds the files of some numbers to a send.
+func (r *restorable) runWithPages(first, end int, send ...string) {
+	for i := first; i < end; i++ {
 		r.write(fmt.Sprint("page", i), []byte{1})
 		send = append(send, "--file", fmt.Sprint("page", i))
 	}
 	r.run("Saved", send...)
+}
+
+func testLongLoss(r *restorable) {
+	r.backUp()
+	r.runWithPages(0, manyPages, "send", "two")
 	r.restore()
 	r.fails(`the last message saved \(message 2\)\.\nIt cannot be checked whether the inbox has message 1\..*\nSend again the last 130 files saved \(files 1 to 130\)\.\nlanternpost`, "replies")
 	r.run("^No new replies", "replies")
+}
+
+// fillRecentList leaves the source unable to ask about anything that it has sent so far.
+func (r *restorable) fillRecentList() {
+	remote, stream := r.remote()
+	testkit.Must(remote.ReplyAll(r.Context(), slices.Repeat([]inbox.Outgoing{{Stream: stream, Body: []byte("text")}}, message.MaxRecent)))
+	r.run("text", "replies")
+}
+
+func (r *restorable) sendFiles(names ...string) {
+	for _, name := range names {
+		r.write(name, []byte(name))
+		r.run("Saved", "send", "--file", name)
+	}
+}
+
+func testLongLossOfACopy(r *restorable) {
+	r.sendFiles("kept")
+	r.backUp()
+	own := r.read("conversation.toml")
+	r.sendFiles("theirs")
+	r.write("conversation.toml", own)
+	r.sendFiles("lost")
+	r.fillRecentList()
+	r.restore()
+	r.fails(`: the last file [^\n]*\nSend again the last file saved \(file 2\)\.\nIt cannot be checked whether the inbox has file 1\.[^\n]*\n[^\n]*with another copy[^\n]*\nlanternpost`, "replies")
+}
+
+func testLongLossOfBothCopies(r *restorable) {
+	r.backUp()
+	own := r.read("conversation.toml")
+	r.run("Saved", "send", "theirs", "--file", "big")
+	r.write("conversation.toml", own)
+	// The receipts of one send might all come at once, and leave message 1 in the recent list.
+	r.runWithPages(0, manyPages/2, "send")
+	r.runWithPages(manyPages/2, manyPages, "send")
+	r.restore()
+	r.fails(`"files":\[\[1,130\]\],"messages":\[\[2,2\]\],.*"unsure_files":131,"unsure_messages":1}`, "replies", "--json")
+}
+
+func testLongLossOfFilesAlone(r *restorable) {
+	r.backUp()
+	own := r.read("conversation.toml")
+	r.run("Saved", "send", "--file", "big")
+	r.write("conversation.toml", own)
+	r.runWithPages(0, manyPages, "send")
+	r.restore()
+	r.fails(`"files":\[\[1,130\]\],"messages":\[\],.*"unsure_files":131,"unsure_messages":0}`, "replies", "--json")
+}
+
+func testLongLossAfterAnother(r *restorable) {
+	r.backUp()
+	r.sendFiles("first", "second")
+	r.copyStore("tips/store", "rival")
+	r.restore()
+	r.fails(`files 1 to 2`, "replies")
+	r.sendFiles("third")
+	r.backUp()
+	r.copyStore("rival", "tips/store")
+	r.fails(`file 3`, "replies")
+	r.fillRecentList()
+	r.restore()
+	r.expectHeld("one third")
+	r.fails(`^Warning: [^\n]*\nIt cannot be checked whether the inbox has files 1 to 3\.`, "replies")
 }
 
 func testHarmlessLoss(r *restorable) {
@@ -192,13 +267,13 @@ func testRepliesComeOnce(r *restorable) {
 
 	r.copyStore("rival", "tips/store")
 	post(1)
-	r.fails("whether the inbox has message 1", "replies")
-	r.run(fmt.Sprintf(`^Reply %d:\n  \| the rival\n\n$`, many+3), "replies")
+	r.run(fmt.Sprintf(`Nothing that you sent is gone\.\nReply %d:\n  \| the rival\n\n$`, many+3), "replies")
 	r.expectAllTaken()
 
 	// Replies that are not shown ask nothing, so the same command is still a repeat.
+	r.run("Saved", "send", "two")
 	r.restore()
-	r.fails("whether the inbox has message 1", "replies")
+	r.fails("Send again the last message.*whether the inbox has message 1", "replies")
 	send := []string{"send", "yes", "--file", "big"}
 	r.startStalled(send...)()
 	r.run("^No new replies", "replies")
@@ -222,12 +297,9 @@ func testFileSavedLongAgo(r *restorable) {
 	r.run("is saved", "inbox", "reply", r.stream, "--file", "big")
 	r.backUp()
 	r.run("Saved as", "replies", "--into", "saved")
-	remote, stream := r.remote()
-	testkit.Must(remote.ReplyAll(r.Context(), slices.Repeat([]inbox.Outgoing{{Stream: stream, Body: []byte("text")}}, message.MaxRecent)))
-	r.run("text", "replies")
+	r.fillRecentList()
 	r.restore()
-	r.fails("whether the inbox has message 1", "replies")
-	r.run("No new replies", "replies")
+	r.run("Nothing that you sent is gone.\nNo new replies", "replies")
 	r.expectAllTaken()
 }
 

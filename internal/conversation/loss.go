@@ -105,6 +105,16 @@ func goneOf(listed, missing runs, last uint64, unlisted bool) Gone {
 	return gone
 }
 
+// ownAmongLast returns how many of the last files that the source was given numbers for are surely among the stream's last count.
+// The stream also has those of other copies, and after a loss, its files need not be the source's latest.
+func (c *Conversation) ownAmongLast(count uint64) uint64 {
+	if c.State.Losses > 0 {
+		return 0
+	}
+	others := c.State.File.Number - min(c.State.File.Number, c.files.last)
+	return count - min(count, others)
+}
+
 // Explain describes the loss that took the conversation's own state to after.
 func (c *Conversation) Explain(whole message.LossError, after message.State) *Loss {
 	told, _ := message.OwnLoss(whole)
@@ -116,21 +126,26 @@ func (c *Conversation) Explain(whole message.LossError, after message.State) *Lo
 	loss.GoneMessages = goneOf(listed, missing, c.State.Saved.Number, told.EarlierMessages)
 
 	listed, missing = c.compare(told, after, message.ItemFile)
-	if count := min(told.Files, c.files.last); count > uint64(len(missing)) {
+	if told.EarlierFiles {
+		loss.Files = min(told.Files, max(c.ownAmongLast(told.Files), uint64(len(missing))))
+	}
+	if count := min(loss.Files, c.files.last); count > uint64(len(missing)) {
 		missing = append(missing, Run{c.files.last - count + 1, c.files.last})
 	}
 	loss.GoneFiles = goneOf(listed, missing, c.files.last, told.EarlierFiles)
 	if told.EarlierMessages && c.beganInVersion1() {
 		loss.GoneFiles.Unsure, loss.GoneFiles.Unnumbered = max(loss.GoneFiles.Unsure, 1), true
 	}
+	covered := c.State.Covered()
 	if whole.EarlierMessages && !told.EarlierMessages {
-		loss.GoneMessages.Others = c.State.Covered().LastMessage
+		loss.GoneMessages.Others = covered.LastMessage
 	}
-	if whole.EarlierFiles && !told.EarlierFiles {
-		loss.GoneFiles.Others = max(c.State.Covered().Files, c.files.last)
+	// The doubt about the source's own files reaches only as far as its numbers.
+	if whole.EarlierFiles && (!told.EarlierFiles || covered.Files > c.files.last && !loss.GoneFiles.Unnumbered) {
+		loss.GoneFiles.Others = max(covered.Files, c.files.last)
 	}
 
-	loss.EarlierMessages, loss.EarlierFiles = loss.GoneMessages.Unsure > 0, loss.GoneFiles.Unsure > 0 || loss.GoneFiles.Count() > told.Files
+	loss.EarlierMessages, loss.EarlierFiles = loss.GoneMessages.Unsure > 0, loss.GoneFiles.Unsure > 0 || loss.GoneFiles.Count() > loss.Files
 	loss.RepliesMayRepeat = told.RepliesMayRepeat && c.replies.partial
 	return loss
 }

@@ -54,8 +54,8 @@ type connection struct {
 	exchange
 	written   int     // how many messages or pieces it has taken that have no answer
 	shown     MarkSet // the marks that the inbox holds for this connection, or will
-	tally     Tally   // of the marks that arrive
-	marked    bool    // a mark has arrived
+	heard     heardMark
+	marked    bool // a mark has arrived
 	welcomed  bool
 	repeats   bool // it sends again what it sent as early data
 	retiring  bool // it ends at the next lull

@@ -128,8 +128,8 @@ func (s *Stream) onReceipt(c *connection, body []byte) error {
 	}
 	c.noteDelivery()
 	c.monitor.saved(count, time.Now())
-	c.tally = c.tally.Through(receipt.Number)
-	s.state.covered = s.state.covered.Max(c.tally)
+	c.heard.onReceipt(receipt.Number)
+	s.state.replaceMarks("", c.heard.standing())
 	for range count {
 		s.settle(nil)
 	}

@@ -20,19 +20,20 @@ type LossError struct {
 	Files uint64
 	// EarlierMessages and EarlierFiles are set if others than those may be gone too, which takes a loss of about a hundred
 	// or a state from an earlier release, or something that another copy of the state has sent.
-	// EarlierFiles alone says that a file is gone although a later one remains.
+	// Neither is set if the inbox shows that it has all of that kind. EarlierFiles is also set if a file is gone although a later one remains.
 	EarlierMessages, EarlierFiles bool
 	// RepliesMayRepeat is set if the source has ever had a reply. One that is not among the last hundred or so may come again.
 	RepliesMayRepeat bool
 
-	forgotten Forgotten // zero unless it covers a recent item
-	unlisted  kinds     // which of the Earlier flags are set only for what the state has no receipt for
+	forgotten   Forgotten // zero unless it covers a recent item
+	unlisted    kinds     // which of the Earlier flags are set only for what the state has no receipt for
+	filesUnsure bool      // EarlierFiles is set alone, but no file is known to be gone for it
 }
 
 // OwnLoss leaves out of a loss the doubt about what the state has no receipt for, and reports whether there was any.
 func OwnLoss(loss LossError) (_ LossError, others bool) {
 	loss.EarlierMessages, loss.EarlierFiles = loss.EarlierMessages && !loss.unlisted.messages, loss.EarlierFiles && !loss.unlisted.files
-	others, loss.unlisted = loss.unlisted.any(), kinds{}
+	others, loss.unlisted, loss.filesUnsure = loss.unlisted.any(), kinds{}, loss.filesUnsure && loss.EarlierFiles
 	return loss, others
 }
 
@@ -60,7 +61,7 @@ func (e *LossError) Error() string {
 		name(fmt.Sprintf("the last %d files", e.Files), e.EarlierFiles)
 	case e.Files == 1:
 		name("the last file", e.EarlierFiles)
-	case e.EarlierFiles && !e.EarlierMessages:
+	case e.EarlierFiles && !e.EarlierMessages && !e.filesUnsure:
 		name("one or more files", false)
 	}
 	text := "the inbox has gone back to an older copy of its store, and may have lost replies"
@@ -72,7 +73,7 @@ func (e *LossError) Error() string {
 	if e.EarlierMessages && e.FirstMessage == 0 {
 		text += "; any messages from long ago may be gone"
 	}
-	if e.EarlierMessages && e.EarlierFiles && e.Files == 0 {
+	if (e.EarlierMessages || e.filesUnsure) && e.EarlierFiles && e.Files == 0 {
 		text += "; one or more files may be gone"
 	}
 	if e.RepliesMayRepeat {
@@ -131,30 +132,47 @@ func (s *State) assess(remains Remains) (*LossError, *finding) {
 			loss.Files++
 		}
 	}
-	if !found.HasBase {
-		files := s.File.Number > 0 || s.Expiry != 0 // version 1 did not count them
-		loss.EarlierMessages, loss.EarlierFiles = s.Saved.Number > 0 || files, loss.EarlierFiles || files
-		if remains.Messages < s.Saved.Number {
-			loss.cover(remains.Messages+1, s.Saved.Number)
-		}
-		if remains.Files < s.File.Number && !fileRemains {
-			loss.Files = max(loss.Files, s.File.Number-remains.Files)
-		}
-	}
-	unlisted := s.unlisted()
-	if s.mayDiverge && found.missing == nil || !found.HasBase {
-		unlisted = kinds{s.covered.Messages > 0, s.covered.Files > 0}
-	}
-	loss.doubt(unlisted)
+	s.doubtTheRest(loss, found, fileRemains)
 	loss.SomeMayRemain = slices.ContainsFunc(held, func(number uint64) bool { return loss.FirstMessage <= number && number <= loss.LastMessage })
 	return loss, found
 }
 
-// doubt adds that messages or files may be gone which the inbox could not be asked about.
-func (e *LossError) doubt(unlisted kinds) {
-	if unlisted.any() { // EarlierFiles alone would say that a file is surely gone
-		e.unlisted = kinds{!e.EarlierMessages, unlisted.files && !e.EarlierFiles}
-		e.EarlierMessages, e.EarlierFiles = true, e.EarlierFiles || unlisted.files
+// doubtTheRest adds what may be gone beyond the recent list, unless the store has shown that it holds all of that kind.
+func (s *State) doubtTheRest(loss *LossError, found *finding, fileRemains bool) {
+	intact := found.Intact
+	if loss.forgotten != (Forgotten{}) {
+		intact = Intact{}
+	}
+	var older kinds
+	if !found.HasBase {
+		uncounted := s.Expiry != 0 && !intact.Files // version 1 did not count its files
+		older = kinds{s.Saved.Number > 0 && !intact.Messages || uncounted, s.File.Number > 0 && !intact.Files || uncounted}
+	}
+	if older.messages && found.Messages < s.Saved.Number {
+		loss.cover(found.Messages+1, s.Saved.Number)
+	}
+	if older.files && found.Files < s.File.Number && !fileRemains {
+		loss.Files = max(loss.Files, s.File.Number-found.Files)
+	}
+	others := s.unreceipted(found)
+	others = kinds{others.messages && !intact.Messages, others.files && !intact.Files}
+	loss.filesUnsure = (older.files || others.files) && !older.messages && !others.messages && !loss.EarlierFiles
+	loss.unlisted = kinds{others.messages && !older.messages, others.files && !older.files && !loss.EarlierFiles}
+	loss.EarlierMessages, loss.EarlierFiles = older.messages || others.messages, older.files || others.files || loss.EarlierFiles
+}
+
+// unreceipted reports whether the state's marks may cover something that it has no receipt for.
+func (s *State) unreceipted(found *finding) kinds {
+	// Counts do not show it if the marks may be from rival copies of the store, and no listed item explains why this one lacks them.
+	hidden := func(kind ItemKind, saves MarkSet) bool {
+		explained := slices.ContainsFunc(found.missing, func(item Item) bool { return item.Kind == kind })
+		agreed := saves.Len() <= 1 && saves != s.Marks // all are known to have the same last save
+		return !found.HasBase || s.mayDiverge && !agreed && !explained
+	}
+	unlisted, sets := s.unlisted(), s.saveSets()
+	return kinds{
+		unlisted.messages || s.covered.Messages > 0 && hidden(ItemMessage, sets.Messages),
+		unlisted.files || s.covered.Files > 0 && hidden(ItemFile, sets.Files),
 	}
 }
 
@@ -169,7 +187,7 @@ func (e *LossError) cover(first, last uint64) {
 // pass moves the state on to the store that the inbox has now. It keeps its message number, since the service may have seen the lost ones.
 func (s *State) pass(found *finding) {
 	now := checkpoint{marks: SetOf(found.Mark), tally: found.Tally}
-	s.replaceMarks(found.shown, now.marks, now.tally)
+	s.replaceMarks(found.shown, standingAt(found.Mark, found.Tally, found.Saves))
 	s.recent.remove(found.missing...)
 	s.recent.capFiles(found.Files)
 	// Any other reply that the store calls taken may have gone to another copy of the state, so it must come again.
@@ -219,9 +237,9 @@ func (s *Stream) insistOnLoss() {
 	if s.loss != nil && s.untold == nil {
 		return // it has just passed one
 	}
-	unknown := SetOf(Mark{}.Next())
-	if s.state.replaceMarks("", unknown, Tally{}); s.untold != nil {
-		s.untold.shown = s.untold.shown.With(unknown)
+	unknown := standingAt(Mark{}.Next(), Tally{}, LastSaves{})
+	if s.state.replaceMarks("", unknown); s.untold != nil {
+		s.untold.shown = s.untold.shown.With(unknown.marks)
 	}
 	s.wakeWriter()
 }

@@ -21,6 +21,7 @@ type storeCopy struct {
 	prints          map[Print]bool
 	messages, files uint64
 	tally           Tally
+	saves           LastSaves
 }
 
 func (c storeCopy) clone() storeCopy {
@@ -38,11 +39,13 @@ func (c *storeCopy) save(s *State, kind ItemKind, hash Hash) Item {
 	c.marks[c.newest] = true
 	if kind == ItemFile {
 		c.tally.Files++
+		c.saves.File = c.newest
 	} else {
+		c.saves.Message = c.newest
 		c.tally.LastMessage, c.tally.Messages = max(c.messages, s.Saved.Number)+1, c.tally.Messages+1
 	}
-	s.replaceMarks(s.Marks, SetOf(c.newest), c.tally)
-	item := Item{ItemFile, c.files + 1, Print(hash[:])}
+	s.replaceMarks(s.Marks, standingAt(c.newest, c.tally, c.saves))
+	item := Item{Kind: ItemFile, Number: c.files + 1, Print: Print(hash[:])}
 	if kind == ItemFile {
 		c.files++
 		s.noteTransfer(item, AttachmentID(hash))
@@ -57,6 +60,8 @@ func (c *storeCopy) save(s *State, kind ItemKind, hash Hash) Item {
 
 func (c *storeCopy) remains(s *State) Remains {
 	remains := Remains{Tally: c.tally, Extent: Extent{Mark: c.newest, Messages: c.messages, Files: c.files, HasBase: c.knows(s.recent.base.marks)}}
+	asked := s.recall().Saves
+	remains.Saves, remains.Intact = c.saves, Intact{Messages: c.knows(asked.Messages), Files: c.knows(asked.Files)}
 	for _, item := range s.Recent() {
 		remains.Has = append(remains.Has, c.prints[item.Print])
 	}
@@ -160,11 +165,11 @@ func TestOldMarkGoesOnlyOnceItsOwnNumbersWereChecked(t *testing.T) {
 	before := stored
 	before.Saved.Number = 3
 	after := before
-	after.replaceMarks(old, first, Tally{})
+	after.replaceMarks(old, standing{marks: first})
 	if testkit.Must(0, stored.Apply(before, after)); !stored.Marks.Has(OldMark) || after.Marks != first || after.recent.base.marks != first {
 		t.Error("a check of message 3 has vouched for message 5, or has not become the base")
 	}
-	if stored.noteTransfer(Item{ItemFile, 3, Print{1}}, AttachmentID{1}); stored.File.Number != 2 {
+	if stored.noteTransfer(Item{Kind: ItemFile, Number: 3, Print: Print{1}}, AttachmentID{1}); stored.File.Number != 2 {
 		t.Error("a new file has hidden the one that is yet to be checked")
 	}
 	loss, _ := stored.assess(Remains{Extent: Extent{Messages: 2, Files: 1}, Has: []bool{true}})

@@ -33,9 +33,12 @@ func (m Mark) Next() Mark {
 	return m
 }
 
-func (m Mark) text() string {
-	return string(append(binary.BigEndian.AppendUint64(make([]byte, 0, MarkSize), m.Count), m.Random[:]...))
+// AppendTo appends the mark's bytes.
+func (m Mark) AppendTo(raw []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(raw, m.Count), m.Random[:]...)
 }
+
+func (m Mark) text() string { return string(m.AppendTo(make([]byte, 0, MarkSize))) }
 
 // MarkSet is a set of marks, as their bytes in order. It never lists the zero Mark, so equal sets are equal strings.
 type MarkSet string
@@ -70,12 +73,17 @@ func ParseMarks(data []byte) (MarkSet, error) {
 // Len returns how many marks it lists.
 func (s MarkSet) Len() int { return len(s) / MarkSize }
 
+// At returns the mark that has i before it.
+func (s MarkSet) At(i int) Mark {
+	raw := []byte(s[i*MarkSize:][:MarkSize])
+	return Mark{binary.BigEndian.Uint64(raw), [8]byte(raw[8:])}
+}
+
 // All yields the marks, with the lowest count first.
 func (s MarkSet) All() iter.Seq[Mark] {
 	return func(yield func(Mark) bool) {
-		for ; len(s) >= MarkSize; s = s[MarkSize:] {
-			mark := Mark{Count: binary.BigEndian.Uint64([]byte(s[:8]))}
-			if copy(mark.Random[:], s[8:]); !yield(mark) {
+		for i := range s.Len() {
+			if !yield(s.At(i)) {
 				return
 			}
 		}

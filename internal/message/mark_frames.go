@@ -52,7 +52,7 @@ func (a Additions) Shown() (_ MarkSet, reader Reader, _ error) {
 
 // WithRecent adds a hello's answer to ErrRecall.
 func (a Additions) WithRecent(recent Recent) Additions {
-	return a.With(tagRecent, Encode(append([]byte{byte(recent.Base.Len())}, recent.Base...), recent.Items))
+	return a.With(tagRecent, Encode(appendCounted(nil, recent.Base), recent.Items)).withSaveSets(recent.Saves)
 }
 
 // Recent reads what WithRecent has added, or returns nil.
@@ -62,18 +62,17 @@ func (a Additions) Recent() (*Recent, error) {
 		return nil, nil
 	}
 	itemSize := binary.Size(Item{})
-	if len(value) == 0 || len(value) < 1+int(value[0])*MarkSize {
-		return nil, fmt.Errorf("%w: a recent list's base is cut short", ErrProtocol)
-	}
-	end := 1 + int(value[0])*MarkSize
-	base, err := ParseMarks(value[1:end])
+	base, items, err := cutCounted(value)
 	if err != nil {
 		return nil, err
-	} else if size := len(value) - end; size%itemSize != 0 || size > MaxRecent*itemSize {
+	} else if size := len(items); size%itemSize != 0 || size > MaxRecent*itemSize {
 		return nil, fmt.Errorf("%w: a recent list has %d bytes", ErrProtocol, size)
 	}
 	recent := &Recent{Base: base}
-	for entry := range slices.Chunk(value[end:], itemSize) {
+	if recent.Saves, err = a.saveSets(); err != nil {
+		return nil, err
+	}
+	for entry := range slices.Chunk(items, itemSize) {
 		item, _, _ := Decode[Item](entry) // there are enough bytes
 		recent.Items = append(recent.Items, item)
 	}
@@ -82,7 +81,8 @@ func (a Additions) Recent() (*Recent, error) {
 
 // WithRemains adds ErrLost's answer to a Recent.
 func (a Additions) WithRemains(r Remains) Additions {
-	return a.With(tagRemains, Encode(Encode(nil, r.Extent), r.Has)).With(tagTally, Encode(nil, r.Tally))
+	return a.With(tagRemains, Encode(Encode(nil, r.Extent), r.Has)).With(tagTally, Encode(nil, r.Tally)).
+		WithLastSaves(r.Saves).With(tagIntact, Encode(nil, r.Intact))
 }
 
 // Remains reads what WithRemains has added, or returns nil. items is how many the hello's Recent had.
@@ -97,7 +97,11 @@ func (a Additions) Remains(items int) (*Remains, error) {
 	} else if len(has) != items {
 		return nil, fmt.Errorf("%w: an answer for %d recent items, not %d", ErrProtocol, len(has), items)
 	}
-	remains := &Remains{Extent: head, Tally: Tally{head.Messages, head.Messages, head.Files}}
+	remains := &Remains{Extent: head, Tally: Tally{head.Messages, head.Messages, head.Files}, Saves: AllAt(head.Mark)}
+	if saves, told := a.LastSaves(); told {
+		remains.Saves = saves
+	}
+	remains.Intact, _, _ = Decode[Intact](a.Get(tagIntact))
 	if tally, _, err := Decode[Tally](a.Get(tagTally)); err == nil {
 		remains.Tally = tally
 	}

@@ -12,6 +12,7 @@ type Past struct {
 
 	// covered is the tally of Marks.
 	covered Tally
+	saves   savesTable
 	// mayDiverge says that covered may be too low. Marks from two connections met while something was unlisted, and
 	// no store has been seen to know them all. If none does, a listed item may have the number of an unlisted one.
 	mayDiverge bool
@@ -80,13 +81,14 @@ func (s *State) isAt(other *State) bool {
 
 // replaceMarks follows the news that a store which knew some marks also has others. OldMark outlasts
 // any other mark that it meets, unless it was checked itself.
-func (s *State) replaceMarks(checked, by MarkSet, tally Tally) {
+func (s *State) replaceMarks(checked MarkSet, by standing) {
 	if checked.Has(OldMark) && s.Marks.Has(OldMark) {
-		s.recent.replaceOldMark(by, tally)
+		s.recent.replaceOldMark(by.marks, by.tally)
 		s.Rejoin = 0
 	}
-	marks := s.Marks.Without(checked).With(by)
-	s.Marks, s.covered, s.mayDiverge = fitted(marks, MaxMarks), s.covered.Max(tally), s.mayDiverge && marks.Len() > 1
+	before, marks := s.standing(), s.Marks.Without(checked).With(by.marks)
+	s.Marks, s.covered, s.mayDiverge = fitted(marks, MaxMarks), s.covered.Max(by.tally), s.mayDiverge && marks.Len() > 1
+	s.saves = savesFor(s.Marks, before, by)
 }
 
 // noteTransfer adds a saved file or a finished download, once the state has its mark.

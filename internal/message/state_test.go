@@ -130,3 +130,25 @@ func TestAStateOfVersion7OpensWhole(t *testing.T) {
 		t.Error("it has the wrong marks, or changed as it was stored again")
 	}
 }
+
+func TestAStateOfVersion8CountsAllAsSavedWithItsMarks(t *testing.T) {
+	s := testkit.Must(ParseState(string(testkit.Must(os.ReadFile("testdata/state-v8.txt")))))
+	if s.covered != (Tally{LastMessage: 2, Messages: 2, Files: 1}) || len(s.Recent()) != 3 || !s.mayDiverge || s.Inbox.HostPort != "inbox.test:1" {
+		t.Errorf("it has %+v and %v", s.covered, s.Recent())
+	}
+	if s.Marks.Len() != 1 || s.saveSets() != (SaveSets{Messages: s.Marks, Files: s.Marks}) || testkit.Must(ParseState(s.Text())) != s {
+		t.Error("it would ask about other marks, or changed as it was stored again")
+	}
+}
+
+func TestAStateStaysSmallWithTheSavesOfAnyNumberOfMarks(t *testing.T) {
+	state := fullState()
+	all := state.Marks
+	state.Marks = ""
+	for mark := range all.All() {
+		state.replaceMarks("", standingAt(mark, Tally{}, LastSaves{Message: mark.Next(), File: mark.Next()}))
+		if text := state.Text(); len(text) >= 4000 || testkit.Must(ParseState(text)) != state {
+			t.Errorf("with %d marks, a state of %d bytes did not come back, or is too long", state.Marks.Len(), len(text))
+		}
+	}
+}

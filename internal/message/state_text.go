@@ -12,15 +12,15 @@ import (
 	"lanternpost/internal/base/keys"
 )
 
-const (
-	statePrefix = "lanternpost-stream-v8:"
-	// Version 7 has nothing but marks in its checkpoints, and gives each mark's whole count.
-	statePrefixV7 = "lanternpost-stream-v7:"
-)
+const statePrefix = "lanternpost-stream-v9:"
 
-var errDamagedState = errors.New("not a stream state of version 1 to 8, or damaged")
+// markedVersions are those that have marks. Version 8 lacks their saves. Version 7 also has
+// nothing but marks in its checkpoints, and gives each mark's whole count.
+var markedVersions = map[string]int{"lanternpost-stream-v7:": 7, "lanternpost-stream-v8:": 8, statePrefix: 9}
 
-// storedState starts a state's text. The marks and their tally follow it, then the base, each group's checkpoint and items, the inbox's
+var errDamagedState = errors.New("not a stream state of version 1 to 9, or damaged")
+
+// storedState starts a state's text. The marks, their tally and their saves follow it, then the base, each group's checkpoint and items, the inbox's
 // HOST:PORT, and a space and the former one if there is any. A CRC-32 ends it.
 type storedState struct {
 	Secret                   Secret
@@ -41,7 +41,7 @@ func (s State) Text() string {
 		s.Rejoin, s.Replay, s.received, s.Reader, s.handovers, s.moves, s.recent.beforeLoss,
 	})
 	raw = Encode(appendCheckpoint(raw, checkpoint{marks: s.Marks, tally: s.covered}), s.mayDiverge)
-	raw = appendCheckpoint(raw, s.recent.base)
+	raw = appendCheckpoint(s.appendSaves(raw), s.recent.base)
 	last := map[ItemKind]uint64{} // an item has its number's distance from the last of its kind, which keeps the text under 4 kB
 	for _, group := range s.recent.groups {
 		items := group.items()
@@ -78,8 +78,8 @@ func ParseState(text string) (State, error) {
 	}
 	var state State
 	var addresses string
-	if prefix := version + ":"; prefix == statePrefix || prefix == statePrefixV7 {
-		state, addresses, err = decodeState(raw[:end], prefix == statePrefixV7)
+	if number := markedVersions[version+":"]; number != 0 {
+		state, addresses, err = decodeState(raw[:end], number)
 	} else {
 		state, addresses, err = decodeOldState(version, raw[:end])
 	}
@@ -94,7 +94,7 @@ func ParseState(text string) (State, error) {
 	return state, nil
 }
 
-func decodeState(raw []byte, v7 bool) (_ State, addresses string, _ error) {
+func decodeState(raw []byte, version int) (_ State, addresses string, _ error) {
 	stored, rest, err := Decode[storedState](raw)
 	s := State{
 		Hello:  Hello{Saved: stored.Saved, Had: Had{Taken: stored.Taken, File: stored.File}, Rejoin: stored.Rejoin},
@@ -102,12 +102,15 @@ func decodeState(raw []byte, v7 bool) (_ State, addresses string, _ error) {
 		Secret: stored.Secret, Name: stored.Name, Expiry: stored.Expiry, Expires: stored.Expires,
 		handovers: stored.Handovers, moves: stored.Moves,
 	}
-	r := stateReader{bytes.NewBuffer(rest), err, v7}
+	r := stateReader{bytes.NewBuffer(rest), err, version == 7}
 	now := r.checkpoint()
-	if v7 {
+	if r.v7 {
 		s.Skip = 0 // it rested on the store's word
 	} else {
 		s.mayDiverge = r.count(1) == 1
+	}
+	if version >= 9 {
+		s.saves = r.saves(now.marks)
 	}
 	s.Marks, s.covered, s.recent.base, s.recent.beforeLoss = now.marks, now.tally, r.checkpoint(), stored.BeforeLoss
 	last := map[ItemKind]uint64{}

@@ -11,10 +11,13 @@ type Tally struct {
 type Standing struct {
 	Mark  Mark
 	Tally Tally
+	Saves LastSaves
 }
 
 // Frame returns the KindTally.
-func (t Tally) Frame() Frame { return Frame{Kind: KindTally, Fields: t} }
+func (t Tally) Frame(saves LastSaves) Frame {
+	return Frame{Kind: KindTally, Fields: t, Payload: Additions(nil).WithLastSaves(saves)}
+}
 
 // Max returns the greater of each count.
 func (t Tally) Max(other Tally) Tally {
@@ -53,5 +56,5 @@ func (s *State) unlisted() kinds {
 // join is replaceMarks, for marks that another state has got on a connection of its own.
 func (s *State) join(checked MarkSet, other *State) {
 	s.mayDiverge = s.mayDiverge || other.mayDiverge || s.unlisted().any() || other.unlisted().any()
-	s.replaceMarks(checked, other.Marks.Without(SetOf(OldMark)), other.covered)
+	s.replaceMarks(checked, standing{other.Marks.Without(SetOf(OldMark)), other.covered, other.saves})
 }

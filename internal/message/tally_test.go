@@ -12,7 +12,7 @@ func TestAFileInARestoredStoreHidesNoUnlistedOne(t *testing.T) {
 	restored := store.clone()
 	var other, stored, second State
 	store.save(&other, ItemFile, Hash{1})
-	stored.replaceMarks("", other.Marks, store.tally)
+	stored.replaceMarks("", other.standing())
 	restored.save(&second, ItemFile, Hash{2})
 	testkit.Must(0, stored.Apply(State{}, second))
 	if loss, _ := stored.assess(restored.remains(&stored)); !loss.EarlierFiles {

@@ -67,13 +67,13 @@ func (i Incoming) Ends() bool { return i.Offset+int64(len(i.Body)) >= i.Size }
 // Outcome is the durable result of a Batch.
 type Outcome struct {
 	message.Welcome
+	// Standing's mark replaces the batch's Shown, if Checked is set.
+	message.Standing
 	Saved     message.Position // how far the batch is saved, now or earlier
 	Refusal   message.Code     // why no further, or 0
 	Fenced    bool             // no connection that exists by now can save what it refuses
 	Fences    uint64           // how many refusals of the stream have been fenced
 	Challenge message.Challenge
-	Mark      message.Mark    // the stream's newest, which replaces the batch's Shown if Checked is set
-	Tally     message.Tally   // of Mark
 	Checked   bool            // the stream has all of the batch's Shown
 	Print     message.Print   // of a finished attachment
 	Remains   message.Remains // with ErrLost, unless it is Checked: that is a transfer whose own start or file is gone
@@ -140,12 +140,12 @@ func (s *shard) take(t *txn, stream *stream, batch Batch, upkeep bool) Outcome {
 	if upkeep {
 		stream.countLost(batch)
 	}
-	kept, had := stream.Kept, stream.tally()
+	kept, had := stream.Kept, t.newestStanding(stream).Tally // which reads the last saves, before any count changes
 	outcome := t.append(stream, batch)
 	if upkeep {
 		t.ageMarks(stream, batch, stream.tally() != had || stream.Kept > kept)
 	}
-	outcome.Mark, outcome.Tally, outcome.Checked, outcome.Fences = stream.newestMark(), stream.tally(), true, stream.Fences.count()
+	outcome.Standing, outcome.Checked, outcome.Fences = t.newestStanding(stream), true, stream.Fences.count()
 	outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)
 	return outcome
 }
@@ -241,7 +241,11 @@ func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 // saveEntry adds a whole message or file, for which its source will get a receipt.
 func (t *txn) saveEntry(s *stream, entry entryRecord) {
 	t.publish(s, entry)
-	t.mark(s)
+	if t.mark(s); entry.Upload == (message.AttachmentID{}) {
+		t.lastSaves(s).Message = s.newestMark()
+	} else {
+		t.lastSaves(s).File = s.newestMark()
+	}
 }
 
 // extend is the exactly-once rule. A message that the trail has reached must be the one

@@ -79,19 +79,15 @@ func (s *shard) appendAll(ctx context.Context, batches []Batch) ([]Outcome, erro
 func (*appendAllCall) shape() route.Shape { return route.Shape{Class: route.Files, Firm: true} }
 
 func (a *appendAllCall) request(c *codec) {
-	many(c, &a.batches, func(batch *Batch, c *codec) {
-		one := appendCall{batch: *batch}
-		if one.request(c); c.reading {
-			*batch = one.batch
-		}
-	})
+	many(c, &a.batches, (*Batch).fields)
+	for i := range a.batches {
+		a.batches[i].savesFields(c)
+	}
 }
 
 func (a *appendAllCall) answer(c *codec) {
-	many(c, &a.outcomes, func(outcome *Outcome, c *codec) {
-		one := appendCall{outcome: *outcome}
-		if one.answer(c); c.reading {
-			*outcome = one.outcome
-		}
-	})
+	many(c, &a.outcomes, (*Outcome).fields)
+	for i := range a.outcomes {
+		a.outcomes[i].savesFields(c)
+	}
 }

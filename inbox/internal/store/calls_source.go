@@ -73,7 +73,11 @@ func (a *appendCall) shape() route.Shape {
 }
 
 func (a *appendCall) request(c *codec) {
-	b := &a.batch
+	a.batch.fields(c)
+	a.batch.savesFields(c)
+}
+
+func (b *Batch) fields(c *codec) {
 	c.array(b.Stream[:])
 	c.array(b.Attachment[:])
 	c.array(b.Spool[:])
@@ -103,7 +107,12 @@ func (i *Incoming) fields(c *codec) {
 }
 
 func (a *appendCall) answer(c *codec) {
-	o, r := &a.outcome, &a.outcome.Remains
+	a.outcome.fields(c)
+	a.outcome.savesFields(c)
+}
+
+func (o *Outcome) fields(c *codec) {
+	r := &o.Remains
 	c.positions(&o.Held, &o.Saved)
 	numbers(c, &o.Replies, &o.Kept, &o.File, &o.Fences)
 	numbers(c, &o.Expires)
@@ -171,6 +180,7 @@ func (p *pendingCall) request(c *codec) {
 func (p *pendingCall) answer(c *codec) {
 	many(c, &p.replies, (*Reply).fields)
 	c.standing(&p.newest.Mark, &p.newest.Tally)
+	c.savesOf(p.newest.Mark, &p.newest.Saves)
 }
 
 func (r *Reply) fields(c *codec) {

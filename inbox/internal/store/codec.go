@@ -127,6 +127,13 @@ func (c *codec) positions(fields ...*message.Position) {
 	}
 }
 
+func (c *codec) marks(fields ...*message.Mark) {
+	for _, field := range fields {
+		numbers(c, &field.Count)
+		c.array(field.Random[:])
+	}
+}
+
 // list handles up to 255 items, after their count.
 func list[Item any](c *codec, items *[]Item, fields func(*Item)) {
 	count := uint8(len(*items))

@@ -70,7 +70,10 @@ func (t *txn) mark(s *stream) {
 	if m.fresh {
 		return
 	}
-	next := s.newestMark().Next()
+	saves, next := t.lastSaves(s), s.newestMark().Next()
+	if !m.any() && max(s.Messages.Count, s.LastFile.Number) > 0 { // from before there were marks
+		*saves = message.AllAt(next)
+	}
 	if len(m.Tail) == markPage*markRandom {
 		t.put(markPageKey(s.alias, pageOf(m.Count)), m.Tail)
 		m.Tail = nil
@@ -86,6 +89,7 @@ func (t *txn) markUnmarked(s *stream) {
 		if t.mark(s); t.wasUpgraded() {
 			first := t.seals.digest(tableMark, s.id, t.Upgrade)
 			m.Tail, m.fresh = first[:markRandom], false
+			*t.lastSaves(s) = t.oldSaves(s)
 		}
 	}
 }
@@ -187,4 +191,5 @@ func (t *txn) forgetMarks(s *stream) {
 	t.dropMarkPages(s, pageOf(m.Count))
 	t.remember(-int64(len(m.Tail)/markRandom)*markCost - int64(len(m.Spared)))
 	*m = streamMarks{}
+	t.forgetSaves(s)
 }

@@ -120,7 +120,8 @@ func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft) ([]Resu
 		}
 		d.digest, d.request = named.idempotency(d.Stream, d.Key), textRequest(d.Key, d.Body)
 		if op.bytes += len(d.Body); s.db.Shared() {
-			op.expect = append(op.expect, streamKey(named.alias(d.Stream)), idempotencyKey(d.digest))
+			a := named.alias(d.Stream)
+			op.expect = append(op.expect, streamKey(a), savesKey(a), idempotencyKey(d.digest))
 		}
 	}
 	if err := s.checkForwards(ctx, drafts); err != nil {

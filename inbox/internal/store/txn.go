@@ -116,6 +116,7 @@ type txn struct {
 type stream struct {
 	streamRecord
 	stored []byte
+	saves  streamSaves
 	id     message.StreamID
 	alias  alias
 }
@@ -192,6 +193,7 @@ func (t *txn) apply(group []*operation) {
 // finish returns what the transaction has to write.
 func (t *txn) finish() []kv.Pair {
 	for _, s := range t.opened {
+		t.writeSaves(s)
 		if !s.exists() && s.stored != nil {
 			t.delete(streamKey(s.alias))
 		} else if value := encode(&s.streamRecord); s.exists() && !bytes.Equal(value, s.stored) {

@@ -49,6 +49,9 @@ func readAnswer(answer []byte, c call) (err error) {
 	return err
 }
 
+// ended reports whether the other machine has sent no more, since it is too old to know the next addition.
+func (c *codec) ended() bool { return c.reading && len(c.data) == 0 }
+
 // count handles the length of something whose items take at least a byte each.
 func (c *codec) count(length int) int {
 	if !c.reading {
