@@ -25,7 +25,7 @@ var (
 	ErrConversationBusy = conversation.ErrBusy
 	// ErrOutboxFull means that 500 letters are waiting, so one more was not queued.
 	ErrOutboxFull = conversation.ErrOutboxFull
-	// ErrUnreadable means that the copy of the outbox's first letter is missing or damaged. Put it back, or cancel the letter.
+	// ErrUnreadable means that the copy of the outbox's first letter is missing or damaged. Put it back, queue the letter again under its Key, or cancel it.
 	// A letter that was sealed for a key which NewReporters has since dropped gets it too. Cancel that one, and queue it again.
 	ErrUnreadable = conversation.ErrUnreadable
 	// ErrReplyHandled comes with another error of Send if a reply was handled meanwhile, so that to call it again is no repeat.
@@ -53,7 +53,7 @@ type ConversationConfig struct {
 	From StreamState
 	// Passphrase gives that of a locked file. For a new or an unlocked one it is asked with isNew, and any answer but "" locks it.
 	Passphrase func(isNew bool) (string, error)
-	// Timeout ends a call that has got no further for so long. Zero is none. It never ends the wait for a reply that is yet to be written.
+	// Timeout ends a call that has got no further for so long, with [context.DeadlineExceeded]. Zero is none. It never ends the wait for a reply that is yet to be written.
 	Timeout time.Duration
 
 	// OnLoss is told what a restored inbox lacks, and must tell the user or store that before it returns. The call that met the loss then goes on.
@@ -123,8 +123,9 @@ func (c *Conversation) Close() error {
 	return nil
 }
 
-// Forget closes the conversation, and erases it as [EraseConversation] does.
-func (c *Conversation) Forget() error { return errors.Join(c.Close(), EraseConversation(c.cfg.Path)) }
+// Forget closes the conversation, and erases it as [EraseConversation] does. It spares a later conversation at the same path.
+// It also spares a file that another program has locked or unlocked, which may be either, and then returns ErrConversationGone.
+func (c *Conversation) Forget() error { return errors.Join(c.Close(), c.hold().EraseOwn(c.cfg.Path)) }
 
 // ForgetIfUnused erases the conversation if its outbox is empty and no inbox can have any of it, as after a mistyped address.
 func (c *Conversation) ForgetIfUnused() (erased bool, _ error) { return c.hold().EraseIfUnused() }

@@ -115,7 +115,9 @@ func (l *line) recordFiles(sending *conversation.Sending, files []conversation.A
 		return c.Advance(began, reached)
 	})
 	for i := 0; i < len(saved) && err == nil; i++ {
-		err = l.tellSaved(Saved{Letter: sending.Letter(), File: numbers[i], Name: files[i].Name, Size: files[i].Size})
+		if err = files[i].Unchanged(); err == nil { // it may have been read long before its receipt
+			err = l.tellSaved(Saved{Letter: sending.Letter(), File: numbers[i], Name: files[i].Name, Size: files[i].Size})
+		}
 	}
 	return err
 }

@@ -76,10 +76,10 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 // attachmentOf reads the file through if its digest is needed.
 func attachmentOf(file steady.File, name string, digested bool) (_ conversation.Attachment, err error) {
 	content := sha256.New()
-	if digested {
+	if err = file.Check(); err == nil && digested {
 		_, err = io.Copy(content, io.NewSectionReader(file, 0, file.Size()))
 	}
-	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Path: conversation.PathUnder(name, file.Path()), Identity: file.Identity(), Content: string(content.Sum(nil))}, err
+	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Check: file.Check, Path: conversation.PathUnder(name, file.Path()), Identity: file.Identity(), Content: string(content.Sum(nil))}, err
 }
 
 // checkBeforeConverting leaves an earlier release's file as it is until the inbox has shown that it serves this one.

@@ -61,6 +61,7 @@ var causes = []struct {
 	{lanternpost.ErrNoReporter, CauseNoReporter},
 	{lanternpost.ErrOutboxFull, CauseOutboxFull},
 	{lanternpost.ErrUnreadable, CauseUnreadable},
+	{lanternpost.ErrConversationBusy, CauseTimeout},
 	{lanternpost.ErrConversationGone, CauseClosed},
 	{lanternpost.ErrStreamClosed, CauseClosed},
 	{lanternpost.ErrClosed, CauseClosed},

@@ -275,12 +275,30 @@ func decrypt(file *os.File, key *age.X25519Identity) (*io.SectionReader, error) 
 	return io.NewSectionReader(opened, 0, size), err
 }
 
-func readCopy(file *os.File, key string) (letter letterCopy, _ error) {
+func decryptCopy(file *os.File, key string) (*io.SectionReader, error) {
 	identity, err := age.ParseX25519Identity(key)
 	if err != nil {
-		return letter, err
+		return nil, err
 	}
-	opened, err := decrypt(file, identity)
+	return decrypt(file, identity)
+}
+
+// checkCopy reads a copy to its end.
+func checkCopy(note config.Note, key string) error {
+	file, err := note.Open()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	opened, err := decryptCopy(file, key)
+	if err == nil {
+		_, err = io.Copy(io.Discard, opened)
+	}
+	return err
+}
+
+func readCopy(file *os.File, key string) (letter letterCopy, _ error) {
+	opened, err := decryptCopy(file, key)
 	if err != nil {
 		return letter, err
 	}

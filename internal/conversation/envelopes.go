@@ -41,9 +41,22 @@ func (s *Sending) sealParts(ctx context.Context, sealer *seal.Source) error {
 		if err != nil {
 			return err
 		}
-		s.Files[i].Envelope, s.keyed[s.files[i].Name] = envelope, name
+		s.Files[i].Envelope, s.keyed[s.files[i].Name] = io.NewSectionReader(currentEnvelope{envelope, file}, 0, envelope.Size()), name
 	}
 	return nil
+}
+
+// currentEnvelope can be read only while it holds what its file does.
+type currentEnvelope struct {
+	content io.ReaderAt
+	of      Attachment
+}
+
+func (e currentEnvelope) ReadAt(p []byte, offset int64) (int, error) {
+	if err := e.of.Unchanged(); err != nil {
+		return 0, err
+	}
+	return e.content.ReadAt(p, offset)
 }
 
 func (s *Sending) envelope(ctx context.Context, sealer *seal.Source, label seal.Label, name string, content io.Reader) (*io.SectionReader, error) {

@@ -127,7 +127,7 @@ func (f *File) encode(key *Key) ([]byte, error) {
 // Reload takes in what other commands have written.
 func (f *File) Reload() error {
 	d, err := readDocument(f.path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err != nil && config.IsBlank(f.path) {
 		return ErrGone
 	} else if err != nil {
 		return err
@@ -224,11 +224,32 @@ func (f *File) EraseIfUnused() (erased bool, _ error) {
 
 // Erase removes the file at path, locked or not, and a link to it. It refuses any
 // other kind of file, and reports whether there was one.
-func Erase(path string) (existed bool, _ error) {
+func Erase(path string) (existed bool, _ error) { return eraseIf(path, func() bool { return true }) }
+
+// EraseOwn is Erase for the path by which the file was opened. It spares what is another conversation, and with ErrGone, what may be.
+func (f *File) EraseOwn(path string) error {
+	var doubt error
+	_, err := eraseIf(path, func() bool {
+		if _, err := readDocument(path); err != nil { // only what lay beside it is left
+			return true
+		}
+		there := f.Another()
+		there.path = path // a link may lead elsewhere by now
+		err := there.Reload()
+		if errors.Is(err, ErrGone) && !errors.Is(err, ErrReplaced) {
+			doubt = fmt.Errorf("%s is not erased: %w", path, err)
+		}
+		return !errors.Is(err, ErrGone)
+	})
+	return errors.Join(doubt, err)
+}
+
+func eraseIf(path string, wanted func() bool) (existed bool, _ error) {
 	_, err := readDocument(path)
 	existed = !errors.Is(err, fs.ErrNotExist)
 	if existed && err != nil && !config.IsBlank(path) {
 		return false, fmt.Errorf("%w; %w", err, ErrNotConversation)
 	}
-	return existed, config.Erase(path)
+	_, err = config.EraseIf(path, wanted)
+	return existed, err
 }

@@ -12,6 +12,8 @@ type Attachment struct {
 	Name string
 	Size int64
 	Data io.ReaderAt
+	// Check, unless it is nil, fails once the file holds anything else than Data did at first.
+	Check func() error
 	// Path tells it from the send's other files.
 	Path string
 	// Identity, unless it is empty, is that of no other file, nor of this one once it has changed.
@@ -22,6 +24,14 @@ type Attachment struct {
 	Envelope *io.SectionReader
 
 	twinsBefore int
+}
+
+// Unchanged fails if what is being sent is no longer all of the file.
+func (a Attachment) Unchanged() error {
+	if a.Check == nil {
+		return nil
+	}
+	return a.Check()
 }
 
 // PathUnder returns the path by which a send's record knows a file. Its last element stands for the name that the service sees.

@@ -54,9 +54,15 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 	if r.Letter = r.ID; key != "" {
 		r.Letter = f.digest("\x0b" + string(sum.Sum(nil)) + key)
 	}
-	added := false
+	added, spoilt := false, f.keyOfSpoiltCopy(r.Letter)
 	err = f.Try(func(c *Conversation) error {
-		if c.HasSaved(r.Letter) || slices.Contains(c.Queued(), r.Letter) {
+		if old := c.queued(r.Letter); old != nil && old.CopyKey == spoilt { // its parts stay, so that none arrives twice
+			if unwritten != nil {
+				return unwritten
+			}
+			old.CopyKey = r.CopyKey
+			return note.MoveTo(f.copyOf(*old))
+		} else if old != nil || c.HasSaved(r.Letter) {
 			return nil
 		} else if len(c.Queued()) >= MaxQueued {
 			return ErrOutboxFull
@@ -70,6 +76,22 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 		err = errors.Join(err, note.Remove())
 	}
 	return r.Letter, err
+}
+
+// keyOfSpoiltCopy returns the CopyKey of a queued letter whose copy cannot be read to its end, or else "".
+func (f *File) keyOfSpoiltCopy(id string) string {
+	if r := f.queued(id); r != nil && checkCopy(f.copyOf(*r), r.CopyKey) != nil {
+		return r.CopyKey
+	}
+	return ""
+}
+
+// queued returns nil if the letter is not in the outbox.
+func (c *Conversation) queued(id string) *record {
+	if i := slices.IndexFunc(c.sends, func(r record) bool { return r.isQueued() && r.Letter == id }); i >= 0 {
+		return &c.sends[i]
+	}
+	return nil
 }
 
 func letterPrint(id string) message.Print {
@@ -98,7 +120,7 @@ func (s *Sending) Letter() string { return s.head.Letter }
 
 // OpenLetter begins a run of one that Queued has listed. Call Close in the end.
 func (f *File) OpenLetter(id string) (*Sending, error) {
-	r := f.sends[slices.IndexFunc(f.sends, func(r record) bool { return r.Letter == id })]
+	r := *f.queued(id)
 	sealed, err := f.copyOf(r).Open()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
@@ -159,8 +181,8 @@ func (f *File) Retire(letters []*Sending, losses uint32) error {
 func (f *File) Cancel(id string) (found bool, _ error) {
 	var note config.Note
 	cancel := func(c *Conversation) error {
-		if i := slices.IndexFunc(c.sends, func(r record) bool { return r.isQueued() && r.Letter == id }); i >= 0 {
-			found, note = true, f.copyOf(c.sends[i])
+		if r := c.queued(id); r != nil {
+			found, note = true, f.copyOf(*r)
 			c.dropLetter(id)
 			c.cancelled = true
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,7 +61,8 @@ func (p *Patience) Limit(ctx context.Context, moved func() bool, wait func(conte
 	}()
 	err := wait(ctx)
 	if cancel(); <-stalled && err != nil {
-		return fmt.Errorf("no progress for %v: %w", p.Timeout, err)
+		return fmt.Errorf("no progress for %v: %s%.0w%.0w", p.Timeout, strings.ReplaceAll(err.Error(), context.Canceled.Error(), "gave up"),
+			context.DeadlineExceeded, Without(err, context.Canceled))
 	}
 	return err
 }
@@ -94,7 +96,7 @@ func (p *Patience) TakeTurn(ctx context.Context, file *File, job string, slow fu
 		unlock, err = file.TakeTurn(ctx, job)
 		return err
 	})
-	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return nil, ErrBusy
 	} else if err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func EraseIf(path string, wanted func() bool) (erased bool, _ error) {
 	if !wanted() {
 		return false, nil
 	}
-	err = errors.Join(wipeHidden(target, unfinished), wipeHidden(target, noteSuffix), wipe(target))
+	err = errors.Join(wipeHidden(target, unfinished), wipe(target), wipeHidden(target, noteSuffix)) // a kill must not leave the file without its notes
 	unlock()
 	return true, errors.Join(err, remove(path), wipeHidden(target, "."+lockSuffix), SyncDir(filepath.Dir(target)))
 }

@@ -51,7 +51,12 @@ func (n Note) FillWhole(write func(io.Writer) error) error {
 	} else if err := part.Fill(write); err != nil {
 		return errors.Join(err, part.Remove())
 	}
-	return errors.Join(os.Rename(part.path(), n.path()), SyncDir(filepath.Dir(n.path())))
+	return part.MoveTo(n)
+}
+
+// MoveTo puts the note in another's place.
+func (n Note) MoveTo(other Note) error {
+	return errors.Join(os.Rename(n.path(), other.path()), SyncDir(filepath.Dir(other.path())))
 }
 
 // Read returns what the note holds.

@@ -4,6 +4,7 @@ package steady
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -71,4 +72,16 @@ func (f File) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, fmt.Errorf("%q %w", f.Name(), ErrChanged)
 	}
 	return n, readErr
+}
+
+// Check fails unless the file is still as it was opened, and ends at its size.
+func (f File) Check() error {
+	switch n, err := f.ReadAt(make([]byte, 1), f.Size()); {
+	case n > 0:
+		return fmt.Errorf("%s does not have the size that its file system gives", f.Path())
+	case errors.Is(err, io.EOF):
+		return nil
+	default:
+		return err
+	}
 }
