@@ -11,10 +11,15 @@ import (
 	"lanternpost/internal/invitation"
 )
 
-var errOtherFingerprint = errors.New("the invitation does not have that fingerprint, so do not use it: it may be out of date, or forged")
-
 type fingerprintFlag struct {
 	Fingerprint *string `placeholder:"TEXT" help:"Refuse the invitation unless it has this fingerprint, which the newsroom publishes."`
+}
+
+func (f fingerprintFlag) check(actual invitation.Fingerprint) error {
+	if f.Fingerprint == nil {
+		return nil
+	}
+	return actual.Check(*f.Fingerprint)
 }
 
 // invitationFlags are how a source's command is given an invitation.
@@ -33,8 +38,8 @@ func (f invitationFlags) loadInvitation() (*lanternpost.Invitation, error) {
 	invited, err := lanternpost.LoadInvitation(*f.Invitation)
 	if err != nil {
 		return nil, fmt.Errorf("invitation: %w", err)
-	} else if f.Fingerprint != nil && !invited.HasFingerprint(*f.Fingerprint) {
-		return nil, errOtherFingerprint
+	} else if err := f.check(invitation.Fingerprint(invited.Fingerprint())); err != nil {
+		return nil, err
 	}
 	return invited, nil
 }
@@ -48,8 +53,8 @@ func (c *invitationCommand) Run() error {
 	invited, fingerprint, err := invitation.Read(c.File)
 	if err != nil {
 		return err
-	} else if c.Fingerprint != nil && !fingerprint.Matches(*c.Fingerprint) {
-		return errOtherFingerprint
+	} else if err := c.check(fingerprint); err != nil {
+		return err
 	}
 	return printLine("%s", showInvitation(invited, fingerprint))
 }

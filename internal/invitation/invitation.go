@@ -10,12 +10,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
-	"lanternpost/internal/base/config"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
@@ -37,6 +37,12 @@ const (
 var (
 	digits = base32.StdEncoding.WithPadding(base32.NoPadding)
 	block  = regexp.MustCompile(`BEGINLANTERNPOSTINVITATION(.*?)(ENDLANTERNPOSTINVITATION|$)`)
+	// filler is what UTF-16 and a saved mail put anywhere, even within markup.
+	filler = strings.NewReplacer("\x00", "", "=\r\n", "", "=\n", "")
+	// markup is what HTML, rich text and a saved mail put between the lines.
+	markup = regexp.MustCompile(`</?[a-zA-Z][^<>]{0,500}>|<\w+\s+[\w-]+=[^<>]*>|&#?\w{1,8};|\\'\w\w|\\[a-z]+-?\d*|=[0-9A-F]{2}`)
+	// lookalikes are the digits that base 32 leaves out since they pass for its letters.
+	lookalikes = strings.NewReplacer("0", "O", "1", "I", "8", "B")
 
 	errDamaged = errors.New("the invitation is damaged or cut short: copy all of it again")
 )
@@ -83,13 +89,18 @@ func (v Invitation) Encode() (text string, _ Fingerprint, _ error) {
 	return "-----BEGIN LANTERNPOST INVITATION-----\n" + lines + "\n-----END LANTERNPOST INVITATION-----\n", fingerprintOf(sum), nil
 }
 
-// Read is Parse for a file.
+// Read is Parse for a file. Only its ASCII counts, so its encoding does not matter.
 func Read(path string) (Invitation, Fingerprint, error) {
-	text, err := config.ReadTextUpTo(path, maxText)
+	file, err := os.Open(path)
 	if err != nil {
 		return Invitation{}, "", err
 	}
-	v, fingerprint, err := Parse(text)
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxText+1))
+	if err != nil {
+		return Invitation{}, "", err
+	}
+	v, fingerprint, err := Parse(string(text))
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
@@ -116,9 +127,9 @@ func unwrap(text string) ([]byte, error) {
 	if len(text) > maxText {
 		return nil, errors.New("it is too long for an invitation")
 	}
-	found := block.FindAllStringSubmatch(essence(text), -1)
+	found := block.FindAllStringSubmatch(essence(markup.ReplaceAllString(filler.Replace(text), "")), -1)
 	if found == nil {
-		return nil, errors.New("it holds no invitation, which starts with BEGIN LANTERNPOST INVITATION")
+		return nil, errors.New("it holds no invitation, which is plain text that starts with BEGIN LANTERNPOST INVITATION")
 	} else if slices.ContainsFunc(found, func(other []string) bool { return other[1] != found[0][1] }) {
 		return nil, errors.New("it holds several invitations: keep only one")
 	}
@@ -130,14 +141,14 @@ func unwrap(text string) ([]byte, error) {
 	return raw[:end], nil
 }
 
-// essence keeps only letters, in upper case, and digits.
+// essence keeps only ASCII's letters, in upper case, and its digits.
 func essence(text string) string {
-	return strings.Map(func(r rune) rune {
-		if !unicode.IsLetter(r) && !unicode.IsDigit(r) {
-			return -1
+	return lookalikes.Replace(strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' {
+			return r
 		}
-		return unicode.ToUpper(r)
-	}, text)
+		return -1
+	}, strings.ToUpper(text)))
 }
 
 func inGroups(raw []byte, length int, between string) string {
@@ -153,3 +164,13 @@ func fingerprintOf(sum [sha256.Size]byte) Fingerprint {
 
 // Matches reports whether typed is all of the fingerprint, however it is spaced.
 func (f Fingerprint) Matches(typed string) bool { return essence(string(f)) == essence(typed) }
+
+// Check is Matches, and tells a slip in typing from another fingerprint where it can.
+func (f Fingerprint) Check(typed string) error {
+	if got, want := len(essence(typed)), len(essence(string(f))); got != want {
+		return fmt.Errorf("the invitation does not have that fingerprint: a whole one has %d letters and digits, and that one has %d", want, got)
+	} else if !f.Matches(typed) {
+		return errors.New("the invitation does not have that fingerprint, so do not use it: it may be out of date, or forged")
+	}
+	return nil
+}

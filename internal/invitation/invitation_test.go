@@ -2,6 +2,9 @@ package invitation
 
 import (
 	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -30,13 +33,24 @@ func encoded(v Invitation) (string, Fingerprint) {
 func TestAnInvitationOutlastsMail(t *testing.T) {
 	text, fingerprint := encoded(sample)
 	for name, mailed := range map[string]string{
-		"from Notepad": "\ufeff" + strings.ReplaceAll(text, "\n", " \r\n\r\n"),
-		"lower case":   strings.ToLower(text),
-		"quoted":       "Dear all,\n> > " + strings.ReplaceAll(text, "\n", "\n> >\u00a0") + "Yours",
-		"one line":     strings.NewReplacer("\n", " ", "--", "—").Replace(text),
-		"twice":        text + text,
+		"from Notepad":           "\ufeff" + strings.ReplaceAll(text, "\n", " \r\n\r\n"),
+		"lower case":             strings.ToLower(text),
+		"quoted":                 "Dear all,\n> > " + strings.ReplaceAll(text, "\n", "\n> >\u00a0") + "Yours",
+		"one line":               strings.NewReplacer("\n", " ", "--", "—").Replace(text),
+		"in Latin-1":             "Gr\xfc\xdfe\n\xa0" + text,
+		"in UTF-16":              "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00",
+		"as a web page":          "<p>" + strings.NewReplacer("\n", "<br class=\"x\">\n", " ", "&nbsp;").Replace(text) + "</p>",
+		"as rich text":           `{\rtf1\ansi\fs24 ` + strings.ReplaceAll(text, "\n", "\\'a0\\par\n") + "}",
+		"as a saved mail":        "From: Desk <desk@example.org>\n\n" + strings.ReplaceAll(text, "\n", "=20=\r\n=0A"),
+		"as a mail in two parts": text + strings.ReplaceAll(text, "\n", "<=\r\nbr>&nb=\nsp;"),
+		"as a UTF-16 page":       strings.Join(strings.Split(strings.ReplaceAll(text, "\n", "<br>"), ""), "\x00"),
+		"with long styles":       strings.ReplaceAll(text, "\n", `<p style="`+strings.Repeat("color: red; ", 100)+`">`),
+		"between angles":         "Write to <desk\n" + text + "> Yes",
+		"twice":                  text + text,
 	} {
-		if got, its, err := Parse(mailed); err != nil || its != fingerprint || !reflect.DeepEqual(got, sample) {
+		path := filepath.Join(t.TempDir(), "invitation")
+		testkit.Must(0, os.WriteFile(path, []byte(mailed), 0o600))
+		if got, its, err := Read(path); err != nil || its != fingerprint || !reflect.DeepEqual(got, sample) {
 			t.Errorf("%s: %v, %+v", name, err, got)
 		}
 	}
@@ -72,6 +86,15 @@ func TestTheFingerprintCoversEverything(t *testing.T) {
 	}
 	if typed := strings.ToLower(strings.ReplaceAll(string(fingerprint), "-", " ")); !fingerprint.Matches(typed) || fingerprint.Matches(typed[:20]) || fingerprint.Matches("") {
 		t.Error("it must be typed in full, in any form")
+	}
+}
+
+func TestASlipInTypingAFingerprintIsNotCalledAForgery(t *testing.T) {
+	const printed = Fingerprint("BOISE-ABCDE")
+	for typed, want := range map[string]string{"801se a8cde": "<nil>", "BOISE": "that one has 5", "BOISE-ABCDF": "forged"} {
+		if err := printed.Check(typed); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s gave %v, want %q", typed, err, want)
+		}
 	}
 }
 

@@ -24,6 +24,7 @@ var (
 	transportName = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,23}$`)
 	hostName      = regexp.MustCompile(`^[a-z0-9_][a-z0-9_.-]{0,252}$`)
 	fingerprint   = regexp.MustCompile(`^[0-9a-fA-F]{40}$`)
+	lineBreak     = regexp.MustCompile(`\r\n?|\n`)
 
 	errNotALine = errors.New(`it is not like "wss://example.org/SECRET" or "obfs4 192.0.2.7:443 cert=… iat-mode=0"`)
 )
@@ -120,7 +121,7 @@ func parsePluggable(transport, address string, words []string) (Line, error) {
 // ParseList returns the bridges of a text that has one on each line, between blank lines and comments.
 // A text with none is refused, since its user would then connect directly.
 func ParseList(text string) (lines []string, _ error) {
-	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+	for i, line := range lineBreak.Split(strings.TrimPrefix(text, "\ufeff"), -1) {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}

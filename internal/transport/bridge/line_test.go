@@ -47,7 +47,7 @@ func TestParse(t *testing.T) {
 }
 
 func TestListsAsPeopleSaveThem(t *testing.T) {
-	lines, err := ParseList("\ufeff# from a friend\r\n\r\nwss://example.org/s\r\n  " + torLine)
+	lines, err := ParseList("\ufeff# from a friend\r\n\r\nwss://example.org/s\n# a spare\r  " + torLine)
 	if err != nil || !slices.Equal(lines, []string{"wss://example.org/s", torLine}) {
 		t.Errorf("%q, %v", lines, err)
 	}
