@@ -61,6 +61,9 @@ func (p *post) expectTips(key *seal.Key, want ...string) {
 			tips = append(tips, err.Error())
 		case tip.File != nil:
 			saved := testkit.Must(os.Stat(testkit.Must(thread.Save(p.t.Context(), m.Ref, p.t.TempDir()))))
+			if tip.File.Size != saved.Size() {
+				p.t.Errorf("a file of %d bytes is shown with %d", saved.Size(), tip.File.Size)
+			}
 			tips = append(tips, fmt.Sprint(tip.File.Name, " ", saved.Size()))
 		default:
 			tips = append(tips, string(tip.Text))

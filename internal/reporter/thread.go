@@ -35,14 +35,14 @@ func NewThread(remote *inbox.Remote, key *seal.Key, stream inbox.StreamID) *Thre
 // Item is a text or a file's name, whose writer has signed it. Save checks a file's content.
 type Item struct {
 	Text []byte
-	File *inbox.Attachment // with the size of its envelope
+	File *inbox.Attachment
 	// Repeat is set if the Thread has opened the same tip before.
 	Repeat bool
 }
 
 func itemOf(opened *seal.Opened, file *inbox.Attachment) (Item, error) {
 	if file != nil {
-		return Item{File: &inbox.Attachment{Name: string(opened.Name), Size: file.Size}}, nil
+		return Item{File: &inbox.Attachment{Name: string(opened.Name), Size: opened.SizeWithin(file.Size)}}, nil
 	}
 	text, err := io.ReadAll(opened)
 	if err != nil {

@@ -30,6 +30,8 @@ const (
 
 	ageIntro   = "age-encryption.org/v1\n"
 	bufferSize = 128 << 10
+	// After its header, age adds ageTag bytes to each ageChunk or part of one.
+	ageChunk, ageTag = 64 << 10, 16
 )
 
 // Why an envelope is not accepted. Any other error is that of whatever it was read from.
@@ -111,17 +113,27 @@ type Opened struct {
 	plain     *bufio.Reader
 	sum       hash.Hash
 	ended     error
+
+	headerSize, headSize int64 // age's own, and all that precedes the content within that
+}
+
+// SizeWithin returns the size of the content, if the whole envelope has the given one.
+func (o *Opened) SizeWithin(envelope int64) int64 {
+	payload := envelope - o.headerSize
+	chunks := (payload-1)/(ageChunk+ageTag) + 1
+	return max(0, payload-chunks*ageTag-o.headSize-ed25519.SignatureSize)
 }
 
 // carrier remembers a failure of the disk or the network, which must not pass for a forgery.
 type carrier struct {
 	io.Reader
 	failure error
+	read    int64
 }
 
 func (c *carrier) Read(p []byte) (int, error) {
 	n, err := c.Reader.Read(p)
-	if err != nil && err != io.EOF {
+	if c.read += int64(n); err != nil && err != io.EOF {
 		c.failure = err
 	}
 	return n, err
@@ -144,6 +156,7 @@ func open(from io.Reader, d direction, identity *age.X25519Identity, stream mess
 	if errors.As(err, new(*age.NoIdentityMatchError)) {
 		return nil, ErrForOthers
 	}
+	o.headerSize = o.carrier.read - int64(sealed.Buffered()) // age reads no further ahead in a bufio.Reader
 	if o.plain = bufio.NewReaderSize(plain, bufferSize); err != nil || !o.readHead() {
 		return nil, o.carrier.unlessFailed(ErrForged)
 	} else if o.Stream != stream || o.IsFile != isFile || max(len(o.Name), len(o.Tag)) > message.MaxNameSize || !slices.Contains(o.To, identity.Recipient().String()) {
@@ -159,6 +172,7 @@ func (o *Opened) readHead() (signed bool) {
 		return false
 	}
 	text := make([]byte, int(size)+ed25519.SignatureSize)
+	o.headSize = int64(binary.Size(size) + len(text))
 	_, err := io.ReadFull(from, text)
 	return err == nil && json.Unmarshal(text[:size], &o.head) == nil && o.From.Verify(o.direction.ofHead(), text[:size], text[size:])
 }

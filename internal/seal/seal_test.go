@@ -2,6 +2,7 @@ package seal
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -82,6 +83,22 @@ func TestATipOpensWholeOrNotAtAll(t *testing.T) {
 			t.Fatalf("a broken connection gave %v", err)
 		}
 	})
+}
+
+func TestAnEnvelopesSizeGivesItsContents(t *testing.T) {
+	source, stream := newSource(1, alice, bob)
+	check := func(size int) *Opened {
+		envelope := tipOf(source, strings.Repeat("x", size))
+		opened, _, err := bob.OpenTip(iotest.HalfReader(bytes.NewReader(envelope)), stream, false)
+		if got := testkit.Must(opened, err).SizeWithin(int64(len(envelope))); got != int64(size) {
+			t.Errorf("%d bytes count as %d", size, got)
+		}
+		return opened
+	}
+	full := ageChunk - int(check(0).headSize) - ed25519.SignatureSize
+	for _, size := range []int{3, full - 1, full, full + 1, full + 3*ageChunk, full + 3*ageChunk + 1} {
+		check(size)
+	}
 }
 
 func TestNobodyElseCanNameAStreamsReplyKey(t *testing.T) {
