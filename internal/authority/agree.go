@@ -128,7 +128,7 @@ func (a *authority) waitToVote(ctx context.Context, state agreed) bool {
 		}
 		if time.Since(logged) > warnEvery {
 			logged = time.Now()
-			a.logger.Info("measuring the founding relays", "reachable", len(reports), "measured", measured, "wanted", a.quota())
+			a.logger.Info("waiting for the founding relays", "reachable", len(reports), "measured", measured, "wanted", a.quota())
 		}
 		if !pause(ctx, time.Second, probed) {
 			return false

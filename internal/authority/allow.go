@@ -39,7 +39,7 @@ func plainSpelling(address string) string {
 		host = addr.Unmap().String()
 	} else if prefix, err := netip.ParsePrefix(host); err == nil {
 		host = prefix.Masked().String()
-	} else if host != "*." { // which must not become every host
+	} else if hostName.MatchString(host) {
 		host = strings.ToLower(strings.TrimSuffix(host, "."))
 	}
 	return net.JoinHostPort(host, port)

@@ -21,7 +21,13 @@ func TestAnInboxsAddressIsADestination(t *testing.T) {
 	if !slices.Equal(charter.Destinations, want) {
 		t.Errorf("exits may reach %q", charter.Destinations)
 	}
-	for _, useless := range []string{inbox[1:], "*.example.org:1", "a b:1", "bücher.example:1", "10.0.0.0/33:1", "tcp://example.org:1"} {
+	for _, useless := range []string{
+		inbox[1:], "*.example.org:1", "a b:1", "bücher.example:1", "10.0.0.0/33:1", "tcp://example.org:1",
+		"192.0.2.256:1", "192.0.2.01:1", "192.0.2:1", "tips..example.org:1", "example.org..:1", "[::ffff:192.0.2.0/120]:1",
+	} {
+		if _, err := parseDestination(useless); err == nil {
+			t.Errorf("%q may be allowed", useless)
+		}
 		if _, err := found(useless); err == nil {
 			t.Errorf("founded a network whose exits reach only %q", useless)
 		}

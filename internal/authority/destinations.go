@@ -36,7 +36,8 @@ func hostPorts(destinations []string) (list []string) {
 	return list
 }
 
-var hostName = regexp.MustCompile(`^(\*|[\w.-]+)$`)
+// A name's last label is not all digits, so a mistyped address is no name.
+var hostName = regexp.MustCompile(`^(\*|([\w-]+\.)*[\w-]*[a-zA-Z][\w-]*\.?)$`)
 
 // checkHosts finds a destination that can match nothing which an exit is asked for.
 // It is no part of validate, since an authority must still start with a charter that has one.
@@ -44,8 +45,8 @@ func (r Rules) checkHosts() error {
 	for _, destination := range r.Destinations {
 		host, _, splitErr := net.SplitHostPort(destination)
 		_, addrErr := netip.ParseAddr(host)
-		_, prefixErr := netip.ParsePrefix(host)
-		if splitErr == nil && addrErr != nil && prefixErr != nil && !hostName.MatchString(host) {
+		prefix, prefixErr := netip.ParsePrefix(host)
+		if splitErr == nil && addrErr != nil && (prefixErr != nil || prefix.Addr().Is4In6()) && !hostName.MatchString(host) {
 			return fmt.Errorf("destination %q can match nothing; its host must be a name in ASCII (an international one in its xn-- form), an IP address, a prefix or * alone", destination)
 		}
 	}

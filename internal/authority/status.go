@@ -62,6 +62,9 @@ type Status struct {
 	// Late is how long that epoch has run over, once it is plain that the next was not agreed in time.
 	Late                        time.Duration
 	Listed, Reachable, Measured int
+	// Awaited is how many more relays it must reach before it measures the founders, and AwaitedFor how much longer it waits for them.
+	Awaited    int
+	AwaitedFor time.Duration
 }
 
 func (a *authority) status() Status {
@@ -80,6 +83,8 @@ func (a *authority) status() Status {
 	if doc := state.Latest(); doc != nil {
 		status.Epoch, status.Start, status.Listed = doc.Epoch, doc.Start, len(doc.Relays)
 		status.Late = directory.Late(doc, a.log.Now())
+	} else if missing := a.quota() - len(reports); missing > 0 {
+		status.Awaited, status.AwaitedFor = missing, a.charter.foundingLimit()-time.Since(a.started)
 	}
 	return status
 }
@@ -150,6 +155,8 @@ func (s Status) Summary() string {
 		return "the founding waits: " + inert.Line(s.Unwitnessed)
 	case s.Epoch == 0 && s.Reachable == 0:
 		return "waiting for the founding relays; it has reached none"
+	case s.Awaited > 0:
+		return fmt.Sprintf("waiting up to %v for %d more of the founding relays", s.AwaitedFor.Round(time.Second), s.Awaited)
 	case s.Epoch == 0:
 		return "measuring the founding relays"
 	case s.Withheld != "":
