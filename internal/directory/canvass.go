@@ -20,15 +20,21 @@ const (
 	// othersTried is how many entries one canvass asks, beside the client's own and those for restricted networks.
 	othersTried = 8
 	// stagger is how long an entry is waited for before the next is asked too. It
-	// allows for a turn to TLS. One whose answer has begun gets downloadStagger.
+	// allows for a turn to TLS. One whose answer has begun gets up to downloadStagger.
 	stagger, downloadStagger = 2 * time.Second, 20 * time.Second
 )
+
+// downloadTime is how long an answer of some length is waited for, before a second entry is asked too.
+func downloadTime(length int64) time.Duration {
+	const slowLine = 16_000 // bytes a second
+	return min(stagger+time.Duration(length)*time.Second/slowLine, downloadStagger)
+}
 
 // askEntries is a client's fetch. It asks its own entry, and others only where
 // that is not enough. It goes to the authorities only if it was given no entries.
 func (f *follower) askEntries(ctx context.Context, hold time.Duration) error {
 	if !f.lacking() {
-		err := f.take(ctx, f.query(ctx, entrySource{f.Tracker, nil}, query{have: f.epoch, hold: hold, patience: f.patience()}))
+		err := f.askOwnEntry(ctx, hold)
 		if !errors.Is(err, errUnprovedTime) && !f.lacking() {
 			return err
 		}
@@ -52,6 +58,33 @@ func (f *follower) askEntries(ctx context.Context, hold time.Duration) error {
 		f.canvassedAt.Store(new(f.Now()))
 	}
 	return c.err
+}
+
+// askOwnEntry asks others too if the consensus runs out while the answer trickles in.
+func (f *follower) askOwnEntry(ctx context.Context, hold time.Duration) error {
+	asking, cancel := context.WithCancel(ctx)
+	var helping sync.WaitGroup
+	helped := false
+	help := func(wait time.Duration) {
+		for sleep(asking, wait) == nil && !f.lacking() {
+			wait = stagger
+		}
+		if asking.Err() != nil {
+			return
+		}
+		own := f.cfg.KeptEntries()
+		others := slices.DeleteFunc(f.candidates(), func(entry consensus.Relay) bool { return slices.Contains(own, entry.ID) })
+		if helped = f.canvass(asking, others).satisfied; helped {
+			cancel()
+		}
+	}
+	began := func(length int64) { helping.Go(func() { help(downloadTime(length)) }) }
+	r := f.query(asking, entrySource{f.Tracker, nil}, query{have: f.epoch, hold: hold, patience: f.patience(), began: began})
+	cancel()
+	if helping.Wait(); helped {
+		return nil
+	}
+	return f.take(ctx, r)
 }
 
 // candidates returns whom to ask: the entries that know the client already, and
@@ -118,8 +151,8 @@ func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c ca
 	var queries sync.WaitGroup
 	defer queries.Wait()
 	defer cancel()
-	replies, began := make(chan reply, len(entries)), make(chan struct{}, len(entries))
-	q := query{have: f.epoch, patience: max(f.patience(), 2*stagger), began: func() { began <- struct{}{} }}
+	replies, began := make(chan reply, len(entries)), make(chan int64, len(entries))
+	q := query{have: f.epoch, patience: max(f.patience(), 2*stagger), began: func(length int64) { began <- length }}
 	unasked, next := entries, time.NewTimer(stagger)
 	defer next.Stop()
 	askNext := func() {
@@ -132,6 +165,7 @@ func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c ca
 	}
 
 	var failure error
+	var coming int64 // bytes of the answers that have begun, which share the client's line
 	askNext()
 	for awaited := len(entries); awaited > 0; {
 		select {
@@ -140,8 +174,9 @@ func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c ca
 				return c // the rest are too slow
 			}
 			askNext()
-		case <-began:
-			next.Reset(downloadStagger)
+		case length := <-began:
+			coming += length
+			next.Reset(downloadTime(coming))
 		case r := <-replies:
 			awaited--
 			if err := f.tally(ctx, r, &c); err != nil && (failure == nil || r.err == nil || errors.Is(err, reason.Version)) {

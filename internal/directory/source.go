@@ -26,9 +26,9 @@ type source interface {
 // query asks for what is newer than an epoch.
 type query struct {
 	have     uint64
-	hold     time.Duration // how long the source may wait for something newer
-	patience time.Duration // how long it may keep silent after that
-	began    func()        // if set, is called when the answer begins
+	hold     time.Duration      // how long the source may wait for something newer
+	patience time.Duration      // how long it may keep silent after that
+	began    func(length int64) // if set, is called when the answer begins
 }
 
 type authoritySource struct {
@@ -140,7 +140,7 @@ func download(ctx context.Context, from source, q query) (data []byte, err error
 		return nil, fmt.Errorf("an update needs a length of at most %d bytes", maxUpdateBytes)
 	}
 	if q.began != nil {
-		q.began()
+		q.began(length)
 	}
 	const chunk, trusted = 4 << 10, 1 << 20 // only so much is set aside on the sender's word
 	for data = make([]byte, 0, min(length, trusted)); int64(len(data)) < length; silence.Reset(q.patience) {
