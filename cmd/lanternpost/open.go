@@ -13,6 +13,7 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/page"
+	"lanternpost/internal/rig"
 )
 
 type openCommand struct {
@@ -33,7 +34,7 @@ func (c *openCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cfg := page.Config{
 		Conversation: lanternpost.ConversationConfig{Path: c.Conversation, Invitation: invitation, NewReporters: c.NewReporters},
 		Explain: func(err error) string {
-			return explain(adviseOnOpening(err, invitation))
+			return givenBy(invitation).explain(adviseOnOpening(err, invitation))
 		},
 	}
 	if c.PassphraseFile != "" {
@@ -41,7 +42,9 @@ func (c *openCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			return err
 		}
 	}
-	client, closeClient, err := c.openWith(invitation.Config(), logger)
+	network := invitation.Config()
+	rig.Of(&network).Asleep = true // whoever only looks at the page must not show on a watched network
+	client, closeClient, err := c.openWith(network, logger)
 	if err != nil {
 		return err
 	}
@@ -68,10 +71,10 @@ func (c *openCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 // explain adds the commands' advice, but for an inbox that is down, for which the page has calmer words.
-func explain(err error) string {
+func (g given) explain(err error) string {
 	const again = "Try again"
 	words := inert.Line(plainWords.Replace(err.Error()))
-	if advice := adviceFor(err, true, again); advice != again && !errors.Is(err, lanternpost.ErrUnreachable) {
+	if advice := g.adviceFor(err, true, again); advice != again && !errors.Is(err, lanternpost.ErrUnreachable) {
 		words += ". " + advice
 	}
 	return words

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"errors"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -68,5 +71,29 @@ func TestForgettingLeavesNothingOfAKilledPage(t *testing.T) {
 			"echo mine >page-one.html",
 			forget,
 			`echo left: $(ls -A | grep -e page- -e conversation).`)
+	}
+}
+
+func TestThePageUsesNoNetworkBeforeItsFirstLetter(t *testing.T) {
+	t.Parallel()
+	o, expect := invitedSource(t)
+	for way, flag := range map[string]string{"proxy": "--proxy http://%s", "bridge": "--bridge wss://%s/0123456789abcdef0123456789abcdef"} {
+		watcher := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { _ = watcher.Close() })
+		go func() {
+			if conn, err := watcher.Accept(); err == nil {
+				testkit.Must(0, errors.Join(conn.Close(), os.WriteFile(filepath.Join(o.dir, way, "called"), nil, 0o600)))
+			}
+		}()
+		expect(`silent so far.*"status":"queued"`,
+			"mkdir "+way+"; cd "+way,
+			"lanternpost open ../invitation.txt --state-dir state --json "+fmt.Sprintf(flag, watcher.Addr())+" >api.json &",
+			"until test -s api.json; do kill -0 $!; sleep 0.1; done",
+			`post() { curl -fsS --noproxy '*' -H "Authorization: Bearer $(jq -r .token api.json)" "$(jq -r .url api.json)/api/$1" -d "$2"; }`,
+			"post open {}; sleep 2",
+			"test -e called || echo silent so far",
+			`post 'letters?wait=false' '{"key": "c5d0a1f7e2b94863", "text": "Hello."}'`,
+			"until test -e called; do kill -0 $!; sleep 0.1; done",
+			"kill $!; wait $!")
 	}
 }

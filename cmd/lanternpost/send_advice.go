@@ -40,7 +40,7 @@ func (s *source) advise(ctx context.Context, err error, again string) error {
 	if trouble != nil && !strings.Contains(err.Error(), trouble.Error()) && !isLocal(err) {
 		err = fmt.Errorf("%w (network: %w)", err, trouble)
 	}
-	return fmt.Errorf("%s. %s", inert.Line(plainWords.Replace(err.Error())), adviceFor(err, s.conversation.Answered(), again))
+	return fmt.Errorf("%s. %s", inert.Line(plainWords.Replace(err.Error())), givenBy(s.invitation).adviceFor(err, s.conversation.Answered(), again))
 }
 
 // isLocal reports whether err is about a file on this machine.
@@ -48,12 +48,27 @@ func isLocal(err error) bool {
 	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, steady.ErrChanged) || errors.Is(err, lanternpost.ErrConversationBusy)
 }
 
-const notAllowedAdvice = "This network does not let its relays connect to that address, whether or not an inbox is there. " +
-	"If the address and the network file are as published, tell the newsroom: it needs a public address that the network's authorities have listed"
+// given has the words that depend on what the newsroom gave a source.
+type given struct {
+	file string // that names the network
+	news string // what a newsroom that has moved publishes
+	flag string // which takes that
+}
+
+// givenBy takes nil for a source that has a network file and an address.
+func givenBy(invitation *lanternpost.Invitation) given {
+	if invitation == nil {
+		return given{"network file", "address", "--to ADDRESS"}
+	}
+	return given{"invitation", "invitation", "--invitation FILE"}
+}
 
 // adviceFor says what to do about err. answered is whether the conversation has ever reached its inbox.
-func adviceFor(err error, answered bool, again string) string {
+func (g given) adviceFor(err error, answered bool, again string) string {
 	then := "Then " + strings.ToLower(again[:1]) + again[1:]
+	follow := "has published a new " + g.news + ", use `lanternpost send " + g.flag + " --moved`. "
+	notAllowed := "This network does not let its relays connect to that address, whether or not an inbox is there. " +
+		"If the address and the " + g.file + " are as published, tell the newsroom: it needs a public address that the network's authorities have listed. "
 	switch {
 	case errors.As(err, new(*lanternpost.Loss)):
 		return "If you need what is gone to arrive, send it again. The conversation itself goes on, but this command stopped short. " + then
@@ -64,7 +79,7 @@ func adviceFor(err error, answered bool, again string) string {
 	case errors.Is(err, lanternpost.ErrDamaged):
 		return "Ask the newsroom to withdraw it and send it again"
 	case errors.Is(err, lanternpost.ErrStreamExpired):
-		return "Start a new conversation, with --to and a new --conversation file"
+		return "Start a new conversation, with " + g.flag + " and a new --conversation file"
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):
 		return "Send less, or try again once the newsroom has made room"
 	case errors.Is(err, lanternpost.ErrTooLarge):
@@ -75,7 +90,7 @@ func adviceFor(err error, answered bool, again string) string {
 			"An earlier release needs a new conversation if this one was begun or last used with a later release"
 	case errors.Is(err, lanternpost.ErrVersion):
 		return "This program and the network are of different versions, so trying again will not help. " +
-			"Use the release of lanternpost and the network file that the newsroom publishes, or wait until the network has upgraded"
+			"Use the release of lanternpost and the " + g.file + " that the newsroom publishes, or wait until the network has upgraded"
 	case errors.Is(err, message.ErrProtocol):
 		return "The inbox and this program do not understand each other. Use the release of lanternpost that the newsroom publishes"
 	case errors.Is(err, conversation.ErrOldKey):
@@ -91,20 +106,19 @@ func adviceFor(err error, answered bool, again string) string {
 	case errors.Is(err, lanternpost.ErrBridge):
 		return "Nothing went around your bridges. Check your connection and their lines, or get others from whoever gave you these. " + then
 	case errors.Is(err, lanternpost.ErrCrowdedAddress):
-		return "Your connection and your network file are fine. Wait a while, or move to another network or one that passes UDP. " + then
+		return "Your connection and your " + g.file + " are fine. Wait a while, or move to another network or one that passes UDP. " + then
 	case errors.Is(err, lanternpost.ErrNotAllowed) && !answered:
-		return notAllowedAdvice + ". " + then
+		return notAllowed + then
 	case errors.Is(err, lanternpost.ErrNotAllowed):
-		return notAllowedAdvice + ". If it has published a new address, use `lanternpost send --to ADDRESS --moved`. " + then
+		return notAllowed + "If it " + follow + then
 	case isWrongAddress(err) && !answered:
 		return "Check the inbox's address"
 	case isWrongAddress(err), errors.Is(err, lanternpost.ErrUnreachable) && answered:
-		return "The inbox may be down, or have moved. If the newsroom has published a new address, use `lanternpost send --to ADDRESS --moved`. " +
-			"If not, wait a while. " + then
+		return "The inbox may be down, or have moved. If the newsroom " + follow + "If not, wait a while. " + then
 	case errors.Is(err, lanternpost.ErrUnreachable):
 		return "Check the inbox's address, and if it is right, wait until the inbox is back. " + then
 	case errors.Is(err, lanternpost.ErrStaleDirectory):
-		return "Check your connection, and if it works, get a newer network file from the newsroom. " + then
+		return "Check your connection, and if it works, get a newer " + g.file + " from the newsroom. " + then
 	}
 	return again
 }

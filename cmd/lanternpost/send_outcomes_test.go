@@ -115,7 +115,7 @@ func TestNobodyIsToldToRunACommandAgainInVain(t *testing.T) {
 		"Let it finish":                         lanternpost.ErrConversationBusy,
 		"--moved":                               lanternpost.ErrUnreachable,
 	} {
-		if advice := adviceFor(fmt.Errorf("%w: %w", lanternpost.ErrUnknown, err), true, sendAgain); !strings.Contains(advice, want) || strings.Contains(advice, sendAgain) {
+		if advice := givenBy(nil).adviceFor(fmt.Errorf("%w: %w", lanternpost.ErrUnknown, err), true, sendAgain); !strings.Contains(advice, want) || strings.Contains(advice, sendAgain) {
 			t.Errorf("for %q the advice is %q", err, advice)
 		}
 	}

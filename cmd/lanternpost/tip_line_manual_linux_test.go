@@ -31,7 +31,7 @@ func TestTheManualLeadsToAWorkingTipLine(t *testing.T) {
 }
 
 func TestATextThatIsTooLongToSealIsNotWorthAnotherTry(t *testing.T) {
-	if advice := adviceFor(lanternpost.ErrTooLarge, true, sendAgain); !strings.Contains(advice, "will not help") {
+	if advice := givenBy(nil).adviceFor(lanternpost.ErrTooLarge, true, sendAgain); !strings.Contains(advice, "will not help") {
 		t.Error(advice)
 	}
 }
