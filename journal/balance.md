@@ -159,6 +159,9 @@ Before these changes the last two were 191 and 65. The median weights are the sa
 A third look, on seeds 1 to 3 of `newcomers`, had 54 of 72 in time. The fall from 65 to 58 is only 1.3 standard errors. With that noise the relays that are in time settle at about 93% of the oracle's weight.
 Half of the late ones settle just under 90%, and most others have the dips or the late start of missed drills. Reading all newcomers higher would raise cheats as much, so we changed nothing.
 
+On seeds 9901 to 9903, 14, 18 and 17 of 24 were in time, where dadca897 had 17, 21 and 20. That is the third comparison that it has won, so we were probably wrong to call the fall chance.
+The next step is to run these seeds without headroom, which favours witnesses over a new exit, and then without claims.
+
 In the replay (`-seed 9711 -relays 30 -duration 18s -set '5s authority0 drill=1s' peak`), a drill stopped attachments for 2.5 s, and their backlog took 5 s more. That is 0.2% of an hour, or 0.6% with three.
 Their p90 over the run rose from 2.5 to 4.4 s. Small messages' median rose by 65 ms in the drill's second, and none took 1 s.
 

@@ -47,6 +47,25 @@ In `bench/bridge/check`, a `send` takes about 0.5 s, and 1.5 s if its first brid
 - **The client drops its small TCP segments,** since their size in the first packet would set it apart from a browser. A path that loses large packets silently then fails both.
 - **uTLS imitates Chrome 133.** Against Chromium 156 it matched the suites, groups and ALPN, and lacked one extension and four signature values. The headers are a browser's too, though not in its order.
 
+## A bridge that trickles
+
+A bridge that passed five packets a second was kept while a sound one stood by, so an echo of 1 MiB had brought back under 7 kB after 30 s (six runs). A slow line looks the same until a second bridge is timed.
+
+| Option | Against |
+| --- | --- |
+| Raise the rate under which a bridge counts as choked | A slow line would go round all its bridges for ever, and spend as long on the worst as on the best. |
+| Judge by cells that wait for the link | A busy entry shows that too, and it lapsed in some runs. |
+| **Time a bridge while large packets queue, and compare it with one other** | A line under 32 kB/s shows its network a second bridge. |
+
+Only the last was built. Two rates within a factor of two are put down to the line. After 15 minutes the comparison starts again from the first bridge, so a slow line shows the same two.
+
+| Packets a second | 20 | 10 | 5 | 2.5 |
+| --- | --- | --- | --- | --- |
+| The echo, in seconds | 5.8, 5.9, 6.9 | 5.4, 5.8, 6.0 | 6.4, 6.6, 7.1 | 9.2, 9.7, 10.5 |
+
+The old client sometimes left by chance: in 8 of 10 runs at ten packets a second. We blamed the rule for choking, wrongly. A link stopped reporting while its queue drained, so a second link's handshake, stuck behind that queue, passed for silence.
+Links now report for as long as packets queue. With that change alone, the client stayed in 10 of 10 runs.
+
 ## What failed
 
 - **The bridge spoke first, and alone.** That saves a round trip, and passed the check. But behind a delay, obfs4 had not finished its twenty starts in three minutes, where the others took under half of that.

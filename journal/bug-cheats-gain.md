@@ -4,7 +4,8 @@ Status: open
 
 **Found by** the review of what the project's own journal and manual admit (K41).
 
-**Cause.** A measurement sees only the capacity that is offered while it looks, and a relay grows until the service probes catch it.
+**Cause.** A measurement sees only the capacity that is offered while it looks, and a relay grows until the service probes catch it. Those probes also take an entry that is flooded again and again for a cheat.
+[Each cure that we tried](shedding.md#a-flood-that-lasts-for-months) lets a real cheat keep its weight.
 
 **Does it break a promise?** Yes: the brief says that a claim of capacity must attract no circuits.
 
@@ -18,4 +19,4 @@ Status: open
 In a founding without witnesses, a hundred identities on one host that confirm each other's padding and deny the rest's look exactly like a hundred honest relays among a few liars. Only a trusted party tells them apart, which is what a witness is.
 A public network must name some. A private one admits only hosts at private addresses until it does, and `authority found` says what such a network trusts.
 
-**Test.** `TestKnownBugCheatsGain`, in which cheats reach 2.45 times their due. `TestKnownBugFalseClaimsWinAnUnnamedFounding` shows the founding.
+**Test.** `TestKnownBugCheatsGain`, in which cheats reach 2.45 times their due. `TestKnownBugFalseClaimsWinAnUnnamedFounding` shows the founding, and `TestKnownBugAWeekOfFloodsDrawsUsers` the flood, in which the gain peaks at 5.5.

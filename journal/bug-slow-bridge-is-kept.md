@@ -1,6 +1,6 @@
 # A client stays with a bridge that trickles
 
-Status: open
+Status: fixed
 
 **Found by** the model that tested bridges.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A bridge is judged by its links' reports. These showed about 4 kB/s, with no loss, no silence of two seconds, and no cell waiting for the path. Chat over a sound bridge reports the same.
 
-**Test.** `TestKnownBugSlowBridgeIsKept`.
+**Fix.** Reports now say whether large packets queue. While they do, the client [times its bridge against one other](bridges.md#a-bridge-that-trickles), and keeps the quicker.
 
-**What a fix needs.** Reports would have to carry the queue's delay. A slow line shows that too, so the client would have to time another bridge and keep the quicker, which shows a slow user's network more of its bridges.
+**Tests.** `TestAConnectionLeavesABridgeThatTrickles`, and those in `internal/transport/bridge/slowness_test.go`.
+
+**Cost.** A line under 32 kB/s shows its network a second bridge.

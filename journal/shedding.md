@@ -41,4 +41,32 @@ We ran the 15 other attackers' specs before and after on seed 9701, with at most
 They are the smaller link of `fat-link`, from 0.92 to 1.08, and the probes-only newcomers of `prices`, from 0.70 to 0.82. Both [vary widely between seeds](balance.md#what-attackers-gain), and neither can receive a shed user.
 
 **The price.** A flood uses the ration up, and it comes back only as clients expire. Entries that shrink meanwhile keep their users, down to 30% of their capacity.
-Under `flood-entries`, 18 to 20% of circuits had a full end, against 17 to 19% on other seeds before. We have not simulated how much of the ration ordinary dips use over months.
+Under `flood-entries`, 18 to 20% of circuits had a full end, against 17 to 19% on other seeds before.
+
+## A flood that lasts for months
+
+We had thought that a longer flood would level off near 1.4. It does not. In `flood-months`, witnesses with 4.6% of a network of 500 relays flood for 60 days, and on seed 1 they meet 3.76 times their share of users.
+They hold 3.47, against 4.51 with dadca897. On seeds 9901 to 9903 they hold 4.14, 4.14 and 4.65, against 4.28, 4.13 and 4.80, so the fault is older than sparing.
+With the users who came only to spare their own entry, they meet 4.45, 4.64 and 5.17.
+
+**Cause.** A flooded entry fails its service probes. Four epochs of that cost 24 credits, so an entry that is hit again soon goes into debt, and stays cut for 96 epochs after the flood has moved on.
+The flooder so holds down many more entries than it can flood, and new users draw from the rest.
+
+These are single runs on seed 1. The flood is `flood-months` with 240 epochs and an `entry_lifetime` of 240 hours.
+The cheat is six witnesses' entries of 50 Mbit/s that give users a tenth. They join 300 relays in epoch 4 of 96.
+
+| Option | Users that the flooder meets | The cheat's mean gain in weight |
+| --- | --- | --- |
+| **Today's rules** | 2.34 | 0.81 |
+| No entry goes into debt, so it keeps 40% while it fails | 1.38 | 3.57 |
+| The same for witnesses only | 1.42 | 3.57 |
+| A witness is cut as deeply as today, but only until it passes a round | 1.66 | 2.72 |
+| An entry's weight falls only as fast as its clients expire | 1.08, and 1.17 over 60 days | 2.72 |
+
+The fourth is the commit "Let a witness's entry owe no debt". Only the last meets the limit, and it goes on sending new users to an entry that serves nobody. It also keeps each entry's highest weight, which flatters its figure.
+Every option lets a cheat gain, so we changed no rule.
+
+**What to try next.** A flooded entry's drills should fall with its service, while this cheat's stay high. So waive the debt only for a round in which the drill fell too, and test a cheat that feigns that.
+The second row suggests that this would reach about 1.4. To get lower, new users must still draw a flooded entry, as in the last row, so try that rule under the same condition.
+
+**Ordinary dips use the ration up too.** With no flood, but 20% noise and a tenth of the drills missed, 6.7% of users spared their entry in 60 days, and 7.6% left it for good. The same witnesses then met 1.16 times their share.

@@ -31,7 +31,20 @@ These are one run before and two after of `bench/blackbox/replicas.sh 2 --for 60
 | Hears nobody | 8.3 | 3.2, 3.4 |
 | Reaches nobody | 10.8 | 3.5, 4.4 |
 
-A pause cost 3.3 s. The slowest of twelve `send` commands beside a paused machine took 4.1 s, where five had taken 30 s. [Replies can still wait](bug-silent-machine-holds-replies.md).
+A pause cost 3.3 s. The slowest of twelve `send` commands beside a paused machine took 4.1 s, where five had taken 30 s. [An idle source's replies can still wait](bug-silent-machine-holds-replies.md).
+
+## Downloads and long replies
+
+We first left these out, since a pong would wait behind them. That was a wrong guess: any byte of the file is as good a word as a pong.
+They now sidestep like an upload, after three seconds without a byte. A reply that has paused before is looked at less often, and can take six.
+
+A starved path looks the same, and a reply that moves has to start again. So the sidestep is called off if any byte has come by the time that the successor is ready.
+A stall then costs one handshake, and no other until something has been delivered.
+
+Real processes showed that this was not enough for a text. At 128 kbit/s, with a gap of 5 s in every 30, 11 of 13 replies of 640 kB started again.
+Most ended with a reset. We infer that the inbox had written the whole reply and closed, so that the ping drew it. A successor's handshake can also beat the old circuit's resending.
+So no ping is sent in the middle of a text. Its sidestep waits for as long as the text has taken so far, but comes before the 12 s at which a relay would be blamed.
+In a later run on that line and on one with 15% loss, none of 12 replies started again, and 1 of 12 did without the change. With a slightly longer wait, those were none and 2. We do not know why it had become rarer.
 
 ## Where the sources are
 

@@ -17,8 +17,12 @@ type hush struct {
 	asked    bool      // in this wait
 	began    time.Time
 	lastWait time.Duration
-	received int64 // when it last looked
-	taken    int64 // when it asked
+	movedAt  time.Time     // when it last saw new bytes
+	spent    time.Duration // the least for which this wait has been bringing them
+	received int64         // when it last looked
+	taken    int64         // when it asked
+	leaving  bool          // the race is its sidestep
+	leftAt   int64         // what had been received by then
 }
 
 // follow is told whether the inbox owed an answer, whether it does now, and whether it has given one.
@@ -37,9 +41,15 @@ func (h *hush) follow(s sight, owed, owes, answered bool) {
 	}
 }
 
-// heard begins the silence anew. Once the process has been asked, any word settles that it is only slow.
+// heard begins the silence anew. Once the process has been asked, any word settles that it is only slow, unless a frame is left unfinished.
 func (h *hush) heard(s sight) {
-	if h.received, h.at = s.received, s.now.Add(promptAnswer); h.asked {
+	h.spent, h.movedAt = max(h.movedAt.Sub(h.began), 0), s.now
+	switch h.received = s.received; {
+	case !h.asked:
+		h.at = s.now.Add(promptAnswer)
+	case s.welcomed && s.midFrame:
+		h.at = s.now.Add(promptAnswer + max(pongPatience, h.lastWait))
+	default:
 		h.at = time.Time{}
 	}
 }
@@ -49,11 +59,10 @@ func (m *monitor) listen(s sight) verdict {
 	h := &m.hush
 	switch h.at = (time.Time{}); {
 	case !s.maySidestep || m.challenger || m.racing || s.crowded:
-	case s.welcomed && (s.fetching || s.midFrame): // a pong would wait behind that
 	case s.received != h.received:
 		h.heard(s)
 	case !h.asked:
-		if h.asked, h.taken, h.at = true, s.taken, s.now.Add(max(pongPatience, h.lastWait)); s.welcomed && !m.pinged {
+		if h.asked, h.taken, h.at = true, s.taken, s.now.Add(max(pongPatience, h.lastWait)); s.welcomed && !m.pinged && !s.midText() {
 			m.pingDue = true
 			return sendPing
 		}
@@ -61,8 +70,31 @@ func (m *monitor) listen(s sight) verdict {
 		h.taken, h.at = s.taken, s.now.Add(max(promptAnswer, h.lastWait))
 	case s.problem != nil || !s.large() && s.sending && s.taken == h.taken: // the path may be the cause
 		h.at = s.now.Add(pongPatience)
+	case m.worthAwaiting(s):
+		h.at = s.now.Add(promptAnswer)
 	default:
+		h.leaving, h.leftAt = true, s.received
 		return m.trouble(s) | m.race() | countSidestep
+	}
+	return 0
+}
+
+// midText reports whether a reply is under way that another connection would have to start again. No ping is sent
+// then: the inbox may have written all of it and closed, and would answer with a reset that destroys the rest.
+func (s sight) midText() bool { return s.welcomed && s.midFrame && !s.fetching }
+
+// worthAwaiting reports whether a text reply has been silent for less time than it would take to come this far again.
+// The wait ends before the circuit would be blamed, so that a silent process still costs no new path.
+func (m *monitor) worthAwaiting(s sight) bool {
+	const longest = shortPatience - promptAnswer - pongPatience // it may have seen the last byte that much too late
+	return s.midText() && s.now.Sub(m.hush.movedAt) < min(m.hush.spent, longest) && s.now.Sub(m.since)+promptAnswer < m.patience(s)
+}
+
+// reprieve is asked when a successor is ready. It calls a sidestep off if a download or a long reply has
+// moved again, since the whole frame that would do so may be far away.
+func (m *monitor) reprieve(s sight) verdict {
+	if m.hush.leaving && !m.blamed && s.problem == nil && s.welcomed && (s.fetching || s.midFrame) && s.received != m.hush.leftAt {
+		return m.endTrouble()
 	}
 	return 0
 }

@@ -1,9 +1,13 @@
 package message
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +15,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/lab/testkit"
 )
 
 // twoProcesses is an inbox with a second process. It counts what its stream asks of circuits.
@@ -19,6 +24,8 @@ type twoProcesses struct {
 	listed, unnamed bool         // whether the consensus names them, and whether welcomes do not
 	silentUpTo      atomic.Int32 // the last connection that answers nothing
 	saveTime        atomic.Int64
+	dialTime        time.Duration
+	afterWelcome    func(circuit int, conn net.Conn)
 
 	places        sync.Map // by the connection's number
 	dials         atomic.Int32
@@ -61,7 +68,9 @@ func (p *twoProcesses) open(t *testing.T) *Stream {
 		if conns.Store(circuit, conn); !p.unnamed {
 			welcome.Payload = Additions(nil).With(TagPlaces, []byte("a.test:1 b.test:1"))
 		}
-		_ = WriteFrames(conn, welcome)
+		if _ = WriteFrames(conn, welcome); p.afterWelcome != nil {
+			go p.afterWelcome(circuit, conn)
+		}
 	}
 	p.answer = func(circuit int, position Position) []Frame {
 		conn, _ := conns.Load(circuit)
@@ -74,6 +83,7 @@ func (p *twoProcesses) open(t *testing.T) *Stream {
 		return nil
 	}
 	route := Route{NoEarlyData: true, KeepAlive: p.keepAlive, Dial: func(ctx context.Context, place string) (net.Conn, error) {
+		time.Sleep(p.dialTime)
 		number := p.dials.Add(1)
 		if p.places.Store(int(number), place); ctx.Value(successorKey{}) == nil {
 			p.draws.Add(1)
@@ -169,6 +179,124 @@ func TestSidestepsDoNotSpareAnExitItsBlame(t *testing.T) {
 		}
 		if time.Sleep(shortPatience / 2); inbox.blames.Load() != 1 {
 			t.Errorf("the circuit was blamed %d times", inbox.blames.Load())
+		}
+	})
+}
+
+// inParts returns a reply's frame as parts of 10 kB.
+func inParts(number uint64, size int) [][]byte {
+	var frame bytes.Buffer
+	testkit.Must(0, WriteFrames(&frame, Frame{Kind: KindReply, Fields: Position{Number: number}, Payload: make([]byte, size)}))
+	return slices.Collect(slices.Chunk(frame.Bytes(), 10_000))
+}
+
+// timeLongReply has the first connection pause before each part of a reply.
+func (p *twoProcesses) timeLongReply(t *testing.T, pause func(part int)) time.Duration {
+	p.afterWelcome = func(circuit int, conn net.Conn) {
+		for i, part := range inParts(1, 100_000) {
+			if circuit == 1 {
+				pause(i)
+			}
+			_, _ = conn.Write(part)
+		}
+	}
+	p.hung.Store(true) // a pong would wait behind the reply
+	began := time.Now()
+	testkit.Must(p.open(t).Receive(t.Context()))
+	return time.Since(began)
+}
+
+func TestALongReplyLeavesASilentProcess(t *testing.T) {
+	for _, gap := range []time.Duration{0, 2500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			inbox := new(twoProcesses)
+			var silent time.Time
+			inbox.timeLongReply(t, func(part int) {
+				switch part {
+				case 1:
+					time.Sleep(gap)
+				case 5:
+					inbox.silentUpTo.Store(1)
+					silent = time.Now()
+				}
+			})
+			inbox.expectOneSidestep(t, time.Since(silent)-promptAnswer) // bytes within a frame are seen only at the next look
+		})
+	}
+}
+
+func TestALongReplyThatMovesAgainIsNotStartedAnew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox := new(twoProcesses)
+		took := inbox.timeLongReply(t, func(part int) {
+			if time.Sleep(promptAnswer); part == 1 { // it comes during the successor's handshake
+				time.Sleep(pongPatience + roundTrip/2)
+			}
+		})
+		if took < 10*promptAnswer || inbox.dials.Load() != 2 || inbox.blames.Load() != 0 {
+			t.Errorf("it took %v, with %d dials and %d blames", took, inbox.dials.Load(), inbox.blames.Load())
+		}
+	})
+}
+
+func TestALongReplyOutlastsAGapThatIsShorterThanItsStartAnew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox := new(twoProcesses)
+		inbox.timeLongReply(t, func(part int) {
+			if time.Sleep(2 * time.Second); part == 9 {
+				time.Sleep(7 * time.Second)
+			}
+		})
+		inbox.mu.Lock()
+		defer inbox.mu.Unlock()
+		if inbox.dials.Load() != 1 || inbox.blames.Load() != 0 || inbox.pings != 0 {
+			t.Errorf("it took %d dials, %d blames and %d pings", inbox.dials.Load(), inbox.blames.Load(), inbox.pings)
+		}
+	})
+}
+
+func TestASlowReplyStillLeavesASilentProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox := new(twoProcesses)
+		var silent time.Time
+		inbox.timeLongReply(t, func(part int) {
+			if part <= 9 {
+				time.Sleep(2 * time.Second)
+			}
+			if part == 9 {
+				inbox.silentUpTo.Store(1)
+				silent = time.Now()
+			}
+		})
+		if took := time.Since(silent); took > shortPatience || inbox.blames.Load() != 0 {
+			t.Errorf("it took %v, with %d blames", took, inbox.blames.Load())
+		}
+	})
+}
+
+func TestADownloadLeavesASilentProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox, silent := new(twoProcesses), make(chan time.Time, 1)
+		inbox.afterWelcome = func(circuit int, conn net.Conn) { // each of the download's connections gives one chunk
+			if circuit > 1 {
+				time.Sleep(roundTrip)
+				_, _ = conn.Write(slices.Concat(inParts(uint64(circuit-1), ChunkSize)...))
+			}
+			switch circuit {
+			case 2:
+				inbox.silentUpTo.Store(2)
+				silent <- time.Now()
+			case 3:
+				time.Sleep(roundTrip + time.Millisecond)
+				_ = WriteFrames(conn, Frame{Kind: KindAnswer, Fields: Answer{Steps: 2}})
+			}
+		}
+		stream, to := inbox.open(t), testkit.Must(os.Create(filepath.Join(t.TempDir(), "file")))
+		defer to.Close()
+		timeToSave(t, stream)
+		err := stream.Download(t.Context(), File{Reply: Position{Number: 1}, Size: 2 * ChunkSize}, to, nil)
+		if took := time.Since(<-silent); err != nil || took > 6*time.Second || inbox.blames.Load() != 0 {
+			t.Errorf("it took %v, with %d blames: %v", took, inbox.blames.Load(), err)
 		}
 	})
 }

@@ -143,6 +143,8 @@ func (s *script) serve(server *Server, raw net.Conn, circuit int) {
 			s.kept = progress.Kept
 			s.mu.Unlock()
 			continue
+		} else if kind == KindFetch {
+			continue
 		} else if kind == KindPing {
 			s.mu.Lock()
 			s.pings++

@@ -46,6 +46,9 @@ func (c *connection) seekSuccessor(ctx context.Context) {
 func (c *connection) giveWayTo(race context.Context, next *connection) {
 	c.channel.mu.Lock()
 	defer c.channel.mu.Unlock()
+	if race.Err() == nil {
+		c.obey(c.monitor.reprieve(c.see()), nil)
+	}
 	if race.Err() != nil {
 		next.close()
 		return

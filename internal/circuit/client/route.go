@@ -11,8 +11,8 @@ import (
 
 const (
 	reportPeriod = 100 * time.Millisecond
-	// A path that drops only large packets may deliver no cell, so reports go on after a loss.
-	afterLoss = 5 * time.Second
+	// A path that drops only large packets may deliver no cell, and a queue may take long to drain, so reports go on after either.
+	afterTrouble = 5 * time.Second
 )
 
 // Routes is a socket that chooses its ways to the entries by how their links fare. [tunnel.Socket] describes the methods.
@@ -33,7 +33,7 @@ type routeWatch struct {
 	route      int // as the socket last numbered it, plus one
 	traffic    link.Traffic
 	reportedAt clock.Time
-	lostAt     clock.Time
+	troubledAt clock.Time
 	running    bool
 }
 
@@ -69,6 +69,7 @@ func (w *routeWatch) Wake(now clock.Time) {
 		Sent: total.Sent - last.Sent, Lost: total.Lost - last.Lost, Received: total.Received - last.Received,
 		Missed: total.Missed - min(last.Missed, total.Missed), Delivered: total.Delivered - last.Delivered,
 	}}
+	report.Queued = total.QueuedOutAt != last.QueuedOutAt || total.QueuedInAt != last.QueuedInAt
 	if total.Limited {
 		report.Limited = now - w.reportedAt
 	}
@@ -78,10 +79,10 @@ func (w *routeWatch) Wake(now clock.Time) {
 	}
 	w.link.SetTunnelled(w.client.routes.Tunnels(w.link.Addr()))
 	w.route, w.traffic, w.running = route, total, false
-	if report.Lost+report.Missed > 0 {
-		w.lostAt = now
+	if report.Lost+report.Missed > 0 || report.Queued {
+		w.troubledAt = now
 	}
-	if report.Silence > 0 || total.Limited || now-w.lostAt < afterLoss {
+	if report.Silence > 0 || total.Limited || now-w.troubledAt < afterTrouble {
 		w.resume()
 	}
 }

@@ -208,6 +208,29 @@ func TestADialThatHoldsItsDataBackStillResetsItsDestination(t *testing.T) {
 	})
 }
 
+// After a refusal for load, a dial has one leg and holds its data back.
+func TestADialAfterARefusalForLoadResetsItsDestination(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(100, 1))
+	specs[1].Sockets = 1
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		session, _ := n.newSession()
+		time.AfterFunc(time.Second, n.dialHosted(t).Abort)
+		refused, _ := n.dialWatched(t, session)
+		refused.Abort()
+		time.Sleep(time.Second)
+		accepted, ended := make(chan struct{}), make(chan error, 1)
+		conn := testkit.Must(session.Dial(t.Context(), n.Host(func(c net.Conn) {
+			close(accepted)
+			_, err := io.Copy(io.Discard, c)
+			ended <- err
+		})))
+		<-accepted
+		conn.Abort()
+		awaitReset(t, ended, 5*time.Second)
+	})
+}
+
 // An exit of an earlier release answers no reset for seconds, and a dead one never.
 func TestUnansweredResetsDoNotPileUpAtTheEntry(t *testing.T) {
 	t.Parallel()

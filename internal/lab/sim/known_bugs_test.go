@@ -37,3 +37,13 @@ func TestKnownBugLoadUneven(t *testing.T) {
 		t.Errorf("after a tenth of the lines halved, %.0f%% of circuits crossed a nearly full relay", 100*run.Worst.Hot)
 	}
 }
+
+func TestKnownBugAWeekOfFloodsDrawsUsers(t *testing.T) {
+	t.Parallel()
+	s := seeded(t, small(spec.Lanternpost))
+	s.Epochs, s.Demand.Circuits = 168, 5000
+	s.Attackers = []spec.Attacker{{Kind: spec.Overload, Links: 8, Capacity: 50e6, Entries: true, Waits: 2, Epochs: 4}}
+	if gain := simulate(t, s)[0].Attackers[0].PeakPositionGains.Entry; gain > 2 {
+		t.Errorf("the flooder's entries reached %.2f times their share of new users", gain)
+	}
+}

@@ -29,11 +29,15 @@ type connection struct {
 	// These are set when the socket adopts it.
 	outgoing chan wire.Datagram
 	sent     chan struct{} // closes when nothing more will be written
+	ctx      context.Context
 	cancel   context.CancelFunc
 	openedAt time.Time
-	workedAt time.Time // when a link was last answered through it; under Socket.mu, as are the next two
+	workedAt time.Time // when a link was last answered through it; under Socket.mu, as are the rest
 	watch    watch
 	choked   bool // so its answers do not end the search for another
+	backlog  backlog
+	carried  uint64 // bytes
+	hasRival bool   // another bridge is being called, to see whether that is quicker
 }
 
 // connect returns errors that are fit for a log.
@@ -72,7 +76,7 @@ func (s *Socket) adopt(c *connection, outgoing chan wire.Datagram) {
 	s.hangUp()
 	ctx, cancel := context.WithCancel(s.ctx)
 	c.outgoing, c.sent, c.cancel, c.openedAt, c.workedAt = outgoing, make(chan struct{}), cancel, time.Now(), time.Now()
-	s.conn, s.next = c, c.way
+	c.ctx, s.conn, s.next = ctx, c, c.way
 	s.route++
 	s.workers.Go(func() {
 		<-ctx.Done()

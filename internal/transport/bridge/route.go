@@ -21,6 +21,7 @@ func (s *Socket) Report(_ netip.AddrPort, report tunnel.Report) (route int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.leaveIfChoked(s.conn, report)
+	s.leaveIfSlow(s.conn, report)
 	switch c := s.conn; {
 	case c == nil || c.choked:
 	case report.Silence == 0 && report.Received > 0:
@@ -98,7 +99,7 @@ func (s *Socket) Reset() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.hangUp()
-	s.letdowns, s.chokes, s.muted = 0, 0, true
+	s.letdowns, s.chokes, s.compared, s.muted = 0, 0, comparison{}, true
 }
 
 // Resume is told that the links have learnt of a move.

@@ -26,6 +26,8 @@ const (
 type Report struct {
 	// Silence is how long the entry has left the link unanswered.
 	Silence time.Duration
+	// Queued says that a large packet has waited on its way, in either direction, for longer than jitter explains.
+	Queued bool
 	Traffic
 }
 

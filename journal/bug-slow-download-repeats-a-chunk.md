@@ -1,0 +1,38 @@
+# A slow download repeats a chunk
+
+Status: open
+
+**Found by** a tester, which is a model.
+
+## What we saw
+
+Real processes ran in network namespaces, with `tc tbf` on each source's line. Each file was 40 s of its line, so 80 kB at 16 kbit/s.
+
+| Case | Ended within 240 s | Time, s |
+| --- | --- | --- |
+| Download at 16 kbit/s, three replicas | 11 of 12, and 11 of 15 earlier | 70 to 205 |
+| At 64 kbit/s, with a queue of 32 or 400 kB | 12 of 12 | 50 to 55 |
+| At 16 kbit/s, a lone inbox | 12 of 12 | 61 to 86 |
+| Upload at 16 kbit/s, three replicas | 4 of 12 | 135 to 233 |
+
+The cause below is that of downloads. Uploads dialled 4 to 15 times, and four lost a welcomed connection to a successor, which explains at most half of their stalls. Uploads were not tried at 64 kbit/s or with a lone inbox.
+
+## The cause
+
+We traced the source's connections in the three slowest runs.
+
+1. The inbox spreads its load by sending idle streams to another process. A stream counts as idle while its download runs, and one was moved seven times.
+2. Where an inbox has other processes, a handshake gets 4 s before it is raced. On this line most took 5 to 25 s, so each move brought several more.
+3. The download gets no byte for 12 s. We infer that the handshakes crowd it out. Its circuit is blamed, and a successor is sought.
+4. Bytes come again, but only a whole frame calls off a race that has blamed its circuit. A chunk of 64 KiB takes 33 s of this line at best.
+5. The successor wins, and the part of the chunk that had come is dropped: 11 to 49 kB in these runs. The same can then happen again.
+
+`TestKnownBugSlowDownloadRepeatsAChunk` shows the last three steps in virtual time.
+
+## The options
+
+| Option | Why it is not done |
+| --- | --- |
+| Let `reprieve` call off a blamed race too | An exit could keep a download by sending a byte during each race. It needs a least pace, which is not designed. |
+| Move no stream whose transfer is running | The transfer may be at another process. Not built. |
+| Give handshakes longer while the line is busy | It must not slow [leaving a silent machine](silent-machines.md). Not built. |
