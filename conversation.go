@@ -26,7 +26,7 @@ var (
 	// ErrOutboxFull means that 500 letters are waiting, so one more was not queued.
 	ErrOutboxFull = conversation.ErrOutboxFull
 	// ErrUnreadable means that the copy of the outbox's first letter is missing or damaged. Put it back, queue the letter again under its Key, or cancel it.
-	// A letter that was sealed for a key which NewReporters has since dropped gets it too. Cancel that one, and queue it again.
+	// A letter that was sealed for a key which NewReporters has since dropped gets it too, even in mid-call. Cancel that one and queue it again, or repeat its Send.
 	ErrUnreadable = conversation.ErrUnreadable
 	// ErrReplyHandled comes with another error of Send if a reply was handled meanwhile, so that to call it again is no repeat.
 	ErrReplyHandled = errors.New("a reply was handled during the send")

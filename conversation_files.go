@@ -88,7 +88,7 @@ func (l *line) upload(ctx context.Context, sending *conversation.Sending, files 
 			report(saved)
 		}}
 	}
-	err := l.await(ctx, func(ctx context.Context) error {
+	err := l.whilePermitted(ctx, []*conversation.Sending{sending}, func(ctx context.Context) error {
 		_, err := l.inner.AttachAll(ctx, attachments, func(items []message.Item) {
 			record(func() (err error) {
 				if others {

@@ -2,6 +2,7 @@ package lanternpost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -113,7 +114,9 @@ func (s source) flushNext(ctx context.Context, awaited []string) error {
 	if err == nil && first.Files != nil {
 		_, err = s.sendFiles(ctx, first, first.Files)
 	}
-	if err != nil {
+	if errors.Is(err, conversation.ErrFormerKey) { // it need not be the first letter's
+		return message.ErrOvertaken
+	} else if err != nil {
 		return err
 	}
 	done, err := s.file.AskTurn(context.Background(), progressJob, settleTime) // another call may be telling of a loss

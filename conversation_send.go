@@ -122,6 +122,26 @@ func (s source) send(ctx context.Context, sending *conversation.Sending) (err er
 	})
 }
 
+// whilePermitted is await for a wait that sends parts of letters. It ends once one of them must not leave, and the line writes nothing from then on.
+func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sending, send func(context.Context) error) error {
+	permitted, forbid := context.WithCancelCause(ctx)
+	defer forbid(nil)
+	check := l.file.Permit(letters...)
+	permit := func() error {
+		err := check()
+		if err != nil {
+			forbid(err)
+		}
+		return err
+	}
+	l.inner.SetPermit(permit)
+	err := l.patience.Limit(permitted, func() bool { return permit() == nil && l.moved() }, send)
+	if err != nil && permitted.Err() != nil && ctx.Err() == nil {
+		return context.Cause(permitted)
+	}
+	return err
+}
+
 // finish ends a send as late as it can, since no reply waits for one that has ended.
 func (c *Conversation) finish(sending *conversation.Sending, last func() error) error {
 	end := sync.OnceValue(sending.End)

@@ -39,7 +39,11 @@ func (s source) deliver(ctx context.Context, row []conversation.Attempt) (saved 
 			l.close()
 		}
 	}()
-	err = l.await(ctx, func(ctx context.Context) (err error) {
+	var sends []*conversation.Sending
+	for _, attempt := range row {
+		sends = append(sends, attempt.Sending)
+	}
+	err = l.whilePermitted(ctx, sends, func(ctx context.Context) (err error) {
 		saved, err = l.sendRow(ctx, row)
 		return err
 	})

@@ -25,7 +25,8 @@ const envelopePrefix = "envelope-"
 // sealParts puts envelopes in the place of the send's text and files. They are those of an earlier run, if it repeats one for the same keys.
 func (s *Sending) sealParts(ctx context.Context, sealer *seal.Source) error {
 	key := cmp.Or(s.key, s.head.ID)
-	readers := fmt.Sprint(sealer.Reporters)
+	s.readers = sealer.Reporters
+	readers := fmt.Sprint(s.readers)
 	if s.Text != nil {
 		envelope, err := s.envelope(ctx, sealer, s.file.textLabel(key), s.nameOf("\x0e"+readers+s.textName), bytes.NewReader(s.Text))
 		if err != nil {

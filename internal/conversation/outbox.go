@@ -23,9 +23,6 @@ const (
 // ErrOutboxFull means that a letter was not queued.
 var ErrOutboxFull = fmt.Errorf("the outbox already has %d letters", MaxQueued)
 
-// The copy has only envelopes, so it cannot be sealed anew. The key that it is for may be lost, or a thief's.
-var errFormerKey = fmt.Errorf("a queued letter is sealed for a reporter's key that the conversation has given up: cancel it, and queue it again%.0w", ErrUnreadable)
-
 // Queue returns a letter's ID once a copy of it is in the outbox. With a key, it adds none that is there already, or is known to be saved.
 func (f *File) Queue(key string, text []byte, files []Enclosure) (id string, _ error) {
 	return f.QueueSealed(nil, key, text, files)
@@ -56,7 +53,9 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 	}
 	added, spoilt := false, f.keyOfSpoiltCopy(r.Letter)
 	err = f.Try(func(c *Conversation) error {
-		if old := c.queued(r.Letter); old != nil && old.CopyKey == spoilt { // its parts stay, so that none arrives twice
+		if sealer != nil && c.hasGivenUp(sealer.Reporters) {
+			return errSentFormerKey
+		} else if old := c.queued(r.Letter); old != nil && old.CopyKey == spoilt { // its parts stay, so that none arrives twice
 			if unwritten != nil {
 				return unwritten
 			}
@@ -130,11 +129,9 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnreadable, err), sealed.Close())
 	}
 	s, _, _ := f.newSending(cmp.Or(letter.key, id), letter.text, letter.files)
-	s.Words = letter.words
-	if slices.ContainsFunc(letter.readers, func(card seal.Card) bool { return !slices.Contains(f.Reporters, card) }) {
-		s.Problem = errFormerKey
-	}
 	s.head, s.unlock = record{ID: r.ID, Letter: id, CopyKey: r.CopyKey}, func() { _ = sealed.Close() } // it was only read
+	s.Words, s.readers = letter.words, letter.readers
+	s.Problem = s.checkReaders(&f.Conversation)
 	return s, nil
 }
 

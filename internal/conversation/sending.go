@@ -30,9 +30,10 @@ type Sending struct {
 	Problem error
 
 	file      *File
-	head      record // without its parts
-	key       string // a digest of the one that the source gave, if any
-	reporter  string // a digest of the name of the one who alone is to open it, if any
+	head      record     // without its parts
+	key       string     // a digest of the one that the source gave, if any
+	reporter  string     // a digest of the name of the one who alone is to open it, if any
+	readers   seal.Cards // for whom it is sealed
 	envelopes []keptEnvelope
 	textName  string
 	files     []part            // with only their digests

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,8 @@ type channel struct {
 	wake    chan struct{} // tells the writer to look again
 	// ahead, if set, returns the hello and the frames that a challenger may send as early data.
 	ahead func(*connection) (func() Frame, []Frame)
+
+	permit atomic.Pointer[func() error] // see SetPermit
 
 	mu         sync.Mutex
 	changed    chan struct{} // closed at any change that a caller may wait for; made on demand

@@ -172,7 +172,7 @@ func (c *connection) write(hello []Frame) (*connection, error) {
 		frames, inFlight, small := c.collect(frames, answered)
 		if len(frames) > 0 {
 			c.describe(small)
-			if err := WriteFrames(c.secure, frames...); err != nil {
+			if err := c.writeFrames(frames); err != nil {
 				return successor, err
 			}
 			if dialed == nil && slices.ContainsFunc(frames, isTraffic) && c.circuit.Expired() {

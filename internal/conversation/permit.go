@@ -1,0 +1,58 @@
+package conversation
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+
+	"lanternpost/internal/seal"
+)
+
+var (
+	// A copy has only envelopes, so it cannot be sealed anew.
+	errFormerKey     = fmt.Errorf("a queued letter is %w: cancel it, and queue it again", ErrFormerKey)
+	errSentFormerKey = fmt.Errorf("the letter was stopped, since it is %w", ErrFormerKey)
+	// ErrFormerKey is why a letter must not leave. That key may be lost, or a thief's.
+	ErrFormerKey = fmt.Errorf("sealed for a reporter's key that the conversation has given up%.0w", ErrUnreadable)
+)
+
+func (c *Conversation) hasGivenUp(readers seal.Cards) bool {
+	return slices.ContainsFunc(readers, func(card seal.Card) bool { return !slices.Contains(c.Reporters, card) })
+}
+
+func (s *Sending) checkReaders(c *Conversation) error {
+	switch {
+	case !c.hasGivenUp(s.readers):
+		return nil
+	case s.head.isQueued():
+		return errFormerKey
+	}
+	return errSentFormerKey
+}
+
+// Permit returns a check that fails once the conversation is forgotten, or has given up a key for which one of the sends is sealed.
+// That is safe for concurrent use, and reads the file only if it has changed.
+func (f *File) Permit(sends ...*Sending) func() error {
+	var mu sync.Mutex
+	var checked fs.FileInfo
+	f = f.Another()
+	return func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		now, _ := os.Stat(f.path) // Reload says why it has failed
+		if os.SameFile(now, checked) && now.Size() == checked.Size() && now.ModTime().Equal(checked.ModTime()) {
+			return nil
+		}
+		err := f.Reload()
+		for _, s := range sends {
+			err = cmp.Or(err, s.checkReaders(&f.Conversation))
+		}
+		if err == nil {
+			checked = now
+		}
+		return err
+	}
+}
