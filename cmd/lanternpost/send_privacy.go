@@ -57,7 +57,10 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	existed, err := page.Erase(c.Conversation)
+	existed, left, err := page.Erase(c.Conversation)
+	if left != "" {
+		tellLeft(left)
+	}
 	switch {
 	case errors.Is(err, conversation.ErrNotConversation):
 		return err
@@ -72,11 +75,13 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 	return errors.Join(err, eraseState(c.StateDir, os.Stdout))
 }
 
+func tellLeft(folder string) { fmt.Fprintf(os.Stderr, "Left %s, which holds other files.\n", folder) }
+
 // eraseState erases the default state folders, and dir unless it is empty.
 func eraseState(dir string, report io.Writer) (err error) {
 	if dir != "" {
 		if err = statedir.Erase(dir, lanternpost.EraseState); err == nil && exists(dir) {
-			fmt.Fprintf(os.Stderr, "Left %s, which holds other files.\n", dir)
+			tellLeft(dir)
 		}
 	}
 	if err := errors.Join(err, lanternpost.EraseState("")); err != nil {

@@ -24,23 +24,20 @@ type call func(http.ResponseWriter, *http.Request) (any, error)
 // calls lists all that needs the token.
 func (s *Server) calls() map[string]call {
 	return map[string]call{
-		"GET /api/state":    s.getState,
-		"POST /api/open":    s.postOpen,
-		"POST /api/letters": s.postLetter,
-		"DELETE /api/letters/{id}": func(_ http.ResponseWriter, r *http.Request) (any, error) {
-			return nil, s.whileOpen(func() error {
-				ctx, cancel := context.WithCancel(r.Context())
-				defer cancel()
-				defer context.AfterFunc(s.life, cancel)()
-				return s.cancel(ctx, r.PathValue("id"))
-			})
-		},
+		"GET /api/state":                  s.getState,
+		"POST /api/open":                  s.postOpen,
+		"POST /api/letters":               s.postLetter,
+		"DELETE /api/letters/{id}":        s.deleteLetter,
+		"DELETE /api/attempts/{name}":     s.deleteAttempt,
 		"POST /api/replies/{number}/seen": numbered(s.board.acknowledgeReply),
 		"POST /api/losses/{number}/seen":  numbered(s.acknowledgeLoss),
 		"POST /api/fetch": func(http.ResponseWriter, *http.Request) (any, error) {
 			return nil, s.whileOpen(func() error { s.fetching.wake(); return nil })
 		},
-		"POST /api/forget": func(http.ResponseWriter, *http.Request) (any, error) { return nil, s.forget() },
+		"POST /api/forget": func(http.ResponseWriter, *http.Request) (any, error) {
+			err := s.forget()
+			return s.board.since(0), err
+		},
 	}
 }
 
@@ -76,7 +73,7 @@ func (s *Server) postOpen(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if passphrase == "" && given.Passphrase != "" || strings.ContainsAny(passphrase, "\r\n") {
 		return nil, malformed("a passphrase is one line, with more than spaces in it")
 	}
-	return nil, s.open(passphrase)
+	return nil, s.answerPrompt(passphrase)
 }
 
 func (s *Server) postLetter(w http.ResponseWriter, r *http.Request) (any, error) {
@@ -84,15 +81,26 @@ func (s *Server) postLetter(w http.ResponseWriter, r *http.Request) (any, error)
 	if err != nil {
 		return nil, malformed("wait must be true or false")
 	}
+	a, err := s.attempts.named(r.URL.Query().Get("attempt"))
+	if err != nil {
+		return nil, err
+	}
 	var letter entry
 	err = s.whileOpen(func() error {
-		defer context.AfterFunc(s.life, func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })() // forgetting waits for no upload
+		cutShort := func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) }
+		defer context.AfterFunc(s.life, cutShort)() // neither forgetting nor stopping waits for an upload
+		defer context.AfterFunc(a.wanted, cutShort)()
 		u, err := readUpload(r.Header.Get("Content-Type"), r.Body)
 		if err == nil {
-			letter, err = s.queue(u.Letter, func() []file { return u.files })
+			letter, err = a.make(func() (entry, error) { return s.queue(u.Letter, func() []file { return u.files }) })
 		}
 		return err
 	})
+	if a.wanted.Err() != nil {
+		if w.Header().Set("Connection", "close"); letter.Letter == "" { // the deadline has spoilt the connection
+			err = errStopped
+		}
+	}
 	if err != nil {
 		return nil, err
 	} else if wait {
@@ -102,6 +110,18 @@ func (s *Server) postLetter(w http.ResponseWriter, r *http.Request) (any, error)
 		w.WriteHeader(http.StatusAccepted)
 	}
 	return letter, nil
+}
+
+func (s *Server) deleteLetter(_ http.ResponseWriter, r *http.Request) (any, error) {
+	return nil, s.whileNothingLeaves(r.Context(), func(ctx context.Context) error { return s.takeBack(ctx, r.PathValue("id")) })
+}
+
+func (s *Server) deleteAttempt(_ http.ResponseWriter, r *http.Request) (any, error) {
+	a, err := s.attempts.named(r.PathValue("name"))
+	if err != nil {
+		return nil, err
+	}
+	return s.stopAttempt(r.Context(), a)
 }
 
 var refusals = []struct {
@@ -115,7 +135,8 @@ var refusals = []struct {
 	{http.StatusForbidden, "foreign", []error{errForeign}},
 	{http.StatusForbidden, "wrong_passphrase", []error{lanternpost.ErrWrongPassphrase}},
 	{http.StatusNotFound, "not_found", []error{errNotQueued, errNoReply, errNoLoss}},
-	{http.StatusConflict, "wrong_phase", []error{errNotOpen, errOpen}},
+	{http.StatusConflict, "wrong_phase", []error{errNotOpen, errOpen, errTaken}},
+	{http.StatusConflict, "stopped", []error{errStopped}},
 	{http.StatusRequestEntityTooLarge, "too_large", []error{lanternpost.ErrTooLarge}},
 	{http.StatusTooManyRequests, "outbox_full", []error{lanternpost.ErrOutboxFull}},
 }

@@ -200,7 +200,7 @@ func TestAFileStreamsToDiskAndForgettingDoesNotWaitForIt(t *testing.T) {
 	})
 	own := filepath.Join(n.server.folder, "notes.txt")
 	testkit.Must(0, errors.Join(os.Mkdir(n.server.folder, 0o700), os.WriteFile(own, nil, 0o600), os.WriteFile(filepath.Join(n.server.folder, "reply-1-0123abcd-form"), []byte("x"), 0o600)))
-	n.call(500, "POST /api/forget", "")
+	n.call(200, "POST /api/forget", "")
 	testkit.Must(0, os.Remove(own))
 	n.call(200, "POST /api/forget", "")
 	n.stop()

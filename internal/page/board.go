@@ -14,6 +14,7 @@ const (
 	phaseNew        = "new"
 	phaseLocked     = "locked"
 	phaseOpen       = "open"
+	phaseClosed     = "closed"
 	phaseForgetting = "forgetting"
 	phaseForgotten  = "forgotten"
 )
@@ -39,6 +40,17 @@ type view struct {
 	Problems    map[string]string   `json:"problems"`
 	Loss        *loss               `json:"loss,omitzero"`
 	Entries     []entry             `json:"entries"`
+	Stranded    int                 `json:"stranded,omitzero"` // letters that were queued when the page closed
+}
+
+func (v *view) unsaved() int {
+	count := v.Stranded
+	for _, e := range v.Entries {
+		if e.Status == statusQueued {
+			count++
+		}
+	}
+	return count
 }
 
 type progress struct {
@@ -145,7 +157,12 @@ func (b *board) phase() string {
 }
 
 func (b *board) clear(phase string) {
-	b.set(func(v *view) { *v = view{Version: v.Version, Phase: phase, Problems: map[string]string{}} })
+	b.set(func(v *view) {
+		unsaved := v.unsaved()
+		if *v = (view{Version: v.Version, Phase: phase, Problems: map[string]string{}}); phase == phaseClosed {
+			v.Stranded = unsaved
+		}
+	})
 }
 
 func (b *board) tellProblem(work, words string) {

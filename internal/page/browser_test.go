@@ -141,7 +141,7 @@ func TestASourceNeedsOnlyAKeyboardAndLeavesNothingInTheBrowser(t *testing.T) {
 	thread := n.threadOf(alice)
 	testkit.Must(0, errors.Join(thread.Reply(t.Context(), "1", []byte(answer)), thread.ReplyFile(t.Context(), "2", "our-questions.txt", strings.NewReader("when?"))))
 	testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte("meet me"), ""))
-	v.sees("this reply is not shown")
+	v.readsOnTo("this reply is not shown")
 	v.MustReload()
 	v.sees(answer)
 	v.press("Save the replies")
@@ -260,4 +260,35 @@ func TestASecondTabFollowsToTheEnd(t *testing.T) {
 	n.call(200, "POST /api/forget", "")
 	v.sees("The conversation is forgotten")
 	n.call(200, "GET /api/state", "") // as from a tab that is slower
+}
+
+func TestADraftOutlastsANewPassphraseButNotForgetting(t *testing.T) {
+	t.Parallel()
+	v, n := newVisitor(t), begun(t)
+	v.MustNavigate("file://" + testkit.Must(n.server.Launcher(n.home)))
+	v.sees("Your message")
+	n.call(200, "POST /api/letters", textLetter("an earlier tip"))
+	v.sees("an earlier tip")
+	v.write("text", "half a thought")
+	command := n.command()
+	testkit.Must(0, command.SetPassphrase("five words"))
+	v.sees("can no longer open")
+	v.Holds("no text is on show", `!document.body.textContent.includes("an earlier tip") && !document.body.innerText.includes("half a")`)
+	v.Keyboard.MustType(input.Tab, input.Enter)
+	v.sees("half a thought")
+	testkit.Must(0, command.Forget())
+	v.sees("Not everything is erased yet")
+	v.Holds("the draft is gone", `!document.body.textContent.includes("half a")`)
+}
+
+func TestAClosedPageSaysThatALetterIsNotSaved(t *testing.T) {
+	t.Parallel()
+	v, n := newVisitor(t), begun(t)
+	testkit.Must(0, n.inbox.Close())
+	n.call(202, "POST /api/letters?wait=false", textLetter("a waiting tip"))
+	v.MustNavigate("file://" + testkit.Must(n.server.Launcher(n.home)))
+	v.sees("a waiting tip")
+	testkit.Must(0, n.command().SetPassphrase("five words"))
+	v.sees("can no longer open")
+	v.Holds("it warns", `document.body.innerText.includes("was not saved yet")`)
 }

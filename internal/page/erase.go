@@ -12,7 +12,10 @@ import (
 )
 
 var (
-	replyName    = regexp.MustCompile(`^\.?(unopened-)?reply-\d+-[0-9a-f]{8}`) // whole or not
+	replyName           = regexp.MustCompile(`^\.?(unopened-)?reply-\d+-[0-9a-f]{8}`) // whole or not
+	unfinishedLabelName = regexp.MustCompile(`^\.\.label-\d+\.`)
+	// managersName is that of the files in which file managers keep a folder's names and thumbnails.
+	managersName = regexp.MustCompile(`(?i)^(\.DS_Store|Thumbs\.db|desktop\.ini|\.directory|\._reply-\d+-.*)$`)
 	launcherName = regexp.MustCompile(`^page-[A-Z2-7]{26,}\.html$`)
 )
 
@@ -22,20 +25,20 @@ func folderOf(path string) (string, error) {
 	return target + "-files", err
 }
 
-// Erase is [conversation.Erase], and also erases the files that the page has saved. It fails if the user has put others in their folder.
-func Erase(path string) (existed bool, _ error) {
+// Erase is [conversation.Erase], and also erases the files that the page has saved. left is their folder, if the user has put others in it.
+func Erase(path string) (existed bool, left string, _ error) {
 	folder, noFolder := folderOf(path) // while any link is there
 	existed, err := conversation.Erase(path)
-	if noFolder != nil || errors.Is(err, conversation.ErrNotConversation) {
-		return existed, err
+	if noFolder != nil || errors.Is(err, conversation.ErrNotConversation) || isMissing(folder) {
+		return existed, "", err
 	}
-	left := eraseNamed(folder, replyName)
-	if left == nil {
-		if left = os.Remove(folder); errors.Is(left, fs.ErrNotExist) {
-			left = nil
-		}
+	for _, name := range []*regexp.Regexp{replyName, labelName, unfinishedLabelName, managersName} {
+		err = errors.Join(err, eraseNamed(folder, name))
 	}
-	return existed, errors.Join(err, left)
+	if others, _ := os.ReadDir(folder); len(others) > 0 { // eraseNamed has told of any failure
+		return existed, folder, err
+	}
+	return existed, "", errors.Join(err, os.Remove(folder))
 }
 
 // EraseLaunchers erases each [Server.Launcher] that a killed program has left in a folder.

@@ -39,6 +39,15 @@ func (j *job) suspend(do func() error) error {
 	return do()
 }
 
+// restart leaves a suspended job alone, since that starts again anyway.
+func (j *job) restart() {
+	if j.mu.TryLock() {
+		defer j.mu.Unlock()
+		j.interrupt()
+		j.wake()
+	}
+}
+
 func (j *job) run(life context.Context, work func(context.Context) error, report func(name string, err error)) {
 	var retry <-chan time.Time
 	for pause := firstPause; ; {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"lanternpost"
+	"lanternpost/internal/base/config"
 )
 
 // A letter's status.
@@ -18,6 +20,12 @@ const (
 	statusUnsure    = "unsure" // a restore may have taken it, or another program has taken it from the outbox
 )
 
+const (
+	// stoppingTurn is held by a run that is taking a letter back. The others send nothing meanwhile, for at most stoppingTime.
+	stoppingTurn = "stopping"
+	stoppingTime = time.Minute
+)
+
 var errNotQueued = errors.New("that letter is not waiting to be sent")
 
 // queue returns the letter's entry. describe lists its files once they have been read.
@@ -26,7 +34,7 @@ func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queu
 		return queued, err
 	}
 	id, err := s.talk.Queue(letter)
-	if err != nil {
+	if queued.Letter = id; err != nil {
 		return queued, err
 	}
 	s.sending.wake()
@@ -57,6 +65,9 @@ func (s *session) lookAtOutbox(then func(*view)) error {
 		waiting := map[string]bool{}
 		for _, letter := range outbox {
 			waiting[letter.ID] = true
+			if e := v.find(letter.ID, 0); e == nil || e.Status != statusQueued && e.Status != statusSaved {
+				s.sending.wake() // whoever has queued it may end first
+			}
 			v.takeQueued(letter)
 		}
 		for i := range v.Entries {
@@ -93,9 +104,31 @@ func (v *view) takeQueued(letter lanternpost.QueuedLetter) {
 	case e == nil:
 		v.add(queued)
 	case e.Status == statusSaved: // it leaves the outbox just after its last receipt
-	case e.Status != statusQueued, e.Text == "" && e.Files == nil: // it is back, or its copy was unreadable
+	case e.Status != statusQueued, e.isUnread(): // it is back
 		*e = queued
 	}
+}
+
+// isUnread reports whether a letter's copy was unreadable, so that its parts are not known.
+func (e *entry) isUnread() bool { return e.Text == "" && e.Files == nil }
+
+// followOutbox takes in the letters that another program has queued or sent, and makes way for one that is taking a letter back.
+func (s *session) followOutbox(outbox []string) error {
+	if outbox != nil {
+		if done, err := config.TryLock(s.Conversation.Path, stoppingTurn); done != nil {
+			done()
+		} else if err == nil {
+			s.sending.restart()
+		}
+	}
+	if agrees, _ := s.board.read(func(v *view) bool {
+		return v.unsaved() == len(outbox) && !slices.ContainsFunc(v.Entries, func(e entry) bool {
+			return e.Status == statusQueued && !slices.Contains(outbox, e.Letter)
+		})
+	}); agrees {
+		return nil
+	}
+	return s.lookAtOutbox(nil)
 }
 
 // requeue drops a letter's receipts. Its next try brings them all again.
@@ -108,6 +141,9 @@ func (v *view) requeue(e *entry) {
 }
 
 func (s *session) flush(ctx context.Context) error {
+	if err := s.opened.GiveWay(ctx, stoppingTurn, stoppingTime); err != nil {
+		return err
+	}
 	return cmp.Or(s.talk.Flush(ctx), s.lookAtOutbox(nil))
 }
 
@@ -117,7 +153,7 @@ func (s *session) takeReceipt(saved lanternpost.Saved) error {
 	taken := false
 	take := func(v *view) {
 		e := v.find(saved.Letter, 0)
-		if taken = e != nil && e.Status == statusQueued; !taken {
+		if taken = e != nil && e.Status == statusQueued && !e.isUnread(); !taken {
 			return
 		}
 		delete(v.Problems, s.sending.name)
@@ -145,17 +181,31 @@ func (e *entry) number(saved lanternpost.Saved) {
 	}
 }
 
-func (s *session) cancel(ctx context.Context, id string) error {
-	return s.sending.suspend(func() error {
-		if found, err := s.talk.Cancel(ctx, id); err != nil || !found {
-			return cmp.Or(err, errNotQueued)
-		}
-		s.receiving.wake() // what has arrived of it may be answered
-		return s.lookAtOutbox(func(v *view) {
-			if e := v.find(id, 0); e != nil && e.Status == statusUnsure {
-				v.mark(e, statusCancelled)
+// whileNothingLeaves holds up the sending of this run and of any other during do.
+func (s *session) whileNothingLeaves(ctx context.Context, do func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
+	return s.whileOpen(func() error {
+		return s.sending.suspend(func() error {
+			if done, err := s.opened.AskTurn(ctx, stoppingTurn, watchStep); err == nil { // a full disk must not keep a letter from being stopped
+				defer done()
 			}
+			return do(ctx)
 		})
+	})
+}
+
+// takeBack is for use within whileNothingLeaves.
+func (s *session) takeBack(ctx context.Context, id string) error {
+	if found, err := s.talk.Cancel(ctx, id); err != nil || !found {
+		return cmp.Or(err, errNotQueued)
+	}
+	s.receiving.wake() // what has arrived of it may be answered
+	return s.lookAtOutbox(func(v *view) {
+		if e := v.find(id, 0); e != nil && e.Status == statusUnsure {
+			v.mark(e, statusCancelled)
+		}
 	})
 }
 

@@ -18,31 +18,63 @@ func (s *session) watchOthers() {
 	beginReceiving := sync.OnceFunc(s.receiving.wake)
 	for {
 		select {
-		case <-s.life.Done():
+		case <-s.watching.Done():
 			return
 		case <-time.After(watchStep):
 		}
-		s.looking.Lock()
-		err := s.lookAtFile() // any other failure is for the jobs to tell
-		used := s.file.Used()
-		s.looking.Unlock()
-		if errors.Is(err, conversation.ErrReplaced) || errors.Is(err, lanternpost.ErrConversationGone) && s.isNew() {
-			go s.blankPage() // which waits for this goroutine
+		s.mu.RLock()
+		phase, opened := s.board.phase(), s.talk != nil
+		s.mu.RUnlock()
+		switch {
+		case phase == phaseForgetting || phase == phaseForgotten:
 			return
-		} else if used {
-			beginReceiving()
+		case opened:
+			s.followFile(beginReceiving)
+		case phase != phaseNew && s.isNew():
+			s.loseFile()
 		}
 	}
 }
 
-// blankPage follows a command that has erased the conversation. That cannot erase the state of a client that is running.
-func (s *session) blankPage() {
+func (s *session) followFile(beginReceiving func()) {
+	s.looking.Lock()
+	err := s.lookAtFile() // any other failure is for the jobs to tell
+	used, outbox := s.file.Used(), s.file.Queued()
+	s.looking.Unlock()
+	switch {
+	case errors.Is(err, conversation.ErrReplaced):
+		s.blankPage(phaseForgetting)
+	case errors.Is(err, lanternpost.ErrConversationGone):
+		s.loseFile()
+	case used:
+		_ = s.whileOpen(func() error {
+			beginReceiving()
+			s.board.dropMovedFiles()
+			return s.followOutbox(outbox)
+		})
+	}
+}
+
+// loseFile follows a file that is erased or out of reach, or has another passphrase, or has a locked one in its place.
+func (s *session) loseFile() {
+	s.mu.RLock()
+	erased := s.isNew() && !s.isAway()
+	s.mu.RUnlock()
+	if erased {
+		s.blankPage(phaseForgetting) // a command cannot erase the state of a client that is running
+	} else {
+		s.blankPage(phaseClosed)
+	}
+}
+
+// blankPage ends the use of a conversation that a command has taken away.
+func (s *session) blankPage(phase string) {
 	_ = s.stop(func() error {
-		if s.board.phase() == phaseOpen {
-			s.erased = true
-			s.board.clear(phaseForgetting)
+		if now := s.board.phase(); now != phase && now != phaseForgetting && now != phaseForgotten {
+			s.erased, s.closed = phase == phaseForgetting, phase == phaseClosed
+			s.board.clear(phase)
 		}
-		return nil
+		return s.leave(nil)
 	})
 }
 

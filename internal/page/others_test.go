@@ -107,7 +107,9 @@ func TestForgettingSparesTheUsersOwnFile(t *testing.T) {
 	own := filepath.Join(n.server.folder, "my-reply-draft.txt")
 	testkit.Must(0, os.Mkdir(n.server.folder, 0o700))
 	testkit.Must(0, os.WriteFile(own, []byte("mine"), 0o600))
-	n.call(500, "POST /api/forget", "")
+	if n.call(200, "POST /api/forget", ""); n.server.board.since(0).Folder != n.server.folder {
+		t.Error("it does not name the folder that it has left")
+	}
 	if content, err := os.ReadFile(own); string(content) != "mine" {
 		t.Errorf("it holds %q: %v", content, err)
 	}
@@ -190,5 +192,32 @@ func TestThePageErasesNoFileThatItCanNoLongerOpen(t *testing.T) {
 	n.replaceByLocked()
 	if n.call(500, "POST /api/forget", ""); n.server.isNew() {
 		t.Error("the new conversation is erased")
+	}
+}
+
+func TestThePageShowsNothingOfAFileThatItCanNoLongerOpen(t *testing.T) {
+	t.Parallel()
+	n := begun(t)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	n.replaceByLocked()
+	time.Sleep(3 * watchStep)
+	if left := n.server.board.since(0); left.Entries != nil || left.Phase != phaseClosed {
+		t.Errorf("it shows %+v", left)
+	}
+	n.call(409, "POST /api/letters", textLetter("more"))
+	if n.call(500, "POST /api/forget", ""); n.server.isNew() {
+		t.Error("the new conversation is erased")
+	}
+}
+
+func TestAClosedPageStillCountsItsUnsavedLetters(t *testing.T) {
+	t.Parallel()
+	n := begun(t)
+	testkit.Must(0, n.inbox.Close())
+	n.call(202, "POST /api/letters?wait=false", textLetter("hello"))
+	testkit.Must(0, n.command().SetPassphrase("five words"))
+	n.await("its end", func(v view) bool { return v.Phase == phaseClosed })
+	if unsaved := n.server.Unsaved(); unsaved != 1 {
+		t.Errorf("it counts %d", unsaved)
 	}
 }

@@ -15,7 +15,31 @@ const statusNew, statusSeen = "new", "seen"
 var errNoReply = errors.New("there is no such reply")
 
 func (s *session) follow(ctx context.Context) error {
-	return s.receive(ctx, lanternpost.ReceiveOptions{Follow: true, OnWait: func() { s.report(s.receiving.name, nil) }})
+	return s.receive(ctx, lanternpost.ReceiveOptions{Follow: true, OnWait: func() {
+		s.report(s.receiving.name, nil)
+		s.showSavedFiles()
+	}})
+}
+
+// showSavedFiles adds those whose replies the inbox no longer has.
+func (s *session) showSavedFiles() {
+	for _, l := range s.labels.all() {
+		s.board.set(func(v *view) { v.takeReply(s.labels.entryOf(l, statusSeen)) })
+	}
+}
+
+// dropMovedFiles lets a file be saved again once the user has moved it.
+func (b *board) dropMovedFiles() {
+	for _, saved := range b.since(0).Entries {
+		if saved.Files == nil || saved.Files[0].Path == "" || !isMissing(saved.Files[0].Path) {
+			continue
+		}
+		b.set(func(v *view) {
+			if e := v.find("", saved.Reply); e != nil && e.version == saved.version {
+				e.Files[0].Path, e.version = "", v.Version
+			}
+		})
+	}
 }
 
 func (s *session) fetchFiles(ctx context.Context) error {
@@ -33,7 +57,16 @@ func (s *session) receive(ctx context.Context, options lanternpost.ReceiveOption
 		})
 	}
 	return s.talk.Receive(ctx, options, func(reply lanternpost.Received) error {
-		s.board.set(func(v *view) { v.takeReply(entryOf(reply)) })
+		e := entryOf(reply)
+		if reply.Path != "" && reply.File != nil {
+			if err := s.labels.write(reply); err != nil {
+				return err
+			}
+		} else if l, found := s.labels.of(reply); found {
+			e = s.labels.entryOf(l, e.Status)
+			e.Withdrawn = reply.Withdrawn
+		}
+		s.board.set(func(v *view) { v.takeReply(e) })
 		return nil
 	})
 }

@@ -21,6 +21,7 @@ type Server struct {
 	*session
 	listener net.Listener
 	token    string
+	attempts attempts
 	tickets  sync.Map      // from each unused one's digest, to what runs at its end
 	linger   time.Duration // lets other tabs hear that all is forgotten
 }
@@ -72,13 +73,9 @@ func (s *Server) Serve(ctx context.Context) (forgotten bool, err error) {
 }
 
 // Unsaved returns how many letters are waiting to be sent.
-func (s *Server) Unsaved() (count int) {
-	for _, e := range s.board.since(0).Entries {
-		if e.Status == statusQueued {
-			count++
-		}
-	}
-	return count
+func (s *Server) Unsaved() int {
+	v := s.board.since(0)
+	return v.unsaved()
 }
 
 func (s *Server) routes() http.Handler {

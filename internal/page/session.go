@@ -1,6 +1,6 @@
 // Package page serves one conversation on loopback, as a web page and as the JSON API on which that runs. docs/page-api.md describes the API.
 //
-// It stores nothing of its own. What the conversation tells only once, a reply or a loss, stays untold until a caller has acknowledged it.
+// It stores only the replies' files, with their labels. What the conversation tells only once, a reply or a loss, stays untold until a caller has acknowledged it.
 package page
 
 import (
@@ -8,9 +8,12 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"lanternpost"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/conversation"
 )
 
@@ -29,6 +32,7 @@ type Config struct {
 
 var (
 	errNotOpen = errors.New("the conversation is not open")
+	errTaken   = errors.New("the locked conversation is no longer there")
 	errOpen    = errors.New("the conversation has been opened already")
 )
 
@@ -43,6 +47,10 @@ type session struct {
 	sending, receiving, fetching *job
 	jobs                         sync.WaitGroup
 
+	watching    context.Context // outlasts life, since a closed page may still hold a draft
+	endWatching context.CancelFunc
+	watcher     sync.WaitGroup
+
 	looking sync.Mutex         // puts looks at the outbox and the file in order
 	file    *conversation.File // is only read
 	losses  uint32             // how many of the file's the board has taken in
@@ -50,8 +58,12 @@ type session struct {
 	mu      sync.RWMutex // is read for as long as a request uses talk
 	talk    *lanternpost.Conversation
 	opened  conversation.File // as it was then, with the reporters that the board names
-	created bool              // by this run
-	erased  bool              // by another program
+	labels  labels
+	home    fs.FileInfo   // the folder in which the file was found
+	share   *config.Share // which each run has while it has the conversation open
+	created bool          // by this run, or one beside it
+	closed  bool          // since it can no longer open the file
+	erased  bool          // by another program
 }
 
 // newSession opens the conversation if it exists, and needs no passphrase from the user.
@@ -63,6 +75,7 @@ func newSession(cfg Config) (*session, error) {
 	s := &session{Config: cfg, folder: folder, board: newBoard(), sending: newJob("sending"), receiving: newJob("receiving"), fetching: newJob("fetching")}
 	s.fetching.once = true // a later try would save files that the user has not asked for
 	s.life, s.end = context.WithCancel(context.Background())
+	s.watching, s.endWatching = context.WithCancel(context.Background())
 	invited, isNew := cfg.Conversation.Invitation, s.isNew()
 	s.board.set(func(v *view) {
 		v.Phase, v.Fingerprint, v.Reporters, v.Folder = phaseLocked, invited.Fingerprint(), invited.Reporters(), s.folder
@@ -70,34 +83,52 @@ func newSession(cfg Config) (*session, error) {
 			v.Phase = phaseNew
 		}
 	})
-	if isNew && cfg.Passphrase == "" {
-		return s, nil
+	if !isNew || cfg.Passphrase != "" {
+		err = s.open(cfg.Passphrase, false)
 	}
-	err = s.open(cfg.Passphrase)
-	if cfg.Passphrase == "" && errors.Is(err, lanternpost.ErrWrongPassphrase) {
-		err = nil
+	if err != nil && (cfg.Passphrase != "" || !errors.Is(err, lanternpost.ErrWrongPassphrase)) {
+		return nil, errors.Join(err, s.close())
 	}
-	return s, err
+	s.watcher.Go(s.watchOthers)
+	return s, nil
 }
 
-func (s *session) isNew() bool {
-	_, err := os.Stat(s.Conversation.Path)
-	return errors.Is(err, fs.ErrNotExist)
+func (s *session) isNew() bool { return isMissing(s.Conversation.Path) }
+
+// isAway reports whether the file is missing along with its folder, as when its disk is out. It needs s.mu.
+func (s *session) isAway() bool {
+	now, _ := os.Stat(filepath.Dir(s.folder))
+	return s.home != nil && s.isNew() && !os.SameFile(s.home, now)
 }
 
-func (s *session) open(passphrase string) error {
-	if phase := s.board.phase(); phase != phaseNew && phase != phaseLocked { // so as not to wait for an upload
+// answerPrompt does only what the user was offered, so unlocking neither begins a conversation nor locks one.
+func (s *session) answerPrompt(passphrase string) error {
+	phase := s.board.phase()
+	if phase != phaseNew && phase != phaseLocked { // so as not to wait for an upload
 		return errOpen
 	}
+	err := s.open(passphrase, phase == phaseLocked)
+	if errors.Is(err, errTaken) {
+		s.loseFile()
+	}
+	return err
+}
+
+func (s *session) open(passphrase string, onlyUnlock bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.talk != nil || s.life.Err() != nil {
 		return errOpen
 	}
 	cfg, isNew := s.Conversation, s.isNew()
+	if isNew && onlyUnlock {
+		return errTaken
+	}
 	cfg.Passphrase = func(isNew bool) (string, error) {
 		if passphrase == "" && !isNew {
 			return "", lanternpost.ErrWrongPassphrase
+		} else if isNew && onlyUnlock {
+			return "", errTaken
 		}
 		return passphrase, nil
 	}
@@ -106,25 +137,41 @@ func (s *session) open(passphrase string) error {
 		s.board.set(func(v *view) { v.Awaits = holdup.Awaits })
 		s.report("waiting", holdup.Problem)
 	}
-	talk, err := s.Client.OpenConversation(cfg)
+	share, alone, err := config.Join(s.life, cfg.Path, "page")
 	if err != nil {
 		return err
 	}
-	if s.file, err = conversation.Open(cfg.Path, func() (string, error) { return passphrase, nil }); err != nil {
-		return errors.Join(err, talk.Close())
+	if s.home, err = os.Stat(filepath.Dir(s.folder)); err == nil {
+		err = s.load(cfg, passphrase)
 	}
-	s.talk, s.losses = talk, s.file.State.Losses
-	s.created, s.opened = isNew, *s.file
+	if err != nil {
+		return errors.Join(err, share.Leave(nil))
+	}
+	s.share, s.created = share, isNew || !alone
 	s.report(s.sending.name, s.lookAtOutbox(nil))
 	s.board.set(func(v *view) { v.Phase = phaseOpen })
 	for j, work := range map[*job]func(context.Context) error{s.sending: s.flush, s.receiving: s.follow, s.fetching: s.fetchFiles} {
 		s.jobs.Go(func() { j.run(s.life, work, s.report) })
 	}
-	s.jobs.Go(s.watchOthers)
 	if s.opened.Used() { // the inbox hears of a conversation only with its first letter
 		s.sending.wake()
 		s.receiving.wake()
 	}
+	return nil
+}
+
+func (s *session) load(cfg lanternpost.ConversationConfig, passphrase string) error {
+	talk, err := s.Client.OpenConversation(cfg)
+	if err != nil {
+		return err
+	}
+	if s.file, err = conversation.Open(cfg.Path, func() (string, error) { return passphrase, nil }); err == nil {
+		s.labels, err = newLabels(s.folder, crypt.Secret(s.file.State.Secret))
+	}
+	if err != nil {
+		return errors.Join(err, talk.Close())
+	}
+	s.talk, s.losses, s.opened = talk, s.file.State.Losses, *s.file
 	return nil
 }
 
@@ -158,37 +205,56 @@ func (s *session) stop(last func() error) error {
 	return last()
 }
 
-// close leaves no file for someone who has only looked.
+// close leaves no file for someone who has only looked, unless another run has it open, and so may hold a draft.
 func (s *session) close() error {
-	return s.stop(func() (err error) {
-		if s.created && !s.isNew() {
-			_, err = s.talk.ForgetIfUnused()
-		}
-		return err
+	s.endWatching()
+	defer s.watcher.Wait()
+	return s.stop(func() error {
+		return s.leave(func() (err error) {
+			if s.created && !s.isNew() {
+				_, err = s.talk.ForgetIfUnused()
+			}
+			return err
+		})
 	})
+}
+
+func (s *session) leave(last func() error) error {
+	share := s.share
+	if s.share = nil; share == nil {
+		return nil
+	}
+	return share.Leave(last)
 }
 
 // forget may be called again if it has failed.
 func (s *session) forget() error {
-	return s.stop(func() (err error) {
+	return s.stop(func() error {
 		s.board.clear(phaseForgetting)
-		err = s.eraseOwn()
-		if err = errors.Join(err, s.EraseState()); err == nil {
-			s.board.clear(phaseForgotten)
+		stayed := s.leave(nil) // first, since Windows cannot erase a lock that is held
+		left, err := s.eraseOwn()
+		if err = errors.Join(stayed, err, s.EraseState()); err == nil {
+			s.board.set(func(v *view) { v.Phase, v.Folder = phaseForgotten, left })
 		}
 		return err
 	})
 }
 
 // eraseOwn spares a file that is, or may be, a later conversation's.
-func (s *session) eraseOwn() error {
-	if s.talk != nil && !s.isNew() {
-		if err := s.opened.Another().Reload(); s.erased || errors.Is(err, conversation.ErrReplaced) {
-			return nil
-		} else if errors.Is(err, conversation.ErrGone) {
-			return errors.New("another program has locked or replaced the conversation's file: to erase that too, run \"lanternpost forget\"")
-		}
+func (s *session) eraseOwn() (left string, _ error) {
+	var whose error
+	if s.talk != nil {
+		whose = s.opened.Another().Reload()
 	}
-	_, err := Erase(s.Conversation.Path)
-	return err
+	switch {
+	case s.isAway():
+		return "", errors.New("the conversation's folder is not there, so it is not erased: put its disk back, and try again")
+	case s.isNew() || s.talk != nil && whose == nil:
+	case s.erased || errors.Is(whose, conversation.ErrReplaced):
+		return "", nil
+	case errors.Is(whose, conversation.ErrGone) || s.closed && s.talk == nil:
+		return "", errors.New("another program may have locked or replaced the conversation's file: to erase that too, run \"lanternpost forget\"")
+	}
+	_, left, err := Erase(s.Conversation.Path)
+	return left, err
 }

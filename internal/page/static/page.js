@@ -64,7 +64,7 @@ function describeLoss({messages, files}) {
 
 // The API
 
-let token, state = {version: 0};
+let token, state = {version: 0}, following = false;
 
 // call uses XMLHttpRequest, which alone tells how far an upload has got. It streams files from the disk.
 function call(method, path, body, prepare = request => request.setRequestHeader("Authorization", "Bearer " + token)) {
@@ -72,11 +72,11 @@ function call(method, path, body, prepare = request => request.setRequestHeader(
   const answer = new Promise((resolve, reject) => {
     const fail = (words, code) => reject(Object.assign(new Error(words), {code}));
     // Once the program has stopped, anyone may take its port.
-    if (!$("stopped").hidden) return fail("Lanternpost does not answer, so nothing was done.");
+    if (state.phase === "stopped" && !following) return fail("Lanternpost does not answer, so nothing was done.");
     request.open(method, "/api/" + path);
     request.responseType = "json";
     request.onerror = () => fail("That did not work. Check that Lanternpost is running, and that no file has moved or changed since you added it.");
-    request.onabort = () => fail("Stopped.");
+    request.onabort = () => fail("Stopped.", "stopped");
     request.onload = () => {
       const {code, error = "the answer makes no sense"} = request.response ?? {};
       if (request.status < 300 && request.response) resolve(request.response);
@@ -104,7 +104,8 @@ function withStorage(use) {
 }
 
 async function follow() {
-  $("stopped").hidden = true;
+  if (following) return;
+  following = true;
   try {
     const ticket = location.hash.slice(1);
     token ??= withStorage(storage => storage.getItem("token"));
@@ -115,13 +116,11 @@ async function follow() {
     }
     while (state.phase !== "forgotten") show(await call("GET", "state?after=" + state.version));
   } catch (error) {
-    if (error.code === "unauthorized") {
-      show({phase: "refused", version: 0});
-    } else if (state.phase !== "forgotten") {
-      $("stopped").hidden = false;
-      $("stopped").scrollIntoView();
-    }
+    // A page that cannot hear of forgetting must hold nothing of the conversation.
+    const stranded = state.stranded || $("draft").disabled || [...shown.values()].some(({entry}) => entry.status === "queued");
+    show({phase: error.code === "unauthorized" && state.phase !== "stopped" ? "refused" : "stopped", version: 0, stranded});
   }
+  following = false;
 }
 
 // Showing the state
@@ -151,10 +150,16 @@ function show(next) {
 function enterPhase() {
   for (const section of document.querySelectorAll("section")) section.hidden = section.id !== "phase-" + state.phase;
   for (const node of document.querySelectorAll(".fingerprint")) node.textContent = state.fingerprint ?? "";
-  for (const form of document.forms) form.reset();
-  for (const id of ["thread", "spoken"]) $(id).replaceChildren();
+  const interrupted = state.phase === "closed" || state.phase === "stopped";
+  if (!interrupted && state.phase !== "open") dropDraft();
+  offerDraft(interrupted ? $("text").value : "");
+  $("stranded").hidden = !state.stranded;
+  $("left").hidden = !(state.phase === "forgotten" && state.folder);
+  $("left").textContent = $("left").hidden ? "" : `The folder ${state.folder}, which holds files that Lanternpost does not know`;
+  $("keep").textContent = state.phase === "forgetting" ? "Close" : "Keep it";
+  for (const id of ["begin", "unlock"]) $(id).reset();
+  for (const id of ["thread", "spoken", "lost", "waiting", "problems"]) $(id).replaceChildren();
   shown.clear();
-  setFiles([]);
   const reporters = state.reporters ?? [];
   // There is no default, or an answer to one reporter could go to all after a reload.
   $("for").replaceChildren(new Option("Choose…", ""), new Option("All the reporters", ""), ...reporters.map(name => new Option(name, name)));
@@ -166,6 +171,17 @@ function enterPhase() {
     withStorage(storage => storage.clear());
   }
   $("phase-" + state.phase).querySelector("[data-first], h1[tabindex]").focus({preventScroll: true});
+}
+
+function offerDraft(text) {
+  $("kept").textContent = text;
+  $("unsent").hidden = !text;
+}
+
+function dropDraft() {
+  $("text").value = "";
+  setFiles([]);
+  offerDraft("");
 }
 
 const undecided = () => !$("choice").hidden && $("for").selectedIndex < 1;
@@ -186,7 +202,7 @@ function showEntry(entry) {
   node.className = `card ${entry.letter ? "letter" : "reply"} ${entry.status}`;
   node.replaceChildren(...(entry.letter ? letterParts(entry) : replyParts(entry)).filter(Boolean));
   if (focused) (node.querySelector("button") ?? $("text")).focus({preventScroll: true});
-  shown.set(id, {entry, node});
+  shown.set(id, {entry, node, unseen: [0, 1]});
   if (entry.status !== before?.entry.status && entry.status !== "seen") $("spoken").textContent = statuses[entry.status] ?? "A reply has arrived.";
   for (const [id, {entry, node}] of shown) {
     if (shown.size <= mostShown) break;
@@ -220,8 +236,8 @@ function replyParts(reply) {
     element("h2", "row", element("span", "", heading), written && element("span", "soft", written)),
     words(reply.text),
     reply.rejected && soft(`For your safety this reply is not shown, since ${reply.rejected}.`),
-    reply.withdrawn && soft("The newsroom has deleted this reply."),
-    file && !reply.withdrawn && element("ul", "files", fileRow(file)),
+    reply.withdrawn && !file?.path && soft("The newsroom has deleted this reply."),
+    file && (!reply.withdrawn || file.path && file.name) && element("ul", "files", fileRow(file)),
     file?.path && soft(`It is on this computer, as ${file.path}`),
     toFetch && soft(`${sealed ? "Its name and sender show once it is saved. " : ""}No passphrase protects a saved file.`),
     toFetch && meter(),
@@ -242,14 +258,27 @@ function showProgress() {
   }
 }
 
-// acknowledgeReplies lets the newsroom delete them, so it waits until someone can be looking.
+// An item's unseen is the part of its height, from 0 to 1, that has yet to be on screen.
+const isUnread = ({entry, unseen: [from, to]}) => entry.status === "new" && from < to;
+
+// acknowledgeReplies lets the newsroom delete them, so it waits until every line of one has been on screen.
 function acknowledgeReplies() {
-  if (document.hidden) return;
-  for (const item of shown.values()) {
-    if (item.entry.status !== "new" || item.acknowledged) continue;
+  const fresh = [...shown.values()].filter(item => item.entry.status === "new");
+  const covered = 60; // by the sign of an unread reply
+  for (const item of document.hidden || $("confirm").open ? [] : fresh) {
+    const {top, height} = item.node.getBoundingClientRect(), [from, to] = item.unseen;
+    const first = -top / height, last = (innerHeight - covered - top) / height;
+    item.unseen = [first <= from ? Math.max(from, last) : from, last >= to ? Math.min(to, first) : to];
+    if (isUnread(item) || item.acknowledged) continue;
     item.acknowledged = true;
     call("POST", `replies/${item.entry.reply}/seen`).catch(() => item.acknowledged = false);
   }
+  $("unread").hidden = !fresh.some(isUnread);
+}
+
+function showUnread() {
+  const {node, unseen: [from]} = [...shown.values()].find(isUnread), {top, height} = node.getBoundingClientRect();
+  scrollBy(0, top + from * height - innerHeight / 10);
 }
 
 // Writing
@@ -278,6 +307,7 @@ function rewrite(letter) {
   if ($("draft").disabled) return;
   $("text").value = [$("text").value, letter.text].filter(Boolean).join("\n\n");
   if (letter.for) $("for").value = state.reporters.find(name => name.toLowerCase() === letter.for.toLowerCase());
+  else $("for").selectedIndex = 0;
   showReaders();
   complain($("compose"), letter.files ? "Add its files again before you send it." : "");
   $("text").focus();
@@ -307,7 +337,7 @@ onSubmit($("compose"), async () => {
   const form = new FormData();
   form.append("letter", JSON.stringify({key, text, for: $("for").value, files: files.map(file => file.name)}));
   for (const file of files) form.append("file", file, "file");
-  const queueing = call("POST", "letters?wait=false", form);
+  const attempt = crypto.randomUUID(), queueing = call("POST", "letters?wait=false&attempt=" + attempt, form);
   const setBusy = busy => {
     $("draft").disabled = $("send").hidden = busy;
     $("preparing").hidden = !busy;
@@ -316,12 +346,22 @@ onSubmit($("compose"), async () => {
   $("abort").onclick = queueing.abort;
   $("prepared").value = 0;
   setBusy(true);
-  const letter = await queueing.finally(() => setBusy(false));
+  // A request that has broken off may have queued its letter all the same, which only the program knows.
+  let failure;
+  const letter = await queueing.catch(error => {
+    if (error.code && error.code !== "stopped") throw error;
+    failure = error;
+    return call("DELETE", "attempts/" + attempt).catch(() => {
+      throw new Error("Lanternpost may have taken this message, and may still send it.");
+    });
+  }).finally(() => setBusy(false));
+  if (!letter.letter) throw failure;
+  if (state.phase !== "open") return;
   if (!shown.has(letter.letter)) showEntry(letter);
   showProgress();
+  if (failure && letter.status !== "saved") throw new Error(statuses[letter.status]);
   key = crypto.randomUUID();
-  $("text").value = "";
-  setFiles([]);
+  dropDraft();
   shown.get(letter.letter).node.querySelector(".status").scrollIntoView({block: "center"});
 });
 
@@ -331,8 +371,12 @@ onSubmit($("begin"), async () => {
 });
 onSubmit($("unlock"), () => call("POST", "open", {passphrase: $("passphrase").value}).finally(() => $("unlock").reset()));
 onSubmit($("erase"), async () => {
-  await call("POST", "forget");
-  show({phase: "forgotten"});
+  dropDraft();
+  if (state.phase === "stopped") {
+    withStorage(storage => storage.clear());
+    throw new Error("This page is now empty, but Lanternpost does not answer. If the conversation is still on this computer, start Lanternpost again to erase it.");
+  }
+  show(await call("POST", "forget"));
 });
 
 $("for").onchange = showReaders;
@@ -363,4 +407,8 @@ addEventListener("beforeunload", event => {
 });
 addEventListener("hashchange", () => location.reload()); // a new link was pasted
 document.addEventListener("visibilitychange", acknowledgeReplies);
+for (const type of ["scroll", "resize"]) addEventListener(type, acknowledgeReplies);
+new ResizeObserver(acknowledgeReplies).observe(document.body);
+$("confirm").onclose = acknowledgeReplies;
+$("unread").onclick = showUnread;
 follow();
