@@ -58,7 +58,7 @@ type vitalFile struct {
 	name    string
 	written atomic.Int64
 	// These belong to its one writer.
-	size, synced, filled int64
+	size, filled int64
 }
 
 func (f *vitalFile) Write(p []byte) (int, error) {
@@ -89,18 +89,13 @@ func (f *vitalFile) SyncData() error { return f.witnessed(f.File.SyncData) }
 
 func (f *vitalFile) witnessed(sync func() error) error {
 	length := f.written.Load()
-	withinFiller := length < f.filled
-	if !withinFiller && isLog(f.name) && length > logSlack && !f.disk.unsynced {
+	if length >= f.filled && isLog(f.name) && length > logSlack && !f.disk.unsynced {
 		f.fillAhead(length)
 	}
 	if err := sync(); err != nil || !isLog(f.name) && !isManifest(f.name) {
 		return err
 	}
-	from := f.synced
-	if f.synced = length; withinFiller && !hasSliver(from, length) {
-		return f.disk.untilItFits(func() error { return f.disk.witness.note(f.name, length) })
-	}
-	return f.disk.untilItFits(func() error { return f.disk.witness.synced(f.name, length, f.filled) })
+	return f.disk.untilItFits(func() error { return f.disk.witness.synced(f.name, length) })
 }
 
 // tableFile keeps to tableFloor. Pebble repeats a failed table for ever, which only helps a disk that is full.

@@ -6,8 +6,8 @@ import (
 )
 
 // A log is written over filler that has been synced ahead of it. A power cut leaves each sector of a write
-// either new or as it was, so a torn record shows filler, and a damaged one does not. That spares a commit
-// the witness's sync, and spares the log's own sync a change of the file's length.
+// either new or as it was, so a torn record shows filler, and a damaged one does not. That tells them apart
+// if the witness's file is lost, and spares the log's sync a change of the file's length.
 const (
 	// fillerWord has no byte that is a kind of chunk.
 	fillerWord  = "(unused)"
@@ -43,12 +43,6 @@ func showsFiller(offset int64, rest []byte, size int) bool {
 		at = end
 	}
 	return false
-}
-
-// hasSliver reports whether a write has so few bytes in its first or last sector that they could match the filler by chance.
-func hasSliver(from, to int64) bool {
-	const enough = 4
-	return sectorBytes-from%sectorBytes < enough || (to-1)%sectorBytes+1 < enough
 }
 
 // fillAhead does what the disk allows.

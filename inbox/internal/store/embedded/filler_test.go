@@ -26,7 +26,7 @@ func (d *powerDisk) synced() folder {
 	return left
 }
 
-func TestACommitMakesOneSync(t *testing.T) {
+func TestACommitSyncsItsLogAndTheWitness(t *testing.T) {
 	const commits = 2000
 	disk := newPowerDisk(t, nil)
 	db := disk.open()
@@ -35,7 +35,7 @@ func TestACommitMakesOneSync(t *testing.T) {
 	for range commits {
 		testkit.Must(0, put(t, db, "m", testkit.Random(2000)))
 	}
-	if syncs := disk.syncs.Load() - before; syncs < commits || syncs > commits*103/100 {
+	if syncs := disk.syncs.Load() - before; syncs < 2*commits || syncs > commits*203/100 {
 		t.Errorf("%d commits made %d syncs", commits, syncs)
 	}
 }
@@ -56,11 +56,12 @@ func TestTheLastWriteIsTornOrDamagedButNeverBoth(t *testing.T) {
 
 			log := after.newest(isLog)
 			begin, end := len(trimFiller(0, before[log])), len(trimFiller(0, after[log]))
-			if witnessed := decodeLengths(after[witnessName])[log] >= int64(end); witnessed != hasSliver(int64(begin), int64(end)) {
-				t.Fatalf("a write of [%d, %d) is witnessed: %t", begin, end, witnessed)
-			} else if witnessed {
+			if witnessed := decodeLengths(after[witnessName])[log]; witnessed < int64(end) {
+				t.Fatalf("a write of [%d, %d) is witnessed up to %d", begin, end, witnessed)
+			} else if sectorBytes-begin%sectorBytes < 4 || (end-1)%sectorBytes < 3 { // so few bytes may match the filler
 				continue
 			}
+			after[witnessName] = before[witnessName] // as it is until the write has been synced
 			for at := begin + padding(int64(begin), after[log][begin:]); at < end; at += 1 + (at-begin)/40 {
 				if isCutShort(log, int64(begin), flipped(after[log], at)[begin:]) {
 					t.Fatalf("a wrong bit at %d passes for a torn write of [%d, %d)", at, begin, end)
@@ -99,4 +100,29 @@ func TestAWriteThatHasBecomeFillerAgainIsNoticed(t *testing.T) {
 	killed, _ := savedFolders(t)
 	log := killed.newest(isLog)
 	wantWholeOrRefused(t, killed.with(log, fillerAt(0, len(killed[log]))), log)
+}
+
+func TestAnUnconfirmedWriteThatAPowerCutGarblesStopsNoStart(t *testing.T) {
+	disk := newPowerDisk(t, nil)
+	db := disk.open()
+	testkit.Must(0, put(t, db, "m1", []byte("a tip")))
+	before := disk.synced()
+	testkit.Must(0, put(t, db, "m2", make([]byte, 3*sectorBytes)))
+	log := before.newest(isLog)
+	written, confirmed := disk.synced()[log], len(trimFiller(0, before[log]))
+	testkit.Must(0, db.Close())
+	for sector := confirmed - confirmed%sectorBytes + sectorBytes; sector < len(trimFiller(0, written)); sector += sectorBytes {
+		garbled := before.with(log, bytes.Clone(written))
+		copy(garbled[log][sector:], bytes.Repeat([]byte{0xa5}, sectorBytes))
+		if db, err := garbled.disk(t).open(); err != nil || countRows(t, db) != 1 || db.Close() != nil {
+			t.Errorf("with the sector at %d garbled: %v", sector, err)
+		}
+
+		// An earlier release may have confirmed that write.
+		lagging := decodeLengths(before[witnessName])
+		lagging[log+filledSuffix] = int64(len(before[log]))
+		if _, err := garbled.with(witnessName, lagging.encode()).disk(t).open(); !errors.Is(err, ErrIncomplete) {
+			t.Errorf("with a witness that may lag: %v", err)
+		}
+	}
 }

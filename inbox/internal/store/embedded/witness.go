@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
@@ -24,8 +23,6 @@ const (
 	witnessName = "WITNESS"
 	// witnessBytes is the file's fixed size, so that it can be rewritten on a full disk.
 	witnessBytes = 2048
-	// witnessLag is how long the file may go unsynced. Until then, a write that the disk has dropped could pass for a torn one.
-	witnessLag = 100 * time.Millisecond
 	// A log that was closed ends with a trailer. Before that it may be padded to the end of a
 	// block. Both together are shorter than any record.
 	trailerBytes = 11
@@ -42,8 +39,8 @@ func fileNumber(name string) uint64 {
 	return number
 }
 
-// lengths says how much of each log and manifest is known to have been synced, and under
-// a log's name and filledSuffix, where its filler ends.
+// lengths says how much of each log and manifest is known to have been synced. An earlier release
+// let them lag, and noted where a log's filler ends, under its name and filledSuffix.
 type lengths map[string]int64
 
 const filledSuffix = " filled"
@@ -65,7 +62,7 @@ func decodeLengths(content []byte) (l lengths) {
 // witness keeps the lengths in a file. Pebble takes damage in a log or a manifest for a write that
 // a crash tore, opens without the rest, and deletes it. The witness tells the two apart.
 // It is written after each sync, so a crash may leave it behind the files, but never ahead.
-// A commit waits for its sync, unless the write lay within a log's filler, which tells nearly the same.
+// A commit waits for its sync, so nothing beyond its lengths was acknowledged.
 type witness struct {
 	files vfs.FS
 	dir   string
@@ -75,11 +72,6 @@ type witness struct {
 	mu      sync.Mutex
 	lengths lengths
 	file    vfs.File
-	lagging bool  // catchUp is due
-	failure error // of catchUp
-
-	syncing sync.Mutex // held by catchUp, which no commit waits for
-	closed  bool
 }
 
 // open checks the folder, and changes nothing if that is damaged.
@@ -178,7 +170,7 @@ func (w *witness) check() error {
 	return nil
 }
 
-// checkFiller fails unless a log has all its filler, and at most a torn write after its whole records.
+// checkFiller is for a length that may lag. It fails unless the log has all its filler, and at most a torn write after its whole records.
 func (w *witness) checkFiller(name string, whole int64) error {
 	path, filled := w.files.PathJoin(w.dir, name), w.lengths[name+filledSuffix]
 	if whole >= filled || w.file != nil { // once it is open, the lengths are exact, and a write may be under way
@@ -229,39 +221,11 @@ func withNumber[N ~uint64](newReader func(io.Reader, N) *record.Reader, file io.
 	return newReader(file, N(number))
 }
 
-// note writes a file's length, and has that synced within witnessLag.
-func (w *witness) note(name string, length int64) error {
+// synced saves a file's length. A commit waits for this, so no power cut can hide what was acknowledged.
+func (w *witness) synced(name string, length int64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.lengths[name] = length; !w.lagging {
-		w.lagging = true
-		time.AfterFunc(witnessLag, w.catchUp)
-	}
-	return errors.Join(w.failure, w.write())
-}
-
-func (w *witness) catchUp() {
-	w.syncing.Lock()
-	defer w.syncing.Unlock()
-	w.mu.Lock()
-	w.lagging = false
-	w.mu.Unlock()
-	if w.closed {
-		return
-	} else if err := w.file.SyncData(); err != nil && !IsFull(err) {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.failure = err
-	}
-}
-
-// synced saves a file's length and its filler's end. A commit waits for this, so no power cut can hide what was acknowledged.
-func (w *witness) synced(name string, length, filled int64) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.lengths[name] = length; filled > 0 {
-		w.lengths[name+filledSuffix] = filled
-	}
+	w.lengths[name] = length
 	return w.save()
 }
 
@@ -290,10 +254,8 @@ func (w *witness) save() error {
 }
 
 func (w *witness) close() error {
-	w.syncing.Lock()
-	defer w.syncing.Unlock()
-	if w.closed = true; w.file == nil {
+	if w.file == nil {
 		return nil
 	}
-	return errors.Join(w.file.SyncData(), w.file.Close())
+	return w.file.Close()
 }

@@ -16,7 +16,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -215,8 +214,6 @@ func TestAWriteThatTheDiskDroppedBeforeAPowerCutIsNoticed(t *testing.T) {
 		testkit.Must(0, put(t, db, "m1", []byte("a tip")))
 		before = afterPowerCut(disk)
 		testkit.Must(0, put(t, db, "m2", []byte("the last tip")))
-		time.Sleep(witnessLag)
-		synctest.Wait()
 		after = afterPowerCut(disk)
 		testkit.Must(0, db.Close())
 	})

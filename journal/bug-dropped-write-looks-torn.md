@@ -1,0 +1,16 @@
+# A confirmed write that the disk dropped could pass for a torn one
+
+Status: fixed
+
+**Found by** the model that listed the known bugs, by reading.
+
+**How it showed.** If the disk dropped a write that it had confirmed, and the power failed within 100 ms, the store opened silently without a message that it had called saved. And a sector that a power cut garbled stopped the start, even in a write that nobody had been told of.
+
+**Cause.** To [save a sync](bodies.md#one-sync), `WITNESS` was allowed to lag behind the log. So its length did not say what had been acknowledged.
+
+**Fix.** Every commit syncs `WITNESS` before it returns, and whatever lies beyond its length is ignored. The file of an earlier release may lag, and is judged as before.
+A disk that drops both writes leaves exactly an earlier store, which no store can notice. A garbled sector that also holds the end of a confirmed write is real damage, and still stops the start.
+
+**Tests.** `TestAWriteThatTheDiskDroppedBeforeAPowerCutIsNoticed`, which no longer waits before it cuts the power, and `TestAnUnconfirmedWriteThatAPowerCutGarblesStopsNoStart`.
+
+**Cost.** A commit of a lone store makes two syncs in place of one, or three in place of two if it has pieces.
