@@ -102,7 +102,7 @@ func (c *connection) sendAhead() error {
 	ch.mu.Lock()
 	hello, frames := ch.ahead(c)
 	ch.mu.Unlock()
-	err := WriteFrames(c.secure, append([]Frame{hello()}, frames...)...)
+	err := c.writeFrames(append([]Frame{hello()}, frames...))
 	if err == nil {
 		err = c.secure.(*earlySource).awaitHandshake()
 	}
