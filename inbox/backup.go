@@ -120,7 +120,7 @@ func (r *Remote) backUpShard(ctx context.Context, shard int, add func(string, []
 		page, err := r.backupPage(ctx, shard, id, number)
 		switch {
 		case errors.Is(err, ErrNotFound) && attempts < backupAttempts:
-			number, attempts = -1, attempts+1
+			id, number, attempts = rand.Int64(), -1, attempts+1
 			continue
 		case errors.Is(err, ErrNotFound):
 			return errors.New("its leader keeps changing, or it is written faster than the backup can be")

@@ -3,22 +3,23 @@
 package inbox
 
 import (
+	"crypto/tls"
 	"net"
 	"syscall"
 )
 
-// hasHungUp reports whether nothing is left to read from a connection but its end. It neither waits nor takes anything.
+// hasHungUp reports whether a connection's other end has closed it. It neither waits nor takes anything.
 func hasHungUp(conn net.Conn) (ended bool) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return false
 	}
 	raw, err := socket.SyscallConn()
 	if err == nil {
-		err = raw.Control(func(descriptor uintptr) {
-			n, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
-			ended = n == 0 && err == nil || err == syscall.ECONNRESET
-		})
+		err = raw.Control(func(descriptor uintptr) { ended = peerHasClosed(int(descriptor)) })
 	}
 	return ended || err != nil
 }

@@ -73,7 +73,7 @@ func (p BackupPage) Apply(ctx context.Context, db kv.DB) error {
 }
 
 // Backup returns a shard's pages, which must be asked for in order from 0 and under one random ID. After
-// ErrNotFound, which follows a change of leader too, begin again. ErrConflict means that another backup has begun.
+// ErrNotFound, which follows a change of leader too, begin again under another. ErrConflict means that another backup has begun.
 func (store *Store) Backup(ctx context.Context, shard int, id, page uint64) ([]byte, error) {
 	if shard < 0 || shard >= store.count {
 		return nil, fmt.Errorf("%w: the shards go from 1 to %d", ErrInvalid, store.count)
@@ -98,6 +98,11 @@ func (b *backupCall) on(ctx context.Context, s *shard) (err error) {
 	}
 	defer func() { err = s.nameHolder(ctx, err) }() // once the lane has its turn back
 	l := s.lanes[0]
+	if b.number == 0 { // a commit outwaits any that was given up, and shows that the caller still wants to end another's backup
+		if err := l.change(ctx, operation{}, func(*txn) {}); err != nil {
+			return err
+		}
+	}
 	select {
 	case l.turn <- struct{}{}:
 		defer func() { <-l.turn }()
@@ -111,7 +116,9 @@ func (b *backupCall) on(ctx context.Context, s *shard) (err error) {
 }
 
 func (l *lane) backupPage(ctx context.Context, id, number uint64) ([]byte, error) {
-	if number == 0 {
+	if l.unresolved {
+		return nil, errBackupBroken
+	} else if number == 0 && (l.backup == nil || l.backup.id != id) { // a late copy of the call must not begin it anew
 		l.backup = &backup{id: id, next: key{1}}
 	}
 	b := l.backup
@@ -148,9 +155,10 @@ func backlogOf(row kv.Pair) int { return rowOverhead + len(row.Key) + len(row.Va
 // backUp follows each transaction. One whose fate is unknown ends the backup.
 func (l *lane) backUp(t *txn, failure error) {
 	b := l.backup
+	l.unresolved = errors.Is(failure, kv.ErrUnavailable) || l.unresolved && failure != nil
 	switch {
 	case b == nil:
-	case errors.Is(failure, kv.ErrUnavailable) || b.backlog > backupBacklog || l.Uptime()-b.askedAt > backupPatience:
+	case l.unresolved || b.backlog > backupBacklog || l.Uptime()-b.askedAt > backupPatience:
 		l.backup = nil
 	case failure == nil:
 		for _, write := range t.writes {

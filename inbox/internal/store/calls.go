@@ -11,7 +11,8 @@ import (
 	"lanternpost/internal/message"
 )
 
-// A call is one operation on one shard, with its arguments and its results. Unless it has a ticket, it must be safe to repeat.
+// A call is one operation on one shard, with its arguments and its results. Unless it has a ticket, a repeat
+// must touch nothing that has come since its first attempt.
 type call interface {
 	// request and answer list the arguments and the results. A later version may add to their ends.
 	request(*codec)
@@ -65,7 +66,9 @@ func (store *Store) do(ctx context.Context, index int, c call) error {
 		lead, err := store.replicas.Router.Await(ctx, index, deadline)
 		if err != nil {
 			return err
-		} else if err = callAt(ctx, lead, c); !isInterruption(err) || lead == last && time.Now().After(deadline) {
+		} else if err = callAt(ctx, lead, c); !isInterruption(err) {
+			return err
+		} else if lead == last && lead == store.replicas.Router.Lead(index) && time.Now().After(deadline) {
 			return err
 		} else if err := lead.Pause(ctx); err != nil {
 			return err
@@ -95,7 +98,7 @@ func callAt(ctx context.Context, lead *route.Lead, c call) error {
 	if writeRequest(out, c); len(out.data) > route.MaxBody {
 		return message.ErrTooLarge
 	}
-	answer, err := lead.Call(ctx, c.shape(), out.data)
+	answer, err := lead.Call(ctx, c.shape(), out.data, func() bool { return callerGone(ctx) != nil })
 	if err != nil {
 		return err
 	}

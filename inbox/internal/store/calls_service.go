@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 
 	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/message"
@@ -53,13 +52,14 @@ func (r *Ref) fields(c *codec) {
 }
 
 type nextCall struct {
+	ticket
 	consumer consumer
 	step     Step
 	entriesResult
 }
 
 func (n *nextCall) on(ctx context.Context, s *shard) (err error) {
-	n.page, err = s.next(ctx, n.consumer, n.step)
+	n.page, err = s.next(ctx, n.ticket, n.consumer, n.step)
 	return err
 }
 
@@ -75,36 +75,40 @@ func (n *nextCall) request(c *codec) {
 	many(c, &n.step.Ack, (*Ref).fields)
 	c.flags(&n.step.Delete, &n.step.Small)
 	numbers(c, &n.step.Shard, &n.step.Limit)
+	n.addedTicket(c)
 }
 
 type skipCall struct {
 	plainCall
+	ticket
 	consumer consumer
 	through  Place
 }
 
 func (k *skipCall) on(ctx context.Context, s *shard) error {
-	for {
-		if err := s.skip(ctx, k.consumer, k.through); !errors.Is(err, errReconnected) {
-			return err
-		}
-	}
+	return s.skip(ctx, k.ticket, k.consumer, k.through)
 }
 
 func (k *skipCall) request(c *codec) {
 	characters(&k.consumer, c)
 	numbers(c, &k.through)
+	k.addedTicket(c)
 }
 
 type dropConsumerCall struct {
 	plainCall
+	ticket
 	consumer consumer
 }
 
 func (d *dropConsumerCall) on(ctx context.Context, s *shard) error {
-	return s.dropConsumer(ctx, d.consumer)
+	return s.dropConsumer(ctx, d.ticket, d.consumer)
 }
-func (d *dropConsumerCall) request(c *codec) { characters(&d.consumer, c) }
+
+func (d *dropConsumerCall) request(c *codec) {
+	characters(&d.consumer, c)
+	d.addedTicket(c)
+}
 
 type readStreamCall struct {
 	stream message.StreamID
@@ -220,17 +224,19 @@ func (d *deleteCall) request(c *codec) {
 
 type emptyStreamCall struct {
 	plainCall
+	ticket
 	stream       message.StreamID
 	keepMessages bool
 }
 
 func (e *emptyStreamCall) on(ctx context.Context, s *shard) error {
-	return s.emptyStream(ctx, e.stream, e.keepMessages)
+	return s.emptyStream(ctx, e.ticket, e.stream, e.keepMessages)
 }
 
 func (e *emptyStreamCall) request(c *codec) {
 	c.array(e.stream[:])
 	c.flags(&e.keepMessages)
+	e.addedTicket(c)
 }
 
 type banCall struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -138,23 +139,28 @@ func (store *Store) Skip(ctx context.Context, name string, through Place) error 
 	return together(store.count, func(i int) error { return store.do(ctx, i, &skipCall{consumer: c, through: through}) })
 }
 
-func (s *shard) skip(ctx context.Context, c consumer, through Place) error {
-	settled, err := s.settle(ctx)
-	if err != nil || through == 0 {
-		return err
+func (s *shard) skip(ctx context.Context, k ticket, c consumer, through Place) error {
+	for bound := through; ; {
+		settled, err := s.settle(ctx)
+		if err != nil || through == 0 {
+			return err
+		}
+		bound = min(bound, settled.through) // so that another try passes nothing newer
+		_, err = transact(ctx, c.lane(s), operation{expect: []key{c.key(s.names.Load())}}, func(t *txn) (any, error) {
+			if !s.stillHolds(settled) {
+				return nil, errReconnected
+			}
+			acked := t.acked(c)
+			foreign := settled.through < beforeOldCursors && beforeOldCursors <= through && through < afterOldCursors && !t.wasUpgraded()
+			if bound > 0 && !foreign {
+				acked.add(1, bound)
+			}
+			return nil, t.onceOnly(k, func() error { return t.setAcked(c, acked) })
+		})
+		if !errors.Is(err, errReconnected) {
+			return err
+		}
 	}
-	_, err = transact(ctx, c.lane(s), operation{expect: []key{c.key(s.names.Load())}}, func(t *txn) (any, error) {
-		if !s.stillHolds(settled) {
-			return nil, errReconnected
-		}
-		acked := t.acked(c)
-		foreign := settled.through < beforeOldCursors && beforeOldCursors <= through && through < afterOldCursors && !t.wasUpgraded()
-		if settled.through > 0 && !foreign {
-			acked.add(1, min(through, settled.through))
-		}
-		return nil, t.setAcked(c, acked)
-	})
-	return err
 }
 
 // DropConsumer forgets what a consumer has acknowledged. It is no error if there is none of that name.
@@ -166,9 +172,13 @@ func (store *Store) DropConsumer(ctx context.Context, name string) error {
 	return together(store.count, func(i int) error { return store.do(ctx, i, &dropConsumerCall{consumer: c}) })
 }
 
-func (s *shard) dropConsumer(ctx context.Context, c consumer) error {
-	return c.lane(s).change(ctx, operation{}, func(t *txn) {
-		t.delete(c.key(t.names))
-		t.notices = append(t.notices, notice{kind: noticeLog}) // a call that waits under this name has more to give
+func (s *shard) dropConsumer(ctx context.Context, k ticket, c consumer) error {
+	_, err := transact(ctx, c.lane(s), operation{}, func(t *txn) (any, error) {
+		return nil, t.onceOnly(k, func() error {
+			t.delete(c.key(t.names))
+			t.notices = append(t.notices, notice{kind: noticeLog}) // a call that waits under this name has more to give
+			return nil
+		})
 	})
+	return err
 }

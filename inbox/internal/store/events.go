@@ -82,7 +82,7 @@ func (s *shard) announce(ctx context.Context, text string) error {
 	if len(text) > MaxAnnouncement {
 		return fmt.Errorf("%w: an announcement has at most %d bytes", ErrInvalid, MaxAnnouncement)
 	}
-	return s.lanes[0].change(ctx, operation{}, func(t *txn) {
+	return s.lanes[0].change(ctx, operation{harmless: true}, func(t *txn) {
 		t.notices = append(t.notices, notice{kind: noticeText, text: []byte(text)})
 	})
 }

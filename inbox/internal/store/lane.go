@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
@@ -32,6 +33,8 @@ type operation struct {
 	chat       bool              // its messages are small, however many
 	only       *message.StreamID // if set, it changes no row but this stream's own, unless it asks for all lanes
 	looks      bool              // it will hardly ever write
+	harmless   bool              // it may be made however late, since no reader sees what it writes
+	forwarded  *route.Call       // if it needs its caller, and that is at another machine
 	apply      func(*txn)
 	done       chan error
 	queued     time.Time
@@ -51,6 +54,7 @@ type lane struct {
 	lastWriter *snapshot // of the last commit that wrote, or nil if one has failed since
 	owed       []notice  // for commits that failed, and may yet have taken effect
 	backup     *backup   // or nil
+	unresolved bool      // the last commit failed, and may yet take effect
 	upgraded   key       // where the upgrade goes on
 	unwritten  int64     // what open spools are yet to write, if the disk is this process's own
 }
@@ -75,6 +79,9 @@ func transact[T any](ctx context.Context, l *lane, op operation, apply func(*txn
 		refusal   error
 		leftovers bool
 	}{operation: op}
+	if op.needsCaller() {
+		call.forwarded, _ = ctx.Value(forwardedKey{}).(*route.Call)
+	}
 	call.apply = func(t *txn) {
 		before := t.leftovers
 		if call.result, call.refusal = *new(T), call.abandoned(ctx); call.refusal == nil {
@@ -268,6 +275,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation, p *pipeli
 	var now sight
 	expect := l.expectedBy(group)
 	err = l.db.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+		confirmCallers(ctx, group)
 		read := &snapshot{ctx: ctx, from: tx, shared: l.db.Shared(), values: make(map[string][]byte, len(expect))}
 		read.add(expect, tx.Expected)
 		now.instance, l.unbroken = tx.Instance, l.unbroken && !tx.Interrupted

@@ -89,10 +89,8 @@ func (t *txn) refillNewest(s *stream) {
 		}
 	}
 	prefix := in(tableIndex).id(s.alias)
-	for page := t.scan(prefix, prefix.end(), maxGroup); len(page) > 0; page = t.scan(after(page[len(page)-1].Key), prefix.end(), maxGroup) {
-		for _, pair := range page {
-			consider(pair.Key)
-		}
+	for _, k := range t.keysUnder(prefix) {
+		consider(k)
 	}
 	for _, pair := range t.writes {
 		if len(pair.Key) > len(prefix) && slices.Equal(pair.Key[:len(prefix)], prefix) {

@@ -90,7 +90,7 @@ func (step Step) check(shards int) error {
 }
 
 // next takes a step at once. Its refs are all the shard's own, and with a limit of 0 it reads nothing.
-func (s *shard) next(ctx context.Context, c consumer, step Step) ([]Entry, error) {
+func (s *shard) next(ctx context.Context, k ticket, c consumer, step Step) ([]Entry, error) {
 	refs := sortRefs(step.Ack)
 	if step.Delete {
 		if err := s.deleteAll(ctx, refs); err != nil {
@@ -110,7 +110,7 @@ func (s *shard) next(ctx context.Context, c consumer, step Step) ([]Entry, error
 				return nil, err
 			}
 		}
-		found, err := s.review(ctx, c, refs, step, settled)
+		found, err := s.review(ctx, k, c, refs, step, settled)
 		switch {
 		case errors.Is(err, errReconnected):
 			continue
@@ -137,7 +137,7 @@ func (s *shard) next(ctx context.Context, c consumer, step Step) ([]Entry, error
 }
 
 // review makes the one transaction of a step. Without refs it writes nothing, and holds up no lane.
-func (s *shard) review(ctx context.Context, c consumer, refs sortedRefs, step Step, settled *settlement) (*review, error) {
+func (s *shard) review(ctx context.Context, k ticket, c consumer, refs sortedRefs, step Step, settled *settlement) (*review, error) {
 	l, op := c.lane(s), operation{expect: []key{c.key(s.names.Load())}, bytes: bulkSize, looks: len(refs) == 0}
 	if op.looks {
 		l = s.onlooker
@@ -159,6 +159,6 @@ func (s *shard) review(ctx context.Context, c consumer, refs sortedRefs, step St
 		if t.note(r.err); op.looks {
 			return r, nil
 		}
-		return r, t.setAcked(c, r.acked)
+		return r, t.onceOnly(k, func() error { return t.setAcked(c, r.acked) })
 	})
 }

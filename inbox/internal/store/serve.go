@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"sync"
 
@@ -33,7 +34,7 @@ func (s *shard) Serve(calls []*route.Call) {
 		} else if j, may := c.(joiner); may && j.joins() {
 			group = append(group, joined{j, from})
 		} else {
-			others.Go(func() { respond(from, c, c.on(from.Context, s)) })
+			others.Go(func() { respond(from, c, c.on(context.WithValue(from.Context, forwardedKey{}, from), s)) })
 		}
 	}
 	if len(group) > 0 {

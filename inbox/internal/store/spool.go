@@ -150,7 +150,7 @@ func (s *shard) discardSpools(ctx context.Context, prefix keyBuilder, givenUp fu
 }
 
 func (s *shard) discard(ctx context.Context, id message.StreamID, body BodyID) error {
-	return s.update(ctx, id, operation{expect: []key{spoolKey(s.alias(id), body)}}, func(t *txn, stream *stream) error {
+	return s.update(ctx, id, operation{harmless: true, expect: []key{spoolKey(s.alias(id), body)}}, func(t *txn, stream *stream) error {
 		t.discard(stream, body)
 		return nil
 	})

@@ -36,7 +36,7 @@ type renewCall struct{ discardCall }
 
 func (r *renewCall) on(ctx context.Context, s *shard) error {
 	body := r.body
-	return s.update(ctx, r.stream, operation{chat: true}, func(t *txn, stream *stream) error {
+	return s.update(ctx, r.stream, operation{chat: true, harmless: true}, func(t *txn, stream *stream) error {
 		record, found := load[spoolRecord](t, spoolKey(stream.alias, body))
 		if found && apart(t.earliest, record.Renewed) >= renewInterval/2 { // a repeat of the call writes nothing
 			record.Renewed = t.leaseStart()

@@ -23,6 +23,13 @@ func (k *ticket) ticketFields(c *codec) {
 	c.flags(&k.again)
 }
 
+// addedTicket ends a request that had no ticket in an earlier release.
+func (k *ticket) addedTicket(c *codec) {
+	if !c.ended() {
+		k.ticketFields(c)
+	}
+}
+
 // ownTicket is how a call that embeds one is known.
 func (k *ticket) ownTicket() *ticket { return k }
 
@@ -57,10 +64,15 @@ func (t *txn) once(k ticket, count int, change func(i int) (Ref, error)) []Resul
 	return results
 }
 
+// onceOnly is once, for one change without a result.
+func (t *txn) onceOnly(k ticket, change func() error) error {
+	return t.once(k, 1, func(int) (Ref, error) { return Ref{}, change() })[0].Err
+}
+
 // updateOnce is update, under a ticket.
 func (s *shard) updateOnce(ctx context.Context, k ticket, id message.StreamID, op operation, apply func(*txn, *stream) error) error {
 	return s.update(ctx, id, op, func(t *txn, stream *stream) error {
-		return t.once(k, 1, func(int) (Ref, error) { return Ref{}, apply(t, stream) })[0].Err
+		return t.onceOnly(k, func() error { return apply(t, stream) })
 	})
 }
 

@@ -46,6 +46,7 @@ func (store *Store) DropToken(ctx context.Context, token Token) error {
 // tokensCall only reads, if both of its tokens are zero.
 type tokensCall struct {
 	smallCall
+	ticket
 	add, revoke Token
 	tokens      tokensRecord
 }
@@ -53,28 +54,46 @@ type tokensCall struct {
 func (k *tokensCall) request(c *codec) {
 	k.add.fields(c)
 	k.revoke.fields(c)
+	k.addedTicket(c)
 }
 
 func (k *tokensCall) answer(c *codec) { k.tokens.fields(c) }
 
 func (k *tokensCall) on(ctx context.Context, s *shard) (err error) {
-	add, revoke, row := k.add, k.revoke, key(in(tableTokens))
-	k.tokens, err = transact(ctx, s.lanes[0], operation{expect: []key{row}}, func(t *txn) (tokensRecord, error) {
-		tokens, _ := load[tokensRecord](t, row)
-		switch {
-		case slices.Contains(tokens, revoke):
-			tokens = slices.DeleteFunc(tokens, func(t Token) bool { return t == revoke })
-		case add == Token{} || slices.Contains(tokens, add):
-			return tokens, nil
-		case slices.ContainsFunc(tokens, func(t Token) bool { return t.Name == add.Name }):
-			return nil, fmt.Errorf("%w: a token has that name already, so revoke it first", ErrInvalid)
-		case len(tokens) >= MaxTokens:
-			return nil, fmt.Errorf("%w: an inbox has at most %d tokens", ErrInvalid, MaxTokens)
-		default:
-			tokens = append(tokens, add)
+	own, add, revoke := k.ticket, k.add, k.revoke
+	op := operation{expect: []key{in(tableTokens)}, looks: add == Token{} && revoke == Token{}}
+	k.tokens, err = transact(ctx, s.lanes[0], op, func(t *txn) (_ tokensRecord, err error) {
+		if add != (Token{}) {
+			err = t.onceOnly(own, func() error { return t.addToken(add) })
+		} else {
+			t.dropToken(revoke)
 		}
-		t.save(row, &tokens)
-		return tokens, nil
+		return t.tokens(), err
 	})
 	return err
+}
+
+func (t *txn) tokens() tokensRecord {
+	tokens, _ := load[tokensRecord](t, in(tableTokens))
+	return tokens
+}
+
+func (t *txn) addToken(token Token) error {
+	switch tokens := t.tokens(); {
+	case slices.Contains(tokens, token):
+	case slices.ContainsFunc(tokens, func(other Token) bool { return other.Name == token.Name }):
+		return fmt.Errorf("%w: a token has that name already, so revoke it first", ErrInvalid)
+	case len(tokens) >= MaxTokens:
+		return fmt.Errorf("%w: an inbox has at most %d tokens", ErrInvalid, MaxTokens)
+	default:
+		t.save(in(tableTokens), new(append(tokens, token)))
+	}
+	return nil
+}
+
+func (t *txn) dropToken(token Token) {
+	tokens := t.tokens()
+	if i := slices.Index(tokens, token); i >= 0 {
+		t.save(in(tableTokens), new(slices.Delete(tokens, i, i+1)))
+	}
 }

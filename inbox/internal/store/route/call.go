@@ -34,6 +34,7 @@ type awaited struct {
 	budget *semaphore.Weighted
 	cost   int64
 	places *semaphore.Weighted // its lead's, if it has one of those
+	wanted func() bool
 }
 
 func (a awaited) leavePlace() {
@@ -44,9 +45,11 @@ func (a awaited) leavePlace() {
 
 // Call returns the leader's answer to a request. After an error, the leader may or may not have acted on it.
 // Either way, a machine that still serves the call lets it return before it begins a repeat.
-func (l *Lead) Call(ctx context.Context, shape Shape, request []byte) ([]byte, error) {
+// left, unless it is nil, says at once whether the caller has gone though ctx has yet to end.
+func (l *Lead) Call(ctx context.Context, shape Shape, request []byte, left func() bool) ([]byte, error) {
 	s := l.session
-	call := awaited{make(chan []byte, 1), s.lines[shape.Class].budget, min(int64(callCost+len(request)+shape.Answer), budgets[shape.Class]), nil}
+	wanted := func() bool { return ctx.Err() == nil && l.ctx.Err() == nil && (left == nil || !left()) }
+	call := awaited{make(chan []byte, 1), s.lines[shape.Class].budget, min(int64(callCost+len(request)+shape.Answer), budgets[shape.Class]), nil, wanted}
 	if shape.Firm && shape.Class == Chat {
 		if err := l.acquire(ctx, l.places, 1); err != nil {
 			return nil, err
@@ -105,9 +108,10 @@ type Call struct {
 	Context context.Context
 	Request []byte
 
-	session *session
-	class   Class
-	number  uint64
+	session  *session
+	class    Class
+	number   uint64
+	unwanted bool // belongs to the caller of Confirm
 }
 
 // Answer must be called once.

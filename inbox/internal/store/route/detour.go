@@ -38,10 +38,15 @@ func (p *peer) tendLink() {
 	if p.session != nil && p.session.answered && p.session.silence < silentTicks {
 		return
 	}
+	p.detour = p.wayAfter(p.detour)
+}
+
+// wayAfter returns the next machine whose link works, which may be the peer itself. If there is none, it returns the peer.
+func (p *peer) wayAfter(way int) int {
 	for range p.peers {
-		if p.detour = (p.detour + 1) % len(p.peers); p.detour != p.self && p.peers[p.detour].isLinked() {
-			return
+		if way = (way + 1) % len(p.peers); way != p.self && p.peers[way].isLinked() {
+			return way
 		}
 	}
-	p.detour = p.place
+	return p.place
 }

@@ -158,7 +158,9 @@ func (p *peer) read(class Class, h header, items []byte) {
 		return
 	}
 	if s := p.session; s != nil && s.name == h.name {
-		if !s.read(class, h, items) {
+		if h.sent == aside {
+			s.readAside(h.received, items)
+		} else if !s.read(class, h, items) {
 			p.startAgain()
 		}
 	} else if !p.greets() {
@@ -178,6 +180,9 @@ func (p *peer) beginSession(n name) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.session = newSession(p, n)
+	for class := range Classes {
+		p.session.queue(class, item{kind: kindTakesQuestions})
+	}
 	p.session.sendClaims()
 }
 

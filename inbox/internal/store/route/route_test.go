@@ -114,7 +114,7 @@ func (n *network) call(ctx context.Context, from int, shape Shape, request []byt
 	if err != nil {
 		return nil, err
 	}
-	return lead.Call(ctx, shape, request)
+	return lead.Call(ctx, shape, request, nil)
 }
 
 func TestUnderLossCallsGetTheirOwnAnswersAndNoNewsIsMissedInSilence(t *testing.T) {

@@ -1,0 +1,34 @@
+package inbox
+
+import (
+	"crypto/tls"
+	"net"
+	"testing"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// Nothing reads the caller's closing alert, as in a process that has hung.
+func TestACallerInTLSIsSeenToHangUp(t *testing.T) {
+	t.Parallel()
+	identity := keys.Generate()
+	listener := must(tls.Listen("tcp", "127.0.0.1:0", must(message.ServerTLS(identity))))
+	defer listener.Close()
+	raw, callers := must(net.Dial("tcp", listener.Addr().String())), make(chan net.Conn)
+	go func() {
+		caller := must(message.Handshake(t.Context(), raw, identity.ID()))
+		must(caller.Write([]byte("a request")))
+		callers <- caller
+	}()
+	served := must(listener.Accept()).(*tls.Conn)
+	defer served.Close()
+	check(served.Handshake())
+	if caller := <-callers; hasHungUp(served) {
+		t.Fatal("a caller that waits has hung up")
+	} else {
+		check(caller.Close())
+	}
+	testkit.Eventually(t, "the hang-up", func() bool { return hasHungUp(served) })
+}
