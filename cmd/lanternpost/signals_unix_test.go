@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"syscall"
 	"testing"
 	"time"
@@ -54,7 +55,10 @@ func TestAHangUpLetsACommandTidyUp(t *testing.T) {
 	n, address, _ := ownInbox(t)
 	command := n.command("send", "--to", address, "--wait", "tip")
 	output := bufio.NewReader(testkit.Must(command.StderrPipe()))
+	caught := make(chan os.Signal, 1)
+	signal.Notify(caught, syscall.SIGHUP) // a child inherits an ignored signal, as under nohup, but not a caught one
 	n.check(command.Start())
+	signal.Stop(caught)
 	for !bytes.Contains(testkit.Must(output.ReadBytes('\n')), []byte("Waiting")) {
 	}
 	n.check(command.Process.Signal(syscall.SIGHUP))
