@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/base/kv"
 )
@@ -18,7 +19,37 @@ import (
 // isDamage reports whether a read met a block that is wrong, or that the disk cannot return.
 func isDamage(err error) bool {
 	failure, ok := errors.AsType[*fs.PathError](err)
-	return pebble.IsCorruptionError(err) || ok && failure.Op == "read" && errors.Is(err, syscall.EIO)
+	return pebble.IsCorruptionError(err) || ok && failure.Op == "read" && !errors.Is(err, fs.ErrClosed)
+}
+
+// Open implements vfs.FS.
+func (d *disk) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(path, options...)
+	if err != nil || !isTable(path) {
+		return file, err
+	}
+	return readTable{file}, nil
+}
+
+// readTable has Pebble take any read that fails, such as one past the end, for damage.
+type readTable struct{ vfs.File }
+
+func (f readTable) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if err != nil {
+		err = fmt.Errorf("%w: %s", pebble.ErrCorruption, err.Error())
+	}
+	return n, err
+}
+
+// refusedByPebble returns the error of an opening. Pebble does not mark all that it finds wrong
+// with its files, so all counts as damage but the system's own refusals.
+func refusedByPebble(dir string, err error) error {
+	_, bySystem := errors.AsType[syscall.Errno](err)
+	if IsFull(err) || errors.Is(err, fs.ErrPermission) || bySystem && !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return damaged(dir, fmt.Sprintf("has a file that is wrong or missing (%v)", firstLine(err)))
 }
 
 // asDamage turns the error of a read that met damage into a kv.ErrDamaged.

@@ -106,7 +106,7 @@ func open(files vfs.FS, dir string, memory int64, unsynced bool, logger *slog.Lo
 		err = d.use(d.surveyPieces)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), d.Close())
+		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, asDamage(err)), d.Close())
 	}
 	if d.disk.witness.unchecked {
 		logger.Warn("the store was not stopped cleanly and has no " + witnessName + ", so if its files have been cut short since, the last messages are lost; the sources are then told")

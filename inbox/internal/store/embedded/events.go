@@ -44,7 +44,6 @@ func (d *disk) logDamage(path string) {
 
 func (d *database) compactionEnded(info pebble.CompactionInfo) {
 	d.reshaped.Store(true)
-	d.fences.noteUnreadable(info)
 	d.jam.notice(info)
 }
 

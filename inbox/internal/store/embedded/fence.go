@@ -2,9 +2,6 @@ package embedded
 
 import (
 	"bytes"
-	"errors"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,21 +23,6 @@ type fences struct {
 	mu    sync.Mutex
 	keys  [][]byte    // in order
 	added atomic.Bool // since prepareFenced
-}
-
-// noteUnreadable fences a table that the disk cannot return, which Pebble does not report as damaged.
-func (f *fences) noteUnreadable(info pebble.CompactionInfo) {
-	failure, ok := errors.AsType[*fs.PathError](info.Err)
-	if !ok || !isDamage(failure) {
-		return
-	}
-	for _, level := range info.Input {
-		for _, table := range level.Tables {
-			if filepath.Base(failure.Path) == table.FileNum.String()+".sst" {
-				f.surround(table.Smallest.UserKey, table.Largest.UserKey)
-			}
-		}
-	}
 }
 
 func (f *fences) surround(first, last []byte) {

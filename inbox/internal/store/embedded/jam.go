@@ -79,7 +79,7 @@ func (d *database) openPebble() (*pebble.DB, error) {
 	for {
 		db, err := pebble.Open(d.disk.dir, options)
 		if err != nil {
-			return nil, err
+			return nil, refusedByPebble(d.disk.dir, err)
 		}
 		depth := sublevels(db)
 		if depth < options.L0StopWritesThreshold-maxSublevels/4 {

@@ -33,6 +33,12 @@ type pieces struct {
 // beforeLogWrite makes durable all that the log may be about to name.
 func (p *pieces) beforeLogWrite() { p.Sync(p.named.Load()) }
 
+func (p *pieces) endedBytes() int {
+	p.placing.Lock()
+	defer p.placing.Unlock()
+	return len(p.ended) * slots.Size
+}
+
 func (p *pieces) close() error {
 	if p.File == nil {
 		return nil
@@ -54,8 +60,11 @@ func (d *database) surveyPieces(db *pebble.DB) error {
 		return true
 	})
 	if info.Size() < needed {
-		return damaged(p.path, fmt.Sprintf("has only %d of its %d bytes", info.Size(), needed))
-	} else if !errors.Is(err, kv.ErrDamaged) {
+		if err := d.makeUpPieces(info.Size(), needed); err != nil {
+			return err
+		}
+	}
+	if !errors.Is(err, kv.ErrDamaged) {
 		return err
 	}
 	p.unsurveyed = err
@@ -64,6 +73,17 @@ func (d *database) surveyPieces(db *pebble.DB) error {
 		p.Hold(slot)
 	}
 	return nil
+}
+
+// makeUpPieces lengthens a file that has lost its end, so that only the bodies which were there fail.
+// A replica is better refilled, and an empty file has probably been left out of a copy.
+func (d *database) makeUpPieces(size, needed int64) error {
+	p := &d.disk.pieces
+	if d.disk.unsynced || size == 0 {
+		return damaged(p.path, fmt.Sprintf("has only %d of its %d bytes", size, needed))
+	}
+	d.disk.logDamage(p.path)
+	return p.Lengthen(needed)
 }
 
 // eachOwner goes down through those in [from, to), for as long as use wants. It may not keep their keys.

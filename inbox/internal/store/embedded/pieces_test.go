@@ -171,19 +171,21 @@ func TestDamagedOwnersFreeNoSlot(t *testing.T) {
 }
 
 // Lengthening it is the step of "A damaged store" in docs/database.md.
-func TestAShortFileOfPiecesIsRefusedUntilItIsLengthened(t *testing.T) {
+func TestAShortFileOfPiecesFailsOnlyWhatItHasLost(t *testing.T) {
 	disk := newDisk(t, 1<<30)
 	db := testkit.Must(disk.open())
 	values := putPieces(t, db, 2)
 	testkit.Must(0, db.Close())
 	f := folderOf(disk)
 	short := bytes.Clone(f[piecesName][:2*kv.PieceBytes-100])
-	for _, content := range [][]byte{nil, short} {
-		if _, err := f.with(piecesName, content).disk(t).open(); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("%s has only %d of its 131072", piecesName, len(content))) {
-			t.Fatalf("opening gave %v", err)
-		}
+	if _, err := f.with(piecesName, nil).disk(t).open(); err == nil || !strings.Contains(err.Error(), piecesName+" has only 0 of its 131072") {
+		t.Fatalf("opening without the file gave %v", err)
 	}
-	db = testkit.Must(f.with(piecesName, resized(short, 131072)).disk(t).open())
+	replica := f.with(piecesName, short).disk(t)
+	if _, err := OpenUnsynced(replica, replica.dir, MaxMemory, slog.New(slog.DiscardHandler)); !strings.Contains(fmt.Sprint(err), fmt.Sprintf("%s has only %d of its 131072", piecesName, len(short))) {
+		t.Fatalf("opening a replica gave %v", err)
+	}
+	db = testkit.Must(f.with(piecesName, short).disk(t).open())
 	defer db.Close()
 	wantPieces(t, db, values[:1])
 	if _, err := db.Get(t.Context(), keyOfPiece(1)); !errors.Is(err, kv.ErrDamaged) {

@@ -17,6 +17,9 @@ import (
 // ReplicaFolder is where a store's folder keeps all its data once it is one of several replicas. Open refuses such a folder.
 const ReplicaFolder = "replica"
 
+// maxEndedBytes bounds the slots that wait for a sync while new pieces take others, as when a whole copy replaces them all.
+const maxEndedBytes = 4 << 20
+
 var errReplica = errors.New("it is a replica, which can run only with its peers")
 
 // Unsynced is a database whose writes are kept safe by another log. A crash may undo its last
@@ -38,6 +41,11 @@ func OpenUnsynced(files vfs.FS, dir string, memory int64, logger *slog.Logger) (
 
 // Apply makes writes in their order. It takes keys that are in no table, too.
 func (u *Unsynced) Apply(writes []kv.Pair) error {
+	if u.db.disk.pieces.endedBytes() >= maxEndedBytes && slices.ContainsFunc(writes, func(w kv.Pair) bool { return isPieceKey(w.Key) && fillsASlot(w.Value) }) {
+		if err := u.Sync(); err != nil {
+			return err
+		}
+	}
 	u.cached.Lock()
 	defer u.cached.Unlock()
 	return u.db.write(writes, pebble.NoSync)

@@ -55,6 +55,12 @@ func Open(files vfs.FS, path string) (*File, error) {
 // Close does not sync.
 func (f *File) Close() error { return f.file.Close() }
 
+// Lengthen adds zeros to a file that is shorter than size.
+func (f *File) Lengthen(size int64) error {
+	_, err := f.file.WriteAt([]byte{0}, size-1)
+	return err
+}
+
 // Usage returns how many slots are held, and how many the file has.
 func (f *File) Usage() (held, all Slot) {
 	f.mu.Lock()
