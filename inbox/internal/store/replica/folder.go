@@ -49,7 +49,7 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 
 // openFolder also returns what the core needs of it.
 func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, core.Config, error) {
-	outer, found := c.Groups[group].Dir, core.Config{ID: id, Limits: c.limits, Reserve: c.Reserve}
+	outer, found := c.Groups[group].Dir, core.Config{ID: id, Limits: c.limits, Reserve: c.Reserve, Begun: c.Begun[group]}
 	lock, err := lockFolder(c.Files, outer)
 	if err != nil {
 		return nil, found, err
@@ -59,7 +59,9 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	f.state.erasing, f.interrupt = context.WithCancel(context.Background())
 	found.Log, found.State = f.log, &f.state
 	if found.Saved, err = f.readLog(outer, group); err == nil {
-		f.token, found.Token, err = openToken(c.TokenDir, group, id)
+		var kept savedToken
+		f.token, kept, err = openToken(c.TokenDir, group, id)
+		found.Token, found.Passes = kept.Token, kept.Passes
 	}
 	if err == nil {
 		err = f.openState(c, logger)
@@ -81,6 +83,10 @@ func (f *folder) readLog(outer string, group int) (none raftlog.Record, _ error)
 	}
 	saved, err := raftlog.Read(f.files, f.dir)
 	if !errors.Is(err, fs.ErrNotExist) {
+		// An earlier release gave this origin to every store that began empty. Founders tell those apart from now on.
+		if saved.Origin == uint64(group) && saved.Commit > 0 && saved.Founder == 0 {
+			saved.Founder = drawFounder()
+		}
 		return saved, err
 	}
 	if _, err := f.files.Stat(f.files.PathJoin(f.dir, stateName)); err == nil {
@@ -88,7 +94,6 @@ func (f *folder) readLog(outer string, group int) (none raftlog.Record, _ error)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return none, err
 	}
-	saved.Head = raftlog.Head{Origin: uint64(group)}
 	return saved, f.log.Replace(saved)
 }
 

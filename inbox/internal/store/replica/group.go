@@ -259,7 +259,13 @@ func (w world) Aside(job core.Job) {
 	go w.do(job)
 }
 
-func (w world) SaveToken(token raftlog.Token) error { return w.opened.token.save(token) }
+func (w world) SaveToken(token raftlog.Token) error {
+	return w.opened.token.save(func(saved *savedToken) { saved.Token = token })
+}
+
+func (w world) SavePasses(passes [2]core.Passes) error {
+	return w.opened.token.save(func(saved *savedToken) { saved.Passes = passes })
+}
 
 func (w world) Show(next core.View) {
 	last := w.view.Swap(&view{next, make(chan struct{})})

@@ -63,6 +63,7 @@ type Config struct {
 	Self     int // this machine's place in the list
 	Identity *keys.Identity
 	Listener net.Listener // for the other machines; the host closes it
+	Claimed  bool         // as in mesh.Config
 	Files    vfs.FS       // vfs.Default for the real disk
 	Memory   int64        // for each state, as in embedded.Open
 	Reserve  int64        // a leader whose disk nears it hands over to one with room
@@ -70,6 +71,8 @@ type Config struct {
 	// TokenDir lets a process that restarts carry on while a peer is down, unless its machine has rebooted. It must
 	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.
 	TokenDir string
+	// Begun has the groups that are known to have had a store. This machine begins no empty one for them.
+	Begun map[int]bool
 	// Receive, if set, is given what other machines Send, to keep. It must not block.
 	Receive func(from int, channel mesh.Channel, frame []byte)
 
@@ -82,6 +85,7 @@ type Host struct {
 	mesh   *mesh.Mesh
 	groups []*Group // nil for those that are elsewhere
 	close  func() error
+	linked context.Context
 
 	handedOver sync.Once
 	surveys    sync.Map // a channel for the answer, by the question's number
@@ -97,7 +101,8 @@ func Start(c Config) (*Host, error) {
 	if err == nil {
 		warnings := rate.Sometimes{Interval: time.Minute}
 		h.mesh, err = mesh.New(mesh.Config{
-			Machines: c.Machines, Self: c.Self, Identity: c.Identity, Listener: c.Listener, Terms: terms, Needs: func(int) bool { return true }, Receive: h.receive,
+			Machines: c.Machines, Self: c.Self, Identity: c.Identity, Listener: c.Listener, Claimed: c.Claimed,
+			Terms: terms, Needs: func(int) bool { return true }, Receive: h.receive,
 			OnWrongKey: func() {
 				warnings.Do(func() { c.Logger.Warn("a machine on the peers' port has another peers.key", "remedy", shareKey) })
 			},
@@ -116,7 +121,17 @@ func Start(c Config) (*Host, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	meshEnded := make(chan error, 1)
-	go func() { meshEnded <- h.mesh.Run(ctx) }()
+	linked, unlink := context.WithCancelCause(context.Background())
+	h.linked = linked
+	go func() {
+		err := h.mesh.Run(ctx)
+		if errors.Is(err, mesh.ErrTaken) {
+			c.Logger.Error("this machine takes no part", "error", err, "remedy", ownPeer)
+			unlink(fmt.Errorf("%w, %s; %s", err, h.Address(c.Self), ownPeer))
+			err = nil
+		}
+		meshEnded <- err
+	}()
 	go h.tick(ctx)
 	h.close = sync.OnceValue(func() error {
 		cancel()
@@ -200,6 +215,9 @@ func (h *Host) receive(from int, channel mesh.Channel, frame []byte) {
 
 // Send is as in mesh.Mesh, for channels from FreeChannels on.
 func (h *Host) Send(to int, channel mesh.Channel, frame []byte) { h.mesh.Send(to, channel, frame) }
+
+// Linked returns a context that ends, with the cause, if this machine finds that its place is another process's.
+func (h *Host) Linked() context.Context { return h.linked }
 
 // Self returns this machine's place in the list.
 func (h *Host) Self() int { return h.config.Self }

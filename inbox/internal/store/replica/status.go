@@ -14,12 +14,16 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
+// EmptySign is a file in a shard's folder that lets the shard begin with an empty store.
+const EmptySign = "MAY-BEGIN-EMPTY"
+
 // staleAfter is the age at which a status shows that its replica is stuck in a write to the log.
 const staleAfter = 2 * time.Second
 
 const (
 	refill      = "once both other replicas are current, stop its machine, move its folder away and start it again, and they will fill it"
 	shareKey    = "give every machine the same peers.key: all need a copy of one folder, without store/, and no init of their own"
+	ownPeer     = "set peer and own_address in each machine's inbox.toml to its own, since a copied folder has another's"
 	touchNoDisk = "leave the other two running, and their disks alone"
 )
 
@@ -30,6 +34,7 @@ type Status struct {
 	Term     uint64
 	Replicas [3]Replica
 	LogBytes int
+	Torn     bool // this replica is empty, and the other two hold different stores
 	// Problems are the worst first. There is at least one if there is no leader.
 	Problems []Problem
 }
@@ -60,7 +65,7 @@ func (g *Group) publish() {
 func (g *Group) Status() Status {
 	seen := g.status.Load()
 	v := g.view.Load()
-	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, LogBytes: seen.LogBytes}
+	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, LogBytes: seen.LogBytes, Torn: seen.Torn}
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
@@ -76,6 +81,12 @@ func (g *Group) Status() Status {
 		note("if that lasts, then "+refill, "the replica on %s cannot read or rewrite all of its files: %v", own, seen.Failure)
 	case seen.Stuck || time.Since(seen.at) > staleAfter:
 		note("check the disk and the machine's load", "on %s, the disk does not answer", own)
+	case seen.Torn:
+		note("stop the machine whose store you do not want, such as one that a restore left out, move its store away and start it again",
+			"the replica on %s is empty, and waits since the other two hold different stores", own)
+	case seen.Lost:
+		note("put its folders back, or restore a backup; to give up what it held, make an empty file "+EmptySign+" in its folder on one machine, and restart that",
+			"it has had a store, but all three replicas are empty")
 	}
 	for i, m := range seen.Members {
 		machine := g.Machines[i]
@@ -132,6 +143,8 @@ func (h *Host) whyUnreachable(machine int) (remedy string, cause error) {
 		return shareKey, cause
 	case errors.Is(cause, mesh.ErrStranger):
 		return "if that machine is running, " + shareKey, cause
+	case errors.Is(cause, mesh.ErrMisplaced):
+		return ownPeer + ", and list the peers in the same order", cause
 	case errors.Is(cause, mesh.ErrDiffers):
 		return "give every machine the same lists of machines, keys and groups", cause
 	}

@@ -96,6 +96,9 @@ func (h *Host) combine(group int, answers []map[int]Status) Status {
 		own, answered := answers[machine][group]
 		sum.Replicas[i], twoAgree = Replica{Machine: machine, Phase: core.Current}, twoAgree || answered && !own.isOddOne()
 		said[h.silence(machine).What] = own.Replicas[i].Phase == core.Halted // it says why itself
+		for _, other := range places {
+			said[h.foreignness(other).What] = said[h.foreignness(other).What] || own.Torn // that remedy is for one against two
+		}
 	}
 	for own, from := range places {
 		seen, answered := answers[from][group]

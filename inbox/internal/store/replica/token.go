@@ -13,17 +13,18 @@ import (
 
 // tokenFile is in memory, so no restore or power cut can leave an old one. A nil one keeps nothing.
 type tokenFile struct {
-	file *os.File
-	id   core.ID
+	file  *os.File
+	saved savedToken
 }
 
 type savedToken struct {
-	ID    core.ID
-	Token raftlog.Token
+	ID     core.ID
+	Token  raftlog.Token
+	Passes [2]core.Passes
 }
 
-// openToken returns the zero token unless the file has a whole one, of this ID.
-func openToken(dir string, group int, id core.ID) (_ *tokenFile, none raftlog.Token, _ error) {
+// openToken returns the zero token unless the file has one of this ID.
+func openToken(dir string, group int, id core.ID) (_ *tokenFile, none savedToken, _ error) {
 	if dir == "" {
 		return nil, none, nil
 	} else if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -36,19 +37,21 @@ func openToken(dir string, group int, id core.ID) (_ *tokenFile, none raftlog.To
 		return nil, none, err
 	}
 	var saved savedToken
-	if binary.Read(file, binary.BigEndian, &saved) != nil || saved.ID != id {
-		saved.Token = none
+	// An earlier release's file ends before the passes, which are then zero.
+	if file.Truncate(int64(binary.Size(saved))) != nil || binary.Read(file, binary.BigEndian, &saved) != nil || saved.ID != id {
+		saved = savedToken{ID: id}
 	}
-	return &tokenFile{file, id}, saved.Token, nil
+	return &tokenFile{file, saved}, saved, nil
 }
 
 var errLasting = errors.New("it is not on a tmpfs, so it could be restored together with an old disk")
 
-func (t *tokenFile) save(token raftlog.Token) error {
+func (t *tokenFile) save(change func(*savedToken)) error {
 	if t == nil {
 		return nil
 	}
-	encoded, _ := binary.Append(nil, binary.BigEndian, &savedToken{t.id, token}) // its size is fixed
+	change(&t.saved)
+	encoded, _ := binary.Append(nil, binary.BigEndian, &t.saved) // its size is fixed
 	_, err := t.file.WriteAt(encoded, 0)
 	return err
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // A frame is its kind, its link, the length of its fixed part in one byte, that part, and then any
-// entries, writes or timing. A reader skips kinds that it does not know, and additions to a fixed part.
+// entries, writes or later parts. A reader skips kinds that it does not know, and additions to a fixed part.
 const (
 	kindDial = iota + 1
 	kindGreeting
@@ -34,13 +34,15 @@ type frame struct {
 	kind byte
 	link linkID
 
-	greeting greeting
-	report   report
-	timing   timing
-	message  *pb.Message
-	piece    piece
-	writes   []byte // the piece's
-	receipt  receipt
+	greeting   greeting
+	postscript postscript
+	report     report
+	timing     timing
+	exchange   exchange
+	message    *pb.Message
+	piece      piece
+	writes     []byte // the piece's
+	receipt    receipt
 }
 
 // raftFields are all that replicas need of a Raft message. Its ends are those of the link.
@@ -94,8 +96,12 @@ func (f frame) encode() []byte {
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, f.link.Dialer), f.link.Acceptor)
 	b, _ = binary.Append(append(b, 0), binary.BigEndian, f.fixed(&fields)) // each has a fixed size
 	b[frameHeader-1] = byte(len(b) - frameHeader)
-	if f.kind == kindReport {
+	switch f.kind {
+	case kindGreeting:
+		b, _ = binary.Append(b, binary.BigEndian, &f.postscript)
+	case kindReport:
 		b, _ = binary.Append(b, binary.BigEndian, &f.timing)
+		b, _ = binary.Append(b, binary.BigEndian, &f.exchange)
 	}
 	return append(raftlog.AppendEntries(b, m.GetEntries()), f.writes...)
 }
@@ -115,8 +121,13 @@ func parseFrame(b []byte) (f frame, err error) {
 		f.message, err = fields.message(b[end:])
 	case kindPiece:
 		f.writes = b[end:]
+	case kindGreeting:
+		if _, none := binary.Decode(b[end:], binary.BigEndian, &f.postscript); none != nil {
+			f.postscript.Bound = f.greeting.End.Index > 0
+		}
 	case kindReport:
-		_, _ = binary.Decode(b[end:], binary.BigEndian, &f.timing) // a peer that sends none is never called slow
+		size, _ := binary.Decode(b[end:], binary.BigEndian, &f.timing) // a peer that sends none is never called slow
+		_, _ = binary.Decode(b[end+size:], binary.BigEndian, &f.exchange)
 	}
 	return f, err
 }

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -15,27 +14,37 @@ import (
 // at a time, until its replica has recovered. journal/replication.md says what fails without each.
 //
 //  1. Use one link for each pair, which begins with greetings: see link.go.
-//  2. Wait at every start until both peers have greeted.
+//  2. Wait at every start until both peers have greeted, and hold a pass from this process.
 //  3. Meanwhile take their terms, and count the vote in that term as spent.
 //  4. Keep each peer's end as a floor until the log reaches it. Neither ask for nor give a vote below it.
 //  5. Cease to lead on finding that a peer has less than it has acknowledged.
 //  6. Skip rules 2 to 4 if a token shows that the disk has every sync since the machine booted.
+//  7. Begin again at rule 2 on finding that a peer holds another process's pass: see passes.go.
 
 // lostTicks is how long a replica stays below a floor, with no leader, before it asks for new greetings.
 const lostTicks = 3 * electionTicks
 
-// start is rule 6, and the beginning of rule 3.
-func (r *Replica) start(kept raftlog.Token) {
+// start is rule 6.
+func (r *Replica) start(kept raftlog.Token, passes [2]Passes) {
 	found := r.log.Token
-	r.log.Founders[r.id-1] = cmp.Or(r.log.Founders[r.id-1], r.log.Founder)
 	r.log.Token = raftlog.Token{Process: r.rand.Uint64() | 1}
-	if kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
+	if r.drawOrigin(); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
+		r.peers[0].passes, r.peers[1].passes = passes[0], passes[1]
 		r.join()
 	} else {
-		r.log.Vote = r.id
-		r.saveToken(raftlog.Token{})
+		r.wait()
 	}
 	r.rewrite()
+}
+
+// wait begins rules 2 and 3. The links must then be opened anew.
+func (r *Replica) wait() {
+	r.node, r.log.Vote = nil, r.id
+	for _, p := range r.peers {
+		p.met, p.foreign = false, false
+	}
+	r.saveToken(raftlog.Token{})
+	r.review()
 }
 
 func (r *Replica) saveToken(token raftlog.Token) {
@@ -44,45 +53,52 @@ func (r *Replica) saveToken(token raftlog.Token) {
 	}
 }
 
-// readGreeting is rules 2 to 5. It refuses the link to a replica of another store.
-func (r *Replica) readGreeting(p *peer, link linkID, g greeting) {
-	if p.foreign = !r.recognises(p, g); p.foreign {
-		if r.joinIfGreeted() {
-			r.synced()
-		}
+// readGreeting is rules 2 to 5, and 7. It refuses the link to a replica of another store.
+func (r *Replica) readGreeting(p *peer, f frame) {
+	g := f.greeting
+	p.holds = holding{g.Origin, g.Founders, f.postscript.Bound}
+	if p.foreign = r.holding().excludes(p.holds); p.foreign {
+		p.met = false
+		r.joinIfMet()
+		return
+	} else if p.supplanted(f.postscript.Echo) || r.node != nil && r.torn() {
+		r.wait()
+		r.reopenBoth()
 		return
 	}
+	r.learnFounders(p)
 	deposed := r.overrates(p, g.End)
 	if deposed {
 		r.join()
 	}
-	p.link, p.greeted, p.met, p.heardAt, p.origin = link, true, true, r.now, g.Origin
+	p.link, p.greeted, p.met, p.heardAt = f.link, true, p.met || !f.postscript.TakesPasses, r.now
 	if !r.recovered() {
 		p.floor = g.End
 	}
-	if r.node == nil {
+	if r.renewPasses(); r.node == nil {
 		r.log.Term, r.log.Vote = max(r.log.Term, g.Term), r.id
 		r.save(r.file.Append, nil)
-		r.joinIfGreeted()
+		r.joinIfMet()
 	}
 	if r.halted != nil {
 		return
 	}
 	r.synced()
-	r.send(p, Control, frame{kind: kindReport, report: r.report()})
+	r.sendReport(p)
 	if deposed { // it stands at once, and despite the lease that it was given itself
 		_ = r.node.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.id)})
 	}
 }
 
-// joinIfGreeted ends the wait of rule 2. A peer with another store has nothing of this one, just as if its disk were empty.
-func (r *Replica) joinIfGreeted() bool {
+// joinIfMet ends the wait of rule 2. A peer with another store has nothing of this one, just as if its disk were empty.
+func (r *Replica) joinIfMet() bool {
 	a, b := r.peers[0], r.peers[1]
-	greeted := a.met && (b.met || b.foreign) || b.met && a.foreign
-	if !greeted || r.node != nil || r.halted != nil {
+	met := a.met && (b.met || b.foreign) || b.met && a.foreign
+	if !met || r.torn() || r.node != nil || r.halted != nil {
 		return false
 	}
 	r.join()
+	r.synced()
 	return true
 }
 
@@ -134,8 +150,6 @@ func (r *Replica) tickGuard() {
 	if r.node == nil || r.recovered() || r.view.Leader != 0 {
 		r.lostFor = 0
 	} else if r.lostFor++; r.lostFor%lostTicks == 0 {
-		for _, p := range r.peers {
-			r.reopen(p)
-		}
+		r.reopenBoth()
 	}
 }

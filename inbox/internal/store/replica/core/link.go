@@ -21,6 +21,13 @@ type greeting struct {
 	Founders [3]uint64
 }
 
+// postscript follows a greeting, unless that is an earlier release's.
+type postscript struct {
+	TakesPasses bool
+	Bound       bool   // to its origin
+	Echo        uint64 // the recipient's last pass
+}
+
 // report is what a replica says of itself several times a second. No vote or commit rests on it.
 type report struct {
 	Commit, Applied uint64
@@ -33,11 +40,12 @@ type report struct {
 type peer struct {
 	id      ID
 	link    linkID
-	greeted bool // on this link
-	foreign bool // its last greeting was of another store
-	origin  uint64
+	greeted bool    // on this link
+	foreign bool    // its last greeting was of another store
+	holds   holding // by its last greeting
+	passes  Passes
 
-	met   bool             // it has greeted this process
+	met   bool             // it has greeted this process, and taken its pass
 	floor raftlog.Position // its end, until this log reaches it
 
 	report   report
@@ -76,10 +84,16 @@ func (r *Replica) reopen(p *peer) {
 	r.tickLink(p)
 }
 
+func (r *Replica) reopenBoth() {
+	for _, p := range r.peers {
+		r.reopen(p)
+	}
+}
+
 // tickLink repeats this side's part of opening a link.
 func (r *Replica) tickLink(p *peer) {
 	switch {
-	case p.greeted:
+	case p.greeted || r.halted != nil:
 	case r.dials(p):
 		r.world.Send(p.id, Control, frame{kind: kindDial, link: p.link}.encode())
 	default:
@@ -89,7 +103,8 @@ func (r *Replica) tickLink(p *peer) {
 
 func (r *Replica) greet(p *peer, link linkID) {
 	mine := greeting{Term: r.log.Term, End: r.log.end(), Origin: r.log.Origin, Founders: r.log.Founders}
-	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine}.encode())
+	more := postscript{TakesPasses: true, Bound: r.holding().bound, Echo: p.passes.Held}
+	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine, postscript: more}.encode())
 }
 
 func (r *Replica) send(p *peer, class Class, f frame) {
@@ -101,8 +116,12 @@ func (r *Replica) send(p *peer, class Class, f frame) {
 func (r *Replica) sendReports() {
 	r.unreported = 0
 	for _, p := range r.peers {
-		r.send(p, Control, frame{kind: kindReport, report: r.report(), timing: r.timingFor(p)})
+		r.sendReport(p)
 	}
+}
+
+func (r *Replica) sendReport(p *peer) {
+	r.send(p, Control, frame{kind: kindReport, report: r.report(), timing: r.timingFor(p), exchange: exchange{p.passes.Given, p.passes.Held}})
 }
 
 func (r *Replica) report() report {
@@ -120,6 +139,11 @@ func (r *Replica) Receive(from ID, encoded []byte) {
 	if err != nil || p.id != from || r.halted != nil || r.stopping {
 		return
 	}
+	// Its ends may be on different links after a second process has spoken for one, and a replica may be bound after its greeting.
+	if p.greeted && (f.link != p.link && r.silent(p) || r.holding().excludes(p.holds)) {
+		r.Flush()
+		r.reopen(p)
+	}
 	if f.kind == kindDial || f.kind == kindGreeting {
 		if r.Flush(); r.halted == nil {
 			r.open(p, f)
@@ -131,10 +155,12 @@ func (r *Replica) Receive(from ID, encoded []byte) {
 	p.heardAt = r.now
 	switch f.kind {
 	case kindRaft:
-		f.message.From, f.message.To = new(from), new(r.id)
-		r.step(f.message)
+		if f.message.From, f.message.To = new(from), new(r.id); r.sharesStore(p, f.message) {
+			r.step(f.message)
+		}
 	case kindReport:
 		p.report, p.told, p.toldAt = f.report, f.timing, r.now
+		r.readExchange(p, f.exchange)
 	case kindPiece:
 		r.receivePiece(p, f.piece, f.writes)
 	case kindReceipt:
@@ -153,12 +179,12 @@ func (r *Replica) open(p *peer, f frame) {
 		}
 	case !dials:
 		if !p.greeted && f.link == p.link && p.link.Acceptor != 0 {
-			r.readGreeting(p, f.link, f.greeting)
+			r.readGreeting(p, f)
 		}
 	case !p.greeted:
 		if f.link.Dialer == p.link.Dialer {
 			r.greet(p, f.link)
-			r.readGreeting(p, f.link, f.greeting)
+			r.readGreeting(p, f)
 		}
 	case f.link == p.link: // it has not had the answer
 		r.greet(p, p.link)

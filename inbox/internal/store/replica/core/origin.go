@@ -1,35 +1,100 @@
 package core
 
-import "cmp"
+import (
+	"cmp"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft would take any two logs for copies of one. These rules keep different stores apart.
+//
+//   - An empty replica draws an origin, and so does a store that is made a replica.
+//   - A replica is bound to its origin once it holds anything that was committed. Two that are bound to different ones have no link.
+//   - Until then it takes each leader's origin, and greets both peers anew before it takes anything else.
+//   - It takes no part while its peers are bound to different stores, since its vote would choose between them.
+//
 // Replicas that were restored from one backup share an origin, even with a replica that has gone on from an earlier
-// restore of it. That one's longer log would undo theirs. So a group also remembers which disk first held each of
+// restore of it. That one's longer log would undo theirs. So such a group also remembers which disk first held each of
 // its places, and a disk that was restored since belongs to another group.
 
 // filled is the founder of a place that an empty disk took. A drawn one is odd.
 const filled = 2
 
-// recognises reports whether a peer may belong to this replica's group. If so, it saves what that tells of the founders.
-func (r *Replica) recognises(p *peer, g greeting) bool {
-	known := r.log.Founders
-	switch {
-	case r.log.last() == 0: // a snapshot will tell it
-	case g.End.Index == 0:
-		if known != ([3]uint64{}) {
-			known[p.id-1] = cmp.Or(known[p.id-1], filled)
-		}
-	case g.Origin != r.log.Origin:
-		return false
-	default:
-		for i, told := range g.Founders {
-			if known[i] = cmp.Or(known[i], told); told != 0 && told != known[i] {
-				return false
-			}
-		}
+// holding says which store a replica has.
+type holding struct {
+	origin   uint64
+	founders [3]uint64
+	bound    bool
+}
+
+func (r *Replica) holding() holding {
+	return holding{r.log.Origin, r.log.Founders, r.log.Commit > 0 || r.handed.Ahead.Index > 0}
+}
+
+// foundersWith fills the gaps in what one replica knows from what another does.
+func (h holding) foundersWith(other holding) [3]uint64 {
+	for i, told := range other.founders {
+		h.founders[i] = cmp.Or(h.founders[i], told)
 	}
-	if known != r.log.Founders {
+	return h.founders
+}
+
+func (h holding) excludes(other holding) bool {
+	return h.bound && other.bound && (h.origin != other.origin || h.foundersWith(other) != other.foundersWith(h))
+}
+
+func (r *Replica) torn() bool {
+	return !r.holding().bound && r.peers[0].holds.excludes(r.peers[1].holds)
+}
+
+// drawOrigin is part of a start.
+func (r *Replica) drawOrigin() {
+	if r.log.last() == 0 && !r.holding().bound {
+		r.log.Origin, r.log.Founders = r.rand.Uint64(), [3]uint64{}
+	}
+	r.log.Founders[r.id-1] = cmp.Or(r.log.Founders[r.id-1], r.log.Founder)
+}
+
+// lacksStore reports whether this replica would begin a new store by leading, though there has been one.
+func (r *Replica) lacksStore() bool { return r.begun && r.log.last() == 0 }
+
+// learnFounders saves what a peer that is not foreign has told of them.
+func (r *Replica) learnFounders(p *peer) {
+	own, told := r.holding(), p.holds
+	if !told.bound { // it may have the others' from an earlier restore
+		told.founders = [3]uint64{}
+		told.founders[p.id-1] = p.holds.founders[p.id-1]
+	}
+	if known := own.foundersWith(told); own.bound && own.origin == told.origin && known != own.founders {
 		r.log.Founders = known
 		r.save(r.file.Append, nil)
 	}
-	return true
 }
+
+// sharesStore reports whether a peer's message may be given to Raft. A leader's gives its origin to a replica that is not bound.
+func (r *Replica) sharesStore(p *peer, m *pb.Message) bool {
+	if !isLeaders(m) {
+		return true
+	} else if !r.holding().bound {
+		r.Flush()
+	}
+	own, leaders := r.holding(), p.holds
+	if own.bound || r.node == nil || m.GetTerm() < r.log.Term {
+		return own.origin == leaders.origin
+	}
+	if third := r.other(p).holds; third.bound && third.origin == leaders.origin {
+		leaders.founders = leaders.foundersWith(third)
+	}
+	if leaders.founders != ([3]uint64{}) {
+		leaders.founders[r.id-1] = cmp.Or(leaders.founders[r.id-1], filled)
+	}
+	if own.origin == leaders.origin && own.founders == leaders.founders {
+		return true
+	}
+	r.log.Origin, r.log.Founders = leaders.origin, leaders.founders
+	r.save(r.file.Append, nil)
+	r.reopenBoth()
+	return false
+}
+
+func isLeaders(m *pb.Message) bool { return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat }

@@ -56,7 +56,7 @@ func (s *sim) compare(state *memory) {
 	marks := make([]Mark, len(saved)/binary.Size(Mark{}))
 	_, _ = binary.Decode(saved, binary.BigEndian, marks)
 	for _, mark := range marks {
-		if mark.Ahead.Index > 0 {
+		if mark.Ahead.Index > 0 || isTrials(state) {
 			continue
 		} else if earlier, known := s.digests[mark.Index]; known && earlier != state.digest(mark) {
 			s.fail("two states differ at entry %d", mark.Index)

@@ -59,10 +59,11 @@ type sim struct {
 }
 
 type machine struct {
-	sim   *sim
-	id    ID
-	disk  *disk
-	token raftlog.Token
+	sim    *sim
+	id     ID
+	disk   *disk
+	token  raftlog.Token
+	passes [2]Passes
 	*process
 	pausedUntil time.Duration
 	syncTime    time.Duration
@@ -150,7 +151,7 @@ func (m *machine) start() {
 		err = log.Replace(saved)
 	}
 	if d.state.marked = s.compare; err == nil {
-		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token})
+		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes})
 	}
 	if err != nil {
 		s.fail("replica %d does not start: %v", m.id, err)
@@ -274,6 +275,10 @@ func (p *process) SaveToken(token raftlog.Token) error {
 			p.tokens++
 		}
 	})
+}
+
+func (p *process) SavePasses(passes [2]Passes) error {
+	return p.machine.disk.do(func() { p.machine.passes = passes })
 }
 
 func (s *sim) countPiece(f frame) {

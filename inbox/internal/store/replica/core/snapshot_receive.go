@@ -30,7 +30,7 @@ type incoming struct {
 
 func (r *Replica) receivePiece(p *peer, head piece, encoded []byte) {
 	r.Flush()
-	if r.view.Leader != p.id || r.view.Term != head.Term {
+	if r.view.Leader != p.id || r.view.Term != head.Term || r.log.Origin != head.Origin {
 		return
 	}
 	if head.Number == 0 && head.Copy > p.lastCopy && r.jobs < maxJobs {
@@ -70,10 +70,6 @@ func (r *Replica) beginIncoming(p *peer, first piece) {
 	if needless, tooNew := has(first.Mark.Position), !has(first.Since); needless || tooNew {
 		r.send(p, Control, frame{kind: kindReceipt, receipt: receipt{Copy: first.Copy, Needless: needless, TooNew: tooNew}})
 		return
-	}
-	if r.log.Origin != first.Origin || r.log.last() == 0 && r.log.Founders != first.Founders {
-		r.log.Origin, r.log.Founders = first.Origin, first.Founders
-		r.save(r.file.Append, nil)
 	}
 	for _, other := range r.peers { // it may have led a moment ago
 		r.endOutgoing(other, false)
@@ -141,10 +137,7 @@ func (r *Replica) patch(spans, writes []kv.Pair, meanwhile, finally kv.Pair) err
 
 // holdsBack keeps a message from making the replica apply entries over a snapshot. A later leader's ends the snapshot.
 func (r *Replica) holdsBack(m *pb.Message) bool {
-	if m.GetType() == pb.MsgApp && m.GetIndex() == 0 && r.handed.Ahead.Index > 0 && r.peer(m.GetFrom()).origin != r.log.Origin {
-		r.peer(m.GetFrom()).foreign = true // its log is empty, but its state has part of another store
-		return true
-	} else if r.incoming == nil || m.GetTerm() != r.incoming.latest.Term {
+	if r.incoming == nil || m.GetTerm() != r.incoming.latest.Term {
 		return false
 	}
 	m.Commit = nil

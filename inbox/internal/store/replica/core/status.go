@@ -37,6 +37,8 @@ type Status struct {
 	Earlier  uint64    // the last that this replica had committed a second or two ago
 	LogBytes int
 	Stuck    bool // the state does not answer
+	Torn     bool // it is empty, and its peers hold different stores
+	Lost     bool // all three are empty, though the group has had a store
 	Slow     bool // both peers have said so for some seconds
 	// Failure is why it has halted, or else why it cannot erase or send a snapshot.
 	Failure error
@@ -61,6 +63,7 @@ func (r *Replica) phase() Phase {
 // Status returns what the replica knows now.
 func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
+	s.Torn, s.Lost = r.torn(), r.lacksStore() && r.recovered() && r.view.Leader == 0
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
 		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}

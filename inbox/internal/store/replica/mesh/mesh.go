@@ -5,6 +5,7 @@ package mesh
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/keys"
@@ -39,8 +42,9 @@ var (
 	ErrNoCall   = errors.New("it has not connected")
 	ErrWrongKey = errors.New("it does not hold the key that is listed for it")
 	// ErrStranger is only a hint, since a handshake that fails does not show who called.
-	ErrStranger = fmt.Errorf("%w, and a caller with another key has tried", ErrNoCall)
-	ErrDiffers  = errors.New("its list of machines or of groups is not the same")
+	ErrStranger  = fmt.Errorf("%w, and a caller with another key has tried", ErrNoCall)
+	ErrDiffers   = errors.New("its list of machines or of groups is not the same")
+	ErrMisplaced = errors.New("the process at its address runs as another peer")
 )
 
 // Machine is one of the list. Several may have the same key.
@@ -61,6 +65,8 @@ type Config struct {
 	Self     int
 	Identity *keys.Identity
 	Listener net.Listener
+	// Claimed says that the listener does not show which machine this is, as behind NAT. Run then fails with ErrTaken if it is another.
+	Claimed bool
 	// Terms must be the same on two machines for them to talk.
 	Terms [32]byte
 	// Needs reports whether this machine has anything to do with another.
@@ -82,6 +88,7 @@ type Mesh struct {
 	Config
 	tls        *tls.Config
 	peers      []peer
+	ownCall    [32]byte                  // random terms, by which it knows a call from itself
 	strangerAt atomic.Pointer[time.Time] // when one last called
 }
 
@@ -112,6 +119,7 @@ func New(c Config) (*Mesh, error) {
 		return nil
 	}
 	m := &Mesh{Config: c, tls: config, peers: make([]peer, len(c.Machines))}
+	rand.Read(m.ownCall[:])
 	for i := range m.peers {
 		m.peers[i].trouble = ErrNoCall
 	}
@@ -122,20 +130,29 @@ func keyOf(state tls.ConnectionState) keys.ID { return message.KeyOf(state.PeerC
 
 // Run keeps the links up until ctx ends, and then closes the listener.
 func (m *Mesh) Run(ctx context.Context) error {
-	var dialers sync.WaitGroup
-	defer dialers.Wait()
-	for to := m.Self + 1; to < len(m.Machines); to++ {
-		if m.Needs(to) {
-			dialers.Go(func() { m.keepDialing(ctx, to) })
-		}
-	}
+	running, ctx := errgroup.WithContext(ctx)
 	seats := accept.Seats{Max: 2*len(m.Machines) + strangerSeats, OnFull: func() {}}
-	return seats.Serve(ctx, m.Listener, m.answer)
+	running.Go(func() error { return seats.Serve(ctx, m.Listener, m.answer) })
+	running.Go(func() error {
+		if m.Claimed {
+			if err := m.checkClaim(ctx); err != nil {
+				return err
+			}
+			running.Go(func() error { return m.watchClaim(ctx) })
+		}
+		for to := m.Self + 1; to < len(m.Machines); to++ {
+			if m.Needs(to) {
+				running.Go(func() error { m.keepDialing(ctx, to); return nil })
+			}
+		}
+		return nil
+	})
+	return running.Wait()
 }
 
 func (m *Mesh) keepDialing(ctx context.Context, to int) {
 	for {
-		if err := m.dial(ctx, to); err != nil {
+		if err := m.call(ctx, m.helloTo(to), func(c connection) { m.carry(to, c) }); err != nil {
 			if m.peers[to].fail(nil, err); errors.Is(err, ErrWrongKey) {
 				m.OnWrongKey()
 			}
@@ -148,7 +165,11 @@ func (m *Mesh) keepDialing(ctx context.Context, to int) {
 	}
 }
 
-func (m *Mesh) dial(ctx context.Context, to int) error {
+type connection struct{ raw, secured net.Conn }
+
+// call dials the machine that a hello is for, and uses the connection if that machine answers.
+func (m *Mesh) call(ctx context.Context, mine hello, use func(connection)) error {
+	to := int(mine.To)
 	raw, err := (&net.Dialer{Timeout: openTimeout}).DialContext(ctx, "tcp", m.Machines[to].Address)
 	if err != nil {
 		return err
@@ -158,14 +179,14 @@ func (m *Mesh) dial(ctx context.Context, to int) error {
 	_ = raw.SetDeadline(time.Now().Add(openTimeout))
 	conn := tls.Client(raw, m.tls)
 	var theirs hello
-	if err := m.sayHello(conn, to); err != nil {
+	if err := binary.Write(conn, binary.BigEndian, mine); err != nil {
 		return err
 	} else if err := binary.Read(conn, binary.BigEndian, &theirs); err != nil {
 		return err
 	} else if err := m.check(to, theirs, conn.ConnectionState()); err != nil {
 		return err
 	}
-	m.carry(to, raw, conn)
+	use(connection{raw, conn})
 	return nil
 }
 
@@ -181,13 +202,16 @@ func (m *Mesh) answer(raw net.Conn) {
 		return
 	}
 	from := int(theirs.From)
-	if m.sayHello(conn, from) != nil || from >= m.Self {
+	// A second process must not take a link from the first. One that is dead ends within maxQuiet.
+	if theirs.Terms == m.ownCall || from < m.Self && m.Trouble(from) == nil {
+		return
+	} else if binary.Write(conn, binary.BigEndian, m.helloTo(from)) != nil || from >= m.Self {
 		return
 	} else if err := m.check(from, theirs, conn.ConnectionState()); err != nil {
 		m.peers[from].fail(nil, err)
 		return
 	}
-	m.carry(from, raw, conn)
+	m.carry(from, connection{raw, conn})
 }
 
 // refusesOurKey compares texts, since crypto/tls does not export the type of an alert that it has received.
@@ -197,24 +221,24 @@ func refusesOurKey(err error) bool {
 	return ok && remote.Err.Error() == badCertificate.Error()
 }
 
-func (m *Mesh) sayHello(conn net.Conn, to int) error {
-	return binary.Write(conn, binary.BigEndian, hello{uint16(m.Self), uint16(to), m.Terms})
-}
+func (m *Mesh) helloTo(machine int) hello { return hello{uint16(m.Self), uint16(machine), m.Terms} }
 
 func (m *Mesh) check(machine int, theirs hello, state tls.ConnectionState) error {
 	if keyOf(state) != m.Machines[machine].Key {
 		return ErrWrongKey
-	} else if theirs != (hello{uint16(machine), uint16(m.Self), m.Terms}) {
+	} else if theirs.Terms != m.Terms || int(theirs.To) != m.Self {
 		return ErrDiffers
+	} else if int(theirs.From) != machine {
+		return ErrMisplaced
 	}
 	return nil
 }
 
 // carry makes a connection the link to a machine, in the place of any other, until it fails.
-func (m *Mesh) carry(machine int, raw, secured net.Conn) {
-	_ = raw.SetDeadline(time.Time{})
-	keepUnsentShort(raw)
-	l, p := newLink(raw, secured), &m.peers[machine]
+func (m *Mesh) carry(machine int, c connection) {
+	_ = c.raw.SetDeadline(time.Time{})
+	keepUnsentShort(c.raw)
+	l, p := newLink(c.raw, c.secured), &m.peers[machine]
 	p.mu.Lock()
 	if p.link != nil {
 		_ = p.link.raw.Close()

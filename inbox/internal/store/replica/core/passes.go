@@ -1,0 +1,65 @@
+package core
+
+import "fmt"
+
+// This file is the guard's rule 7. A token shows only that a disk suits one memory. Another process may have run in this
+// replica's place with a memory of its own, or this memory may have gone back with the disk. Only the peers can know.
+//
+// So a replica gives each peer a random pass with its reports, and a new one whenever the last has been echoed. A peer's
+// greeting echoes the last that it holds. One that this replica did not give shows that another has been in its place.
+
+// passStep bounds how far a pass is above the one before. Passes grow so that a late report takes none back.
+const passStep = 1 << 28
+
+// Passes are what a replica keeps about one peer. Each is 0 until there is one.
+type Passes struct {
+	Echoed, Given uint64 // the peer holds one of these
+	Held          uint64 // from the peer
+}
+
+// exchange goes with each report.
+type exchange struct{ Pass, Echo uint64 }
+
+func (r *Replica) savePasses() {
+	if err := r.world.SavePasses([2]Passes{r.peers[0].passes, r.peers[1].passes}); err != nil {
+		r.halt(fmt.Errorf("keeping the replica's passes: %w", err))
+	}
+}
+
+// supplanted reports whether a greeting's echo is another process's pass. If so, this replica's go on from that.
+func (p *peer) supplanted(echo uint64) bool {
+	if echo == 0 || echo == p.passes.Echoed || echo == p.passes.Given {
+		return false
+	}
+	p.passes.Echoed, p.passes.Given = echo, echo
+	return true
+}
+
+func (r *Replica) renewPasses() {
+	renewed := false
+	for _, p := range r.peers {
+		if p.greeted && p.passes.Given == p.passes.Echoed {
+			p.passes.Given, renewed = p.passes.Given+1+r.rand.Uint64N(passStep), true
+		}
+	}
+	if renewed {
+		r.savePasses()
+	}
+}
+
+// readExchange follows the report with which it came.
+func (r *Replica) readExchange(p *peer, e exchange) {
+	before, echoed := p.passes, e.Echo == p.passes.Given
+	if p.passes.Held = max(before.Held, e.Pass); echoed {
+		p.passes.Echoed = e.Echo
+	}
+	if p.passes != before {
+		r.savePasses()
+	}
+	p.met = p.met || echoed
+	if r.joinIfMet() {
+		r.sendReports()
+	} else if p.passes.Held != before.Held && p.report.Phase == Waiting {
+		r.sendReport(p)
+	}
+}

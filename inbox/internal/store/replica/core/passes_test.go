@@ -1,0 +1,74 @@
+package core
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+)
+
+// freeze returns what brings a machine back with its present disk and memory.
+func (m *machine) freeze() (thaw func()) {
+	d, token, passes := m.disk.image(m.sim.dice), m.token, m.passes
+	return func() {
+		m.disk, m.token, m.passes = d, token, passes
+		m.sim.badDisks++
+		m.start()
+	}
+}
+
+// The token suits the disk, and the one peer within reach is behind.
+func TestAReplicaThatHasGoneBackWithItsMemoryWaits(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*machine){
+		"it ran on":                 func(*machine) {},
+		"it was restarted":          (*machine).start,
+		"it ran with another token": func(m *machine) { m.startOn(m.disk) },
+		"another took its place":    func(m *machine) { m.startOn(newDisk()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCalm(t, func(s *sim, whole, old, behind *machine) {
+				thaw := old.freeze()
+				meanwhile(old)
+				s.pass(time.Second)
+				behind.kill()
+				s.settle()
+				whole.kill()
+				thaw()
+				behind.start()
+				s.expect(!s.commits(20*time.Second), "they went on without the whole copy")
+				whole.start()
+				s.settle()
+			})
+		})
+	}
+}
+
+func TestAReplicaJoinsOnlyOnceBothPeersHoldItsPass(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, a, b *machine) {
+		earlier := [2]uint64{leader.replica.peer(a.id).passes.Held, b.replica.peer(a.id).passes.Held}
+		a.startOn(a.disk)
+		s.expect(s.await(time.Second, a.recovered), "it does not join")
+		s.expect(leader.replica.peer(a.id).passes.Held > earlier[0] && b.replica.peer(a.id).passes.Held > earlier[1], "a peer would still take the earlier process")
+	})
+}
+
+func TestEndsThatAreOnDifferentLinksFindEachOtherAgain(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, a, b *machine) {
+		b.kill()
+		a.replica.peer(leader.id).link = linkID{3, 5} // as a second process under the leader's name leaves it
+		s.expect(s.commits(5*time.Second), "nothing is committed")
+	})
+}
+
+func TestAnEarlierReleasesGreetingIsBoundByItsEntries(t *testing.T) {
+	for index, bound := range []bool{false, true} {
+		encoded := frame{kind: kindGreeting, greeting: greeting{End: raftlog.Position{Index: uint64(index)}}}.encode()
+		if got, err := parseFrame(encoded[:len(encoded)-binary.Size(postscript{})]); err != nil || got.postscript != (postscript{Bound: bound}) {
+			t.Errorf("got %+v, %v", got.postscript, err)
+		}
+	}
+}
