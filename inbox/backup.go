@@ -37,6 +37,7 @@ type backupLabel struct {
 	Format int    `json:"format"`
 	Inbox  string `json:"inbox"`
 	Shards int    `json:"shards"`
+	Peer   string `json:"peer,omitzero"` // whose settings it has
 }
 
 // backupLabel names the inbox by its store's key, which outlasts rotations.
@@ -50,7 +51,11 @@ func (c Config) backupLabel() (backupLabel, error) {
 	}
 	key, err := c.storeKey(identity)
 	name := crypt.Secret(key).Derive("lanternpost backup label 1")
-	return backupLabel{backupFormat, fmt.Sprintf("%x", name[:16]), max(1, c.Shards)}, err
+	label := backupLabel{Format: backupFormat, Inbox: fmt.Sprintf("%x", name[:16]), Shards: max(1, c.Shards)}
+	if places, _ := c.possiblePeers(); len(places) == 1 { // or else it is not known
+		label.Peer = c.Peers[places[0]]
+	}
+	return label, err
 }
 
 // Backup writes a backup of the running inbox whose folder c describes, with its keys and texts in the clear. It holds

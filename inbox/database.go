@@ -77,7 +77,7 @@ func (c Config) refuseEarlierStores(ctx context.Context) error {
 
 func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs []kv.DB, _ error) {
 	if c.Postgres == "" {
-		return c.openEmbedded()
+		return c.openEmbedded(ctx)
 	}
 	key, err := c.storeKey(identity)
 	if err != nil {
@@ -111,6 +111,7 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 // It goes on without the others, if one that answers is known to be this inbox's.
 func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) error {
 	numbered, failures := make([]bool, len(servers)), make([]error, len(servers))
+	hasRun := exists(c.Dir, countFile)
 	var checks sync.WaitGroup
 	for i, db := range servers {
 		checks.Go(func() {
@@ -130,6 +131,13 @@ func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) er
 		}
 	}
 	for i, db := range servers {
+		if hasRun && failures[i] == nil && !numbered[i] && slices.Contains(numbered, true) {
+			if err := c.refuseEmptied(ctx, db); err != nil {
+				return c.ofDatabase(i, err)
+			}
+		}
+	}
+	for i, db := range servers {
 		if failures[i] != nil {
 			c.Logger.Warn("a database is unavailable, so its streams and the log must wait", "error", failures[i])
 		} else if err := db.Prepare(ctx); err != nil {
@@ -139,6 +147,15 @@ func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) er
 		}
 	}
 	return nil
+}
+
+// refuseEmptied is for a database beside others that have been used. None is used until all have their tables.
+func (c Config) refuseEmptied(ctx context.Context, db *postgres.DB) error {
+	contents, err := db.Inspect(ctx)
+	if err == nil && contents == postgres.Nothing {
+		return fmt.Errorf("it is empty, though the inbox has used it: mend its URL, or restore it; to give up what it held, delete %s", filepath.Join(c.Dir, countFile))
+	}
+	return err
 }
 
 // checkDatabase changes nothing. numbered means that the database confirms the list's length.

@@ -18,6 +18,7 @@ type engine struct {
 }
 
 func (c *Config) openEngine(ctx context.Context, identity *keys.Identity) (engine, error) {
+	defer c.warnOfStoresAside()
 	if err := c.removeDraft(); err != nil {
 		return engine{}, err
 	} else if c.isReplicated() {

@@ -7,6 +7,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -238,7 +239,7 @@ func (in *Inbox) do(ctx context.Context, call func(context.Context) error) error
 }
 
 // Serve takes exits' connections from listener, which it closes. It returns nil
-// once the inbox is closed.
+// once the inbox is closed, and an error if another process turns out to be the peer that this one was told to be.
 func (in *Inbox) Serve(listener net.Listener) error {
 	defer listener.Close()
 	return in.do(context.Background(), func(ctx context.Context) error {
@@ -247,7 +248,15 @@ func (in *Inbox) Serve(listener net.Listener) error {
 		if in.peers.place != "" {
 			in.peers.announceSoon()
 		}
-		return accept.Serve(ctx, seating{listener, in, ctx}, func(conn net.Conn) { conn.(*session).converse() })
+		linked := context.Background()
+		if in.replicas != nil {
+			linked = in.replicas.Linked()
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(linked, cancel)()
+		err := accept.Serve(ctx, seating{listener, in, ctx}, func(conn net.Conn) { conn.(*session).converse() })
+		return cmp.Or(context.Cause(linked), err)
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,7 +24,7 @@ import (
 const PostgresConfigFile = ConfigFile + ".postgres"
 
 // Grow makes the stopped, lone inbox in dir one of three peers, for good. The other two each get a copy
-// of the folder without its store, and fill themselves. If it is interrupted, it must be called again.
+// of the folder without its store, set aside any store that they have, and fill themselves. If it is interrupted, it must be called again.
 func Grow(ctx context.Context, dir string, peers []string) error {
 	lone, err := LoadConfig(filepath.Join(dir, ConfigFile))
 	switch {
@@ -50,6 +49,9 @@ func Grow(ctx context.Context, dir string, peers []string) error {
 			return err
 		}
 	}
+	if err := grown.noteGrowing(); err != nil {
+		return err
+	}
 	lines, err := grown.foundPeers()
 	if err != nil {
 		return err
@@ -59,8 +61,8 @@ func Grow(ctx context.Context, dir string, peers []string) error {
 
 // upgradeStore opens a lone store once, unless it has begun to grow.
 func (c Config) upgradeStore(ctx context.Context) error {
-	if _, err := os.Stat(filepath.Join(c.shardDir(0), embedded.ReplicaFolder)); err == nil {
-		return nil
+	if exists(c.shardDir(0), embedded.ReplicaFolder) {
+		return c.prepareStoreDir()
 	} else if names, _ := embedded.FilesIn(vfs.Default, c.shardDir(0)); len(names) == 0 {
 		return fmt.Errorf("%s holds no store", c.shardDir(0))
 	}
@@ -103,7 +105,7 @@ func Import(ctx context.Context, dir string) error {
 	} else if err := config.WriteAtomic(filepath.Join(dir, PostgresConfigFile), old, 0o600); err != nil {
 		return err
 	}
-	return c.replaceSettings(fmt.Appendf(nil, "\nshards = %d\n", draft.Shards), "postgres", "more_postgres", "own_address", "shards")
+	return c.replaceSettings(fmt.Appendf(nil, "\nshards = %d\n", draft.Shards), "postgres", "more_postgres", "shards")
 }
 
 func (d *storeDraft) importAll(ctx context.Context, servers []*postgres.DB) error {

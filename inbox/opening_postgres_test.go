@@ -147,6 +147,10 @@ func TestAWrongListChangesNoEmptyDatabase(t *testing.T) {
 	if try(t.TempDir(), "ab") == nil {
 		t.Fatal("another inbox opened the list")
 	}
+	if try(dir, "ab") == nil {
+		t.Fatal("the right list opened before the emptied database was given up")
+	}
+	check(os.Remove(filepath.Join(dir, countFile)))
 	if err := try(dir, "ab"); err != nil {
 		t.Errorf("the right list gave %v", err)
 	}

@@ -128,6 +128,21 @@ func (c Config) keepPeer(place int) error {
 	return c.keepLine(peerFile, fmt.Sprintf(peerFileText, place+1, len(c.Peers), c.Shards))
 }
 
+// settleAs notes which peer this is. Only at its first start, with no sign of any store, does it let its shards begin empty.
+func (c Config) settleAs(place int) error {
+	parts, err := partsOfStore(filepath.Join(c.Dir, storeDir))
+	first := len(parts) == 0 && !exists(c.Dir, peerFile) && !exists(c.Dir, grownFile)
+	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
+		if err == nil && first && slices.Contains(places[:], place) {
+			err = config.WriteAtomic(filepath.Join(c.shardDir(shard), emptySign), nil, 0o600)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.keepPeer(place)
+}
+
 // listenAsPeer finds out which peer this process is: the first at whose address it can listen.
 func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ error) {
 	places, err := c.possiblePeers()
@@ -156,6 +171,8 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	key, err := keys.Load(filepath.Join(c.Dir, peersKeyFile))
 	if err != nil {
 		return none, fmt.Errorf("copy %s from another of the inbox's machines: %w", peersKeyFile, err)
+	} else if err := c.setOutgrownAside(); err != nil {
+		return none, err
 	} else if err := c.prepareStoreDir(); err != nil {
 		return none, err
 	}
@@ -164,17 +181,22 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 		return none, err
 	}
 	tokens, err := c.tokenDir(key, self)
-	if err = cmp.Or(err, c.keepPeer(self)); err != nil {
+	if err == nil {
+		err = c.settleAs(self)
+	}
+	if err != nil {
 		return none, errors.Join(err, listener.Close())
 	}
 	c.OwnAddress = cmp.Or(c.OwnAddress, c.addressOfPeer(self))
 
-	own := replica.Config{Self: self, Identity: key, Listener: listener, Files: vfs.Default, Logger: c.Logger, TokenDir: tokens}
+	own := replica.Config{Self: self, Identity: key, Listener: listener, Claimed: c.Peer != "", Files: vfs.Default, Logger: c.Logger, TokenDir: tokens}
 	own.Memory, own.Reserve = c.budget().store/int64(c.embeddedStores()), int64(c.Reserve)
 	for _, peer := range c.Peers {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}
+	own.Begun = map[int]bool{}
 	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
+		own.Begun[shard] = !c.mayBeginEmpty(shard)
 		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})
 	}
 	c.Logger.Info("this machine is one of the inbox's peers", "peer", self+1, "of", len(c.Peers))

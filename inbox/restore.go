@@ -11,16 +11,12 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/replica"
-	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
 )
 
@@ -55,7 +51,7 @@ func (b *backupReader) advance() error {
 
 // Restore replaces the store of the stopped inbox in c.Dir with that in a [Backup], and returns the folder in which it has set
 // the old one aside, if there was one. It changes nothing until it has read the backup whole. A replicated inbox needs the same
-// backup restored on every machine. If the folder has no key, that and the settings come from the backup, and only c.Peer is used.
+// backup restored on every machine. The keys and settings that the folder has lost come from the backup. If the settings do, only c.Peer is used.
 func Restore(ctx context.Context, c Config, from io.Reader) (aside string, _ error) {
 	b, label, files := &backupReader{archive: tar.NewReader(from), digest: sha256.New()}, backupLabel{}, map[string][]byte{}
 	if err := b.advance(); err != nil {
@@ -77,49 +73,16 @@ func Restore(ctx context.Context, c Config, from io.Reader) (aside string, _ err
 		return "", err
 	}
 	defer draft.discard()
-	if !c.hasIdentity() {
-		err = draft.takeFolder(files)
-	}
-	if err == nil {
-		err = draft.restore(ctx, label, b)
-	}
-	if err != nil {
+	if err := draft.takeFolder(ctx, label, files); err != nil {
+		return "", err
+	} else if err := draft.restore(ctx, label, b); err != nil {
 		return "", err
 	}
 	return draft.putInPlace()
 }
 
-// takeFolder gives the draft the backup's keys, and its settings unless the folder has some.
-func (d *storeDraft) takeFolder(files map[string][]byte) error {
-	for name, content := range files {
-		if err := config.WriteNew(filepath.Join(d.Dir, name), content, 0o600); err != nil {
-			return err
-		}
-	}
-	if _, err := os.Stat(filepath.Join(d.home, ConfigFile)); !errors.Is(err, fs.ErrNotExist) || files[ConfigFile] == nil {
-		return nil
-	}
-	saved, err := LoadConfig(filepath.Join(d.Dir, ConfigFile))
-	if err != nil {
-		return err
-	} else if d.peer != "" {
-		saved.Peer = d.peer
-	}
-	d.Config, err = saved.complete()
-	return err
-}
-
 func (d *storeDraft) restore(ctx context.Context, label backupLabel, b *backupReader) error {
-	keyed := d.Config
-	if !keyed.hasIdentity() {
-		keyed = d.atHome()
-	}
-	switch own, err := keyed.backupLabel(); {
-	case err != nil:
-		return err
-	case own.Inbox != label.Inbox:
-		return errors.New("the backup is another inbox's, or this folder has lost its " + storeKeyFile)
-	case own.Shards != label.Shards || d.Postgres != "":
+	if max(1, d.Shards) != label.Shards || d.Postgres != "" {
 		return fmt.Errorf("the backup needs shards = %d in %s, and no postgres", label.Shards, ConfigFile)
 	}
 	holds, err := d.heldShards(ctx)
@@ -146,14 +109,14 @@ func (d *storeDraft) heldShards(ctx context.Context) ([]bool, error) {
 	if len(d.Peers) <= 3 {
 		return holds, nil
 	}
-	self, listener, err := d.atHome().listenAsPeer(ctx)
+	self, err := d.atHome().findPlace(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for shard, places := range replica.Place(len(d.Peers), d.Shards) {
 		holds[shard] = slices.Contains(places[:], self)
 	}
-	return holds, errors.Join(listener.Close(), d.keepPeer(self))
+	return holds, d.keepPeer(self)
 }
 
 func (d *storeDraft) restoreShard(ctx context.Context, shard int, keep bool, b *backupReader) (err error) {

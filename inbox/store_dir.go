@@ -1,19 +1,32 @@
 package inbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
 )
+
+const emptySign = replica.EmptySign
+
+func exists(path ...string) bool {
+	_, err := os.Stat(filepath.Join(path...))
+	return err == nil
+}
+
+func (c Config) mayBeginEmpty(shard int) bool { return exists(c.shardDir(shard), emptySign) }
 
 // shardDir returns the folder of a shard, from 0, be it a lone store or a replica.
 func (c Config) shardDir(shard int) string {
@@ -45,35 +58,71 @@ func (c Config) prepareStoreDir() error {
 	} else if err := config.MakeDir(dir); err != nil {
 		return err
 	}
-	has := func(path string) bool { _, err := os.Stat(path); return err == nil }
 	single, err := embedded.FilesIn(vfs.Default, dir)
 	switch {
-	case has(filepath.Join(dir, embedded.RestoringName)):
+	case exists(dir, embedded.RestoringName):
 		return fmt.Errorf("%s: %w", dir, embedded.ErrRestoring)
-	case !c.isReplicated() && has(filepath.Join(c.Dir, peerFile)):
+	case !c.isReplicated() && exists(c.Dir, peerFile):
 		return fmt.Errorf("%s holds replicas, but %s names no peers: put them back", dir, ConfigFile)
-	case c.Shards > 1 && (len(single) > 0 || has(filepath.Join(dir, embedded.ReplicaFolder))):
+	case c.Shards > 1 && (len(single) > 0 || exists(dir, embedded.ReplicaFolder)):
 		return fmt.Errorf("%s was made with one shard, and that cannot change: set shards = 1", dir)
-	case c.Shards <= 1 && has(Config{Dir: c.Dir, Shards: 2}.shardDir(0)):
+	case c.Shards <= 1 && len(shardsIn(dir)) > 0:
 		return fmt.Errorf("%s was made with several shards, and that cannot change: put the setting shards back", dir)
 	}
 	return err
 }
 
 // openEmbedded opens a lone inbox's shards.
-func (c Config) openEmbedded() (dbs []kv.DB, _ error) {
+func (c Config) openEmbedded(ctx context.Context) (dbs []kv.DB, _ error) {
 	if err := c.prepareStoreDir(); err != nil {
+		return nil, err
+	} else if err := c.refuseLostShards(ctx); err != nil {
 		return nil, err
 	}
 	for shard := range c.embeddedStores() {
-		if err := config.MakeDir(c.shardDir(shard)); err != nil {
-			return nil, errors.Join(err, closeAll(dbs))
-		}
-		db, err := embedded.Open(vfs.Default, c.shardDir(shard), c.budget().store/int64(c.embeddedStores()), c.Logger)
+		db, err := c.openShard(shard)
 		if err != nil {
 			return nil, errors.Join(err, closeAll(dbs))
 		}
 		dbs = append(dbs, db)
+		_ = os.Remove(filepath.Join(c.shardDir(shard), emptySign)) // there is seldom one
 	}
 	return dbs, nil
+}
+
+func (c Config) openShard(shard int) (kv.DB, error) {
+	if err := config.MakeDir(c.shardDir(shard)); err != nil {
+		return nil, err
+	}
+	return embedded.Open(vfs.Default, c.shardDir(shard), c.budget().store/int64(c.embeddedStores()), c.Logger)
+}
+
+// refuseLostShards fails if a shard is missing while another has been used. None is used until all have been made.
+func (c Config) refuseLostShards(ctx context.Context) error {
+	var found []int
+	var missing []string
+	for shard := range c.embeddedStores() {
+		switch names, err := embedded.FilesIn(vfs.Default, c.shardDir(shard)); {
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			return err
+		case len(names) > 0 || exists(c.shardDir(shard), embedded.ReplicaFolder):
+			found = append(found, shard)
+		case !c.mayBeginEmpty(shard):
+			missing = append(missing, c.shardDir(shard))
+		}
+	}
+	for i := 0; i < len(found) && missing != nil; i++ {
+		db, err := c.openShard(found[i])
+		if err != nil {
+			return err
+		}
+		used, err := store.CheckOrdinal(ctx, db, found[i], c.Shards)
+		if err := errors.Join(err, db.Close()); err != nil {
+			return err
+		} else if used {
+			return fmt.Errorf("the store has lost what was in %s: put that back, or restore a backup; to give it up, make an empty file %s there",
+				strings.Join(missing, " and "), emptySign)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +21,9 @@ import (
 
 // draftDir is within the store's folder, which may be a disk of its own.
 const draftDir = "draft"
+
+// asideMark is in the name of each folder that holds an old store.
+const asideMark = "-store."
 
 // storeDraft is a store that is made to replace a stopped inbox's. Its Config has the draft's folder, which is laid out as an inbox's.
 type storeDraft struct {
@@ -45,6 +50,8 @@ func (c Config) draftStore() (_ *storeDraft, err error) {
 		return nil, err
 	} else if err := config.MakeDir(dir); err != nil {
 		return nil, err
+	} else if err := checkShardsMove(dir); err != nil {
+		return nil, err
 	}
 	for _, name := range append([]string{"."}, shardsIn(dir)...) {
 		lock, err := pebble.LockDirectory(filepath.Join(dir, name), vfs.Default)
@@ -67,6 +74,18 @@ func shardsIn(dir string) []string {
 	return names
 }
 
+// checkShardsMove refuses a shard that is elsewhere. Its old texts would stay there, and the new ones come to another disk.
+func checkShardsMove(dir string) error {
+	for _, name := range shardsIn(dir) {
+		shard := filepath.Join(dir, name)
+		_, notLink := os.Readlink(shard)
+		if _, mounted := depthOnOwnDisk(shard, dir); mounted || notLink == nil {
+			return fmt.Errorf("%s is a link or a disk of its own, so it cannot be set aside: take it away first, and move the new shard there afterwards", shard)
+		}
+	}
+	return nil
+}
+
 func (d *storeDraft) unlock(kept int) {
 	for _, lock := range d.locks[kept:] {
 		_ = lock.Close()
@@ -76,6 +95,7 @@ func (d *storeDraft) unlock(kept int) {
 
 // discard removes what has not been put in place. If it fails, the next draft or start does so.
 func (d *storeDraft) discard() {
+	_ = config.Erase(filepath.Join(d.Dir, keyFile)) // a backup's may be one that has been replaced
 	_ = os.RemoveAll(d.Dir)
 	d.unlock(0)
 }
@@ -123,19 +143,47 @@ func moveStore(from, to string) error {
 	return errors.Join(err, config.SyncDir(to), config.SyncDir(from))
 }
 
+// StoresAside returns the folders of the stores that a restore, an import or growing has set aside. They keep their texts until they are deleted.
+func (c Config) StoresAside() (folders []string) {
+	dir := filepath.Join(c.Dir, storeDir)
+	names, _ := fs.Glob(os.DirFS(dir), "*"+asideMark+"*") // the pattern is sound
+	for _, name := range names {
+		folders = append(folders, filepath.Join(dir, name))
+	}
+	return folders
+}
+
+func (c Config) warnOfStoresAside() {
+	for _, aside := range c.StoresAside() {
+		c.Logger.Warn("a store that was set aside still holds its texts; delete it once the inbox has what you expect", "folder", filepath.Join(storeDir, filepath.Base(aside)))
+	}
+}
+
+// setOldAside returns where it has put the old store, if there was one.
+func (d *storeDraft) setOldAside() (aside string, _ error) {
+	dir := filepath.Join(d.home, storeDir)
+	d.unlock(1) // not every system moves a folder with an open file
+	old, err := partsOfStore(dir)
+	if err != nil || len(old) == 0 {
+		return "", err
+	}
+	name := cmp.Or(strings.TrimLeft(filepath.Base(d.home), "."), "inbox") // a dot would hide it
+	if aside, err = os.MkdirTemp(dir, name+asideMark); err != nil {
+		return "", err
+	}
+	return aside, moveStore(dir, aside)
+}
+
 // putInPlace sets any old store aside, and returns where. If it is interrupted, the inbox does not start until it has been repeated.
 func (d *storeDraft) putInPlace() (aside string, _ error) {
 	dir := filepath.Join(d.home, storeDir)
 	sign := filepath.Join(dir, embedded.RestoringName)
-	d.unlock(1) // not every system moves a folder with an open file
-	old, err := partsOfStore(dir)
+	err := config.WriteAtomic(sign, nil, 0o600)
 	if err == nil {
-		err = config.WriteAtomic(sign, nil, 0o600)
+		err = d.atHome().forgetGrowing()
 	}
-	if err == nil && len(old) > 0 {
-		if aside, err = os.MkdirTemp(dir, filepath.Base(d.home)+"-store."); err == nil {
-			err = moveStore(dir, aside)
-		}
+	if err == nil {
+		aside, err = d.setOldAside()
 	}
 	if err == nil {
 		err = moveStore(filepath.Join(d.Dir, storeDir), dir)

@@ -30,6 +30,17 @@ func (c Config) storeKey(identity *keys.Identity) ([32]byte, error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return [32]byte{}, err
 	}
+	return deriveStoreKey(identity)
+}
+
+// isFirstIdentity reports whether the store's key was made from an identity.
+func (c Config) isFirstIdentity(identity *keys.Identity) bool {
+	kept, unread := c.storeKey(identity)
+	derived, err := deriveStoreKey(identity)
+	return unread == nil && err == nil && kept == derived
+}
+
+func deriveStoreKey(identity *keys.Identity) ([32]byte, error) {
 	key, err := hkdf.Key(sha256.New, identity.Ed25519().Seed(), nil, "lanternpost store key 1", 32)
 	if err != nil {
 		return [32]byte{}, err

@@ -54,6 +54,14 @@ func (c *inboxCommand) load() (inbox.Config, error) {
 	return cfg, err
 }
 
+// loadAsOwner is load for a command that writes in the folder.
+func (c *inboxCommand) loadAsOwner() (inbox.Config, error) {
+	if err := c.becomeOwner(); err != nil {
+		return inbox.Config{}, err
+	}
+	return c.load()
+}
+
 func (c *inboxCommand) connect() (*inbox.Remote, error) {
 	cfg, err := c.load()
 	if err != nil {
@@ -107,7 +115,7 @@ func (c *inboxCommand) hasAuthoritysKey() bool {
 type inboxRotateKeyCommand struct{}
 
 func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
-	if _, err := parent.load(); err != nil {
+	if _, err := parent.loadAsOwner(); err != nil {
 		return err
 	}
 	if parent.hasAuthoritysKey() {
@@ -124,7 +132,7 @@ func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
 
 type inboxRunCommand struct {
 	listingFlags
-	OwnAddress string `placeholder:"HOST:PORT" help:"Where exits reach this process, if the inbox has several. It listens on that port."`
+	OwnAddress string `placeholder:"HOST:PORT" help:"Where exits reach this process, if not at the inbox's address. It listens on that port."`
 	Peer       string `placeholder:"HOST[:PORT]" help:"Which of the peers this machine is, if it cannot listen at that address, as behind NAT."`
 	Listen     string `placeholder:"HOST:PORT" help:"Where to listen, in place of the setting."`
 	API        string `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API, in place of the setting."`
@@ -203,6 +211,9 @@ func printContents(ctx context.Context, cfg inbox.Config) error {
 	}
 	if len(status.Consumers) > 0 {
 		text += "\nconsumers  " + strings.Join(status.Consumers, ", ")
+	}
+	if aside := tellOfStoresAside(cfg); aside != "" {
+		text += "\nwarning    " + aside
 	}
 	if status.LossClaims > 0 {
 		text += fmt.Sprintf("\nwarning    %d times a source has claimed a receipt for something that is not here.\n"+

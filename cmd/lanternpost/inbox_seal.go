@@ -13,7 +13,7 @@ type inboxSealCommand struct {
 }
 
 func (c *inboxSealCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	cfg, err := parent.load()
+	cfg, err := parent.loadAsOwner()
 	if err != nil {
 		return err
 	}

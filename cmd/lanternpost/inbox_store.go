@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
@@ -41,18 +43,21 @@ func (c *inboxBackupCommand) Run(ctx context.Context, parent *inboxCommand) erro
 
 type inboxRestoreCommand struct {
 	File string `arg:"" help:"The backup, or - for standard input."`
-	Peer string `placeholder:"HOST[:PORT]" help:"Which of more than three peers this machine is, if it cannot listen at that address."`
+	Peer string `placeholder:"HOST[:PORT]" help:"Which of the peers this machine is, if it cannot listen at that address."`
 	Yes  bool   `short:"y" help:"Do not ask."`
 }
 
-func (c *inboxRestoreCommand) Run(ctx context.Context, parent *inboxCommand) (err error) {
+func (c *inboxRestoreCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) (err error) {
 	cfg, backup := inbox.Config{Dir: parent.Dir}, os.Stdin
 	if parent.hasInbox() {
 		if cfg, err = parent.load(); err != nil {
 			return err
-		} else if !c.Yes && c.File == "-" {
+		}
+	}
+	if _, noStore := os.Stat(filepath.Join(parent.Dir, "store")); !c.Yes && (parent.hasInbox() || noStore == nil) {
+		if c.File == "-" {
 			return errors.New("a restore from standard input cannot ask, so give --yes")
-		} else if !c.Yes && confirm(ctx, "The inbox will lose all that it has saved since the backup. Restore it?") != nil {
+		} else if confirm(ctx, "The inbox will lose all that it has saved since the backup. Restore it?") != nil {
 			return errors.New("nothing was restored")
 		}
 	}
@@ -62,14 +67,25 @@ func (c *inboxRestoreCommand) Run(ctx context.Context, parent *inboxCommand) (er
 		}
 		defer backup.Close()
 	}
-	cfg.Peer = cmp.Or(c.Peer, cfg.Peer)
-	aside, err := inbox.Restore(ctx, cfg, backup)
-	if err != nil {
+	cfg.Peer, cfg.Logger = cmp.Or(c.Peer, cfg.Peer), logger
+	if err := parent.becomeOwner(); err != nil {
 		return err
-	} else if aside == "" {
-		return printLine("Restored.")
+	} else if _, err := inbox.Restore(ctx, cfg, backup); err != nil {
+		return err
 	}
-	return printLine("Restored. The old store is in %s. It still holds texts, so delete it once the inbox has what you expect.", aside)
+	return printLine("%s", strings.TrimSpace("Restored. "+tellOfStoresAside(cfg)))
+}
+
+// tellOfStoresAside names them all, since a command that was interrupted has named none.
+func tellOfStoresAside(cfg inbox.Config) string {
+	switch folders := cfg.StoresAside(); len(folders) {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprintf("The old store is in %s. It still holds texts, so delete it once the inbox has what you expect.", folders[0])
+	default:
+		return fmt.Sprintf("Old stores are in %s. They still hold texts, so delete them once the inbox has what you expect.", strings.Join(folders, " and "))
+	}
 }
 
 func (c *inboxCommand) hasInbox() bool {
@@ -82,22 +98,24 @@ type inboxGrowCommand struct {
 }
 
 func (c *inboxGrowCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	if _, err := parent.load(); err != nil {
+	if _, err := parent.loadAsOwner(); err != nil {
 		return err
 	} else if err := inbox.Grow(ctx, parent.Dir, c.Peers); err != nil {
 		return err
 	}
-	return printLine("Copy this folder without store/ to the other two machines, and start all three. It holds the only copy until they are current.")
+	return printLine("Copy this folder without store/ to the other two machines, and start all three. It holds the only copy until they are current.\n" +
+		"Then make a new backup, since an earlier one has the settings of a lone inbox.")
 }
 
 type inboxImportCommand struct{}
 
 func (inboxImportCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	if _, err := parent.load(); err != nil {
+	cfg, err := parent.loadAsOwner()
+	if err != nil {
 		return err
 	} else if err := inbox.Import(ctx, parent.Dir); err != nil {
 		return err
 	}
-	return printLine("Imported and checked. The store is now in this folder, and is not encrypted. The old settings are in %s.\n"+
-		"Start no process on PostgreSQL again, since what it saved would not come here.", inbox.PostgresConfigFile)
+	return printLine("Imported and checked. The store is now in this folder, and is not encrypted. The old settings are in %s.\n%s", inbox.PostgresConfigFile,
+		strings.TrimSpace("Start no process on PostgreSQL again, since what it saved would not come here.\n"+tellOfStoresAside(cfg)))
 }

@@ -1,0 +1,142 @@
+package inbox
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lanternpost/internal/lab/pgtest"
+)
+
+func wantRefusal(t *testing.T, c Config, words string) {
+	t.Helper()
+	in, err := Open(t.Context(), c)
+	if err == nil {
+		check(in.Close())
+	}
+	if err == nil || !strings.Contains(err.Error(), words) {
+		t.Fatalf("got %v, want a refusal with %q", err, words)
+	}
+}
+
+func TestALoneInboxDoesNotServeWithoutAShard(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Shards: 2})
+	m.carriesOnAcross(func() {
+		m.stopAll()
+		for shard := range 2 {
+			dir, away := m.config.shardDir(shard), filepath.Join(t.TempDir(), "away")
+			check(os.Rename(dir, away))
+			wantRefusal(t, m.config, dir)
+			check(os.Mkdir(dir, 0o700)) // as when its disk is not mounted
+			wantRefusal(t, m.config, dir)
+			check(errors.Join(os.Remove(dir), os.Rename(away, dir)))
+		}
+	})
+	m.stopAll()
+	dir := m.config.shardDir(1)
+	check(errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "MAY-BEGIN-EMPTY"), nil, 0o600)))
+	m.runAll()
+}
+
+func TestAFirstStartThatMadeOnlyOneShardCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c := must(Config{Dir: t.TempDir(), Shards: 2, Memory: leastMemory}.complete())
+	_, _, err := c.identity()
+	check(errors.Join(err, must(c.openShard(0)).Close()))
+	check(must(Open(t.Context(), c)).Close())
+}
+
+func TestAnInboxDoesNotServeWithOneOfItsDatabasesEmptied(t *testing.T) {
+	t.Parallel()
+	server, dir := pgtest.Start(t), t.TempDir()
+	server.SQL("create database second")
+	url := func(name string) string { return pgtest.URL(name, server) + "&standby=none" }
+	must(Init(dir, InitOptions{Address: "inbox.test:1", Postgres: url("postgres"), MorePostgres: []string{url("second")}}))
+	server.SQL("drop database second with (force)")
+	server.SQL("create database second")
+	wantRefusal(t, settingsIn(dir), "database 2: it is empty")
+	check(os.Remove(filepath.Join(dir, countFile)))
+	check(must(Open(t.Context(), settingsIn(dir))).Close())
+}
+
+func (m *movingInbox) awaitProblem(words string) {
+	m.t.Helper()
+	m.eventually(words, func() bool {
+		return slices.ContainsFunc(must(m.Replicas(m.ctx)).Problems, func(p Problem) bool { return strings.Contains(p.What, words) })
+	})
+}
+
+func (m *movingInbox) startAll() {
+	for _, p := range m.machines {
+		p.config = settingsIn(p.config.Dir)
+		p.run()
+	}
+}
+
+func TestReplicasDoNotBeginALostShardAnew(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
+	m.stopAll()
+	for _, p := range m.machines {
+		check(os.RemoveAll(p.config.shardDir(1)))
+	}
+	for range 2 {
+		m.startAll()
+		m.awaitProblem("all three replicas are empty")
+		m.stopAll()
+	}
+	check(os.WriteFile(filepath.Join(m.config.shardDir(1), "MAY-BEGIN-EMPTY"), nil, 0o600))
+	m.runAll()
+}
+
+// handFolderOver unpacks the first machine's folder, without its store, over the others'.
+func (m *movingInbox) handFolderOver() {
+	m.addMachines()
+	for _, entry := range must(os.ReadDir(m.config.Dir)) {
+		for _, p := range m.machines[1:] {
+			if !entry.IsDir() {
+				check(os.WriteFile(filepath.Join(p.config.Dir, entry.Name()), must(os.ReadFile(filepath.Join(m.config.Dir, entry.Name()))), 0o600))
+			}
+		}
+	}
+}
+
+func TestGrowingOntoRetiredMachinesKeepsTheLoneStore(t *testing.T) {
+	t.Parallel()
+	peers := peerAddresses(3)
+	m := newMovingInbox(t, InitOptions{Peers: peers, Shards: 2})
+	machines := m.machines
+	for round := range 2 {
+		var backup bytes.Buffer
+		m.backUpTo(&backup)
+		m.stopAll()
+		check(errors.Join(m.config.replaceSettings(nil, "peers"), os.RemoveAll(filepath.Join(m.config.Dir, storeDir))))
+		must(Restore(m.ctx, settingsIn(m.config.Dir), &backup))
+		m.machines = machines[:1]
+		m.runAll()
+		m.carriesOnAcross(func() {
+			m.stopAll()
+			check(Grow(m.ctx, m.config.Dir, peers))
+			m.machines = machines
+			m.handFolderOver()
+		})
+		if aside := machines[2].config.StoresAside(); len(aside) != round+1 {
+			t.Errorf("a retired machine has set aside %q", aside)
+		}
+	}
+}
+
+func TestPeersDoNotBeginAnEmptyStoreInPlaceOfTheGrownOne(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{})
+	m.stopAll()
+	check(errors.Join(Grow(m.ctx, m.config.Dir, peerAddresses(3)), os.RemoveAll(filepath.Join(m.config.Dir, storeDir))))
+	m.handFolderOver()
+	m.startAll()
+	m.awaitProblem("all three replicas are empty")
+}

@@ -1,0 +1,112 @@
+package inbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"lanternpost/internal/base/config"
+)
+
+// takeFolder gives the draft the backup's keys and settings, as this machine needs them. The folder later gets those that it lacks.
+func (d *storeDraft) takeFolder(ctx context.Context, label backupLabel, files map[string][]byte) error {
+	if d.Identity != nil { // the caller keeps the key and the settings
+		return d.atHome().checkLabel(label)
+	}
+	for name, content := range files {
+		if err := config.WriteNew(filepath.Join(d.Dir, name), content, 0o600); err != nil {
+			return err
+		}
+	}
+	if err := d.fitKeys(label); err != nil || exists(d.home, ConfigFile) || files[ConfigFile] == nil {
+		return err
+	}
+	return d.fitSettings(ctx, label)
+}
+
+func (c Config) checkLabel(label backupLabel) error {
+	own, err := c.backupLabel()
+	if err == nil && own.Inbox != label.Inbox {
+		return errors.New("the backup is another inbox's, or this folder has lost its " + storeKeyFile)
+	}
+	return err
+}
+
+// fitKeys makes sure that the keys which the folder has kept, with the draft's for the rest, are those of the backup's inbox.
+func (d *storeDraft) fitKeys(label backupLabel) error {
+	home := d.atHome()
+	if !d.hasIdentity() {
+		return home.checkLabel(label)
+	}
+	saved, _, err := d.identity()
+	if err != nil {
+		return err
+	} else if !home.hasIdentity() {
+		home.Identity = saved.Ed25519()
+	}
+	own, _, err := home.identity()
+	if err != nil {
+		return err
+	} else if own.ID() == saved.ID() && !exists(d.home, storeKeyFile) {
+		return d.checkLabel(label)
+	} else if err := home.checkLabel(label); err != nil || own.ID() == saved.ID() {
+		return err
+	}
+	switch leadingToOwn, err := d.succession(own.ID()); {
+	case err != nil:
+		return err
+	case len(leadingToOwn) > 0 || home.isFirstIdentity(own):
+		return fmt.Errorf("the backup has a later key than %s, and sources do not go back: move that file and %s away", filepath.Join(d.home, keyFile), successionFile)
+	case exists(d.home, successionFile):
+		return nil
+	}
+	return d.handOver(own.ID()) // the key has been rotated since the backup, and the proof of that is lost
+}
+
+// fitSettings takes the backup's settings, but for those that belong to the machine on which it was made.
+func (d *storeDraft) fitSettings(ctx context.Context, label backupLabel) error {
+	saved, err := LoadConfig(filepath.Join(d.Dir, ConfigFile))
+	if err != nil {
+		return err
+	}
+	here := saved
+	here.Peer, here.Logger = d.peer, d.Logger
+	switch d.Config, err = here.complete(); {
+	case err != nil:
+		return fmt.Errorf("with the backup's settings, %w", err)
+	case !d.isReplicated() && (exists(d.home, peerFile) || exists(d.home, grownFile)):
+		return fmt.Errorf("this machine has had peers, but the backup's settings name none: copy %s from another machine", ConfigFile)
+	case !d.isReplicated():
+		d.Logger.Warn("the settings come from the backup, and are a lone inbox's; if the inbox has grown since, take the folder of another machine, and restore again")
+		return nil
+	case saved.Peer == "" && saved.OwnAddress == "" && d.peer == "":
+		return nil
+	}
+	place, err := d.atHome().findPlace(ctx)
+	if err != nil {
+		return err
+	}
+	var line []byte
+	if saved.Peer != "" || d.peer != "" {
+		d.Peer, line = d.Peers[place], fmt.Appendf(nil, "\npeer = %s\n", quote(d.Peers[place]))
+	}
+	if saved.OwnAddress == "" || d.Peers[place] == cmp.Or(label.Peer, saved.Peer) {
+		return d.replaceSettings(line, "peer")
+	}
+	d.Logger.Warn("the settings come from the backup, without its own_address, which may be another machine's; set this machine's in " + ConfigFile)
+	return d.replaceSettings(line, "peer", "own_address")
+}
+
+// findPlace returns which peer a stopped machine is.
+func (c Config) findPlace(ctx context.Context) (int, error) {
+	if places, _ := c.possiblePeers(); len(places) == 1 { // a failure comes again below
+		return places[0], nil
+	}
+	place, listener, err := c.listenAsPeer(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return place, listener.Close()
+}
