@@ -27,19 +27,17 @@ type line struct {
 	stopWatching func()
 	following    sync.WaitGroup
 
-	mu         sync.Mutex
-	stored     message.State           // the stream's, when the file last took its changes
-	downloaded []message.Hash          // the replies whose files it has saved since
-	signed     []conversation.Numbered // the reporters' replies that it has shown since
+	mu     sync.Mutex
+	stored message.State // the stream's, when the file last took its changes
 }
 
 // open starts to connect, from state.
 func (s source) open(state message.State) (*line, error) {
-	public, err := ParseStreamState(state.Text())
+	asStored, err := message.ParseState(state.Text())
 	if err != nil {
 		return nil, err
 	}
-	stream, err := s.client.ResumeStream(public)
+	stream, err := s.client.startStream(asStored, true, new(latestStreams)) // calls share only the file, as processes do
 	if err != nil {
 		return nil, err
 	}
@@ -136,17 +134,9 @@ func (l *line) store(change func(c *conversation.Conversation, began, reached me
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	reached := l.state()
-	err := l.file.Try(func(c *conversation.Conversation) error {
-		for _, id := range l.downloaded {
-			c.NoteDownloaded(id)
-		}
-		for _, reply := range l.signed {
-			c.NoteSigned(reply)
-		}
-		return change(c, l.stored, reached)
-	})
+	err := l.file.Try(func(c *conversation.Conversation) error { return change(c, l.stored, reached) })
 	if err == nil {
-		l.stored, l.downloaded, l.signed = reached, nil, nil
+		l.stored = reached
 	}
 	return err
 }

@@ -86,7 +86,7 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 		err = file.Update(func(c *conversation.Conversation) { c.MoveTo(address) })
 	}
 	if err == nil && renews {
-		err = file.Update(func(c *conversation.Conversation) { c.Reporters = cfg.reporters() })
+		err = file.Update(func(c *conversation.Conversation) { c.TakeReporters(cfg.reporters()) })
 	}
 	if err != nil || file.Locked() {
 		return file, false, err

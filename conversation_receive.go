@@ -3,7 +3,6 @@ package lanternpost
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +31,7 @@ type Received struct {
 	// Unopened is set for a sealed file that was not saved. Only its rough size is known, and anyone may have sent it.
 	Unopened bool
 	// Rejected says why a reply of a sealed conversation is not a reporter's new one. It then has no Body and no File.
+	// The service does not see it as received, unless it is a copy of one that was.
 	Rejected error
 }
 
@@ -62,7 +62,7 @@ func (c *Conversation) Receive(ctx context.Context, options ReceiveOptions, hand
 		if err != nil {
 			return err
 		}
-		r := &reader{source: s, ReceiveOptions: options, handle: handle}
+		r := &reader{source: s, ReceiveOptions: options, handle: handle, signed: map[message.Print]uint64{}}
 		for err = errOutdated; errors.Is(err, errOutdated); {
 			err = s.throughLosses(ctx, func() error { return r.read(ctx) })
 		}
@@ -77,16 +77,16 @@ type reader struct {
 	handle func(Received) error
 
 	numbers  *conversation.Reading
+	signed   map[message.Print]uint64 // the numbers of the reporters' replies that were shown in this batch, or so far for All
 	shownNew bool
 	damaged  error // names the files that it has gone on without
 }
 
-// show is given the paths at which the reply's file may be saved.
-func (r *reader) show(reply arrival, paths []string) error {
-	public := Received{Reply: reply.Reply, Seen: reply.seen, Namesakes: paths, From: reply.signed.Reporter, Written: reply.signed.Time, Rejected: reply.rejected}
+func (r *reader) show(reply *arrival) error {
+	public := Received{Reply: reply.Reply, Seen: reply.seen, Namesakes: reply.paths, From: reply.signed.Reporter, Written: reply.signed.Time, Rejected: reply.rejected}
 	public.Unopened = r.file.Reporters != nil && reply.File != nil && public.From == ""
-	if public.Number = reply.as.Number; paths != nil && !reply.isForgotten() {
-		public.Path, public.Namesakes = paths[0], paths[1:]
+	if public.Number = reply.as.Number; reply.paths != nil && !reply.isForgotten() {
+		public.Path, public.Namesakes = reply.paths[0], reply.paths[1:]
 	}
 	return r.handle(public)
 }
@@ -97,6 +97,9 @@ func (r *reader) read(ctx context.Context) error {
 		return err
 	}
 	defer l.close()
+	if err := l.confirmAndStore(ctx, l.file.Unconfirmed()); err != nil {
+		return err
+	}
 	began := l.lastStored()
 	r.numbers = r.file.BeginReading()
 	if r.All {
@@ -127,7 +130,7 @@ func (r *reader) read(ctx context.Context) error {
 			askAgain = waiting > 0
 		}
 	}
-	brief, cancel := context.WithTimeout(ctx, 5*time.Second)
+	brief, cancel := context.WithTimeout(ctx, lastWordTime)
 	defer cancel()
 	if err := l.Flush(brief); errors.Is(err, ErrInboxLost) { // after any other failure, the next command tells the inbox
 		return err
@@ -141,32 +144,48 @@ func (r *reader) read(ctx context.Context) error {
 func (r *reader) showNew(ctx context.Context, l *line, replies []arrival) error {
 	if len(replies) == 0 {
 		return nil
-	}
-	if err := l.follow(l.file, func() {
-		for i, reply := range replies {
-			replies[i].as, replies[i].seen = r.numbers.Take(message.Position{Number: reply.Number, Hash: reply.id}, reply.Withdrawn)
-			replies[i].saved = reply.File != nil && r.file.HasDownloaded(reply.id)
-		}
-	}); err != nil {
+	} else if err := l.file.Reload(); err != nil {
 		return err
 	}
-	shown, err := r.showBatch(ctx, l, replies, func(reply arrival, paths []string) error {
-		if reply.seen && (paths == nil || reply.Withdrawn) { // a restored inbox has sent it again
-			return nil
-		} else if reply.seen {
-			return r.show(reply, paths)
-		} else if err := l.file.BeforeReply(ctx, conversation.ReplyWait); err != nil {
-			return err
-		}
-		began := time.Now()
-		err := r.show(reply, paths)
-		if err == nil && time.Since(began) >= conversation.ReplyWait { // a pager or a paused terminal shows it only now
-			err = l.file.BeforeReply(ctx, 0)
-		}
-		r.shownNew = true
+	draft := r.numbers.Draft() // the files' names need their numbers
+	for i := range replies {
+		reply := &replies[i]
+		reply.as, reply.seen = draft.Take(reply.place(), reply.Withdrawn)
+		reply.confirms = reply.seen && reply.File != nil && l.file.HasDownloaded(reply.id()) // a restore has made the inbox forget
+	}
+	clear(r.signed)
+	shown, failure := r.showBatch(ctx, l, replies, func(reply *arrival) error { return r.showOnce(ctx, l, reply) })
+	return r.conclude(ctx, l, replies[:shown], failure, func() error { return l.record(replies[:shown], replies[len(replies)-1].state) }, l.confirmAndStore)
+}
+
+// showOnce passes over a reply that a restored inbox has sent again, unless its file is at hand.
+func (r *reader) showOnce(ctx context.Context, l *line, reply *arrival) error {
+	if reply.seen && (reply.paths == nil || reply.Withdrawn) {
+		return nil
+	} else if reply.seen {
+		return r.claimAndShow(l, reply)
+	} else if err := l.file.BeforeReply(ctx, conversation.ReplyWait); err != nil {
 		return err
-	})
-	return errors.Join(err, l.record(replies[:shown], replies[len(replies)-1].state, r.Commit))
+	}
+	began := time.Now()
+	if err := r.claimAndShow(l, reply); err != nil {
+		return err
+	}
+	if r.shownNew = true; time.Since(began) >= conversation.ReplyWait { // a pager or a paused terminal shows it only now
+		return l.file.BeforeReply(ctx, 0)
+	}
+	return nil
+}
+
+// claimAndShow uses up a number only as the handler is given it, so a reply that is lost before that leaves no gap.
+func (r *reader) claimAndShow(l *line, reply *arrival) error {
+	var claimed conversation.Numbered
+	if err := l.follow(l.file, func() { claimed, _ = r.numbers.Take(reply.place(), reply.cameWithdrawn) }); err != nil {
+		return err
+	} else if claimed.Number != reply.as.Number { // another call has met another copy of the inbox's store
+		return errOutdated
+	}
+	return r.show(reply)
 }
 
 // showAgain shows the replies that state has had, under the numbers that they had then. The inbox has accepted state.
@@ -180,52 +199,72 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 		return err
 	}
 	defer l.close()
+	clear(r.signed)
+	var confirmed []conversation.Confirmation
+	confirm := func(ctx context.Context, due []conversation.Confirmation) error {
+		done, err := l.confirm(ctx, due)
+		confirmed = append(confirmed, done...)
+		return err
+	}
 	waiting, err := l.waiting(ctx)
 	for left := min(waiting, int(through)); left > 0 && err == nil; {
 		replies, receiveErr := l.receiveSome(ctx, left)
-		for i := range replies {
-			reply := &replies[i]
-			at := reply.state.Taken
-			// After a loss, a reply that the state has passed need not have been shown.
-			mayBeShown := state.Losses == 0 || !reply.Withdrawn && !r.numbers.KnowsAllShown()
-			if reply.as.Number, reply.seen = r.numbers.Find(reply.id); !reply.seen && mayBeShown && at.Number <= state.Taken.Number {
-				reply.as.Number, reply.seen = r.file.GuessNumber(state, at), true
-			}
-		}
 		left -= len(replies)
-		_, err = r.showBatch(ctx, l, slices.DeleteFunc(replies, func(reply arrival) bool { return !reply.seen }), r.show)
-		err = errors.Join(err, receiveErr)
+		replies = r.shownBefore(state, replies)
+		shown, failure := r.showBatch(ctx, l, replies, r.show)
+		err = cmp.Or(r.conclude(ctx, l, replies[:shown], failure, func() error { return l.recordAgain(replies[:shown]) }, confirm), receiveErr)
 	}
-	if r.Into == "" {
+	if r.Into == "" && confirmed == nil {
 		return err
 	}
 	return errors.Join(err, l.progress(func(c *conversation.Conversation, began, now message.State) error {
-		if c.State.Losses == began.Losses { // or else its marks may be among those that were lost
+		if c.State.Losses == began.Losses && now.Losses == began.Losses { // or else its marks may be among those that were lost
 			c.State.LearnRewound(state, now)
+			c.NoteConfirmed(confirmed)
 		}
 		return nil
 	}))
 }
 
-// arrival is a reply, with the stream's state just after it.
+// shownBefore numbers those of the replies that state has had, and drops the others.
+func (r *reader) shownBefore(state message.State, replies []arrival) []arrival {
+	for i := range replies {
+		reply := &replies[i]
+		at := reply.state.Taken
+		// After a loss, a reply that the state has passed need not have been shown.
+		mayBeShown := state.Losses == 0 || !reply.Withdrawn && !r.numbers.KnowsAllShown()
+		if reply.as.Number, reply.seen = r.numbers.Find(reply.id()); !reply.seen && mayBeShown && at.Number <= state.Taken.Number {
+			reply.as.Number, reply.seen = r.file.GuessNumber(state, at), true
+		}
+	}
+	return slices.DeleteFunc(replies, func(reply arrival) bool { return !reply.seen })
+}
+
+// arrival is a reply on its way to the handler.
 type arrival struct {
 	Reply
-	id    message.Hash
-	state message.State
-	as    conversation.Numbered // how the source knows it
-	seen  bool                  // it has been shown before
-	saved bool                  // and its file was saved, which a restore has made the inbox forget
+	held          conversation.Confirmation // what the inbox knows it by
+	cameWithdrawn bool
+	isText        bool
+	state         message.State         // the stream's, just after it
+	as            conversation.Numbered // how the source knows it
+	seen          bool                  // it has been shown before
+	paths         []string              // at which its file may be saved
+	confirms      bool                  // once it is handled, the inbox is to hear that the source has its content
 
 	// In a sealed conversation:
-	envelope string // the path of its downloaded file
+	envelope string        // the path of its downloaded file
+	print    message.Print // of its envelope
 	signed   seal.Reply
 	rejected error
 }
 
-func (r arrival) prefix() string { return folder.Prefix(r.as.Number, r.id) }
+func (r *arrival) id() message.Hash        { return r.held.Reply.Hash }
+func (r *arrival) place() message.Position { return message.Position{Number: r.Number, Hash: r.id()} }
+func (r *arrival) prefix() string          { return folder.Prefix(r.as.Number, r.id()) }
 
 // isForgotten reports whether the reply was deleted so long ago that the inbox no longer has its ID.
-func (r arrival) isForgotten() bool { return r.id == message.Hash{} }
+func (r *arrival) isForgotten() bool { return r.id() == message.Hash{} }
 
 // receiveSome takes up to as many replies as the inbox has announced, or if that is none, waits for one without
 // a limit. It ends with the first text, so that it holds little and keeps no text waiting.
@@ -236,8 +275,10 @@ func (l *line) receiveSome(ctx context.Context, announced int) (replies []arriva
 			if err != nil {
 				return err
 			}
-			next := arrival{Reply: reply, state: l.state()}
-			_, _ = hex.Decode(next.id[:], []byte(reply.ID)) // the library has encoded it
+			next := arrival{Reply: reply, held: conversation.Confirmation{Reply: l.inner.LastGiven()}, cameWithdrawn: reply.Withdrawn, isText: reply.File == nil && !reply.Withdrawn, state: l.state()}
+			if reply.File != nil {
+				next.held.Size = reply.File.Size
+			}
 			if replies = append(replies, next); reply.File == nil {
 				break
 			}
@@ -273,12 +314,12 @@ func (l *line) receiveWhileCurrent(ctx context.Context, announced int) ([]arriva
 }
 
 // showBatch saves the replies' files if it has a folder for them, gives the replies to show in order, and returns how many that has taken.
-func (r *reader) showBatch(ctx context.Context, l *line, replies []arrival, show func(arrival, []string) error) (shown int, _ error) {
-	into, sealed := r.Into, l.file.Reporters != nil
+func (r *reader) showBatch(ctx context.Context, l *line, replies []arrival, show func(*arrival) error) (shown int, _ error) {
+	sealed := l.file.Reporters != nil
 	if opened := show; sealed {
-		show = func(reply arrival, paths []string) error { return r.showOpened(l, reply, paths, opened) }
+		show = func(reply *arrival) error { return r.showOpened(reply, opened) }
 	}
-	if into != "" && slices.ContainsFunc(replies, func(r arrival) bool { return r.File != nil || r.Withdrawn }) {
+	if r.Into != "" && slices.ContainsFunc(replies, func(r arrival) bool { return r.File != nil || r.Withdrawn }) {
 		done, err := l.takeTurn(ctx, "download")
 		if err != nil {
 			return 0, err
@@ -286,41 +327,15 @@ func (r *reader) showBatch(ctx context.Context, l *line, replies []arrival, show
 		defer done()
 	}
 	var jobs []job
-	for i, reply := range replies {
-		var paths []string
-		move := func(ctx context.Context) (err error) {
-			fetch := func(to message.Destination) error { return l.fetch(ctx, *reply.File, to) }
-			switch {
-			case into == "" && reply.saved:
-				return folder.Confirm(reply.File.Size, fetch)
-			case into == "" || reply.File == nil && !reply.Withdrawn:
-				return nil
-			case sealed:
-				paths, err = r.saveEnvelope(&reply, fetch)
-			case reply.Withdrawn:
-				paths, err = folder.EarlierCopies(into, reply.as.Number, reply.id)
-			default:
-				paths, err = folder.Save(into, reply.prefix(), reply.File.Name, reply.File.Size, fetch)
-			}
-			if !reply.Withdrawn && paths == nil && err == nil && reply.rejected == nil {
-				if reply.Withdrawn = true; !reply.seen { // so it is new if it comes back
-					replies[i].as = reply.as.AsDeleted(reply.id)
-				}
-			}
-			return err
-		}
-		jobs = append(jobs, job{reply.File != nil && reply.File.Size > smallFile, move, func(err error) error {
-			if paths != nil && reply.File != nil {
-				l.downloaded = append(l.downloaded, reply.id)
-			}
+	for i := range replies {
+		reply := &replies[i]
+		move := func(ctx context.Context) error { return r.save(ctx, l, reply, sealed) }
+		jobs = append(jobs, job{reply.held.Size > smallFile, move, func(err error) error {
 			if errors.Is(err, ErrDamaged) {
-				if paths == nil && into != "" {
-					r.damaged = errors.Join(r.damaged, fmt.Errorf("reply %d was not saved: %w", reply.as.Number, err))
-				}
-				err = nil
+				r.damaged, err = errors.Join(r.damaged, fmt.Errorf("reply %d was not saved: %w", reply.as.Number, err)), nil
 			}
-			if err == nil || paths != nil {
-				err = errors.Join(err, show(reply, paths))
+			if err == nil {
+				err = show(reply)
 			}
 			if err == nil {
 				shown++
@@ -332,39 +347,32 @@ func (r *reader) showBatch(ctx context.Context, l *line, replies []arrival, show
 	return shown, err
 }
 
-func (l *line) fetch(ctx context.Context, file File, to Destination) error {
-	return l.await(ctx, func(ctx context.Context) error {
-		return l.Download(ctx, file, to, l.reporter(Progress{Name: file.Name, Size: file.Size}))
-	})
+// save puts a reply's file in the folder, if there is one. The inbox still counts it as untaken.
+func (r *reader) save(ctx context.Context, l *line, reply *arrival, sealed bool) (err error) {
+	fetch := func(to message.Destination) error { return l.fetch(ctx, *reply.File, to) }
+	switch {
+	case r.Into == "" || reply.File == nil && !reply.Withdrawn:
+		return nil
+	case sealed:
+		reply.paths, err = r.saveEnvelope(reply, fetch)
+	case reply.Withdrawn:
+		reply.paths, err = folder.EarlierCopies(r.Into, reply.as.Number, reply.id())
+	default:
+		reply.paths, err = folder.Save(r.Into, reply.prefix(), reply.File.Name, reply.File.Size, fetch)
+	}
+	reply.confirms = reply.confirms || reply.paths != nil && reply.File != nil
+	if !reply.Withdrawn && reply.paths == nil && err == nil && reply.rejected == nil {
+		if reply.Withdrawn = true; !reply.seen { // so it is new if it comes back
+			reply.as = reply.as.AsDeleted(reply.id())
+		}
+	}
+	return err
 }
 
-// record stores that replies were shown, once commit has returned. latest is the state after the last that
-// was received, shown or not. It returns message.ErrOvertaken if another command has stored a loss since the line opened.
-func (l *line) record(shown []arrival, latest message.State, commit func() error) error {
-	if len(shown) == 0 {
-		return nil
-	} else if commit != nil {
-		if err := commit(); err != nil {
-			return err
-		}
-	}
-	last := shown[len(shown)-1]
-	err := l.progress(func(c *conversation.Conversation, began, now message.State) error {
-		for _, reply := range shown {
-			c.NoteShown(reply.as)
-		}
-		if latest == last.state {
-			return c.Advance(began, now)
-		}
-		reached := last.state
-		reached.Inbox, reached.Former = now.Inbox, now.Former
-		latest.Inbox, latest.Former = now.Inbox, now.Former
-		return errors.Join(c.Advance(began, reached), c.Advance(latest, now)) // the second has only the downloads
+func (l *line) fetch(ctx context.Context, file File, to Destination) error {
+	inner, _ := file.inner() // Receive has given it
+	return l.await(ctx, func(ctx context.Context) error {
+		l.source.client.core.health.setAsleep(false)
+		return l.inner.Fetch(ctx, inner, to, l.reporter(Progress{Name: file.Name, Size: file.Size}))
 	})
-	if err != nil {
-		return err
-	} else if l.Keep(last.Number); l.file.State.Losses != l.lastStored().Losses {
-		return message.ErrOvertaken
-	}
-	return nil
 }

@@ -20,12 +20,16 @@ type Conversation struct {
 	Reporters seal.Cards
 	replyKey  *age.X25519Identity
 	signed    numbering
+	// formerReporters has the cards that it has given up, oldest first. opened has the very envelopes that were shown.
+	formerReporters seal.Cards
+	opened          numbering
 	// These number the replies that were shown, and the files that were saved.
 	replies, files numbering
 	// claims has the replies that a command has numbered, and is not known to have shown.
 	claims numbering
-	// downloads has the replies whose files were saved.
-	downloads numbering
+	// downloads has the replies whose files were saved and handled, and unconfirmed those of which the inbox has yet to hear that.
+	downloads   numbering
+	unconfirmed []Confirmation
 	// series has the numbers of the replies that an earlier version showed after a loss.
 	series []message.OldSeries
 	// These have digests of the addresses and the keys from which the inbox has handed over, oldest first.
@@ -80,9 +84,16 @@ func (c *Conversation) passOver() {
 	c.unrepeatable = c.unrepeatable || c.beganInVersion1()
 }
 
-// Advance adds what one command has done, from began to reached, to what the others have. If one of
-// them has stored a loss meanwhile, or reached has passed one that the file is ahead of, their Losses differ afterwards.
+// Advance adds what one command has done, from began to reached, to what the others have. If one of them has stored a
+// loss meanwhile, their Losses differ afterwards. Only PassLoss stores one, so if reached has passed a loss, it fails with message.ErrOvertaken.
 func (c *Conversation) Advance(began, reached message.State) error {
+	if reached.Losses != began.Losses {
+		return message.ErrOvertaken
+	}
+	return c.advance(began, reached)
+}
+
+func (c *Conversation) advance(began, reached message.State) error {
 	if err := c.Follow(began, reached); err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-const version = 5
+const version = 6
 
 // document is the file's TOML. A locked one has only Version, Salt and Sealed,
 // which opens to an unlocked document.
@@ -30,6 +30,7 @@ type document struct {
 	Claims       *savedNumbering     `toml:"claims,omitempty"`
 	Files        *savedNumbering     `toml:"files,omitempty"`
 	Downloads    *savedNumbering     `toml:"downloads,omitempty"`
+	Unconfirmed  string              `toml:"unconfirmed,omitempty"`
 	Letters      *savedNumbering     `toml:"letters,omitempty"`
 	Sealing      *savedSealing       `toml:"sealing,omitempty"`
 	Series       []message.OldSeries `toml:"series,omitempty"`
@@ -94,6 +95,8 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	} else if c.downloads, err = d.Downloads.load(); err != nil {
 		return c, err
+	} else if c.unconfirmed, err = loadConfirmations(d.Unconfirmed); err != nil {
+		return c, err
 	} else if c.letters, err = d.Letters.load(); err != nil {
 		return c, err
 	} else if err = c.loadSealing(d.Sealing); err != nil {
@@ -122,6 +125,7 @@ func (d document) conversation() (c Conversation, err error) {
 func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Cancelled: c.cancelled && !c.Answered(), Series: c.series, Sealing: c.saveSealing()}
 	d.Replies, d.Claims, d.Files, d.Downloads, d.Letters = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save(), c.letters.save()
+	d.Unconfirmed = saveConfirmations(c.unconfirmed)
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}

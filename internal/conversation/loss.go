@@ -115,6 +115,20 @@ func (c *Conversation) ownAmongLast(count uint64) uint64 {
 	return count - min(count, others)
 }
 
+// untoldAmongLost counts the listed files that are gone, and that the source was never told are saved.
+// Those of a stream that the conversation carries on have no known numbers either, but their places show them.
+func (c *Conversation) untoldAmongLost(after message.State) (count uint64) {
+	left, carriedOn := itemsOf(after, message.ItemFile), c.files.last-uint64(len(c.files.known))
+	for _, item := range itemsOf(c.State, message.ItemFile) {
+		_, told := c.files.numberOf(item.Print)
+		told = told || item.Number <= carriedOn && len(c.files.known) < maxFiles
+		if !told && !slices.ContainsFunc(left, func(held message.Item) bool { return held.Print == item.Print }) {
+			count++
+		}
+	}
+	return count
+}
+
 // Explain describes the loss that took the conversation's own state to after.
 func (c *Conversation) Explain(whole message.LossError, after message.State) *Loss {
 	told, _ := message.OwnLoss(whole)
@@ -126,9 +140,12 @@ func (c *Conversation) Explain(whole message.LossError, after message.State) *Lo
 	loss.GoneMessages = goneOf(listed, missing, c.State.Saved.Number, told.EarlierMessages)
 
 	listed, missing = c.compare(told, after, message.ItemFile)
+	untold := c.untoldAmongLost(after)
+	own := told.Files - min(told.Files, untold)
 	if told.EarlierFiles {
-		loss.Files = min(told.Files, max(c.ownAmongLast(told.Files), uint64(len(missing))))
+		own = c.ownAmongLast(told.Files)
 	}
+	loss.Files = min(told.Files, max(own, uint64(len(missing))))
 	if count := min(loss.Files, c.files.last); count > uint64(len(missing)) {
 		missing = append(missing, Run{c.files.last - count + 1, c.files.last})
 	}
@@ -141,7 +158,7 @@ func (c *Conversation) Explain(whole message.LossError, after message.State) *Lo
 		loss.GoneMessages.Others = covered.LastMessage
 	}
 	// The doubt about the source's own files reaches only as far as its numbers.
-	if whole.EarlierFiles && (!told.EarlierFiles || covered.Files > c.files.last && !loss.GoneFiles.Unnumbered) {
+	if untold > 0 || whole.EarlierFiles && (!told.EarlierFiles || covered.Files > c.files.last && !loss.GoneFiles.Unnumbered) {
 		loss.GoneFiles.Others = max(covered.Files, c.files.last)
 	}
 
@@ -154,7 +171,7 @@ func (c *Conversation) Explain(whole message.LossError, after message.State) *Lo
 // began, the state for which that was worked out. An unfinished send whose text is gone will give it a new place.
 func (c *Conversation) PassLoss(loss *Loss, began, reached message.State) error {
 	losses := c.State.Losses
-	if err := c.Advance(began, reached); err != nil || c.State.Losses == losses {
+	if err := c.advance(began, reached); err != nil || c.State.Losses == losses {
 		return err
 	}
 	for p := range c.parts() {

@@ -38,6 +38,8 @@ type numbering struct {
 // unknownUpTo returns the numbering of a stream that an app has kept by itself so far.
 func unknownUpTo(last uint64) numbering { return numbering{last: last, partial: last > 0} }
 
+func (n *numbering) clone() numbering { return numbering{slices.Clone(n.known), n.last, n.partial} }
+
 func (n *numbering) numberOf(p message.Print) (_ uint64, known bool) {
 	if i := slices.IndexFunc(n.known, func(old Numbered) bool { return old.Print == p }); i >= 0 {
 		return n.known[i].Number, true
@@ -110,10 +112,13 @@ type Reading struct {
 }
 
 // BeginReading starts from the replies that have been shown so far.
-func (c *Conversation) BeginReading() *Reading {
-	reading := &Reading{c.replies, c}
-	reading.replies.known = slices.Clone(c.replies.known)
-	return reading
+func (c *Conversation) BeginReading() *Reading { return &Reading{c.replies.clone(), c} }
+
+// Draft returns a Reading that gives the numbers which r would, and claims none.
+func (r *Reading) Draft() *Reading {
+	stored := *r.stored
+	stored.claims = stored.claims.clone()
+	return &Reading{r.replies.clone(), &stored}
 }
 
 // replyPrint keeps word that a reply is deleted apart from the reply, which a restore can bring back.
@@ -134,7 +139,7 @@ func (r *Reading) Find(id message.Hash) (number uint64, shown bool) {
 }
 
 // Take numbers a reply as Receive has given it, and reports whether the source has been shown it before.
-// Call it within a change of the file, and before the reply is shown, so that no other command gives that number to another.
+// Call it within a change of the file, and just before the reply is shown. No other reply gets that number, even if this one never comes again.
 func (r *Reading) Take(reply message.Position, deleted bool) (_ Numbered, before bool) {
 	live, word := replyPrint(reply.Hash, false), replyPrint(reply.Hash, true)
 	_, shown := r.replies.numberOf(live)
@@ -171,17 +176,6 @@ func (c *Conversation) NoteShown(reply Numbered) {
 	if len(c.claims.known) == 0 {
 		c.claims = numbering{}
 	}
-}
-
-// NoteDownloaded records that a reply's file was saved.
-func (c *Conversation) NoteDownloaded(id message.Hash) {
-	c.downloads.take(replyPrint(id, false), maxReplies)
-}
-
-// HasDownloaded reports whether it was.
-func (c *Conversation) HasDownloaded(id message.Hash) bool {
-	_, known := c.downloads.numberOf(replyPrint(id, false))
-	return known
 }
 
 // GuessNumber returns the number under which a reply was probably shown, if a Reading does not find it.

@@ -7,7 +7,6 @@ import (
 
 	"filippo.io/age"
 
-	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 )
 
@@ -16,6 +15,8 @@ type savedSealing struct {
 	ReplyKey  string          `toml:"reply_key"`
 	Reporters seal.Cards      `toml:"reporters"`
 	Signed    *savedNumbering `toml:"signed,omitempty"`
+	Former    seal.Cards      `toml:"former_reporters,omitempty"`
+	Opened    *savedNumbering `toml:"opened,omitempty"`
 }
 
 func (c *Conversation) loadSealing(saved *savedSealing) (err error) {
@@ -24,7 +25,10 @@ func (c *Conversation) loadSealing(saved *savedSealing) (err error) {
 	} else if c.replyKey, err = age.ParseX25519Identity(saved.ReplyKey); err != nil || len(saved.Reporters) == 0 {
 		return errors.New("its keys for sealing are damaged")
 	}
-	c.Reporters = saved.Reporters
+	c.Reporters, c.formerReporters = saved.Reporters, saved.Former
+	if c.opened, err = saved.Opened.load(); err != nil {
+		return err
+	}
 	c.signed, err = saved.Signed.load()
 	return err
 }
@@ -33,10 +37,10 @@ func (c *Conversation) saveSealing() *savedSealing {
 	if c.Reporters == nil {
 		return nil
 	}
-	return &savedSealing{c.replyKey.String(), c.Reporters, c.signed.save()}
+	return &savedSealing{c.replyKey.String(), c.Reporters, c.signed.save(), c.formerReporters, c.opened.save()}
 }
 
-// Sealer returns what opens the conversation's replies, or nil if it is not sealed.
+// Sealer returns the conversation's keys, or nil if it is not sealed.
 func (c *Conversation) Sealer() *seal.Source {
 	if c.Reporters == nil {
 		return nil
@@ -56,14 +60,6 @@ func (c *Conversation) SealerFor(reporter string) (*seal.Source, error) {
 	}
 	sealer.For, sealer.Reporters = name, seal.Cards{c.Reporters[slices.Index(c.Reporters.Names(), name)]}
 	return sealer, nil
-}
-
-// NoteSigned records the number under which a reporter's reply was shown.
-func (c *Conversation) NoteSigned(reply Numbered) { c.signed.add(reply, maxReplies) }
-
-// SignedAs returns that number.
-func (c *Conversation) SignedAs(reply message.Print) (_ uint64, shown bool) {
-	return c.signed.numberOf(reply)
 }
 
 // Sent returns the name, the content and the size that the inbox gets.

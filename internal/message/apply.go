@@ -43,13 +43,8 @@ func (s *State) applyChange(before, after *State) {
 	if s.Losses == before.Losses && after.Taken.Number > s.Taken.Number && (after.received != before.received || s.Taken.Number >= before.Taken.Number) {
 		s.Taken, s.Kept, s.unkept = after.Taken, after.Kept, after.unkept
 	}
-	had, listed := before.Recent(), s.Recent()
-	s.takeItems(&before.recent, after, func(item Item) bool {
-		// A listed download would drop its reply, which s may have yet to be given.
-		reply := Item{Kind: ItemReply, Print: item.Print}
-		early := item.Kind == ItemDownload && slices.ContainsFunc(had, reply.is) && !slices.ContainsFunc(listed, reply.is) && s.received < before.received
-		return !early && !slices.Contains(had, item)
-	})
+	had := before.Recent()
+	s.takeItems(&before.recent, after, func(item Item) bool { return !slices.Contains(had, item) })
 	s.dropGivenUp(had, after)
 	if after.Saved != before.Saved && after.Saved.Number > s.Saved.Number {
 		s.reach(after.Saved)

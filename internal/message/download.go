@@ -14,6 +14,9 @@ import (
 // syncChunks is how many chunks a download writes between syncs: 1 MiB.
 const syncChunks = 16
 
+// MostUnsynced is how many of the last bytes that a download has written may not be on disk.
+const MostUnsynced = syncChunks * ChunkSize
+
 // File is a reply that has to be downloaded.
 type File struct {
 	Reply  Position
@@ -41,16 +44,25 @@ type Destination interface {
 // Download fetches what to lacks of file, beside the stream's own circuit. It returns nil once all is known
 // to be synced, and the inbox has recorded that or no longer has the file. An error is the download's own.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
+	return s.download(ctx, download{file: file}, to, progress)
+}
+
+// Fetch is Download without its last word. Neither the inbox nor the state counts the file as taken before Confirm.
+func (s *Stream) Fetch(ctx context.Context, file File, to Destination, progress func(have int64)) error {
+	return s.download(ctx, download{file: file, unconfirmed: true}, to, progress)
+}
+
+func (s *Stream) download(ctx context.Context, d download, to Destination, progress func(have int64)) error {
 	have, err := to.Seek(0, io.SeekEnd)
 	if err != nil {
 		return err
-	} else if have > file.Size {
+	} else if have > d.file.Size {
 		return errors.New("the destination already holds more than the file")
 	}
 	// What followed the last sync comes again, since a power cut may have spoilt it.
-	err = s.downloadAfter(ctx, file, uint64(max(have-1, 0)/(syncChunks*ChunkSize)*syncChunks), to, progress)
+	err = s.downloadAfter(ctx, d, uint64(max(have-1, 0)/(syncChunks*ChunkSize)*syncChunks), to, progress)
 	if errors.Is(err, errWrongStart) {
-		return s.downloadAfter(ctx, file, 0, to, progress)
+		return s.downloadAfter(ctx, d, 0, to, progress)
 	}
 	return err
 }
@@ -58,12 +70,13 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 // errWrongStart means that what a destination held before the download was not the start of its file.
 var errWrongStart = errors.New("the destination began with other content")
 
-func (s *Stream) downloadAfter(ctx context.Context, file File, skipped uint64, to Destination, progress func(have int64)) error {
+func (s *Stream) downloadAfter(ctx context.Context, wanted download, skipped uint64, to Destination, progress func(have int64)) error {
+	file := wanted.file
 	j, err := s.startJob(ctx, true, file.Size, file.Size <= SmallFile)
 	if err != nil {
 		return err
 	}
-	d := download{job: j, file: file, asked: skipped, last: new(step)}
+	d := download{job: j, file: file, unconfirmed: wanted.unconfirmed, asked: skipped, last: new(step)}
 	err = d.copyChunks(to, progress)
 	// An inbox may delete a file the moment that it is taken. If word of that was lost or
 	// repeated, in this call or an earlier one, the answer is that the file is gone.
@@ -73,7 +86,7 @@ func (s *Stream) downloadAfter(ctx context.Context, file File, skipped uint64, t
 		err = settleWithout(file, to, err, d.last.answer.Held.Number != 0)
 	}
 	if err = d.conclude(err); errors.Is(err, errOfferedSince) {
-		return s.downloadAfter(ctx, file, skipped, to, progress)
+		return s.downloadAfter(ctx, wanted, skipped, to, progress)
 	}
 	return err
 }
@@ -85,6 +98,8 @@ type download struct {
 	asked   uint64  // the last chunk that a step has asked for
 	pending []*step // oldest first
 	last    *step   // that has been waited for
+
+	unconfirmed bool // it leaves the reply untaken
 }
 
 // errOfferedSince means that a file which was gone may be back, and has been dropped as a repeat.
@@ -108,22 +123,43 @@ func (d *download) conclude(outcome error) error {
 	} else if outcome != nil && d.filesPassed != s.filesPassed {
 		return errOfferedSince
 	}
-	if d.giveMarks(); outcome == nil {
+	if d.giveMarks(); outcome != nil {
+		s.giveUp(d.file.Reply)
+	} else if !d.unconfirmed {
 		s.state.noteTransfer(ReplyItem(ItemDownload, d.file.Reply), AttachmentID{})
-	} else { // so that the application is offered the file again, if it comes back
-		s.state.recent.remove(ReplyItem(ItemReply, d.file.Reply))
-		maps.DeleteFunc(s.dropping, func(reply Position, _ arrival) bool { return reply.Hash == d.file.Reply.Hash })
 	}
-	if outcome != nil && d.recalls > 0 || d.recalls != d.last.recalls { // the second has dropped the mark of the confirmation
+	if (outcome != nil || d.last.failure != nil) && d.recalls > 0 || d.recalls != d.last.recalls { // the second has dropped the mark of the confirmation
 		s.insistOnLoss()
 	}
 	return outcome
 }
 
-// confirmAgain tells the inbox that the source has all of a file, which a restore has made it forget.
-func (s *Stream) confirmAgain(file File) error {
-	d := download{job: s.assign(&job{caller: s.ctx, turn: new(turn), small: true}, true), file: file, asked: DownloadLength(file.Size)}
-	d.keep(d.asked)
+// giveUp is called with the lock held. The application is offered the reply again, if it comes again.
+func (s *Stream) giveUp(reply Position) {
+	s.state.recent.remove(ReplyItem(ItemReply, reply))
+	maps.DeleteFunc(s.dropping, func(other Position, _ arrival) bool { return other.Hash == reply.Hash })
+}
+
+// Confirm tells the inbox that the application has all of a file. With no size, it can also be a text that was declined.
+// It returns nil once the inbox has recorded that, or no longer has the reply.
+func (s *Stream) Confirm(ctx context.Context, file File) error {
+	return s.report(ctx, file, DownloadLength(file.Size))
+}
+
+// Decline tells the inbox that the application could make no use of a text, so that Keep passes it without its being taken.
+// Store no state that has received the text before this returns nil. An inbox of an earlier release answers ErrProtocol.
+func (s *Stream) Decline(ctx context.Context, text Position) error {
+	s.mu.Lock()
+	s.giveUp(text) // a restored inbox must be told again
+	s.mu.Unlock()
+	return s.report(ctx, File{Reply: text}, Declined)
+}
+
+// report is a download of one step, which fetches nothing.
+func (s *Stream) report(ctx context.Context, file File, kept uint64) error {
+	j := s.assign(&job{caller: ctx, turn: new(turn), small: true}, true)
+	d := download{job: j, file: file, unconfirmed: kept == Declined, asked: DownloadLength(file.Size)}
+	d.keep(kept)
 	return d.conclude(d.awaitConfirmation())
 }
 
@@ -184,13 +220,37 @@ func settleWithout(file File, to Destination, gone error, taken bool) error {
 	if err != nil || have != file.Size {
 		return cmp.Or(err, gone)
 	}
-	differs, unchecked := file.differsFrom(to, nil)
+	var end []byte
+	if !taken {
+		end = endOf(to, have)
+	}
+	differs, unchecked := file.differsFrom(to, end)
 	if differs {
 		return gone
-	} else if err := to.Sync(); err != nil || unchecked == nil || taken { // the copy is kept, so it must last
+	} else if unchecked == nil && len(end) > 0 { // after a failed sync it may be only in the system's cache, which would not write it again
+		if _, err := to.Seek(-int64(len(end)), io.SeekEnd); err != nil {
+			return err
+		} else if _, err := to.Write(end); err != nil {
+			return err
+		}
+	}
+	if err := to.Sync(); err != nil || unchecked == nil || taken { // the copy is kept, so it must last
 		return err
 	}
 	return fmt.Errorf("%w: %w", unchecked, gone)
+}
+
+// endOf returns what may not be synced of a destination of that size, or nil if it cannot be read.
+func endOf(to Destination, size int64) []byte {
+	content, readable := to.(io.ReaderAt)
+	if !readable {
+		return nil
+	}
+	end := make([]byte, min(size, MostUnsynced))
+	if read, _ := content.ReadAt(end, size-int64(len(end))); read < len(end) {
+		return nil
+	}
+	return end
 }
 
 // differsFrom compares the file's digest with what a destination holds before an end that it is yet to be given.
@@ -236,7 +296,9 @@ func (d *download) copyChunks(to Destination, progress func(have int64)) error {
 			if err := to.Sync(); err != nil {
 				return err
 			}
-			d.keep(number)
+			if number < length || !d.unconfirmed {
+				d.keep(number)
+			}
 		}
 		have += int64(len(chunk))
 		if progress != nil {

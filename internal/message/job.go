@@ -176,7 +176,7 @@ func (j *job) close(outcome error) {
 	t.announce()
 	s.mu.Lock()
 	t.jobs = slices.DeleteFunc(t.jobs, func(other *job) bool { return other == j })
-	if outcome == nil {
+	if outcome == nil && j.size+j.moved.Load() > 0 {
 		s.speeds[t.way], t.moves = j.speed(time.Now()), 0
 	}
 	ends := len(t.jobs) == 0 && (outcome != nil || t.load().waiting || t.serving == nil || t.serving.borrowed)

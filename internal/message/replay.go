@@ -54,7 +54,7 @@ func (s *Stream) startConfirming(file File) {
 	}
 	s.confirmingAgain = true
 	go func() {
-		err := s.confirmAgain(file)
+		err := s.Confirm(s.ctx, file)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.confirmingAgain = false; err != nil {

@@ -29,11 +29,19 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	reply := s.takeOldest()
 	s.state.received, s.state.unkept = s.state.received+1, s.state.unkept+1
 	s.noteRun(run{s.state.received, reply.Number})
+	s.given = reply.Position
 	if reply.Number = s.state.received; !reply.Withdrawn {
 		s.state.recent.add(ReplyItem(ItemReply, reply.Position), s.state.checkpoint())
 	}
 	s.passRepeats()
 	return reply, nil
+}
+
+// LastGiven returns the position by which the inbox knows the last reply that Receive has returned.
+func (s *Stream) LastGiven() Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.given
 }
 
 func (s *Stream) hasUntoldDamage() bool {

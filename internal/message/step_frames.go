@@ -17,10 +17,13 @@ type Piece struct {
 // Fetch is a step of a download. It asks for some chunks, which come as replies before its answer.
 type Fetch struct {
 	Reply Position
-	Kept  uint64 // how many chunks the source has synced
+	Kept  uint64 // how many chunks the source has synced, or Declined
 	After uint64
 	Count uint8
 }
+
+// Declined, as the Kept of a Fetch that names a text, says that the source has had it and could make no use of it.
+const Declined = 1<<64 - 1
 
 // Answer settles the oldest steps that have had none. They are of one file.
 type Answer struct {

@@ -39,6 +39,7 @@ type Stream struct {
 	// Replies.
 	replies         []arrival // not yet taken
 	replyBytes      int
+	given           Position // the inbox's, of the last reply that Receive has returned
 	toldDamaged     uint64   // the reply that Receive has last called damaged
 	receivers       int      // calls of Receive that are waiting
 	runs            []run    // of the replies that were received and are not yet kept

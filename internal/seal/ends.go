@@ -2,6 +2,7 @@ package seal
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ type Source struct {
 	Secret    message.Secret // its stream's
 	ReplyKey  *age.X25519Identity
 	Reporters Cards
+	Former    Cards  // whose replies it no longer takes
 	For       string // the one whom a letter's writer has chosen, if any
 }
 
@@ -75,8 +77,11 @@ func (s *Source) OpenReply(from io.Reader, isFile bool) (Reply, error) {
 	if err != nil {
 		return Reply{}, err
 	}
-	i := slices.IndexFunc(s.Reporters, func(c Card) bool { return c.signer == o.From })
-	if i < 0 {
+	signed := func(c Card) bool { return c.signer == o.From }
+	i := slices.IndexFunc(s.Reporters, signed)
+	if former := slices.IndexFunc(s.Former, signed); i < 0 && former >= 0 {
+		return Reply{}, fmt.Errorf("it is signed with a key of %s that the newsroom's invitation no longer has%.0w", s.Former[former].Name, ErrRejected)
+	} else if i < 0 {
 		return Reply{}, ErrForged
 	}
 	sum := sha256.Sum256(append(o.From[:], o.Tag...))

@@ -187,6 +187,9 @@ func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
 	switch {
 	case number == 0:
 		return t.refuseDownload(s, batch)
+	case !record.File && len(batch.Messages) == 0 && (batch.Kept == message.Declined || batch.Kept == 1):
+		t.noteVerdict(s, number, record, batch.Kept == message.Declined)
+		return Outcome{Saved: batch.After}
 	case !record.File || batch.Kept > length || len(batch.Messages) > 0:
 		return Outcome{Saved: batch.After, Refusal: message.ErrProtocol}
 	case batch.Kept > record.Fetched:
@@ -199,6 +202,22 @@ func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
 		}
 	}
 	return Outcome{Welcome: message.Welcome{Replies: length, Kept: batch.Kept}, Saved: batch.After}
+}
+
+// noteVerdict records that the source could make no use of a text that it has yet to keep, or that it now can.
+func (t *txn) noteVerdict(s *stream, number uint64, record replyRecord, declined bool) {
+	if record.Declined == declined || record.taken(number, s.Kept) {
+		return
+	}
+	record.Declined = declined
+	t.save(replyKey(s.alias, number), &record)
+	if declined {
+		t.noteArrival(s, number, (*arrivals).lack)
+	} else {
+		t.noteArrival(s, number, func(a *arrivals, number uint64) { a.Lacked.cut(number, number) })
+	}
+	t.mark(s) // the source will pass it, which a copy of the store from before this must not take for having it
+	t.eraseIfDue(s, number)
 }
 
 // refuseDownload answers for a file that is not held. Held is the download's position if the source had taken it.

@@ -33,6 +33,7 @@ type replyRecord struct {
 	Fetched   uint64 // the chunks of a file that the source has stored
 	File      bool
 	Erase     bool   // it is deleted once it is taken
+	Declined  bool   // the source has had the text, and could make no use of it
 	Retried   bool   // other attempts under its key had spools, which must not outlast it
 	content          // only its Size, for a reply that is not in pieces
 	KeyNumber uint64 // in the stream's Keys, or zero if it was made before format 4
@@ -49,7 +50,7 @@ func (r *replyRecord) fields(c *codec) {
 	c.array(make([]byte, 9)) // no longer used, nor is the date that format 5 could add
 	numbers(c, &r.Fetched)
 	hasKeyNumber, hasOrigin, dated := r.KeyNumber != 0, r.Origin != origin{}, false
-	c.flags(&r.File, &hasKeyNumber, &hasOrigin, &r.Digested, &dated, &r.Erase, &r.Retried)
+	c.flags(&r.File, &hasKeyNumber, &hasOrigin, &r.Digested, &dated, &r.Erase, &r.Retried, &r.Declined)
 	r.content.fields(c)
 	if hasKeyNumber {
 		numbers(c, &r.KeyNumber)
@@ -77,7 +78,7 @@ func (r replyRecord) taken(number, kept uint64) bool {
 	if r.File {
 		return r.Fetched == message.DownloadLength(r.Size)
 	}
-	return number <= kept
+	return number <= kept && !r.Declined
 }
 
 // reply returns a reply's record, if it is held.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 	"time"
 )
 
@@ -138,18 +139,34 @@ func placeNew(path string, content io.WriterTo, perm fs.FileMode) error {
 		if os.Link(temporary, path) == nil {
 			return os.Remove(temporary)
 		}
-		// Claiming the name works where hard links do not, as on Android, but a
-		// crash can leave the file empty.
-		claim, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, perm)
-		if err != nil {
-			return err
-		}
-		closeErr := claim.Close()
-		if err := os.Rename(temporary, path); err != nil { // the empty file would refuse every later try
-			return errors.Join(err, os.Remove(path))
-		}
-		return closeErr
+		return renameToFree(temporary, path)
 	})
+}
+
+// renameToFree works where hard links do not, as on FAT and Android. Its lock keeps out the other callers.
+func renameToFree(temporary, path string) error {
+	if err := checkFree(path); err != nil { // before the lock follows a link
+		return err
+	}
+	unlock, err := lockBriefly(path, namingLock)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := checkFree(path); err != nil {
+		return err
+	}
+	return os.Rename(temporary, path)
+}
+
+func checkFree(path string) error {
+	_, err := os.Lstat(path)
+	if err == nil {
+		return &fs.PathError{Op: "open", Path: path, Err: syscall.EEXIST}
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func place(path string, content io.WriterTo, perm fs.FileMode, move func(temporary, path string) error) error {

@@ -16,6 +16,7 @@ import (
 const (
 	lockSuffix = "lock"
 	updateLock = "update"
+	namingLock = "naming"
 	lockPoll   = 5 * time.Millisecond
 	// updateTimeout ends the wait for a process that was stopped in mid-update.
 	updateTimeout = time.Minute
@@ -123,8 +124,10 @@ func UpdateLarge(path string, perm fs.FileMode, content io.WriterTo, replaces fu
 	return replace(path, content, perm)
 }
 
-func lockForUpdate(path string) (unlock func(), err error) {
+func lockForUpdate(path string) (unlock func(), err error) { return lockBriefly(path, updateLock) }
+
+func lockBriefly(path, name string) (unlock func(), err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), updateTimeout)
 	defer cancel()
-	return Lock(ctx, path, updateLock)
+	return Lock(ctx, path, name)
 }

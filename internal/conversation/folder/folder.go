@@ -4,12 +4,12 @@ package folder
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/message"
 )
@@ -22,51 +22,34 @@ func Prefix(number uint64, id message.Hash) string {
 // Fetch downloads a reply's file.
 type Fetch func(to message.Destination) error
 
-// Save saves a reply's file in a folder, and has the inbox record that. It returns the
-// file's path if the file is whole, which it can be although the inbox has not answered.
+// Save saves a reply's file in a folder, unless an earlier run has. It returns the file's path if the file is whole.
 // There is no path and no error if the inbox has deleted the file.
 func Save(into, prefix, name string, size int64, fetch Fetch) ([]string, error) {
 	path := pathOf(into, prefix, name)
 	if err := finishIfWhole(path); err != nil {
 		return nil, err
-	}
-	if exists(path) && !isFile(path) {
+	} else if isFile(path) { // that run may have been killed before the name was on disk
+		return []string{path}, errors.Join(config.SyncDir(into), dropPart(path))
+	} else if exists(path) {
 		return nil, inTheWay(path)
 	}
-	var to message.Destination = &savedFile{size: size}
-	var part *partialFile
-	if !exists(path) {
-		opened, err := os.OpenFile(path+partSuffix, os.O_RDWR|os.O_CREATE, 0o600)
-		if err != nil {
-			return nil, err
-		}
-		part = &partialFile{File: opened, final: path, size: size}
-		to = part
-	}
-	err := fetch(to)
-	if part != nil {
-		if err == nil && !part.ended { // an earlier run's, which matches the inbox's digest
-			err = part.finish()
-		}
-		_ = part.Close() // a finished one is closed already
-	}
-	// Only a whole file has its final name, so an unchecked one is either that or a spoilt part.
-	if err == nil || errors.Is(err, message.ErrRemoved) || errors.Is(err, message.ErrUnchecked) {
-		err = dropPart(path)
-	}
-	if !exists(path) {
+	opened, err := os.OpenFile(path+partSuffix, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
 		return nil, err
 	}
-	return []string{path}, err
-}
-
-// Confirm has the inbox record a download that an earlier run finished.
-func Confirm(size int64, fetch Fetch) error {
-	err := fetch(&savedFile{size: size})
-	if errors.Is(err, message.ErrRemoved) || errors.Is(err, message.ErrUnchecked) {
-		return nil
+	part := &partialFile{File: opened, final: path, size: size}
+	if err = fetch(part); err == nil && !part.ended { // an earlier run's, which matches the inbox's digest
+		err = part.finish()
 	}
-	return err
+	_ = part.Close()                                                                // a finished one is closed already
+	if errors.Is(err, message.ErrRemoved) || errors.Is(err, message.ErrUnchecked) { // a whole part would have had its own digest
+		return nil, dropPart(path)
+	} else if err != nil {
+		return nil, err
+	} else if _, err := os.Stat(path); err != nil { // its disk has been pulled, or it was moved
+		return nil, err
+	}
+	return []string{path}, nil
 }
 
 func inTheWay(path string) error {
@@ -103,16 +86,4 @@ func EarlierCopies(into string, number uint64, id message.Hash) (paths []string,
 		}
 	}
 	return slices.Compact(paths), err
-}
-
-// savedFile stands in for a file that an earlier run saved, perhaps without the inbox's hearing
-// of it. Downloading to it fetches only the file's end, and leaves the source's copy alone.
-type savedFile struct{ size, offset int64 }
-
-func (*savedFile) Write(p []byte) (int, error) { return len(p), nil }
-func (*savedFile) Sync() error                 { return nil }
-
-func (f *savedFile) Seek(offset int64, whence int) (int64, error) {
-	f.offset = offset + [...]int64{io.SeekStart: 0, io.SeekCurrent: f.offset, io.SeekEnd: f.size}[whence]
-	return f.offset, nil
 }

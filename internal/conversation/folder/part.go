@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/message"
 )
 
 // partSuffix ends the name of a file that is not whole yet.
@@ -82,10 +83,24 @@ func finishIfWhole(final string) error {
 		return unlessMissing(err)
 	}
 	defer part.Close()
-	if got, err := digestOf(part); err != nil || !bytes.Equal(got, want) {
+	if err := rewriteEnd(part); err != nil {
+		return err
+	} else if got, err := digestOf(part); err != nil || !bytes.Equal(got, want) {
 		return err
 	}
 	return (&partialFile{File: part, final: final}).finish()
+}
+
+// rewriteEnd writes again what a download may not have synced. After a sync has failed, the
+// system can keep those bytes in its cache, and have the next succeed without writing them.
+func rewriteEnd(part *os.File) error {
+	info, err := part.Stat()
+	if err != nil {
+		return err
+	}
+	from := max(0, info.Size()-message.MostUnsynced)
+	_, err = io.Copy(io.NewOffsetWriter(part, from), io.NewSectionReader(part, from, message.MostUnsynced))
+	return err
 }
 
 // dropPart removes what is left of an unfinished download.

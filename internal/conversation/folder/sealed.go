@@ -1,9 +1,11 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -26,8 +28,16 @@ func SaveEnvelope(into, prefix string, size int64, fetch Fetch) ([]string, error
 
 // SaveOpened saves what an envelope holds, which gets its name only if content ends well. It leaves an earlier run's copy alone.
 func SaveOpened(into, prefix, name string, content io.Reader) (path string, err error) {
-	if path = pathOf(into, prefix, name); isFile(path) {
+	path = pathOf(into, prefix, name)
+	// An earlier release took the name with an empty file, and may have been killed then.
+	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		if err := os.Remove(path); err != nil {
+			return path, err
+		}
+	}
+	if isFile(path) {
 		_, err = io.Copy(io.Discard, content)
+		err = cmp.Or(err, config.SyncDir(into))
 	} else if err = config.CopyNew(path, content, 0o600); errors.Is(err, fs.ErrExist) {
 		err = inTheWay(path)
 	}

@@ -1,0 +1,60 @@
+package conversation
+
+import (
+	"encoding/base64"
+	"slices"
+
+	"lanternpost/internal/message"
+)
+
+// maxUnconfirmed covers what four commands handle at a time. Each first confirms what the earlier ones have left.
+const maxUnconfirmed = 4 * MaxFiles
+
+// Confirmation is what tells the inbox that the source has a reply's content.
+type Confirmation struct {
+	Reply message.Position
+	Size  int64
+}
+
+// NoteDownloaded records that a handler has had a reply's file, which the inbox may now be told.
+func (c *Conversation) NoteDownloaded(file Confirmation) {
+	c.downloads.take(replyPrint(file.Reply.Hash, false), maxReplies)
+	if !slices.Contains(c.unconfirmed, file) {
+		c.unconfirmed = append(c.unconfirmed[max(0, len(c.unconfirmed)+1-maxUnconfirmed):], file)
+	}
+}
+
+// HasDownloaded reports whether one has.
+func (c *Conversation) HasDownloaded(id message.Hash) bool {
+	_, known := c.downloads.numberOf(replyPrint(id, false))
+	return known
+}
+
+// Unconfirmed returns those of which the inbox may not have heard.
+func (c *Conversation) Unconfirmed() []Confirmation { return slices.Clone(c.unconfirmed) }
+
+// NoteConfirmed records that it has. The same change must store the marks that it gave for them.
+func (c *Conversation) NoteConfirmed(files []Confirmation) {
+	c.unconfirmed = slices.DeleteFunc(c.unconfirmed, func(file Confirmation) bool { return slices.Contains(files, file) })
+}
+
+func saveConfirmations(files []Confirmation) string {
+	var raw []byte
+	for _, file := range files {
+		raw = message.Encode(raw, file)
+	}
+	return base64.RawURLEncoding.EncodeToString(raw)
+}
+
+func loadConfirmations(saved string) (files []Confirmation, _ error) {
+	raw, err := base64.RawURLEncoding.DecodeString(saved)
+	for err == nil && len(raw) > 0 {
+		var file Confirmation
+		file, raw, err = message.Decode[Confirmation](raw)
+		files = append(files, file)
+	}
+	if err != nil {
+		return nil, errDamagedNumbers
+	}
+	return files, nil
+}

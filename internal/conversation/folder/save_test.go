@@ -1,0 +1,40 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+func TestAFileThatVanishesOnceItIsWholeIsNotCalledDeleted(t *testing.T) {
+	into := t.TempDir()
+	_, err := Save(into, "reply", "form", 4, func(to message.Destination) error {
+		testkit.Must(to.Write([]byte("form")))
+		return errors.Join(to.Sync(), os.Remove(filepath.Join(into, "reply-form")))
+	})
+	if !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestAPartWhoseLastSyncFailedIsWrittenAgain(t *testing.T) {
+	into, failed, longAgo := t.TempDir(), errors.New("the sync failed"), time.Unix(1e9, 0)
+	fetch := func(to message.Destination) error {
+		testkit.Must(to.Write([]byte("form")))
+		return failed
+	}
+	if _, err := Save(into, "reply", "form", 4, fetch); !errors.Is(err, failed) {
+		t.Fatal(err)
+	}
+	testkit.Must(0, os.Chtimes(filepath.Join(into, "reply-form"+partSuffix), longAgo, longAgo))
+	path := testkit.Must(Save(into, "reply", "form", 4, fetch))[0]
+	if content := testkit.Must(os.ReadFile(path)); string(content) != "form" || testkit.Must(os.Stat(path)).ModTime().Equal(longAgo) {
+		t.Errorf("it holds %q, or was not written again", content)
+	}
+}
