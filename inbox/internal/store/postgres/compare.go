@@ -73,7 +73,7 @@ func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 	if judged && !t.patient {
 		patience = rivalWait
 	}
-	others := askOthers(ctx, l.finder.config, patience, primary, before)
+	others := askOthers(ctx, l.finder.config, patience, []string{primary}, before)
 	after, err := progressOf(ctx, conn) // last, so that no healthy standby is past it
 	if err != nil {
 		return err
@@ -107,7 +107,7 @@ func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 	} else if t.dry {
 		return nil
 	}
-	reached := verdict{before.run, primary, gone}
+	reached := verdict{before.run, primary, gone, unproven(others, judged, found)}
 	if judged {
 		reached.Primary = found.Primary // another process's URL may spell it otherwise
 	}
@@ -125,7 +125,7 @@ func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 	l.memory.add(before.Cluster, knowledge{Accepted: known.Accepted, Verdict: reached})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.covered, l.reported = before, ""
+	l.covered, l.doubt, l.reported = before, reached.doubt(others, listed.connected), ""
 	return nil
 }
 

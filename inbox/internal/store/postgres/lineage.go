@@ -80,6 +80,7 @@ type lineage struct {
 	mu       sync.Mutex
 	covered  progress // as the last comparison that succeeded began
 	listener func(error)
+	doubt    doubt
 	reported string // since then
 }
 
@@ -102,7 +103,25 @@ func (l *lineage) report(err error) {
 func (l *lineage) covers(r run, clients []string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return r == l.covered.run && !slices.ContainsFunc(clients, func(client string) bool { return !slices.Contains(l.covered.clients, client) })
+	return r == l.covered.run && l.covered.hasAll(clients)
+}
+
+func (p progress) hasAll(clients []string) bool {
+	return !slices.ContainsFunc(clients, func(client string) bool { return !slices.Contains(p.clients, client) })
+}
+
+// compareAgain makes every client of the log count as new.
+func (l *lineage) compareAgain() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.covered.clients = nil
+}
+
+// lastComparison returns the primary as that found it, and what it left open.
+func (l *lineage) lastComparison() (progress, doubt) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.covered, l.doubt
 }
 
 // confirm notes a commit that is about to be acknowledged, unless its primary has been refused meanwhile.

@@ -123,6 +123,11 @@ func FuzzNamesIn(f *testing.F) {
 func TestAGoneStandbyThatReturnsTooLateToBeAheadConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	p, spare := startOldDiskAndSpare(t)
+	p.returnTooLate(t, spare, "restart_lsn from pg_replication_slots where active")
+}
+
+// returnTooLate is given what selects the standby's place on the primary, while it is connected.
+func (p pair) returnTooLate(t *testing.T, spare *pgtest.Server, itsPlace string) {
 	url := p.with(spare)
 	testkit.Eventually(t, "the standby to count as gone", func() bool { return nameGone(t, url, p.standby) == nil })
 	db := openURL(t, url)
@@ -149,9 +154,9 @@ func TestAGoneStandbyThatReturnsTooLateToBeAheadConfirmsNothing(t *testing.T) {
 	})
 	replay := pauseProcess(t, p.standby.SQL("select pid from pg_stat_activity where backend_type = 'startup'"))
 	admit()
-	testkit.Eventually(t, "the standby to end the wait", func() bool { return p.primary.SQL("select restart_lsn >= '"+end+"' from pg_replication_slots") == "t" })
+	testkit.Eventually(t, "the standby to end the wait", func() bool { return p.primary.SQL("select '"+end+"' <= "+itsPlace) == "t" })
 	replay()
-	testkit.Eventually(t, "the standby to leave", func() bool { return p.primary.SQL("select active from pg_replication_slots") == "f" })
+	testkit.Eventually(t, "the standby to leave", func() bool { return p.primary.SQL("select "+itsPlace) == "" })
 	resumeSession()
 	if err := <-outcome; !errors.Is(err, errAwaited) {
 		t.Errorf("a commit that only that standby has confirmed gave %v", err)

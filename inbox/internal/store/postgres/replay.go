@@ -73,10 +73,10 @@ func nameOf(way *pgconn.FallbackConfig) string {
 }
 
 // askOthers asks all at once.
-func askOthers(ctx context.Context, config *pgx.ConnConfig, patience time.Duration, skip string, primary progress) []other {
+func askOthers(ctx context.Context, config *pgx.ConnConfig, patience time.Duration, skip []string, primary progress) []other {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	hosts := slices.DeleteFunc(hostsOf(&config.Config), func(h host) bool { return nameOf(h[0]) == skip })
+	hosts := slices.DeleteFunc(hostsOf(&config.Config), func(h host) bool { return slices.Contains(skip, nameOf(h[0])) })
 	others := make([]other, len(hosts))
 	var tries sync.WaitGroup
 	for i, h := range hosts {

@@ -301,6 +301,8 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		case now.loaded.Equal(loaded):
 			if err := w.awaitStandby(ctx, now.holder); err != nil || w.alone {
 				return err
+			} else if err := w.lineage.awaitSoundStandby(ctx, w.conn); err != nil {
+				return err
 			}
 			return w.lineage.confirm(w.run, last)
 		}

@@ -10,9 +10,10 @@ import (
 // verdict says that a run has been compared with every standby. It is kept in the database, where all processes find it.
 // An old disk holds an earlier run's, and a standby that has just been promoted holds its former primary's.
 type verdict struct {
-	Run     run
-	Primary string   // its host
-	Gone    []string // the hosts that were excused, and have not been seen to share its history since
+	Run      run
+	Primary  string   // its host
+	Gone     []string // the hosts that were excused, and have not been seen to share its history since
+	Unproven []string // those that could not show it, since their replay was paused or delayed
 }
 
 // record is the one row of lanternpost_run.
