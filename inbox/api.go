@@ -138,6 +138,9 @@ func (in *Inbox) Handler(token string) http.Handler {
 		return in.withPage(r, func(ctx context.Context) (any, error) { return in.ReadStream(ctx, stream, after, limit) })
 	})
 	route("GET /v1/streams/{stream}/replies", func(r *request) (any, error) {
+		if r.unread.Has("key") {
+			return in.serveKeyedReply(r)
+		}
 		stream, after, limit := r.stream("stream"), r.refOrNumber("after").Number, r.limit()
 		return in.withPage(r, func(ctx context.Context) (any, error) { return in.Replies(ctx, stream, after, limit) })
 	})
@@ -223,6 +226,14 @@ func (in *Inbox) serveReply(r *request) (any, error) {
 		reply.Body = body
 		ref, err := in.Post(ctx, reply)
 		return sentAs(ref), err
+	})
+}
+
+func (in *Inbox) serveKeyedReply(r *request) (any, error) {
+	stream, key := r.stream("stream"), r.value("key")
+	return in.withPage(r, func(ctx context.Context) (any, error) {
+		reply, err := in.KeyedReply(ctx, stream, key)
+		return []Reply{reply}, err
 	})
 }
 

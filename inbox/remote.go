@@ -318,6 +318,11 @@ func (r *Remote) Replies(ctx context.Context, stream StreamID, after uint64, lim
 	return get[[]Reply](ctx, r, "streams/%s/replies?after=%d&limit=%d", stream, after, page(limit))
 }
 
+// KeyedReply is [Inbox.KeyedReply].
+func (r *Remote) KeyedReply(ctx context.Context, stream StreamID, key string) (Reply, error) {
+	return onlyReply(get[[]Reply](ctx, r, "streams/%s/replies?key=%s", stream, url.QueryEscape(key)))
+}
+
 // Streams is [Inbox.Streams].
 func (r *Remote) Streams(ctx context.Context, after StreamID, limit int) ([]Stream, error) {
 	return get[[]Stream](ctx, r, "streams?after=%s&limit=%d", after, page(limit))

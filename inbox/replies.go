@@ -207,6 +207,22 @@ func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, lim
 	})
 }
 
+// KeyedReply returns the reply that was saved under a key, deleted or not, or ErrNotFound if the stream remembers none.
+func (in *Inbox) KeyedReply(ctx context.Context, stream StreamID, key string) (Reply, error) {
+	number, err := using(ctx, in, func(ctx context.Context) (uint64, error) { return in.store.NumberOfKey(ctx, stream, key) })
+	if number == 0 {
+		return Reply{}, cmp.Or(err, ErrNotFound)
+	}
+	return onlyReply(in.Replies(ctx, stream, number-1, 1))
+}
+
+func onlyReply(replies []Reply, err error) (Reply, error) {
+	if len(replies) == 0 {
+		return Reply{}, cmp.Or(err, ErrNotFound)
+	}
+	return replies[0], err
+}
+
 // Withdraw deletes a reply. A source that has yet to fetch it sees only that there was
 // one. What has already left the inbox cannot be called back.
 func (in *Inbox) Withdraw(ctx context.Context, stream StreamID, ref Ref) error {

@@ -101,7 +101,10 @@ func TestSealedNewsroom(t *testing.T) {
 	thanks := do(`your reply 1, received +ref (\S+)`, "reporter --dir a read", stream)[1]
 	do("error.*lacks the right", "reporter --dir a withdraw", stream, thanks)
 	do("Reply 1 is deleted", "reporter --dir b withdraw", stream, thanks)
-	do("error.*your reply was not sent.*use another key", "reporter --dir a reply --key once", stream, "thanks")
+	do("Saved: your reply", "reporter --dir a reply --key once", stream, "thanks")
+	do("Saved: your reply", "reporter --dir a reply --key unread", stream, "come")
+	do("had not confirmed", "reporter --dir b withdraw", stream, do(`your reply 4, waiting for the source +ref (\S+)`, "reporter --dir a read", stream)[1])
+	do("error.*your reply was not sent.*use another key", "reporter --dir a reply --key unread", stream, "come")
 	do("error.*lacks the right", "reporter --dir a delete", stream)
 	do("Deleted 2 messages and 1 file", "reporter --dir b delete", stream)
 	do("Revoked", "inbox token revoke bob")

@@ -26,6 +26,15 @@ func (store *Store) Replies(ctx context.Context, id message.StreamID, after uint
 	return call.replies, err
 }
 
+// NumberOfKey returns the number of the reply that was saved under a key, or 0 if the stream remembers none.
+func (store *Store) NumberOfKey(ctx context.Context, id message.StreamID, key string) (uint64, error) {
+	call := usedKeysCall{drafts: []Draft{{Stream: id, Key: key}}}
+	if err := store.do(ctx, store.of(id), &call); err != nil {
+		return 0, err
+	}
+	return call.uses[0].Number, nil
+}
+
 func (r *repliesCall) on(ctx context.Context, s *shard) (err error) {
 	r.replies, err = s.replies(ctx, r.stream, r.after, r.limit)
 	return err
