@@ -5,18 +5,22 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/seal"
 )
 
-// revokedFile has the digests of the tokens that were revoked on this machine. A restore of the store leaves it alone.
+// revokedFile has the digests of revoked tokens. Each machine keeps one, since the store can go back without its folder.
 const revokedFile = "revoked.tokens"
 
-// RevokeToken makes every process refuse a token's further calls. If a restore brings the token back,
-// this machine revokes it again as soon as it checks or lists any token, unless its folder has gone back too.
+// RevokeToken makes every process refuse a token's further calls. Each notes that in its folder, and revokes
+// the token again if a restore of the store brings it back.
 func (in *Inbox) RevokeToken(ctx context.Context, name string) error {
 	name, _ = seal.ParseName(name) // none has a bad one
 	tokens, err := using(ctx, in, in.store.Tokens)
@@ -26,22 +30,21 @@ func (in *Inbox) RevokeToken(ctx context.Context, name string) error {
 	i := slices.IndexFunc(tokens, func(t Token) bool { return t.Name == name })
 	if i < 0 {
 		return ErrNotFound
+	} else if err := in.dropToken(ctx, tokens[i]); err != nil {
+		return err
 	}
-	if err := config.UpdateSecret(in.revoked, func(old []byte) ([]byte, error) { return append(old, revokedLine(tokens[i])...), nil }); err != nil {
-		in.logger.Warn("a restore would bring a revoked token back, since "+revokedFile+" cannot be written", "token", name)
-	}
-	return in.dropToken(ctx, tokens[i])
+	return in.noteRevoked(tokens[i].Digest)
 }
 
 // Tokens returns the named tokens, oldest first.
 func (in *Inbox) Tokens(ctx context.Context) (valid []Token, _ error) {
-	revoked, err := config.ReadFile(in.revoked)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	revoked, err := in.readRevoked()
+	if err != nil {
 		return nil, err
 	}
 	stored, err := using(ctx, in, in.store.Tokens)
 	for _, token := range stored {
-		if !bytes.Contains(revoked, revokedLine(token)) {
+		if !revoked.has(token.Digest) {
 			valid = append(valid, token)
 		} else if err := in.dropToken(ctx, token); err != nil {
 			return nil, err
@@ -50,8 +53,69 @@ func (in *Inbox) Tokens(ctx context.Context) (valid []Token, _ error) {
 	return valid, err
 }
 
-func revokedLine(token Token) []byte { return append(hex.AppendEncode(nil, token.Digest[:]), '\n') }
-
 func (in *Inbox) dropToken(ctx context.Context, token Token) error {
 	return in.do(ctx, func(ctx context.Context) error { return in.store.DropToken(ctx, token) })
+}
+
+// revokedText is what revokedFile holds, in lower case.
+type revokedText []byte
+
+func (text revokedText) has(digest [32]byte) bool {
+	return bytes.Contains(text, hex.AppendEncode(nil, digest[:]))
+}
+
+func (in *Inbox) readRevoked() (revokedText, error) {
+	text, err := config.ReadFile(in.revoked)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return bytes.ToLower(text), err
+}
+
+var errUnnoted = errors.New("the token is revoked, but a restore could bring it back until " + revokedFile + " can be written, which the inbox keeps trying")
+
+func (in *Inbox) noteRevoked(digests ...[32]byte) error {
+	noted, err := in.readRevoked()
+	if digests = slices.DeleteFunc(digests, noted.has); err == nil && len(digests) > 0 {
+		err = config.UpdateSecret(in.revoked, func(text []byte) ([]byte, error) {
+			for _, digest := range slices.DeleteFunc(digests, revokedText(text).has) {
+				text = fmt.Appendf(text, "%x\n", digest)
+			}
+			return text, nil
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnnoted, err)
+	}
+	return nil
+}
+
+// keepRevocations gives the folder and the store each other's revocations: at the start, at each
+// revocation, whenever the store may have been replaced, and after a failure.
+func (in *Inbox) keepRevocations() {
+	warnings := rate.Sometimes{Interval: time.Hour}
+	for in.ctx.Err() == nil {
+		changed, retry := in.store.Revocations(), (<-chan time.Time)(nil)
+		if err := in.shareRevocations(); err != nil {
+			if retry = time.After(sweepInterval); errors.Is(err, errUnnoted) {
+				warnings.Do(func() { in.logger.Warn("could not note a revocation", "error", err) })
+			}
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-in.ctx.Done():
+		}
+	}
+}
+
+func (in *Inbox) shareRevocations() error {
+	if _, err := in.Tokens(in.ctx); err != nil {
+		return err
+	}
+	digests, err := using(in.ctx, in, in.store.Revoked)
+	if err != nil {
+		return err
+	}
+	return in.noteRevoked(digests...)
 }

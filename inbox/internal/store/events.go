@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"sync/atomic"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -18,6 +19,9 @@ const (
 	maxOwed = 4 * maxGroup
 	// maxSilence is how many of its own announcements a process hears before it takes a silent one for gone.
 	maxSilence = 3
+	// A process that counts as gone can still commit as it dies. So readers look again after each maxSilence
+	// announcements, and sources, who are many, after each recheckAfter.
+	recheckAfter = 30
 )
 
 // EventKind says what an Event reports.
@@ -46,7 +50,7 @@ type Event struct {
 type notice struct {
 	kind   uint8
 	stream message.StreamID
-	number uint64
+	number uint64 // in noticeLog and noticeText, the head of the shard's log
 	text   []byte
 }
 
@@ -62,6 +66,7 @@ const (
 	noticeFetched
 	_ // not to be used again
 	noticeWatches
+	noticeRevoked
 )
 
 var eventKinds = map[uint8]EventKind{noticeMissed: Missed, noticeConnected: Connected, noticeTaken: Taken, noticeFetched: Fetched}
@@ -83,7 +88,7 @@ func (s *shard) announce(ctx context.Context, text string) error {
 		return fmt.Errorf("%w: an announcement has at most %d bytes", ErrInvalid, MaxAnnouncement)
 	}
 	return s.lanes[0].change(ctx, operation{harmless: true}, func(t *txn) {
-		t.notices = append(t.notices, notice{kind: noticeText, text: []byte(text)})
+		t.notices = append(t.notices, notice{kind: noticeText, number: uint64(t.Head), text: []byte(text)})
 	})
 }
 
@@ -136,10 +141,24 @@ func (s *shard) heardNews(item []byte) {
 		if !own || n.kind == noticeText {
 			s.heard(n)
 		}
-		// News follows its commit, so a process that has gone may have committed without telling.
-		if own && n.kind == noticeText && s.others.someHaveGone() {
-			s.heard(notice{kind: noticeUnknown})
+		if own && n.kind == noticeText {
+			s.makeUpForLostNews()
 		}
+	}
+}
+
+// makeUpForLostNews follows each of this process's announcements. News follows its commit, so a process that has gone may have committed without telling.
+func (s *shard) makeUpForLostNews() {
+	if s.others.someHaveGone() {
+		s.heard(notice{kind: noticeUnknown})
+	}
+	count := s.others.announcements.Add(1)
+	if count%maxSilence == 0 {
+		s.hasGrown(int(s.ordinal.Index))
+	}
+	if count%recheckAfter == 0 {
+		tell(s.OnMissed, int(s.ordinal.Index))
+		s.revocations.raise()
 	}
 }
 
@@ -157,6 +176,8 @@ func noticesIn(news []byte) iter.Seq[notice] {
 
 // silences counts, for each other process's origin, this one's announcements since its last news.
 type silences struct {
+	announcements atomic.Uint64 // in all
+
 	mu     sync.Mutex
 	counts map[[16]byte]int
 }
@@ -202,14 +223,18 @@ func (c *common) passOn(to *Options, shard int, n notice) {
 		}
 		tell(to.OnEvent, Event{Kind: Missed})
 		c.hasGrown(shard)
+		c.revocations.raise()
+	case noticeRevoked:
+		c.revocations.raise()
 	case noticeLog:
+		c.hasIssued(Place(n.number))
 		c.hasGrown(shard)
 	case noticeReply:
 		tell(to.OnReply, n.stream)
 	case noticeChange:
 		tell(to.OnChange, n.stream)
 	case noticeText:
-		if to.OnAnnounce != nil {
+		if c.hasIssued(Place(n.number)); to.OnAnnounce != nil {
 			to.OnAnnounce(shard, string(n.text))
 		}
 	case noticeMissed, noticeConnected, noticeTaken, noticeFetched:

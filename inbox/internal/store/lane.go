@@ -335,7 +335,7 @@ func (l *lane) begin(read *snapshot, turn kv.Turn, room int64, rows int) *txn {
 	t := newTxn(read, l.names.Load())
 	t.turn, t.tallies, t.tally, t.ordinal = turn, l.tallies(), l.tallyOf(turn), l.ordinal
 	t.seals, t.limits, t.room, t.writes = l.seals, l.Limits, room, make([]kv.Pair, 0, rows)
-	t.private = l.isPrivate()
+	t.private, t.elsewhere = l.isPrivate(), &l.newest
 	t.begin()
 	return t
 }
@@ -405,6 +405,7 @@ func (l *lane) committed(t *txn, before, now sight) {
 		l.Logger.Error("the store has gone back in time, and has lost messages that were acknowledged")
 	}
 	l.unbroken = true
+	l.hasIssued(t.Head)
 	if !l.db.Shared() {
 		l.unwritten = max(0, l.unwritten+t.unwritten) // those of an earlier process were never counted
 	}

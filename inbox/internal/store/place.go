@@ -18,15 +18,27 @@ const beforeOldCursors, afterOldCursors Place = 1 << 40, 1 << 52
 var errReconnected = errors.New("the process has lost sight of the database")
 
 // nextPlace returns a place after all that any lane has committed. Each tally of each shard
-// has a remainder of its own, so no other turn can issue it.
+// has a remainder of its own, so no other turn can issue it. It also follows what the other shards
+// are known to have issued, so that places order the messages of all.
 func (t *txn) nextPlace() Place {
 	step, own := Place(t.tallies)*Place(t.ordinal.Count), Place(t.tally)*Place(t.ordinal.Count)+Place(t.ordinal.Index)
 	least := t.Head + 1
 	if t.wasUpgraded() {
 		least = max(least, afterOldCursors)
 	}
+	// A shard that has begun anew beside upgraded ones stays below the old cursors.
+	if newest := Place(t.elsewhere.Load()); t.ordinal.Count > 1 && (newest < beforeOldCursors || t.wasUpgraded()) {
+		least = max(least, newest+1)
+	}
 	t.Head = least + (own+step-least%step)%step
 	return t.Head
+}
+
+// hasIssued hears of a shard's head.
+func (c *common) hasIssued(place Place) {
+	for known := c.newest.Load(); known < int64(place) && !c.newest.CompareAndSwap(known, int64(place)); {
+		known = c.newest.Load()
+	}
 }
 
 // issuer returns the shard that a place belongs to.

@@ -1,13 +1,19 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
+
+	"lanternpost/internal/base/kv"
 )
 
 // MaxTokens is the most named tokens. They share one row of the first shard.
 const MaxTokens = 256
+
+// maxRevoked is how many of the last revocations the store lists, for the machines that were away.
+const maxRevoked = 4 * MaxTokens
 
 // Token is a named right to call the API.
 type Token struct {
@@ -25,6 +31,31 @@ func (t *Token) fields(c *codec) {
 type tokensRecord []Token
 
 func (r *tokensRecord) fields(c *codec) { many(c, (*[]Token)(r), (*Token).fields) }
+
+// revokedRecord has the digests of the tokens that were revoked last.
+type revokedRecord [][32]byte
+
+func (r *revokedRecord) fields(c *codec) {
+	many(c, (*[][32]byte)(r), func(digest *[32]byte, c *codec) { c.array(digest[:]) })
+}
+
+func revokedKey() key { return in(tableTokens).byte('r') }
+
+// Revoked returns the digests of the tokens that were revoked last.
+func (store *Store) Revoked(ctx context.Context) ([][32]byte, error) {
+	var call tokensCall
+	err := store.do(ctx, 0, &call)
+	return call.revoked, err
+}
+
+// Revocations returns a channel that is closed when a token may have been revoked, or brought back.
+func (store *Store) Revocations() <-chan struct{} { return store.revocations.next() }
+
+// WithoutTokens returns the page for a restore, since a backup cannot know which of its tokens have been revoked since.
+func (p BackupPage) WithoutTokens() BackupPage {
+	p.Writes = slices.DeleteFunc(slices.Clone(p.Writes), func(w kv.Pair) bool { return bytes.Equal(w.Key, in(tableTokens)) })
+	return p
+}
 
 // Tokens returns those that are valid now, whichever process has changed them.
 func (store *Store) Tokens(ctx context.Context) ([]Token, error) {
@@ -49,6 +80,7 @@ type tokensCall struct {
 	ticket
 	add, revoke Token
 	tokens      tokensRecord
+	revoked     revokedRecord
 }
 
 func (k *tokensCall) request(c *codec) {
@@ -57,19 +89,25 @@ func (k *tokensCall) request(c *codec) {
 	k.addedTicket(c)
 }
 
-func (k *tokensCall) answer(c *codec) { k.tokens.fields(c) }
+func (k *tokensCall) answer(c *codec) {
+	if k.tokens.fields(c); !c.ended() {
+		k.revoked.fields(c)
+	}
+}
 
-func (k *tokensCall) on(ctx context.Context, s *shard) (err error) {
+func (k *tokensCall) on(ctx context.Context, s *shard) error {
 	own, add, revoke := k.ticket, k.add, k.revoke
-	op := operation{expect: []key{in(tableTokens)}, looks: add == Token{} && revoke == Token{}}
-	k.tokens, err = transact(ctx, s.lanes[0], op, func(t *txn) (_ tokensRecord, err error) {
+	op := operation{expect: []key{in(tableTokens), revokedKey()}, looks: add == Token{} && revoke == Token{}}
+	found, err := transact(ctx, s.lanes[0], op, func(t *txn) (_ tokensCall, err error) {
 		if add != (Token{}) {
 			err = t.onceOnly(own, func() error { return t.addToken(add) })
 		} else {
 			t.dropToken(revoke)
 		}
-		return t.tokens(), err
+		revoked, _ := load[revokedRecord](t, revokedKey())
+		return tokensCall{tokens: t.tokens(), revoked: revoked}, err
 	})
+	k.tokens, k.revoked = found.tokens, found.revoked
 	return err
 }
 
@@ -95,5 +133,8 @@ func (t *txn) dropToken(token Token) {
 	tokens := t.tokens()
 	if i := slices.Index(tokens, token); i >= 0 {
 		t.save(in(tableTokens), new(slices.Delete(tokens, i, i+1)))
+		revoked, _ := load[revokedRecord](t, revokedKey())
+		t.save(revokedKey(), new(append(revoked[max(0, len(revoked)+1-maxRevoked):], token.Digest)))
+		t.notices = append(t.notices, notice{kind: noticeRevoked})
 	}
 }

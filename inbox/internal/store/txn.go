@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -82,6 +83,7 @@ type txn struct {
 	turn           kv.Turn
 	tallies, tally int // how many rows of totals there are, and which is its own
 	ordinal        ordinal
+	elsewhere      *atomic.Int64 // as common.newest
 	names          *names
 	seals          *names
 	limits         Limits
@@ -217,7 +219,7 @@ func (t *txn) finish() []kv.Pair {
 		})
 	}
 	if t.Head != t.sumBefore.Head {
-		t.notices = append(t.notices, notice{kind: noticeLog})
+		t.notices = append(t.notices, notice{kind: noticeLog, number: uint64(t.Head)})
 	}
 	return t.writes
 }
