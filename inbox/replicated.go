@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -159,8 +160,13 @@ func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ 
 			return place, listener, nil
 		}
 	}
-	if len(places) == 1 && c.Peer == "" {
+	switch {
+	case c.Peer != "":
+		return 0, nil, fmt.Errorf("the peer %s cannot listen at its port, so see whether it runs already or another program has that: %w", c.Peer, err)
+	case len(places) == 1:
 		return 0, nil, fmt.Errorf("this folder's store belongs to the peer %s, which runs already or is another machine; to make another peer, copy the folder without %s/: %w", c.Peers[places[0]], storeDir, err)
+	case errors.Is(err, syscall.EADDRINUSE):
+		return 0, nil, fmt.Errorf("this machine's port for peers is taken, by a peer that runs already or by another program: %w", err)
 	}
 	return 0, nil, fmt.Errorf("this machine can listen at no peer's address; if it is behind NAT, say which peer it is with --peer: %w", err)
 }

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
@@ -293,4 +295,33 @@ func TestSettingsThatDoNotSuitTheReplicasAreRefused(t *testing.T) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
+}
+
+func TestATakenPortIsNotBlamedOnNAT(t *testing.T) {
+	t.Parallel()
+	c := copiesOfPeers(t)[0]
+	c.Peers = []string{testkit.Serve(t, testkit.Echo), testkit.Serve(t, testkit.Echo), testkit.Serve(t, testkit.Echo)}
+	for _, c.Peer = range []string{"", c.Peers[1]} {
+		if _, err := Open(t.Context(), c); err == nil || !strings.Contains(err.Error(), "another program") {
+			t.Errorf("as the peer %q: %v", c.Peer, err)
+		}
+	}
+}
+
+func TestTheFirstStatusShowsNoMoreRoomThanADiskHas(t *testing.T) {
+	t.Parallel()
+	var peers []*Inbox
+	for _, c := range copiesOfPeers(t) {
+		in := must(Open(t.Context(), c))
+		defer in.Close()
+		peers = append(peers, in)
+	}
+	disk := must(vfs.Default.GetDiskUsage(t.TempDir())).TotalBytes
+	testkit.Eventually(t, "a status", func() bool {
+		status, err := peers[0].Status(t.Context())
+		if uint64(status.Room) > disk {
+			t.Errorf("a disk of %d bytes has room for %d", disk, status.Room)
+		}
+		return err == nil
+	})
 }

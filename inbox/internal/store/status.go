@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"slices"
+
+	"lanternpost/internal/base/kv"
 )
 
 // Status describes the whole store.
@@ -54,6 +56,13 @@ func (s *shard) totals(ctx context.Context) (totals, error) {
 	})
 	if err != nil {
 		return totals{}, err
+	}
+	if db, estimates := s.db.(kv.Estimator); estimates {
+		known, err := db.KnownFree()
+		if err != nil {
+			return totals{}, err
+		}
+		own.Room = min(own.Room, max(0, (known-s.Reserve)/int64(s.sharers)))
 	}
 	consumers, err := consumersIn(ctx, s.db)
 	for _, record := range consumers {

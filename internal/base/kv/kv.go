@@ -53,10 +53,12 @@ var ErrNotNow = errors.New("the database was reclaimed a moment ago")
 var ErrDamaged = errors.New("part of the store is damaged")
 
 // ErrNoSoundReplica comes with the ErrDamaged of a replica whose peers are damaged too, so that none will take over.
-var ErrNoSoundReplica = errors.New("every replica is damaged")
+var ErrNoSoundReplica = errors.New("every replica is damaged, but perhaps in different parts: first try again with the shard's leader stopped")
 
 // DamageError is the ErrDamaged of a scan.
 type DamageError struct {
+	// Only is the key of the piece that stopped it, if no other row was passed over.
+	Only  []byte
 	Cause error
 	// Before are the pairs up to the damage.
 	Before []Pair
@@ -108,6 +110,9 @@ type Changes struct {
 	Writes []Pair
 	// News reaches Listen in every process of a shared database, after the commit.
 	News [][]byte
+	// Greeting reaches them as part of the commit, if this process has sent no news for some seconds.
+	// They may have taken it for gone, and would not miss it if it died between the commit and its news.
+	Greeting []byte
 }
 
 // DB is a database. Its own Reader may see writes that are not yet durable.
@@ -141,4 +146,10 @@ type Peeker interface {
 type Timekeeper interface {
 	// Clock returns how far that is ahead of this machine's, as of the last transaction to begin. It is zero before the first.
 	Clock() (ahead time.Duration)
+}
+
+// Estimator is a DB whose Free may give the benefit of a doubt.
+type Estimator interface {
+	// KnownFree counts only space that has been measured.
+	KnownFree() (int64, error)
 }

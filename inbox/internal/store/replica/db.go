@@ -183,24 +183,44 @@ func (t tenure) prepare(ctx context.Context, expect [][]byte, change func(kv.Tx)
 }
 
 // Free returns what two running replicas' disks can take. If this one has much less, it is about to hand over.
+// A disk that has not been reported counts as endless, so that nothing is refused for it.
 func (d database) Free() (int64, error) {
+	var disks [3]int64
+	free, err := d.freeOnEach(disks[:0])
+	return takenByTwo(free), err
+}
+
+// KnownFree implements kv.Estimator.
+func (d database) KnownFree() (int64, error) {
+	free, err := d.freeOnEach(nil)
+	return takenByTwo(slices.DeleteFunc(free, func(bytes int64) bool { return bytes == core.UnknownFree })), err
+}
+
+// freeOnEach appends the space of this replica, and of each other that is current.
+func (d database) freeOnEach(free []int64) ([]int64, error) {
 	t, err := d.group.tenure()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	own, err := t.state.Free()
 	if d.group.view.Load() != t.view {
-		return 0, d.group.notLeader()
+		return nil, d.group.notLeader()
 	}
-	var known [3]int64
-	free := append(known[:0], own)
+	free = append(free, own)
 	for i, m := range d.group.status.Load().Members {
 		if core.ID(i+1) != d.group.id && m.Phase == core.Current {
 			free = append(free, m.Free)
 		}
 	}
+	return free, err
+}
+
+func takenByTwo(free []int64) int64 {
+	if len(free) == 0 {
+		return 0
+	}
 	slices.Sort(free)
-	return free[max(0, len(free)-2)], err
+	return free[max(0, len(free)-2)]
 }
 
 // Reclaim has every running replica erase what was deleted, and returns once this one's tables are clean. Each

@@ -12,7 +12,8 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-const unknownFree = math.MaxInt64
+// UnknownFree stands for the space of a replica that has not yet reported any.
+const UnknownFree = math.MaxInt64
 
 // applier hands committed entries to the state. That is done in jobs, so that a database which pauses stops no heartbeat.
 type applier struct {

@@ -26,7 +26,7 @@ func (p Phase) String() string {
 type Member struct {
 	Phase   Phase
 	Applied uint64
-	Free    int64 // the largest int64 until it is known
+	Free    int64 // or UnknownFree
 	Awaited bool  // this replica waits for its greeting
 }
 
