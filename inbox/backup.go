@@ -12,6 +12,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"lanternpost/inbox/internal/store"
@@ -58,6 +60,9 @@ func (c Config) backupLabel() (backupLabel, error) {
 	return label, err
 }
 
+// ErrDamageLeftOut comes with a backup that is whole and can be restored, but for the damaged bodies that the error names.
+var ErrDamageLeftOut = errors.New("the backup is written, and has all but what is damaged")
+
 // Backup writes a backup of the running inbox whose folder c describes, with its keys and texts in the clear. It holds
 // each shard as it was at one moment during the call. A later backup makes it fail. PostgreSQL has its own tools instead.
 func Backup(ctx context.Context, c Config, to io.Writer) error {
@@ -93,12 +98,18 @@ func Backup(ctx context.Context, c Config, to io.Writer) error {
 	if err := c.backUpFolder(label, add); err != nil {
 		return err
 	}
+	var damaged []string
 	for shard := 1; shard <= label.Shards; shard++ {
-		if err := remote.backUpShard(ctx, shard, add); err != nil {
+		leftOut, err := remote.backUpShard(ctx, shard, add)
+		if err != nil {
 			return fmt.Errorf("shard %d: %w", shard, err)
 		}
+		damaged = append(damaged, leftOut...)
 	}
-	return errors.Join(add(digestEntry, digest.Sum(nil)), archive.Close())
+	if err := errors.Join(add(digestEntry, digest.Sum(nil)), archive.Close()); err != nil || damaged == nil {
+		return err
+	}
+	return fmt.Errorf("%w:\n%s", ErrDamageLeftOut, strings.Join(slices.Compact(damaged), "\n"))
 }
 
 func digestOfEntry(digest io.Writer, name string, content []byte) {
@@ -119,27 +130,27 @@ func (c Config) backUpFolder(label backupLabel, add func(string, []byte) error) 
 	return err
 }
 
-func (r *Remote) backUpShard(ctx context.Context, shard int, add func(string, []byte) error) error {
+func (r *Remote) backUpShard(ctx context.Context, shard int, add func(string, []byte) error) (leftOut []string, _ error) {
 	id := rand.Int64()
 	for number, attempts := 0, 1; ; number++ {
 		page, err := r.backupPage(ctx, shard, id, number)
 		switch {
 		case errors.Is(err, ErrNotFound) && attempts < backupAttempts:
-			id, number, attempts = rand.Int64(), -1, attempts+1
+			id, number, attempts, leftOut = rand.Int64(), -1, attempts+1, nil
 			continue
 		case errors.Is(err, ErrNotFound):
-			return errors.New("its leader keeps changing, or it is written faster than the backup can be")
+			return nil, errors.New("its leader keeps changing, or it is written faster than the backup can be")
 		case errors.Is(err, ErrConflict):
-			return errors.New("another backup has begun, and only one can run at a time")
+			return nil, errors.New("another backup has begun, and only one can run at a time")
 		case err != nil:
-			return err
+			return nil, err
 		}
 		parsed, err := store.ParseBackupPage(page)
 		if err == nil {
 			err = add(fmt.Sprintf(pageEntry, shard, number), page)
 		}
-		if err != nil || parsed.Last {
-			return err
+		if leftOut = append(leftOut, parsed.LeftOut...); err != nil || parsed.Last {
+			return leftOut, err
 		}
 	}
 }

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -19,10 +20,14 @@ func (m *movingInbox) damage(body []byte) {
 	m.runAll()
 }
 
-func (m *movingInbox) tryBackup() error {
+func (m *movingInbox) tryBackup() (damage error) {
 	for number := uint64(0); ; number++ {
-		if page, err := m.store.Backup(m.ctx, 0, 1, number); err != nil || must(store.ParseBackupPage(page)).Last {
+		if encoded, err := m.store.Backup(m.ctx, 0, 1, number); err != nil {
 			return err
+		} else if page := must(store.ParseBackupPage(encoded)); page.Last {
+			return damage
+		} else if page.LeftOut != nil {
+			damage = errors.Join(damage, errors.New(page.LeftOut[0]))
 		}
 	}
 }
@@ -36,7 +41,7 @@ func wantNamed(t *testing.T, name string, failures ...error) {
 	}
 }
 
-func TestADamagedMessageHoldsUpOnlyItsStreamUntilItIsDeleted(t *testing.T) {
+func TestADamagedMessageHoldsUpNoOtherAndIsNamedUntilItIsDeleted(t *testing.T) {
 	t.Parallel()
 	m, spoilt := newMovingInbox(t, InitOptions{}), noise(3*message.ChunkSize)
 	check(m.send(m.sources[0], "before", string(spoilt), "after"))
@@ -50,13 +55,30 @@ func TestADamagedMessageHoldsUpOnlyItsStreamUntilItIsDeleted(t *testing.T) {
 	} else if read := must(m.ReadStream(m.ctx, all[0].Stream, Ref{}, 10)); len(read) != 1 {
 		t.Errorf("the stream begins with %v", Refs(read))
 	}
+	if page = must(m.Next(m.ctx, "desk", Step{Ack: Refs(page)})); len(page) != 1 || page[0].Ref != all[2].Ref {
+		t.Fatalf("behind the damage, the consumer got %v", Refs(page))
+	}
 	_, next := m.Next(m.ctx, "desk", Step{Ack: Refs(page)})
 	_, read := m.ReadStream(m.ctx, all[0].Stream, all[0].Ref, 10)
 	wantNamed(t, "message "+all[1].Ref.Short().String(), next, read, m.tryBackup())
 
 	check(m.Delete(m.ctx, all[1].Ref.Short()))
 	check(m.tryBackup())
-	if page = must(m.Next(m.ctx, "desk", Step{})); len(page) != 1 || page[0].Ref != all[2].Ref {
+	if page = must(m.Next(m.ctx, "desk", Step{})); len(page) != 0 {
 		t.Errorf("then the consumer got %v", Refs(page))
 	}
+}
+
+func TestASourceIsToldOfDamageOnceAndBeforeAnyDeletion(t *testing.T) {
+	t.Parallel()
+	m, content := newMovingInbox(t, InitOptions{}), noise(3*message.ChunkSize)
+	check(m.sources[0].Attach(m.ctx, file("minutes", content, "key")))
+	m.damage(content)
+	ref := m.all()[0].Ref
+	_, err := m.readFile(ref)
+	if loss := m.lossOf(t); loss.Files != 1 || loss.FirstMessage != 0 {
+		t.Errorf("the source was told: %v", loss)
+	}
+	wantNamed(t, ref.Short().String(), err, m.tryBackup())
+	check(errors.Join(m.Delete(m.ctx, ref), m.send(m.sources[0], "nothing more is lost")))
 }

@@ -2,7 +2,6 @@ package inbox
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -95,17 +94,42 @@ func (m *movingInbox) damageReplicas(body []byte, machines ...*peerRig) {
 	}
 }
 
-func TestReplicasCallARepeatSavedOnlyIfOneCanReadIt(t *testing.T) {
-	t.Parallel()
+func replicatedFile(t *testing.T) (*movingInbox, []byte) {
 	m, content := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 1}), noise(3*message.ChunkSize)
 	check(m.sources[0].Attach(m.ctx, file("minutes", content, "key")))
 	m.stopAll()
 	m.runAll() // so that each has applied it
+	return m, content
+}
+
+func (m *movingInbox) wantOnlyFile(t *testing.T, content []byte) {
+	t.Helper()
+	if held := m.all(); len(held) != 1 {
+		t.Errorf("the inbox holds %v", Refs(held))
+	} else if got, err := m.readFile(held[0].Ref); !bytes.Equal(got, content) {
+		t.Errorf("the file is called saved, but: %v", err)
+	}
+}
+
+func TestReplicasCallARepeatSavedOnlyIfOneCanReadIt(t *testing.T) {
+	t.Parallel()
+	m, content := replicatedFile(t)
 	check(m.sources[0].Attach(m.ctx, file("minutes", content, "key")))
 	m.damageReplicas(content, m.machines...)
-	ctx, cancel := context.WithTimeout(m.ctx, 3*time.Second)
-	defer cancel()
-	m.wantError(m.sources[0].Attach(ctx, file("minutes", content, "key")), message.ErrUnknown)
+	check(m.sources[0].Attach(m.ctx, file("minutes", content, "key")))
+	m.wantOnlyFile(t, content)
+}
+
+func TestAFileThatNoReplicaCouldReadIsToldAsLost(t *testing.T) {
+	t.Parallel()
+	m, content := replicatedFile(t)
+	m.damageReplicas(content, m.machines...)
+	_, err := m.readFile(m.all()[0].Ref)
+	m.wantError(err, kv.ErrDamaged)
+	m.deleteAll(m.all()...)
+	_ = m.lossOf(t)
+	check(m.sources[0].Attach(m.ctx, file("minutes", content, "key")))
+	m.wantOnlyFile(t, content)
 }
 
 func checkOldFileIsMended(t *testing.T, c Config, beside fs.FS) {

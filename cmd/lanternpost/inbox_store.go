@@ -34,11 +34,18 @@ func (c *inboxBackupCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	}
 	content, writer := io.Pipe()
 	defer content.Close()
-	go func() { writer.CloseWithError(inbox.Backup(ctx, cfg, writer)) }()
+	var damage error
+	go func() {
+		err := inbox.Backup(ctx, cfg, writer)
+		if errors.Is(err, inbox.ErrDamageLeftOut) {
+			damage, err = err, nil
+		}
+		writer.CloseWithError(err)
+	}()
 	if err := config.CopyNew(c.File, content, 0o600); err != nil {
 		return err
 	}
-	return printLine("Wrote %s. It holds the keys and the texts in the clear.", c.File)
+	return errors.Join(printLine("Wrote %s. It holds the keys and the texts in the clear.", c.File), damage)
 }
 
 type inboxRestoreCommand struct {

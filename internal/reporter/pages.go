@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"regexp"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -27,15 +28,31 @@ func Streams(ctx context.Context, remote *inbox.Remote) (streams []inbox.Stream,
 	}
 }
 
-// Messages yields a stream's messages, oldest first, and ends with an error if a page fails.
+var damagedMessage = regexp.MustCompile(`message (\S+) cannot be read`)
+
+// damagedIn returns the message that the error of a page names.
+func damagedIn(failure error) (_ inbox.Ref, named bool) {
+	found := damagedMessage.FindStringSubmatch(fmt.Sprint(failure))
+	if found == nil {
+		return inbox.Ref{}, false
+	}
+	ref, err := inbox.ParseRef(found[1])
+	return ref, err == nil
+}
+
+// Messages yields a stream's messages, oldest first, and ends with an error if a page fails or a text is damaged.
 func Messages(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) iter.Seq2[inbox.Message, error] {
 	return func(yield func(inbox.Message, error) bool) {
+		var damage error
 		for after := (inbox.Ref{}); ; {
 			page, err := remote.ReadStream(ctx, id, after, 0)
-			if err != nil {
+			if ref, named := damagedIn(err); named && ref != after {
+				after, damage = ref, errors.Join(damage, err)
+				continue
+			} else if err = errors.Join(damage, err); err != nil && len(page) == 0 {
 				yield(inbox.Message{}, err)
 			}
-			if len(page) == 0 || err != nil {
+			if len(page) == 0 {
 				return
 			}
 			for _, m := range page {

@@ -41,6 +41,8 @@ type backup struct {
 type BackupPage struct {
 	Writes []kv.Pair
 	Last   bool
+	// LeftOut names what holds each damaged piece. An earlier release refuses a page that has any.
+	LeftOut []string
 }
 
 func (p *BackupPage) fields(c *codec) {
@@ -53,6 +55,9 @@ func (p *BackupPage) fields(c *codec) {
 		}
 		c.damaged = c.damaged || len(w.Key) == 0 || w.Key[0] == 0 || w.Key[0] == 255
 	})
+	if len(p.LeftOut) > 0 || c.reading && !c.ended() {
+		many(c, &p.LeftOut, characters[string])
+	}
 }
 
 // ParseBackupPage reads what Backup returned, and shares its memory.
@@ -96,7 +101,13 @@ func (b *backupCall) on(ctx context.Context, s *shard) (err error) {
 	if s.db.Shared() {
 		return fmt.Errorf("%w: PostgreSQL is backed up with its own tools", ErrInvalid)
 	}
-	defer func() { err = s.nameHolder(ctx, err) }() // once the lane has its turn back
+	if err = b.takePage(ctx, s); err == nil {
+		b.page, err = s.nameLeftOut(ctx, b.page) // once the lane has its turn back
+	}
+	return err
+}
+
+func (b *backupCall) takePage(ctx context.Context, s *shard) (err error) {
 	l := s.lanes[0]
 	if b.number == 0 { // a commit outwaits any that was given up, and shows that the caller still wants to end another's backup
 		if err := l.change(ctx, operation{}, func(*txn) {}); err != nil {
@@ -136,10 +147,10 @@ func (l *lane) backupPage(ctx context.Context, id, number uint64) ([]byte, error
 	}
 	page := BackupPage{Writes: b.behind[:count]}
 	if count == len(b.behind) {
-		rows, err := l.db.Scan(ctx, b.next, key{255}, pageRows) // a database that is not shared reads across tables
+		rows, err := l.rowsToBackUp(ctx, b.next)
 		if err != nil {
 			return nil, err
-		} else if page = (BackupPage{slices.Concat(page.Writes, rows), len(rows) == 0}); !page.Last {
+		} else if page = (BackupPage{Writes: slices.Concat(page.Writes, rows), Last: len(rows) == 0}); !page.Last {
 			b.next = after(rows[len(rows)-1].Key)
 		}
 	}

@@ -95,7 +95,7 @@ func TestAnImportChecksItsCopy(t *testing.T) {
 }
 
 func FuzzBackupPage(f *testing.F) {
-	f.Add(encode(&BackupPage{[]kv.Pair{{Key: key("a"), Value: []byte("b")}, {Key: key("empty"), Value: []byte{}}, {Key: key("gone")}}, true}))
+	f.Add(encode(&BackupPage{Writes: []kv.Pair{{Key: key("a"), Value: []byte("b")}, {Key: key("empty"), Value: []byte{}}, {Key: key("gone")}}, Last: true, LeftOut: []string{"a file"}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		page, err := ParseBackupPage(encoded)
 		if again, _ := ParseBackupPage(encode(&page)); err == nil && !reflect.DeepEqual(again, page) {

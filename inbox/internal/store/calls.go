@@ -28,7 +28,7 @@ var callTypes = typesOf(
 	&nextCall{}, &skipCall{}, &dropConsumerCall{}, &readStreamCall{}, &entryCall{}, &pieceCall{}, &streamsCall{}, &statusCall{},
 	&deleteCall{}, &emptyStreamCall{}, &banCall{}, &repliesCall{}, &draftsCall{}, &withdrawCall{},
 	&beginFileCall{}, &partCall{}, &endFileCall{}, &originalCall{}, &usedKeysCall{}, &alikeCall{}, &openCopyCall{},
-	&backupCall{}, &appendAllCall{}, &renewCall{}, &tokensCall{},
+	&backupCall{}, &appendAllCall{}, &renewCall{}, &tokensCall{}, &spoilCall{},
 )
 
 func typesOf(calls ...call) (types []reflect.Type) {
@@ -89,7 +89,10 @@ func isInterruption(err error) bool {
 
 func callAt(ctx context.Context, lead *route.Lead, c call) error {
 	if s, here := lead.Local.(*shard); here {
-		return c.on(ctx, s)
+		if ctx.Done() == nil { // a call's own tidying, for which no caller is asked
+			return c.on(ctx, s)
+		}
+		return lead.Run(ctx, func(ctx context.Context) error { return c.on(ctx, s) })
 	} else if err := callerGone(ctx); err != nil {
 		return err
 	}

@@ -136,12 +136,22 @@ type entryCall struct {
 
 func (e *entryCall) on(ctx context.Context, s *shard) error {
 	record, err := s.entry(ctx, e.ref)
-	e.entry = record.at(e.ref.Place())
-	return err
+	if e.entry = record.at(e.ref.Place()); err != nil {
+		return err
+	}
+	return s.reread(ctx, record, e.ref.Place())
 }
 
 func (e *entryCall) request(c *codec) { e.ref.fields(c) }
 func (e *entryCall) answer(c *codec)  { e.entry.fields(c) }
+
+type spoilCall struct {
+	plainCall
+	entry Entry
+}
+
+func (p *spoilCall) on(ctx context.Context, s *shard) error { return s.lose(ctx, p.entry) }
+func (p *spoilCall) request(c *codec)                       { p.entry.fields(c) }
 
 type pieceCall struct {
 	body  BodyID

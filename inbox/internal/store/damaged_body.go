@@ -2,14 +2,12 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
-	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
-// Deleting what holds a damaged body is the only way past it, so the errors name that.
+// Deleting what holds a damaged body is the only way to be rid of it, so the errors name that.
 
 func damagedMessage(cause error, ref Ref) error {
 	return fmt.Errorf("%w; message %s cannot be read, so delete it to go on", cause, ref.Short())
@@ -37,14 +35,11 @@ func (s *shard) joinSound(ctx context.Context, bodies []content) (joined [][]byt
 	return joined, damage, result.failure
 }
 
-// nameHolder adds to the error of a scan that met a damaged piece. No row leads from a body to its holder, so it searches.
-func (s *shard) nameHolder(ctx context.Context, failure error) error {
-	body, found := s.bodyThatStopped(ctx, failure)
-	if !found {
-		return failure
-	} else if k, entry := search(ctx, s, tableLog, func(r entryRecord) bool { return r.Body == body }); k != nil {
+// nameHolder adds to a damaged body's error. No row leads from a body to its holder, so it searches.
+func (s *shard) nameHolder(ctx context.Context, body BodyID, failure error) error {
+	if k, entry := search(ctx, s, tableLog, func(r entryRecord) bool { return r.Body == body }); k != nil {
 		holder := entry.at(Place(lastNumber(k)))
-		_ = s.spoil(ctx, holder) // as in Chunk
+		_ = s.lose(ctx, holder) // as in Chunk
 		return damagedMessage(failure, holder.Ref())
 	} else if k, _ := search(ctx, s, tableUpload, func(r uploadRecord) bool { return r.Body == body }); k != nil {
 		return fmt.Errorf("%w; it is in an unfinished attachment of stream %s", failure, s.names.Load().streamOf(k))
@@ -61,19 +56,6 @@ func (s *shard) nameHolder(ctx context.Context, failure error) error {
 		return failure
 	}
 	return damagedReply(failure, id, ref)
-}
-
-func (s *shard) bodyThatStopped(ctx context.Context, scan error) (none BodyID, found bool) {
-	damage, ok := errors.AsType[*kv.DamageError](scan)
-	if !ok {
-		return none, false
-	}
-	next, _ := damage.Resume()
-	if len(next) < kv.PieceKeyBytes || next[0] != tablePiece {
-		return none, false
-	}
-	_, err := s.need(ctx, next[:kv.PieceKeyBytes])
-	return BodyID(next[1:]), errors.Is(err, kv.ErrDamaged)
 }
 
 // search returns a table's first row that matches. There is no key if it could read none.

@@ -127,7 +127,7 @@ func (s *shard) next(ctx context.Context, k ticket, c consumer, step Step) ([]En
 			continue
 		} else if len(found.page) == 0 {
 			return nil, found.obstacle()
-		} else if page, err := s.entriesIn(ctx, found.page); len(page) > 0 || err != nil {
+		} else if page, err := s.entriesIn(ctx, found.page, false); len(page) > 0 || err != nil {
 			return page, err
 		} else if placeOf(found.page[0]) == bodiless {
 			return nil, errDamaged

@@ -67,8 +67,9 @@ func stoppedShort(pairs []kv.Pair, limit int) bool {
 }
 
 // entriesIn returns the entries in the log's first rows, about 4 MiB with their bodies. It leaves out one whose body has just been deleted.
-// It also leaves out one whose body is damaged, with the rest of its stream, and fails if that leaves none.
-func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair) (entries []Entry, _ error) {
+// It also leaves out one whose body is damaged, and fails if that leaves none. The rest of its stream is left out too, until the
+// body is given up, or if the reader goes by a cursor and would never come back to it.
+func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair, byCursor bool) (entries []Entry, _ error) {
 	var large []int
 	var bodies []content
 	for i, size := 0, 0; i < len(rows) && size < kv.ScanBytes; i++ {
@@ -86,14 +87,20 @@ func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair) (entries []Entry,
 		return nil, err
 	}
 	for i, at := range slices.Backward(large) {
+		record, _ := decode[entryRecord](rows[at].Value)
 		if entry := entries[at]; damage[i] != nil {
-			_ = s.spoil(ctx, entry) // else the next read does
-			others := slices.DeleteFunc(entries[at:], func(e Entry) bool { return e.Stream == entry.Stream })
+			_ = s.lose(ctx, entry) // else the next read does
+			holdsUp := !record.GivenUp || byCursor
+			others := slices.DeleteFunc(entries[at:], func(e Entry) bool { return e.Place == entry.Place || holdsUp && e.Stream == entry.Stream })
 			if entries = entries[:at+len(others)]; len(entries) == 0 {
 				return nil, damagedMessage(damage[i], entry.Ref())
 			}
 		} else if entries[at].Body = joined[i]; joined[i] == nil {
 			entries = slices.Delete(entries, at, at+1)
+		} else if record.Spoilt {
+			if err := s.acquit(ctx, entry); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return entries, nil
@@ -141,7 +148,7 @@ func (s *shard) readStream(ctx context.Context, id message.StreamID, after Ref, 
 			}
 			places = places[len(part):]
 		}
-		entries, err := s.entriesIn(ctx, rows)
+		entries, err := s.entriesIn(ctx, rows, true)
 		// A restore between the reads may have given a place to another stream.
 		if entries = slices.DeleteFunc(entries, func(e Entry) bool { return e.Stream != id }); len(entries) > 0 || err != nil {
 			return entries, err
@@ -207,11 +214,11 @@ func (store *Store) Attachment(ctx context.Context, ref Ref) (Entry, error) {
 func (store *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([]byte, error) {
 	shard := store.of(attachment.Stream)
 	piece, err := store.pieceIn(ctx, shard, attachment.parts, index)
-	if errors.Is(err, kv.ErrDamaged) && store.replicas == nil {
-		_ = store.shards[shard].spoil(ctx, attachment) // else the next read does
+	if errors.Is(err, kv.ErrDamaged) {
+		_ = store.do(ctx, shard, &spoilCall{entry: attachment}) // else the next read does
 		return nil, damagedMessage(err, attachment.Ref())
-	} else if errors.Is(err, ErrNotFound) && store.replicas == nil && index < message.Chunks(attachment.Size) {
-		_ = store.shards[shard].spoil(ctx, attachment) // unless it has been deleted
+	} else if errors.Is(err, ErrNotFound) && index < message.Chunks(attachment.Size) {
+		_ = store.do(ctx, shard, &spoilCall{entry: attachment}) // unless it has been deleted
 	}
 	return piece, err
 }

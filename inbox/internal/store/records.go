@@ -85,6 +85,7 @@ type entryRecord struct {
 	content                      // zero for a message that is not in pieces
 	ID      MessageID            // zero if it was saved before format 4
 	Spoilt  bool                 // its body could not be read
+	GivenUp bool                 // its source is told that it is lost
 	Upload  message.AttachmentID // of a file, if its closedRecord was given its place
 	Tail    []byte               // a message that is not in pieces, or an attachment's name
 }
@@ -94,7 +95,7 @@ func (r *entryRecord) fields(c *codec) {
 	numbers(c, &r.Number)
 	numbers(c, &r.Time)
 	hasID, hasUpload := r.ID != MessageID{}, r.Upload != message.AttachmentID{}
-	if r.content.fields(c, &hasID, &hasUpload, &r.Spoilt); hasID {
+	if r.content.fields(c, &hasID, &hasUpload, &r.Spoilt, &r.GivenUp); hasID {
 		c.array(r.ID[:])
 	}
 	if hasUpload {

@@ -91,9 +91,15 @@ func (c *checker) mendPiece(ctx context.Context, held heldEntry, piece Incoming)
 		return err
 	}
 	return c.update(ctx, c.stream, operation{bytes: len(piece.Body)}, func(t *txn, s *stream) error {
-		if entry, _ := load[entryRecord](t, logKey(held.place)); entry.Body == held.Body && t.messages(s).knows(piece.Number) && t.messages(s).holds(piece.Position) {
+		if entry, _ := load[entryRecord](t, logKey(held.place)); entry.Body == held.Body && t.messages(s).knows(piece.Number) && t.messages(s).leadsTo(piece.Position) {
 			t.putPieces(entry.Body, piece.Offset, piece.Body)
 			entry.Spoilt, t.deleted = !t.canRead(entry.content), true
+			if entry.GivenUp && !entry.Spoilt {
+				t.messages(s).set(entry.Number, 0, piece.Hash)
+				entry.GivenUp, s.Answers.Skipped = false, s.Answers.Skipped-1
+				t.mark(s)
+				t.lastSaves(s).Message = s.newestMark()
+			}
 			t.save(logKey(held.place), &entry)
 			t.notices = append(t.notices, notice{kind: noticeLog})
 		}
@@ -104,9 +110,6 @@ func (c *checker) mendPiece(ctx context.Context, held heldEntry, piece Incoming)
 // spoil notes that an entry's body cannot be read. A file can then be sent again, even after it has been deleted.
 // If the store cannot tell which upload made it, that goes for each that may have.
 func (s *shard) spoil(ctx context.Context, e Entry) error {
-	if s.replicas != nil {
-		return nil
-	}
 	found, err := fetch[entryRecord](ctx, s, logKey(e.Place))
 	var old oldFiles
 	if err == nil && found.isOldFile() {
@@ -138,9 +141,50 @@ func (s *shard) spoil(ctx context.Context, e Entry) error {
 	})
 }
 
+// lose is spoil, where no repeat is at hand. A lone store has no other copy to hope for, so it tells the source at once.
+func (s *shard) lose(ctx context.Context, e Entry) error {
+	if err := s.spoil(ctx, e); err != nil || s.replicas != nil {
+		return err
+	}
+	return s.update(ctx, e.Stream, operation{harmless: true}, func(t *txn, stream *stream) error {
+		if entry, _ := load[entryRecord](t, logKey(e.Place)); entry.Spoilt && !entry.GivenUp && entry.Body == e.parts {
+			t.giveUp(stream, entry)
+			entry.GivenUp = true
+			t.save(logKey(e.Place), &entry)
+		}
+		return nil
+	})
+}
+
+// acquit undoes spoil for a body that has just been read whole, as a replica may after another could not.
+func (s *shard) acquit(ctx context.Context, e Entry) error {
+	return s.update(ctx, e.Stream, operation{}, func(t *txn, stream *stream) error {
+		if entry, _ := load[entryRecord](t, logKey(e.Place)); entry.Spoilt && !entry.GivenUp && entry.Body == e.parts {
+			entry.Spoilt = false
+			t.save(logKey(e.Place), &entry)
+			t.changeClosed(stream, e.Place, entry, func(closed *closedRecord) { closed.Spoilt = false })
+		}
+		return nil
+	})
+}
+
+// reread acquits a file that another replica may have spoilt, if this one can read it.
+func (s *shard) reread(ctx context.Context, entry entryRecord, place Place) error {
+	if !entry.Spoilt || s.replicas == nil {
+		return nil
+	}
+	e := entry.at(place)
+	if unreadable, err := s.checker(e.Stream).isUnreadable(entry.content); unreadable || err != nil {
+		return unlessDamage(err)
+	}
+	return s.acquit(ctx, e)
+}
+
 // giveUp has the source of a spoilt entry told that it is lost. The stream's marks begin anew, so it asks what remains, as after a restore.
 func (t *txn) giveUp(s *stream, entry entryRecord) {
-	if messages := t.messages(s); entry.Number != 0 {
+	if entry.GivenUp {
+		return
+	} else if messages := t.messages(s); entry.Number != 0 {
 		messages.set(entry.Number, 0, skipped(messages.position(entry.Number)).Hash)
 		s.Answers.Skipped++
 	}
@@ -168,7 +212,7 @@ func (t *txn) canRead(text content) bool {
 		if _, justSaved := t.written[string(k)]; !justSaved {
 			piece, err := t.snapshot.get(k)
 			t.note(unlessDamage(err))
-			whole = whole && piece != nil
+			whole = whole && len(piece) > 0
 		}
 	}
 	return whole

@@ -115,3 +115,22 @@ func TestDeletingAMessageThatARepeatHasMendedIsNoLoss(t *testing.T) {
 		p.want("the next hello", p.hello(s).Refusal, want)
 	}
 }
+
+// One replica could not read the text, and the next leader can.
+func TestDeletingWhatWasReadAfterAllIsNoLoss(t *testing.T) {
+	t.Parallel()
+	db, s := newMemory(), newSource(0)
+	p := start(t, db, roomy)
+	p.want("the first copy", p.offer(s.pieces(4)...), 0)
+	entry, sound, damaged := p.entries()[0], db.copy(), db.copy()
+	piece := string(pieceKey(entry.parts, 0))
+	delete(damaged, piece)
+	db.restore(damaged)
+	testkit.Must(0, p.shardOf(s.id).spoil(t.Context(), entry))
+	other := db.copy()
+	other[piece] = sound[piece]
+	db.restore(other)
+	p.hello(s)
+	testkit.Must(0, p.Delete(t.Context(), p.entries()[0].Ref()))
+	p.want("the next hello", p.hello(s).Refusal, 0)
+}

@@ -95,17 +95,17 @@ func (c *checker) isUnreadable(body content) (bool, error) {
 	return false, nil
 }
 
-// lacksPieces is isUnreadable for those in [first, end). A damaged replica fails instead, and gives way to a sound one.
+// lacksPieces is isUnreadable for those in [first, end). A damaged replica fails instead, while it may give way to a sound one.
 func (c *checker) lacksPieces(body BodyID, first, end int64) (bool, error) {
 	var keys []key
 	for index := first; index < end; index++ {
 		keys = append(keys, pieceKey(body, index))
 	}
 	pieces, err := c.Get(c.ctx, keys...)
-	if errors.Is(err, kv.ErrDamaged) && c.replicas == nil {
+	if c.isLasting(err) {
 		return true, nil
 	}
-	return err == nil && slices.ContainsFunc(pieces, func(piece []byte) bool { return piece == nil }), err
+	return err == nil && slices.ContainsFunc(pieces, func(piece []byte) bool { return len(piece) == 0 }), err
 }
 
 // heldEntry is an entry of the log, without a message's text.

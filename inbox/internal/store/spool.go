@@ -163,6 +163,8 @@ func (s *shard) need(ctx context.Context, k key) ([]byte, error) {
 		return nil, err
 	} else if values[0] == nil {
 		return nil, ErrNotFound
+	} else if k[0] == tablePiece && isLeftOut(values[0]) {
+		return nil, errLeftOut
 	}
 	return values[0], nil
 }
@@ -190,6 +192,8 @@ func (s *shard) join(ctx context.Context, bodies []content) ([][]byte, error) {
 	pieces, err := s.db.Get(ctx, keys...)
 	if err != nil {
 		return nil, err
+	} else if slices.ContainsFunc(pieces, isLeftOut) {
+		return nil, errLeftOut
 	}
 	joined := make([][]byte, len(bodies))
 	for i, body := range bodies {

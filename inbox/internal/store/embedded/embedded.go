@@ -259,7 +259,7 @@ func (d *database) scan(from, to []byte, limit, valueBytes int) (pairs []kv.Pair
 			if err != nil {
 				_ = iterator.Close() // with the same error, if any
 				if errors.Is(err, kv.ErrDamaged) {
-					return &kv.DamageError{Cause: err, Before: pairs, Resume: func() ([]byte, error) { return pointerKey(pair.Key), nil }}
+					return &kv.DamageError{Only: pair.Key, Cause: err, Before: pairs, Resume: func() ([]byte, error) { return pointerKey(pair.Key), nil }}
 				}
 				return err
 			} else if pair.Value != nil {

@@ -4,6 +4,7 @@ package route
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -101,6 +102,18 @@ type Lead struct {
 	places  *semaphore.Weighted // this machine's share of queuedCalls
 	ctx     context.Context
 	end     context.CancelFunc
+}
+
+// Run makes a call on this machine. Like Call, it ends once another leads, since a hung disk may keep this replica from noticing that.
+func (l *Lead) Run(ctx context.Context, call func(context.Context) error) error {
+	leading, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(l.ctx, func() { cancel(errLost) })()
+	err := call(leading)
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		return errLost
+	}
+	return err
 }
 
 // New returns the router of the machine with a place in the list. It can receive before it is started.

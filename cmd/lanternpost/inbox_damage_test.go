@@ -1,0 +1,31 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+func withDamagedText(t *testing.T) *restorable {
+	r := newRestorable(t)
+	r.run("Saved", "send", strings.Repeat("spoilt ", 12_000))
+	r.run("Saved", "send", "afterwards")
+	r.damage("spoilt")
+	return r
+}
+
+func TestReadingGoesOnPastADamagedTextAndItsSourceIsTold(t *testing.T) {
+	t.Parallel()
+	r := withDamagedText(t)
+	r.fails(`one.*afterwards.*message \S+ cannot be read`, "inbox", "read", r.stream)
+	r.fails(`Send again message 2\.`, "replies")
+	r.run("No new replies", "replies")
+}
+
+func TestABackupHasAllButADamagedTextAndNamesThat(t *testing.T) {
+	t.Parallel()
+	r := withDamagedText(t)
+	r.fails(`Wrote all.tar.*all but what is damaged.*message \S+ cannot be read`, "inbox", "backup", "all.tar")
+	r.restart(func() { r.run("", "inbox", "restore", "all.tar", "--yes") })
+	r.fails(`Send again message 2\.`, "replies")
+	r.fails(`one.*afterwards.*before the store was backed up; message \S+ cannot be read`, "inbox", "read", r.stream)
+}

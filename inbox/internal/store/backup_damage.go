@@ -1,0 +1,45 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"lanternpost/internal/base/kv"
+)
+
+// A backup has an empty piece in place of one that could not be read. No other piece is empty.
+
+// errLeftOut is the damage of such a piece, which every replica has alike.
+var errLeftOut = &leadersError{"a piece was damaged before the store was backed up", []error{kv.ErrDamaged, kv.ErrNoSoundReplica}}
+
+func isLeftOut(piece []byte) bool { return piece != nil && len(piece) == 0 }
+
+// isLasting reports whether an error is damage that no other replica will make up for.
+func (s *shard) isLasting(err error) bool {
+	return errors.Is(err, kv.ErrDamaged) && s.replicas == nil || errors.Is(err, kv.ErrNoSoundReplica)
+}
+
+// rowsToBackUp returns the next rows of any tables. A damaged piece ends them, and is left out.
+func (s *shard) rowsToBackUp(ctx context.Context, from key) ([]kv.Pair, error) {
+	rows, err := s.db.Scan(ctx, from, key{255}, pageRows) // a database that is not shared reads across tables
+	if damage, ok := errors.AsType[*kv.DamageError](err); ok && damage.Only != nil && s.isLasting(err) {
+		return append(damage.Before, kv.Pair{Key: damage.Only, Value: []byte{}}), nil
+	}
+	return rows, err
+}
+
+// nameLeftOut adds to an encoded page what holds the pieces that it leaves out.
+func (s *shard) nameLeftOut(ctx context.Context, encoded []byte) ([]byte, error) {
+	page, err := ParseBackupPage(encoded)
+	var last BodyID
+	for _, row := range page.Writes {
+		if row.Key[0] == tablePiece && isLeftOut(row.Value) && BodyID(row.Key[1:]) != last {
+			last = BodyID(row.Key[1:])
+			page.LeftOut = append(page.LeftOut, s.nameHolder(ctx, last, kv.ErrDamaged).Error())
+		}
+	}
+	if page.LeftOut == nil {
+		return encoded, err
+	}
+	return encode(&page), nil
+}
