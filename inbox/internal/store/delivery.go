@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -92,8 +93,11 @@ func (t *txn) pending(stream *stream, marks message.MarkSet, from, replay uint64
 	return p, nil
 }
 
+// replies takes the stream's turn, so that it shows a reply which a process that hangs may still commit.
 func (s *shard) replies(ctx context.Context, id message.StreamID, after uint64, limit int) ([]Reply, error) {
-	replies, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) (replies []Reply, _ error) {
+	op := operation{looks: true, only: &id, expect: []key{streamKey(s.alias(id))}}
+	replies, err := transact(ctx, s.laneOf(id), op, func(t *txn) (replies []Reply, _ error) {
+		stream := t.stream(id)
 		if !stream.exists() {
 			return nil, ErrNotFound
 		}
@@ -126,10 +130,26 @@ func (s *shard) replies(ctx context.Context, id message.StreamID, after uint64, 
 		} else if damage[i] != nil {
 			return nil, damagedReply(damage[i], id, large[i].Ref())
 		} else if large[i].Body = body; body == nil {
-			*large[i] = large[i].gone()
+			if *large[i], err = s.afterDeletion(ctx, id, *large[i]); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return replies, nil
+}
+
+// afterDeletion looks again at a reply whose body has gone since it was read, as it does once its source takes it.
+func (s *shard) afterDeletion(ctx context.Context, id message.StreamID, read Reply) (Reply, error) {
+	return onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) (Reply, error) {
+		if read.Number <= stream.Replies.Count {
+			if now := t.replyAt(stream, read.Number); now.Withdrawn {
+				return now, nil
+			} else if now.content.Body == read.content.Body {
+				return Reply{}, damagedReply(kv.ErrDamaged, id, read.Ref())
+			}
+		}
+		return Reply{}, fmt.Errorf("%w: a reply was replaced while it was being read", kv.ErrUnavailable) // by a restore, or a repeat that mends it
+	})
 }
 
 // replyAt returns a reply that the stream has had.
