@@ -185,9 +185,8 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	})
 	in.startSweeps(on.shards())
 	in.working.Go(in.keepInTouch)
-	if in.replicas != nil {
-		in.working.Go(func() { in.recheckMissed(on.shards()) })
-	}
+	in.working.Go(in.keepRevocations)
+	in.working.Go(func() { in.recheckMissed(on.shards()) })
 	for _, db := range on.dbs {
 		if server, ok := db.(*postgres.DB); ok {
 			in.working.Go(func() { in.renewKeys(server) })

@@ -52,6 +52,7 @@ func (b *backupReader) advance() error {
 // Restore replaces the store of the stopped inbox in c.Dir with that in a [Backup], and returns the folder in which it has set
 // the old one aside, if there was one. It changes nothing until it has read the backup whole. A replicated inbox needs the same
 // backup restored on every machine. The keys and settings that the folder has lost come from the backup. If the settings do, only c.Peer is used.
+// The named tokens are left out, since any may have been revoked after the backup.
 func Restore(ctx context.Context, c Config, from io.Reader) (aside string, _ error) {
 	b, label, files := &backupReader{archive: tar.NewReader(from), digest: sha256.New()}, backupLabel{}, map[string][]byte{}
 	if err := b.advance(); err != nil {
@@ -126,7 +127,7 @@ func (d *storeDraft) restoreShard(ctx context.Context, shard int, keep bool, b *
 			if page, err = store.ParseBackupPage(b.content); err != nil {
 				return errBadBackup
 			} else if keep {
-				err = page.Apply(ctx, db)
+				err = page.WithoutTokens().Apply(ctx, db)
 			}
 			err = errors.Join(err, b.advance())
 		}

@@ -43,3 +43,19 @@ func TestARevocationThatCannotBeNotedIsToldAndNotedLater(t *testing.T) {
 	m.runAll()
 	m.eventually("the note", func() bool { _, err := os.Stat(note); return err == nil })
 }
+
+func TestABackupBringsNoTokenIntoAFolderThatIsLost(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{})
+	stolen := must(m.AddToken(m.ctx, "bob", true))
+	var backup bytes.Buffer
+	m.backUpTo(&backup)
+	check(m.RevokeToken(m.ctx, "bob"))
+	m.stopAll()
+	m.config.Dir = t.TempDir()
+	must(Restore(m.ctx, Config{Dir: m.config.Dir}, &backup))
+	m.runAll()
+	_, err := m.admit(m.ctx, reportersRoutes[0], stolen, "")
+	m.wantError(err, errUnauthorized)
+	must(m.admit(m.ctx, reportersRoutes[0], must(m.AddToken(m.ctx, "bob", true)), ""))
+}

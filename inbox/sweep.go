@@ -13,10 +13,6 @@ const sweepInterval = 10 * time.Second
 
 // startSweeps gives each shard its own, so that a slow one puts off no other's erasing.
 func (in *Inbox) startSweeps(shards int) {
-	in.working.Go(in.keepRevocations)
-	if in.replicas == nil {
-		in.working.Go(func() { in.recheckMissed(shards) })
-	}
 	interval := min(sweepInterval, max(in.store.Retention/2, time.Second))
 	failures, clockWarnings := &rate.Sometimes{Interval: interval / 2}, &rate.Sometimes{Interval: time.Hour}
 	for shard := range shards {
