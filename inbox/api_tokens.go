@@ -7,13 +7,11 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
 
 	"lanternpost/inbox/internal/store"
-	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 )
 
@@ -133,44 +131,3 @@ func (r *Remote) RevokeToken(ctx context.Context, name string) error {
 
 // Tokens is [Inbox.Tokens].
 func (r *Remote) Tokens(ctx context.Context) ([]Token, error) { return get[[]Token](ctx, r, "tokens") }
-
-// NewPinnedRemote returns a Remote for the reporters' port at KEY@HOST:PORT. It sends a named token's
-// secret only within TLS, and only to a server that holds KEY or a key to which that has handed over.
-func NewPinnedRemote(address, secret string) (*Remote, error) {
-	parsed, err := message.ParseAddress(address)
-	if err != nil {
-		return nil, err
-	}
-	remote := NewRemote("https://"+parsed.HostPort, secret)
-	remote.transport.ResponseHeaderTimeout = chunkTimeout
-	remote.transport.DialTLSContext = func(ctx context.Context, network, hostPort string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-		defer cancel()
-		raw, err := new(net.Dialer).DialContext(ctx, network, hostPort)
-		if err != nil {
-			return nil, err
-		}
-		secure, err := message.Handshake(ctx, raw, parsed.Key)
-		if err != nil {
-			_ = raw.Close() // nothing of the call has gone
-			return nil, err
-		}
-		return secure, nil
-	}
-	return remote, nil
-}
-
-// ReporterAddress returns the KEY@HOST:PORT of the reporters' port. If that listens on every interface, HOST is that of Address.
-func (c Config) ReporterAddress() (string, error) {
-	host, port, err := net.SplitHostPort(c.Reporters)
-	if err != nil {
-		return "", fmt.Errorf(`the inbox has no port for reporters: add reporters = ":7403" to %s, and restart it`, ConfigFile)
-	}
-	text, err := c.SourceAddress()
-	address, _ := message.ParseAddress(text) // unless there is an error, it was just written
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host, _, _ = net.SplitHostPort(address.HostPort)
-	}
-	address.HostPort = net.JoinHostPort(host, port)
-	return address.String(), err
-}

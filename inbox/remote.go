@@ -16,12 +16,15 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"lanternpost/internal/message"
 )
 
 // Remote reaches a running inbox through its HTTP API. Its methods are those of [Inbox].
 type Remote struct {
 	base, token string
 	transport   *http.Transport
+	pin         *pin // or nil
 }
 
 // Connect returns a Remote for the inbox that Run serves with c. It sends nothing yet.
@@ -36,7 +39,7 @@ func Connect(c Config) (*Remote, error) {
 // NewRemote returns a Remote for the API at a base URL.
 func NewRemote(base, token string) *Remote {
 	// No proxy setting or redirect can carry the token elsewhere, or turn a DELETE into a GET.
-	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}}
+	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil}
 }
 
 // Close frees idle connections.
@@ -69,17 +72,31 @@ func (b *sizedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// transportFor waits as long for each piece of a file as the inbox does, since a tunnel may take all of it at once and pass it on slowly.
+func (r *Remote) transportFor(size int64) *http.Transport {
+	if r.transport.ResponseHeaderTimeout == 0 {
+		return r.transport
+	}
+	const mostInTunnel = 64 << 20
+	patient := r.transport.Clone()
+	patient.ResponseHeaderTimeout *= time.Duration(1 + message.Chunks(min(size, mostInTunnel)))
+	patient.DisableKeepAlives = true
+	return patient
+}
+
 func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, r.base+"/v1/"+path, body)
 	if err != nil {
 		return nil, err
 	}
+	transport := r.transport
 	if file, ok := body.(*sizedBody); ok {
+		transport = r.transportFor(file.size)
 		request.ContentLength = file.size
 		request.Header.Set("Expect", "100-continue") // so that a refusal comes before the content goes
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
-	response, err := r.transport.RoundTrip(request)
+	response, err := transport.RoundTrip(request)
 	if errors.Is(err, errBadRequest) {
 		return nil, err
 	} else if err != nil && errors.Is(ctx.Err(), context.Canceled) {
@@ -93,7 +110,7 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	defer response.Body.Close()
 	var failure errorBody
 	_ = json.NewDecoder(response.Body).Decode(&failure)
-	if response.StatusCode == http.StatusUnauthorized && r.transport.DialTLSContext != nil {
+	if response.StatusCode == http.StatusUnauthorized && r.pin != nil {
 		return nil, errors.New("the inbox refused this token, which is revoked or mistyped: ask its operator for another")
 	} else if response.StatusCode == http.StatusUnauthorized {
 		return nil, fmt.Errorf("the server at %s refused this inbox's token: it is another inbox, or %s has changed since it started", r.base, tokenFile)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lanternpost/inbox"
@@ -23,7 +24,7 @@ type inboxTokenCommand struct {
 type inboxTokenAddCommand struct {
 	Name      string `arg:"" help:"The token's name, for the log."`
 	MayDelete bool   `help:"Let it delete messages and replies too."`
-	Address   string `placeholder:"HOST:PORT" help:"Where the reporter reaches the inbox. Default: the inbox's host, with the reporters' port."`
+	Address   string `placeholder:"HOST:PORT" help:"Where the reporter reaches the inbox, or several places with commas. Default: the inbox's host and its peers, with the reporters' port."`
 	Out       string `default:"inbox.token" type:"path" placeholder:"FILE" help:"Where to write the token."`
 }
 
@@ -41,8 +42,8 @@ func (c *inboxTokenAddCommand) Run(ctx context.Context, parent *inboxCommand) er
 		return fmt.Errorf("%s exists already: name another file with --out", c.Out)
 	}
 	if key, _, _ := strings.Cut(address, "@"); c.Address != "" {
-		if address = key + "@" + c.Address; message.CheckHostPort(c.Address) != nil {
-			return errors.New("--address: want HOST:PORT")
+		if address = key + "@" + c.Address; slices.ContainsFunc(strings.Split(c.Address, ","), func(place string) bool { return message.CheckHostPort(place) != nil }) {
+			return errors.New("--address: want HOST:PORT, or several with commas between them")
 		}
 	}
 	secret, err := remote.AddToken(ctx, name, c.MayDelete)

@@ -28,7 +28,18 @@ type reporterCommand struct {
 	Withdraw reporterWithdrawCommand `cmd:"" help:"Delete one reply, if your token may."`
 }
 
-func (c *reporterCommand) connect() (*inbox.Remote, error) { return reporter.Connect(c.Dir) }
+func (c *reporterCommand) connect() (*inbox.Remote, error) {
+	remote, err := reporter.Connect(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	remote.OnNewKey(func(address string) {
+		if err := reporter.Readdress(c.Dir, address); err != nil {
+			fmt.Fprintf(os.Stderr, "The inbox has a new key, but %s still trusts the old one: %v. Make this its first line:\n%s\n", reporter.TokenFile, err, address)
+		}
+	})
+	return remote, nil
+}
 
 // thread is a stream that a reporter has named.
 type thread struct {

@@ -63,6 +63,19 @@ func Connect(dir string) (*inbox.Remote, error) {
 	return remote, err
 }
 
+// Readdress gives the token in dir the address with the inbox's new key.
+func Readdress(dir, address string) error {
+	return config.UpdateSecret(filepath.Join(dir, TokenFile), func(text []byte) ([]byte, error) {
+		words := strings.Fields(string(text))
+		if len(words) != 2 {
+			return nil, errNoToken
+		}
+		return []byte(TokenText(address, words[1])), nil
+	})
+}
+
+var errNoToken = errors.New("not a token, which has KEY@HOST:PORT on one line and a secret on the next")
+
 // parseToken shows none of the text in its error.
 func parseToken(text string) (*inbox.Remote, error) {
 	if words := strings.Fields(text); len(words) == 2 {
@@ -70,7 +83,7 @@ func parseToken(text string) (*inbox.Remote, error) {
 			return remote, nil
 		}
 	}
-	return nil, errors.New("not a token, which has KEY@HOST:PORT on one line and a secret on the next")
+	return nil, errNoToken
 }
 
 func load[T any](path string, parse func(string) (T, error)) (parsed T, _ error) {

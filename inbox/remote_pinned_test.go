@@ -1,0 +1,82 @@
+package inbox
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// reportersPort answers every call with an empty page.
+func reportersPort(t *testing.T, identity *keys.Identity, succession ...[]byte) (place string, _ io.Closer) {
+	listener := must(tls.Listen("tcp", testkit.ServerAddress(), must(message.ServerTLS(identity, succession...))))
+	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Connection", "close")
+		must(io.WriteString(w, "[]"))
+	})}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { server.Close() })
+	return listener.Addr().String(), server
+}
+
+func TestAReporterPassesADeadMachineAndLeavesARetiredKey(t *testing.T) {
+	t.Parallel()
+	old, next := keys.Generate(), keys.Generate()
+	retired, _ := reportersPort(t, old)
+	present, server := reportersPort(t, next, must(message.Endorse(old, next.ID())))
+	places := []string{testkit.UnusedAddress(), present, retired}
+	remote, stored := must(NewPinnedRemote(pinnedAddress(old.ID(), places), "secret")), ""
+	remote.OnNewKey(func(address string) { stored = address })
+	if must(remote.Streams(t.Context(), StreamID{}, 0)); stored != pinnedAddress(next.ID(), places) {
+		t.Errorf("the address to store is %q", stored)
+	}
+	check(server.Close())
+	if _, err := remote.Streams(t.Context(), StreamID{}, 0); !errors.Is(err, message.ErrWrongInbox) {
+		t.Errorf("the retired key gave %v", err)
+	}
+}
+
+func TestATokenNamesEveryPeerThatReportersCanReach(t *testing.T) {
+	t.Parallel()
+	for address, want := range map[string]string{"b.test:7400": "@b.test:7403,a.test:7403,c.test:7403", "public.test:7400": "@public.test:7403"} {
+		dir := t.TempDir()
+		must(Init(dir, InitOptions{Address: address, Reporters: ":7403", Peers: []string{"a.test", "b.test:9", "c.test"}}))
+		if got := must(settingsIn(dir).ReporterAddress()); !strings.HasSuffix(got, want) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestAFileThatATunnelPassesOnSlowlyIsNotGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, bytesASecond = 3_000_000, 30_000
+		near, far := net.Pipe()
+		remote := must(NewPinnedRemote(keys.Generate().ID().String()+"@tunnel.test:1", "secret"))
+		remote.transport.DialTLSContext = func(context.Context, string, string) (net.Conn, error) { return near, nil }
+		outcome := make(chan error)
+		go func() {
+			_, err := remote.PostFile(t.Context(), Outgoing{}, Attachment{"contract", size}, bytes.NewReader(make([]byte, size)))
+			outcome <- err
+		}()
+		call := must(http.ReadRequest(bufio.NewReader(far)))
+		must(io.WriteString(far, "HTTP/1.1 100 Continue\r\n\r\n"))
+		time.Sleep(time.Duration(must(io.Copy(io.Discard, call.Body))) * time.Second / bytesASecond)
+		_, err := io.WriteString(far, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+		if err := errors.Join(<-outcome, err, far.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+}
