@@ -93,7 +93,10 @@ func noteContents(c *conversation.Conversation, shown []arrival) {
 	for _, reply := range shown {
 		if reply.signed.Opened != nil {
 			c.NoteSigned(conversation.Numbered{Print: reply.signed.Print, Number: reply.as.Number})
-			c.NoteOpened(reply.print)
+			c.NoteOpened(conversation.Numbered{Print: reply.print, Number: reply.as.Number})
+		}
+		if reply.File != nil && !reply.Withdrawn {
+			c.NoteAnnounced(reply.heldName, reply.as.Number)
 		}
 		if reply.confirms {
 			c.NoteDownloaded(reply.held)

@@ -15,7 +15,7 @@ import (
 	"lanternpost/internal/seal"
 )
 
-// Received is a reply of a [Conversation]. It keeps its Number and its ID whenever it comes again.
+// Received is a reply of a [Conversation]. It keeps its Number whenever it comes again. So it does its ID, unless a reporter has sealed it anew.
 type Received struct {
 	Reply
 	// Seen is set if a handler has returned nil for it before. A process that is killed just then gets it again without Seen.
@@ -147,11 +147,12 @@ func (r *reader) showNew(ctx context.Context, l *line, replies []arrival) error 
 	} else if err := l.file.Reload(); err != nil {
 		return err
 	}
+	r.recogniseReposts(replies)
 	draft := r.numbers.Draft() // the files' names need their numbers
 	for i := range replies {
 		reply := &replies[i]
 		reply.as, reply.seen = draft.Take(reply.place(), reply.Withdrawn)
-		reply.confirms = reply.seen && reply.File != nil && l.file.HasDownloaded(reply.id()) // a restore has made the inbox forget
+		reply.confirms = reply.seen && reply.File != nil && (l.file.HasDownloaded(reply.id()) || l.file.WasSigned(reply.as.Number)) // a restore has made the inbox forget
 	}
 	clear(r.signed)
 	shown, failure := r.showBatch(ctx, l, replies, func(reply *arrival) error { return r.showOnce(ctx, l, reply) })
@@ -200,6 +201,7 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 	}
 	defer l.close()
 	clear(r.signed)
+	given := map[uint64]bool{}
 	var confirmed []conversation.Confirmation
 	confirm := func(ctx context.Context, due []conversation.Confirmation) error {
 		done, err := l.confirm(ctx, due)
@@ -210,7 +212,7 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 	for left := min(waiting, int(through)); left > 0 && err == nil; {
 		replies, receiveErr := l.receiveSome(ctx, left)
 		left -= len(replies)
-		replies = r.shownBefore(state, replies)
+		replies = r.shownBefore(state, replies, given)
 		shown, failure := r.showBatch(ctx, l, replies, r.show)
 		err = cmp.Or(r.conclude(ctx, l, replies[:shown], failure, func() error { return l.recordAgain(replies[:shown]) }, confirm), receiveErr)
 	}
@@ -226,8 +228,9 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 	}))
 }
 
-// shownBefore numbers those of the replies that state has had, and drops the others.
-func (r *reader) shownBefore(state message.State, replies []arrival) []arrival {
+// shownBefore numbers those of the replies that state has had, and drops the others. given gathers
+// the numbers of those that the inbox holds, since a sealed reply may be there twice.
+func (r *reader) shownBefore(state message.State, replies []arrival, given map[uint64]bool) []arrival {
 	for i := range replies {
 		reply := &replies[i]
 		at := reply.state.Taken
@@ -235,6 +238,10 @@ func (r *reader) shownBefore(state message.State, replies []arrival) []arrival {
 		mayBeShown := state.Losses == 0 || !reply.Withdrawn && !r.numbers.KnowsAllShown()
 		if reply.as.Number, reply.seen = r.numbers.Find(reply.id()); !reply.seen && mayBeShown && at.Number <= state.Taken.Number {
 			reply.as.Number, reply.seen = r.file.GuessNumber(state, at), true
+		} else if given[reply.as.Number] {
+			reply.seen = false
+		} else if reply.seen && !reply.Withdrawn {
+			given[reply.as.Number] = true
 		}
 	}
 	return slices.DeleteFunc(replies, func(reply arrival) bool { return !reply.seen })
@@ -244,6 +251,7 @@ func (r *reader) shownBefore(state message.State, replies []arrival) []arrival {
 type arrival struct {
 	Reply
 	held          conversation.Confirmation // what the inbox knows it by
+	heldName      string                    // its file's, there
 	cameWithdrawn bool
 	isText        bool
 	state         message.State         // the stream's, just after it
@@ -277,7 +285,7 @@ func (l *line) receiveSome(ctx context.Context, announced int) (replies []arriva
 			}
 			next := arrival{Reply: reply, held: conversation.Confirmation{Reply: l.inner.LastGiven()}, cameWithdrawn: reply.Withdrawn, isText: reply.File == nil && !reply.Withdrawn, state: l.state()}
 			if reply.File != nil {
-				next.held.Size = reply.File.Size
+				next.held.Size, next.heldName = reply.File.Size, reply.File.Name
 			}
 			if replies = append(replies, next); reply.File == nil {
 				break

@@ -226,17 +226,41 @@ func TestAWithheldReplyIsNotTaken(t *testing.T) {
 	a.expectTaken(true, true, true, false, true)
 }
 
-func TestACopyStandsInForASealedReplyThatARestoreTook(t *testing.T) {
+func TestASealedReplyThatIsPostedAgainAfterARestoreArrivesOnce(t *testing.T) {
 	t.Parallel()
 	a, ctx := answer(newSealedPost(t)), testkit.Context(t)
+	post := func() {
+		thread := a.threadOf(bob)
+		testkit.Must(0, errors.Join(thread.Reply(ctx, "key", []byte("yes")), thread.ReplyFile(ctx, "key", "form", strings.NewReader("fill in"))))
+	}
 	restore := a.snapshot()
-	testkit.Must(0, a.threadOf(bob).Reply(ctx, "key", []byte("yes")))
-	a.expectReplies(a.into, "bob: yes")
+	post()
+	a.expectNew("1 yes", "2 form")
 	restore()
-	testkit.Must(0, a.threadOf(bob).Reply(ctx, "key", []byte("yes")))
-	a.expectReplies(a.into, ": it is a copy of reply 1")
-	a.expectTaken(true)
+	post()
+	a.expectReplies(lanternpost.ReceiveOptions{})
+	a.expectTaken(true, true)
+	testkit.Must(0, a.threadOf(bob).Reply(ctx, "", []byte("new")))
+	testkit.Must(a.Reply(ctx, a.id(), testkit.Must(a.Replies(ctx, a.id(), 0, 0))[0].Body, ""))
+	a.expectNew("3 new")
+	a.expectReplies(lanternpost.ReceiveOptions{All: true, Into: t.TempDir()}, "bob: yes", "bob: form fill in", "bob: new")
+}
+
+func TestACopyOfADeletedSealedReplyIsShownAgainOnlyUnderThatOnesNumber(t *testing.T) {
+	t.Parallel()
+	a, ctx := answer(newSealedPost(t)), testkit.Context(t)
+	testkit.Must(0, a.threadOf(bob).Reply(ctx, "", []byte("yes")))
+	original := testkit.Must(a.Replies(ctx, a.id(), 0, 0))[0]
+	testkit.Must(a.Reply(ctx, a.id(), original.Body, ""))
+	a.expectReplies(a.into, "bob: yes", ": it is a copy of reply 1")
+	a.expectTaken(true, true)
+	testkit.Must(0, a.Withdraw(ctx, a.id(), original.Ref))
 	a.into.All = true
-	a.expectReplies(a.into, "bob: yes")
-	a.stopAt(a.into, 1)
+	a.expectReplies(a.into, ": ", "bob: yes")
+	testkit.Must(0, a.open().Receive(ctx, a.into, func(r lanternpost.Received) error {
+		if r.Number != 1 {
+			t.Errorf("it has moved to %d", r.Number)
+		}
+		return nil
+	}))
 }

@@ -205,7 +205,8 @@ func TestSealedRepeatsAreShownOnceAcrossARestore(t *testing.T) {
 		t.Errorf("%d losses were told", losses)
 	}
 	testkit.Must(0, errors.Join(thread.Reply(ctx, "1", []byte("kept")), thread.Reply(ctx, "2", []byte("lost")), thread.Reply(ctx, "2", []byte("new"))))
-	p.expectReplies(lanternpost.ReceiveOptions{}, ": it is a copy of reply 2", "bob: new")
+	p.expectReplies(lanternpost.ReceiveOptions{}, "bob: new")
+	p.expectReplies(lanternpost.ReceiveOptions{All: true}, "bob: kept", "bob: lost", "bob: new")
 }
 
 func TestTheOperatorCannotAnswerAsAReporter(t *testing.T) {

@@ -17,6 +17,24 @@ var errCopy = fmt.Errorf("it is a copy%.0w", seal.ErrRejected)
 // isWithheld reports whether the reply is rejected, and the source has not had its content in another either.
 func (r *arrival) isWithheld() bool { return r.rejected != nil && !errors.Is(r.rejected, errCopy) }
 
+// recogniseReposts gives a reply that was shown before a restore its number again. A reporter who
+// posts it again makes another envelope, which has another ID. Without a restore, only the inbox can have copied it.
+func (r *reader) recogniseReposts(replies []arrival) {
+	if r.file.Reporters == nil || r.file.State.Losses == 0 {
+		return
+	}
+	for _, reply := range replies {
+		number, shown := r.file.AnnouncedAs(reply.heldName)
+		if reply.isText {
+			signed, _, _ := r.file.OpenReply(bytes.NewReader(reply.Body), false) // or else it is rejected when it is shown
+			number, shown = r.file.SignedAs(signed.Print)
+		}
+		if shown {
+			r.numbers.Equate(reply.id(), number)
+		}
+	}
+}
+
 // saveEnvelope downloads a sealed reply's file. If the inbox has deleted that, an earlier run may have left it, opened or not.
 func (r *reader) saveEnvelope(reply *arrival, fetch folder.Fetch) ([]string, error) {
 	if reply.Withdrawn {
@@ -99,6 +117,8 @@ func (r *reader) openFile(reply *arrival) error {
 func (r *reader) openEnvelope(reply *arrival, envelope io.ReadSeeker) (err error) {
 	if reply.signed, reply.print, err = r.file.OpenReply(envelope, !reply.isText); err != nil {
 		return err
+	} else if name := reply.heldName; name != "" && name != seal.FileName && name != seal.ReplyFileName(reply.signed.Tag) {
+		return seal.ErrForged // or it could take another's number
 	}
 	first, shown := r.file.SignedAs(reply.signed.Print)
 	latest, justShown := r.signed[reply.signed.Print]

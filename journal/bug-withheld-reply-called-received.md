@@ -11,8 +11,8 @@ Status: fixed
 **Fix.** A source *declines* a withheld text before it stores the state that passes it. The inbox then holds it as untaken, under a new mark. The text leaves the recent list, so a restored inbox offers it again and is told again. A withheld file is never confirmed.
 The conversation keeps its last 64 former cards, to give the true reason. It also keeps a keyed digest of each envelope that it has shown, and a former key opens only those. A signer and a tag would not do, since a thief of the key can sign other words under that tag.
 
-A copy of a reply that was shown still counts as received, or a service would post it for ever. If its original is gone, as after a restore, `--all` now shows it under the original's number.
+A copy of a reply that was shown still counts as received, or a service would post it for ever.
 
-**Tests.** `TestAWithheldReplyIsNotTaken` and `TestACopyStandsInForASealedReplyThatARestoreTook`.
+**Test.** `TestAWithheldReplyIsNotTaken`.
 
 **Cost.** The operator learns which replies were withheld, and they stay until they are withdrawn. A sealed file is read once more. An inbox of an earlier release still calls a withheld text taken. A former reporter's reply that only an earlier release has shown is withheld.

@@ -138,6 +138,11 @@ func (r *Reading) Find(id message.Hash) (number uint64, shown bool) {
 	return r.replies.numberOf(replyPrint(id, true))
 }
 
+// Equate has a reply count as one that was shown under a number, unless it has its own.
+func (r *Reading) Equate(id message.Hash, number uint64) {
+	r.replies.add(Numbered{replyPrint(id, false), number}, maxReplies)
+}
+
 // Take numbers a reply as Receive has given it, and reports whether the source has been shown it before.
 // Call it within a change of the file, and just before the reply is shown. No other reply gets that number, even if this one never comes again.
 func (r *Reading) Take(reply message.Position, deleted bool) (_ Numbered, before bool) {

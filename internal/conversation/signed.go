@@ -35,13 +35,35 @@ func (c *Conversation) OpenReply(envelope io.ReadSeeker, isFile bool) (reply sea
 	return reply, whole, err
 }
 
-// NoteOpened records the print of an envelope whose content was shown.
-func (c *Conversation) NoteOpened(envelope message.Print) { c.opened.take(envelope, maxReplies) }
+// NoteOpened records an envelope whose content was shown.
+func (c *Conversation) NoteOpened(envelope Numbered) { c.opened.add(envelope, maxReplies) }
 
 // HasOpened reports whether it was.
 func (c *Conversation) HasOpened(envelope message.Print) bool {
 	_, known := c.opened.numberOf(envelope)
 	return known
+}
+
+// NoteAnnounced records the number of a sealed file under the name that it has at the inbox, if that has a part of its tag.
+func (c *Conversation) NoteAnnounced(name string, number uint64) {
+	if c.Reporters != nil && seal.IsFileName(name) && name != seal.FileName {
+		c.opened.add(Numbered{c.printOfName(name), number}, maxReplies)
+	}
+}
+
+// AnnouncedAs returns that number.
+func (c *Conversation) AnnouncedAs(name string) (_ uint64, shown bool) {
+	return c.opened.numberOf(c.printOfName(name))
+}
+
+func (c *Conversation) printOfName(name string) message.Print {
+	sum := sha256.Sum256([]byte(c.digest(name)))
+	return message.Print(sum[:])
+}
+
+// WasSigned reports whether the content of the reply with a number was shown.
+func (c *Conversation) WasSigned(number uint64) bool {
+	return slices.ContainsFunc(c.signed.known, func(reply Numbered) bool { return reply.Number == number })
 }
 
 // NoteSigned records the number under which a reporter's reply was shown.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 )
 
 // syncChunks is how many chunks a download writes between syncs: 1 MiB.
@@ -225,6 +226,9 @@ func settleWithout(file File, to Destination, gone error, taken bool) error {
 		end = endOf(to, have)
 	}
 	differs, unchecked := file.differsFrom(to, end)
+	if unchecked != nil && taken { // that may have been another destination
+		differs = file.differsOnDisk(to, nil)
+	}
 	if differs {
 		return gone
 	} else if unchecked == nil && len(end) > 0 { // after a failed sync it may be only in the system's cache, which would not write it again
@@ -269,6 +273,23 @@ func (f File) differsFrom(to Destination, end []byte) (bool, error) {
 	return Digest(sum.Sum(nil)) != f.Digest, nil
 }
 
+// differsOnDisk is differsFrom for a file that is open only for writing. It is false if it cannot tell.
+func (f File) differsOnDisk(to Destination, end []byte) bool {
+	written, isFile := to.(*os.File)
+	if !isFile {
+		return false
+	}
+	readable, err := os.Open(written.Name())
+	if err != nil {
+		return false
+	}
+	defer readable.Close()
+	one, _ := written.Stat()
+	other, _ := readable.Stat()
+	differs, _ := f.differsFrom(readable, end)
+	return differs && os.SameFile(one, other)
+}
+
 // copyChunks writes the chunks that are yet to be asked for, and syncs the last.
 func (d *download) copyChunks(to Destination, progress func(have int64)) error {
 	file, skipped := d.file, d.asked
@@ -285,7 +306,7 @@ func (d *download) copyChunks(to Destination, progress func(have int64)) error {
 		}
 		if number == length && skipped > 0 {
 			// A start that cannot be checked is taken on the caller's word.
-			if differs, _ := file.differsFrom(to, chunk); differs {
+			if differs, unchecked := file.differsFrom(to, chunk); differs || unchecked != nil && file.differsOnDisk(to, chunk) {
 				return errWrongStart
 			}
 		}

@@ -2,9 +2,11 @@ package folder
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,3 +40,22 @@ func TestAPartWhoseLastSyncFailedIsWrittenAgain(t *testing.T) {
 		t.Errorf("it holds %q, or was not written again", content)
 	}
 }
+
+func TestNoHiddenCopyOfAnOpenedFileOutlastsTheNextRun(t *testing.T) {
+	into := t.TempDir()
+	var hidden []string
+	look := readerFunc(func([]byte) (int, error) {
+		hidden, _ = filepath.Glob(filepath.Join(into, ".*.unfinished"))
+		return 0, io.EOF
+	})
+	path := testkit.Must(SaveOpened(into, "reply", "form", io.MultiReader(strings.NewReader("secret"), look)))
+	testkit.Must(0, os.Link(path, hidden[0])) // as a kill leaves it
+	testkit.Must(SaveOpened(into, "reply", "form", strings.NewReader("secret")))
+	if left := testkit.Must(os.ReadDir(into)); len(left) != 1 || string(testkit.Must(os.ReadFile(path))) != "secret" {
+		t.Errorf("the folder has %v", left)
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }

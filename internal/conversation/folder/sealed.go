@@ -37,7 +37,7 @@ func SaveOpened(into, prefix, name string, content io.Reader) (path string, err 
 	}
 	if isFile(path) {
 		_, err = io.Copy(io.Discard, content)
-		err = cmp.Or(err, config.SyncDir(into))
+		err = cmp.Or(err, config.EraseUnfinished(path), config.SyncDir(into))
 	} else if err = config.CopyNew(path, content, 0o600); errors.Is(err, fs.ErrExist) {
 		err = inTheWay(path)
 	}

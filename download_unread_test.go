@@ -1,0 +1,33 @@
+package lanternpost_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/internal/lab/testkit"
+)
+
+// zerosToWriteTo returns a file that cannot be read.
+func zerosToWriteTo(t *testing.T, size int64) *os.File {
+	to := testkit.Must(os.OpenFile(filepath.Join(t.TempDir(), "a.pdf"), os.O_WRONLY|os.O_CREATE, 0o600))
+	t.Cleanup(func() { to.Close() })
+	return testkit.Must(to, to.Truncate(size))
+}
+
+func TestAWrongCopyThatIsOpenOnlyForWritingDoesNotPassForTheFile(t *testing.T) {
+	t.Parallel()
+	content, ctx := testkit.Random(1_100_000), testkit.Context(t)
+	stream, file := offer(t, content)
+	to := zerosToWriteTo(t, file.Size)
+	if err := stream.Download(ctx, file, to, nil); err != nil || !bytes.Equal(testkit.Must(os.ReadFile(to.Name())), content) {
+		t.Errorf("%v, or its wrong start was kept", err)
+	}
+	withdrawFirst(t, stream)
+	if err := stream.Download(ctx, file, zerosToWriteTo(t, file.Size), nil); !errors.Is(err, lanternpost.ErrRemoved) {
+		t.Errorf("once the file was taken and deleted, another destination gave %v", err)
+	}
+}
