@@ -1,6 +1,6 @@
 # A confirmed reply never reached a waiting source, if the process that saved it died
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the core, a model.
 
@@ -14,10 +14,10 @@ It needs no clock, and a process that hears nothing itself counts nothing. A rep
 
 That first missed a process which died within 2 s of its own or the other's start. A process's first commit now carries news, and one that begins to listen assumes another that it has not heard of (`TestAProcessThatDiesBeforeItsFirstAnnouncementIsMissed`, `TestAProcessThatHasJustBegunToListenMakesUpForAnyThatDies`).
 
-**Left.** By reading, a process is not missed if it has been silent for over 6 s, as when it was paused or could not reach that database at its start, and then dies in its first commit. For a reply that also takes a call that is never repeated. `TestKnownBugReplyWakesNobody` shows it.
+That left a process that had been silent for over 6 s, as after a pause, and then died in its first commit. Nothing shows such a commit, so waiting readers now look again every 6 s, and connected sources once a minute, at 5,000 a second (`TestWhatAProcessCommitsAfterItWasTakenForGoneWakesTheOthers`).
 
 **Not taken.** News inside the commit would make all commits wait for one lock, and would come before they are durable.
 
 **Test.** `TestWhatAProcessCommitsAsItDiesWakesTheOthers` and `TestARepeatedReplyWakesItsSource` both failed before. The tester's script now shows the reply at once, and after 5 s if the call is never repeated.
 
-**Cost.** After any process has stopped, each other checks its connections against the store once, and sends a `missed` event. A process also does so 6 to 8 s after it has connected.
+**Cost.** After any process has stopped, each other checks its connections against the store once, and sends a `missed` event. A process also does so 6 to 8 s after it has connected. The slow beat costs one read a minute for each connection.

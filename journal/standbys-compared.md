@@ -15,7 +15,7 @@ A standby asks for the log from the start of its segment, so PostgreSQL lets it 
 
 ## The rules
 
-- A standby agrees if it is not ahead, and is seen to replay the primary's log. Not being ahead proves nothing alone, since the primary may have overtaken it. One that is paused or delayed on purpose cannot show more, and counts.
+- A standby agrees if it is not ahead, and is seen to replay the primary's log. Not being ahead proves nothing alone, since the primary may have overtaken it. One that is paused or delayed on purpose cannot show more. It lets the primary be used, but [confirms nothing](bug-slotless-standby-confirms.md).
 - The verdict names the primary's host, and reaches the standbys. So one that has just been promoted knows which host to excuse, and the manual's steps need no command. Excusing any one absent host could have excused the standby with the last commits.
 - A primary shows no addresses to a plain role, so the URL is checked by counting names, slots and connections.
 - The folder notes the last confirmed commit, every 5 s and at a stop, and a refusal at once. A refusal alone is too little: the standbys may overwrite their log and restart before any process has looked.
@@ -39,7 +39,7 @@ A standby asks for the log from the start of its segment, so PostgreSQL lets it 
 - The note was first a timeline and a transaction ID. One `vacuumdb`, or 25 s of another idle process, took an old disk past it. Stamps replaced both.
 - The refusal's advice took for granted that the standbys hold what is missing. After a promotion, only the former primary may.
 - We expected an overtaken standby to stay connected. It takes the log, confirms it, and hangs up at the first record that it cannot read. In two tries of three it had ended a commit's wait by then, and the list of clients no longer showed it.
-  So the places of idle slots are now part of that list. Without a slot such a visit leaves no trace.
+  So the places of idle slots are now part of that list. Without a slot such a visit leaves no trace, so each commit must then be seen on another standby.
 - A former primary that was copied anew, and hung before it was seen to replay, stopped all receipts in the manual's test. A standby that holds the present verdict now needs no other proof.
 - The manual once chose the standby to dump by its place in the log, and so dumped one that had been copied from the old disk. It compares transaction IDs, and `TestTheManualChoosesTheStandbyWithWhatAnOldDiskLacks` runs its query.
 - When PostgreSQL came back within a second, a writer replaced its own connection, but watched its commit through a broken one from the pool. It now empties the pool too.

@@ -80,7 +80,7 @@ func (c *inboxRestoreCommand) Run(ctx context.Context, logger *slog.Logger, pare
 	} else if _, err := inbox.Restore(ctx, cfg, backup); err != nil {
 		return err
 	}
-	return printLine("%s", strings.TrimSpace("Restored. "+tellOfStoresAside(cfg)))
+	return printLine("%s", strings.TrimSpace("Restored. Named tokens do not come back, so make any anew with `lanternpost inbox token add`. "+tellOfStoresAside(cfg)))
 }
 
 // tellOfStoresAside names them all, since a command that was interrupted has named none.

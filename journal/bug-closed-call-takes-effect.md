@@ -1,0 +1,21 @@
+# A call took effect after its connection was closed
+
+Status: fixed
+
+**Found by** three testers, all models: of the replicated inbox, of the clients' record, and of the reporters' commands.
+
+**How it showed.** After a cut of under a second, a closed call deleted a newer saved message, doubled a reply or lifted a ban. On the reporters' port, a pause of a lone inbox was enough.
+
+**Causes.** A machine looked at its caller's socket only before it passed a call on, and its cancellation travelled behind the call. On the reporters' port it never looked, since TLS hid the socket.
+By reading, a list of replies on PostgreSQL could also pass a reply that a hung process had checked and had yet to commit.
+
+**Fix.** A change is made only if its caller still waits once the change has its turn. So the leader holds the turn, and asks each calling machine, which looks at its sockets.
+A question that has no answer after 50 ms is put again by way of a third machine. After a second the calls count as interrupted, and are repeated if they are still wanted.
+On Linux the look is `POLLRDHUP`, which sees the end behind TLS's closing alert. A list of replies takes its stream's turn.
+
+**Not taken.** A deadline in the call only shortens the time in which it can come late. To ask outside the turn lets a read overtake the answer. To refuse a call if anything has touched its stream since it set out would starve a busy stream.
+
+**Tests.** `TestACallThatIsOnItsWayAsItsCallerLeavesChangesNothing`, `TestALeaderLearnsWhetherACallerStillWaits`, `TestACallerInTLSIsSeenToHangUp` and `TestAListShowsAReplyThatAProcessHangsInCommitting`.
+
+**Cost.** A commit with a change from a service at another machine takes one more round trip, for which that shard's receipts wait too. If that machine hangs just then, they wait up to 2 s.
+A machine of an earlier release is not asked. Outside Linux, the reporters' port sees a close only once the server has read the alert.

@@ -1,0 +1,15 @@
+# A reporter's token knew one machine and one key, and gave a file one minute
+
+Status: fixed
+
+**Found by** the testers of the reporters' commands and of sealed tips and tokens, both models.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| One dead machine of three shut every reporter out. | A token had one `HOST:PORT`. | It names every peer, and the commands try each in turn. |
+| After `rotate-key`, a server with the retired key still got the token, and said "Saved". | Nothing stored the successor. | The commands write it into `inbox.token` before they send the secret. |
+| Through a slow tunnel, a file of 3 MB failed at every try. | The minute for the answer ran from when the tunnel had taken the file. | The wait is a minute for each 64 KiB, as the inbox's own is. |
+
+**Tests.** `TestAReporterPassesADeadMachineAndLeavesARetiredKey`, `TestATokenNamesEveryPeerThatReportersCanReach` and `TestAFileThatATunnelPassesOnSlowlyIsNotGivenUp`.
+
+**Cost.** An earlier release cannot read a token with several places. A silent machine costs each command 15 s. A reporter waits long for an inbox that hangs just as it has taken a large file.
