@@ -23,8 +23,8 @@ func (r *reader) conclude(ctx context.Context, l *line, shown []arrival, failure
 	if r.Commit != nil {
 		err = r.Commit()
 	}
-	if last := &shown[len(shown)-1]; err == nil && !r.All && last.isText && last.isWithheld() { // a text ends its batch
-		err = l.decline(ctx, last)
+	if err == nil && !r.All {
+		err = l.decline(ctx, &shown[len(shown)-1]) // any reply but a file ends its batch
 	}
 	if err == nil {
 		err = record()
@@ -104,9 +104,17 @@ func noteContents(c *conversation.Conversation, shown []arrival) {
 	}
 }
 
-// decline must come before the state that has passed a withheld text is stored, since any connection would then have it taken.
-func (l *line) decline(ctx context.Context, text *arrival) error {
-	return l.tell(ctx, func(ctx context.Context) error { return l.inner.Decline(ctx, text.held.Reply) })
+// decline tells the inbox of a reply that the source passes without having it: a withheld text, or one that was deleted
+// once another copy of the conversation had it. That must come before the state is stored, since any connection then keeps the reply.
+func (l *line) decline(ctx context.Context, reply *arrival) error {
+	if reply.cameWithdrawn && !reply.seen {
+		if welcome, err := l.inner.Welcome(ctx); err != nil || welcome.Kept < reply.held.Reply.Number {
+			return err
+		}
+	} else if !reply.isText || !reply.isWithheld() {
+		return nil
+	}
+	return l.tell(ctx, func(ctx context.Context) error { return l.inner.Decline(ctx, reply.held.Reply) })
 }
 
 // confirm tells the inbox that the source has the content of some replies, and returns those that it has heard of.

@@ -148,6 +148,7 @@ func (s *Stream) Confirm(ctx context.Context, file File) error {
 }
 
 // Decline tells the inbox that the application could make no use of a text, so that Keep passes it without its being taken.
+// Of a deleted reply, the state gets a mark, so that it notices a restore which brings the reply back.
 // Store no state that has received the text before this returns nil. An inbox of an earlier release answers ErrProtocol.
 func (s *Stream) Decline(ctx context.Context, text Position) error {
 	s.mu.Lock()

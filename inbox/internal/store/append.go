@@ -143,7 +143,7 @@ func (s *shard) take(t *txn, stream *stream, batch Batch, upkeep bool) Outcome {
 	kept, had := stream.Kept, t.newestStanding(stream).Tally // which reads the last saves, before any count changes
 	outcome := t.append(stream, batch)
 	if upkeep {
-		t.ageMarks(stream, batch, stream.tally() != had || stream.Kept > kept)
+		t.ageMarks(stream, batch, stream.tally() != had || stream.Kept > kept || batch.Kept == message.Declined)
 	}
 	outcome.Standing, outcome.Checked, outcome.Fences = t.newestStanding(stream), true, stream.Fences.count()
 	outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)

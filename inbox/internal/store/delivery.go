@@ -205,6 +205,9 @@ func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
 	record, number := t.heldReply(s, batch.Download)
 	length := message.DownloadLength(record.Size)
 	switch {
+	case number == 0 && batch.Kept == message.Declined && batch.Download.Number <= s.Kept:
+		t.mark(s) // its deletion made none if another copy of the state had taken it
+		return Outcome{Saved: batch.After}
 	case number == 0:
 		return t.refuseDownload(s, batch)
 	case !record.File && len(batch.Messages) == 0 && (batch.Kept == message.Declined || batch.Kept == 1):
@@ -224,9 +227,9 @@ func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
 	return Outcome{Welcome: message.Welcome{Replies: length, Kept: batch.Kept}, Saved: batch.After}
 }
 
-// noteVerdict records that the source could make no use of a text that it has yet to keep, or that it now can.
+// noteVerdict records that the source could make no use of a text that it has yet to keep, or that it now can of one that it has kept.
 func (t *txn) noteVerdict(s *stream, number uint64, record replyRecord, declined bool) {
-	if record.Declined == declined || record.taken(number, s.Kept) {
+	if record.Declined == declined || declined != (number > s.Kept) {
 		return
 	}
 	record.Declined = declined

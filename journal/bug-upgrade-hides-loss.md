@@ -1,0 +1,14 @@
+# A restore can go unnoticed by a state that an early release wrote
+
+Status: open
+
+**Found by** the model that designed [marks](restores.md).
+
+**How it shows.** The inbox is restored before a source has first connected with a release that has marks. A file that the first release sent is then lost untold, or the source passes a reply whose withdrawal the restore has undone. `replies --all` shows that reply.
+A program that is still of such a release also misses a loss that spares its last message, file and reply.
+
+**Cause.** Such a state has only its last positions. It does not say whether a reply came whole or as withdrawn, and the first release's has no trace of a file.
+
+**Why it stays.** The same state and the same store also come about with no restore at all. To replay every held reply at the first hello would give each upgraded app its old replies again under new numbers, and to doubt the files would warn every source of the first release.
+
+**Test.** `TestKnownBugUpgradeHidesLoss`.
