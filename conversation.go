@@ -28,6 +28,8 @@ var (
 	// ErrUnreadable means that the copy of the outbox's first letter is missing or damaged. Put it back, queue the letter again under its Key, or cancel it.
 	// A letter that was sealed for a key which NewReporters has since dropped gets it too, even in mid-call. Cancel that one and queue it again, or repeat its Send.
 	ErrUnreadable = conversation.ErrUnreadable
+	// ErrLetterCancelled means that another call has cancelled a letter for which Flush was waiting.
+	ErrLetterCancelled = conversation.ErrCancelled
 	// ErrReplyHandled comes with another error of Send if a reply was handled meanwhile, so that to call it again is no repeat.
 	ErrReplyHandled = errors.New("a reply was handled during the send")
 )
@@ -109,11 +111,16 @@ func (c *Conversation) Answered() bool {
 }
 
 // SetPassphrase locks the conversation and its outbox, or for "" unlocks them. Calls that are under way fail with ErrConversationGone.
+// A passphrase is one line, and the spaces around it do not count.
 func (c *Conversation) SetPassphrase(passphrase string) error {
+	key, err := keyOf(passphrase)
+	if err != nil {
+		return err
+	}
 	c.idle.drop()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.file().SetKey(keyOf(passphrase))
+	return c.file().SetKey(key)
 }
 
 // Close interrupts the conversation's calls, and does not wait for them. What is in the outbox stays there. It may be called again.
@@ -153,6 +160,7 @@ type source struct {
 	idle     *idleLine
 	file     *conversation.File
 	patience *conversation.Patience
+	told     map[Saved]bool // the receipts of a Send, which it gets again after each loss
 }
 
 func (c *Conversation) call(ctx context.Context, do func(context.Context, source) error) error {
@@ -162,7 +170,7 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
-	s := source{c.client, &c.cfg, &c.idle, c.hold(), &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}
+	s := source{client: c.client, cfg: &c.cfg, idle: &c.idle, file: c.hold(), patience: &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}
 	s.file.AwaitTurn = s.takeTurn
 	err := s.file.Reload()
 	if err == nil {
@@ -189,6 +197,11 @@ func (cfg *ConversationConfig) notice(sentences string) {
 }
 
 func (s source) tellSaved(saved Saved) error {
+	if s.told[saved] {
+		return nil
+	} else if s.told != nil {
+		s.told[saved] = true
+	}
 	if s.cfg.OnSaved == nil {
 		return nil
 	}

@@ -13,18 +13,23 @@ import (
 // mostRestarts allows for a file whose upload under one key the inbox has removed that many times.
 const mostRestarts = 16
 
-// sendFiles returns how many are saved.
-func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, files []conversation.Attachment) (saved int, _ error) {
+// sendFiles sends none if the conversation has passed more than that many losses, since their text must come first.
+func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, losses uint32) error {
+	files := sending.Files
 	l, _, err := s.connect(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer l.close()
+	if err := s.file.CheckLosses(losses); err != nil {
+		return err
+	}
+	s.noteRepeatedFiles(sending)
 	uploads, err := beginFiles(sending, files)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	for restarts := 0; saved < len(files); {
+	for saved, restarts := 0, 0; saved < len(files); {
 		count, err := l.upload(ctx, sending, files[saved:], uploads[saved:])
 		if saved += count; count > 0 {
 			restarts = 0
@@ -33,15 +38,25 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, fi
 		if err == nil {
 			continue
 		} else if restarts++; !spoilt && !errors.Is(err, conversation.ErrOthersUpload) || restarts > mostRestarts {
-			return saved, err
+			return err
 		} else if spoilt && restarts == 1 {
 			s.notice("The file has changed, or the inbox no longer has its start. Sending all of it.")
 		}
 		if uploads[saved], err = sending.RestartFile(files[saved].Path); err != nil {
-			return saved, err
+			return err
 		}
 	}
-	return saved, nil
+	return nil
+}
+
+func (s source) noteRepeatedFiles(sending *conversation.Sending) {
+	switch {
+	case !sending.Repeats:
+	case s.file.FilesSaved() > conversation.MaxFiles: // which leaves room for files that it has not heard of
+		s.notice("An earlier run of this command was interrupted. The inbox recognises only a conversation's last 1,024 files, so if more have been sent since that run began, all that it delivered may arrive twice.")
+	case !sending.SpansLoss():
+		s.notice("An earlier run of this command was interrupted. A file that it delivered from the same path is not delivered again." + toHaveItTwice)
+	}
 }
 
 // beginFiles takes over no other command's upload of a small file. That may be finished before the inbox has shown whether it was.
@@ -109,8 +124,8 @@ func (l *line) recordFiles(sending *conversation.Sending, files []conversation.A
 	numbers := make([]uint64, len(saved))
 	err := l.progress(func(c *conversation.Conversation, began, reached message.State) error {
 		for i, item := range saved {
-			sending.FileSaved(c, files[i].Path)
 			numbers[i] = c.NumberFile(item.Print)
+			sending.FileSaved(c, files[i].Path, numbers[i])
 		}
 		return c.Advance(began, reached)
 	})

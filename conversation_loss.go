@@ -24,6 +24,8 @@ type Loss = conversation.Loss
 
 // Gone is the lost messages or files. Runs has the first and the last number of each run that is surely gone, and Latest says that those are
 // the very last. Any up to the number in Unsure or in Others may be gone too: the first are too old to check, and this copy of the conversation had no receipt for the second.
+// Of the Runs, those in Queued are parts of letters in the outbox, which Flush sends again, and those in Unfinished are parts of a Send that is under way or is yet to be
+// repeated, which does so too. The method ToSendAgain returns the rest.
 type Gone = conversation.Gone
 
 // throughLosses runs a step that starts from the conversation's file. It runs it again after each loss, once that is told.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/conversation"
@@ -107,12 +108,15 @@ func (cfg *ConversationConfig) newKey() (*conversation.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	return keyOf(passphrase), nil
+	return keyOf(passphrase)
 }
 
-func keyOf(passphrase string) *conversation.Key {
+// keyOf refuses a passphrase that the commands and the page could not be given.
+func keyOf(passphrase string) (*conversation.Key, error) {
 	if passphrase == "" {
-		return nil
+		return nil, nil
+	} else if words := strings.TrimSpace(passphrase); words == "" || strings.ContainsAny(words, "\r\n") {
+		return nil, errors.New("a passphrase is one line, with more in it than spaces")
 	}
-	return conversation.NewKey(passphrase)
+	return conversation.NewKey(passphrase), nil
 }

@@ -1,6 +1,7 @@
 package lanternpost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,9 +78,10 @@ func (c *Conversation) Queue(letter Letter) (id string, _ error) {
 
 // Flush returns nil once every letter that was queued before the call is saved. Letters arrive once and in order, so a large file holds up those
 // behind it. After an error, the first in the Outbox is the one that has failed. Call Flush again, which goes on from where it stopped, or Cancel that letter.
+// ErrLetterCancelled alone names no letter in the Outbox: another call has cancelled one, and the others are saved.
 func (c *Conversation) Flush(ctx context.Context) error {
-	return c.call(ctx, func(ctx context.Context, s source) error {
-		awaited := s.file.Queued()
+	err := c.call(ctx, func(ctx context.Context, s source) error {
+		awaited, checkSaved := s.file.Queued(), s.file.WatchQueued()
 		if awaited == nil {
 			return s.file.Sweep()
 		}
@@ -91,8 +93,9 @@ func (c *Conversation) Flush(ctx context.Context) error {
 		for queued := awaited; err == nil && queued != nil && slices.Contains(awaited, queued[0]); queued = s.file.Queued() {
 			err = s.throughLosses(ctx, func() error { return s.flushNext(ctx, awaited) })
 		}
-		return err
+		return cmp.Or(err, checkSaved())
 	})
+	return conversation.Without(err, ErrRefused) // the letter stays in the outbox, and some of it may be saved
 }
 
 // flushNext sends the outbox's first letter if that is awaited, with those that can travel beside it.
@@ -107,30 +110,18 @@ func (s source) flushNext(ctx context.Context, awaited []string) error {
 	for _, letter := range letters {
 		defer letter.Close()
 	}
-	first, saved, losses := letters[0], 1, s.file.State.Losses
-	if first.Text != nil {
-		saved, err = s.sendTexts(ctx, letters...)
-	}
-	if err == nil && first.Files != nil {
-		_, err = s.sendFiles(ctx, first, first.Files)
-	}
+	err = s.sendLetters(ctx, letters, s.file.Retire)
 	if errors.Is(err, conversation.ErrFormerKey) { // it need not be the first letter's
 		return message.ErrOvertaken
-	} else if err != nil {
-		return err
 	}
-	done, err := s.file.AskTurn(context.Background(), progressJob, settleTime) // another call may be telling of a loss
-	if err != nil {
-		return err
-	}
-	defer done()
-	return s.file.Retire(letters[:saved], losses)
+	return err
 }
 
 // QueuedLetter is a letter in the outbox. Some of it may be saved already.
 type QueuedLetter struct {
 	ID    string
 	Text  []byte
+	For   string // as in its Letter
 	Files []File // with their names and sizes only
 	// Problem, which wraps ErrUnreadable, is why it cannot leave. If its copy is damaged, it has no text and no files.
 	Problem error
@@ -156,7 +147,7 @@ func describeLetter(file *conversation.File, id string) QueuedLetter {
 		return QueuedLetter{ID: id, Problem: err}
 	}
 	defer opened.Close()
-	letter := QueuedLetter{ID: id, Text: opened.Words, Problem: opened.Problem}
+	letter := QueuedLetter{ID: id, Text: opened.Words, For: opened.For, Problem: opened.Problem}
 	for _, file := range opened.Files {
 		letter.Files = append(letter.Files, File{Name: file.Name, Size: file.Size})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 
@@ -15,7 +16,8 @@ import (
 
 const toHaveItTwice = " To send the same anew, run this once more when it has succeeded."
 
-// Send delivers a letter without the outbox, as the command `send` does, so that nothing on disk shows what it holds. It returns nil once all is saved.
+// Send delivers a letter without the outbox, as the command `send` does, so that nothing on disk shows what it holds. It returns nil once all is saved,
+// and itself sends again what a restore takes of the letter until then.
 // Until then a sealed letter takes its size beside the conversation, in a form that only its reporters can open.
 // If it fails or its process dies, call it again with the same text and paths. That delivers only what is missing, unless a reply
 // was handled in between, to which the same words may be the answer. A reply waits up to two seconds for such a repeat.
@@ -69,7 +71,7 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 		for _, file := range files { // now, so that nothing slow is left for after the record is gone
 			_ = file.Data.(io.Closer).Close()
 		}
-		return c.finish(sending, last)
+		return c.finish(s, sending, last)
 	})
 }
 
@@ -98,28 +100,58 @@ func (s source) checkBeforeConverting(ctx context.Context) error {
 	return err
 }
 
-// send delivers the text and then each file, and records each part before it leaves. So a second run of an
-// interrupted command sends what the inbox recognises, whatever was sent in between.
-func (s source) send(ctx context.Context, sending *conversation.Sending) (err error) {
+// send returns nil once all of a letter is saved, whatever losses come in between.
+func (s source) send(ctx context.Context, sending *conversation.Sending) error {
 	if sending.MayDouble {
 		s.notice("Another send of this conversation was once interrupted, or failed. If this one has the same text or file, that may arrive twice.")
+	} else if sending.Beside {
+		s.notice("The same send is still running in another command. This one counts as new, so its text and files may arrive twice.")
 	}
-	if sending.Text != nil {
-		err = s.throughLosses(ctx, func() error { _, err := s.sendTexts(ctx, sending); return err })
-	}
-	files := sending.Files
-	if err != nil || len(files) == 0 {
-		return err
-	} else if sending.Repeats && s.file.FilesSaved() > conversation.MaxFiles { // which leaves room for files that it has not heard of
-		s.notice("An earlier run of this command was interrupted. The inbox recognises only a conversation's last 1,024 files, so if more have been sent since that run began, all that it delivered may arrive twice.")
-	} else if sending.Repeats {
-		s.notice("An earlier run of this command was interrupted. A file that it delivered from the same path is not delivered again." + toHaveItTwice)
-	}
-	return s.throughLosses(ctx, func() error {
-		saved, err := s.sendFiles(ctx, sending, files)
-		files = files[saved:]
-		return err
+	s.told = map[Saved]bool{}
+	err := s.throughLosses(ctx, func() error {
+		if err := s.file.Reload(); err != nil {
+			return err
+		}
+		maps.DeleteFunc(s.told, func(saved Saved, _ bool) bool { return sending.HasLost(saved.Message, saved.File) })
+		return s.sendLetters(ctx, []*conversation.Sending{sending}, func(_ []*conversation.Sending, losses uint32) error {
+			if err := s.file.Reload(); err != nil {
+				return err
+			}
+			return s.file.CheckLosses(losses)
+		})
 	})
+	if err == nil && sending.Repeats && sending.SpansLoss() {
+		s.notice("This carried on an earlier run of the same command, and delivered what the inbox lacked of it.")
+	} else if len(s.told) > 0 { // the letter as a whole was not refused
+		return conversation.Without(err, ErrRefused)
+	}
+	return err
+}
+
+// sendLetters delivers the first letter's text and then its files, or a row of texts. It records each part before it leaves, so a
+// second run sends what the inbox recognises. conclude is given the saved letters, whose receipts hold only under that count of losses.
+func (s source) sendLetters(ctx context.Context, letters []*conversation.Sending, conclude func(saved []*conversation.Sending, losses uint32) error) (err error) {
+	first, saved, losses := letters[0], 1, s.file.State.Losses
+	if first.Text != nil {
+		saved, err = s.sendTexts(ctx, letters...)
+	}
+	if err == nil && first.Files != nil {
+		err = s.sendFiles(ctx, first, losses)
+	}
+	if err != nil {
+		return err
+	}
+	return s.betweenLosses(func() error { return conclude(letters[:saved], losses) })
+}
+
+// betweenLosses first waits for any other call that is telling of a loss.
+func (s source) betweenLosses(do func() error) error {
+	done, err := s.file.AskTurn(context.Background(), progressJob, settleTime)
+	if err != nil {
+		return err
+	}
+	defer done()
+	return do()
 }
 
 // whilePermitted is await for a wait that sends parts of letters. It ends once one of them must not leave, and the line writes nothing from then on.
@@ -136,15 +168,15 @@ func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sendi
 	}
 	l.inner.SetPermit(permit)
 	err := l.patience.Limit(permitted, func() bool { return permit() == nil && l.moved() }, send)
-	if err != nil && permitted.Err() != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && (permitted.Err() != nil || permit() != nil) { // a copy that was erased looks damaged
 		return context.Cause(permitted)
 	}
 	return err
 }
 
 // finish ends a send as late as it can, since no reply waits for one that has ended.
-func (c *Conversation) finish(sending *conversation.Sending, last func() error) error {
-	end := sync.OnceValue(sending.End)
+func (c *Conversation) finish(s source, sending *conversation.Sending, last func() error) error {
+	end := sync.OnceValue(func() error { return s.betweenLosses(sending.End) })
 	if last != nil {
 		c.saved.Store(sending, end)
 		err := last()
@@ -157,10 +189,10 @@ func (c *Conversation) finish(sending *conversation.Sending, last func() error) 
 	if err == nil {
 		err = sending.Finish()
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrInboxLost) {
 		return fmt.Errorf("all was saved, but the record of this command is not erased: %w", err)
 	}
-	return nil
+	return err
 }
 
 // endSavedSends keeps replies from waiting for a send that is itself waiting for them.

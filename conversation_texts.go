@@ -19,7 +19,7 @@ func (s source) sendTexts(ctx context.Context, sends ...*conversation.Sending) (
 	saved, err := s.file.SendTexts(sends, func(row []conversation.Attempt) (int, error) { return s.deliver(ctx, row) })
 	done()
 	for i := 0; i < len(saved) && err == nil; i++ {
-		err = s.tellSaved(Saved{Letter: saved[i].Letter(), Message: saved[i].From.Saved.Number + 1})
+		err = s.tellSaved(Saved{Letter: saved[i].Letter(), Message: saved[i].Number()})
 	}
 	return len(saved), err
 }
@@ -115,7 +115,7 @@ func (l *line) sendRow(ctx context.Context, row []conversation.Attempt) (saved i
 
 func (s source) noteRepeat(saved conversation.Attempt, behind bool) {
 	switch {
-	case !saved.Again || !saved.Repeats && !saved.Guessed:
+	case !saved.Again || !saved.Guessed && (!saved.Repeats || saved.SpansLoss()):
 	case behind:
 		s.notice("An earlier run had delivered this text, so it was not delivered again." + toHaveItTwice)
 	case saved.Guessed:

@@ -28,6 +28,7 @@ const (
 	CauseNoReporter      = "no_reporter"
 	CauseOutboxFull      = "outbox_full"
 	CauseUnreadable      = "unreadable"
+	CauseLetterCancelled = "letter_cancelled"
 	CauseTimeout         = "timeout"
 	CauseCancelled       = "cancelled"
 	CauseClosed          = "closed"
@@ -61,6 +62,7 @@ var causes = []struct {
 	{lanternpost.ErrNoReporter, CauseNoReporter},
 	{lanternpost.ErrOutboxFull, CauseOutboxFull},
 	{lanternpost.ErrUnreadable, CauseUnreadable},
+	{lanternpost.ErrLetterCancelled, CauseLetterCancelled},
 	{lanternpost.ErrConversationBusy, CauseTimeout},
 	{lanternpost.ErrConversationGone, CauseClosed},
 	{lanternpost.ErrStreamClosed, CauseClosed},

@@ -1,9 +1,11 @@
 package mobile
 
 import (
+	"encoding/json"
 	"errors"
 
 	"lanternpost"
+	"lanternpost/internal/conversation"
 )
 
 // StreamStatus is how a Stream's connection stands.
@@ -53,6 +55,13 @@ type Loss struct {
 	EarlierMessages  bool
 	EarlierFiles     bool
 	RepliesMayRepeat bool
+
+	// The rest is set only for a Conversation, and has the numbers that OnSaved gave. GoneMessages and GoneFiles are those that are surely gone,
+	// as JSON with the first and last of each run, such as [[2,2],[4,6]]. The two Resend fields leave out what Flush or an unfinished send brings again.
+	GoneMessages, GoneFiles     string
+	ResendMessages, ResendFiles string
+	// Any up to these numbers may be gone too.
+	UnsureMessages, UnsureFiles int64
 }
 
 // LossOf returns the Loss that an exception or an NSError tells of, or null.
@@ -61,8 +70,23 @@ func LossOf(err error) *Loss {
 	if !ok {
 		return nil
 	}
-	return &Loss{
+	told := &Loss{
 		FirstMessage: int64(loss.FirstMessage), LastMessage: int64(loss.LastMessage), Files: int64(loss.Files), SomeMayRemain: loss.SomeMayRemain,
 		EarlierMessages: loss.EarlierMessages, EarlierFiles: loss.EarlierFiles, RepliesMayRepeat: loss.RepliesMayRepeat,
 	}
+	if own, ok := errors.AsType[*lanternpost.Loss](err); ok {
+		told.GoneMessages, told.ResendMessages, told.UnsureMessages = describeGone(own.GoneMessages)
+		told.GoneFiles, told.ResendFiles, told.UnsureFiles = describeGone(own.GoneFiles)
+		told.EarlierMessages = told.EarlierMessages || own.DoubtsOthers()
+		told.EarlierFiles = told.EarlierFiles || own.GoneFiles.Others > 0
+	}
+	return told
+}
+
+func describeGone(gone lanternpost.Gone) (all, resend string, unsure int64) {
+	inJSON := func(runs []conversation.Run) string {
+		text, _ := json.Marshal(append([]conversation.Run{}, runs...)) // numbers cannot fail
+		return string(text)
+	}
+	return inJSON(gone.Runs), inJSON(gone.ToSendAgain()), int64(max(gone.Unsure, gone.Others))
 }

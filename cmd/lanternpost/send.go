@@ -115,8 +115,10 @@ func (c *sendCommand) send(ctx context.Context, s *source, letter lanternpost.Le
 			return nil
 		}
 		err := s.showReplies(lanternpost.ReceiveOptions{Wait: true})
-		if errors.Is(err, lanternpost.ErrInboxLost) {
+		if errors.As(err, new(*lanternpost.Loss)) {
 			return s.advise(ctx, err, "Come back with `lanternpost replies`")
+		} else if errors.Is(err, lanternpost.ErrInboxLost) {
+			return s.advise(ctx, err, sendAgain)
 		}
 		return s.advise(ctx, err, "Come back with `lanternpost replies`; all that you sent was saved")
 	})

@@ -71,7 +71,7 @@ func (g given) adviceFor(err error, answered bool, again string) string {
 		"If the address and the " + g.file + " are as published, tell the newsroom: it needs a public address that the network's authorities have listed. "
 	switch {
 	case errors.As(err, new(*lanternpost.Loss)):
-		return "If you need what is gone to arrive, send it again. The conversation itself goes on, but this command stopped short. " + then
+		return "If you need what is gone to arrive, send it again in the way that is given above. The conversation itself goes on, but this command stopped short. " + then
 	case errors.Is(err, message.ErrForgotten):
 		return "An earlier run has probably delivered this text. The same command would now send it as a new message"
 	case errors.Is(err, lanternpost.ErrInboxLost):

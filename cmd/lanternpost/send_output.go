@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
-	"strings"
+	"slices"
 	"unicode/utf8"
 
 	"lanternpost"
@@ -78,37 +78,28 @@ func (inWords) lost(loss *lanternpost.Loss) error {
 
 // toSendAgain counts from the end where it can, since a source may no longer have the numbers that it was shown.
 func toSendAgain(gone conversation.Gone, thing string) (advice string) {
-	which := nameRuns(thing, gone.Runs...)
+	again := gone.ToSendAgain()
+	which, latest := conversation.NameRuns(thing, again...), gone.Latest && slices.Equal(again, gone.Runs)
 	switch {
-	case gone.Latest && gone.Count() == 1:
+	case latest && gone.Count() == 1:
 		advice = fmt.Sprintf("Send again the last %s saved (%s).\n", thing, which)
-	case gone.Latest:
+	case latest:
 		advice = fmt.Sprintf("Send again the last %s saved (%s).\n", count(gone.Count(), thing), which)
-	case gone.Runs != nil:
+	case again != nil:
 		advice = fmt.Sprintf("Send again %s.\n", which)
+	}
+	if gone.Unfinished != nil {
+		advice += fmt.Sprintf("Do not send %s separately. A send that has not finished brings that again, so repeat its very command, or let it finish if it is still running.\n", conversation.NameRuns(thing, gone.Unfinished...))
+	}
+	if gone.Queued != nil {
+		advice += fmt.Sprintf("Do not send %s separately. The outbox still has that, so run `lanternpost open` or your app, which sends it again.\n", conversation.NameRuns(thing, gone.Queued...))
 	}
 	if gone.Unnumbered {
 		advice += "It cannot be checked whether the inbox has the first files, if you sent any. Ask the newsroom, or send again what matters.\n"
 	} else if gone.Unsure > 0 {
-		advice += fmt.Sprintf("It cannot be checked whether the inbox has %s. Ask the newsroom, or send again what matters.\n", nameRuns(thing, conversation.Run{1, gone.Unsure}))
+		advice += fmt.Sprintf("It cannot be checked whether the inbox has %s. Ask the newsroom, or send again what matters.\n", conversation.NameRuns(thing, conversation.Run{1, gone.Unsure}))
 	}
 	return advice
-}
-
-// nameRuns returns "file 2", or "files 2, 4 to 6".
-func nameRuns(thing string, runs ...conversation.Run) string {
-	var names []string
-	for _, run := range runs {
-		if run[0] == run[1] {
-			names = append(names, fmt.Sprint(run[0]))
-		} else {
-			names = append(names, fmt.Sprintf("%d to %d", run[0], run[1]))
-		}
-	}
-	if (conversation.Gone{Runs: runs}).Count() > 1 {
-		thing += "s"
-	}
-	return thing + " " + strings.Join(names, ", ")
 }
 
 // inJSON is the output for programs: an object a line, with the names that the inbox's API uses.
@@ -169,11 +160,20 @@ func (inJSON) reply(reply lanternpost.Received) error {
 }
 
 func (inJSON) lost(loss *lanternpost.Loss) error {
-	return fields{
+	f := fields{
 		"messages": append([]conversation.Run{}, loss.GoneMessages.Runs...), "unsure_messages": max(loss.GoneMessages.Unsure, loss.GoneMessages.Others),
 		"files": append([]conversation.Run{}, loss.GoneFiles.Runs...), "unsure_files": max(loss.GoneFiles.Unsure, loss.GoneFiles.Others),
 		"replies_may_repeat": loss.RepliesMayRepeat,
-	}.print("lost")
+	}
+	for name, runs := range map[string][]conversation.Run{
+		"unfinished_messages": loss.GoneMessages.Unfinished, "unfinished_files": loss.GoneFiles.Unfinished,
+		"queued_messages": loss.GoneMessages.Queued, "queued_files": loss.GoneFiles.Queued,
+	} {
+		if runs != nil {
+			f[name] = runs
+		}
+	}
+	return f.print("lost")
 }
 
 // syncOutput returns once what was printed is on disk, if the output is a file.

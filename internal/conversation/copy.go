@@ -142,7 +142,7 @@ func (w *lenientWriter) Write(p []byte) (int, error) {
 }
 
 func (p *packer) pack(text []byte, files []Enclosure) (err error) {
-	plain, textSealer := unsealed{text, make([]int64, len(files)), nil}, p.sealer
+	plain, textSealer := unsealed{Text: text, Sizes: make([]int64, len(files))}, p.sealer
 	if text == nil {
 		textSealer = nil
 	}
@@ -151,7 +151,7 @@ func (p *packer) pack(text []byte, files []Enclosure) (err error) {
 		plain.Sizes[i], err = p.addFile(fmt.Sprint(i), files[i])
 	}
 	if err == nil && p.sealer != nil {
-		plain.Readers = p.sealer.Reporters
+		plain.Readers, plain.For, plain.Sealing = p.sealer.Reporters, p.sealer.For, rand.Text()
 		fmt.Fprint(p.sum, plain.Readers)
 		return p.addJSON(unsealedEntry, plain)
 	} else if err == nil && p.key != "" {
@@ -257,6 +257,9 @@ type unsealed struct {
 	Text    []byte
 	Sizes   []int64
 	Readers seal.Cards
+	For     string
+	// Sealing keeps its uploads apart from those of the same letter's earlier copies, whose bytes differ.
+	Sealing string
 }
 
 type letterCopy struct {
@@ -264,6 +267,7 @@ type letterCopy struct {
 	text, words []byte
 	files       []Attachment
 	readers     seal.Cards
+	reporter    string
 }
 
 func decrypt(file *os.File, key *age.X25519Identity) (*io.SectionReader, error) {
@@ -318,9 +322,10 @@ func (l *letterCopy) take(entry *zip.File, data *io.SectionReader) (err error) {
 		if err = json.NewDecoder(data).Decode(&plain); err != nil || len(plain.Sizes) != len(l.files) {
 			return cmp.Or(err, zip.ErrFormat)
 		}
-		l.words, l.readers = plain.Text, plain.Readers
+		l.words, l.readers, l.reporter = plain.Text, plain.Readers, plain.For
 		for i, file := range l.files {
 			l.files[i].Envelope, l.files[i].Size = io.NewSectionReader(file.Data, 0, file.Size), plain.Sizes[i]
+			l.files[i].Content = plain.Sealing
 		}
 	case entry.Name == keyedEntry:
 		return l.takeKey(data)

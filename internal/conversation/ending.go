@@ -4,15 +4,21 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/message"
 )
 
 // finishTime is how long a command in Finish may take from giving up its lock to removing its note.
 const finishTime = time.Second
+
+// The source has been told that the send itself brings what is lost of it.
+var errLostSince = fmt.Errorf("%w: a part of this send", message.ErrLost)
 
 func (c *Conversation) noteKey(name string) *crypt.Key {
 	return new(crypt.NewKey(crypt.Secret(c.State.Secret).Derive("lanternpost note " + name)))
@@ -26,6 +32,9 @@ func (s *Sending) note() config.Note { return config.Note{Name: s.head.ID, Besid
 func (s *Sending) End() error {
 	return s.file.Try(func(c *Conversation) error {
 		own := s.record(c)
+		if slices.ContainsFunc(own.Parts, func(p part) bool { return p.Lost && p.Number != 0 }) {
+			return errLostSince
+		}
 		text, err := json.Marshal(own.save())
 		if err != nil {
 			return err

@@ -31,6 +31,7 @@ type document struct {
 	Files        *savedNumbering     `toml:"files,omitempty"`
 	Downloads    *savedNumbering     `toml:"downloads,omitempty"`
 	Unconfirmed  string              `toml:"unconfirmed,omitempty"`
+	Cancels      *savedNumbering     `toml:"cancels,omitempty"`
 	Letters      *savedNumbering     `toml:"letters,omitempty"`
 	Sealing      *savedSealing       `toml:"sealing,omitempty"`
 	Series       []message.OldSeries `toml:"series,omitempty"`
@@ -46,6 +47,7 @@ type savedRecord struct {
 	Command   string      `toml:"command,omitempty"`
 	Anywhere  string      `toml:"anywhere,omitempty"`
 	Round     uint64      `toml:"round,omitzero"`
+	Losses    uint32      `toml:"losses,omitzero"`
 	MayDouble bool        `toml:"may_double,omitempty"`
 	Letter    string      `toml:"letter,omitempty"`
 	CopyKey   string      `toml:"copy_key,omitempty"`
@@ -63,6 +65,7 @@ type savedPart struct {
 	Salt      string `toml:"salt,omitempty"`
 	ResumeKey string `toml:"resume_key,omitempty"`
 	Saved     bool   `toml:"saved,omitempty"`
+	Number    uint64 `toml:"number,omitzero"`
 	Inherited bool   `toml:"inherited,omitempty"`
 }
 
@@ -97,6 +100,8 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	} else if c.unconfirmed, err = loadConfirmations(d.Unconfirmed); err != nil {
 		return c, err
+	} else if c.cancels, err = d.Cancels.load(); err != nil {
+		return c, err
 	} else if c.letters, err = d.Letters.load(); err != nil {
 		return c, err
 	} else if err = c.loadSealing(d.Sealing); err != nil {
@@ -126,6 +131,7 @@ func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Cancelled: c.cancelled && !c.Answered(), Series: c.series, Sealing: c.saveSealing()}
 	d.Replies, d.Claims, d.Files, d.Downloads, d.Letters = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save(), c.letters.save()
 	d.Unconfirmed = saveConfirmations(c.unconfirmed)
+	d.Cancels = c.cancels.save()
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}
@@ -136,9 +142,9 @@ func (saved savedRecord) load() (r record, err error) {
 	if saved.ID == "" || strings.ContainsAny(saved.ID, `./\`) { // it becomes part of a file's name
 		return r, errDamagedRecord
 	}
-	r = record{ID: saved.ID, Command: saved.Command, Anywhere: saved.Anywhere, Round: saved.Round, MayDouble: saved.MayDouble, Letter: saved.Letter, CopyKey: saved.CopyKey}
+	r = record{ID: saved.ID, Command: saved.Command, Anywhere: saved.Anywhere, Round: saved.Round, Losses: saved.Losses, MayDouble: saved.MayDouble, Letter: saved.Letter, CopyKey: saved.CopyKey}
 	for _, s := range saved.Parts {
-		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, Keyed: s.Keyed, Lost: s.Lost, Doubted: s.Doubted, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
+		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, Keyed: s.Keyed, Lost: s.Lost, Doubted: s.Doubted, ResumeKey: s.ResumeKey, Saved: s.Saved, Number: s.Number, Inherited: s.Inherited}
 		if p.isText() {
 			raw, hexErr := hex.DecodeString(s.After)
 			if p.After, _, err = message.Decode[message.Position](raw); hexErr != nil || err != nil {
@@ -155,9 +161,9 @@ func (saved savedRecord) load() (r record, err error) {
 }
 
 func (r record) save() savedRecord {
-	saved := savedRecord{ID: r.ID, Command: r.Command, Anywhere: r.Anywhere, Round: r.Round, MayDouble: r.MayDouble, Letter: r.Letter, CopyKey: r.CopyKey}
+	saved := savedRecord{ID: r.ID, Command: r.Command, Anywhere: r.Anywhere, Round: r.Round, Losses: r.Losses, MayDouble: r.MayDouble, Letter: r.Letter, CopyKey: r.CopyKey}
 	for _, p := range r.Parts {
-		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, Keyed: p.Keyed, Lost: p.Lost, Doubted: p.Doubted, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
+		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, Keyed: p.Keyed, Lost: p.Lost, Doubted: p.Doubted, ResumeKey: p.ResumeKey, Saved: p.Saved, Number: p.Number, Inherited: p.Inherited}
 		if p.isText() {
 			s.After = hex.EncodeToString(message.Encode(nil, p.After))
 		}

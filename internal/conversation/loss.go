@@ -43,6 +43,8 @@ func (all runs) highestBeside(top uint64) uint64 {
 // Gone is the lost messages, or the lost files.
 type Gone struct {
 	Runs []Run // in order
+	// Of those, Queued are parts of letters in the outbox, and Unfinished of sends that have not ended. Each comes again with the rest of its letter.
+	Queued, Unfinished []Run
 	// Latest is set if they are the very last that were saved.
 	Latest bool
 	// Unsure, unless it is zero, is a number up to which others may be gone too.
@@ -72,7 +74,6 @@ func (l *Loss) Harmless() bool {
 func (l *Loss) DoubtsOthers() bool { return l.GoneMessages.Others+l.GoneFiles.Others > 0 }
 
 func (l *Loss) Unwrap() error { return &l.LossError }
-func (l *Loss) Error() string { return l.LossError.Error() }
 
 func itemsOf(state message.State, kind message.ItemKind) []message.Item {
 	return slices.DeleteFunc(state.Recent(), func(item message.Item) bool { return item.Kind != kind })
@@ -162,20 +163,21 @@ func (c *Conversation) Explain(whole message.LossError, after message.State) *Lo
 		loss.GoneFiles.Others = max(covered.Files, c.files.last)
 	}
 
+	loss.Files = min(loss.Files, c.files.last-runs(loss.GoneFiles.Runs).highestBeside(c.files.last)) // the stream's last need not be the source's
 	loss.EarlierMessages, loss.EarlierFiles = loss.GoneMessages.Unsure > 0, loss.GoneFiles.Unsure > 0 || loss.GoneFiles.Count() > loss.Files
 	loss.RepliesMayRepeat = told.RepliesMayRepeat && c.replies.partial
-	return loss
+	return c.attribute(loss)
 }
 
 // PassLoss takes the conversation past a loss that the source has been told of, unless it has moved on from
-// began, the state for which that was worked out. An unfinished send whose text is gone will give it a new place.
+// began, the state for which that was worked out. An unfinished send will give a text that is gone a new place, and cannot end without its lost parts.
 func (c *Conversation) PassLoss(loss *Loss, began, reached message.State) error {
 	losses := c.State.Losses
 	if err := c.advance(began, reached); err != nil || c.State.Losses == losses {
 		return err
 	}
 	for p := range c.parts() {
-		p.Lost = p.Lost || p.isText() && loss.GoneMessages.has(p.After.Number+1)
+		p.Lost = p.Lost || loss.ofKind(p).has(p.Number) || p.isText() && loss.GoneMessages.has(p.After.Number+1)
 	}
 	return nil
 }

@@ -23,6 +23,9 @@ const (
 // ErrOutboxFull means that a letter was not queued.
 var ErrOutboxFull = fmt.Errorf("the outbox already has %d letters", MaxQueued)
 
+// ErrCancelled means that an awaited letter has left the outbox, and is not known to be saved.
+var ErrCancelled = errors.New("another call has cancelled a letter that was waiting to be sent")
+
 // Queue returns a letter's ID once a copy of it is in the outbox. With a key, it adds none that is there already, or is known to be saved.
 func (f *File) Queue(key string, text []byte, files []Enclosure) (id string, _ error) {
 	return f.QueueSealed(nil, key, text, files)
@@ -130,7 +133,7 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 	}
 	s, _, _ := f.newSending(cmp.Or(letter.key, id), letter.text, letter.files)
 	s.head, s.unlock = record{ID: r.ID, Letter: id, CopyKey: r.CopyKey}, func() { _ = sealed.Close() } // it was only read
-	s.Words, s.readers = letter.words, letter.readers
+	s.Words, s.For, s.readers = letter.words, letter.reporter, letter.readers
 	s.Problem = s.checkReaders(&f.Conversation)
 	return s, nil
 }
@@ -158,12 +161,20 @@ func (f *File) OpenNext() (letters []*Sending, _ error) {
 	return letters, nil
 }
 
-// Retire takes letters that are saved out of the outbox. If the conversation has passed
-// a loss since it had that many, they may be gone, so they stay and it returns message.ErrOvertaken.
+// CheckLosses returns message.ErrOvertaken if the conversation has passed a loss since it had that many, so that receipts from then no longer hold.
+func (c *Conversation) CheckLosses(losses uint32) error {
+	if c.State.Losses != losses {
+		return message.ErrOvertaken
+	}
+	return nil
+}
+
+// Retire takes letters that are saved out of the outbox, unless CheckLosses fails.
 func (f *File) Retire(letters []*Sending, losses uint32) error {
-	return f.unqueue(func(c *Conversation) error {
-		if c.State.Losses != losses {
-			return message.ErrOvertaken
+	defer f.Sweep() //nolint:errcheck // they are saved all the same, and the next Queue tells of a copy that stays
+	return f.Try(func(c *Conversation) error {
+		if err := c.CheckLosses(losses); err != nil {
+			return err
 		}
 		for _, letter := range letters {
 			if c.dropLetter(letter.Letter()); letter.Letter() != letter.head.ID { // it has a key
@@ -180,6 +191,7 @@ func (f *File) Cancel(id string) (found bool, _ error) {
 	cancel := func(c *Conversation) error {
 		if r := c.queued(id); r != nil {
 			found, note = true, f.copyOf(*r)
+			c.cancels.take(letterPrint(r.ID), maxLetters)
 			c.dropLetter(id)
 			c.cancelled = true
 		}
@@ -190,6 +202,20 @@ func (f *File) Cancel(id string) (found bool, _ error) {
 		err = f.unqueue(cancel)
 	}
 	return found, err
+}
+
+// WatchQueued returns a check of the letters that are now in the outbox. It gives ErrCancelled if one of them has been cancelled, as the file was last read.
+func (f *File) WatchQueued() (check func() error) {
+	awaited, before := slices.Clone(f.sends), f.cancels.last
+	return func() error {
+		if f.cancels.last-before > maxLetters || slices.ContainsFunc(awaited, func(r record) bool {
+			_, cancelled := f.cancels.numberOf(letterPrint(r.ID))
+			return cancelled && !f.HasSaved(r.Letter) // it may have been queued again
+		}) {
+			return ErrCancelled
+		}
+		return nil
+	}
 }
 
 func (c *Conversation) dropLetter(id string) {

@@ -26,6 +26,8 @@ type record struct {
 	Anywhere string
 	// Round is the one in which its first part was recorded, before which nothing of it had left.
 	Round uint64
+	// Losses is how many the conversation had passed by then.
+	Losses uint32
 	// MayDouble is set if its first run had a part in common with another command that had died.
 	MayDouble bool
 	// Letter is the ID of a letter in the outbox, and CopyKey opens its copy. No command owns its record, and no reply closes it.
@@ -43,10 +45,11 @@ type part struct {
 	After     message.Position // what a text follows in the stream
 	Keyed     bool             // a text goes under its send's key, which keeps it apart from another command's equal one
 	Salt      message.Salt     // did that before version 5
-	Lost      bool             // the source has been told that the message in a text's place is gone
+	Lost      bool             // the source has been told that the file, or the message in a text's place, is gone
 	Doubted   bool             // the inbox has a message in a text's place, which may be one that version 1 left
 	ResumeKey string           // a file's, and empty for a text
 	Saved     bool             // the inbox has had all of the file
+	Number    uint64           // on its latest receipt, or zero
 	Inherited bool             // the key was another command's, which may have finished the file; or a text's place is that of anyText
 }
 

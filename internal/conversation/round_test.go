@@ -101,7 +101,7 @@ func TestEveryRunThatMayDoubleIsTold(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withCommands(t, func(c commands) {
 				first := c.send("a", "b")
-				testkit.Must(0, first.file.Update(func(c *Conversation) { first.FileSaved(c, "a") }))
+				testkit.Must(0, first.file.Update(func(c *Conversation) { first.FileSaved(c, "a", 1) }))
 				first.Close()
 				meanwhile(c)
 				for run := range 2 {

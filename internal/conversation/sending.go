@@ -21,11 +21,14 @@ var ErrOthersUpload = errors.New("the upload is another command's")
 type Sending struct {
 	Text  []byte // as it travels, or nil if there is none
 	Words []byte // a queued letter's text, as it was written
+	For   string // the one reporter for whom a queued letter was sealed, if any
 	Files []Attachment
 	// Repeats is set if it carries on a command that died.
 	Repeats bool
 	// MayDouble is set if a command that died, and that it does not carry on, may have delivered some of the same.
 	MayDouble bool
+	// Beside is set if the same command is still running, and so delivers the same too.
+	Beside bool
 	// Problem is why a queued letter must not leave.
 	Problem error
 
@@ -122,6 +125,7 @@ func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
 	} else if s.key != "" { // the key alone finds its uploads, and names what comes twice
 		return
 	}
+	s.Beside = slices.ContainsFunc(c.sends, func(r record) bool { return r.Command == s.head.Command })
 	// Under another path, a file of the same name may be another, or may have moved.
 	moved := func(p part) bool { return slices.Contains(bases, p.Base) && !slices.Contains(names, p.Name) }
 	for _, id := range dead {
@@ -166,10 +170,22 @@ func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
 // record returns the send's own, which the file holds only while it has parts.
 func (s *Sending) record(c *Conversation) *record {
 	if c.record(s.head.ID) == nil {
-		s.head.Round = c.round
+		s.head.Round, s.head.Losses = c.round, c.State.Losses
 		c.sends = append(c.sends, s.head)
 	}
 	return c.record(s.head.ID)
+}
+
+// SpansLoss reports whether a loss has been told since the send's first run began to deliver. The inbox may then lack what that has saved.
+func (s *Sending) SpansLoss() bool {
+	own := s.file.record(s.head.ID)
+	return own != nil && own.Losses != s.file.State.Losses
+}
+
+// HasLost reports whether a loss has named the text or the file that had that number on its receipt. The other number is zero.
+func (s *Sending) HasLost(text, file uint64) bool {
+	own := s.file.record(s.head.ID)
+	return own != nil && slices.ContainsFunc(own.Parts, func(p part) bool { return p.Lost && p.isText() == (text != 0) && p.Number == text+file })
 }
 
 // Close lets a later command repeat this one, unless it has finished.
@@ -220,7 +236,11 @@ func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
 		for i, path := range paths {
 			name := s.nameOf(path)
 			if old := own.part(name); afresh || old == nil || s.key != "" {
-				own.set(part{Name: name, Base: c.baseDigest(path), Identity: s.identityOf(name), ResumeKey: s.resumeKey(name, old, afresh)})
+				p := part{Name: name, Base: c.baseDigest(path), Identity: s.identityOf(name), ResumeKey: s.resumeKey(name, old, afresh)}
+				if old != nil {
+					p.Number = old.Number
+				}
+				own.set(p)
 			}
 			uploads[i] = Upload{own.part(name).ResumeKey, own.part(name).Inherited}
 		}
@@ -253,8 +273,8 @@ func (s *Sending) CarriesOn(path string) error {
 }
 
 // FileSaved is the change which records that the inbox has had the file at path from this command.
-func (s *Sending) FileSaved(c *Conversation, path string) {
+func (s *Sending) FileSaved(c *Conversation, path string, number uint64) {
 	if p := s.record(c).part(s.nameOf(path)); p != nil {
-		p.Saved, p.Inherited = true, false
+		p.Saved, p.Inherited, p.Lost, p.Number = true, false, false, number
 	}
 }

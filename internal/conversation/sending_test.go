@@ -146,7 +146,7 @@ func beginFiles(t *testing.T, file *File, paths ...string) (*Sending, []Upload) 
 func TestOnlyADeadCommandsUnfinishedUploadPassesToAnother(t *testing.T) {
 	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), newState(), nil))
 	first, begun := beginFiles(t, file, "saved", "big")
-	testkit.Must(0, file.Update(func(c *Conversation) { first.FileSaved(c, "saved") }))
+	testkit.Must(0, file.Update(func(c *Conversation) { first.FileSaved(c, "saved", 1) }))
 	if beside, uploads := beginFiles(t, file, "saved", "big"); beside.Repeats || beside.MayDouble || uploads[0] == begun[0] || uploads[1].ResumeKey == begun[1].ResumeKey {
 		t.Errorf("beside a running command: %+v", beside)
 	}

@@ -29,6 +29,9 @@ type Attempt struct {
 	Guessed bool
 }
 
+// Number returns the message's, if the attempt saves it.
+func (a Attempt) Number() uint64 { return a.From.Saved.Number + 1 }
+
 // SendTexts gives the texts of some sends their places in the stream, on disk, and has deliver send them in a row and store the state
 // that it reaches. It returns the attempts of the first few, which are saved. An error is that of the first. Commands must take turns at this.
 func (f *File) SendTexts(sends []*Sending, deliver func([]Attempt) (saved int, _ error)) ([]Attempt, error) {
@@ -71,19 +74,21 @@ func (c *Conversation) setPlacesAside(from uint64) {
 	for i := range c.sends {
 		r := &c.sends[i]
 		at := slices.IndexFunc(r.Parts, func(p part) bool { return p.isText() && p.Name != earlierPlace && p.After.Number >= from })
-		if !r.isQueued() || at < 0 {
-			continue
-		}
-		r.Parts[at].Name = earlierPlace
-		kept := 0
-		for i, p := range slices.Backward(r.Parts) {
-			if p.Name != earlierPlace {
-				continue
-			} else if kept++; kept > maxEarlierPlaces {
-				r.Parts = slices.Delete(r.Parts, i, i+1)
-			}
+		if r.isQueued() && at >= 0 {
+			r.Parts[at].Name = earlierPlace
 		}
 	}
+}
+
+// mayFollow reports whether the text has room for one more place that may have to be set aside. One at the stream's very end never has to.
+func (r *record) mayFollow() bool {
+	earlier := 0
+	for _, p := range r.Parts {
+		if p.Name == earlierPlace {
+			earlier++
+		}
+	}
+	return earlier < maxEarlierPlaces
 }
 
 // placeOf returns the text's part, or nil if it needs a new place. It first goes back to each earlier one that the inbox has filled.
@@ -99,7 +104,7 @@ func (s *Sending) placeOf(c *Conversation) *part {
 func (c *Conversation) textsSaved(row []Attempt) {
 	for _, a := range row {
 		if p := a.record(c).part(a.textName); p != nil {
-			p.Doubted = false
+			p.Doubted, p.Number = false, a.Number()
 		}
 		c.placeTaken(a.head.ID, a.From.Saved)
 	}
@@ -114,7 +119,7 @@ func (c *Conversation) placeInRow(sends []*Sending) []Attempt {
 		if !last.Again { // that one is not saved, so neither is this one in a place that it had behind it
 			s.record(c).drop(s.textName)
 		}
-		if earlier := s.placeOf(c); earlier != nil && !earlier.follows(end) || earlier == nil && end.Number < c.State.Saved.Number {
+		if earlier := s.placeOf(c); earlier != nil && !earlier.follows(end) || earlier == nil && (end.Number < c.State.Saved.Number || !s.record(c).mayFollow()) {
 			break
 		}
 		row = append(row, s.place(c, end))

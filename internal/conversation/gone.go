@@ -1,0 +1,78 @@
+package conversation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// ToSendAgain returns the Runs that are neither Queued nor Unfinished.
+func (g Gone) ToSendAgain() (left []Run) {
+	coming := runs(slices.Concat(g.Queued, g.Unfinished)).joined()
+	for _, run := range g.Runs {
+		for _, other := range coming {
+			if other[1] < run[0] || run[1] < other[0] {
+				continue
+			} else if run[0] < other[0] {
+				left = append(left, Run{run[0], other[0] - 1})
+			}
+			run[0] = other[1] + 1
+		}
+		if run[0] <= run[1] {
+			left = append(left, run)
+		}
+	}
+	return left
+}
+
+func (l *Loss) ofKind(p *part) *Gone {
+	if p.isText() {
+		return &l.GoneMessages
+	}
+	return &l.GoneFiles
+}
+
+// attribute adds to a loss which of it belongs to the letters that are not finished.
+func (c *Conversation) attribute(loss *Loss) *Loss {
+	for _, r := range c.sends {
+		for _, p := range r.Parts {
+			gone := loss.ofKind(&p)
+			list := &gone.Unfinished
+			if r.isQueued() {
+				list = &gone.Queued
+			}
+			if gone.has(p.Number) {
+				*list = runs(append(*list, Run{p.Number, p.Number})).joined()
+			}
+		}
+	}
+	return loss
+}
+
+// NameRuns returns "file 2", or "files 2, 4 to 6".
+func NameRuns(thing string, all ...Run) string {
+	var names []string
+	for _, run := range all {
+		if run[0] == run[1] {
+			names = append(names, fmt.Sprint(run[0]))
+		} else {
+			names = append(names, fmt.Sprintf("%d to %d", run[0], run[1]))
+		}
+	}
+	if (Gone{Runs: all}).Count() > 1 {
+		thing += "s"
+	}
+	return thing + " " + strings.Join(names, ", ")
+}
+
+// Error adds to the stream's words what only the conversation knows.
+func (l *Loss) Error() string {
+	text := l.LossError.Error()
+	if l.GoneFiles.Count() > l.Files {
+		text += "; it lacks " + NameRuns("file", l.GoneFiles.Runs...)
+	}
+	if l.DoubtsOthers() {
+		text += "; what was sent with another copy of the conversation, or had no receipt, may be gone"
+	}
+	return text
+}
