@@ -160,6 +160,9 @@ func (c Config) logDir() string { return filepath.Join(c.StateDir, "log") }
 
 // lockState keeps a second process off the folder, whatever ports that one is given.
 func (c Config) lockState() (unlock func(), err error) {
+	if err := config.MakeDir(c.StateDir); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	unlock, err = config.Lock(ctx, c.logDir(), "run")

@@ -140,6 +140,9 @@ func (c Charter) Save(dir string) error {
 }
 
 func lockCharter(ctx context.Context, path string) (unlock func(), err error) {
+	if err := config.MakeDir(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
 	return config.Lock(ctx, path, "change")
 }
 

@@ -37,6 +37,7 @@ type File struct {
 	AwaitTurn func(ctx context.Context, job string) (done func(), err error)
 
 	path string
+	home Home
 	key  *Key // nil unless the file is locked
 }
 
@@ -48,36 +49,43 @@ func Create(path string, state message.State, key *Key) (*File, error) {
 
 // CreateFor is Create for a conversation that is sealed, if there are reporters.
 func CreateFor(reporters seal.Cards, path string, state message.State, key *Key) (*File, error) {
-	path, err := config.Target(path)
+	if err := config.MakeDir(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	home, err := Locate(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Conversation: Conversation{State: state, replies: unknownUpTo(state.Received()), files: unknownUpTo(state.File.Number)}, path: path, key: key}
+	f := &File{Conversation: Conversation{State: state, replies: unknownUpTo(state.Received()), files: unknownUpTo(state.File.Number)}, path: home.target, home: home, key: key}
 	if f.Reporters = reporters; reporters != nil {
 		if f.replyKey, err = age.GenerateX25519Identity(); err != nil {
 			return nil, err
 		}
 	}
-	return f, config.UpdateSecret(path, func(old []byte) ([]byte, error) {
+	err = config.UpdateInPlace(f.path, func(old []byte) ([]byte, error) {
 		if old != nil {
 			return nil, fs.ErrExist
 		}
 		return f.encode(key)
 	})
+	if err == nil {
+		home.markLink()
+	}
+	return f, err
 }
 
 // Open reads a file, and asks for its passphrase if it is locked. A missing one is fs.ErrNotExist.
 func Open(path string, passphrase func() (string, error)) (*File, error) {
-	path, err := config.Target(path)
+	home, err := Locate(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{path: path}
+	f := &File{path: home.target, home: home}
 	d, err := readDocument(f.path)
 	if err != nil {
 		return nil, err
 	}
-	if d.Sealed != "" {
+	if home.markLink(); d.Sealed != "" {
 		phrase, err := passphrase()
 		if err != nil {
 			return nil, err
@@ -127,7 +135,9 @@ func (f *File) encode(key *Key) ([]byte, error) {
 // Reload takes in what other commands have written.
 func (f *File) Reload() error {
 	d, err := readDocument(f.path)
-	if errors.Is(err, fs.ErrNotExist) || err != nil && config.IsBlank(f.path) {
+	if err != nil && f.home.IsAway() {
+		return ErrAway
+	} else if errors.Is(err, fs.ErrNotExist) || err != nil && config.IsBlank(f.path) {
 		return ErrGone
 	} else if err != nil {
 		return err
@@ -155,7 +165,10 @@ func (f *File) Try(change func(*Conversation) error) error { return f.rewrite(f.
 
 // rewrite writes nothing if nothing has changed. It still syncs the name, which a command that was killed may not have.
 func (f *File) rewrite(key *Key, change func(*Conversation) error) error {
-	return config.UpdateSecret(f.path, func([]byte) ([]byte, error) {
+	if f.home.IsAway() {
+		return ErrAway
+	}
+	return config.UpdateInPlace(f.path, func([]byte) ([]byte, error) {
 		if err := f.Reload(); err != nil {
 			return nil, err
 		} else if err := config.WipeLeftovers(f.path); err != nil { // or they would keep the keys and digests that a change drops
@@ -175,17 +188,22 @@ func (f *File) rewrite(key *Key, change func(*Conversation) error) error {
 
 // Another returns a second hold on the file, for another goroutine.
 func (f *File) Another() *File {
-	return &File{Conversation: Conversation{State: f.State}, path: f.path, key: f.key}
+	return &File{Conversation: Conversation{State: f.State}, path: f.path, home: f.home, key: f.key}
 }
 
 // SetKey locks the file under key, or unlocks it if that is nil. No copy that a
 // crash left in the old form stays beside it.
 func (f *File) SetKey(key *Key) error {
-	if err := f.rewrite(key, func(*Conversation) error { return nil }); err != nil {
+	err := f.rewrite(key, func(*Conversation) error { return nil })
+	if err == nil {
+		err = config.EraseUnfinished(f.path)
+	} else if !errors.Is(err, config.ErrTookEffect) {
 		return err
 	}
-	f.key = key
-	return config.EraseUnfinished(f.path)
+	if f.key = key; err != nil {
+		return fmt.Errorf("the passphrase has changed, but the disk has then failed and may go back to the old file, so keep both: %w", err)
+	}
+	return nil
 }
 
 // TakeTurn waits until no other command is doing that job on the file.
@@ -219,7 +237,7 @@ func (f *File) GiveWay(ctx context.Context, job string, limit time.Duration) err
 
 // EraseIfUnused erases the file if it is certain that no inbox has any of its texts or files.
 func (f *File) EraseIfUnused() (erased bool, _ error) {
-	return config.EraseIf(f.path, func() bool { return f.Reload() == nil && !f.Used() })
+	return config.EraseIf(f.path, f.home.unmarkIf(func() bool { return f.Reload() == nil && !f.Used() }))
 }
 
 // Erase removes the file at path, locked or not, and a link to it. It refuses any
@@ -228,6 +246,9 @@ func Erase(path string) (existed bool, _ error) { return eraseIf(path, func() bo
 
 // EraseOwn is Erase for the path by which the file was opened. It spares what is another conversation, and with ErrGone, what may be.
 func (f *File) EraseOwn(path string) error {
+	if f.home.IsAway() {
+		return ErrAway
+	}
 	var doubt error
 	_, err := eraseIf(path, func() bool {
 		if _, err := readDocument(path); err != nil { // only what lay beside it is left
@@ -245,11 +266,15 @@ func (f *File) EraseOwn(path string) error {
 }
 
 func eraseIf(path string, wanted func() bool) (existed bool, _ error) {
-	_, err := readDocument(path)
+	home, err := Locate(path)
+	if err != nil {
+		return false, err
+	}
+	_, err = readDocument(path)
 	existed = !errors.Is(err, fs.ErrNotExist)
 	if existed && err != nil && !config.IsBlank(path) {
 		return false, fmt.Errorf("%w; %w", err, ErrNotConversation)
 	}
-	_, err = config.EraseIf(path, wanted)
+	_, err = config.EraseIf(path, home.unmarkIf(wanted))
 	return existed, err
 }

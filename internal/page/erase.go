@@ -29,7 +29,7 @@ func folderOf(path string) (string, error) {
 func Erase(path string) (existed bool, left string, _ error) {
 	folder, noFolder := folderOf(path) // while any link is there
 	existed, err := conversation.Erase(path)
-	if noFolder != nil || errors.Is(err, conversation.ErrNotConversation) || isMissing(folder) {
+	if noFolder != nil || errors.Is(err, conversation.ErrNotConversation) || config.IsMissing(folder) {
 		return existed, "", err
 	}
 	for _, name := range []*regexp.Regexp{replyName, labelName, unfinishedLabelName, managersName} {
@@ -38,7 +38,7 @@ func Erase(path string) (existed bool, left string, _ error) {
 	if others, _ := os.ReadDir(folder); len(others) > 0 { // eraseNamed has told of any failure
 		return existed, folder, err
 	}
-	return existed, "", errors.Join(err, os.Remove(folder))
+	return existed, "", errors.Join(err, config.Remove(folder))
 }
 
 // EraseLaunchers erases each [Server.Launcher] that a killed program has left in a folder.

@@ -3,9 +3,7 @@ package page
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -66,7 +64,7 @@ func (ls labels) write(reply lanternpost.Received) error {
 func (ls labels) read(path string) (l label, found bool) {
 	sealed, _ := config.ReadFile(path)
 	text, _ := ls.cipher.Open(nil, nil, sealed, nil) // what does not open does not parse
-	found = json.Unmarshal(text, &l) == nil && !isMissing(filepath.Join(ls.folder, l.File))
+	found = json.Unmarshal(text, &l) == nil && !config.IsMissing(filepath.Join(ls.folder, l.File))
 	return l, found
 }
 
@@ -89,9 +87,4 @@ func (ls labels) all() (all []label) {
 
 func (ls labels) entryOf(l label, status string) entry {
 	return entry{Reply: l.Reply, Status: status, From: l.From, Written: l.Written, Files: []file{{Name: l.Name, Size: l.Size, Path: filepath.Join(ls.folder, l.File)}}}
-}
-
-func isMissing(path string) bool {
-	_, err := os.Stat(path)
-	return errors.Is(err, fs.ErrNotExist)
 }

@@ -58,7 +58,7 @@ func (s *session) followFile(beginReceiving func()) {
 // loseFile follows a file that is erased or out of reach, or has another passphrase, or has a locked one in its place.
 func (s *session) loseFile() {
 	s.mu.RLock()
-	erased := s.isNew() && !s.isAway()
+	erased := s.isNew() && !s.home.IsAway()
 	s.mu.RUnlock()
 	if erased {
 		s.blankPage(phaseForgetting) // a command cannot erase the state of a client that is running

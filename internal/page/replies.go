@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"lanternpost"
+	"lanternpost/internal/base/config"
 )
 
 // A reply's status.
@@ -31,7 +32,7 @@ func (s *session) showSavedFiles() {
 // dropMovedFiles lets a file be saved again once the user has moved it.
 func (b *board) dropMovedFiles() {
 	for _, saved := range b.since(0).Entries {
-		if saved.Files == nil || saved.Files[0].Path == "" || !isMissing(saved.Files[0].Path) {
+		if saved.Files == nil || saved.Files[0].Path == "" || !config.IsMissing(saved.Files[0].Path) {
 			continue
 		}
 		b.set(func(v *view) {

@@ -6,8 +6,6 @@ package page
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -59,7 +57,7 @@ type session struct {
 	talk    *lanternpost.Conversation
 	opened  conversation.File // as it was then, with the reporters that the board names
 	labels  labels
-	home    fs.FileInfo   // the folder in which the file was found
+	home    conversation.Home
 	share   *config.Share // which each run has while it has the conversation open
 	created bool          // by this run, or one beside it
 	closed  bool          // since it can no longer open the file
@@ -93,13 +91,7 @@ func newSession(cfg Config) (*session, error) {
 	return s, nil
 }
 
-func (s *session) isNew() bool { return isMissing(s.Conversation.Path) }
-
-// isAway reports whether the file is missing along with its folder, as when its disk is out. It needs s.mu.
-func (s *session) isAway() bool {
-	now, _ := os.Stat(filepath.Dir(s.folder))
-	return s.home != nil && s.isNew() && !os.SameFile(s.home, now)
-}
+func (s *session) isNew() bool { return config.IsMissing(s.Conversation.Path) }
 
 // answerPrompt does only what the user was offered, so unlocking neither begins a conversation nor locks one.
 func (s *session) answerPrompt(passphrase string) error {
@@ -137,11 +129,14 @@ func (s *session) open(passphrase string, onlyUnlock bool) error {
 		s.board.set(func(v *view) { v.Awaits = holdup.Awaits })
 		s.report("waiting", holdup.Problem)
 	}
+	if err := config.MakeDir(filepath.Dir(cfg.Path)); err != nil {
+		return err
+	}
 	share, alone, err := config.Join(s.life, cfg.Path, "page")
 	if err != nil {
 		return err
 	}
-	if s.home, err = os.Stat(filepath.Dir(s.folder)); err == nil {
+	if s.home, err = conversation.Locate(cfg.Path); err == nil {
 		err = s.load(cfg, passphrase)
 	}
 	if err != nil {
@@ -247,8 +242,8 @@ func (s *session) eraseOwn() (left string, _ error) {
 		whose = s.opened.Another().Reload()
 	}
 	switch {
-	case s.isAway():
-		return "", errors.New("the conversation's folder is not there, so it is not erased: put its disk back, and try again")
+	case s.home.IsAway():
+		return "", conversation.ErrAway
 	case s.isNew() || s.talk != nil && whose == nil:
 	case s.erased || errors.Is(whose, conversation.ErrReplaced):
 		return "", nil

@@ -50,35 +50,6 @@ func replace(path string, content io.WriterTo, perm fs.FileMode) error {
 	return place(target, content, perm, os.Rename)
 }
 
-// WriteSecret is WriteAtomic for a file that its owner alone may read. It then overwrites the
-// version before, whose blocks the disk would otherwise keep. Read such a file with ReadFile or ReadText.
-func WriteSecret(path string, data []byte) error {
-	return replaceSecret(path, func(target string) error { return WriteAtomic(target, data, 0o600) })
-}
-
-// MoveSecret renames a file over the secret at path, and overwrites that as WriteSecret does.
-// The file must lie beside path's Target.
-func MoveSecret(from, path string) error {
-	return replaceSecret(path, func(target string) error {
-		if err := os.Rename(from, target); err != nil {
-			return err
-		}
-		return SyncDir(filepath.Dir(target))
-	})
-}
-
-func replaceSecret(path string, put func(target string) error) error {
-	target, err := Target(path)
-	if err != nil {
-		return err
-	}
-	release, err := holdEarlier(target)
-	if err != nil {
-		return err
-	}
-	return errors.Join(put(target), release())
-}
-
 // ReadFile is os.ReadFile for a file that WriteSecret may be replacing.
 func ReadFile(path string) ([]byte, error) { return readCurrent(path, math.MaxInt64) }
 
@@ -107,7 +78,7 @@ func WriteNew(path string, data []byte, perm fs.FileMode) error {
 // CopyNew is WriteNew for content of any size. The name appears only once all is on disk.
 // It first erases what copies that were killed have left in the folder, under any name.
 func CopyNew(path string, content io.Reader, perm fs.FileMode) error {
-	unlock, err := lockForUpdate(path)
+	unlock, err := lockToCreate(path)
 	if err != nil {
 		return err
 	}
@@ -170,12 +141,18 @@ func checkFree(path string) error {
 }
 
 func place(path string, content io.WriterTo, perm fs.FileMode, move func(temporary, path string) error) error {
-	dir := filepath.Dir(path)
-	if err := MakeDir(dir); err != nil {
+	if err := MakeDir(filepath.Dir(path)); err != nil {
+		return err
+	} else if err := stage(path, content, perm, move); err != nil {
 		return err
 	}
+	return SyncDir(filepath.Dir(path))
+}
+
+// stage writes content beside path, and once that is on disk, gives it to move.
+func stage(path string, content io.WriterTo, perm fs.FileMode, move func(temporary, path string) error) error {
 	removeUnfinished(path)
-	file, err := os.CreateTemp(dir, hiddenPrefix(path)+"*"+unfinished)
+	file, err := os.CreateTemp(filepath.Dir(path), hiddenPrefix(path)+"*"+unfinished)
 	if err != nil {
 		return err
 	}
@@ -184,10 +161,7 @@ func place(path string, content io.WriterTo, perm fs.FileMode, move func(tempora
 	if err := errors.Join(err, file.Chmod(perm), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := move(file.Name(), path); err != nil {
-		return err
-	}
-	return SyncDir(dir)
+	return move(file.Name(), path)
 }
 
 // removeUnfinished removes what crashes left of earlier writes, which may hold a key
@@ -195,7 +169,7 @@ func place(path string, content io.WriterTo, perm fs.FileMode, move func(tempora
 func removeUnfinished(path string) {
 	leftovers, _ := hiddenFiles(path, unfinished) // Erase fails for any that stay
 	for _, leftover := range leftovers {
-		if info, err := os.Stat(leftover); err == nil && time.Since(info.ModTime()) > time.Minute {
+		if info, err := os.Stat(leftover); err == nil && time.Since(info.ModTime()) > time.Minute && SyncDir(filepath.Dir(path)) == nil {
 			_ = wipeLeftover(leftover, path)
 		}
 	}

@@ -40,7 +40,10 @@ func EraseIf(path string, wanted func() bool) (erased bool, _ error) {
 	}
 	err = errors.Join(wipeHidden(target, unfinished), wipe(target), wipeHidden(target, noteSuffix)) // a kill must not leave the file without its notes
 	unlock()
-	return true, errors.Join(err, remove(path), wipeHidden(target, "."+lockSuffix), SyncDir(filepath.Dir(target)))
+	if path != target {
+		err = errors.Join(err, Remove(path))
+	}
+	return true, errors.Join(err, wipeHidden(target, "."+lockSuffix), SyncDir(filepath.Dir(target)))
 }
 
 // Erased reports whether content is that of a missing file, or of one whose erasing a crash cut short.
@@ -67,6 +70,11 @@ func EraseUnfinished(path string) error {
 // WipeLeftovers is EraseUnfinished for a caller that keeps other writers away itself.
 func WipeLeftovers(path string) error {
 	leftovers, err := hiddenFiles(path, unfinished)
+	if leftovers != nil { // one may be the version that the disk still names
+		if err := SyncDir(filepath.Dir(path)); err != nil {
+			return err
+		}
+	}
 	for _, leftover := range leftovers {
 		err = errors.Join(err, wipeLeftover(leftover, path))
 	}
@@ -81,17 +89,25 @@ func wipeHidden(beside, suffix string) error {
 	return err
 }
 
-// wipeLeftover wipes what a write of the file at path left behind. That may be a second name of the file itself.
+// wipeLeftover wipes what a write of the file at path left behind. That may be a second name of the file itself, or of one in a backup of hard links.
 func wipeLeftover(leftover, path string) error {
 	left, leftErr := os.Stat(leftover)
-	if current, err := os.Stat(path); leftErr == nil && err == nil && os.SameFile(left, current) {
-		return os.Remove(leftover)
+	if current, err := os.Stat(path); leftErr == nil && (hasMoreNames(left, 1) || err == nil && os.SameFile(left, current)) {
+		return remove(leftover)
 	}
 	return wipe(leftover)
 }
 
 // wipe removes a file even if it cannot overwrite it, and then says so.
 func wipe(path string) error { return errors.Join(blank(path), remove(path)) }
+
+// Remove takes away the name of a file or an empty folder, so that no power cut brings it back.
+func Remove(path string) error {
+	if err := remove(path); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(filepath.Clean(path)))
+}
 
 func remove(path string) error {
 	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {

@@ -24,7 +24,7 @@ const (
 
 // Lock waits until no other goroutine or process holds the lock of that name for
 // path, and takes it. A process's death frees its locks. The lock is a hidden file
-// beside path, which unlock removes. unlock may be called again.
+// beside path, whose folder must exist, and unlock removes it. unlock may be called again.
 func Lock(ctx context.Context, path, name string) (unlock func(), err error) {
 	for {
 		if unlock, err := TryLock(path, name); unlock != nil || err != nil {
@@ -41,9 +41,6 @@ func Lock(ctx context.Context, path, name string) (unlock func(), err error) {
 // TryLock is Lock without the wait. unlock is nil if the lock is held.
 func TryLock(path, name string) (unlock func(), err error) {
 	if path, err = Target(path); err != nil {
-		return nil, err
-	}
-	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	lock := flock.New(lockPath(path, name))
@@ -86,6 +83,14 @@ func release(lock *flock.Flock) {
 // keeps other updates out meanwhile. old is nil if there is no file. If change returns nil,
 // nothing is written.
 func UpdateSecret(path string, change func(old []byte) ([]byte, error)) error {
+	if err := MakeDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return UpdateInPlace(path, change)
+}
+
+// UpdateInPlace is UpdateSecret that makes no folder, since a missing one may be on a disk that is out.
+func UpdateInPlace(path string, change func(old []byte) ([]byte, error)) error {
 	unlock, err := lockForUpdate(path)
 	if err != nil {
 		return err
@@ -99,13 +104,13 @@ func UpdateSecret(path string, change func(old []byte) ([]byte, error)) error {
 	if err != nil || data == nil {
 		return err
 	}
-	return WriteSecret(path, data)
+	return placeSecret(path, data)
 }
 
 // UpdateLarge is like UpdateSecret, for a file that is no secret and is too large to hold in memory. It writes content
 // if there is no file, or if replaces says so of the one there is.
 func UpdateLarge(path string, perm fs.FileMode, content io.WriterTo, replaces func(old io.Reader) bool) error {
-	unlock, err := lockForUpdate(path)
+	unlock, err := lockToCreate(path)
 	if err != nil {
 		return err
 	}
@@ -122,6 +127,13 @@ func UpdateLarge(path string, perm fs.FileMode, content io.WriterTo, replaces fu
 		return err
 	}
 	return replace(path, content, perm)
+}
+
+func lockToCreate(path string) (unlock func(), err error) {
+	if err := MakeDir(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	return lockForUpdate(path)
 }
 
 func lockForUpdate(path string) (unlock func(), err error) { return lockBriefly(path, updateLock) }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -30,4 +31,10 @@ func Target(path string) (string, error) {
 		path = filepath.Join(folder, name)
 	}
 	return "", fmt.Errorf("%s: too many links", path)
+}
+
+// IsMissing reports whether it is certain that path leads to no file.
+func IsMissing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }

@@ -152,8 +152,16 @@ func Erase(dir string, eraseState func(dir string) error) error {
 	if err := errors.Join(eraseState(dir), lock.Unlock(), os.Remove(lock.Path())); err != nil {
 		return err
 	}
-	_ = os.Remove(dir) // it fails while anything is left inside
-	return nil
+	return removeIfEmpty(dir)
+}
+
+func removeIfEmpty(dir string) error {
+	if os.Remove(dir) == nil { // it fails while anything is left inside
+		dir = filepath.Dir(filepath.Clean(dir))
+	} else if config.IsMissing(dir) {
+		return nil
+	}
+	return config.SyncDir(dir)
 }
 
 // EraseDefault is Erase for a default folder.
@@ -173,6 +181,5 @@ func EraseDefaults(eraseState func(dir string) error) error {
 	for _, dir := range dirs {
 		err = errors.Join(err, EraseDefault(dir, eraseState))
 	}
-	_ = os.Remove(root) // it fails while anything is left inside
-	return err
+	return errors.Join(err, removeIfEmpty(root))
 }

@@ -1,0 +1,67 @@
+package config
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// ErrTookEffect comes with a failure after which the file has its new contents, though a power cut may bring back the old.
+var ErrTookEffect = errors.New("the file has been replaced")
+
+// WriteSecret is WriteAtomic for a file that its owner alone may read. It then overwrites the
+// version before, whose blocks the disk would otherwise keep. Read such a file with ReadFile or ReadText.
+func WriteSecret(path string, data []byte) error {
+	if err := MakeDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return placeSecret(path, data)
+}
+
+func placeSecret(path string, data []byte) error {
+	target, err := Target(path)
+	if err != nil {
+		return err
+	}
+	return stage(target, bytes.NewReader(data), 0o600, MoveSecret)
+}
+
+// MoveSecret renames a file over the secret at path, and overwrites that as WriteSecret does.
+// The file must lie beside path's Target.
+func MoveSecret(from, path string) error {
+	target, err := Target(path)
+	if err != nil {
+		return err
+	}
+	earlier, err := holdOpen(target)
+	if err != nil {
+		return err
+	}
+	defer earlier.Close()
+	// A second name lets the next update overwrite it, if this one does not get that far.
+	second := filepath.Join(filepath.Dir(target), hiddenPrefix(target)+rand.Text()[:10]+unfinished)
+	_ = os.Link(target, second)
+	if err := os.Rename(from, target); err != nil {
+		return errors.Join(err, remove(second))
+	}
+	if err = SyncDir(filepath.Dir(target)); err == nil { // until then the disk may name only the earlier one
+		err = errors.Join(overwriteNameless(earlier), wipeLeftover(second, target))
+	}
+	if err != nil {
+		return fmt.Errorf("%w%.0w", err, ErrTookEffect)
+	}
+	return nil
+}
+
+func overwriteNameless(file *os.File) error {
+	if file == nil {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || hasMoreNames(info, 0) {
+		return err
+	}
+	return overwrite(file)
+}

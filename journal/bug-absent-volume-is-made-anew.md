@@ -1,0 +1,15 @@
+# A conversation began again on the host's disk while its volume was out
+
+Status: fixed
+
+**Found by** the tester of a source's disk faults, a model. The tester of the reporters' desk had seen the second case.
+
+**How it showed.** The conversation was a link into a volume, which was pulled during a `send`. That made the link's folder under the empty mount point. Run again, it began an unlocked conversation there, and delivered the tip as a second source. With a link straight into the mount point, no `send` had to be running, and `forget` said that it had found nothing.
+
+**Cause.** Every lock and update made missing folders, and a missing file always meant a forgotten or a new conversation.
+
+**Fix.** Only creating a conversation makes folders. An open one that has gone along with its folder says so, and cannot be forgotten. A link that has led to a conversation gets an empty mark beside it, and is refused while it leads to none.
+
+**Test.** `TestAVolumeThatIsOutGetsNothingInItsPlace` failed before, for both kinds of link.
+
+**Cost.** One hidden, empty file beside a link. Whoever erases the link's target by another way must remove that before using the link again. A conversation that is named by its own path, with no link, can still be begun anew under an empty mount point, as its notice then says.
