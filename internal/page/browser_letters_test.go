@@ -94,3 +94,13 @@ func TestALetterWhoseCopyWasMissingIsNotSavedByItsFirstReceipt(t *testing.T) {
 		t.Error("it counts as saved without its files")
 	}
 }
+
+func TestAQueuedLetterKeepsItsReporterAcrossARestart(t *testing.T) {
+	t.Parallel()
+	v, n := newVisitor(t), begun(t, alice, bob)
+	testkit.Must(0, n.inbox.Close())
+	n.call(202, "POST /api/letters?wait=false", `{"key":"k","text":"hello","for":"alice"}`)
+	n.restart()
+	v.visit(n, "hello")
+	v.Expect(".letter", "You, to alice")
+}

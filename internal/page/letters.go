@@ -96,7 +96,7 @@ func (s *session) isSaved(v *view, letter string) bool {
 }
 
 func (v *view) takeQueued(letter lanternpost.QueuedLetter) {
-	queued := entry{Letter: letter.ID, Status: statusQueued, Text: string(letter.Text), version: v.Version}
+	queued := entry{Letter: letter.ID, Status: statusQueued, Text: string(letter.Text), For: letter.For, version: v.Version}
 	for _, f := range letter.Files {
 		queued.Files = append(queued.Files, file{Name: f.Name, Size: f.Size})
 	}
@@ -144,7 +144,11 @@ func (s *session) flush(ctx context.Context) error {
 	if err := s.opened.GiveWay(ctx, stoppingTurn, stoppingTime); err != nil {
 		return err
 	}
-	return cmp.Or(s.talk.Flush(ctx), s.lookAtOutbox(nil))
+	err := s.talk.Flush(ctx)
+	if errors.Is(err, lanternpost.ErrLetterCancelled) { // its entry says so, and the others are saved
+		err = nil
+	}
+	return cmp.Or(err, s.lookAtOutbox(nil))
 }
 
 // takeReceipt calls a letter saved once each of its parts has one.
