@@ -24,7 +24,12 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, lo
 	if err := s.file.CheckLosses(losses); err != nil {
 		return err
 	}
-	s.noteRepeatedFiles(sending)
+	receipts := sending.Receipts() // the inbox may no longer recognise those files
+	s.noteRepeatedFiles(sending, len(receipts) < len(files))
+	if err := s.tellFiles(sending, files, receipts); err != nil {
+		return err
+	}
+	files = files[len(receipts):]
 	uploads, err := beginFiles(sending, files)
 	if err != nil {
 		return err
@@ -49,10 +54,10 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, lo
 	return nil
 }
 
-func (s source) noteRepeatedFiles(sending *conversation.Sending) {
+func (s source) noteRepeatedFiles(sending *conversation.Sending, someLeft bool) {
 	switch {
 	case !sending.Repeats:
-	case s.file.FilesSaved() > conversation.MaxFiles: // which leaves room for files that it has not heard of
+	case someLeft && s.file.FilesSaved() > conversation.MaxFiles: // which leaves room for files that it has not heard of
 		s.notice("An earlier run of this command was interrupted. The inbox recognises only a conversation's last 1,024 files, so if more have been sent since that run began, all that it delivered may arrive twice.")
 	case !sending.SpansLoss():
 		s.notice("An earlier run of this command was interrupted. A file that it delivered from the same path is not delivered again." + toHaveItTwice)
@@ -129,9 +134,17 @@ func (l *line) recordFiles(sending *conversation.Sending, files []conversation.A
 		}
 		return c.Advance(began, reached)
 	})
-	for i := 0; i < len(saved) && err == nil; i++ {
+	if err != nil {
+		return err
+	}
+	return l.tellFiles(sending, files, numbers)
+}
+
+// tellFiles tells the receipts of the first few files.
+func (s source) tellFiles(sending *conversation.Sending, files []conversation.Attachment, numbers []uint64) (err error) {
+	for i := 0; i < len(numbers) && err == nil; i++ {
 		if err = files[i].Unchanged(); err == nil { // it may have been read long before its receipt
-			err = l.tellSaved(Saved{Letter: sending.Letter(), File: numbers[i], Name: files[i].Name, Size: files[i].Size})
+			err = s.tellSaved(Saved{Letter: sending.Letter(), File: numbers[i], Name: files[i].Name, Size: files[i].Size})
 		}
 	}
 	return err

@@ -12,9 +12,6 @@ import (
 	"lanternpost/internal/message"
 )
 
-// outboxJob is the turn at taking letters out of the outbox.
-const outboxJob = "outbox"
-
 // Letter is a text, up to 1,000 files, or both. The service gets the text, and then the files in order.
 type Letter struct {
 	// Key, unless it is empty, makes it harmless to give the same letter again: the service knows its parts by the same IDs. Any other text or file under it is new.
@@ -85,7 +82,7 @@ func (c *Conversation) Flush(ctx context.Context) error {
 		if awaited == nil {
 			return s.file.Sweep()
 		}
-		done, err := s.takeTurn(ctx, outboxJob)
+		done, err := s.takeTurn(ctx, conversation.OutboxJob)
 		if err != nil {
 			return err
 		}
@@ -158,7 +155,7 @@ func describeLetter(file *conversation.File, id string) QueuedLetter {
 // It waits for any Flush that is under way, so end that one's context first.
 func (c *Conversation) Cancel(ctx context.Context, id string) (found bool, _ error) {
 	err := c.call(ctx, func(ctx context.Context, s source) error {
-		done, err := s.takeTurn(ctx, outboxJob)
+		done, err := s.takeTurn(ctx, conversation.OutboxJob)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package lanternpost_test
 import (
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,7 +18,7 @@ func TestFlushDoesNotConfirmALetterThatAnotherCallCancels(t *testing.T) {
 	p := newPost(t)
 	ids := queue(p.open(), "cancelled", "kept")
 	other := testkit.Must(conversation.Open(p.cfg.Path, nil))
-	done := testkit.Must(other.TakeTurn(t.Context(), "outbox"))
+	done := testkit.Must(other.TakeTurn(t.Context(), conversation.OutboxJob))
 	p.cfg.OnNotice = func(string) { // that it is waiting for its turn
 		testkit.Must(other.Cancel(ids[0]))
 		done()
@@ -86,4 +87,51 @@ func TestTheOutboxKeepsALettersReporter(t *testing.T) {
 	if outbox := testkit.Must(talk.Outbox()); outbox[0].For != "alice" || outbox[1].For != "" {
 		t.Errorf("the outbox has %+v", outbox)
 	}
+}
+
+// The inbox recognises only a stream's last 1,024 files.
+func TestASavedFileIsNotSentAgainBehindManyOthers(t *testing.T) {
+	t.Parallel()
+	p, ctx := newPost(t), testkit.Context(t)
+	talk, sent, others := p.open(), p.onDisk("", 1), p.onDisk("", slices.Repeat([]int{3}, 520)...)
+	testkit.Must(talk.Queue(p.onDisk("", 2)))
+	p.cfg.OnSaved = func(lanternpost.Saved) error { return errCrash }
+	if !errors.Is(p.open().Send(ctx, sent, nil), errCrash) || !errors.Is(p.open().Flush(ctx), errCrash) {
+		t.Fatal("OnSaved did not end the calls")
+	}
+	testkit.Must(0, errors.Join(talk.Send(ctx, others, nil), talk.Send(ctx, others, nil), talk.Send(ctx, sent, nil), talk.Flush(ctx)))
+	if own := slices.DeleteFunc(p.names(), func(name string) bool { return name == "3" }); strings.Join(own, " ") != "1 2" {
+		t.Errorf("the inbox has %q", own)
+	}
+}
+
+func TestARepeatSealsItsSavedFileForANewReporter(t *testing.T) {
+	t.Parallel()
+	p := newPost(t)
+	p.cfg.Invitation = invitationTo(p.cfg.Inbox, alice)
+	talk, tip := p.open(), p.onDisk("", 1)
+	if err := talk.Send(testkit.Context(t), tip, func() error { return errCrash }); !errors.Is(err, errCrash) {
+		t.Fatal(err)
+	}
+	p.dropAlice()
+	p.cfg.Invitation = nil
+	testkit.Must(0, talk.Send(testkit.Context(t), tip, nil))
+	p.expectTips(bob, "1 1")
+}
+
+func TestAConversationThatHasMovedStillTakesItsInvitation(t *testing.T) {
+	t.Parallel()
+	p := newSealedPost(t)
+	testkit.Must(0, errors.Join(p.open().Send(testkit.Context(t), letter("", "one"), nil), p.Close()))
+	p.place = testkit.ServerAddress()
+	p.start(p.dir)
+	p.cfg.Inbox, p.cfg.Moved = p.Key()+"@"+p.place, true
+	p.open()
+	p.cfg.Inbox, p.cfg.Moved = "", false
+	talk, err := p.client.OpenConversation(p.cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	testkit.Must(0, talk.Send(testkit.Context(t), letter("", "two"), nil))
+	p.expectTips(alice, "one", "two")
 }

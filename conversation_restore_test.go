@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternpost"
+	"lanternpost/internal/conversation"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -78,5 +79,8 @@ func TestALossSaysWhatTheOutboxSendsAgain(t *testing.T) {
 	}
 	if p.flushAndExpect(p.open(), "queued"); told != "[[1 2]] [[2 2]] [[1 1]]" {
 		t.Errorf("it was told %s", told)
+	}
+	if messages, _, known := testkit.Must(conversation.Open(p.cfg.Path, nil)).GoneSince(0); !known || fmt.Sprint(messages.Runs) != "[[1 2]]" {
+		t.Errorf("another program learns of %v", messages)
 	}
 }

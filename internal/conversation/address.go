@@ -13,7 +13,7 @@ const maxFormer = 16
 // ErrOldKey means that another command has taken the conversation to a key that this one has not met.
 var ErrOldKey = errors.New("the inbox has changed its key, and this command was still using the old one")
 
-// Knows reports whether address is the inbox's, or one from which the inbox itself has handed over.
+// Knows reports whether address is the inbox's, one from which the inbox itself has handed over, or an earlier place of the same key.
 func (c *Conversation) Knows(address message.Address) bool {
 	return address == c.State.Inbox || slices.Contains(c.former, c.digest(address.String()))
 }
@@ -31,6 +31,8 @@ func (c *Conversation) MoveTo(address message.Address) {
 	}
 	if address.Key != c.State.Inbox.Key { // none of them has vouched for it
 		c.former, c.formerKeys = nil, nil
+	} else if left := c.digest(c.State.Inbox.String()); c.Answered() && !slices.Contains(c.former, left) { // the source's invitation still has it
+		c.former = remembered(c.former, left)
 	}
 	c.State.Inbox, c.State.Former = address, ""
 }

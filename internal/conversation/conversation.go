@@ -40,6 +40,8 @@ type Conversation struct {
 	letters numbering
 	// cancels has the records' random IDs of those that have left it as cancelled.
 	cancels numbering
+	// latestLoss is nil until one has been told.
+	latestLoss *savedLoss
 	// round goes up when a reply is shown while a send is unfinished. A send is repeated only within its round.
 	round uint64
 	// unrepeatable is set once the record of an interrupted send is gone. It stays set, since nothing is left to show which later send is its repeat.

@@ -31,6 +31,7 @@ type document struct {
 	Files        *savedNumbering     `toml:"files,omitempty"`
 	Downloads    *savedNumbering     `toml:"downloads,omitempty"`
 	Unconfirmed  string              `toml:"unconfirmed,omitempty"`
+	LatestLoss   *savedLoss          `toml:"latest_loss,omitempty"`
 	Cancels      *savedNumbering     `toml:"cancels,omitempty"`
 	Letters      *savedNumbering     `toml:"letters,omitempty"`
 	Sealing      *savedSealing       `toml:"sealing,omitempty"`
@@ -47,6 +48,7 @@ type savedRecord struct {
 	Command   string      `toml:"command,omitempty"`
 	Anywhere  string      `toml:"anywhere,omitempty"`
 	Round     uint64      `toml:"round,omitzero"`
+	Readers   string      `toml:"readers,omitempty"`
 	Losses    uint32      `toml:"losses,omitzero"`
 	MayDouble bool        `toml:"may_double,omitempty"`
 	Letter    string      `toml:"letter,omitempty"`
@@ -108,6 +110,7 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	}
 	c.former, c.formerKeys, c.round, c.unrepeatable, c.cancelled = d.Former, d.FormerKeys, d.Round, d.Unrepeatable, d.Cancelled
+	c.latestLoss = d.LatestLoss
 	earlier := savedRecord{ID: "EARLIER"}
 	for _, name := range slices.Sorted(maps.Keys(d.Uploads)) {
 		earlier.Parts = append(earlier.Parts, savedPart{Name: name, ResumeKey: d.Uploads[name]})
@@ -131,7 +134,7 @@ func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Cancelled: c.cancelled && !c.Answered(), Series: c.series, Sealing: c.saveSealing()}
 	d.Replies, d.Claims, d.Files, d.Downloads, d.Letters = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save(), c.letters.save()
 	d.Unconfirmed = saveConfirmations(c.unconfirmed)
-	d.Cancels = c.cancels.save()
+	d.Cancels, d.LatestLoss = c.cancels.save(), c.latestLoss
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}
@@ -142,7 +145,7 @@ func (saved savedRecord) load() (r record, err error) {
 	if saved.ID == "" || strings.ContainsAny(saved.ID, `./\`) { // it becomes part of a file's name
 		return r, errDamagedRecord
 	}
-	r = record{ID: saved.ID, Command: saved.Command, Anywhere: saved.Anywhere, Round: saved.Round, Losses: saved.Losses, MayDouble: saved.MayDouble, Letter: saved.Letter, CopyKey: saved.CopyKey}
+	r = record{ID: saved.ID, Command: saved.Command, Anywhere: saved.Anywhere, Round: saved.Round, Losses: saved.Losses, Readers: saved.Readers, MayDouble: saved.MayDouble, Letter: saved.Letter, CopyKey: saved.CopyKey}
 	for _, s := range saved.Parts {
 		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, Keyed: s.Keyed, Lost: s.Lost, Doubted: s.Doubted, ResumeKey: s.ResumeKey, Saved: s.Saved, Number: s.Number, Inherited: s.Inherited}
 		if p.isText() {
@@ -161,7 +164,7 @@ func (saved savedRecord) load() (r record, err error) {
 }
 
 func (r record) save() savedRecord {
-	saved := savedRecord{ID: r.ID, Command: r.Command, Anywhere: r.Anywhere, Round: r.Round, Losses: r.Losses, MayDouble: r.MayDouble, Letter: r.Letter, CopyKey: r.CopyKey}
+	saved := savedRecord{ID: r.ID, Command: r.Command, Anywhere: r.Anywhere, Round: r.Round, Losses: r.Losses, Readers: r.Readers, MayDouble: r.MayDouble, Letter: r.Letter, CopyKey: r.CopyKey}
 	for _, p := range r.Parts {
 		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, Keyed: p.Keyed, Lost: p.Lost, Doubted: p.Doubted, ResumeKey: p.ResumeKey, Saved: p.Saved, Number: p.Number, Inherited: p.Inherited}
 		if p.isText() {

@@ -76,3 +76,27 @@ func (l *Loss) Error() string {
 	}
 	return text
 }
+
+// savedLoss lets a program learn what a loss has taken that another was told of.
+type savedLoss struct {
+	Number   uint32    `toml:"number"`
+	Messages savedGone `toml:"messages"`
+	Files    savedGone `toml:"files"`
+}
+
+type savedGone struct {
+	Runs   []Run  `toml:"runs,omitempty"`
+	Unsure uint64 `toml:"unsure,omitzero"`
+}
+
+func (g Gone) save() savedGone { return savedGone{g.Runs, max(g.Unsure, g.Others)} }
+func (g savedGone) load() Gone { return Gone{Runs: g.Runs, Unsure: g.Unsure} }
+
+// GoneSince returns the Runs and the Unsure of what is lost since the conversation had passed that many losses. It knows only the latest.
+func (c *Conversation) GoneSince(losses uint32) (messages, files Gone, known bool) {
+	latest := c.latestLoss
+	if latest == nil || latest.Number != losses+1 || latest.Number != c.State.Losses {
+		return messages, files, false
+	}
+	return latest.Messages.load(), latest.Files.load(), true
+}

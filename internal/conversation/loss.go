@@ -176,6 +176,7 @@ func (c *Conversation) PassLoss(loss *Loss, began, reached message.State) error 
 	if err := c.advance(began, reached); err != nil || c.State.Losses == losses {
 		return err
 	}
+	c.latestLoss = &savedLoss{c.State.Losses, loss.GoneMessages.save(), loss.GoneFiles.save()}
 	for p := range c.parts() {
 		p.Lost = p.Lost || loss.ofKind(p).has(p.Number) || p.isText() && loss.GoneMessages.has(p.After.Number+1)
 	}

@@ -91,10 +91,13 @@ func (s *Sending) repeated(c *Conversation, dead []string) *record {
 // noteIdentities brings what the send has taken over up to date, since a file may have changed between two runs.
 func (s *Sending) noteIdentities(c *Conversation) {
 	if own := c.record(s.head.ID); own != nil {
-		own.Anywhere = s.head.Anywhere
 		for i, p := range own.Parts {
 			own.Parts[i].Identity = s.identityOf(p.Name)
+			if !p.isText() && (own.Parts[i].Identity != p.Identity || own.Readers != s.head.Readers) { // its receipt is for something else
+				own.Parts[i].Number = 0
+			}
 		}
+		own.Anywhere, own.Readers = s.head.Anywhere, s.head.Readers
 	}
 }
 

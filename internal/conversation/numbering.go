@@ -15,8 +15,8 @@ const (
 	maxReplies = 16384
 	// maxClaims covers what two commands number at a time.
 	maxClaims = 2 * MaxFiles
-	// maxFiles covers every file that a loss can name.
-	maxFiles = 2 * message.MaxRecent
+	// maxFiles covers every file that a loss can name, and every one that the inbox recognises in a repeat.
+	maxFiles = 1024 + message.MaxRecent
 )
 
 var errDamagedNumbers = errors.New("its record of replies and files is damaged")

@@ -16,6 +16,8 @@ import (
 const (
 	// MaxQueued is the most letters in an outbox. Each change of the file writes all their records.
 	MaxQueued = 500
+	// OutboxJob is the turn at taking letters out of the outbox.
+	OutboxJob = "outbox"
 	// maxLetters is how many saved letters are known again.
 	maxLetters = 1024
 )
@@ -74,10 +76,32 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 		c.sends, added = append(c.sends, r), true
 		return nil
 	})
-	if !added { // or else it stays even after an error, since the record may be on disk
+	if added && err != nil {
+		if added = !f.takeBack(r); added {
+			err = fmt.Errorf("the letter may be in the outbox all the same: %w", err)
+		}
+	}
+	if !added {
 		err = errors.Join(err, note.Remove())
 	}
 	return r.Letter, err
+}
+
+// takeBack follows an update that has failed, and may yet have added a letter. It reports whether the letter is out of the outbox.
+func (f *File) takeBack(r record) bool {
+	if f.Reload() == nil && f.record(r.ID) == nil {
+		return true
+	}
+	done, _ := config.TryLock(f.path, OutboxJob)
+	if done == nil { // a Flush may have it
+		return false
+	}
+	defer done()
+	_ = f.Update(func(c *Conversation) { // which may fail as late
+		c.sends = slices.DeleteFunc(c.sends, func(other record) bool { return other.ID == r.ID })
+		c.cancels.take(letterPrint(r.ID), maxLetters)
+	})
+	return f.Reload() == nil && f.record(r.ID) == nil
 }
 
 // keyOfSpoiltCopy returns the CopyKey of a queued letter whose copy cannot be read to its end, or else "".

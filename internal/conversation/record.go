@@ -24,6 +24,8 @@ type record struct {
 	Command string
 	// Anywhere is Command with each file's identity in the place of its path, or empty if one has none.
 	Anywhere string
+	// Readers is a digest of Command and of the keys for which its last run has sealed, if any.
+	Readers string
 	// Round is the one in which its first part was recorded, before which nothing of it had left.
 	Round uint64
 	// Losses is how many the conversation had passed by then.
@@ -76,7 +78,7 @@ func (r *record) set(p part) {
 // close leaves only the uploads that a new command could carry on, and reports whether that lost a part.
 func (r *record) close() bool {
 	parts := len(r.Parts)
-	r.Command, r.Anywhere = "", ""
+	r.Command, r.Anywhere, r.Readers = "", "", ""
 	r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() || p.Saved })
 	for i := range r.Parts {
 		r.Parts[i].Identity = ""

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -62,11 +63,17 @@ func (f *File) BeginSealed(ctx context.Context, sealer *seal.Source, key string,
 		s.reporter = f.digest("\x0f" + sealer.For)
 	}
 	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), "") + s.reporter), Anywhere: s.anywhere()}
-	err := f.withDead(ctx, func(c *Conversation, dead []string) (err error) {
+	if sealer != nil {
+		s.head.Readers = f.digest(fmt.Sprint("\x10", s.head.Command, sealer.Reporters))
+	}
+	err := f.withDead(ctx, func(c *Conversation, dead []string) error {
 		s.claim(c, dead, names, bases)
 		s.noteIdentities(c)
 		s.MayDouble = s.head.MayDouble || (c.unrepeatable || c.hasDoubts()) && s.key == ""
-		s.unlock, err = config.Lock(ctx, f.path, s.head.ID)
+		unlock, err := config.Lock(ctx, f.path, s.head.ID)
+		if err == nil {
+			s.unlock = unlock
+		}
 		return err
 	})
 	if err == nil && f.record(s.head.ID) == nil { // a reply may be waiting for one that has a record
@@ -180,6 +187,22 @@ func (s *Sending) record(c *Conversation) *record {
 func (s *Sending) SpansLoss() bool {
 	own := s.file.record(s.head.ID)
 	return own != nil && own.Losses != s.file.State.Losses
+}
+
+// Receipts returns the numbers of the send's first files, as far as an earlier run has had receipts for them that still hold.
+func (s *Sending) Receipts() (numbers []uint64) {
+	own := s.file.record(s.head.ID)
+	if own == nil || s.SpansLoss() {
+		return nil
+	}
+	for _, file := range s.files {
+		p := own.part(file.Name)
+		if p == nil || !p.Saved || p.Number == 0 || file.Identity == "" && !own.isQueued() {
+			break
+		}
+		numbers = append(numbers, p.Number)
+	}
+	return numbers
 }
 
 // HasLost reports whether a loss has named the text or the file that had that number on its receipt. The other number is zero.
