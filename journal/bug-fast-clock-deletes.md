@@ -15,7 +15,10 @@ A jump is left out until it is as old as the retention. By then all that was dat
 
 **A case that the fix missed.** The tester of the fix set the inbox's clock a day back for 35 s, and then put it right. A message with a retention of ten minutes was deleted after 4 s.
 The store dates by a clock that follows a jump back at a day an hour, and the two jumps cancelled. Now the retention watches that clock, and a jump back cancels only earlier ones: `TestCorrectingASlowClockDeletesNothingEarly`.
-Older messages are then kept longer, by 23 times as long as the clock was behind and by at most one retention. That clock is read at each sweep, so a message from the last 10 s before the correction can go up to four minutes early.
+Older messages are then kept longer, by 23 times as long as the clock was behind and by at most one retention.
+
+That clock is read at each sweep, so a message from the last 10 s before the correction still went up to four minutes early. A stamp now follows the clock back only once a sweep has seen it fall (`TestAClockThatIsBehindOnlyBetweenTwoSweepsDeletesNothingEarly`).
+The processes of a database follow it unevenly, so a jump stays in doubt 30 s longer for each other process (`TestProcessesThatFollowASlowClockUnevenlyDeleteNothingEarly`). A message from just after a jump can be that much late.
 
 **Between boots.** A machine that starts with its clock a year ahead looks like one that was off for a year, and that time was still made up at a day an hour. Now it is left out like any other jump.
 For a while it was believed if Linux called the clock synchronised, and so was the least of more than 64 jumps. [Neither is now](stored-times.md#one-wrong-time-server).

@@ -13,6 +13,8 @@ const (
 	// Changes of the machine's clock count as a jump once they add up to leastJump.
 	leastJump = 5 * time.Second
 	maxJumps  = 64
+	// sweepSpread is how much longer a process may go without a sweep, for each other that shares its database.
+	sweepSpread = 30 * time.Second
 )
 
 // Boot is a reading of a clock that nobody can set or speed up. Only readings with the same ID can be compared.
@@ -115,6 +117,21 @@ func withOneFewer(jumps []jump, retention time.Duration) []jump {
 // now returns the time by which ages are judged.
 func (a ageing) now() time.Time { return time.UnixMilli(a.Wall).Add(-a.doubted()) }
 
+// unwatched returns how far the clock has fallen back since this reading. No stamp follows it there
+// before the next, since the clock could be put right first, and no reading would then show the jump.
+func (a ageing) unwatched(boot Boot, now time.Time) time.Duration {
+	if a.Wall == 0 || boot.ID != a.Boot.ID {
+		return 0
+	}
+	return min(max(0, time.UnixMilli(a.Wall).Add(boot.Up-a.Boot.Up).Sub(now)), clockTolerance)
+}
+
+func (s *shard) watch(reading ageing) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.watched = reading
+}
+
 // doubted returns how far the clock has moved in time that may not have passed.
 func (a ageing) doubted() (doubted time.Duration) {
 	for _, j := range a.Jumps {
@@ -179,6 +196,9 @@ func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration)
 	}
 	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran
 		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli()}
+	}
+	if s.db.Shared() && s.Others != nil { // until its own next sweep, another process can date things as before a jump
+		doubtFor = max(doubtFor, doubtFor+time.Duration(s.Others())*sweepSpread)
 	}
 	return last.at(boot, t.now, doubtFor)
 }

@@ -344,6 +344,7 @@ func (s *shard) readClock(t *txn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t.earliest, t.now = s.clock.read(t.Clock, s.Now(), s.Uptime())
+	t.unwatched = s.watched.unwatched(s.boot(s.origin), t.now)
 }
 
 // expectedBy returns the keys to read as a transaction begins.

@@ -81,6 +81,7 @@ func (s *shard) lead(term uint64) {
 	}
 	if known := s.replicas.watches[s.ordinal.Index].Load(); known != nil {
 		s.sweeper.clocks.watches = *known
+		s.watch(known.retention)
 	}
 	s.replicas.Router.Serve(s.ctx, int(s.ordinal.Index), term, s)
 }

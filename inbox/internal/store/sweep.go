@@ -74,7 +74,7 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 	if s.sweeper.clocks = now; now.latest.Sub(now.earliest) >= clockTolerance {
 		clockError = now.latest.Sub(now.earliest)
 	}
-	if s.replicas != nil {
+	if s.watch(now.retention); s.replicas != nil {
 		s.shareWatches(now.watches)
 	}
 	kept := min(now.retention.now().Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())

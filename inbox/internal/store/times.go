@@ -16,7 +16,7 @@ func stampOf(at time.Time, step time.Duration) int64 {
 }
 
 // stamp returns the time to store with a message, a file or a reply.
-func (t *txn) stamp() int64 { return stampOf(t.now, t.limits.TimeStep) }
+func (t *txn) stamp() int64 { return stampOf(t.now.Add(t.unwatched), t.limits.TimeStep) }
 
 // stepStart and stepEnd are the Unix milliseconds between which a stamp was given.
 func stepStart(stamp int64) int64 { return stamp & (1<<stampTimeBits - 1) }

@@ -91,7 +91,8 @@ type txn struct {
 	// The clocks may disagree. What is saved is dated by the later, and what is
 	// deleted or refused for its age is judged by the earlier.
 	now, earliest time.Time
-	room          int64 // bytes that the disk can still take, beside what open spools are yet to write
+	unwatched     time.Duration // see ageing.unwatched
+	room          int64         // bytes that the disk can still take, beside what open spools are yet to write
 
 	// As the transaction found them.
 	headerBefore      header

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+// outlasts checks that a message which was saved just now is kept for the retention, and hardly longer.
+func (m *machine) outlasts(s *source) {
+	m.t.Helper()
+	m.run(0)
+	if m.run(m.retention - leastJump); !m.holds(s) {
+		m.t.Error("the message went early")
+	}
+	if m.run(time.Minute); m.holds(s) {
+		m.t.Error("the message is late")
+	}
+}
+
+func TestAClockThatIsBehindOnlyBetweenTwoSweepsDeletesNothingEarly(t *testing.T) {
+	m := newMachine(t, aDay)
+	m.wrongBy.Store(int64(-aDay))
+	m.passed.Add(int64(9 * time.Second))
+	s := m.newMessage(1)
+	m.wrongBy.Store(0)
+	m.outlasts(s)
+}
+
+// The second process has followed the clock less far back, so its sweep notes a jump ahead before the first dates a message.
+func TestProcessesThatFollowASlowClockUnevenlyDeleteNothingEarly(t *testing.T) {
+	shared := &server{db: newMemory()}
+	first, second := shared.newMachine(t, aDay), shared.newMachine(t, aDay)
+	pass := func(d time.Duration) {
+		first.passed.Add(int64(d))
+		second.passed.Add(int64(d))
+	}
+	first.shards[0].Others = func() int { return 1 }
+	pass(10 * time.Second)
+	second.run(0)
+	shared.wrongBy = -aDay
+	first.run(0)
+	second.run(0)
+	pass(20 * time.Second)
+	s := first.newMessage(1)
+	shared.wrongBy = 0
+	first.outlasts(s)
+}
