@@ -80,7 +80,7 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 	}
 	moves := cfg.Moved || file.Corrects(address)
 	renews, err := cfg.checkReporters(file)
-	if !moves && cfg.Inbox != "" && !file.Knows(address) {
+	if !moves && cfg.Inbox != "" && !file.Knows(address) && !cfg.invitesToNextKey(file, address) {
 		err = fmt.Errorf("%s is %w, %s", cfg.Path, ErrOtherInbox, inert.Line(file.State.Inbox.String()))
 	}
 	if err == nil && moves {
@@ -97,6 +97,12 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 		err = file.SetKey(key)
 	}
 	return file, false, err
+}
+
+// invitesToNextKey reports whether the invitation proves that the file's inbox has only changed its key. The stream takes that as it connects.
+func (cfg *ConversationConfig) invitesToNextKey(file *conversation.File, address message.Address) bool {
+	known := file.State.Inbox
+	return cfg.Invitation != nil && address.HostPort == known.HostPort && message.Succeeds(cfg.Invitation.inner.Succession, known.Key, address.Key)
 }
 
 // newKey returns nil if the file is to stay unlocked.

@@ -44,6 +44,15 @@ func (c Config) succession(key keys.ID) (chain [][]byte, _ error) {
 	return chain, nil
 }
 
+// Succession returns the certificates by which the inbox's earlier keys have handed over to its present one, newest first.
+func (c Config) Succession() ([][]byte, error) {
+	identity, _, err := c.identity()
+	if err != nil {
+		return nil, err
+	}
+	return c.succession(identity.ID())
+}
+
 func (c Config) server(identity *keys.Identity, now func() time.Time) (*message.Server, error) {
 	chain, err := c.succession(identity.ID())
 	if err != nil {

@@ -65,14 +65,17 @@ func (c *inboxDeleteCommand) deleteMessages(ctx context.Context, remote *inbox.R
 			return err
 		}
 	}
+	var failures error // one that has gone must not keep a repeat of an interrupted command from the rest
 	for _, ref := range refs {
 		if err := remote.Delete(ctx, ref); err != nil {
-			return fmt.Errorf("message %s: %w", ref, err)
+			if failures = errors.Join(failures, fmt.Errorf("message %s: %w", ref, err)); !errors.Is(err, inbox.ErrNotFound) {
+				break
+			}
 		} else if err := printLine("Deleted message %s.", ref); err != nil {
 			return err
 		}
 	}
-	return nil
+	return failures
 }
 
 // deleteStream deletes what it has counted, and so spares a message that arrives while it asks.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"lanternpost"
@@ -12,6 +13,9 @@ import (
 	"lanternpost/internal/invitation"
 	"lanternpost/internal/reporter"
 )
+
+// invitedKeys is how many of the inbox's last changes of key an invitation proves.
+const invitedKeys = 16
 
 type inboxInviteCommand struct {
 	Cards      []string `arg:"" optional:"" type:"path" help:"The card of each reporter, from 'lanternpost reporter init'."`
@@ -31,7 +35,10 @@ func (c *inboxInviteCommand) Run(parent *inboxCommand) error {
 		return err
 	} else if invited.Inbox, err = cfg.SourceAddress(); err != nil {
 		return err
+	} else if invited.Succession, err = cfg.Succession(); err != nil {
+		return err
 	}
+	invited.Succession = invited.Succession[:min(len(invited.Succession), invitedKeys)]
 	for _, path := range c.Cards {
 		card, err := reporter.LoadCard(path)
 		if err != nil {
@@ -42,10 +49,21 @@ func (c *inboxInviteCommand) Run(parent *inboxCommand) error {
 	text, fingerprint, err := invited.Encode()
 	if err != nil {
 		return err
+	} else if !mayTakeInvitation(c.Out) {
+		return fmt.Errorf("%s exists, and is not an invitation: name another file with --out", c.Out)
 	} else if err := config.WriteAtomic(c.Out, []byte(text), 0o644); err != nil {
 		return err
 	}
 	return printLine("%s\nWrote %s. Publish it once each reporter has checked it.", showInvitation(invited, fingerprint), c.Out)
+}
+
+// mayTakeInvitation reports whether nothing but an earlier invitation would be lost at a path.
+func mayTakeInvitation(path string) bool {
+	if found, err := os.Stat(path); err != nil || found.Size() == 0 {
+		return true
+	}
+	_, _, err := invitation.Read(path)
+	return err == nil
 }
 
 func (c *inboxInviteCommand) ofNetwork() (invited invitation.Invitation, _ error) {

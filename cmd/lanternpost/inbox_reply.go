@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/seal"
 )
 
 type inboxReplyCommand struct {
@@ -36,7 +37,7 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		return err
 	}
 	key := cmp.Or(c.Key, rand.Text()[:10])
-	if c.Key != "" {
+	if warnIfSealed(ctx, remote, id); c.Key != "" {
 		warnOfForgottenKeys(ctx, remote, id)
 	}
 	if text != nil {
@@ -60,6 +61,13 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		}
 	}
 	return checkLate()
+}
+
+func warnIfSealed(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) {
+	first, _ := remote.ReadStream(ctx, id, inbox.Ref{}, 1) // posting tells of any failure
+	if len(first) > 0 && (isEnvelope(first[0].Body) || first[0].Attachment != nil && first[0].Attachment.Name == seal.FileName) {
+		fmt.Fprintln(os.Stderr, "This stream's tips are sealed, so its source will not be shown this reply. Answer with `lanternpost reporter reply`.")
+	}
 }
 
 // warnOfForgottenKeys tells whoever gives a key that it may be too old for the inbox to recognise.
@@ -134,7 +142,7 @@ func (c *inboxWithdrawCommand) runOn(ctx context.Context, parent caller) error {
 		err = remote.WithdrawKeyed(ctx, id, ref.Number, c.Key)
 	}
 	if errors.Is(err, inbox.ErrNotFound) {
-		return fmt.Errorf("stream %s has no such reply: `lanternpost inbox read` shows those that it has", shortID(id))
+		return fmt.Errorf("stream %s has no such reply: `read` shows those that it has", shortID(id))
 	} else if err != nil {
 		return err
 	}

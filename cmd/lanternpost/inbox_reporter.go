@@ -59,7 +59,7 @@ func findStream(ctx context.Context, c caller, prefix string) (_ *inbox.Remote, 
 func parseRef(text string) (inbox.Ref, error) {
 	ref, err := inbox.ParseRef(text)
 	if err != nil {
-		err = fmt.Errorf("%q is not a ref, and a number alone names nothing: give the NUMBER-ID that `lanternpost inbox read` shows", text)
+		err = fmt.Errorf("%q is not a ref, and a number alone names nothing: give the NUMBER-ID that `read` shows", text)
 	}
 	return ref, err
 }
@@ -76,8 +76,10 @@ func printReply(r inbox.Reply) error {
 	return printUnlessSealed(fmt.Sprintf("%s  your reply %d, %s  ref %s", showTime(r.Time), r.Number, replyState(r), r.Ref.Short()), r.Attachment, r.Body)
 }
 
+func isEnvelope(body []byte) bool { return seal.IsSealed(body) && !utf8.Valid(body) }
+
 func printUnlessSealed(heading string, file *inbox.Attachment, body []byte) error {
-	if seal.IsSealed(body) && !utf8.Valid(body) {
+	if isEnvelope(body) {
 		return printLine("%s\n  Sealed, %s. Only a reporter can read and answer this stream.\n", heading, showSize(int64(len(body))))
 	}
 	return printEntry(heading, file, body)

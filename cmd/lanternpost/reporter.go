@@ -113,8 +113,8 @@ func (c *reporterReadCommand) Run(ctx context.Context, parent *reporterCommand) 
 	err = printStream(ctx, t.remote, t.id, t.printReply, func(m inbox.Message) error {
 		tip, err := t.Open(ctx, m)
 		switch {
-		case tip.Repeat:
-			return nil
+		case tip.Repeat: // whose ref is needed to delete the tip
+			return printLine("%s\n  The same again as ref %s.\n", headingOf(m), tip.First.Short())
 		case err == nil:
 			return printEntry(headingOf(m), tip.File, tip.Text)
 		case !errors.Is(err, seal.ErrRejected):
@@ -128,7 +128,7 @@ func (c *reporterReadCommand) Run(ctx context.Context, parent *reporterCommand) 
 func (t thread) printReply(r inbox.Reply) (err error) {
 	what := "Not yours."
 	if r.Attachment != nil {
-		what = "A file of " + showSize(r.Attachment.Size) + "."
+		what = "A file of " + showSize(r.Attachment.Size) + ", with any envelope."
 	} else if r.Body, err = t.OpenOwn(r); err == nil {
 		return printReply(r)
 	}

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,11 +37,12 @@ const (
 
 var (
 	digits = base32.StdEncoding.WithPadding(base32.NoPadding)
-	block  = regexp.MustCompile(`BEGINLANTERNPOSTINVITATION(.*?)(ENDLANTERNPOSTINVITATION|$)`)
+	// base64Lines may be a part of a saved mail.
+	base64Lines = regexp.MustCompile(`(?m)(^[A-Za-z0-9+/=]+\r?$\n?)+`)
 	// filler is what UTF-16 and a saved mail put anywhere, even within markup.
 	filler = strings.NewReplacer("\x00", "", "=\r\n", "", "=\n", "")
-	// markup is what HTML, rich text and a saved mail put between the lines.
-	markup = regexp.MustCompile(`</?[a-zA-Z][^<>]{0,500}>|<\w+\s+[\w-]+=[^<>]*>|&#?\w{1,8};|\\'\w\w|\\[a-z]+-?\d*|=[0-9A-F]{2}`)
+	// markup is what HTML, rich text, a saved mail and quoting with initials put between the lines.
+	markup = regexp.MustCompile(`</?[a-zA-Z][^<>]{0,500}>|<\w+\s+[\w-]+=[^<>]*>|&#?\w{1,8};|\\'\w\w|\\[a-z]+-?\d*|=[0-9A-F]{2}|(?m:^([ >]*[A-Za-z]{1,4}>)+)`)
 	// lookalikes are the digits that base 32 leaves out since they pass for its letters.
 	lookalikes = strings.NewReplacer("0", "O", "1", "I", "8", "B")
 
@@ -55,6 +57,8 @@ type Invitation struct {
 	Epoch       uint64              `json:"epoch,omitempty"`
 	Authorities []network.Authority `json:"authorities"`
 	Entries     []network.Entry     `json:"entries,omitempty"`
+	// Succession shows a conversation that knows an earlier key that the inbox is the same.
+	Succession [][]byte `json:"succession,omitempty"`
 }
 
 // document may gain members within a version, which a reader passes over.
@@ -127,18 +131,37 @@ func unwrap(text string) ([]byte, error) {
 	if len(text) > maxText {
 		return nil, errors.New("it is too long for an invitation")
 	}
-	found := block.FindAllStringSubmatch(essence(markup.ReplaceAllString(filler.Replace(text), "")), -1)
-	if found == nil {
+	blocks := blocksIn(text)
+	for _, part := range base64Lines.FindAllString(text, -1) {
+		decoded, _ := base64.StdEncoding.DecodeString(part) // what is no such part holds no block
+		blocks = append(blocks, blocksIn(string(decoded))...)
+	}
+	var sound [][]byte // prose can name the markers, and a mail's second copy may be garbled
+	for _, block := range blocks {
+		raw, err := digits.DecodeString(block)
+		end := max(len(raw)-checksumSize, 0)
+		if sum := sha256.Sum256(raw[:end]); err == nil && bytes.Equal(raw[end:], sum[:checksumSize]) {
+			sound = append(sound, raw[:end])
+		}
+	}
+	switch sound = slices.CompactFunc(sound, bytes.Equal); {
+	case len(blocks) == 0:
 		return nil, errors.New("it holds no invitation, which is plain text that starts with BEGIN LANTERNPOST INVITATION")
-	} else if slices.ContainsFunc(found, func(other []string) bool { return other[1] != found[0][1] }) {
+	case len(sound) == 0:
+		return nil, errDamaged
+	case len(sound) > 1:
 		return nil, errors.New("it holds several invitations: keep only one")
 	}
-	raw, err := digits.DecodeString(found[0][1])
-	end := max(len(raw)-checksumSize, 0)
-	if sum := sha256.Sum256(raw[:end]); err != nil || !bytes.Equal(raw[end:], sum[:checksumSize]) {
-		return nil, errDamaged
+	return sound[0], nil
+}
+
+// blocksIn returns the digits that follow each opening marker.
+func blocksIn(text string) []string {
+	blocks := strings.Split(essence(markup.ReplaceAllString(filler.Replace(text), "")), "BEGINLANTERNPOSTINVITATION")[1:]
+	for i, block := range blocks {
+		blocks[i], _, _ = strings.Cut(block, "ENDLANTERNPOSTINVITATION")
 	}
-	return raw[:end], nil
+	return blocks
 }
 
 // essence keeps only ASCII's letters, in upper case, and its digits.

@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/big"
 	"net"
+	"slices"
 
 	"lanternpost/internal/base/keys"
 )
@@ -86,6 +87,16 @@ func handovers(chain []*x509.Certificate, known keys.ID) (steps uint32, _ bool) 
 		}
 	}
 	return 0, false
+}
+
+// Succeeds reports whether a succession, as for ServerTLS, leads from a known key to another.
+func Succeeds(succession [][]byte, known, next keys.ID) bool {
+	chain, err := x509.ParseCertificates(slices.Concat(succession...))
+	if err != nil || len(chain) == 0 || KeyOf(chain[0]) != next {
+		return false
+	}
+	_, succeeds := handovers(chain, known)
+	return succeeds
 }
 
 // sourceTLS accepts only inbox's key or its successor. It corks the connection before the

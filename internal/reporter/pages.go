@@ -76,23 +76,25 @@ func Replies(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) (repl
 	}
 }
 
-// StreamsFor returns the streams that hold a tip for a reporter, and how many hold only other messages. Only trying the key
+// StreamsFor returns the streams that hold a tip for a reporter, or no message but a reply of theirs, and how many hold only other messages. Only trying the key
 // shows that. It goes on past a stream that cannot be read, and names that in its error.
 func StreamsFor(ctx context.Context, remote *inbox.Remote, key *seal.Key) (own []inbox.Stream, others int, _ error) {
 	streams, err := Streams(ctx, remote)
 	if err != nil {
 		return nil, 0, err
 	}
-	opens, failures := make([]bool, len(streams)), make([]error, len(streams))
+	opens, foreign, failures := make([]bool, len(streams)), make([]bool, len(streams)), make([]error, len(streams))
 	var calls errgroup.Group
 	calls.SetLimit(streamsAtOnce)
 	for i, stream := range streams {
-		if stream.Messages > 0 {
-			calls.Go(func() error {
-				opens[i], failures[i] = NewThread(remote, key, stream.ID).HasTip(ctx)
-				return ctx.Err()
-			})
-		}
+		calls.Go(func() error {
+			if thread := NewThread(remote, key, stream.ID); stream.Messages > 0 {
+				opens[i], foreign[i], failures[i] = thread.survey(ctx)
+			} else if stream.ReplyBytes > 0 {
+				opens[i], failures[i] = thread.hasOwnReply(ctx)
+			}
+			return ctx.Err()
+		})
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, 0, err
@@ -103,7 +105,7 @@ func StreamsFor(ctx context.Context, remote *inbox.Remote, key *seal.Key) (own [
 			own = append(own, stream)
 		case failures[i] != nil:
 			err = errors.Join(err, fmt.Errorf("stream %s: %w", stream.ID, failures[i]))
-		case stream.Messages > 0:
+		case foreign[i]:
 			others++
 		}
 	}

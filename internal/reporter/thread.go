@@ -2,13 +2,16 @@ package reporter
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
@@ -22,14 +25,14 @@ type Thread struct {
 	key    *seal.Key
 	stream inbox.StreamID
 
-	address seal.ReturnAddress             // from the last tip that was opened
-	read    map[[sha256.Size]byte]struct{} // the digests of those that were read to their ends
-	files   map[string]*inbox.Message      // by label, the first file that has it, or nil once that is read
+	address seal.ReturnAddress              // from the last tip that was opened
+	read    map[[sha256.Size]byte]inbox.Ref // by digest, the first of those that were read to their ends
+	files   map[string]*inbox.Message       // by label, the first file that has it, or nil once that is read
 }
 
 // NewThread sends nothing yet.
 func NewThread(remote *inbox.Remote, key *seal.Key, stream inbox.StreamID) *Thread {
-	return &Thread{remote: remote, key: key, stream: stream, read: map[[sha256.Size]byte]struct{}{}, files: map[string]*inbox.Message{}}
+	return &Thread{remote: remote, key: key, stream: stream, read: map[[sha256.Size]byte]inbox.Ref{}, files: map[string]*inbox.Message{}}
 }
 
 // Item is a text or a file's name, whose writer has signed it. Save checks a file's content.
@@ -38,6 +41,7 @@ type Item struct {
 	File *inbox.Attachment
 	// Repeat is set if the Thread has opened the same tip before.
 	Repeat bool
+	First  inbox.Ref // where it did
 }
 
 func itemOf(opened *seal.Opened, file *inbox.Attachment) (Item, error) {
@@ -63,9 +67,10 @@ func (t *Thread) Open(ctx context.Context, m inbox.Message) (item Item, _ error)
 			return nil
 		} else if first != nil {
 			t.files[label] = nil
-			_ = t.with(ctx, *first, func(first *seal.Opened) error { _, err := t.repeats(first.Label, first); return err }) // or else this one counts as new
+			_ = t.with(ctx, *first, func(earlier *seal.Opened) error { _, err := t.firstOf(first.Ref, earlier.Label, earlier); return err }) // or else this one counts as new
 		}
-		item.Repeat, err = t.repeats(opened.Label, io.MultiReader(bytes.NewReader(item.Text), opened))
+		item.First, err = t.firstOf(m.Ref, opened.Label, io.MultiReader(bytes.NewReader(item.Text), opened))
+		item.Repeat = item.First != inbox.Ref{}
 		return err
 	})
 	if err != nil {
@@ -74,17 +79,17 @@ func (t *Thread) Open(ctx context.Context, m inbox.Message) (item Item, _ error)
 	return item, nil
 }
 
-// repeats leaves aside who else can open a tip, since the reporters may have changed between two runs of a send.
-func (t *Thread) repeats(label seal.Label, content io.Reader) (bool, error) {
+// firstOf returns the ref of the tip that one repeats, if any. It leaves aside who else can open a tip, since the reporters may have changed between two runs of a send.
+func (t *Thread) firstOf(ref inbox.Ref, label seal.Label, content io.Reader) (inbox.Ref, error) {
 	sum := sha256.New()
 	fmt.Fprintf(sum, "%q %t %q ", label.Tag, label.IsFile, label.Name)
 	if _, err := io.Copy(sum, content); err != nil {
-		return false, err
+		return inbox.Ref{}, err
 	}
 	digest := [sha256.Size]byte(sum.Sum(nil))
-	_, known := t.read[digest]
-	t.read[digest] = struct{}{}
-	return known, nil
+	first := t.read[digest]
+	t.read[digest] = cmp.Or(first, ref)
+	return first, nil
 }
 
 func (t *Thread) with(ctx context.Context, m inbox.Message, use func(*seal.Opened) error) error {
@@ -108,7 +113,15 @@ func (t *Thread) with(ctx context.Context, m inbox.Message, use func(*seal.Opene
 }
 
 // Save opens a file into a folder, and returns its path. It gets a name only once all of it is checked and on disk.
-func (t *Thread) Save(ctx context.Context, ref inbox.Ref, into string) (path string, _ error) {
+func (t *Thread) Save(ctx context.Context, ref inbox.Ref, into string) (string, error) {
+	path, err := t.save(ctx, ref, into)
+	if errors.Is(err, fs.ErrExist) { // another run has been quicker, so compare
+		return t.save(ctx, ref, into)
+	}
+	return path, err
+}
+
+func (t *Thread) save(ctx context.Context, ref inbox.Ref, into string) (path string, _ error) {
 	err := t.with(ctx, inbox.Message{Ref: ref, Attachment: &inbox.Attachment{Name: seal.FileName}}, func(opened *seal.Opened) error {
 		path = filepath.Join(into, inert.FileName(ref.Short().String(), string(opened.Name)))
 		if _, err := os.Lstat(path); err != nil {
@@ -137,16 +150,32 @@ func checkSame(path string, content io.Reader) error {
 
 // HasTip reports whether the stream holds one that this reporter can open.
 func (t *Thread) HasTip(ctx context.Context) (bool, error) {
-	var unread error // which matters only if no other opens
+	own, _, err := t.survey(ctx)
+	return own, err
+}
+
+// survey looks for such a tip, and says whether it has met a message that is not one.
+func (t *Thread) survey(ctx context.Context) (own, others bool, unread error) {
 	for m, err := range Messages(ctx, t.remote, t.stream) {
 		if err == nil {
 			err = t.with(ctx, m, func(*seal.Opened) error { return nil })
 		}
 		if err == nil {
-			return true, nil
-		} else if !errors.Is(err, seal.ErrRejected) && !errors.Is(err, inbox.ErrNotFound) {
-			unread = err
+			return true, others, nil
+		} else if errors.Is(err, seal.ErrRejected) {
+			others = true
+		} else if !errors.Is(err, inbox.ErrNotFound) {
+			unread = err // which matters only if no other opens
 		}
 	}
-	return false, unread
+	return false, others, unread
+}
+
+// hasOwnReply reports whether the stream holds a text of this reporter's, or a sealed file, which may be anyone's.
+func (t *Thread) hasOwnReply(ctx context.Context) (bool, error) {
+	replies, err := Replies(ctx, t.remote, t.stream)
+	return slices.ContainsFunc(replies, func(reply inbox.Reply) bool {
+		_, err := t.OpenOwn(reply)
+		return err == nil || reply.Attachment != nil && seal.IsFileName(reply.Attachment.Name)
+	}), err
 }

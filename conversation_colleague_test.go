@@ -1,0 +1,58 @@
+package lanternpost_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/inbox"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/reporter"
+)
+
+// halting acts once, in the middle of a long answer.
+type halting struct {
+	http.ResponseWriter
+	written int
+	act     func()
+}
+
+func (h *halting) Write(p []byte) (int, error) {
+	if h.written += len(p); h.written > 512<<10 {
+		h.act()
+	}
+	return h.ResponseWriter.Write(p)
+}
+
+func TestAColleagueWhoActsAtTheSameTimeCausesNoFalseReport(t *testing.T) {
+	t.Parallel()
+	const token = "0123456789abcdef"
+	p, ctx, into := newSealedPost(t), testkit.Context(t), t.TempDir()
+	file := lanternpost.Enclosure{Path: filepath.Join(t.TempDir(), "minutes")}
+	testkit.Must(0, os.WriteFile(file.Path, make([]byte, 1<<20), 0o600))
+	testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Files: []lanternpost.Enclosure{file}}, nil))
+	id, ref, colleague := p.id(), p.held()[0].Ref, p.threadOf(bob)
+	saveFirst := sync.OnceFunc(func() {
+		testkit.Eventually(t, "the slower run to begin its file", func() bool { return len(testkit.Must(os.ReadDir(into))) > 0 })
+		testkit.Must(colleague.Save(ctx, ref, into))
+	})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {
+		if strings.HasSuffix(call.URL.Path, "/messages") {
+			testkit.Must(0, p.DeleteStream(ctx, id))
+		}
+		p.Handler(token).ServeHTTP(&halting{ResponseWriter: w, act: saveFirst}, call)
+	}))
+	defer server.Close()
+	remote := inbox.NewRemote(server.URL, token)
+	if _, err := reporter.NewThread(remote, alice, id).Save(ctx, ref, into); err != nil {
+		t.Errorf("saving a file that a colleague has just saved gave %v", err)
+	}
+	if _, others, err := reporter.StreamsFor(ctx, remote, alice); others != 0 || err != nil {
+		t.Errorf("a stream that a colleague has just cleared counts %d times as others', with %v", others, err)
+	}
+}

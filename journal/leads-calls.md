@@ -1,0 +1,15 @@
+# Leads about calls and the reporters' commands
+
+The testers, who are models, left these. Those that were bugs have files of their own.
+
+| Lead | Outcome |
+| --- | --- |
+| Repeats of dropping a consumer or adding a token undo later calls. A call gets no try at a new leader. | [Fixed](bug-failover-repeats-a-call.md). |
+| A first attempt arrives after its repeat, or other closed calls come late. | [Fixed](bug-closed-call-takes-effect.md): nobody waits for such an attempt. |
+| A backup misses writes. | [Fixed](bug-backup-misses-writes.md). |
+| The reporters' commands hide or replace things. | [Fixed](bug-reporters-commands-mislead.md). |
+| The calls for a file's spool are charged twice if they are repeated. | Not so, by reading: each finds its spool or its piece. `TestAFileThatIsBeingPostedOutlastsItsLeader` runs some of them. |
+| A batch of 4,000 replies passes a commit's 32 MiB. | Not tried. It would take 8 KiB of rows for each, and by reading a stream's record and its trails' pages have far less. |
+| A reporter cannot read a colleague's reply, or get back a file that it has sent. | Those are sealed for others. It would be a new feature. |
+| A reply that sends on a stored file gets `not_found` after a restore took the file. | The answer is true. The service must post the content. |
+| A full log refuses a new leader's first entry for good. | Not so, by reading. At most one commit of its 160 MiB is unapplied, so it can be cut without another. |
