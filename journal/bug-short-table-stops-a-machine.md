@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Pebble marks few of the errors of an opening as corruption, and any other ended the process.
 
-**Fix.** All that Pebble refuses to open counts as damage, unless the system refused it, as for a full disk or a permission. Only that replica halts.
+**Fix.** All that Pebble refuses to open counts as damage, unless the system refused it, as for a full disk or a permission. So does a Raft log that cannot be read. Only that replica halts.
 
-**Tests.** `TestWhatPebbleRefusesToOpenIsDamaged`.
+**Tests.** `TestWhatPebbleRefusesToOpenIsDamaged` and `TestALogThatOpensAndCannotBeReadIsDamaged`.
 
 **Cost.** None.

@@ -57,7 +57,7 @@ func Read(files vfs.FS, dir string) (Record, error) {
 	defer file.Close()
 	content, err := io.ReadAll(file)
 	if err != nil {
-		return Record{}, err
+		return Record{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	log, err := parse(content)
 	if err != nil {
