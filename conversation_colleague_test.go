@@ -15,7 +15,7 @@ import (
 	"lanternpost/internal/reporter"
 )
 
-// halting acts once, in the middle of a long answer.
+// halting acts once, when it has written more than sockets hold, so that its reader has begun.
 type halting struct {
 	http.ResponseWriter
 	written int
@@ -23,7 +23,7 @@ type halting struct {
 }
 
 func (h *halting) Write(p []byte) (int, error) {
-	if h.written += len(p); h.written > 512<<10 {
+	if h.written += len(p); h.written > 8<<20 {
 		h.act()
 	}
 	return h.ResponseWriter.Write(p)
@@ -37,10 +37,7 @@ func TestAColleagueWhoActsAtTheSameTimeCausesNoFalseReport(t *testing.T) {
 	testkit.Must(0, os.WriteFile(file.Path, make([]byte, 1<<20), 0o600))
 	testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Files: []lanternpost.Enclosure{file}}, nil))
 	id, ref, colleague := p.id(), p.held()[0].Ref, p.threadOf(bob)
-	saveFirst := sync.OnceFunc(func() {
-		testkit.Eventually(t, "the slower run to begin its file", func() bool { return len(testkit.Must(os.ReadDir(into))) > 0 })
-		testkit.Must(colleague.Save(ctx, ref, into))
-	})
+	saveFirst := sync.OnceFunc(func() { testkit.Must(colleague.Save(ctx, ref, into)) })
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {
 		if strings.HasSuffix(call.URL.Path, "/messages") {
 			testkit.Must(0, p.DeleteStream(ctx, id))
