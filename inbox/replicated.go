@@ -200,7 +200,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	for _, peer := range c.Peers {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}
-	own.Begun = map[int]bool{}
+	own.Begun, own.Restore = map[int]bool{}, c.unconfirmedRestore()
 	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
 		own.Begun[shard] = !c.mayBeginEmpty(shard)
 		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})

@@ -11,7 +11,10 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +24,9 @@ import (
 )
 
 const maxBackupEntry = 32 << 20
+
+// restoredFile has the origin of restored replicas, until every shard is seen to serve that.
+const restoredFile = storeDir + "/restored"
 
 var errBadBackup = errors.New("this is not a whole backup from `lanternpost inbox backup`")
 
@@ -95,13 +101,28 @@ func (d *storeDraft) restore(ctx context.Context, label backupLabel, b *backupRe
 	} else if b.name != digestEntry || !bytes.Equal(b.content, b.digest.Sum(nil)) {
 		return errBadBackup
 	}
+	if !d.isReplicated() {
+		return nil
+	}
 	// Machines with the same backup agree on the origin, and keep out any that still has the old store.
-	for shard := 0; shard < label.Shards && err == nil && d.isReplicated(); shard++ {
+	// A release that restored the tokens too took the digest's first bytes.
+	origin := binary.BigEndian.Uint64(b.content[8:])
+	for shard := 0; shard < label.Shards && err == nil; shard++ {
 		if holds[shard] {
-			err = replica.Convert(vfs.Default, d.shardDir(shard), binary.BigEndian.Uint64(b.content)+uint64(shard), d.Logger)
+			err = replica.Convert(vfs.Default, d.shardDir(shard), origin+uint64(shard), d.Logger)
 		}
 	}
-	return err
+	return errors.Join(err, d.keepLine(restoredFile, origin))
+}
+
+// unconfirmedRestore returns this machine's last, unless that has been seen to reach every shard.
+func (c Config) unconfirmedRestore() *replica.Restore {
+	word, _ := c.readWord(restoredFile) // there is seldom one
+	origin, err := strconv.ParseUint(word, 10, 64)
+	if err != nil {
+		return nil
+	}
+	return &replica.Restore{Origin: origin, Whole: func() { _ = os.Remove(filepath.Join(c.Dir, restoredFile)) }} // or else at the next start
 }
 
 // heldShards says which shards this machine has. If that depends on which peer it is, it notes so in the draft.

@@ -129,8 +129,10 @@ func (d *storeDraft) fill(shard int, write func(kv.DB) error) error {
 // partsOfStore returns the names in a store's folder that hold its data.
 func partsOfStore(dir string) ([]string, error) {
 	names, err := embedded.FilesIn(vfs.Default, dir)
-	if _, err := os.Stat(filepath.Join(dir, embedded.ReplicaFolder)); err == nil {
-		names = append(names, embedded.ReplicaFolder)
+	for _, name := range []string{embedded.ReplicaFolder, filepath.Base(restoredFile)} {
+		if exists(dir, name) {
+			names = append(names, name)
+		}
 	}
 	return append(names, shardsIn(dir)...), err
 }

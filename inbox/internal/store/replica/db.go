@@ -47,7 +47,9 @@ type tenure struct {
 
 func (g *Group) tenure() (tenure, error) {
 	v := g.view.Load()
-	if v.State == nil {
+	if g.host.isSplit() {
+		return tenure{}, errSplit
+	} else if v.State == nil {
 		return tenure{}, g.notLeader()
 	}
 	return tenure{g, v, v.State.(*state)}, nil

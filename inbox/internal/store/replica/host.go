@@ -13,6 +13,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,7 +73,8 @@ type Config struct {
 	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.
 	TokenDir string
 	// Begun has the groups that are known to have had a store. This machine begins no empty one for them.
-	Begun map[int]bool
+	Begun   map[int]bool
+	Restore *Restore // or nil
 	// Receive, if set, is given what other machines Send, to keep. It must not block.
 	Receive func(from int, channel mesh.Channel, frame []byte)
 
@@ -88,6 +90,7 @@ type Host struct {
 	linked context.Context
 
 	handedOver sync.Once
+	splitAt    atomic.Pointer[time.Time]
 	surveys    sync.Map // a channel for the answer, by the question's number
 }
 
@@ -133,8 +136,13 @@ func Start(c Config) (*Host, error) {
 		meshEnded <- err
 	}()
 	go h.tick(ctx)
+	var watching sync.WaitGroup
+	if c.Restore != nil {
+		watching.Go(func() { h.watchRestore(ctx, c.Restore) })
+	}
 	h.close = sync.OnceValue(func() error {
 		cancel()
+		watching.Wait()
 		return errors.Join(<-meshEnded, h.stopGroups())
 	})
 	return h, nil

@@ -33,6 +33,7 @@ type Status struct {
 	Leader   int
 	Term     uint64
 	Replicas [3]Replica
+	Origin   uint64
 	LogBytes int
 	Torn     bool // this replica is empty, and the other two hold different stores
 	// Problems are the worst first. There is at least one if there is no leader.
@@ -65,7 +66,7 @@ func (g *Group) publish() {
 func (g *Group) Status() Status {
 	seen := g.status.Load()
 	v := g.view.Load()
-	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, LogBytes: seen.LogBytes, Torn: seen.Torn}
+	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, Origin: seen.Origin, LogBytes: seen.LogBytes, Torn: seen.Torn}
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}

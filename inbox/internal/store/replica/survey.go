@@ -16,10 +16,11 @@ const surveyTime = time.Second
 
 var surveyChannel = mesh.Channel{Number: FreeChannels - 1}
 
-// survey is a question, or with Groups one machine's answer.
+// survey is a question, or with Groups one machine's answer, or with Split a call to stop serving.
 type survey struct {
 	Number uint64
 	Groups map[int]Status
+	Split  bool `json:",omitzero"`
 }
 
 // Statuses returns those of the groups that this machine holds, by their numbers.
@@ -40,8 +41,10 @@ func (h *Host) receiveSurvey(from int, frame []byte) {
 	var s survey
 	if json.Unmarshal(frame, &s) != nil {
 		return
+	} else if s.Split {
+		h.noteSplit()
 	} else if s.Groups == nil {
-		h.sendSurvey(from, survey{s.Number, h.Statuses()})
+		h.sendSurvey(from, survey{Number: s.Number, Groups: h.Statuses()})
 	} else if answer, asked := h.surveys.LoadAndDelete(s.Number); asked {
 		answer.(chan map[int]Status) <- s.Groups
 	}
@@ -66,8 +69,8 @@ func (h *Host) statusesOf(ctx context.Context, machine int) map[int]Status {
 	}
 }
 
-// Survey returns every group's status, as all the machines that answer within a second see it. It needs no leader.
-func (h *Host) Survey(ctx context.Context) []Status {
+// askAll returns the statuses of each machine that answers within a second.
+func (h *Host) askAll(ctx context.Context) []map[int]Status {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	answers := make([]map[int]Status, len(h.config.Machines))
@@ -76,9 +79,16 @@ func (h *Host) Survey(ctx context.Context) []Status {
 		asking.Go(func() { answers[machine] = h.statusesOf(ctx, machine) })
 	}
 	asking.Wait()
-	all := make([]Status, len(h.groups))
+	return answers
+}
+
+// Survey returns every group's status, as all the machines that answer see it. It needs no leader.
+func (h *Host) Survey(ctx context.Context) []Status {
+	answers, all := h.askAll(ctx), make([]Status, len(h.groups))
 	for group := range all {
-		all[group] = h.combine(group, answers)
+		if all[group] = h.combine(group, answers); h.isSplit() { // other remedies would mislead
+			all[group].Leader, all[group].Problems = -1, []Problem{splitProblem}
+		}
 	}
 	return all
 }

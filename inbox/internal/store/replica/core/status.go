@@ -35,6 +35,7 @@ type Status struct {
 	Members  [3]Member // by ID, from 1
 	Commit   uint64    // the last entry that any is known to have committed
 	Earlier  uint64    // the last that this replica had committed a second or two ago
+	Origin   uint64
 	LogBytes int
 	Stuck    bool // the state does not answer
 	Torn     bool // it is empty, and its peers hold different stores
@@ -63,7 +64,7 @@ func (r *Replica) phase() Phase {
 // Status returns what the replica knows now.
 func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
-	s.Torn, s.Lost = r.torn(), r.lacksStore() && r.recovered() && r.view.Leader == 0
+	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), r.lacksStore() && r.recovered() && r.view.Leader == 0
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
 		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}

@@ -1,0 +1,16 @@
+# A restore that left machines out took back only some shards
+
+Status: fixed
+
+**Found by** the model that wrote the restore of replicas. The manual admitted it.
+
+**Cause.** Each shard goes on with the store that two of its replicas hold. On more than three machines that was the restored store for some, and the old one for others. Finishing the restore then lost what those had confirmed meanwhile.
+
+**Fix.** A restored machine asks all the others twice a second, until it has seen every shard serve its restore. While some do and others serve another store, it has every machine refuse, and `status` says why.
+Counting foreign replicas would not do, since two that share no shard are harmless.
+
+Machines that were left out know nothing until a restored one reaches them. Until then, or if they prevail in every shard, the restore has simply not happened yet.
+
+**Test.** `TestNoShardServesWhileARestoreHasReachedOnlySome`.
+
+**Cost.** No shard serves until the operator has finished such a restore.
