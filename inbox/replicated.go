@@ -102,6 +102,10 @@ func (c Config) foundPeers() ([]byte, error) {
 	return fmt.Appendf(nil, peersTemplate, quote(c.Peers), c.Shards), err
 }
 
+func (c Config) peersKey() (*keys.Identity, error) {
+	return keys.Load(filepath.Join(c.Dir, peersKeyFile))
+}
+
 // possiblePeers returns the places in the list that this process may have, by its settings and its disk.
 func (c Config) possiblePeers() (places []int, _ error) {
 	path := filepath.Join(c.Dir, peerFile)
@@ -174,7 +178,7 @@ func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ 
 // startReplicas starts this machine's, and completes the settings that depend on which machine that is.
 func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	var none engine
-	key, err := keys.Load(filepath.Join(c.Dir, peersKeyFile))
+	key, err := c.peersKey()
 	if err != nil {
 		return none, fmt.Errorf("copy %s from another of the inbox's machines: %w", peersKeyFile, err)
 	} else if err := c.setOutgrownAside(); err != nil {
@@ -200,7 +204,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	for _, peer := range c.Peers {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}
-	own.Begun, own.Restore = map[int]bool{}, c.unconfirmedRestore()
+	own.Begun, own.Restore, own.SharedKey = map[int]bool{}, c.unconfirmedRestore(), c.peersKey
 	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
 		own.Begun[shard] = !c.mayBeginEmpty(shard)
 		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})

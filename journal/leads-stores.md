@@ -9,7 +9,7 @@ The testers, all models, left these suspicions. This page says what became of ea
 | Two restored machines may call each other foreign, if only one met the third's first disk. | True, as `TestRestoredReplicasAgreeThoughOnlyOneMetTheThirdsFirstDisk` showed. Each peer marked an empty place as filled by itself. The empty replica now takes the founder that either knows, and marks its place only if neither knows one. |
 | After a copied `peer`, replicas did not become current even once all had restarted. | Not traced. The copy [no longer takes part](bug-copied-peer.md), and one rerun ended with all current. |
 | `grow` does not check that its machine is among the peers, so three others would begin an empty store. | True. Behind NAT it cannot check, so [the others wait](bug-growing-again-serves-an-old-store.md) for the grown store. |
-| A new `peers.key` cannot be taken one machine at a time. | True by reading. The manual says to stop them all, and to make a new backup. |
+| A new `peers.key` cannot be taken one machine at a time. | True, and [mended](bug-new-peers-key-hangs-the-restart.md). The manual also asks for a new backup. |
 | `restore` sets a shard that is a link aside as a link, and cannot move one that is a disk. | True of a link. It now refuses both before it changes anything, and `TestARestoreTakesNoShardOffItsDisk` holds that for a link. |
 | `restore` in the folder `.` hides the old store. | True by reading, for the library alone. The name no longer begins with a dot. |
 | A copied `own_address` sends sources to the wrong machine. | True by reading, and nothing is lost. The manual's steps and `restore` leave it out. |

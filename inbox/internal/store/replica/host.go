@@ -75,6 +75,8 @@ type Config struct {
 	// Begun has the groups that are known to have had a store. This machine begins no empty one for them.
 	Begun   map[int]bool
 	Restore *Restore // or nil
+	// SharedKey is as in mesh.Config.
+	SharedKey func() (*keys.Identity, error)
 	// Receive, if set, is given what other machines Send, to keep. It must not block.
 	Receive func(from int, channel mesh.Channel, frame []byte)
 
@@ -104,7 +106,7 @@ func Start(c Config) (*Host, error) {
 	if err == nil {
 		warnings := rate.Sometimes{Interval: time.Minute}
 		h.mesh, err = mesh.New(mesh.Config{
-			Machines: c.Machines, Self: c.Self, Identity: c.Identity, Listener: c.Listener, Claimed: c.Claimed,
+			Machines: c.Machines, Self: c.Self, Identity: c.Identity, Listener: c.Listener, Claimed: c.Claimed, SharedKey: c.SharedKey,
 			Terms: terms, Needs: func(int) bool { return true }, Receive: h.receive,
 			OnWrongKey: func() {
 				warnings.Do(func() { c.Logger.Warn("a machine on the peers' port has another peers.key", "remedy", shareKey) })

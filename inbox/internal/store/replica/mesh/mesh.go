@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +19,6 @@ import (
 
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/message"
 )
 
 const (
@@ -65,6 +63,8 @@ type Config struct {
 	Self     int
 	Identity *keys.Identity
 	Listener net.Listener
+	// SharedKey, if set, reads the key that all the machines have. When that changes, new connections use it.
+	SharedKey func() (*keys.Identity, error)
 	// Claimed says that the listener does not show which machine this is, as behind NAT. Run then fails with ErrTaken if it is another.
 	Claimed bool
 	// Terms must be the same on two machines for them to talk.
@@ -86,10 +86,10 @@ type hello struct {
 // Mesh is safe for concurrent use.
 type Mesh struct {
 	Config
-	tls        *tls.Config
-	peers      []peer
-	ownCall    [32]byte                  // random terms, by which it knows a call from itself
-	strangerAt atomic.Pointer[time.Time] // when one last called
+	credentials atomic.Pointer[credentials]
+	peers       []peer
+	ownCall     [32]byte                  // random terms, by which it knows a call from itself
+	strangerAt  atomic.Pointer[time.Time] // when one last called
 }
 
 type peer struct {
@@ -105,34 +105,22 @@ func New(c Config) (*Mesh, error) {
 	} else if c.Machines[c.Self].Key != c.Identity.ID() {
 		return nil, errors.New("this machine's key is not the one that is listed for it")
 	}
-	config, err := message.ServerTLS(c.Identity)
-	if err != nil {
-		return nil, err
-	}
-	// The listed keys stand in for a certificate chain.
-	config.NextProtos, config.ClientAuth, config.InsecureSkipVerify = []string{protocol}, tls.RequireAnyClientCert, true
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		key := keyOf(state)
-		if state.NegotiatedProtocol != protocol || !slices.ContainsFunc(c.Machines, func(m Machine) bool { return m.Key == key }) {
-			return ErrWrongKey
-		}
-		return nil
-	}
-	m := &Mesh{Config: c, tls: config, peers: make([]peer, len(c.Machines))}
+	m, listed := &Mesh{Config: c, peers: make([]peer, len(c.Machines))}, make([]keys.ID, len(c.Machines))
 	rand.Read(m.ownCall[:])
 	for i := range m.peers {
-		m.peers[i].trouble = ErrNoCall
+		m.peers[i].trouble, listed[i] = ErrNoCall, c.Machines[i].Key
 	}
-	return m, nil
+	return m, m.useKeys(c.Identity, listed)
 }
-
-func keyOf(state tls.ConnectionState) keys.ID { return message.KeyOf(state.PeerCertificates[0]) }
 
 // Run keeps the links up until ctx ends, and then closes the listener.
 func (m *Mesh) Run(ctx context.Context) error {
 	running, ctx := errgroup.WithContext(ctx)
 	seats := accept.Seats{Max: 2*len(m.Machines) + strangerSeats, OnFull: func() {}}
 	running.Go(func() error { return seats.Serve(ctx, m.Listener, m.answer) })
+	if m.SharedKey != nil {
+		running.Go(func() error { return m.followSharedKey(ctx) })
+	}
 	running.Go(func() error {
 		if m.Claimed {
 			if err := m.checkClaim(ctx); err != nil {
@@ -177,7 +165,7 @@ func (m *Mesh) call(ctx context.Context, mine hello, use func(connection)) error
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 	_ = raw.SetDeadline(time.Now().Add(openTimeout))
-	conn := tls.Client(raw, m.tls)
+	conn := tls.Client(raw, m.credentials.Load().tls)
 	var theirs hello
 	if err := binary.Write(conn, binary.BigEndian, mine); err != nil {
 		return err
@@ -192,7 +180,7 @@ func (m *Mesh) call(ctx context.Context, mine hello, use func(connection)) error
 
 func (m *Mesh) answer(raw net.Conn) {
 	_ = raw.SetDeadline(time.Now().Add(openTimeout))
-	conn := accept.TLS(raw, m.tls)
+	conn := accept.TLS(raw, m.credentials.Load().tls)
 	var theirs hello
 	if err := binary.Read(conn, binary.BigEndian, &theirs); err != nil {
 		if errors.Is(err, ErrWrongKey) || refusesOurKey(err) {
@@ -224,7 +212,7 @@ func refusesOurKey(err error) bool {
 func (m *Mesh) helloTo(machine int) hello { return hello{uint16(m.Self), uint16(machine), m.Terms} }
 
 func (m *Mesh) check(machine int, theirs hello, state tls.ConnectionState) error {
-	if keyOf(state) != m.Machines[machine].Key {
+	if keyOf(state) != m.credentials.Load().listed[machine] {
 		return ErrWrongKey
 	} else if theirs.Terms != m.Terms || int(theirs.To) != m.Self {
 		return ErrDiffers
