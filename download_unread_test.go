@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"lanternpost"
 	"lanternpost/internal/lab/testkit"
@@ -29,5 +30,17 @@ func TestAWrongCopyThatIsOpenOnlyForWritingDoesNotPassForTheFile(t *testing.T) {
 	withdrawFirst(t, stream)
 	if err := stream.Download(ctx, file, zerosToWriteTo(t, file.Size), nil); !errors.Is(err, lanternpost.ErrRemoved) {
 		t.Errorf("once the file was taken and deleted, another destination gave %v", err)
+	}
+}
+
+func TestADownloadWritesAgainTheEndOfACopyThatMayBeUnsynced(t *testing.T) {
+	t.Parallel()
+	content, path, longAgo := testkit.Random(1000), filepath.Join(t.TempDir(), "a.pdf"), time.Unix(1e9, 0)
+	stream, file := offer(t, content)
+	withdrawFirst(t, stream)
+	testkit.Must(0, errors.Join(os.WriteFile(path, content, 0o600), os.Chtimes(path, longAgo, longAgo)))
+	testkit.Must(0, stream.DownloadFile(testkit.Context(t), file, path, nil))
+	if !bytes.Equal(testkit.Must(os.ReadFile(path)), content) || testkit.Must(os.Stat(path)).ModTime().Equal(longAgo) {
+		t.Error("it has changed, or was not written again")
 	}
 }

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A download that accepts an earlier run's copy first writes its last MiB again. Only `ErrRemoved` means that a file is deleted.
 
-**Tests.** `TestAPartWhoseLastSyncFailedIsWrittenAgain` and `TestAFileThatVanishesOnceItIsWholeIsNotCalledDeleted`.
+**Tests.** `TestAPartWhoseLastSyncFailedIsWrittenAgain`, `TestADownloadWritesAgainTheEndOfACopyThatMayBeUnsynced` and `TestAFileThatVanishesOnceItIsWholeIsNotCalledDeleted`.
 
 **Cost.** That write.

@@ -1,0 +1,13 @@
+# Leads about how a source receives replies
+
+The testers, who are models, left these without a script.
+
+| Lead | Outcome |
+| --- | --- |
+| A failed handler leaves its file confirmed, and a deletion of the stream then erases it. Such a file comes as withdrawn, or after a loss not at all. | [Fixed](bug-file-taken-before-its-handler.md). A file that the service withdraws before it is handled still comes as withdrawn, with its path. |
+| A former reporter's replies are called forged, and its files received. | [Fixed](bug-withheld-reply-called-received.md). |
+| A sealed reply that is posted again after a restore is withheld. | [Fixed](bug-sealed-repost-arrives-twice.md). |
+| `Receive` fails with "the stream is closed" after a restore. | Not reproduced. Its likely cause is [gone](bug-unshown-file-dropped.md). |
+| To send a stored file on again gets `not_found` if a restore took the original. | By reading, that answer is true. |
+| A file that an earlier release downloaded stays untaken after a restore, or comes as new. | By reading, its state [lists no downloads](bug-old-deletion-called-taken.md). `replies --all --into` confirms it. |
+| `replies` shows about 40 replies a second on a busy machine. | Not measured. |
