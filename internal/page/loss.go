@@ -72,11 +72,8 @@ func (s *session) tellLoss(told *lanternpost.Loss) error {
 	defer s.looking.Unlock()
 	if err := s.lookAtFile(); err != nil {
 		return err
-	} else if err := s.board.showLoss(told, s.file.State.Losses); err != nil {
-		return err
 	}
-	s.losses = s.file.State.Losses + 1
-	return nil
+	return s.board.showLoss(told, s.file.State.Losses)
 }
 
 func (b *board) showLoss(told *lanternpost.Loss, earlier uint32) error {

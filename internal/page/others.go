@@ -87,15 +87,23 @@ func (s *session) checkReporters() error {
 	return errors.New("another program has given this conversation new reporters: copy your message, and start again with the new invitation")
 }
 
-// lookAtFile reloads s.file, and needs s.looking. If another program was told of a loss, only that one knows which letters are gone.
+// lookAtFile reloads s.file, and needs s.looking. It takes in the losses that any program has passed, of which the file describes the latest.
 func (s *session) lookAtFile() error {
 	if err := s.file.Reload(); err != nil || s.file.State.Losses <= s.losses {
 		return err
 	}
+	messages, files, known := s.file.GoneSince(s.losses)
+	passed, outbox := &loss{Messages: goneOf(messages), Files: goneOf(files)}, s.file.Queued()
 	s.losses = s.file.State.Losses
 	s.board.set(func(v *view) {
 		for i := range v.Entries {
-			if e := &v.Entries[i]; e.Status == statusSaved && !s.file.HasSaved(e.Letter) {
+			switch e := &v.Entries[i]; {
+			case slices.Contains(outbox, e.Letter): // its receipts may be from either side of the loss
+				v.requeue(e)
+			case e.Status != statusSaved || s.file.HasSaved(e.Letter):
+			case known:
+				v.mark(e, passed.statusOf(*e))
+			default:
 				v.mark(e, statusUnsure)
 			}
 		}

@@ -46,6 +46,7 @@ func TestALossThatACommandWasToldEndsSaved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n, lost := begun(t, alice), textLetter("lost")
+			n.call(200, "POST /api/letters", textLetter("kept"))
 			restore := n.backUp()
 			testkit.Must(0, n.server.receiving.suspend(func() error { // so that the command comes first
 				n.call(200, "POST /api/letters", lost)
@@ -55,14 +56,14 @@ func TestALossThatACommandWasToldEndsSaved(t *testing.T) {
 				return other.Receive(t.Context(), lanternpost.ReceiveOptions{}, nil)
 			}))
 			if !repeated {
-				n.awaitStatuses("unsure")
+				n.awaitStatuses("saved", "lost")
 				return
 			}
 			testkit.Must(0, n.inbox.Close())
 			n.call(202, "POST /api/letters?wait=false", lost)
 			n.startInbox(n.dir)
-			n.awaitStatuses("saved")
-			n.expectTips(alice, "lost")
+			n.awaitStatuses("saved", "saved")
+			n.expectTips(alice, "kept", "lost")
 		})
 	}
 }
