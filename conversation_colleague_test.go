@@ -34,10 +34,11 @@ func TestAColleagueWhoActsAtTheSameTimeCausesNoFalseReport(t *testing.T) {
 	const token = "0123456789abcdef"
 	p, ctx, into := newSealedPost(t), testkit.Context(t), t.TempDir()
 	file := lanternpost.Enclosure{Path: filepath.Join(t.TempDir(), "minutes")}
-	testkit.Must(0, os.WriteFile(file.Path, make([]byte, 1<<20), 0o600))
+	testkit.Must(0, os.WriteFile(file.Path, make([]byte, 9<<20), 0o600))
 	testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Files: []lanternpost.Enclosure{file}}, nil))
-	id, ref, colleague := p.id(), p.held()[0].Ref, p.threadOf(bob)
-	saveFirst := sync.OnceFunc(func() { testkit.Must(colleague.Save(ctx, ref, into)) })
+	id, ref := p.id(), p.held()[0].Ref
+	colleagues := testkit.Must(p.threadOf(bob).Save(ctx, ref, t.TempDir()))
+	saveFirst := sync.OnceFunc(func() { testkit.Must(0, os.Rename(colleagues, filepath.Join(into, filepath.Base(colleagues)))) })
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {
 		if strings.HasSuffix(call.URL.Path, "/messages") {
 			testkit.Must(0, p.DeleteStream(ctx, id))

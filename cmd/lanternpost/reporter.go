@@ -114,7 +114,7 @@ func (c *reporterReadCommand) Run(ctx context.Context, parent *reporterCommand) 
 		tip, err := t.Open(ctx, m)
 		switch {
 		case tip.Repeat: // whose ref is needed to delete the tip
-			return printLine("%s\n  The same again as ref %s.\n", headingOf(m), tip.First.Short())
+			return printLine("%s\n  The same again as %s.\n", headingOf(m), tip.First.Short())
 		case err == nil:
 			return printEntry(headingOf(m), tip.File, tip.Text)
 		case !errors.Is(err, seal.ErrRejected):

@@ -38,7 +38,7 @@ func TestAReportersCommandsTellTheTruthAndLoseNothing(t *testing.T) {
 	n.run("", "reporter", "reply", stream, "thanks")
 	step("every copy of a tip can be deleted", func(n newsroom) {
 		n.run("", send...)
-		refs := n.run(`ref (\S+)\n +\| a tip.*ref (\S+)\n  The same again as ref (\S+)\.`, "reporter", "read", stream)
+		refs := n.run(`ref (\S+)\n +\| a tip.*ref (\S+)\n  The same again as (\S+)\.`, "reporter", "read", stream)
 		n.run("Deleted", "reporter", "delete", "--message", refs[3])
 		n.fails("Deleted message "+refs[2], "reporter", "delete", "--message", refs[1], "--message", refs[2])
 	})
