@@ -13,3 +13,4 @@ The testers, who are models, left these. Those that were bugs have files of thei
 | A reporter cannot read a colleague's reply, or get back a file that it has sent. | Those are sealed for others. It would be a new feature. |
 | A reply that sends on a stored file gets `not_found` after a restore took the file. | The answer is true. The service must post the content. |
 | A full log refuses a new leader's first entry for good. | Not so, by reading. At most one commit of its 160 MiB is unapplied, so it can be cut without another. |
+| One failed measurement of free space halts a replica. | [Fixed](bug-measurement-halts-replica.md). |

@@ -15,6 +15,9 @@ import (
 // UnknownFree stands for the space of a replica that has not yet reported any.
 const UnknownFree = math.MaxInt64
 
+// maxFailedMeasures of the free space in a row halt a replica. Until then the last figure stands.
+const maxFailedMeasures = 20
+
 // applier hands committed entries to the state. That is done in jobs, so that a database which pauses stops no heartbeat.
 type applier struct {
 	state           *heldState
@@ -22,6 +25,7 @@ type applier struct {
 	jobs, movedAt   int // how many are unfinished, and since when none has ended
 	free            int64
 	measuring       bool
+	failedMeasures  int
 }
 
 // inOrder runs work in a job. The replica halts if that fails, and otherwise calls then.
@@ -106,10 +110,17 @@ func (r *Replica) measureFree() {
 	}
 	r.measuring = true
 	var free int64
-	r.inOrder(func() (err error) {
-		free, err = r.state.Free()
-		return err
-	}, func() { r.free, r.measuring = free, false })
+	var failure error
+	r.inOrder(func() error {
+		free, failure = r.state.Free()
+		return nil
+	}, func() {
+		if r.measuring = false; failure == nil {
+			r.free, r.failedMeasures = free, 0
+		} else if r.failedMeasures++; r.failedMeasures == maxFailedMeasures {
+			r.halt(fmt.Errorf("measuring the disk's free space: %w", failure))
+		}
+	})
 }
 
 // heldState is a state, and what has been found out about it.

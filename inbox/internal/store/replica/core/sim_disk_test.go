@@ -149,6 +149,8 @@ func (f *file) torn(dice *rand.Rand) []byte {
 
 // memory is a State. What it overwrites stays as residue until it is reclaimed.
 type memory struct {
+	failedMeasures int // how many of the next calls of Free fail
+
 	disk         *disk
 	rows, synced map[string][]byte
 	unsynced     [][]kv.Pair
@@ -201,7 +203,13 @@ func (m *memory) Reclaim() error {
 	return errors.Join(m.Sync(), m.disk.do(func() { m.residue = nil }))
 }
 
-func (m *memory) Free() (int64, error) { return 1<<30 - m.taken, nil }
+func (m *memory) Free() (int64, error) {
+	if m.failedMeasures > 0 {
+		m.failedMeasures--
+		return 0, errors.New("the disk does not say")
+	}
+	return 1<<30 - m.taken, nil
+}
 
 func (m *memory) digest(mark Mark) (sum uint64) {
 	for key, value := range m.rows {
