@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lanternpost"
+	"lanternpost/internal/conversation"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -52,5 +53,15 @@ func TestNothingLeavesForAKeyThatIsDroppedMeanwhile(t *testing.T) {
 			p.cfg.OnProgress = func(lanternpost.Progress) { drop() }
 			deliver(p, p.onDisk("", 20_000_000), "20000000 20000000")
 		})
+	}
+}
+
+func TestAnInvitationWithADroppedKeyIsCalledOld(t *testing.T) {
+	t.Parallel()
+	p := newSealedPost(t)
+	p.open()
+	p.dropAlice()
+	if _, err := p.client.OpenConversation(p.cfg); !errors.Is(err, lanternpost.ErrOtherReporters) || !errors.Is(err, conversation.ErrFormerReporters) {
+		t.Error(err)
 	}
 }

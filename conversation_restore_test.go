@@ -84,3 +84,21 @@ func TestALossSaysWhatTheOutboxSendsAgain(t *testing.T) {
 		t.Errorf("another program learns of %v", messages)
 	}
 }
+
+func TestALossDoesNotNameAgainWhatWasToldBefore(t *testing.T) {
+	t.Parallel()
+	p, ctx := newPost(t), testkit.Context(t)
+	send := func(text string) { testkit.Must(0, p.open().Send(ctx, letter("", text), nil)) }
+	toStart := p.restorer()
+	send("one")
+	toOne := p.restorer()
+	send("two")
+	toOne()
+	send("three")
+	toStart()
+	p.cfg.OnLoss = tellUser
+	loss, told := errors.AsType[*lanternpost.Loss](meetLoss(ctx, p.open()))
+	if !told || !loss.SomeMayRemain || !strings.Contains(loss.Error(), "messages 1, 3") {
+		t.Errorf("it was told: %v", loss)
+	}
+}

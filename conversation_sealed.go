@@ -42,6 +42,8 @@ func (cfg *ConversationConfig) checkReporters(file *conversation.File) (changed 
 		return false, fmt.Errorf("%s was begun without sealing: start a new conversation for this invitation", cfg.Path)
 	case invited == nil:
 		return false, fmt.Errorf("%s is sealed, and this invitation names no reporters", cfg.Path)
+	case !cfg.NewReporters && file.HasDropped(invited):
+		return false, fmt.Errorf("%w%.0w", conversation.ErrFormerReporters, ErrOtherReporters)
 	case !cfg.NewReporters:
 		return false, ErrOtherReporters
 	}

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Package `mobile` passed on only the stream's loss, which counts files from the stream's end. After an earlier loss, that is not the end of the source's numbers.
 
-**Fix.** A phone's loss has the runs of numbers that are gone, those to send again, and those in doubt. A conversation's loss counts as "the last" only what is last by the source's numbers, and its words name any other file and any doubt.
+**Fix.** A phone's loss has the runs of numbers that are gone, those to send again, and those in doubt. A conversation's loss counts as "the last" only what is last by the source's numbers, and its words name any other file and any doubt. A range of lost messages says so if it spans some that were told before.
 
-**Test.** `TestAPhoneIsToldWhichFileIsLost`.
+**Test.** `TestAPhoneIsToldWhichFileIsLost` and `TestALossDoesNotNameAgainWhatWasToldBefore`.
 
 **Cost.** None.

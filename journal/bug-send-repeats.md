@@ -1,6 +1,8 @@
 # A repeated `send` can deliver twice
 
-Status: what remains is a limit, since no process can erase its record and exit in one step. Under `send --key`, a repeat keeps its `id`.
+Status: open
+
+[What remains](#what-remains) has no fix without a key, and `TestKnownBugSendRepeats` shows it. Under `send --key`, a repeat keeps its `id`.
 
 **Found by** the project's own measurement (K5), the manual (K6, the script sources/k6), and the script clients/load.
 
@@ -37,6 +39,11 @@ The second run of a command that was warned is now warned too (`TestEveryRunThat
 The cost is a line of warning from each `send`, for the rest of such a conversation. [Hints](#the-warning-goes-to-every-send) would end that, at too high a price.
 
 **Test.** `TestASendThatIsKilledAfterItSaidSavedDeliversOnce` shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.
+
+## From an old copy of the outbox
+
+The tester of a source under disk faults, a model, backed up a device with a letter in its outbox. Another message and then the letter were delivered, and the backup was put back. The text arrived again, under the same `id`.
+That copy finds its place taken, and cannot ask whether a later one holds its text. A fix needs the inbox to drop a repeated key, and so to keep each message's `id` beyond its deletion. It has not been tried. `TestKnownBugSendRepeatsFromAnOldOutbox` shows it.
 
 ## Found after the fix
 

@@ -73,7 +73,7 @@ func (g given) adviceFor(err error, answered bool, again string) string {
 	case errors.As(err, new(*lanternpost.Loss)):
 		return "If you need what is gone to arrive, send it again in the way that is given above. The conversation itself goes on, but this command stopped short. " + then
 	case errors.Is(err, message.ErrForgotten):
-		return "An earlier run has probably delivered this text. The same command would now send it as a new message"
+		return "It can no longer be checked whether an earlier run has delivered this text. The same command would now send it as a new message"
 	case errors.Is(err, lanternpost.ErrInboxLost):
 		return "The conversation itself goes on, once the inbox has settled on one copy of its store. " + then
 	case errors.Is(err, lanternpost.ErrDamaged):

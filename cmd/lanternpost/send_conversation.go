@@ -13,6 +13,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/conversation"
 )
 
 type conversationFlag struct {
@@ -152,6 +153,8 @@ func (s *source) open(cfg lanternpost.ConversationConfig) (err error) {
 // adviseOnOpening adds what to do if a conversation does not go with the address or the invitation, which may be nil.
 func adviseOnOpening(err error, invitation *lanternpost.Invitation) error {
 	switch {
+	case errors.Is(err, conversation.ErrFormerReporters):
+		return fmt.Errorf("%w. That key may be stolen, so use the invitation that the reporters publish today. Only if that one's fingerprint is %s, add --new-reporters", err, invitation.Fingerprint())
 	case errors.Is(err, lanternpost.ErrOtherReporters):
 		return fmt.Errorf("%w. Its fingerprint is %s. Only if the reporters themselves have published that, add --new-reporters", err, invitation.Fingerprint())
 	case errors.Is(err, lanternpost.ErrOtherInbox) && invitation != nil:

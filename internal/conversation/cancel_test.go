@@ -3,11 +3,13 @@ package conversation
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/seal"
 )
@@ -68,5 +70,16 @@ func TestASealedLetterThatIsQueuedAgainHasNewUploads(t *testing.T) {
 	}
 	if first, second := upload(), upload(); first == second {
 		t.Error("both copies have one resume key")
+	}
+}
+
+func TestASendLeavesNoEnvelopeOfAForgottenConversation(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "conversation.toml")
+	file := testkit.Must(CreateFor(seal.Cards{testkit.Must(seal.NewKey("alice")).Card()}, path, newState(), nil))
+	sending := testkit.Must(file.BeginSealed(t.Context(), file.Sealer(), "", []byte("tip"), nil))
+	testkit.Must(0, os.Remove(path)) // as if it had been erased just before the envelope was written
+	sending.Close()
+	if notes := testkit.Must(config.Notes(path)); notes != nil {
+		t.Errorf("%v is left", notes)
 	}
 }

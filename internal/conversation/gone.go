@@ -68,8 +68,11 @@ func NameRuns(thing string, all ...Run) string {
 // Error adds to the stream's words what only the conversation knows.
 func (l *Loss) Error() string {
 	text := l.LossError.Error()
+	if len(l.GoneMessages.Runs) > 1 {
+		text += "; that takes " + NameRuns("message", l.GoneMessages.Runs...)
+	}
 	if l.GoneFiles.Count() > l.Files {
-		text += "; it lacks " + NameRuns("file", l.GoneFiles.Runs...)
+		text += "; that takes " + NameRuns("file", l.GoneFiles.Runs...)
 	}
 	if l.DoubtsOthers() {
 		text += "; what was sent with another copy of the conversation, or had no receipt, may be gone"

@@ -2,6 +2,7 @@ package conversation
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -17,7 +18,14 @@ var (
 	errSentFormerKey = fmt.Errorf("the letter was stopped, since it is %w", ErrFormerKey)
 	// ErrFormerKey is why a letter must not leave. That key may be lost, or a thief's.
 	ErrFormerKey = fmt.Errorf("sealed for a reporter's key that the conversation has given up%.0w", ErrUnreadable)
+	// ErrFormerReporters means that an invitation would take the conversation back to such a key.
+	ErrFormerReporters = errors.New("the invitation has a reporter's key that this conversation has given up, so it is probably an old one")
 )
+
+// HasDropped reports whether the conversation once had one of those keys, and has it no longer.
+func (c *Conversation) HasDropped(cards seal.Cards) bool {
+	return slices.ContainsFunc(cards, func(card seal.Card) bool { return slices.Contains(c.formerReporters, card) })
+}
 
 func (c *Conversation) hasGivenUp(readers seal.Cards) bool {
 	return slices.ContainsFunc(readers, func(card seal.Card) bool { return !slices.Contains(c.Reporters, card) })

@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -213,6 +215,9 @@ func (s *Sending) HasLost(text, file uint64) bool {
 
 // Close lets a later command repeat this one, unless it has finished.
 func (s *Sending) Close() {
+	if _, err := os.Stat(s.file.path); errors.Is(err, fs.ErrNotExist) { // it may have been erased before they were written
+		_ = s.dropEnvelopes() // the send has failed already
+	}
 	for _, envelope := range s.envelopes {
 		_ = envelope.Close() // it was only read
 	}

@@ -1,0 +1,18 @@
+# A source is warned of a double or a loss that has not happened
+
+Status: open
+
+**Found by** the design, and by the testers of the source's commands and of disk faults, both models.
+
+**How it shows.** Neither case hides a loss or a double.
+
+- Once a reply has closed the record of an interrupted `send`, every later `send` of that conversation says that something may arrive twice. So does every one after a power cut that comes within seconds of a `send` that succeeded.
+- A restore brings back a message that an earlier one had taken. If a third takes it again, the source hears that what another copy has sent cannot be checked.
+
+**Cause.** The first is deliberate. Whatever lets a command tell a new text from the interrupted one lets the holder of the file test guesses at it, and [a narrower warning](bug-send-repeats.md#the-warning-goes-to-every-send) was built and undone for that reason. A blank note that a power cut brings back looks just like that of a `send` which was killed at its exit. To sync its removal would lengthen the time in which a kill delivers twice untold.
+
+In the second, the state has dropped that message from its list, and the inbox's tally then counts one that the state has no receipt for. A fix would keep the lost items, and ask about them too. It has not been tried.
+
+**What is mended.** A receipt that never came [no longer casts doubt](bug-needless-doubt.md) on files that the store holds. The conversation's file keeps what the latest loss has taken, so a program that shares it need not call all its letters unsure.
+
+**Test.** `TestKnownBugNeedlessWarnings`.

@@ -1,0 +1,30 @@
+# Leads about how a source sends and hears of losses
+
+The testers, all models, left these without a script. "Read" means that only the code was looked at.
+
+| Lead | Outcome |
+| --- | --- |
+| `Send` returns nil after a loss of its first parts. | [Fixed](bug-send-succeeds-without-its-text.md). |
+| A letter of which a part is saved is called refused. | [Fixed](bug-saved-letter-is-called-refused.md). |
+| `Queue` fails with its letter queued. | [Fixed](bug-failed-queue-sends-its-letter.md). |
+| A keyed `Send` gives two equal files one resume key. | [Fixed](bug-keyed-files-arrive-twice.md). |
+| A sealed letter runs out of resume keys. | [Fixed](bug-sealed-letter-runs-out-of-uploads.md). |
+| A repeat gives new numbers to files beyond the last 256. | [Fixed](bug-saved-file-repeats-behind-others.md). |
+| A blank passphrase locks the commands out. | [Fixed](bug-passphrase-cannot-be-typed.md). |
+| A phone gets a loss with nothing set. | [Fixed](bug-phone-is-told-of-the-wrong-file.md). |
+| A text in UTF-16 arrives as escapes. | [Fixed](bug-utf16-is-shown-as-escapes.md). |
+| The same `send` beside a living one is not warned. | [It is now](bug-send-beside-itself-doubles-untold.md). |
+| An old invitation leads back to a stolen key. | [The advice is fixed](bug-old-invitation-leads-to-a-dropped-key.md). |
+| A `send` whose conversation is forgotten blames its sealed copy, or leaves that behind. | [Fixed](bug-send-outlives-forget.md). |
+| A kill in `Erase` leaves an outbox without its copies. | The file now goes first. No test holds that order. |
+| `Flush` fails if it cannot remove a saved letter's copy, and so blames the next letter. | It now goes on, and the next `Queue` tells of the copy. No test holds that. After an error of `OnSaved`, a saved letter may be first in the outbox, and the next `Flush` delivers it once. |
+| An old copy says that an earlier run has "probably delivered" a text that never left. | It now says that this cannot be checked. |
+| An old copy's outbox delivers a text again. | [Open](bug-send-repeats.md#from-an-old-copy-of-the-outbox). |
+| Many losses have needless doubt after restores that cross. | [Open](bug-needless-warnings.md). |
+| A file is called lost while the inbox has one of that name. | A random run of 1,036 commands across 12 restores had two. Both were second copies from a warned repeat, and the checker goes by name. |
+| `NewReporters` changes a sealed letter's ID, so it is queued again. | Read, and kept. The new reporter gets it, and the others know the repeat by its labels. |
+| `Queue` takes a keyed letter for saved although a restore has taken it. | Read, and kept. It works offline, and the next connection tells of the loss. |
+| A file is sent as version 1, 2 and 1 again in repeats of one command, and version 2 looks final. | Read, and kept. The reporter has both, and the third is by design a repeat of the first. |
+| `send --to FIRST-ADDRESS` is refused after an early release has followed a new key. | Read, and kept. That release stored no former address, so it cannot be told from another inbox's. |
+| An old copy gives a new file a number that the newer copy has used. | Not tried. |
+| A restore stops the `send` of an upgraded source with doubt about another copy. | Not tried. |
