@@ -15,6 +15,7 @@ import (
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
+	"golang.org/x/sync/semaphore"
 
 	"lanternpost/inbox/internal/store"
 )
@@ -135,14 +136,14 @@ func (in *Inbox) Handler(token string) http.Handler {
 			return nil, errBareCursor
 		}
 		stream, after, limit := r.stream("stream"), r.message("after"), r.limit()
-		return in.withPage(r, func(ctx context.Context) (any, error) { return in.ReadStream(ctx, stream, after, limit) })
+		return in.withPage(r, ShardOf(stream, in.shards), func(ctx context.Context) (any, error) { return in.ReadStream(ctx, stream, after, limit) })
 	})
 	route("GET /v1/streams/{stream}/replies", func(r *request) (any, error) {
 		if r.unread.Has("key") {
 			return in.serveKeyedReply(r)
 		}
 		stream, after, limit := r.stream("stream"), r.refOrNumber("after").Number, r.limit()
-		return in.withPage(r, func(ctx context.Context) (any, error) { return in.Replies(ctx, stream, after, limit) })
+		return in.withPage(r, ShardOf(stream, in.shards), func(ctx context.Context) (any, error) { return in.Replies(ctx, stream, after, limit) })
 	})
 	route("POST /v1/streams/{stream}/replies", in.serveReply)
 	route("POST /v1/streams/{stream}/files", in.serveFile)
@@ -191,20 +192,27 @@ func (in *Inbox) Handler(token string) http.Handler {
 	})
 }
 
-// withPage makes a call once there is memory for its page.
-func (in *Inbox) withPage(r *request, call func(context.Context) (any, error)) (any, error) {
-	return r.unlessBad(func(ctx context.Context) (any, error) {
-		if err := r.pages.reserve(ctx, in.transit, pageMemory); err != nil {
-			return nil, err
-		}
-		return call(ctx)
-	})
+// withPage makes a call on a shard once there is memory for its page.
+func (in *Inbox) withPage(r *request, shard int, call func(context.Context) (any, error)) (any, error) {
+	return r.unlessBad(func(context.Context) (any, error) { return withMemory(in, r, shard, pageMemory, call) })
+}
+
+func withMemory[Page any](in *Inbox, r *request, shard int, size int64, call func(context.Context) (Page, error)) (none Page, _ error) {
+	release, err := in.shares.take(r.Context(), shard, size)
+	if err != nil {
+		return none, err
+	}
+	defer release()
+	if err := r.pages.reserve(r.Context(), in.transit, size); err != nil {
+		return none, err
+	}
+	return call(r.Context())
 }
 
 // withBody reads a request's body, of at most limit bytes, once there is memory for it.
-func (in *Inbox) withBody(r *request, limit int64, call func(context.Context, []byte) (any, error)) (any, error) {
+func (r *request) withBody(pool *semaphore.Weighted, limit int64, call func(context.Context, []byte) (any, error)) (any, error) {
 	return r.unlessBad(func(ctx context.Context) (any, error) {
-		release, err := borrowFor(ctx, in.transit.posted, r.ContentLength, postedBytes)
+		release, err := borrowFor(ctx, pool, r.ContentLength, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -222,7 +230,7 @@ func (in *Inbox) withBody(r *request, limit int64, call func(context.Context, []
 
 func (in *Inbox) serveReply(r *request) (any, error) {
 	reply := r.outgoing()
-	return in.withBody(r, MaxMessageSize, func(ctx context.Context, body []byte) (any, error) {
+	return r.withBody(in.transit.posted, MaxMessageSize, func(ctx context.Context, body []byte) (any, error) {
 		reply.Body = body
 		ref, err := in.Post(ctx, reply)
 		return sentAs(ref), err
@@ -231,7 +239,7 @@ func (in *Inbox) serveReply(r *request) (any, error) {
 
 func (in *Inbox) serveKeyedReply(r *request) (any, error) {
 	stream, key := r.stream("stream"), r.value("key")
-	return in.withPage(r, func(ctx context.Context) (any, error) {
+	return in.withPage(r, ShardOf(stream, in.shards), func(ctx context.Context) (any, error) {
 		reply, err := in.KeyedReply(ctx, stream, key)
 		return []Reply{reply}, err
 	})
@@ -257,7 +265,7 @@ func (in *Inbox) serveFile(r *request) (any, error) {
 }
 
 func (in *Inbox) serveReplyAll(r *request) (any, error) {
-	return in.withBody(r, maxBatchBytes, func(ctx context.Context, body []byte) (any, error) {
+	return r.withBody(in.transit.posted, maxBatchBytes, func(ctx context.Context, body []byte) (any, error) {
 		replies, err := parseBatch(body)
 		if err != nil {
 			return nil, err

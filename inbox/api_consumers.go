@@ -42,15 +42,14 @@ func parseStep(body []byte) (Step, error) {
 // serveNext holds no memory of a request or a page while it waits.
 func (in *Inbox) serveNext(r *request) (any, error) {
 	name := r.value("name")
-	step, err := in.withBody(r, maxStepBytes, func(_ context.Context, body []byte) (any, error) { return parseStep(body) })
+	step, err := r.withBody(in.transit.steps, maxStepBytes, func(_ context.Context, body []byte) (any, error) { return parseStep(body) })
 	if err != nil {
 		return nil, err
 	}
 	within := func(memory int64, step Step) ([]Message, error) {
-		if err := r.pages.reserve(r.Context(), in.transit, memory); err != nil {
-			return nil, err
-		}
-		messages, err := in.nextNow(r.Context(), name, step, memory < pageMemory)
+		messages, err := withMemory(in, r, step.Shard, memory, func(ctx context.Context) ([]Message, error) {
+			return in.nextNow(ctx, name, step, memory < pageMemory)
+		})
 		if len(messages) == 0 {
 			r.pages.keep(0)
 		}

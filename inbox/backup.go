@@ -166,7 +166,7 @@ func (r *Remote) backupPage(ctx context.Context, shard int, id int64, number int
 
 func (in *Inbox) serveBackup(r *request) (any, error) {
 	id, shard, number := r.number("id"), int(min(r.number("shard"), store.MaxShards+1)), r.number("page")
-	return in.withPage(r, func(ctx context.Context) (any, error) {
+	return in.withPage(r, shard, func(ctx context.Context) (any, error) {
 		page, err := using(ctx, in, func(ctx context.Context) ([]byte, error) { return in.store.Backup(ctx, shard-1, id, number) })
 		if number == 0 {
 			err = in.logged(ctx, "began to back up a shard", err)

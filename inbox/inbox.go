@@ -61,6 +61,8 @@ type Inbox struct {
 	metDamage atomic.Bool                          // in a piece of a reply
 	listeners listeners
 	rechecks  rechecks
+	shares    pageShares
+	shards    int
 
 	mu       sync.Mutex
 	sessions map[StreamID][]*session
@@ -137,6 +139,8 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		transit:  newTransit(c.budget().transit),
 		seats:    newSeats(c.allowedConnections()),
 		peers:    newPeers(c.place(), on.shards()),
+		shares:   c.pageShares(on.shards()),
+		shards:   on.shards(),
 		moveTo:   []byte(c.MoveTo),
 		revoked:  filepath.Join(c.Dir, revokedFile),
 		sessions: map[StreamID][]*session{},

@@ -77,14 +77,14 @@ func (c Config) defaultMemory() Size {
 type transit struct {
 	chatIn, longIn, bulkIn, chatOut, bulkOut *semaphore.Weighted
 	// These wait for the service too, within a deadline.
-	posted, files, pages *semaphore.Weighted
+	posted, files, steps, pages *semaphore.Weighted
 }
 
 func newTransit(size int64) transit {
 	eighths := func(n int64) *semaphore.Weighted { return semaphore.NewWeighted(n * size / 8) }
 	return transit{
 		eighths(2), eighths(1), eighths(3), eighths(1), eighths(2),
-		semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(pagesBeside(size)),
+		semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(4 * maxStepBytes), semaphore.NewWeighted(pagesBeside(size)),
 	}
 }
 
@@ -96,6 +96,26 @@ func borrowFor(ctx context.Context, pool *semaphore.Weighted, length, most int64
 		length = most
 	}
 	return func() { pool.Release(length) }, pool.Acquire(ctx, length)
+}
+
+// pageShares keep the calls that wait for one silent shard from taking all the memory for pages. The
+// first is for those that ask every shard. There are none unless a shard can fail alone.
+type pageShares []*semaphore.Weighted
+
+func (c Config) pageShares(shards int) (shares pageShares) {
+	const mostParts = 4
+	for i := 0; i <= shards && shards > 1 && !c.isAlone(); i++ {
+		shares = append(shares, semaphore.NewWeighted(max(pageMemory, pagesBeside(c.budget().transit)/int64(min(1+shards, mostParts)))))
+	}
+	return shares
+}
+
+// take waits until a shard, counted from 1, may have more.
+func (shares pageShares) take(ctx context.Context, shard int, size int64) (release func(), _ error) {
+	if shard >= len(shares) {
+		return func() {}, nil
+	}
+	return borrowFor(ctx, shares[shard], size, size)
 }
 
 // pageLoan is memory that a call of the API holds for its answer.

@@ -37,20 +37,26 @@ func (in *Inbox) RevokeToken(ctx context.Context, name string) error {
 }
 
 // Tokens returns the named tokens, oldest first.
-func (in *Inbox) Tokens(ctx context.Context) (valid []Token, _ error) {
+func (in *Inbox) Tokens(ctx context.Context) ([]Token, error) {
+	valid, _, err := in.siftTokens(ctx) // a store that takes no writes must not shut the others out
+	return valid, err
+}
+
+// siftTokens revokes again those that a restore has brought back.
+func (in *Inbox) siftTokens(ctx context.Context) (valid []Token, undropped, _ error) {
 	revoked, err := in.readRevoked()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	stored, err := using(ctx, in, in.store.Tokens)
 	for _, token := range stored {
 		if !revoked.has(token.Digest) {
 			valid = append(valid, token)
-		} else if err := in.dropToken(ctx, token); err != nil {
-			return nil, err
+		} else {
+			undropped = errors.Join(undropped, in.dropToken(ctx, token))
 		}
 	}
-	return valid, err
+	return valid, undropped, err
 }
 
 func (in *Inbox) dropToken(ctx context.Context, token Token) error {
@@ -110,8 +116,8 @@ func (in *Inbox) keepRevocations() {
 }
 
 func (in *Inbox) shareRevocations() error {
-	if _, err := in.Tokens(in.ctx); err != nil {
-		return err
+	if _, undropped, err := in.siftTokens(in.ctx); err != nil || undropped != nil {
+		return errors.Join(err, undropped)
 	}
 	digests, err := using(in.ctx, in, in.store.Revoked)
 	if err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"lanternpost/internal/base/kv"
 )
@@ -28,6 +29,14 @@ func (s *shard) rowsToBackUp(ctx context.Context, from key) ([]kv.Pair, error) {
 	return rows, err
 }
 
+// whyLeftOut reads a piece again, to tell a failure that may pass from a piece that is wrong or gone.
+func (s *shard) whyLeftOut(ctx context.Context, k key) error {
+	if piece, err := s.need(ctx, k); len(piece) > 0 || errors.Is(err, kv.ErrReadFailed) {
+		return fmt.Errorf("%w (%w)", kv.ErrDamaged, kv.ErrReadFailed)
+	}
+	return kv.ErrDamaged
+}
+
 // nameLeftOut adds to an encoded page what holds the pieces that it leaves out.
 func (s *shard) nameLeftOut(ctx context.Context, encoded []byte) ([]byte, error) {
 	page, err := ParseBackupPage(encoded)
@@ -35,7 +44,7 @@ func (s *shard) nameLeftOut(ctx context.Context, encoded []byte) ([]byte, error)
 	for _, row := range page.Writes {
 		if row.Key[0] == tablePiece && isLeftOut(row.Value) && BodyID(row.Key[1:]) != last {
 			last = BodyID(row.Key[1:])
-			page.LeftOut = append(page.LeftOut, s.nameHolder(ctx, last, kv.ErrDamaged).Error())
+			page.LeftOut = append(page.LeftOut, s.nameHolder(ctx, last, s.whyLeftOut(ctx, row.Key)).Error())
 		}
 	}
 	if page.LeftOut == nil {

@@ -147,11 +147,16 @@ func (e *entryCall) answer(c *codec)  { e.entry.fields(c) }
 
 type spoilCall struct {
 	plainCall
-	entry Entry
+	entry   Entry
+	mayPass bool
 }
 
-func (p *spoilCall) on(ctx context.Context, s *shard) error { return s.lose(ctx, p.entry) }
-func (p *spoilCall) request(c *codec)                       { p.entry.fields(c) }
+func (p *spoilCall) on(ctx context.Context, s *shard) error { return s.lose(ctx, p.entry, p.mayPass) }
+
+func (p *spoilCall) request(c *codec) {
+	p.entry.fields(c)
+	c.flags(&p.mayPass)
+}
 
 type pieceCall struct {
 	body  BodyID

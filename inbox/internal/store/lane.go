@@ -149,6 +149,7 @@ func (l *lane) commitLoop() {
 			return
 		}
 		began, bytes := time.Now(), 0
+		var reads []*operation
 		aroundDamage(group, func(part []*operation) error {
 			l.turn <- struct{}{}
 			if len(part) < len(group) {
@@ -157,17 +158,33 @@ func (l *lane) commitLoop() {
 			return l.commit(group, &pipeline)
 		}, func(part []*operation, err error) {
 			for _, op := range part {
-				bytes += op.bytes
-				op.done <- err
+				if bytes += op.bytes; op.looks && len(part) > 1 && errors.Is(err, kv.ErrFull) {
+					reads = append(reads, op)
+				} else {
+					op.done <- err
+				}
 			}
 		})
-		if pipeline.pass(); l.db.Shared() && bytes < groupBytes/4 {
+		pipeline.pass()
+		if l.commitApart(reads); l.db.Shared() && bytes < groupBytes/4 {
 			all, sources := l.rests(len(group))
 			time.Sleep(all - time.Since(began))
 			sourcesAt = began.Add(sources)
 		} else if l.replicas != nil && len(group) > 2 && bytes < groupBytes/4 {
 			time.Sleep(l.replicas.Router.Pace() - time.Since(began)) // answers leave no more often, and each commit costs packets and three syncs
 		}
+	}
+}
+
+// commitApart runs the reads of a group again, after its writes have found the disk full.
+func (l *lane) commitApart(reads []*operation) {
+	if len(reads) == 0 {
+		return
+	}
+	l.turn <- struct{}{}
+	err := l.commit(reads, nil)
+	for _, op := range reads {
+		op.done <- err
 	}
 }
 

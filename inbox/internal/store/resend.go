@@ -141,9 +141,10 @@ func (s *shard) spoil(ctx context.Context, e Entry) error {
 	})
 }
 
-// lose is spoil, where no repeat is at hand. A lone store has no other copy to hope for, so it tells the source at once.
-func (s *shard) lose(ctx context.Context, e Entry) error {
-	if err := s.spoil(ctx, e); err != nil || s.replicas != nil {
+// lose is spoil, where no repeat is at hand. A lone store has no other copy to hope for, so it tells the source at once,
+// unless the failure may pass.
+func (s *shard) lose(ctx context.Context, e Entry, mayPass bool) error {
+	if err := s.spoil(ctx, e); err != nil || mayPass || s.replicas != nil {
 		return err
 	}
 	return s.update(ctx, e.Stream, operation{harmless: true}, func(t *txn, stream *stream) error {
@@ -168,9 +169,9 @@ func (s *shard) acquit(ctx context.Context, e Entry) error {
 	})
 }
 
-// reread acquits a file that another replica may have spoilt, if this one can read it.
+// reread acquits a file that another replica or a passing failure has spoilt, if it can be read now.
 func (s *shard) reread(ctx context.Context, entry entryRecord, place Place) error {
-	if !entry.Spoilt || s.replicas == nil {
+	if !entry.Spoilt || entry.GivenUp {
 		return nil
 	}
 	e := entry.at(place)

@@ -55,6 +55,9 @@ var ErrDamaged = errors.New("part of the store is damaged")
 // ErrNoSoundReplica comes with the ErrDamaged of a replica whose peers are damaged too, so that none will take over.
 var ErrNoSoundReplica = errors.New("every replica is damaged, but perhaps in different parts: first try again with the shard's leader stopped")
 
+// ErrReadFailed comes with ErrDamaged if the disk has returned nothing, which unlike wrong bytes may pass.
+var ErrReadFailed = errors.New("another try may succeed")
+
 // DamageError is the ErrDamaged of a scan.
 type DamageError struct {
 	// Only is the key of the piece that stopped it, if no other row was passed over.

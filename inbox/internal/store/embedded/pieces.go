@@ -139,7 +139,7 @@ func (d *database) readPiece(pointer pieceRow) ([]byte, error) {
 	case errors.Is(err, io.EOF) || err == nil && crc32.Checksum(value, castagnoli) != pointer.sum:
 		return nil, fmt.Errorf("%w: a piece in %s is not what was saved", kv.ErrDamaged, d.disk.pieces.path)
 	case err != nil:
-		return nil, asDamage(err)
+		return nil, fmt.Errorf("%w (%w)", asDamage(err), kv.ErrReadFailed)
 	}
 	return append(value, pointer.rest...), nil
 }

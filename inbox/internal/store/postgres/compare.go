@@ -138,6 +138,19 @@ func (l *lineage) settle(ctx context.Context, t terms) error {
 	}
 }
 
+// syncWatch is how often the standbys are asked for their settings, which can change with no sign on the primary.
+const syncWatch = 10 * time.Second
+
+// checkSyncing has the next commit wait for a comparison, if a standby has turned fsync off.
+func (l *lineage) checkSyncing(ctx context.Context) {
+	if chosen := l.finder.chosen.Load(); chosen != nil {
+		primary, _ := l.lastComparison()
+		if slices.ContainsFunc(askOthers(ctx, l.finder.config, l.finder.config.ConnectTimeout, []string{nameOf(chosen.way)}, primary), other.confirmsUnsynced) {
+			l.compareAgain()
+		}
+	}
+}
+
 // await says which hosts stand in the way of a run, or else returns those that remain excused.
 // Before its verdict, each must share the primary's history. Afterwards, none that may not must be able to confirm a commit.
 func await(others []other, judged bool, excused []string, connected int) (gone []string, _ error) {
@@ -149,6 +162,8 @@ func await(others []other, judged bool, excused []string, connected int) (gone [
 		}
 		isExcused := slices.Contains(excused, o.name) && !o.informed
 		switch {
+		case o.confirmsUnsynced():
+			reasons = append(reasons, o.name+" runs with fsync off, so a power cut would lose what it has confirmed; turn that on, or stop that standby")
 		case o.agrees():
 		case o.stuck() && (isExcused || !judged || !anyReplays):
 			reasons = append(reasons, o.name+" receives the primary's log but does not replay it; if that lasts, the primary may be on older files, "+

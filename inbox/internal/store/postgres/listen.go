@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"encoding/base64"
+	"sync"
 	"time"
 
 	"lanternpost/inbox/internal/pause"
@@ -22,6 +23,13 @@ const (
 )
 
 func (d *DB) Listen(ctx context.Context, heard func([]byte)) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() {
+		for !d.alone && pause.For(ctx, syncWatch) {
+			d.lineage.checkSyncing(ctx)
+		}
+	})
 	for ctx.Err() == nil {
 		d.listen(ctx, heard)
 		pause.For(ctx, listenPause)

@@ -21,7 +21,7 @@ const (
 	askReplay = `select upper(lpad(to_hex(greatest(timeline_id, min_recovery_end_timeline)), 8, '0')),
 			(greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint, (pg_last_wal_replay_lsn() - '0/0')::bigint,
 			pg_snapshot_xmax(pg_current_snapshot())::text::bigint, pg_last_wal_receive_lsn() is not null, exists (select from pg_stat_wal_receiver),
-			pg_is_wal_replay_paused() or current_setting('recovery_min_apply_delay') <> '0'
+			pg_is_wal_replay_paused() or current_setting('recovery_min_apply_delay') <> '0', not current_setting('fsync')::bool
 		from pg_control_checkpoint(), pg_control_recovery()`
 
 	// A standby is watched for replayLooks pauses, until it is seen to replay.
@@ -41,6 +41,7 @@ type replay struct {
 	next           int64 // no transaction with this ID or a later one has ended
 	streams        bool  // it has read all of its own log, which it does first after a start
 	receives       bool
+	unsynced       bool // it runs with fsync off
 	restrained     bool // by its operator
 	replays        bool // it has caught up with the primary, or moved on, which it cannot in the log of another history
 }
@@ -59,6 +60,9 @@ type other struct {
 	informed bool  // it holds the verdict on this run, so it is of its history
 	replay
 }
+
+// confirmsUnsynced tells whether the host may confirm a commit that a power cut would take from it.
+func (o other) confirmsUnsynced() bool { return o.unsynced && o.receives }
 
 // why says what keeps the host from being compared.
 func (o other) why() string {
@@ -115,7 +119,7 @@ func (o *other) ask(ctx context.Context, h host, config *pgx.ConnConfig, primary
 	o.informed = err == nil && held.Verdict.Run == primary.run
 	for look := range replayLooks {
 		var now replay
-		err := conn.QueryRow(ctx, askReplay).Scan(&now.timeline, &now.held, &now.replayed, &now.next, &now.streams, &now.receives, &now.restrained)
+		err := conn.QueryRow(ctx, askReplay).Scan(&now.timeline, &now.held, &now.replayed, &now.next, &now.streams, &now.receives, &now.restrained, &now.unsynced)
 		if err != nil && look == 0 {
 			return noAnswer(err)
 		} else if err != nil {

@@ -274,6 +274,9 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		if err != nil && (makesUp || len(changes.News) > 0 && !full) {
 			w.newsLost.Store(true)
 		}
+		if hasCode(err, diskFull) && !now.loaded.IsZero() { // only the news has found no room
+			err = nil
+		}
 		switch {
 		case full:
 			return fmt.Errorf("%w: %w", kv.ErrFull, err)
