@@ -91,6 +91,9 @@ func (l *line) isNews(reply arrival) bool {
 
 func noteContents(c *conversation.Conversation, shown []arrival) {
 	for _, reply := range shown {
+		if reply.spoilt {
+			c.NoteSpoilt(reply.held)
+		}
 		if reply.signed.Opened != nil {
 			c.NoteSigned(conversation.Numbered{Print: reply.signed.Print, Number: reply.as.Number})
 			c.NoteOpened(conversation.Numbered{Print: reply.print, Number: reply.as.Number})

@@ -52,7 +52,8 @@ type ReceiveOptions struct {
 // Receive gives each new reply to handle, in order, and returns when none is left. A reply counts as received, and the service may delete it, only
 // once handle has returned nil. So store it there, under its Number. The conversation itself keeps no reply. Two calls at once may both be given the same one.
 //
-// It goes on past a file that the inbox has spoilt, and returns [ErrDamaged] in the end. A spoilt text holds up the replies behind it.
+// It goes on past a file that the inbox has spoilt, and returns [ErrDamaged] in the end. Each later call with Into tries
+// that file again, and once it is saved gives its reply again, as Seen. A spoilt text holds up the replies behind it.
 func (c *Conversation) Receive(ctx context.Context, options ReceiveOptions, handle func(Received) error) error {
 	return c.call(ctx, func(ctx context.Context, s source) error {
 		err := c.endSavedSends()
@@ -79,7 +80,8 @@ type reader struct {
 	numbers  *conversation.Reading
 	signed   map[message.Print]uint64 // the numbers of the reporters' replies that were shown in this batch, or so far for All
 	shownNew bool
-	damaged  error // names the files that it has gone on without
+	retried  map[message.Hash]bool // during retrySpoilt, the replies whose files have not failed again
+	damaged  error                 // names the files that it has gone on without
 }
 
 func (r *reader) show(reply *arrival) error {
@@ -107,6 +109,8 @@ func (r *reader) read(ctx context.Context) error {
 			return err
 		}
 		r.All = false
+	} else if err := r.retrySpoilt(ctx, began); err != nil {
+		return err
 	}
 	askAgain := began.Losses > 0 // Waiting may then count too few
 	for waiting > 0 || r.Follow || r.Wait && !r.shownNew {
@@ -228,6 +232,20 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 	}))
 }
 
+// retrySpoilt is showAgain for only the files that the inbox once could not read.
+func (r *reader) retrySpoilt(ctx context.Context, state message.State) error {
+	spoilt := r.file.Spoilt()
+	if len(spoilt) == 0 || r.Into == "" {
+		return nil
+	}
+	r.All, r.retried = true, spoilt
+	defer func() { r.All, r.retried = false, nil }()
+	if err := r.showAgain(ctx, state); err != nil {
+		return err
+	}
+	return r.file.Update(func(c *conversation.Conversation) { c.ForgetSpoilt(r.retried) })
+}
+
 // shownBefore numbers those of the replies that state has had, and drops the others. given gathers
 // the numbers of those that the inbox holds, since a sealed reply may be there twice.
 func (r *reader) shownBefore(state message.State, replies []arrival, given map[uint64]bool) []arrival {
@@ -244,7 +262,9 @@ func (r *reader) shownBefore(state message.State, replies []arrival, given map[u
 			given[reply.as.Number] = true
 		}
 	}
-	return slices.DeleteFunc(replies, func(reply arrival) bool { return !reply.seen })
+	return slices.DeleteFunc(replies, func(reply arrival) bool {
+		return !reply.seen || r.retried != nil && (!r.retried[reply.id()] || r.file.HasDownloaded(reply.id()))
+	})
 }
 
 // arrival is a reply on its way to the handler.
@@ -257,6 +277,7 @@ type arrival struct {
 	state         message.State         // the stream's, just after it
 	as            conversation.Numbered // how the source knows it
 	seen          bool                  // it has been shown before
+	spoilt        bool                  // the inbox could not read its file
 	paths         []string              // at which its file may be saved
 	confirms      bool                  // once it is handled, the inbox is to hear that the source has its content
 
@@ -339,7 +360,11 @@ func (r *reader) showBatch(ctx context.Context, l *line, replies []arrival, show
 		reply := &replies[i]
 		move := func(ctx context.Context) error { return r.save(ctx, l, reply, sealed) }
 		jobs = append(jobs, job{reply.held.Size > smallFile, move, func(err error) error {
-			if errors.Is(err, ErrDamaged) {
+			if reply.spoilt = errors.Is(err, ErrDamaged); reply.spoilt && r.retried != nil { // as the caller knows
+				delete(r.retried, reply.id())
+				shown++
+				return nil
+			} else if reply.spoilt {
 				r.damaged, err = errors.Join(r.damaged, fmt.Errorf("reply %d was not saved: %w", reply.as.Number, err)), nil
 			}
 			if err == nil {

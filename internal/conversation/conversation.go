@@ -30,6 +30,7 @@ type Conversation struct {
 	// downloads has the replies whose files were saved and handled, and unconfirmed those of which the inbox has yet to hear that.
 	downloads   numbering
 	unconfirmed []Confirmation
+	spoilt      []Confirmation // files whose replies were handled without them, since the inbox could not read them
 	// series has the numbers of the replies that an earlier version showed after a loss.
 	series []message.OldSeries
 	// These have digests of the addresses and the keys from which the inbox has handed over, oldest first.

@@ -19,9 +19,31 @@ type Confirmation struct {
 // NoteDownloaded records that a handler has had a reply's file, which the inbox may now be told.
 func (c *Conversation) NoteDownloaded(file Confirmation) {
 	c.downloads.take(replyPrint(file.Reply.Hash, false), maxReplies)
-	if !slices.Contains(c.unconfirmed, file) {
-		c.unconfirmed = append(c.unconfirmed[max(0, len(c.unconfirmed)+1-maxUnconfirmed):], file)
+	c.unconfirmed = withFile(c.unconfirmed, file)
+}
+
+func withFile(files []Confirmation, file Confirmation) []Confirmation {
+	if slices.Contains(files, file) {
+		return files
 	}
+	return append(files[max(0, len(files)+1-maxUnconfirmed):], file)
+}
+
+// NoteSpoilt records a file that is worth another try, since the inbox may yet read or mend it.
+func (c *Conversation) NoteSpoilt(file Confirmation) { c.spoilt = withFile(c.spoilt, file) }
+
+// Spoilt returns the IDs of those files' replies.
+func (c *Conversation) Spoilt() map[message.Hash]bool {
+	ids := map[message.Hash]bool{}
+	for _, file := range c.spoilt {
+		ids[file.Reply.Hash] = true
+	}
+	return ids
+}
+
+// ForgetSpoilt is for those that have been saved since, or have gone.
+func (c *Conversation) ForgetSpoilt(ids map[message.Hash]bool) {
+	c.spoilt = slices.DeleteFunc(c.spoilt, func(file Confirmation) bool { return ids[file.Reply.Hash] })
 }
 
 // HasDownloaded reports whether one has.

@@ -31,6 +31,7 @@ type document struct {
 	Files        *savedNumbering     `toml:"files,omitempty"`
 	Downloads    *savedNumbering     `toml:"downloads,omitempty"`
 	Unconfirmed  string              `toml:"unconfirmed,omitempty"`
+	Spoilt       string              `toml:"spoilt,omitempty"`
 	LatestLoss   *savedLoss          `toml:"latest_loss,omitempty"`
 	Cancels      *savedNumbering     `toml:"cancels,omitempty"`
 	Letters      *savedNumbering     `toml:"letters,omitempty"`
@@ -102,6 +103,8 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	} else if c.unconfirmed, err = loadConfirmations(d.Unconfirmed); err != nil {
 		return c, err
+	} else if c.spoilt, err = loadConfirmations(d.Spoilt); err != nil {
+		return c, err
 	} else if c.cancels, err = d.Cancels.load(); err != nil {
 		return c, err
 	} else if c.letters, err = d.Letters.load(); err != nil {
@@ -133,7 +136,7 @@ func (d document) conversation() (c Conversation, err error) {
 func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Cancelled: c.cancelled && !c.Answered(), Series: c.series, Sealing: c.saveSealing()}
 	d.Replies, d.Claims, d.Files, d.Downloads, d.Letters = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save(), c.letters.save()
-	d.Unconfirmed = saveConfirmations(c.unconfirmed)
+	d.Unconfirmed, d.Spoilt = saveConfirmations(c.unconfirmed), saveConfirmations(c.spoilt)
 	d.Cancels, d.LatestLoss = c.cancels.save(), c.latestLoss
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
