@@ -14,3 +14,5 @@ The testers, who are models, left these. Those that were bugs have files of thei
 | A reply that sends on a stored file gets `not_found` after a restore took the file. | The answer is true. The service must post the content. |
 | A full log refuses a new leader's first entry for good. | Not so, by reading. At most one commit of its 160 MiB is unapplied, so it can be cut without another. |
 | One failed measurement of free space halts a replica. | [Fixed](bug-measurement-halts-replica.md). |
+| `token revoke` fails on a lone inbox whose disk another program has filled, and the token still works. | Not changed. The command says that it has failed. |
+| A stream whose only tip a restore took shows only in `inbox list --all`. | Not changed. It holds nothing. |
