@@ -49,7 +49,11 @@ func TestNothingLeavesForAKeyThatIsDroppedMeanwhile(t *testing.T) {
 		t.Run(way+" of a file that is on its way", func(t *testing.T) {
 			t.Parallel()
 			p := newSealedPost(t)
-			drop := sync.OnceFunc(p.dropAlice)
+			drop := sync.OnceFunc(func() {
+				testkit.Must(0, p.Close()) // so that the file cannot finish first
+				p.dropAlice()
+				p.start(p.dir)
+			})
 			p.cfg.OnProgress = func(lanternpost.Progress) { drop() }
 			deliver(p, p.onDisk("", 20_000_000), "20000000 20000000")
 		})
