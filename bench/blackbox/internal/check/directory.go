@@ -10,12 +10,12 @@ import (
 )
 
 // mostFirstWeight bounds a weight that follows none. Last is what the relay once had in the position, or 0.
-func mostFirstWeight(capacity, last uint64, at position) uint64 {
+func mostFirstWeight(capacity, last uint64, witnessAtExit bool) uint64 {
 	const newcomerKbit, newcomerPercent, headroomPercent = 5000, 21, 109
 	if last > 0 {
 		return max(newcomerKbit, last)
 	}
-	if at == exit { // a witness's full weight can pass its capacity
+	if witnessAtExit { // its full weight can pass its capacity
 		capacity = capacity * headroomPercent / 100
 	}
 	return max(newcomerKbit, capacity*newcomerPercent/100)
@@ -136,7 +136,7 @@ func (v Verdict) growth(parent, child sighting, past map[[32]byte]relay, at posi
 		}
 		tooFast := 4*now > 5*before || 4*now*totalBefore > 5*before*totalNow
 		if before == 0 {
-			tooFast = now > mostFirstWeight(listed.capacity, past[id].weight[at], at)
+			tooFast = now > mostFirstWeight(listed.capacity, past[id].weight[at], listed.witness && at == exit)
 		}
 		if tooFast {
 			v.broke(Growth, child.first, "in epoch %d, position %d, %x went from %d of %d to %d of %d",

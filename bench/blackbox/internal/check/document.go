@@ -26,6 +26,7 @@ const (
 
 type relay struct {
 	side     position
+	witness  bool
 	capacity uint64
 	weight   [3]uint64 // by position, in kbit/s
 }
@@ -128,6 +129,7 @@ func skipTail(r *reader) {
 }
 
 func parseRelay(r *reader) relay {
+	const witnessTag = 2
 	role, flags := r.fixed(1), r.fixed(1)
 	listed := relay{side: position(min(role%128/16, uint64(exit)))}
 	r.take(4 + 2 + 12*(flags&1) + 16*(flags>>1&1) + 2*(flags>>2&1))
@@ -137,7 +139,11 @@ func parseRelay(r *reader) relay {
 		}
 	}
 	if flags&128 != 0 { // additions
-		r.take(r.number())
+		for fields := (reader{unread: r.take(r.number())}); len(fields.unread) > 0; fields.take(fields.number()) {
+			if fields.fixed(1) == witnessTag {
+				listed.witness = true
+			}
+		}
 	}
 	if role&128 != 0 { // the weight before the seed
 		r.number()

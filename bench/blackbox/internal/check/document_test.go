@@ -15,7 +15,7 @@ func TestTheAuthoritiesFormatIsRead(t *testing.T) {
 	}}}
 	header, body := consensus.SignedHeader{Header: issued.Header()}.Encode(), issued.Encode()
 	d, err := parseItem(slices.Concat([]byte{0, byte(len(header))}, header, []byte{0, 0, 0, byte(len(body))}, body))
-	if want := (relay{entry, 4, [3]uint64{2, 3, 0}}); err != nil || d.relays[[32]byte{}] != want {
+	if want := (relay{entry, false, 4, [3]uint64{2, 3, 0}}); err != nil || d.relays[[32]byte{}] != want {
 		t.Errorf("got %+v, %v", d.relays, err)
 	}
 }
