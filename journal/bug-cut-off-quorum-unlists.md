@@ -1,6 +1,6 @@
 # A quorum that is cut off with some relays unlists the others
 
-Status: a limit
+Status: partly fixed
 
 **Found by** the work on [outage-unlists-everyone](bug-outage-unlists-everyone.md), as a lead. The tester of the fixes to the operator's tools showed it on real processes (the script break-operator/05).
 Three of four authorities heard each other and one relay for 50 s, and signed four epochs that listed 1 of 7 running relays.
@@ -20,9 +20,12 @@ Dropping that condition made the code shorter. It would also have kept a dead re
 **Still open.** The others are still unlisted if the cut lasts longer, or if the quorum hears half of the capacity. They are listed again at the first vote after the cut. So host no quorum of the authorities with one provider.
 They are unlisted too unless more than f of the quorum have this fix: a second tester saw all seven stay with one authority of fde07fa among the three, and six go with two.
 No fix for all cuts is possible. In one history the relays have died, and in the other they are beyond a cut. The quorum hears the same in both, and in the first it must unlist them in the end, or clients would keep drawing dead relays.
-A test in dadca897, `TestKnownBugCutOffQuorumUnlists`, shows a cut that outlasts the wait.
+`TestKnownBugCutOffQuorumUnlists` shows a cut that outlasts the wait.
 
 **An attempt in code.** We blamed no relay, however long, while any other listed one had not answered since it fell silent. That covers both open cases, and the test above then passed.
 But relays that died together stayed listed for good, since each excused the others. `TestRelaysThatAreReallyGoneAreUnlistedUntilTheyReturn` failed, and so did both cases of `TestACutOffQuorumKeepsTheOthersListedForAWhile`. It was undone.
 
 **Not built.** Waiting without a limit only while an authority is silent too would pass the test as well. It does nothing where all the authorities are on one side, and one authority that is down or lies could then keep most of a dead network listed.
+
+**The argument, checked** by a model that did not write it. It holds for a cut that nothing crosses. It does not hold where only the authorities' own routes have failed, and a relay that they still hear can reach the others: the two histories then differ, but nobody asks.
+The fix left to try is to build a circuit to a silent relay through those that answer, before blaming it. Only the relay's own key can complete that, so no liar could keep a dead one listed.

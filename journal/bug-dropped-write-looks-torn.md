@@ -1,6 +1,6 @@
 # A confirmed write that the disk dropped could pass for a torn one
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the model that listed the known bugs, by reading.
 
@@ -14,3 +14,5 @@ A disk that drops both writes leaves exactly an earlier store, which no store ca
 **Tests.** `TestAWriteThatTheDiskDroppedBeforeAPowerCutIsNoticed`, which no longer waits before it cuts the power, and `TestAnUnconfirmedWriteThatAPowerCutGarblesStopsNoStart`.
 
 **Cost.** A commit of a lone store makes two syncs in place of one, or three in place of two if it has pieces.
+
+**What stays.** `TestKnownBugBothDroppedWritesGoUnnoticed` shows the disk that drops both writes. The sources are told as they connect, as after a restore, but the operator is not.

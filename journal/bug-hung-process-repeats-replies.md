@@ -1,6 +1,6 @@
 # A hung process saved replies a second time
 
-Status: partly fixed. The rest is [old-retry-counts-as-new](naming-replies.md).
+Status: fixed, but for [old-key-doubles](bug-old-key-doubles.md)
 
 **Found by** the tester of the fix for [late copies of files](bug-hung-process-repeats-files.md), a model, on the real programs.
 

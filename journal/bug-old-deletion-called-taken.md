@@ -11,3 +11,6 @@ Status: open
 **Why it stays.** Both histories leave the same bytes at both ends, so neither `true` nor `false` is right for all. A third value would break the programs that read `taken`, and a store that is already upgraded no longer shows which deletions came before that.
 
 **Test.** `TestKnownBugOldDeletionCalledTaken`.
+
+**The argument, checked** by a model that did not write it. That neither `true` nor `false` can be exact holds. That the wrong answer must stay does not.
+A new field beside `taken` could say that it is unsure, and would break no program. It need not know when the reply was deleted: it may doubt every deleted reply that such a release could have posted. That has not been tried.

@@ -1,6 +1,6 @@
 # With one PostgreSQL database, two restores made the service skip a message
 
-Status: partly fixed. The rest is databases-skip.
+Status: fixed. [Consumers](consumers.md) have replaced the patches below, and mended what those left.
 
 **Found by** reading, and shown by the tester of the operator's tools. The service reads a restored dump that was made under load, a later dump is restored, and the service never gets a message that the later one holds.
 

@@ -1,6 +1,15 @@
 # A restore loses confirmed replies, and nobody was told
 
-Status: a limit. The patches below are gone, and [the present rules](restores.md#what-no-rule-can-mend) say why it stays.
+Status: open
+
+A restore loses the replies that were confirmed since its backup, and nothing names them. `TestKnownBugRepliesVanish` shows it.
+
+**The argument, checked** by a model that did not write it. [It says](restores.md#what-no-rule-can-mend) that the backup equals a store that never had the replies. That holds if the old store is gone and the source was away, since then no trace is left anywhere. It does not cover two other cases, and neither fix has been tried.
+
+- The store that `inbox restore` sets aside can often still be read. The command could compare the two, and name or post again the replies that only the old one holds.
+- A source that has had a lost reply lists it in its next hello. The inbox could count those for the service, though they are the ones that did arrive.
+
+## The patches of dadca897, which are gone
 
 **Found** by reading, and shown by the stores' tester (the script stores/k3). A reply that was posted after the backup is gone, and the next one gets its number.
 
@@ -24,7 +33,7 @@ A service that goes by number alone can take the successor's `taken` for the los
 **Cost.** Each reply takes two more reads and one more write of the file, which each commit syncs, and each listed stream up to four reads.
 
 **What is left.** Nothing is told if the folder goes back too, if this machine was down or cut off while another posted the reply. A stream that began after the backup is listed only once its source connects.
-No fix is possible when the folder goes back, since every byte is then as it was. `TestKnownBugRepliesVanish` shows that.
+No fix is possible when the folder goes back, since every byte is then as it was.
 
 **Found in the fix** by its tester, a model. Two processes of one folder both counted a reused number, so 1,000 lost replies showed as up to 1,042. They now count under the ledger's lock, which only a reused number takes.
 `TestProcessesOfOneFolderCountAReusedNumberOnce` shows it. A process that hangs with the lock is not waited for, and may then count one commit's numbers again.

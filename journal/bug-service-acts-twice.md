@@ -1,6 +1,14 @@
 # After a restore, a service acted twice
 
-Status: a limit. The patches below are gone, and [the present rules](restores.md#what-no-rule-can-mend) say why it stays.
+Status: open
+
+A service is given a message again, under the same `id`, if it crashes before its acknowledgement or a restore undoes that. `TestKnownBugServiceActsTwice` shows the restore.
+
+**The argument, checked** by a model that did not write it. [It says](restores.md#what-no-rule-can-mend) that the action and the acknowledgement are two commits. For a crash that holds: the inbox sees the same whether the service died before or after it acted, and to withhold the message would lose it in the first case.
+For a restore it holds only if the old store is gone. Otherwise `inbox restore` could acknowledge again each message whose `id` the store that it sets aside shows as acknowledged. That has not been tried.
+It says nothing of [deletions, withdrawals and bans](bug-restore-undoes-deletions.md), or of [replies that come again](bug-replies-repeat.md).
+
+## The patches of dadca897, which are gone
 
 **Found by** the testers of the stores and of PostgreSQL (the scripts stores/k10 and postgres/11).
 
@@ -26,8 +34,6 @@ With several databases, a kill within 10 s of a read or of another process's sta
 `TestAKillDoesNotMakeARestoreRepeatWhatWasRead` and `TestAKillSoonAfterAnothersStartMakesNoRestoreRepeat` fail without that.
 
 **Cost.** A service stores an ID for each message. A Bookmark grows with each run of the inbox, without limit.
-
-`TestKnownBugServiceActsTwice` shows what stays open.
 
 **A message that is renumbered gets another `id`.** The checker of the tests, a model, found this with the black-box check. A source's state goes back with the inbox, a receipt is lost, and the inbox then goes forward to a copy with other messages under those numbers.
 The source goes on from the inbox's last, so it sends its outbox under new numbers, and an `id` is a hash of the message's place in the chain. `ErrForked` renumbers an outbox too.

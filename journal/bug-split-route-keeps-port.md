@@ -1,6 +1,6 @@
 # A route that changed for only one entry kept the old port
 
-Status: partly fixed. The rest is [move-keeps-port](bug-move-keeps-port.md).
+Status: fixed, but for [move-keeps-port](bug-move-keeps-port.md)
 
 **Found by** the model that tested the last changes to circuits.
 

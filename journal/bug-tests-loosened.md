@@ -16,7 +16,7 @@ Status: fixed. The bugs that the old tests show stay open under their own names.
 | `TestAFoundingSurvivesFalseClaims` | Tenfold claims are back for both kinds of founding, and pass on the default seed. |
 | `TestARiseInEveryonesChatMovesNoShare` | It passes as it was. |
 | `TestBusyConversationsShareAFullExitBothWays` | It judges one play again, which passed on 60 seeds. |
-| The black box: a reply that repeats after a warning | It breaks the rule again, since a warning does not mend [replies-repeat](naming-replies.md). |
+| The black box: a reply that repeats after a warning | It broke the rule again, since a warning mends nothing. The present rule allows it beyond 64 items, and the strict form is the test of [replies-repeat](bug-replies-repeat.md). |
 | The black box: errors in a power cut | The old rule was wrong about a failed disk. The excuse also covered an expiry or a fork, and no longer does. |
 
 ## Back as tests of known bugs

@@ -10,3 +10,6 @@ Status: open
 `TestKnownBugUploadFinishedWithoutItsState` shows it. A `Conversation` stores the state before it calls a file saved.
 
 **What helps.** The manual says to count a transfer as finished only in a transaction that stores the state. One that is not counted is repeated under its `ResumeKey`.
+
+**The argument, checked** by a model that did not write it. It holds for an app that stays as it is, since the app's own note is the only trace and the library never sees that.
+The fix left to try needs the app's help: a stream could take a function that stores its state, and call it before `Attach` returns, as a `Conversation` does with its file.

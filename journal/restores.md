@@ -85,7 +85,9 @@ The first two rules still let an old copy skip a reply, since counts cannot name
 
 ## What no rule can mend
 
-| Limit | Why |
+These are among the [known issues](../README.md#known-issues), whose files say how far each reason holds.
+
+| Bug | Why |
 | --- | --- |
 | A restore loses the replies that were posted since. | The backup equals a store that never had them. Posting them again is safe. |
 | A service can be given a message twice. | Its action and its acknowledgement are two commits. |

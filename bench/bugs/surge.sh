@@ -9,5 +9,6 @@ cd "$dir"
 flags=(--seed 24701 --relays 8 --median 200Mbit/s --authorities 1 --clients 1 --inboxes 1 --users 300 --small-per-attachment 128
 	--load 0.02 --duration 8s --epoch 1h --warm-up 2s --drain 15s --dir run)
 [ "${CALM:-}" ] || flags+=(--surge 0.88 --steady 2s --surge-for 5s)
-HOME=$dir taskset -c 0 unshare --net --pid --fork --kill-child --mount-proc \
+core=$(grep -oP '^Cpus_allowed_list:\s*\K\d+' /proc/self/status) # one of its own, since CI's tests in real time have the others
+HOME=$dir taskset -c "$core" unshare --net --pid --fork --kill-child --mount-proc \
 	sh -c 'ip link set lo up && ./lanternpost testnet run calm "$@"' - "${flags[@]}" || exit $(($? == 3 ? 1 : 2))

@@ -206,8 +206,8 @@ func afterPowerCut(disk *vfs.MemFS) folder {
 	return f
 }
 
-func TestAWriteThatTheDiskDroppedBeforeAPowerCutIsNoticed(t *testing.T) {
-	var before, after folder
+// aroundASecondCommit returns what a power cut leaves before it, and after it.
+func aroundASecondCommit(t *testing.T) (before, after folder) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		db := testkit.Must(Open(roomyDisk{disk}, "", MaxMemory, slog.New(slog.DiscardHandler)))
@@ -217,8 +217,22 @@ func TestAWriteThatTheDiskDroppedBeforeAPowerCutIsNoticed(t *testing.T) {
 		after = afterPowerCut(disk)
 		testkit.Must(0, db.Close())
 	})
+	return before, after
+}
+
+func TestAWriteThatTheDiskDroppedBeforeAPowerCutIsNoticed(t *testing.T) {
+	before, after := aroundASecondCommit(t)
 	log := after.newest(isLog)
 	wantWholeOrRefused(t, after.with(log, before[log]), log)
+}
+
+func TestACommitOutlastsTheDroppedWriteOfItsWitness(t *testing.T) {
+	before, after := aroundASecondCommit(t)
+	db := testkit.Must(after.with(witnessName, before[witnessName]).disk(t).open())
+	defer db.Close()
+	if rows := countRows(t, db); rows != 2 {
+		t.Errorf("the store opened with %d of its 2 confirmed rows", rows)
+	}
 }
 
 func TestDamageAfterAPowerCutIsRefused(t *testing.T) {

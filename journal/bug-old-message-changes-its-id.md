@@ -1,0 +1,17 @@
+# What an earlier release saved can get another `id` after a restore
+
+Status: open
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it shows.** A release from before store format 6 saves a message, and the service acts on it. An older backup is restored, and the source sends the message again. It can now have another `id`, so a correct service acts twice. A reply that is posted again can change its ID too.
+And if a file of store format 3 is damaged, in a stream that has had deletions, a repeat of its neighbour may be delivered again under a new `id`.
+
+**Cause.** An entry that was saved without an ID goes by its place, of which the backup has no trace. Format 3 also did not record which upload made a file.
+
+**Tried.** dadca897 paired the two IDs of a text in a file beside the store. That failed whenever the folder went back too, and went with [the other side files](restores.md).
+
+**The argument, checked** by a model that did not write it. [It says](restores.md#what-no-rule-can-mend) that the backup has no trace of the `id`. That holds, and the source's state has none either, so the first `id` cannot be given again.
+It does not follow that the service must be unaware. A source that has been told of the loss could mark what it sends again as a possible repeat. That has not been tried, and would miss a message whose receipt never came.
+
+**Test.** `TestKnownBugOldMessageChangesItsID`, which has only the case of a text.

@@ -1,0 +1,14 @@
+# After a restore, an app can get old replies again
+
+Status: open
+
+**Found by** the model that listed the known bugs. The tests and the black-box check accept the repeat if a warning came first.
+
+**How it shows.** A restore takes more than a stream's list of 128 recent items reaches. The app is warned with `RepliesMayRepeat`, and then gets the older replies that the inbox still holds, under their IDs and new numbers.
+
+**Cause.** The state can no longer show that this store is an ancestor of the one that it knew, and not a rival with other replies.
+
+**The argument, checked** by a model that did not write it. [It says](copies-of-a-state.md#which-replies-a-replay-leaves-out) that no bounded state can both skip nothing and repeat nothing, and that holds.
+A running hash of the replies would not do, since the state would need its value at the backup's end, which may be anywhere. Checkpoints at distances that double would only shorten the repeat. They have not been tried.
+
+**Test.** `TestKnownBugRepliesRepeat`.
