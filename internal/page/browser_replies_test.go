@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-rod/rod/lib/proto"
+
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -66,6 +68,22 @@ func TestAReplyCountsAsReceivedOnlyOnceAllOfItWasOnScreen(t *testing.T) {
 			n.awaitStatuses("saved", "seen")
 		})
 	}
+}
+
+func TestAReplyOutsideAZoomedViewIsNotReceived(t *testing.T) {
+	t.Parallel()
+	v, n := newVisitor(t), begun(t)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	v.MustSetViewport(1000, 800, 1, false)
+	v.visit(n, "Saved.")
+	testkit.Must(0, proto.EmulationSetPageScaleFactor{PageScaleFactor: 4}.Call(v))
+	testkit.Eventually(t, "it is zoomed", func() bool { return v.MustEval(`() => visualViewport.scale == 4`).Bool() })
+	testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte("Call me."), ""))
+	if v.sees("Call me."); v.hasAcknowledged() {
+		t.Fatal("it counts as received")
+	}
+	v.Holds("a sign of it is in sight", `((box, view) => box.bottom <= view.offsetTop + view.height && box.right <= view.offsetLeft + view.width)(document.getElementById("unread").getBoundingClientRect(), visualViewport)`)
+	testkit.Eventually(t, "the sign has led through it", func() bool { v.readsOnTo("Call me."); return v.hasAcknowledged() })
 }
 
 func TestASavedFileKeepsItsNameSenderAndPath(t *testing.T) {

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"github.com/go-rod/rod/lib/input"
 
 	"lanternpost"
+	"lanternpost/inbox"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -194,5 +196,32 @@ func TestAConversationWhoseDiskIsOutIsNotCalledForgotten(t *testing.T) {
 	n.call(500, "POST /api/forget", "")
 	testkit.Must(0, errors.Join(os.RemoveAll(n.home), os.Rename(out, n.home)))
 	n.call(200, "POST /api/forget", "")
+	n.expectEmptyHome()
+}
+
+func TestALockedPageGoesOnOnceItsDiskIsBack(t *testing.T) {
+	t.Parallel()
+	n, out := lockedOut(t), filepath.Join(t.TempDir(), "out")
+	testkit.Must(0, os.Rename(n.home, out))
+	n.call(500, "POST /api/open", `{"passphrase":"five words"}`)
+	n.call(500, "POST /api/forget", "")
+	testkit.Must(0, os.Rename(out, n.home))
+	n.call(200, "POST /api/forget", "")
+	n.expectEmptyHome()
+}
+
+func TestForgettingWaitsForAPageThatIsSavingFiles(t *testing.T) {
+	t.Parallel()
+	n := begun(t)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	for range 60 {
+		testkit.Must(n.inbox.ReplyFile(t.Context(), n.stream(), inbox.Attachment{Name: "photo", Size: 180_000}, bytes.NewReader(testkit.Random(180_000)), ""))
+	}
+	n.call(200, "POST /api/fetch", "")
+	n.await("a saved file", func(v view) bool { e := v.find("", 1); return e != nil && e.Files[0].Path != "" })
+	if _, left, err := Erase(n.cfg.Conversation.Path); left != "" || err != nil {
+		t.Errorf("it has left %q: %v", left, err)
+	}
+	n.stop()
 	n.expectEmptyHome()
 }

@@ -1,15 +1,20 @@
 package page
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/conversation"
 )
+
+// savingLock is shared by the runs that are saving files in a folder.
+const savingLock = "saving"
 
 var (
 	replyName           = regexp.MustCompile(`^\.?(unopened-)?reply-\d+-[0-9a-f]{8}`) // whole or not
@@ -29,7 +34,9 @@ func folderOf(path string) (string, error) {
 func Erase(path string) (existed bool, left string, _ error) {
 	folder, noFolder := folderOf(path) // while any link is there
 	existed, err := conversation.Erase(path)
-	if noFolder != nil || errors.Is(err, conversation.ErrNotConversation) || config.IsMissing(folder) {
+	if noFolder != nil || errors.Is(err, conversation.ErrNotConversation) {
+		return existed, "", err
+	} else if err = errors.Join(err, awaitSavers(folder)); config.IsMissing(folder) {
 		return existed, "", err
 	}
 	for _, name := range []*regexp.Regexp{replyName, labelName, unfinishedLabelName, managersName} {
@@ -39,6 +46,20 @@ func Erase(path string) (existed bool, left string, _ error) {
 		return existed, folder, err
 	}
 	return existed, "", errors.Join(err, config.Remove(folder))
+}
+
+// awaitSavers follows the erasing of a conversation, which a running page notices within a watchStep.
+func awaitSavers(folder string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	unlock, err := config.Lock(ctx, folder, savingLock)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errors.New("a page is still saving the replies' files: stop it, and forget again")
+	} else if err != nil { // where no lock can be made, no page holds one
+		return nil
+	}
+	unlock()
+	return config.SyncDir(filepath.Dir(folder))
 }
 
 // EraseLaunchers erases each [Server.Launcher] that a killed program has left in a folder.

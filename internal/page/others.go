@@ -58,11 +58,11 @@ func (s *session) followFile(beginReceiving func()) {
 // loseFile follows a file that is erased or out of reach, or has another passphrase, or has a locked one in its place.
 func (s *session) loseFile() {
 	s.mu.RLock()
-	erased := s.isNew() && !s.home.IsAway()
+	missing, away, opened := s.isNew(), s.home.IsAway(), s.talk != nil
 	s.mu.RUnlock()
-	if erased {
+	if missing && !away {
 		s.blankPage(phaseForgetting) // a command cannot erase the state of a client that is running
-	} else {
+	} else if opened || !away { // a locked page shows nothing, and can wait for its disk
 		s.blankPage(phaseClosed)
 	}
 }

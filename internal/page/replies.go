@@ -46,7 +46,11 @@ func (b *board) dropMovedFiles() {
 func (s *session) fetchFiles(ctx context.Context) error {
 	s.board.set(func(v *view) { v.Fetching = true })
 	defer s.board.set(func(v *view) { v.Fetching, v.Download = false, progress{} })
-	return s.receive(ctx, lanternpost.ReceiveOptions{Into: s.folder})
+	share, _, err := config.Join(ctx, s.folder, savingLock)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.receive(ctx, lanternpost.ReceiveOptions{Into: s.folder}), share.Leave(nil))
 }
 
 // receive lets no reply count as received before a caller has seen it, since the inbox may then delete the only copy on disk.
@@ -95,7 +99,7 @@ func entryOf(reply lanternpost.Received) entry {
 func (v *view) takeReply(reply entry) {
 	if e := v.find("", reply.Reply); e == nil {
 		v.add(reply)
-	} else if e.Files == nil && e.Withdrawn || e.Files != nil && e.Files[0].Path == "" {
+	} else if e.Files == nil && e.Withdrawn || e.Rejected != "" && reply.From != "" || e.Files != nil && e.Files[0].Path == "" {
 		*e = reply
 		e.version = v.Version
 	}

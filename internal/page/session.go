@@ -113,7 +113,9 @@ func (s *session) open(passphrase string, onlyUnlock bool) error {
 		return errOpen
 	}
 	cfg, isNew := s.Conversation, s.isNew()
-	if isNew && onlyUnlock {
+	if s.home.IsAway() {
+		return conversation.ErrAway
+	} else if isNew && onlyUnlock {
 		return errTaken
 	}
 	cfg.Passphrase = func(isNew bool) (string, error) {

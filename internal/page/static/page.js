@@ -264,21 +264,27 @@ const isUnread = ({entry, unseen: [from, to]}) => entry.status === "new" && from
 // acknowledgeReplies lets the newsroom delete them, so it waits until every line of one has been on screen.
 function acknowledgeReplies() {
   const fresh = [...shown.values()].filter(item => item.entry.status === "new");
-  const covered = 60; // by the sign of an unread reply
+  const view = visualViewport, covered = 60; // by the sign of an unread reply
   for (const item of document.hidden || $("confirm").open ? [] : fresh) {
-    const {top, height} = item.node.getBoundingClientRect(), [from, to] = item.unseen;
-    const first = -top / height, last = (innerHeight - covered - top) / height;
-    item.unseen = [first <= from ? Math.max(from, last) : from, last >= to ? Math.min(to, first) : to];
+    const {top, height, left, right} = item.node.getBoundingClientRect(), [from, to] = item.unseen;
+    const first = (view.offsetTop - top) / height, last = first + (view.height - covered) / height;
+    if (item.sought || left >= view.offsetLeft && right <= view.offsetLeft + view.width) { // a zoomed view may hold only its margin
+      item.unseen = [first <= from ? Math.max(from, last) : from, last >= to ? Math.min(to, first) : to];
+    }
     if (isUnread(item) || item.acknowledged) continue;
     item.acknowledged = true;
     call("POST", `replies/${item.entry.reply}/seen`).catch(() => item.acknowledged = false);
   }
   $("unread").hidden = !fresh.some(isUnread);
+  Object.assign($("unread").style, {left: `${view.offsetLeft + view.width / 2}px`, top: `${view.offsetTop + view.height}px`});
 }
 
 function showUnread() {
-  const {node, unseen: [from]} = [...shown.values()].find(isUnread), {top, height} = node.getBoundingClientRect();
-  scrollBy(0, top + from * height - innerHeight / 10);
+  const item = [...shown.values()].find(isUnread);
+  item.sought = true;
+  item.node.style.scrollMarginTop = `${visualViewport.height / 10 - item.unseen[0] * item.node.offsetHeight}px`;
+  item.node.scrollIntoView({block: "start", inline: "start"});
+  acknowledgeReplies();
 }
 
 // Writing
@@ -407,7 +413,9 @@ addEventListener("beforeunload", event => {
 });
 addEventListener("hashchange", () => location.reload()); // a new link was pasted
 document.addEventListener("visibilitychange", acknowledgeReplies);
-for (const type of ["scroll", "resize"]) addEventListener(type, acknowledgeReplies);
+for (const type of ["scroll", "resize"]) {
+  for (const view of [window, visualViewport]) view.addEventListener(type, acknowledgeReplies);
+}
 new ResizeObserver(acknowledgeReplies).observe(document.body);
 $("confirm").onclose = acknowledgeReplies;
 $("unread").onclick = showUnread;
