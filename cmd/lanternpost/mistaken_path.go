@@ -36,7 +36,7 @@ var (
 // checkNotPath refuses a message's text that was probably meant as a file. Sent, it would show the source's
 // folders or login name, and the file would be missing. attached has the paths of the command's files.
 func checkNotPath(text string, attached []string) error {
-	const advice = ", so nothing was sent. Put --file before each file to attach. To send those very words, give them on standard input"
+	const advice = ", so nothing was sent. Put --file before each file to attach. To send those very words, give them on standard input, with - as the text"
 	if text == "-" {
 		return nil
 	} else if exists(text) {

@@ -26,7 +26,7 @@ type sendCommand struct {
 	Key   string   `help:"Name this send, so that the inbox gives its text and files the same ids however often it is repeated."`
 	Lock  bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
 	Wait  bool     `help:"Then wait for a reply."`
-	Text  *string  `arg:"" optional:"" type:"bytes" help:"The message, or - to read it from standard input (the default, though beside --file it is not asked for)."`
+	Text  *string  `arg:"" optional:"" type:"bytes" help:"The message, or - to read it from standard input (the default without --file)."`
 }
 
 func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {

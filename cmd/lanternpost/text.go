@@ -43,20 +43,11 @@ func readText(ctx context.Context, argument string) (text []byte, err error) {
 		if isTerminal(os.Stdin) {
 			fmt.Fprintln(os.Stderr, "Type the message, then press Enter and Ctrl-D.")
 		}
-		text, err = readInput(ctx, os.Stdin)
+		text, err = interruptible(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(os.Stdin, message.MaxSize+1)) })
 		if isTerminal(os.Stdin) && err == nil {
 			err = checkTyped(text)
 		}
 	}
-	return checkSize(text, err)
-}
-
-// readInput stops just past the largest message.
-func readInput(ctx context.Context, input io.Reader) ([]byte, error) {
-	return interruptible(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(input, message.MaxSize+1)) })
-}
-
-func checkSize(text []byte, err error) ([]byte, error) {
 	switch {
 	case err == nil && len(text) == 0:
 		return nil, errors.New("the message is empty")

@@ -1,27 +1,30 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"lanternpost/internal/base/steady"
 )
 
-// inputWait is how long files wait for the start of a piped text. Many programs leave open a pipe that they never write to.
+// inputWait is how long files wait to see whether standard input has anything. Many programs leave open a pipe that they never write to.
 const inputWait = 2 * time.Second
 
-var errLateText = errors.New("the files are saved, but a text came on standard input after they had left, and it was not sent. " +
-	"Send it by itself. To have the files wait for a slow text, give - as the text")
+var (
+	errUnnamedInput = errors.New("there is something on standard input, so nothing was sent. " +
+		"To send it as the files' text, give - as the text. To send only the files, add </dev/null")
+	errLateText = errors.New("the files are saved, but a text came on standard input after they had left, and it was not sent. " +
+		"Send it by itself. To have the files wait for a slow text, give - as the text")
+)
 
-// readTextBeside is readText for an argument that may be left out: the text is then on standard input, where files need none.
-// Call checkLate once the files are saved.
+// readTextBeside is readText for an argument that may be left out. Without files, the text is then on standard input. Beside files,
+// input may be a text that must not be dropped, or a loop's list that must not be sent, so it is refused. Call checkLate once they are saved.
 func readTextBeside(ctx context.Context, argument *string, files []steady.File) (text []byte, checkLate func() error, err error) {
 	checkLate = func() error { return nil }
 	switch {
@@ -32,67 +35,41 @@ func readTextBeside(ctx context.Context, argument *string, files []steady.File) 
 	case len(files) == 0:
 		text, err = readText(ctx, "-")
 	case !isTerminal(os.Stdin):
-		input := watchInput()
-		if text, err = input.read(ctx); text == nil {
-			checkLate = input.checkSilent
-		}
+		checkLate, err = refuseInput(ctx)
 	}
 	return text, checkLate, err
 }
 
-// optionalInput is a standard input on which a text may come.
-type optionalInput struct {
-	reader  *bufio.Reader
-	begun   bool          // another program has read its start
-	known   chan struct{} // is closed once it has ended or has a byte
-	peekErr error         // is then nil if it has a byte
-}
-
-func watchInput() *optionalInput {
-	offset, _ := os.Stdin.Seek(0, io.SeekCurrent) // a pipe has none
-	in := &optionalInput{reader: bufio.NewReader(os.Stdin), begun: offset > 0, known: make(chan struct{})}
+// refuseInput fails if standard input has anything. It reads on to the end, since a shell would act on the rest of a line.
+func refuseInput(ctx context.Context) (checkLate func() error, _ error) {
+	var has atomic.Bool
+	ended := make(chan error, 1)
 	go func() {
-		_, in.peekErr = in.reader.Peek(1)
-		close(in.known)
+		_, err := io.CopyN(io.Discard, os.Stdin, 1)
+		if has.Store(err == nil); err == nil {
+			_, err = io.Copy(io.Discard, os.Stdin)
+		}
+		ended <- err
 	}()
-	return in
-}
-
-// read returns nil if there is no text. It refuses the list of a shell's loop, whose other files would never be sent.
-func (in *optionalInput) read(ctx context.Context) ([]byte, error) {
 	select {
-	case <-in.known:
 	case <-ctx.Done():
 		return nil, errInterrupted
+	case err := <-ended:
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EBADF) { // nohup leaves one that is not open for reading
+			return nil, err
+		}
 	case <-time.After(inputWait):
-		fmt.Fprintln(os.Stderr, "No text has come on standard input, so only the files are sent. To wait for a text, give - as the text.")
-		return nil, nil
+		if !has.Load() {
+			fmt.Fprintln(os.Stderr, "No text has come on standard input, so only the files are sent. To wait for a text, give - as the text.")
+		}
 	}
-	if errors.Is(in.peekErr, io.EOF) || errors.Is(in.peekErr, syscall.EBADF) { // nohup leaves one that is not open for reading
-		return nil, nil
-	} else if in.peekErr != nil {
-		return nil, in.peekErr
+	if has.Load() {
+		return nil, errUnnamedInput
 	}
-	text, err := checkSize(readInput(ctx, in.reader))
-	if err != nil {
-		return nil, err
-	} else if len(bytes.TrimSpace(text)) == 0 {
-		return nil, nil
-	}
-	if end := bytes.IndexAny(text, "\r\n\x00"); in.begun || end > 0 && exists(string(text[:end])) {
-		return nil, errors.New("standard input looks like the list that a loop is reading, so nothing was sent. " +
-			"To send only the files, add </dev/null. To send it as their text, give - as the text")
-	}
-	return text, nil
-}
-
-func (in *optionalInput) checkSilent() error {
-	select {
-	case <-in.known:
-		if in.reader.Buffered() > 0 {
+	return func() error {
+		if has.Load() {
 			return errLateText
 		}
-	default:
-	}
-	return nil
+		return nil
+	}, nil
 }

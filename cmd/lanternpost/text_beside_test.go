@@ -3,12 +3,10 @@ package main
 import (
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"lanternpost/internal/lab/testkit"
-	"lanternpost/internal/message"
 )
 
 func (r *restorable) pipe(input io.Reader, succeeds bool, want string, args ...string) {
@@ -20,22 +18,16 @@ func (r *restorable) pipe(input io.Reader, succeeds bool, want string, args ...s
 	}
 }
 
-func TestAPipedTextGoesWithItsFiles(t *testing.T) {
+func TestInputBesideFilesIsSentOnlyWithADash(t *testing.T) {
 	t.Parallel()
 	r := newRestorable(t)
-	r.write("a", []byte("first\nsecond\n"))
-	r.pipe(strings.NewReader("Compare it with report.pdf"), true, "Saved: your message", "send", "--file", "a")
-	r.pipe(strings.NewReader("\n"), true, "Saved: a", "send", "--file", "a")
-	r.pipe(strings.NewReader(strings.Repeat("x", message.MaxSize+1)), false, "attach it", "send", "--file", "a")
-	r.pipe(strings.NewReader("big\r\na\r\n"), false, "a loop", "send", "--file", "a")
-	list := testkit.Must(os.Open(filepath.Join(r.dir, "a")))
-	defer list.Close()
-	testkit.Must(list.Seek(int64(len("first\n")), io.SeekStart))
-	r.pipe(list, false, "a loop", "send", "--file", "a")
-	r.expectHeld("one Compare it with report.pdf a a")
-
-	r.pipe(strings.NewReader("Fill this in."), true, "is saved", "inbox", "reply", r.stream, "--file", "a")
-	r.run("Fill this in", "replies")
+	r.write("a", []byte("a"))
+	for _, command := range [][]string{{"send", "--file", "a"}, {"inbox", "reply", r.stream, "--file", "a"}} {
+		r.pipe(strings.NewReader("the rest of a loop's list\n"), false, "</dev/null", command...)
+		r.pipe(strings.NewReader("See report.pdf"), true, "aved", append(command, "-")...)
+	}
+	r.expectHeld("one See report.pdf a")
+	r.run(`^Reply 1:\n  \| See report`, "replies")
 }
 
 func TestFilesDoNotWaitForASilentPipeNorHideALateText(t *testing.T) {
