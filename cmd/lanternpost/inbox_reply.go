@@ -142,7 +142,7 @@ func (c *inboxWithdrawCommand) runOn(ctx context.Context, parent caller) error {
 		err = remote.WithdrawKeyed(ctx, id, ref.Number, c.Key)
 	}
 	if errors.Is(err, inbox.ErrNotFound) {
-		return fmt.Errorf("stream %s has no such reply: `read` shows those that it has", shortID(id))
+		return fmt.Errorf("stream %s has no such reply: `lanternpost inbox read` shows those that it has, as does `lanternpost reporter read`", shortID(id))
 	} else if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func findStream(ctx context.Context, c caller, prefix string) (_ *inbox.Remote, 
 func parseRef(text string) (inbox.Ref, error) {
 	ref, err := inbox.ParseRef(text)
 	if err != nil {
-		err = fmt.Errorf("%q is not a ref, and a number alone names nothing: give the NUMBER-ID that `read` shows", text)
+		err = fmt.Errorf("%q is not a ref, and a number alone names nothing: give the NUMBER-ID that `lanternpost inbox read` shows, or for a reporter `lanternpost reporter read`", text)
 	}
 	return ref, err
 }

@@ -3,6 +3,9 @@ package store
 import (
 	"testing"
 	"time"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/testkit"
 )
 
 // outlasts checks that a message which was saved just now is kept for the retention, and hardly longer.
@@ -34,7 +37,10 @@ func TestProcessesThatFollowASlowClockUnevenlyDeleteNothingEarly(t *testing.T) {
 		first.passed.Add(int64(d))
 		second.passed.Add(int64(d))
 	}
-	first.shards[0].Others = func() int { return 1 }
+	testkit.Must(0, first.Close())
+	first.Others = func() int { return 1 }
+	first.Store = testkit.Must(Open(t.Context(), []kv.DB{first.db}, first.Options))
+	first.run(0)
 	pass(10 * time.Second)
 	second.run(0)
 	shared.wrongBy = -aDay
