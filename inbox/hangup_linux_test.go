@@ -2,7 +2,9 @@ package inbox
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
+	"syscall"
 	"testing"
 
 	"lanternpost/internal/base/keys"
@@ -31,4 +33,24 @@ func TestACallerInTLSIsSeenToHangUp(t *testing.T) {
 		check(caller.Close())
 	}
 	testkit.Eventually(t, "the hang-up", func() bool { return hasHungUp(served) })
+}
+
+// A full window stands for a line that is cut.
+func TestARemoteSendsNothingMoreOnceItHasClosed(t *testing.T) {
+	t.Parallel()
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	caller := must(NewRemote("", "").transport.DialContext(t.Context(), "tcp", listener.Addr().String())).(*net.TCPConn)
+	served := must(listener.Accept())
+	defer served.Close()
+	written := 0
+	check(must(caller.SyscallConn()).Control(func(socket uintptr) {
+		for n := 0; n >= 0; n, _ = syscall.Write(int(socket), make([]byte, 1<<20)) {
+			written += n
+		}
+	}))
+	check(caller.Close())
+	if got, _ := io.Copy(io.Discard, served); got == int64(written) {
+		t.Errorf("all %d bytes came", got)
+	}
 }

@@ -60,8 +60,8 @@ func (c Config) budget() budget {
 	return b
 }
 
-// pagesBeside returns the memory for the API's answers.
-func pagesBeside(transit int64) int64 { return max(2*pageMemory, transit*3/4) }
+// pagesBeside returns the memory for the API's answers. One page is left while a shard's calls, and those to all shards, wait for it.
+func pagesBeside(transit int64) int64 { return max(3*pageMemory, transit*3/4) }
 
 // defaultMemory has room for every connection, beside what the budget gives to any further stores.
 func (c Config) defaultMemory() Size {

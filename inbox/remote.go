@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -39,7 +40,17 @@ func Connect(c Config) (*Remote, error) {
 // NewRemote returns a Remote for the API at a base URL.
 func NewRemote(base, token string) *Remote {
 	// No proxy setting or redirect can carry the token elsewhere, or turn a DELETE into a GET.
-	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil}
+	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{DialContext: dialAPI, MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil}
+}
+
+// dialAPI makes a connection that sends nothing more once it is closed. The system would
+// otherwise go on repeating a request that was given up, and deliver it ahead of the close.
+func dialAPI(ctx context.Context, _, place string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", place)
+	if err == nil {
+		_ = conn.(*net.TCPConn).SetLinger(0) // it fails only once writes do
+	}
+	return conn, err
 }
 
 // Close frees idle connections.
@@ -96,7 +107,7 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 		request.Header.Set("Expect", "100-continue") // so that a refusal comes before the content goes
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
-	response, err := transport.RoundTrip(request)
+	response, err := r.pin.roundTrip(transport, request)
 	if errors.Is(err, errBadRequest) {
 		return nil, err
 	} else if err != nil && errors.Is(ctx.Err(), context.Canceled) {

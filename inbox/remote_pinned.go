@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
@@ -43,15 +45,15 @@ func (r *Remote) OnNewKey(store func(address string)) {
 type pin struct {
 	places   []string
 	onNewKey func(address string)
+	working  atomic.Int64 // the place to try first
 
-	mu      sync.Mutex
-	key     keys.ID
-	working int // the place that last answered
+	mu  sync.Mutex
+	key keys.ID
 }
 
 func (p *pin) dial(ctx context.Context, _, _ string) (_ net.Conn, failures error) {
 	p.mu.Lock()
-	key, first := p.key, p.working
+	key, first := p.key, int(p.working.Load())
 	p.mu.Unlock()
 	for i := range p.places {
 		place := (first + i) % len(p.places)
@@ -65,10 +67,34 @@ func (p *pin) dial(ctx context.Context, _, _ string) (_ net.Conn, failures error
 	return nil, failures
 }
 
+// roundTrip goes on to the next place if a machine cannot check the token, as when it is cut off from the store.
+// Nothing of the call has then begun. The pin may be nil.
+func (p *pin) roundTrip(transport *http.Transport, request *http.Request) (*http.Response, error) {
+	if p == nil {
+		return transport.RoundTrip(request)
+	}
+	for tries := 1; ; tries++ {
+		place := p.working.Load()
+		response, err := transport.RoundTrip(request)
+		if err != nil || response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("WWW-Authenticate") == "" {
+			return response, err
+		}
+		p.working.CompareAndSwap(place, (place+1)%int64(len(p.places)))
+		if tries == len(p.places) || request.Body != nil && request.GetBody == nil {
+			return response, nil
+		}
+		_ = response.Body.Close() // unread, which ends its connection
+		transport.CloseIdleConnections()
+		if request = request.Clone(request.Context()); request.Body != nil {
+			request.Body, _ = request.GetBody() // it is in memory
+		}
+	}
+}
+
 func (p *pin) reached(place int, asked, shown keys.ID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.working = place; p.key != asked || shown == asked {
+	if p.working.Store(int64(place)); p.key != asked || shown == asked {
 		return
 	}
 	if p.key = shown; p.onNewKey != nil {
@@ -83,7 +109,7 @@ func pinnedAddress(key keys.ID, places []string) string {
 func dialPinned(ctx context.Context, place string, key keys.ID) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", place)
+	raw, err := dialAPI(ctx, "tcp", place)
 	if err != nil {
 		return nil, err
 	}

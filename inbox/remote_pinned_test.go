@@ -15,6 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
@@ -79,4 +81,23 @@ func TestAFileThatATunnelPassesOnSlowlyIsNotGivenUp(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestAReporterPassesAMachineThatIsCutOffFromTheStore(t *testing.T) {
+	t.Parallel()
+	cutOff, sound := newRig(t, onDisk(vfs.NewMem()), Config{}), newRig(t, onDisk(vfs.NewMem()), Config{})
+	var places []string
+	for _, r := range []*rig{cutOff, sound} {
+		listener := must(tls.Listen("tcp", "127.0.0.1:0", must(message.ServerTLS(r.identity))))
+		server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: r.Handler("")}
+		go func() { _ = server.Serve(listener) }()
+		defer server.Close()
+		places = append(places, listener.Addr().String())
+	}
+	source := sound.source()
+	check(errors.Join(sound.send(source, "a tip"), cutOff.Close()))
+	remote := must(NewPinnedRemote(pinnedAddress(sound.identity.ID(), places), must(sound.AddToken(sound.ctx, "alice", false))))
+	if number, err := remote.Reply(sound.ctx, source.State().ID(), []byte("thanks"), ""); number != 1 {
+		t.Error(err)
+	}
 }

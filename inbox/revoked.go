@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/seal"
 )
@@ -70,6 +71,15 @@ func (text revokedText) has(digest [32]byte) bool {
 	return bytes.Contains(text, hex.AppendEncode(nil, digest[:]))
 }
 
+func (text revokedText) digests() (digests [][32]byte) {
+	for word := range bytes.FieldsSeq(bytes.TrimPrefix(text, []byte("\ufeff"))) {
+		if digest, _ := hex.AppendDecode(nil, word); len(digest) == 32 {
+			digests = append(digests, [32]byte(digest))
+		}
+	}
+	return digests
+}
+
 func (in *Inbox) readRevoked() (revokedText, error) {
 	text, err := config.ReadFile(in.revoked)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -123,5 +133,11 @@ func (in *Inbox) shareRevocations() error {
 	if err != nil {
 		return err
 	}
-	return in.noteRevoked(digests...)
+	noted, err := in.readRevoked()
+	unlisted := slices.DeleteFunc(noted.digests(), func(digest [32]byte) bool { return slices.Contains(digests, digest) })
+	room := max(0, store.MaxRevoked-len(digests)) // or machines would push each other's out without end
+	for _, digest := range unlisted[max(0, len(unlisted)-room):] {
+		err = errors.Join(err, in.dropToken(in.ctx, Token{Digest: digest}))
+	}
+	return errors.Join(err, in.noteRevoked(digests...))
 }

@@ -59,3 +59,14 @@ func TestABackupBringsNoTokenIntoAFolderThatIsLost(t *testing.T) {
 	m.wantError(err, errUnauthorized)
 	must(m.admit(m.ctx, reportersRoutes[0], must(m.AddToken(m.ctx, "bob", true)), ""))
 }
+
+func TestARevocationThatAnEarlierReleaseNotedReachesEveryMachine(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 1})
+	m.stopAll()
+	check(m.noteRevoked([32]byte{1}))
+	m.runAll()
+	for _, p := range m.machines {
+		m.eventually("each machine's note", func() bool { return must(p.readRevoked()).has([32]byte{1}) })
+	}
+}

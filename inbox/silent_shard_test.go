@@ -59,6 +59,8 @@ func TestCallsThatWaitForOneShardLeaveMemoryForAnothersPages(t *testing.T) {
 		calls.Go(func() { _, _ = remote.ReadStream(ctx, streams[1], Ref{}, 0) })
 	}
 	r.eventually("a call to wait", func() bool { return first.waiting.Load() > 0 })
+	var toAllShards pageLoan
+	check(toAllShards.reserve(r.ctx, r.transit, pageMemory))
 	for range 20 {
 		must(remote.ReadStream(r.ctx, streams[2], Ref{}, 0))
 		must(remote.Next(r.ctx, "desk", Step{Shard: 2}))

@@ -1,6 +1,6 @@
 # A call took effect after its connection was closed
 
-Status: fixed
+Status: partly fixed
 
 **Found by** three testers, all models: of the replicated inbox, of the clients' record, and of the reporters' commands.
 
@@ -12,6 +12,12 @@ By reading, a list of replies on PostgreSQL could also pass a reply that a hung 
 **Fix.** A change is made only if its caller still waits once the change has its turn. So the leader holds the turn, and asks each calling machine, which looks at its sockets.
 A question that has no answer after 50 ms is put again by way of a third machine. After a second the calls count as interrupted, and are repeated if they are still wanted.
 On Linux the look is `POLLRDHUP`, which sees the end behind TLS's closing alert. A list of replies takes its stream's turn.
+
+**Found by the tester of that fix,** a model. A caller's system went on repeating a closed request across a cut line, and delivered it a round trip ahead of the close. `Remote` and the commands now close with a reset, which discards it (`TestARemoteSendsNothingMoreOnceItHasClosed`).
+The lookup of a reply by its key had also passed a commit that was still to come, and now takes the turn too.
+
+**What stays.** The inbox can only go by the closes that have reached it. A request that a tunnel or the network holds can still come ahead of its close, as can that of another HTTP client which closes without a reset (`TestKnownBugClosedCallTakesEffect`).
+Only a second exchange with the caller, or a bound in each request, would end that, and both change the API. By reading, the counts in `GET streams` on PostgreSQL can also pass a commit that is under way.
 
 **Not taken.** A deadline in the call only shortens the time in which it can come late. To ask outside the turn lets a read overtake the answer. To refuse a call if anything has touched its stream since it set out would starve a busy stream.
 

@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause.** The inbox checked only the primary's `fsync`.
 
-**Fix.** A [comparison](standbys-compared.md) fails while a standby that receives the log has it off. The primary shows no sign of a standby's reload, so each process also asks the standbys every 10 s. Commits can count until it next does.
+**Fix.** Such a standby is [in doubt](bug-slotless-standby-confirms.md), so each commit must be seen on another. The first fix refused the whole database, even for a standby that could confirm nothing, as its tester, a model, showed. The primary shows no sign of a standby's reload, so each process also asks the standbys every 10 s. Commits can count until it next does.
 
-**Test.** `TestAStandbyThatTurnsFsyncOffConfirmsNothing`.
+**Tests.** `TestAStandbyThatTurnsFsyncOffConfirmsNothing` and `TestCommitsCountOnAnotherStandbyWhileOneHasFsyncOff`.
 
 **Cost.** A connection from each process to each standby every 10 s.

@@ -13,4 +13,4 @@ Status: fixed
 
 **Tests.** `TestCallsThatWaitForOneShardLeaveMemoryForAnothersPages`, `TestNewsThatFindsTheDiskFullFailsNoTransaction`, `TestAReadThatSharesACommitOutlastsAFullDisk` and `TestARevokedTokenThatAFullStoreCannotDropShutsNoOtherOut`.
 
-**Cost.** With the default memory, a process reads two large pages of one shard at a time, where it read eight. Four silent shards can still take all of it, and the memory for writes is still shared.
+**Cost.** With the default memory, a process reads two large pages of one shard at a time, where it read eight. A small `memory` now gives pages 36 MiB, not 24, since the tester of this fix found none left there. Three silent shards can still take all of it, or two with a small `memory`, and the memory for writes is still shared.

@@ -16,3 +16,4 @@ The testers, who are models, left these. Those that were bugs have files of thei
 | One failed measurement of free space halts a replica. | [Fixed](bug-measurement-halts-replica.md). |
 | `token revoke` fails on a lone inbox whose disk another program has filled, and the token still works. | Not changed. The command says that it has failed. |
 | A stream whose only tip a restore took shows only in `inbox list --all`. | Not changed. It holds nothing. |
+| On PostgreSQL, a file counts as lost if a failover undoes the deletion that made its piece absent. One failed read in a compaction counts as a jam. A message that is sent again after damage can get `ErrForked`. | Not tried. |

@@ -66,7 +66,11 @@ type keyUse struct {
 }
 
 func (s *shard) usedKeys(ctx context.Context, drafts []Draft) ([]keyUse, error) {
-	return transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) ([]keyUse, error) {
+	l, op := s.onlooker, operation{looks: true}
+	if len(drafts) == 1 { // as in replies
+		l, op.only = s.laneOf(drafts[0].Stream), &drafts[0].Stream
+	}
+	return transact(ctx, l, op, func(t *txn) ([]keyUse, error) {
 		uses := make([]keyUse, len(drafts))
 		for i, d := range drafts {
 			uses[i].keyRecord, uses[i].err = t.usedKey(t.stream(d.Stream), t.withDigest(d))

@@ -43,6 +43,12 @@ func TestAReplyThatIsTakenAndErasedDuringAListIsListedAsTaken(t *testing.T) {
 
 // A service that found it absent would post it again.
 func TestAListShowsAReplyThatAProcessHangsInCommitting(t *testing.T) {
+	findsHangingReply(t, func(p process, s *source) bool { return len(testkit.Must(p.Replies(t.Context(), s.id, 0, 1))) == 1 })
+	findsHangingReply(t, func(p process, s *source) bool { return testkit.Must(p.NumberOfKey(t.Context(), s.id, "key")) == 1 })
+}
+
+func findsHangingReply(t *testing.T, finds func(process, *source) bool) {
+	t.Helper()
 	shared, s := newMemory(), newSource(1)
 	db := &intercepted{DB: shared}
 	hanging, other := start(t, shared, roomy), start(t, db, roomy)
@@ -58,10 +64,10 @@ func TestAListShowsAReplyThatAProcessHangsInCommitting(t *testing.T) {
 	defer posting.Wait()
 	resume := sync.OnceFunc(func() { close(resumed) })
 	defer resume()
-	posting.Go(func() { testkit.Must(hanging.reply(s, []byte("once"), "")) })
+	posting.Go(func() { testkit.Must(hanging.reply(s, []byte("once"), "key")) })
 	<-hangs
 	db.beforeTurn.Store(&resume)
-	if len(testkit.Must(other.Replies(t.Context(), s.id, 0, 1))) != 1 {
+	if !finds(other, s) {
 		t.Error("the reply is absent")
 	}
 }

@@ -12,8 +12,8 @@ import (
 // MaxTokens is the most named tokens. They share one row of the first shard.
 const MaxTokens = 256
 
-// maxRevoked is how many of the last revocations the store lists, for the machines that were away.
-const maxRevoked = 4 * MaxTokens
+// MaxRevoked is how many of the last revocations the store lists, for the machines that were away.
+const MaxRevoked = 4 * MaxTokens
 
 // Token is a named right to call the API.
 type Token struct {
@@ -69,7 +69,7 @@ func (store *Store) AddToken(ctx context.Context, token Token) error {
 	return store.do(ctx, 0, &tokensCall{add: token})
 }
 
-// DropToken does nothing if that is gone already.
+// DropToken goes by the digest, and lists that as revoked even if the token is gone already.
 func (store *Store) DropToken(ctx context.Context, token Token) error {
 	return store.do(ctx, 0, &tokensCall{revoke: token})
 }
@@ -101,8 +101,8 @@ func (k *tokensCall) on(ctx context.Context, s *shard) error {
 	found, err := transact(ctx, s.lanes[0], op, func(t *txn) (_ tokensCall, err error) {
 		if add != (Token{}) {
 			err = t.onceOnly(own, func() error { return t.addToken(add) })
-		} else {
-			t.dropToken(revoke)
+		} else if revoke != (Token{}) {
+			t.dropToken(revoke.Digest)
 		}
 		revoked, _ := load[revokedRecord](t, revokedKey())
 		return tokensCall{tokens: t.tokens(), revoked: revoked}, err
@@ -129,12 +129,13 @@ func (t *txn) addToken(token Token) error {
 	return nil
 }
 
-func (t *txn) dropToken(token Token) {
+func (t *txn) dropToken(digest [32]byte) {
 	tokens := t.tokens()
-	if i := slices.Index(tokens, token); i >= 0 {
+	if i := slices.IndexFunc(tokens, func(token Token) bool { return token.Digest == digest }); i >= 0 {
 		t.save(in(tableTokens), new(slices.Delete(tokens, i, i+1)))
-		revoked, _ := load[revokedRecord](t, revokedKey())
-		t.save(revokedKey(), new(append(revoked[max(0, len(revoked)+1-maxRevoked):], token.Digest)))
+	}
+	if revoked, _ := load[revokedRecord](t, revokedKey()); !slices.Contains(revoked, digest) {
+		t.save(revokedKey(), new(append(revoked[max(0, len(revoked)+1-MaxRevoked):], digest)))
 		t.notices = append(t.notices, notice{kind: noticeRevoked})
 	}
 }

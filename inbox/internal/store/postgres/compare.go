@@ -144,8 +144,9 @@ const syncWatch = 10 * time.Second
 // checkSyncing has the next commit wait for a comparison, if a standby has turned fsync off.
 func (l *lineage) checkSyncing(ctx context.Context) {
 	if chosen := l.finder.chosen.Load(); chosen != nil {
-		primary, _ := l.lastComparison()
-		if slices.ContainsFunc(askOthers(ctx, l.finder.config, l.finder.config.ConnectTimeout, []string{nameOf(chosen.way)}, primary), other.confirmsUnsynced) {
+		primary, d := l.lastComparison()
+		trusted := askOthers(ctx, l.finder.config, l.finder.config.ConnectTimeout, append([]string{nameOf(chosen.way)}, d.hosts...), primary)
+		if slices.ContainsFunc(trusted, other.confirmsUnsynced) {
 			l.compareAgain()
 		}
 	}
@@ -156,13 +157,14 @@ func (l *lineage) checkSyncing(ctx context.Context) {
 func await(others []other, judged bool, excused []string, connected int) (gone []string, _ error) {
 	var reasons, absent, silent []string
 	anyReplays := slices.ContainsFunc(others, func(o other) bool { return o.replays })
+	anySyncs := slices.ContainsFunc(others, func(o other) bool { return o.receives && !o.unsynced })
 	for _, o := range others {
 		if o.receives {
 			connected--
 		}
 		isExcused := slices.Contains(excused, o.name) && !o.informed
 		switch {
-		case o.confirmsUnsynced():
+		case o.confirmsUnsynced() && !anySyncs:
 			reasons = append(reasons, o.name+" runs with fsync off, so a power cut would lose what it has confirmed; turn that on, or stop that standby")
 		case o.agrees():
 		case o.stuck() && (isExcused || !judged || !anyReplays):

@@ -25,7 +25,7 @@ const (
 
 // doubt is what a comparison has left open.
 type doubt struct {
-	hosts   []string // that may be of another history
+	hosts   []string // that may be of another history, or do not sync
 	clients int      // how many of the standbys that were connected may be those
 }
 
@@ -41,12 +41,18 @@ func unproven(others []other, judged bool, earlier verdict) (hosts []string) {
 }
 
 func (v verdict) doubt(others []other, connected int) doubt {
-	d := doubt{slices.Concat(v.Gone, v.Unproven), connected}
+	d := doubt{hosts: slices.Concat(v.Gone, v.Unproven)}
 	for _, o := range others {
-		if o.receives && !slices.Contains(d.hosts, o.name) {
-			d.clients = max(0, d.clients-1)
+		if o.confirmsUnsynced() {
+			d.hosts = append(d.hosts, o.name)
+		}
+		if o.receives && slices.Contains(d.hosts, o.name) {
+			d.clients++
+		} else if o.receives {
+			connected--
 		}
 	}
+	d.clients = max(d.clients, connected)
 	return d
 }
 
@@ -69,7 +75,7 @@ func (l *lineage) awaitSoundStandby(ctx context.Context, conn *pgx.Conn) error {
 		}
 		if look == primaryLooks+replayLooks || !pause.For(ctx, rest) {
 			l.compareAgain() // one may have begun to replay
-			return fmt.Errorf("%w: the commit may be only on %s, which has not been seen to replay the primary's log; start another standby, or let that one replay",
+			return fmt.Errorf("%w: the commit may be only on %s, which has fsync off or has not been seen to replay the primary's log; start another standby, or mend that one",
 				errAwaited, strings.Join(d.hosts, " or "))
 		}
 	}

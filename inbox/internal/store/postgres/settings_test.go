@@ -43,3 +43,21 @@ func TestNewsThatFindsTheDiskFullFailsNoTransaction(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitsCountOnAnotherStandbyWhileOneHasFsyncOff(t *testing.T) {
+	t.Parallel()
+	p, spare := startPairAndSpare(t)
+	spare.Resume()
+	spare.SQL("alter system set fsync = off")
+	spare.SQL("select pg_reload_conf()")
+	testkit.Eventually(t, "both to follow", func() bool {
+		return spare.SQL("show fsync") == "off" && p.primary.SQL("select count(*) from pg_stat_replication where state = 'streaming'") == "2"
+	})
+	db := process(t, p.with(spare), newFolder(t))
+	testkit.Eventually(t, "a start", func() bool { return db.Prepare(t.Context()) == nil })
+	awaitCommit(t, db)
+	pauseProcess(t, p.standby.SQL("select pid from pg_stat_wal_receiver"))
+	if err := writeWithin(t, testkit.Patience, db, kv.Changes{}); !errors.Is(err, errAwaited) {
+		t.Errorf("a commit that only the other has gave %v", err)
+	}
+}
