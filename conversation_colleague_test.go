@@ -32,11 +32,11 @@ func (h *halting) Write(p []byte) (int, error) {
 func TestAColleagueWhoActsAtTheSameTimeCausesNoFalseReport(t *testing.T) {
 	t.Parallel()
 	const token = "0123456789abcdef"
-	p, ctx, into := newSealedPost(t), testkit.Context(t), t.TempDir()
+	p, into := newSealedPost(t), t.TempDir()
 	file := lanternpost.Enclosure{Path: filepath.Join(t.TempDir(), "minutes")}
 	testkit.Must(0, os.WriteFile(file.Path, make([]byte, 9<<20), 0o600))
-	testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Files: []lanternpost.Enclosure{file}}, nil))
-	id, ref := p.id(), p.held()[0].Ref
+	testkit.Must(0, p.open().Send(testkit.Context(t), lanternpost.Letter{Files: []lanternpost.Enclosure{file}}, nil))
+	ctx, id, ref := testkit.Context(t), p.id(), p.held()[0].Ref
 	colleagues := testkit.Must(p.threadOf(bob).Save(ctx, ref, t.TempDir()))
 	saveFirst := sync.OnceFunc(func() { testkit.Must(0, os.Rename(colleagues, filepath.Join(into, filepath.Base(colleagues)))) })
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {

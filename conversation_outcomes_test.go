@@ -99,7 +99,10 @@ func TestASavedFileIsNotSentAgainBehindManyOthers(t *testing.T) {
 	if !errors.Is(p.open().Send(ctx, sent, nil), errCrash) || !errors.Is(p.open().Flush(ctx), errCrash) {
 		t.Fatal("OnSaved did not end the calls")
 	}
-	testkit.Must(0, errors.Join(talk.Send(ctx, others, nil), talk.Send(ctx, others, nil), talk.Send(ctx, sent, nil), talk.Flush(ctx)))
+	for _, next := range []lanternpost.Letter{others, others, sent} {
+		testkit.Must(0, talk.Send(testkit.Context(t), next, nil))
+	}
+	testkit.Must(0, talk.Flush(testkit.Context(t)))
 	if own := slices.DeleteFunc(p.names(), func(name string) bool { return name == "3" }); strings.Join(own, " ") != "1 2" {
 		t.Errorf("the inbox has %q", own)
 	}

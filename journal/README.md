@@ -134,6 +134,8 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Tests that failed by chance](chance-failures.md)
 - [The black-box check under restores](black-box-restores.md)
 - [The tests that went with the old rules for restores](tests-replaced-with-restores.md)
+- [The tests that changed with the fixes after cc7f4c5d](tests-replaced-with-fixes.md)
+- [Tests that excused something, and what became of each](loose-tests-settled.md)
 
 ## Runs and scale
 
