@@ -94,6 +94,20 @@ func TestReplicasDoNotBeginALostShardAnew(t *testing.T) {
 	m.runAll()
 }
 
+func TestReplicasDoNotBeginTheirOnlyShardAnew(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 1})
+	for _, p := range m.machines {
+		m.eventually("each to know a leader", func() bool { return p.replicas.Group(0).Status().Leader >= 0 })
+	}
+	m.stopAll()
+	for _, p := range m.machines {
+		check(os.RemoveAll(filepath.Join(p.config.shardDir(0), "replica")))
+	}
+	m.startAll()
+	m.awaitProblem("all three replicas are empty")
+}
+
 // handFolderOver unpacks the first machine's folder, without its store, over the others'.
 func (m *movingInbox) handFolderOver() {
 	m.addMachines()

@@ -1,6 +1,6 @@
 # One disk of an earlier store overwrote two sound replicas
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of the replicated inbox, a model. An inbox had a trial, and was begun anew. One machine returned on a disk from the trial, won with its higher term, and copied that store over both others.
 
@@ -9,8 +9,12 @@ Status: fixed
 **Fix.** An empty replica draws an origin, and takes each leader's until it holds anything committed. From then on nothing changes its origin, so a snapshot no longer can. Greetings say whether a replica is bound.
 Binding at the first entry would be too early: a first leader that died before anyone had followed it would be foreign for good.
 
-Stores that the earlier release began keep their shared origin. Each of their replicas draws a founder at its first start after the upgrade, so a disk from before that contradicts what its peers have learnt.
+Stores that the earlier release began keep their shared origin. A replica of those halts if its disk comes with a commit that two recovered peers both lack, since no disk of their own store can.
 
-**Test.** `TestADiskOfAnEarlierStoreNeitherWinsNorIsOverwritten`, `TestSimulatedStormsWithDisksOfAnotherStore`, `TestStoresThatAnEarlierReleaseBeganAreToldApart`.
+**What failed.** Each such replica first drew a founder as it was upgraded. That [lost messages](bug-upgrade-makes-replicas-foreign.md).
 
-**Cost.** Ten bytes in a greeting. A disk that goes back to before the upgrade is foreign even if it is of the same store, and must be refilled by hand. A new inbox must be begun with one release on all its machines.
+**What stays.** If the earlier release began both stores, the old disk is still believed while a peer is starting too, or if its log is not ahead. It then looks just like a disk of the same store. A restore gives the inbox an origin of its own.
+
+**Test.** `TestADiskOfAnEarlierStoreNeitherWinsNorIsOverwritten`, `TestSimulatedStormsWithDisksOfAnotherStore`, `TestAnotherStoreWithTheSameOriginDoesNotWin`. `TestKnownBugEarlierStoreOverwritesANewOne` shows what stays.
+
+**Cost.** Eleven bytes in a greeting. A new inbox must be begun with one release on all its machines.

@@ -54,11 +54,9 @@ func convert(files vfs.FS, dir string, origin uint64, logger *slog.Logger) error
 		return err
 	}
 	log := raftlog.New(files, inner)
-	head := raftlog.Head{Term: converted.Term, Commit: converted.Index, Cut: converted, Origin: origin, Founder: drawFounder()}
+	head := raftlog.Head{Term: converted.Term, Commit: converted.Index, Cut: converted, Origin: origin, Founder: rand.Uint64() | 1}
 	return errors.Join(log.Replace(raftlog.Record{Head: head}), log.Close())
 }
-
-func drawFounder() uint64 { return rand.Uint64() | 1 }
 
 // checkLone fails unless dir holds a store that opens.
 func checkLone(files vfs.FS, dir string, logger *slog.Logger) error {

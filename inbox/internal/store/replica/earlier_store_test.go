@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/raftlog"
 	"lanternpost/internal/lab/testkit"
 )
@@ -23,17 +24,36 @@ func (c *cluster) beginAsEarlierRelease(value string) {
 	}
 }
 
-func TestStoresThatAnEarlierReleaseBeganAreToldApart(t *testing.T) {
+// Each disk is copied before the first start that could change it.
+func TestADiskFromBeforeTheUpgradeCatchesUpAndOutvotesNobody(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	c.beginAsEarlierRelease("a trial")
-	odd := c.machines[0]
-	trial := odd.files
-	c.beginAsEarlierRelease("a tip")
-	c.start().settle()
-	odd.stop()
-	odd.files = trial
-	odd.start()
-	odd.awaitForeign()
-	c.expect("k", []byte("a tip"))
+	for name, away := range map[string]bool{"all are there": false, "the third has been away": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			back, sound, third := c.machines[0], c.machines[1], c.machines[2]
+			back.keepTokens()
+			sound.keepTokens()
+			c.beginAsEarlierRelease("early")
+			old := back.disk().image(100)
+			back.start()
+			if sound.start(); !away {
+				third.start()
+				c.settle()
+			}
+			c.put("k", []byte("later"))
+			back.stop()
+			back.files = old
+			sound.cut.Store(away)
+			if back.start(); away {
+				third.start()
+				testkit.Eventually(t, "the two that are behind to meet", func() bool {
+					return third.group().Status().Replicas[0].Phase == core.Waiting
+				})
+			}
+			sound.cut.Store(false)
+			c.expect("k", []byte("later"))
+			c.settle()
+		})
+	}
 }

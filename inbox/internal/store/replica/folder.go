@@ -58,7 +58,7 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	f.log, f.state.logRoom = raftlog.New(f.files, f.dir), int64(c.limits.MaxLog())
 	f.state.erasing, f.interrupt = context.WithCancel(context.Background())
 	found.Log, found.State = f.log, &f.state
-	if found.Saved, err = f.readLog(outer, group); err == nil {
+	if found.Saved, err = f.readLog(outer); err == nil {
 		var kept savedToken
 		f.token, kept, err = openToken(c.TokenDir, group, id)
 		found.Token, found.Passes = kept.Token, kept.Passes
@@ -73,7 +73,7 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 }
 
 // readLog begins one in an empty folder. That comes before any state, so a state without a log has lost it.
-func (f *folder) readLog(outer string, group int) (none raftlog.Record, _ error) {
+func (f *folder) readLog(outer string) (none raftlog.Record, _ error) {
 	if lone, err := embedded.FilesIn(f.files, outer); err != nil {
 		return none, err
 	} else if len(lone) > 0 {
@@ -83,10 +83,6 @@ func (f *folder) readLog(outer string, group int) (none raftlog.Record, _ error)
 	}
 	saved, err := raftlog.Read(f.files, f.dir)
 	if !errors.Is(err, fs.ErrNotExist) {
-		// An earlier release gave this origin to every store that began empty. Founders tell those apart from now on.
-		if saved.Origin == uint64(group) && saved.Commit > 0 && saved.Founder == 0 {
-			saved.Founder = drawFounder()
-		}
 		return saved, err
 	}
 	if _, err := f.files.Stat(f.files.PathJoin(f.dir, stateName)); err == nil {
@@ -95,6 +91,14 @@ func (f *folder) readLog(outer string, group int) (none raftlog.Record, _ error)
 		return none, err
 	}
 	return saved, f.log.Replace(saved)
+}
+
+// removeEmptySign is for a group that has begun. With one shard, the sign would outlast the loss of the replica's folder.
+func (f *folder) removeEmptySign() {
+	outer := f.files.PathDir(f.dir)
+	if f.files.Remove(f.files.PathJoin(outer, EmptySign)) == nil { // there is seldom one
+		_ = raftlog.SyncFolder(f.files, outer) // or else it goes at the next start
+	}
 }
 
 // makeFolder also syncs its name and all those above it, any of which may be new.

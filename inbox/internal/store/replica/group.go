@@ -268,6 +268,9 @@ func (w world) SavePasses(passes [2]core.Passes) error {
 }
 
 func (w world) Show(next core.View) {
+	if next.Leader != 0 {
+		w.opened.removeEmptySign()
+	}
 	last := w.view.Swap(&view{next, make(chan struct{})})
 	close(last.changed)
 	if next.State != nil {

@@ -31,11 +31,11 @@ type Restore struct {
 
 func (h *Host) watchRestore(ctx context.Context, r *Restore) {
 	for pause.For(ctx, splitCheckEvery) {
-		switch restored, others := h.countServed(ctx, r.Origin); {
-		case restored == len(h.groups):
+		switch joined, alike, others := h.countServed(ctx, r.Origin); {
+		case joined+alike == len(h.groups):
 			r.Whole()
 			return
-		case restored > 0 && others > 0:
+		case joined > 0 && others > 0:
 			h.noteSplit()
 			for machine := range h.config.Machines {
 				h.sendSurvey(machine, survey{Split: true})
@@ -44,22 +44,25 @@ func (h *Host) watchRestore(ctx context.Context, r *Restore) {
 	}
 }
 
-// countServed counts the groups that have a leader, by whether that holds this machine's restore.
-func (h *Host) countServed(ctx context.Context, firstOrigin uint64) (restored, others int) {
+// countServed counts the groups that have a leader: those in which this machine's restore takes part, those elsewhere
+// that have its origin, which an earlier restore of the same backup has too, and those that serve another store.
+func (h *Host) countServed(ctx context.Context, firstOrigin uint64) (joined, alike, others int) {
 	answers := h.askAll(ctx)
 	for group := range h.groups {
 		leader, origin := h.combine(group, answers).Leader, firstOrigin+uint64(group)
 		if leader < 0 || answers[leader][group].Leader != leader {
 			continue
 		}
-		own := answers[h.config.Self][group] // which is the odd one beside an earlier restore of the same backup
-		if answers[leader][group].Origin != origin || own.Origin == origin && own.isOddOne() {
+		switch own, held := answers[h.config.Self][group]; {
+		case answers[leader][group].Origin != origin || own.Origin == origin && own.isOddOne():
 			others++
-		} else {
-			restored++
+		case !held:
+			alike++
+		case own.Leader == leader:
+			joined++
 		}
 	}
-	return restored, others
+	return joined, alike, others
 }
 
 func (h *Host) noteSplit() { h.splitAt.Store(new(time.Now())) }

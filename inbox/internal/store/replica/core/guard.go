@@ -56,9 +56,9 @@ func (r *Replica) saveToken(token raftlog.Token) {
 // readGreeting is rules 2 to 5, and 7. It refuses the link to a replica of another store.
 func (r *Replica) readGreeting(p *peer, f frame) {
 	g := f.greeting
-	p.holds = holding{g.Origin, g.Founders, f.postscript.Bound}
+	p.holds = f.holding()
 	if p.foreign = r.holding().excludes(p.holds); p.foreign {
-		p.met = false
+		p.met, p.floor = false, raftlog.Position{}
 		r.joinIfMet()
 		return
 	} else if p.supplanted(f.postscript.Echo) || r.node != nil && r.torn() {
@@ -66,7 +66,7 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 		r.reopenBoth()
 		return
 	}
-	r.learnFounders(p)
+	r.learnFounders()
 	deposed := r.overrates(p, g.End)
 	if deposed {
 		r.join()
@@ -96,8 +96,12 @@ func (r *Replica) joinIfMet() bool {
 	met := a.met && (b.met || b.foreign) || b.met && a.foreign
 	if !met || r.torn() || r.node != nil || r.halted != nil {
 		return false
+	} else if r.strays() {
+		r.halt(errStray)
+		return false
 	}
 	r.join()
+	r.learnFounders()
 	r.synced()
 	return true
 }

@@ -25,6 +25,7 @@ type balancer struct {
 	reserve           int64
 	steadyFor         int
 	doublings, wentAt int
+	heirIn            uint64 // the last term that it has been asked to take over in
 	// commits are the commit index at the last two whole seconds, the earlier first.
 	commits [2]uint64
 }

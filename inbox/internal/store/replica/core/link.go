@@ -26,6 +26,7 @@ type postscript struct {
 	TakesPasses bool
 	Bound       bool   // to its origin
 	Echo        uint64 // the recipient's last pass
+	Recovered   bool
 }
 
 // report is what a replica says of itself several times a second. No vote or commit rests on it.
@@ -103,7 +104,7 @@ func (r *Replica) tickLink(p *peer) {
 
 func (r *Replica) greet(p *peer, link linkID) {
 	mine := greeting{Term: r.log.Term, End: r.log.end(), Origin: r.log.Origin, Founders: r.log.Founders}
-	more := postscript{TakesPasses: true, Bound: r.holding().bound, Echo: p.passes.Held}
+	more := postscript{TakesPasses: true, Bound: r.holding().bound, Echo: p.passes.Held, Recovered: r.recovered()}
 	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine, postscript: more}.encode())
 }
 

@@ -2,8 +2,11 @@ package core
 
 import (
 	"cmp"
+	"errors"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
 )
 
 // Raft would take any two logs for copies of one. These rules keep different stores apart.
@@ -16,19 +19,31 @@ import (
 // Replicas that were restored from one backup share an origin, even with a replica that has gone on from an earlier
 // restore of it. That one's longer log would undo theirs. So such a group also remembers which disk first held each of
 // its places, and a disk that was restored since belongs to another group.
+//
+// An upgrade changes neither origin nor founders. So the stores that an earlier release began empty still share one
+// origin, and only their logs can tell them apart.
+
+var errStray = errors.New("its disk has commits that neither peer has had, so it holds another store")
 
 // filled is the founder of a place that an empty disk took. A drawn one is odd.
 const filled = 2
 
 // holding says which store a replica has.
 type holding struct {
-	origin   uint64
-	founders [3]uint64
-	bound    bool
+	origin           uint64
+	founders         [3]uint64
+	end              raftlog.Position
+	bound, recovered bool
+	unsettled        bool // an earlier release's empty replica takes an origin without greeting anew
 }
 
 func (r *Replica) holding() holding {
-	return holding{r.log.Origin, r.log.Founders, r.log.Commit > 0 || r.handed.Ahead.Index > 0}
+	return holding{origin: r.log.Origin, founders: r.log.Founders, bound: r.log.Commit > 0 || r.handed.Ahead.Index > 0}
+}
+
+func (f frame) holding() holding {
+	g, more := f.greeting, f.postscript
+	return holding{g.Origin, g.Founders, g.End, more.Bound, more.Recovered, !more.TakesPasses && !more.Bound}
 }
 
 // foundersWith fills the gaps in what one replica knows from what another does.
@@ -58,23 +73,46 @@ func (r *Replica) drawOrigin() {
 // lacksStore reports whether this replica would begin a new store by leading, though there has been one.
 func (r *Replica) lacksStore() bool { return r.begun && r.log.last() == 0 }
 
-// learnFounders saves what a peer that is not foreign has told of them.
-func (r *Replica) learnFounders(p *peer) {
-	own, told := r.holding(), p.holds
-	if !told.bound { // it may have the others' from an earlier restore
-		told.founders = [3]uint64{}
-		told.founders[p.id-1] = p.holds.founders[p.id-1]
+// learnFounders saves what the peers have told of them, but not while it waits, or the first to greet would win it over.
+// If the peers' groups differ, it takes the one with the shorter log, as that of a later restore is.
+func (r *Replica) learnFounders() {
+	first, before := r.peers[0], r.log.Founders
+	if r.peers[1].holds.end.Before(first.holds.end) {
+		first = r.peers[1]
 	}
-	if known := own.foundersWith(told); own.bound && own.origin == told.origin && known != own.founders {
-		r.log.Founders = known
+	for _, p := range []*peer{first, r.other(first)} {
+		own, told := r.holding(), p.holds
+		if !told.bound { // it may have the others' from an earlier restore
+			told.founders = [3]uint64{}
+			told.founders[p.id-1] = p.holds.founders[p.id-1]
+		}
+		if r.node != nil && own.bound && own.origin == told.origin && !own.excludes(told) {
+			r.log.Founders = own.foundersWith(told)
+		}
+	}
+	if r.log.Founders != before {
 		r.save(r.file.Append, nil)
 	}
+}
+
+// strays reports whether this disk came with a commit that two recovered peers both lack, which no disk of their store can.
+func (r *Replica) strays() bool {
+	commit := r.log.at(r.log.Commit)
+	lacks := func(p *peer) bool {
+		h := p.holds
+		return !p.foreign && h.bound && h.recovered && (h.end.Index < commit.Index || h.end.Term < commit.Term)
+	}
+	return lacks(r.peers[0]) && lacks(r.peers[1])
 }
 
 // sharesStore reports whether a peer's message may be given to Raft. A leader's gives its origin to a replica that is not bound.
 func (r *Replica) sharesStore(p *peer, m *pb.Message) bool {
 	if !isLeaders(m) {
 		return true
+	} else if p.holds.unsettled {
+		r.Flush()
+		r.reopen(p)
+		return false
 	} else if !r.holding().bound {
 		r.Flush()
 	}

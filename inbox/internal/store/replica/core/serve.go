@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// inheritTicks is how long a new leader waits before it erases what the last one deleted.
+// inheritTicks is how long a new leader waits before it erases what the last one deleted, unless that one handed over.
 const inheritTicks = 3 * second
 
 var (
@@ -100,7 +100,11 @@ func (r *Replica) Reclaim(term uint64, done func(error)) {
 }
 
 func (r *Replica) tickService() {
-	if r.view.State != nil && r.now-r.since == inheritTicks && r.applied.Erase < r.inherited {
+	wait := inheritTicks
+	if r.view.Term == r.heirIn { // the hand-over may have cut off a request
+		wait = 1
+	}
+	if r.view.State != nil && r.now-r.since == wait && r.applied.Erase < r.inherited {
 		r.Reclaim(r.view.Term, func(error) {}) // a failure shows in the status, and is retried
 	}
 }
