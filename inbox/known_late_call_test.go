@@ -28,12 +28,12 @@ func TestKnownBugClosedCallTakesEffect(t *testing.T) {
 	defer near.Close()
 	call := must(http.ReadRequest(bufio.NewReader(near)))
 	giveUp()
-	<-closed
+	r.wantError(<-closed, context.Canceled)
 	check(r.send(source, "new"))
 	far := must(net.Dial("tcp", strings.TrimPrefix(direct.base, "http://")))
 	defer far.Close()
 	check(call.Write(far))
-	check(must(http.ReadResponse(bufio.NewReader(far), call)).Body.Close())
+	must(far.Read(make([]byte, 1)))
 	if len(r.all()) == 0 {
 		t.Error("the closed call has deleted a newer message")
 	}
