@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -172,12 +171,8 @@ func (in *Inbox) Handler(token string) http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
 		w.Header().Set("Cache-Control", "no-store")
-		scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		if !strings.EqualFold(scheme, "Bearer") {
-			given = ""
-		}
 		_, pattern := mux.Handler(r)
-		ctx, err := in.admit(r.Context(), pattern, given, token)
+		ctx, err := in.admit(r.Context(), pattern, tokenOf(r), token)
 		if err != nil {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			call := newRequest(w, r)

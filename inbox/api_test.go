@@ -132,6 +132,9 @@ func TestFolder(t *testing.T) {
 	for _, lose := range []bool{false, true} {
 		if lose {
 			check(os.RemoveAll(filepath.Join(dir, storeDir)))
+			wantRefusal(t, c, "has lost")
+			wantRefusal(t, c, emptySign)
+			check(os.WriteFile(filepath.Join(dir, storeDir, emptySign), nil, 0o600))
 		}
 		var log bytes.Buffer
 		c.Logger = slog.New(slog.NewTextHandler(&log, nil))

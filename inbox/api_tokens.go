@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/seal"
@@ -34,11 +35,33 @@ var (
 // callerKey is the key under which a request's context holds the name of its token, if that has one.
 type callerKey struct{}
 
+func tokenOf(r *http.Request) string {
+	if scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return given
+	}
+	return ""
+}
+
+// withPresentToken lets the token that is in the folder now stand for the one that was there at the start, since the commands send that.
+func (c Config) withPresentToken(atStart string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if given := tokenOf(r); len(given) >= minToken && !sameToken(given, atStart) {
+			if present, err := c.token(); err == nil && sameToken(given, present) {
+				r = r.Clone(r.Context())
+				r.Header.Set("Authorization", "Bearer "+atStart)
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func sameToken(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }
+
 // admit returns the context in which to serve a call to route. ownToken opens every route.
 func (in *Inbox) admit(ctx context.Context, route, given, ownToken string) (context.Context, error) {
 	if len(given) < minToken {
 		return nil, errUnauthorized
-	} else if subtle.ConstantTimeCompare([]byte(given), []byte(ownToken)) == 1 {
+	} else if sameToken(given, ownToken) {
 		return ctx, nil
 	}
 	tokens, err := in.Tokens(ctx)

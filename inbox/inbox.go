@@ -77,6 +77,14 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 	if err != nil {
 		return nil, err
 	}
+	in, err := c.open(ctx)
+	if err == nil {
+		c.noteUse()
+	}
+	return in, err
+}
+
+func (c Config) open(ctx context.Context) (*Inbox, error) {
 	if err := c.syncFolder(); err != nil {
 		return nil, err
 	}

@@ -59,7 +59,7 @@ func Grow(ctx context.Context, dir string, peers []string) error {
 	return grown.replaceSettings(lines, "peers", "shards")
 }
 
-// upgradeStore opens a lone store once, unless it has begun to grow.
+// upgradeStore opens and reads a lone store, unless it has begun to grow.
 func (c Config) upgradeStore(ctx context.Context) error {
 	if exists(c.shardDir(0), embedded.ReplicaFolder) {
 		return c.prepareStoreDir()
@@ -70,7 +70,29 @@ func (c Config) upgradeStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return in.Close()
+	return errors.Join(in.refuseDamage(ctx), in.Close())
+}
+
+// refuseDamage reads the whole store, since no peer could be filled from one that has a damaged part.
+func (in *Inbox) refuseDamage(ctx context.Context) error {
+	var damaged []string
+	for shard := range in.shards {
+		var page store.BackupPage
+		for number := uint64(0); !page.Last; number++ {
+			encoded, err := in.store.Backup(ctx, shard, 1, number)
+			if err == nil {
+				page, err = store.ParseBackupPage(encoded)
+			}
+			if err != nil {
+				return fmt.Errorf("the inbox has not grown, since its store cannot be read whole: %w", err)
+			}
+			damaged = append(damaged, page.LeftOut...)
+		}
+	}
+	if damaged != nil {
+		return fmt.Errorf("the inbox has not grown, since no peer could copy what is damaged; start it, and delete that first:\n%s", strings.Join(slices.Compact(damaged), "\n"))
+	}
+	return nil
 }
 
 // Import copies the PostgreSQL store of the stopped inbox in dir into that folder, with a shard for each database. Once it has

@@ -124,7 +124,7 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	if response.StatusCode == http.StatusUnauthorized && r.pin != nil {
 		return nil, errors.New("the inbox refused this token, which is revoked or mistyped: ask its operator for another")
 	} else if response.StatusCode == http.StatusUnauthorized {
-		return nil, fmt.Errorf("the server at %s refused this inbox's token: it is another inbox, or %s has changed since it started", r.base, tokenFile)
+		return nil, fmt.Errorf("the server at %s refused this inbox's token: it is another inbox, or has another %s", r.base, tokenFile)
 	}
 	return nil, errorOf(failure.Code, fmt.Sprintf("%d: %q", response.StatusCode, failure.Error))
 }

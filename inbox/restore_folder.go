@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/message"
 )
 
 // takeFolder gives the draft the backup's keys and settings, as this machine needs them. The folder later gets those that it lacks.
@@ -51,6 +52,10 @@ func (d *storeDraft) fitKeys(label backupLabel) error {
 		return err
 	} else if own.ID() == saved.ID() && !exists(d.home, storeKeyFile) {
 		return d.checkLabel(label)
+	}
+	earlier, _ := home.succession(own.ID()) // without which the folder's own label decides
+	if !exists(d.home, storeKeyFile) && message.Succeeds(earlier, saved.ID(), own.ID()) {
+		return errors.Join(d.checkLabel(label), d.keepStoreKey(saved))
 	} else if err := home.checkLabel(label); err != nil || own.ID() == saved.ID() {
 		return err
 	}

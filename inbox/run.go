@@ -93,7 +93,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		}
 		serve(reporters, callers, smallHeader, in.Handler(""))
 	}
-	serve(service, callers, http.DefaultMaxHeaderBytes, in.Handler(token))
+	serve(service, callers, http.DefaultMaxHeaderBytes, c.withPresentToken(token, in.Handler(token)))
 	c.Logger.Info("the inbox is open", "key", in.Key(), "listen", sources.Addr(), "api", service.Addr())
 	group.Go(func() error { return in.Serve(sources) })
 	if c.Ready != nil {

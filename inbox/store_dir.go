@@ -19,7 +19,11 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-const emptySign = replica.EmptySign
+const (
+	emptySign = replica.EmptySign
+	// usedFile is in the folder of a lone inbox that has run, so that it outlasts the loss of the whole store.
+	usedFile = "store.used"
+)
 
 func exists(path ...string) bool {
 	_, err := os.Stat(filepath.Join(path...))
@@ -97,7 +101,15 @@ func (c Config) openShard(shard int) (kv.DB, error) {
 	return embedded.Open(vfs.Default, c.shardDir(shard), c.budget().store/int64(c.embeddedStores()), c.Logger)
 }
 
-// refuseLostShards fails if a shard is missing while another has been used. None is used until all have been made.
+func (c Config) noteUse() {
+	if !c.isAlone() || exists(c.Dir, usedFile) {
+		return
+	} else if err := config.WriteAtomic(filepath.Join(c.Dir, usedFile), nil, 0o600); err != nil {
+		c.Logger.Warn("could not write to the inbox's folder, so a later start would not refuse to go on without the store", "error", err)
+	}
+}
+
+// refuseLostShards fails if a shard is missing, and the folder or another shard shows that the inbox has run. It does not run until all have been made.
 func (c Config) refuseLostShards(ctx context.Context) error {
 	var found []int
 	var missing []string
@@ -111,18 +123,20 @@ func (c Config) refuseLostShards(ctx context.Context) error {
 			missing = append(missing, c.shardDir(shard))
 		}
 	}
-	for i := 0; i < len(found) && missing != nil; i++ {
+	used := exists(c.Dir, usedFile)
+	for i := 0; i < len(found) && missing != nil && !used; i++ {
 		db, err := c.openShard(found[i])
 		if err != nil {
 			return err
 		}
-		used, err := store.CheckOrdinal(ctx, db, found[i], c.Shards)
+		used, err = store.CheckOrdinal(ctx, db, found[i], c.Shards)
 		if err := errors.Join(err, db.Close()); err != nil {
 			return err
-		} else if used {
-			return fmt.Errorf("the store has lost what was in %s: put that back, or restore a backup; to give it up, make an empty file %s there",
-				strings.Join(missing, " and "), emptySign)
 		}
+	}
+	if used && missing != nil {
+		return fmt.Errorf("opening the store: it has lost what was in %s: put that back, or restore a backup; to give it up, make an empty file %s there",
+			strings.Join(missing, " and "), emptySign)
 	}
 	return nil
 }

@@ -119,7 +119,7 @@ func TestTheManualsBackupIsNotReplacedByAnEmptyFolder(t *testing.T) {
 func TestTheManualsBackupOfAnEmptyStoreSparesTheLast(t *testing.T) {
 	t.Parallel()
 	o := stoppedWith(t, "one")
-	o.shell(o.says("tar -cf"), "rm -r tips/store")
+	o.shell(o.says("tar -cf"), "rm -r tips/store/* && touch tips/store/MAY-BEGIN-EMPTY")
 	o.startInbox()
 	o.stopInbox()
 	o.shell(o.says("tar -cf"))

@@ -70,7 +70,12 @@ func TestALossDuringAWaitIsToldOnce(t *testing.T) {
 	t.Parallel()
 	n, address, restart := ownInbox(t)
 	_, rest := n.startWaiting("send", "--to", address, "--wait", "the tip")
-	restart(func() { n.check(os.RemoveAll(filepath.Join(n.dir, "tips", "store"))) })
+	restart(func() {
+		store := filepath.Join(n.dir, "tips", "store")
+		n.check(os.RemoveAll(store))
+		n.check(os.Mkdir(store, 0o700))
+		n.check(os.WriteFile(filepath.Join(store, "MAY-BEGIN-EMPTY"), nil, 0o600))
+	})
 	if told := rest(); !strings.Contains(told, "has lost") || strings.Contains(told, "was saved") {
 		t.Errorf("it printed %s", told)
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -192,6 +193,8 @@ func (h *Host) loseStore(kind fault.Kind) error {
 	loss := journal.Event{Kind: journal.DiskLost}
 	if kind == restore {
 		loss.Backup = uint64(chosen) + 1
+	} else if err := os.RemoveAll(filepath.Join(h.folder, "store.used")); err != nil { // its operator gives the store up
+		return err
 	}
 	h.noteOfStore(loss)
 	if h.plan.Restores == 0 {
