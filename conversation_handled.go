@@ -81,12 +81,19 @@ func (l *line) record(shown []arrival, latest message.State) error {
 
 // recordAgain is record for replies that were shown before, perhaps without their content.
 func (l *line) recordAgain(shown []arrival) error {
-	return l.file.Update(func(c *conversation.Conversation) { noteContents(c, shown) })
+	return l.file.Update(func(c *conversation.Conversation) {
+		for _, reply := range shown {
+			if !reply.seen {
+				c.NoteShown(reply.as)
+			}
+		}
+		noteContents(c, shown)
+	})
 }
 
 // isNews reports whether there is anything to store of a reply that was shown before.
 func (l *line) isNews(reply arrival) bool {
-	return reply.confirms || reply.signed.Opened != nil && !l.file.HasOpened(reply.print)
+	return !reply.seen || reply.confirms || reply.signed.Opened != nil && !l.file.HasOpened(reply.print)
 }
 
 func noteContents(c *conversation.Conversation, shown []arrival) {

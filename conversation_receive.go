@@ -19,6 +19,7 @@ import (
 type Received struct {
 	Reply
 	// Seen is set if a handler has returned nil for it before. A process that is killed just then gets it again without Seen.
+	// Nor is it set for the text of a reply that has so far come only as Rejected or Withdrawn.
 	Seen bool
 	// Path is where all of its file is. It is empty without ReceiveOptions.Into, and if the inbox has deleted or spoilt the file first.
 	Path string
@@ -47,6 +48,8 @@ type ReceiveOptions struct {
 	OnWait func()
 	// Commit is called after some replies are handled and before they count as received, so that the handler need not sync each.
 	Commit func() error
+	// HasFile is asked about a handled reply whose file has no Path. If it reports that an interrupted call has saved that file, it counts as received.
+	HasFile func(Received) bool
 }
 
 // Receive gives each new reply to handle, in order, and returns when none is left. A reply counts as received, and the service may delete it, only
@@ -64,6 +67,9 @@ func (c *Conversation) Receive(ctx context.Context, options ReceiveOptions, hand
 			return err
 		}
 		r := &reader{source: s, ReceiveOptions: options, handle: handle, signed: map[message.Print]uint64{}}
+		if options.All {
+			r.given = map[uint64]bool{}
+		}
 		for err = errOutdated; errors.Is(err, errOutdated); {
 			err = s.throughLosses(ctx, func() error { return r.read(ctx) })
 		}
@@ -79,6 +85,7 @@ type reader struct {
 
 	numbers  *conversation.Reading
 	signed   map[message.Print]uint64 // the numbers of the reporters' replies that were shown in this batch, or so far for All
+	given    map[uint64]bool          // for All, the numbers of the replies that the handler has had while the inbox held them
 	shownNew bool
 	retried  map[message.Hash]bool // during retrySpoilt, the replies whose files have not failed again
 	damaged  error                 // names the files that it has gone on without
@@ -90,7 +97,15 @@ func (r *reader) show(reply *arrival) error {
 	if public.Number = reply.as.Number; reply.paths != nil && !reply.isForgotten() {
 		public.Path, public.Namesakes = reply.paths[0], reply.paths[1:]
 	}
-	return r.handle(public)
+	if err := r.handle(public); err != nil || reply.Withdrawn {
+		return err
+	} else if r.given != nil {
+		r.given[public.Number] = true
+	}
+	if reply.File != nil && reply.paths == nil && r.HasFile != nil && !r.file.HasDownloaded(reply.id()) && r.HasFile(public) {
+		reply.confirms = true
+	}
+	return nil
 }
 
 func (r *reader) read(ctx context.Context) error {
@@ -163,17 +178,24 @@ func (r *reader) showNew(ctx context.Context, l *line, replies []arrival) error 
 	return r.conclude(ctx, l, replies[:shown], failure, func() error { return l.record(replies[:shown], replies[len(replies)-1].state) }, l.confirmAndStore)
 }
 
-// showOnce passes over a reply that a restored inbox has sent again, unless its file is at hand.
+// showOnce passes over a reply that a restored inbox has sent again, unless its file is at hand, or All has yet to give it.
 func (r *reader) showOnce(ctx context.Context, l *line, reply *arrival) error {
-	if reply.seen && (reply.paths == nil || reply.Withdrawn) {
+	owed := r.given != nil && !r.given[reply.as.Number] && reply.rejected == nil
+	if reply.seen && (reply.paths == nil && !owed || reply.Withdrawn) {
 		return nil
-	} else if reply.seen {
-		return r.claimAndShow(l, reply)
+	}
+	return r.afterSends(ctx, l, reply, func(reply *arrival) error { return r.claimAndShow(l, reply) })
+}
+
+// afterSends calls show. Before a new reply, it lets unfinished sends finish or ends their round.
+func (r *reader) afterSends(ctx context.Context, l *line, reply *arrival, show func(*arrival) error) error {
+	if reply.seen {
+		return show(reply)
 	} else if err := l.file.BeforeReply(ctx, conversation.ReplyWait); err != nil {
 		return err
 	}
 	began := time.Now()
-	if err := r.claimAndShow(l, reply); err != nil {
+	if err := show(reply); err != nil {
 		return err
 	}
 	if r.shownNew = true; time.Since(began) >= conversation.ReplyWait { // a pager or a paused terminal shows it only now
@@ -217,7 +239,7 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 		replies, receiveErr := l.receiveSome(ctx, left)
 		left -= len(replies)
 		replies = r.shownBefore(state, replies, given)
-		shown, failure := r.showBatch(ctx, l, replies, r.show)
+		shown, failure := r.showBatch(ctx, l, replies, func(reply *arrival) error { return r.afterSends(ctx, l, reply, r.show) })
 		err = cmp.Or(r.conclude(ctx, l, replies[:shown], failure, func() error { return l.recordAgain(replies[:shown]) }, confirm), receiveErr)
 	}
 	if r.Into == "" && confirmed == nil {
@@ -248,23 +270,30 @@ func (r *reader) retrySpoilt(ctx context.Context, state message.State) error {
 
 // shownBefore numbers those of the replies that state has had, and drops the others. given gathers
 // the numbers of those that the inbox holds, since a sealed reply may be there twice.
-func (r *reader) shownBefore(state message.State, replies []arrival, given map[uint64]bool) []arrival {
-	for i := range replies {
-		reply := &replies[i]
+func (r *reader) shownBefore(state message.State, replies []arrival, given map[uint64]bool) (had []arrival) {
+	for _, reply := range replies {
 		at := reply.state.Taken
+		passed := at.Number <= state.Taken.Number
 		// After a loss, a reply that the state has passed need not have been shown.
 		mayBeShown := state.Losses == 0 || !reply.Withdrawn && !r.numbers.KnowsAllShown()
-		if reply.as.Number, reply.seen = r.numbers.Find(reply.id()); !reply.seen && mayBeShown && at.Number <= state.Taken.Number {
-			reply.as.Number, reply.seen = r.file.GuessNumber(state, at), true
-		} else if given[reply.as.Number] {
-			reply.seen = false
-		} else if reply.seen && !reply.Withdrawn {
-			given[reply.as.Number] = true
+		number, known := r.numbers.Find(reply.id())
+		reply.as.Number, reply.seen = number, true
+		if first, cameBack := r.numbers.CameBack(reply.id()); cameBack && !reply.Withdrawn {
+			reply.as, reply.seen = first, false
+		}
+		switch {
+		case !known && mayBeShown && passed:
+			reply.as.Number = r.file.GuessNumber(state, at)
+		case !known || given[number] || !reply.seen && !passed: // the last comes among the new ones
+			continue
+		case !reply.Withdrawn:
+			given[number] = true
+		}
+		if r.retried == nil || r.retried[reply.id()] && !r.file.HasDownloaded(reply.id()) {
+			had = append(had, reply)
 		}
 	}
-	return slices.DeleteFunc(replies, func(reply arrival) bool {
-		return !reply.seen || r.retried != nil && (!r.retried[reply.id()] || r.file.HasDownloaded(reply.id()))
-	})
+	return had
 }
 
 // arrival is a reply on its way to the handler.

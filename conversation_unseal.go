@@ -86,7 +86,9 @@ func (r *reader) openText(reply *arrival) (err error) {
 		return err
 	}
 	_, had := r.file.SignedAs(reply.signed.Print)
-	reply.confirms = r.All && !had // it was withheld, and its signer is a reporter again
+	if _, justHad := r.signed[reply.signed.Print]; reply.seen && !had && !justHad { // it was withheld, and its signer is now a reporter
+		reply.seen, reply.confirms = false, true
+	}
 	reply.Body, err = io.ReadAll(reply.signed)
 	return err
 }

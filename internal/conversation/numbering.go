@@ -138,6 +138,13 @@ func (r *Reading) Find(id message.Hash) (number uint64, shown bool) {
 	return r.replies.numberOf(replyPrint(id, true))
 }
 
+// CameBack reports whether the source has had only word that a reply is deleted. It returns the entry for the reply itself under that word's number.
+func (r *Reading) CameBack(id message.Hash) (_ Numbered, onlyWord bool) {
+	_, shown := r.replies.numberOf(replyPrint(id, false))
+	number, told := r.replies.numberOf(replyPrint(id, true))
+	return Numbered{replyPrint(id, false), number}, told && !shown
+}
+
 // Equate has a reply count as one that was shown under a number, unless it has its own.
 func (r *Reading) Equate(id message.Hash, number uint64) {
 	r.replies.add(Numbered{replyPrint(id, false), number}, maxReplies)

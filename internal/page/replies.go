@@ -56,6 +56,7 @@ func (s *session) fetchFiles(ctx context.Context) error {
 // receive lets no reply count as received before a caller has seen it, since the inbox may then delete the only copy on disk.
 func (s *session) receive(ctx context.Context, options lanternpost.ReceiveOptions) error {
 	options.All = true
+	options.HasFile = func(reply lanternpost.Received) bool { _, found := s.labels.of(reply); return found }
 	options.Commit = func() error {
 		return s.board.await(ctx, func(v *view) bool {
 			return !slices.ContainsFunc(v.Entries, func(e entry) bool { return e.Status == statusNew })

@@ -1,0 +1,25 @@
+package page
+
+import (
+	"strings"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestAFileThatAnEarlierRunSavedIsReceivedOnceItIsSeen(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "1", "form", strings.NewReader("when?")))
+	isSaved := func(v view) bool { e := v.find("", 1); return e != nil && e.Files[0].Path != "" }
+	isTaken := func() bool { return testkit.Must(n.inbox.Replies(t.Context(), n.stream(), 0, 0))[0].Taken }
+	n.request("POST /api/fetch", nil)
+	n.await("the file is saved", isSaved)
+	n.restart()
+	if n.await("the file is shown again", isSaved); isTaken() {
+		t.Fatal("it is received before it was seen")
+	}
+	n.call(200, "POST /api/replies/1/seen", "")
+	testkit.Eventually(t, "the file is received", isTaken)
+}
