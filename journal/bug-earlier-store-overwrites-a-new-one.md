@@ -17,4 +17,4 @@ Stores that the earlier release began keep their shared origin. A replica of tho
 
 **Test.** `TestADiskOfAnEarlierStoreNeitherWinsNorIsOverwritten`, `TestSimulatedStormsWithDisksOfAnotherStore`, `TestAnotherStoreWithTheSameOriginDoesNotWin`. `TestKnownBugEarlierStoreOverwritesANewOne` shows what stays.
 
-**Cost.** Eleven bytes in a greeting. A new inbox must be begun with one release on all its machines.
+**Cost.** Eleven bytes in a greeting.

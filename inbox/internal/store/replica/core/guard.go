@@ -65,6 +65,9 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 		r.wait()
 		r.reopenBoth()
 		return
+	} else if r.mustShareOrigin(p) {
+		r.take(p.holds)
+		return
 	}
 	r.learnFounders()
 	deposed := r.overrates(p, g.End)

@@ -129,10 +129,19 @@ func (r *Replica) sharesStore(p *peer, m *pb.Message) bool {
 	if own.origin == leaders.origin && own.founders == leaders.founders {
 		return true
 	}
-	r.log.Origin, r.log.Founders = leaders.origin, leaders.founders
+	r.take(leaders)
+	return false
+}
+
+// mustShareOrigin reports whether a new store needs the origin of an earlier release's empty replica, which takes none from a log.
+func (r *Replica) mustShareOrigin(p *peer) bool {
+	return p.holds.unsettled && p.holds.origin != r.log.Origin && r.log.last() == 0 && !r.holding().bound && r.other(p).holds.end.Index == 0
+}
+
+func (r *Replica) take(h holding) {
+	r.log.Origin, r.log.Founders = h.origin, h.founders
 	r.save(r.file.Append, nil)
 	r.reopenBoth()
-	return false
 }
 
 func isLeaders(m *pb.Message) bool { return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat }

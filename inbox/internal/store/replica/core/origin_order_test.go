@@ -62,3 +62,15 @@ func TestAnotherStoreWithTheSameOriginDoesNotWin(t *testing.T) {
 		s.expect(leader.disk.holds(trialText) && !leader.has(secretKey), "it has been overwritten")
 	})
 }
+
+func TestAStoreBeginsWithTheOriginOfAnEarlierReleasesEmptyReplica(t *testing.T) {
+	t.Parallel()
+	s := newSim(1, false, whole)
+	for _, m := range s.machines[:2] {
+		m.replica.readGreeting(m.replica.peer(3), frame{kind: kindGreeting, greeting: greeting{Origin: 5}})
+	}
+	s.machines[2].replica.begun = true // so that another leads
+	if s.settle(); s.failure != nil || s.machines[0].replica.log.Origin != 5 {
+		t.Errorf("it has another origin, or failed: %v", s.failure)
+	}
+}
