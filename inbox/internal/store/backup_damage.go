@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/message"
 )
 
 // A backup has an empty piece in place of one that could not be read. No other piece is empty.
@@ -18,6 +19,21 @@ func isLeftOut(piece []byte) bool { return piece != nil && len(piece) == 0 }
 // isLasting reports whether an error is damage that no other replica will make up for.
 func (s *shard) isLasting(err error) bool {
 	return errors.Is(err, kv.ErrDamaged) && s.replicas == nil || errors.Is(err, kv.ErrNoSoundReplica)
+}
+
+// noReplicaHas reports whether a piece of a body, from first on, is damaged on every replica. Each may be damaged in another.
+func (s *shard) noReplicaHas(ctx context.Context, e Entry, first int64) (bool, error) {
+	group, _ := s.db.(interface {
+		IsLost(context.Context, []byte) bool
+	})
+	for index := first; group != nil && index < message.Chunks(e.Size); index++ {
+		if _, err := s.need(ctx, pieceKey(e.parts, index)); errors.Is(err, kv.ErrDamaged) {
+			return errors.Is(err, errLeftOut) || group.IsLost(ctx, pieceKey(e.parts, index)), nil
+		} else if err != nil {
+			return false, unlessAbsent(err)
+		}
+	}
+	return false, nil
 }
 
 // rowsToBackUp returns the next rows of any tables. A damaged piece ends them, and is left out.

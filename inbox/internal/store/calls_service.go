@@ -148,12 +148,16 @@ func (e *entryCall) answer(c *codec)  { e.entry.fields(c) }
 type spoilCall struct {
 	plainCall
 	entry   Entry
+	index   int64 // of the piece that failed
 	mayPass bool
 }
 
-func (p *spoilCall) on(ctx context.Context, s *shard) error { return s.lose(ctx, p.entry, p.mayPass) }
+func (p *spoilCall) on(ctx context.Context, s *shard) error {
+	return s.lose(ctx, p.entry, p.index, p.mayPass)
+}
 
 func (p *spoilCall) request(c *codec) {
+	numbers(c, &p.index)
 	p.entry.fields(c)
 	c.flags(&p.mayPass)
 }

@@ -42,7 +42,7 @@ func (s *shard) joinSound(ctx context.Context, bodies []content) (joined [][]byt
 func (s *shard) nameHolder(ctx context.Context, body BodyID, failure error) error {
 	if k, entry := search(ctx, s, tableLog, func(r entryRecord) bool { return r.Body == body }); k != nil {
 		holder := entry.at(Place(lastNumber(k)))
-		_ = s.lose(ctx, holder, errors.Is(failure, kv.ErrReadFailed)) // as in Chunk
+		_ = s.lose(ctx, holder, 0, errors.Is(failure, kv.ErrReadFailed)) // as in Chunk
 		return damagedMessage(failure, holder.Ref())
 	} else if k, _ := search(ctx, s, tableUpload, func(r uploadRecord) bool { return r.Body == body }); k != nil {
 		return fmt.Errorf("%w; it is in an unfinished attachment of stream %s", failure, s.names.Load().streamOf(k))

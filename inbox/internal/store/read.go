@@ -89,7 +89,7 @@ func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair, byCursor bool) (e
 	for i, at := range slices.Backward(large) {
 		record, _ := decode[entryRecord](rows[at].Value)
 		if entry := entries[at]; damage[i] != nil {
-			_ = s.lose(ctx, entry, errors.Is(damage[i], kv.ErrReadFailed)) // else the next read does
+			_ = s.lose(ctx, entry, 0, errors.Is(damage[i], kv.ErrReadFailed)) // else the next read does
 			holdsUp := !record.GivenUp || byCursor
 			others := slices.DeleteFunc(entries[at:], func(e Entry) bool { return e.Place == entry.Place || holdsUp && e.Stream == entry.Stream })
 			if entries = entries[:at+len(others)]; len(entries) == 0 {
@@ -215,10 +215,10 @@ func (store *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([
 	shard := store.of(attachment.Stream)
 	piece, err := store.pieceIn(ctx, shard, attachment.parts, index)
 	if errors.Is(err, kv.ErrDamaged) {
-		_ = store.do(ctx, shard, &spoilCall{entry: attachment, mayPass: errors.Is(err, kv.ErrReadFailed)}) // else the next read does
+		_ = store.do(ctx, shard, &spoilCall{entry: attachment, index: index, mayPass: errors.Is(err, kv.ErrReadFailed)}) // else the next read does
 		return nil, damagedMessage(err, attachment.Ref())
 	} else if errors.Is(err, ErrNotFound) && index < message.Chunks(attachment.Size) {
-		_ = store.do(ctx, shard, &spoilCall{entry: attachment}) // unless it has been deleted
+		_ = store.do(ctx, shard, &spoilCall{entry: attachment, index: index}) // unless it has been deleted
 	}
 	return piece, err
 }

@@ -141,11 +141,15 @@ func (s *shard) spoil(ctx context.Context, e Entry) error {
 	})
 }
 
-// lose is spoil, where no repeat is at hand. A lone store has no other copy to hope for, so it tells the source at once,
-// unless the failure may pass.
-func (s *shard) lose(ctx context.Context, e Entry, mayPass bool) error {
-	if err := s.spoil(ctx, e); err != nil || mayPass || s.replicas != nil {
+// lose is spoil, where no repeat is at hand. It tells the source at once, unless the failure may pass or another replica may
+// have what failed. The pieces before first were read.
+func (s *shard) lose(ctx context.Context, e Entry, first int64, mayPass bool) error {
+	if err := s.spoil(ctx, e); err != nil || mayPass {
 		return err
+	} else if s.replicas != nil {
+		if lost, err := s.noReplicaHas(ctx, e, first); !lost {
+			return err
+		}
 	}
 	return s.update(ctx, e.Stream, operation{harmless: true}, func(t *txn, stream *stream) error {
 		if entry, _ := load[entryRecord](t, logKey(e.Place)); entry.Spoilt && !entry.GivenUp && entry.Body == e.parts {

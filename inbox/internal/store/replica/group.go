@@ -41,6 +41,7 @@ type Group struct {
 	unread [3]atomic.Int64 // by ID
 	view   atomic.Pointer[view]
 	status atomic.Pointer[sighting]
+	trying atomic.Bool
 
 	turn     chan struct{} // holds a token from the start of a transaction until its fate is known
 	lastTerm uint64        // of the last transaction that succeeded; the token guards it

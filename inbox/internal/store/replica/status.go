@@ -36,6 +36,8 @@ type Status struct {
 	Origin   uint64
 	LogBytes int
 	Torn     bool // this replica is empty, and the other two hold different stores
+	// RowDamaged is all that the answer to a trial says.
+	RowDamaged bool `json:",omitzero"`
 	// Problems are the worst first. There is at least one if there is no leader.
 	Problems []Problem
 }

@@ -20,7 +20,8 @@ var surveyChannel = mesh.Channel{Number: FreeChannels - 1}
 type survey struct {
 	Number uint64
 	Groups map[int]Status
-	Split  bool `json:",omitzero"`
+	Split  bool   `json:",omitzero"`
+	Try    *trial `json:",omitzero"`
 }
 
 // Statuses returns those of the groups that this machine holds, by their numbers.
@@ -34,7 +35,11 @@ func (h *Host) Statuses() map[int]Status {
 
 func (h *Host) sendSurvey(to int, s survey) {
 	frame, _ := json.Marshal(s) // it has only numbers and text
-	h.mesh.Send(to, surveyChannel, frame)
+	if to == h.config.Self {
+		h.receiveSurvey(to, frame)
+	} else {
+		h.mesh.Send(to, surveyChannel, frame)
+	}
 }
 
 func (h *Host) receiveSurvey(from int, frame []byte) {
@@ -43,6 +48,10 @@ func (h *Host) receiveSurvey(from int, frame []byte) {
 		return
 	} else if s.Split {
 		h.noteSplit()
+	} else if s.Try != nil && h.Group(s.Try.Group) != nil {
+		h.Group(s.Try.Group).try(s.Try.Key, func(damaged bool) {
+			h.sendSurvey(from, survey{Number: s.Number, Groups: map[int]Status{s.Try.Group: {RowDamaged: damaged}}})
+		})
 	} else if s.Groups == nil {
 		h.sendSurvey(from, survey{Number: s.Number, Groups: h.Statuses()})
 	} else if answer, asked := h.surveys.LoadAndDelete(s.Number); asked {
@@ -50,17 +59,23 @@ func (h *Host) receiveSurvey(from int, frame []byte) {
 	}
 }
 
-// statusesOf returns nothing if a machine does not answer.
 func (h *Host) statusesOf(ctx context.Context, machine int) map[int]Status {
 	if machine == h.config.Self {
 		return h.Statuses()
-	} else if h.mesh.Trouble(machine) != nil {
+	}
+	return h.ask(ctx, machine, survey{})
+}
+
+// ask returns nothing if a machine does not answer.
+func (h *Host) ask(ctx context.Context, machine int, question survey) map[int]Status {
+	if machine != h.config.Self && h.mesh.Trouble(machine) != nil {
 		return nil
 	}
 	number, answer := rand.Uint64(), make(chan map[int]Status, 1)
 	h.surveys.Store(number, answer)
 	defer h.surveys.Delete(number)
-	h.sendSurvey(machine, survey{Number: number})
+	question.Number = number
+	h.sendSurvey(machine, question)
 	select {
 	case statuses := <-answer:
 		return statuses
