@@ -11,6 +11,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/message"
 )
 
 const destinationsKey = "destinations"
@@ -29,8 +30,12 @@ func parseDestination(address string) (string, error) {
 }
 
 // plainSpelling is the same however an operator types a destination, since votes must match to the letter.
+// Of an inbox's address, KEY@HOST:PORT, it leaves out the key.
 func plainSpelling(address string) string {
-	destination := hostPorts([]string{address})[0]
+	destination := strings.TrimSpace(address)
+	if inbox, err := message.ParseAddress(destination); err == nil {
+		destination = inbox.HostPort
+	}
 	host, port, err := net.SplitHostPort(destination)
 	if err != nil {
 		return destination

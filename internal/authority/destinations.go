@@ -12,7 +12,6 @@ import (
 
 	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/message"
 )
 
 var errPrivateDestination = errors.New("the destination is at a private address")
@@ -22,14 +21,10 @@ func plainDestinations(all []string) []string {
 	return slices.DeleteFunc(slices.Clone(all), func(d string) bool { return strings.ContainsAny(d, "*/") })
 }
 
-// hostPorts returns what exits must connect to. Of an inbox's address, KEY@HOST:PORT, that leaves out the key.
+// hostPorts returns what exits must connect to, each once and in its plain spelling.
 func hostPorts(destinations []string) (list []string) {
 	for _, destination := range destinations {
-		destination = strings.TrimSpace(destination)
-		if inbox, err := message.ParseAddress(destination); err == nil {
-			destination = inbox.HostPort
-		}
-		if !slices.Contains(list, destination) {
+		if destination = plainSpelling(destination); !slices.Contains(list, destination) {
 			list = append(list, destination)
 		}
 	}
