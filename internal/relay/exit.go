@@ -116,8 +116,7 @@ func (r *Relay) startExit(j *onion.Join, starter *account) reason.Code {
 		verdict = r.judge(onion.ClientEpoch(request.Epoch, doc, r.config.Directory.Now()), newcomer)
 	}
 	if verdict.Code == reason.None && !doc.Allows(request.Destination) {
-		r.stats.Refusals.NotAllowed++
-		verdict.Code = reason.NotAllowed
+		verdict.Code = r.refuseUnlisted(doc, request.Epoch)
 	}
 	if verdict.Code != reason.None && !mayRefuse {
 		return reason.Overloaded

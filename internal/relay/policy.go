@@ -8,8 +8,20 @@ import (
 	"syscall"
 
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
 )
+
+// refuseUnlisted answers for a destination that doc does not allow. Only the consensus in force speaks for
+// the network, so an exit whose own has run out, or is older than the epoch that was named, takes the blame.
+func (r *Relay) refuseUnlisted(doc *consensus.Document, named uint64) reason.Code {
+	if named > doc.Epoch || r.config.Directory.Now().Sub(doc.Start) >= doc.Length {
+		r.stats.Refusals.Unable++
+		return reason.ExitUnable
+	}
+	r.stats.Refusals.NotAllowed++
+	return reason.NotAllowed
+}
 
 // MayConnect reports whether an exit may connect to addr: if the operator allows it,
 // or if it is public and none of the exit's own, which lie behind its firewall.

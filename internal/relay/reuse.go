@@ -34,15 +34,14 @@ func (x *exitCircuit) followSignals(now clock.Time) {
 }
 
 func (x *exitCircuit) reconnect(now clock.Time, address string, persist bool) {
-	switch r := x.relay; {
+	switch r, doc := x.relay, x.relay.config.Directory.Current(); {
 	case r.draining:
 		r.stats.Refusals.Draining++
 		x.Abort(reason.Draining)
 	case x.Stream.Signalled(): // the client has given it up already
 		x.Stream.Signal(onion.EndSignal(reason.Reset))
-	case !r.config.Directory.Current().Allows(address):
-		r.stats.Refusals.NotAllowed++
-		x.Stream.Signal(onion.EndSignal(reason.NotAllowed))
+	case !doc.Allows(address):
+		x.Stream.Signal(onion.EndSignal(r.refuseUnlisted(doc, x.request.Epoch)))
 	case !x.mayConnect(now):
 		x.Stream.Signal(onion.EndSignal(r.refuseForLoad().Code))
 	default:

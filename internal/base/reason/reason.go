@@ -70,7 +70,7 @@ var texts = [...]string{
 	Unknown:     "the relay does not know this circuit",
 	Version:     "the relay speaks another version of the protocol: upgrade the older program",
 	ExitSilent:  "a middle relay has stopped hearing the exit",
-	ExitUnable:  "the exit relay is short of ports, files or memory, or its resolver or route has failed",
+	ExitUnable:  "the exit relay is short of ports, files or memory, its resolver or route has failed, or its consensus is out of date",
 }
 
 func (c Code) Error() string {

@@ -2,14 +2,11 @@ package flow
 
 import "lanternpost/internal/base/clock"
 
-// mostKept bounds the acknowledged cells that a stream keeps for a Restart, since a peer may take any number and never begin.
+// A stream that keeps this many acknowledged cells for a Restart takes no more writes, since a peer may take any number and never begin.
 const mostKept = 64
 
 // retire frees an acknowledged segment, or keeps it for a Restart.
 func (s *Stream) retire(seg segment) {
-	if len(s.kept) == mostKept {
-		s.forgoRestart()
-	}
 	if s.MayRestart {
 		s.kept = append(s.kept, seg)
 	} else {

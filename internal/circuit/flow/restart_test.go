@@ -23,10 +23,13 @@ func TestAPeerThatNeverBeginsCannotMakeAStreamKeepMore(t *testing.T) {
 	cells := &cell.Pool{Limit: 1000}
 	s.Init(&Memory{Cells: cells}, 0)
 	s.MayRestart = true
-	for n := 1; n <= 2*mostKept; n++ {
+	for n := 0; n < 2*mostKept && s.Writable() > 0; n++ {
 		s.retire(segment{data: cells.New(cell.Data, 0)})
-		if s.MayRestart != (n <= mostKept) || s.MayRestart && cells.InUse() != n || !s.MayRestart && cells.InUse() != 0 {
-			t.Fatalf("after %d cells it holds %d, and may restart: %v", n, cells.InUse(), s.MayRestart)
-		}
+	}
+	if !s.MayRestart || s.Write(0, []byte("more")) != 0 || cells.InUse() != mostKept {
+		t.Fatalf("it holds %d cells, and may restart: %v", cells.InUse(), s.MayRestart)
+	}
+	if s.forgoRestart(); s.Writable() == 0 || cells.InUse() != 0 {
+		t.Errorf("once its peer has begun it holds %d cells, and takes %d bytes", cells.InUse(), s.Writable())
 	}
 }

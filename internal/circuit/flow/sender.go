@@ -82,6 +82,9 @@ func (s *sender) credit() int { return int(int32(s.limit-s.first)) - s.sent }
 // Writable returns how many bytes Write would take. A peer that gives no credit
 // ties up one cell.
 func (s *Stream) Writable() int {
+	if len(s.kept) >= mostKept {
+		return 0
+	}
 	snd := &s.send
 	cells := min(min(maxUnsent, snd.credit()+1)-snd.unsent(), s.sendAllowance()-snd.segments.Len())
 	return max(cells, 0) * MaxSegment

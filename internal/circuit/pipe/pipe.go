@@ -156,7 +156,8 @@ func (p *Pipe) Update() {
 	}
 	if p.closedAt != 0 {
 		giveUp := p.takenAt + Linger
-		if p.Stream.Unacknowledged() == 0 && !p.Stream.Parting() || now >= giveUp {
+		// Until the peer has begun, another may have to take what it has acknowledged.
+		if p.Stream.Unacknowledged() == 0 && !p.Stream.MayRestart && !p.Stream.Parting() || now >= giveUp {
 			p.Abort(reason.Closed)
 			return
 		}
