@@ -29,6 +29,7 @@ For a lease after its link was last seen crowded, a circuit now counts any frame
 | With the longer lease and the drop | 37 | 9 |
 
 **Still open.** The table's last row is `TestKnownBugBottleneckEndsCircuits` with `-seed 1-26`. Requests for legs still go ahead of all chat, and circuits keep moving between two entries behind one line.
+Seeds 1 to 12 last ended six circuits. Five had moved 6 to 9 times, had no joined leg, and were waiting for a turn among the urgent, with all 16 requests taken. Tests of the other entry do not count towards that limit, and up to 34 were under way at the same entry. Giving the next turn to the circuit nearest its lease's end has not been tried.
 
 **What failed.** Putting off a timeout while the circuit's own cells were queued ended 114, since the oldest cell then starved. Stopping the moves on a crowded link left 1 to 3, but an entry can make its link look crowded, and could so keep its users' transfers.
 More patience with unanswered requests gained nothing. Beside the limit, neither did fewer tests of the other entry, nor none while both links are crowded. One leg for each circuit on a crowded link did about as well as the limit, but one middle could then end a circuit.

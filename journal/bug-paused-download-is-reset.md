@@ -1,6 +1,6 @@
 # A download whose reader paused was reset
 
-Status: partly fixed
+Status: fixed
 
 A tester of the exit's memory, a model, found it. Forty downloads from a destination 60 ms away rested, resumed, and were then not read. Through an exit of 2 GiB, 2 ended with `ErrReset` after a pause of 70 s, and 30 did not finish after one of 110 s. Over plain TCP all finished.
 It is older than the budget for sockets: before that, 3 of 40 ended after 60 s at an exit of 128 MiB. No byte was wrong, and no cut download looked whole.
@@ -33,7 +33,10 @@ When the budget is spent, steps borrow the buffers of circuits that have not com
 
 Those runs do not show that the loan was needed. `TestAPausedDownloadGetsRoomInTimeAndByItsNeed`, `TestPausedDownloadsBorrowFromCircuitsThatHaveNotCome`, `TestLargeBacklogsLeaveRoomForSmallOnes` and `TestAnnouncingRoomDoesNotHideAReset` hold the rules.
 
-**Still open.** An exit that has spent its budget, and has three quarters of its places taken or lent, has no room to give (`TestKnownBugPausedDownloadIsReset`).
+**A full exit had no room to give.** It had handed the memory of a shrunken buffer to others. A plain connection now keeps that claim until it has read as many bytes, with up to 32 KiB more for the first steps, and a pause gets the former buffer back at once.
+`TestAPausedDownloadTakesAllThatItWasOfferedAtAFullExit` was the expected failure. `TestRestingDownloadsKeepWhatTheyWereOfferedAndLeaveRoomForStreams` holds the accounting. The runs on real processes were not repeated.
+
+**Not tried.** A download that never had more than the least buffer still takes its steps from the shared reserve, which most of a full exit's circuits could spend by pausing together.
 A low `net.core.rmem_max` may leave no room either, and other systems than Linux do not report the drops. Neither was tried.
 A destination that has given up sends nothing, so a client that resumes can wait for the exit's keep-alive, up to three minutes, before it sees the reset.
 
@@ -42,3 +45,4 @@ So did never shrinking a plain connection's buffer, and counting half as much ag
 The first fix went by the socket's count of drops. That includes the probes of a closed window, so every paused download took more memory, and only once.
 
 **Cost.** Such a paused download holds more of the shared budget. Other downloads get no more than the least buffer once three quarters of that budget are taken. While a loan lasts, the exit is full sooner.
+Plain connections that rest no longer give their buffers back, and together get half of the budget. Once they hold that, further plain downloads have the least buffer, and are slower.

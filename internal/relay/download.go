@@ -163,6 +163,7 @@ func (x *exitCircuit) endDownload(err error) {
 		x.endConnection(why)
 		return
 	}
+	d.window.binding = false // nothing more will come
 	if d.downloaded = true; errors.Is(err, io.EOF) && x.Err() == nil {
 		x.Stream.CloseWrite()
 	} else {

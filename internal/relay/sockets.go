@@ -22,8 +22,9 @@ type socketBudget struct {
 	// lendable returns how much more stretch may take once size is spent. It may be nil.
 	lendable func() int
 
-	mu   sync.Mutex
-	used int
+	mu    sync.Mutex
+	used  int
+	bound int // of used, by binding claims
 }
 
 func newSocketBudgets(part int64) (reading, writing *socketBudget) {
@@ -59,6 +60,21 @@ func (b *socketBudget) debt() int {
 type claim struct {
 	budget *socketBudget
 	extra  int // beyond the least
+	// A binding claim cannot be taken back, so all such together take only half of the budget. It includes room for a pause's first steps.
+	binding bool
+	bound   int // its part of the budget's
+}
+
+// mostStepRoom is enough for the segments by which the kernel rounds a window up.
+const mostStepRoom = 32 << 10
+
+// extraFor returns what a buffer of a size takes from the budget.
+func (c *claim) extraFor(size int) int {
+	extra := size - c.budget.least
+	if c.binding {
+		extra += min(extra/2, mostStepRoom)
+	}
+	return extra
 }
 
 // most returns the largest buffer that the claim could have now.
@@ -72,7 +88,12 @@ func (c *claim) most() int {
 func (c *claim) mostLocked() int {
 	b := c.budget
 	free := b.size - b.used + c.extra
-	return b.least + max(min(free/4, free-b.spare), 0)
+	most := min(free/4, free-b.spare)
+	if c.binding {
+		most = min(most, b.size/2-b.bound+c.bound)
+		most -= min(most/3, mostStepRoom)
+	}
+	return b.least + max(most, 0)
 }
 
 // stretch makes the claim cover a size with whatever is free or lendable but for kept, and reports whether it could.
@@ -97,7 +118,11 @@ func (c *claim) resize(want, held int) (size int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	size = min(max(want, b.least), c.mostLocked())
-	extra := max(size, held) - b.least
+	extra, bound := max(c.extraFor(size), min(c.extraFor(held), c.extra)), 0
+	if c.binding {
+		bound = extra
+	}
 	b.used, c.extra = b.used-c.extra+extra, extra
+	b.bound, c.bound = b.bound-c.bound+bound, bound
 	return size
 }

@@ -21,16 +21,26 @@ type receiveWindow struct {
 	due          int // bytes until it is worth three system calls again
 	buffer       int
 	wanted       int // the buffer that its grant calls for
-	leftover     int // at most this is unread from when the buffer was larger
+	leftover     int // at most this is unread from when the buffer was larger, or if the claim is binding, may yet come
 	used         [2]int
 	usedSince    clock.Time
 	readingSince clock.Time    // or clock.Never
 	largest      int           // of the buffers that its grants have called for
 	onLine       time.Duration // how long the segments of one acknowledgement take on the exit's line
 	step         int           // the room that pause added last, since the last read
+	resumes      bool          // its client carries on over another connection after a reset
 }
 
+// droppingConn is a connection whose kernel tells when a full buffer drops what its window had let in.
+type droppingConn interface {
+	refusing() (held int, yes bool)
+	announceRoom()
+}
+
+// start makes the claim binding where pause can use it, since a window that was offered cannot be taken back.
 func (w *receiveWindow) start(conn TCPConn, budget *socketBudget) {
+	_, drops := conn.(droppingConn)
+	w.binding = drops && !w.resumes
 	w.budget, w.readingSince = budget, clock.Never
 	w.fit(conn, budget.first())
 }
@@ -42,7 +52,7 @@ func (w *receiveWindow) fit(conn TCPConn, want int) {
 	}
 }
 
-// count notes a read. One that emptied the socket has left nothing over.
+// count notes a read. One that emptied the socket has left nothing over, but for the rest of a window that binds.
 func (w *receiveWindow) count(now clock.Time, received int, emptied bool) {
 	if age := now - w.usedSince; age > 2*usePeriod {
 		w.used, w.usedSince = [2]int{}, now
@@ -50,7 +60,7 @@ func (w *receiveWindow) count(now clock.Time, received int, emptied bool) {
 		w.used, w.usedSince = [2]int{0, w.used[0]}, now
 	}
 	w.used[0], w.due = min(w.used[0]+received, 1<<24), w.due-received
-	if w.leftover = max(w.leftover-received, w.buffer); emptied {
+	if w.leftover = max(w.leftover-received, w.buffer); emptied && !w.binding {
 		w.leftover = 0
 	}
 }
@@ -80,7 +90,7 @@ func (w *receiveWindow) follow(conn TCPConn, now clock.Time, received int, empti
 
 // rest takes back the buffer of a download that has nothing to read, if others need it.
 func (w *receiveWindow) rest(conn TCPConn, now clock.Time) {
-	if w.extra > 0 && now-usePeriod > w.readingSince && w.budget.short() {
+	if w.extra > 0 && !w.binding && now-usePeriod > w.readingSince && w.budget.short() {
 		w.leftover = 0
 		w.fit(conn, 0)
 	}
@@ -88,13 +98,8 @@ func (w *receiveWindow) rest(conn TCPConn, now clock.Time) {
 
 // pause makes room for what a destination resends in vain, once its client has stopped reading. A full buffer can drop what
 // its window had let in, and a destination that has closed its socket gives up unless all of that is in within about 100 s.
-// Most have only a segment or two to resend. So if memory is short, the room starts small and grows with each vain try.
 func (w *receiveWindow) pause(conn TCPConn, now clock.Time) {
-	const leastStep, stepGrowth = 5 << 10, 4
-	kernel, ok := conn.(interface {
-		refusing() (held int, yes bool)
-		announceRoom()
-	})
+	kernel, ok := conn.(droppingConn)
 	if !ok || w.readingSince != clock.Never || now-w.setAt < 2*usePeriod {
 		return
 	}
@@ -102,6 +107,22 @@ func (w *receiveWindow) pause(conn TCPConn, now clock.Time) {
 	if !refusing {
 		return
 	}
+	size := w.leftover // which the claim still covers
+	if !w.binding || size <= max(w.buffer, held) {
+		size = held + w.nextStep(held)
+	}
+	if size > w.buffer && w.stretch(size, 0) {
+		w.buffer = size
+		_ = conn.SetReadBuffer(size / 2)
+		conn.SetReceiveWindow(3 * tcpSegment) // so that the new room fills in small steps
+		kernel.announceRoom()                 // or the next try would only learn of it, and the one after may be too late
+	}
+}
+
+// nextStep returns how much room to add to a full buffer. Most destinations have only a segment or
+// two to resend. So if memory is short, the room starts small and grows with each vain try.
+func (w *receiveWindow) nextStep(held int) int {
+	const leastStep, stepGrowth = 5 << 10, 4
 	enough := w.largest + w.largest/2
 	w.step = max(min(stepGrowth*w.step, enough-held), leastStep)
 	if !w.budget.short() {
@@ -110,10 +131,5 @@ func (w *receiveWindow) pause(conn TCPConn, now clock.Time) {
 	for w.step > leastStep && !w.stretch(held+w.step, w.budget.spare) { // the last of the memory is for the least steps
 		w.step = max(w.step/2, leastStep)
 	}
-	if size := held + w.step; size > w.buffer && w.stretch(size, 0) {
-		w.buffer = size
-		_ = conn.SetReadBuffer(size / 2)
-		conn.SetReceiveWindow(3 * tcpSegment) // so that the new room fills in small steps
-		kernel.announceRoom()                 // or the next try would only learn of it, and the one after may be too late
-	}
+	return w.step
 }

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package relay
 
 import (
@@ -7,6 +5,6 @@ import (
 	"time"
 )
 
-func TestKnownBugPausedDownloadIsReset(t *testing.T) {
+func TestAPausedDownloadTakesAllThatItWasOfferedAtAFullExit(t *testing.T) {
 	pauseDownload(t, 10*time.Second, func(b *socketBudget) { b.used = b.size }) // others have taken the budget, and all that can be lent
 }
