@@ -55,6 +55,10 @@ type Inbox struct {
 	stop     context.CancelCauseFunc
 	close    func() error
 
+	entitled     context.Context // ends, with the cause, if another process turns out to hold this one's place
+	growthNotice []byte
+	onGrowth     func()
+
 	// working counts everything that may touch the store.
 	working   sync.WaitGroup
 	warned    [message.LastCode + 1]rate.Sometimes // by code
@@ -86,6 +90,8 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 
 func (c Config) open(ctx context.Context) (*Inbox, error) {
 	if err := c.syncFolder(); err != nil {
+		return nil, err
+	} else if err := c.checkPresumption(); err != nil {
 		return nil, err
 	}
 	if !c.hasIdentity() {
@@ -195,6 +201,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		defer in.beat.close()
 		return in.store.Close()
 	})
+	in.watchGrowth(c)
 	in.startSweeps(on.shards())
 	in.working.Go(in.keepInTouch)
 	in.working.Go(in.keepRevocations)
@@ -259,15 +266,11 @@ func (in *Inbox) Serve(listener net.Listener) error {
 		if in.peers.place != "" {
 			in.peers.announceSoon()
 		}
-		linked := context.Background()
-		if in.replicas != nil {
-			linked = in.replicas.Linked()
-		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		defer context.AfterFunc(linked, cancel)()
+		defer context.AfterFunc(in.entitled, cancel)()
 		err := accept.Serve(ctx, seating{listener, in, ctx}, func(conn net.Conn) { conn.(*session).converse() })
-		return cmp.Or(context.Cause(linked), err)
+		return cmp.Or(context.Cause(in.entitled), err)
 	})
 }
 

@@ -85,7 +85,7 @@ func (d *storeDraft) fitSettings(ctx context.Context, label backupLabel) error {
 		return fmt.Errorf("this machine has had peers, but the backup's settings name none: copy %s from another machine", ConfigFile)
 	case !d.isReplicated():
 		d.Logger.Warn("the settings come from the backup, and are a lone inbox's; if the inbox has grown since, take the folder of another machine, and restore again")
-		return nil
+		return d.keepLine(presumedFile, "lone")
 	case saved.Peer == "" && saved.OwnAddress == "" && d.peer == "":
 		return nil
 	}

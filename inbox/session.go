@@ -181,6 +181,9 @@ func (s *session) readHello() (_ message.Greeting, accompanied bool, _ error) {
 	if err != nil {
 		return message.Greeting{}, false, err
 	}
+	if s.in.hearsOfGrowth(record[:n]) {
+		return message.Greeting{}, false, io.EOF
+	}
 	arrived := bytes.NewBuffer(record[:n])
 	s.frames = io.MultiReader(arrived, secure)
 	hello, err := s.parseHello()

@@ -193,7 +193,7 @@ func (d *storeDraft) putInPlace() (aside string, _ error) {
 	if err == nil && !d.isReplicated() {
 		err = os.RemoveAll(filepath.Join(d.home, peerFile))
 	}
-	for _, name := range slices.Concat([]string{peerFile}, folderFiles) {
+	for _, name := range slices.Concat([]string{peerFile, presumedFile}, folderFiles) {
 		if err == nil {
 			err = d.addIfMissing(name)
 		}

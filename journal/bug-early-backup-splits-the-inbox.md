@@ -7,9 +7,11 @@ Status: partly fixed
 **Cause.** A lost folder gets the backup's settings, and those name no peers.
 
 **Fixed so far.** `restore` refuses such settings on a machine with any sign of peers. Elsewhere it says that they are a lone inbox's. `grow` and the manual ask for a new backup, and the manual has a lost folder copied from another machine first.
+A grown peer that misses another connects to its port for sources, checks the inbox's key, and sends 32 bytes that are derived from the store's key in place of a hello. A lone inbox whose settings came from a backup then stops, and does not start again.
+Any other ignores that, or a retired machine could stop an inbox that has gone back to one. Refusing every restore away from the inbox's address would have stopped sound ones behind NAT.
 
-**What is left.** An empty machine with that backup has just what it would have if the inbox had never grown, and then it must serve. It does not know the other machines, and they are stopped during a restore.
+**What is left.** An empty machine with that backup has just what it would have if the inbox had never grown, and then it must serve. So it does until a peer reaches it, which none does if the key has been rotated since the backup, or if the earlier release grew the inbox.
 
-**Test.** `TestARestoreDoesNotMakeAPeerALoneInbox`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
+**Test.** `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
 
-**Cost.** None.
+**Cost.** A grown peer tries one connection a second to each peer that it misses.
