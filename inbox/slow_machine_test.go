@@ -95,7 +95,7 @@ func TestABacklogForAnotherMachineEndsWithItsSession(t *testing.T) {
 	p.expect(conn, message.KindRefusal)
 }
 
-// There is memory for two large pages.
+// There is memory for three large pages, and the test leaves just under one.
 func TestManyStepsOfChatRunAtOnceAndLargePagesStayWhole(t *testing.T) {
 	t.Parallel()
 	r, db := oneOfSeveral(t)
@@ -103,7 +103,7 @@ func TestManyStepsOfChatRunAtOnceAndLargePagesStayWhole(t *testing.T) {
 	check(r.send(source, "first"))
 	_, remote := r.serveAPI()
 	step := Step{Ack: Refs(r.all()), Delete: true}
-	check(r.transit.pages.Acquire(r.ctx, pageMemory+1))
+	check(r.transit.pages.Acquire(r.ctx, 2*pageMemory+1))
 	var calls sync.WaitGroup
 	func() {
 		db.Lock()
@@ -114,7 +114,7 @@ func TestManyStepsOfChatRunAtOnceAndLargePagesStayWhole(t *testing.T) {
 		r.eventually("all are under way", func() bool { return !has(r.transit.pages, smallPageMemory) && has(r.transit.pages, 1) })
 	}()
 	calls.Wait()
-	r.transit.pages.Release(pageMemory + 1)
+	r.transit.pages.Release(2*pageMemory + 1)
 
 	for size, count := range map[int]int{store.SmallPage / 16: 20, store.SmallPage: 3} {
 		for range count {
