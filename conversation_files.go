@@ -16,7 +16,10 @@ const mostRestarts = 16
 // sendFiles sends none if the conversation has passed more than that many losses, since their text must come first.
 func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, losses uint32) error {
 	files := sending.Files
-	l, _, err := s.connect(ctx)
+	if err := sending.Announce(); err != nil {
+		return err
+	}
+	l, _, err := s.connect(ctx, sending)
 	if err != nil {
 		return err
 	}
@@ -26,7 +29,8 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, lo
 	}
 	receipts := sending.Receipts() // the inbox may no longer recognise those files
 	s.noteRepeatedFiles(sending, len(receipts) < len(files))
-	if err := s.tellFiles(sending, files, receipts); err != nil {
+	whole, changed := countUnchanged(files[:len(receipts)])
+	if err := cmp.Or(s.tellFiles(sending, files, receipts[:whole]), changed); err != nil {
 		return err
 	}
 	files = files[len(receipts):]
@@ -67,17 +71,10 @@ func (s source) noteRepeatedFiles(sending *conversation.Sending, someLeft bool) 
 // beginFiles takes over no other command's upload of a small file. That may be finished before the inbox has shown whether it was.
 func beginFiles(sending *conversation.Sending, files []conversation.Attachment) ([]conversation.Upload, error) {
 	small := slices.DeleteFunc(slices.Clone(files), func(file conversation.Attachment) bool { _, _, size := file.Sent(); return size > smallFile })
-	if err := sending.Disinherit(pathsOf(small)); err != nil {
+	if err := sending.Disinherit(conversation.PathsOf(small)); err != nil {
 		return nil, err
 	}
-	return sending.BeginFiles(pathsOf(files)...)
-}
-
-func pathsOf(files []conversation.Attachment) (paths []string) {
-	for _, file := range files {
-		paths = append(paths, file.Path)
-	}
-	return paths
+	return sending.BeginFiles(conversation.PathsOf(files)...)
 }
 
 // upload sends the files up to the next that another command began, and returns how many it has recorded as saved.
@@ -124,11 +121,12 @@ func (l *line) upload(ctx context.Context, sending *conversation.Sending, files 
 	return recorded, cmp.Or(unrecorded, err)
 }
 
-// recordFiles says that the first few files are saved, once the conversation's file shows it.
+// recordFiles says that the first few files are saved, once the conversation's file shows it. One that has changed gets no number, nor do those behind it.
 func (l *line) recordFiles(sending *conversation.Sending, files []conversation.Attachment, saved []message.Item) error {
-	numbers := make([]uint64, len(saved))
+	whole, changed := countUnchanged(files[:len(saved)])
+	numbers := make([]uint64, whole)
 	err := l.progress(func(c *conversation.Conversation, began, reached message.State) error {
-		for i, item := range saved {
+		for i, item := range saved[:whole] {
 			numbers[i] = c.NumberFile(item.Print)
 			sending.FileSaved(c, files[i].Path, numbers[i])
 		}
@@ -137,15 +135,23 @@ func (l *line) recordFiles(sending *conversation.Sending, files []conversation.A
 	if err != nil {
 		return err
 	}
-	return l.tellFiles(sending, files, numbers)
+	return cmp.Or(l.tellFiles(sending, files, numbers), changed)
+}
+
+// countUnchanged stops at the first file that has changed. It may have been read long before its receipt.
+func countUnchanged(files []conversation.Attachment) (int, error) {
+	for i, file := range files {
+		if err := file.Unchanged(); err != nil {
+			return i, err
+		}
+	}
+	return len(files), nil
 }
 
 // tellFiles tells the receipts of the first few files.
 func (s source) tellFiles(sending *conversation.Sending, files []conversation.Attachment, numbers []uint64) (err error) {
 	for i := 0; i < len(numbers) && err == nil; i++ {
-		if err = files[i].Unchanged(); err == nil { // it may have been read long before its receipt
-			err = s.tellSaved(Saved{Letter: sending.Letter(), File: numbers[i], Name: files[i].Name, Size: files[i].Size})
-		}
+		err = s.tellSaved(Saved{Letter: sending.Letter(), File: numbers[i], Name: files[i].Name, Size: files[i].Size})
 	}
 	return err
 }

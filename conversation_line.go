@@ -24,6 +24,7 @@ type line struct {
 	source
 	opened       message.State
 	steps        atomic.Uint64 // of the stream's headway, at the last look
+	failed       atomic.Bool   // a wait that sends has, so its circuits may still hold a part of a letter
 	stopWatching func()
 	following    sync.WaitGroup
 
@@ -77,12 +78,13 @@ func (s source) openCurrent() (*line, error) {
 
 // connect is openCurrent, and stores what the inbox then says: its mark, its key and
 // place, and its last message, for which no command may have had a receipt. It returns how many replies wait.
-func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
+// It gives up once one of the letters must not leave.
+func (s source) connect(ctx context.Context, letters ...*conversation.Sending) (_ *line, waiting int, _ error) {
 	l, err := s.openCurrent()
 	if err != nil {
 		return nil, 0, err
 	}
-	if waiting, err = l.waiting(ctx); err == nil {
+	if waiting, err = l.waiting(ctx, letters...); err == nil {
 		welcome, _ := l.inner.Welcome(ctx) // it has come
 		err = l.progress(func(c *conversation.Conversation, began, reached message.State) error {
 			c.AdoptInto(&reached, welcome.Held)
@@ -97,9 +99,9 @@ func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
 }
 
 // waiting may count too few after a loss, but never none.
-func (l *line) waiting(ctx context.Context) (int, error) {
+func (l *line) waiting(ctx context.Context, letters ...*conversation.Sending) (int, error) {
 	var waiting uint64
-	err := l.await(ctx, func(ctx context.Context) (err error) {
+	err := l.whilePermitted(ctx, letters, func(ctx context.Context) (err error) {
 		waiting, _, err = l.inner.WaitingAtLeast(ctx)
 		return err
 	})
@@ -118,7 +120,10 @@ func (l *line) moved() bool {
 }
 
 func (l *line) close() {
-	_ = l.Close() // each delivery has had its say
+	_ = l.Close()        // each delivery has had its say
+	if l.failed.Load() { // nothing watches for a dropped key from now on
+		l.inner.Recall()
+	}
 	l.stopWatching()
 	l.following.Wait()
 }

@@ -80,8 +80,10 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 	}
 	moves := cfg.Moved || file.Corrects(address)
 	renews, err := cfg.checkReporters(file)
-	if !moves && cfg.Inbox != "" && !file.Knows(address) && !cfg.invitesToNextKey(file, address) {
+	if unknown := !moves && cfg.Inbox != "" && !file.Knows(address); unknown && !cfg.invitesToNextKey(file, address) {
 		err = fmt.Errorf("%s is %w, %s", cfg.Path, ErrOtherInbox, inert.Line(file.State.Inbox.String()))
+	} else if unknown && err == nil && !file.IsEarlier() { // see checkBeforeConverting
+		err = file.Update(func(c *conversation.Conversation) { c.Learn(address) })
 	}
 	if err == nil && moves {
 		err = file.Update(func(c *conversation.Conversation) { c.MoveTo(address) })

@@ -14,7 +14,10 @@ import (
 	"lanternpost/internal/conversation"
 )
 
-const toHaveItTwice = " To send the same anew, run this once more when it has succeeded."
+const (
+	toHaveItTwice = " To send the same anew, run this once more when it has succeeded."
+	besideItself  = "The same send is still running in another command. This one counts as new, so its text and files may arrive twice."
+)
 
 // Send delivers a letter without the outbox, as the command `send` does, so that nothing on disk shows what it holds. It returns nil once all is saved,
 // and itself sends again what a restore takes of the letter until then.
@@ -29,9 +32,6 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 	if err != nil {
 		return err
 	}
-	c.mu.Lock()
-	sealed := c.file().Reporters != nil // which never changes
-	c.mu.Unlock()
 	var files []conversation.Attachment
 	for _, enclosure := range enclosures {
 		if enclosure.Content != nil || slices.ContainsFunc(files, func(file conversation.Attachment) bool {
@@ -44,7 +44,7 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 			return err
 		}
 		defer opened.Close()
-		file, err := attachmentOf(opened, enclosure.SentName(), letter.Key != "" || sealed)
+		file, err := attachmentOf(ctx, opened, enclosure.SentName())
 		if err != nil {
 			return err
 		}
@@ -75,11 +75,11 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 	})
 }
 
-// attachmentOf reads the file through if its digest is needed.
-func attachmentOf(file steady.File, name string, digested bool) (_ conversation.Attachment, err error) {
+// attachmentOf reads the file through for its digest, since its size and times do not show every change.
+func attachmentOf(ctx context.Context, file steady.File, name string) (_ conversation.Attachment, err error) {
 	content := sha256.New()
-	if err = file.Check(); err == nil && digested {
-		_, err = io.Copy(content, io.NewSectionReader(file, 0, file.Size()))
+	if err = file.Check(); err == nil {
+		_, err = io.Copy(conversation.UntilDone(ctx, content), io.NewSectionReader(file, 0, file.Size()))
 	}
 	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Check: file.Check, Path: conversation.PathUnder(name, file.Path()), Identity: file.Identity(), Content: string(content.Sum(nil))}, err
 }
@@ -105,8 +105,9 @@ func (s source) send(ctx context.Context, sending *conversation.Sending) error {
 	if sending.MayDouble {
 		s.notice("Another send of this conversation was once interrupted, or failed. If this one has the same text or file, that may arrive twice.")
 	} else if sending.Beside {
-		s.notice("The same send is still running in another command. This one counts as new, so its text and files may arrive twice.")
+		s.notice(besideItself)
 	}
+	warned := sending.MayDouble || sending.Beside
 	s.told = map[Saved]bool{}
 	err := s.throughLosses(ctx, func() error {
 		if err := s.file.Reload(); err != nil {
@@ -120,6 +121,9 @@ func (s source) send(ctx context.Context, sending *conversation.Sending) error {
 			return s.file.CheckLosses(losses)
 		})
 	})
+	if sending.Beside && !warned { // the other had no record yet as this one began
+		s.notice(besideItself)
+	}
 	if err == nil && sending.Repeats && sending.SpansLoss() {
 		s.notice("This carried on an earlier run of the same command, and delivered what the inbox lacked of it.")
 	} else if len(s.told) > 0 { // the letter as a whole was not refused
@@ -168,6 +172,7 @@ func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sendi
 	}
 	l.inner.SetPermit(permit)
 	err := l.patience.Limit(permitted, func() bool { return permit() == nil && l.moved() }, send)
+	l.failed.Store(err != nil)
 	if err != nil && ctx.Err() == nil && (permitted.Err() != nil || permit() != nil) { // a copy that was erased looks damaged
 		return context.Cause(permitted)
 	}

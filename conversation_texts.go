@@ -71,7 +71,7 @@ func (s source) openAt(ctx context.Context, text conversation.Attempt, behind bo
 		l.close()
 	}
 	if behind { // An earlier release's state has no mark yet, so only its end shows whether the inbox has lost some of it.
-		l, _, err := s.connect(ctx)
+		l, _, err := s.connect(ctx, text.Sending)
 		if err != nil {
 			return nil, err
 		}

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The readers were compared with the conversation's keys only as a letter was opened. Its stream then tried for as long as the call lasted.
 
-**Fix.** The stream asks just before each write whether its letters may still leave, and the call asks every second while it waits. That reads the conversation's file if it has changed. A conversation that is forgotten stops its letters in the same way. Bytes that were written before the change cannot be called back.
+**Fix.** The stream asks just before each write whether its letters may still leave, and the call asks every second while it waits. That reads the conversation's file if it has changed. A conversation that is forgotten stops its letters in the same way. Bytes that were written before the change are [called back](bug-offline-letter-leaves.md), though [not from every buffer](bug-buffered-letter-leaves.md).
 
 **Not taken.** A timer alone loses the race against an inbox that comes back just then, or in a process that has been suspended.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A repeat offered every file again, and relied on the inbox to recognise it.
 
-**Fix.** A repeat gives the receipt that its record has, if the file and its reporters' keys are unchanged and no loss has come between. The conversation keeps the numbers of all the files that the inbox recognises. A file whose receipt never came is [still at risk](bug-send-repeats.md), and so is one that `send` repeats on Windows, where it cannot tell that a file is unchanged.
+**Fix.** A repeat gives the receipt that its record has, if [the file's content](bug-repeat-calls-changed-content-saved.md) and its reporters' keys are unchanged and no loss has come between. The conversation keeps the numbers of all the files that the inbox recognises. A file whose receipt never came is [still at risk](bug-send-repeats.md).
 
 **Test.** `TestASavedFileIsNotSentAgainBehindManyOthers`. `TestARepeatSealsItsSavedFileForANewReporter` guards one of the conditions.
 

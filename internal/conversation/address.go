@@ -50,10 +50,15 @@ func (c *Conversation) Follow(began, reached message.State) error {
 	if before.HostPort == began.Inbox.HostPort && c.State.Former == began.Former {
 		c.State.Inbox.HostPort, c.State.Former = reached.Inbox.HostPort, reached.Former
 	}
-	if !c.Knows(before) {
-		c.former = remembered(c.former, c.digest(before.String()))
-	}
+	c.Learn(before)
 	return nil
+}
+
+// Learn remembers an address that is proved to be the inbox's. The stream may never have it, since it goes straight to the latest key.
+func (c *Conversation) Learn(address message.Address) {
+	if !c.Knows(address) {
+		c.former = remembered(c.former, c.digest(address.String()))
+	}
 }
 
 func remembered(earlier []string, latest string) []string {

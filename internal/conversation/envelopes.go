@@ -65,7 +65,7 @@ func (s *Sending) envelope(ctx context.Context, sealer *seal.Source, label seal.
 	kept, err := note.Open()
 	if errors.Is(err, fs.ErrNotExist) {
 		err = note.FillWhole(func(disk io.Writer) error {
-			return encrypt(untilDone{ctx, disk}, sealer.ReplyKey, func(to io.Writer) error { return sealer.Seal(to, label, content) })
+			return encrypt(UntilDone(ctx, disk), sealer.ReplyKey, func(to io.Writer) error { return sealer.Seal(to, label, content) })
 		})
 		if err == nil {
 			kept, err = note.Open()
@@ -101,7 +101,9 @@ func (k keptEnvelope) spoilt(cause error) error {
 	return errors.Join(fmt.Errorf("the sealed copy beside the conversation is damaged, and the next run makes another: %w", cause), k.Remove())
 }
 
-// untilDone lets a long write be interrupted.
+// UntilDone lets a long write be interrupted.
+func UntilDone(ctx context.Context, to io.Writer) io.Writer { return untilDone{ctx, to} }
+
 type untilDone struct {
 	ctx context.Context
 	to  io.Writer

@@ -61,6 +61,7 @@ type savedPart struct {
 	Name      string `toml:"name"`
 	Base      string `toml:"base,omitempty"`
 	Identity  string `toml:"identity,omitempty"`
+	Content   string `toml:"content,omitempty"`
 	After     string `toml:"after,omitempty"`
 	Keyed     bool   `toml:"keyed,omitempty"`
 	Lost      bool   `toml:"lost,omitempty"`
@@ -150,7 +151,7 @@ func (saved savedRecord) load() (r record, err error) {
 	}
 	r = record{ID: saved.ID, Command: saved.Command, Anywhere: saved.Anywhere, Round: saved.Round, Losses: saved.Losses, Readers: saved.Readers, MayDouble: saved.MayDouble, Letter: saved.Letter, CopyKey: saved.CopyKey}
 	for _, s := range saved.Parts {
-		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, Keyed: s.Keyed, Lost: s.Lost, Doubted: s.Doubted, ResumeKey: s.ResumeKey, Saved: s.Saved, Number: s.Number, Inherited: s.Inherited}
+		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, Content: s.Content, Keyed: s.Keyed, Lost: s.Lost, Doubted: s.Doubted, ResumeKey: s.ResumeKey, Saved: s.Saved, Number: s.Number, Inherited: s.Inherited}
 		if p.isText() {
 			raw, hexErr := hex.DecodeString(s.After)
 			if p.After, _, err = message.Decode[message.Position](raw); hexErr != nil || err != nil {
@@ -169,7 +170,7 @@ func (saved savedRecord) load() (r record, err error) {
 func (r record) save() savedRecord {
 	saved := savedRecord{ID: r.ID, Command: r.Command, Anywhere: r.Anywhere, Round: r.Round, Losses: r.Losses, Readers: r.Readers, MayDouble: r.MayDouble, Letter: r.Letter, CopyKey: r.CopyKey}
 	for _, p := range r.Parts {
-		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, Keyed: p.Keyed, Lost: p.Lost, Doubted: p.Doubted, ResumeKey: p.ResumeKey, Saved: p.Saved, Number: p.Number, Inherited: p.Inherited}
+		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, Content: p.Content, Keyed: p.Keyed, Lost: p.Lost, Doubted: p.Doubted, ResumeKey: p.ResumeKey, Saved: p.Saved, Number: p.Number, Inherited: p.Inherited}
 		if p.isText() {
 			s.After = hex.EncodeToString(message.Encode(nil, p.After))
 		}

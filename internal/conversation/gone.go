@@ -41,10 +41,13 @@ func (c *Conversation) attribute(loss *Loss) *Loss {
 			if r.isQueued() {
 				list = &gone.Queued
 			}
-			if gone.has(p.Number) {
-				*list = runs(append(*list, Run{p.Number, p.Number})).joined()
+			if number := p.number(); gone.has(number) {
+				*list = runs(append(*list, Run{number, number})).joined()
 			}
 		}
+	}
+	if c.unrepeatable || c.cancels.last > 0 { // a part may have had a number that the source never saw
+		loss.GoneMessages.Latest, loss.GoneFiles.Latest = false, false
 	}
 	return loss
 }

@@ -45,7 +45,7 @@ type Gone struct {
 	Runs []Run // in order
 	// Of those, Queued are parts of letters in the outbox, and Unfinished of sends that have not ended. Each comes again with the rest of its letter.
 	Queued, Unfinished []Run
-	// Latest is set if they are the very last that were saved.
+	// Latest is set if they are surely the very last that the source was told are saved.
 	Latest bool
 	// Unsure, unless it is zero, is a number up to which others may be gone too.
 	Unsure uint64

@@ -18,7 +18,7 @@ type Attachment struct {
 	Path string
 	// Identity, unless it is empty, is that of no other file, nor of this one once it has changed.
 	Identity string
-	// Content is a digest of what it holds. Only a send that is sealed or under a key needs it.
+	// Content is a digest of what it holds.
 	Content string
 	// Envelope, if the file is sealed, travels in its place.
 	Envelope *io.SectionReader
@@ -34,6 +34,14 @@ func (a Attachment) Unchanged() error {
 	return a.Check()
 }
 
+// PathsOf returns the Path of each.
+func PathsOf(files []Attachment) (paths []string) {
+	for _, file := range files {
+		paths = append(paths, file.Path)
+	}
+	return paths
+}
+
 // PathUnder returns the path by which a send's record knows a file. Its last element stands for the name that the service sees.
 func PathUnder(name, path string) string {
 	if name == filepath.Base(path) {
@@ -44,7 +52,7 @@ func PathUnder(name, path string) string {
 
 // partOf returns the digests by which a record knows a file.
 func (s *Sending) partOf(file Attachment) part {
-	p := part{Name: s.nameOf(file.Path), Base: s.file.baseDigest(file.Path)}
+	p := part{Name: s.nameOf(file.Path), Base: s.file.baseDigest(file.Path), Content: s.nameOf("\x11" + file.Content)}
 	if file.Identity != "" {
 		p.Identity = s.nameOf("\x03" + filepath.Base(file.Path) + "\x00" + file.Identity)
 	}
@@ -92,8 +100,9 @@ func (s *Sending) repeated(c *Conversation, dead []string) *record {
 func (s *Sending) noteIdentities(c *Conversation) {
 	if own := c.record(s.head.ID); own != nil {
 		for i, p := range own.Parts {
-			own.Parts[i].Identity = s.identityOf(p.Name)
-			if !p.isText() && (own.Parts[i].Identity != p.Identity || own.Readers != s.head.Readers) { // its receipt is for something else
+			now := s.fileNamed(p.Name)
+			own.Parts[i].Identity, own.Parts[i].Content = now.Identity, now.Content
+			if !p.isText() && (now.Content != p.Content || own.Readers != s.head.Readers) { // its receipt is for something else
 				own.Parts[i].Number = 0
 			}
 		}
@@ -101,9 +110,9 @@ func (s *Sending) noteIdentities(c *Conversation) {
 	}
 }
 
-func (s *Sending) identityOf(name string) string {
+func (s *Sending) fileNamed(name string) part {
 	if i := slices.IndexFunc(s.files, func(p part) bool { return p.Name == name }); i >= 0 {
-		return s.files[i].Identity
+		return s.files[i]
 	}
-	return ""
+	return part{}
 }

@@ -134,7 +134,7 @@ func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
 	} else if s.key != "" { // the key alone finds its uploads, and names what comes twice
 		return
 	}
-	s.Beside = slices.ContainsFunc(c.sends, func(r record) bool { return r.Command == s.head.Command })
+	s.noteSameCommand(c)
 	// Under another path, a file of the same name may be another, or may have moved.
 	moved := func(p part) bool { return slices.Contains(bases, p.Base) && !slices.Contains(names, p.Name) }
 	for _, id := range dead {
@@ -176,9 +176,25 @@ func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
 	}
 }
 
+func (s *Sending) noteSameCommand(c *Conversation) {
+	if s.key == "" && !s.head.isQueued() && slices.ContainsFunc(c.sends, func(r record) bool { return r.Command == s.head.Command }) {
+		s.Beside = true
+	}
+}
+
+// Announce records a send of files that has no record yet, so that the same command finds it while it waits for the inbox.
+func (s *Sending) Announce() error {
+	if s.key != "" || s.file.record(s.head.ID) != nil {
+		return nil
+	}
+	_, err := s.BeginFiles(PathsOf(s.Files)...)
+	return err
+}
+
 // record returns the send's own, which the file holds only while it has parts.
 func (s *Sending) record(c *Conversation) *record {
 	if c.record(s.head.ID) == nil {
+		s.noteSameCommand(c)
 		s.head.Round, s.head.Losses = c.round, c.State.Losses
 		c.sends = append(c.sends, s.head)
 	}
@@ -199,7 +215,7 @@ func (s *Sending) Receipts() (numbers []uint64) {
 	}
 	for _, file := range s.files {
 		p := own.part(file.Name)
-		if p == nil || !p.Saved || p.Number == 0 || file.Identity == "" && !own.isQueued() {
+		if p == nil || !p.Saved || p.Number == 0 {
 			break
 		}
 		numbers = append(numbers, p.Number)
@@ -264,7 +280,8 @@ func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
 		for i, path := range paths {
 			name := s.nameOf(path)
 			if old := own.part(name); afresh || old == nil || s.key != "" {
-				p := part{Name: name, Base: c.baseDigest(path), Identity: s.identityOf(name), ResumeKey: s.resumeKey(name, old, afresh)}
+				file := s.fileNamed(name)
+				p := part{Name: name, Base: c.baseDigest(path), Identity: file.Identity, Content: file.Content, ResumeKey: s.resumeKey(name, old, afresh)}
 				if old != nil {
 					p.Number = old.Number
 				}

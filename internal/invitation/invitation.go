@@ -37,6 +37,8 @@ const (
 
 var (
 	digits = base32.StdEncoding.WithPadding(base32.NoPadding)
+	// firstDigits begin every invitation.
+	firstDigits = digits.EncodeToString([]byte(`{"version"`))
 	// base64Lines may be a part of a saved mail.
 	base64Lines = regexp.MustCompile(`(?m)(^[A-Za-z0-9+/=]+\r?$\n?)+`)
 	// filler is what UTF-16 and a saved mail put anywhere, even within markup.
@@ -136,12 +138,13 @@ func unwrap(text string) ([]byte, error) {
 		decoded, _ := base64.StdEncoding.DecodeString(part) // what is no such part holds no block
 		blocks = append(blocks, blocksIn(string(decoded))...)
 	}
-	var sound [][]byte // prose can name the markers, and a mail's second copy may be garbled
+	var sound [][]byte // prose can name the markers, and a mail's second copy may be cut short
+	var whole string
 	for _, block := range blocks {
-		raw, err := digits.DecodeString(block)
+		raw, err := digits.DecodeString(block.digits)
 		end := max(len(raw)-checksumSize, 0)
 		if sum := sha256.Sum256(raw[:end]); err == nil && bytes.Equal(raw[end:], sum[:checksumSize]) {
-			sound = append(sound, raw[:end])
+			sound, whole = append(sound, raw[:end]), block.digits
 		}
 	}
 	switch sound = slices.CompactFunc(sound, bytes.Equal); {
@@ -151,17 +154,33 @@ func unwrap(text string) ([]byte, error) {
 		return nil, errDamaged
 	case len(sound) > 1:
 		return nil, errors.New("it holds several invitations: keep only one")
+	case slices.ContainsFunc(blocks, func(b block) bool { return b.mayBeOtherThan(whole) }): // the sound one may be what that replaces
+		return nil, errors.New("it holds several invitations, and one is damaged or cut short: copy all of the newest again, and keep only that")
 	}
 	return sound[0], nil
 }
 
-// blocksIn returns the digits that follow each opening marker.
-func blocksIn(text string) []string {
-	blocks := strings.Split(essence(markup.ReplaceAllString(filler.Replace(text), "")), "BEGINLANTERNPOSTINVITATION")[1:]
-	for i, block := range blocks {
-		blocks[i], _, _ = strings.Cut(block, "ENDLANTERNPOSTINVITATION")
+// block is the digits that follow an opening marker, or precede a closing one that has none.
+type block struct {
+	digits string
+	closed bool
+}
+
+func blocksIn(text string) (blocks []block) {
+	for i, opened := range strings.Split(essence(markup.ReplaceAllString(filler.Replace(text), "")), "BEGINLANTERNPOSTINVITATION") {
+		pieces := strings.Split(opened, "ENDLANTERNPOSTINVITATION")
+		for j, piece := range pieces {
+			if closed := j < len(pieces)-1; closed || i > 0 && j == 0 {
+				blocks = append(blocks, block{piece, closed})
+			}
+		}
 	}
 	return blocks
+}
+
+// mayBeOtherThan reports whether the block is neither the start of whole nor prose that names a marker.
+func (b block) mayBeOtherThan(whole string) bool {
+	return !strings.HasPrefix(whole, b.digits) && (b.closed && len(b.digits) >= lineLength || strings.Contains(b.digits, firstDigits))
 }
 
 // essence keeps only ASCII's letters, in upper case, and its digits.

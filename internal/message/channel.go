@@ -21,7 +21,8 @@ type channel struct {
 	// ahead, if set, returns the hello and the frames that a challenger may send as early data.
 	ahead func(*connection) (func() Frame, []Frame)
 
-	permit atomic.Pointer[func() error] // see SetPermit
+	permit  atomic.Pointer[func() error] // see SetPermit
+	holders holders                      // see Recall
 
 	mu         sync.Mutex
 	changed    chan struct{} // closed at any change that a caller may wait for; made on demand

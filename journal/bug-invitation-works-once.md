@@ -1,0 +1,15 @@
+# An invitation works once, and is then called another inbox's
+
+Status: fixed
+
+**Found by** the tester of the fixes to sending, a model.
+
+**How it showed.** The inbox changed its key twice, and a source had the invitation from in between. `send` took it, and the next command refused it.
+
+**Cause.** The stream went straight to the latest key, so nothing remembered the invitation's.
+
+**Fix.** A conversation remembers an address as soon as an invitation has proved it. One that it first sees after it has passed that key is still refused.
+
+**Test.** `TestAnInvitationFromBetweenTwoChangesOfKeyKeepsWorking`.
+
+**Cost.** One more write of the file for such an invitation.
