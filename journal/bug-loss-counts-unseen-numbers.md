@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** A text was known as its send's only by its receipt. A file got its number before the check that withheld its receipt.
 
-**Fix.** A text without a receipt is known by its place, and left to its send or the outbox. It gives that place up once another text has a receipt with that number. A file that has changed gets no number. Once a letter has been cancelled, or the record of an interrupted send is gone, the advice gives only numbers.
+**Fix.** A text without a receipt is known by the hash that it has in its place, and left to its send or the outbox. The place alone was tried first, and mistook another copy's text for it. A file that has changed gets no number. Once a letter has been cancelled, or the record of an interrupted send is gone, the advice gives only numbers.
 
-**Test.** `TestALossLeavesATextWithoutAReceiptToItsSend` and `TestALossDoesNotCountAFileThatChangedBeforeItsReceipt`.
+**Test.** `TestASourceAcrossARestore`, `TestALossIsNotCountedFromTheEndOnceARecordIsGone` and `TestALossDoesNotCountAFileThatChangedBeforeItsReceipt`.
 
 **Cost.** Such a conversation's advice never counts from the end again, and can name a number that the source was not shown.

@@ -28,3 +28,9 @@ The testers, all models, left these without a script. "Read" means that only the
 | `send --to FIRST-ADDRESS` is refused after an early release has followed a new key. | Read, and kept. That release stored no former address, so it cannot be told from another inbox's. |
 | An old copy gives a new file a number that the newer copy has used. | Not tried. |
 | A restore stops the `send` of an upgraded source with doubt about another copy. | Not tried. |
+| `send --wait` hides a late text. | [Fixed](bug-stopped-wait-hides-a-late-text.md). |
+| `inbox invite` replaces a web page. | [Fixed](bug-invitation-replaces-a-page.md). |
+| A loss calls a stopped `send --wait` unfinished. | Read, and kept. Its record lasts, and the advised repeat delivers it once. |
+| `Forget` erases what lies beside a file that it cannot read. | Not tried. |
+| A waiting send keeps trying the old key after another command's `--moved`. | Not tried. |
+| A loss leaves to the outbox a letter that is sealed for a dropped key. | Read, and kept. That `Flush` fails, and says to queue the letter again. |

@@ -62,8 +62,7 @@ func mayTakeInvitation(path string) bool {
 	if found, err := os.Stat(path); err != nil || found.Size() == 0 {
 		return true
 	}
-	_, _, err := invitation.Read(path)
-	return err == nil
+	return invitation.IsAloneIn(path)
 }
 
 func (c *inboxInviteCommand) ofNetwork() (invited invitation.Invitation, _ error) {

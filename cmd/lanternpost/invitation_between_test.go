@@ -1,11 +1,24 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
+
+func TestAnInvitationDoesNotReplaceAPageThatHoldsOne(t *testing.T) {
+	t.Parallel()
+	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
+	n.run("", "inbox", "init", "--address", testkit.ServerAddress())
+	n.run("", "reporter", "init", "alice")
+	n.run("", "inbox", "invite", "alice.card", "--out", "tips.html")
+	page := filepath.Join(n.dir, "tips.html")
+	n.check(os.WriteFile(page, append([]byte("<h1>Tips</h1>"), testkit.Must(os.ReadFile(page))...), 0o600))
+	n.run("error.*is not an invitation", "inbox", "invite", "alice.card", "--out", "tips.html")
+}
 
 func TestAnInvitationFromBetweenTwoChangesOfKeyKeepsWorking(t *testing.T) {
 	t.Parallel()

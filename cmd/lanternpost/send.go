@@ -63,7 +63,7 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err := c.send(ctx, s, letter, isNew); err != nil {
+	if err := c.send(ctx, s, letter, isNew, checkLate); err != nil {
 		return err
 	}
 	return checkLate()
@@ -107,15 +107,17 @@ func (c *sendCommand) chooseReporter(s *source) (name string, err error) {
 	return name, err
 }
 
-func (c *sendCommand) send(ctx context.Context, s *source, letter lanternpost.Letter, isNew bool) error {
+func (c *sendCommand) send(ctx context.Context, s *source, letter lanternpost.Letter, isNew bool, checkLate func() error) error {
 	saved := false
 	err := s.conversation.Send(s.untilLoss, letter, func() error {
 		defer s.stop() // now, since a command that is killed after Send looks unfinished to its caller alone
-		if saved = true; !c.Wait {
+		if saved = true; !c.Wait || checkLate() != nil {
 			return nil
 		}
 		err := s.showReplies(lanternpost.ReceiveOptions{Wait: true})
-		if errors.As(err, new(*lanternpost.Loss)) {
+		if late := checkLate(); err != nil && late != nil {
+			return fmt.Errorf("%w; %w", s.advise(ctx, err, "Come back with `lanternpost replies`"), late)
+		} else if errors.As(err, new(*lanternpost.Loss)) {
 			return s.advise(ctx, err, "Come back with `lanternpost replies`")
 		} else if errors.Is(err, lanternpost.ErrInboxLost) {
 			return s.advise(ctx, err, sendAgain)

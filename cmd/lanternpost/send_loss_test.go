@@ -230,7 +230,7 @@ func testLostTextWithoutAReceipt(r *restorable) {
 	r.write("conversation.toml", older)
 	r.run("No new replies", "replies")
 	r.restore()
-	r.fails(`Send again the last message saved \(message 2\)`, "send", "three")
+	r.fails(`: message 2\.\nDo not send message 2 separately\. A send that has not finished`, "send", "three")
 	r.run("It is message 3", "send", "three")
 	r.run("It is message 4", "send", "two")
 	r.expectHeld("one three two")

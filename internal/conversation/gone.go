@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"lanternpost/internal/message"
 )
 
 // ToSendAgain returns the Runs that are neither Queued nor Unfinished.
@@ -32,6 +34,20 @@ func (l *Loss) ofKind(p *part) *Gone {
 	return &l.GoneFiles
 }
 
+// numberOf returns the number on a part's receipt, or that of a text which has arrived without one, or zero.
+func (c *Conversation) numberOf(p part) uint64 {
+	if p.Number == 0 && p.isText() {
+		for _, item := range itemsOf(c.State, message.ItemMessage) {
+			if item.Number == p.After.Number+1 && c.digestOfPrint(item.Print) == p.Content { // another copy's text may have its place
+				return item.Number
+			}
+		}
+	}
+	return p.Number
+}
+
+func (c *Conversation) digestOfPrint(p message.Print) string { return c.digest("\x12" + string(p[:])) }
+
 // attribute adds to a loss which of it belongs to the letters that are not finished.
 func (c *Conversation) attribute(loss *Loss) *Loss {
 	for _, r := range c.sends {
@@ -41,7 +57,7 @@ func (c *Conversation) attribute(loss *Loss) *Loss {
 			if r.isQueued() {
 				list = &gone.Queued
 			}
-			if number := p.number(); gone.has(number) {
+			if number := c.numberOf(p); gone.has(number) {
 				*list = runs(append(*list, Run{number, number})).joined()
 			}
 		}

@@ -100,9 +100,12 @@ func (s *Sending) repeated(c *Conversation, dead []string) *record {
 func (s *Sending) noteIdentities(c *Conversation) {
 	if own := c.record(s.head.ID); own != nil {
 		for i, p := range own.Parts {
+			if p.isText() {
+				continue
+			}
 			now := s.fileNamed(p.Name)
 			own.Parts[i].Identity, own.Parts[i].Content = now.Identity, now.Content
-			if !p.isText() && (now.Content != p.Content || own.Readers != s.head.Readers) { // its receipt is for something else
+			if now.Content != p.Content || own.Readers != s.head.Readers { // its receipt is for something else
 				own.Parts[i].Number = 0
 			}
 		}

@@ -44,7 +44,7 @@ type part struct {
 	Name      string           // a digest of the text, or of the file's path
 	Base      string           // a digest of the last element of a file's path
 	Identity  string           // a digest of that and of a file's identity, as the command's last run found it
-	Content   string           // a digest of what the file held then
+	Content   string           // a digest of what the file held then, or of the Print that a text has in its place
 	After     message.Position // what a text follows in the stream
 	Keyed     bool             // a text goes under its send's key, which keeps it apart from another command's equal one
 	Salt      message.Salt     // did that before version 5
@@ -59,14 +59,6 @@ type part struct {
 func (p part) isText() bool { return p.ResumeKey == "" }
 
 func (p part) follows(place message.Position) bool { return p.isText() && !p.Lost && p.After == place }
-
-// number returns the one on the part's receipt, or else the one that a text has if it has arrived.
-func (p part) number() uint64 {
-	if p.Number == 0 && p.isText() && !p.Lost && p.Name != anyText {
-		return p.After.Number + 1
-	}
-	return p.Number
-}
 
 func (r *record) part(name string) *part {
 	if i := slices.IndexFunc(r.Parts, func(p part) bool { return p.Name == name }); i >= 0 {
@@ -111,11 +103,11 @@ func (c *Conversation) record(id string) *record {
 	return nil
 }
 
-// placeTaken records that the text of one send follows after. No other text can have that place, or that number.
+// placeTaken records that the text of one send follows after. No other text can have that place.
 func (c *Conversation) placeTaken(id string, after message.Position) {
 	for i := range c.sends {
 		if r := &c.sends[i]; r.ID != id {
-			r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.follows(after) || p.Number == 0 && p.number() == after.Number+1 })
+			r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.follows(after) })
 		}
 	}
 }

@@ -32,6 +32,11 @@ type Attempt struct {
 // Number returns the message's, if the attempt saves it.
 func (a Attempt) Number() uint64 { return a.From.Saved.Number + 1 }
 
+// end returns the position of a text that goes under a key.
+func (a Attempt) end() message.Position {
+	return a.From.Secret.NameOf(a.Key, a.Text).Chain(a.From.Secret).Next(a.From.Saved, a.Text)
+}
+
 // SendTexts gives the texts of some sends their places in the stream, on disk, and has deliver send them in a row and store the state
 // that it reaches. It returns the attempts of the first few, which are saved. An error is that of the first. Commands must take turns at this.
 func (f *File) SendTexts(sends []*Sending, deliver func([]Attempt) (saved int, _ error)) ([]Attempt, error) {
@@ -115,7 +120,7 @@ func (c *Conversation) placeInRow(sends []*Sending) []Attempt {
 	row := []Attempt{sends[0].place(c, c.State.Saved)}
 	for _, s := range sends[1:] {
 		last := row[len(row)-1]
-		end := c.State.Secret.NameOf(last.Key, last.Text).Chain(c.State.Secret).Next(last.From.Saved, last.Text)
+		end := last.end()
 		if !last.Again { // that one is not saved, so neither is this one in a place that it had behind it
 			s.record(c).drop(s.textName)
 		}
@@ -143,5 +148,6 @@ func (s *Sending) place(c *Conversation, after message.Position) Attempt {
 		attempt.Key = cmp.Or(s.key, own.ID)
 	}
 	attempt.From.Saved, attempt.Salt, attempt.Guessed = text.After, text.Salt, text.Inherited
+	text.Content = c.digestOfPrint(message.MessageItem(attempt.end()).Print)
 	return attempt
 }

@@ -27,6 +27,9 @@ const (
 	// maxText leaves room for a long mail around the largest invitation.
 	maxText = 1 << 20
 
+	// These are the essence of the markers.
+	opening, closing = "BEGINLANTERNPOSTINVITATION", "ENDLANTERNPOSTINVITATION"
+
 	version      = 1
 	maxBridges   = 16
 	checksumSize = 5
@@ -97,20 +100,32 @@ func (v Invitation) Encode() (text string, _ Fingerprint, _ error) {
 
 // Read is Parse for a file. Only its ASCII counts, so its encoding does not matter.
 func Read(path string) (Invitation, Fingerprint, error) {
-	file, err := os.Open(path)
+	text, err := readText(path)
 	if err != nil {
 		return Invitation{}, "", err
 	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxText+1))
-	if err != nil {
-		return Invitation{}, "", err
-	}
-	v, fingerprint, err := Parse(string(text))
+	v, fingerprint, err := Parse(text)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
 	return v, fingerprint, err
+}
+
+func readText(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxText+1))
+	return string(text), err
+}
+
+// IsAloneIn reports whether a file holds an invitation, with no words around it.
+func IsAloneIn(path string) bool {
+	text, readErr := readText(path)
+	_, _, err := Parse(text)
+	return cmp.Or(readErr, err) == nil && strings.HasPrefix(essence(text), opening) && strings.HasSuffix(essence(text), closing)
 }
 
 // Parse finds the invitation in a text, such as a whole mail. It returns the reporters in the order of their names.
@@ -167,8 +182,8 @@ type block struct {
 }
 
 func blocksIn(text string) (blocks []block) {
-	for i, opened := range strings.Split(essence(markup.ReplaceAllString(filler.Replace(text), "")), "BEGINLANTERNPOSTINVITATION") {
-		pieces := strings.Split(opened, "ENDLANTERNPOSTINVITATION")
+	for i, opened := range strings.Split(essence(markup.ReplaceAllString(filler.Replace(text), "")), opening) {
+		pieces := strings.Split(opened, closing)
 		for j, piece := range pieces {
 			if closed := j < len(pieces)-1; closed || i > 0 && j == 0 {
 				blocks = append(blocks, block{piece, closed})
