@@ -21,6 +21,8 @@ func TestCommandsAcrossRestores(t *testing.T) {
 		p.check(os.Rename(store, filepath.Join(p.dir, keepAs)))
 		if next != "" {
 			p.check(os.CopyFS(store, os.DirFS(filepath.Join(p.dir, next))))
+		} else {
+			p.check(os.RemoveAll(store + ".used")) // as the manual says
 		}
 		kill = p.start("inbox", "run")
 		p.awaitBytes(0)

@@ -53,9 +53,10 @@ func TestADamagedReadingOfTheClockDelaysTheRetentionOnce(t *testing.T) {
 	s := m.newMessage(1)
 	testkit.Must(0, m.db.Reclaim(t.Context()))
 	testkit.Must(0, m.Close())
-	table := slices.DeleteFunc(holders(dir, m.boot[:]), func(path string) bool { return filepath.Ext(path) != ".sst" })[0]
+	middle := m.boot[4:12] // compression can join its ends to what is beside them
+	table := slices.DeleteFunc(holders(dir, middle), func(path string) bool { return filepath.Ext(path) != ".sst" })[0]
 	content := testkit.Must(os.ReadFile(table))
-	content[bytes.Index(content, m.boot[:])] ^= 1
+	content[bytes.Index(content, middle)] ^= 1
 	testkit.Must(0, os.WriteFile(table, content, 0o600))
 
 	m.db = openFolder(dir)

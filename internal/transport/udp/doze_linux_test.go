@@ -134,5 +134,15 @@ func TestThreadsFollowTheReadersLoad(t *testing.T) {
 		}
 	}
 	readUntil(true, func() { _ = s.SetReadDeadline(time.Now().Add(threads.Period)) })
-	readUntil(false, func() { s.Write([]Datagram{{Addr: s.LocalAddr()}}) })
+	var period time.Time
+	readUntil(false, func() {
+		if time.Since(period) > time.Second { // a busy machine gives no whole core, so two seconds' work counts as one period's
+			period = time.Now().Add(2 * time.Second)
+			threads.Follow(period)
+			if !threads.Reduced() {
+				t.Fatal("the test has done the reader's job")
+			}
+		}
+		s.Write([]Datagram{{Addr: s.LocalAddr()}})
+	})
 }
