@@ -3,11 +3,12 @@
 Status: fixed
 
 **Found by** the tester of the fixes to restores and replicas, a model. One of five machines lost its store, and got the backup that all had restored earlier. No shard served, and `status` advised restoring the other four.
+The tester of the first fix, a model, stopped every shard again by refilling one replica of such a machine.
 
-**Cause.** [The watch for a partial restore](bug-partial-restore-splits.md) took shards elsewhere for restored, since they had the same origin.
+**Cause.** [The watch for a partial restore](bug-partial-restore-splits.md) took shards elsewhere for restored, since they had the same origin. A refilled replica has that origin too.
 
-**Fix.** A machine says that a restore has split the inbox only if its own replica takes part in a shard that serves.
+**Fix.** A machine says that a restore has split the inbox only if a replica that its restore made takes part in a shard that serves. The first fix counted any replica of its own.
 
-**Test.** `TestOneMachineThatIsRestoredAgainIsNoSplit`.
+**Test.** `TestOneMachineThatIsRestoredAgainIsNoSplit`, `TestARefillOnAMachineThatWasRestoredAgainIsNoSplit`.
 
 **Cost.** None.

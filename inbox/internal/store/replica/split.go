@@ -44,7 +44,7 @@ func (h *Host) watchRestore(ctx context.Context, r *Restore) {
 	}
 }
 
-// countServed counts the groups that have a leader: those in which this machine's restore takes part, those elsewhere
+// countServed counts the groups that have a leader: those in which this machine's restore takes part, those elsewhere or refilled here
 // that have its origin, which an earlier restore of the same backup has too, and those that serve another store.
 func (h *Host) countServed(ctx context.Context, firstOrigin uint64) (joined, alike, others int) {
 	answers := h.askAll(ctx)
@@ -56,7 +56,7 @@ func (h *Host) countServed(ctx context.Context, firstOrigin uint64) (joined, ali
 		switch own, held := answers[h.config.Self][group]; {
 		case answers[leader][group].Origin != origin || own.Origin == origin && own.isOddOne():
 			others++
-		case !held:
+		case !held || own.Leader == leader && !own.restored:
 			alike++
 		case own.Leader == leader:
 			joined++

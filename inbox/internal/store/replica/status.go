@@ -34,6 +34,7 @@ type Status struct {
 	Term     uint64
 	Replicas [3]Replica
 	Origin   uint64
+	restored bool // as in core.Status, and known only of this machine's replicas
 	LogBytes int
 	Torn     bool // this replica is empty, and the other two hold different stores
 	// RowDamaged is all that the answer to a trial says.
@@ -68,7 +69,7 @@ func (g *Group) publish() {
 func (g *Group) Status() Status {
 	seen := g.status.Load()
 	v := g.view.Load()
-	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, Origin: seen.Origin, LogBytes: seen.LogBytes, Torn: seen.Torn}
+	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, Origin: seen.Origin, restored: seen.Restored, LogBytes: seen.LogBytes, Torn: seen.Torn}
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
