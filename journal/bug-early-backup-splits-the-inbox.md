@@ -11,7 +11,8 @@ A grown peer that misses another connects to its port for sources, checks the in
 Any other ignores that, or a retired machine could stop an inbox that has gone back to one. Refusing every restore away from the inbox's address would have stopped sound ones behind NAT.
 
 **What is left.** An empty machine with that backup has just what it would have if the inbox had never grown, and then it must serve. So it does until a peer reaches it, which none does if the key has been rotated since the backup, or if the earlier release grew the inbox.
+Nor does any if the inbox now has more than three machines, as the tester of this fix, a model, found on five. `watchGrowth` tells only with three peers, and looks only at the first shard. Going by the mesh's `Trouble` in its place is untried.
 
-**Test.** `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
+**Test.** `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`. `TestKnownBugEarlyBackupSplitsTheInbox` and `TestKnownBugNoneOfFivePeersStopsALoneInbox` show what is left.
 
 **Cost.** A grown peer tries one connection a second to each peer that it misses.
