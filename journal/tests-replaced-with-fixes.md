@@ -16,6 +16,9 @@ It found no limit, timing, workload or seed eased. The verdicts come from readin
 | `TestAShortFileOfPiecesIsRefused…`, now `…FailsOnlyWhatItHasLost` | A refused start | The same reads as after lengthening it by hand. An empty file and a replica's are still refused. |
 | `TestACommitMakesOneSync`, now `TestACommitSyncsItsLogAndTheWitness` | One sync | Two, with the same 60 to spare |
 | `TestAWrongListChangesNoEmptyDatabase` | That an emptied database opens | A refusal first, and the same opening after the operator's step |
+| `TestFolder`, `TestALossDuringAWaitIsToldOnce`, `TestTheManualsBackupOfAnEmptyStoreSparesTheLast`, and the black box's lost store | That a lost store begins anew unasked | The same outcomes, after the operator's step. The first also wants the refusal before it. |
+| `TestAPeerThatNeverBeginsCannotMakeAStreamKeepMore` | That a stream gives up its copy after 64 cells | The same bound, with writes that wait, and no cell held once the peer has begun |
+| `testLostTextWithoutAReceipt` | "Send again" for a text that an unfinished send brings | That it is named, and left to that send. The inbox must hold the same. |
 | `TestALossThatACommandWasToldEndsSaved` | "Unsure" | "Lost", and "saved" for a letter that remains |
 | `TestForgettingSparesTheUsersOwnFile`, `TestAFileStreamsToDisk…` | That a stray file fails forgetting | Success. The first still finds the file whole, and wants its folder named. |
 
@@ -28,11 +31,13 @@ It found no limit, timing, workload or seed eased. The verdicts come from readin
 | `TestAGoneStandbyThatReturnsTooLate…` | Its body moved to a helper, with the same steps and assertion. |
 | The replicas' simulation | Its comparison of states leaves out those of another store. Only the new tests plant such a store, so the old seeds are judged as before. |
 | `TestALossIsPassedOnlyIfAllOfItWasTold`, `TestASlowerCommandsLoss…` | They call `PassLoss` with the same assertions, and a new test holds `Advance` to its refusal. |
+| `TestManyStepsOfChatRunAtOnce…` | The inbox has memory for one more page, and the test takes one more away. It still waits until less than a small page is left. |
 | `TestAnInvitationOutlastsMail` | It reads the same mails from files, and more. |
 | The tests of marks, tallies and the conversation's version | They gained the new fields, and the state's bound stays 4,000 bytes. |
-| The expected failures of slow-bridge-is-kept, needless-doubt, reply-wakes-nobody and page-outlives-forget | Each is now an ordinary test, with the same steps and limits. |
+| The expected failures of slow-bridge-is-kept, needless-doubt, reply-wakes-nobody, page-outlives-forget and paused-download-is-reset | Each is now an ordinary test, with the same steps and limits. |
 
 The other changes add cases, or pass a new argument.
+One test that came after cc7f4c5d went again with the fix that it tested, `TestStoresThatAnEarlierReleaseBeganAreToldApart`. What is left of [its bug](bug-earlier-store-overwrites-a-new-one.md) has an expected failure.
 
 ## The new tests
 

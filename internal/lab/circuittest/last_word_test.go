@@ -13,7 +13,11 @@ import (
 
 func TestAResetDuringAnOutageIsNotBlamedOnTheExit(t *testing.T) {
 	t.Parallel()
-	for _, outage := range []time.Duration{3 * time.Second, 10 * time.Second} {
+	resetDuring(t, 3*time.Second, 10*time.Second)
+}
+
+func resetDuring(t *testing.T, outages ...time.Duration) {
+	for _, outage := range outages {
 		for _, bothWays := range []bool{false, true} {
 			Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
 				s, line := n.newSession()
