@@ -39,6 +39,24 @@ It found no limit, timing, workload or seed eased. The verdicts come from readin
 The other changes add cases, or pass a new argument.
 One test that came after cc7f4c5d went again with the fix that it tested, `TestStoresThatAnEarlierReleaseBeganAreToldApart`. What is left of [its bug](bug-earlier-store-overwrites-a-new-one.md) has an expected failure.
 
+## The first reader's own changes, and the last ones
+
+A second model read these, and planted no fault either. It found one test eased, which is no fault test.
+
+| Test | Verdict |
+| --- | --- |
+| `TestThreadsFollowTheReadersLoad` | Eased for busy machines: it counted two seconds' work as one period's, so a fiftieth of a core passed for a full one. Its first second is now unaided again, and it fails if a whole core brings no second thread. Only a process that gets less is helped. The thresholds have a test of their own. |
+| `TestADamagedReadingOfTheClock…` | As strict. It flips one bit of the same value, four bytes further on. |
+| `TestCommandsAcrossRestores` | The same assertions, after the manual's step for giving a store up. |
+| `TestOnlyANewcomerMayStart…`, `TestTheAuthoritiesFormatIsRead` | The same numbers. Only a witness now gets the headroom that every exit had. |
+| `TestAConnectionLeavesABridgeThatTrickles` | The same fault, data and limit. It only runs apart from other tests. |
+| `TestAColleagueWhoActs…`, `TestASavedFileIsNotSentAgain…` | They have more time in all, but it only guards against a hang. Their steps and assertions are the same. |
+| `TestAWriteThatTheDiskDropped…`, `TestAResetDuringAnOutage…` | Their steps moved to helpers unchanged. |
+| Two expected failures with more seeds | Each range includes the old seeds. |
+| `TestFolder`, `TestALossDuringAWaitIsToldOnce`, `TestTheManualsBackupOfAnEmptyStore…` | The verdict above holds. |
+| `TestAPeerThatNeverBegins…` | It holds the same 64 acknowledged cells. Cells in flight are now kept too, up to the send allowance, and the test has none of those. |
+| `TestStoresThatAnEarlierReleaseBeganAreToldApart` | The test in its place checks something else. Its own case is a known issue again, as said above. |
+
 ## The new tests
 
 They were read for ways to fail by chance. Most also ran twice on two overloaded cores, and most of those that CI races ran three times more under the race detector. None failed.

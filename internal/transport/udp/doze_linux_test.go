@@ -134,10 +134,13 @@ func TestThreadsFollowTheReadersLoad(t *testing.T) {
 		}
 	}
 	readUntil(true, func() { _ = s.SetReadDeadline(time.Now().Add(threads.Period)) })
-	var period time.Time
+	period, used, unaided := time.Now(), threads.CPUTime(), true
 	readUntil(false, func() {
 		if time.Since(period) > time.Second { // a busy machine gives no whole core, so two seconds' work counts as one period's
-			period = time.Now().Add(2 * time.Second)
+			if cores := (threads.CPUTime() - used).Seconds() / time.Since(period).Seconds(); unaided && cores > 0.95 {
+				t.Fatalf("it has used %.2f cores for a second, and still has one thread", cores)
+			}
+			period, unaided = time.Now().Add(2*time.Second), false
 			threads.Follow(period)
 			if !threads.Reduced() {
 				t.Fatal("the test has done the reader's job")
