@@ -131,6 +131,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Leads about calls and the reporters' commands](leads-calls.md)
 - [Leads about how a source receives replies](leads-replies.md)
 - [Leads about how a source sends and hears of losses](leads-sending.md)
+- [Leads about circuits, exits and charters](leads-circuits.md)
 - [Tests that failed by chance](chance-failures.md)
 - [The black-box check under restores](black-box-restores.md)
 - [The tests that went with the old rules for restores](tests-replaced-with-restores.md)

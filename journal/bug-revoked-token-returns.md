@@ -10,7 +10,7 @@ Status: fixed
 
 A restore with other tools cannot be noticed. So the store lists the last 1,024 revocations, and every process copies them to its folder as it hears of one. It revokes them again as it starts, and whenever its store may have been replaced.
 The tester of that fix found that what an earlier release had noted stayed in one folder, so a process now adds its notes to the list (`TestARevocationThatAnEarlierReleaseNotedReachesEveryMachine`).
-`token revoke` fails if its note cannot be written, and the process keeps trying. Only if the store and all folders go back together is nothing left that knows.
+`token revoke` fails if its note cannot be written, and the process keeps trying. Only if the store and all folders go back together is nothing left that knows, and [that is open](bug-old-folder-revives-a-token.md).
 
 **Tests.** `TestABackupBringsNoTokenIntoAFolderThatIsLost`, `TestEveryMachineNotesARevocationAndRepeatsItAsItStarts` and `TestARevocationThatCannotBeNotedIsToldAndNotedLater`.
 

@@ -1,15 +1,14 @@
-# Restored authorities signed a second history
+# Authorities that all lose their disks can sign a second history
 
-Status: fixed
+Status: open
 
-**Found by** the tester of the directory, with the scripts directory/06 and 11. Three authorities on old disks signed other documents for epochs that were already out.
+**Found by** the model that listed the known bugs, in the threat model.
 
-**Cause.** A relay's newer header counted only with a quorum of the charter's signatures, which it lacks once a member has been replaced. And "most relays have answered" was counted among
-those still reachable, so after a long silence one relay was most.
+**How it shows.** Every authority starts with its key and an empty disk, and no relay shows it a signed consensus. They then sign other documents for epochs that they had signed before.
 
-**Fix.** A header is believed if it bears the authority's own signature, or more than f of the charter's members or of the disk's. The sets are not pooled. "Most" is now more than half of all listed
-capacity, and a relay that shows a newer header vouches for nothing, even if its signers are unknown. A network that has really lost most relays needs `--trust-disk`, which no timeout replaces.
+**Cause.** An empty disk looks like that of a network which is being founded, and [only the relays know better](../docs/authorities.md#losing-more-than-f-disks).
+The same reader noted that a restart forgets a report of double signing. That part has no test.
 
-**Tests.** `TestAHeaderOfLaterMembersStopsAnOldDisk`, `TestOneRelayDoesNotVouchForADiskUnlessTheOperatorSaysSo`, `TestRelaysThatShowAnUnknownHistoryVouchForNothing`.
+**Fix left to try.** Require an explicit founding, and store the evidence of double signing.
 
-**Cost.** After all authorities restart, no epoch is agreed until half of the listed capacity is back, or the operators say that it is gone.
+**Test.** `TestKnownBugSecondHistory` finds two documents for epoch 1.

@@ -1,0 +1,16 @@
+# Leads about circuits, exits and charters
+
+The tester of the network, a model, left these. Those that were bugs have files of their own.
+
+| Lead | Outcome |
+| --- | --- |
+| An exit that lags after an outage calls a new destination forbidden. | [Fixed](bug-lagging-exit-forbids.md). The backoff of its fetches is unchanged. |
+| Commands alone can spell a charter's list in two ways. | [Fixed](bug-charter-spelled-two-ways.md). |
+| A list that all authorities allow cannot come into force while half of them name other witnesses. | True by reading, since `agreedTerms` matches whole terms. It is unchanged, and has no test. |
+| A dial with over 64 cells of early data stays at an exit that fails slowly. | [Fixed](bug-early-data-stays-at-a-failed-exit.md). |
+| After `DialEarly`, a write and `Close`, nobody tries another exit. | [Fixed](bug-early-data-stays-at-a-failed-exit.md). |
+| `Client.Close` between two writes ends a plain connection cleanly. | [Open](bug-cut-copy-looks-whole.md). |
+| With epochs of 3 s, exits that had just been short of files once took no early data. | Not traced. |
+
+None of the leads about relays was tried.
+The fix for [paused downloads](bug-paused-download-is-reset.md) was not tried with real processes, with a low `rmem_max`, or with most of a full exit's downloads pausing together.
