@@ -194,6 +194,9 @@ func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration)
 	if own.Wall == 0 || !s.isPrivate() {
 		last = own.continuing(t.savedAgeing(row))
 	}
+	if own.Wall == 0 && s.replicas != nil {
+		last.Boot = s.replicas.onOwnClock(int(s.ordinal.Index), last.Boot)
+	}
 	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran
 		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli()}
 	}

@@ -16,6 +16,7 @@ type replicas struct {
 	route.Replicas
 	tickets []ticketBook
 	watches []atomic.Pointer[watches] // each shard's last reading, placed on this machine's clock
+	started Boot
 	close   func() error
 }
 
@@ -24,6 +25,7 @@ type replicas struct {
 func OpenReplicated(own route.Replicas, options Options) *Store {
 	store := newStore(len(own.Groups), options)
 	r := &replicas{Replicas: own, tickets: make([]ticketBook, store.count), watches: make([]atomic.Pointer[watches], store.count)}
+	r.started = store.boot(store.origin)
 	store.replicas, store.sharers = r, 0
 	store.surveyed.Store(true) // machines that disagree on the shards do not talk
 	for i, group := range own.Groups {
@@ -82,6 +84,12 @@ func (s *shard) lead(term uint64) {
 	if known := s.replicas.watches[s.ordinal.Index].Load(); known != nil {
 		s.sweeper.clocks.watches = *known
 		s.watch(known.retention)
+	} else {
+		for isInterruption(s.readClocksAfterStop(s.ctx)) { // a full or damaged shard must still serve
+			if !pause.For(s.ctx, catchUpPause) {
+				return
+			}
+		}
 	}
 	s.replicas.Router.Serve(s.ctx, int(s.ordinal.Index), term, s)
 }
@@ -107,6 +115,7 @@ func (store *Store) heardLeader(shard int, news []byte) {
 		} else if read, err := decode[watches](n.text); err == nil {
 			// This machine sees the time pass from here on, so if it takes over, the retention need not leave any out.
 			now := store.boot(store.origin)
+			store.replicas.keepSighting(shard, sighting{read.retention.Boot, now})
 			read.retention.Boot, read.streams.Boot, read.uploads.Boot = now, now, now
 			store.replicas.watches[shard].Store(&read)
 		}

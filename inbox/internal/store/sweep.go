@@ -43,6 +43,7 @@ type sweeper struct {
 	resumeAt    map[byte]key  // where the walk of each table goes on
 	nextReclaim time.Duration // by Uptime
 	clocks      clockReading  // the last
+	waiting     dated         // the last of the log's first entries that have one stamp, and were not due
 	crowded     atomic.Bool   // a commit has since refused something while space was short
 }
 
@@ -66,20 +67,30 @@ func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error)
 
 // expire deletes what is too old.
 func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) {
-	last := s.sweeper.clocks
-	now, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) (clockReading, error) { return s.readClocks(t, last), nil })
+	now, err := s.moveWatches(ctx)
 	if err != nil {
 		return 0, err
 	}
-	if s.sweeper.clocks = now; now.latest.Sub(now.earliest) >= clockTolerance {
+	if now.latest.Sub(now.earliest) >= clockTolerance {
 		clockError = now.latest.Sub(now.earliest)
-	}
-	if s.watch(now.retention); s.replicas != nil {
-		s.shareWatches(now.watches)
 	}
 	kept := min(now.retention.now().Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())
 	due := deadlines{s, now.watches, now.earliest, kept, now.latest.Add(clockTolerance).UnixMilli()}
 	return clockError, due.apply(ctx)
+}
+
+// moveWatches commits a reading of the clocks, and makes it the one to go on from.
+func (s *shard) moveWatches(ctx context.Context) (clockReading, error) {
+	last := s.sweeper.clocks
+	now, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) (clockReading, error) { return s.readClocks(t, last), nil })
+	if err != nil {
+		return now, err
+	}
+	s.sweeper.clocks = now
+	if s.watch(now.retention); s.replicas != nil {
+		s.shareWatches(now.watches)
+	}
+	return now, nil
 }
 
 // readClocks moves the watches on, and retires old challenges, so that work cannot be done far in advance.
@@ -155,6 +166,9 @@ type deadlines struct {
 func (d deadlines) isDue(stamp int64) bool      { return stepEnd(stamp) < d.kept }
 func (d deadlines) isMisdated(stamp int64) bool { return stepStart(stamp) > d.misdated }
 
+// isPartlyDue reports whether the start of a stamp's step has passed the retention, and its end has not.
+func (d deadlines) isPartlyDue(stamp int64) bool { return stepStart(stamp) < d.kept && !d.isDue(stamp) }
+
 // by returns the time by which a watch judges ages.
 func (d deadlines) by(watch ageing) time.Time {
 	if watch.now().Before(d.now) {
@@ -163,15 +177,26 @@ func (d deadlines) by(watch ageing) time.Time {
 	return d.now
 }
 
-// sweepLog works through the log's oldest entries, for as long as they are due.
+// sweepLog works through the log's oldest entries, up to one whose step began within the retention. It passes over
+// those whose step has only ended within it, since later ones may have a shorter step. It reads the first such step only once.
 func (d deadlines) sweepLog(ctx context.Context) error {
-	reached := false
+	from, waiting := key(in(tableLog)), dated{}
+	if last := d.sweeper.waiting; last.key != nil && d.isPartlyDue(last.stamp) {
+		from, waiting = after(last.key), last
+	}
+	reached, alike := false, true
 	var next dated
-	return d.eachUntil(ctx, in(tableLog), in(tableLog).end(), 1, &reached, func(pair kv.Pair) (task, error) {
+	err := d.eachUntil(ctx, from, in(tableLog).end(), 1, &reached, func(pair kv.Pair) (task, error) {
 		entry, err := decode[entryRecord](pair.Value)
-		switch reached = reached || !d.isDue(entry.Time) && !d.isMisdated(entry.Time); {
+		alike = alike && (d.isDue(entry.Time) || d.isPartlyDue(entry.Time) && (waiting.key == nil || entry.Time == waiting.stamp))
+		switch reached = reached || stepStart(entry.Time) >= d.kept && !d.isMisdated(entry.Time); {
 		case reached || err != nil:
 			return task{}, err
+		case d.isPartlyDue(entry.Time):
+			if alike {
+				waiting = dated{pair.Key, entry.Time}
+			}
+			return task{}, nil
 		case d.isDue(entry.Time):
 			return d.removal(pair.Key, entry), nil
 		case bytes.Compare(next.key, pair.Key) < 0:
@@ -182,6 +207,10 @@ func (d deadlines) sweepLog(ctx context.Context) error {
 		latest := next
 		return d.entryTask(pair.Key, entry, func(t *txn, place Place) { t.restampEntry(place, entry.Time, latest.orEarlier(t.stamp())) }), nil
 	}).err()
+	if err == nil {
+		d.sweeper.waiting = waiting
+	}
+	return err
 }
 
 // dated is a place in the log, and a stamp by whose end all before it had been saved, or 0.

@@ -55,6 +55,8 @@ type Replicas struct {
 	Router *Router // yet to be started
 	Send   func(to int, class Class, frame []byte)
 	Close  func() error // stops the groups
+	// BootDir is a folder in memory that outlasts the process, or "".
+	BootDir string
 }
 
 // Server is a shard on the machine that leads it.
