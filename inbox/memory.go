@@ -9,6 +9,7 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/message"
 )
 
@@ -23,6 +24,8 @@ const (
 	usualMemory = 640 << 20
 	// The embedded stores get at most one part in storePart.
 	storePart = 6
+	// The replicas' logs get at most one part in logPart.
+	logPart = 8
 	// codeMemory is the program itself, and workMemory what commits, compactions and
 	// the service's requests use.
 	codeMemory = 32 << 20
@@ -45,6 +48,7 @@ const (
 // budget divides the process's memory.
 type budget struct {
 	store       int64 // the embedded store's cache and memtables
+	logs        int64 // what replicas keep for a peer that is behind
 	transit     int64
 	connections int
 }
@@ -55,17 +59,24 @@ func (c Config) budget() budget {
 	if c.Postgres == "" {
 		b.store = min(memory/storePart, int64(c.embeddedStores())*embedded.MaxMemory)
 	}
+	if c.isReplicated() {
+		b.logs = min(memory/logPart, int64(c.embeddedStores())*replica.MaxLogMemory)
+	}
 	// What is in transit counts twice, since it becomes garbage as fast as it arrives.
-	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-2*b.transit-pagesBeside(b.transit))/busyMemory))
+	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-b.logs-2*b.transit-pagesBeside(b.transit))/busyMemory))
 	return b
 }
 
 // pagesBeside returns the memory for the API's answers. One page is left while a shard's calls, and those to all shards, wait for it.
 func pagesBeside(transit int64) int64 { return max(3*pageMemory, transit*3/4) }
 
-// defaultMemory has room for every connection, beside what the budget gives to any further stores.
+// defaultMemory has room for every connection, beside what the budget gives to any further stores, and to logs.
 func (c Config) defaultMemory() Size {
 	memory := usualMemory + Size(min(c.Connections, math.MaxInt32))*busyMemory
+	if c.isReplicated() {
+		most := memory * storePart / (storePart*logPart - storePart - logPart) // if logs and stores both get their whole part
+		memory += min(most, Size(c.embeddedStores())*replica.MaxLogMemory)
+	}
 	return memory + min(memory/(storePart-1), Size(c.embeddedStores()-1)*embedded.MaxMemory)
 }
 

@@ -201,6 +201,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 
 	own := replica.Config{Self: self, Identity: key, Listener: listener, Claimed: c.Peer != "", Files: vfs.Default, Logger: c.Logger, TokenDir: tokens}
 	own.Memory, own.Reserve = c.budget().store/int64(c.embeddedStores()), int64(c.Reserve)
+	own.LogMemory = c.budget().logs / int64(c.embeddedStores())
 	for _, peer := range c.Peers {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}

@@ -30,6 +30,9 @@ const MaxGroups = 1024
 // FreeChannels is the first number of a channel that no group uses.
 const FreeChannels = 0x8000
 
+// MaxLogMemory is what a replica keeps for an absent peer under core.DefaultLimits.
+const MaxLogMemory = 96 << 20
+
 const handOverTime = 2 * time.Second
 
 // Machine is one of the list. Its address and key may change, as when it is replaced, but not its place.
@@ -69,6 +72,8 @@ type Config struct {
 	Memory   int64        // for each state, as in embedded.Open
 	Reserve  int64        // a leader whose disk nears it hands over to one with room
 	Logger   *slog.Logger
+	// LogMemory is for each replica's log, and its notes of what a peer has missed. Zero is MaxLogMemory.
+	LogMemory int64
 	// TokenDir lets a process that restarts carry on while a peer is down, unless its machine has rebooted. It must
 	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.
 	TokenDir string
@@ -181,12 +186,17 @@ func (h *Host) tick(ctx context.Context) {
 	}
 }
 
-// sharedLimits shortens the logs of a machine that has many, since they are in memory too.
+// sharedLimits shortens the logs of a machine that has many, or little memory, since they are in memory too.
 func (c Config) sharedLimits() core.Limits {
 	const whole, mostParts = 4, 4
 	held := len(slices.DeleteFunc(slices.Clone(c.Groups), func(p Placement) bool { return !slices.Contains(p.Machines[:], c.Self) }))
 	limits, parts := core.DefaultLimits, min(max(1, held/whole), mostParts)
 	limits.Cut, limits.Keep = limits.Cut/parts, limits.Keep/parts
+	if c.LogMemory > 0 && c.LogMemory < MaxLogMemory {
+		share := func(limit int) int { return int(int64(limit) * c.LogMemory / MaxLogMemory) }
+		limits.Cut, limits.Keep = min(limits.Cut, share(core.DefaultLimits.Cut)), min(limits.Keep, share(core.DefaultLimits.Keep))
+		limits.Changes = share(limits.Changes)
+	}
 	return limits
 }
 

@@ -183,7 +183,7 @@ func (r *Replica) forward(p *peer, writes []kv.Pair) {
 	out := p.outgoing
 	if out == nil || out.scanned {
 		return
-	} else if out.queued > r.limits.Keep { // the peer is slower than the writes
+	} else if out.queued > r.limits.backlog() { // the peer is slower than the writes
 		r.endOutgoing(p, false)
 		return
 	}
