@@ -150,7 +150,9 @@ func (c *Conversation) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[
 func (c *Conversation) hold() *conversation.File {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.file().Another()
+	file := c.file().Another()
+	file.Timeout = c.cfg.Timeout
+	return file
 }
 
 // source is one call of a Conversation. It shares the file with the others just as a command in another process does.

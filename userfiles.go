@@ -144,7 +144,7 @@ func (u *userFiles) prune(ctx context.Context, now time.Time) {
 				return own && client.Expired(path, now)
 			}
 			if expired() {
-				_, _ = config.EraseIf(path, expired)
+				_, _ = config.EraseIf(context.Background(), path, expired)
 			}
 		}
 	}

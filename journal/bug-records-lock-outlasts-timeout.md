@@ -13,4 +13,6 @@ A limit on the whole of `Begin` would have been wrong, since that may rightly wa
 
 **Test.** `TestACommandGivesUpOnOneThatIsSuspendedAmongTheRecords`.
 
-**What remains.** A command that is suspended in the middle of writing the file holds others up for a minute at each write, even if their timeout is shorter.
+**The same at each write.** A command that was suspended in the middle of writing the file held others up for a minute at each write, whatever their timeout.
+A call's write now waits no longer than the timeout, and says that another command is using the conversation. The writes that tidy up afterwards do not wait again.
+`TestAllWritesTogetherWaitOneTimeoutForASuspendedWriter` fails without that, and `TestASendSaysThatAnotherCommandIsStuckInAWrite` runs the command.

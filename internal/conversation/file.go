@@ -2,10 +2,12 @@ package conversation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"time"
 
@@ -35,10 +37,13 @@ type File struct {
 	Conversation
 	// AwaitTurn, if set, stands in for TakeTurn where the File itself needs a turn, so that its command can limit the wait.
 	AwaitTurn func(ctx context.Context, job string) (done func(), err error)
+	// Timeout, if set, limits the wait for another command's write.
+	Timeout time.Duration
 
-	path string
-	home Home
-	key  *Key // nil unless the file is locked
+	gaveUp bool // on the last such wait
+	path   string
+	home   Home
+	key    *Key // nil unless the file is locked
 }
 
 // Create makes the file of a stream, locked if key is set. It fails with
@@ -62,7 +67,7 @@ func CreateFor(reporters seal.Cards, path string, state message.State, key *Key)
 			return nil, err
 		}
 	}
-	err = config.UpdateInPlace(f.path, func(old []byte) ([]byte, error) {
+	err = f.update(func(old []byte) ([]byte, error) {
 		if old != nil {
 			return nil, fs.ErrExist
 		}
@@ -168,7 +173,7 @@ func (f *File) rewrite(key *Key, change func(*Conversation) error) error {
 	if f.home.IsAway() {
 		return ErrAway
 	}
-	return config.UpdateInPlace(f.path, func([]byte) ([]byte, error) {
+	return f.update(func([]byte) ([]byte, error) {
 		if err := f.Reload(); err != nil {
 			return nil, err
 		} else if err := config.WipeLeftovers(f.path); err != nil { // or they would keep the keys and digests that a change drops
@@ -186,9 +191,28 @@ func (f *File) rewrite(key *Key, change func(*Conversation) error) error {
 	})
 }
 
+func (f *File) update(change func(old []byte) ([]byte, error)) error {
+	return f.patiently(func(wait context.Context) error { return config.UpdateInPlace(wait, f.path, change) })
+}
+
+// patiently limits a write's wait for another command's. The writes that tidy up after one has given up do not wait again.
+func (f *File) patiently(write func(wait context.Context) error) error {
+	limit := cmp.Or(f.Timeout, math.MaxInt64)
+	if f.gaveUp && f.Timeout != 0 {
+		limit = 0
+	}
+	wait, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	err := write(wait)
+	if f.gaveUp = errors.Is(err, config.ErrHeld); f.gaveUp {
+		return ErrBusy
+	}
+	return err
+}
+
 // Another returns a second hold on the file, for another goroutine.
 func (f *File) Another() *File {
-	return &File{Conversation: Conversation{State: f.State}, path: f.path, home: f.home, key: f.key}
+	return &File{Conversation: Conversation{State: f.State}, Timeout: f.Timeout, path: f.path, home: f.home, key: f.key}
 }
 
 // SetKey locks the file under key, or unlocks it if that is nil. No copy that a
@@ -237,7 +261,15 @@ func (f *File) GiveWay(ctx context.Context, job string, limit time.Duration) err
 
 // EraseIfUnused erases the file if it is certain that no inbox has any of its texts or files.
 func (f *File) EraseIfUnused() (erased bool, _ error) {
-	return config.EraseIf(f.path, f.home.unmarkIf(func() bool { return f.Reload() == nil && !f.Used() }))
+	unused := func() bool { return f.Reload() == nil && !f.Used() }
+	if !unused() { // which needs no wait for another command
+		return false, nil
+	}
+	err := f.patiently(func(wait context.Context) (err error) {
+		erased, err = config.EraseIf(wait, f.path, f.home.unmarkIf(unused))
+		return err
+	})
+	return erased, err
 }
 
 // Erase removes the file at path, locked or not, and a link to it. It refuses any
@@ -275,6 +307,6 @@ func eraseIf(path string, wanted func() bool) (existed bool, _ error) {
 	if existed && err != nil && !config.IsBlank(path) {
 		return false, fmt.Errorf("%w; %w", err, ErrNotConversation)
 	}
-	_, err = config.EraseIf(path, home.unmarkIf(wanted))
+	_, err = config.EraseIf(context.Background(), path, home.unmarkIf(wanted))
 	return existed, err
 }

@@ -3,6 +3,7 @@ package config
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -119,7 +120,7 @@ func renameToFree(temporary, path string) error {
 	if err := checkFree(path); err != nil { // before the lock follows a link
 		return err
 	}
-	unlock, err := lockBriefly(path, namingLock)
+	unlock, err := lockBriefly(context.Background(), path, namingLock)
 	if err != nil {
 		return err
 	}

@@ -15,12 +15,13 @@ import (
 // and a link that leads to it. A missing file is no error. Flash memory and journalling
 // file systems can still keep old blocks.
 func Erase(path string) error {
-	_, err := EraseIf(path, func() bool { return true })
+	_, err := EraseIf(context.Background(), path, func() bool { return true })
 	return err
 }
 
 // EraseIf is Erase if wanted says so. No update comes between its answer and the erasing.
-func EraseIf(path string, wanted func() bool) (erased bool, _ error) {
+// ctx can shorten the wait for one.
+func EraseIf(ctx context.Context, path string, wanted func() bool) (erased bool, _ error) {
 	if _, err := os.Stat(filepath.Dir(path)); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -28,7 +29,7 @@ func EraseIf(path string, wanted func() bool) (erased bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	unlock, err := lockForUpdate(target)
+	unlock, err := lockBriefly(ctx, target, updateLock)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return false, err
 	} else if err != nil { // where no lock can be made, as on a full disk, no update can either

@@ -22,6 +22,9 @@ const (
 	updateTimeout = time.Minute
 )
 
+// ErrHeld is in the error of a wait for a lock that was given up.
+var ErrHeld = errors.New("the lock is held")
+
 // Lock waits until no other goroutine or process holds the lock of that name for
 // path, and takes it. A process's death frees its locks. The lock is a hidden file
 // beside path, whose folder must exist, and unlock removes it. unlock may be called again.
@@ -32,7 +35,7 @@ func Lock(ctx context.Context, path, name string) (unlock func(), err error) {
 		}
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("locking %s: %w", path, ctx.Err())
+			return nil, fmt.Errorf("locking %s: %w%.0w", path, ctx.Err(), ErrHeld)
 		case <-time.After(lockPoll):
 		}
 	}
@@ -86,12 +89,13 @@ func UpdateSecret(path string, change func(old []byte) ([]byte, error)) error {
 	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return UpdateInPlace(path, change)
+	return UpdateInPlace(context.Background(), path, change)
 }
 
 // UpdateInPlace is UpdateSecret that makes no folder, since a missing one may be on a disk that is out.
-func UpdateInPlace(path string, change func(old []byte) ([]byte, error)) error {
-	unlock, err := lockForUpdate(path)
+// ctx can shorten the wait for another update.
+func UpdateInPlace(ctx context.Context, path string, change func(old []byte) ([]byte, error)) error {
+	unlock, err := lockBriefly(ctx, path, updateLock)
 	if err != nil {
 		return err
 	}
@@ -136,10 +140,12 @@ func lockToCreate(path string) (unlock func(), err error) {
 	return lockForUpdate(path)
 }
 
-func lockForUpdate(path string) (unlock func(), err error) { return lockBriefly(path, updateLock) }
+func lockForUpdate(path string) (unlock func(), err error) {
+	return lockBriefly(context.Background(), path, updateLock)
+}
 
-func lockBriefly(path, name string) (unlock func(), err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), updateTimeout)
+func lockBriefly(ctx context.Context, path, name string) (unlock func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()
 	return Lock(ctx, path, name)
 }
