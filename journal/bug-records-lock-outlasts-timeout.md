@@ -1,6 +1,6 @@
 # A suspended command held up others past their timeout
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a model, a tester, by reading the code. It was shown by a test, and not on the programs.
 
@@ -16,3 +16,5 @@ A limit on the whole of `Begin` would have been wrong, since that may rightly wa
 **The same at each write.** A command that was suspended in the middle of writing the file held others up for a minute at each write, whatever their timeout.
 A call's write now waits no longer than the timeout, and says that another command is using the conversation. The writes that tidy up afterwards do not wait again.
 `TestAllWritesTogetherWaitOneTimeoutForASuspendedWriter` fails without that, and `TestASendSaysThatAnotherCommandIsStuckInAWrite` runs the command.
+
+**What remains.** Other writes still wait for up to a minute each: those to the state folder (`TestKnownBugStateLockOutlastsTimeout`), those with which `OpenConversation` starts, moves or locks a conversation or gives it new reporters, and erasing. No fix has been tried for them.

@@ -36,3 +36,5 @@ It now gives it the date of the next entry that is not misdated, if there is one
 A misdated message is still late by the time until the next was saved, up to one retention. And if the clock was ahead by less than the retention and an hour, its date can look right by the time that the sweep comes to it. It then holds later ones back by that error (`TestKnownBugAMisdatedMessageHoldsLaterOnesBack`).
 Two remedies were thought through and not built. To delete whatever lies before a due entry trusts dates that an earlier release may have given under a slow clock, so it could delete early.
 To redate the newest entries as soon as they lie in the future would spoil right dates whenever the clock is briefly behind.
+
+**A stop of all replicas** [counts](bug-replicas-stop-delays-retention.md) only if the next leader had heard of the last saved reading (`TestKnownBugRetentionLateUnderALeaderThatHadNotHeard`). Asking the last leader's machine for its clock has not been tried.

@@ -1,6 +1,6 @@
 # A change of key shut sources out
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of the operator's tools, a model (the scripts operator/04 and operator/06).
 
@@ -18,3 +18,5 @@ so that another inbox cannot draw it away. The manual restores only `store/`.
 
 **Limits.** Three rotations fit, or two beside a very long host name. A source that has missed more needs the process at the address once. So does one that has the new key before the next consensus lists it,
 as with any process that has just started. A source with an earlier key sends no early data on its first connection.
+
+`TestKnownBugRotationShutsOut` shows the limit with four rotations. No fix has been tried. It would take another way to publish the whole succession, since a prekey has no room for it.
