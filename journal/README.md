@@ -149,4 +149,5 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Does one machine carry its part of the full size?](bundles-on-machines.md)
 - [The whole size](full-size.md)
 - [Stuck streams, and the return from an outage](return-from-an-outage.md)
+- [What the fixes since cc7f4c5d cost](cost-of-the-fixes.md)
 - [The work that was not released](unreleased-work.md)

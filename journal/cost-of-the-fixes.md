@@ -1,0 +1,19 @@
+# What the fixes since cc7f4c5d cost
+
+We timed cc7f4c5d and 978a86f3 alternately, three times each, alone on 32 cores of an AMD EPYC. Nothing was tuned. The table has every run, in order.
+
+| | cc7f4c5d | 978a86f3 |
+| --- | --- | --- |
+| A whole `send` of a short text, median of 41, in ms | 320, 331, 336 | 339, 336, 327 |
+| The worst of those 41 | 464, 826, 575 | 547, 528, 469 |
+| A warm message and its receipt, median, in ms | 1.89, 1.93, 1.92 | 1.98, 2.04, 2.27 |
+| Its p99 | 16.9, 14.1, 16.6 | 16.7, 16.4, 16.5 |
+| A receipt at 5,000 messages a second, median, in ms | 12, 12, 12 | 12, 12, 13 |
+| Its p99 | 54, 40, 33 | 48, 40, 108 |
+| The inbox's CPU for each of those, in µs | 353, 334, 325 | 346, 335, 357 |
+
+The first two rows ran `lanternpost send` against `testnet up` and a lone inbox. The next two are `go test -bench WarmMessage -benchtime 150x`, and the rest `bench/inbox/forwarding.sh --rate 5000 --for 8s`.
+
+Only the warm message's median is clearly worse, by about 0.1 ms. That fits [the added sync](bug-dropped-write-looks-torn.md), and will be more on a disk whose syncs are slow.
+
+Not timed: replicas and PostgreSQL, where a service's forwarded change takes one more round trip; files, which `send` now reads through first; a full exit; and the fixes after 978a86f3.
