@@ -76,7 +76,7 @@ func startBigNetwork(t *testing.T) *bigNetwork {
 	}
 	consensus.SortRelays(n.relays)
 
-	box, listener := testkit.Must(inbox.Open(t.Context(), inbox.Config{Dir: t.TempDir()})), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	box, listener := testkit.Must(inbox.Open(t.Context(), inbox.Config{Dir: testkit.QuietDir(t)})), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { _ = box.Close() })
 	go func() { _ = box.Serve(listener) }()
 	n.inbox = box.Key() + "@" + listener.Addr().String()
@@ -109,6 +109,7 @@ type reading struct{ peakKiB, epoch, bytes uint64 }
 // startPhone returns a function that makes the app send one message, or nothing for a negative size.
 func startPhone(t *testing.T, n *bigNetwork, program string) func(attachmentBytes int) reading {
 	phone := exec.CommandContext(t.Context(), program, n.file, t.TempDir(), n.inbox)
+	phone.Env = append(phone.Environ(), "GOMAXPROCS=2") // the runtime's own memory grows with the machine's cores
 	phone.Stderr = t.Output()
 	input, output := testkit.Must(phone.StdinPipe()), testkit.Must(phone.StdoutPipe())
 	testkit.Must(0, phone.Start())

@@ -130,6 +130,7 @@ func (p *peerRig) echoOnce(ctx context.Context, shard int) {
 
 // Its nine machines take every core, so other tests do not run beside it.
 func TestNobodyOnTheOtherMachinesNoticesAFailover(t *testing.T) {
+	t.Setenv("GOTMPDIR", testkit.QuietDir(t)) // for their folders
 	for lost, fault := range []string{"cut off", "stopped", "killed and emptied"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
