@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** Only creating a conversation makes folders. An open one that has gone along with its folder says so, and cannot be forgotten. A link that has led to a conversation gets an empty mark beside it, and is refused while it leads to none.
 
+That first missed a volume which goes between an update's reading and its writing, so that the new version stayed under the mount point. A test of the page failed by chance, in a way that fits this. An update now replaces only a file that is still there, and otherwise overwrites its draft (`TestAnUpdateLeavesNothingInThePlaceOfAFolderThatGoesMeanwhile`, which failed before).
+
 **Test.** `TestAVolumeThatIsOutGetsNothingInItsPlace` failed before, for both kinds of link.
 
 **Cost.** One hidden, empty file beside a link. Whoever erases the link's target by another way must remove that before using the link again. A conversation that is named by its own path, with no link, can still be begun anew under an empty mount point, as its notice then says.

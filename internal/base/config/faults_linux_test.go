@@ -50,3 +50,16 @@ func TestASecretIsOverwrittenOnceItsSuccessorIsOnDiskAndNoSooner(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpdateLeavesNothingInThePlaceOfAFolderThatGoesMeanwhile(t *testing.T) {
+	volume := filepath.Join(t.TempDir(), "volume")
+	path := filepath.Join(volume, "key")
+	check(t, WriteSecret(path, []byte("secret")))
+	err := UpdateInPlace(t.Context(), path, func([]byte) ([]byte, error) {
+		check(t, os.Rename(volume, volume+"-out"), os.Mkdir(volume, 0o700)) // the mount point stays
+		return []byte("next"), nil
+	})
+	if left, _ := os.ReadDir(volume); err == nil || len(left) > 0 {
+		t.Errorf("it gave %v, and left %v", err, left)
+	}
+}

@@ -108,7 +108,12 @@ func UpdateInPlace(ctx context.Context, path string, change func(old []byte) ([]
 	if err != nil || data == nil {
 		return err
 	}
-	return placeSecret(path, data)
+	return placeSecret(path, data, func(temporary, target string) error {
+		if _, err := os.Stat(target); err != nil && old != nil { // its disk has just gone, and has left a mount point
+			return err
+		}
+		return MoveSecret(temporary, target)
+	})
 }
 
 // UpdateLarge is like UpdateSecret, for a file that is no secret and is too large to hold in memory. It writes content

@@ -18,15 +18,15 @@ func WriteSecret(path string, data []byte) error {
 	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return placeSecret(path, data)
+	return placeSecret(path, data, MoveSecret)
 }
 
-func placeSecret(path string, data []byte) error {
+func placeSecret(path string, data []byte, move func(temporary, target string) error) error {
 	target, err := Target(path)
 	if err != nil {
 		return err
 	}
-	return stage(target, bytes.NewReader(data), 0o600, MoveSecret)
+	return stage(target, bytes.NewReader(data), 0o600, move)
 }
 
 // MoveSecret renames a file over the secret at path, and overwrites that as WriteSecret does.
