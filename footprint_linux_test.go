@@ -109,7 +109,7 @@ type reading struct{ peakKiB, epoch, bytes uint64 }
 // startPhone returns a function that makes the app send one message, or nothing for a negative size.
 func startPhone(t *testing.T, n *bigNetwork, program string) func(attachmentBytes int) reading {
 	phone := exec.CommandContext(t.Context(), program, n.file, t.TempDir(), n.inbox)
-	phone.Env = append(phone.Environ(), "GOMAXPROCS=2") // the runtime's own memory grows with the machine's cores
+	phone.Env = append(phone.Environ(), "GOMAXPROCS=8") // a phone's cores, since the runtime's own memory grows with them
 	phone.Stderr = t.Output()
 	input, output := testkit.Must(phone.StdinPipe()), testkit.Must(phone.StdoutPipe())
 	testkit.Must(0, phone.Start())

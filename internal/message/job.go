@@ -111,7 +111,7 @@ func (s *Stream) assign(j *job, fetches bool) *job {
 }
 
 // hasRoom is called with the lock held.
-func (j *job) hasRoom() bool { return j.window.isOpen() && j.unsentBytes < readAhead }
+func (j *job) hasRoom() bool { return j.window.isOpen(time.Now()) && j.unsentBytes < readAhead }
 
 // add queues steps side by side, once there is room.
 func (j *job) add(steps ...*step) error {

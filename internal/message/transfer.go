@@ -13,7 +13,7 @@ import (
 const (
 	// A transfer's window is leastWindow and what it has moved in about the last windowTime. So it outgrows any
 	// round trip that is shorter, and a slow line or disk costs little memory. mostWindow is 330 Mbit/s at 400 ms.
-	leastWindow, mostWindow = 2 << 20, 16 << 20
+	leastWindow, mostWindow = 1 << 20, 16 << 20
 	windowTime              = time.Second
 	// stepCost is what a step takes of the window, beside its content.
 	stepCost = 512
@@ -82,10 +82,16 @@ type window struct {
 	at     time.Time
 }
 
-func (w *window) isOpen() bool { return w.held < min(leastWindow+int(w.recent), mostWindow) }
+func (w *window) recentAt(now time.Time) float64 {
+	return w.recent * math.Exp(-float64(now.Sub(w.at))/float64(windowTime))
+}
+
+func (w *window) isOpen(now time.Time) bool {
+	return w.held < min(leastWindow+int(w.recentAt(now)), mostWindow)
+}
 
 func (w *window) moved(bytes int, now time.Time) {
-	w.recent = min(w.recent*math.Exp(-float64(now.Sub(w.at))/float64(windowTime))+float64(bytes), mostWindow)
+	w.recent = min(w.recentAt(now)+float64(bytes), mostWindow)
 	w.held, w.at = w.held-bytes, now
 }
 
