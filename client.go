@@ -111,7 +111,8 @@ func (c *Client) adopt(closer io.Closer) (release func(), err error) {
 
 // Close closes the Client's connections and the Clients made from it, and waits
 // for its goroutines. That takes at most about two seconds, however many there are.
-// If it cuts a dial or a Write short, the destination sees a reset. Other connections end as with their own Close.
+// A [Conn] that has had neither Close nor CloseWrite may be unfinished, so its destination sees a reset.
+// That follows what was written, unless a dial or a Write is cut short, but any reset can destroy unread bytes.
 // It closes conversations and streams too, and may be called again.
 func (c *Client) Close() error { return c.close() }
 

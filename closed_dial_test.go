@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -64,12 +65,15 @@ func TestAClientThatIsClosedInMidWriteResetsTheDestination(t *testing.T) {
 	}
 }
 
-func TestAClosedClientEndsTheConnectionsInUseCleanly(t *testing.T) {
+func TestAClosedClientEndsCleanlyOnlyWhatItsAppHasEnded(t *testing.T) {
 	t.Parallel()
 	for name, use := range map[string]func(*lanternpost.Conn) error{
 		"established": func(conn *lanternpost.Conn) error { return conn.Established(testkit.Context(t)) },
 		"half-closed": (*lanternpost.Conn).CloseWrite,
-		"written to":  func(conn *lanternpost.Conn) error { _, err := conn.Write([]byte("x")); return err },
+		"closed": func(conn *lanternpost.Conn) error {
+			return errors.Join(conn.Established(testkit.Context(t)), conn.Close())
+		},
+		"written to": func(conn *lanternpost.Conn) error { _, err := conn.Write([]byte("x")); return err },
 	} {
 		address, accepted, end := watchEnd(t)
 		c := sharedNetwork(t).NewClient(t)
@@ -79,9 +83,25 @@ func TestAClosedClientEndsTheConnectionsInUseCleanly(t *testing.T) {
 		}
 		<-accepted
 		_ = child.Close()
-		if err := end(); err != nil {
+		var want error
+		if !strings.HasSuffix(name, "closed") {
+			want = syscall.ECONNRESET
+		}
+		if err := end(); !errors.Is(err, want) {
 			t.Errorf("%s: the destination saw %v", name, err)
 		}
+	}
+}
+
+func TestAClosedClientsResetWaitsForWhatWasWritten(t *testing.T) {
+	t.Parallel()
+	address, accepted, end := watchEnd(t)
+	c := sharedNetwork(t).NewClient(t).Isolate()
+	testkit.Must(testkit.Must(c.DialEarly(testkit.Context(t), address)).Write([]byte("the first half")))
+	_ = c.Close()
+	<-accepted
+	if err := end(); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the destination saw %v", err)
 	}
 }
 

@@ -90,8 +90,8 @@ func (c *Client) dial(ctx context.Context, address string, open func() (circuitC
 	}
 	conn := &Conn{circuit: circuit, health: &c.core.health}
 	var closer io.Closer = circuit
-	if _, plain := circuit.(*client.Conn); plain {
-		closer = adoptedConn{conn}
+	if plain, is := circuit.(*client.Conn); is {
+		closer = adoptedConn{conn, plain.Cut}
 	}
 	release, err := c.adopt(closer)
 	if err != nil {
@@ -107,16 +107,20 @@ func (c *Client) dial(ctx context.Context, address string, open func() (circuitC
 }
 
 // adoptedConn is a plain connection as its Client closes it.
-type adoptedConn struct{ conn *Conn }
+type adoptedConn struct {
+	conn *Conn
+	cut  func()
+}
 
-// Close resets a connection whose dial or write it cuts short, which a clean end would pass off as whole.
+// Close gives a connection no clean end, since only the app can say that it has written all.
 func (a adoptedConn) Close() error {
 	a.conn.disowned.Store(true)
 	if c := a.conn; c.unfinished.Load() > 0 || !c.connected.Load() && !c.sent.Load() {
 		c.circuit.Abort()
-		return nil
+	} else {
+		a.cut()
 	}
-	return a.conn.circuit.Close()
+	return nil
 }
 
 // Established waits until the exit has reached the destination.

@@ -14,7 +14,7 @@ Status: fixed
 **Fix.** The Client resets a connection that the app has not yet used, or whose `Write` or `Established` is under way. Other connections still end as with their own `Close`, as the manual promised.
 When a SOCKS5 program ends its side with nothing sent, the proxy holds that end until it has replied. It resets the destination if the program's host resets the reply.
 
-**Tests.** `TestAClientThatIsClosedInMidDialResetsTheDestination`, `TestAClientThatIsClosedInMidWriteResetsTheDestination` and `TestAProgramThatGivesUpBeforeTheReplyIsNoCleanEnd` fail without the fix. `TestAClosedClientEndsTheConnectionsInUseCleanly` holds the other side.
+**Tests.** `TestAClientThatIsClosedInMidDialResetsTheDestination`, `TestAClientThatIsClosedInMidWriteResetsTheDestination` and `TestAProgramThatGivesUpBeforeTheReplyIsNoCleanEnd` fail without the fix. `TestAClosedClientEndsCleanlyOnlyWhatItsAppHasEnded` holds the other side.
 
 **Left as it is.** A SOCKS5 program that sends data and closes before the reply has its data delivered with a clean end, as over TCP. So has an app that closes its Client between two writes.
 

@@ -147,7 +147,7 @@ func (p *Pipe) CloseWrite() error {
 
 func (p *Pipe) closeWrite() {
 	p.writeClosed = true
-	if p.err == nil && (!p.inWrite || p.closedAt != 0) {
+	if p.err == nil && !p.cut && (!p.inWrite || p.closedAt != 0) {
 		p.Stream.CloseWrite()
 	}
 	p.wakeWriter()
@@ -173,6 +173,18 @@ func (p *Pipe) CloseLocked() {
 	if p.err != nil {
 		p.Stream.Release()
 	}
+}
+
+// CutLocked is CloseLocked that adds no end to what was written. The Carrier resets the stream once ResetDue.
+// No Write may be under way.
+func (p *Pipe) CutLocked() {
+	p.cut = p.cut || !p.writeClosed
+	p.CloseLocked()
+}
+
+// ResetDue reports whether the peer has all of a stream that was cut.
+func (p *Pipe) ResetDue() bool {
+	return p.cut && p.Stream.Begun() && p.Stream.Unacknowledged() == 0 && !p.Stream.Parting()
 }
 
 // SetDeadline implements net.Conn.

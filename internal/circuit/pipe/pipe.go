@@ -54,6 +54,7 @@ type Pipe struct {
 	readBy           clock.Time // when bulk that has arrived must wake the reader
 	inWrite          bool       // a Write has the turn
 	writeClosed      bool
+	cut              bool       // its user has closed it without an end
 	closedAt         clock.Time // by the user
 	left             int        // the cells that were unacknowledged at takenAt
 	takenAt          clock.Time // when the peer last took any since closedAt
@@ -157,7 +158,7 @@ func (p *Pipe) Update() {
 	if p.closedAt != 0 {
 		giveUp := p.takenAt + Linger
 		// Until the peer has begun, another may have to take what it has acknowledged.
-		if p.Stream.Unacknowledged() == 0 && !p.Stream.MayRestart && !p.Stream.Parting() || now >= giveUp {
+		if !p.cut && p.Stream.Unacknowledged() == 0 && !p.Stream.MayRestart && !p.Stream.Parting() || now >= giveUp {
 			p.Abort(reason.Closed)
 			return
 		}
