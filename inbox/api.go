@@ -46,6 +46,7 @@ var apiErrors = []struct {
 	{ErrNotFound, "not_found", http.StatusNotFound},
 	{ErrConflict, "conflict", http.StatusConflict},
 	{ErrKeyExpired, "key_expired", http.StatusConflict},
+	{store.ErrOutdated, "outdated", http.StatusConflict},
 	{ErrExpired, "expired", http.StatusGone},
 	{ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{ErrFull, "full", http.StatusInsufficientStorage},
@@ -95,11 +96,15 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("GET /v1/tokens", in.serveTokens)
 	route("POST /v1/tokens/{name}", in.serveAddToken)
 	route("DELETE /v1/tokens/{name}", in.serveRevokeToken)
+	route("GET /v1/tokens/{name}/now", in.serveTokenNow)
+	route("GET /v1/consumers/{name}/now", in.serveConsumerNow)
+	route("GET /v1/streams/{stream}/now", in.serveStreamNow)
 	route("POST /v1/consumers/{name}/next", in.serveNext)
 	route("PUT /v1/consumers/{name}", in.serveSkip)
 	route("DELETE /v1/consumers/{name}", func(r *request) (any, error) {
+		asOf := r.asOf()
 		return r.unlessBad(func(ctx context.Context) (any, error) {
-			return nil, in.logged(ctx, "deleted a consumer", in.DropConsumer(ctx, r.value("name")))
+			return nil, in.logged(ctx, "deleted a consumer", in.dropConsumer(ctx, r.value("name"), asOf))
 		})
 	})
 	route("DELETE /v1/messages/{ref}", func(r *request) (any, error) {
@@ -120,14 +125,12 @@ func (in *Inbox) Handler(token string) http.Handler {
 		})
 	})
 	route("DELETE /v1/streams/{stream}", func(r *request) (any, error) {
-		stream, remove := r.stream("stream"), in.DeleteStream
+		stream, keepMessages, asOf := r.stream("stream"), r.choice("messages", "delete", "keep"), r.asOf()
 		if r.unread.Has("through") {
 			return nil, errThrough
-		} else if r.choice("messages", "delete", "keep") {
-			remove = in.DeleteAllButMessages
 		}
 		return r.unlessBad(func(ctx context.Context) (any, error) {
-			return nil, in.logged(ctx, "deleted a stream", remove(ctx, stream))
+			return nil, in.logged(ctx, "deleted a stream", in.deleteStream(ctx, stream, keepMessages, asOf))
 		})
 	})
 	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
@@ -155,9 +158,9 @@ func (in *Inbox) Handler(token string) http.Handler {
 	})
 	for method, act := range map[string]string{http.MethodPut: "banned a stream", http.MethodDelete: "lifted a ban"} {
 		route(method+" /v1/streams/{stream}/ban", func(r *request) (any, error) {
-			stream := r.stream("stream")
+			stream, asOf := r.stream("stream"), r.asOf()
 			return r.unlessBad(func(ctx context.Context) (any, error) {
-				return nil, in.logged(ctx, act, in.Ban(ctx, stream, method == http.MethodPut))
+				return nil, in.logged(ctx, act, in.ban(ctx, stream, method == http.MethodPut, asOf))
 			})
 		})
 	}

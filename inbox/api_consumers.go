@@ -67,9 +67,9 @@ func (in *Inbox) serveNext(r *request) (any, error) {
 }
 
 func (in *Inbox) serveSkip(r *request) (any, error) {
-	name, through := r.value("name"), All
+	name, through, asOf := r.value("name"), All, r.asOf()
 	if text := r.value("skip"); text != skipAll {
 		through = Place(r.whole(text, "skip must be a place, or "+skipAll))
 	}
-	return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Skip(ctx, name, through) })
+	return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.skip(ctx, name, through, asOf) })
 }

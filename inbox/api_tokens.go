@@ -29,7 +29,7 @@ var (
 		"GET /v1/streams", "GET /v1/streams/{stream}/messages", "GET /v1/messages/{ref}/attachment", "GET /v1/streams/{stream}/replies",
 		"POST /v1/streams/{stream}/replies", "POST /v1/streams/{stream}/files",
 	}
-	deletersRoutes = []string{"DELETE /v1/messages/{ref}", "DELETE /v1/streams/{stream}", "DELETE /v1/streams/{stream}/replies/{ref}"}
+	deletersRoutes = []string{"GET /v1/streams/{stream}/now", "DELETE /v1/messages/{ref}", "DELETE /v1/streams/{stream}", "DELETE /v1/streams/{stream}/replies/{ref}"}
 )
 
 // callerKey is the key under which a request's context holds the name of its token, if that has one.
@@ -135,9 +135,9 @@ func (in *Inbox) serveAddToken(r *request) (any, error) {
 }
 
 func (in *Inbox) serveRevokeToken(r *request) (any, error) {
-	name := r.value("name")
+	name, asOf := r.value("name"), r.asOf()
 	return r.unlessBad(func(ctx context.Context) (any, error) {
-		return nil, in.logged(ctx, "revoked the token "+name, in.RevokeToken(ctx, name))
+		return nil, in.logged(ctx, "revoked the token "+name, in.revokeToken(ctx, name, asOf))
 	})
 }
 
@@ -149,7 +149,7 @@ func (r *Remote) AddToken(ctx context.Context, name string, mayDelete bool) (sec
 
 // RevokeToken is [Inbox.RevokeToken].
 func (r *Remote) RevokeToken(ctx context.Context, name string) error {
-	return r.delete(ctx, "tokens/%s", url.PathEscape(name))
+	return r.changeAsOfNow(ctx, http.MethodDelete, "tokens/"+url.PathEscape(name), "", url.Values{})
 }
 
 // Tokens is [Inbox.Tokens].

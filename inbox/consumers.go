@@ -84,10 +84,18 @@ func (in *Inbox) await(ctx context.Context, step Step, take func(Step) ([]Messag
 // Skip makes a consumer acknowledge every message that has been saved up to a place, which may be All.
 // It goes by place alone, so a restore can make it pass a message that the consumer never had.
 func (in *Inbox) Skip(ctx context.Context, name string, through Place) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.Skip(ctx, name, through) })
+	return in.skip(ctx, name, through, "")
+}
+
+func (in *Inbox) skip(ctx context.Context, name string, through Place, asOf store.AsOf) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.SkipAsOf(ctx, name, through, asOf) })
 }
 
 // DropConsumer forgets what a consumer has acknowledged. It deletes no message.
 func (in *Inbox) DropConsumer(ctx context.Context, name string) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.DropConsumer(ctx, name) })
+	return in.dropConsumer(ctx, name, "")
+}
+
+func (in *Inbox) dropConsumer(ctx context.Context, name string, asOf store.AsOf) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.DropConsumerAsOf(ctx, name, asOf) })
 }

@@ -163,11 +163,6 @@ func (r *Remote) delete(ctx context.Context, format string, args ...any) error {
 	return err
 }
 
-func (r *Remote) put(ctx context.Context, format string, args ...any) error {
-	_, err := fetch[any](ctx, r, http.MethodPut, fmt.Sprintf(format, args...), nil)
-	return err
-}
-
 func postJSON[T any](ctx context.Context, r *Remote, path string, request any) (result T, _ error) {
 	body, err := json.Marshal(request)
 	if err != nil {
@@ -191,15 +186,16 @@ func (r *Remote) Next(ctx context.Context, name string, step Step) ([]Message, e
 
 // Skip is [Inbox.Skip].
 func (r *Remote) Skip(ctx context.Context, name string, through Place) error {
-	if through >= All {
-		return r.put(ctx, "consumers/%s?skip=%s", url.PathEscape(name), skipAll)
+	bound := skipAll
+	if through < All {
+		bound = strconv.FormatUint(uint64(through), 10)
 	}
-	return r.put(ctx, "consumers/%s?skip=%d", url.PathEscape(name), through)
+	return r.changeAsOfNow(ctx, http.MethodPut, "consumers/"+url.PathEscape(name), "", url.Values{"skip": {bound}})
 }
 
 // DropConsumer is [Inbox.DropConsumer].
 func (r *Remote) DropConsumer(ctx context.Context, name string) error {
-	return r.delete(ctx, "consumers/%s", url.PathEscape(name))
+	return r.changeAsOfNow(ctx, http.MethodDelete, "consumers/"+url.PathEscape(name), "", url.Values{})
 }
 
 // ReadStream is [Inbox.ReadStream].
@@ -314,10 +310,11 @@ func (r *Remote) WithdrawKeyed(ctx context.Context, stream StreamID, number uint
 
 // Ban is [Inbox.Ban].
 func (r *Remote) Ban(ctx context.Context, stream StreamID, banned bool) error {
+	method := http.MethodDelete
 	if banned {
-		return r.put(ctx, "streams/%s/ban", stream)
+		method = http.MethodPut
 	}
-	return r.delete(ctx, "streams/%s/ban", stream)
+	return r.changeAsOfNow(ctx, method, "streams/"+stream.String(), "/ban", url.Values{})
 }
 
 // Events is [Inbox.Events]. It also ends if the connection does.
@@ -364,10 +361,10 @@ func (r *Remote) Delete(ctx context.Context, ref Ref) error { return r.delete(ct
 
 // DeleteStream is [Inbox.DeleteStream].
 func (r *Remote) DeleteStream(ctx context.Context, stream StreamID) error {
-	return r.delete(ctx, "streams/%s", stream)
+	return r.changeAsOfNow(ctx, http.MethodDelete, "streams/"+stream.String(), "", url.Values{})
 }
 
 // DeleteAllButMessages is [Inbox.DeleteAllButMessages].
 func (r *Remote) DeleteAllButMessages(ctx context.Context, stream StreamID) error {
-	return r.delete(ctx, "streams/%s?messages=keep", stream)
+	return r.changeAsOfNow(ctx, http.MethodDelete, "streams/"+stream.String(), "", url.Values{"messages": {"keep"}})
 }

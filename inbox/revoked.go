@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -23,18 +24,29 @@ const revokedFile = "revoked.tokens"
 // RevokeToken makes every process refuse a token's further calls. Each notes that in its folder, and revokes
 // the token again if a restore of the store brings it back.
 func (in *Inbox) RevokeToken(ctx context.Context, name string) error {
-	name, _ = seal.ParseName(name) // none has a bad one
-	tokens, err := using(ctx, in, in.store.Tokens)
+	return in.revokeToken(ctx, name, "")
+}
+
+func (in *Inbox) revokeToken(ctx context.Context, name string, asOf store.AsOf) error {
+	token, err := in.tokenNamed(ctx, name)
 	if err != nil {
 		return err
-	}
-	i := slices.IndexFunc(tokens, func(t Token) bool { return t.Name == name })
-	if i < 0 {
-		return ErrNotFound
-	} else if err := in.dropToken(ctx, tokens[i]); err != nil {
+	} else if asOf != "" && asOf != tokenAsOf(token) {
+		return store.ErrOutdated
+	} else if err := in.dropToken(ctx, token); err != nil {
 		return err
 	}
-	return in.noteRevoked(tokens[i].Digest)
+	return in.noteRevoked(token.Digest)
+}
+
+func (in *Inbox) tokenNamed(ctx context.Context, name string) (Token, error) {
+	name, _ = seal.ParseName(name) // none has a bad one
+	tokens, err := using(ctx, in, in.store.Tokens)
+	i := slices.IndexFunc(tokens, func(t Token) bool { return t.Name == name })
+	if err != nil || i < 0 {
+		return Token{}, cmp.Or(err, ErrNotFound)
+	}
+	return tokens[i], nil
 }
 
 // Tokens returns the named tokens, oldest first.

@@ -131,16 +131,24 @@ func (in *Inbox) Delete(ctx context.Context, ref Ref) error {
 // DeleteStream deletes a stream's messages, its unfinished attachments, and its replies. A reply
 // that the source has yet to take is deleted as soon as it is taken. The source can write again.
 func (in *Inbox) DeleteStream(ctx context.Context, stream StreamID) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStream(ctx, stream, false) })
+	return in.deleteStream(ctx, stream, false, "")
 }
 
 // DeleteAllButMessages is DeleteStream, but spares the messages and whole attachments, one of which may have just come.
 func (in *Inbox) DeleteAllButMessages(ctx context.Context, stream StreamID) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStream(ctx, stream, true) })
+	return in.deleteStream(ctx, stream, true, "")
+}
+
+func (in *Inbox) deleteStream(ctx context.Context, stream StreamID, keepMessages bool, asOf store.AsOf) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStreamAsOf(ctx, stream, keepMessages, asOf) })
 }
 
 // Ban refuses all of a stream's connections, those that are open too, or lifts that. It
 // deletes nothing, and works on a stream that has yet to connect.
 func (in *Inbox) Ban(ctx context.Context, stream StreamID, banned bool) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.Ban(ctx, stream, banned) })
+	return in.ban(ctx, stream, banned, "")
+}
+
+func (in *Inbox) ban(ctx context.Context, stream StreamID, banned bool, asOf store.AsOf) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.BanAsOf(ctx, stream, banned, asOf) })
 }

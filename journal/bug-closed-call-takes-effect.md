@@ -16,8 +16,12 @@ On Linux the look is `POLLRDHUP`, which sees the end behind TLS's closing alert.
 **Found by the tester of that fix,** a model. A caller's system went on repeating a closed request across a cut line, and delivered it a round trip ahead of the close. `Remote` and the commands now close with a reset, which discards it (`TestARemoteSendsNothingMoreOnceItHasClosed`).
 The lookup of a reply by its key had also passed a commit that was still to come, and now takes the turn too.
 
-**What stays.** The inbox can only go by the closes that have reached it. A request that a tunnel or the network holds can still come ahead of its close, as can that of another HTTP client which closes without a reset (`TestKnownBugClosedCallTakesEffect`).
-Only a second exchange with the caller, or a bound in each request, would end that, and both change the API. By reading, the counts in `GET streams` on PostgreSQL can also pass a commit that is under way.
+**A close can always come too late,** since a tunnel may hold the request. So each call now names what it may touch. Deleting a stream, banning, skipping, dropping a consumer and revoking take an `as_of`, which `Remote` reads first.
+It holds the last place and reply, the unfinished bodies, a mark against restores, and a random value that each ban or drop renews. A count in the stream's record would have changed the store's format, and a dropped consumer has no record. So 256 rows of each kind hold those values.
+`suite/LateDeletion`, `suite/LateSkip` and `suite/LateRevocation` fail without it. It costs those calls one more round trip, and holds once the shard's leader has this release. A stream with 256 or more unfinished uploads loses later ones too, and their source is told.
+
+**What stays.** A request without `as_of` has the same bytes whether it is late or not (`TestKnownBugClosedCallTakesEffect`). The inbox could only refuse all such requests, which would break every service that follows the earlier manual.
+A late call also still does what it names: a reply leaves, or an acknowledgement counts, even for a consumer that was dropped meanwhile. No exchange can prevent that, since the caller may give up just after its last word. By reading, the counts in `GET streams` on PostgreSQL can also pass a commit that is under way.
 
 **Not taken.** A deadline in the call only shortens the time in which it can come late. To ask outside the turn lets a read overtake the answer. To refuse a call if anything has touched its stream since it set out would starve a busy stream.
 

@@ -111,17 +111,29 @@ func (s *stream) established() bool { return !s.Late && s.Replies.Count > 0 }
 
 // Ban makes the inbox refuse a stream, even one that has yet to connect, or lifts that.
 func (store *Store) Ban(ctx context.Context, id message.StreamID, banned bool) error {
-	return store.do(ctx, store.of(id), &banCall{stream: id, banned: banned})
+	return store.BanAsOf(ctx, id, banned, "")
 }
 
-func (s *shard) ban(ctx context.Context, k ticket, id message.StreamID, banned bool) error {
+// BanAsOf is Ban, unless another has come since.
+func (store *Store) BanAsOf(ctx context.Context, id message.StreamID, banned bool, asOf AsOf) error {
+	past, err := partsOf[streamPast](asOf, id, 1)
+	if err != nil {
+		return err
+	}
+	return store.do(ctx, store.of(id), &banCall{stream: id, banned: banned, past: past[0]})
+}
+
+func (s *shard) ban(ctx context.Context, k ticket, id message.StreamID, banned bool, past *streamPast) error {
 	return s.updateOnce(ctx, k, id, operation{}, func(t *txn, stream *stream) error {
 		if !stream.exists() && (!banned || id == message.StreamID{} || t.ended(id)) {
 			return ErrNotFound
+		} else if past != nil && past.ban != t.verdict(banVerdicts, id) {
+			return ErrOutdated
 		} else if !stream.exists() {
 			t.create(stream)
 		}
 		stream.Banned = banned
+		t.renewVerdict(banVerdicts, id)
 		t.announce(noticeReply, stream, 0)
 		t.announce(noticeChange, stream, 0)
 		return nil

@@ -29,14 +29,7 @@ func (a *arrivals) fetched(number uint64) {
 }
 
 // reach returns the last number in any run, or 0.
-func (a arrivals) reach() (last uint64) {
-	for _, s := range []runs[uint64]{a.Lacked, a.Fetched} {
-		if len(s) > 0 {
-			last = max(last, s[len(s)-1][1])
-		}
-	}
-	return last
-}
+func (a arrivals) reach() uint64 { return max(a.Lacked.last(), a.Fetched.last()) }
 
 // cost is what the row counts for. It is not stored while it is empty.
 func (a arrivals) cost() int64 {

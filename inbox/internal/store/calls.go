@@ -28,7 +28,7 @@ var callTypes = typesOf(
 	&nextCall{}, &skipCall{}, &dropConsumerCall{}, &readStreamCall{}, &entryCall{}, &pieceCall{}, &streamsCall{}, &statusCall{},
 	&deleteCall{}, &emptyStreamCall{}, &banCall{}, &repliesCall{}, &draftsCall{}, &withdrawCall{},
 	&beginFileCall{}, &partCall{}, &endFileCall{}, &originalCall{}, &usedKeysCall{}, &alikeCall{}, &openCopyCall{},
-	&backupCall{}, &appendAllCall{}, &renewCall{}, &tokensCall{}, &spoilCall{},
+	&backupCall{}, &appendAllCall{}, &renewCall{}, &tokensCall{}, &spoilCall{}, &streamNowCall{}, &consumerNowCall{},
 )
 
 func typesOf(calls ...call) (types []reflect.Type) {

@@ -83,31 +83,35 @@ type skipCall struct {
 	ticket
 	consumer consumer
 	through  Place
+	past     *consumerPast
 }
 
 func (k *skipCall) on(ctx context.Context, s *shard) error {
-	return s.skip(ctx, k.ticket, k.consumer, k.through)
+	return s.skip(ctx, k.ticket, k.consumer, k.through, k.past)
 }
 
 func (k *skipCall) request(c *codec) {
 	characters(&k.consumer, c)
 	numbers(c, &k.through)
 	k.addedTicket(c)
+	addedPart(&k.past, c)
 }
 
 type dropConsumerCall struct {
 	plainCall
 	ticket
 	consumer consumer
+	past     *consumerPast
 }
 
 func (d *dropConsumerCall) on(ctx context.Context, s *shard) error {
-	return s.dropConsumer(ctx, d.ticket, d.consumer)
+	return s.dropConsumer(ctx, d.ticket, d.consumer, d.past)
 }
 
 func (d *dropConsumerCall) request(c *codec) {
 	characters(&d.consumer, c)
 	d.addedTicket(c)
+	addedPart(&d.past, c)
 }
 
 type readStreamCall struct {
@@ -246,16 +250,18 @@ type emptyStreamCall struct {
 	ticket
 	stream       message.StreamID
 	keepMessages bool
+	past         *streamPast
 }
 
 func (e *emptyStreamCall) on(ctx context.Context, s *shard) error {
-	return s.emptyStream(ctx, e.ticket, e.stream, e.keepMessages)
+	return s.emptyStream(ctx, e.ticket, e.stream, e.keepMessages, e.past)
 }
 
 func (e *emptyStreamCall) request(c *codec) {
 	c.array(e.stream[:])
 	c.flags(&e.keepMessages)
 	e.addedTicket(c)
+	addedPart(&e.past, c)
 }
 
 type banCall struct {
@@ -263,14 +269,16 @@ type banCall struct {
 	ticket
 	stream message.StreamID
 	banned bool
+	past   *streamPast
 }
 
 func (b *banCall) on(ctx context.Context, s *shard) error {
-	return s.ban(ctx, b.ticket, b.stream, b.banned)
+	return s.ban(ctx, b.ticket, b.stream, b.banned, b.past)
 }
 
 func (b *banCall) request(c *codec) {
 	b.ticketFields(c)
 	c.array(b.stream[:])
 	c.flags(&b.banned)
+	addedPart(&b.past, c)
 }

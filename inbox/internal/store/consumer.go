@@ -132,15 +132,20 @@ func consumersIn(ctx context.Context, db kv.Reader) (map[string]consumerRecord, 
 // Skip acknowledges, in every shard, all that was saved before the call and is in a place up to the given one, which
 // may be All. After an error it may have done so in some shards.
 func (store *Store) Skip(ctx context.Context, name string, through Place) error {
-	c, err := consumerNamed(name)
-	if err != nil {
-		return err
-	}
-	return together(store.count, func(i int) error { return store.do(ctx, i, &skipCall{consumer: c, through: through}) })
+	return store.SkipAsOf(ctx, name, through, "")
 }
 
-func (s *shard) skip(ctx context.Context, k ticket, c consumer, through Place) error {
-	for bound := through; ; {
+// SkipAsOf is Skip, for what had been saved by then.
+func (store *Store) SkipAsOf(ctx context.Context, name string, through Place, asOf AsOf) error {
+	return store.inEveryShard(ctx, name, asOf, func(c consumer, past *consumerPast) call { return &skipCall{consumer: c, through: through, past: past} })
+}
+
+func (s *shard) skip(ctx context.Context, k ticket, c consumer, through Place, past *consumerPast) error {
+	bound := through
+	if past != nil {
+		bound = min(bound, past.saved)
+	}
+	for {
 		settled, err := s.settle(ctx)
 		if err != nil || through == 0 {
 			return err
@@ -155,7 +160,12 @@ func (s *shard) skip(ctx context.Context, k ticket, c consumer, through Place) e
 			if bound > 0 && !foreign {
 				acked.add(1, bound)
 			}
-			return nil, t.onceOnly(k, func() error { return t.setAcked(c, acked) })
+			return nil, t.onceOnly(k, func() error {
+				if t.mayBeDroppedSince(c, past) {
+					return ErrOutdated
+				}
+				return t.setAcked(c, acked)
+			})
 		})
 		if !errors.Is(err, errReconnected) {
 			return err
@@ -165,17 +175,30 @@ func (s *shard) skip(ctx context.Context, k ticket, c consumer, through Place) e
 
 // DropConsumer forgets what a consumer has acknowledged. It is no error if there is none of that name.
 func (store *Store) DropConsumer(ctx context.Context, name string) error {
-	c, err := consumerNamed(name)
-	if err != nil {
-		return err
-	}
-	return together(store.count, func(i int) error { return store.do(ctx, i, &dropConsumerCall{consumer: c}) })
+	return store.DropConsumerAsOf(ctx, name, "")
 }
 
-func (s *shard) dropConsumer(ctx context.Context, k ticket, c consumer) error {
+// DropConsumerAsOf is DropConsumer, but keeps what the consumer has gone on to since.
+func (store *Store) DropConsumerAsOf(ctx context.Context, name string, asOf AsOf) error {
+	return store.inEveryShard(ctx, name, asOf, func(c consumer, past *consumerPast) call { return &dropConsumerCall{consumer: c, past: past} })
+}
+
+func (s *shard) dropConsumer(ctx context.Context, k ticket, c consumer, past *consumerPast) error {
 	_, err := transact(ctx, c.lane(s), operation{}, func(t *txn) (any, error) {
 		return nil, t.onceOnly(k, func() error {
-			t.delete(c.key(t.names))
+			var later runs[Place]
+			if t.mayBeDroppedSince(c, past) {
+				return ErrOutdated
+			} else if past != nil {
+				later = t.acked(c)
+				later.cut(1, past.acked)
+			}
+			if len(later) > 0 {
+				t.save(c.key(t.names), &consumerRecord{later, []byte(c)})
+			} else {
+				t.delete(c.key(t.names))
+			}
+			t.renewVerdict(dropVerdicts, c.hash())
 			t.notices = append(t.notices, notice{kind: noticeLog}) // a call that waits under this name has more to give
 			return nil
 		})

@@ -29,6 +29,7 @@ const (
 	tableOldCopy   = 'C' // likewise
 	tableAgeing    = 'D' // → ageing, and after 'e' and 'u' the other watches
 	tableUntidy    = 'E' // → the key from which tidy goes on, until it has ended
+	tableVerdict   = 'F' // kind, the last byte of its owners → verdict
 	tableLane      = 'a' // tally → laneRecord
 	tableRoster    = 'b' // stream ID → rosterRecord
 	tableStream    = 'c' // alias → streamRecord

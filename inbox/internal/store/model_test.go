@@ -139,7 +139,7 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 		rows := 0
 		for _, db := range dbs {
 			all, _ := db.(*memory).size()
-			fixed, _ := db.(*memory).size(tableHeader, tableAgeing, tableLane)
+			fixed, _ := db.(*memory).size(tableHeader, tableAgeing, tableLane, tableVerdict)
 			rows += all - fixed
 		}
 		if status := p.status(); rows != len(sources) || status.Bytes != int64(len(sources))*rowCost || status.Remembered != status.Bytes {

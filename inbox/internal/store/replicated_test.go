@@ -93,7 +93,7 @@ func TestATicketStaysUntilItsCallHasReturnedOrItsProcessHasGone(t *testing.T) {
 		open := p.replicas.tickets[0].issue()
 		earlierRuns, anothers := ticket{run: open.run + 1, serial: 9}, ticket{machine: 9, serial: 1}
 		for _, k := range []ticket{open, earlierRuns, anothers} {
-			p.onLeader(s.id, func(leader *shard) error { return leader.ban(t.Context(), k, s.id, false) })
+			p.onLeader(s.id, func(leader *shard) error { return leader.ban(t.Context(), k, s.id, false, nil) })
 		}
 		testkit.Must(p.reply(s, nil, ""))
 		wantRows := func(want int) {

@@ -56,3 +56,11 @@ func (s runs[N]) countTo(last N) (count N) {
 	}
 	return count
 }
+
+// last returns the highest number, or 0.
+func (s runs[N]) last() N {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[len(s)-1][1]
+}

@@ -40,6 +40,8 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 		p.hello(s)
 		p.trimAll()
 		rows[round], sizes[round] = db.size()
+		fixed, fixedSize := db.size(tableVerdict) // for the names under which trimAll has read
+		rows[round], sizes[round] = rows[round]-fixed, sizes[round]-fixedSize
 	}
 	status := p.status()
 	if rows[2] != rows[1] || sizes[2] != sizes[1] || status.Bytes != status.Remembered || status.Bytes < sizes[2] {

@@ -1,0 +1,213 @@
+package store
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lanternpost/internal/message"
+)
+
+// A request can arrive after its caller has given it up. So a call that names no refs may carry an AsOf,
+// which its caller has read just before, and then touches nothing that has come since.
+
+// AsOf says how a stream or a consumer stood at one moment. If it is empty, a call goes by the moment of its commit.
+type AsOf string
+
+// ErrOutdated is the answer to a call that would undo what has been done since its AsOf.
+var ErrOutdated = errors.New("another call or a restore has come since as_of was read: read it again")
+
+var errForeignAsOf = fmt.Errorf("%w: as_of is not one that was read for this stream or consumer", ErrInvalid)
+
+// asOfRecord is what an AsOf encodes. It has a part for each shard that is concerned, or nil if an earlier release leads that.
+type asOfRecord[Part any, P recordOf[Part]] struct {
+	owner [16]byte
+	parts []*Part
+}
+
+func (r *asOfRecord[Part, P]) fields(c *codec) {
+	c.array(r.owner[:])
+	many(c, &r.parts, addedPart[Part, P])
+}
+
+// addedPart also ends a request that had none in an earlier release.
+func addedPart[Part any, P recordOf[Part]](part **Part, c *codec) {
+	if !c.ended() {
+		optional(c, part, func(part *Part, c *codec) { P(part).fields(c) })
+	}
+}
+
+func asOfFrom[Part any, P recordOf[Part]](owner [16]byte, parts ...*Part) AsOf {
+	return AsOf(base64.RawURLEncoding.EncodeToString(encode(&asOfRecord[Part, P]{owner, parts})))
+}
+
+func partsOf[Part any, P recordOf[Part]](asOf AsOf, owner [16]byte, count int) ([]*Part, error) {
+	if asOf == "" {
+		return make([]*Part, count), nil
+	}
+	value, textErr := base64.RawURLEncoding.DecodeString(string(asOf))
+	record, err := decode[asOfRecord[Part, P]](value)
+	if textErr != nil || err != nil || len(record.parts) != count || asOfFrom[Part, P](owner, record.parts...) != asOf {
+		return nil, errForeignAsOf
+	}
+	return record.parts, nil
+}
+
+// verdict stands for the last of the calls that can undo each other: bans and their lifting, or the drops of consumers.
+// Owners whose last bytes agree share one, as they do a lane. So the rows are few, and outlast their owners.
+type verdict [8]byte
+
+const banVerdicts, dropVerdicts = 'b', 'd'
+
+func (v *verdict) fields(c *codec) { c.array(v[:]) }
+
+func verdictKey(kind byte, owner [16]byte) key { return in(tableVerdict).byte(kind).byte(owner[15]) }
+
+func (t *txn) verdict(kind byte, owner [16]byte) verdict {
+	last, _ := load[verdict](t, verdictKey(kind, owner))
+	return last
+}
+
+func (t *txn) renewVerdict(kind byte, owner [16]byte) {
+	random := randomID()
+	t.save(verdictKey(kind, owner), (*verdict)(random[:]))
+}
+
+// streamPast is how a stream stood.
+type streamPast struct {
+	extent
+	mark       message.Mark
+	ban        verdict
+	unfinished []bodyEnd // its uploads and spools
+	partial    bool      // it had too many of those to name, so all count
+}
+
+// bodyEnd is enough of a BodyID to tell a stream's unfinished bodies apart.
+type bodyEnd [6]byte
+
+func endOf(body BodyID) bodyEnd { return bodyEnd(body[len(body)-len(bodyEnd{}):]) }
+
+func (p *streamPast) fields(c *codec) {
+	numbers(c, (*uint64)(&p.place), &p.reply)
+	c.marks(&p.mark)
+	p.ban.fields(c)
+	many(c, &p.unfinished, func(end *bodyEnd, c *codec) { c.array(end[:]) })
+	c.flags(&p.partial)
+}
+
+// had reports whether an unfinished body had been begun. The past may be nil.
+func (p *streamPast) had(body BodyID) bool {
+	return p == nil || p.partial || slices.Contains(p.unfinished, endOf(body))
+}
+
+// descendsFrom is false if a restore may have given the past's places and numbers to other things.
+func (t *txn) descendsFrom(s *stream, p *streamPast) bool {
+	return p == nil || p.mark.Count == 0 || s.Marks.hasDropped(p.mark) || t.hasMark(s, p.mark)
+}
+
+func (t *txn) pastOf(s *stream) *streamPast {
+	spools, allSpools := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
+	uploads, allUploads := rowsOf[uploadRecord](t, in(tableUpload).id(s.alias))
+	past := streamPast{extent{t.Head, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allSpools || !allUploads}
+	for body := range spools {
+		past.unfinished = append(past.unfinished, endOf(body))
+	}
+	for _, upload := range uploads {
+		past.unfinished = append(past.unfinished, endOf(upload.Body))
+	}
+	return &past
+}
+
+// StreamNow returns the AsOf for deleting or banning a stream, which need not exist.
+func (store *Store) StreamNow(ctx context.Context, id message.StreamID) (AsOf, error) {
+	call := streamNowCall{stream: id}
+	err := store.do(ctx, store.of(id), &call)
+	return asOfFrom(id, call.past), unlessUnknownCall(err)
+}
+
+type streamNowCall struct {
+	smallCall
+	stream message.StreamID
+	past   *streamPast
+}
+
+func (n *streamNowCall) request(c *codec) { c.array(n.stream[:]) }
+func (n *streamNowCall) answer(c *codec)  { optional(c, &n.past, (*streamPast).fields) }
+
+func (n *streamNowCall) on(ctx context.Context, s *shard) (err error) {
+	id := n.stream
+	n.past, err = transact(ctx, s.laneOf(id), operation{looks: true}, func(t *txn) (*streamPast, error) { return t.pastOf(t.stream(id)), nil })
+	return err
+}
+
+// consumerPast is how a consumer stood in one shard.
+type consumerPast struct {
+	saved, acked Place // the last of each
+	drop         verdict
+}
+
+func (p *consumerPast) fields(c *codec) {
+	numbers(c, &p.saved, &p.acked)
+	p.drop.fields(c)
+}
+
+// mayBeDroppedSince takes a past that may be nil.
+func (t *txn) mayBeDroppedSince(c consumer, p *consumerPast) bool {
+	return p != nil && p.drop != t.verdict(dropVerdicts, c.hash())
+}
+
+// ConsumerNow returns the AsOf for a consumer's skip or drop.
+func (store *Store) ConsumerNow(ctx context.Context, name string) (AsOf, error) {
+	c, err := consumerNamed(name)
+	if err != nil {
+		return "", err
+	}
+	pasts := make([]*consumerPast, store.count)
+	err = together(store.count, func(i int) error {
+		call := consumerNowCall{consumer: c}
+		err := store.do(ctx, i, &call)
+		pasts[i] = call.past
+		return unlessUnknownCall(err)
+	})
+	return asOfFrom(c.hash(), pasts...), err
+}
+
+// inEveryShard makes a call on a consumer, and gives each shard its own past.
+func (store *Store) inEveryShard(ctx context.Context, name string, asOf AsOf, callFor func(consumer, *consumerPast) call) error {
+	c, err := consumerNamed(name)
+	if err != nil {
+		return err
+	}
+	pasts, err := partsOf[consumerPast](asOf, c.hash(), store.count)
+	if err != nil {
+		return err
+	}
+	return together(store.count, func(i int) error { return store.do(ctx, i, callFor(c, pasts[i])) })
+}
+
+type consumerNowCall struct {
+	smallCall
+	consumer consumer
+	past     *consumerPast
+}
+
+func (n *consumerNowCall) request(c *codec) { characters(&n.consumer, c) }
+func (n *consumerNowCall) answer(c *codec)  { optional(c, &n.past, (*consumerPast).fields) }
+
+func (n *consumerNowCall) on(ctx context.Context, s *shard) (err error) {
+	c := n.consumer
+	n.past, err = transact(ctx, c.lane(s), operation{looks: true}, func(t *txn) (*consumerPast, error) {
+		return &consumerPast{t.Head, t.acked(c).last(), t.verdict(dropVerdicts, c.hash())}, nil
+	})
+	return err
+}
+
+// unlessUnknownCall passes over the answer of an earlier release's leader, of which only the text comes back.
+func unlessUnknownCall(err error) error {
+	if failure, ok := errors.AsType[*leadersError](err); ok && failure.text == errUnknownCall.Error() {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+func TestDeletingAStreamTakesAnUnfinishedText(t *testing.T) {
+	db, s := newMemory(), newSource(1)
+	p := start(t, db, roomy)
+	p.want("half a message", p.offer(s.pieces(4)[:2]...), 0)
+	testkit.Must(0, p.DeleteStream(t.Context(), s.id, false))
+	p.wantNothingHeld(db)
+}
+
+func TestADeletionSparesWhatWasBegunAfterItsAsOf(t *testing.T) {
+	db, s, ctx := newMemory(), newSource(1), t.Context()
+	p := start(t, db, roomy)
+	begin := func(id byte) {
+		batch := uploadOf(message.AttachmentID{id}, []byte("a file"))
+		batch.Messages = batch.Messages[:1]
+		p.show(s, batch)
+	}
+	begin(1)
+	asOf := testkit.Must(p.StreamNow(ctx, s.id))
+	begin(2)
+	testkit.Must(p.reply(s, []byte("later"), ""))
+	p.take(s)
+	p.want("half a message", p.offer(s.pieces(4)[:2]...), 0)
+	testkit.Must(0, p.DeleteStreamAsOf(ctx, s.id, false, asOf))
+	for _, table := range []byte{tableUpload, tableSpool, tableReply} {
+		if rows, _ := db.size(table); rows != 1 {
+			t.Errorf("table %c has %d rows", table, rows)
+		}
+	}
+	testkit.Must(0, p.DeleteStreamAsOf(ctx, s.id, false, testkit.Must(p.StreamNow(ctx, s.id))))
+	p.wantNothingHeld(db)
+}
+
+func TestAnAsOfFromBeforeARestoreDeletesNothing(t *testing.T) {
+	db, s, ctx := newMemory(), newSource(1), t.Context()
+	p := start(t, db, roomy)
+	p.send(s, []byte("first"))
+	backup, earlier := db.copy(), *s
+	p.send(s, []byte("lost"))
+	asOf := testkit.Must(p.StreamNow(ctx, s.id))
+	db.restore(backup)
+	p.send(&earlier, []byte("in its place"))
+	if err := p.DeleteStreamAsOf(ctx, s.id, false, asOf); !errors.Is(err, ErrOutdated) || len(p.entries()) != 2 {
+		t.Errorf("it gave %v, and left %d", err, len(p.entries()))
+	}
+}
+
+func FuzzAsOf(f *testing.F) {
+	owner := [16]byte{1}
+	sound := asOfFrom(owner, &streamPast{unfinished: []bodyEnd{{1}}})
+	for _, seed := range []AsOf{sound, sound[:len(sound)-2], asOfFrom([16]byte{2}, &streamPast{}), asOfFrom(owner, &consumerPast{})} {
+		f.Add(string(seed))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		parts, err := partsOf[streamPast](AsOf(text), owner, 1)
+		if err == nil && text != "" && asOfFrom(owner, parts...) != AsOf(text) || err != nil && AsOf(text) == sound {
+			t.Errorf("%q gave %v, %v", text, parts, err)
+		}
+	})
+}
