@@ -114,14 +114,9 @@ func noteContents(c *conversation.Conversation, shown []arrival) {
 	}
 }
 
-// decline tells the inbox of a reply that the source passes without having it: a withheld text, or one that was deleted
-// once another copy of the conversation had it. That must come before the state is stored, since any connection then keeps the reply.
+// decline tells the inbox of a text that is withheld. That must come before the state is stored, since any connection then keeps the reply.
 func (l *line) decline(ctx context.Context, reply *arrival) error {
-	if reply.cameWithdrawn && !reply.seen {
-		if welcome, err := l.inner.Welcome(ctx); err != nil || welcome.Kept < reply.held.Reply.Number {
-			return err
-		}
-	} else if !reply.isText || !reply.isWithheld() {
+	if !reply.isText || !reply.isWithheld() {
 		return nil
 	}
 	return l.tell(ctx, func(ctx context.Context) error { return l.inner.Decline(ctx, reply.held.Reply) })

@@ -226,6 +226,7 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 		return err
 	}
 	defer l.close()
+	l.inner.OnlyLooks()
 	clear(r.signed)
 	given := map[uint64]bool{}
 	var confirmed []conversation.Confirmation

@@ -28,7 +28,7 @@ func TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked(t *testing.T) {
 		"whole":                 {file, content, os.O_RDWR, nil},
 		"zeros":                 {file, zeros, os.O_RDWR, lanternpost.ErrRemoved},
 		"the last byte spoilt":  {file, lastByteSpoilt, os.O_RDWR, lanternpost.ErrRemoved},
-		"open only for writing": {file, zeros, os.O_WRONLY, lanternpost.ErrUnchecked},
+		"open only for writing": {file, zeros, os.O_WRONLY, lanternpost.ErrRemoved},
 		"without a digest":      {earlierRelease, zeros, os.O_RDWR, lanternpost.ErrUnchecked},
 	} {
 		path := filepath.Join(t.TempDir(), "a.pdf")
@@ -43,7 +43,7 @@ func TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked(t *testing.T) {
 
 	path := filepath.Join(t.TempDir(), "a.pdf")
 	testkit.Must(0, os.WriteFile(path, content, 0o600))
-	if err := stream.DownloadFile(ctx, earlierRelease, path, nil); err != nil {
+	if err := stream.DownloadFile(ctx, earlierRelease, path, nil); !errors.Is(err, lanternpost.ErrUnchecked) {
 		t.Errorf("a finished file without a digest gave %v", err)
 	}
 	if err := stream.DownloadFile(ctx, file, path, nil); err != nil {
@@ -62,7 +62,7 @@ func TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked(t *testing.T) {
 	}
 }
 
-func TestARepeatOfAFinishedDownloadSucceedsThoughItCannotBeChecked(t *testing.T) {
+func TestARepeatOfAFinishedDownloadSucceedsOnlyIfItCanBeChecked(t *testing.T) {
 	t.Parallel()
 	content, ctx := testkit.Random(200_000), testkit.Context(t)
 	stream, file := offer(t, content)
@@ -77,7 +77,7 @@ func TestARepeatOfAFinishedDownloadSucceedsThoughItCannotBeChecked(t *testing.T)
 	}
 	readable := testkit.Must(os.OpenFile(to.Name(), os.O_RDWR, 0))
 	defer readable.Close()
-	if err := resumed.Download(ctx, lanternpost.File{Name: file.Name, Size: file.Size, ID: file.ID[:48]}, readable, nil); err != nil {
+	if err := resumed.Download(ctx, lanternpost.File{Name: file.Name, Size: file.Size, ID: file.ID[:48]}, readable, nil); !errors.Is(err, lanternpost.ErrUnchecked) || !errors.Is(err, lanternpost.ErrRemoved) {
 		t.Errorf("without a digest, as a forwarded file is, it gave %v", err)
 	}
 	testkit.Must(0, to.Truncate(file.Size-1))

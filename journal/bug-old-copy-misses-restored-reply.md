@@ -1,6 +1,6 @@
 # An old copy of a state missed a deleted reply that a restore brought back
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the model that designed [the rules for copies of a state](copies-of-a-state.md).
 
@@ -8,10 +8,9 @@ Status: partly fixed
 
 **Cause.** Deleting a taken reply makes no mark, since that would alarm every source whose replies are erased. So the old copy met no loss.
 
-**Fix.** A conversation knows that it is an old copy when a deleted reply is new to it, and the inbox already counts that as kept. It declines the reply before it stores its state, and the inbox makes a mark.
+**Fix.** A stream knows that its state is an old copy when a deleted reply is new to it, and the inbox already counts that as kept. It declines the reply, and the inbox makes a mark.
+At first only a conversation did so. An app may store a bare stream's state as soon as `Receive` returns, so `Receive` itself now holds the reply until the mark has come.
 
-**Test.** `TestAnOldCopyGetsADeletedReplyThatARestoreBringsBack`.
+**Tests.** `TestAnOldCopyGetsADeletedReplyThatARestoreBringsBack` and `TestAnOldCopyOfAStateNoticesThatADeletedReplyIsBack`.
 
-**Cost.** A round trip and a mark for each such reply.
-
-**What stays.** A bare `Stream` does not ask, which `TestKnownBugOldCopyMissesRestoredReply` shows. Its app may store the state as soon as `Receive` returns, so `Receive` would have to hold a reply that it has until the inbox answers. That was not tried.
+**Cost.** A round trip and a mark for all such replies that have arrived together.

@@ -1,15 +1,12 @@
 package message
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"os"
 )
 
 // syncChunks is how many chunks a download writes between syncs: 1 MiB.
@@ -48,9 +45,14 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 	return s.download(ctx, download{file: file}, to, progress)
 }
 
-// Fetch is Download without its last word. Neither the inbox nor the state counts the file as taken before Confirm.
+// Resume is Download to a destination that is known to hold nothing but the file's start, so that it needs no digest to go on.
+func (s *Stream) Resume(ctx context.Context, file File, to Destination, progress func(have int64)) error {
+	return s.download(ctx, download{file: file, ownStart: true}, to, progress)
+}
+
+// Fetch is Resume without its last word. Neither the inbox nor the state counts the file as taken before Confirm.
 func (s *Stream) Fetch(ctx context.Context, file File, to Destination, progress func(have int64)) error {
-	return s.download(ctx, download{file: file, unconfirmed: true}, to, progress)
+	return s.download(ctx, download{file: file, ownStart: true, unconfirmed: true}, to, progress)
 }
 
 func (s *Stream) download(ctx context.Context, d download, to Destination, progress func(have int64)) error {
@@ -59,6 +61,14 @@ func (s *Stream) download(ctx context.Context, d download, to Destination, progr
 		return err
 	} else if have > d.file.Size {
 		return errors.New("the destination already holds more than the file")
+	}
+	if have > 0 {
+		var done func()
+		d.earlier, done = contentOf(to)
+		defer done()
+	}
+	if !d.ownStart && !d.file.canCheck(d.earlier) {
+		have = 0
 	}
 	// What followed the last sync comes again, since a power cut may have spoilt it.
 	err = s.downloadAfter(ctx, d, uint64(max(have-1, 0)/(syncChunks*ChunkSize)*syncChunks), to, progress)
@@ -77,14 +87,14 @@ func (s *Stream) downloadAfter(ctx context.Context, wanted download, skipped uin
 	if err != nil {
 		return err
 	}
-	d := download{job: j, file: file, unconfirmed: wanted.unconfirmed, asked: skipped, last: new(step)}
+	d := download{job: j, file: file, unconfirmed: wanted.unconfirmed, ownStart: wanted.ownStart, earlier: wanted.earlier, asked: skipped, last: new(step)}
 	err = d.copyChunks(to, progress)
 	// An inbox may delete a file the moment that it is taken. If word of that was lost or
 	// repeated, in this call or an earlier one, the answer is that the file is gone.
 	if err == nil {
 		err = d.awaitConfirmation()
 	} else if isGone(err) {
-		err = settleWithout(file, to, err, d.last.answer.Held.Number != 0)
+		err = d.settleWithout(to, err)
 	}
 	if err = d.conclude(err); errors.Is(err, errOfferedSince) {
 		return s.downloadAfter(ctx, wanted, skipped, to, progress)
@@ -100,7 +110,9 @@ type download struct {
 	pending []*step // oldest first
 	last    *step   // that has been waited for
 
-	unconfirmed bool // it leaves the reply untaken
+	unconfirmed bool        // it leaves the reply untaken
+	ownStart    bool        // see Resume
+	earlier     io.ReaderAt // what the destination held at first, or nil if that cannot be read
 }
 
 // errOfferedSince means that a file which was gone may be back, and has been dropped as a repeat.
@@ -215,21 +227,17 @@ func (d *download) ask() error {
 }
 
 // settleWithout returns the outcome of a download whose file is gone, for the reason given. Another call may have finished it.
-// The length does not show that, since a length can reach the disk before the content. The digest does, or else
-// the inbox's word that the file was taken, since a source says so only after its last sync.
-func settleWithout(file File, to Destination, gone error, taken bool) error {
+// Only the digest shows that. A length can reach the disk before the content, and a file that was taken may have gone elsewhere.
+func (d *download) settleWithout(to Destination, gone error) error {
 	have, err := to.Seek(0, io.SeekEnd)
-	if err != nil || have != file.Size {
+	if err != nil || have != d.file.Size {
 		return cmp.Or(err, gone)
 	}
 	var end []byte
-	if !taken {
-		end = endOf(to, have)
+	if taken := d.last.answer.Held.Number != 0; !taken {
+		end = endOf(d.earlier, have)
 	}
-	differs, unchecked := file.differsFrom(to, end)
-	if unchecked != nil && taken { // that may have been another destination
-		differs = file.differsOnDisk(to, nil)
-	}
+	differs, unchecked := d.file.differsFrom(d.earlier, end)
 	if differs {
 		return gone
 	} else if unchecked == nil && len(end) > 0 { // after a failed sync it may be only in the system's cache, which would not write it again
@@ -239,56 +247,10 @@ func settleWithout(file File, to Destination, gone error, taken bool) error {
 			return err
 		}
 	}
-	if err := to.Sync(); err != nil || unchecked == nil || taken { // the copy is kept, so it must last
+	if err := to.Sync(); err != nil || unchecked == nil { // the copy is kept, so it must last
 		return err
 	}
 	return fmt.Errorf("%w: %w", unchecked, gone)
-}
-
-// endOf returns what may not be synced of a destination of that size, or nil if it cannot be read.
-func endOf(to Destination, size int64) []byte {
-	content, readable := to.(io.ReaderAt)
-	if !readable {
-		return nil
-	}
-	end := make([]byte, min(size, MostUnsynced))
-	if read, _ := content.ReadAt(end, size-int64(len(end))); read < len(end) {
-		return nil
-	}
-	return end
-}
-
-// differsFrom compares the file's digest with what a destination holds before an end that it is yet to be given.
-// It fails with ErrUnchecked if it cannot.
-func (f File) differsFrom(to Destination, end []byte) (bool, error) {
-	content, readable := to.(io.ReaderAt)
-	if f.Size == 0 {
-		return false, nil
-	} else if !readable || f.Digest == (Digest{}) {
-		return false, ErrUnchecked
-	}
-	sum := sha256.New()
-	if _, err := io.Copy(sum, io.MultiReader(io.NewSectionReader(content, 0, f.Size-int64(len(end))), bytes.NewReader(end))); err != nil {
-		return false, fmt.Errorf("%w: %w", ErrUnchecked, err)
-	}
-	return Digest(sum.Sum(nil)) != f.Digest, nil
-}
-
-// differsOnDisk is differsFrom for a file that is open only for writing. It is false if it cannot tell.
-func (f File) differsOnDisk(to Destination, end []byte) bool {
-	written, isFile := to.(*os.File)
-	if !isFile {
-		return false
-	}
-	readable, err := os.Open(written.Name())
-	if err != nil {
-		return false
-	}
-	defer readable.Close()
-	one, _ := written.Stat()
-	other, _ := readable.Stat()
-	differs, _ := f.differsFrom(readable, end)
-	return differs && os.SameFile(one, other)
 }
 
 // copyChunks writes the chunks that are yet to be asked for, and syncs the last.
@@ -306,8 +268,7 @@ func (d *download) copyChunks(to Destination, progress func(have int64)) error {
 			return fmt.Errorf("%w: the file is not of the size given", ErrProtocol)
 		}
 		if number == length && skipped > 0 {
-			// A start that cannot be checked is taken on the caller's word.
-			if differs, unchecked := file.differsFrom(to, chunk); differs || unchecked != nil && file.differsOnDisk(to, chunk) {
+			if differs, unchecked := file.differsFrom(d.earlier, chunk); differs || unchecked != nil && !d.ownStart {
 				return errWrongStart
 			}
 		}

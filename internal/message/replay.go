@@ -10,6 +10,7 @@ type arrival struct {
 	Reply
 	repeat     bool // the application is not given it
 	downloaded bool // the application has its file, which the inbox must be told first
+	marked     bool // the state has a mark from after its arrival
 }
 
 // mayRepeat reports whether the inbox may send replies that are to be passed over.
@@ -22,7 +23,7 @@ func (s *State) judge(reply Reply) arrival {
 	downloaded := s.recent.has(ReplyItem(ItemDownload, reply.Position))
 	stale := reply.Withdrawn && (reply.Number <= s.Replay || reply.Hash == Hash{}) // without its ID, nobody could tell it from a repeat
 	repeat := downloaded || stale || s.recent.has(ReplyItem(ItemReply, reply.Position))
-	return arrival{reply, repeat, downloaded && reply.File != nil}
+	return arrival{Reply: reply, repeat: repeat, downloaded: downloaded && reply.File != nil}
 }
 
 // passing is called with the lock held, as is all that follows. It reports whether the next reply is a repeat.

@@ -20,7 +20,7 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	defer s.mu.Unlock()
 	s.receivers++
 	defer func() { s.receivers-- }()
-	if err := s.await(ctx, func() bool { return len(s.replies) > 0 && !s.passing() || s.hasUntoldDamage() }); err != nil {
+	if err := s.await(ctx, func() bool { return len(s.replies) > 0 && !s.passing() && !s.awaitsMark() || s.hasUntoldDamage() }); err != nil {
 		return Reply{}, err
 	} else if len(s.replies) == 0 {
 		s.toldDamaged = s.carrier.lastReply + 1

@@ -45,6 +45,8 @@ type Stream struct {
 	runs            []run    // of the replies that were received and are not yet kept
 	confirmingAgain bool     // the download of a reply that has come again is being confirmed
 	confirmedAgain  Position // the last such reply
+	marking         bool     // a mark for a deleted reply is being asked for
+	onlyLooks       bool     // none ever is
 	keeping         uint64   // the inbox's number of the last reply that Keep has covered
 	toldKept        uint64   // the highest that has gone out on a connection which the inbox has welcomed
 	confirming      uint64   // the highest that Flush has waited for

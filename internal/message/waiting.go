@@ -84,7 +84,7 @@ func (s *Stream) countAll(ctx context.Context) (uint64, error) {
 	from.recent, from.Replay, from.unkept = recentList{base: state.recent.base}, 0, 1 // so it drops none, and keeps none
 	route.Sleep = nil
 	counter := newStream(s.ctx, from, route)
-	counter.countsOnly = true
+	counter.countsOnly, counter.onlyLooks = true, true
 	go counter.run()
 	defer counter.Close()
 
