@@ -82,6 +82,8 @@ func (g given) adviceFor(err error, answered bool, again string) string {
 		return "Start a new conversation, with " + g.flag + " and a new --conversation file"
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):
 		return "Send less, or try again once the newsroom has made room"
+	case errors.Is(err, lanternpost.ErrBanned):
+		return "The newsroom has blocked this conversation, so waiting will not help. Keep your own copy of all that is not saved"
 	case errors.Is(err, lanternpost.ErrTooLarge):
 		return "Trying the same again will not help"
 	case errors.Is(err, lanternpost.ErrInboxVersion):

@@ -77,7 +77,8 @@ type entry struct {
 	Withdrawn bool      `json:"withdrawn,omitzero"`
 	Rejected  string    `json:"rejected,omitzero"`
 
-	version uint64 // of the view in which it last changed
+	version  uint64 // of the view in which it last changed
+	recalled bool   // from its file's label alone, which does not say whether it was seen
 }
 
 type file struct {

@@ -1,12 +1,14 @@
 package page
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -82,6 +84,7 @@ func (ls labels) all() (all []label) {
 			all = append(all, l)
 		}
 	}
+	slices.SortFunc(all, func(a, b label) int { return cmp.Compare(a.Reply, b.Reply) })
 	return all
 }
 

@@ -16,16 +16,19 @@ const statusNew, statusSeen = "new", "seen"
 var errNoReply = errors.New("there is no such reply")
 
 func (s *session) follow(ctx context.Context) error {
+	defer s.showSavedFiles()
 	return s.receive(ctx, lanternpost.ReceiveOptions{Follow: true, OnWait: func() {
 		s.report(s.receiving.name, nil)
 		s.showSavedFiles()
 	}})
 }
 
-// showSavedFiles adds those whose replies the inbox no longer has.
+// showSavedFiles adds those whose replies the inbox no longer has, or cannot give just now.
 func (s *session) showSavedFiles() {
 	for _, l := range s.labels.all() {
-		s.board.set(func(v *view) { v.takeReply(s.labels.entryOf(l, statusSeen)) })
+		e := s.labels.entryOf(l, statusSeen)
+		e.recalled = true
+		s.board.set(func(v *view) { v.takeReply(e) })
 	}
 }
 
@@ -100,7 +103,7 @@ func entryOf(reply lanternpost.Received) entry {
 func (v *view) takeReply(reply entry) {
 	if e := v.find("", reply.Reply); e == nil {
 		v.add(reply)
-	} else if e.Files == nil && e.Withdrawn || e.Rejected != "" && reply.From != "" || e.Files != nil && e.Files[0].Path == "" {
+	} else if e.recalled && !reply.recalled || e.Files == nil && e.Withdrawn || e.Rejected != "" && reply.From != "" || e.Files != nil && e.Files[0].Path == "" {
 		*e = reply
 		e.version = v.Version
 	}

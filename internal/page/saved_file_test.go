@@ -23,3 +23,21 @@ func TestAFileThatAnEarlierRunSavedIsReceivedOnceItIsSeen(t *testing.T) {
 	n.call(200, "POST /api/replies/1/seen", "")
 	testkit.Eventually(t, "the file is received", isTaken)
 }
+
+func TestASavedFileIsListedWhileTheInboxIsDown(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "1", "form", strings.NewReader("when?")))
+	isSaved := func(v view) bool { e := v.find("", 1); return e != nil && e.Files[0].Path != "" }
+	n.request("POST /api/fetch", nil)
+	n.await("the file is saved", isSaved)
+	testkit.Must(0, n.inbox.Close())
+	n.restart()
+	n.await("the file is listed", isSaved)
+	n.startInbox(n.dir)
+	n.await("it has yet to be seen", func(v view) bool { return isSaved(v) && v.find("", 1).Status == statusNew })
+	if testkit.Must(n.inbox.Replies(t.Context(), n.stream(), 0, 0))[0].Taken {
+		t.Error("it is received before it was seen")
+	}
+}

@@ -130,6 +130,7 @@ func (s *session) open(passphrase string, onlyUnlock bool) error {
 	cfg.OnHoldup = func(holdup lanternpost.Holdup) {
 		s.board.set(func(v *view) { v.Awaits = holdup.Awaits })
 		s.report("waiting", holdup.Problem)
+		s.showSavedFiles()
 	}
 	if err := config.MakeDir(filepath.Dir(cfg.Path)); err != nil {
 		return err

@@ -1,0 +1,15 @@
+# The page lists no saved files while the inbox is down
+
+Status: fixed
+
+**Found by** a model that tested the page's replies.
+
+**How it showed.** After a new start the page showed none of the replies' files that were on the computer, so a source could think that there were none.
+
+**Cause.** It listed them only once the inbox had given all its replies.
+
+**Fix.** It also lists them when a call is held up, or receiving fails. The inbox's word then replaces such an entry, so that an unseen reply still waits for its acknowledgement.
+
+**Test.** `TestASavedFileIsListedWhileTheInboxIsDown`.
+
+**Cost.** Such a file can stand above earlier replies that come later.
