@@ -20,7 +20,7 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-// countFile says how many PostgreSQL databases the inbox has, which empty ones cannot.
+// countFile says how many PostgreSQL databases the inbox has, which empty ones cannot, and that each has held a store.
 const countFile = "database.count"
 
 func (c Config) urls() []string {
@@ -93,15 +93,21 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 		if err := db.Remember(c.primaryFile(i)); err != nil {
 			return nil, errors.Join(err, closeAll(dbs))
 		}
+		db.ServeAs(cmp.Or(c.OwnAddress, c.Address, c.Listen))
+		db.GuardEmptiness(c.refuseEmptied)
 	}
-	if err := c.prepareDatabases(ctx, servers); err != nil {
+	all, err := c.prepareDatabases(ctx, servers)
+	if err != nil {
 		return nil, errors.Join(err, closeAll(dbs))
 	}
 	for i, db := range servers { // until now, such errors were the caller's to report
 		db.ReportTo(func(err error) { c.Logger.Error("the database needs its operator", "error", c.ofDatabase(i, err)) })
 	}
 	// Only now is it known to be the right key.
-	if err := errors.Join(c.keepStoreKey(identity), c.keepLine(countFile, len(servers))); err != nil {
+	if err = c.keepStoreKey(identity); all {
+		err = errors.Join(err, c.keepLine(countFile, len(servers)))
+	}
+	if err != nil {
 		c.Logger.Warn("could not write to the inbox's folder; without store.key, keep the inbox's first key for good", "error", err)
 	}
 	return dbs, nil
@@ -109,9 +115,8 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 
 // prepareDatabases changes none of them unless the key and the list suit all that answer.
 // It goes on without the others, if one that answers is known to be this inbox's.
-func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) error {
+func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) (all bool, _ error) {
 	numbered, failures := make([]bool, len(servers)), make([]error, len(servers))
-	hasRun := exists(c.Dir, countFile)
 	var checks sync.WaitGroup
 	for i, db := range servers {
 		checks.Go(func() {
@@ -122,40 +127,32 @@ func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) er
 	checks.Wait()
 	for _, err := range failures {
 		if err != nil && !errors.Is(err, kv.ErrUnavailable) {
-			return err
+			return false, err
 		}
 	}
 	if !slices.Contains(numbered, true) {
 		if err := cmp.Or(append(failures, c.checkCount())...); err != nil {
-			return err
-		}
-	}
-	for i, db := range servers {
-		if hasRun && failures[i] == nil && !numbered[i] && slices.Contains(numbered, true) {
-			if err := c.refuseEmptied(ctx, db); err != nil {
-				return c.ofDatabase(i, err)
-			}
+			return false, err
 		}
 	}
 	for i, db := range servers {
 		if failures[i] != nil {
 			c.Logger.Warn("a database is unavailable, so its streams and the log must wait", "error", failures[i])
 		} else if err := db.Prepare(ctx); err != nil {
-			return c.ofDatabase(i, err)
+			return false, c.ofDatabase(i, err)
 		} else if err := db.EraseStatistics(ctx); err != nil {
 			c.Logger.Warn("could not erase the database's old statistics", "error", c.ofDatabase(i, err))
 		}
 	}
-	return nil
+	return cmp.Or(failures...) == nil, nil
 }
 
-// refuseEmptied is for a database beside others that have been used. None is used until all have their tables.
-func (c Config) refuseEmptied(ctx context.Context, db *postgres.DB) error {
-	contents, err := db.Inspect(ctx)
-	if err == nil && contents == postgres.Nothing {
-		return fmt.Errorf("it is empty, though the inbox has used it: mend its URL, or restore it; to give up what it held, delete %s", filepath.Join(c.Dir, countFile))
+// refuseEmptied is for a database that holds no store, be it at a start or later.
+func (c Config) refuseEmptied() error {
+	if !exists(c.Dir, countFile) {
+		return nil
 	}
-	return err
+	return fmt.Errorf("%w: mend its URL, or restore it; to give up what it held, delete %s and restart", postgres.ErrEmptied, filepath.Join(c.Dir, countFile))
 }
 
 // checkDatabase changes nothing. numbered means that the database confirms the list's length.

@@ -27,17 +27,14 @@ func CheckPrimaries(ctx context.Context, c Config) error {
 }
 
 // NameStandbysGone lets all of the inbox's processes use a PostgreSQL primary that could not be compared with some standbys,
-// until its next start. If the primary is on an old disk, what only those have is lost. Each is a HOST or HOST:PORT of a database's URL.
-// It fails for a database that awaits others too, or whose primary is refused.
+// until its next start. If the primary is on an old disk, what only those have is lost. Each is a HOST or HOST:PORT of a database's URL,
+// or the address of an inbox process that is awaited. It fails for a database that awaits other standbys too, or whose primary is refused.
 func NameStandbysGone(ctx context.Context, c Config, standbys ...string) error {
 	return c.withServers([32]byte{}, func(servers []*postgres.DB) (err error) {
 		hosts := make([][]string, len(servers))
 		for _, name := range standbys {
-			if !slices.ContainsFunc(servers, func(db *postgres.DB) bool { return db.Hosts(name) != nil }) {
-				return fmt.Errorf("%q is no host of a PostgreSQL URL that needs standbys: `lanternpost inbox status` names those that are awaited", name)
-			}
-			for i, db := range servers {
-				hosts[i] = append(hosts[i], db.Hosts(name)...)
+			if err := findAwaited(ctx, servers, name, hosts); err != nil {
+				return err
 			}
 		}
 		for i, db := range servers {
@@ -47,6 +44,24 @@ func NameStandbysGone(ctx context.Context, c Config, standbys ...string) error {
 		}
 		return err
 	})
+}
+
+// findAwaited adds what a name stands for to each database's list: hosts, or else a process.
+func findAwaited(ctx context.Context, servers []*postgres.DB, name string, lists [][]string) (failures error) {
+	isHost, isProcess := slices.ContainsFunc(servers, func(db *postgres.DB) bool { return db.Hosts(name) != nil }), false
+	for i, db := range servers {
+		if isHost {
+			lists[i] = append(lists[i], db.Hosts(name)...)
+		} else if roll, err := db.Roll(ctx); slices.Contains(roll, name) {
+			lists[i], isProcess = append(lists[i], name), true
+		} else {
+			failures = errors.Join(failures, err)
+		}
+	}
+	if isHost || isProcess {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("%q is no host of a PostgreSQL URL that needs standbys, and no process: `lanternpost inbox status` names those that are awaited", name), failures)
 }
 
 // AcceptRestore lets all of the inbox's processes use a PostgreSQL primary that has gone back to older files, and gives up what

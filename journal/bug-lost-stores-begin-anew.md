@@ -8,9 +8,10 @@ Status: partly fixed
 
 **Fix.** A lone inbox leaves `store.used` in its folder once it has run, and then refuses a missing store as it does a missing shard. No promise rests on that file, since without it the sources are still told.
 
-**What stays.** Peers that never grew begin anew once all have lost their stores, and so does an inbox whose PostgreSQL databases are all empty. Removing them all is how operators begin such an inbox again after a trial, and nothing tells that from a loss.
-A refusal would need a new step for them. For PostgreSQL we wrote it and took it back, since the fault runs empty a database and expect the inbox to go on.
+A folder that has `database.count` begins no store in an empty PostgreSQL database, at a start or later. Earlier releases wrote that file too. A first such refusal was taken back because the fault runs empty a database, and those now delete the file.
 
-**Test.** `TestFolder`. `TestKnownBugLostStoresBeginAnew` shows what stays.
+**What stays.** Peers that never grew begin anew once all have lost their stores.
+
+**Test.** `TestFolder` and `TestAnInboxWhoseOnlyDatabaseIsEmptiedWaitsForARestore`. `TestKnownBugLostStoresBeginAnew` shows what stays.
 
 **Cost.** To begin a lone store anew takes one more step.

@@ -6,8 +6,10 @@ Status: fixed
 
 **Cause.** The inbox checked only the primary's `fsync`.
 
-**Fix.** Such a standby is [in doubt](bug-slotless-standby-confirms.md), so each commit must be seen on another. The first fix refused the whole database, even for a standby that could confirm nothing, as its tester, a model, showed. The primary shows no sign of a standby's reload, so each process also asks the standbys every 10 s. Commits can count until it next does.
+**Fix.** A commit counts only once a standby has itself said, after the commit, that it holds it and has `fsync` on. That one rule also covers a standby that is [in doubt](bug-slotless-standby-confirms.md).
+
+**What failed.** The first fix refused the whole database, even for a standby that could confirm nothing, as its tester, a model, showed. The second asked the standbys every 10 s, so commits counted until then, and for good if the standby did not answer.
 
 **Tests.** `TestAStandbyThatTurnsFsyncOffConfirmsNothing` and `TestCommitsCountOnAnotherStandbyWhileOneHasFsyncOff`.
 
-**Cost.** A connection from each process to each standby every 10 s.
+**Cost.** Each commit takes a round trip to a standby, and each process keeps a connection to each. A process that reaches no standby gives no receipts.

@@ -18,7 +18,7 @@ A standby asks for the log from the start of its segment, so PostgreSQL lets it 
 - A standby agrees if it is not ahead, and is seen to replay the primary's log. Not being ahead proves nothing alone, since the primary may have overtaken it. One that is paused or delayed on purpose cannot show more. It lets the primary be used, but [confirms nothing](bug-slotless-standby-confirms.md).
 - The verdict names the primary's host, and reaches the standbys. So one that has just been promoted knows which host to excuse, and the manual's steps need no command. Excusing any one absent host could have excused the standby with the last commits.
 - A primary shows no addresses to a plain role, so the URL is checked by counting names, slots and connections.
-- The folder notes the last confirmed commit, every 5 s and at a stop, and a refusal at once. A refusal alone is too little: the standbys may overwrite their log and restart before any process has looked.
+- The folder notes the last confirmed commit before its receipt, and a refusal at once. A refusal alone is too little: the standbys may overwrite their log and restart before any process has looked.
 - Each write leaves a stamp: its transaction ID, in a row for its run and session. The note names a stamp, and nothing advances a run's stamps once it has ended. A table that was loaded after the note is a restore on purpose.
   One row for all sessions would make the lanes wait for each other. A sequence jumps ahead in a crash, and does not tell runs apart.
 - A refusal also goes into the database, and ends every session that serves. Reading it in each commit would have left reads going on.
@@ -50,4 +50,4 @@ A primary that restarts while a standby is down serves nothing until that return
 If one is silent, that takes half a second, or five for a run's first comparison.
 
 PostgreSQL cannot keep standbys from overwriting their log, so the manual recovers by a dump. If every standby with the later commits has been named as gone, been put back too, or overwritten its log, only a folder's note shows an old disk.
-Nothing on that disk can say which folders know better, so it is served until one of them reaches it.
+So the inbox then [waits for the processes that the disk lists](bug-old-primary-is-served.md).

@@ -322,7 +322,7 @@ func TestTheManualsDumpAndRestoreDestroyNoOnlyCopy(t *testing.T) {
 	o.shell(o.says("export PG"), o.says("tips-aside"))
 	restore("tips.dump")
 	o.stopInbox()
-	o.shell(o.says("export PG"), `psql -Xc 'drop table lanternpost_data' "$TOOLS_URL"`)
+	o.shell(o.says("export PG"), `psql -Xc 'drop table lanternpost_data' "$TOOLS_URL"`, "rm tips/database.count")
 	o.startInbox()
 	o.backUpPostgres()
 	restore("tips.dump.~1~")

@@ -10,7 +10,7 @@ import (
 )
 
 type inboxStandbyGoneCommand struct {
-	Hosts []string `arg:"" name:"host" help:"Each standby that is awaited, as HOST or HOST:PORT of the database's URL."`
+	Hosts []string `arg:"" name:"host" help:"Each standby that is awaited, as HOST or HOST:PORT of the database's URL, and each inbox process, as its address."`
 }
 
 func (c *inboxStandbyGoneCommand) Run(ctx context.Context, parent *inboxCommand) error {
@@ -20,7 +20,7 @@ func (c *inboxStandbyGoneCommand) Run(ctx context.Context, parent *inboxCommand)
 	} else if err := inbox.NameStandbysGone(ctx, cfg, c.Hosts...); err != nil {
 		return err
 	}
-	return printLine("No standby is awaited until the primary's next start. Receipts need one that follows it.")
+	return printLine("No standby is awaited until the primary's next start, and nor is any process that you have named. Receipts need a standby that follows it.")
 }
 
 type inboxAcceptRestoreCommand struct {

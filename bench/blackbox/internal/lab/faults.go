@@ -222,7 +222,7 @@ func (h *Host) suffer(kind fault.Kind, until time.Time) error {
 		case kind == kill:
 			return h.backUp(time.Now())
 		case kind.LosesDisk() && h.restored():
-			return h.loseStore(kind)
+			return errors.Join(h.loseStore(kind), h.giveUpDatabase())
 		case kind.LosesDisk():
 			h.Log.Add(journal.Event{Kind: journal.DiskLost})
 		}

@@ -77,6 +77,16 @@ func (h *Host) useDatabase() error {
 	return os.WriteFile(path, bytes.Replace(text, []byte(`postgres = ""`), h.plan.databaseSettings(h.inbox()), 1), 0o600)
 }
 
+// giveUpDatabase does what the second inbox's operator would, so that it may begin anew on a server that comes back empty.
+func (h *Host) giveUpDatabase() (err error) {
+	for _, user := range h.plan.Hosts {
+		if h.Role == Database && (user.Role == Inbox || user.Role == Process) && user.inbox() != With(h.plan.Hosts, Inbox)[0] && user.folder != "" {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(user.folder, "database.count")))
+		}
+	}
+	return err
+}
+
 func (h *Host) startDatabase() error {
 	if err := h.equip(h.Host); err != nil {
 		return err

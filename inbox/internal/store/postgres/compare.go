@@ -17,7 +17,7 @@ import (
 // terms are those of one comparison.
 type terms struct {
 	patient bool     // with hosts that are slow to answer, even if the run has a verdict
-	gone    []string // hosts that the operator excuses
+	gone    []string // hosts and processes that the operator excuses
 	accept  bool     // the operator accepts a restore
 	dry     bool     // no verdict is written
 }
@@ -104,15 +104,25 @@ func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 		return err
 	} else if stored.refuses(known, before.run) {
 		return l.refuse(known, before.run, stored.Sign)
-	} else if t.dry {
-		return nil
 	}
-	reached := verdict{before.run, primary, gone, unproven(others, judged, found)}
+	reached := verdict{before.run, primary, gone, unproven(others, judged, found), startsOf(others), found.Unheard}
+	if !judged {
+		if reached.Unheard, err = found.witnessesNeeded(ctx, conn, before, others); err != nil {
+			return err
+		}
+	}
+	heard := func(process string) bool { return t.accept || process == l.process || slices.Contains(t.gone, process) }
+	if reached.Unheard = without(reached.Unheard, heard); t.dry {
+		return awaitProcesses(reached.Unheard)
+	}
 	if judged {
 		reached.Primary = found.Primary // another process's URL may spell it otherwise
 	}
 	if !reflect.DeepEqual(reached, stored.Verdict) || stored.Accepted != known.Accepted {
 		err := changeRecord(ctx, conn, func(r *record) {
+			if r.Verdict.Run == reached.Run { // others may have been heard meanwhile
+				reached.Unheard = without(r.Verdict.Unheard, heard)
+			}
 			if r.Verdict = reached; r.Accepted < known.Accepted {
 				*r = record{Verdict: reached, Accepted: known.Accepted}
 			}
@@ -122,10 +132,17 @@ func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 			return err
 		}
 	}
+	if reached.Unheard != nil && t.gone != nil { // the operator's word is kept, and those that run will soon be heard
+		return nil
+	} else if err := awaitProcesses(reached.Unheard); err != nil {
+		return err
+	} else if err := l.enrol(ctx, conn); err != nil && !hasCode(err, diskFull) {
+		return err
+	}
 	l.memory.add(before.Cluster, knowledge{Accepted: known.Accepted, Verdict: reached})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.covered, l.doubt, l.reported = before, reached.doubt(others, listed.connected), ""
+	l.covered, l.doubted, l.reported = before, slices.Concat(reached.Gone, reached.Unproven), ""
 	return nil
 }
 
@@ -134,20 +151,6 @@ func (l *lineage) settle(ctx context.Context, t terms) error {
 	for began := time.Now(); ; {
 		if err := l.compare(ctx, t); !errors.Is(err, errAwaited) || time.Since(began) > standbyPatience || !pause.For(ctx, standbyPause) {
 			return err
-		}
-	}
-}
-
-// syncWatch is how often the standbys are asked for their settings, which can change with no sign on the primary.
-const syncWatch = 10 * time.Second
-
-// checkSyncing has the next commit wait for a comparison, if a standby has turned fsync off.
-func (l *lineage) checkSyncing(ctx context.Context) {
-	if chosen := l.finder.chosen.Load(); chosen != nil {
-		primary, d := l.lastComparison()
-		trusted := askOthers(ctx, l.finder.config, l.finder.config.ConnectTimeout, append([]string{nameOf(chosen.way)}, d.hosts...), primary)
-		if slices.ContainsFunc(trusted, other.confirmsUnsynced) {
-			l.compareAgain()
 		}
 	}
 }
@@ -216,7 +219,7 @@ func (d *DB) Hosts(name string) (names []string) {
 	return names
 }
 
-// Excuse lets every process use the primary, until its next start, without some of the Hosts. It fails if others are awaited too.
+// Excuse lets every process use the primary, until its next start, without some of the Hosts or of the Roll. It fails if other hosts are awaited too.
 func (d *DB) Excuse(ctx context.Context, hosts []string) error {
 	return d.lineage.settle(ctx, terms{gone: hosts})
 }

@@ -8,7 +8,7 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-// Both servers go back, and the only process that knew better has stopped.
+// Both servers go back, and the only process that knew better has stopped, and left no folder.
 func TestKnownBugOldPrimaryIsServed(t *testing.T) {
 	p := startPair(t)
 	p.standby.Stop()

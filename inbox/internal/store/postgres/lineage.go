@@ -74,13 +74,15 @@ func progressOf(ctx context.Context, conn *pgx.Conn) (p progress, _ error) {
 // with every standby, and a commit counts only if this process has compared it again since each client of its log connected.
 type lineage struct {
 	finder      *finder
+	holders     []*holder
+	process     string // its name in the roll, unless it is only a command
 	memory      memory
 	comparisons singleflight.Group
 
 	mu       sync.Mutex
 	covered  progress // as the last comparison that succeeded began
 	listener func(error)
-	doubt    doubt
+	doubted  []string
 	reported string // since then
 }
 
@@ -117,20 +119,18 @@ func (l *lineage) compareAgain() {
 	l.covered.clients = nil
 }
 
-// lastComparison returns the primary as that found it, and what it left open.
-func (l *lineage) lastComparison() (progress, doubt) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.covered, l.doubt
-}
-
 // confirm notes a commit that is about to be acknowledged, unless its primary has been refused meanwhile.
-func (l *lineage) confirm(r run, commit note) error {
+func (l *lineage) confirm(ctx context.Context, r run, commit note) error {
 	known := l.memory.recall()[r.Cluster]
 	if err := known.refusal(r); err != nil {
 		return err
 	}
 	l.memory.add(r.Cluster, knowledge{Accepted: known.Accepted, Confirmed: commit})
+	if err := l.memory.last.keep(ctx, entry{r.Cluster, known.Accepted, commit}); ctx.Err() != nil {
+		return err
+	} else if err != nil {
+		l.report(fmt.Errorf("what is known of the primary may not outlast a crash: %w", err))
+	}
 	return nil
 }
 

@@ -26,8 +26,8 @@ func (d *DB) Listen(ctx context.Context, heard func([]byte)) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() {
-		for !d.alone && pause.For(ctx, syncWatch) {
-			d.lineage.checkSyncing(ctx)
+		for d.lineage.process != "" && pause.For(ctx, rollInterval) {
+			d.tendRoll(ctx)
 		}
 	})
 	for ctx.Err() == nil {

@@ -16,7 +16,7 @@ import (
 	"lanternpost/internal/base/config"
 )
 
-// saveInterval bounds what a crash takes from a memory. A refusal is saved at once.
+// saveInterval bounds what a crash takes from a memory. A refusal is saved at once, and so is the lastCommit.
 const saveInterval = 5 * time.Second
 
 // knowledge is what an inbox knows of a cluster, whatever becomes of the servers' disks.
@@ -60,6 +60,7 @@ type memory struct {
 	mu       sync.Mutex
 	clusters map[int64]knowledge // replaced, and never changed
 
+	last    lastCommit
 	path    string
 	unsaved atomic.Bool
 	saver   sync.WaitGroup
@@ -125,8 +126,16 @@ func (m *memory) save() (err error) {
 
 // Recall reads what Remember has kept in a file. Call it before anything else.
 func (d *DB) Recall(path string) (err error) {
-	if !d.alone {
-		d.lineage.memory.clusters, err = readMemory(path)
+	if d.alone {
+		return nil
+	}
+	m := &d.lineage.memory
+	if m.clusters, err = readMemory(path); err != nil {
+		return err
+	}
+	entries, err := readEntries(path + lastSuffix)
+	for _, e := range entries {
+		m.add(e.Cluster, knowledge{Accepted: e.Accepted, Confirmed: e.Commit})
 	}
 	return err
 }

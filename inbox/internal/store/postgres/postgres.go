@@ -75,7 +75,8 @@ type DB struct {
 	alone    bool         // no standby is required
 	writers  [kv.Onlooker + 1]writer
 
-	lastBegun atomic.Pointer[tableState]
+	refuseEmpty func() error // see GuardEmptiness
+	lastBegun   atomic.Pointer[tableState]
 }
 
 // Open is New and then Prepare.
@@ -114,7 +115,7 @@ func New(url string, key [32]byte) (*DB, error) {
 		_, err := d.finder.pin(ctx, config)
 		return err
 	}
-	d.lineage.finder = d.finder
+	d.lineage.finder, d.lineage.holders = d.finder, holdersOf(d.finder.config)
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
@@ -228,6 +229,9 @@ func (d *DB) Close() error {
 	}
 	d.finder.stop()
 	d.pool.Close()
+	for _, h := range d.lineage.holders {
+		h.close()
+	}
 	d.lineage.memory.saver.Wait()
 	return nil
 }

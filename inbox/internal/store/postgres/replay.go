@@ -87,15 +87,21 @@ func askOthers(ctx context.Context, config *pgx.ConnConfig, patience time.Durati
 		tries.Go(func() {
 			o := &others[i]
 			o.name = nameOf(h[0])
-			o.failure = o.ask(ctx, h, config.Copy(), primary)
+			o.failure = o.ask(ctx, h.alone(config), primary)
 		})
 	}
 	tries.Wait()
 	return slices.DeleteFunc(others, func(o other) bool { return errors.Is(o.failure, errSameRun) })
 }
 
-func (o *other) ask(ctx context.Context, h host, config *pgx.ConnConfig, primary progress) error {
+// alone returns a configuration that leads only to this host, be it a primary or not.
+func (h host) alone(config *pgx.ConnConfig) *pgx.ConnConfig {
+	config = config.Copy()
 	config.Host, config.Port, config.TLSConfig, config.Fallbacks, config.ValidateConnect = h[0].Host, h[0].Port, h[0].TLSConfig, h[1:], nil
+	return config
+}
+
+func (o *other) ask(ctx context.Context, config *pgx.ConnConfig, primary progress) error {
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return noAnswer(err)

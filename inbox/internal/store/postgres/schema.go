@@ -29,6 +29,9 @@ const (
 var ErrUnsealed = errors.New("the database holds the store of an earlier release, which is not sealed yet: " +
 	"check the URL, and run `lanternpost inbox seal` in the folder of the inbox that it belongs to")
 
+// ErrEmptied is what the refusal of GuardEmptiness wraps.
+var ErrEmptied = errors.New("it is empty, though the inbox has used this database")
+
 // Contents is what a database holds.
 type Contents int
 
@@ -63,14 +66,17 @@ func (d *DB) Inspect(ctx context.Context) (contents Contents, _ error) {
 	return contents, err
 }
 
+// GuardEmptiness has refusal asked each time that a new store would be begun in the database. Call it before Prepare.
+func (d *DB) GuardEmptiness(refusal func() error) { d.refuseEmpty = refusal }
+
 // Prepare creates the table if need be.
 func (d *DB) Prepare(ctx context.Context) error {
-	return d.onNewWriter(ctx, func(conn *pgx.Conn) error { return prepareTable(ctx, conn, d.keys, false) })
+	return d.onNewWriter(ctx, func(conn *pgx.Conn) error { return d.prepareTable(ctx, conn, false) })
 }
 
 // Seal is Prepare, but also seals all that an earlier release has stored, in one transaction that may take long.
 func (d *DB) Seal(ctx context.Context) error {
-	return d.onNewWriter(ctx, func(conn *pgx.Conn) error { return prepareTable(ctx, conn, d.keys, true) })
+	return d.onNewWriter(ctx, func(conn *pgx.Conn) error { return d.prepareTable(ctx, conn, true) })
 }
 
 // onNewWriter does a step of opening, for as long as the server stays the primary.
@@ -81,14 +87,16 @@ func (d *DB) onNewWriter(ctx context.Context, step func(*pgx.Conn) error) error 
 		defer d.finder.watch(ctx)()
 		err = step(conn)
 	}
-	if err != nil {
+	if errors.Is(err, ErrEmptied) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("opening the PostgreSQL store: %w", unavailable(err))
 	}
 	return nil
 }
 
 // prepareTable creates whatever is missing. It seals a table that is from before there were seals, or else refuses it.
-func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring, maySeal bool) error {
+func (d *DB) prepareTable(ctx context.Context, conn *pgx.Conn, maySeal bool) error {
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "set local lock_timeout = 0; select pg_advisory_xact_lock(hashtext('lanternpost'));"+createKeys); err != nil {
 			return err
@@ -106,10 +114,16 @@ func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring, maySeal bo
 		if err := tx.QueryRow(ctx, askFormat).Scan(&version, &key); err != nil {
 			return err
 		}
+		if key == nil && version == nil && d.refuseEmpty != nil {
+			if err := d.refuseEmpty(); err != nil {
+				d.lineage.report(err)
+				return err
+			}
+		}
 		var batch pgx.Batch
 		batch.Queue(markTable)
 		if key == nil {
-			if seals := keys.queueNewKey(&batch); version != nil && *version < sealVersion {
+			if seals := d.keys.queueNewKey(&batch); version != nil && *version < sealVersion {
 				if !maySeal {
 					return ErrUnsealed
 				}

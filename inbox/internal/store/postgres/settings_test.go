@@ -23,7 +23,6 @@ func TestAStandbyThatTurnsFsyncOffConfirmsNothing(t *testing.T) {
 		testkit.Eventually(t, "the setting", func() bool { return p.standby.SQL("show fsync") == fsync })
 	}
 	turn("off")
-	db.lineage.checkSyncing(t.Context())
 	if err := writeWithin(t, testkit.Patience, db, kv.Changes{}); !errors.Is(err, errAwaited) || !strings.Contains(err.Error(), "fsync") {
 		t.Errorf("a commit gave %v", err)
 	}

@@ -55,7 +55,8 @@ const (
 	// while it waited for the disks.
 	checkSettings = `select current_setting('fsync')::bool, current_setting('synchronous_standby_names') <> '',
 		` + listClients + `, exists (select from pg_stat_get_wal_senders()), ` + clientAhead + `, pg_conf_load_time(),
-		case when current_setting('synchronous_standby_names') like '%*%' then (` + askHolder + `) else '` + heldByStandby + `' end`
+		case when current_setting('synchronous_standby_names') like '%*%' then (` + askHolder + `) else '` + heldByStandby + `' end,
+		coalesce((nullif(current_setting('` + awaited + `', true), '')::pg_lsn - '0/0')::bigint, 0)`
 
 	// News follows the commit, in a transaction of its own, because those that notify commit one at a
 	// time. It is sent along with the commit, so the server passes it on even if this process dies,
@@ -167,7 +168,7 @@ func (w *writer) begin(ctx context.Context, turn kv.Turn, expect [][]byte) (tx k
 		}
 	}
 	if !w.missing.IsZero() && time.Since(w.missing) > recreateAfter {
-		if err := prepareTable(ctx, w.conn, w.keys, false); err != nil {
+		if err := w.prepareTable(ctx, w.conn, false); err != nil {
 			return tx, table, err
 		}
 	}
@@ -179,7 +180,7 @@ func (w *writer) begin(ctx context.Context, turn kv.Turn, expect [][]byte) (tx k
 		case hasCode(err, lockTimeout):
 			remedy = func() (err error) { suspects, err = w.evict(ctx, suspects); return err }
 		case errors.Is(err, errUnmarked):
-			remedy = func() error { return prepareTable(ctx, w.conn, w.keys, false) }
+			remedy = func() error { return w.prepareTable(ctx, w.conn, false) }
 		case !hasCode(err, undefinedTable):
 			w.missing = time.Time{}
 		case w.missing.IsZero():
@@ -304,10 +305,10 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		case now.loaded.Equal(loaded):
 			if err := w.awaitStandby(ctx, now.holder); err != nil || w.alone {
 				return err
-			} else if err := w.lineage.awaitSoundStandby(ctx, w.conn); err != nil {
+			} else if err := w.lineage.awaitSoundStandby(ctx, w.run.Cluster, now.awaited); err != nil {
 				return err
 			}
-			return w.lineage.confirm(w.run, last)
+			return w.lineage.confirm(ctx, w.run, last)
 		}
 		// The wait proves nothing. Settings that are new to this session may have been different for a
 		// moment, which ends every wait with success. Or a client that is new to this process has ended it.
@@ -324,10 +325,11 @@ type settings struct {
 	outrun              bool     // see clientAhead
 	loaded              time.Time
 	holder              string // see askHolder
+	awaited             int64  // see awaited
 }
 
 func (s *settings) scan(row pgx.Row) error {
-	return row.Scan(&s.fsync, &s.standbyNamed, &s.clients, &s.followed, &s.outrun, &s.loaded, &s.holder)
+	return row.Scan(&s.fsync, &s.standbyNamed, &s.clients, &s.followed, &s.outrun, &s.loaded, &s.holder, &s.awaited)
 }
 
 // refusal returns what the operator has to change, if anything.

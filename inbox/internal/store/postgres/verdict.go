@@ -14,6 +14,8 @@ type verdict struct {
 	Primary  string   // its host
 	Gone     []string // the hosts that were excused, and have not been seen to share its history since
 	Unproven []string // those that could not show it, since their replay was paused or delayed
+	Starts   []int64  // when those that share its history had started
+	Unheard  []string // the processes that have yet to hold it against their folders, before any may use it
 }
 
 // record is the one row of lanternpost_run.
@@ -38,11 +40,12 @@ func readRecord(ctx context.Context, conn *pgx.Conn) (r record, _ error) {
 	return r, err
 }
 
+const lockRecord = "select pg_advisory_xact_lock(hashtext('lanternpost run'))"
+
 // changeRecord does not wait for the disks. A start voids a verdict anyway, and a commit that counts carries it along.
 func changeRecord(ctx context.Context, conn *pgx.Conn, change func(*record)) error {
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, `select pg_advisory_xact_lock(hashtext('lanternpost run'));
-			create table if not exists lanternpost_run (record jsonb not null)`); err != nil {
+		if _, err := tx.Exec(ctx, lockRecord+"; create table if not exists lanternpost_run (record jsonb not null)"); err != nil {
 			return err
 		}
 		r, err := readRecord(ctx, conn)
