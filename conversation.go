@@ -65,7 +65,7 @@ type ConversationConfig struct {
 	OnSaved func(Saved) error
 	// OnProgress is told how far a file has got, in either direction.
 	OnProgress func(Progress)
-	// OnHoldup is told what [Stream.WatchHoldups] says of each of the conversation's connections.
+	// OnHoldup is told what [Stream.WatchHoldups] says of each of the conversation's connections, and of [AwaitsTurn].
 	OnHoldup func(Holdup)
 	// OnNotice is given English sentences for the user, such as that a repeated Send may deliver twice.
 	OnNotice func(string)
@@ -187,6 +187,9 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 }
 
 func (s source) takeTurn(ctx context.Context, job string) (done func(), _ error) {
+	if s.cfg.OnHoldup != nil {
+		defer tellWaitForTurn(s.cfg.OnHoldup)()
+	}
 	return s.patience.TakeTurn(ctx, s.file, job, func() { s.notice("Waiting for another command that is using this conversation.") })
 }
 

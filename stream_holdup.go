@@ -39,6 +39,8 @@ const (
 	AwaitsReceipt Awaited = "receipt"
 	// AwaitsReply means that the inbox has announced a reply or a file, which has yet to arrive.
 	AwaitsReply Awaited = "reply"
+	// AwaitsTurn, which only a Conversation tells, means that another call or program is using it, and may have been suspended.
+	AwaitsTurn Awaited = "turn"
 )
 
 // Holdup says why a stream and its transfers get no further.

@@ -32,7 +32,7 @@ func (s *Stream) Status() *StreamStatus {
 }
 
 // HoldupListener is called on a thread of the library's. awaits is "directory", "line", "entry", "circuit", "inbox", "room",
-// "receipt" or "reply", or is empty once the Stream moves on. problem is the last failure, or is empty.
+// "receipt", "reply" or, for a Conversation, "turn", or is empty once the Stream moves on. problem is the last failure, or is empty.
 type HoldupListener interface{ OnHoldup(awaits, problem string) }
 
 // WatchHoldups returns at once. It reports what the Stream is waiting for after three seconds without progress, until scope or the Stream ends.

@@ -26,7 +26,10 @@ const (
 	stoppingTime = time.Minute
 )
 
-var errNotQueued = errors.New("that letter is not waiting to be sent")
+var (
+	errNotQueued  = errors.New("that letter is not waiting to be sent")
+	errNotStopped = errors.New("the message is not stopped, since another Lanternpost program is using this conversation: end that one, and then stop the message again")
+)
 
 // queue returns the letter's entry. describe lists its files once they have been read.
 func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queued entry, _ error) {
@@ -202,7 +205,11 @@ func (s *session) whileNothingLeaves(ctx context.Context, do func(context.Contex
 
 // takeBack is for use within whileNothingLeaves.
 func (s *session) takeBack(ctx context.Context, id string) error {
-	if found, err := s.talk.Cancel(ctx, id); err != nil || !found {
+	ctx, cancel := context.WithTimeout(ctx, s.stopPatience)
+	defer cancel()
+	if found, err := s.talk.Cancel(ctx, id); errors.Is(err, context.DeadlineExceeded) {
+		return errNotStopped
+	} else if err != nil || !found {
 		return cmp.Or(err, errNotQueued)
 	}
 	s.receiving.wake() // what has arrived of it may be answered

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
@@ -44,6 +45,7 @@ type session struct {
 
 	sending, receiving, fetching *job
 	jobs                         sync.WaitGroup
+	stopPatience                 time.Duration // for another run to make way
 
 	watching    context.Context // outlasts life, since a closed page may still hold a draft
 	endWatching context.CancelFunc
@@ -71,6 +73,7 @@ func newSession(cfg Config) (*session, error) {
 		return nil, err
 	}
 	s := &session{Config: cfg, folder: folder, board: newBoard(), sending: newJob("sending"), receiving: newJob("receiving"), fetching: newJob("fetching")}
+	s.stopPatience = stoppingTime / 2
 	s.fetching.once = true // a later try would save files that the user has not asked for
 	s.life, s.end = context.WithCancel(context.Background())
 	s.watching, s.endWatching = context.WithCancel(context.Background())

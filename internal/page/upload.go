@@ -38,8 +38,9 @@ func decode(body io.Reader, into any) error {
 // upload is a letter whose files are read straight from its request, in order.
 type upload struct {
 	lanternpost.Letter
-	parts *multipart.Reader // or nil
-	files []file            // with the bytes read so far
+	parts   *multipart.Reader // or nil
+	files   []file            // with the bytes read so far
+	digests []string          // that they must have, or nil
 }
 
 // readUpload takes a letter's JSON, alone or as the first part of a form whose other parts are its files.
@@ -52,10 +53,11 @@ func readUpload(contentType string, body io.Reader) (_ *upload, err error) {
 		}
 	}
 	var head struct {
-		Key   string   `json:"key"`
-		Text  string   `json:"text"`
-		For   string   `json:"for"`
-		Files []string `json:"files"`
+		Key     string   `json:"key"`
+		Text    string   `json:"text"`
+		For     string   `json:"for"`
+		Files   []string `json:"files"`
+		Digests []string `json:"digests"`
 	}
 	switch err := decode(body, &head); {
 	case err != nil:
@@ -64,10 +66,13 @@ func readUpload(contentType string, body io.Reader) (_ *upload, err error) {
 		return nil, malformed("a letter needs a random key, so that a repeated call cannot double it")
 	case len(head.Text)+len(head.Files) == 0 || len(head.Files) > conversation.MaxFiles:
 		return nil, malformed("a letter needs a text or a file, and takes at most %d files", conversation.MaxFiles)
+	case head.Digests != nil && len(head.Digests) != len(head.Files):
+		return nil, malformed("a letter has a digest for each of its files, or for none")
 	case len(head.Files) > 0 && u.parts == nil:
 		return nil, malformed("a letter with files must be multipart/form-data")
 	}
 	u.Letter = lanternpost.Letter{Key: head.Key, Text: []byte(head.Text), For: head.For}
+	u.digests = head.Digests
 	for i, name := range head.Files {
 		if len(name) > message.MaxNameSize {
 			return nil, malformed("the name of file %d is longer than %d bytes, so give it a shorter one", i+1, message.MaxNameSize)
@@ -93,6 +98,7 @@ type uploadedFile struct {
 	upload *upload
 	index  int
 	part   *multipart.Part
+	digest digest
 	err    error
 }
 
@@ -112,7 +118,13 @@ func (f *uploadedFile) read(p []byte) (n int, err error) {
 	}
 	if n, err = f.part.Read(p); err != nil && !errors.Is(err, io.EOF) {
 		return n, malformed("file %d is cut short: %v", f.index+1, err)
-	} else if err != nil && f.index == len(f.upload.files)-1 {
+	}
+	if wanted := f.upload.digests; wanted != nil {
+		if f.digest.add(p[:n]); err != nil && f.digest.sum() != wanted[f.index] {
+			return n, malformed("file %d changed while it was being read, so nothing was sent: wait until nothing is writing to it, and add it again", f.index+1)
+		}
+	}
+	if err != nil && f.index == len(f.upload.files)-1 {
 		if err := f.upload.checkEnd(); err != nil {
 			return n, err
 		}

@@ -25,6 +25,7 @@ const waits = {
   room: "The newsroom’s inbox is busy. Waiting for your turn.",
   receipt: "Waiting for the newsroom’s inbox to confirm that it has everything.",
   reply: "Waiting for the rest of a reply.",
+  turn: "Another Lanternpost program is using this conversation. If you have suspended it, resume it or end it.",
 };
 const statuses = {
   queued: "Sending. It is not saved yet, so keep Lanternpost running.",
@@ -82,7 +83,7 @@ function call(method, path, body, prepare = request => request.setRequestHeader(
       if (request.status < 300 && request.response) resolve(request.response);
       else fail(refusals[code] ?? sentence(error), code);
     };
-    if (body instanceof FormData) request.upload.onprogress = ({loaded, total}) => $("prepared").value = total && loaded / total;
+    if (body instanceof FormData) request.upload.onprogress = ({loaded, total}) => $("prepared").value = total && (1 + loaded / total) / 2; // the first half was for the digests
     prepare(request);
     request.send(body instanceof FormData ? body : JSON.stringify(body));
   });
@@ -117,7 +118,7 @@ async function follow() {
     while (state.phase !== "forgotten") show(await call("GET", "state?after=" + state.version));
   } catch (error) {
     // A page that cannot hear of forgetting must hold nothing of the conversation.
-    const stranded = state.stranded || $("draft").disabled || [...shown.values()].some(({entry}) => entry.status === "queued");
+    const stranded = state.stranded || [...shown.values()].some(({entry}) => entry.status === "queued");
     show({phase: error.code === "unauthorized" && state.phase !== "stopped" ? "refused" : "stopped", version: 0, stranded});
   }
   following = false;
@@ -154,6 +155,7 @@ function enterPhase() {
   if (!interrupted && state.phase !== "open") dropDraft();
   offerDraft(interrupted ? $("text").value : "");
   $("stranded").hidden = !state.stranded;
+  $("doubtful").hidden = !(interrupted && doubtful);
   $("left").hidden = !(state.phase === "forgotten" && state.folder);
   $("left").textContent = $("left").hidden ? "" : `The folder ${state.folder}, which holds files that Lanternpost does not know`;
   $("keep").textContent = state.phase === "forgetting" ? "Close" : "Keep it";
@@ -179,6 +181,7 @@ function offerDraft(text) {
 }
 
 function dropDraft() {
+  doubtful = false;
   $("text").value = "";
   setFiles([]);
   offerDraft("");
@@ -290,6 +293,21 @@ function showUnread() {
 // Writing
 
 let files = [], key = crypto.randomUUID(); // which stays until the letter is queued, so that to press Send again doubles nothing
+let doubtful = false; // Send was pressed for the draft, and the program has not said that it has queued it
+
+// digestOf is a first reading of a file, as digest.go describes. A browser's upload does not notice that a file changes under it.
+async function digestOf(file, onRead) {
+  const piece = 4 << 20;
+  let chain = new ArrayBuffer(32);
+  for (let at = 0; at < file.size; at += piece) {
+    const content = await new Blob([chain, file.slice(at, at + piece)]).arrayBuffer().catch(() => {
+      throw new Error(`Nothing was sent, since ${plainName(file.name)} has moved or changed since you added it. Wait until nothing is writing to it, and add it again.`);
+    });
+    chain = await crypto.subtle.digest("SHA-256", content);
+    onRead(content.byteLength - chain.byteLength);
+  }
+  return [...new Uint8Array(chain)].map(byte => byte.toString(16).padStart(2, "0")).join("");
+}
 
 function setFiles(chosen) {
   files = chosen;
@@ -333,6 +351,30 @@ function onSubmit(form, submit) {
   };
 }
 
+function setBusy(busy) {
+  $("draft").disabled = $("send").hidden = busy;
+  $("preparing").hidden = !busy;
+  $(busy ? "preparing" : "text").focus();
+}
+
+async function formOf(text) {
+  const chosen = files, letter = {key, text, for: $("for").value, files: files.map(file => file.name), digests: []};
+  const total = files.reduce((sum, file) => sum + file.size, 0);
+  let stopped = false;
+  $("abort").onclick = () => stopped = true;
+  $("prepared").value = 0;
+  for (const file of chosen) {
+    letter.digests.push(await digestOf(file, bytes => {
+      if (stopped) throw new Error("Stopped.");
+      $("prepared").value += bytes / total / 2;
+    }));
+  }
+  const form = new FormData();
+  form.append("letter", JSON.stringify(letter));
+  for (const file of chosen) form.append("file", file, "file");
+  return form;
+}
+
 onSubmit($("compose"), async () => {
   const text = $("text").value.replace(/\p{Surrogate}/gu, "\ufffd"); // half a character has no UTF-8
   if (!text.trim() && !files.length) throw new Error("Write a message or add a file first.");
@@ -340,18 +382,14 @@ onSubmit($("compose"), async () => {
     $("for").focus();
     throw new Error("Choose who it is for first.");
   }
-  const form = new FormData();
-  form.append("letter", JSON.stringify({key, text, for: $("for").value, files: files.map(file => file.name)}));
-  for (const file of files) form.append("file", file, "file");
-  const attempt = crypto.randomUUID(), queueing = call("POST", "letters?wait=false&attempt=" + attempt, form);
-  const setBusy = busy => {
-    $("draft").disabled = $("send").hidden = busy;
-    $("preparing").hidden = !busy;
-    $(busy ? "preparing" : "text").focus();
-  };
-  $("abort").onclick = queueing.abort;
-  $("prepared").value = 0;
+  doubtful = true;
   setBusy(true);
+  const form = await formOf(text).catch(error => {
+    setBusy(false);
+    throw error;
+  });
+  const attempt = crypto.randomUUID(), queueing = call("POST", "letters?wait=false&attempt=" + attempt, form);
+  $("abort").onclick = queueing.abort;
   // A request that has broken off may have queued its letter all the same, which only the program knows.
   let failure;
   const letter = await queueing.catch(error => {
@@ -362,6 +400,7 @@ onSubmit($("compose"), async () => {
     });
   }).finally(() => setBusy(false));
   if (!letter.letter) throw failure;
+  doubtful = false;
   if (state.phase !== "open") return;
   if (!shown.has(letter.letter)) showEntry(letter);
   showProgress();
