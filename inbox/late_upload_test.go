@@ -13,7 +13,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-// A hung process still has the first copy of a file, and comes to it after the store has forgotten that file.
+// A hung process still has the first copy of a file, and comes to it after the store has archived that file.
 func TestALateCopyOfAFileIsNotSavedAgain(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
@@ -46,7 +46,7 @@ func TestALateCopyOfAFileIsNotSavedAgain(t *testing.T) {
 	}
 	check(uploads.Wait())
 
-	if kind := must(send(late)); kind != message.KindRefusal || r.summary(old.ID()).Messages != 2+later {
+	if kind := must(send(late)); kind != message.KindReceipt || r.summary(old.ID()).Messages != 2+later {
 		t.Errorf("the late copy got a frame of kind %d, and the stream has %d messages", kind, r.summary(old.ID()).Messages)
 	}
 	// A source whose state is as old still gets through.

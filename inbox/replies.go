@@ -31,12 +31,11 @@ type Outgoing struct {
 	Stream StreamID `json:"stream"`
 	Body   []byte   `json:"body"`
 	// Key, unless it is empty, makes a retry safe: a repeat adds nothing, and other content gets ErrConflict.
-	// That holds until the reply has been deleted and its stream has had 4,096 later keys. An older repeat is
-	// sent again, under its first ID.
+	// Without a Serial, the inbox keeps about 40 bytes of it for as long as the stream lasts.
 	Key  string      `json:"key,omitzero"`
 	File *StoredFile `json:"file,omitzero"` // in place of Body
 	// Serial, if set beside a key, is a count that grows with each reply and stays the same in a retry.
-	// A repeat that is too old to be recognised then gets ErrKeyExpired.
+	// The inbox then forgets a deleted reply's key after 4,096 later ones, and such a repeat gets ErrKeyExpired.
 	Serial uint64 `json:"serial,omitzero"`
 	// Erase deletes the reply as soon as it is taken.
 	Erase bool `json:"erase,omitzero"`

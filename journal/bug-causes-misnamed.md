@@ -8,8 +8,7 @@ Status: open
 | --- | --- | --- |
 | After an outage of over 24 s, a destination's reset reads as a lost circuit. | The exit [has forgotten its farewell](bug-reset-blamed-on-exit.md). | Keep a smaller record for a whole lease. |
 | An exit's firewall reads as a destination that is down. | The exit [cannot tell them apart](exits-own-faults.md). | Ask a second exit first. |
-| `loss_claims` can count one source twice. | Each process counts for itself. | Note the claim in the store. |
 
 None has been tried.
 
-**Test.** `TestKnownBugALateResetReadsAsALostCircuit` shows the first. The other two have no test.
+**Test.** `TestKnownBugALateResetReadsAsALostCircuit` shows the first. The other has no test.

@@ -1,6 +1,6 @@
 # A hung process saved replies a second time
 
-Status: fixed, but for [old-key-doubles](bug-old-key-doubles.md)
+Status: fixed, as is [old-key-doubles](bug-old-key-doubles.md)
 
 **Found by** the tester of the fix for [late copies of files](bug-hung-process-repeats-files.md), a model, on the real programs.
 

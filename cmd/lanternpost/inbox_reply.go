@@ -70,14 +70,14 @@ func warnIfSealed(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) 
 	}
 }
 
-// warnOfForgottenKeys tells whoever gives a key that it may be too old for the inbox to recognise.
+// warnOfForgottenKeys tells whoever gives a key that an earlier release of the inbox may have forgotten it.
 func warnOfForgottenKeys(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) {
 	before := id
 	clear(before[len(id)/2:])                                       // the first half is all that `list` shows
 	if streams, err := remote.Streams(ctx, before, 1); err != nil { // as when another stream's database is down
-		fmt.Fprintln(os.Stderr, "The inbox did not say which keys it has forgotten. If the stream has had 4,096 since yours, it is sent again, under its first ID.")
+		fmt.Fprintln(os.Stderr, "The inbox did not say which keys it has forgotten. If an earlier release took 4,096 for this stream after yours, it is sent again, under its first ID.")
 	} else if len(streams) > 0 && streams[0].ID == id && streams[0].KeysForgotten > 0 {
-		fmt.Fprintf(os.Stderr, "The inbox may have forgotten this stream's first %d keys. If yours is one of those, it is sent again, under its first ID.\n", streams[0].KeysForgotten)
+		fmt.Fprintf(os.Stderr, "The inbox may have forgotten %d of this stream's keys, which had serials or are from an earlier release. If yours is one of those, it is sent again, under its first ID.\n", streams[0].KeysForgotten)
 	}
 }
 

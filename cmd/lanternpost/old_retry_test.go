@@ -20,9 +20,9 @@ func TestAnOldRetryIsWarnedOf(t *testing.T) {
 		r.run("^Reply 1 is saved", reply...)
 		later := make([]inbox.Outgoing, 514)
 		for i := range later {
-			later[i] = inbox.Outgoing{Stream: id, Key: fmt.Sprint(round, " ", i)}
+			later[i] = inbox.Outgoing{Stream: id, Key: fmt.Sprint(round, " ", i), Serial: uint64(1 + round*len(later) + i)}
 		}
 		testkit.Must(remote.ReplyAll(t.Context(), later))
 	}
-	r.run("first 16 keys.*under its first ID", reply...)
+	r.run("16 of this stream's keys.*under its first ID", reply...)
 }

@@ -79,7 +79,6 @@ type Outcome struct {
 	Remains   message.Remains // with ErrLost, unless it is Checked: that is a transfer whose own start or file is gone
 	Known     bool            // the stream has exchanged something or begun to, and did not come with a flood
 
-	claimed   bool // it has counted as a claim of a loss
 	unchecked bool
 }
 
@@ -110,13 +109,9 @@ func (s *shard) appendChecked(ctx context.Context, batch Batch, upkeep bool) (Ou
 func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, error) {
 	op := operation{fromSource: true, only: &batch.Stream, expect: s.expectedBy(batch)}
 	op.bytes, op.chat = batch.weigh()
-	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
+	return onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
 		return s.take(t, stream, batch, upkeep), nil
 	})
-	if err == nil && outcome.claimed {
-		s.claims.add(batch)
-	}
-	return outcome, err
 }
 
 // take applies the rules to a batch.
@@ -127,9 +122,8 @@ func (s *shard) take(t *txn, stream *stream, batch Batch, upkeep bool) Outcome {
 	if t.markUnmarked(stream); !t.accepts(stream, batch, batch.Shown) {
 		outcome := t.refuseUnknown(stream, batch)
 		told := outcome.Refusal == message.ErrLost || outcome.Refusal == message.ErrVersion
-		if outcome.claimed = upkeep && told && (batch.Old || !s.claims.has(batch)) && t.surelyLacks(stream, batch); outcome.claimed {
-			t.LossClaims++
-			stream.countLost(batch)
+		if upkeep && told && t.surelyLacks(stream, batch) {
+			t.countClaim(stream, batch)
 		}
 		return outcome
 	} else if refusal, challenge := s.admit(t, stream, batch.Work); refusal != 0 {

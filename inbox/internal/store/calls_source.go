@@ -55,12 +55,7 @@ func (a *appendCall) within(t *txn, s *shard) error {
 	return nil
 }
 
-func (a *appendCall) committed(s *shard) bool {
-	if a.outcome.claimed {
-		s.claims.add(a.batch)
-	}
-	return !a.outcome.unchecked
-}
+func (a *appendCall) committed(*shard) bool { return !a.outcome.unchecked }
 
 func (a *appendCall) shape() route.Shape {
 	switch bytes, chat := a.batch.weigh(); {
@@ -116,7 +111,7 @@ func (o *Outcome) fields(c *codec) {
 	c.positions(&o.Held, &o.Saved)
 	numbers(c, &o.Replies, &o.Kept, &o.File, &o.Fences)
 	numbers(c, &o.Expires)
-	c.flags(&o.Fenced, &o.Checked, &o.Known, &o.claimed, &o.unchecked)
+	c.flags(&o.Fenced, &o.Checked, &o.Known, new(bool), &o.unchecked) // the fourth is no longer used
 	c.standing(&o.Mark, &o.Tally)
 	c.array(o.Print[:])
 	if c.byte((*uint8)(&o.Refusal)); o.Refusal != 0 {

@@ -20,7 +20,7 @@ func (r *sparedFiles) fields(c *codec) {
 	}
 }
 
-// isRecentFile reports whether a file's number is among those whose retries are sure to be recognised.
+// isRecentFile reports whether a file's number is among those whose records are sure to be kept.
 func (s *stream) isRecentFile(number uint64) bool {
 	return number != 0 && number+remembered > s.LastFile.Number
 }
@@ -33,13 +33,12 @@ func (t *txn) files(s *stream) openTrail {
 	}}
 }
 
-// spareRecentFiles forgets the uploads that leave the trail, and those spared before, unless they are recent.
+// spareRecentFiles retires the uploads that leave the trail, and those spared before, unless they are recent.
 func (t *txn) spareRecentFiles(s *stream, leaving ...message.Position) {
 	spared, stored := load[sparedFiles](t, sparedKey(s.alias))
 	spared = slices.DeleteFunc(append(spared, leaving...), func(file message.Position) bool {
 		if !s.isRecentFile(file.Number) {
-			t.delete(closedKey(s.alias, file.Hash))
-			t.remember(-rowCost)
+			t.retireFile(s, file.Hash)
 		}
 		return !s.isRecentFile(file.Number)
 	})
@@ -48,6 +47,31 @@ func (t *txn) spareRecentFiles(s *stream, leaving ...message.Position) {
 	} else if stored {
 		t.delete(sparedKey(s.alias))
 	}
+}
+
+// retireFile archives an upload that is no longer recent. While its file is held, the record stays, since a repeat may have to mend that.
+func (t *txn) retireFile(s *stream, attachment [16]byte) {
+	k := closedKey(s.alias, attachment)
+	closed, _ := load[closedRecord](t, k)
+	if closed.Held != 0 && !s.ending {
+		closed.Retired = true
+		t.save(k, &closed)
+		return
+	} else if closed.Linked && !closed.Spoilt && !s.ending {
+		t.archive(s, archivedFiles, t.names.digest(tableArchive, s.id, attachment), closed.Number, closed.Hash)
+	}
+	t.delete(k)
+	t.remember(-rowCost)
+}
+
+// endedUpload returns what recognises an upload's retry, however old.
+func (t *txn) endedUpload(s *stream, attachment [16]byte) (closedRecord, bool) {
+	closed, found := load[closedRecord](t, closedKey(s.alias, attachment))
+	if found || s.Files.forgotten() == 0 {
+		return closed, found
+	}
+	old := t.fromArchive(s, archivedFiles, t.names.digest(tableArchive, s.id, attachment))
+	return closedRecord{Number: old.Number, Hash: old.Content, Linked: true}, old.Number != 0
 }
 
 // forgetFiles forgets every upload of a stream that is being forgotten itself.

@@ -72,11 +72,11 @@ func TestTheLastFileIsHeldEvenWithoutItsRecord(t *testing.T) {
 	}
 }
 
-// outliveFirstKeyAndFile has a stream use, and the service delete, more keys and files than are
-// remembered. It returns the ID of the first file, which is attachment 1. The first key is "0".
-func (p process) outliveFirstKeyAndFile(s *source) MessageID {
+// outliveFirstKeyAndFile has a stream use, and the service delete, more keys and files than its
+// trails hold. The first file is attachment 1, and the first key is "0".
+func (p process) outliveFirstKeyAndFile(s *source) {
 	p.attach(s, message.AttachmentID{1}, []byte("x"))
-	first, drafts := p.ids()[0], make([]Draft, rememberedKeys+2*trailPage)
+	drafts := make([]Draft, rememberedKeys+2*trailPage)
 	for i := range drafts {
 		drafts[i] = Draft{Stream: s.id, Key: fmt.Sprint(i)}
 	}
@@ -86,19 +86,6 @@ func (p process) outliveFirstKeyAndFile(s *source) MessageID {
 	p.ReplyAll(p.t.Context(), drafts)
 	p.take(s)
 	p.trimAll()
-	return first
-}
-
-func TestAStoreSaysWhatItNoLongerRecognises(t *testing.T) {
-	p, s := start(t, newMemory(), roomy), newSource(1)
-	first := p.outliveFirstKeyAndFile(s)
-	forgotten := testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1))[0].KeysForgotten
-	if next := testkit.Must(p.reply(s, nil, fmt.Sprint(forgotten))); forgotten == 0 || next != forgotten+1 {
-		t.Errorf("%d keys are forgotten, and the next gave reply %d", forgotten, next)
-	}
-	if p.attach(s, message.AttachmentID{1}, []byte("x")); !slices.Equal(p.ids(), []MessageID{first}) {
-		t.Errorf("the first file had the ID %v, and its repeat has %v", first, p.ids())
-	}
 }
 
 // laggingStandby takes over, silently, with none of an upgrade's steps but the first.

@@ -30,6 +30,8 @@ const (
 	tableAgeing    = 'D' // → ageing, and after 'e' and 'u' the other watches
 	tableUntidy    = 'E' // → the key from which tidy goes on, until it has ended
 	tableVerdict   = 'F' // kind, the last byte of its owners → verdict
+	tableArchive   = 'G' // alias, kind, path → archiveRecord, or a count
+	tableClaim     = 'H' // alias, or its first two bytes if the stream is unknown → lossClaim
 	tableLane      = 'a' // tally → laneRecord
 	tableRoster    = 'b' // stream ID → rosterRecord
 	tableStream    = 'c' // alias → streamRecord

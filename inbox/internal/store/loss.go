@@ -1,9 +1,8 @@
 package store
 
 import (
-	"hash/maphash"
+	"bytes"
 	"slices"
-	"sync/atomic"
 
 	"lanternpost/internal/message"
 )
@@ -49,25 +48,30 @@ func (t *txn) surelyLacks(s *stream, batch Batch) bool {
 	})
 }
 
-// claims remembers the last losses that a process has counted, since a source may ask about one many times.
-type claims [1024]atomic.Uint64
+// lossClaim stands for the last loss that has been counted for a stream, since a source may ask about one many times.
+type lossClaim [16]byte
 
-var claimSeed = maphash.MakeSeed()
+func (l *lossClaim) fields(c *codec) { c.array(l[:]) }
 
-// of returns what stands for the loss that a batch meets, and where that is kept.
-func (c *claims) of(batch Batch) (claim uint64, slot *atomic.Uint64) {
-	claim = maphash.Comparable(claimSeed, batch.Stream) + uint64(batch.Losses)
-	return claim, &c[claim%uint64(len(c))]
-}
+func claimKey(a alias) key { return in(tableClaim).id(a) }
 
-func (c *claims) has(batch Batch) bool {
-	claim, slot := c.of(batch)
-	return slot.Load() == claim
-}
-
-func (c *claims) add(batch Batch) {
-	claim, slot := c.of(batch)
-	slot.Store(claim)
+// countClaim counts the loss that a batch meets, once. Anyone can name a stream that the store lacks, so all those share 65,536 rows.
+func (t *txn) countClaim(s *stream, batch Batch) {
+	which := keyBuilder(nil).number(uint64(batch.Losses)).number(0)
+	if batch.Old { // which does not count its losses
+		which = keyBuilder(nil).number(batch.After.Number).number(batch.File.Number + batch.Taken.Number)
+	}
+	claim, own := lossClaim(t.names.digest(tableClaim, s.id, [16]byte(which))), claimKey(s.alias)
+	shared := own[:3]
+	if bytes.Equal(t.get(own), claim[:]) || bytes.Equal(t.get(shared), claim[:]) {
+		return
+	} else if s.exists() {
+		t.saveRemembered(own, &claim)
+	} else {
+		t.save(shared, &claim)
+	}
+	t.LossClaims++
+	s.countLost(batch)
 }
 
 // countLost counts the messages after the stream's last for which its source has receipts.

@@ -29,9 +29,9 @@ func (d Draft) oldRef() [16]byte {
 	return digestUnder(d.Key, 'r', keyBuilder(nil).number(place).id(d.File.Stream).number(number), []byte(d.File.Name))
 }
 
-// keysForgotten returns how many of a stream's first keys may be forgotten. One from before
+// keysPastTrail returns how many of a stream's first keys may have left their trail. One from before
 // format 4 leaves with its reply's ID, and nothing says how many of those replies had one.
-func (s *stream) keysForgotten() uint64 {
+func (s *stream) keysPastTrail() uint64 {
 	return min(s.Inherited, s.Replies.forgotten()) + s.Keys.forgotten()
 }
 

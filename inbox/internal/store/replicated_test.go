@@ -64,7 +64,7 @@ func TestTheRulesHoldOnReplicas(t *testing.T) {
 		TestShardsTakeTurns,
 		TestOnlyARefDeletesOrOpensAMessage,
 		TestAStreamsPagesGoByRef,
-		TestAStoreSaysWhatItNoLongerRecognises,
+		TestAStreamsFirstKeyAndFileAreRecognisedAfterAnyNumberOfOthers,
 		TestATransferWhoseOwnPartIsGoneClaimsNoLoss,
 		TestAGapIsTakenOnlyWithAMessageAndWithinBounds,
 		TestOnlyWhatASourceReliesOnMakesAMark,

@@ -90,7 +90,11 @@ func (t *txn) keyOf(s *stream, digest [16]byte) keyRecord {
 	}
 	used, found := load[keyRecord](t, idempotencyKey(digest))
 	if !found && s.Outlined {
-		return t.outlinedKey(digest)
+		used = t.outlinedKey(digest)
+	}
+	if used.Number == 0 && s.Keys.forgotten() > 0 {
+		old := t.fromArchive(s, archivedKeys, digest)
+		used.Number, used.Content = old.Number, old.Content
 	}
 	return used
 }
@@ -101,6 +105,8 @@ func (t *txn) checkDraft(s *stream, d Draft, compare func(held replyRecord) erro
 	used, err := t.usedKey(s, d)
 	if used.Number == 0 {
 		return Ref{}, err
+	} else if !used.isBare() && used.Ref == [16]byte{} && d.request.Content == [16]byte{} && t.get(idempotencyKey(d.digest)) == nil {
+		err = ErrKeyExpired // the archive knows a stored file only by its content, which has gone
 	} else if !used.isBare() {
 		err = conflictUnless(d.repeats(used.request))
 	} else if record, held := t.reply(s, used.Number); held {
@@ -176,9 +182,12 @@ func (t *txn) releaseKey(s *stream, number uint64, record replyRecord) {
 	}
 }
 
-// dropKey forgets a key, and keeps the highest serial of all that it has forgotten.
+// dropKey forgets a key that has a serial, and keeps the highest of those. It archives any other.
 func (t *txn) dropKey(s *stream, digest [16]byte) {
 	used, _ := load[keyRecord](t, idempotencyKey(digest))
+	if used.Serial == 0 && used.request != (request{}) && !s.ending {
+		t.archiveReplyKey(s, digest, used)
+	}
 	s.Answers.ForgottenSerial = max(s.Answers.ForgottenSerial, used.Serial)
 	t.delete(idempotencyKey(digest))
 	t.remember(-rowCost)

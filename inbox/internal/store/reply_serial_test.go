@@ -16,7 +16,7 @@ func serialDraft(s *source, serial uint64) Draft {
 	return Draft{Stream: s.id, Key: fmt.Sprint("key ", serial), Serial: serial, Erase: true}
 }
 
-func TestAnOldRetryIsRefusedWithASerialAndKeepsItsIDWithout(t *testing.T) {
+func TestAnOldRetryIsRefusedWithASerialAndRecognisedWithout(t *testing.T) {
 	p, _, s := answerable(t)
 	plain := Draft{Stream: s.id, Key: "plain", Erase: true}
 	first := p.post(plain)
@@ -35,7 +35,7 @@ func TestAnOldRetryIsRefusedWithASerialAndKeepsItsIDWithout(t *testing.T) {
 		t.Errorf("an old file gave %v, %v", ref, err)
 	}
 	got := p.ReplyAll(t.Context(), []Draft{drafts[0], drafts[len(drafts)-1], plain, {Stream: s.id, Serial: 1 << 20}, serialDraft(s, 1<<20)})
-	if !errors.Is(got[0].Err, ErrKeyExpired) || got[1].Ref != last || got[2].Ref != NewRef(last.Number+1, first.id) || !errors.Is(got[3].Err, ErrInvalid) || got[4].Err != nil {
+	if !errors.Is(got[0].Err, ErrKeyExpired) || got[1].Ref != last || got[2].Ref != first || !errors.Is(got[3].Err, ErrInvalid) || got[4].Err != nil {
 		t.Errorf("an old retry, a recent one, an old one with no serial, a serial with no key and a new key gave %v", got)
 	}
 }

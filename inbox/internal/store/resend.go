@@ -205,7 +205,9 @@ func (t *txn) changeClosed(s *stream, place Place, entry entryRecord, change fun
 	}
 	if closed, _ := load[closedRecord](t, closedKey(s.alias, entry.Upload)); closed.Held == place {
 		change(&closed)
-		t.save(closedKey(s.alias, entry.Upload), &closed)
+		if t.save(closedKey(s.alias, entry.Upload), &closed); closed.Retired {
+			t.retireFile(s, entry.Upload)
+		}
 	}
 }
 

@@ -32,7 +32,7 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 		}
 		for range rememberedKeys + 2*trailPage {
 			count++
-			drafts = append(drafts, Draft{Stream: s.id, Key: fmt.Sprint(count)})
+			drafts = append(drafts, Draft{Stream: s.id, Key: fmt.Sprint(count), Serial: uint64(count)})
 		}
 		p.ReplyAll(t.Context(), drafts)
 		p.take(s)
@@ -40,11 +40,15 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 		p.hello(s)
 		p.trimAll()
 		rows[round], sizes[round] = db.size()
-		fixed, fixedSize := db.size(tableVerdict) // for the names under which trimAll has read
+		fixed, fixedSize := db.size(tableVerdict, tableArchive) // for the names under which trimAll has read, and the old files
 		rows[round], sizes[round] = rows[round]-fixed, sizes[round]-fixedSize
 	}
 	status := p.status()
-	if rows[2] != rows[1] || sizes[2] != sizes[1] || status.Bytes != status.Remembered || status.Bytes < sizes[2] {
+	_, archive := db.size(tableArchive)
+	if archive > 2*(remembered+3*trailPage)*(archivedSize+2) {
+		t.Errorf("the old files take %d bytes", archive)
+	}
+	if rows[2] != rows[1] || sizes[2] != sizes[1] || status.Bytes != status.Remembered || status.Bytes < sizes[2]+archive {
 		t.Errorf("rounds left %v rows of %v bytes, and the status is %+v", rows, sizes, status)
 	}
 

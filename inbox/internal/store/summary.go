@@ -19,7 +19,7 @@ type Summary struct {
 	RepliesTaken uint64           `json:"replies_taken"` // the last that the source's application has stored, or stored word of
 	// RepliesReceived counts those that it has whole. That leaves out one that was deleted first, and a file until it is downloaded.
 	RepliesReceived uint64    `json:"replies_received"`
-	KeysForgotten   uint64    `json:"keys_forgotten"` // how many of its replies' first keys may count as new if they come again without a serial
+	KeysForgotten   uint64    `json:"keys_forgotten"` // at most how many of its replies' keys count as new if they come again without a serial
 	Lost            uint64    `json:"lost"`           // messages that a restore took, by their source's word
 	Active          time.Time `json:"active"`         // of the newest message held, or zero
 	Newest          Place     `json:"newest"`         // the place of that message, or zero
@@ -60,7 +60,7 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 			for _, id := range ids {
 				if r := t.stream(id); r.exists() {
 					page = append(page, Summary{
-						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.repliesReceived(r), r.keysForgotten(), r.Lost,
+						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.repliesReceived(r), t.keysForgotten(r), r.Lost,
 						timeOf(r.newestEntry().Time), r.newestEntry().Place, r.Expiry.Start(), r.Banned,
 					})
 				}

@@ -304,6 +304,9 @@ func (d deadlines) streams(ctx context.Context) func(kv.Pair) (task, error) {
 				}), nil
 			})
 		}
+		if record.Keys.forgotten()+record.Files.forgotten() > 0 {
+			err = cmp.Or(err, d.dropArchive(ctx, alias(pair.Key[1:]), over))
+		}
 		work := d.streamTask(pair.Key, func(t *txn, s *stream) {
 			if over(&s.streamRecord) && s.Received.Bytes == 0 {
 				t.forget(s)
@@ -316,6 +319,8 @@ func (d deadlines) streams(ctx context.Context) func(kv.Pair) (task, error) {
 
 // forget removes all of a stream that holds nothing, but its place in the roster.
 func (t *txn) forget(s *stream) {
+	s.ending = true
+	t.deleteRemembered(claimKey(s.alias))
 	t.messages(s).restart(0)
 	t.forgetFiles(s)
 	t.forgetReplies(s)

@@ -122,6 +122,7 @@ type stream struct {
 	saves  streamSaves
 	id     message.StreamID
 	alias  alias
+	ending bool // it is being forgotten, so it archives nothing
 }
 
 func (s *stream) exists() bool { return s.Expiry != 0 }

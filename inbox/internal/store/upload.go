@@ -38,7 +38,7 @@ func (s *stream) isStale(batch Batch) bool {
 func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	upload, begun := load[uploadRecord](t, uploadKey(s.alias, batch.Attachment))
 	if !begun {
-		if closed, ended := load[closedRecord](t, closedKey(s.alias, batch.Attachment)); ended && !closed.Spoilt {
+		if closed, ended := t.endedUpload(s, batch.Attachment); ended && !closed.Spoilt {
 			return t.repeatedUpload(s, closed, batch)
 		}
 		upload.Body = NewBodyID()
@@ -81,11 +81,11 @@ func (t *txn) finishUpload(s *stream, id message.AttachmentID, upload *uploadRec
 		}
 	}
 	t.saveEntry(s, entry)
-	closed := closedRecord{Number: earlier.Number, Hash: last.Hash, Linked: true, Held: s.newestEntry().Place}
+	closed := closedRecord{Number: earlier.Number, Hash: last.Hash, Linked: true, Retired: earlier.Retired, Held: s.newestEntry().Place}
 	if earlier.Spoilt {
 		t.deleted = true
 		t.dropUpload(s, id, upload)
-		t.save(closedKey(s.alias, id), &closed)
+		t.saveRemembered(closedKey(s.alias, id), &closed) // a retired record has gone with the spoilt file
 		return closed, 0
 	}
 	s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(id)}
@@ -193,13 +193,14 @@ type closedRecord struct {
 	Removed bool  // it was deleted before it was finished
 	Spoilt  bool  // it could not be read, so a retry is saved anew
 	Linked  bool  // Held is kept right, which no earlier release did
+	Retired bool  // it is no longer recent, so the record goes with the file
 	Held    Place // until it is deleted
 }
 
 func (r *closedRecord) fields(c *codec) {
 	numbers(c, &r.Number)
 	c.array(r.Hash[:])
-	if c.flags(&r.Removed, &r.Spoilt, &r.Linked); r.Linked {
+	if c.flags(&r.Removed, &r.Spoilt, &r.Linked, &r.Retired); r.Linked {
 		numbers(c, &r.Held)
 	}
 }
