@@ -7,8 +7,7 @@ Status: open
 **How it shows.** Every authority starts with its key and an empty disk, and no relay shows it a signed consensus. They then sign other documents for epochs that they had signed before.
 
 **Cause.** An empty disk looks like that of a network which is being founded, and [only the relays know better](../docs/authorities.md#losing-more-than-f-disks).
-The same reader noted that a restart forgets a report of double signing. That part has no test.
 
-**Fix left to try.** Require an explicit founding, and store the evidence of double signing.
+**Fix left to try.** Require an explicit founding. That adds a step to the released way of founding, and a file beside the key would be lost with the same disk.
 
 **Test.** `TestKnownBugSecondHistory` finds two documents for epoch 1.

@@ -39,7 +39,7 @@ func (a *authority) collect(gauge, counter metrics.Emit) {
 	}
 	voting := len(slices.DeleteFunc(slices.Clone(s.Members), func(id keys.ID) bool { return slices.Contains(s.Absent, id) }))
 	gauge("spare_authorities", "How many more authorities can fail before no consensus can be agreed.", float64(voting-consensus.Quorum(len(s.Members))))
-	gauge("members_signed_twice", "Authorities whose keys it has seen on contradicting votes since its start.", float64(len(s.SignedTwice)))
+	gauge("members_signed_twice", "Authorities whose keys it has seen on contradicting votes.", float64(len(s.SignedTwice)))
 	for _, member := range a.charter.Members {
 		gauge("member_voting", "1 if that authority was voting when last asked.", metrics.Flag(!slices.Contains(s.Absent, member.Key)), "member", member.Key.String())
 	}

@@ -46,7 +46,7 @@ type Status struct {
 	Addresses, Moves []consensus.Authority
 	// Absent are those of its charter's members, and of those in force, that were silent, or not voting, when it last asked.
 	Absent []keys.ID
-	// SignedTwice are the members in force whose keys it has seen on contradicting votes since its start.
+	// SignedTwice are the members in force whose keys it has seen on contradicting votes.
 	SignedTwice []keys.ID
 	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
 	ClockError time.Duration

@@ -229,4 +229,7 @@ func TestAMemberNoticesAnotherProcessWithItsKey(t *testing.T) {
 		testkit.Must(machine.AddVote(vote, "another member"))
 	}
 	testkit.Eventually(t, "it to notice", func() bool { return slices.Equal(l.SignedTwice(), []keys.ID{council[0].ID()}) })
+	if accused := testkit.Must(Open(l.cfg)).SignedTwice(); !slices.Equal(accused, []keys.ID{council[0].ID()}) {
+		t.Errorf("after a restart it reports %v", accused)
+	}
 }
