@@ -33,7 +33,7 @@ func (s source) throughLosses(ctx context.Context, step func() error) (err error
 	for losses := 0; losses < mostLosses; losses++ {
 		began := time.Now()
 		if err = step(); errors.Is(err, message.ErrLost) {
-			if err := s.settleLoss(ctx); err != nil {
+			if err := s.settleLoss(ctx); err != nil && !errors.Is(err, errMoved) {
 				return err
 			}
 		} else if !errors.Is(err, message.ErrOvertaken) {

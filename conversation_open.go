@@ -59,7 +59,7 @@ func (cfg *ConversationConfig) createFile(state message.State) (*conversation.Fi
 	if err != nil {
 		return nil, err
 	}
-	file, err := conversation.CreateFor(cfg.reporters(), cfg.Path, state, key)
+	file, err := conversation.CreateFor(cfg.reporters(), cfg.Path, state, key, cfg.Timeout)
 	if err == nil {
 		cfg.notice(fmt.Sprintf("Starting a conversation. Keep %s private: it is your only way to read replies.", cfg.Path))
 	}
@@ -78,6 +78,8 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 	if err != nil {
 		return nil, !asked && errors.Is(err, fs.ErrNotExist), err
 	}
+	file.Timeout = cfg.Timeout
+	formerKey, formerReporters := file.State.Inbox.Key, file.Reporters
 	moves := cfg.Moved || file.Corrects(address)
 	renews, err := cfg.checkReporters(file)
 	if unknown := !moves && cfg.Inbox != "" && !file.Knows(address); unknown && !cfg.invitesToNextKey(file, address) {
@@ -91,6 +93,9 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 	if err == nil && renews {
 		err = file.Update(func(c *conversation.Conversation) { c.TakeReporters(cfg.reporters()) })
 	}
+	if err == nil && (moves && file.State.Inbox.Key != formerKey || file.HasDropped(formerReporters)) {
+		file.AwaitRecalls()
+	}
 	if err != nil || file.Locked() {
 		return file, false, err
 	}
@@ -103,8 +108,7 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 
 // invitesToNextKey reports whether the invitation proves that the file's inbox has only changed its key. The stream takes that as it connects.
 func (cfg *ConversationConfig) invitesToNextKey(file *conversation.File, address message.Address) bool {
-	known := file.State.Inbox
-	return cfg.Invitation != nil && address.HostPort == known.HostPort && message.Succeeds(cfg.Invitation.inner.Succession, known.Key, address.Key)
+	return cfg.Invitation != nil && file.IsHandedOverTo(address, cfg.Invitation.inner.Succession)
 }
 
 // newKey returns nil if the file is to stay unlocked.

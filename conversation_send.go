@@ -9,9 +9,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lanternpost/internal/base/steady"
 	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
 )
 
 const (
@@ -51,7 +53,7 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 		files = append(files, file)
 	}
 	return c.call(ctx, func(ctx context.Context, s source) error {
-		if err := s.checkBeforeConverting(ctx); err != nil {
+		if err := s.checkBeforeConverting(ctx); err != nil && !errors.Is(err, errMoved) {
 			return err
 		}
 		sealer, err := s.sealerOf(letter)
@@ -158,13 +160,19 @@ func (s source) betweenLosses(do func() error) error {
 	return do()
 }
 
-// whilePermitted is await for a wait that sends parts of letters. It ends once one of them must not leave, and the line writes nothing from then on.
+var errMoved = fmt.Errorf("another command has taken the conversation to the inbox's new address%.0w", message.ErrOvertaken)
+
+// whilePermitted is await for a wait that sends parts of letters. It ends once one of them must not leave, or the conversation has left the line's address, and the line writes nothing from then on.
 func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sending, send func(context.Context) error) error {
 	permitted, forbid := context.WithCancelCause(ctx)
 	defer forbid(nil)
 	check := l.file.Permit(letters...)
+	var done atomic.Bool
 	permit := func() error {
-		err := check()
+		inbox, err := check()
+		if err == nil && !done.Load() && inbox != l.opened.Inbox && inbox != l.inner.State().Inbox {
+			err = errMoved
+		}
 		if err != nil {
 			forbid(err)
 		}
@@ -173,6 +181,7 @@ func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sendi
 	l.inner.SetPermit(permit)
 	err := l.patience.Limit(permitted, func() bool { return permit() == nil && l.moved() }, send)
 	l.failed.Store(err != nil)
+	done.Store(err == nil)
 	if err != nil && ctx.Err() == nil && (permitted.Err() != nil || permit() != nil) { // a copy that was erased looks damaged
 		return context.Cause(permitted)
 	}

@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** The stream went straight to the latest key, so nothing remembered the invitation's.
 
-**Fix.** A conversation remembers an address as soon as an invitation has proved it. One that it first sees after it has passed that key is still refused.
+**Fix.** A conversation remembers an address as soon as an invitation has proved it.
+One that it first saw after it had passed that key was still refused, since the proof had to start at its present key. It now keeps the inbox's former keys in place of their digests, and takes a proof from any of them. A key that an earlier release has passed is not among those.
 
-**Test.** `TestAnInvitationFromBetweenTwoChangesOfKeyKeepsWorking`.
+**Tests.** `TestAnInvitationFromBetweenTwoChangesOfKeyKeepsWorking` and `TestAnInvitationThatIsFirstSeenAfterItsKeyWasPassed`.
 
 **Cost.** One more write of the file for such an invitation.

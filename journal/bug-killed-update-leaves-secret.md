@@ -1,6 +1,6 @@
 # After a kill in `lock`, the unlocked conversation outlived `forget`
 
-Status: fixed where hard links work
+Status: partly fixed
 
 **Found by** the tester of a source's disk faults, a model.
 
@@ -10,7 +10,9 @@ Status: fixed where hard links work
 
 **Fix.** It gets a second, hidden name before the renaming, as it already did on Windows. The next update or `forget` overwrites that.
 
-**Left.** A file system without hard links, such as FAT, still has that window, and the manual's warning about old blocks applies there.
+**Left.** A file system without hard links, such as FAT, still has that window, which `TestKnownBugKilledUpdateLeavesSecret` shows. There a rename frees the old blocks, so they could only be overwritten or moved aside before it.
+A kill would then leave the conversation blank or missing under its name, which every release takes for forgotten, and the next `send` would begin another. That loses more than the bug does.
+Linux can exchange two names in one step on some such disks. That was not tried, since it needs a fallback for the others, and we cannot test it on Android.
 
 **Test.** `TestASecretIsOverwrittenOnceItsSuccessorIsOnDiskAndNoSooner` failed before, with an injected kill.
 

@@ -1,6 +1,6 @@
 # A suspended command held up others past their timeout
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model, a tester, by reading the code. It was shown by a test, and not on the programs.
 
@@ -17,4 +17,8 @@ A limit on the whole of `Begin` would have been wrong, since that may rightly wa
 A call's write now waits no longer than the timeout, and says that another command is using the conversation. The writes that tidy up afterwards do not wait again.
 `TestAllWritesTogetherWaitOneTimeoutForASuspendedWriter` fails without that, and `TestASendSaysThatAnotherCommandIsStuckInAWrite` runs the command.
 
-**What remains.** Other writes still wait for up to a minute each: those to the state folder (`TestKnownBugStateLockOutlastsTimeout`), those with which `OpenConversation` starts, moves or locks a conversation or gives it new reporters, and erasing. No fix has been tried for them.
+**The other writes.** Starting, moving, locking and forgetting a conversation, and giving it new reporters, still waited a minute. They now keep its `Timeout` (`TestOpeningAndForgettingKeepTheTimeoutBesideASuspendedWriter`).
+So did saving the entry or the consensus, and neither a dial nor a closing client could leave that wait. A dial now ends with its context. The wait is logged after two seconds, and from then on ends with the client (`TestASendKeepsItsTimeoutBesideACommandThatIsStuckInTheStateFolder`).
+A command that has no timeout, such as `forget`, gives up after a minute, and so does the taking over of a former state folder.
+
+**Cost.** A client that closes beside a suspended one does not save its entry's latest changes.

@@ -26,11 +26,11 @@ The testers, all models, left these without a script. "Read" means that only the
 | `Queue` takes a keyed letter for saved although a restore has taken it. | Read, and kept. It works offline, and the next connection tells of the loss. |
 | A file is sent as version 1, 2 and 1 again in repeats of one command, and version 2 looks final. | Read, and kept. The reporter has both, and the third is by design a repeat of the first. |
 | `send --to FIRST-ADDRESS` is refused after an early release has followed a new key. | Read, and kept. That release stored no former address, so it cannot be told from another inbox's. |
-| An old copy gives a new file a number that the newer copy has used. | Not tried. |
+| An old copy gives a new file a number that the newer copy has used. | Read, and kept. Each copy numbers its own receipts, and its losses name files by those numbers. |
 | A restore stops the `send` of an upgraded source with doubt about another copy. | Not tried. |
 | `send --wait` hides a late text. | [Fixed](bug-stopped-wait-hides-a-late-text.md). |
 | `inbox invite` replaces a web page. | [Fixed](bug-invitation-replaces-a-page.md). |
 | A loss calls a stopped `send --wait` unfinished. | Read, and kept. Its record lasts, and the advised repeat delivers it once. |
-| `Forget` erases what lies beside a file that it cannot read. | Not tried. |
-| A waiting send keeps trying the old key after another command's `--moved`. | Not tried. |
+| `Forget` erases what lies beside a file that it cannot read. | Read, and not so. It refuses such a file before it erases anything. |
+| A waiting send keeps trying the old key after another command's `--moved`. | [Fixed](bug-waiting-letter-goes-to-the-old-key.md). |
 | A loss leaves to the outbox a letter that is sealed for a dropped key. | Read, and kept. That `Flush` fails, and says to queue the letter again. |

@@ -22,10 +22,25 @@ func TestAnInvitationDoesNotReplaceAPageThatHoldsOne(t *testing.T) {
 
 func TestAnInvitationFromBetweenTwoChangesOfKeyKeepsWorking(t *testing.T) {
 	t.Parallel()
+	n := invitedBetweenTwoKeys(t)
+	n.run("Saved", "send", "-i", "invitation.txt", "two")
+	n.run("Saved", "send", "-i", "invitation.txt", "three")
+}
+
+func TestAnInvitationThatIsFirstSeenAfterItsKeyWasPassed(t *testing.T) {
+	t.Parallel()
+	n := invitedBetweenTwoKeys(t)
+	n.run("Saved", "send", "-i", "first.txt", "two")
+	n.run("Saved", "send", "-i", "invitation.txt", "three")
+}
+
+// invitedBetweenTwoKeys has a conversation that knows the inbox's first key, an invitation with its second, and an inbox with its third.
+func invitedBetweenTwoKeys(t *testing.T) newsroom {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("", "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())
 	n.run("", "reporter", "init", "alice")
 	n.run("", "inbox", "invite", "alice.card")
+	n.run("", "inbox", "invite", "alice.card", "--out", "first.txt")
 	stop := n.start("inbox", "run")
 	n.awaitBytes(0)
 	n.run("Saved", "send", "-i", "invitation.txt", "one")
@@ -35,6 +50,5 @@ func TestAnInvitationFromBetweenTwoChangesOfKeyKeepsWorking(t *testing.T) {
 	n.run("", "inbox", "rotate-key")
 	n.start("inbox", "run")
 	n.awaitBytes(0)
-	n.run("Saved", "send", "-i", "invitation.txt", "two")
-	n.run("Saved", "send", "-i", "invitation.txt", "three")
+	return n
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
 )
 
@@ -18,6 +19,15 @@ func (c *Conversation) Knows(address message.Address) bool {
 	return address == c.State.Inbox || slices.Contains(c.former, c.digest(address.String()))
 }
 
+// IsHandedOverTo reports whether a succession leads to address from a key that the conversation has had, at a place that it knows.
+func (c *Conversation) IsHandedOverTo(address message.Address, succession [][]byte) bool {
+	return slices.ContainsFunc(append([]string{c.State.Inbox.Key.String()}, c.formerKeys...), func(known string) bool {
+		key, isDigest := keys.ParseID(known)
+		samePlace := address.HostPort == c.State.Inbox.HostPort || c.Knows(message.Address{Key: key, HostPort: address.HostPort})
+		return isDigest == nil && samePlace && message.Succeeds(succession, key, address.Key)
+	})
+}
+
 // Corrects reports whether address mends a slip in a first one that has never answered. With
 // both its key and its place new, it could be another inbox, which must not be shown this stream.
 func (c *Conversation) Corrects(address message.Address) bool {
@@ -26,7 +36,7 @@ func (c *Conversation) Corrects(address message.Address) bool {
 
 // MoveTo takes an address on the source's word. A key that the inbox has given up stands for its present one.
 func (c *Conversation) MoveTo(address message.Address) {
-	if slices.Contains(c.formerKeys, c.digest(address.Key.String())) {
+	if key := address.Key.String(); slices.Contains(c.formerKeys, key) || slices.Contains(c.formerKeys, c.digest(key)) {
 		address.Key = c.State.Inbox.Key
 	}
 	if address.Key != c.State.Inbox.Key { // none of them has vouched for it
@@ -45,7 +55,7 @@ func (c *Conversation) Follow(began, reached message.State) error {
 		return ErrOldKey
 	}
 	if c.State.Inbox.Key = reached.Inbox.Key; before.Key != reached.Inbox.Key {
-		c.formerKeys = remembered(c.formerKeys, c.digest(before.Key.String()))
+		c.formerKeys = remembered(c.formerKeys, before.Key.String())
 	}
 	if before.HostPort == began.Inbox.HostPort && c.State.Former == began.Former {
 		c.State.Inbox.HostPort, c.State.Former = reached.Inbox.HostPort, reached.Former

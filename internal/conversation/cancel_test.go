@@ -59,7 +59,7 @@ func TestATextArrivesOnceBehindAnyNumberOfCancelledLetters(t *testing.T) {
 // Each copy has other bytes, so with one resume key for all, each would use up one more of a file's restarts.
 func TestASealedLetterThatIsQueuedAgainHasNewUploads(t *testing.T) {
 	readers := seal.Cards{testkit.Must(seal.NewKey("alice")).Card()}
-	file := testkit.Must(CreateFor(readers, filepath.Join(t.TempDir(), "conversation.toml"), newState(), nil))
+	file := testkit.Must(CreateFor(readers, filepath.Join(t.TempDir(), "conversation.toml"), newState(), nil, 0))
 	upload := func() Upload {
 		id := testkit.Must(file.QueueSealed(file.Sealer(), "key", nil, []Enclosure{{Content: strings.NewReader("file")}}))
 		letter := testkit.Must(file.OpenLetter(id))
@@ -75,7 +75,7 @@ func TestASealedLetterThatIsQueuedAgainHasNewUploads(t *testing.T) {
 
 func TestASendLeavesNoEnvelopeOfAForgottenConversation(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "conversation.toml")
-	file := testkit.Must(CreateFor(seal.Cards{testkit.Must(seal.NewKey("alice")).Card()}, path, newState(), nil))
+	file := testkit.Must(CreateFor(seal.Cards{testkit.Must(seal.NewKey("alice")).Card()}, path, newState(), nil, 0))
 	sending := testkit.Must(file.BeginSealed(t.Context(), file.Sealer(), "", []byte("tip"), nil))
 	testkit.Must(0, os.Remove(path)) // as if it had been erased just before the envelope was written
 	sending.Close()

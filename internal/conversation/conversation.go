@@ -33,7 +33,7 @@ type Conversation struct {
 	spoilt      []Confirmation // files whose replies were handled without them, since the inbox could not read them
 	// series has the numbers of the replies that an earlier version showed after a loss.
 	series []message.OldSeries
-	// These have digests of the addresses and the keys from which the inbox has handed over, oldest first.
+	// These have digests of the addresses from which the inbox has handed over, and those keys, oldest first. Earlier releases stored digests of the keys too.
 	former, formerKeys []string
 	// sends has the records of the sends and the queued letters that have yet to save all their parts, oldest first.
 	sends []record

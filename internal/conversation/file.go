@@ -49,11 +49,11 @@ type File struct {
 // Create makes the file of a stream, locked if key is set. It fails with
 // fs.ErrExist if there is one.
 func Create(path string, state message.State, key *Key) (*File, error) {
-	return CreateFor(nil, path, state, key)
+	return CreateFor(nil, path, state, key, 0)
 }
 
-// CreateFor is Create for a conversation that is sealed, if there are reporters.
-func CreateFor(reporters seal.Cards, path string, state message.State, key *Key) (*File, error) {
+// CreateFor is Create for a conversation that is sealed, if there are reporters, and has a Timeout.
+func CreateFor(reporters seal.Cards, path string, state message.State, key *Key, timeout time.Duration) (*File, error) {
 	if err := config.MakeDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func CreateFor(reporters seal.Cards, path string, state message.State, key *Key)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Conversation: Conversation{State: state, replies: unknownUpTo(state.Received()), files: unknownUpTo(state.File.Number)}, path: home.target, home: home, key: key}
+	f := &File{Conversation: Conversation{State: state, replies: unknownUpTo(state.Received()), files: unknownUpTo(state.File.Number)}, path: home.target, home: home, key: key, Timeout: timeout}
 	if f.Reporters = reporters; reporters != nil {
 		if f.replyKey, err = age.GenerateX25519Identity(); err != nil {
 			return nil, err
@@ -220,7 +220,7 @@ func (f *File) Another() *File {
 func (f *File) SetKey(key *Key) error {
 	err := f.rewrite(key, func(*Conversation) error { return nil })
 	if err == nil {
-		err = config.EraseUnfinished(f.path)
+		err = f.update(func([]byte) ([]byte, error) { return nil, config.WipeLeftovers(f.path) })
 	} else if !errors.Is(err, config.ErrTookEffect) {
 		return err
 	}
@@ -274,7 +274,9 @@ func (f *File) EraseIfUnused() (erased bool, _ error) {
 
 // Erase removes the file at path, locked or not, and a link to it. It refuses any
 // other kind of file, and reports whether there was one.
-func Erase(path string) (existed bool, _ error) { return eraseIf(path, func() bool { return true }) }
+func Erase(path string) (existed bool, _ error) {
+	return new(File).eraseIf(path, func() bool { return true })
+}
 
 // EraseOwn is Erase for the path by which the file was opened. It spares what is another conversation, and with ErrGone, what may be.
 func (f *File) EraseOwn(path string) error {
@@ -282,7 +284,7 @@ func (f *File) EraseOwn(path string) error {
 		return ErrAway
 	}
 	var doubt error
-	_, err := eraseIf(path, func() bool {
+	_, err := f.eraseIf(path, func() bool {
 		if _, err := readDocument(path); err != nil { // only what lay beside it is left
 			return true
 		}
@@ -297,7 +299,7 @@ func (f *File) EraseOwn(path string) error {
 	return errors.Join(doubt, err)
 }
 
-func eraseIf(path string, wanted func() bool) (existed bool, _ error) {
+func (f *File) eraseIf(path string, wanted func() bool) (existed bool, _ error) {
 	home, err := Locate(path)
 	if err != nil {
 		return false, err
@@ -307,6 +309,8 @@ func eraseIf(path string, wanted func() bool) (existed bool, _ error) {
 	if existed && err != nil && !config.IsBlank(path) {
 		return false, fmt.Errorf("%w; %w", err, ErrNotConversation)
 	}
-	_, err = config.EraseIf(context.Background(), path, home.unmarkIf(wanted))
-	return existed, err
+	return existed, f.patiently(func(wait context.Context) error {
+		_, err := config.EraseIf(wait, path, home.unmarkIf(wanted))
+		return err
+	})
 }

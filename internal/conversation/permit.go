@@ -2,13 +2,16 @@ package conversation
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 	"sync"
+	"time"
 
+	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 )
 
@@ -42,17 +45,17 @@ func (s *Sending) checkReaders(c *Conversation) error {
 }
 
 // Permit returns a check that fails once the conversation is forgotten, or has given up a key for which one of the sends is sealed.
-// That is safe for concurrent use, and reads the file only if it has changed.
-func (f *File) Permit(sends ...*Sending) func() error {
+// That also gives the inbox's present address. It is safe for concurrent use, and reads the file only if it has changed.
+func (f *File) Permit(sends ...*Sending) func() (message.Address, error) {
 	var mu sync.Mutex
 	var checked fs.FileInfo
 	f = f.Another()
-	return func() error {
+	return func() (message.Address, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		now, _ := os.Stat(f.path) // Reload says why it has failed
 		if os.SameFile(now, checked) && now.Size() == checked.Size() && now.ModTime().Equal(checked.ModTime()) {
-			return nil
+			return f.State.Inbox, nil
 		}
 		err := f.Reload()
 		for _, s := range sends {
@@ -61,6 +64,26 @@ func (f *File) Permit(sends ...*Sending) func() error {
 		if err == nil {
 			checked = now
 		}
-		return err
+		return f.State.Inbox, err
+	}
+}
+
+// RecallTime is enough for a command that is not suspended to ask its Permit, and to take back what its circuits hold.
+const RecallTime = 3 * time.Second
+
+// AwaitRecalls follows the dropping of a key. It waits until the sends that are under way have ended, or for RecallTime.
+func (f *File) AwaitRecalls() {
+	brief, cancel := context.WithTimeout(context.Background(), RecallTime)
+	defer cancel()
+	jobs := map[string]bool{}
+	for _, r := range f.sends {
+		if r.isQueued() {
+			jobs[OutboxJob] = true
+		} else {
+			jobs[r.ID] = true
+		}
+	}
+	for job := range jobs {
+		_ = f.GiveWay(brief, job, RecallTime) // the key is dropped all the same
 	}
 }

@@ -65,7 +65,7 @@ func (t *Tracker) followUntil(ctx context.Context, done func() bool) {
 	}
 	for changed := t.Changed(); ctx.Err() == nil && !done(); changed = t.Changed() {
 		wait := f.step(ctx)
-		f.save()
+		f.save(ctx)
 		if wait <= 0 {
 			continue
 		}

@@ -76,7 +76,7 @@ func TestTheShippedNetworkFileFollowsEveryChangeOfAuthorities(t *testing.T) {
 		}
 	}
 	testkit.Must(0, fresh.apply([]item{d.item(d.docs[last], last)}, fetched))
-	(&follower{Tracker: fresh}).save()
+	(&follower{Tracker: fresh}).save(t.Context())
 	for name, tracker := range map[string]*Tracker{"running": running, "fresh": fresh, "restarted": d.tracker(1, last, dir)} {
 		if tracker.view.Load().newestEpoch() != last || !slices.Equal(tracker.Authorities(), d.authorities(last)) {
 			t.Errorf("the %s tracker is at epoch %d, with %v", name, tracker.view.Load().newestEpoch(), tracker.Authorities())

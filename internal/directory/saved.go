@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -44,7 +45,7 @@ func (t *Tracker) load() error {
 	return t.apply(saved.items, restored)
 }
 
-func (f *follower) save() {
+func (f *follower) save(ctx context.Context) {
 	v := f.view.Load()
 	state := f.state(v)
 	if f.cfg.StateDir == "" || v.current == nil || state == f.saved {
@@ -55,7 +56,10 @@ func (f *follower) save() {
 		f.cfg.Logger.Warn("cannot save the exits that have left the consensus", "error", err)
 	}
 	content := savedUpdate{v, time.Unix(0, state.offset)}
-	err := config.UpdateLarge(filepath.Join(f.cfg.StateDir, savedFile), 0o600, content, func(old io.Reader) bool {
+	wait, waited := config.WaitForState(ctx, f.cfg.Logger)
+	defer waited()
+	err := config.UpdateLarge(wait, filepath.Join(f.cfg.StateDir, savedFile), 0o600, content, func(old io.Reader) bool {
+		waited()
 		return f.newestIn(old) <= v.newestEpoch() // another process may share the folder, and be ahead
 	})
 	if err != nil {

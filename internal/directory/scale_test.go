@@ -105,7 +105,7 @@ func BenchmarkFullSize(b *testing.B) {
 		b.ReportMetric(float64(len(n.source.view.Load().current.whole())), "bytes")
 	})
 	each("epoch", func(*Tracker, []byte) {}, take)
-	each("save", take, func(t *Tracker, _ []byte) { (&follower{Tracker: t}).save() })
+	each("save", take, func(t *Tracker, _ []byte) { (&follower{Tracker: t}).save(context.Background()) })
 	each("first link", take, func(t *Tracker, _ []byte) { t.LookupLinkKey([32]byte{9}) })
 	each("first path", take, func(t *Tracker, _ []byte) { testkit.Must(path.Seed{}.Path(t.Current(), t.Current().Relays[0])) })
 	b.Run("path", func(b *testing.B) {

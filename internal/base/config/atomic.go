@@ -79,7 +79,7 @@ func WriteNew(path string, data []byte, perm fs.FileMode) error {
 // CopyNew is WriteNew for content of any size. The name appears only once all is on disk.
 // It first erases what copies that were killed have left in the folder, under any name.
 func CopyNew(path string, content io.Reader, perm fs.FileMode) error {
-	unlock, err := lockToCreate(path)
+	unlock, err := lockToCreate(context.Background(), path)
 	if err != nil {
 		return err
 	}
@@ -116,11 +116,9 @@ func placeNew(path string, content io.WriterTo, perm fs.FileMode) error {
 }
 
 // renameToFree works where hard links do not, as on FAT and Android. Its lock keeps out the other callers.
+// That is the whole folder's, since one that a kill leaves must not name the file.
 func renameToFree(temporary, path string) error {
-	if err := checkFree(path); err != nil { // before the lock follows a link
-		return err
-	}
-	unlock, err := lockBriefly(context.Background(), path, namingLock)
+	unlock, err := lockBriefly(context.Background(), filepath.Join(filepath.Dir(path), "new-file"), namingLock)
 	if err != nil {
 		return err
 	}

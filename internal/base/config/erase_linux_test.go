@@ -72,7 +72,7 @@ func TestAWriteThroughALinkGoesToItsTarget(t *testing.T) {
 		"WriteAtomic":  func(data []byte) error { return WriteAtomic(link, data, 0o600) },
 		"UpdateSecret": func(data []byte) error { return UpdateSecret(link, func([]byte) ([]byte, error) { return data, nil }) },
 		"UpdateLarge": func(data []byte) error {
-			return UpdateLarge(link, 0o600, strings.NewReader(string(data)), func(io.Reader) bool { return true })
+			return UpdateLarge(t.Context(), link, 0o600, strings.NewReader(string(data)), func(io.Reader) bool { return true })
 		},
 		"MoveSecret": func(data []byte) error {
 			return errors.Join(os.WriteFile(target+".next", data, 0o600), MoveSecret(target+".next", link))

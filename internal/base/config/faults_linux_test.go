@@ -17,7 +17,7 @@ func TestWritesTheSecretThatItIsGiven(t *testing.T) {
 }
 
 // replaceUnder has another process replace a secret, with a fault at the folder's sync. It returns a view of the earlier one's blocks.
-func replaceUnder(t *testing.T, fault string) (path string, blocks func() []byte) {
+func replaceUnder(t *testing.T, fault string, more ...string) (path string, blocks func() []byte) {
 	if _, err := exec.LookPath("strace"); err != nil {
 		t.Skip("needs strace")
 	}
@@ -26,7 +26,7 @@ func replaceUnder(t *testing.T, fault string) (path string, blocks func() []byte
 	held, err := os.Open(path)
 	check(t, err)
 	t.Cleanup(func() { check(t, held.Close()) })
-	write := exec.Command("strace", "-f", "-P", filepath.Dir(path), "-e", "trace=fsync", "-e", "inject=fsync:"+fault, os.Args[0], "-test.run=^TestWritesTheSecretThatItIsGiven$")
+	write := exec.Command("strace", append(more, "-f", "-P", filepath.Dir(path), "-P", path, "-e", "trace=fsync,linkat", "-e", "inject=fsync:"+fault, os.Args[0], "-test.run=^TestWritesTheSecretThatItIsGiven$")...)
 	write.Env = append(os.Environ(), "SECRET_TO_WRITE="+path)
 	output, err := write.CombinedOutput()
 	if now, _ := os.ReadFile(path); err == nil || string(now) != "next" {

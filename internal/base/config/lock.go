@@ -86,10 +86,15 @@ func release(lock *flock.Flock) {
 // keeps other updates out meanwhile. old is nil if there is no file. If change returns nil,
 // nothing is written.
 func UpdateSecret(path string, change func(old []byte) ([]byte, error)) error {
+	return UpdateSecretUntil(context.Background(), path, change)
+}
+
+// UpdateSecretUntil is UpdateSecret whose wait for another update ends with ctx.
+func UpdateSecretUntil(ctx context.Context, path string, change func(old []byte) ([]byte, error)) error {
 	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return UpdateInPlace(context.Background(), path, change)
+	return UpdateInPlace(ctx, path, change)
 }
 
 // UpdateInPlace is UpdateSecret that makes no folder, since a missing one may be on a disk that is out.
@@ -118,8 +123,8 @@ func UpdateInPlace(ctx context.Context, path string, change func(old []byte) ([]
 
 // UpdateLarge is like UpdateSecret, for a file that is no secret and is too large to hold in memory. It writes content
 // if there is no file, or if replaces says so of the one there is.
-func UpdateLarge(path string, perm fs.FileMode, content io.WriterTo, replaces func(old io.Reader) bool) error {
-	unlock, err := lockToCreate(path)
+func UpdateLarge(ctx context.Context, path string, perm fs.FileMode, content io.WriterTo, replaces func(old io.Reader) bool) error {
+	unlock, err := lockToCreate(ctx, path)
 	if err != nil {
 		return err
 	}
@@ -138,11 +143,11 @@ func UpdateLarge(path string, perm fs.FileMode, content io.WriterTo, replaces fu
 	return replace(path, content, perm)
 }
 
-func lockToCreate(path string) (unlock func(), err error) {
+func lockToCreate(ctx context.Context, path string) (unlock func(), err error) {
 	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	return lockForUpdate(path)
+	return lockBriefly(ctx, path, updateLock)
 }
 
 func lockForUpdate(path string) (unlock func(), err error) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -190,6 +191,34 @@ func (u *User) adopt(state savedState) {
 	u.guards = guards
 }
 
+// awaitFirstSave has the user agree with other processes on its first entry. One of them may be suspended in mid-write.
+func (u *User) awaitFirstSave(ctx context.Context) error {
+	u.firstSave.Do(func() {
+		u.firstSaved = make(chan struct{})
+		if u.BeforeDraws != nil {
+			u.BeforeDraws()
+		}
+		u.client.locked(func() {
+			if u.stateFile == "" || u.closed {
+				close(u.firstSaved)
+			} else {
+				u.client.workers.Go(func() { u.save(); close(u.firstSaved) })
+			}
+		})
+	})
+	select {
+	case <-u.firstSaved:
+		return nil
+	default: // a dial that needs no wait must not depend on which case is chosen
+	}
+	select {
+	case <-u.firstSaved:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // saveSoon writes the state, if it has changed, in the background.
 func (u *User) saveSoon() {
 	if u.stateFile != "" && !u.saveDue {
@@ -210,7 +239,10 @@ func (u *User) save() {
 	if sameState(ours, u.stored) {
 		return
 	}
-	err := config.UpdateSecret(u.stateFile, func(old []byte) ([]byte, error) {
+	wait, waited := config.WaitForState(u.client.ctx, u.client.logger)
+	defer waited()
+	err := config.UpdateSecretUntil(wait, u.stateFile, func(old []byte) ([]byte, error) {
+		waited()
 		theirs, err := parseState(old)
 		if err != nil {
 			return nil, err

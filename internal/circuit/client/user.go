@@ -43,9 +43,10 @@ type User struct {
 	refusedBeacons []keys.ID // oldest first
 	quickDraws     pace.Bucket
 
-	firstSave sync.Once
-	saving    sync.Mutex // held without the Endpoint's lock
-	stored    savedState // under saving: the file as this process last saw it
+	firstSave  sync.Once
+	firstSaved chan struct{}
+	saving     sync.Mutex // held without the Endpoint's lock
+	stored     savedState // under saving: the file as this process last saw it
 }
 
 // NewUser returns a user that keeps its state in stateFile, or only in memory if that is "".
@@ -68,13 +69,9 @@ func (c *Client) NewUser(stateFile string) (*User, error) {
 func (u *User) current(ctx context.Context, work func(*consensus.Document) error) error {
 	if _, err := u.client.directory.InForce(ctx); err != nil {
 		return err
+	} else if err := u.awaitFirstSave(ctx); err != nil {
+		return err
 	}
-	u.firstSave.Do(func() {
-		if u.BeforeDraws != nil {
-			u.BeforeDraws()
-		}
-		u.save() // to agree with other processes on the first entry
-	})
 	var err error = &reason.Error{Code: reason.Closed}
 	u.client.locked(func() {
 		if !u.closed {
