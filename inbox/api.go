@@ -79,8 +79,11 @@ func (in *Inbox) Handler(token string) http.Handler {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			call := newRequest(w, r)
 			defer call.pages.keep(0)
-			result, err := answer(call)
-			call.respond(result, err)
+			if err := in.checkOwn(call); err != nil {
+				call.respond(nil, err)
+				return
+			}
+			call.respond(answer(call))
 		})
 	}
 	route("/", refuseWith(fmt.Errorf("%w: no such method and path", errBadRequest)))
@@ -98,7 +101,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("DELETE /v1/tokens/{name}", in.serveRevokeToken)
 	route("GET /v1/tokens/{name}/now", in.serveTokenNow)
 	route("GET /v1/consumers/{name}/now", in.serveConsumerNow)
-	route("GET /v1/streams/{stream}/now", in.serveStreamNow)
+	route(routeStreamNow, in.serveStreamNow)
 	route("POST /v1/consumers/{name}/next", in.serveNext)
 	route("PUT /v1/consumers/{name}", in.serveSkip)
 	route("DELETE /v1/consumers/{name}", func(r *request) (any, error) {
@@ -107,24 +110,24 @@ func (in *Inbox) Handler(token string) http.Handler {
 			return nil, in.logged(ctx, "deleted a consumer", in.dropConsumer(ctx, r.value("name"), asOf))
 		})
 	})
-	route("DELETE /v1/messages/{ref}", func(r *request) (any, error) {
+	route(routeDeleteMessage, func(r *request) (any, error) {
 		ref := r.message("ref")
 		return r.unlessBad(func(ctx context.Context) (any, error) {
 			return nil, in.loggedIfNamed(ctx, "deleted a message", in.Delete(ctx, ref))
 		})
 	})
-	route("GET /v1/messages/{ref}/attachment", func(r *request) (any, error) {
+	route(routeOpenAttachment, func(r *request) (any, error) {
 		ref := r.message("ref")
 		return r.unlessBad(func(ctx context.Context) (any, error) { return in.OpenAttachment(ctx, ref) })
 	})
-	route("GET /v1/streams", func(r *request) (any, error) {
+	route(routeListStreams, func(r *request) (any, error) {
 		after, limit := r.stream("after"), r.limit()
 		return r.unlessBad(func(ctx context.Context) (any, error) {
 			streams, err := in.Streams(ctx, after, limit)
 			return append([]Stream{}, streams...), err
 		})
 	})
-	route("DELETE /v1/streams/{stream}", func(r *request) (any, error) {
+	route(routeDeleteStream, func(r *request) (any, error) {
 		stream, keepMessages, asOf := r.stream("stream"), r.choice("messages", "delete", "keep"), r.asOf()
 		if r.unread.Has("through") {
 			return nil, errThrough
@@ -133,24 +136,28 @@ func (in *Inbox) Handler(token string) http.Handler {
 			return nil, in.logged(ctx, "deleted a stream", in.deleteStream(ctx, stream, keepMessages, asOf))
 		})
 	})
-	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
+	route(routeReadStream, func(r *request) (any, error) {
 		if r.unread.Get("after") == "0" { // an earlier release's reader would ask for the first page without end
 			return nil, errBareCursor
 		}
 		stream, after, limit := r.stream("stream"), r.message("after"), r.limit()
-		return in.withPage(r, ShardOf(stream, in.shards), func(ctx context.Context) (any, error) { return in.ReadStream(ctx, stream, after, limit) })
+		return in.withPage(r, ShardOf(stream, in.shards), func(ctx context.Context) (any, error) {
+			return r.shownMessages(in.ReadStream(ctx, stream, after, limit))
+		})
 	})
-	route("GET /v1/streams/{stream}/replies", func(r *request) (any, error) {
+	route(routeListReplies, func(r *request) (any, error) {
 		if r.unread.Has("key") {
 			return in.serveKeyedReply(r)
 		}
 		stream, after, limit := r.stream("stream"), r.refOrNumber("after").Number, r.limit()
-		return in.withPage(r, ShardOf(stream, in.shards), func(ctx context.Context) (any, error) { return in.Replies(ctx, stream, after, limit) })
+		return in.withPage(r, ShardOf(stream, in.shards), func(ctx context.Context) (any, error) {
+			return r.shownReplies(in.Replies(ctx, stream, after, limit))
+		})
 	})
-	route("POST /v1/streams/{stream}/replies", in.serveReply)
-	route("POST /v1/streams/{stream}/files", in.serveFile)
+	route(routePostReply, in.serveReply)
+	route(routePostFile, in.serveFile)
 	route("POST /v1/replies", in.serveReplyAll)
-	route("DELETE /v1/streams/{stream}/replies/{ref}", func(r *request) (any, error) {
+	route(routeDeleteReply, func(r *request) (any, error) {
 		stream, ref, key := r.stream("stream"), r.refOrNumber("ref"), r.value("key")
 		return r.unlessBad(func(ctx context.Context) (any, error) {
 			return nil, in.loggedIfNamed(ctx, "deleted a reply", in.withdraw(ctx, stream, ref, key))
@@ -239,7 +246,7 @@ func (in *Inbox) serveKeyedReply(r *request) (any, error) {
 	stream, key := r.stream("stream"), r.value("key")
 	return in.withPage(r, ShardOf(stream, in.shards), func(ctx context.Context) (any, error) {
 		reply, err := in.KeyedReply(ctx, stream, key)
-		return []Reply{reply}, err
+		return r.shownReplies([]Reply{reply}, err)
 	})
 }
 

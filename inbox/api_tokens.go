@@ -22,14 +22,27 @@ type Token = store.Token
 // ErrForbidden means that a named token lacks the right to a call.
 var ErrForbidden = errors.New("this token lacks the right to do that")
 
+const (
+	routeListStreams    = "GET /v1/streams"
+	routeReadStream     = "GET /v1/streams/{stream}/messages"
+	routeOpenAttachment = "GET /v1/messages/{ref}/attachment"
+	routeListReplies    = "GET /v1/streams/{stream}/replies"
+	routePostReply      = "POST /v1/streams/{stream}/replies"
+	routePostFile       = "POST /v1/streams/{stream}/files"
+	routeStreamNow      = "GET /v1/streams/{stream}/now"
+	routeDeleteMessage  = "DELETE /v1/messages/{ref}"
+	routeDeleteStream   = "DELETE /v1/streams/{stream}"
+	routeDeleteReply    = "DELETE /v1/streams/{stream}/replies/{ref}"
+)
+
 // A named token may make only these calls, so a new route is closed to it. A consumer's step
 // would delete messages or hide them from a service, and events would show just when a source is connected.
 var (
 	reportersRoutes = []string{
-		"GET /v1/streams", "GET /v1/streams/{stream}/messages", "GET /v1/messages/{ref}/attachment", "GET /v1/streams/{stream}/replies",
-		"POST /v1/streams/{stream}/replies", "POST /v1/streams/{stream}/files",
+		routeListStreams, routeReadStream, routeOpenAttachment, routeListReplies,
+		routePostReply, routePostFile,
 	}
-	deletersRoutes = []string{"GET /v1/streams/{stream}/now", "DELETE /v1/messages/{ref}", "DELETE /v1/streams/{stream}", "DELETE /v1/streams/{stream}/replies/{ref}"}
+	deletersRoutes = []string{routeStreamNow, routeDeleteMessage, routeDeleteStream, routeDeleteReply}
 )
 
 // callerKey is the key under which a request's context holds the name of its token, if that has one.
@@ -102,16 +115,29 @@ func (in *Inbox) loggedIfNamed(ctx context.Context, act string, err error) error
 
 // AddToken makes a named token, and returns its secret, of which the store keeps only a digest. It is valid at once in
 // every process of the inbox. A name has up to 32 ASCII letters, digits, hyphens and underscores, and there may be 256.
+//
+// The token is a reporter's: it reads nothing unsealed, and answers or deletes only with a proof that a tip is sealed for its holder.
 func (in *Inbox) AddToken(ctx context.Context, name string, mayDelete bool) (secret string, _ error) {
+	return in.addToken(ctx, name, mayDelete, false)
+}
+
+// AddTokenForAllStreams is AddToken, for a token that reads and answers every stream, sealed or not, and may delete anything if it may delete.
+func (in *Inbox) AddTokenForAllStreams(ctx context.Context, name string, mayDelete bool) (secret string, _ error) {
+	return in.addToken(ctx, name, mayDelete, true)
+}
+
+func (in *Inbox) addToken(ctx context.Context, name string, mayDelete, allStreams bool) (secret string, _ error) {
 	name, err := seal.ParseName(name)
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", errBadRequest, err)
 	} else if _, err := in.Tokens(ctx); err != nil { // which frees the name of a revoked one that a restore has brought back
 		return "", err
 	}
-	secret = rand.Text()
+	if secret = rand.Text(); !allStreams {
+		secret = narrowPrefix + secret
+	}
 	return secret, in.do(ctx, func(ctx context.Context) error {
-		return in.store.AddToken(ctx, Token{Name: name, MayDelete: mayDelete, Digest: sha256.Sum256([]byte(secret))})
+		return in.store.AddToken(ctx, Token{Name: name, MayDelete: mayDelete, OwnTips: !allStreams, Digest: sha256.Sum256([]byte(secret))})
 	})
 }
 
@@ -127,9 +153,9 @@ func (in *Inbox) serveTokens(r *request) (any, error) {
 }
 
 func (in *Inbox) serveAddToken(r *request) (any, error) {
-	name, mayDelete := r.value("name"), r.choice("may_delete", "false", "true")
+	name, mayDelete, allStreams := r.value("name"), r.choice("may_delete", "false", "true"), r.choice("all_streams", "false", "true")
 	return r.unlessBad(func(ctx context.Context) (any, error) {
-		secret, err := in.AddToken(ctx, name, mayDelete)
+		secret, err := in.addToken(ctx, name, mayDelete, allStreams)
 		return secretBody{secret}, in.logged(ctx, "added the token "+name, err)
 	})
 }
@@ -143,7 +169,16 @@ func (in *Inbox) serveRevokeToken(r *request) (any, error) {
 
 // AddToken is [Inbox.AddToken].
 func (r *Remote) AddToken(ctx context.Context, name string, mayDelete bool) (secret string, _ error) {
-	answer, err := fetch[secretBody](ctx, r, http.MethodPost, fmt.Sprintf("tokens/%s?may_delete=%t", url.PathEscape(name), mayDelete), nil)
+	return r.addToken(ctx, name, mayDelete, "")
+}
+
+// AddTokenForAllStreams is [Inbox.AddTokenForAllStreams].
+func (r *Remote) AddTokenForAllStreams(ctx context.Context, name string, mayDelete bool) (secret string, _ error) {
+	return r.addToken(ctx, name, mayDelete, "&all_streams=true")
+}
+
+func (r *Remote) addToken(ctx context.Context, name string, mayDelete bool, more string) (secret string, _ error) {
+	answer, err := fetch[secretBody](ctx, r, http.MethodPost, fmt.Sprintf("tokens/%s?may_delete=%t%s", url.PathEscape(name), mayDelete, more), nil)
 	return answer.Secret, err
 }
 

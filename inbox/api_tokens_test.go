@@ -22,7 +22,7 @@ func testTokens(t *testing.T, r *rig) {
 	r.restart()
 	operator, source := r.remote(), r.source()
 	as := func(name string, mayDelete bool) *Remote {
-		remote := NewRemote(operator.base, must(operator.AddToken(r.ctx, name, mayDelete)))
+		remote := NewRemote(operator.base, must(operator.AddTokenForAllStreams(r.ctx, name, mayDelete)))
 		t.Cleanup(func() { remote.Close() })
 		return remote
 	}

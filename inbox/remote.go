@@ -26,6 +26,7 @@ type Remote struct {
 	base, token string
 	transport   *http.Transport
 	pin         *pin // or nil
+	proofs      string
 }
 
 // Connect returns a Remote for the inbox that Run serves with c. It sends nothing yet.
@@ -40,7 +41,7 @@ func Connect(c Config) (*Remote, error) {
 // NewRemote returns a Remote for the API at a base URL.
 func NewRemote(base, token string) *Remote {
 	// No proxy setting or redirect can carry the token elsewhere, or turn a DELETE into a GET.
-	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{DialContext: dialAPI, MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil}
+	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{DialContext: dialAPI, MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil, ""}
 }
 
 // dialAPI makes a connection that sends nothing more once it is closed. The system would
@@ -107,6 +108,9 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 		request.Header.Set("Expect", "100-continue") // so that a refusal comes before the content goes
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
+	if r.proofs != "" {
+		request.Header.Set(proofHeader, r.proofs)
+	}
 	response, err := r.pin.roundTrip(transport, request)
 	if errors.Is(err, errBadRequest) {
 		return nil, err

@@ -1,10 +1,13 @@
 package inbox
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -51,50 +54,76 @@ type pin struct {
 	key keys.ID
 }
 
-func (p *pin) dial(ctx context.Context, _, _ string) (_ net.Conn, failures error) {
+// errUnreached marks a failure before which nothing of a call has gone.
+var errUnreached = errors.New("unreached")
+
+func (p *pin) dial(ctx context.Context, _, place string) (net.Conn, error) {
 	p.mu.Lock()
-	key, first := p.key, int(p.working.Load())
+	key := p.key
 	p.mu.Unlock()
-	for i := range p.places {
-		place := (first + i) % len(p.places)
-		secure, err := dialPinned(ctx, p.places[place], key)
-		if err == nil {
-			p.reached(place, key, message.KeyOf(secure.ConnectionState().PeerCertificates[0]))
-			return secure, nil
+	secure, err := dialPinned(ctx, place, key)
+	if err != nil {
+		return nil, fmt.Errorf("%w%.0w", err, errUnreached)
+	}
+	p.reached(key, message.KeyOf(secure.ConnectionState().PeerCertificates[0]))
+	return secure, nil
+}
+
+// roundTrip leaves a place that fails a call, as when it is cut off from any part of the store, and makes
+// the call at the next if that is safe. If all fail, it returns the first answer. The pin may be nil.
+func (p *pin) roundTrip(transport *http.Transport, request *http.Request) (refusal *http.Response, failures error) {
+	if p == nil {
+		return transport.RoundTrip(request)
+	}
+	first, count := p.working.Load(), int64(len(p.places))
+	for i, again := int64(0), true; i < count && again; i++ {
+		place := (first + i) % count
+		response, err := transport.RoundTrip(requestAt(request, p.places[place]))
+		if err == nil && response.StatusCode != http.StatusServiceUnavailable || request.Context().Err() != nil {
+			return response, err
 		}
-		failures = errors.Join(failures, err)
+		p.working.CompareAndSwap(place, (place+1)%count)
+		if again, failures = mayRepeat(request, response, err), errors.Join(failures, err); err == nil {
+			refusal = cmp.Or(refusal, inMemory(response))
+		}
+	}
+	if refusal != nil {
+		return refusal, nil
 	}
 	return nil, failures
 }
 
-// roundTrip goes on to the next place if a machine cannot check the token, as when it is cut off from the store.
-// Nothing of the call has then begun. The pin may be nil.
-func (p *pin) roundTrip(transport *http.Transport, request *http.Request) (*http.Response, error) {
-	if p == nil {
-		return transport.RoundTrip(request)
+func requestAt(request *http.Request, place string) *http.Request {
+	request = request.Clone(request.Context())
+	if request.URL.Host = place; request.GetBody != nil {
+		request.Body, _ = request.GetBody() // it is in memory
 	}
-	for tries := 1; ; tries++ {
-		place := p.working.Load()
-		response, err := transport.RoundTrip(request)
-		if err != nil || response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("WWW-Authenticate") == "" {
-			return response, err
-		}
-		p.working.CompareAndSwap(place, (place+1)%int64(len(p.places)))
-		if tries == len(p.places) || request.Body != nil && request.GetBody == nil {
-			return response, nil
-		}
-		_ = response.Body.Close() // unread, which ends its connection
-		transport.CloseIdleConnections()
-		if request = request.Clone(request.Context()); request.Body != nil {
-			request.Body, _ = request.GetBody() // it is in memory
-		}
-	}
+	return request
 }
 
-func (p *pin) reached(place int, asked, shown keys.ID) {
+// mayRepeat reports whether a call that has failed had not begun, or can do nothing twice.
+func mayRepeat(request *http.Request, response *http.Response, err error) bool {
+	if errors.Is(err, errUnreached) {
+		return true
+	} else if request.Body != nil && request.GetBody == nil {
+		return false
+	}
+	tokenUnchecked := err == nil && response.Header.Get("WWW-Authenticate") != ""
+	return tokenUnchecked || request.Method == http.MethodGet || request.Method == http.MethodPost && request.URL.Query().Get("key") != ""
+}
+
+// inMemory frees the connection of an answer that has only an error.
+func inMemory(refusal *http.Response) *http.Response {
+	defer refusal.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(refusal.Body, smallHeader)) // its status says enough
+	refusal.Body = io.NopCloser(bytes.NewReader(text))
+	return refusal
+}
+
+func (p *pin) reached(asked, shown keys.ID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.working.Store(int64(place)); p.key != asked || shown == asked {
+	if p.key != asked || shown == asked {
 		return
 	}
 	if p.key = shown; p.onNewKey != nil {

@@ -96,7 +96,7 @@ func TestAReporterPassesAMachineThatIsCutOffFromTheStore(t *testing.T) {
 	}
 	source := sound.source()
 	check(errors.Join(sound.send(source, "a tip"), cutOff.Close()))
-	remote := must(NewPinnedRemote(pinnedAddress(sound.identity.ID(), places), must(sound.AddToken(sound.ctx, "alice", false))))
+	remote := must(NewPinnedRemote(pinnedAddress(sound.identity.ID(), places), must(sound.AddTokenForAllStreams(sound.ctx, "alice", false))))
 	if number, err := remote.Reply(sound.ctx, source.State().ID(), []byte("thanks"), ""); number != 1 {
 		t.Error(err)
 	}

@@ -57,6 +57,7 @@ type Message struct {
 	Body       []byte      `json:"body,omitzero"`
 	Attachment *Attachment `json:"attachment,omitzero"`
 	ID         MessageID   `json:"id"`
+	Withheld   bool        `json:"withheld,omitzero"` // it is not sealed, so a reporter's token gets no body and no file's name
 }
 
 // Attachment describes a file that has arrived whole.
@@ -78,7 +79,7 @@ func page(limit int) int {
 func toMessages(entries []store.Entry, err error) ([]Message, error) {
 	messages := make([]Message, len(entries))
 	for i, entry := range entries {
-		messages[i] = Message{entry.Ref(), entry.Stream, entry.Time, entry.Number, entry.Body, nil, entry.ID}
+		messages[i] = Message{entry.Ref(), entry.Stream, entry.Time, entry.Number, entry.Body, nil, entry.ID, false}
 		if entry.Number == 0 {
 			messages[i].Body, messages[i].Attachment = nil, &Attachment{string(entry.Body), entry.Size}
 		}

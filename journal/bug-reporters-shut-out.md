@@ -1,6 +1,6 @@
 # A reporter's token knew one machine and one key, and gave a file one minute
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the testers of the reporters' commands and of sealed tips and tokens, both models.
 
@@ -11,9 +11,9 @@ Status: partly fixed
 | After `rotate-key`, a server with the retired key still got the token, and said "Saved". | Nothing stored the successor. | The commands write it into `inbox.token` before they send the secret. |
 | Through a slow tunnel, a file of 3 MB failed at every try. | The minute for the answer ran from when the tunnel had taken the file. | The wait is a minute for each 64 KiB, as the inbox's own is. |
 
-**What is left.** The commands go on only if the token cannot be checked, and tokens are in the first shard. So a machine that has lost only a later PostgreSQL database fails `list` with 503, and `read` and `reply` for that database's streams, though the next place would serve them.
-The tester of the later fixes, a model, found that. By reading, a partial cut among five replicas is alike. Nothing is lost.
+The tester of those fixes, a model, then found that a machine which had lost only a later PostgreSQL database still failed the commands with 503. So one rule has replaced the cases: a reporter leaves any place that fails a call.
+It makes the call at the next if that had not begun, only reads, or is a text with a key. Any other call fails, and its retry goes to the next place.
 
-**Tests.** `TestAReporterPassesAMachineThatIsCutOffFromTheStore`, `TestAReporterPassesADeadMachineAndLeavesARetiredKey`, `TestATokenNamesEveryPeerThatReportersCanReach` and `TestAFileThatATunnelPassesOnSlowlyIsNotGivenUp`. `TestKnownBugOneCutDatabaseShutsReportersOut` shows what is left.
+**Tests.** `TestAReporterPassesAMachineThatIsCutOffFromTheStore`, `TestAReporterPassesADeadMachineAndLeavesARetiredKey`, `TestATokenNamesEveryPeerThatReportersCanReach` and `TestAFileThatATunnelPassesOnSlowlyIsNotGivenUp`. `TestAReporterPassesAMachineThatHasLostOneDatabase` is for the last.
 
 **Cost.** An earlier release cannot read a token with several places. A silent machine costs each command 15 s. A reporter waits long for an inbox that hangs just as it has taken a large file.

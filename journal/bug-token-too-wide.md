@@ -1,13 +1,22 @@
-# A reporter's token reaches other reporters' tips
+# A reporter's token reached other reporters' tips
 
-Status: open
+Status: fixed
 
 **Found by** the review of what the project had admitted.
 
-**How it shows.** Any named token fetches every envelope, reads unsealed streams, and can fill any stream's room for replies. With `--may-delete` it deletes tips that are sealed for others, even unread.
+**How it showed.** Any named token read unsealed streams, and could fill any stream's room for replies. With `--may-delete` it deleted tips that were sealed for others, even unread, and `reporter delete STREAM` did so without being asked.
 
-**Cause.** An envelope does not name its reporters, so the inbox cannot tell whose a tip is.
+**Cause.** An envelope does not name its reporters, so the inbox could not tell whose a tip was.
 
-**Why it stays.** A fix needs envelopes with which a reporter can prove to the inbox that it can open them. That changes every source's program, and the tips that are stored would lack it. It was not built.
+**Fix.** A new token reads only envelopes, and changes something only with [a proof](../docs/messages.md#sealed-tips) that comes from opening one.
+To answer in a stream, a reporter shows the source's public key, of which the stream's ID is a digest. That is inside every tip, so it works for those that are stored. To delete a tip, it shows a secret from inside, whose digest is a stanza of the envelope's header.
+A token's secret says whether it is narrow. A flag in the store alone would be dropped by an earlier release that rewrites the row, which would widen the token.
 
-**Test.** `TestKnownBugTokenTooWide`.
+**Not taken.** To tie a token to a card, envelopes would have to name their reporters to whoever seizes the store. To go by the token's name would trust a label that the operator chooses freely.
+To narrow the tokens that exist would stop reporters and services at the inbox's upgrade, so `token list` marks those, for the operator to replace.
+
+**Tests.** `TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter`, `TestAReportersTokenReadsNothingUnsealed` and `TestOnlyAnEarlierReleasesEnvelopeTakesItsStreamsProof`.
+
+**Cost.** An envelope grows by about 100 bytes. A reporter of an earlier release cannot answer or delete with a new token, and an inbox process of one does not narrow it. `reporter delete --message` searches the streams for its tip.
+
+**What a token still does.** It fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can end its unfinished uploads, withdraw its replies, and delete the tips that an earlier release sealed there.

@@ -48,7 +48,7 @@ func TestAnAppSealsWithAnInvitationAlone(t *testing.T) {
 	remote := inbox.NewRemote(api.URL, testkit.Must(lab.Inbox.AddToken(ctx, "alice", false)))
 	id := testkit.Must(reporter.Streams(ctx, remote))[0].ID
 	testkit.Must(0, reporter.NewThread(remote, key, id).Reply(ctx, "", []byte("thanks")))
-	testkit.Must(remote.Reply(ctx, id, []byte("meet me"), ""))
+	testkit.Must(lab.Inbox.Reply(ctx, id, []byte("meet me"), ""))
 	testkit.Must(0, talk.Receive(nil, nil, app))
 	if signed, forged := app.replies[0], app.replies[1]; signed.Reporter != "alice" || string(signed.Body) != "thanks" || forged.Rejected == "" || forged.Body != nil {
 		t.Errorf("the app got %+v and %+v", signed, forged)

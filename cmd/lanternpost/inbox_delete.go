@@ -26,10 +26,6 @@ type inboxDeleteCommand struct {
 }
 
 func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	return c.runOn(ctx, parent)
-}
-
-func (c *inboxDeleteCommand) runOn(ctx context.Context, parent caller) error {
 	switch stream, messages, consumer := c.Stream != "", len(c.Message) > 0, c.Consumer != ""; {
 	case c.Through != nil:
 		return errors.New("--through has gone with cursors. Delete each message with --message REF, or the whole stream without it")
@@ -44,7 +40,11 @@ func (c *inboxDeleteCommand) runOn(ctx context.Context, parent caller) error {
 	} else if c.Consumer != "" {
 		return c.dropConsumer(ctx, remote)
 	}
-	return c.deleteMessages(ctx, remote)
+	refs, err := parseRefs(c.Message)
+	if err != nil {
+		return err
+	}
+	return deleteMessages(ctx, reporter.Targets(remote, refs))
 }
 
 func (c *inboxDeleteCommand) dropConsumer(ctx context.Context, remote *inbox.Remote) error {
@@ -58,42 +58,54 @@ func (c *inboxDeleteCommand) dropConsumer(ctx context.Context, remote *inbox.Rem
 	return printLine("Dropped the consumer %s.", c.Consumer)
 }
 
-func (c *inboxDeleteCommand) deleteMessages(ctx context.Context, remote *inbox.Remote) (err error) {
-	refs := make([]inbox.Ref, len(c.Message))
-	for i, text := range c.Message {
+func parseRefs(texts []string) (_ []inbox.Ref, err error) {
+	refs := make([]inbox.Ref, len(texts))
+	for i, text := range texts {
 		if refs[i], err = parseRef(text); err != nil {
-			return err
+			return nil, err
 		}
 	}
+	return refs, nil
+}
+
+func deleteMessages(ctx context.Context, messages []reporter.Target) error {
 	var failures error // one that has gone must not keep a repeat of an interrupted command from the rest
-	for _, ref := range refs {
-		if err := remote.Delete(ctx, ref); err != nil {
-			if failures = errors.Join(failures, fmt.Errorf("message %s: %w", ref, err)); !errors.Is(err, inbox.ErrNotFound) {
+	for _, m := range messages {
+		if err := m.Remote.Delete(ctx, m.Ref); err != nil {
+			if failures = errors.Join(failures, fmt.Errorf("message %s: %w", m.Ref, err)); !errors.Is(err, inbox.ErrNotFound) {
 				break
 			}
-		} else if err := printLine("Deleted message %s.", ref); err != nil {
+		} else if err := printLine("Deleted message %s.", m.Ref); err != nil {
 			return err
 		}
 	}
 	return failures
 }
 
-// deleteStream deletes what it has counted, and so spares a message that arrives while it asks.
 func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent caller) error {
 	remote, id, err := findStream(ctx, parent, c.Stream)
 	if err != nil {
 		return err
 	}
-	var refs []inbox.Ref
-	files := 0
+	var messages []reporter.Target
 	for m, err := range reporter.Messages(ctx, remote, id) {
 		if err != nil {
 			return err
-		} else if refs = append(refs, m.Ref); m.Attachment != nil {
+		}
+		messages = append(messages, reporter.Target{Ref: m.Ref, IsFile: m.Attachment != nil, Remote: remote})
+	}
+	return c.deleteCounted(ctx, id, messages, func(ctx context.Context) error { return remote.DeleteAllButMessages(ctx, id) })
+}
+
+// deleteCounted spares a message that arrives while it asks. The messages go last, since a repeat may need their proofs.
+func (c *inboxDeleteCommand) deleteCounted(ctx context.Context, id inbox.StreamID, messages []reporter.Target, deleteRest func(context.Context) error) error {
+	files := 0
+	for _, m := range messages {
+		if m.IsFile {
 			files++
 		}
 	}
-	extent := fmt.Sprintf("%s and %s of stream %s", count(len(refs)-files, "message"), count(files, "file"), shortID(id))
+	extent := fmt.Sprintf("%s and %s of stream %s", count(len(messages)-files, "message"), count(files, "file"), shortID(id))
 	switch {
 	case c.Yes:
 	case isTerminal(os.Stdin):
@@ -103,21 +115,21 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent caller) er
 	case len(strings.TrimSpace(c.Stream)) < shortDigits:
 		return fmt.Errorf("this would delete %s: add --yes, or give the whole ID", extent)
 	}
-	if err := deleteAll(ctx, remote, refs); err != nil {
+	if err := deleteRest(ctx); err != nil {
 		return err
-	} else if err := remote.DeleteAllButMessages(ctx, id); err != nil {
+	} else if err := deleteAll(ctx, messages); err != nil {
 		return err
 	}
 	return printLine("Deleted %s.", extent)
 }
 
 // deleteAll passes over the messages that have gone already.
-func deleteAll(ctx context.Context, remote *inbox.Remote, refs []inbox.Ref) error {
+func deleteAll(ctx context.Context, messages []reporter.Target) error {
 	calls, ctx := errgroup.WithContext(ctx)
-	for part := range slices.Chunk(refs, len(refs)/deletionsAtOnce+1) {
+	for part := range slices.Chunk(messages, len(messages)/deletionsAtOnce+1) {
 		calls.Go(func() error {
-			for _, ref := range part {
-				if err := remote.Delete(ctx, ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {
+			for _, m := range part {
+				if err := m.Remote.Delete(ctx, m.Ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {
 					return err
 				}
 			}

@@ -65,7 +65,7 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 
 func warnIfSealed(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) {
 	first, _ := remote.ReadStream(ctx, id, inbox.Ref{}, 1) // posting tells of any failure
-	if len(first) > 0 && (isEnvelope(first[0].Body) || first[0].Attachment != nil && first[0].Attachment.Name == seal.FileName) {
+	if len(first) > 0 && (seal.IsEnvelope(first[0].Body) || first[0].Attachment != nil && first[0].Attachment.Name == seal.FileName) {
 		fmt.Fprintln(os.Stderr, "This stream's tips are sealed, so its source will not be shown this reply. Answer with `lanternpost reporter reply`.")
 	}
 }
@@ -122,17 +122,17 @@ type inboxWithdrawCommand struct {
 }
 
 func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	return c.runOn(ctx, parent)
+	return c.runOn(ctx, func(uint64) (*inbox.Remote, inbox.StreamID, error) { return findStream(ctx, parent, c.Stream) })
 }
 
-func (c *inboxWithdrawCommand) runOn(ctx context.Context, parent caller) error {
+func (c *inboxWithdrawCommand) runOn(ctx context.Context, connectFor func(reply uint64) (*inbox.Remote, inbox.StreamID, error)) error {
 	ref, err := parseRef(c.Ref)
 	if number, numberErr := strconv.ParseUint(c.Ref, 10, 63); c.Key != "" && numberErr == nil {
 		ref = inbox.Ref{Number: number}
 	} else if err != nil {
 		return err
 	}
-	remote, id, err := findStream(ctx, parent, c.Stream)
+	remote, id, err := connectFor(ref.Number)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"unicode/utf8"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
@@ -76,10 +75,8 @@ func printReply(r inbox.Reply) error {
 	return printUnlessSealed(fmt.Sprintf("%s  your reply %d, %s  ref %s", showTime(r.Time), r.Number, replyState(r), r.Ref.Short()), r.Attachment, r.Body)
 }
 
-func isEnvelope(body []byte) bool { return seal.IsSealed(body) && !utf8.Valid(body) }
-
 func printUnlessSealed(heading string, file *inbox.Attachment, body []byte) error {
-	if isEnvelope(body) {
+	if seal.IsEnvelope(body) {
 		return printLine("%s\n  Sealed, %s. Only a reporter can read and answer this stream.\n", heading, showSize(int64(len(body))))
 	}
 	return printEntry(heading, file, body)

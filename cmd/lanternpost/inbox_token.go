@@ -22,10 +22,11 @@ type inboxTokenCommand struct {
 }
 
 type inboxTokenAddCommand struct {
-	Name      string `arg:"" help:"The token's name, for the log."`
-	MayDelete bool   `help:"Let it delete messages and replies too."`
-	Address   string `placeholder:"HOST:PORT" help:"Where the reporter reaches the inbox, or several places with commas. Default: the inbox's host and its peers, with the reporters' port."`
-	Out       string `default:"inbox.token" type:"path" placeholder:"FILE" help:"Where to write the token."`
+	Name       string `arg:"" help:"The token's name, for the log."`
+	MayDelete  bool   `help:"Let it delete its reporter's tips and replies too."`
+	AllStreams bool   `help:"Let it read and answer every stream, even unsealed ones, and with --may-delete delete anyone's tips."`
+	Address    string `placeholder:"HOST:PORT" help:"Where the reporter reaches the inbox, or several places with commas. Default: the inbox's host and its peers, with the reporters' port."`
+	Out        string `default:"inbox.token" type:"path" placeholder:"FILE" help:"Where to write the token."`
 }
 
 func (c *inboxTokenAddCommand) Run(ctx context.Context, parent *inboxCommand) error {
@@ -46,7 +47,11 @@ func (c *inboxTokenAddCommand) Run(ctx context.Context, parent *inboxCommand) er
 			return errors.New("--address: want HOST:PORT, or several with commas between them")
 		}
 	}
-	secret, err := remote.AddToken(ctx, name, c.MayDelete)
+	add := remote.AddToken
+	if c.AllStreams {
+		add = remote.AddTokenForAllStreams
+	}
+	secret, err := add(ctx, name, c.MayDelete)
 	if err != nil {
 		return err
 	} else if err := config.WriteNew(c.Out, []byte(reporter.TokenText(address, secret)), 0o600); err != nil {
@@ -67,6 +72,9 @@ func (inboxTokenListCommand) Run(ctx context.Context, parent *inboxCommand) erro
 		rights := "reads and answers"
 		if tokens[i].MayDelete {
 			rights = "reads, answers and deletes"
+		}
+		if !tokens[i].OwnTips {
+			rights += ", in all streams"
 		}
 		err = printLine("%-16s  %s", tokens[i].Name, rights)
 	}

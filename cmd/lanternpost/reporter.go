@@ -24,8 +24,8 @@ type reporterCommand struct {
 	Read     reporterReadCommand     `cmd:"" help:"Open one stream's tips."`
 	Save     reporterSaveCommand     `cmd:"" help:"Open a stream's files into a folder."`
 	Reply    reporterReplyCommand    `cmd:"" help:"Answer a source, sealed and signed."`
-	Delete   reporterDeleteCommand   `cmd:"" help:"Delete a stream's messages or some of them, if your token may."`
-	Withdraw reporterWithdrawCommand `cmd:"" help:"Delete one reply, if your token may."`
+	Delete   reporterDeleteCommand   `cmd:"" help:"Delete a stream's tips for you or some of them, if your token may."`
+	Withdraw reporterWithdrawCommand `cmd:"" help:"Delete one of your replies, if your token may."`
 }
 
 func (c *reporterCommand) connect() (*inbox.Remote, error) {
@@ -220,11 +220,24 @@ type reporterWithdrawCommand struct {
 }
 
 func (c *reporterWithdrawCommand) Run(ctx context.Context, parent *reporterCommand) error {
-	return (&inboxWithdrawCommand{Stream: c.Stream, Ref: c.Ref}).runOn(ctx, parent)
+	return explainRights((&inboxWithdrawCommand{Ref: c.Ref}).runOn(ctx, func(reply uint64) (*inbox.Remote, inbox.StreamID, error) {
+		t, err := parent.thread(ctx, c.Stream)
+		if err != nil {
+			return nil, t.id, err
+		}
+		return t.ForReply(ctx, reply), t.id, nil
+	}))
+}
+
+func explainRights(err error) error {
+	if errors.Is(err, inbox.ErrForbidden) {
+		return fmt.Errorf("%w. It needs --may-delete, and then deletes only your own tips and replies. The inbox's operator can delete any", err)
+	}
+	return err
 }
 
 type reporterDeleteCommand struct {
-	Stream  string   `arg:"" optional:"" help:"The start of the stream's ID. Its tips for other reporters go too."`
+	Stream  string   `arg:"" optional:"" help:"The start of the stream's ID. Its tips for other reporters alone stay."`
 	Message []string `placeholder:"REF" help:"Delete only this message or file. May be repeated."`
 	Yes     bool     `short:"y" help:"Do not ask."`
 }
@@ -233,5 +246,33 @@ func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand
 	if (c.Stream == "") == (len(c.Message) == 0) {
 		return errors.New("name either a stream or --message")
 	}
-	return (&inboxDeleteCommand{Stream: c.Stream, Message: c.Message, Yes: c.Yes}).runOn(ctx, parent)
+	if c.Stream != "" {
+		return explainRights(c.deleteStream(ctx, parent))
+	}
+	refs, refErr := parseRefs(c.Message)
+	key, keyErr := reporter.LoadKey(parent.Dir)
+	remote, err := parent.connect()
+	if err := cmp.Or(refErr, keyErr, err); err != nil {
+		return err
+	}
+	messages, missed := reporter.Prove(ctx, remote, key, refs)
+	if err = deleteMessages(ctx, messages); errors.Is(err, inbox.ErrForbidden) && missed != nil {
+		return fmt.Errorf("a tip must be opened before it is deleted: %w", missed)
+	}
+	return explainRights(err)
+}
+
+func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *reporterCommand) error {
+	t, err := parent.thread(ctx, c.Stream)
+	if err != nil {
+		return err
+	}
+	own, others, err := t.Own(ctx)
+	if err == nil {
+		err = (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).deleteCounted(ctx, t.id, own, t.DeleteAllButMessages)
+	}
+	if err != nil || others == 0 {
+		return err
+	}
+	return printLine("Left %s, not sealed for you. The inbox's operator can delete any.", count(others, "message"))
 }

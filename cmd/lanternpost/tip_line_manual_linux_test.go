@@ -106,7 +106,12 @@ func TestSealedNewsroom(t *testing.T) {
 	do("had not confirmed", "reporter --dir b withdraw", stream, do(`your reply 4, waiting for the source +ref (\S+)`, "reporter --dir a read", stream)[1])
 	do("error.*your reply was not sent.*use another key", "reporter --dir a reply --key unread", stream, "come")
 	do("error.*lacks the right", "reporter --dir a delete", stream)
-	do("Deleted 2 messages and 1 file", "reporter --dir b delete", stream)
+	do("Deleted 1 message and 0 files.*Left 2 messages", "reporter --dir b delete", stream)
+	hers := do(`ref (\S+)\n +\| hello.*?ref (\S+)\n[^\n]*minutes.pdf`, "reporter --dir a read", stream)
+	do("error.*only your own", "reporter --dir b delete --message", hers[1])
+	n.check(os.Link(filepath.Join(n.dir, "b/inbox.token"), filepath.Join(n.dir, "inbox.token")))
+	n.check(os.Link(filepath.Join(n.dir, "a/reporter.key"), filepath.Join(n.dir, "reporter.key")))
+	do("Deleted.*Deleted", "reporter delete --message", hers[1], "--message", hers[2])
 	do("Revoked", "inbox token revoke bob")
 	do("error.*revoked", "reporter --dir b list")
 	if logged := string(testkit.Must(os.ReadFile(log.Name()))); strings.Count(logged, `deleted a message" token=bob`) != 3 || strings.Contains(logged, stream) {

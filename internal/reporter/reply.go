@@ -32,7 +32,7 @@ func (t *Thread) Reply(ctx context.Context, key string, text []byte) error {
 		if err := write(&envelope); err != nil {
 			return err
 		}
-		_, err := t.remote.Post(ctx, inbox.Outgoing{Stream: t.stream, Key: tag, Body: envelope.Bytes()})
+		_, err := t.remote.Proving(t.proof).Post(ctx, inbox.Outgoing{Stream: t.stream, Key: tag, Body: envelope.Bytes()})
 		return err
 	})
 }
@@ -47,7 +47,7 @@ func (t *Thread) ReplyFile(ctx context.Context, key, name string, content io.Rea
 		envelope, to := io.Pipe()
 		defer envelope.Close()
 		go func() { to.CloseWithError(write(to)) }()
-		_, err := t.remote.PostFile(ctx, inbox.Outgoing{Stream: t.stream, Key: tag}, file, envelope)
+		_, err := t.remote.Proving(t.proof).PostFile(ctx, inbox.Outgoing{Stream: t.stream, Key: tag}, file, envelope)
 		return err
 	})
 }

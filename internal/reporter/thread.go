@@ -26,6 +26,7 @@ type Thread struct {
 	stream inbox.StreamID
 
 	address seal.ReturnAddress              // from the last tip that was opened
+	proof   string                          // the stream's, likewise
 	read    map[[sha256.Size]byte]inbox.Ref // by digest, the first of those that were read to their ends
 	files   map[string]*inbox.Message       // by label, the first file that has it, or nil once that is read
 }
@@ -108,7 +109,7 @@ func (t *Thread) with(ctx context.Context, m inbox.Message, use func(*seal.Opene
 	if err != nil {
 		return err
 	}
-	t.address = address
+	t.address, t.proof = address, opened.StreamProof()
 	return use(opened)
 }
 

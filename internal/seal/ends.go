@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -25,7 +26,7 @@ type Source struct {
 // so nobody else can add a tip to that stream, or name another key for its replies.
 func (s *Source) Seal(to io.Writer, label Label, content io.Reader) error {
 	signer := s.Secret.SigningKey()
-	h := head{Label: label, Stream: message.IDOfKey(signer.ID()), ReplyTo: s.ReplyKey.Recipient().String()}
+	h := head{Label: label, Stream: message.IDOfKey(signer.ID()), ReplyTo: s.ReplyKey.Recipient().String(), Proof: rand.Text()}
 	for _, card := range s.Reporters {
 		h.To = append(h.To, card.recipient)
 	}
@@ -51,7 +52,9 @@ func (k *Key) OpenTip(from io.Reader, stream message.StreamID, isFile bool) (*Op
 
 // SealReply writes a reply, which the reporter can open too. A source takes only one with each tag, so the tag must depend on the content.
 func (k *Key) SealReply(to io.Writer, address ReturnAddress, label Label, written time.Time, content io.Reader) error {
-	return write(to, reply, k.signer(), head{Label: label, Stream: address.stream, To: []string{address.recipient, k.Card().recipient}, Written: written.Unix()}, content)
+	h := head{Label: label, Stream: address.stream, To: []string{address.recipient, k.Card().recipient}, Written: written.Unix()}
+	h.Proof = k.ReplyProof(ReplyFileName(label.Tag))
+	return write(to, reply, k.signer(), h, content)
 }
 
 // OpenOwnReply opens a text that SealReply wrote for a stream.

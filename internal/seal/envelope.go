@@ -15,6 +15,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 
 	"filippo.io/age"
 
@@ -74,6 +75,7 @@ type head struct {
 	From    keys.ID          `json:"from"`
 	To      []string         `json:"to"`
 	ReplyTo string           `json:"reply_to,omitzero"`
+	Proof   string           `json:"proof,omitzero"`
 	Written int64            `json:"written,omitzero"` // only a reply's, since a tip's would date its source
 }
 
@@ -89,7 +91,7 @@ func write(to io.Writer, d direction, signer *keys.Identity, h head, content io.
 	h.From = signer.ID()
 	text, _ := json.Marshal(h) // all of it encodes
 	start := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(text))), text, signer.Sign(d.ofHead(), text))
-	sealed, err := age.Encrypt(to, recipients...)
+	sealed, err := age.Encrypt(to, append(recipients, digestOf(h.Proof))...)
 	if err != nil {
 		return err
 	}
@@ -104,6 +106,9 @@ func write(to io.Writer, d direction, signer *keys.Identity, h head, content io.
 
 // IsSealed reports whether a text looks like an envelope.
 func IsSealed(text []byte) bool { return bytes.HasPrefix(text, []byte(ageIntro)) }
+
+// IsEnvelope is false even for a text that only starts like one.
+func IsEnvelope(text []byte) bool { return IsSealed(text) && !utf8.Valid(text) }
 
 // Opened is an envelope whose label is checked. Its content is its writer's only once Read has returned io.EOF.
 type Opened struct {
@@ -161,6 +166,8 @@ func open(from io.Reader, d direction, identity *age.X25519Identity, stream mess
 		return nil, o.carrier.unlessFailed(ErrForged)
 	} else if o.Stream != stream || o.IsFile != isFile || max(len(o.Name), len(o.Tag)) > message.MaxNameSize || !slices.Contains(o.To, identity.Recipient().String()) {
 		return nil, ErrForged
+	} else if !proofForm.MatchString(o.Proof) { // it is a stranger's, and goes into a request's header
+		o.Proof = ""
 	}
 	return o, nil
 }

@@ -19,12 +19,13 @@ const MaxRevoked = 4 * MaxTokens
 type Token struct {
 	Name      string   `json:"name"`
 	MayDelete bool     `json:"may_delete"`
-	Digest    [32]byte `json:"-"` // of its secret
+	OwnTips   bool     `json:"own_tips"` // it serves only what is sealed for its reporter
+	Digest    [32]byte `json:"-"`        // of its secret
 }
 
 func (t *Token) fields(c *codec) {
 	characters(&t.Name, c)
-	c.flags(&t.MayDelete)
+	c.flags(&t.MayDelete, &t.OwnTips)
 	c.array(t.Digest[:])
 }
 

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package inbox
 
 import (
@@ -28,7 +26,8 @@ func (s *severable) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.
 	return s.DB.Scan(ctx, from, to, limit)
 }
 
-func TestKnownBugOneCutDatabaseShutsReportersOut(t *testing.T) {
+func TestAReporterPassesAMachineThatHasLostOneDatabase(t *testing.T) {
+	t.Parallel()
 	second := &severable{DB: must(onDisk(vfs.NewMem())())}
 	cutOff := newRig(t, spreadOver(onDisk(vfs.NewMem()), func() (kv.DB, error) { return second, nil }), Config{})
 	listener := must(tls.Listen("tcp", "127.0.0.1:0", must(message.ServerTLS(cutOff.identity))))

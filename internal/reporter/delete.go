@@ -1,0 +1,114 @@
+package reporter
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/seal"
+)
+
+// Target is a message, with a Remote that may delete it.
+type Target struct {
+	Ref    inbox.Ref
+	IsFile bool
+	Remote *inbox.Remote
+}
+
+// Targets is for a Remote whose token needs no proofs.
+func Targets(remote *inbox.Remote, refs []inbox.Ref) (messages []Target) {
+	for _, ref := range refs {
+		messages = append(messages, Target{Ref: ref, Remote: remote})
+	}
+	return messages
+}
+
+// Own returns the stream's tips that this reporter can open, and how many other messages it holds.
+func (t *Thread) Own(ctx context.Context) (own []Target, others int, _ error) {
+	return t.ownAmong(ctx, func(inbox.Ref) bool { return true })
+}
+
+func (t *Thread) ownAmong(ctx context.Context, wanted func(inbox.Ref) bool) (own []Target, others int, _ error) {
+	for m, err := range Messages(ctx, t.remote, t.stream) {
+		if err == nil && wanted(m.Ref) {
+			err = t.with(ctx, m, func(opened *seal.Opened) error {
+				own = append(own, Target{m.Ref, m.Attachment != nil, t.remote.Proving(t.proof, opened.Proof)})
+				return nil
+			})
+			if errors.Is(err, inbox.ErrNotFound) { // a colleague has been quicker
+				continue
+			}
+		}
+		if errors.Is(err, seal.ErrRejected) {
+			others++
+		} else if err != nil {
+			return own, others, err
+		}
+	}
+	return own, others, nil
+}
+
+// Prove returns a Remote for each of some refs, with the proof if that names a tip for this reporter. A ref does not say whose
+// it is, so this reads streams until it has met them all. Its error says why some may have been missed.
+func Prove(ctx context.Context, remote *inbox.Remote, key *seal.Key, refs []inbox.Ref) (_ []Target, missed error) {
+	proven, left := Targets(remote, refs), map[inbox.Ref]bool{}
+	for _, ref := range refs {
+		left[ref.Short()] = true
+	}
+	streams, missed := Streams(ctx, remote)
+	first := slices.MinFunc(refs, func(a, b inbox.Ref) int { return cmp.Compare(a.Number, b.Number) })
+	streams = slices.DeleteFunc(streams, func(s inbox.Stream) bool { return s.Newest < first.Place() })
+	slices.SortFunc(streams, func(a, b inbox.Stream) int { return cmp.Compare(a.Newest, b.Newest) })
+	for i := 0; i < len(streams) && len(left) > 0 && ctx.Err() == nil; i++ {
+		own, _, err := NewThread(remote, key, streams[i].ID).ownAmong(ctx, func(ref inbox.Ref) bool {
+			defer delete(left, ref.Short())
+			return left[ref.Short()]
+		})
+		missed = cmp.Or(missed, err)
+		for _, tip := range own {
+			proven[slices.IndexFunc(refs, func(ref inbox.Ref) bool { return ref.Short() == tip.Ref.Short() })].Remote = tip.Remote
+		}
+	}
+	return proven, missed
+}
+
+// DeleteAllButMessages does nothing unless Own has found a tip, or the stream holds a reply of this reporter's.
+func (t *Thread) DeleteAllButMessages(ctx context.Context) error {
+	if t.proof != "" {
+		return t.remote.Proving(t.proof).DeleteAllButMessages(ctx, t.stream)
+	}
+	replies, unlisted := Replies(ctx, t.remote, t.stream)
+	for _, reply := range replies {
+		if proof := t.replyProof(reply); proof != "" {
+			err := t.remote.Proving(strconv.FormatUint(reply.Number, 10), proof).DeleteAllButMessages(ctx, t.stream)
+			if !errors.Is(err, inbox.ErrForbidden) {
+				return err
+			}
+		}
+	}
+	return unlisted
+}
+
+// ForReply returns a Remote that may withdraw a reply, if this reporter has written it or has a tip in its stream.
+func (t *Thread) ForReply(ctx context.Context, number uint64) *inbox.Remote {
+	replies, _ := t.remote.Replies(ctx, t.stream, max(number, 1)-1, 1) // withdrawing tells of any failure
+	if len(replies) == 0 {
+		return t.remote
+	}
+	_, _ = t.HasTip(ctx) // without one, the reply's own proof may do
+	return t.remote.Proving(t.replyProof(replies[0]), t.proof)
+}
+
+// replyProof is empty for a text that is not this reporter's. Whose a file is, only the inbox can tell.
+func (t *Thread) replyProof(reply inbox.Reply) string {
+	if reply.Attachment != nil {
+		return t.key.ReplyProof(reply.Attachment.Name)
+	} else if opened, err := t.key.OpenOwnReply(bytes.NewReader(reply.Body), t.stream); err == nil {
+		return t.key.ReplyProof(seal.ReplyFileName(opened.Tag))
+	}
+	return ""
+}
