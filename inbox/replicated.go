@@ -186,6 +186,10 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	} else if err := c.prepareStoreDir(); err != nil {
 		return none, err
 	}
+	restore, err := c.lastRestore()
+	if err != nil {
+		return none, err
+	}
 	self, listener, err := c.listenAsPeer(ctx)
 	if err != nil {
 		return none, err
@@ -205,7 +209,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	for _, peer := range c.Peers {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}
-	own.Begun, own.Restore, own.SharedKey = map[int]bool{}, c.unconfirmedRestore(), c.peersKey
+	own.Begun, own.Restore, own.SharedKey = map[int]bool{}, restore, c.peersKey
 	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
 		own.Begun[shard] = !c.mayBeginEmpty(shard)
 		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})

@@ -11,10 +11,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,9 +21,6 @@ import (
 )
 
 const maxBackupEntry = 32 << 20
-
-// restoredFile has the origin of restored replicas, until every shard is seen to serve that.
-const restoredFile = storeDir + "/restored"
 
 var errBadBackup = errors.New("this is not a whole backup from `lanternpost inbox backup`")
 
@@ -113,16 +107,6 @@ func (d *storeDraft) restore(ctx context.Context, label backupLabel, b *backupRe
 		}
 	}
 	return errors.Join(err, d.keepLine(restoredFile, origin))
-}
-
-// unconfirmedRestore returns this machine's last, unless that has been seen to reach every shard.
-func (c Config) unconfirmedRestore() *replica.Restore {
-	word, _ := c.readWord(restoredFile) // there is seldom one
-	origin, err := strconv.ParseUint(word, 10, 64)
-	if err != nil {
-		return nil
-	}
-	return &replica.Restore{Origin: origin, Whole: func() { _ = os.Remove(filepath.Join(c.Dir, restoredFile)) }} // or else at the next start
 }
 
 // heldShards says which shards this machine has. If that depends on which peer it is, it notes so in the draft.

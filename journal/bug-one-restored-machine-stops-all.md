@@ -7,8 +7,8 @@ The tester of the first fix, a model, stopped every shard again by refilling one
 
 **Cause.** [The watch for a partial restore](bug-partial-restore-splits.md) took shards elsewhere for restored, since they had the same origin. A refilled replica has that origin too.
 
-**Fix.** A machine says that a restore has split the inbox only if a replica that its restore made takes part in a shard that serves. The first fix counted any replica of its own.
+**Fix.** A machine says that a restore has split the inbox only if unused replicas prevail in some shard, which those of one machine cannot beside sound ones. Two earlier fixes counted the shards that served.
 
-**Test.** `TestOneMachineThatIsRestoredAgainIsNoSplit`, `TestARefillOnAMachineThatWasRestoredAgainIsNoSplit`.
+**Test.** `TestARestoreBeginsInEveryGroupOrInNone`, `TestOneMachineThatIsRestoredAgainAndPartlyRefilledStopsNothing`.
 
 **Cost.** None.

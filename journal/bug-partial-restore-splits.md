@@ -1,20 +1,20 @@
 # A restore that left machines out took back only some shards
 
-Status: partly fixed
+Status: fixed
 
-**Found by** the model that wrote the restore of replicas. The manual admitted it.
+**Found by** the model that wrote the restore of replicas. The manual admitted it. The tester of the first fix, a model, showed it again by restoring one backup on five machines, and later on only two.
 
-**Cause.** Each shard goes on with the store that two of its replicas hold. On more than three machines that was the restored store for some, and the old one for others. Finishing the restore then lost what those had confirmed meanwhile.
+**Cause.** Each shard went on with the store that two of its replicas held. On more than three machines that was the restored store for some, and the old one for others. Finishing the restore then lost what those had confirmed meanwhile.
 
-**Fix.** A restored machine asks all the others twice a second, until it has seen every shard serve its restore. While some do and others serve another store, it has every machine refuse, and `status` says why.
-Counting foreign replicas would not do, since two that share no shard are harmless.
+**What failed.** A restored machine first counted afterwards which shards served its restore. But an earlier restore of the same backup has the same origin, and so has a refilled replica.
+Three versions of that count either missed a split, or [saw one where there was none](bug-one-restored-machine-stops-all.md).
 
-Machines that were left out know nothing until a restored one reaches them. Until then, or if they prevail in every shard, the restore has simply not happened yet.
+**Fix.** The decision now comes first. A restored replica elects no first leader until its machine has seen unused replicas of that backup prevail in every shard: two of them, or one beside two empty ones.
+The machine keeps the list of their founders, its *roll*, in `store/restored` before it acts. One that looks later, when some shards have begun, goes ahead only if it finds itself on another's roll. Each restore draws new founders, so an earlier one counts for nothing.
+So a restored shard serves only if no shard still had two replicas of the old store. A machine that is on no roll can still follow a store that others have begun.
 
-**What is left.** The tester of the later fixes, a model, restored one backup on five machines with two shards, and later again on only two. One shard went back and the other did not, yet both served, and `status` named only one foreign replica.
-`countServed` takes a shard that this machine does not hold for restored if it has the backup's origin, as the earlier restore's has. By reading, that needs so few shards that no restored machine holds one that stayed, and five machines with the default ten are safe.
-Asking the other machines whether they are foreign in a restored shard might tell the two restores apart. That is untried.
+While the restore prevails in one shard and is outvoted in another, the restored machines have all refuse, and `status` says why. Machines that were left out know nothing until a restored one reaches them. Until then the restore has not happened anywhere.
 
-**Test.** `TestNoShardServesWhileARestoreHasReachedOnlySome`. `TestKnownBugASecondPartialRestoreSplits` shows what is left.
+**Test.** `TestARestoreBeginsInEveryGroupOrInNone`, `TestNoShardServesWhileARestoreHasReachedOnlySome`, `TestASecondRestoreOfOneBackupServesOnlyOnceItHasReachedEveryShard`.
 
-**Cost.** No shard serves until the operator has finished such a restore.
+**Cost.** After a restore, no shard serves until two machines of every shard have started, and then about a quarter of a second later.

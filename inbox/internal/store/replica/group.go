@@ -93,7 +93,7 @@ func (g *Group) open() error {
 	}
 	var seed [32]byte
 	crand.Read(seed[:])
-	found.Rand, found.World = rand.New(rand.NewChaCha8(seed)), world{g, f}
+	found.Rand, found.World, found.Held = rand.New(rand.NewChaCha8(seed)), world{g, f}, g.host.awaitsRoll()
 	replica, err := core.New(found)
 	if err != nil {
 		return errors.Join(explain(g.Dir, err), f.close())

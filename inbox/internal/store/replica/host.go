@@ -97,6 +97,8 @@ type Host struct {
 	linked context.Context
 
 	handedOver sync.Once
+	keptRoll   atomic.Pointer[[]uint64]
+	rollFailed sync.Once
 	splitAt    atomic.Pointer[time.Time]
 	surveys    sync.Map // a channel for the answer, by the question's number
 }
@@ -144,8 +146,8 @@ func Start(c Config) (*Host, error) {
 	}()
 	go h.tick(ctx)
 	var watching sync.WaitGroup
-	if c.Restore != nil {
-		watching.Go(func() { h.watchRestore(ctx, c.Restore) })
+	if h.awaitsRoll() {
+		watching.Go(func() { h.callRoll(ctx) })
 	}
 	h.close = sync.OnceValue(func() error {
 		cancel()

@@ -19,7 +19,7 @@ func (d database) IsLost(ctx context.Context, key []byte) bool {
 	defer cancel()
 	g := d.group
 	for _, machine := range g.Machines {
-		if !g.host.ask(ctx, machine, survey{Try: &trial{g.number, key}})[g.number].RowDamaged {
+		if !g.host.ask(ctx, machine, survey{Try: &trial{g.number, key}}).Groups[g.number].RowDamaged {
 			return false
 		}
 	}

@@ -34,7 +34,8 @@ type Status struct {
 	Term     uint64
 	Replicas [3]Replica
 	Origin   uint64
-	restored bool // as in core.Status, and known only of this machine's replicas
+	Unused   uint64 `json:",omitzero"` // as in core.Status
+	Empty    bool   `json:",omitzero"`
 	LogBytes int
 	Torn     bool // this replica is empty, and the other two hold different stores
 	// RowDamaged is all that the answer to a trial says.
@@ -69,7 +70,7 @@ func (g *Group) publish() {
 func (g *Group) Status() Status {
 	seen := g.status.Load()
 	v := g.view.Load()
-	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, Origin: seen.Origin, restored: seen.Restored, LogBytes: seen.LogBytes, Torn: seen.Torn}
+	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, Origin: seen.Origin, Unused: seen.Unused, Empty: seen.Empty, LogBytes: seen.LogBytes, Torn: seen.Torn}
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
@@ -116,7 +117,9 @@ func (g *Group) Status() Status {
 			note(touchNoDisk, "the replica on %s is catching up", address)
 		}
 	}
-	if s.Leader < 0 && len(s.Problems) == 0 {
+	if s.Leader < 0 && seen.Held && !halted {
+		s.Problems = append(s.Problems, heldProblem)
+	} else if s.Leader < 0 && len(s.Problems) == 0 {
 		note("wait a few seconds", "the replicas are choosing a leader")
 	}
 	return s

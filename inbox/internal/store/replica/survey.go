@@ -20,8 +20,9 @@ var surveyChannel = mesh.Channel{Number: FreeChannels - 1}
 type survey struct {
 	Number uint64
 	Groups map[int]Status
-	Split  bool   `json:",omitzero"`
-	Try    *trial `json:",omitzero"`
+	Roll   []uint64 `json:",omitzero"`
+	Split  bool     `json:",omitzero"`
+	Try    *trial   `json:",omitzero"`
 }
 
 // Statuses returns those of the groups that this machine holds, by their numbers.
@@ -53,42 +54,42 @@ func (h *Host) receiveSurvey(from int, frame []byte) {
 			h.sendSurvey(from, survey{Number: s.Number, Groups: map[int]Status{s.Try.Group: {RowDamaged: damaged}}})
 		})
 	} else if s.Groups == nil {
-		h.sendSurvey(from, survey{Number: s.Number, Groups: h.Statuses()})
+		h.sendSurvey(from, survey{Number: s.Number, Groups: h.Statuses(), Roll: h.roll()}) // in this order, so no group is newer than the roll
 	} else if answer, asked := h.surveys.LoadAndDelete(s.Number); asked {
-		answer.(chan map[int]Status) <- s.Groups
+		answer.(chan survey) <- s
 	}
 }
 
-func (h *Host) statusesOf(ctx context.Context, machine int) map[int]Status {
+func (h *Host) statusesOf(ctx context.Context, machine int) survey {
 	if machine == h.config.Self {
-		return h.Statuses()
+		return survey{Groups: h.Statuses()}
 	}
 	return h.ask(ctx, machine, survey{})
 }
 
 // ask returns nothing if a machine does not answer.
-func (h *Host) ask(ctx context.Context, machine int, question survey) map[int]Status {
+func (h *Host) ask(ctx context.Context, machine int, question survey) (none survey) {
 	if machine != h.config.Self && h.mesh.Trouble(machine) != nil {
-		return nil
+		return none
 	}
-	number, answer := rand.Uint64(), make(chan map[int]Status, 1)
+	number, answer := rand.Uint64(), make(chan survey, 1)
 	h.surveys.Store(number, answer)
 	defer h.surveys.Delete(number)
 	question.Number = number
 	h.sendSurvey(machine, question)
 	select {
-	case statuses := <-answer:
-		return statuses
+	case said := <-answer:
+		return said
 	case <-ctx.Done():
-		return nil
+		return none
 	}
 }
 
-// askAll returns the statuses of each machine that answers within a second.
-func (h *Host) askAll(ctx context.Context) []map[int]Status {
+// askAll returns what each machine answers within a second.
+func (h *Host) askAll(ctx context.Context) []survey {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
-	answers := make([]map[int]Status, len(h.config.Machines))
+	answers := make([]survey, len(h.config.Machines))
 	var asking sync.WaitGroup
 	for machine := range answers {
 		asking.Go(func() { answers[machine] = h.statusesOf(ctx, machine) })
@@ -114,11 +115,11 @@ func (s Status) isOddOne() bool {
 }
 
 // combine calls a replica current only if it has answered, and every answer does. Otherwise it prefers the replica's own word.
-func (h *Host) combine(group int, answers []map[int]Status) Status {
+func (h *Host) combine(group int, answers []survey) Status {
 	sum, places, twoAgree := Status{Leader: -1}, h.config.Groups[group].Machines, false
 	said := map[string]bool{}
 	for i, machine := range places {
-		own, answered := answers[machine][group]
+		own, answered := answers[machine].Groups[group]
 		sum.Replicas[i], twoAgree = Replica{Machine: machine, Phase: core.Current}, twoAgree || answered && !own.isOddOne()
 		said[h.silence(machine).What] = own.Replicas[i].Phase == core.Halted // it says why itself
 		for _, other := range places {
@@ -126,7 +127,7 @@ func (h *Host) combine(group int, answers []map[int]Status) Status {
 		}
 	}
 	for own, from := range places {
-		seen, answered := answers[from][group]
+		seen, answered := answers[from].Groups[group]
 		if !answered {
 			continue
 		} else if twoAgree && seen.isOddOne() {
@@ -142,7 +143,7 @@ func (h *Host) combine(group int, answers []map[int]Status) Status {
 			} else if r.Phase != core.Current && (i == own || hearsOthers && known.Phase == core.Current) {
 				known.Phase = r.Phase
 			}
-			if i == own || answers[places[i]] == nil { // what the others know of it is a moment old
+			if i == own || answers[places[i]].Groups == nil { // what the others know of it is a moment old
 				sum.Replicas[i].Lag = max(sum.Replicas[i].Lag, r.Lag)
 			}
 		}
@@ -153,7 +154,7 @@ func (h *Host) combine(group int, answers []map[int]Status) Status {
 		}
 	}
 	for i, machine := range places {
-		if _, answered := answers[machine][group]; !answered && sum.Replicas[i].Phase != core.Unreachable {
+		if _, answered := answers[machine].Groups[group]; !answered && sum.Replicas[i].Phase != core.Unreachable {
 			sum.Replicas[i].Phase, sum.Problems = core.Unreachable, append(sum.Problems, h.silence(machine))
 		}
 	}

@@ -37,9 +37,9 @@ func TestASurveyBelievesOnlyThoseWhoCanKnow(t *testing.T) {
 		{foreign, current, current}: {{core.Waiting, foreign, foreign}, {foreign, current, current}, {foreign, current, current}},
 		{halted, current, current}:  {{halted, gone, gone}, {gone, current, current}, {gone, current, current}},
 	} {
-		answers := make([]map[int]Status, 3)
+		answers := make([]survey, 3)
 		for from, v := range views {
-			answers[from] = map[int]Status{0: {Replicas: [3]Replica{{0, v[0], 0}, {1, v[1], 0}, {2, v[2], 0}}}}
+			answers[from].Groups = map[int]Status{0: {Replicas: [3]Replica{{0, v[0], 0}, {1, v[1], 0}, {2, v[2], 0}}}}
 		}
 		got := host.combine(0, answers)
 		if got.Replicas != [3]Replica{{0, want[0], 0}, {1, want[1], 0}, {2, want[2], 0}} || want[0] != halted && len(got.Problems) != 1 {

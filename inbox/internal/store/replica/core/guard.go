@@ -137,7 +137,7 @@ func (r *Replica) recovered() bool { return r.node != nil && !r.belowFloor(r.log
 func (r *Replica) forbids(m *pb.Message) bool {
 	asks := m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote
 	end := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-	return asks && (r.belowFloor(end) || end.Before(r.handed.Ahead))
+	return asks && (r.belowFloor(end) || end.Before(r.handed.Ahead) || r.isHeld() && end == r.log.end())
 }
 
 // synced follows every sync, and comes before any message that rests on it.

@@ -70,9 +70,6 @@ func (r *Replica) drawOrigin() {
 	r.log.Founders[r.id-1] = cmp.Or(r.log.Founders[r.id-1], r.log.Founder)
 }
 
-// lacksStore reports whether this replica would begin a new store by leading, though there has been one.
-func (r *Replica) lacksStore() bool { return r.begun && r.log.last() == 0 }
-
 // learnFounders saves what the peers have told of them, but not while it waits, or the first to greet would win it over.
 // If the peers' groups differ, it takes the one with the shorter log, as that of a later restore is.
 func (r *Replica) learnFounders() {

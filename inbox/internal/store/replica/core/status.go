@@ -37,7 +37,9 @@ type Status struct {
 	Earlier  uint64    // the last that this replica had committed a second or two ago
 	Origin   uint64
 	LogBytes int
-	Restored bool // it was made from a store, and not filled by its peers
+	Unused   uint64 // its founder, if it was made from a store and has taken no entry since
+	Held     bool   // it is unused, and may not begin
+	Empty    bool
 	Stuck    bool // the state does not answer
 	Torn     bool // it is empty, and its peers hold different stores
 	Lost     bool // all three are empty, though the group has had a store
@@ -66,7 +68,7 @@ func (r *Replica) phase() Phase {
 func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
 	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), r.lacksStore() && r.recovered() && r.view.Leader == 0
-	s.Restored = r.log.Founder != 0
+	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.log.last() == 0 && !r.holding().bound
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
 		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}

@@ -1,0 +1,35 @@
+package inbox
+
+import (
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"lanternpost/inbox/internal/store/replica"
+)
+
+// restoredFile has the origin of restored replicas, and after that their roll once the restore has reached every shard.
+const restoredFile = storeDir + "/restored"
+
+// lastRestore returns nil if no restore made this machine's replicas.
+func (c Config) lastRestore() (*replica.Restore, error) {
+	text, err := c.readWord(restoredFile)
+	if text == "" {
+		return nil, err
+	}
+	var last replica.Restore
+	for i, word := range strings.Fields(text) {
+		if number, err := strconv.ParseUint(word, 10, 64); err != nil {
+			return nil, fmt.Errorf("%s is damaged: delete it if every shard has served since the last restore, or else restore again", filepath.Join(c.Dir, restoredFile))
+		} else if i == 0 {
+			last.Origin = number
+		} else {
+			last.Roll = append(last.Roll, number)
+		}
+	}
+	last.Keep = func(roll []uint64) error {
+		return c.keepLine(restoredFile, fmt.Sprint(last.Origin, " ", strings.Trim(fmt.Sprint(roll), "[]")))
+	}
+	return &last, nil
+}
