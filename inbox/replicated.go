@@ -209,6 +209,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	for _, peer := range c.Peers {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}
+	own.Name, own.NameKey = store.Name, store.NameKey()
 	own.Begun, own.Restore, own.SharedKey = map[int]bool{}, restore, c.peersKey
 	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
 		own.Begun[shard] = !c.mayBeginEmpty(shard)

@@ -9,12 +9,16 @@ Status: partly fixed
 **Fix.** An empty replica draws an origin, and takes each leader's until it holds anything committed. From then on nothing changes its origin, so a snapshot no longer can. Greetings say whether a replica is bound.
 Binding at the first entry would be too early: a first leader that died before anyone had followed it would be foreign for good.
 
-Stores that the earlier release began keep their shared origin. A replica of those halts if its disk comes with a commit that two recovered peers both lack, since no disk of their own store can.
+The stores that the earlier release began share an origin, but each drew a secret for its first row. A digest of that is the store's *name*, which a replica reads from its own disk as it starts. So a disk from before the upgrade has the right one, and one from a trial has another.
+The name first stands for all three founders, which peers of the earlier release learn and compare. Once all three replicas have been upgraded it becomes the origin too, and then a disk is shut out even if it comes back with its old program.
+A replica also halts if its disk comes with a commit that two recovered peers both lack, since no disk of their own store can.
 
-**What failed.** Each such replica first drew a founder as it was upgraded. That [lost messages](bug-upgrade-makes-replicas-foreign.md).
+**What failed.** Each such replica first drew a founder as it was upgraded. That [lost messages](bug-upgrade-makes-replicas-foreign.md), because two disks of one store then differed. Comparing logs alone missed a disk that came while a peer was starting.
 
-**What stays.** If the earlier release began both stores, the old disk is still believed while a peer is starting too, or if its log is not ahead. It then looks just like a disk of the same store. A restore gives the inbox an origin of its own.
+**What stays.** Until all three machines of a shard have been upgraded, a trial's disk is believed if it runs the earlier release, or if the peers that it meets run that and have not yet met an upgraded one.
+That program says nothing of its contents, and an upgraded replica must accept it or there could be no upgrade of one machine at a time. So we see no fix for this part.
 
-**Test.** `TestADiskOfAnEarlierStoreNeitherWinsNorIsOverwritten`, `TestSimulatedStormsWithDisksOfAnotherStore`, `TestAnotherStoreWithTheSameOriginDoesNotWin`. `TestKnownBugEarlierStoreOverwritesANewOne` shows what stays.
+**Test.** `TestADiskOfAnEarlierStoreNeitherWinsNorIsOverwritten`, `TestSimulatedStormsWithDisksOfAnotherStore`, `TestAnotherStoreWithTheSameOriginDoesNotWin`, `TestTwoStoresThatAnEarlierReleaseBeganAreToldApartByTheirContents` and those in `core/name_test.go`.
+`TestKnownBugEarlierStoreOverwritesANewOne` shows what stays.
 
-**Cost.** Eleven bytes in a greeting.
+**Cost.** Thirteen bytes in a greeting. After the upgrade, a machine that goes back to both its disk and its program from before it is `foreign` until it is upgraded again.

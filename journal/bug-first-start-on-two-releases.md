@@ -1,6 +1,6 @@
 # An inbox that first started on two releases stopped serving
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the fixes to the store's calls, a model. One of three empty machines ran the earlier release. Sources got receipts, and then its replicas were foreign and two shards had no leader.
 
@@ -8,10 +8,9 @@ Status: partly fixed
 
 **Fix.** An empty replica takes the origin of such a peer, unless the third has a log. All three greet each other before the first election.
 
-**What is left.** That covers only the first start. The tester of this fix, a model, replaced a machine of an inbox that this release began with one on the earlier release. A young shard fills it from the log, so it keeps its own origin, and `status` calls it current.
-Its next greeting makes it foreign, so shards gave no receipts once another machine stopped. It needs an upgrade and a refill. No loss was seen, but by reading two such replacements could outvote the only current replica.
-A leader could refuse such a peer, or send it a snapshot. Neither has been tried.
+That covered only the first start. The tester of this fix, a model, replaced a machine with one on the earlier release. A young shard filled it from the log, so it kept its own origin, and its next greeting made it foreign.
+A leader now sends such a peer nothing from the start of its log. It cuts the log, and fills the peer by a snapshot.
 
-**Test.** `TestAStoreBeginsWithTheOriginOfAnEarlierReleasesEmptyReplica`. `TestKnownBugAReplacementOnTheEarlierReleaseTurnsForeign` shows what is left, with a replica that plays the earlier release.
+**Test.** `TestAStoreBeginsWithTheOriginOfAnEarlierReleasesEmptyReplica`, `TestAReplacementOnTheEarlierReleaseIsFilledOnlyByASnapshot`.
 
-**Cost.** Such a store counts as one that the earlier release began.
+**Cost.** A store that first starts on two releases counts as one that the earlier release began. A replacement on that release waits 3 s longer for a young shard.

@@ -66,6 +66,11 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	if err == nil {
 		err = f.openState(c, logger)
 	}
+	if err == nil && c.Name != nil && found.Saved.Origin == uint64(group) { // as in every store that an earlier release began empty
+		var row []byte
+		row, err = core.ReadCommitted(found.State, found.Saved, c.NameKey)
+		found.Name = c.Name(row)
+	}
 	if err != nil {
 		return nil, found, errors.Join(err, f.close())
 	}

@@ -80,6 +80,9 @@ type Config struct {
 	// Begun has the groups that are known to have had a store. This machine begins no empty one for them.
 	Begun   map[int]bool
 	Restore *Restore // or nil
+	// Name gives the number by which a store's row at NameKey tells it from every other, or 0. It may be nil.
+	Name    func(row []byte) uint64
+	NameKey []byte
 	// SharedKey is as in mesh.Config.
 	SharedKey func() (*keys.Identity, error)
 	// Receive, if set, is given what other machines Send, to keep. It must not block.

@@ -133,7 +133,7 @@ func (h *Host) Slow() bool {
 func (h *Host) foreignness(machine int) Problem {
 	return Problem{
 		What:   fmt.Sprintf("the replica on %s holds another store", h.Address(machine)),
-		Remedy: "if the other two hold the store that you want, stop its machine, move its store away and start it again; otherwise stop every machine, and restore one backup on each",
+		Remedy: "if the other two hold the store that you want, upgrade it if it runs an earlier release, or else stop its machine, move its store away and start it again; otherwise stop every machine, and restore one backup on each",
 	}
 }
 

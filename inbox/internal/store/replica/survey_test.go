@@ -50,10 +50,10 @@ func TestASurveyBelievesOnlyThoseWhoCanKnow(t *testing.T) {
 
 func TestASurveyTakesNoSideBetweenTwoStores(t *testing.T) {
 	t.Parallel()
-	got := startCluster(t).machines[0].host.Load().combine(0, []map[int]Status{
-		{0: {Replicas: [3]Replica{{Phase: core.Waiting}, {Phase: core.Foreign}}}},
-		{0: {Replicas: [3]Replica{{Phase: core.Foreign}, {Phase: core.Current}}}},
-		nil,
+	got := startCluster(t).machines[0].host.Load().combine(0, []survey{
+		{Groups: map[int]Status{0: {Replicas: [3]Replica{{Phase: core.Waiting}, {Phase: core.Foreign}}}}},
+		{Groups: map[int]Status{0: {Replicas: [3]Replica{{Phase: core.Foreign}, {Phase: core.Current}}}}},
+		{},
 	})
 	if got.Replicas[0].Phase != core.Foreign || got.Replicas[1].Phase != core.Foreign {
 		t.Errorf("got %v", got)

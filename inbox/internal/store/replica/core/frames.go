@@ -36,6 +36,7 @@ type frame struct {
 
 	greeting   greeting
 	postscript postscript
+	beginning  beginning
 	report     report
 	timing     timing
 	exchange   exchange
@@ -99,6 +100,7 @@ func (f frame) encode() []byte {
 	switch f.kind {
 	case kindGreeting:
 		b, _ = binary.Append(b, binary.BigEndian, &f.postscript)
+		b, _ = binary.Append(b, binary.BigEndian, &f.beginning)
 	case kindReport:
 		b, _ = binary.Append(b, binary.BigEndian, &f.timing)
 		b, _ = binary.Append(b, binary.BigEndian, &f.exchange)
@@ -122,8 +124,10 @@ func parseFrame(b []byte) (f frame, err error) {
 	case kindPiece:
 		f.writes = b[end:]
 	case kindGreeting:
-		if _, none := binary.Decode(b[end:], binary.BigEndian, &f.postscript); none != nil {
+		if size, none := binary.Decode(b[end:], binary.BigEndian, &f.postscript); none != nil {
 			f.postscript.Bound = f.greeting.End.Index > 0
+		} else {
+			_, _ = binary.Decode(b[end+size:], binary.BigEndian, &f.beginning)
 		}
 	case kindReport:
 		size, _ := binary.Decode(b[end:], binary.BigEndian, &f.timing) // a peer that sends none is never called slow

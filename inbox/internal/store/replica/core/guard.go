@@ -25,10 +25,10 @@ import (
 const lostTicks = 3 * electionTicks
 
 // start is rule 6.
-func (r *Replica) start(kept raftlog.Token, passes [2]Passes) {
+func (r *Replica) start(name uint64, kept raftlog.Token, passes [2]Passes) {
 	found := r.log.Token
 	r.log.Token = raftlog.Token{Process: r.rand.Uint64() | 1}
-	if r.drawOrigin(); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
+	if r.identify(name); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
 		r.peers[0].passes, r.peers[1].passes = passes[0], passes[1]
 		r.join()
 	} else {

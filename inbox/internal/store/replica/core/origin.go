@@ -9,19 +9,15 @@ import (
 	"lanternpost/inbox/internal/store/replica/raftlog"
 )
 
-// Raft would take any two logs for copies of one. These rules keep different stores apart.
+// Raft would take any two logs for copies of one. So each store has an identity that no other has, and replicas that are
+// bound to different ones have no link. A replica is bound once it holds anything that was committed.
 //
-//   - An empty replica draws an origin, and so does a store that is made a replica.
-//   - A replica is bound to its origin once it holds anything that was committed. Two that are bound to different ones have no link.
-//   - Until then it takes each leader's origin, and greets both peers anew before it takes anything else.
-//   - It takes no part while its peers are bound to different stores, since its vote would choose between them.
+//   - The origin says what the store began from. It is drawn, unless that was a backup, whose digest all its machines know.
+//   - The founders tell two restores of one backup apart. They say which disk first held each place.
+//   - A store with neither, as an earlier release began, is told by its contents: see name.go.
 //
-// Replicas that were restored from one backup share an origin, even with a replica that has gone on from an earlier
-// restore of it. That one's longer log would undo theirs. So such a group also remembers which disk first held each of
-// its places, and a disk that was restored since belongs to another group.
-//
-// An upgrade changes neither origin nor founders. So the stores that an earlier release began empty still share one
-// origin, and only their logs can tell them apart.
+// Until it is bound, a replica takes each leader's identity, and greets both peers anew before it takes anything else.
+// It takes no part while its peers are bound to different stores, since its vote would choose between them.
 
 var errStray = errors.New("its disk has commits that neither peer has had, so it holds another store")
 
@@ -35,6 +31,7 @@ type holding struct {
 	end              raftlog.Position
 	bound, recovered bool
 	unsettled        bool // an earlier release's empty replica takes an origin without greeting anew
+	knowsNames       bool
 }
 
 func (r *Replica) holding() holding {
@@ -43,7 +40,7 @@ func (r *Replica) holding() holding {
 
 func (f frame) holding() holding {
 	g, more := f.greeting, f.postscript
-	return holding{g.Origin, g.Founders, g.End, more.Bound, more.Recovered, !more.TakesPasses && !more.Bound}
+	return holding{g.Origin, g.Founders, g.End, more.Bound, more.Recovered, !more.TakesPasses && !more.Bound, f.beginning.KnowsNames}
 }
 
 // foundersWith fills the gaps in what one replica knows from what another does.
@@ -55,17 +52,19 @@ func (h holding) foundersWith(other holding) [3]uint64 {
 }
 
 func (h holding) excludes(other holding) bool {
-	return h.bound && other.bound && (h.origin != other.origin || h.foundersWith(other) != other.foundersWith(h))
+	return h.bound && other.bound && (!h.sharesOrigin(other) || h.foundersWith(other) != other.foundersWith(h))
 }
 
 func (r *Replica) torn() bool {
 	return !r.holding().bound && r.peers[0].holds.excludes(r.peers[1].holds)
 }
 
-// drawOrigin is part of a start.
-func (r *Replica) drawOrigin() {
-	if r.log.last() == 0 && !r.holding().bound {
+// identify is part of a start.
+func (r *Replica) identify(name uint64) {
+	if r.isEmpty() {
 		r.log.Origin, r.log.Founders = r.rand.Uint64(), [3]uint64{}
+	} else if name != 0 { // an earlier release may have learnt other founders
+		r.log.Founders = foundersNamed(name)
 	}
 	r.log.Founders[r.id-1] = cmp.Or(r.log.Founders[r.id-1], r.log.Founder)
 }
@@ -115,7 +114,7 @@ func (r *Replica) sharesStore(p *peer, m *pb.Message) bool {
 	}
 	own, leaders := r.holding(), p.holds
 	if own.bound || r.node == nil || m.GetTerm() < r.log.Term {
-		return own.origin == leaders.origin
+		return own.sharesOrigin(leaders)
 	}
 	if third := r.other(p).holds; third.bound && third.origin == leaders.origin {
 		leaders.founders = leaders.foundersWith(third)
@@ -130,10 +129,17 @@ func (r *Replica) sharesStore(p *peer, m *pb.Message) bool {
 	return false
 }
 
-// mustShareOrigin reports whether a new store needs the origin of an earlier release's empty replica, which takes none from a log.
-func (r *Replica) mustShareOrigin(p *peer) bool {
-	return p.holds.unsettled && p.holds.origin != r.log.Origin && r.log.last() == 0 && !r.holding().bound && r.other(p).holds.end.Index == 0
+// keepsOtherOrigin reports whether a peer is an earlier release's empty replica, which would take this one's only from a snapshot.
+func (r *Replica) keepsOtherOrigin(p *peer) bool {
+	return p.holds.unsettled && p.holds.origin != r.log.Origin
 }
+
+// mustShareOrigin reports whether a new store needs such a peer's origin, since it has no snapshot to send before its first commit.
+func (r *Replica) mustShareOrigin(p *peer) bool {
+	return r.keepsOtherOrigin(p) && r.isEmpty() && r.other(p).holds.end.Index == 0
+}
+
+func (r *Replica) isEmpty() bool { return r.log.last() == 0 && !r.holding().bound }
 
 func (r *Replica) take(h holding) {
 	r.log.Origin, r.log.Founders = h.origin, h.founders

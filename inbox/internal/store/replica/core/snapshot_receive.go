@@ -30,7 +30,7 @@ type incoming struct {
 
 func (r *Replica) receivePiece(p *peer, head piece, encoded []byte) {
 	r.Flush()
-	if r.view.Leader != p.id || r.view.Term != head.Term || r.log.Origin != head.Origin {
+	if r.view.Leader != p.id || r.view.Term != head.Term || !r.holding().sharesOrigin(holding{origin: head.Origin, founders: head.Founders}) {
 		return
 	}
 	if head.Number == 0 && head.Copy > p.lastCopy && r.jobs < maxJobs {

@@ -68,7 +68,7 @@ func (r *Replica) phase() Phase {
 func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
 	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), r.lacksStore() && r.recovered() && r.view.Leader == 0
-	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.log.last() == 0 && !r.holding().bound
+	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.isEmpty()
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
 		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}
