@@ -2,12 +2,18 @@ package inbox
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/config"
 )
 
@@ -18,13 +24,35 @@ const (
 	grownCopy = storeDir + "/grown"
 )
 
-// noteGrowing cuts off the machines of any earlier growing, which have the old peers' key and an old store.
-func (c Config) noteGrowing() error {
-	word := rand.Text()
-	if err := c.keepLine(grownCopy, word); err != nil {
-		return err
+// grownOrigin is that of a shard which has grown under a word.
+func grownOrigin(word string, shard int) uint64 {
+	digest := sha256.Sum256([]byte(word))
+	return binary.BigEndian.Uint64(digest[:]) + uint64(shard)
+}
+
+// beginGrowing returns a new word, or that of a try which was interrupted.
+func (c Config) beginGrowing() (string, error) {
+	word, err := c.readWord(grownCopy)
+	if err != nil || word != "" && exists(c.shardDir(0), embedded.ReplicaFolder) {
+		return word, err
 	}
+	word = rand.Text()
+	return word, c.keepLine(grownCopy, word)
+}
+
+// noteGrowing cuts off the machines of any earlier growing, which have the old peers' key and an old store.
+func (c Config) noteGrowing(word string) error {
 	return errors.Join(c.keepLine(grownFile, word), os.RemoveAll(filepath.Join(c.Dir, peersKeyFile)))
+}
+
+// holdsGrown reports whether the replicas themselves show that they have grown under a word.
+func (c Config) holdsGrown(word string) bool {
+	for shard := range c.Shards {
+		if origin, err := replica.ReadOrigin(vfs.Default, c.shardDir(shard)); err == nil && origin == grownOrigin(word, shard) {
+			return true
+		}
+	}
+	return false
 }
 
 // readWord returns "" for a file that is missing.
@@ -42,6 +70,8 @@ func (c Config) setOutgrownAside() error {
 	kept, unread := c.readWord(grownCopy)
 	if err := errors.Join(err, unread); err != nil || word == "" || word == kept {
 		return err
+	} else if c.holdsGrown(word) {
+		return c.keepLine(grownCopy, word)
 	}
 	empty, err := c.draftStore()
 	if err != nil {
@@ -50,7 +80,7 @@ func (c Config) setOutgrownAside() error {
 	defer empty.discard()
 	if _, err := empty.setOldAside(); err != nil {
 		return err
-	} else if err := errors.Join(os.RemoveAll(filepath.Join(c.Dir, peerFile)), os.RemoveAll(filepath.Join(c.Dir, storeDir, emptySign))); err != nil {
+	} else if err := errors.Join(os.RemoveAll(filepath.Join(c.Dir, peerFile)), os.RemoveAll(filepath.Join(c.Dir, storeDir, emptySign)), os.RemoveAll(filepath.Join(c.Dir, storeDir, firstSign))); err != nil {
 		return err
 	}
 	return c.keepLine(grownCopy, word)

@@ -55,9 +55,8 @@ type Inbox struct {
 	stop     context.CancelCauseFunc
 	close    func() error
 
-	entitled     context.Context // ends, with the cause, if another process turns out to hold this one's place
-	growthNotice []byte
-	onGrowth     func()
+	entitled context.Context // ends, with the cause, if another process turns out to hold this one's place
+	growth   growthWatch
 
 	// working counts everything that may touch the store.
 	working   sync.WaitGroup
@@ -82,7 +81,7 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 		return nil, err
 	}
 	in, err := c.open(ctx)
-	if err == nil {
+	if err == nil && c.isAlone() {
 		c.noteUse()
 	}
 	return in, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -44,12 +43,16 @@ func Grow(ctx context.Context, dir string, peers []string) error {
 	} else if err := lone.upgradeStore(ctx); err != nil {
 		return err
 	}
+	word, err := grown.beginGrowing()
+	if err != nil {
+		return err
+	}
 	for shard := range grown.Shards {
-		if err := replica.Convert(vfs.Default, grown.shardDir(shard), rand.Uint64(), grown.Logger); err != nil && !errors.Is(err, replica.ErrConverted) {
+		if err := replica.Convert(vfs.Default, grown.shardDir(shard), grownOrigin(word, shard), grown.Logger); err != nil && !errors.Is(err, replica.ErrConverted) {
 			return err
 		}
 	}
-	if err := grown.noteGrowing(); err != nil {
+	if err := grown.noteGrowing(word); err != nil {
 		return err
 	}
 	lines, err := grown.foundPeers()

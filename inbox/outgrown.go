@@ -3,6 +3,7 @@ package inbox
 import (
 	"context"
 	"crypto/subtle"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -12,20 +13,23 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/pause"
-	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/message"
 )
 
 // A machine that restores a lost folder from a backup of a lone inbox cannot know whether that has grown since.
-// So a grown inbox tells each peer that it misses, at the port for sources, and such a lone inbox then stops.
+// So every peer tells each machine to which it has no link, at the port for sources, and such a lone inbox then stops.
 
 const (
-	// presumedFile is in a folder whose lone settings came from a backup. Its word is outgrownWord once a peer has spoken.
-	presumedFile = "settings.restored"
-	outgrownWord = "outgrown"
+	// presumedFile is in a folder whose lone settings came from a backup. Its word is outgrownWord once a peer has spoken,
+	// and unopposedWord once the inbox has waited for that in vain.
+	presumedFile  = "settings.restored"
+	outgrownWord  = "outgrown"
+	unopposedWord = "unopposed"
 
-	tellEvery, tellWithin = time.Second, 5 * time.Second
+	tellEvery, dialWithin, tellWithin = time.Second, time.Second, 5 * time.Second
+	// listenFor is how long such an inbox keeps its first sources waiting, so that a peer which runs is heard before them.
+	listenFor = tellEvery + dialWithin + time.Second
 )
 
 var errOutgrown = fmt.Errorf("this inbox has grown since the backup that its settings came from, and a peer is running: copy that one's folder here, "+
@@ -50,49 +54,77 @@ func (c Config) checkPresumption() error {
 
 // watchGrowth starts whichever side applies to this machine.
 func (in *Inbox) watchGrowth(c Config) {
-	in.entitled, in.growthNotice, in.onGrowth = context.Background(), c.growthNotice(), func() {}
+	in.entitled, in.growth = context.Background(), growthWatch{notice: c.growthNotice(), heard: func() {}}
 	if in.replicas != nil {
 		in.entitled = in.replicas.Linked()
 		for place := range c.Peers {
-			if len(c.Peers) == 3 && exists(c.Dir, grownCopy) && c.addressOfPeer(place) != c.addressOfPeer(in.replicas.Self()) {
+			if c.addressOfPeer(place) != c.addressOfPeer(in.replicas.Self()) {
 				in.working.Go(func() { in.tellWhileMissed(c, place) })
 			}
 		}
-	} else if exists(c.Dir, presumedFile) {
+	} else if word, _ := c.readWord(presumedFile); word != "" { // checkPresumption has read it
 		entitled, end := context.WithCancelCause(context.Background())
-		in.entitled, in.onGrowth = entitled, sync.OnceFunc(func() { end(errors.Join(errOutgrown, c.keepLine(presumedFile, outgrownWord))) })
+		var writing sync.Mutex
+		in.entitled, in.growth.heard = entitled, sync.OnceFunc(func() {
+			writing.Lock()
+			defer writing.Unlock()
+			end(errors.Join(errOutgrown, c.keepLine(presumedFile, outgrownWord)))
+		})
+		if word == unopposedWord {
+			return
+		}
+		in.growth.listening.Add(1)
+		in.working.Go(func() {
+			defer in.growth.listening.Done()
+			waited := pause.For(in.ctx, listenFor)
+			writing.Lock()
+			defer writing.Unlock()
+			if waited && entitled.Err() == nil {
+				_ = c.keepLine(presumedFile, unopposedWord) // or else it waits again at its next start
+			}
+		})
 	}
 }
 
-// hearsOfGrowth reports whether a connection's first record is the notice, and acts on it.
+type growthWatch struct {
+	notice    []byte
+	heard     func()
+	listening sync.WaitGroup
+}
+
+// hearsOfGrowth takes a connection's first record, and reports whether that or another's was the notice.
 func (in *Inbox) hearsOfGrowth(record []byte) bool {
-	heard := subtle.ConstantTimeCompare(record, in.growthNotice) == 1
-	if heard {
-		in.onGrowth()
+	if subtle.ConstantTimeCompare(record, in.growth.notice) == 1 {
+		in.growth.heard()
+		return true
 	}
-	return heard
+	in.growth.listening.Wait()
+	return in.entitled.Err() != nil
 }
 
 func (in *Inbox) tellWhileMissed(c Config, place int) {
 	for again := true; again; again = pause.For(in.ctx, tellEvery) {
-		for _, replica := range in.replicas.Group(0).Status().Replicas {
-			if replica.Machine == place && replica.Phase == core.Unreachable {
-				in.tellOfGrowth(c.addressOfPeer(place))
-			}
+		if !in.replicas.Reaches(place) {
+			in.tellOfGrowth(c, c.addressOfPeer(place))
 		}
 	}
 }
 
-// tellOfGrowth ignores failures, since a peer that is missed is usually just down.
-func (in *Inbox) tellOfGrowth(address string) {
+// tellOfGrowth tells only a holder of this inbox's key, or of an earlier one. It ignores failures, since a peer that is missed is usually just down.
+func (in *Inbox) tellOfGrowth(c Config, address string) {
 	ctx, cancel := context.WithTimeout(in.ctx, tellWithin)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := (&net.Dialer{Timeout: dialWithin}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return
 	}
 	defer raw.Close()
-	if conn, err := message.Handshake(ctx, raw, in.key); err == nil {
-		_, _ = conn.Write(in.growthNotice)
+	conn := tls.Client(raw, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}) // the key is checked below
+	if conn.HandshakeContext(ctx) != nil {
+		return
+	}
+	succession, _ := c.succession(in.key) // the start has read it
+	if key := message.KeyOf(conn.ConnectionState().PeerCertificates[0]); key == in.key || message.Succeeds(succession, key, in.key) {
+		_, _ = conn.Write(in.growth.notice)
 	}
 }

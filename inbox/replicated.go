@@ -133,21 +133,6 @@ func (c Config) keepPeer(place int) error {
 	return c.keepLine(peerFile, fmt.Sprintf(peerFileText, place+1, len(c.Peers), c.Shards))
 }
 
-// settleAs notes which peer this is. Only at its first start, with no sign of any store, does it let its shards begin empty.
-func (c Config) settleAs(place int) error {
-	parts, err := partsOfStore(filepath.Join(c.Dir, storeDir))
-	first := len(parts) == 0 && !exists(c.Dir, peerFile) && !exists(c.Dir, grownFile)
-	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
-		if err == nil && first && slices.Contains(places[:], place) {
-			err = config.WriteAtomic(filepath.Join(c.shardDir(shard), emptySign), nil, 0o600)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return c.keepPeer(place)
-}
-
 // listenAsPeer finds out which peer this process is: the first at whose address it can listen.
 func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ error) {
 	places, err := c.possiblePeers()
@@ -181,6 +166,8 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	key, err := c.peersKey()
 	if err != nil {
 		return none, fmt.Errorf("copy %s from another of the inbox's machines: %w", peersKeyFile, err)
+	} else if err := c.forgetRemovedStore(); err != nil {
+		return none, err
 	} else if err := c.setOutgrownAside(); err != nil {
 		return none, err
 	} else if err := c.prepareStoreDir(); err != nil {
@@ -210,9 +197,8 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}
 	own.Name, own.NameKey = store.Name, store.NameKey()
-	own.Begun, own.Restore, own.SharedKey = map[int]bool{}, restore, c.peersKey
+	own.Pasts, own.Begun, own.Restore, own.SharedKey = c.pasts(), c.noteBegun, restore, c.peersKey
 	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
-		own.Begun[shard] = !c.mayBeginEmpty(shard)
 		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})
 	}
 	c.Logger.Info("this machine is one of the inbox's peers", "peer", self+1, "of", len(c.Peers))

@@ -21,7 +21,7 @@ import (
 
 const (
 	emptySign = replica.EmptySign
-	// usedFile is in the folder of a lone inbox that has run, so that it outlasts the loss of the whole store.
+	// usedFile is in the folder of an inbox whose own store has served, so that it outlasts the loss of the whole store.
 	usedFile = "store.used"
 )
 
@@ -102,7 +102,7 @@ func (c Config) openShard(shard int) (kv.DB, error) {
 }
 
 func (c Config) noteUse() {
-	if !c.isAlone() || exists(c.Dir, usedFile) {
+	if exists(c.Dir, usedFile) {
 		return
 	} else if err := config.WriteAtomic(filepath.Join(c.Dir, usedFile), nil, 0o600); err != nil {
 		c.Logger.Warn("could not write to the inbox's folder, so a later start would not refuse to go on without the store", "error", err)

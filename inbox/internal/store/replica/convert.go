@@ -58,6 +58,12 @@ func convert(files vfs.FS, dir string, origin uint64, logger *slog.Logger) error
 	return errors.Join(log.Replace(raftlog.Record{Head: head}), log.Close())
 }
 
+// ReadOrigin returns that of the replica in dir.
+func ReadOrigin(files vfs.FS, dir string) (uint64, error) {
+	saved, err := raftlog.Read(files, files.PathJoin(dir, embedded.ReplicaFolder))
+	return saved.Origin, err
+}
+
 // checkLone fails unless dir holds a store that opens.
 func checkLone(files vfs.FS, dir string, logger *slog.Logger) error {
 	if err := holdsStore(files, dir); err != nil {

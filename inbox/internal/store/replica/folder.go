@@ -49,7 +49,7 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 
 // openFolder also returns what the core needs of it.
 func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, core.Config, error) {
-	outer, found := c.Groups[group].Dir, core.Config{ID: id, Limits: c.limits, Reserve: c.Reserve, Begun: c.Begun[group]}
+	outer, found := c.Groups[group].Dir, core.Config{ID: id, Limits: c.limits, Reserve: c.Reserve, Past: c.Pasts[group]}
 	lock, err := lockFolder(c.Files, outer)
 	if err != nil {
 		return nil, found, err
@@ -96,14 +96,6 @@ func (f *folder) readLog(outer string) (none raftlog.Record, _ error) {
 		return none, err
 	}
 	return saved, f.log.Replace(saved)
-}
-
-// removeEmptySign is for a group that has begun. With one shard, the sign would outlast the loss of the replica's folder.
-func (f *folder) removeEmptySign() {
-	outer := f.files.PathDir(f.dir)
-	if f.files.Remove(f.files.PathJoin(outer, EmptySign)) == nil { // there is seldom one
-		_ = raftlog.SyncFolder(f.files, outer) // or else it goes at the next start
-	}
 }
 
 // makeFolder also syncs its name and all those above it, any of which may be new.

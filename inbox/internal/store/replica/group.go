@@ -53,6 +53,7 @@ type Group struct {
 	replica *core.Replica
 	folder  *folder // nil while it cannot be opened again
 	working int     // jobs whose end it has not seen
+	begun   sync.Once
 	triedAt time.Time
 	failure error // of the last try to start again
 	leaving bool  // and left is still open
@@ -269,8 +270,8 @@ func (w world) SavePasses(passes [2]core.Passes) error {
 }
 
 func (w world) Show(next core.View) {
-	if next.Leader != 0 {
-		w.opened.removeEmptySign()
+	if begun := w.host.config.Begun; next.Leader != 0 && begun != nil {
+		w.begun.Do(func() { begun(w.number) })
 	}
 	last := w.view.Swap(&view{next, make(chan struct{})})
 	close(last.changed)

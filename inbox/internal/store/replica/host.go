@@ -77,8 +77,9 @@ type Config struct {
 	// TokenDir lets a process that restarts carry on while a peer is down, unless its machine has rebooted. It must
 	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.
 	TokenDir string
-	// Begun has the groups that are known to have had a store. This machine begins no empty one for them.
-	Begun   map[int]bool
+	Pasts    map[int]core.Past // by group
+	// Begun, if set, is told of each group that has a leader, before this machine confirms anything of it.
+	Begun   func(group int)
 	Restore *Restore // or nil
 	// Name gives the number by which a store's row at NameKey tells it from every other, or 0. It may be nil.
 	Name    func(row []byte) uint64
@@ -243,6 +244,9 @@ func (h *Host) Send(to int, channel mesh.Channel, frame []byte) { h.mesh.Send(to
 
 // Linked returns a context that ends, with the cause, if this machine finds that its place is another process's.
 func (h *Host) Linked() context.Context { return h.linked }
+
+// Reaches reports whether this machine has a link to another.
+func (h *Host) Reaches(machine int) bool { return h.mesh.Trouble(machine) == nil }
 
 // Self returns this machine's place in the list.
 func (h *Host) Self() int { return h.config.Self }

@@ -31,7 +31,7 @@ type postscript struct {
 
 // beginning follows a postscript, unless that is an earlier release's.
 type beginning struct {
-	KnowsNames bool
+	KnowsNames, LacksStore bool
 }
 
 // report is what a replica says of itself several times a second. No vote or commit rests on it.
@@ -110,7 +110,7 @@ func (r *Replica) tickLink(p *peer) {
 func (r *Replica) greet(p *peer, link linkID) {
 	mine := greeting{Term: r.log.Term, End: r.log.end(), Origin: r.log.Origin, Founders: r.log.Founders}
 	more := postscript{TakesPasses: true, Bound: r.holding().bound, Echo: p.passes.Held, Recovered: r.recovered()}
-	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine, postscript: more, beginning: beginning{KnowsNames: true}}.encode())
+	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine, postscript: more, beginning: beginning{KnowsNames: true, LacksStore: r.lacksStore()}}.encode())
 }
 
 func (r *Replica) send(p *peer, class Class, f frame) {

@@ -26,12 +26,12 @@ const filled = 2
 
 // holding says which store a replica has.
 type holding struct {
-	origin           uint64
-	founders         [3]uint64
-	end              raftlog.Position
-	bound, recovered bool
-	unsettled        bool // an earlier release's empty replica takes an origin without greeting anew
-	knowsNames       bool
+	origin                 uint64
+	founders               [3]uint64
+	end                    raftlog.Position
+	bound, recovered       bool
+	unsettled              bool // an earlier release's empty replica takes an origin without greeting anew
+	knowsNames, lacksStore bool
 }
 
 func (r *Replica) holding() holding {
@@ -40,7 +40,7 @@ func (r *Replica) holding() holding {
 
 func (f frame) holding() holding {
 	g, more := f.greeting, f.postscript
-	return holding{g.Origin, g.Founders, g.End, more.Bound, more.Recovered, !more.TakesPasses && !more.Bound, f.beginning.KnowsNames}
+	return holding{g.Origin, g.Founders, g.End, more.Bound, more.Recovered, !more.TakesPasses && !more.Bound, f.beginning.KnowsNames, f.beginning.LacksStore}
 }
 
 // foundersWith fills the gaps in what one replica knows from what another does.

@@ -69,7 +69,7 @@ func TestAStoreBeginsWithTheOriginOfAnEarlierReleasesEmptyReplica(t *testing.T) 
 	for _, m := range s.machines[:2] {
 		m.replica.readGreeting(m.replica.peer(3), frame{kind: kindGreeting, greeting: greeting{Origin: 5}})
 	}
-	s.machines[2].replica.begun = true // so that another leads
+	s.machines[2].replica.leaving = true // so that another leads
 	if s.settle(); s.failure != nil || s.machines[0].replica.log.Origin != 5 {
 		t.Errorf("it has another origin, or failed: %v", s.failure)
 	}

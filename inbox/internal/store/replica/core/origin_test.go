@@ -113,7 +113,7 @@ func TestEmptyReplicasOfAGroupThatHasBegunBeginNoOtherStore(t *testing.T) {
 	t.Parallel()
 	s := newSim(1, false, whole)
 	for _, m := range s.machines {
-		m.replica.begun = true
+		m.replica.past = HadStore
 	}
 	if s.commits(20*time.Second) || slices.ContainsFunc(s.machines[:], func(m *machine) bool { return !m.replica.Status().Lost }) {
 		t.Error("they serve, or the status hides why not")

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package inbox
 
 import (
@@ -15,7 +13,8 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-func TestKnownBugNoneOfFivePeersStopsALoneInbox(t *testing.T) {
+func TestOneOfFivePeersWithALaterKeyStopsALoneInbox(t *testing.T) {
+	t.Parallel()
 	m := newMovingInbox(t, InitOptions{Listen: testkit.ServerAddress()})
 	backup, peers, lost := m.backUpAndStop(), peerAddresses(5), t.TempDir()
 	host, _, _ := net.SplitHostPort(peers[1])
@@ -25,15 +24,26 @@ func TestKnownBugNoneOfFivePeersStopsALoneInbox(t *testing.T) {
 	check(os.WriteFile(file, []byte(strings.Replace(string(must(os.ReadFile(file))), line(3), line(5), 1)), 0o600))
 	check(os.RemoveAll(filepath.Join(m.config.Dir, storeDir)))
 	check(errors.Join(restoreIn(t, lost, "", backup), restoreIn(t, m.config.Dir, "", backup)))
+	must(RotateKey(m.config.Dir))
 	lone, ended := must(Open(m.ctx, settingsIn(lost))), make(chan error, 1)
 	defer lone.Close()
 	listener := must(net.Listen("tcp", settingsIn(m.config.Dir).addressOfPeer(1)))
 	go func() { ended <- lone.Serve(listener) }()
 	m.startAll()
-	select {
-	case err := <-ended:
-		m.wantError(err, errOutgrown)
-	case <-time.After(tellEvery + tellWithin):
-		t.Error("the lone inbox goes on beside a running peer")
+	m.eventually("the lone inbox to stop", func() bool { return len(ended) > 0 })
+	m.wantError(<-ended, errOutgrown)
+}
+
+func TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource(t *testing.T) {
+	t.Parallel()
+	m, lost := newMovingInbox(t, InitOptions{}), t.TempDir()
+	check(restoreIn(t, lost, "", m.backUpAndStop()))
+	began := time.Now()
+	lone := must(Open(m.ctx, settingsIn(lost)))
+	defer lone.Close()
+	if lone.hearsOfGrowth([]byte("a hello")) || time.Since(began) < listenFor {
+		t.Error("a source was turned away, or let in at once")
+	} else if word := must(settingsIn(lost).readWord(presumedFile)); word != unopposedWord {
+		t.Errorf("it would wait again, since its word is %q", word)
 	}
 }
