@@ -7,12 +7,12 @@ Status: partly fixed
 **Cause.** A lost folder gets the backup's settings, and those name no peers.
 
 **Fixed so far.** `restore` refuses such settings on a machine with any sign of peers. Elsewhere it says that they are a lone inbox's. `grow` and the manual ask for a new backup, and the manual has a lost folder copied from another machine first.
-A grown peer that misses another connects to its port for sources, checks the inbox's key, and sends 32 bytes that are derived from the store's key in place of a hello. A lone inbox whose settings came from a backup then stops, and does not start again.
+A peer that has no link to another connects to its port for sources, checks that it has the inbox's key or an earlier one, and sends 32 bytes that are derived from the store's key in place of a hello. A lone inbox whose settings came from a backup then stops, and does not start again.
+At its first start it keeps sources waiting for 3 s, so that a peer which runs is heard before any receipt. At first only a grown inbox of three told, and only under the same key, as the tester of that fix, a model, found on five machines.
 Any other ignores that, or a retired machine could stop an inbox that has gone back to one. Refusing every restore away from the inbox's address would have stopped sound ones behind NAT.
 
-**What is left.** An empty machine with that backup has just what it would have if the inbox had never grown, and then it must serve. So it does until a peer reaches it, which none does if the key has been rotated since the backup, or if the earlier release grew the inbox.
-Nor does any if the inbox now has more than three machines, as the tester of this fix, a model, found on five. `watchGrowth` tells only with three peers, and looks only at the first shard. Going by the mesh's `Trouble` in its place is untried.
+**What is left.** An empty machine with that backup has just what it would have if the inbox had never grown, and then it must serve. So it does while no peer runs and reaches it. Nothing that the machine has or hears tells the two cases apart, so we see no fix.
 
-**Test.** `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`. `TestKnownBugEarlyBackupSplitsTheInbox` and `TestKnownBugNoneOfFivePeersStopsALoneInbox` show what is left.
+**Test.** `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`, `TestOneOfFivePeersWithALaterKeyStopsALoneInbox`, `TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
 
-**Cost.** A grown peer tries one connection a second to each peer that it misses.
+**Cost.** A peer tries one connection a second to each peer that it misses. A lone inbox whose whole folder was restored answers its first sources 3 s later.

@@ -10,8 +10,10 @@ Status: partly fixed
 
 A folder that has `database.count` begins no store in an empty PostgreSQL database, at a start or later. Earlier releases wrote that file too. A first such refusal was taken back because the fault runs empty a database, and those now delete the file.
 
-**What stays.** Peers that never grew begin anew once all have lost their stores.
+Peers leave `store.used` too, once their shards have had leaders. A shard begins empty only if all three of its machines are at their first start, which one is not if it has that file beside an empty `store/`. So disks that were lost or did not mount begin nothing, even if only one machine remembers.
 
-**Test.** `TestFolder` and `TestAnInboxWhoseOnlyDatabaseIsEmptiedWaitsForARestore`. `TestKnownBugLostStoresBeginAnew` shows what stays.
+**What stays.** Peers that never grew begin anew if the folder `store/` itself is gone from all three machines of a shard. That is how released versions begin again after a trial, and refusing it would end that way. To refuse it, take out `forgetRemovedStore`.
 
-**Cost.** To begin a lone store anew takes one more step.
+**Test.** `TestFolder`, `TestReplicasDoNotBeginAnewOnDisksThatAreEmpty`, `TestOneMachineThatKnowsOfAStoreKeepsTheOthersFromBeginningAnew` and `TestAnInboxWhoseOnlyDatabaseIsEmptiedWaitsForARestore`. `TestKnownBugLostStoresBeginAnew` shows what stays.
+
+**Cost.** To begin a lone store anew, or one whose folder stays, takes one more step.
