@@ -75,6 +75,9 @@ func (s source) settleLoss(ctx context.Context) error {
 		return err
 	}
 	err = l.store(func(c *conversation.Conversation, began, reached message.State) error {
+		if conversation.AsksForMore(c.Explain(*told, reached), loss) {
+			return nil // so it is told again
+		}
 		return c.PassLoss(loss, began, reached)
 	})
 	return errors.Join(context.Cause(ctx), err)

@@ -183,3 +183,12 @@ func (c *Conversation) PassLoss(loss *Loss, began, reached message.State) error 
 	}
 	return nil
 }
+
+// AsksForMore reports whether a later account of a loss has the source send more again than the one that was told.
+// It does if a letter that was to bring its own lost parts has ended since.
+func AsksForMore(later, told *Loss) bool {
+	added := func(now, before Gone) []Run {
+		return Gone{Runs: now.ToSendAgain(), Queued: before.ToSendAgain()}.ToSendAgain()
+	}
+	return added(later.GoneMessages, told.GoneMessages) != nil || added(later.GoneFiles, told.GoneFiles) != nil
+}
