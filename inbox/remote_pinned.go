@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -150,7 +151,7 @@ func dialPinned(ctx context.Context, place string, key keys.ID) (*tls.Conn, erro
 }
 
 // ReporterAddress returns the KEY@HOST:PORT of the reporters' port. If that listens on every interface, HOST is that of Address.
-// If HOST is one of Peers, the same port of each other follows.
+// The same port of each of Peers follows, except for private addresses behind a public HOST that is no peer.
 func (c Config) ReporterAddress() (string, error) {
 	host, port, err := net.SplitHostPort(c.Reporters)
 	if err != nil {
@@ -161,16 +162,21 @@ func (c Config) ReporterAddress() (string, error) {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host, _, _ = net.SplitHostPort(address.HostPort)
 	}
-	places, public := []string{net.JoinHostPort(host, port)}, false
+	places, isPeer := []string{net.JoinHostPort(host, port)}, false
 	for peer := range c.Peers {
 		peersHost, _, _ := net.SplitHostPort(c.addressOfPeer(peer))
 		if place := net.JoinHostPort(peersHost, port); !slices.Contains(places, place) {
 			places = append(places, place)
 		}
-		public = public || strings.EqualFold(peersHost, host)
+		isPeer = isPeer || strings.EqualFold(peersHost, host)
 	}
-	if !public { // the peers are on a network of their own
-		places = places[:1]
+	if !isPeer && !isPrivatePlace(places[0]) {
+		places = slices.DeleteFunc(places, isPrivatePlace)
 	}
 	return pinnedAddress(address.Key, places), err
+}
+
+func isPrivatePlace(place string) bool {
+	parsed, _ := netip.ParseAddrPort(place) // a name may be public
+	return parsed.Addr().IsPrivate()
 }

@@ -53,9 +53,13 @@ func TestAReporterPassesADeadMachineAndLeavesARetiredKey(t *testing.T) {
 
 func TestATokenNamesEveryPeerThatReportersCanReach(t *testing.T) {
 	t.Parallel()
-	for address, want := range map[string]string{"b.test:7400": "@b.test:7403,a.test:7403,c.test:7403", "public.test:7400": "@public.test:7403"} {
+	for address, want := range map[string]string{
+		"b.test:7400":      "@b.test:7403,a.test:7403,10.0.0.3:7403",
+		"former.test:7400": "@former.test:7403,a.test:7403,b.test:7403",
+		"10.0.0.9:7400":    "@10.0.0.9:7403,a.test:7403,b.test:7403,10.0.0.3:7403",
+	} {
 		dir := t.TempDir()
-		must(Init(dir, InitOptions{Address: address, Reporters: ":7403", Peers: []string{"a.test", "b.test:9", "c.test"}}))
+		must(Init(dir, InitOptions{Address: address, Reporters: ":7403", Peers: []string{"a.test", "b.test:9", "10.0.0.3"}}))
 		if got := must(settingsIn(dir).ReporterAddress()); !strings.HasSuffix(got, want) {
 			t.Errorf("got %s, want %s", got, want)
 		}
