@@ -29,3 +29,15 @@ func TestABackupHasAllButADamagedTextAndNamesThat(t *testing.T) {
 	r.fails(`Send again message 2\.`, "replies")
 	r.fails(`one.*afterwards.*before the store was backed up; message \S+ cannot be read`, "inbox", "read", r.stream)
 }
+
+func TestDamageHidesNoSoundReply(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	r.run("Saved", "send", strings.Repeat("spoilt ", 12_000))
+	r.run("is saved", "inbox", "reply", r.stream, strings.Repeat("rotten", 12_000))
+	r.run("is saved", "inbox", "reply", r.stream, "a sound reply")
+	r.damage("spoilt")
+	r.fails(`a sound reply.*message \S+ cannot be read`, "inbox", "read", r.stream)
+	r.damage("rotten")
+	r.fails(`a sound reply.*message \S+ cannot be read.*reply \S+ to stream \S+ cannot be read`, "inbox", "read", r.stream)
+}

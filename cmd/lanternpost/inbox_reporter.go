@@ -158,10 +158,11 @@ func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error 
 
 // printStream shows the messages and the replies in the order in which they came.
 func printStream(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, printReply func(inbox.Reply) error, printMessage func(inbox.Message) error) error {
-	replies, unlisted := reporter.Replies(ctx, remote, id) // a damaged reply must not hide the messages
+	replies, unlisted := reporter.Replies(ctx, remote, id) // damage must hide nothing else
 	for m, err := range reporter.Messages(ctx, remote, id) {
 		if err != nil {
-			return err
+			unlisted = errors.Join(err, unlisted)
+			break
 		}
 		for ; len(replies) > 0 && replies[0].After < m.Ref.Place(); replies = replies[1:] {
 			if err := printReply(replies[0]); err != nil {

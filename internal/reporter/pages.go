@@ -28,11 +28,11 @@ func Streams(ctx context.Context, remote *inbox.Remote) (streams []inbox.Stream,
 	}
 }
 
-var damagedMessage = regexp.MustCompile(`message (\S+) cannot be read`)
+var damagedText = regexp.MustCompile(`(?:message|reply) (\S+) (?:to stream \S+ )?cannot be read`)
 
-// damagedIn returns the message that the error of a page names.
+// damagedIn returns the message or the reply that the error of a page names.
 func damagedIn(failure error) (_ inbox.Ref, named bool) {
-	found := damagedMessage.FindStringSubmatch(fmt.Sprint(failure))
+	found := damagedText.FindStringSubmatch(fmt.Sprint(failure))
 	if found == nil {
 		return inbox.Ref{}, false
 	}
@@ -65,14 +65,18 @@ func Messages(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) iter
 	}
 }
 
-// Replies returns those of a stream's that are not deleted. After an error, it returns those before it.
-func Replies(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) (replies []inbox.Reply, _ error) {
-	for after := uint64(0); ; after = replies[len(replies)-1].Number {
+// Replies returns those of a stream's that are not deleted. It goes on past a damaged text, and names that in its error.
+// After any other error, it returns those before it.
+func Replies(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) (replies []inbox.Reply, damage error) {
+	for after := uint64(0); ; {
 		page, err := remote.Replies(ctx, id, after, 0)
-		if len(page) == 0 {
-			return slices.DeleteFunc(replies, func(r inbox.Reply) bool { return r.Withdrawn }), err
+		if ref, named := damagedIn(err); named && ref.Number > after {
+			after, damage = ref.Number, errors.Join(damage, err)
+		} else if len(page) == 0 {
+			return slices.DeleteFunc(replies, func(r inbox.Reply) bool { return r.Withdrawn }), errors.Join(damage, err)
+		} else {
+			replies, after = append(replies, page...), page[len(page)-1].Number
 		}
-		replies = append(replies, page...)
 	}
 }
 
