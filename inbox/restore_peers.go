@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"lanternpost/inbox/internal/store/replica"
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/keys"
 )
 
 // restoredFile has the origin of restored replicas, and after that their roll once the restore has reached every shard.
@@ -32,4 +34,20 @@ func (c Config) lastRestore() (*replica.Restore, error) {
 		return c.keepLine(restoredFile, fmt.Sprint(last.Origin, " ", strings.Trim(fmt.Sprint(roll), "[]")))
 	}
 	return &last, nil
+}
+
+// agreeOnPeersKey makes one for a lone inbox's backup, which has none. Every machine that restores that backup makes the same.
+func (d *storeDraft) agreeOnPeersKey(digest []byte) error {
+	if exists(d.Dir, peersKeyFile) || !d.hasIdentity() {
+		return nil
+	}
+	identity, _, err := d.identity()
+	if err != nil {
+		return err
+	}
+	key, err := d.storeKey(identity)
+	if err != nil {
+		return err
+	}
+	return keys.FromSeed(crypt.Secret(key).Derive(fmt.Sprintf("lanternpost peers key 1 %x", digest))).Save(filepath.Join(d.Dir, peersKeyFile))
 }

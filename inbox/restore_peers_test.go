@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"testing"
 
@@ -50,5 +51,18 @@ func TestOneMachineThatIsRestoredAgainAndPartlyRefilledStopsNothing(t *testing.T
 	m.startAll()
 	m.awaitProblem("holds another store")
 	m.eventually("the refill", func() bool { return again.replicas.Group(1).Status().Replicas[1].Phase == core.Current })
+	m.answerRound()
+}
+
+func TestALoneInboxsBackupRestoresOntoPeers(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Shards: 2})
+	m.sendRound()
+	backup := m.backUpAndStop()
+	check(m.config.replaceSettings(fmt.Appendf(nil, "peers = %s", quote(peerAddresses(3))), "peers"))
+	m.config = settingsIn(m.config.Dir)
+	m.addMachines()
+	m.restoreOn(backup, m.machines...)
+	m.runAll()
 	m.answerRound()
 }
