@@ -109,6 +109,8 @@ func (g *Group) Status() Status {
 			note(remedy, "the replica on %s cannot tell whether its disk is old until it hears from %s: %v", own, address, cause)
 		case m.Phase == core.Unreachable:
 			s.Problems = append(s.Problems, g.host.silence(machine))
+		case m.Replaced:
+			note("stop the machine that was replaced, and give every machine the same peers", "the replica on %s waits, since it reaches an earlier process as %s than the third does", own, address)
 		case m.Phase == core.Waiting && core.ID(i+1) != g.id:
 			note("see the status on that machine", "the replica on %s has started, and has not heard from both others", address)
 		case m.Phase == core.Damaged:

@@ -36,10 +36,11 @@ type frame struct {
 
 	greeting   greeting
 	postscript postscript
-	beginning  beginning
+	sequel     sequel
 	report     report
 	timing     timing
 	exchange   exchange
+	gaveThird  uint64 // with a report, the last pass for the third replica
 	message    *pb.Message
 	piece      piece
 	writes     []byte // the piece's
@@ -100,10 +101,11 @@ func (f frame) encode() []byte {
 	switch f.kind {
 	case kindGreeting:
 		b, _ = binary.Append(b, binary.BigEndian, &f.postscript)
-		b, _ = binary.Append(b, binary.BigEndian, &f.beginning)
+		b, _ = binary.Append(b, binary.BigEndian, &f.sequel)
 	case kindReport:
 		b, _ = binary.Append(b, binary.BigEndian, &f.timing)
 		b, _ = binary.Append(b, binary.BigEndian, &f.exchange)
+		b = binary.BigEndian.AppendUint64(b, f.gaveThird)
 	}
 	return append(raftlog.AppendEntries(b, m.GetEntries()), f.writes...)
 }
@@ -127,11 +129,13 @@ func parseFrame(b []byte) (f frame, err error) {
 		if size, none := binary.Decode(b[end:], binary.BigEndian, &f.postscript); none != nil {
 			f.postscript.Bound = f.greeting.End.Index > 0
 		} else {
-			_, _ = binary.Decode(b[end+size:], binary.BigEndian, &f.beginning)
+			_, _ = binary.Decode(b[end+size:], binary.BigEndian, &f.sequel)
 		}
 	case kindReport:
 		size, _ := binary.Decode(b[end:], binary.BigEndian, &f.timing) // a peer that sends none is never called slow
-		_, _ = binary.Decode(b[end+size:], binary.BigEndian, &f.exchange)
+		if more, none := binary.Decode(b[end+size:], binary.BigEndian, &f.exchange); none == nil {
+			_, _ = binary.Decode(b[end+size+more:], binary.BigEndian, &f.gaveThird)
+		}
 	}
 	return f, err
 }

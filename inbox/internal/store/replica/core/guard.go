@@ -19,7 +19,7 @@ import (
 //  4. Keep each peer's end as a floor until the log reaches it. Neither ask for nor give a vote below it.
 //  5. Cease to lead on finding that a peer has less than it has acknowledged.
 //  6. Skip rules 2 to 4 if a token shows that the disk has every sync since the machine booted.
-//  7. Begin again at rule 2 on finding that a peer holds another process's pass: see passes.go.
+//  7. Begin again at rule 2 on finding that a peer holds another process's pass, and join no such process: see passes.go.
 
 // lostTicks is how long a replica stays below a floor, with no leader, before it asks for new greetings.
 const lostTicks = 3 * electionTicks
@@ -56,7 +56,7 @@ func (r *Replica) saveToken(token raftlog.Token) {
 // readGreeting is rules 2 to 5, and 7. It refuses the link to a replica of another store.
 func (r *Replica) readGreeting(p *peer, f frame) {
 	g := f.greeting
-	p.holds = f.holding()
+	p.holds, p.heldOfThird = f.holding(), f.sequel.ThirdsPass
 	if p.foreign = r.holding().excludes(p.holds); p.foreign {
 		p.met, p.floor = false, raftlog.Position{}
 		r.joinIfMet()
@@ -97,7 +97,7 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 func (r *Replica) joinIfMet() bool {
 	a, b := r.peers[0], r.peers[1]
 	met := a.met && (b.met || b.foreign) || b.met && a.foreign
-	if !met || r.torn() || r.node != nil || r.halted != nil {
+	if !met || r.torn() || r.replaced(a) || r.replaced(b) || r.node != nil || r.halted != nil {
 		return false
 	} else if r.strays() {
 		r.halt(errStray)

@@ -29,9 +29,10 @@ type postscript struct {
 	Recovered   bool
 }
 
-// beginning follows a postscript, unless that is an earlier release's.
-type beginning struct {
+// sequel follows a postscript, unless that is an earlier release's.
+type sequel struct {
 	KnowsNames, LacksStore bool
+	ThirdsPass             uint64 // the last that the sender holds from the third replica
 }
 
 // report is what a replica says of itself several times a second. No vote or commit rests on it.
@@ -50,6 +51,8 @@ type peer struct {
 	foreign bool    // its last greeting was of another store
 	holds   holding // by its last greeting
 	passes  Passes
+	// By its last greeting it held one pass from the third replica, and by its last report it has given that one another.
+	heldOfThird, gaveThird uint64
 
 	met   bool             // it has greeted this process, and taken its pass
 	floor raftlog.Position // its end, until this log reaches it
@@ -110,7 +113,8 @@ func (r *Replica) tickLink(p *peer) {
 func (r *Replica) greet(p *peer, link linkID) {
 	mine := greeting{Term: r.log.Term, End: r.log.end(), Origin: r.log.Origin, Founders: r.log.Founders}
 	more := postscript{TakesPasses: true, Bound: r.holding().bound, Echo: p.passes.Held, Recovered: r.recovered()}
-	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine, postscript: more, beginning: beginning{KnowsNames: true, LacksStore: r.lacksStore()}}.encode())
+	last := sequel{KnowsNames: true, LacksStore: r.lacksStore(), ThirdsPass: r.other(p).passes.Held}
+	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine, postscript: more, sequel: last}.encode())
 }
 
 func (r *Replica) send(p *peer, class Class, f frame) {
@@ -127,7 +131,7 @@ func (r *Replica) sendReports() {
 }
 
 func (r *Replica) sendReport(p *peer) {
-	r.send(p, Control, frame{kind: kindReport, report: r.report(), timing: r.timingFor(p), exchange: exchange{p.passes.Given, p.passes.Held}})
+	r.send(p, Control, frame{kind: kindReport, report: r.report(), timing: r.timingFor(p), exchange: exchange{p.passes.Given, p.passes.Held}, gaveThird: r.other(p).passes.Given})
 }
 
 func (r *Replica) report() report {
@@ -165,7 +169,7 @@ func (r *Replica) Receive(from ID, encoded []byte) {
 			r.step(f.message)
 		}
 	case kindReport:
-		p.report, p.told, p.toldAt = f.report, f.timing, r.now
+		p.report, p.told, p.toldAt, p.gaveThird = f.report, f.timing, r.now, f.gaveThird
 		r.readExchange(p, f.exchange)
 	case kindPiece:
 		r.receivePiece(p, f.piece, f.writes)

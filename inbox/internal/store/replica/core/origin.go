@@ -40,7 +40,7 @@ func (r *Replica) holding() holding {
 
 func (f frame) holding() holding {
 	g, more := f.greeting, f.postscript
-	return holding{g.Origin, g.Founders, g.End, more.Bound, more.Recovered, !more.TakesPasses && !more.Bound, f.beginning.KnowsNames, f.beginning.LacksStore}
+	return holding{g.Origin, g.Founders, g.End, more.Bound, more.Recovered, !more.TakesPasses && !more.Bound, f.sequel.KnowsNames, f.sequel.LacksStore}
 }
 
 // foundersWith fills the gaps in what one replica knows from what another does.

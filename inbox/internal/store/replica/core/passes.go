@@ -35,6 +35,12 @@ func (p *peer) supplanted(echo uint64) bool {
 	return true
 }
 
+// replaced reports whether a peer takes part although the third holds a later pass than it has given. That is how a replica
+// which has lost its own passes in a reboot knows. A peer that waits will meet the third itself.
+func (r *Replica) replaced(p *peer) bool {
+	return p.met && r.other(p).met && p.report.Phase != Waiting && p.gaveThird != 0 && p.gaveThird < r.other(p).heldOfThird
+}
+
 func (r *Replica) renewPasses() {
 	renewed := false
 	for _, p := range r.peers {

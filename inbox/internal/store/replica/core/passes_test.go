@@ -67,7 +67,7 @@ func TestEndsThatAreOnDifferentLinksFindEachOtherAgain(t *testing.T) {
 func TestAnEarlierReleasesGreetingIsBoundByItsEntries(t *testing.T) {
 	for index, bound := range []bool{false, true} {
 		encoded := frame{kind: kindGreeting, greeting: greeting{End: raftlog.Position{Index: uint64(index)}}}.encode()
-		if got, err := parseFrame(encoded[:len(encoded)-binary.Size(postscript{})-binary.Size(beginning{})]); err != nil || got.postscript != (postscript{Bound: bound}) {
+		if got, err := parseFrame(encoded[:len(encoded)-binary.Size(postscript{})-binary.Size(sequel{})]); err != nil || got.postscript != (postscript{Bound: bound}) {
 			t.Errorf("got %+v, %v", got.postscript, err)
 		}
 	}

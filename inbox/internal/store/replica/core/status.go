@@ -28,6 +28,8 @@ type Member struct {
 	Applied uint64
 	Free    int64 // or UnknownFree
 	Awaited bool  // this replica waits for its greeting
+	// Replaced says that this replica waits because the third has heard from a later process in its place.
+	Replaced bool
 }
 
 // Status is a replica's knowledge of its group.
@@ -72,6 +74,7 @@ func (r *Replica) Status() Status {
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
 		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}
+		m.Replaced = r.phase() == Waiting && r.replaced(p)
 		if p.foreign {
 			m.Phase = Foreign
 		} else if r.silent(p) || r.halted != nil {
