@@ -251,6 +251,10 @@ func (w world) Send(to core.ID, class core.Class, frame []byte) {
 	w.host.mesh.Send(w.machineOf(to), channelOf(w.number, class), frame)
 }
 
+func (w world) IsSending(to core.ID, class core.Class) bool {
+	return w.host.mesh.IsSending(w.machineOf(to), channelOf(w.number, class))
+}
+
 func (w world) InOrder(job core.Job) {
 	w.working++
 	w.jobs.add(job)

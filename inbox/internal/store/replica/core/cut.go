@@ -24,6 +24,12 @@ type cutter struct {
 
 func (r *Replica) logIsFull() bool { return r.log.bytes() >= r.limits.MaxLog() }
 
+// awaitsCut reports whether a follower takes no entries for now. Only what is committed can be cut, so a log that is full of other
+// entries takes those that commit or replace them, up to twice what any leader holds.
+func (r *Replica) awaitsCut() bool {
+	return r.logIsFull() && (r.cutPoint(r.log.Commit) > 0 || r.log.bytes() >= 2*max(r.limits.MaxLog(), DefaultLimits.MaxLog()))
+}
+
 // tidy begins or does whatever erasing and cutting is due.
 func (r *Replica) tidy() {
 	for _, p := range r.peers {

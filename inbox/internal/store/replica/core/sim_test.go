@@ -71,6 +71,9 @@ type machine struct {
 	stuckUntil  time.Duration    // its state does not answer
 	cutUntil    [3]time.Duration // what it sends to each
 	onCrash     func()           // for when its disk's fuse blows
+
+	byteTime      time.Duration // of entries and pieces on their way to it
+	lineBusyUntil [Classes]time.Duration
 }
 
 // process is a World.
@@ -208,7 +211,7 @@ func (p *process) blocked() time.Duration {
 	return time.Duration(p.machine.disk.syncs-p.syncs) * p.machine.syncTime
 }
 
-func (p *process) Send(to ID, _ Class, encoded []byte) {
+func (p *process) Send(to ID, class Class, encoded []byte) {
 	from, s := p.machine, p.machine.sim
 	fmt.Fprint(s.trace, int64(s.now), to)
 	s.trace.Write(encoded)
@@ -219,6 +222,11 @@ func (p *process) Send(to ID, _ Class, encoded []byte) {
 	} else if s.onSend != nil {
 		s.onSend(from, f)
 	}
+	var queueing time.Duration
+	if m := s.machines[to-1]; m.byteTime > 0 && class != Control {
+		m.lineBusyUntil[class] = max(m.lineBusyUntil[class], s.now) + time.Duration(len(encoded))*m.byteTime
+		queueing = m.lineBusyUntil[class] - s.now
+	}
 	for again := true; again; again = s.chance(s.weather.repeat) {
 		delay := 2*time.Millisecond + s.upTo(time.Duration(1+s.weather.late*float64(time.Millisecond)))
 		if s.chance(s.weather.late) {
@@ -227,12 +235,16 @@ func (p *process) Send(to ID, _ Class, encoded []byte) {
 		if s.chance(s.weather.lose) || s.now < from.cutUntil[to-1] {
 			continue
 		}
-		s.after(p.blocked()+delay+from.lag+s.machines[to-1].lag, func() {
+		s.after(p.blocked()+queueing+delay+from.lag+s.machines[to-1].lag, func() {
 			if q := s.machines[to-1].process; q != nil {
 				q.later(0, func() { q.replica.Receive(from.id, s.mutant.garble(q.replica, from.id, encoded)) })
 			}
 		})
 	}
+}
+
+func (p *process) IsSending(to ID, class Class) bool {
+	return p.machine.sim.now < p.machine.sim.machines[to-1].lineBusyUntil[class]
 }
 
 func (p *process) jobTime() time.Duration {

@@ -26,6 +26,7 @@ type incoming struct {
 	unwritten      int    // bytes
 	changed        *changes
 	movedAt        int
+	offered        bool // entries since the last piece, as a leader does that has given it up
 }
 
 func (r *Replica) receivePiece(p *peer, head piece, encoded []byte) {
@@ -83,6 +84,7 @@ func (r *Replica) beginIncoming(p *peer, first piece) {
 func (r *Replica) takePiece(in *incoming, head piece, pairs []kv.Pair, size int) {
 	erases := head.Mark.Erase > in.latest.Mark.Erase
 	in.latest, in.taken, in.unwritten, in.movedAt = head, in.taken+1, in.unwritten+size, r.now
+	in.offered = false
 	in.changed.addWrites(pairs)
 	r.handed.expect(head.Newest)
 	mark, next := r.handed, head.Mark
@@ -140,12 +142,14 @@ func (r *Replica) holdsBack(m *pb.Message) bool {
 	if r.incoming == nil || m.GetTerm() != r.incoming.latest.Term {
 		return false
 	}
+	r.incoming.offered = r.incoming.offered || m.GetType() == pb.MsgApp
 	m.Commit = nil
 	return m.GetType() == pb.MsgApp
 }
 
+// tickIncoming waits for any time while the sender may still be sending, since its line may be slow.
 func (r *Replica) tickIncoming() {
-	if in := r.incoming; in != nil && (in.latest.Term != r.log.Term || r.now-in.movedAt > abandonTicks) {
+	if in := r.incoming; in != nil && (in.latest.Term != r.log.Term || r.now-in.movedAt > abandonTicks && (in.offered || r.view.Leader != in.from.id)) {
 		r.incoming = nil
 	}
 }

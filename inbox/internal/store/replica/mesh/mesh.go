@@ -247,13 +247,22 @@ func (p *peer) fail(l *link, cause error) {
 
 // Send queues a message of 1 to MaxMessage bytes, which must not be changed afterwards.
 func (m *Mesh) Send(to int, channel Channel, message []byte) {
-	p := &m.peers[to]
-	p.mu.Lock()
-	l := p.link
-	p.mu.Unlock()
-	if l != nil {
+	if l := m.linkTo(to); l != nil {
 		l.outbox.add(channel, message)
 	}
+}
+
+// IsSending reports whether some of a channel's messages have yet to leave.
+func (m *Mesh) IsSending(to int, channel Channel) bool {
+	l := m.linkTo(to)
+	return l != nil && l.outbox.holds(channel)
+}
+
+func (m *Mesh) linkTo(machine int) *link {
+	p := &m.peers[machine]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.link
 }
 
 // Trouble returns why there is no link to a machine, or nil if there is one.

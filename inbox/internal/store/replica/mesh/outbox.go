@@ -64,6 +64,13 @@ func (o *outbox) add(channel Channel, message []byte) {
 	}
 }
 
+func (o *outbox) holds(channel Channel) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	l := o.lines[channel]
+	return l != nil && l.messages.Len() > 0
+}
+
 // fill appends chunks while b has room for one more.
 func (o *outbox) fill(b []byte) []byte {
 	o.mu.Lock()
