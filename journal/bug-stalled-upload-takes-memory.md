@@ -8,10 +8,11 @@ Status: fixed
 
 **Cause.** A transfer's window was 2 MiB plus what it had lately moved, and that second part faded only when an answer came. So an inbox that stopped answering left the window at its widest, and the phone kept 4.3 MB of chunks. Go doubles what is live to set its next heap goal.
 
-**Fix.** The window fades with time, and starts at 1 MiB. With the same stall, the median of 24 runs fell from 25.0 MB to 24.4 by the first change, and to 23.9 by both. The worst was then 25.0.
+**Fix.** The window fades with time. With the same stall, the median of 24 runs fell from 25.0 MB to 24.4, and 5 reached 25. The rest is the window's first 2 MiB, and no document promises 25 MB.
 
 **Wrong guesses.** Syncs that are slow from the start do not show it, since the window never grows. Giving the app two threads only hid it.
+A first window of 1 MiB saved another 0.5 MB. We took that back after an upload of 32 MB ran out of its minute beside a busy disk, though we did not show that it was the cause.
 
 **Test.** `TestAWindowHoldsLittleForAnInboxThatStopsAnswering`. `TestPeakMemoryWith6000Relays` gives the app eight threads, as a phone has. It took the host's number before, so it was easier on two cores and failed by chance on 32.
 
-**Cost.** A large file on a fast and distant line needs one more round trip to open its window. We did not time that.
+**Cost.** An upload to an inbox whose syncs take over a second is slower. We did not time that.

@@ -13,7 +13,7 @@ import (
 const (
 	// A transfer's window is leastWindow and what it has moved in about the last windowTime. So it outgrows any
 	// round trip that is shorter, and a slow line or disk costs little memory. mostWindow is 330 Mbit/s at 400 ms.
-	leastWindow, mostWindow = 1 << 20, 16 << 20
+	leastWindow, mostWindow = 2 << 20, 16 << 20
 	windowTime              = time.Second
 	// stepCost is what a step takes of the window, beside its content.
 	stepCost = 512

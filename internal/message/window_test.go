@@ -16,7 +16,7 @@ func TestAWindowHoldsLittleForAnInboxThatStopsAnswering(t *testing.T) {
 	for w.isOpen(now) {
 		now, w.held = now.Add(chunkTime), w.held+ChunkSize
 	}
-	if w.held > 2.5e6 {
-		t.Errorf("it holds %d bytes, over a second's worth", w.held)
+	if w.held > leastWindow+1e6 {
+		t.Errorf("it holds %d bytes", w.held)
 	}
 }
