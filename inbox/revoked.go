@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,14 +17,25 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/seal"
 )
 
 // revokedFile has the digests of revoked tokens. Each machine keeps one, since the store can go back without its folder.
 const revokedFile = "revoked.tokens"
 
-// RevokeToken makes every process refuse a token's further calls. Each notes that in its folder, and revokes
-// the token again if a restore of the store brings it back.
+// revokedElsewhere returns where the user's settings have a copy of revokedFile, since the whole folder can go back too. Its name outlasts a change of key.
+func (in *Inbox) revokedElsewhere() string {
+	settings, err := os.UserConfigDir()
+	if err != nil {
+		return ""
+	}
+	name := crypt.Secret(in.store.SealKey).Derive("lanternpost revocations 1")
+	return filepath.Join(settings, "lanternpost-inbox", fmt.Sprintf("%x-%s", name[:8], revokedFile))
+}
+
+// RevokeToken makes every process refuse a token's further calls. Each notes that in its folder and in its user's settings,
+// and revokes the token again if a restore brings it back.
 func (in *Inbox) RevokeToken(ctx context.Context, name string) error {
 	return in.revokeToken(ctx, name, "")
 }
@@ -85,7 +98,7 @@ func (text revokedText) has(digest [32]byte) bool {
 
 func (text revokedText) digests() (digests [][32]byte) {
 	for word := range bytes.FieldsSeq(bytes.TrimPrefix(text, []byte("\ufeff"))) {
-		if digest, _ := hex.AppendDecode(nil, word); len(digest) == 32 {
+		if digest, _ := hex.AppendDecode(nil, word); len(digest) == 32 && !slices.Contains(digests, [32]byte(digest)) {
 			digests = append(digests, [32]byte(digest))
 		}
 	}
@@ -93,7 +106,13 @@ func (text revokedText) digests() (digests [][32]byte) {
 }
 
 func (in *Inbox) readRevoked() (revokedText, error) {
-	text, err := config.ReadFile(in.revoked)
+	own, err := readRevokedFile(in.revoked)
+	copied, _ := readRevokedFile(in.revokedElsewhere()) // a user may have no settings, of which noteRevoked warns
+	return slices.Concat(own, []byte("\n"), copied), err
+}
+
+func readRevokedFile(path string) (revokedText, error) {
+	text, err := config.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
@@ -103,19 +122,31 @@ func (in *Inbox) readRevoked() (revokedText, error) {
 var errUnnoted = errors.New("the token is revoked, but a restore could bring it back until " + revokedFile + " can be written, which the inbox keeps trying")
 
 func (in *Inbox) noteRevoked(digests ...[32]byte) error {
-	noted, err := in.readRevoked()
-	if digests = slices.DeleteFunc(digests, noted.has); err == nil && len(digests) > 0 {
-		err = config.UpdateSecret(in.revoked, func(text []byte) ([]byte, error) {
+	if err := noteRevokedIn(in.revokedElsewhere(), digests); err != nil {
+		in.logger.Warn("could not note a revocation in the user's settings, so an old copy of the whole folder would undo it", "error", err)
+	}
+	if err := noteRevokedIn(in.revoked, digests); err != nil {
+		return fmt.Errorf("%w: %w", errUnnoted, err)
+	}
+	return nil
+}
+
+func noteRevokedIn(path string, digests [][32]byte) error {
+	if path == "" && len(digests) > 0 {
+		return errors.New("the user has no home folder")
+	}
+	noted, err := readRevokedFile(path)
+	if digests = slices.DeleteFunc(slices.Clone(digests), noted.has); len(digests) == 0 {
+		return nil
+	} else if err == nil {
+		err = config.UpdateSecret(path, func(text []byte) ([]byte, error) {
 			for _, digest := range slices.DeleteFunc(digests, revokedText(text).has) {
 				text = fmt.Appendf(text, "%x\n", digest)
 			}
 			return text, nil
 		})
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errUnnoted, err)
-	}
-	return nil
+	return err
 }
 
 // keepRevocations gives the folder and the store each other's revocations: at the start, at each

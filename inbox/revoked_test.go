@@ -19,7 +19,7 @@ func TestEveryMachineNotesARevocationAndRepeatsItAsItStarts(t *testing.T) {
 	}
 	check(m.store.AddToken(m.ctx, token)) // as a restore with other tools would
 	m.stopAll()
-	check(os.Remove(m.revoked))
+	check(errors.Join(os.Remove(m.revoked), os.Remove(m.revokedElsewhere())))
 	for _, p := range m.machines[1:] {
 		check(os.WriteFile(p.revoked, bytes.ReplaceAll(must(os.ReadFile(p.revoked)), []byte("\n"), []byte("\r\n")), 0o600))
 	}
@@ -64,9 +64,9 @@ func TestARevocationThatAnEarlierReleaseNotedReachesEveryMachine(t *testing.T) {
 	t.Parallel()
 	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 1})
 	m.stopAll()
-	check(m.noteRevoked([32]byte{1}))
+	check(noteRevokedIn(m.revoked, [][32]byte{{1}}))
 	m.runAll()
 	for _, p := range m.machines {
-		m.eventually("each machine's note", func() bool { return must(p.readRevoked()).has([32]byte{1}) })
+		m.eventually("each machine's note", func() bool { return must(readRevokedFile(p.revoked)).has([32]byte{1}) })
 	}
 }

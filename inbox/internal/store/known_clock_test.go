@@ -12,8 +12,3 @@ func TestKnownBugRetentionLate(t *testing.T) {
 		t.Error("a machine that was off for a year still serves a message")
 	}
 }
-
-// By the time that the sweep comes to the misdated message, its date is in the past, and looks right.
-func TestKnownBugAMisdatedMessageHoldsLaterOnesBack(t *testing.T) {
-	checkAfterMisdated(t, 5*aDay, 1)
-}

@@ -59,3 +59,8 @@ func TestNoRedatingDeletesEarly(t *testing.T) {
 		}
 	}
 }
+
+// By the time that the sweep comes to the misdated message, its date is in the past, and looks right.
+func TestAMisdatedMessageHoldsNoLaterOneBack(t *testing.T) {
+	checkAfterMisdated(t, 5*aDay, 1)
+}

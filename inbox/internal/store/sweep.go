@@ -104,7 +104,9 @@ func (s *shard) readClocks(t *txn, last clockReading) clockReading {
 		return now
 	}
 	t.Clock, now.savedIn = s.clockRecord(), period
-	now.save(t)
+	if now.save(t); s.Retention != math.MaxInt64 {
+		t.noteMilestone()
+	}
 	if s.Uptime()-last.seeded > seedLifetime*9/10 { // since periods begin a little more or less than that apart
 		t.Seeds, now.seeded = [2][16]byte{randomID(), t.Seeds[0]}, s.Uptime()
 	}
@@ -113,7 +115,7 @@ func (s *shard) readClocks(t *txn, last clockReading) clockReading {
 
 // apply does all that is due. One part's failure holds up no other.
 func (d deadlines) apply(ctx context.Context) error {
-	failures := []error{d.sweepLog(ctx)}
+	failures := []error{d.sweepToMilestone(ctx), d.sweepLog(ctx)}
 	if d.Retention != math.MaxInt64 {
 		failures = append(failures, d.walk(ctx, tableReply, d.replies()))
 	}

@@ -1,0 +1,41 @@
+package inbox
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// TestMain keeps the notes of revocations out of the user's own settings.
+func TestMain(m *testing.M) {
+	settings := must(os.MkdirTemp("", "settings"))
+	defer os.RemoveAll(settings)
+	check(os.Setenv("XDG_CONFIG_HOME", settings))
+	m.Run()
+}
+
+// admitsAfterAnOldFolder revokes a token, and puts back a copy of the folder from before that.
+func admitsAfterAnOldFolder(t *testing.T, whileStopped func(*Inbox)) bool {
+	m := newMovingInbox(t, InitOptions{})
+	stolen, kept := must(m.AddToken(m.ctx, "bob", true)), must(m.AddToken(m.ctx, "alice", true))
+	m.stopAll()
+	old := filepath.Join(t.TempDir(), "old")
+	check(os.CopyFS(old, os.DirFS(m.config.Dir)))
+	must(RotateKey(m.config.Dir))
+	m.runAll()
+	check(m.RevokeToken(m.ctx, "bob"))
+	m.stopAll()
+	whileStopped(m.Inbox)
+	m.config.Dir = old
+	m.runAll()
+	must(m.admit(m.ctx, reportersRoutes[0], kept, ""))
+	_, err := m.admit(m.ctx, reportersRoutes[0], stolen, "")
+	return err == nil
+}
+
+func TestAnOldFolderRevivesNoToken(t *testing.T) {
+	t.Parallel()
+	if admitsAfterAnOldFolder(t, func(*Inbox) {}) {
+		t.Error("the revoked token is admitted again")
+	}
+}
