@@ -1,13 +1,19 @@
-# A revoked token returns with old copies of the store and of every folder
+# A revoked token returned with old copies of the store and of every folder
 
-Status: open
+Status: partly fixed
 
 **Found by** the model that made [the fix for restores](bug-revoked-token-returns.md), as what that leaves.
 
-**How it shows.** An operator revokes a token, and later puts back an older copy of a lone inbox's whole folder, or of the store and all machines' folders. The token works again.
+**How it showed.** An operator revoked a token, and later put back an older copy of a lone inbox's whole folder, or of the store and all machines' folders. The token worked again.
 
-**Cause.** Only the store and the folders note a revocation, so nothing is left that knows of it. `inbox restore` is safe, since it leaves out every named token.
+**Cause.** Only the store and the folders noted a revocation, so nothing was left that knew of it. `inbox restore` is safe, since it leaves out every named token.
 
-**Fix left to try.** Let tokens expire, or note revocations outside the folder too.
+**Fix.** Each process also notes revocations in its user's settings, under a name that outlasts a change of key. The systemd unit keeps those beside the inbox's folder. If they cannot be written, the log says so.
 
-**Test.** `TestKnownBugOldFolderRevivesAToken` showed it for a lone inbox in ten runs of ten.
+**What stays.** If every such note goes back too, or is left behind, nothing knows. That is a snapshot of the whole machine, an old copy on a new machine, or a container whose home is the folder itself.
+A snapshot has every byte that the machine had before the revocation, when the token had to work. Only the clock differs, so only an expiry could help, and only after it has run out. It would also shut out every honest reporter in turn, and was not built.
+To refuse all tokens in a folder whose files have new inodes would do that at each move to another disk, and would still miss a snapshot.
+
+**Tests.** `TestAnOldFolderRevivesNoToken`. `TestKnownBugOldFolderRevivesAToken` shows what stays.
+
+**Cost.** A small file outside the folder shows that an inbox has run there.

@@ -33,8 +33,10 @@ A clock that is a year ahead runs on as steadily as a right one. So an embedded 
 It now gives it the date of the next entry that is not misdated, if there is one. That was saved later, so whenever it is due, the misdated one is too.
 `TestMessagesDatedInTheFutureGoWithTheNext` fails without that, and `TestNoRedatingDeletesEarly` sets the clock ahead and back at random. The cost is one more read of each run of misdated entries.
 
-A misdated message is still late by the time until the next was saved, up to one retention. And if the clock was ahead by less than the retention and an hour, its date can look right by the time that the sweep comes to it. It then holds later ones back by that error (`TestKnownBugAMisdatedMessageHoldsLaterOnesBack`).
-Two remedies were thought through and not built. To delete whatever lies before a due entry trusts dates that an earlier release may have given under a slow clock, so it could delete early.
+If the clock was ahead by less than the retention and an hour, a date still looked right by the time that the sweep came to it, and held later ones back by that error.
+So sweeps now note how far the log has come, up to 240 times in a retention. Such a note is dated just as a message would be, so it is no sooner due than one, and a misdated message before it goes then (`TestAMisdatedMessageHoldsNoLaterOneBack`).
+The first try deleted all before a due note, which `TestEachMessageGoesAtItsOwnTimeHoweverTheStepChanges` refused. The cost is a row that shows how many messages came between two notes, even deleted ones.
+Two other remedies were thought through and not built. To delete whatever lies before a due entry trusts dates that an earlier release may have given under a slow clock, so it could delete early.
 To redate the newest entries as soon as they lie in the future would spoil right dates whenever the clock is briefly behind.
 
 **A stop of all replicas** [counts](bug-replicas-stop-delays-retention.md) only if the next leader had heard of the last saved reading (`TestKnownBugRetentionLateUnderALeaderThatHadNotHeard`). Asking the last leader's machine for its clock has not been tried.

@@ -19,4 +19,6 @@ so that another inbox cannot draw it away. The manual restores only `store/`.
 **Limits.** Three rotations fit, or two beside a very long host name. A source that has missed more needs the process at the address once. So does one that has the new key before the next consensus lists it,
 as with any process that has just started. A source with an earlier key sends no early data on its first connection.
 
-`TestKnownBugRotationShutsOut` shows the limit with four rotations. No fix has been tried. It would take another way to publish the whole succession, since a prekey has no room for it.
+`TestKnownBugRotationShutsOut` shows the limit with four rotations. A proof for each earlier key takes at least its signature of 64 bytes, so no prekey has room for all. Two remedies were thought through, and neither was built.
+Bare keys and signatures would fit seven rotations, but only in place of the certificates that earlier programs read. Unproven hints at earlier keys would fit, but any listed inbox could then draw another's sources whenever its address failed, which is worse than the bug.
+It would take another way to publish the whole succession.

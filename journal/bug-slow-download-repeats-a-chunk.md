@@ -1,6 +1,6 @@
-# A slow download repeats a chunk
+# A slow download repeated a chunk
 
-Status: open
+Status: fixed
 
 **Found by** a tester, which is a model.
 
@@ -27,12 +27,16 @@ We traced the source's connections in the three slowest runs.
 4. Bytes come again, but only a whole frame calls off a race that has blamed its circuit. A chunk of 64 KiB takes 33 s of this line at best.
 5. The successor wins, and the part of the chunk that had come is dropped: 11 to 49 kB in these runs. The same can then happen again.
 
-`TestKnownBugSlowDownloadRepeatsAChunk` shows the last three steps in virtual time.
+## The fix
 
-## The options
+When the successor is ready, a blamed race is called off if the transfer has moved again, by 8 KiB for each 28 s since its wait began. That pace keeps a circuit even after its term, so an exit gains nothing by sending a little during each race. The rule covers uploads and long texts too.
+The cost is one more wait for a successor, if the circuit then stalls for good.
+
+`TestASlowDownloadThatMovesAgainKeepsItsChunk` has the last three steps in virtual time, and `TestOnlyTheLeastPaceCallsOffABlamedRace` the pace.
+
+## Other options
 
 | Option | Why it is not done |
 | --- | --- |
-| Let `reprieve` call off a blamed race too | An exit could keep a download by sending a byte during each race. It needs a least pace, which is not designed. |
 | Move no stream whose transfer is running | The transfer may be at another process. Not built. |
 | Give handshakes longer while the line is busy | It must not slow [leaving a silent machine](silent-machines.md). Not built. |

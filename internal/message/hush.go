@@ -91,8 +91,14 @@ func (m *monitor) worthAwaiting(s sight) bool {
 }
 
 // reprieve is asked when a successor is ready. It calls a sidestep off if a download or a long reply has
-// moved again, since the whole frame that would do so may be far away.
+// moved again, since the whole frame that would do so may be far away. A circuit that is blamed must have made up for its
+// stall, at the pace that would keep it even after its term, so an exit gains nothing by sending a little during each race.
 func (m *monitor) reprieve(s sight) verdict {
+	due := leastProgress * max(1, s.now.Sub(m.stall.since).Seconds()/longPatience.Seconds())
+	if m.blamed && s.problem == nil && s.welcomed && s.bulk() && float64(m.meter.count(s)-m.stall.count) >= due {
+		m.restart(s)
+		return m.endTrouble()
+	}
 	if m.hush.leaving && !m.blamed && s.problem == nil && s.welcomed && (s.fetching || s.midFrame) && s.received != m.hush.leftAt {
 		return m.endTrouble()
 	}
