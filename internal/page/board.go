@@ -78,6 +78,7 @@ type entry struct {
 	Rejected  string    `json:"rejected,omitzero"`
 
 	version  uint64 // of the view in which it last changed
+	doubted  bool   // it was saved, and has its status from a loss that the conversation has yet to pass
 	recalled bool   // from its file's label alone, which does not say whether it was seen
 }
 

@@ -136,7 +136,7 @@ func (s *session) followOutbox(outbox []string) error {
 
 // requeue drops a letter's receipts. Its next try brings them all again.
 func (v *view) requeue(e *entry) {
-	e.Message = 0
+	e.Message, e.doubted = 0, false
 	for i := range e.Files {
 		e.Files[i].Number = 0
 	}

@@ -1,9 +1,11 @@
 package page
 
 import (
+	"cmp"
 	"errors"
 	"reflect"
 	"slices"
+	"sync"
 
 	"lanternpost"
 )
@@ -84,11 +86,12 @@ func (b *board) showLoss(told *lanternpost.Loss, earlier uint32) error {
 	b.set(func(v *view) {
 		l := &loss{v.Version, goneOf(told.GoneMessages), goneOf(told.GoneFiles), earlier}
 		for i := range v.Entries {
-			switch e := &v.Entries[i]; e.Status {
-			case statusSaved:
-				v.mark(e, l.statusOf(*e))
-			case statusQueued:
+			switch e := &v.Entries[i]; {
+			case e.Status == statusQueued:
 				v.requeue(e)
+			case e.Status == statusSaved || e.doubted:
+				e.doubted = true
+				v.mark(e, l.statusOf(*e))
 			}
 		}
 		if l.repeats(b.acknowledged) {
@@ -98,6 +101,32 @@ func (b *board) showLoss(told *lanternpost.Loss, earlier uint32) error {
 		}
 	})
 	return err
+}
+
+// watchLoss returns what takes back the loss that is now told, once a later connection has found none. A newer backup can undo it.
+func (s *session) watchLoss() (foundNone func()) {
+	var told *loss
+	isTold := func(v *view) bool { return told == cmp.Or(v.Loss, s.board.acknowledged) }
+	s.board.read(func(v *view) bool { told = cmp.Or(v.Loss, s.board.acknowledged); return true })
+	return sync.OnceFunc(func() {
+		s.looking.Lock()
+		defer s.looking.Unlock()
+		if told == nil || s.lookAtFile() != nil || s.file.State.Losses != told.earlier {
+			return
+		}
+		s.board.set(func(v *view) {
+			if !isTold(v) {
+				return
+			}
+			v.Loss, s.board.acknowledged = nil, nil
+			for i := range v.Entries {
+				if e := &v.Entries[i]; e.doubted {
+					e.doubted = false
+					v.mark(e, statusSaved)
+				}
+			}
+		})
+	})
 }
 
 func (s *session) acknowledgeLoss(id uint64) error {

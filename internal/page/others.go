@@ -97,7 +97,8 @@ func (s *session) lookAtFile() error {
 	s.losses = s.file.State.Losses
 	s.board.set(func(v *view) {
 		for i := range v.Entries {
-			switch e := &v.Entries[i]; {
+			e := &v.Entries[i]
+			switch e.doubted = false; {
 			case slices.Contains(outbox, e.Letter): // its receipts may be from either side of the loss
 				v.requeue(e)
 			case e.Status != statusSaved || s.file.HasSaved(e.Letter):

@@ -1,8 +1,10 @@
 package page
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -13,11 +15,16 @@ import (
 // A reply's status.
 const statusNew, statusSeen = "new", "seen"
 
-var errNoReply = errors.New("there is no such reply")
+var (
+	errNoReply  = errors.New("there is no such reply")
+	errFileGone = errors.New("the newsroom's inbox no longer has one of the files, so ask the newsroom to send it again")
+)
 
 func (s *session) follow(ctx context.Context) error {
 	defer s.showSavedFiles()
+	foundNoLoss := s.watchLoss()
 	return s.receive(ctx, lanternpost.ReceiveOptions{Follow: true, OnWait: func() {
+		foundNoLoss()
 		s.report(s.receiving.name, nil)
 		s.showSavedFiles()
 	}})
@@ -53,7 +60,16 @@ func (s *session) fetchFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.receive(ctx, lanternpost.ReceiveOptions{Into: s.folder}), share.Leave(nil))
+	began := s.board.since(math.MaxUint64).Version
+	err = errors.Join(s.receive(ctx, lanternpost.ReceiveOptions{Into: s.folder}), share.Leave(nil))
+	if unlisted, _ := s.board.read(func(v *view) bool {
+		return slices.ContainsFunc(v.Entries, func(e entry) bool {
+			return e.Reply != 0 && e.version <= began && e.Files != nil && e.Files[0].Path == "" && !e.Withdrawn
+		})
+	}); unlisted {
+		return cmp.Or(err, errFileGone)
+	}
+	return err
 }
 
 // receive lets no reply count as received before a caller has seen it, since the inbox may then delete the only copy on disk.

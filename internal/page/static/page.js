@@ -300,9 +300,10 @@ async function digestOf(file, onRead) {
   const piece = 4 << 20;
   let chain = new ArrayBuffer(32);
   for (let at = 0; at < file.size; at += piece) {
-    const content = await new Blob([chain, file.slice(at, at + piece)]).arrayBuffer().catch(() => {
+    const next = new Blob([chain, file.slice(at, at + piece)]), content = await next.arrayBuffer().catch(() => null);
+    if (content?.byteLength !== next.size) {
       throw new Error(`Nothing was sent, since ${plainName(file.name)} has moved or changed since you added it. Wait until nothing is writing to it, and add it again.`);
-    });
+    }
     chain = await crypto.subtle.digest("SHA-256", content);
     onRead(content.byteLength - chain.byteLength);
   }

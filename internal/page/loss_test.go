@@ -1,0 +1,41 @@
+package page
+
+import (
+	"strings"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestALossThatANewerBackupUndoesIsTakenBack(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	var restores []func()
+	for _, text := range []string{"one", "two", "three"} {
+		n.call(200, "POST /api/letters", textLetter(text))
+		restores = append(restores, n.backUp())
+	}
+	restores[0]()
+	n.awaitStatuses("saved", "lost", "lost")
+	restores[1]()
+	n.server.receiving.wake()
+	n.awaitStatuses("saved", "saved", "lost")
+	restores[2]()
+	n.server.receiving.wake()
+	if v := n.awaitStatuses("saved", "saved", "saved"); v.Loss != nil {
+		t.Errorf("it still shows %v", v.Loss)
+	}
+}
+
+func TestSavingAFileThatARestoreHasTakenSaysSo(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	restore := n.backUp()
+	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "1", "form", strings.NewReader("when?")))
+	n.await("the reply", func(v view) bool { return v.find("", 1) != nil })
+	n.call(200, "POST /api/replies/1/seen", "")
+	restore()
+	n.request("POST /api/fetch", nil)
+	n.await("the failure", func(v view) bool { return strings.Contains(v.Problems["fetching"], "no longer has") })
+}

@@ -1,0 +1,15 @@
+# The page keeps a loss that a newer backup has undone
+
+Status: fixed
+
+**Found by** the tester of the page and the phone bindings, a model.
+
+**How it showed.** Too old a backup was restored, and then the newest. The page went on calling a tip "Lost" that the inbox held, so its source sent it twice.
+
+**Cause.** The page shows a loss before the conversation passes it, and nothing took that back.
+
+**Fix.** Until it is passed, each new account replaces the last, and a later connection that finds no loss withdraws it.
+
+**Test.** `TestALossThatANewerBackupUndoesIsTakenBack`.
+
+**Cost.** The page can take up to a minute to look again.
