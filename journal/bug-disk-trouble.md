@@ -1,6 +1,6 @@
 # A filling disk ended the inbox, and a failing one hung it
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the testers of the service's side and of the stores, and by a black-box check, with the scripts service/16, stores/07 and outside/01.
 
@@ -12,6 +12,6 @@ Status: partly fixed
 
 **Cost.** 16 MB of disk, which a backup does not hold. What logs lose in speed without allocating ahead was not measured.
 
-**Limits.** If the other program takes all four parts too, calls and a stop wait until there is space, and the log says so. The same holds outside Linux, where the space cannot be held. A kill is safe then.
-
-`TestKnownBugFullDiskHoldsCallsAndAStop` shows that wait. No fix has been tried. Pebble cannot give up the write, so a stop would have to end the process without closing the store.
+**A case that the fix missed.** If the other program took all four parts too, calls and a stop waited until there was space. Pebble cannot give up the write, so after three seconds its callers now leave it, and it goes on by itself.
+Transactions fail as unavailable until it has ended, since they could see what is not yet durable. A stop ends with an error, and a replica halts as for any full disk. `TestAFullDiskHoldsNoCallAndNoStop` holds the lone store to that.
+It costs a goroutine for each commit, and a copy of each piece.

@@ -334,6 +334,9 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation, p *pipeli
 	})
 	if l.backUp(t, err); err != nil {
 		l.owed, l.lastWriter = inDoubt(l.owed), nil
+		if l.unresolved && l.isPrivate() && t != nil && t.deleted { // it takes effect once there is space
+			l.deleted.Store(true)
+		}
 		return false, err
 	} else if len(t.writes) > 0 {
 		l.lastWriter = t.snapshot

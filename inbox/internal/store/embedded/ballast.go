@@ -64,10 +64,12 @@ func (d *disk) dropBallast() {
 
 // untilItFits repeats a write for as long as the disk is full. A sync must never be repeated.
 func (d *disk) untilItFits(write func() error) error {
-	for {
-		err := write()
-		if !IsFull(err) {
+	for pauses := 0; ; pauses++ {
+		if err := write(); !IsFull(err) {
 			return err
+		} else if pauses == stallPauses {
+			d.stalls.add(1)
+			defer d.stalls.add(-1)
 		}
 		d.fullWarnings.Do(func() { d.logger.Error("the store's disk is full, and a write waits for space") })
 		time.Sleep(ballastPause)

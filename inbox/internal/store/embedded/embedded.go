@@ -34,15 +34,17 @@ const (
 )
 
 type database struct {
-	options   *pebble.Options
-	disk      *disk
-	reshaped  atomic.Bool   // since workspace was worked out
-	commits   atomic.Uint64 // that have begun
-	workspace atomic.Int64
-	unflushed atomic.Pointer[error] // why the last flush failed
-	records   *recordCache          // Update's
-	jam       jam
-	fences    fences
+	options    *pebble.Options
+	disk       *disk
+	reshaped   atomic.Bool   // since workspace was worked out
+	commits    atomic.Uint64 // that have begun
+	workspace  atomic.Int64
+	unflushed  atomic.Pointer[error] // why the last flush failed
+	records    *recordCache          // Update's
+	jam        jam
+	fences     fences
+	left       *job       // Update's last commit, if that was stalled
+	reclaiming sync.Mutex // since one that was stalled goes on
 
 	mu       sync.RWMutex // held for writing to replace db
 	db       *pebble.DB
@@ -119,18 +121,22 @@ func (*database) Shared() bool { return false }
 
 func (*database) Listen(context.Context, func([]byte)) {}
 
-// Update never reports an interruption, since nothing can replace a folder that is open.
+// Update reports an interruption only after a stall, since nothing can replace a folder that is open.
 func (d *database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+	interrupted, err := d.settle()
+	if err != nil {
+		return err
+	}
 	from := cachedReader{d, d.records}
 	expected, err := from.Get(ctx, expect...)
 	if err != nil {
 		return err
 	}
-	changes, err := change(kv.Tx{Reader: from, Expected: expected})
+	changes, err := change(kv.Tx{Reader: from, Expected: expected, Interrupted: interrupted})
 	if err != nil || len(changes.Writes) == 0 {
 		return err
 	}
-	return d.write(changes.Writes, pebble.Sync)
+	return d.writeOrLeave(changes.Writes)
 }
 
 func (d *database) write(writes []kv.Pair, options *pebble.WriteOptions) error {
@@ -166,8 +172,9 @@ func (d *database) commit(db *pebble.DB, writes []kv.Pair, options *pebble.Write
 // use runs work on the open database. If Reclaim could not open it again, it tries that first.
 func (d *database) use(work func(*pebble.DB) error) error {
 	for {
-		d.mu.RLock()
-		if d.db != nil {
+		if err := d.share(); err != nil {
+			return err
+		} else if d.db != nil {
 			defer d.mu.RUnlock()
 			return work(d.db)
 		}
@@ -214,7 +221,9 @@ func (d *database) closePebble() error {
 	return db.Close()
 }
 
-func (d *database) Close() error {
+func (d *database) Close() error { return d.unlessStalled(d.close) }
+
+func (d *database) close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closed {

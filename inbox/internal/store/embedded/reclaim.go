@@ -20,7 +20,14 @@ const reclaimStep = 32 << 20
 
 // Reclaim begins with the pieces, since moving them leaves old rows.
 func (d *database) Reclaim(ctx context.Context) error {
-	return errors.Join(d.erasePieces(ctx), d.eraseRows(ctx))
+	if d.disk.stalls.now() {
+		return errNoSpace
+	}
+	return d.unlessStalled(func() error {
+		d.reclaiming.Lock()
+		defer d.reclaiming.Unlock()
+		return errors.Join(d.erasePieces(ctx), d.eraseRows(ctx))
+	})
 }
 
 // eraseRows rewrites the tables, and then the manifest. That lists the time, the size and the first

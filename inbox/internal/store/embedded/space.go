@@ -36,6 +36,7 @@ type disk struct {
 	witness  witness
 	pieces   pieces
 	ballast  ballast
+	stalls   stalls
 	usage    usage
 	seen     atomic.Pointer[freeSpace]
 	opening  atomic.Bool

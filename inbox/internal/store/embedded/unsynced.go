@@ -40,6 +40,7 @@ func OpenUnsynced(files vfs.FS, dir string, memory int64, logger *slog.Logger) (
 }
 
 // Apply makes writes in their order. It takes keys that are in no table, too.
+// After kv.ErrFull they may still be made, so the database must then be closed.
 func (u *Unsynced) Apply(writes []kv.Pair) error {
 	if u.db.disk.pieces.endedBytes() >= maxEndedBytes && slices.ContainsFunc(writes, func(w kv.Pair) bool { return isPieceKey(w.Key) && fillsASlot(w.Value) }) {
 		if err := u.Sync(); err != nil {
@@ -48,7 +49,7 @@ func (u *Unsynced) Apply(writes []kv.Pair) error {
 	}
 	u.cached.Lock()
 	defer u.cached.Unlock()
-	return u.db.write(writes, pebble.NoSync)
+	return u.db.unlessStalled(func() error { return u.db.write(writes, pebble.NoSync) })
 }
 
 // GetCached is Get, for a transaction.
@@ -73,7 +74,9 @@ func (u *Unsynced) Page(from, to []byte, bytes int) (_ []kv.Pair, next []byte, _
 }
 
 // Sync makes all earlier writes durable.
-func (u *Unsynced) Sync() error { return u.db.use(u.db.sync) }
+func (u *Unsynced) Sync() error {
+	return u.db.unlessStalled(func() error { return u.db.use(u.db.sync) })
+}
 
 // Free is as in kv.DB.
 func (u *Unsynced) Free() (int64, error) { return u.db.Free() }

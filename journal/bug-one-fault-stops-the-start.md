@@ -1,0 +1,15 @@
+# An empty `PIECES`, or one garbled sector, stops a lone inbox's start
+
+Status: open
+
+**Found by** the model that made the store [go on past damaged bodies](bug-damage-blocks.md), as what that left.
+
+**How it shows.** The inbox calls its store damaged, and serves nothing until its operator has followed the manual.
+
+**Cause.** In both cases the files lack something that was confirmed. A write begins in the sector in which the last one ended, so a disk that garbles that sector in a power cut takes the end of a confirmed write too.
+
+**Why it stays.** To start would serve with less than was confirmed. An empty `PIECES` has most likely been left out of a copy, and a start would tell every source of a loss, and reuse the slots, so that the file could no longer be put back.
+
+**Fix left to try.** Each write to a log could be padded to the end of its sector. That would not cover the manifest, whose records Pebble does not let us pad.
+
+**Test.** `TestKnownBugOneFaultStopsTheStart`.
