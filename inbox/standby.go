@@ -71,6 +71,10 @@ func AcceptRestore(ctx context.Context, c Config, database int) error {
 		if database < 1 || database > len(servers) {
 			return fmt.Errorf("the inbox has no PostgreSQL database %d", database)
 		}
-		return c.ofDatabase(database-1, servers[database-1].AcceptRestore(ctx))
+		if err := servers[database-1].AcceptRestore(ctx); err != nil {
+			return c.ofDatabase(database-1, err)
+		}
+		_ = servers[database-1].Save(c.primaryFile(database - 1)) // or else a dump that is loaded next needs the command again
+		return nil
 	})
 }

@@ -29,7 +29,7 @@ type inboxAcceptRestoreCommand struct {
 }
 
 func (c *inboxAcceptRestoreCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	cfg, err := parent.load()
+	cfg, err := parent.loadAsOwner()
 	switch {
 	case err != nil:
 		return err

@@ -140,6 +140,12 @@ func (d *DB) Recall(path string) (err error) {
 	return err
 }
 
+// Save adds what has been learnt since Recall to its file, once nothing else uses the DB.
+func (d *DB) Save(path string) error {
+	d.lineage.memory.path = path
+	return d.lineage.memory.save()
+}
+
 // Remember is Recall, and then keeps in the file how far the primary has come, and whether it is refused.
 func (d *DB) Remember(path string) error {
 	if err := d.Recall(path); err != nil || d.alone {
