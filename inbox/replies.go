@@ -24,7 +24,9 @@ type Reply struct {
 	Fetched    int64       `json:"fetched,omitzero"`    // bytes of the file that the source has stored
 	Taken      bool        `json:"taken"`               // the source's application stored it, or all of the file, before any deletion
 	Withdrawn  bool        `json:"withdrawn"`           // its body is deleted
-	Withheld   bool        `json:"withheld,omitzero"`   // as in Message
+	// TakenUnsure says that Taken is only a guess, since an early release made the reply, and may have deleted it.
+	TakenUnsure bool `json:"taken_unsure,omitzero"`
+	Withheld    bool `json:"withheld,omitzero"` // as in Message
 }
 
 // Outgoing is a reply to be made.
@@ -195,7 +197,7 @@ func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, lim
 		}
 		replies := make([]Reply, len(stored))
 		for i, reply := range stored {
-			replies[i] = Reply{reply.Number, reply.Ref(), reply.ID, reply.After, reply.Time, reply.Body, nil, reply.Fetched, reply.Taken, reply.Withdrawn, false}
+			replies[i] = Reply{reply.Number, reply.Ref(), reply.ID, reply.After, reply.Time, reply.Body, nil, reply.Fetched, reply.Taken, reply.Withdrawn, reply.Unsure, false}
 			if !reply.Ref().HasID() {
 				replies[i].Ref = Ref{}
 			}

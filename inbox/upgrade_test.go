@@ -62,6 +62,7 @@ func (r *rig) wantOldReplies(stream StreamID, old []Reply) {
 	for i := range min(len(got), len(old)) {
 		old[i].Time = old[i].Time.Truncate(defaultTimeStep)
 		old[i].Ref, old[i].ID, old[i].After = got[i].Ref, got[i].ID, got[i].After // which are new
+		old[i].TakenUnsure = got[i].TakenUnsure && old[i].Withdrawn
 	}
 	r.wantSameJSON("list of replies", got, old)
 }

@@ -1,6 +1,6 @@
 # `taken` can be wrong for a reply that an early release deleted
 
-Status: open
+Status: partly fixed
 
 **Found by** the model that wrote the upgrade of the store.
 
@@ -13,4 +13,8 @@ Status: open
 **Test.** `TestKnownBugOldDeletionCalledTaken`.
 
 **The argument, checked** by a model that did not write it. That neither `true` nor `false` can be exact holds. That the wrong answer must stay does not.
-A new field beside `taken` could say that it is unsure, and would break no program. It need not know when the reply was deleted: it may doubt every deleted reply that such a release could have posted. That has not been tried.
+
+**Fix.** A deleted reply from before store format 4 has `taken_unsure` if it counts as taken, or if its stream was trimmed, and `inbox reply` and `withdraw` then say that they cannot tell (`TestTheFateOfAReplyThatAnEarlyReleaseDeletedIsCalledUnsure`).
+A program that reads only `taken` still gets the guess.
+
+**Cost.** Such a reply is also called unsure if a later release deleted it.

@@ -94,6 +94,8 @@ func showSaved(number uint64, replies []inbox.Reply) string {
 	switch {
 	case len(replies) == 0:
 		return fmt.Sprintf("Reply %d is saved", number)
+	case replies[0].TakenUnsure:
+		return fmt.Sprintf("Reply %d was saved by an earlier release, and is deleted. It may not have reached the source. To send it again, use another key", number)
 	case replies[0].Withdrawn && !replies[0].Taken:
 		return fmt.Sprintf("Reply %d was saved earlier, and was deleted before the source confirmed it. To send it again, use another key", number)
 	case replies[0].Withdrawn:
@@ -152,6 +154,8 @@ func (c *inboxWithdrawCommand) runOn(ctx context.Context, connectFor func(reply 
 	replies, err := remote.Replies(ctx, id, ref.Number-1, 1)
 	if err != nil {
 		return err
+	} else if len(replies) == 1 && replies[0].TakenUnsure {
+		return printLine("The source may have received it already.")
 	} else if len(replies) == 1 && replies[0].Taken {
 		return printLine("The source had already received it.")
 	}

@@ -186,7 +186,7 @@ func (r *Reply) fields(c *codec) {
 	c.moment(&r.Time)
 	numbers(c, &r.After)
 	numbers(c, &r.Size, &r.Fetched)
-	c.flags(&r.InPieces, &r.File, &r.Taken, &r.Withdrawn)
+	c.flags(&r.InPieces, &r.File, &r.Taken, &r.Withdrawn, &r.Unsure)
 	r.content.fields(c)
 	c.bytes(&r.Body)
 }

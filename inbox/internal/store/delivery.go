@@ -24,6 +24,7 @@ type Reply struct {
 	Fetched          int64          // bytes of a file that the source has stored
 	Taken            bool           // the source confirmed it while it was held
 	Withdrawn        bool
+	Unsure           bool // of Taken, since format 2 or 3 may have deleted it, and kept no trace of why
 
 	content content
 	refID   MessageID
@@ -39,7 +40,7 @@ func (r Reply) Ref() Ref {
 
 // gone returns what is shown of a reply whose content is not.
 func (r Reply) gone() Reply {
-	return Reply{Position: r.Position, ID: r.ID, refID: r.refID, Body: []byte{}, Taken: r.Taken, Withdrawn: true}
+	return Reply{Position: r.Position, ID: r.ID, refID: r.refID, Body: []byte{}, Taken: r.Taken, Unsure: r.Unsure, Withdrawn: true}
 }
 
 func (s *shard) pending(ctx context.Context, id message.StreamID, shown message.MarkSet, after, replay uint64, limit int) (replies []Reply, newest message.Standing, _ error) {
@@ -157,7 +158,9 @@ func (t *txn) replyAt(s *stream, number uint64) Reply {
 	record, held := t.reply(s, number)
 	if !held {
 		position := t.replies(s).position(number)
-		return Reply{Position: position, ID: MessageID(position.Hash), refID: s.refID(position), Taken: t.arrivalsOf(s, number).taken(number, s.Kept)}.gone()
+		taken := t.arrivalsOf(s, number).taken(number, s.Kept)
+		unsure := number <= s.Inherited && (taken || number <= s.Dismissed)
+		return Reply{Position: position, ID: MessageID(position.Hash), refID: s.refID(position), Taken: taken, Unsure: unsure}.gone()
 	}
 	reply := Reply{
 		Position: message.Position{Number: number, Hash: record.Tag}, Time: timeOf(record.Time), After: record.After,
