@@ -119,12 +119,18 @@ func digestOfEntry(digest io.Writer, name string, content []byte) {
 
 func (c Config) backUpFolder(label backupLabel, add func(string, []byte) error) error {
 	text, _ := json.Marshal(label) // it has only numbers and text
-	err := add(labelEntry, text)
-	for _, name := range folderFiles {
+	files := map[string][]byte{labelEntry: text}
+	for _, name := range slices.Backward(folderFiles) { // so that a key which has just been rotated comes with the files written before it
 		if content, unread := config.ReadFile(filepath.Join(c.Dir, name)); unread == nil {
-			err = errors.Join(err, add(name, content))
+			files[name] = content
 		} else if !errors.Is(unread, fs.ErrNotExist) {
 			return unread
+		}
+	}
+	var err error
+	for _, name := range append([]string{labelEntry}, folderFiles...) {
+		if content, found := files[name]; found {
+			err = errors.Join(err, add(name, content))
 		}
 	}
 	return err

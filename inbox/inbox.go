@@ -201,6 +201,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		return in.store.Close()
 	})
 	in.watchGrowth(c)
+	in.carryOver(c)
 	in.startSweeps(on.shards())
 	in.working.Go(in.keepInTouch)
 	in.working.Go(in.keepRevocations)

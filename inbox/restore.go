@@ -53,7 +53,19 @@ func (b *backupReader) advance() error {
 // the old one aside, if there was one. It changes nothing until it has read the backup whole. A replicated inbox needs the same
 // backup restored on every machine. The keys and settings that the folder has lost come from the backup. If the settings do, only c.Peer is used.
 // The named tokens are left out, since any may have been revoked after the backup.
+//
+// What the old store shows to have been deleted, withdrawn or banned since the backup stays so. c.Logger is warned of that,
+// of the replies that are lost, and of an old store that cannot be read.
 func Restore(ctx context.Context, c Config, from io.Reader) (aside string, _ error) {
+	return c.restoreFrom(ctx, from, false)
+}
+
+// RestoreExactly is [Restore], but does not read the old store. So it undoes deletions, withdrawals and bans, and names no lost reply.
+func RestoreExactly(ctx context.Context, c Config, from io.Reader) (aside string, _ error) {
+	return c.restoreFrom(ctx, from, true)
+}
+
+func (c Config) restoreFrom(ctx context.Context, from io.Reader, exact bool) (aside string, _ error) {
 	b, label, files := &backupReader{archive: tar.NewReader(from), digest: sha256.New()}, backupLabel{}, map[string][]byte{}
 	if err := b.advance(); err != nil {
 		return "", err
@@ -79,6 +91,7 @@ func Restore(ctx context.Context, c Config, from io.Reader) (aside string, _ err
 	} else if err := draft.restore(ctx, label, b); err != nil {
 		return "", err
 	}
+	draft.onceAside = func() error { return draft.compareWithOld(ctx, exact) }
 	return draft.putInPlace()
 }
 
@@ -132,6 +145,7 @@ func (d *storeDraft) restoreShard(ctx context.Context, shard int, keep bool, b *
 			if page, err = store.ParseBackupPage(b.content); err != nil {
 				return errBadBackup
 			} else if keep {
+				d.carries[shard].AddLeftOut(page)
 				err = page.WithoutTokens().Apply(ctx, db)
 			}
 			err = errors.Join(err, b.advance())

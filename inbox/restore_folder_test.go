@@ -2,11 +2,14 @@ package inbox
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternpost/internal/base/config"
 )
 
 func folderOf(dir string) map[string]string {
@@ -49,7 +52,11 @@ func TestARestoreBringsBackWhicheverFilesAreLost(t *testing.T) {
 				check(os.Remove(filepath.Join(m.config.Dir, name)))
 			}
 		}
-		if err := restoreIn(t, m.config.Dir, "", backup); err != nil || fmt.Sprint(folderOf(m.config.Dir)) != fmt.Sprint(whole) {
+		err := restoreIn(t, m.config.Dir, "", backup)
+		if revoked := lost>>3 == 1; revoked { // this fails if the token has come back
+			err = errors.Join(err, config.WriteNew(filepath.Join(m.config.Dir, tokenFile), []byte(whole[tokenFile]), 0o600))
+		}
+		if err != nil || fmt.Sprint(folderOf(m.config.Dir)) != fmt.Sprint(whole) {
 			t.Fatalf("without the files %05b, the folder is not whole: %v", lost, err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
@@ -25,11 +26,16 @@ const draftDir = "draft"
 // asideMark is in the name of each folder that holds an old store.
 const asideMark = "-store."
 
+// movingSuffix ends that name until the folder has the whole store.
+const movingSuffix = ".moving"
+
 // storeDraft is a store that is made to replace a stopped inbox's. Its Config has the draft's folder, which is laid out as an inbox's.
 type storeDraft struct {
 	Config
 	home, peer string // the inbox's folder, and the peer as it was given
 	locks      []io.Closer
+	carries    [store.MaxShards]store.Carry // so far
+	onceAside  func() error                 // if set, runs between the two moves of putInPlace
 }
 
 func (d *storeDraft) atHome() Config {
@@ -134,7 +140,8 @@ func partsOfStore(dir string) ([]string, error) {
 			names = append(names, name)
 		}
 	}
-	return append(names, shardsIn(dir)...), err
+	carries, _ := fs.Glob(os.DirFS(dir), carryPrefix+"*") // the pattern is sound
+	return slices.Concat(carries, names, shardsIn(dir)), err
 }
 
 func moveStore(from, to string) error {
@@ -155,6 +162,21 @@ func (c Config) StoresAside() (folders []string) {
 	return folders
 }
 
+// rankOfAside is greater for a store that was set aside later, and 0 if its name does not say.
+func rankOfAside(folder string) (rank int) {
+	if _, err := fmt.Sscanf(folder[strings.LastIndex(folder, asideMark):], asideMark+"%d-", &rank); err != nil {
+		return 0
+	}
+	return rank
+}
+
+// newestAside returns the StoresAside whose order is known, the newest first.
+func (c Config) newestAside() []string {
+	folders := slices.DeleteFunc(c.StoresAside(), func(folder string) bool { return rankOfAside(folder) == 0 })
+	slices.SortFunc(folders, func(a, b string) int { return rankOfAside(b) - rankOfAside(a) })
+	return folders
+}
+
 func (c Config) warnOfStoresAside() {
 	for _, aside := range c.StoresAside() {
 		c.Logger.Warn("a store that was set aside still holds its texts; delete it once the inbox has what you expect", "folder", filepath.Join(storeDir, filepath.Base(aside)))
@@ -166,14 +188,23 @@ func (d *storeDraft) setOldAside() (aside string, _ error) {
 	dir := filepath.Join(d.home, storeDir)
 	d.unlock(1) // not every system moves a folder with an open file
 	old, err := partsOfStore(dir)
-	if err != nil || len(old) == 0 {
+	rank, moving := 1, ""
+	if earlier := d.atHome().newestAside(); len(earlier) > 0 {
+		if rank = rankOfAside(earlier[0]) + 1; strings.HasSuffix(earlier[0], movingSuffix) {
+			moving = earlier[0]
+		}
+	}
+	if err == nil && moving == "" && len(old) > 0 {
+		name := cmp.Or(strings.TrimLeft(filepath.Base(d.home), "."), "inbox") // a dot would hide it
+		moving, err = os.MkdirTemp(dir, fmt.Sprintf("%s%s%d-*%s", name, asideMark, rank, movingSuffix))
+	}
+	if err != nil || moving == "" {
+		return "", err
+	} else if err := moveStore(dir, moving); err != nil {
 		return "", err
 	}
-	name := cmp.Or(strings.TrimLeft(filepath.Base(d.home), "."), "inbox") // a dot would hide it
-	if aside, err = os.MkdirTemp(dir, name+asideMark); err != nil {
-		return "", err
-	}
-	return aside, moveStore(dir, aside)
+	aside = strings.TrimSuffix(moving, movingSuffix)
+	return aside, errors.Join(os.Rename(moving, aside), config.SyncDir(dir))
 }
 
 // putInPlace sets any old store aside, and returns where. If it is interrupted, the inbox does not start until it has been repeated.
@@ -186,6 +217,12 @@ func (d *storeDraft) putInPlace() (aside string, _ error) {
 	}
 	if err == nil {
 		aside, err = d.setOldAside()
+	}
+	if err == nil && d.onceAside != nil {
+		err = d.onceAside()
+	}
+	if err == nil {
+		err = config.WriteAtomic(filepath.Join(d.home, usedFile), nil, 0o600)
 	}
 	if err == nil {
 		err = moveStore(filepath.Join(d.Dir, storeDir), dir)

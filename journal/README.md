@@ -112,6 +112,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Writing large bodies once, and one sync a commit](bodies.md)
 - [Replicating the store](replication.md)
 - [Leads about which copy of a store serves](leads-stores.md)
+- [Leads about backups, restores and PostgreSQL](leads-recipes.md)
 - [A replicated inbox on many machines](replicas-on-machines.md)
 - [A replica catches up with only what changed](catching-up.md)
 - [Backing up and moving a store](live-backups.md)

@@ -8,9 +8,9 @@ Status: fixed
 
 **Cause.** A read that the disk refused counted like one that returned wrong bytes, and a lone store never took that back.
 
-**Fix.** Only wrong or missing bytes tell the source at once. A refused read marks the entry, and the mark goes when the body is next read whole. Deleting a marked body of up to 64 MiB first reads it again.
-A larger file is still called lost if it is deleted with no opening since the failure.
+**Fix.** Only wrong or missing bytes tell the source at once. A refused read marks the entry, and the mark goes when the body is next read whole. Deleting a marked body first reads it again.
+At first that stopped at 64 MiB, so a larger file was still called lost.
 
-**Test.** `TestOnlyAReadThatGoesOnFailingMakesALoss`.
+**Test.** `TestOnlyAReadThatGoesOnFailingMakesALoss` and `TestOneFailedReadOfALargeFileMakesNoLoss`.
 
-**Cost.** The source of a body on a bad sector is told only once that is deleted.
+**Cost.** The source of a body on a bad sector is told only once that is deleted. The shard's receipts wait while a marked file is read for its deletion.

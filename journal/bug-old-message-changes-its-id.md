@@ -14,4 +14,7 @@ And if a file of store format 3 is damaged, in a stream that has had deletions, 
 **The argument, checked** by a model that did not write it. [It says](restores.md#what-no-rule-can-mend) that the backup has no trace of the `id`. That holds, and the source's state has none either, so the first `id` cannot be given again.
 It does not follow that the service must be unaware. A source that has been told of the loss could mark what it sends again as a possible repeat. That has not been tried, and would miss a message whose receipt never came.
 
+**Rejected.** The upgrade could give an old text the `id` that its retry would get, from the stream's hashes. But released programs have already given those texts their `id` by place, and a backup does not say which program upgraded its store.
+Restoring it would then change the `id` of every message in it, where now only those that are sent again change.
+
 **Test.** `TestKnownBugOldMessageChangesItsID`, which has only the case of a text.

@@ -1,13 +1,15 @@
 # A restore loses confirmed replies, and nobody was told
 
-Status: open
+Status: partly fixed
 
-A restore loses the replies that were confirmed since its backup, and nothing names them. `TestKnownBugRepliesVanish` shows it.
+A restore loses the replies that were confirmed since its backup, and nothing named them.
 
-**The argument, checked** by a model that did not write it. [It says](restores.md#what-no-rule-can-mend) that the backup equals a store that never had the replies. That holds if the old store is gone and the source was away, since then no trace is left anywhere. It does not cover two other cases, and neither fix has been tried.
+**Fix.** `inbox restore` [reads the store that it sets aside](bug-restore-undoes-deletions.md), and lists the replies that only that one holds and that had not arrived (`TestARestoreKeepsDeletionsWithdrawalsAndBansAndNamesLostReplies`).
+It does not post them again, since a replica that lags may hold one that has been withdrawn.
 
-- The store that `inbox restore` sets aside can often still be read. The command could compare the two, and name or post again the replies that only the old one holds.
-- A source that has had a lost reply lists it in its next hello. The inbox could count those for the service, though they are the ones that did arrive.
+**What stays.** Nothing names them if the old store is gone, or after a restore by other tools. `TestKnownBugRepliesVanish` shows that.
+
+**The argument, checked** by a model that did not write it. [It says](restores.md#what-no-rule-can-mend) that the backup equals a store that never had the replies. That holds if the old store is gone and the source was away, since then no trace is left anywhere. A source that has had a lost reply lists it in its next hello, but that one did arrive.
 
 ## The patches of dadca897, which are gone
 

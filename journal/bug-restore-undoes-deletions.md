@@ -1,14 +1,22 @@
 # A restore undoes deletions, withdrawals and bans
 
-Status: open
+Status: partly fixed
 
 **Found by** the model that listed the known bugs, in the manual.
 
-**How it shows.** After a restore, a message that was deleted since the backup can be read again, a reply that was withdrawn is delivered, and a banned source is served.
+**How it showed.** After a restore, a message that was deleted since the backup could be read again, a reply that was withdrawn was delivered, and a banned source was served.
 
-**Cause.** Each of these is a change to the store, and goes back with it.
+**Cause.** Each of these is a change to the store, and went back with it.
 
-**Fix left to try.** If the old store is gone, nothing recalls them. If the one that `inbox restore` sets aside can be read, the command could apply them again.
-That needs a way to decline, since undoing a wrong deletion is one reason to restore. Nothing has been built.
+**Fix.** `inbox restore` compares the backup with the store that it sets aside, and leaves each shard a list of what to do again. A process does that before it serves the shard.
+The command does not change the rows itself, since replicas must be restored to equal bytes, and their old stores differ. It reads a replica's log too, which is ahead of its state after a kill.
 
-**Test.** `TestKnownBugRestoreUndoesDeletions`.
+An old store's lack of a message shows a deletion only if that store has had it, by its marks or its hashes. Otherwise a restore of a later backup, after that of an earlier one, would delete all that came between them.
+What the newest old store cannot decide goes to the one before it, and the command warns of what none can. What was deleted because it was damaged comes back, since its stream's marks began anew. `--exact` declines it all, since undoing a wrong deletion is one reason to restore.
+
+**What stays.** If the old store is gone or does not open, nothing recalls these changes. `pg_restore`, `tar` and a disk's snapshot run none of our code, and the stores that they leave cannot tell that they were restored.
+A replica's machine that had no old store serves at once, so its callers can get ahead of the machines that have a list.
+
+**Tests.** `TestARestoreKeepsDeletionsWithdrawalsAndBansAndNamesLostReplies`, `TestARestoreDeletesOnlyWhatAnOldStoreIsKnownToHaveDeleted` and `TestARestoreThatWasKilledAsItSetTheStoreAsideStillReadsIt`. `TestKnownBugRestoreUndoesDeletions` shows what stays.
+
+**Cost.** A restore reads every message's record in both stores, and the first start waits for the deletions. Whoever restores to undo a deletion must give `--exact`.

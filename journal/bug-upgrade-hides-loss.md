@@ -15,4 +15,7 @@ A program that is still of such a release also misses a loss that spares its las
 
 **The argument, checked** by a model that did not write it. It shows that no answer is exact, and for the first release's files the only choice is indeed to warn all or none. For replies it passes over a narrower fix.
 A reply whose withdrawal was undone is one that the state has passed, and that the store holds and does not count as taken. Without a restore, that is true only of replies whose confirmation never arrived.
-To replay just those at the first hello would lose none, and repeat few. That has not been tried.
+To replay just those at the first hello would lose none, and repeat few.
+
+**Tried, and not kept.** We had the store refuse an old state that has kept a reply which it holds untaken, and the test then passed. But a state whose last confirmation never arrived shows the very same.
+That source would be told of a restore that never was, and get replies twice, only so that another gets a reply which the service had withdrawn. `inbox restore` [keeps withdrawals](bug-restore-undoes-deletions.md), so the case needs another kind of restore.

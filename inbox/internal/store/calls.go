@@ -28,7 +28,7 @@ var callTypes = typesOf(
 	&nextCall{}, &skipCall{}, &dropConsumerCall{}, &readStreamCall{}, &entryCall{}, &pieceCall{}, &streamsCall{}, &statusCall{},
 	&deleteCall{}, &emptyStreamCall{}, &banCall{}, &repliesCall{}, &draftsCall{}, &withdrawCall{},
 	&beginFileCall{}, &partCall{}, &endFileCall{}, &originalCall{}, &usedKeysCall{}, &alikeCall{}, &openCopyCall{},
-	&backupCall{}, &appendAllCall{}, &renewCall{}, &tokensCall{}, &spoilCall{}, &streamNowCall{}, &consumerNowCall{},
+	&backupCall{}, &appendAllCall{}, &renewCall{}, &tokensCall{}, &spoilCall{}, &streamNowCall{}, &consumerNowCall{}, &carryCall{},
 )
 
 func typesOf(calls ...call) (types []reflect.Type) {
@@ -53,7 +53,9 @@ var errUnknownCall = errors.New("the inbox's machines do not understand each oth
 
 // do makes a call on a shard, wherever that is.
 func (store *Store) do(ctx context.Context, index int, c call) error {
-	if store.replicas == nil {
+	if err := store.awaitRelease(ctx, index, c); err != nil {
+		return err
+	} else if store.replicas == nil {
 		return c.on(ctx, store.shards[index])
 	}
 	if ticketed, ok := c.(interface{ ownTicket() *ticket }); ok {

@@ -45,6 +45,7 @@ func (s *shard) nameHolder(ctx context.Context, body BodyID, failure error) erro
 		_ = s.lose(ctx, holder, 0, errors.Is(failure, kv.ErrReadFailed)) // as in Chunk
 		return damagedMessage(failure, holder.Ref())
 	} else if k, _ := search(ctx, s, tableUpload, func(r uploadRecord) bool { return r.Body == body }); k != nil {
+		_ = s.restartUpload(ctx, k, body) // else the file is found damaged once it is read
 		return fmt.Errorf("%w; it is in an unfinished attachment of stream %s", failure, s.names.Load().streamOf(k))
 	}
 	k, _ := search(ctx, s, tableReply, func(r replyRecord) bool { return r.Body == body })
@@ -59,6 +60,29 @@ func (s *shard) nameHolder(ctx context.Context, body BodyID, failure error) erro
 		return failure
 	}
 	return damagedReply(failure, id, ref)
+}
+
+// restartUpload has a source send an unfinished file from its start, since the store could not call it saved.
+func (s *shard) restartUpload(ctx context.Context, k key, damaged BodyID) error {
+	return s.update(ctx, s.names.Load().streamOf(k), operation{harmless: true}, func(t *txn, stream *stream) error {
+		if upload, _ := load[uploadRecord](t, k); upload.Body == damaged {
+			t.evict(stream, lastID(k), &upload)
+		}
+		return nil
+	})
+}
+
+// loseBody tells the source of a body that a restored backup had left out, if it is a source's.
+func (s *shard) loseBody(ctx context.Context, body BodyID) error {
+	if k, entry := search(ctx, s, tableLog, func(r entryRecord) bool { return r.Body == body }); k != nil {
+		if unreadable, err := s.checker(entry.Stream).isUnreadable(entry.content); !unreadable { // the shard may not have gone back
+			return err
+		}
+		return s.lose(ctx, entry.at(Place(lastNumber(k))), 0, false)
+	} else if k, _ := search(ctx, s, tableUpload, func(r uploadRecord) bool { return r.Body == body }); k != nil {
+		return s.restartUpload(ctx, k, body)
+	}
+	return context.Cause(ctx)
 }
 
 // search returns a table's first row that matches. There is no key if it could read none.

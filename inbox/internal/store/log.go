@@ -8,9 +8,6 @@ import (
 // deletes what it has read then leaves most streams without a row in the index.
 const inRecord = 4
 
-// ownRereadBytes is the largest spoilt body that a store on its own disk reads again as it deletes it.
-const ownRereadBytes = 64 << 20
-
 // publish adds an entry to the log.
 func (t *txn) publish(s *stream, entry entryRecord) {
 	entry.Stream, entry.Time = s.id, t.stamp()
@@ -53,8 +50,8 @@ func (t *txn) removeSame(place Place, seen entryRecord) bool {
 func (t *txn) remove(place Place, entry entryRecord) {
 	s := t.stream(entry.Stream)
 	t.unlist(s, place)
-	// A read may have failed since the service had it whole. A larger file would hold up the commit.
-	sound := entry.Spoilt && !entry.GivenUp && entry.Size <= ownRereadBytes && !t.snapshot.shared && t.canRead(entry.content)
+	// A read may have failed since the service had it whole.
+	sound := entry.Spoilt && !entry.GivenUp && !t.snapshot.shared && t.canRead(entry.content)
 	t.changeClosed(s, place, entry, func(closed *closedRecord) { closed.Held, closed.Spoilt = 0, closed.Spoilt && !sound })
 	if entry.Spoilt && !sound {
 		t.giveUp(s, entry)

@@ -22,6 +22,9 @@ var errUnsurveyed = fmt.Errorf("%w: it is empty, and must wait until this proces
 func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	store := newStore(len(dbs), options)
 	store.shards = make([]*shard, len(dbs))
+	if !dbs[0].Shared() {
+		store.sharers = len(dbs)
+	}
 	for i, db := range dbs {
 		store.shards[i] = startShard(db, options, ordinal{uint8(i), uint8(len(dbs))}, &store.common)
 	}

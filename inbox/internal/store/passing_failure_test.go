@@ -2,18 +2,10 @@ package store
 
 import (
 	"context"
-	"io/fs"
-	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
@@ -32,13 +24,7 @@ func TestOnlyAReadThatGoesOnFailingMakesALoss(t *testing.T) {
 	} {
 		for _, lasts := range []bool{false, true} {
 			var fails atomic.Bool
-			disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if fails.Load() && op.Kind == errorfs.OpFileReadAt && filepath.Base(op.Path) == "PIECES" {
-					return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
-				}
-				return nil
-			}))
-			p, s := start(t, testkit.Must(embedded.Open(disk, t.TempDir(), 16<<20, slog.New(slog.DiscardHandler))), roomy), newSource(1)
+			p, s := start(t, failingPieces(t, &fails), roomy), newSource(1)
 			text := s.batch(testkit.Random(30_000))
 			text.Messages[0].Size, text.Messages[0].Of = 30_000, NewBodyID()
 			s.saved = p.show(s, text).Saved

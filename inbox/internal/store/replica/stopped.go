@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
+)
+
+// ErrNoStore means that a folder holds no shard.
+var ErrNoStore = errors.New("it holds no store")
+
+// ReadStopped shows the rows of a shard that does not run, be it a replica or a lone store. It fails with ErrNoStore if there is none.
+func ReadStopped(files vfs.FS, dir string, memory int64, logger *slog.Logger, look func(kv.Reader) error) (err error) {
+	inner := files.PathJoin(dir, embedded.ReplicaFolder)
+	_, isLone := files.Stat(inner)
+	if isLone == nil {
+		dir = files.PathJoin(inner, stateName)
+	}
+	if names, err := embedded.FilesIn(files, dir); len(names) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+		return ErrNoStore
+	}
+	if isLone != nil {
+		db, err := embedded.Open(files, dir, memory, logger)
+		if err != nil {
+			return err
+		}
+		return errors.Join(look(db), db.Close())
+	}
+	saved, err := raftlog.Read(files, inner)
+	if err != nil {
+		return err
+	}
+	db, err := embedded.OpenUnsynced(files, dir, memory, logger)
+	if err != nil {
+		return err
+	}
+	writes, err := core.Unapplied(&state{Unsynced: db}, saved)
+	if err == nil {
+		err = look(overlay(db, writes))
+	}
+	return errors.Join(err, db.Close())
+}
+
+// overlaid is a state as it would be after some writes.
+type overlaid struct {
+	base   kv.Reader
+	values map[string][]byte
+	keys   []string // of values, in order
+}
+
+func overlay(base kv.Reader, writes []kv.Pair) overlaid {
+	values := map[string][]byte{}
+	for _, pair := range writes {
+		values[string(pair.Key)] = pair.Value
+	}
+	return overlaid{base, values, slices.Sorted(maps.Keys(values))}
+}
+
+func (o overlaid) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
+	values, err := o.base.Get(ctx, keys...)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		if value, written := o.values[string(keys[i])]; written {
+			values[i] = value
+		}
+	}
+	return values, err
+}
+
+func (o overlaid) Scan(ctx context.Context, from, to []byte, limit int) (pairs []kv.Pair, _ error) {
+	for len(pairs) == 0 && bytes.Compare(from, to) < 0 {
+		page, err := o.base.Scan(ctx, from, to, limit)
+		if err != nil {
+			return nil, err
+		}
+		end := to
+		if len(page) > 0 {
+			end = kv.After(page[len(page)-1].Key)
+		}
+		for _, pair := range page {
+			if _, written := o.values[string(pair.Key)]; !written {
+				pairs = append(pairs, pair)
+			}
+		}
+		for i, _ := slices.BinarySearch(o.keys, string(from)); i < len(o.keys) && o.keys[i] < string(end); i++ {
+			if value := o.values[o.keys[i]]; value != nil {
+				pairs = append(pairs, kv.Pair{Key: []byte(o.keys[i]), Value: value})
+			}
+		}
+		from = end
+	}
+	slices.SortFunc(pairs, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
+	return pairs[:min(len(pairs), limit)], nil
+}
