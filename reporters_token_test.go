@@ -2,6 +2,7 @@ package lanternpost_test
 
 import (
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -42,7 +43,7 @@ func TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter(t *testing.T) {
 	tips, replies := p.held(), testkit.Must(bobs.Replies(ctx, p.id(), 0, 0))
 	_, textErr := bobs.Reply(ctx, p.id(), []byte("filler"), "")
 	_, fileErr := bobs.ReplyFile(ctx, p.id(), inbox.Attachment{Size: 1}, strings.NewReader("x"), "")
-	p.expectForbidden(textErr, fileErr, bobs.DeleteStream(ctx, p.id()), bobs.DeleteAllButMessages(ctx, p.id()),
+	p.expectForbidden(textErr, fileErr, bobs.DeleteStream(ctx, p.id()), bobs.DeleteAllButMessages(ctx, p.id()), his.DeleteAllButMessages(ctx),
 		his.ForReply(ctx, 1).Withdraw(ctx, p.id(), replies[0].Ref), his.ForReply(ctx, 2).Withdraw(ctx, p.id(), replies[1].Ref))
 
 	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("for both")}, nil))
@@ -65,6 +66,29 @@ func TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter(t *testing.T) {
 	}
 	if left := testkit.Must(bobs.Streams(ctx, inbox.StreamID{}, 0))[0].Bytes; left != 0 {
 		t.Errorf("%d bytes are left", left)
+	}
+}
+
+func TestWhatCannotBeReadKeepsAReporterFromDeletingNothingElse(t *testing.T) {
+	t.Parallel()
+	p, ctx := newSealedPost(t), testkit.Context(t)
+	talk := p.open()
+	testkit.Must(0, errors.Join(talk.Send(ctx, p.onDisk("", 1), nil), talk.Send(ctx, p.onDisk("a tip"), nil)))
+	reply, api := testkit.Must(p.Post(ctx, inbox.Outgoing{Stream: p.id()})), p.Handler("")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/replies") || strings.HasSuffix(r.URL.Path, "/attachment") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			api.ServeHTTP(w, r)
+		}
+	}))
+	defer server.Close()
+	thread := reporter.NewThread(inbox.NewRemote(server.URL, testkit.Must(p.AddToken(ctx, "alice", true))), alice, p.id())
+	if err := thread.ForReply(ctx, reply.Number).Withdraw(ctx, p.id(), reply); err != nil {
+		t.Error(err)
+	}
+	if own, _, unread := thread.Own(ctx); len(own) != 1 || unread == nil {
+		t.Errorf("it would delete %d tips, and tells of %v", len(own), unread)
 	}
 }
 

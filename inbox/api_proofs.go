@@ -3,10 +3,12 @@ package inbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/seal"
 )
 
@@ -51,6 +53,9 @@ func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 			return seal.IsEnvelope(start), err
 		case routeDeleteMessage:
 			stream, start, err := in.store.Start(ctx, r.message("ref"))
+			if errors.Is(err, kv.ErrDamaged) && !errors.Is(err, kv.ErrReadFailed) { // nobody can open it
+				return seal.ProvesStream(r.proofs(), stream), nil
+			}
 			return seal.ProvesEnvelope(r.proofs(), stream, start), err
 		case routeDeleteReply:
 			if seal.ProvesStream(r.proofs(), r.stream("stream")) { // whoever shares a source may have to take a colleague's reply back

@@ -20,6 +20,8 @@ The lookup of a reply by its key had also passed a commit that was still to come
 It holds the last place and reply, the unfinished bodies, a mark against restores, and a random value that each ban or drop renews. A count in the stream's record would have changed the store's format, and a dropped consumer has no record. So 256 rows of each kind hold those values.
 `suite/LateDeletion`, `suite/LateSkip` and `suite/LateRevocation` fail without it. It costs those calls one more round trip, and holds once the shard's leader has this release. A stream with 256 or more unfinished uploads loses later ones too, and their source is told.
 
+The tester of that, a model, found that a skip's `as_of` outlasted a restore, and passed the tips that had taken its places. Reading one now leaves a random value in the store, which the call must find (`TestAnAsOfFromBeforeARestoreTouchesNothing`).
+
 **What stays.** A request without `as_of` has the same bytes whether it is late or not (`TestKnownBugClosedCallTakesEffect`). The inbox could only refuse all such requests, which would break every service that follows the earlier manual.
 A late call also still does what it names: a reply leaves, or an acknowledgement counts, even for a consumer that was dropped meanwhile. No exchange can prevent that, since the caller may give up just after its last word. By reading, the counts in `GET streams` on PostgreSQL can also pass a commit that is under way.
 

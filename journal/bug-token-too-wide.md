@@ -12,6 +12,10 @@ Status: fixed
 To answer in a stream, a reporter shows the source's public key, of which the stream's ID is a digest. That is inside every tip, so it works for those that are stored. To delete a tip, it shows a secret from inside, whose digest is a stanza of the envelope's header.
 A token's secret says whether it is narrow. A flag in the store alone would be dropped by an earlier release that rewrites the row, which would widen the token.
 
+**Found by the tester of that fix,** a model. `reporter delete STREAM` said "Deleted" when it had been refused in a stream with only replies. One damaged file stopped all of it, and a damaged reply could not be withdrawn.
+The command now tells of a refusal, and deletes all that it can open. The stream's proof serves for any reply, and for a file whose start is damaged (`TestWhatCannotBeReadKeepsAReporterFromDeletingNothingElse`).
+Only the operator can delete a damaged text, or an earlier release's reply in a stream with no tip left.
+
 **Not taken.** To tie a token to a card, envelopes would have to name their reporters to whoever seizes the store. To go by the token's name would trust a label that the operator chooses freely.
 To narrow the tokens that exist would stop reporters and services at the inbox's upgrade, so `token list` marks those, for the operator to replace.
 

@@ -229,6 +229,10 @@ func (c *reporterWithdrawCommand) Run(ctx context.Context, parent *reporterComma
 	}))
 }
 
+func explainUnopened(cause error) error {
+	return fmt.Errorf("what you could not open stays, so try again or ask the inbox's operator to delete it: %w", cause)
+}
+
 func explainRights(err error) error {
 	if errors.Is(err, inbox.ErrForbidden) {
 		return fmt.Errorf("%w. It needs --may-delete, and then deletes only your own tips and replies. The inbox's operator can delete any", err)
@@ -257,7 +261,7 @@ func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand
 	}
 	messages, missed := reporter.Prove(ctx, remote, key, refs)
 	if err = deleteMessages(ctx, messages); errors.Is(err, inbox.ErrForbidden) && missed != nil {
-		return fmt.Errorf("a tip must be opened before it is deleted: %w", missed)
+		return explainUnopened(missed)
 	}
 	return explainRights(err)
 }
@@ -267,11 +271,15 @@ func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *report
 	if err != nil {
 		return err
 	}
-	own, others, err := t.Own(ctx)
-	if err == nil {
+	own, others, unread := t.Own(ctx)
+	if len(own) == 0 && errors.Is(unread, inbox.ErrNotFound) {
+		return unread
+	} else if len(own) > 0 || unread == nil {
 		err = (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).deleteCounted(ctx, t.id, own, t.DeleteAllButMessages)
 	}
-	if err != nil || others == 0 {
+	if err == nil && unread != nil {
+		return explainUnopened(unread)
+	} else if err != nil || others == 0 {
 		return err
 	}
 	return printLine("Left %s, not sealed for you. The inbox's operator can delete any.", count(others, "message"))

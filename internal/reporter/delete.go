@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -27,29 +28,33 @@ func Targets(remote *inbox.Remote, refs []inbox.Ref) (messages []Target) {
 	return messages
 }
 
-// Own returns the stream's tips that this reporter can open, and how many other messages it holds.
+// Own returns the stream's tips that this reporter can open, and how many other messages it holds. If there are any, it adds
+// the files that damage keeps everyone from opening. It goes on past what it cannot read, and names that in its error.
 func (t *Thread) Own(ctx context.Context) (own []Target, others int, _ error) {
 	return t.ownAmong(ctx, func(inbox.Ref) bool { return true })
 }
 
-func (t *Thread) ownAmong(ctx context.Context, wanted func(inbox.Ref) bool) (own []Target, others int, _ error) {
+func (t *Thread) ownAmong(ctx context.Context, wanted func(inbox.Ref) bool) (own []Target, others int, unread error) {
 	for m, err := range Messages(ctx, t.remote, t.stream) {
-		if err == nil && wanted(m.Ref) {
-			err = t.with(ctx, m, func(opened *seal.Opened) error {
-				own = append(own, Target{m.Ref, m.Attachment != nil, t.remote.Proving(t.proof, opened.Proof)})
-				return nil
-			})
-			if errors.Is(err, inbox.ErrNotFound) { // a colleague has been quicker
-				continue
-			}
+		if err != nil || !wanted(m.Ref) {
+			unread = errors.Join(unread, err)
+			continue
 		}
-		if errors.Is(err, seal.ErrRejected) {
+		var proof string
+		err = t.with(ctx, m, func(opened *seal.Opened) error {
+			proof = opened.Proof
+			return nil
+		})
+		switch _, damaged := damagedIn(err); {
+		case err == nil || damaged && t.findAddress(ctx) == nil:
+			own = append(own, Target{m.Ref, m.Attachment != nil, t.remote.Proving(t.proof, proof)})
+		case errors.Is(err, seal.ErrRejected) || errors.Is(err, inbox.ErrForbidden):
 			others++
-		} else if err != nil {
-			return own, others, err
+		case !errors.Is(err, inbox.ErrNotFound): // or else a colleague has been quicker
+			unread = cmp.Or(unread, fmt.Errorf("message %s: %w", m.Ref.Short(), err))
 		}
 	}
-	return own, others, nil
+	return own, others, unread
 }
 
 // Prove returns a Remote for each of some refs, with the proof if that names a tip for this reporter. A ref does not say whose
@@ -81,25 +86,26 @@ func (t *Thread) DeleteAllButMessages(ctx context.Context) error {
 	if t.proof != "" {
 		return t.remote.Proving(t.proof).DeleteAllButMessages(ctx, t.stream)
 	}
-	replies, unlisted := Replies(ctx, t.remote, t.stream)
+	replies, failure := Replies(ctx, t.remote, t.stream)
 	for _, reply := range replies {
 		if proof := t.replyProof(reply); proof != "" {
 			err := t.remote.Proving(strconv.FormatUint(reply.Number, 10), proof).DeleteAllButMessages(ctx, t.stream)
 			if !errors.Is(err, inbox.ErrForbidden) {
 				return err
 			}
+			failure = err
 		}
 	}
-	return unlisted
+	return failure
 }
 
 // ForReply returns a Remote that may withdraw a reply, if this reporter has written it or has a tip in its stream.
 func (t *Thread) ForReply(ctx context.Context, number uint64) *inbox.Remote {
 	replies, _ := t.remote.Replies(ctx, t.stream, max(number, 1)-1, 1) // withdrawing tells of any failure
+	_ = t.findAddress(ctx)                                             // without a tip, the reply's own proof may do
 	if len(replies) == 0 {
-		return t.remote
+		return t.remote.Proving(t.proof)
 	}
-	_, _ = t.HasTip(ctx) // without one, the reply's own proof may do
 	return t.remote.Proving(t.replyProof(replies[0]), t.proof)
 }
 

@@ -146,16 +146,48 @@ func (n *streamNowCall) on(ctx context.Context, s *shard) (err error) {
 type consumerPast struct {
 	saved, acked Place // the last of each
 	drop         verdict
+	reading      verdict // see readings
 }
 
 func (p *consumerPast) fields(c *codec) {
 	numbers(c, &p.saved, &p.acked)
 	p.drop.fields(c)
+	p.reading.fields(c)
 }
 
-// mayBeDroppedSince takes a past that may be nil.
-func (t *txn) mayBeDroppedSince(c consumer, p *consumerPast) bool {
-	return p != nil && p.drop != t.verdict(dropVerdicts, c.hash())
+// readings stand for the last pasts that were read. A store that lacks one may have given its places to other messages.
+type readings struct {
+	Head   Place // at the last
+	Random []verdict
+}
+
+const (
+	readingsKind = 'r'
+	readingsKept = 32
+)
+
+func (r *readings) fields(c *codec) {
+	numbers(c, &r.Head)
+	list(c, &r.Random, func(one *verdict) { one.fields(c) })
+}
+
+func (t *txn) noteReading(c consumer) verdict {
+	k := verdictKey(readingsKind, c.hash())
+	all, _ := load[readings](t, k)
+	if random := randomID(); len(all.Random) == 0 || all.Head != t.Head {
+		all = readings{t.Head, append(all.Random[max(0, len(all.Random)+1-readingsKept):], verdict(random[:]))}
+		t.save(k, &all)
+	}
+	return all.Random[len(all.Random)-1]
+}
+
+// isOutdated reports whether a drop or a restore may have come since a past, which may be nil.
+func (t *txn) isOutdated(c consumer, p *consumerPast) bool {
+	if p == nil {
+		return false
+	}
+	all, _ := load[readings](t, verdictKey(readingsKind, c.hash()))
+	return p.drop != t.verdict(dropVerdicts, c.hash()) || !slices.Contains(all.Random, p.reading)
 }
 
 // ConsumerNow returns the AsOf for a consumer's skip or drop.
@@ -198,8 +230,8 @@ func (n *consumerNowCall) answer(c *codec)  { optional(c, &n.past, (*consumerPas
 
 func (n *consumerNowCall) on(ctx context.Context, s *shard) (err error) {
 	c := n.consumer
-	n.past, err = transact(ctx, c.lane(s), operation{looks: true}, func(t *txn) (*consumerPast, error) {
-		return &consumerPast{t.Head, t.acked(c).last(), t.verdict(dropVerdicts, c.hash())}, nil
+	n.past, err = transact(ctx, c.lane(s), operation{harmless: true}, func(t *txn) (*consumerPast, error) {
+		return &consumerPast{t.Head, t.acked(c).last(), t.verdict(dropVerdicts, c.hash()), t.noteReading(c)}, nil
 	})
 	return err
 }

@@ -40,17 +40,21 @@ func TestADeletionSparesWhatWasBegunAfterItsAsOf(t *testing.T) {
 	p.wantNothingHeld(db)
 }
 
-func TestAnAsOfFromBeforeARestoreDeletesNothing(t *testing.T) {
+func TestAnAsOfFromBeforeARestoreTouchesNothing(t *testing.T) {
 	db, s, ctx := newMemory(), newSource(1), t.Context()
 	p := start(t, db, roomy)
 	p.send(s, []byte("first"))
 	backup, earlier := db.copy(), *s
 	p.send(s, []byte("lost"))
-	asOf := testkit.Must(p.StreamNow(ctx, s.id))
+	asOf, desks := testkit.Must(p.StreamNow(ctx, s.id)), testkit.Must(p.ConsumerNow(ctx, "desk"))
 	db.restore(backup)
 	p.send(&earlier, []byte("in its place"))
 	if err := p.DeleteStreamAsOf(ctx, s.id, false, asOf); !errors.Is(err, ErrOutdated) || len(p.entries()) != 2 {
 		t.Errorf("it gave %v, and left %d", err, len(p.entries()))
+	}
+	testkit.Must(p.ConsumerNow(ctx, "desk"))
+	if err := p.SkipAsOf(ctx, "desk", All, desks); !errors.Is(err, ErrOutdated) {
+		t.Errorf("a skip gave %v", err)
 	}
 }
 

@@ -161,7 +161,7 @@ func (s *shard) skip(ctx context.Context, k ticket, c consumer, through Place, p
 				acked.add(1, bound)
 			}
 			return nil, t.onceOnly(k, func() error {
-				if t.mayBeDroppedSince(c, past) {
+				if t.isOutdated(c, past) {
 					return ErrOutdated
 				}
 				return t.setAcked(c, acked)
@@ -187,7 +187,7 @@ func (s *shard) dropConsumer(ctx context.Context, k ticket, c consumer, past *co
 	_, err := transact(ctx, c.lane(s), operation{}, func(t *txn) (any, error) {
 		return nil, t.onceOnly(k, func() error {
 			var later runs[Place]
-			if t.mayBeDroppedSince(c, past) {
+			if t.isOutdated(c, past) {
 				return ErrOutdated
 			} else if past != nil {
 				later = t.acked(c)
