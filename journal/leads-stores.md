@@ -14,6 +14,14 @@ The testers, all models, left these suspicions. This page says what became of ea
 | `restore` in the folder `.` hides the old store. | True by reading, for the library alone. The name no longer begins with a dot. |
 | A copied `own_address` sends sources to the wrong machine. | True by reading, and nothing is lost. The manual's steps and `restore` leave it out. |
 | Two releases that restore one backup could differ in the tokens, under one origin. | True by reading. They now take different origins, and so are foreign to each other. |
+| One backup is restored twice, leaving out another machine each time. | True, and [mended](bug-second-restore-undone.md). |
+| Two replacements on the earlier release could outvote the only current replica. | By reading, no longer. Each [gets the store's origin](bug-first-start-on-two-releases.md) with a snapshot. |
+| A missing `store/grown` sets a sound store aside. | True, and [mended](bug-growing-again-serves-an-old-store.md) for stores whose origin comes from the word. |
+| A replica once took 66 s to become current on busy cores. | Not traced. Its state suits [a copy that repeated itself](bug-replica-never-catches-up.md). With that mended, one run of the same seed on three cores had 56 faults of the inbox, and the longest return took 7 s. |
+| A replica whose `WITNESS` was removed after a clean stop starts as current. | Harmless, by reading. Its log gives back what the state lacks, and it halts if the state is behind the log's start. |
+| Two replicas with damage in different bodies may never refill the third. Damage may halt a replica that a whole copy could have mended. | True by reading, and not changed. Neither gives a wrong answer, and `status` names the failure. |
+| A long absence may cost a copy of nearly everything, and reads may flood a follower that is being probed. | Not tried. They would cost only time. |
+| A lone inbox's backup keeps `own_address` on any machine. | True by reading, and not changed. A lone inbox has only one machine, and one that [left PostgreSQL](bug-import-strands-the-sources.md) needs the setting. |
 
 We played 6,000 seeds of the replicas' simulation after these changes. Seed 262 failed the check that one request erases a text within a second.
 The leader had handed over just after the deletion, and its heir erased the text after 3 s, as designed. Another 9,000 seeds before the changes had not met that moment.

@@ -52,7 +52,7 @@ A second model read these, and planted no fault either. It found one test eased,
 | `TestAConnectionLeavesABridgeThatTrickles` | The same fault, data and limit. It only runs apart from other tests. |
 | `TestAColleagueWhoActs…`, `TestASavedFileIsNotSentAgain…` | They have more time in all, but it only guards against a hang. Their steps and assertions are the same. |
 | `TestAWriteThatTheDiskDropped…`, `TestAResetDuringAnOutage…` | Their steps moved to helpers unchanged. |
-| `TestOneMachineThatIsRestoredAgainIsNoSplit` | The same second restore and counts. Its setup now restores all machines before it starts any, and waits until each counts every group. |
+| `TestOneMachineThatIsRestoredAgainIsNoSplit` | It and `TestARefillOnAMachineThatWasRestoredAgainIsNoSplit` have since gone with [the count that they checked](bug-partial-restore-splits.md). Their cases are in `TestARestoreBeginsInEveryGroupOrInNone` and `TestOneMachineThatIsRestoredAgainAndPartlyRefilledStopsNothing`. |
 | Two expected failures with more seeds | Each range includes the old seeds. |
 | `TestFolder`, `TestALossDuringAWaitIsToldOnce`, `TestTheManualsBackupOfAnEmptyStore…` | The verdict above holds. |
 | `TestAPeerThatNeverBegins…` | It holds the same 64 acknowledged cells. Cells in flight are now kept too, up to the send allowance, and the test has none of those. |

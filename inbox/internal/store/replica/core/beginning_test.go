@@ -11,6 +11,7 @@ func TestOneMachineThatKnowsOfAStoreKeepsTheOthersFromBeginningAnew(t *testing.T
 		s := newSim(1, false, whole)
 		s.machines[knowing].replica.past = HadStore
 		s.expect(!s.commits(20*time.Second), "they serve an empty store")
+		s.expect(s.machines[(knowing+1)%3].replica.Status().Lost, "a peer's status hides why not")
 		s.machines[(knowing+1)%3].replica.past = GivenUp
 		if s.settle(); s.failure != nil {
 			t.Error(s.failure)

@@ -69,7 +69,7 @@ func (r *Replica) phase() Phase {
 // Status returns what the replica knows now.
 func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
-	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), r.lacksStore() && r.recovered() && r.view.Leader == 0
+	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && r.recovered() && r.view.Leader == 0
 	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.isEmpty()
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
