@@ -19,7 +19,7 @@ type Attachment struct {
 	// service gets the file once. A file of up to 1 MiB is sent from its start until the inbox has said what it holds.
 	// If the content has changed since, Attach fails with ErrForked,
 	// unless a restore has lost the first. So give changed content a new key.
-	// The inbox recognises the keys of a stream's last 1,024 finished files, and takes an older one for new.
+	// An inbox of an earlier release recognises only the keys of a stream's last 1,024 finished files.
 	ResumeKey string
 
 	// Progress, if set, is told how many bytes are saved so far. It never runs during a read of Content.

@@ -62,7 +62,7 @@ func (s source) noteRepeatedFiles(sending *conversation.Sending, someLeft bool) 
 	switch {
 	case !sending.Repeats:
 	case someLeft && s.file.FilesSaved() > conversation.MaxFiles: // which leaves room for files that it has not heard of
-		s.notice("An earlier run of this command was interrupted. The inbox recognises only a conversation's last 1,024 files, so if more have been sent since that run began, all that it delivered may arrive twice.")
+		s.notice("An earlier run of this command was interrupted. An inbox of an earlier release recognises only a conversation's last 1,024 files, so if more have been sent to one since that run began, all that it delivered may arrive twice.")
 	case !sending.SpansLoss():
 		s.notice("An earlier run of this command was interrupted. A file that it delivered from the same path is not delivered again." + toHaveItTwice)
 	}

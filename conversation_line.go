@@ -25,6 +25,7 @@ type line struct {
 	opened       message.State
 	steps        atomic.Uint64 // of the stream's headway, at the last look
 	failed       atomic.Bool   // a wait that sends has, so its circuits may still hold a part of a letter
+	forbidden    atomic.Bool   // it did so because the letter must not leave
 	stopWatching func()
 	following    sync.WaitGroup
 
@@ -120,9 +121,11 @@ func (l *line) moved() bool {
 }
 
 func (l *line) close() {
-	_ = l.Close()        // each delivery has had its say
-	if l.failed.Load() { // nothing watches for a dropped key from now on
-		l.inner.Recall()
+	// A tunnel that works is soon empty, and serves other circuits too.
+	mayBeStuck := l.failed.Load() && (l.forbidden.Load() || l.source.client.user.Offline())
+	_ = l.Close()                                          // each delivery has had its say
+	if l.failed.Load() && l.inner.Recall() && mayBeStuck { // nothing watches for a dropped key from now on
+		l.source.client.core.dropBuffered()
 	}
 	l.stopWatching()
 	l.following.Wait()

@@ -182,7 +182,10 @@ func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sendi
 	err := l.patience.Limit(permitted, func() bool { return permit() == nil && l.moved() }, send)
 	l.failed.Store(err != nil)
 	done.Store(err == nil)
-	if err != nil && ctx.Err() == nil && (permitted.Err() != nil || permit() != nil) { // a copy that was erased looks damaged
+	if err != nil && ctx.Err() != nil { // as after Forget
+		l.forbidden.Store(permit() != nil)
+	} else if err != nil && (permitted.Err() != nil || permit() != nil) { // a copy that was erased looks damaged
+		l.forbidden.Store(true)
 		return context.Cause(permitted)
 	}
 	return err

@@ -10,13 +10,16 @@ import (
 func (s *Stream) SetPermit(permit func() error) { s.permit.Store(&permit) }
 
 // Recall follows Close. It drops what was written under a permit and is still in a circuit, which would otherwise deliver it whenever it can.
-func (s *Stream) Recall() {
+// It reports whether there was any.
+func (s *Stream) Recall() (held bool) {
 	s.holders.mu.Lock()
 	defer s.holders.mu.Unlock()
 	for _, circuit := range slices.DeleteFunc(s.holders.circuits, holdsNothing) {
 		circuit.Abort()
+		held = true
 	}
 	s.holders.circuits = nil
+	return held
 }
 
 // holders are the circuits that may have yet to deliver a write. One can outlast its connection.

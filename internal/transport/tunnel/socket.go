@@ -383,6 +383,7 @@ func (s *Socket) HangUp() {
 	defer s.mu.Unlock()
 	for _, p := range s.peers {
 		p.hangUp()
+		p.unsure = nil
 	}
 }
 
