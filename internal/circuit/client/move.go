@@ -54,7 +54,7 @@ func (c *Conn) startTest(now clock.Time) {
 	if err != nil || c.pinned || !c.mayEnter(g) {
 		g = c.guard
 	}
-	if g == c.guard && c.count(joined) > 0 {
+	if g == c.guard && c.count(joined) > 0 || c.waitsForOwnLine(g, now) {
 		return
 	}
 	if t := c.newTest(g, now); len(g.tests) < urgentLegs && c.sendExtend(g, t.id, &t.leg, t.slot, t) {
@@ -62,6 +62,15 @@ func (c *Conn) startTest(now clock.Time) {
 		c.noteEntry(g)
 		g.wakeBy(now + entryPoll)
 	}
+}
+
+// waitsForOwnLine reports whether the links to the circuit's entry and to another are both crowded, which neither entry can feign alone.
+// A test would pass the crowd, and so always win, and each move would take the line from the circuits that stay.
+// Those that have not heard their exits for long are tested all the same, a few at a time.
+func (c *Conn) waitsForOwnLine(other *guard, now clock.Time) bool {
+	const longSilence, fewRequests = onion.Lease / 3, 4
+	itsTurn := now-c.Stream.HeardAt() > longSilence && len(other.tests)+other.askedLegs < fewRequests
+	return c.built() && c.guard.crowded() && other.crowded() && !itsTurn
 }
 
 func (c *Conn) dropTest() {

@@ -55,6 +55,15 @@ func TestMostOfACrowdOfTransfersOutlastASlowLine(t *testing.T) {
 	})
 }
 
+func TestABottleneckEndsNoCircuit(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
+		if endedByABottleneck(t, n, 160, 20*time.Minute) > 0 {
+			t.Fail()
+		}
+	})
+}
+
 // No exit has had the time to forget a circuit, so only silence may end one.
 func TestACrowdedLineEndsNoCircuitWhoseExitIsHeard(t *testing.T) {
 	t.Parallel()

@@ -68,10 +68,11 @@ func TestKnownBugVanishedClients(t *testing.T) {
 	})
 }
 
-func TestKnownBugBottleneckEndsCircuits(t *testing.T) {
+// Each has 12 bytes a second.
+func TestKnownBugBottleneckEndsCircuitsOfAThousand(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
-		if endedByABottleneck(t, n, 160, 20*time.Minute) > 0 {
+		if endedByABottleneck(t, n, 1000, 10*time.Minute) > 0 {
 			t.Fail()
 		}
 	})

@@ -62,6 +62,7 @@ type Link struct {
 	path     path
 	lastFull fullLine // which outlasts a change of path
 	traffic  Traffic
+	crowding crowding
 }
 
 // A Challenge is no larger than the packet that earns it, so every packet of a client has a cell of this size.
@@ -196,6 +197,7 @@ func (l *Link) wakeBy(due clock.Time) { l.endpoint.Timers.WakeBy(&l.timer, l, du
 func (l *Link) sweep(now clock.Time) {
 	unused := now - max(l.sentAt, l.heardAt)
 	l.agePieces(2)
+	l.sweepCrowd(now)
 	switch {
 	case l.IdleLimit > 0 && now-l.heardAt > l.IdleLimit:
 		l.Close()

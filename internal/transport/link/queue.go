@@ -8,9 +8,6 @@ import (
 	"lanternpost/internal/transport/pace"
 )
 
-// crowd is how many circuits make a slow link a matter of waiting for turns.
-const crowd = 8
-
 // Queue holds one circuit's cells for one link, and must never serve another. It must not be copied.
 type Queue struct {
 	// Source, if set, is called whenever a cell that had to wait has left, or the link becomes held.
@@ -32,25 +29,13 @@ func (l *Link) Backlog(q *Queue) time.Duration {
 }
 
 // ChatBacklog returns how long the link's rate will hold back q's chat.
-func (l *Link) ChatBacklog(q *Queue) time.Duration {
+func (l *Link) ChatBacklog(q *Queue) time.Duration { return l.chatWait(q.flows[Chat].cells.Len()) }
+
+func (l *Link) chatWait(cells int) time.Duration {
 	if !l.out.held[Chat] {
 		return 0
 	}
-	return time.Duration(float64(q.flows[Chat].cells.Len()*l.out.rings[Chat].size*MaxPacket) / l.Rate(Chat) * float64(time.Second))
-}
-
-// Crowded reports whether many circuits have bulk waiting, and each waits seconds for its turn.
-func (l *Link) Crowded() bool {
-	const longTurn = 2 * time.Second
-	circuits := l.out.rings[Bulk].size
-	return circuits >= crowd && float64(circuits*MaxPacket)/l.Rate(Bulk) > longTurn.Seconds()
-}
-
-// isFutile reports whether a large cell would wait among a crowd on a client's link until its sender repeats it.
-// The repeats would then come faster than they leave, and the circuit's acknowledgements would wait behind them all.
-func (l *Link) isFutile(q *Queue, c *cell.Cell) bool {
-	const longestRepeatGap = 8 * time.Second
-	return l.Whole && c.Kind == cell.Data && c.Len() > MaxPacket/2 && l.out.rings[Chat].size >= crowd && l.ChatBacklog(q) > longestRepeatGap
+	return time.Duration(float64(cells*l.out.rings[Chat].size*MaxPacket) / l.Rate(Chat) * float64(time.Second))
 }
 
 // TakesAsChat reports whether c may go ahead of bulk, and if so counts it. It may if its sender marked it

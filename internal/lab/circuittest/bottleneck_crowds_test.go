@@ -1,0 +1,68 @@
+package circuittest
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/lab/netem"
+)
+
+// Their repeats alone are more than the line, even if none moves.
+func TestABottleneckEndsNoneOfHundredsOfCircuits(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(1), func(t *testing.T, n *Network) {
+		if endedByABottleneck(t, n, 320, 12*time.Minute) > 0 {
+			t.Fail()
+		}
+	})
+}
+
+// The client has little to send, so only its entries' reports show it the crowd.
+func TestACrowdOfDownloadsSettlesOnASlowLine(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
+		address := n.Host(func(c net.Conn) {
+			for err, piece := error(nil), make([]byte, 20_000); err == nil; time.Sleep(100 * time.Millisecond) {
+				_, err = c.Write(piece)
+			}
+		})
+		s, line := n.newSession()
+		conns := make([]*client.Conn, 200)
+		for i := range conns {
+			conns[i] = dial(t, s, address)
+			_ = conns[i].SetDeadline(time.Time{})
+			go func() { _, _ = io.Copy(io.Discard, conns[i]) }()
+			time.Sleep(5 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		line.Set(netem.Settings{Mbit: 0.1})
+		time.Sleep(8 * time.Minute)
+		if moved := movedWithin(conns, 2*time.Minute); moved > len(conns)/10 {
+			t.Errorf("%d circuits are still moving", moved)
+		}
+		for _, conn := range conns {
+			if err := conn.Err(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+// movedWithin waits, and returns how many circuits then have another entry.
+func movedWithin(conns []*client.Conn, wait time.Duration) (moved int) {
+	var entries []keys.ID
+	for _, conn := range conns {
+		entries = append(entries, conn.Path().Entry.ID)
+	}
+	time.Sleep(wait)
+	for i, conn := range conns {
+		if conn.Path().Entry.ID != entries[i] {
+			moved++
+		}
+	}
+	return moved
+}
