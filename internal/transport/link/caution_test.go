@@ -61,3 +61,25 @@ func TestAFastCrewLearnsItsLimitBeforeItsSocketIsFull(t *testing.T) {
 	lateness := time.Second * time.Duration(inAFullSocket+n.access.readAhead) / packetsASecond
 	within(t, "the bulk", n.read(time.Second, lateness), 0.5, 0.97)
 }
+
+// Its CPU is idle whenever it runs, and shedding shortens no pause.
+func TestPausesDoNotShedAllBulk(t *testing.T) {
+	const pause = 140 * ms
+	n, admitted := newLateReader(1e6, 4e6), 0.0
+	for range 10 * time.Second / pause {
+		n.read(pause, pause)
+		admitted = n.read(pause, 0)
+	}
+	within(t, "the bulk of a node that is paused half the time", admitted, 0.25, 1)
+}
+
+func TestStallsOnAFullMachineShedBulk(t *testing.T) {
+	const stall = 140 * ms
+	n, admitted := newLateReader(1e6, 4e6), 0.0
+	n.access.cpu.machineFull = true
+	for range 10 * time.Second / stall {
+		n.read(stall, stall)
+		admitted = n.read(stall, 0)
+	}
+	within(t, "the bulk", admitted, 0, 0.2)
+}

@@ -11,11 +11,21 @@ type strength struct {
 	rate float64 // or zero, if the line is the limit
 	// behind is how long packets have kept waiting, less a part of the time since. calm is the time since.
 	behind, calm time.Duration
-	caution      caution
+	// standing is how long they have waited without a break.
+	standing    time.Duration
+	caution     caution
+	machineFull bool
 }
 
 // binds reports whether the node keeps up only because it grants no more.
 func (s *strength) binds() bool { return s.rate > 0 && s.calm < time.Second }
+
+// lacksCPU reports whether work is why the node is late. One that keeps catching up on a machine with time to spare
+// is only being paused, and no shedding shortens a pause.
+func (s *strength) lacksCPU() bool {
+	const catchingUp = 200 * time.Millisecond
+	return s.machineFull || s.standing > catchingUp
+}
 
 // ownWait returns how long a packet may lie unread before the rest counts as a queue in its path. While grants
 // hold the senders back, that would only shorten their trains. A node that stalls needs them to slow down too.
@@ -37,7 +47,7 @@ func (s *strength) update(elapsed time.Duration, chat, bulk, late, line float64)
 		growth, acceleration = 0.6, 3
 	)
 	if late < 1 {
-		s.behind, s.calm = max(s.behind-elapsed/4, 0), s.calm+elapsed
+		s.behind, s.calm, s.standing = max(s.behind-elapsed/4, 0), s.calm+elapsed, 0
 		calm := s.calm.Seconds()
 		if s.rate *= math.Exp(min((growth+float64(1-s.caution)*acceleration*calm*calm*calm)*(1-late)*elapsed.Seconds(), 20)); s.rate > line {
 			s.rate = 0
@@ -45,10 +55,12 @@ func (s *strength) update(elapsed time.Duration, chat, bulk, late, line float64)
 		return
 	}
 	elapsed = min(elapsed, longestStep)
-	s.behind, s.calm = min(s.behind+elapsed, proof), 0
+	s.behind, s.calm, s.standing = min(s.behind+elapsed, proof), 0, s.standing+elapsed
 	if aim := kept * (chat + bulk); s.rate > 0 {
 		// What a node reads after a stall is a backlog, so a cautious one only lowers its rate.
-		aim += float64(s.caution) * (chat + max(min(aim, s.rate)-chat, 0)/min(late, deepestCut) - aim)
+		if s.lacksCPU() {
+			aim += float64(s.caution) * (chat + max(min(aim, s.rate)-chat, 0)/min(late, deepestCut) - aim)
+		}
 		s.rate += float64(elapsed) / float64(memory) * (aim - s.rate)
 	} else if s.behind == proof {
 		s.rate = aim

@@ -1,6 +1,9 @@
 package udp
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A dedicated socket lets datagrams wait on purpose for at most CalmNap, or LongestNap on a crowded machine.
 const CalmNap, LongestNap = 8 * time.Millisecond, 20 * time.Millisecond
@@ -19,6 +22,11 @@ const (
 	// A reader goes back to waiting for packets after a nap in vain, or after idleNaps if it is crowded.
 	idleNaps = 3
 )
+
+var machineFull atomic.Bool
+
+// MachineIsFull reports whether the process's CPUs had little time to spare when a dedicated socket last looked.
+func MachineIsFull() bool { return machineFull.Load() }
 
 // beat decides whether a reader naps, and for how long. Each nap is timed from the reader's own
 // last wake-up, so machines never fall into step.

@@ -12,6 +12,7 @@ import (
 
 const (
 	cpuPeriod = 500 * time.Millisecond
+	fullUse   = 0.8
 	// statBytes holds the lines of some 200 CPUs, which then stand for all.
 	statBytes = 16 << 10
 )
@@ -19,10 +20,10 @@ const (
 // cpuUse follows how busy the CPUs are that this process may run on. A reader's own wait for one
 // would not tell: the kernel serves a process that has slept at once, and starves the busiest.
 type cpuUse struct {
-	text      [statBytes]byte
-	readAt    time.Time
-	idle, all uint64 // ticks
-	share     float64
+	text              [statBytes]byte
+	readAt            time.Time
+	idle, stolen, all uint64 // ticks
+	share             float64
 }
 
 // busy returns the share of the last period that the CPUs were at work. It is zero if the system does not say.
@@ -37,8 +38,10 @@ func (u *cpuUse) busy(now time.Time) float64 {
 	}
 	var ours unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &ours) // fails only for another process
-	if idle, all := cpuTicks(u.text[:n], ours.IsSet); all > u.all && idle >= u.idle {
-		u.share, u.idle, u.all = 1-float64(idle-u.idle)/float64(all-u.all), idle, all
+	if idle, stolen, all := cpuTicks(u.text[:n], ours.IsSet); all > u.all && idle >= u.idle {
+		given := float64(all-u.all) - (float64(stolen) - float64(u.stolen)) // what a host takes is a pause, and no work
+		machineFull.Store(float64(idle-u.idle) < (1-fullUse)*given)
+		u.share, u.idle, u.stolen, u.all = 1-float64(idle-u.idle)/float64(all-u.all), idle, stolen, all
 	}
 	return u.share
 }
@@ -50,7 +53,7 @@ var procStat = sync.OnceValue(func() int {
 })
 
 // cpuTicks adds up some CPUs' lines of /proc/stat.
-func cpuTicks(stat []byte, counts func(cpu int) bool) (idle, all uint64) {
+func cpuTicks(stat []byte, counts func(cpu int) bool) (idle, stolen, all uint64) {
 	const idleField, waitingField, stolenField = 4, 5, 8
 	for line := range bytes.Lines(stat) {
 		name, fields, _ := bytes.Cut(line, []byte(" "))
@@ -69,8 +72,10 @@ func cpuTicks(stat []byte, counts func(cpu int) bool) (idle, all uint64) {
 			ticks, _ := strconv.ParseUint(string(field), 10, 64)
 			if all += ticks; i == idleField || i == waitingField {
 				idle += ticks
+			} else if i == stolenField {
+				stolen += ticks
 			}
 		}
 	}
-	return idle, all
+	return idle, stolen, all
 }

@@ -10,7 +10,7 @@ intr 1 2 3
 `
 
 func TestOnlyOurOwnCPUsCount(t *testing.T) {
-	if idle, all := cpuTicks([]byte(stat), func(cpu int) bool { return cpu != 1 }); idle != 95 || all != 132 {
+	if idle, stolen, all := cpuTicks([]byte(stat), func(cpu int) bool { return cpu != 1 }); idle != 95 || stolen != 8 || all != 132 {
 		t.Errorf("%d of %d ticks were idle", idle, all)
 	}
 }
@@ -18,7 +18,7 @@ func TestOnlyOurOwnCPUsCount(t *testing.T) {
 func FuzzCPUTicks(f *testing.F) {
 	f.Add(stat)
 	f.Fuzz(func(t *testing.T, text string) {
-		if idle, all := cpuTicks([]byte(text), func(int) bool { return false }); idle+all != 0 {
+		if idle, stolen, all := cpuTicks([]byte(text), func(int) bool { return false }); idle+stolen+all != 0 {
 			t.Errorf("no CPU counts, yet %d of %d ticks were idle", idle, all)
 		}
 	})
