@@ -10,12 +10,19 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/lanterntest"
 )
 
 func TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived(t *testing.T) {
 	t.Parallel()
 	var r radio
-	c, ctx := newClient(t, r.attach), testkit.Context(t)
+	// On a consensus that has run out, a dial holds its bytes back, and rightly says that none has left.
+	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{Epoch: time.Hour}))
+	t.Cleanup(func() { _ = network.Close() })
+	cfg := network.Config
+	r.attach(&cfg)
+	c, ctx := testkit.Must(lanternpost.New(cfg)), testkit.Context(t)
+	t.Cleanup(func() { _ = c.Close() })
 	dial := func(address, early string) *lanternpost.Conn {
 		conn := testkit.Must(c.DialEarly(ctx, address))
 		t.Cleanup(conn.Abort)
