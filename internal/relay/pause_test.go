@@ -32,15 +32,22 @@ func exitWithSpentBuffers(t *testing.T) *Relay {
 	return r
 }
 
-// pauseFor pauses a download that was offered so much, for the tries that its destination makes before it gives up.
-func pauseFor(r *Relay, offered int) (w *receiveWindow, whole bool) {
+// openDownload returns a download that was offered so much, and what pauses it for the tries that its destination makes before it gives up.
+func openDownload(r *Relay, offered int) (w *receiveWindow, pause func() (whole bool)) {
 	const tries = 5
 	w, conn := &receiveWindow{largest: 1 << 20}, &resendingConn{held: leastReadBuffer, offered: offered}
 	w.start(conn, r.readBuffers)
-	for range tries {
-		w.pause(conn, time.Minute)
+	return w, func() bool {
+		for range tries {
+			w.pause(conn, time.Minute)
+		}
+		return conn.held >= offered
 	}
-	return w, conn.held >= offered
+}
+
+func pauseFor(r *Relay, offered int) (w *receiveWindow, whole bool) {
+	w, pause := openDownload(r, offered)
+	return w, pause()
 }
 
 func TestAPausedDownloadGetsRoomInTimeAndByItsNeed(t *testing.T) {
@@ -67,10 +74,12 @@ func TestLargeBacklogsLeaveRoomForSmallOnes(t *testing.T) {
 func TestPausedDownloadsBorrowFromCircuitsThatHaveNotCome(t *testing.T) {
 	r := exitWithSpentBuffers(t)
 	places := r.roomFor(exitCost)
-	var windows []*receiveWindow
-	for range 1000 {
-		w, _ := pauseFor(r, 100<<10)
-		windows = append(windows, w)
+	windows, pauses := make([]*receiveWindow, 1000), make([]func() bool, 1000)
+	for i := range windows {
+		windows[i], pauses[i] = openDownload(r, 100<<10)
+	}
+	for _, pause := range pauses {
+		pause()
 	}
 	left, debt := r.roomFor(exitCost), r.readBuffers.debt()
 	if left < places/4 || left > places/3 || debt > (places-left+1)*leastBuffers {

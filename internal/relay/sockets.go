@@ -68,6 +68,10 @@ type claim struct {
 // mostStepRoom is enough for the segments by which the kernel rounds a window up.
 const mostStepRoom = 32 << 10
 
+// leastStep is a pause's first step, which lets in a segment or two. A binding claim holds it from the start, as a debt
+// if need be, since an open circuit comes before a new one.
+const leastStep = 5 << 10
+
 // extraFor returns what a buffer of a size takes from the budget.
 func (c *claim) extraFor(size int) int {
 	extra := size - c.budget.least
@@ -119,8 +123,8 @@ func (c *claim) resize(want, held int) (size int) {
 	defer b.mu.Unlock()
 	size = min(max(want, b.least), c.mostLocked())
 	extra, bound := max(c.extraFor(size), min(c.extraFor(held), c.extra)), 0
-	if c.binding {
-		bound = extra
+	if open := want+held > 0; c.binding && open {
+		bound, extra = extra, max(extra, leastStep)
 	}
 	b.used, c.extra = b.used-c.extra+extra, extra
 	b.bound, c.bound = b.bound-c.bound+bound, bound

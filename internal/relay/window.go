@@ -111,7 +111,10 @@ func (w *receiveWindow) pause(conn TCPConn, now clock.Time) {
 	if !w.binding || size <= max(w.buffer, held) {
 		size = held + w.nextStep(held)
 	}
-	if size > w.buffer && w.stretch(size, 0) {
+	if !w.stretch(size, 0) {
+		size = w.budget.least + w.extra
+	}
+	if size > w.buffer {
 		w.buffer = size
 		_ = conn.SetReadBuffer(size / 2)
 		conn.SetReceiveWindow(3 * tcpSegment) // so that the new room fills in small steps
@@ -122,7 +125,7 @@ func (w *receiveWindow) pause(conn TCPConn, now clock.Time) {
 // nextStep returns how much room to add to a full buffer. Most destinations have only a segment or
 // two to resend. So if memory is short, the room starts small and grows with each vain try.
 func (w *receiveWindow) nextStep(held int) int {
-	const leastStep, stepGrowth = 5 << 10, 4
+	const stepGrowth = 4
 	enough := w.largest + w.largest/2
 	w.step = max(min(stepGrowth*w.step, enough-held), leastStep)
 	if !w.budget.short() {
