@@ -34,7 +34,7 @@ func memoryPart(budget int64) int64 { return min(budget/4, RuntimeMemory(budget)
 
 // stateBytes is what circuits hold, with their links and that of the next to ask. It leaves out all others who wait for room.
 func (r *Relay) stateBytes() int64 {
-	s, links, ended := &r.stats, len(r.peers)-max(r.idle.Len()-1, 0), len(r.buried)-r.refusals
+	s, links, ended := &r.stats, len(r.peers)-max(r.idle.Len()-1, 0), len(r.buried)-r.refusals-r.prolonged
 	return int64(links*linkCost+(s.EntryCircuits+s.MiddleLegs)*hopCost+r.streams*exitCost+ended*tombstoneCost+r.unsentLegs*unsentLegCost) +
 		int64(r.readBuffers.debt())*exitCost/leastBuffers
 }

@@ -22,6 +22,8 @@ type tombstone struct {
 	refusal []byte
 	// A client that has missed the exit's farewell gets it on its next leg, after the reply.
 	reply, farewell []byte
+	// A farewell that tells of a failure is prolonged past ExitMemory, for a client that is out of reach.
+	failed, prolonged bool
 }
 
 // exitCircuit merges a circuit's legs into a connection to its destination.
@@ -238,6 +240,7 @@ func (x *exitCircuit) OnUpdate(now clock.Time) clock.Time {
 	grave, word := tombstone{until: now + onion.ExitMemory}, reason.Expired
 	if grave.farewell = x.lastWord(now); grave.farewell != nil {
 		grave.reply, word = x.reply, reason.Closed // which has the client build the leg again
+		grave.failed = !errors.Is(x.Err(), reason.Closed)
 	}
 	// A client repeats a reset until it hears that the circuit is gone.
 	unanswered := x.Stream.ClosedBy() != reason.None && x.Stream.ClosedBy() != reason.Reset
@@ -270,15 +273,28 @@ func (x *exitCircuit) lastWord(now clock.Time) []byte {
 	return slices.Clone(c.Body())
 }
 
-func (r *Relay) sweepExits(now clock.Time) {
+// sweepBuried prolongs tombstones in a little memory of their own, so that they take no circuit's place.
+func (r *Relay) sweepBuried(now clock.Time) {
 	for tag, t := range r.buried {
-		if now > t.until {
+		switch {
+		case now <= t.until:
+		case t.failed && !t.prolonged && int64(r.prolonged)*tombstoneCost < r.part/16:
+			t.until, t.prolonged = now+onion.Hold, true
+			r.buried[tag] = t
+			r.prolonged++
+		default:
 			delete(r.buried, tag)
 			if t.refusal != nil {
 				r.refusals--
+			} else if t.prolonged {
+				r.prolonged--
 			}
 		}
 	}
+}
+
+func (r *Relay) sweepExits(now clock.Time) {
+	r.sweepBuried(now)
 	for _, x := range r.exits {
 		x.Stream.Shrink(now)
 		if d := x.destination; !d.closed && !d.downloaded {

@@ -3,8 +3,22 @@
 package circuittest
 
 import (
+	"os"
+	"syscall"
 	"testing"
-	"time"
+
+	"lanternpost/internal/lab/testkit"
 )
 
-func TestKnownBugALateResetReadsAsALostCircuit(t *testing.T) { resetDuring(t, time.Minute) }
+// The other two exits reach the destination.
+func TestKnownBugAnExitsFirewallReadsAsADeadDestination(t *testing.T) {
+	specs, _ := failingExits(1, 0, os.NewSyscallError("connect", syscall.ECONNREFUSED))
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		s, _ := n.newSession()
+		conn := testkit.Must(s.Dial(t.Context(), n.Host(echoStream)))
+		defer conn.Abort()
+		if err := conn.Established(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -16,6 +16,11 @@ func TestAResetDuringAnOutageIsNotBlamedOnTheExit(t *testing.T) {
 	resetDuring(t, 3*time.Second, 10*time.Second)
 }
 
+func TestAResetDuringALongOutageStillReadsAsAReset(t *testing.T) {
+	t.Parallel()
+	resetDuring(t, time.Minute, 4*time.Minute)
+}
+
 func resetDuring(t *testing.T, outages ...time.Duration) {
 	for _, outage := range outages {
 		for _, bothWays := range []bool{false, true} {
@@ -29,6 +34,9 @@ func resetDuring(t *testing.T, outages ...time.Duration) {
 				line.Set(netem.Settings{Mbit: 100, CutIn: true, CutOut: bothWays})
 				time.Sleep(outage)
 				line.Set(netem.Settings{Mbit: 100})
+				if outage > time.Minute { // which outlasts the dial's deadline
+					_ = conn.SetDeadline(time.Now().Add(time.Minute))
+				}
 				if _, err := io.ReadAll(conn); !errors.Is(err, reason.Reset) {
 					t.Errorf("after an outage of %v: %v", outage, err)
 				}
