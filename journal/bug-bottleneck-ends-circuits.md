@@ -7,7 +7,7 @@ The tester of the core, a model, found it (the script tester-core/08). With 120 
 **Causes.** Each circuit repeated its oldest cell as chat every 8 s, which together was more than the line. Acknowledgements waited behind those repeats. Legs were replaced for being late, and circuits moved between their two entries, which cost more builds. The lease also ignored data that came from the exit.
 A link also asked for 128 legs at a time, whatever its rate. Those requests go ahead of all data, so they made other circuits late, which then moved and asked for four legs each. Most circuits that ended had moved, and had no leg yet.
 
-**Fix.** On a crowded link, a large chat cell that would wait over 8 s is dropped, and no leg is replaced for being late. New data from the exit puts off the end of the lease, though not the tests of the other entry.
+**Fix.** On a crowded link, chat that would wait over 8 s is thinned, and no leg is replaced for being late. New data from the exit puts off the end of the lease, though not the tests of the other entry.
 A link has no more unanswered requests for legs than it sends in half a second, from 16 to 128.
 
 **Test.** `TestMostOfACrowdOfTransfersOutlastASlowLine`. Before the limit on requests, 5 to 35 of the 120 ended within ten minutes, over eight seeds. Now none does in 21 of 24 seeds, and at most 4 in the others.
@@ -28,11 +28,23 @@ For a lease after its link was last seen crowded, a circuit now counts any frame
 | With the first form of the longer lease | 177 | 15 |
 | With the longer lease and the drop | 37 | 9 |
 
-**Still open.** The table's last row is `TestKnownBugBottleneckEndsCircuits` with `-seed 1-26`. Requests for legs still go ahead of all chat, and circuits keep moving between two entries behind one line.
-Seeds 1 to 12 last ended six circuits. Five had moved 6 to 9 times, had no joined leg, and were waiting for a turn among the urgent, with all 16 requests taken. Tests of the other entry do not count towards that limit, and up to 34 were under way at the same entry. Giving the next turn to the circuit nearest its lease's end has not been tried.
+**Work that grew with the delay.** That last row had four more causes, which a count of the cells on the line told apart.
+
+| Cause | Fix |
+| --- | --- |
+| A test passes the circuit's own queue, so it wins. The 160 circuits moved about 1,500 times in 20 minutes, and often a third had no leg. | While both links are crowded, only circuits whose exits have been silent for 100 s are tested, a few at a time. They now move about 50 times. |
+| A link counted as crowded only in moments, and never for downloads. That is probably why the same rule had gained nothing before. | Each direction is measured over 5 s, the inbound one from the entry's reports, and the verdict holds for 30 s. |
+| Both ends repeat every 8 s, and only long cells were dropped. Short ones piled up for minutes, until the entry's link took no more chat. With no tests at all, 67 of 320 circuits ended. | A circuit keeps its newest few cells, and sends them in one turn. Long cells give way beyond a quarter of the link. So does long chat that a collapsing line has lost, which had gone first for six minutes. |
+| The exit's prompt reports could be dropped for eight minutes, so a circuit that heard its exit took itself for unheard. | In a crowd, any frame starts the whole lease again. An exit that hears nothing ends the circuit itself. |
+
+The expected failure is now `TestABottleneckEndsNoCircuit`, which passes on seeds 1 to 32. `TestABottleneckEndsNoneOfHundredsOfCircuits` and `TestACrowdOfDownloadsSettlesOnASlowLine` hold the other two cases.
+
+**Still open.** A larger crowd waits over five minutes for one round of turns. Of 640 circuits on 100 kbit/s, 7 and 11 ended in two runs of 20 minutes. Of 1,000, 530 ended within ten (`TestKnownBugBottleneckEndsCircuitsOfAThousand`).
+A word from the entry that its circuits' cells are waiting, or repeats that slow down with the crowd, has not been tried. An entry of an earlier release still lets short cells pile up.
 
 **What failed.** Putting off a timeout while the circuit's own cells were queued ended 114, since the oldest cell then starved. Stopping the moves on a crowded link left 1 to 3, but an entry can make its link look crowded, and could so keep its users' transfers.
 More patience with unanswered requests gained nothing. Beside the limit, neither did fewer tests of the other entry, nor none while both links are crowded. One leg for each circuit on a crowded link did about as well as the limit, but one middle could then end a circuit.
 Giving the circuits' chat every other packet of a crowded link, in turn with the requests, ended about eight times as many.
+Keeping a long cell for each circuit with one cell a turn left some of 320 without progress for 20 minutes, and sending it in every turn ended a fifth of 640. Taking the exit's counts of frames as proof that it hears gained nothing.
 
-**Cost.** On a crowded link, a middle that swallows a leg keeps it until the crowd has gone. Under about 1 Mbit/s, many circuits that are built at once take more round trips. A circuit on a crowded link does not end while it hears its exit and is heard, however little it carries.
+**Cost.** While both links are crowded, an entry that stalls a circuit keeps it for 100 s, or for as long as it passes some of the exit's frames. On a crowded link, a middle that swallows a leg keeps it until the crowd has gone. Under about 1 Mbit/s, many circuits that are built at once take more round trips. A circuit on a crowded link does not end while it hears its exit and is heard, however little it carries.

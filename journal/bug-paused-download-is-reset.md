@@ -36,8 +36,10 @@ Those runs do not show that the loan was needed. `TestAPausedDownloadGetsRoomInT
 **A full exit had no room to give.** It had handed the memory of a shrunken buffer to others. A plain connection now keeps that claim until it has read as many bytes, with up to 32 KiB more for the first steps, and a pause gets the former buffer back at once.
 `TestAPausedDownloadTakesAllThatItWasOfferedAtAFullExit` was the expected failure. `TestRestingDownloadsKeepWhatTheyWereOfferedAndLeaveRoomForStreams` holds the accounting. The runs on real processes were not repeated.
 
-**Not tried.** A download that never had more than the least buffer still takes its steps from the shared reserve, which most of a full exit's circuits could spend by pausing together.
-A low `net.core.rmem_max` may leave no room either, and other systems than Linux do not report the drops. Neither was tried.
+**Many that paused together.** A download that never had more than the least buffer took its steps from the shared reserve, which most of a full exit's circuits could spend by pausing together. The model that made the last fix saw that by reading.
+Each plain connection now holds its first step from the start, and a spent budget admits fewer circuits for it. `TestAllOfAFullExitsDownloadsCanPauseTogether` holds that, with a model of the kernel. Further steps still come from the reserve.
+
+**Not tried.** A low `net.core.rmem_max` may leave no room, and other systems than Linux do not report the drops. Neither was tried.
 A destination that has given up sends nothing, so a client that resumes can wait for the exit's keep-alive, up to three minutes, before it sees the reset.
 
 **What failed.** Shrinking a buffer only as its earlier window was used up still left 8 of 40 unfinished.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `TestAResetDuringAnOutageIsNotBlamedOnTheExit` fails without the fix.
 
-**Limit.** An exit remembers an ended circuit for 24 s. After a longer outage the client learns only that the exit no longer has the circuit, and [says so](bug-wrong-cause-named.md). To remember for a whole lease would let short connections hold twelve times as much of an exit's memory.
+**Limit.** An exit remembers an ended circuit for 24 s, and [a bounded number of failures for longer](bug-causes-misnamed.md). After that the client learns only that the exit no longer has the circuit, and [says so](bug-wrong-cause-named.md). To remember all for a whole lease would let short connections hold twelve times as much of an exit's memory.
 
 **Cost.** About 300 bytes for those 24 s, within what an ended circuit was already charged, and one more seal.

@@ -5,7 +5,7 @@ Status: open
 **Found by** the review of what the project's own journal and manual admit (K25, K48, K49, K53, K55, K56, K59, K60, K62).
 
 **Cause.** There are several, and some are not traced. [Surges](surge.md) and [bottlenecks](bottlenecks.md) have the figures.
-[Shedding after a stall](stalls.md) protects chat, but leaves a machine that is paused half the time with 11 of 96 Mbit/s, where it would carry 27. `TestKnownBugPausesShedAllBulk` shows the rule at fault.
+[Shedding after a stall](stalls.md) protects chat. It [no longer cuts deeply for a pause](bug-pauses-shed-all-bulk.md), but the older rules still take a pause for a lack of CPU, so a machine that is paused half the time carries under a third of its load.
 [The unreleased work](unreleased-work.md) tried weighing each wait by how busy the CPU was. A paused network then carried 82 to 90 Mbit/s, but at the full size small messages' p99 rose from 0.85 to 1.00 s, so it was taken out.
 
 A gateway that is short of CPU and has a socket of 100 packets can keep new streams waiting for over 24 s. `TestKnownBugATinySocketHoldsUpNewStreams` fails on four of seeds 1 to 12. Pacing the fetch of the consensus made it worse.
