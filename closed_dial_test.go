@@ -1,22 +1,30 @@
 package lanternpost_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"lanternpost"
+	"lanternpost/internal/base/accept"
 	"lanternpost/internal/lab/testkit"
 )
 
 // watchEnd serves one connection. It reads nothing until told, and then reports how the connection ended.
 func watchEnd(t *testing.T) (address string, accepted <-chan struct{}, end func() error) {
 	connected, read, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	address = testkit.Serve(t, func(conn *net.TCPConn) {
+	var served atomic.Bool
+	listener := testkit.Must(net.Listen("tcp", testkit.ServerAddress())) // which no other test's client is still dialling
+	serve := func(conn net.Conn) {
+		if served.Swap(true) {
+			return
+		}
 		close(connected)
 		select {
 		case <-read:
@@ -25,8 +33,9 @@ func watchEnd(t *testing.T) (address string, accepted <-chan struct{}, end func(
 		_ = conn.SetDeadline(time.Now().Add(testkit.Patience))
 		_, err := io.Copy(io.Discard, conn)
 		ended <- err
-	})
-	return address, connected, func() error {
+	}
+	testkit.Daemon(t, func(ctx context.Context) error { return accept.Serve(ctx, listener, serve) })
+	return listener.Addr().String(), connected, func() error {
 		close(read)
 		return <-ended
 	}

@@ -34,3 +34,7 @@ The testers, all models, left these without a script. "Read" means that only the
 | `Forget` erases what lies beside a file that it cannot read. | Read, and not so. It refuses such a file before it erases anything. |
 | A waiting send keeps trying the old key after another command's `--moved`. | [Fixed](bug-waiting-letter-goes-to-the-old-key.md). |
 | A loss leaves to the outbox a letter that is sealed for a dropped key. | Read, and kept. That `Flush` fails, and says to queue the letter again. |
+| A phone doubts messages for files, and a part keeps the disk full. | [Both](bug-phone-doubts-messages-for-files.md) are [fixed](bug-part-keeps-the-disk-full.md). |
+| `Sleep` during a letter's text is undone by its file. | Read, and kept. Any later transfer ends a sleep, as `Sleep` says, and nothing is lost. |
+| A `Stream` that resends a lost message first is told "refused" of others that are held under their old numbers. | Read, and kept. `ErrRefused` speaks of that send alone, and keyed messages keep their `id`. |
+| A power cut within `forget` can leave a half-blank file, which the next `forget` refuses. | Read, and kept. It cannot be told from another file, and the error says to delete it. |

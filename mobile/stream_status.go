@@ -77,7 +77,7 @@ func LossOf(err error) *Loss {
 	if own, ok := errors.AsType[*lanternpost.Loss](err); ok {
 		told.GoneMessages, told.ResendMessages, told.UnsureMessages = describeGone(own.GoneMessages)
 		told.GoneFiles, told.ResendFiles, told.UnsureFiles = describeGone(own.GoneFiles)
-		told.EarlierMessages = told.EarlierMessages || own.DoubtsOthers()
+		told.EarlierMessages = told.EarlierMessages || own.GoneMessages.Others > 0
 		told.EarlierFiles = told.EarlierFiles || own.GoneFiles.Others > 0
 	}
 	return told

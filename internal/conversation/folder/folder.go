@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/inert"
@@ -44,6 +45,8 @@ func Save(into, prefix, name string, size int64, fetch Fetch) ([]string, error) 
 	_ = part.Close()                                                                // a finished one is closed already
 	if errors.Is(err, message.ErrRemoved) || errors.Is(err, message.ErrUnchecked) { // a whole part would have had its own digest
 		return nil, dropPart(path)
+	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // the conversation may need that room to send
+		return nil, errors.Join(err, dropPart(path))
 	} else if err != nil {
 		return nil, err
 	} else if _, err := os.Stat(path); err != nil { // its disk has been pulled, or it was moved
