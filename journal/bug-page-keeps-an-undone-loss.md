@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** Until it is passed, each new account replaces the last, and a later connection that finds no loss withdraws it.
 
+**Found in the fix** by its tester, a model. If the newer backup lacked only a reply, the conversation passed that harmless loss, and the cards stayed. The loss that is passed now replaces the one that was shown (`TestALossIsTakenBackIfTheNewerBackupLacksOnlyAReply`).
+
 **Test.** `TestALossThatANewerBackupUndoesIsTakenBack`.
 
 **Cost.** The page can take up to a minute to look again.

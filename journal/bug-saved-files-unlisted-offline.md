@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** It also lists them when a call is held up, or receiving fails. The inbox's word then replaces such an entry, so that an unseen reply still waits for its acknowledgement.
 
+**Found in the fix** by its tester, a model. Such a file then stood above earlier replies, which we had put down as a cost. Replies now go by their numbers (`TestRepliesKeepTheirOrderAroundAFileThatWasListedFirst`).
+
 **Test.** `TestASavedFileIsListedWhileTheInboxIsDown`.
 
-**Cost.** Such a file can stand above earlier replies that come later.
+**Cost.** None.

@@ -216,5 +216,9 @@ func (v *view) add(added entry) {
 		return true
 	})
 	added.version = v.Version
-	v.Entries = append(v.Entries, added)
+	place := slices.IndexFunc(v.Entries, func(e entry) bool { return added.Reply != 0 && e.Reply > added.Reply })
+	if place < 0 {
+		place = len(v.Entries)
+	}
+	v.Entries = slices.Insert(v.Entries, place, added)
 }

@@ -115,18 +115,21 @@ func (s *session) watchLoss() (foundNone func()) {
 			return
 		}
 		s.board.set(func(v *view) {
-			if !isTold(v) {
-				return
-			}
-			v.Loss, s.board.acknowledged = nil, nil
-			for i := range v.Entries {
-				if e := &v.Entries[i]; e.doubted {
-					e.doubted = false
-					v.mark(e, statusSaved)
-				}
+			if isTold(v) {
+				v.Loss, s.board.acknowledged = nil, nil
+				v.dropDoubts()
 			}
 		})
 	})
+}
+
+func (v *view) dropDoubts() {
+	for i := range v.Entries {
+		if e := &v.Entries[i]; e.doubted {
+			e.doubted = false
+			v.mark(e, statusSaved)
+		}
+	}
 }
 
 func (s *session) acknowledgeLoss(id uint64) error {

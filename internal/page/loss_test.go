@@ -39,3 +39,23 @@ func TestSavingAFileThatARestoreHasTakenSaysSo(t *testing.T) {
 	n.request("POST /api/fetch", nil)
 	n.await("the failure", func(v view) bool { return strings.Contains(v.Problems["fetching"], "no longer has") })
 }
+
+func TestALossIsTakenBackIfTheNewerBackupLacksOnlyAReply(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	n.call(200, "POST /api/letters", textLetter("one"))
+	toOne := n.backUp()
+	n.call(200, "POST /api/letters", textLetter("two"))
+	toTwo := n.backUp()
+	testkit.Must(0, n.threadOf(alice).Reply(t.Context(), "1", []byte("thanks")))
+	n.await("the reply", func(v view) bool { return v.find("", 1) != nil })
+	n.call(200, "POST /api/replies/1/seen", "")
+	testkit.Eventually(t, "it is received", func() bool { return testkit.Must(n.inbox.Replies(t.Context(), n.stream(), 0, 0))[0].Taken })
+	toOne()
+	n.awaitStatuses("saved", "lost", "seen")
+	toTwo()
+	n.server.receiving.wake()
+	if v := n.awaitStatuses("saved", "saved", "seen"); v.Loss != nil {
+		t.Errorf("it still shows %v", v.Loss)
+	}
+}

@@ -96,6 +96,12 @@ func (s *session) lookAtFile() error {
 	passed, outbox := &loss{Messages: goneOf(messages), Files: goneOf(files)}, s.file.Queued()
 	s.losses = s.file.State.Losses
 	s.board.set(func(v *view) {
+		if known { // and may be less than was shown
+			v.dropDoubts()
+		}
+		if known && passed.repeats(&loss{}) && v.Loss != nil && v.Loss.earlier+1 == s.losses {
+			v.Loss = nil
+		}
 		for i := range v.Entries {
 			e := &v.Entries[i]
 			switch e.doubted = false; {

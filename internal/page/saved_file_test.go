@@ -41,3 +41,22 @@ func TestASavedFileIsListedWhileTheInboxIsDown(t *testing.T) {
 		t.Error("it is received before it was seen")
 	}
 }
+
+func TestRepliesKeepTheirOrderAroundAFileThatWasListedFirst(t *testing.T) {
+	t.Parallel()
+	v, n := newVisitor(t), begun(t, alice)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	testkit.Must(0, n.threadOf(alice).Reply(t.Context(), "1", []byte("fill this in")))
+	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "2", "form", strings.NewReader("when?")))
+	n.await("the text", func(v view) bool { return v.find("", 1) != nil })
+	n.call(200, "POST /api/replies/1/seen", "")
+	n.request("POST /api/fetch", nil)
+	n.await("the file is saved", func(v view) bool { e := v.find("", 2); return e != nil && e.Files[0].Path != "" })
+	testkit.Must(0, n.inbox.Close())
+	n.restart()
+	v.visit(n, "It is on this computer")
+	n.startInbox(n.dir)
+	v.sees("fill this in")
+	v.Holds("the text is first", `document.querySelector(".reply").textContent.includes("fill this in")`)
+	n.await("it is first in the state", func(v view) bool { return v.Entries[0].Reply == 1 })
+}

@@ -198,9 +198,15 @@ function showReaders() {
     : "This invitation names no reporters, so whoever runs the newsroom’s inbox can read what you send.";
 }
 
+// addCard puts a reply before any that has a higher number.
+function addCard(reply) {
+  const later = reply && [...$("thread").children].find(card => card.reply > reply);
+  return $("thread").insertBefore(Object.assign(element("li", ""), {reply}), later || null);
+}
+
 function showEntry(entry) {
   const id = entry.letter ?? entry.reply, before = shown.get(id);
-  const node = before?.node ?? $("thread").appendChild(element("li", ""));
+  const node = before?.node ?? addCard(entry.reply);
   const focused = node.contains(document.activeElement);
   node.className = `card ${entry.letter ? "letter" : "reply"} ${entry.status}`;
   node.replaceChildren(...(entry.letter ? letterParts(entry) : replyParts(entry)).filter(Boolean));
