@@ -50,7 +50,7 @@ func (r *reader) conclude(ctx context.Context, l *line, shown []arrival, failure
 
 // readsAgainAfter reports whether Receive goes on after err, which must therefore hide no other.
 func readsAgainAfter(err error) bool {
-	return errors.Is(err, ErrInboxLost) || errors.Is(err, errOutdated)
+	return errors.Is(err, ErrInboxLost) || errors.Is(err, errOutdated) || errors.Is(err, errMoved)
 }
 
 // record stores that new replies were shown. latest is the state after the last that was received,

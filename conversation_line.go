@@ -2,6 +2,7 @@ package lanternpost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -23,9 +24,10 @@ type line struct {
 	*Stream
 	source
 	opened       message.State
-	steps        atomic.Uint64 // of the stream's headway, at the last look
-	failed       atomic.Bool   // a wait that sends has, so its circuits may still hold a part of a letter
-	forbidden    atomic.Bool   // it did so because the letter must not leave
+	steps        atomic.Uint64                   // of the stream's headway, at the last look
+	failed       atomic.Bool                     // a wait that sends has, so its circuits may still hold a part of a letter
+	forbidden    atomic.Bool                     // it did so because the letter must not leave
+	address      func() (message.Address, error) // the conversation's, at present
 	stopWatching func()
 	following    sync.WaitGroup
 
@@ -44,7 +46,7 @@ func (s source) open(state message.State) (*line, error) {
 		return nil, err
 	}
 	watching, stop := context.WithCancel(context.Background())
-	l, file := &line{Stream: stream, stopWatching: stop, source: s, opened: state, stored: state}, s.file.Another()
+	l, file := &line{Stream: stream, stopWatching: stop, source: s, opened: state, stored: state, address: s.file.Permit()}, s.file.Another()
 	if s.cfg.OnHoldup != nil {
 		l.following.Go(func() { tellHoldups(stream.WatchHoldups(watching), s.cfg.OnHoldup) })
 	}
@@ -111,7 +113,34 @@ func (l *line) waiting(ctx context.Context, letters ...*conversation.Sending) (i
 
 // await runs a wait for a receipt or a reply, and ends it if the stream gets no further.
 func (l *line) await(ctx context.Context, wait func(context.Context) error) error {
-	return l.patience.Limit(ctx, l.moved, wait)
+	return l.untilMoved(ctx, func(ctx context.Context) error { return l.patience.Limit(ctx, l.moved, wait) })
+}
+
+// untilMoved runs a wait, and ends it with errMoved once the conversation has left the line's address.
+func (l *line) untilMoved(ctx context.Context, wait func(context.Context) error) error {
+	here, leave := context.WithCancelCause(ctx)
+	defer leave(nil)
+	go func() {
+		for {
+			select {
+			case <-here.Done():
+				return
+			case <-time.After(time.Second):
+			}
+			if inbox, err := l.address(); err == nil && l.isAwayFrom(inbox) {
+				leave(errMoved)
+			}
+		}
+	}()
+	err := wait(here)
+	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(here), errMoved) {
+		return errMoved
+	}
+	return err
+}
+
+func (l *line) isAwayFrom(inbox message.Address) bool {
+	return inbox != l.opened.Inbox && inbox != l.inner.State().Inbox
 }
 
 // moved reports whether the stream or a transfer has got further since the last call.

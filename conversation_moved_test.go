@@ -29,6 +29,25 @@ func TestAWaitingLetterFollowsAnotherCallsMove(t *testing.T) {
 	}
 }
 
+func TestAWaitForRepliesFollowsAnotherCallsMove(t *testing.T) {
+	t.Parallel()
+	p, ctx := newPost(t), testkit.Context(t)
+	talk := p.open()
+	testkit.Must(0, talk.Send(ctx, letter("", "ask"), nil))
+	move := func() {
+		testkit.Must(0, p.Close())
+		p.place = testkit.ServerAddress()
+		p.start(p.dir)
+		p.cfg.Inbox, p.cfg.Moved = p.Key()+"@"+p.place, true
+		testkit.Must(p.Post(ctx, inbox.Outgoing{Stream: p.id(), Body: []byte("answer")}))
+	}
+	var got string
+	err := talk.Receive(ctx, lanternpost.ReceiveOptions{Wait: true, OnWait: move}, func(reply lanternpost.Received) error { got = string(reply.Body); return nil })
+	if err != nil || got != "answer" {
+		t.Errorf("got %q: %v", got, err)
+	}
+}
+
 func TestDroppingAKeyWaitsForAFlushToRecallItsLetter(t *testing.T) {
 	t.Parallel()
 	p := newSealedPost(t)

@@ -347,7 +347,7 @@ func (l *line) receiveSome(ctx context.Context, announced int) (replies []arriva
 	if announced > 0 {
 		err = l.await(ctx, receive)
 	} else {
-		err = receive(ctx)
+		err = l.untilMoved(ctx, receive)
 	}
 	return replies, err
 }

@@ -170,7 +170,7 @@ func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sendi
 	var done atomic.Bool
 	permit := func() error {
 		inbox, err := check()
-		if err == nil && !done.Load() && inbox != l.opened.Inbox && inbox != l.inner.State().Inbox {
+		if err == nil && !done.Load() && l.isAwayFrom(inbox) {
 			err = errMoved
 		}
 		if err != nil {

@@ -43,7 +43,7 @@ func TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked(t *testing.T) {
 
 	path := filepath.Join(t.TempDir(), "a.pdf")
 	testkit.Must(0, os.WriteFile(path, content, 0o600))
-	if err := stream.DownloadFile(ctx, earlierRelease, path, nil); !errors.Is(err, lanternpost.ErrUnchecked) {
+	if err := stream.DownloadFile(ctx, earlierRelease, path, nil); err != nil {
 		t.Errorf("a finished file without a digest gave %v", err)
 	}
 	if err := stream.DownloadFile(ctx, file, path, nil); err != nil {
@@ -62,7 +62,7 @@ func TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked(t *testing.T) {
 	}
 }
 
-func TestARepeatOfAFinishedDownloadSucceedsOnlyIfItCanBeChecked(t *testing.T) {
+func TestARepeatOfAFinishedDownloadSucceedsThoughItCannotBeChecked(t *testing.T) {
 	t.Parallel()
 	content, ctx := testkit.Random(200_000), testkit.Context(t)
 	stream, file := offer(t, content)
@@ -77,7 +77,7 @@ func TestARepeatOfAFinishedDownloadSucceedsOnlyIfItCanBeChecked(t *testing.T) {
 	}
 	readable := testkit.Must(os.OpenFile(to.Name(), os.O_RDWR, 0))
 	defer readable.Close()
-	if err := resumed.Download(ctx, lanternpost.File{Name: file.Name, Size: file.Size, ID: file.ID[:48]}, readable, nil); !errors.Is(err, lanternpost.ErrUnchecked) || !errors.Is(err, lanternpost.ErrRemoved) {
+	if err := resumed.Download(ctx, lanternpost.File{Name: file.Name, Size: file.Size, ID: file.ID[:48]}, readable, nil); err != nil {
 		t.Errorf("without a digest, as a forwarded file is, it gave %v", err)
 	}
 	testkit.Must(0, to.Truncate(file.Size-1))

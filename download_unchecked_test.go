@@ -3,7 +3,6 @@ package lanternpost_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -18,7 +17,7 @@ func undigested(file lanternpost.File) lanternpost.File {
 	return file
 }
 
-func TestWhatCannotBeCheckedNeverPassesForTheFile(t *testing.T) {
+func TestWhatCannotBeCheckedIsFetchedAgain(t *testing.T) {
 	t.Parallel()
 	content, ctx := testkit.Random(1_200_000), testkit.Context(t)
 	stream, file := offer(t, content)
@@ -33,12 +32,6 @@ func TestWhatCannotBeCheckedNeverPassesForTheFile(t *testing.T) {
 			if err := download(to); err != nil || !bytes.Equal(testkit.Must(os.ReadFile(to.Name())), content) {
 				t.Errorf("%s: %v, or %d zeros have passed for the file's start", name, err, size)
 			}
-		}
-	}
-	withdrawFirst(t, stream)
-	for name, download := range ways {
-		if err := download(zerosToWriteTo(t, file.Size)); !errors.Is(err, lanternpost.ErrUnchecked) || !errors.Is(err, lanternpost.ErrRemoved) {
-			t.Errorf("%s: once the file was taken and deleted, zeros gave %v", name, err)
 		}
 	}
 }

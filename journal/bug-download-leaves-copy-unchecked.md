@@ -1,6 +1,6 @@
 # `DownloadFile` did not check a copy that it could have, and `Download` did not sync one that it could not
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the model that tried the fix of [spoilt-download](bug-spoilt-download.md), from reading.
 
@@ -14,14 +14,19 @@ That sync alone would have given a spoilt part of `replies --into` its final nam
 **Tests.** `TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked` and `TestASyncAloneGivesNoPartItsFinalName`.
 
 **A loop that followed.** A program that follows the third release's manual repeats `Download` after any error but `ErrRemoved` and `ErrInboxLost`, so `ErrUnchecked` kept it calling for ever. We first accepted that, since nil might be false and `ErrRemoved` may make it delete its copy.
-But the inbox knows whether the file was taken, and a source says so only after its last sync. So an unchecked copy of a taken file gave nil, which relied on the app using one destination for each file. For any other, no download was ever confirmed, and `ErrUnchecked` comes together with the cause that ends the loop.
+But the inbox knows whether the file was taken, and a source says so only after its last sync. So an unchecked copy of a taken file gives nil, which relies on the app using one destination for each file. For any other, no download was ever confirmed, and `ErrUnchecked` comes together with the cause that ends the loop.
+The test is `TestARepeatOfAFinishedDownloadSucceedsThoughItCannotBeChecked`.
 
 **Second fix.** A file that is open only for writing is now opened again and compared, before the inbox's word or the file's start is trusted. The test is `TestAWrongCopyThatIsOpenOnlyForWritingDoesNotPassForTheFile`.
 
 **Third fix.** A source's file that the service has sent on has no digest, and an app's own kind of destination may be unreadable. Other content in such a destination still passed for the file, or for its start.
-One rule replaces the cases: nil rests only on bytes that this call wrote, on the digest, or on the library's own record of a part. Any other start is fetched again, and any other copy of a file that is gone gives `ErrUnchecked`, taken or not.
-The mark of `DownloadFile` now holds the reply's ID, so that it still goes on with its own part, and with no other file's.
-The tests are `TestWhatCannotBeCheckedNeverPassesForTheFile`, `TestDownloadFileGoesOnOnlyFromItsOwnPartWithoutADigest` and `TestARepeatOfAFinishedDownloadSucceedsOnlyIfItCanBeChecked`.
+A start now counts only by the digest, or by the library's own record of a part, and any other is fetched again. The mark of `DownloadFile` holds the reply's ID, so that it goes on with its own part, and with no other file's.
+The tests are `TestWhatCannotBeCheckedIsFetchedAgain` and `TestDownloadFileGoesOnOnlyFromItsOwnPartWithoutADigest`.
 
-**Cost.** A repeated `Download` that cannot check its destination starts from the beginning. An app that repeats a finished download of that kind after the file's deletion gets `ErrUnchecked`, and must keep its copy.
-A digest for the files that are sent on would spare most of that. The store would have to read each one through before it answers, and that was not built.
+**Cost.** A repeated `Download` that cannot check its destination starts from the beginning.
+
+**What stays.** Once such a file has been taken and deleted, another destination of just its length passes for it, which `TestKnownBugDownloadLeavesCopyUnchecked` shows. For `DownloadFile`, the file need not have been taken.
+
+**Tried, and undone.** In 9d766c14 that case gave `ErrUnchecked` too. Within 80 s under faults, an app that kept one destination for each file repeated a finished download, and was told that its whole file was removed. That harms more apps than the bug does.
+
+**Fix left to try.** The store could read a file through as it is sent on, and give it a digest. That would leave only the destinations that cannot be read.

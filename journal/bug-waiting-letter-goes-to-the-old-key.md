@@ -9,7 +9,8 @@ Status: fixed
 **Cause.** A call checked the reporters' keys before each write, but the inbox's only when it stored its receipt.
 
 **Fix.** That check covers the address too. A waiting call whose conversation has another one takes back what it has written, and starts again from the file.
+The tester of this fix, a model, found that a wait for replies still stayed at the old address. Every wait now looks at the address once a second.
 
-**Test.** `TestAWaitingLetterFollowsAnotherCallsMove`.
+**Tests.** `TestAWaitingLetterFollowsAnotherCallsMove` and `TestAWaitForRepliesFollowsAnotherCallsMove`.
 
 **Cost.** A call connects once more if another has heard of the inbox's own move first.

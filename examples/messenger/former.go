@@ -35,9 +35,7 @@ func (u *user) finishOn(ctx context.Context, stream *lanternpost.Stream) error {
 			continue
 		}
 		err := stream.DownloadFile(ctx, *l.Due, l.File, nil)
-		if errors.Is(err, lanternpost.ErrUnchecked) { // nothing else writes to that path
-			err = nil
-		} else if errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrDamaged) || errors.Is(err, lanternpost.ErrInboxLost) {
+		if errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrDamaged) || errors.Is(err, lanternpost.ErrInboxLost) {
 			err = warn(fmt.Sprintf("%s cannot be fetched: %v", l.File, err))
 		}
 		if err != nil {

@@ -227,14 +227,16 @@ func (d *download) ask() error {
 }
 
 // settleWithout returns the outcome of a download whose file is gone, for the reason given. Another call may have finished it.
-// Only the digest shows that. A length can reach the disk before the content, and a file that was taken may have gone elsewhere.
+// The length does not show that, since a length can reach the disk before the content. The digest does, or else
+// the inbox's word that the file was taken, since a source says so only after its last sync.
 func (d *download) settleWithout(to Destination, gone error) error {
 	have, err := to.Seek(0, io.SeekEnd)
 	if err != nil || have != d.file.Size {
 		return cmp.Or(err, gone)
 	}
 	var end []byte
-	if taken := d.last.answer.Held.Number != 0; !taken {
+	taken := d.last.answer.Held.Number != 0
+	if !taken {
 		end = endOf(d.earlier, have)
 	}
 	differs, unchecked := d.file.differsFrom(d.earlier, end)
@@ -247,7 +249,7 @@ func (d *download) settleWithout(to Destination, gone error) error {
 			return err
 		}
 	}
-	if err := to.Sync(); err != nil || unchecked == nil { // the copy is kept, so it must last
+	if err := to.Sync(); err != nil || unchecked == nil || taken { // the copy is kept, so it must last
 		return err
 	}
 	return fmt.Errorf("%w: %w", unchecked, gone)
