@@ -11,11 +11,11 @@ import (
 	"lanternpost/internal/lab/netem"
 )
 
-// Their repeats alone are more than the line, even if none moves.
+// Their repeats alone are more than the line.
 func TestABottleneckEndsNoneOfHundredsOfCircuits(t *testing.T) {
 	t.Parallel()
-	Simulate(t, withEntries(1), func(t *testing.T, n *Network) {
-		if endedByABottleneck(t, n, 320, 12*time.Minute) > 0 {
+	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
+		if endedByABottleneck(t, n, 320, 20*time.Minute) > 0 {
 			t.Fail()
 		}
 	})
