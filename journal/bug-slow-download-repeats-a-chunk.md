@@ -34,9 +34,14 @@ The cost is one more wait for a successor, if the circuit then stalls for good.
 
 `TestASlowDownloadThatMovesAgainKeepsItsChunk` has the last three steps in virtual time, and `TestOnlyTheLeastPaceCallsOffABlamedRace` the pace.
 
-## Other options
+That alone did nothing for the real programs, whose lines were full of handshakes. So a stream none of whose handshakes has taken under 2 s races nothing early while it has a transfer, as with a lone inbox (`TestATransfersHandshakeOnASlowLineIsNotRaced`).
+The cost is that it then leaves a silent machine after 28 s. A stream that has once had a quick line races as before.
 
-| Option | Why it is not done |
-| --- | --- |
-| Move no stream whose transfer is running | The transfer may be at another process. Not built. |
-| Give handshakes longer while the line is busy | It must not slow [leaving a silent machine](silent-machines.md). Not built. |
+Each run had eight downloads and four uploads of 80 kB on three replicas, each on its own line of 16 kbit/s, on busy cores. The first two rows had 240 s, and the rest 200 s.
+
+| Program | Downloads that ended | Uploads |
+| --- | --- | --- |
+| Before | 0 of 8 | 4 of 4, in 104 to 169 s |
+| With the first rule alone | 0 of 8 | 2 of 4 |
+| Also moving no stream with a transfer, and giving a handshake that has had bytes 12 s; not kept | 3 of 8 | 3 of 4 |
+| With both rules, in two runs | 16 of 16, in 60 to 119 s | 8 of 8, in 64 to 74 s |

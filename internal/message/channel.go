@@ -39,12 +39,13 @@ type channel struct {
 	// hungUpAt is a place that has ended a connection without a word, until another has worked. Its process has
 	// likely restarted and lost its prekey, so early data would only double the cost of coming back.
 	hungUpAt    string
-	welcome     *Welcome // the latest
-	heardFences uint64   // the count that ErrFenced last gave
-	midFrame    bool     // a frame has begun to arrive, and neither it nor a later one has ended
-	sidestepped bool     // see path
-	crawls      uint     // see path
-	trouble     error    // why the last connection failed; nil once one works
+	welcome     *Welcome     // the latest
+	heardFences uint64       // the count that ErrFenced last gave
+	midFrame    bool         // a frame has begun to arrive, and neither it nor a later one has ended
+	sidestepped bool         // see path
+	line        atomic.Int32 // see linePace
+	crawls      uint         // see path
+	trouble     error        // why the last connection failed; nil once one works
 	pace        pace
 }
 

@@ -142,6 +142,7 @@ func (c *connection) followKey() {
 func (c *connection) follow(additions Additions) {
 	c.channel.places = places{current: c.place.hostPort, works: true, spares: hostPorts(additions.Get(TagPlaces))}
 	c.followAddress(moveTo(additions))
+	c.noteWelcome()
 }
 
 // moveTo returns the new address that a frame names, or "".

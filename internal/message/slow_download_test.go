@@ -55,3 +55,26 @@ func TestOnlyTheLeastPaceCallsOffABlamedRace(t *testing.T) {
 		}
 	}
 }
+
+func TestATransfersHandshakeOnASlowLineIsNotRaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox := &twoProcesses{dialTime: time.Second}
+		stream, to := inbox.open(t), testkit.Must(os.Create(filepath.Join(t.TempDir(), "file")))
+		defer to.Close()
+		greet := inbox.greet
+		inbox.greet = func(circuit int, conn net.Conn) {
+			if time.Sleep(pongPatience); circuit > 1 {
+				time.Sleep(2 * watchPeriod)
+			}
+			greet(circuit, conn)
+		}
+		timeToSave(t, stream)
+		ctx, cancel := context.WithTimeout(t.Context(), shortPatience)
+		defer cancel()
+		if _ = stream.Download(ctx, File{Reply: Position{Number: 1}, Size: 80_000}, to, nil); inbox.dials.Load() != 2 {
+			t.Errorf("the stream and its download took %d dials", inbox.dials.Load())
+		}
+		_ = stream.Close()
+		time.Sleep(shortPatience) // for any greeting that is under way
+	})
+}
