@@ -44,6 +44,7 @@ func readCarry(storeFolder string, shard int) (store.Carry, error) {
 // compareWithOld follows setOldAside. It leaves each of the draft's shards its carry, for which an exact restore reads no old store.
 func (d *storeDraft) compareWithOld(ctx context.Context, exact bool) error {
 	var all store.Carry
+	compared, readable := map[int]*store.Comparison{}, 0
 	lost, count, unsure := map[string][]byte{}, map[string]int{}, 0
 	for shard := range max(1, d.Shards) {
 		found := store.Comparison{Carry: d.carries[shard]}
@@ -58,14 +59,23 @@ func (d *storeDraft) compareWithOld(ctx context.Context, exact bool) error {
 			continue
 		} else if err != nil {
 			return err
-		} else if err := config.WriteAtomic(carryFile(filepath.Join(d.Dir, storeDir), shard), found.Encode(), 0o600); err != nil {
-			return err
+		}
+		if compared[shard] = &found; newest != "" {
+			readable++
 		}
 		for _, reply := range found.Lost {
 			lost[newest], count[newest] = appendLostReply(lost[newest], reply), count[newest]+1
 		}
 		all.Add(found.Carry)
 		unsure += found.Unsure()
+	}
+	for shard, found := range compared {
+		if len(lost) == 0 && readable == max(1, d.Shards) { // or else a service may need a message again, to answer it again
+			found.KeepProgress()
+		}
+		if err := config.WriteAtomic(carryFile(filepath.Join(d.Dir, storeDir), shard), found.Encode(), 0o600); err != nil {
+			return err
+		}
 	}
 	for aside, text := range lost {
 		if err := config.WriteAtomic(filepath.Join(aside, lostRepliesFile), text, 0o600); err != nil {

@@ -20,13 +20,16 @@ var errHeldBack = fmt.Errorf("%w: what was deleted since its backup has yet to b
 // names exactly what it may touch, so it is safe to repeat. Replicas are restored to equal bytes, so it is done by calls afterwards.
 type Carry struct{ items []carried }
 
-// carried is a deletion of a message or of a reply, a body that the backup lacks, or else a ban.
+// carried is a deletion of a message or of a reply, a body that the backup lacks, a run of a consumer's acknowledgements, or else a ban.
 type carried struct {
 	stream  message.StreamID
 	message Ref
 	reply   message.Position
 	taken   bool // the reply had arrived before it was deleted
 	leftOut BodyID
+
+	consumer consumer
+	acked    [2]Place
 }
 
 func (c *Carry) fields(to *codec) {
@@ -36,6 +39,8 @@ func (c *Carry) fields(to *codec) {
 		c.positions(&item.reply)
 		c.flags(&item.taken)
 		c.array(item.leftOut[:])
+		characters(&item.consumer, c)
+		numbers(c, &item.acked[0], &item.acked[1])
 	})
 }
 
@@ -45,8 +50,10 @@ func ParseCarry(encoded []byte) (Carry, error) { return decode[Carry](encoded) }
 // Encode returns no text and no name of a file.
 func (c *Carry) Encode() []byte { return encode(c) }
 
-// Add takes in another's items.
-func (c *Carry) Add(other Carry) { c.items = append(c.items, other.items...) }
+// Add takes in another's items, but for acknowledgements, whose places hold only in the backup that they were found for.
+func (c *Carry) Add(other Carry) {
+	c.items = slices.DeleteFunc(append(c.items, other.items...), func(item carried) bool { return item.consumer != "" })
+}
 
 // AddLeftOut takes in the bodies of which a backup's page lacks a piece, so that their sources are told.
 func (c *Carry) AddLeftOut(page BackupPage) {
@@ -123,7 +130,9 @@ func (*carryCall) shape() route.Shape { return route.Shape{Class: route.Pages} }
 func (k *carryCall) on(ctx context.Context, s *shard) error {
 	var tasks []task
 	for _, item := range k.items {
-		if item.leftOut == (BodyID{}) {
+		if item.consumer != "" {
+			tasks = append(tasks, task{lane: item.consumer.lane(s), apply: func(t *txn) { t.acknowledgeAgain(item) }})
+		} else if item.leftOut == (BodyID{}) {
 			tasks = append(tasks, task{lane: s.laneOf(item.stream), apply: func(t *txn) { t.redo(t.stream(item.stream), item) }})
 		} else if err := s.loseBody(ctx, item.leftOut); err != nil {
 			return err

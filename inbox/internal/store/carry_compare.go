@@ -16,9 +16,10 @@ type Comparison struct {
 	// Lost are the replies that the newest holds untaken, and that the backup has never had.
 	Lost []LostReply
 
-	stores  int
-	unsure  map[message.StreamID]bool // those with something that no store so far is known to have had
-	decided map[carried]bool          // the rest of those streams
+	progress []carried // see KeepProgress
+	stores   int
+	unsure   map[message.StreamID]bool // those with something that no store so far is known to have had
+	decided  map[carried]bool          // the rest of those streams
 }
 
 // LostReply is a reply that a restore has taken before its source had it.
@@ -71,6 +72,9 @@ func (c *Comparison) Against(ctx context.Context, restored, replaced kv.Reader) 
 			c.noteDeletions(was, is)
 		}
 	}))
+	if first {
+		result.note(c.noteProgress(backup, old))
+	}
 	return result.err()
 }
 
