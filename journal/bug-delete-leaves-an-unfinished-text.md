@@ -7,6 +7,7 @@ After 75 s and a clean stop, all three disks still held the readable start of th
 
 **Cause.** `deleteStream` discarded only spools that had paused for a minute. A message's spool has no lease, unlike a file reply's, so it then waited ten minutes for `maxSpoolPause`. A stopped inbox or a backup kept it for longer.
 
-**Fix.** A deletion takes the source's spools that exist at its start, as it does uploads. A source that is still sending that text begins it again, which is the cost.
+**Fix.** A deletion gives the source's spools a lease of 10 s from their last sign of life, which the next sign lifts. One that has lapsed goes at once, and any other at a sweep. The cost is that a text which has just broken off stays for up to 20 s.
+The first fix discarded them all at once. Its tester, a model, found that a deletion every 5 s then kept a slow text from ever being saved (`TestDeletingAStreamLetsATextThatStillMovesEnd`).
 
 **Test.** `TestDeletingAStreamTakesAnUnfinishedText`.

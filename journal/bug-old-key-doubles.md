@@ -12,6 +12,8 @@ A file that a source sent again after 1,024 others likewise arrived again.
 **Fix.** A key without a serial, and a finished upload, are not forgotten while their stream lasts. As they leave their trails, they go to the stream's archive, in 32 bytes each and up to 48 in a row.
 An old file that is still held keeps its whole record, so that a repeat can mend it if it is damaged. The archive is a table of its own, so the store's format stays.
 
+**Found by the tester of that fix,** a model. An old file that was repeated became recent for its source, and the next restore called it lost, since the store looked only in its trail. It now finds a fingerprint in the archive too (`TestAnOldFileThatWasRepeatedIsNotCalledLost`).
+
 **Not taken.** [No bounded store can recognise every old key](naming-replies.md#keys), so one of three things had to give: the bound, the answer, or taking new keys. To refuse keys without a serial after 4,096 would stop services that follow the manual.
 To forget only when space is short would bring the bug back for just the busy services that meet it. To keep each key's own row would take four times the room.
 

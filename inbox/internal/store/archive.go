@@ -19,6 +19,7 @@ const (
 
 	// The kinds of a stream's rows.
 	archivedKeys, archivedFiles, archivedKeyCount = 'k', 'f', 'n'
+	retiredFiles                                  = 'r' // whose Content is the ID of an attachment that was still held
 )
 
 // archived is what is left of a reply's key or of an upload.

@@ -78,3 +78,19 @@ func TestAnOldFileThatIsHeldIsSavedAgainOnlyIfItIsDamaged(t *testing.T) {
 		t.Errorf("in the end %d rows are left, and the status is %+v", rows, p.status())
 	}
 }
+
+func TestAnOldFileThatWasRepeatedIsNotCalledLost(t *testing.T) {
+	t.Parallel()
+	p, s := start(t, newMemory(), roomy), newSource(1)
+	first := message.Item{Kind: message.ItemFile, Print: p.attach(s, message.AttachmentID{1}, []byte("x")).Print}
+	for range remembered + 2*trailPage {
+		p.attach(s, randomID(), []byte("x"))
+	}
+	for _, state := range []string{"held", "deleted"} {
+		hello := Batch{Stream: s.id, Shown: message.SetOf(message.Mark{Count: 1 << 20}), Recent: &message.Recent{Items: []message.Item{first}}}
+		if !testkit.Must(p.Append(t.Context(), hello)).Remains.Has[0] {
+			t.Errorf("a file that is %s is called lost", state)
+		}
+		p.trimAll()
+	}
+}

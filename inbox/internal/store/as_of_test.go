@@ -13,7 +13,18 @@ func TestDeletingAStreamTakesAnUnfinishedText(t *testing.T) {
 	p := start(t, db, roomy)
 	p.want("half a message", p.offer(s.pieces(4)[:2]...), 0)
 	testkit.Must(0, p.DeleteStream(t.Context(), s.id, false))
+	p.pass(2 * spoolLease)
 	p.wantNothingHeld(db)
+}
+
+func TestDeletingAStreamLetsATextThatStillMovesEnd(t *testing.T) {
+	p, s := start(t, newMemory(), roomy), newSource(1)
+	pieces := s.pieces(4)
+	p.want("half a message", p.offer(pieces[:2]...), 0)
+	testkit.Must(0, p.DeleteStream(t.Context(), s.id, true))
+	p.want("the next piece", p.offer(pieces[2]), 0)
+	p.pass(2 * spoolLease)
+	p.want("the last", p.offer(pieces[3]), 0)
 }
 
 func TestADeletionSparesWhatWasBegunAfterItsAsOf(t *testing.T) {
@@ -35,6 +46,10 @@ func TestADeletionSparesWhatWasBegunAfterItsAsOf(t *testing.T) {
 		if rows, _ := db.size(table); rows != 1 {
 			t.Errorf("table %c has %d rows", table, rows)
 		}
+	}
+	p.pass(2 * spoolLease)
+	if rows, _ := db.size(tableSpool); rows != 1 {
+		t.Error("the later text has lapsed")
 	}
 	testkit.Must(0, p.DeleteStreamAsOf(ctx, s.id, false, testkit.Must(p.StreamNow(ctx, s.id))))
 	p.wantNothingHeld(db)

@@ -55,10 +55,11 @@ func (t *txn) retireFile(s *stream, attachment [16]byte) {
 	closed, _ := load[closedRecord](t, k)
 	if closed.Held != 0 && !s.ending {
 		closed.Retired = true
+		t.archive(s, retiredFiles, t.archivedName(s, t.printStartOf(attachment)), closed.Number, attachment)
 		t.save(k, &closed)
 		return
 	} else if closed.Linked && !closed.Spoilt && !s.ending {
-		t.archive(s, archivedFiles, t.names.digest(tableArchive, s.id, attachment), closed.Number, closed.Hash)
+		t.archive(s, archivedFiles, t.archivedName(s, t.printStartOf(attachment)), closed.Number, closed.Hash)
 	}
 	t.delete(k)
 	t.remember(-rowCost)
@@ -70,7 +71,7 @@ func (t *txn) endedUpload(s *stream, attachment [16]byte) (closedRecord, bool) {
 	if found || s.Files.forgotten() == 0 {
 		return closed, found
 	}
-	old := t.fromArchive(s, archivedFiles, t.names.digest(tableArchive, s.id, attachment))
+	old := t.fromArchive(s, archivedFiles, t.archivedName(s, t.printStartOf(attachment)))
 	return closedRecord{Number: old.Number, Hash: old.Content, Linked: true}, old.Number != 0
 }
 
@@ -89,10 +90,21 @@ func (t *txn) printStartOf(attachment [16]byte) printStart {
 	return printStart(enciphered[:])
 }
 
+// archivedName lets a file be found by its fingerprint too.
+func (t *txn) archivedName(s *stream, start printStart) [16]byte {
+	var padded [16]byte
+	copy(padded[:], start[:])
+	return t.names.digest(tableArchive, s.id, padded)
+}
+
 // filePrint returns the fingerprint of a finished attachment. The second half covers its content. Its key
 // outlasts the store, and no source has it, so a seized state confirms no guess at a file.
-func (t *txn) filePrint(s *stream, attachment [16]byte, closed closedRecord) (whole message.Print) {
-	start, digest := t.printStartOf(attachment), t.seals.digest(tableClosed, s.id, closed.Hash)
+func (t *txn) filePrint(s *stream, attachment [16]byte, closed closedRecord) message.Print {
+	return t.printFrom(s, t.printStartOf(attachment), closed.Hash)
+}
+
+func (t *txn) printFrom(s *stream, start printStart, last message.Hash) (whole message.Print) {
+	digest := t.seals.digest(tableClosed, s.id, last)
 	copy(whole[copy(whole[:], start[:]):], digest[:])
 	return whole
 }
@@ -114,6 +126,15 @@ func (t *txn) findFiles(s *stream, items []message.Item) map[message.Print]bool 
 		ended = append(ended, trail.position(number))
 	}
 	found := map[message.Print]bool{}
+	for start := range wanted { // a repeat makes an old file recent for its source
+		if s.Files.forgotten() == 0 {
+			break
+		} else if old := t.fromArchive(s, archivedFiles, t.archivedName(s, start)); old.Number != 0 {
+			found[t.printFrom(s, start, old.Content)] = true
+		} else if held := t.fromArchive(s, retiredFiles, t.archivedName(s, start)); held.Number != 0 {
+			ended = append(ended, message.Position{Hash: held.Content})
+		}
+	}
 	for _, file := range ended {
 		if !wanted[t.printStartOf(file.Hash)] {
 			continue

@@ -49,7 +49,7 @@ func (t *txn) openSpool(s *stream, body BodyID, record spoolRecord) {
 // touchSpool notes that a spool, if it is there, has not been given up.
 func (t *txn) touchSpool(s *stream, body BodyID) {
 	if record, found := load[spoolRecord](t, spoolKey(s.alias, body)); found && t.needsSign(record.Active) {
-		record.Active = t.now.UnixMilli()
+		record.showLife(t.now)
 		t.save(spoolKey(s.alias, body), &record)
 	}
 }
@@ -66,7 +66,8 @@ func (t *txn) spool(s *stream, piece Incoming) message.Code {
 	}
 	t.unwritten -= int64(len(piece.Body))
 	t.putPieces(piece.Of, piece.Offset, piece.Body)
-	record.Received, record.Active = piece.Offset+int64(len(piece.Body)), t.now.UnixMilli()
+	record.Received = piece.Offset + int64(len(piece.Body))
+	record.showLife(t.now)
 	t.save(spoolKey(s.alias, piece.Of), &record)
 	return 0
 }

@@ -52,3 +52,19 @@ func (t *txn) leaseStart() int64 {
 	}
 	return t.earliest.UnixMilli()
 }
+
+// discardUnlessAlive gives a source's spool one lease, which its next sign of life lifts. Repeated deletions would otherwise keep a slow text from ever ending.
+func (t *txn) discardUnlessAlive(s *stream, body BodyID) {
+	record, _ := load[spoolRecord](t, spoolKey(s.alias, body))
+	if record.Renewed = record.Active; record.hasLapsed(t.now) {
+		t.discard(s, body)
+	} else {
+		t.save(spoolKey(s.alias, body), &record)
+	}
+}
+
+func (r *spoolRecord) showLife(now time.Time) {
+	if r.Active = now.UnixMilli(); !r.Reply {
+		r.Renewed = 0
+	}
+}
