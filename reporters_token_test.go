@@ -114,3 +114,16 @@ func TestAReportersTokenReadsNothingUnsealed(t *testing.T) {
 		}
 	}
 }
+
+func TestAReportersReplyStaysListedBesideAColleaguesTip(t *testing.T) {
+	t.Parallel()
+	p, ctx := newSealedPost(t), testkit.Context(t)
+	talk := p.open()
+	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("first"), For: "alice"}, nil))
+	remote, thread := p.deskOf(alice)
+	testkit.Must(0, errors.Join(thread.Reply(ctx, "", []byte("thanks")), p.Delete(ctx, p.held()[0].Ref)))
+	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("second"), For: "bob"}, nil))
+	if listed, _, err := reporter.StreamsFor(ctx, remote, alice); len(listed) != 1 {
+		t.Errorf("%d streams are listed: %v", len(listed), err)
+	}
+}

@@ -17,3 +17,7 @@ The testers, who are models, left these. Those that were bugs have files of thei
 | `token revoke` fails on a lone inbox whose disk another program has filled, and the token still works. | Not changed. The command says that it has failed. |
 | A stream whose only tip a restore took shows only in `inbox list --all`. | Not changed. It holds nothing. |
 | On PostgreSQL, a file counts as lost if a failover undoes the deletion that made its piece absent. One failed read in a compaction counts as a jam. A message that is sent again after damage can get `ErrForked`. | Not tried. |
+| `reporter list` leaves out a stream with the reporter's waiting reply, once it also holds a tip for a colleague only. | Fixed for texts (`TestAReportersReplyStaysListedBesideAColleaguesTip`). A file's name does not say whose it is. |
+| `inbox reply` gives no warning on a sealed stream that has been cleared. | Not changed. The store keeps nothing that shows it, and the reply stays untaken. |
+| A token that is made between `rotate-key` and the restart is refused. | Not changed. By reading, it names the new key, and works from the restart. |
+| On PostgreSQL, `GET streams` and `GET messages` pass a closed call's deletion or ban that is still being committed. | Not tried. |

@@ -80,7 +80,7 @@ func Replies(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) (repl
 	}
 }
 
-// StreamsFor returns the streams that hold a tip for a reporter, or no message but a reply of theirs, and how many hold only other messages. Only trying the key
+// StreamsFor returns the streams that hold a tip for a reporter, or a reply of theirs, and how many hold only other messages. Only trying the key
 // shows that. It goes on past a stream that cannot be read, and names that in its error.
 func StreamsFor(ctx context.Context, remote *inbox.Remote, key *seal.Key) (own []inbox.Stream, others int, _ error) {
 	streams, err := Streams(ctx, remote)
@@ -92,10 +92,12 @@ func StreamsFor(ctx context.Context, remote *inbox.Remote, key *seal.Key) (own [
 	calls.SetLimit(streamsAtOnce)
 	for i, stream := range streams {
 		calls.Go(func() error {
-			if thread := NewThread(remote, key, stream.ID); stream.Messages > 0 {
+			thread := NewThread(remote, key, stream.ID)
+			if stream.Messages > 0 {
 				opens[i], foreign[i], failures[i] = thread.survey(ctx)
-			} else if stream.ReplyBytes > 0 {
-				opens[i], failures[i] = thread.hasOwnReply(ctx)
+			}
+			if stream.ReplyBytes > 0 && !opens[i] && failures[i] == nil {
+				opens[i], failures[i] = thread.hasOwnReply(ctx, !foreign[i])
 			}
 			return ctx.Err()
 		})

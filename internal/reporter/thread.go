@@ -172,11 +172,11 @@ func (t *Thread) survey(ctx context.Context) (own, others bool, unread error) {
 	return false, others, unread
 }
 
-// hasOwnReply reports whether the stream holds a text of this reporter's, or a sealed file, which may be anyone's.
-func (t *Thread) hasOwnReply(ctx context.Context) (bool, error) {
+// hasOwnReply reports whether the stream holds a text of this reporter's, or if orFile is set a sealed file, which may be anyone's.
+func (t *Thread) hasOwnReply(ctx context.Context, orFile bool) (bool, error) {
 	replies, err := Replies(ctx, t.remote, t.stream)
 	return slices.ContainsFunc(replies, func(reply inbox.Reply) bool {
 		_, err := t.OpenOwn(reply)
-		return err == nil || reply.Attachment != nil && seal.IsFileName(reply.Attachment.Name)
+		return err == nil || orFile && reply.Attachment != nil && seal.IsFileName(reply.Attachment.Name)
 	}), err
 }
