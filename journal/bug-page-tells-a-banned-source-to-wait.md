@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The advice had no case for a ban.
 
-**Fix.** It says that the newsroom has blocked the conversation, that waiting will not help, and to keep a copy. The program still tries on, since a ban can be lifted.
+**Fix.** It says that the newsroom has blocked the conversation, that waiting will not help, and to keep a copy. The program still tries on, since a ban can be lifted. The commands give the same advice, which the tester of this fix, a model, found missing.
 
 **Test.** `TestThePageTellsABannedSourceNotToWait`.
 

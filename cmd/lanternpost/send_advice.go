@@ -29,7 +29,7 @@ func (s *source) advise(ctx context.Context, err error, again string) error {
 		return nil
 	case ctx.Err() != nil:
 		return errors.New("interrupted. " + again)
-	case errors.Is(err, lanternpost.ErrConversationGone), errors.Is(err, lanternpost.ErrBanned):
+	case errors.Is(err, lanternpost.ErrConversationGone):
 		return err
 	}
 	status := s.client.Status()

@@ -169,7 +169,7 @@ func TestNewsroom(t *testing.T) {
 	n.run("reply 3, received  ref \\S+\n  file, 6 B: form.txt", "inbox", "read", stream)
 	n.run("is banned", "inbox", "ban", stream)
 	n.run("2 of 3 +banned", "inbox", "list")
-	n.run("error.*refuses this stream", "replies")
+	n.run("error.*refuses this stream.*waiting will not help", "replies")
 	n.run("may write again", "inbox", "ban", stream, "--lift")
 	n.run("No new replies", "replies")
 

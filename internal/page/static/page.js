@@ -364,11 +364,18 @@ function setBusy(busy) {
   $(busy ? "preparing" : "text").focus();
 }
 
+function onStop(stop) {
+  $("abort").onclick = () => {
+    doubtful = false; // the user no longer wants it sent
+    stop();
+  };
+}
+
 async function formOf(text) {
   const chosen = files, letter = {key, text, for: $("for").value, files: files.map(file => file.name), digests: []};
   const total = files.reduce((sum, file) => sum + file.size, 0);
   let stopped = false;
-  $("abort").onclick = () => stopped = true;
+  onStop(() => stopped = true);
   $("prepared").value = 0;
   for (const file of chosen) {
     letter.digests.push(await digestOf(file, bytes => {
@@ -396,7 +403,7 @@ onSubmit($("compose"), async () => {
     throw error;
   });
   const attempt = crypto.randomUUID(), queueing = call("POST", "letters?wait=false&attempt=" + attempt, form);
-  $("abort").onclick = queueing.abort;
+  onStop(queueing.abort);
   // A request that has broken off may have queued its letter all the same, which only the program knows.
   let failure;
   const letter = await queueing.catch(error => {
