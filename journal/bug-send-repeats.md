@@ -44,6 +44,8 @@ The cost is a line of warning from each `send`, for the rest of such a conversat
 
 The tester of a source under disk faults, a model, backed up a device with a letter in its outbox. Another message and then the letter were delivered, and the backup was put back. The text arrived again, under the same `id`.
 That copy finds its place taken, and cannot ask whether a later one holds its text. A fix needs the inbox to drop a repeated key, and so to keep each message's `id` beyond its deletion. It has not been tried. `TestKnownBugSendRepeatsFromAnOldOutbox` shows it.
+That would cost about 40 bytes for good, and a row's read and write, for every keyed text, and it must not swallow a text that is sent again after damage.
+A fork's refusal could instead carry the hashes of the last 1,024 messages, which the inbox keeps anyway. The source could then find its own text among them. That has not been tried either.
 
 ## Found after the fix
 
