@@ -17,6 +17,8 @@ func TestADumpDoesNotUndoAnAcceptedRestore(t *testing.T) {
 	o.backUpPostgres()
 	o.stopInbox()
 	restartAfter("rm -r data && mv snapshot data")
+	o.startLoggingInbox()("older files")
+	o.stopInbox()
 	o.copyAnew("db2", "db1")
 	o.copyAnew("db3", "db1")
 	o.run("is accepted", "inbox", "accept-restore", "--yes")

@@ -33,7 +33,9 @@ func TestNothingThatABackupLeftOutCountsAsSavedOnceItIsRestored(t *testing.T) {
 	var fails atomic.Bool
 	p, whole, unfinished := start(t, failingPieces(t, &fails), roomy), newSource(1), newSource(2).chunks(1, 2)
 	p.attach(whole, message.AttachmentID{1}, testkit.Random(30_000))
-	p.offer(unfinished[:2]...)
+	if refusal := p.offer(unfinished[:2]...); refusal != 0 {
+		t.Fatal(refusal)
+	}
 	fails.Store(true)
 	var carry Carry
 	db := newMemory()
