@@ -25,6 +25,8 @@ import (
 const (
 	// carryPrefix and a shard's number name a file in a restored store's folder. It has a store.Carry, until a start has done that.
 	carryPrefix = "carry-"
+	// spentFile is in the folder of an old store once its successor is in place. No later restore asks that store, whose deletions may have been undone.
+	spentFile = "SUPERSEDED"
 	// lostRepliesFile is in the folder of the old store that holds them.
 	lostRepliesFile = "lost-replies.txt"
 )
@@ -67,7 +69,7 @@ func (d *storeDraft) compareWithOld(ctx context.Context, exact bool) error {
 			lost[newest], count[newest] = appendLostReply(lost[newest], reply), count[newest]+1
 		}
 		all.Add(found.Carry)
-		unsure += found.Unsure()
+		unsure += found.Unsure
 	}
 	for shard, found := range compared {
 		if len(lost) == 0 && readable == max(1, d.Shards) { // or else a service may need a message again, to answer it again
@@ -93,26 +95,31 @@ func (d *storeDraft) compareWithOld(ctx context.Context, exact bool) error {
 	return nil
 }
 
-// compareShard returns the folder of the newest old store that it could read.
-func (d *storeDraft) compareShard(ctx context.Context, shard int, restored kv.Reader, found *store.Comparison) (newest string) {
-	for _, aside := range d.atHome().newestAside() {
-		if found.Settled() {
-			break
-		} else if undone, err := readCarry(aside, shard); err == nil {
-			found.Add(undone)
-			continue // that store was restored too, and has not served since
-		}
-		err := d.readShard(aside, shard, func(old kv.Reader) error {
-			if newest == "" {
-				newest = aside
-			}
-			return found.Against(ctx, restored, old)
-		})
-		if err != nil && !errors.Is(err, replica.ErrNoStore) && ctx.Err() == nil {
-			d.Logger.Warn("the old store cannot be read whole, so deletions, withdrawals and bans may be undone, and replies lost unnamed", "shard", shard+1, "error", err)
-		}
+// compareShard returns the folder of the store that is being replaced, if it could read that.
+func (d *storeDraft) compareShard(ctx context.Context, shard int, restored kv.Reader, found *store.Comparison) (read string) {
+	aside := d.atHome().replacedStore()
+	if aside == "" {
+		return ""
+	} else if undone, err := readCarry(aside, shard); err == nil { // that store was restored too, and has not served since
+		found.Add(undone)
+		return ""
 	}
-	return newest
+	err := d.readShard(aside, shard, func(old kv.Reader) error {
+		read = aside
+		return found.Against(ctx, restored, old)
+	})
+	if err != nil && !errors.Is(err, replica.ErrNoStore) && ctx.Err() == nil {
+		d.Logger.Warn("the old store cannot be read whole, so deletions, withdrawals and bans may be undone, and replies lost unnamed", "shard", shard+1, "error", err)
+	}
+	return read
+}
+
+// replacedStore returns the folder that this restore, or an interrupted run of it, has set aside, if any.
+func (c Config) replacedStore() string {
+	if folders := c.newestAside(); len(folders) > 0 && !exists(folders[0], spentFile) {
+		return folders[0]
+	}
+	return ""
 }
 
 func (d *storeDraft) readShard(storeFolder string, shard int, look func(kv.Reader) error) error {

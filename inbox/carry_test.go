@@ -94,13 +94,32 @@ func TestARestoreDeletesOnlyWhatAnOldStoreIsKnownToHaveDeleted(t *testing.T) {
 	deleteAt(0)
 	deleteAt(0)
 	m.goBackTo(late)
-	m.wantHeld(id, "three")
+	m.wantHeld(id, "two", "three") // of which the store that it replaces knows nothing
 
 	m.stopAll()
 	must(RestoreExactly(m.ctx, settingsIn(m.config.Dir), bytes.NewReader(late)))
 	m.runAll()
-	m.goBackTo(late) // beside the stores that had deleted them
+	m.stopAll()
+	check(moveStore(filepath.Join(m.config.Dir, storeDir), t.TempDir()))
+	m.goBackTo(late) // beside only the stores that had deleted them
 	m.wantHeld(id, "one", "a.pdf", "two", "three")
+}
+
+func TestARestoreKeepsADismissalAndRevivesNoBanThatItsBackupHasLifted(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{})
+	state := m.asker()
+	m.postMany(state.ID(), 1, "Burn this.")
+	check(m.Ban(m.ctx, state.ID(), true))
+	banned := m.backUpNow()
+	check(m.Ban(m.ctx, state.ID(), false))
+	lifted := m.backUpNow()
+	m.goBackTo(banned) // as a replica that lags
+	check(m.DeleteStream(m.ctx, state.ID()))
+	m.goBackTo(lifted)
+	if got := m.takeAll(m.resume(state)); !slices.Equal(got, []string{"Burn this."}) || !must(m.Replies(m.ctx, state.ID(), 0, 0))[0].Withdrawn {
+		t.Errorf("the source gets %q, or the reply stays", got)
+	}
 }
 
 func TestARestoreThatWasKilledAsItSetTheStoreAsideStillReadsIt(t *testing.T) {

@@ -227,6 +227,9 @@ func (d *storeDraft) putInPlace() (aside string, _ error) {
 	if err == nil {
 		err = moveStore(filepath.Join(d.Dir, storeDir), dir)
 	}
+	if replaced := d.atHome().replacedStore(); err == nil && replaced != "" {
+		err = config.WriteAtomic(filepath.Join(replaced, spentFile), nil, 0o600)
+	}
 	if err == nil && !d.isReplicated() {
 		err = os.RemoveAll(filepath.Join(d.home, peerFile))
 	}

@@ -12,10 +12,16 @@ Status: partly fixed
 The command does not change the rows itself, since replicas must be restored to equal bytes, and their old stores differ. It reads a replica's log too, which is ahead of its state after a kill.
 
 An old store's lack of a message shows a deletion only if that store has had it, by its marks or its hashes. Otherwise a restore of a later backup, after that of an earlier one, would delete all that came between them.
-What the newest old store cannot decide goes to the one before it, and the command warns of what none can. What was deleted because it was damaged comes back, since its stream's marks began anew. `--exact` declines it all, since undoing a wrong deletion is one reason to restore.
+What the old store cannot decide is kept, and the command warns of it. What was deleted because it was damaged comes back, since its stream's marks began anew. `--exact` declines it all, since undoing a wrong deletion is one reason to restore.
+
+**What failed.** The tester of the fix, a model, found four faults in it.
+
+- It also asked the stores of earlier restores, and so repeated a deletion that `--exact` had undone. Only the store that is being replaced is asked now.
+- A leader held back only its own process's calls (`TestALeaderThatHasACarryToDoServesNoOtherMachine`).
+- It forgot that a deleted stream's replies go once they are taken, and a replica that was behind repeated a ban that the backup had lifted (`TestARestoreKeepsADismissalAndRevivesNoBanThatItsBackupHasLifted`).
 
 **What stays.** If the old store is gone or does not open, nothing recalls these changes. `pg_restore`, `tar` and a disk's snapshot run none of our code, and the stores that they leave cannot tell that they were restored.
-A replica's machine that had no old store serves at once, so its callers can get ahead of the machines that have a list.
+A leader whose own old store was gone or behind serves before the other machines have done their lists (`TestKnownBugPeersServeAheadOfTheCarry`). Having it wait for them is untried. A replica that was behind can also repeat a ban that was both made and lifted after the backup.
 
 **Tests.** `TestARestoreKeepsDeletionsWithdrawalsAndBansAndNamesLostReplies`, `TestARestoreDeletesOnlyWhatAnOldStoreIsKnownToHaveDeleted` and `TestARestoreThatWasKilledAsItSetTheStoreAsideStillReadsIt`. `TestKnownBugRestoreUndoesDeletions` shows what stays.
 

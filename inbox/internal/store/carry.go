@@ -27,6 +27,8 @@ type carried struct {
 	reply   message.Position
 	taken   bool // the reply had arrived before it was deleted
 	leftOut BodyID
+	// dismisses stands for all replies up to that one, which are deleted only once they are taken.
+	dismisses bool
 
 	consumer consumer
 	acked    [2]Place
@@ -37,7 +39,7 @@ func (c *Carry) fields(to *codec) {
 		c.array(item.stream[:])
 		item.message.fields(c)
 		c.positions(&item.reply)
-		c.flags(&item.taken)
+		c.flags(&item.taken, &item.dismisses)
 		c.array(item.leftOut[:])
 		characters(&item.consumer, c)
 		numbers(c, &item.acked[0], &item.acked[1])
@@ -71,7 +73,7 @@ func (c *Carry) Count() (messages, replies, bans int) {
 	seen := map[carried]bool{}
 	for _, item := range c.items {
 		switch {
-		case seen[item] || item.leftOut != BodyID{}:
+		case seen[item] || item.dismisses || item.leftOut != BodyID{}:
 		case item.message.Number != 0:
 			messages++
 		case item.reply.Number != 0:
@@ -84,7 +86,7 @@ func (c *Carry) Count() (messages, replies, bans int) {
 	return messages, replies, bans
 }
 
-// HoldBack makes this process's other calls to a shard wait until release is called. It must come before them all.
+// HoldBack makes the other calls that this process makes or serves for a shard wait until release is called. It must come before them all.
 func (store *Store) HoldBack(shard int) (release func()) {
 	held := make(chan struct{})
 	store.heldBack[shard].Store(&held)
@@ -94,8 +96,8 @@ func (store *Store) HoldBack(shard int) (release func()) {
 	}
 }
 
-func (store *Store) awaitRelease(ctx context.Context, shard int, c call) error {
-	held := store.heldBack[shard].Load()
+func (all *common) awaitRelease(ctx context.Context, shard int, c call) error {
+	held := all.heldBack[shard].Load()
 	if _, carries := c.(*carryCall); held == nil || carries {
 		return nil
 	}
@@ -146,6 +148,10 @@ func (t *txn) redo(s *stream, item carried) {
 	case place != 0:
 		if entry, held := load[entryRecord](t, logKey(place)); held && entry.Stream == s.id && entry.isNamedBy(item.message) {
 			t.remove(place, entry)
+		}
+	case item.dismisses:
+		if item.reply.Number <= s.Replies.Count && t.replyPosition(s, item.reply.Number) == item.reply {
+			t.dismiss(s, item.reply.Number)
 		}
 	case item.reply.Number != 0:
 		t.deleteReplyAgain(s, item.reply, item.taken)

@@ -9,17 +9,16 @@ import (
 	"lanternpost/internal/message"
 )
 
-// Comparison holds a restored shard against those that it replaces, the newest first. An old store's lack of
+// Comparison holds a restored shard against the one that it replaces. The old store's lack of
 // something shows a deletion only if that store is known to have had it, since it may itself come from an earlier backup.
 type Comparison struct {
 	Carry
-	// Lost are the replies that the newest holds untaken, and that the backup has never had.
+	// Lost are the replies that the old store holds untaken, and that the backup has never had.
 	Lost []LostReply
 
 	progress []carried // see KeepProgress
-	stores   int
-	unsure   map[message.StreamID]bool // those with something that no store so far is known to have had
-	decided  map[carried]bool          // the rest of those streams
+	// Unsure counts the streams with something of which the old store cannot say whether it has been deleted. That is kept.
+	Unsure int
 }
 
 // LostReply is a reply that a restore has taken before its source had it.
@@ -27,12 +26,6 @@ type LostReply struct {
 	Stream message.StreamID
 	Reply
 }
-
-// Settled reports whether no older store has anything to add.
-func (c *Comparison) Settled() bool { return c.stores > 0 && len(c.unsure) == 0 }
-
-// Unsure returns how many streams hold something of which no store could say whether it has been deleted.
-func (c *Comparison) Unsure() int { return len(c.unsure) }
 
 // stoppedShard reads the rows of a shard that does not run.
 type stoppedShard struct {
@@ -54,7 +47,7 @@ func readStopped(ctx context.Context, from kv.Reader) (s stoppedShard, _ error) 
 	return s, err
 }
 
-// Against takes in the next old store. It goes on past damage, and then returns that.
+// Against makes the comparison. It goes on past damage, and then returns that.
 func (c *Comparison) Against(ctx context.Context, restored, replaced kv.Reader) error {
 	backup, err := readStopped(ctx, restored)
 	old, unread := readStopped(ctx, replaced)
@@ -62,19 +55,9 @@ func (c *Comparison) Against(ctx context.Context, restored, replaced kv.Reader) 
 		return err
 	}
 	var result outcome
-	first := c.stores == 0
-	if c.stores++; first {
-		c.unsure, c.decided = map[message.StreamID]bool{}, map[carried]bool{}
-		result.note(eachStream(old, backup, old, c.noteAdditions))
-	}
-	result.note(eachStream(backup, backup, old, func(was, is streamView) {
-		if first || c.unsure[was.id] {
-			c.noteDeletions(was, is)
-		}
-	}))
-	if first {
-		result.note(c.noteProgress(backup, old))
-	}
+	result.note(eachStream(old, backup, old, c.noteAdditions))
+	result.note(eachStream(backup, backup, old, c.noteDeletions))
+	result.note(c.noteProgress(backup, old))
 	return result.err()
 }
 
@@ -107,7 +90,8 @@ func eachStream(listed, backup, old stoppedShard, visit func(was, is streamView)
 
 // noteAdditions looks for a ban, and for lost replies.
 func (c *Comparison) noteAdditions(was, is streamView) {
-	if backupIsLater := was.Marks.Count > is.Marks.Count && was.follows(is); is.Banned && !was.Banned && !backupIsLater {
+	backupIsLater := was.Marks.Count > is.Marks.Count && was.follows(is) || was.t.verdict(banVerdicts, was.id).isAfter(is.t.verdict(banVerdicts, is.id))
+	if is.Banned && !was.Banned && !backupIsLater {
 		c.items = append(c.items, carried{stream: is.id})
 	}
 	for _, number := range is.heldReplies() {
@@ -121,14 +105,11 @@ func (c *Comparison) noteAdditions(was, is streamView) {
 // noteDeletions goes through all that the backup holds of a stream.
 func (c *Comparison) noteDeletions(was, is streamView) {
 	follows, unsure := is.follows(was), false
-	var decided, deleted []carried
+	var deleted []carried
 	judge := func(item carried, held, had, taken bool) {
-		if c.decided[item] {
-			return
-		} else if !held && !had && !follows {
+		if !held && !had && !follows {
 			unsure = true
-		} else if decided = append(decided, item); !held {
-			item.taken = taken
+		} else if item.taken = taken; !held {
 			deleted = append(deleted, item)
 		}
 	}
@@ -155,14 +136,14 @@ func (c *Comparison) noteDeletions(was, is streamView) {
 		}
 		judge(carried{stream: was.id, reply: reply}, tags[reply.Hash], there != 0, there != 0 && is.t.replyAt(is.stream, there).Taken)
 	}
-	if c.unsure[was.id] = true; was.t.err != nil || is.t.err != nil {
-		return
-	} else if c.items = append(c.items, deleted...); !unsure {
-		delete(c.unsure, was.id)
-		return
+	if through := min(is.Dismissed, was.Replies.Count); follows && through > was.Dismissed && was.Received.Bytes > 0 {
+		deleted = append(deleted, carried{stream: was.id, reply: was.t.replyPosition(was.stream, through), dismisses: true})
 	}
-	for _, item := range decided {
-		c.decided[item] = true
+	if was.t.err != nil || is.t.err != nil {
+		deleted, unsure = nil, true
+	}
+	if c.items = append(c.items, deleted...); unsure {
+		c.Unsure++
 	}
 }
 
