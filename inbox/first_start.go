@@ -6,6 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica"
@@ -28,9 +31,9 @@ func (c Config) forgetRemovedStore() error {
 
 // settleAs notes which peer this is, and whether nothing shows that the inbox has had a store.
 func (c Config) settleAs(place int) (err error) {
-	first := !exists(c.Dir, peerFile) && !exists(c.Dir, grownFile) && !exists(c.Dir, usedFile) && !c.inAnyShard(embedded.ReplicaFolder)
+	first := !exists(c.Dir, peerFile) && !exists(c.Dir, grownFile) && !c.wasUsed(place) && !c.inAnyShard(embedded.ReplicaFolder)
 	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
-		if err == nil && first && slices.Contains(places[:], place) {
+		if err == nil && slices.Contains(places[:], place) && (first || !c.wasUsed(place) && replica.AwaitsFirstLeader(vfs.Default, c.shardDir(shard), shard)) {
 			err = config.WriteAtomic(filepath.Join(c.shardDir(shard), firstSign), nil, 0o600)
 		}
 	}
@@ -61,14 +64,27 @@ func (c Config) pasts() map[int]core.Past {
 	return pasts
 }
 
-// noteBegun marks the folder as used only once all its shards have begun, or a copy of it would keep the others from beginning.
-func (c Config) noteBegun(shard int) {
-	for _, sign := range []string{firstSign, emptySign} {
-		if os.Remove(filepath.Join(c.shardDir(shard), sign)) == nil { // there is seldom one
-			_ = config.SyncDir(c.shardDir(shard)) // or else it goes at the next start
-		}
+// wasUsed reports whether the folder's usedFile speaks for a peer. One that has a number speaks only for that one.
+func (c Config) wasUsed(place int) bool {
+	only, _ := c.readWord(usedFile) // one that cannot be read speaks for all
+	return exists(c.Dir, usedFile) && (only == "" || only == strconv.Itoa(place+1))
+}
+
+// onBegun returns what marks the folder as used, once all its shards have begun. After a first start, shards
+// elsewhere may still wait for machines that get a copy of this folder, so the mark then speaks only for this one.
+func (c Config) onBegun(place int) func(shard int) {
+	only := ""
+	if len(c.Peers) > 3 && c.inAnyShard(firstSign) {
+		only = strconv.Itoa(place + 1)
 	}
-	if !c.inAnyShard(firstSign) {
-		c.noteUse()
+	return func(shard int) {
+		for _, sign := range []string{firstSign, emptySign} {
+			if os.Remove(filepath.Join(c.shardDir(shard), sign)) == nil { // there is seldom one
+				_ = config.SyncDir(c.shardDir(shard)) // or else it goes at the next start
+			}
+		}
+		if !c.inAnyShard(firstSign) {
+			_ = c.keepLine(usedFile, only) // likewise
+		}
 	}
 }

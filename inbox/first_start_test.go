@@ -5,6 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/inbox/internal/store/replica/raftlog"
 )
 
 func TestReplicasDoNotBeginAnewOnDisksThatAreEmpty(t *testing.T) {
@@ -26,4 +32,34 @@ func TestReplicasDoNotBeginAnewOnDisksThatAreEmpty(t *testing.T) {
 	inEach(func(store string) error { return errors.Join(os.RemoveAll(store), os.Rename(store+".away", store)) })
 	m.runAll()
 	m.answerRound()
+}
+
+func TestACopiedFolderKeepsNoShardOfANewInboxFromBeginning(t *testing.T) {
+	t.Parallel()
+	c := must(Config{Dir: t.TempDir(), Peers: peerAddresses(5), Shards: 2}.complete())
+	for start, want := range []core.Past{core.NoStore, core.HadStore} {
+		check(c.settleAs(0))
+		c.onBegun(0)(0)
+		for place, want := range map[int]core.Past{0: core.HadStore, 3: want} {
+			copied := c
+			copied.Dir = t.TempDir()
+			check(os.WriteFile(filepath.Join(copied.Dir, usedFile), must(os.ReadFile(filepath.Join(c.Dir, usedFile))), 0o600))
+			if check(copied.settleAs(place)); copied.pasts()[place/3] != want {
+				t.Errorf("after start %d, peer %d has %v", start+1, place+1, copied.pasts())
+			}
+		}
+	}
+}
+
+func TestAFirstStartThatAnEarlierReleaseLeftUnfinishedGoesOn(t *testing.T) {
+	t.Parallel()
+	for term, want := range []core.Past{core.NoStore, core.HadStore} {
+		c := must(Config{Dir: t.TempDir(), Peers: peerAddresses(3), Shards: 1}.complete())
+		dir := filepath.Join(c.shardDir(0), embedded.ReplicaFolder)
+		log, head := raftlog.New(vfs.Default, dir), raftlog.Head{Term: uint64(term), Token: raftlog.Token{Process: 1}}
+		check(errors.Join(os.MkdirAll(dir, 0o700), log.Replace(raftlog.Record{Head: head}), log.Close(), c.keepPeer(0), c.settleAs(0)))
+		if got := c.pasts()[0]; got != want {
+			t.Errorf("in term %d, its past is %v", term, got)
+		}
+	}
 }

@@ -197,7 +197,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}
 	own.Name, own.NameKey = store.Name, store.NameKey()
-	own.Pasts, own.Begun, own.Restore, own.SharedKey = c.pasts(), c.noteBegun, restore, c.peersKey
+	own.Pasts, own.Begun, own.Restore, own.SharedKey = c.pasts(), c.onBegun(self), restore, c.peersKey
 	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
 		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})
 	}
