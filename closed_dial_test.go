@@ -102,6 +102,20 @@ func TestAClosedClientEndsCleanlyOnlyWhatItsAppHasEnded(t *testing.T) {
 	}
 }
 
+func TestACopyThatIsCutBetweenTwoWritesDoesNotLookWhole(t *testing.T) {
+	t.Parallel()
+	address, accepted, end := watchEnd(t)
+	c := sharedNetwork(t).NewClient(t).Isolate()
+	conn := testkit.Must(c.DialContext(testkit.Context(t), "tcp", address))
+	testkit.Must(conn.Write([]byte("the first half")))
+	<-accepted
+	_ = c.Close()
+	_, refused := conn.Write([]byte("the second half"))
+	if err := end(); !errors.Is(err, syscall.ECONNRESET) || refused == nil {
+		t.Errorf("the destination saw %v, and the second write returned %v", err, refused)
+	}
+}
+
 func TestAClosedClientsResetWaitsForWhatWasWritten(t *testing.T) {
 	t.Parallel()
 	address, accepted, end := watchEnd(t)

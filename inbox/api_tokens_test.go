@@ -33,13 +33,17 @@ func testTokens(t *testing.T, r *rig) {
 	for _, err := range []error{reader.Delete(r.ctx, ref), reader.DeleteStream(r.ctx, id), reader.Withdraw(r.ctx, id, reply)} {
 		r.wantError(err, ErrForbidden)
 	}
+	reporters := NewRemote(operator.base, must(operator.AddToken(r.ctx, "reporter", true)))
+	defer reporters.Close()
 	for _, call := range []string{
 		"POST backup?id=1&shard=1&page=0", "GET tokens", "POST tokens/more", "DELETE tokens/reader", "POST consumers/service/next", "PUT consumers/service?skip=all",
 		"DELETE consumers/service", "GET events", "GET replicas", "POST replies", "PUT streams/" + id.String() + "/ban", "GET streams/../tokens",
 	} {
 		method, path, _ := strings.Cut(call, " ")
-		_, err := fetch[any](r.ctx, deleter, method, path, nil)
-		r.wantError(err, ErrForbidden)
+		for _, remote := range []*Remote{deleter, reporters} {
+			_, err := fetch[any](r.ctx, remote, method, path, nil)
+			r.wantError(err, ErrForbidden)
+		}
 	}
 	_, err := operator.AddToken(r.ctx, "reader", true)
 	r.wantError(err, errBadRequest)

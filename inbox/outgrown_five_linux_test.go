@@ -13,10 +13,13 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-func TestOneOfFivePeersWithALaterKeyStopsALoneInbox(t *testing.T) {
-	t.Parallel()
+func TestOneOfFivePeersStopsALoneInbox(t *testing.T) { stopALoneInboxAmongFive(t, false) }
+
+func TestOneOfFivePeersWithALaterKeyStopsALoneInbox(t *testing.T) { stopALoneInboxAmongFive(t, true) }
+
+func stopALoneInboxAmongFive(t *testing.T, laterKey bool) {
 	m := newMovingInbox(t, InitOptions{Listen: testkit.ServerAddress()})
-	backup, peers, lost := m.backUpAndStop(), peerAddresses(5), t.TempDir()
+	backup, peers, lost := m.backUpAndStop(), peerAddresses(5), testkit.QuietDir(t)
 	host, _, _ := net.SplitHostPort(peers[1])
 	peers[1] = strings.Replace(peers[1], host, "127.0.0.254", 1)
 	check(Grow(m.ctx, m.config.Dir, peers[:3]))
@@ -24,14 +27,20 @@ func TestOneOfFivePeersWithALaterKeyStopsALoneInbox(t *testing.T) {
 	check(os.WriteFile(file, []byte(strings.Replace(string(must(os.ReadFile(file))), line(3), line(5), 1)), 0o600))
 	check(os.RemoveAll(filepath.Join(m.config.Dir, storeDir)))
 	check(errors.Join(restoreIn(t, lost, "", backup), restoreIn(t, m.config.Dir, "", backup)))
-	must(RotateKey(m.config.Dir))
+	if laterKey {
+		must(RotateKey(m.config.Dir))
+	}
 	lone, ended := must(Open(m.ctx, settingsIn(lost))), make(chan error, 1)
 	defer lone.Close()
 	listener := must(net.Listen("tcp", settingsIn(m.config.Dir).addressOfPeer(1)))
 	go func() { ended <- lone.Serve(listener) }()
 	m.startAll()
-	m.eventually("the lone inbox to stop", func() bool { return len(ended) > 0 })
-	m.wantError(<-ended, errOutgrown)
+	select {
+	case err := <-ended:
+		m.wantError(err, errOutgrown)
+	case <-time.After(tellEvery + tellWithin):
+		t.Error("the lone inbox goes on beside a running peer")
+	}
 }
 
 func TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource(t *testing.T) {

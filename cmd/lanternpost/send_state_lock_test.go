@@ -12,8 +12,9 @@ import (
 )
 
 func TestASendKeepsItsTimeoutBesideACommandThatIsStuckInTheStateFolder(t *testing.T) {
-	t.Parallel()
-	r := newRestorable(t)
+	r, address, _ := ownInbox(t)
+	r.dir = testkit.QuietDir(t) // so that only the lock can make it wait
+	r.run("Saved", "send", "--to", address, "one")
 	for _, file := range []string{"entry", "consensus"} {
 		r.check(os.Mkdir(filepath.Join(r.dir, file), 0o700))
 		defer testkit.Must(config.Lock(r.Context(), filepath.Join(r.dir, file, file), "update"))()
@@ -22,7 +23,7 @@ func TestASendKeepsItsTimeoutBesideACommandThatIsStuckInTheStateFolder(t *testin
 		send.Stderr = said
 		_ = send.Run()
 		// On a busy machine it may give up before it has anything to write.
-		if took := time.Since(began); took >= time.Minute || strings.Contains(said.String(), "locking") && !strings.Contains(said.String(), "another program") {
+		if took := time.Since(began); took > 10*time.Second || strings.Contains(said.String(), "locking") && !strings.Contains(said.String(), "another program") {
 			t.Errorf("with the %s held, it took %v and said: %s", file, took, said)
 		}
 	}

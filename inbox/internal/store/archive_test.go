@@ -30,6 +30,11 @@ func TestNoKeyIsTakenTwiceHoweverOld(t *testing.T) {
 	if got := p.summary(); got.Replies != uint64(len(taken)) || got.Replies < 2*rememberedKeys || got.KeysForgotten != 0 {
 		t.Errorf("%d keys have left %+v", len(taken), got)
 	}
+	p.trimAll()
+	_, all := db.size()
+	if _, archive := db.size(tableArchive); archive > int64(40*(len(taken)-rememberedKeys)) || all-archive > 800_000 || p.status().Remembered < all {
+		t.Errorf("%d keys take %d bytes, %d of them in the archive, and the status is %+v", len(taken), all, archive, p.status())
+	}
 	p.pass(2 * message.Lifetime)
 	if rows, _ := db.size(tableArchive); rows != 0 || p.status().Bytes != rowCost {
 		t.Errorf("in the end %d rows are left, and the status is %+v", rows, p.status())

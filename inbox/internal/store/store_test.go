@@ -44,6 +44,9 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 		rows[round], sizes[round] = rows[round]-fixed, sizes[round]-fixedSize
 	}
 	status := p.status()
+	if verdicts, _ := db.size(tableVerdict); verdicts > len(rows) {
+		t.Errorf("%d dropped consumers have left %d rows", len(rows), verdicts)
+	}
 	_, archive := db.size(tableArchive)
 	if archive > 2*(remembered+3*trailPage)*(archivedSize+2) {
 		t.Errorf("the old files take %d bytes", archive)

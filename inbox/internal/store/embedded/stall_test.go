@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
@@ -13,8 +14,10 @@ import (
 func TestAFullDiskHoldsNoCallAndNoStop(t *testing.T) {
 	t.Parallel()
 	var full atomic.Bool
+	var pauses atomic.Int64 // a clock that a busy machine slows too
 	db := openTroubled(func(op, name string, _ int64) error {
 		if full.Load() && op == "write" && isLog(name) {
+			pauses.Add(1)
 			return syscall.ENOSPC
 		}
 		return nil
@@ -23,10 +26,16 @@ func TestAFullDiskHoldsNoCallAndNoStop(t *testing.T) {
 	fails := func(what string, want error, call func() error) {
 		t.Helper()
 		outcome := make(chan error, 1)
-		go func() { outcome <- call() }()
+		var waited int64
+		go func() {
+			before := pauses.Load()
+			err := call()
+			waited = pauses.Load() - before
+			outcome <- err
+		}()
 		testkit.Eventually(t, what, func() bool { return len(outcome) > 0 })
-		if err := <-outcome; !errors.Is(err, want) {
-			t.Fatalf("%s gave %v", what, err)
+		if err := <-outcome; !errors.Is(err, want) || time.Duration(waited)*ballastPause > 5*time.Second {
+			t.Fatalf("%s gave %v after %d pauses", what, err, waited)
 		}
 	}
 	var last kv.Tx
