@@ -17,4 +17,6 @@ A call that recalls a letter also closes its tunnels, if the letter must not lea
 
 **Why it stays.** A datagram that the system has taken cannot be called back. Nor can what a proxy or a transport's program has taken. A call that is cancelled before its line is seen to be down leaves its tunnel open. The other ways need links that ask before each repeat of a cell. That was not tried.
 
+**The argument, checked** by a model that did not write it. It holds for what has left the program, since a recall travels behind the letter. It does not cover a suspended program or a cancelled call's tunnel, whose fixes are left to try.
+
 **Test.** `TestKnownBugBufferedLetterLeaves` shows the first way.

@@ -18,6 +18,9 @@ A replica also halts if its disk comes with a commit that two recovered peers bo
 **What stays.** Until all three machines of a shard have been upgraded, a trial's disk is believed if it runs the earlier release, or if the peers that it meets run that and have not yet met an upgraded one.
 That program says nothing of its contents, and an upgraded replica must accept it or there could be no upgrade of one machine at a time. So we see no fix for this part.
 
+**The argument, checked** by a model that did not write it. It holds for replicas that run the earlier release, and for entries that fit an upgraded replica's log.
+But a snapshot has the first row, so that program does show its store's name in one. A fix left to try is for an upgraded replica to refuse a snapshot with another name than its own, which would keep its copy.
+
 **Test.** `TestADiskOfAnEarlierStoreNeitherWinsNorIsOverwritten`, `TestSimulatedStormsWithDisksOfAnotherStore`, `TestAnotherStoreWithTheSameOriginDoesNotWin`, `TestTwoStoresThatAnEarlierReleaseBeganAreToldApartByTheirContents` and those in `core/name_test.go`.
 `TestKnownBugEarlierStoreOverwritesANewOne` shows what stays.
 

@@ -13,6 +13,9 @@ Any other ignores that, or a retired machine could stop an inbox that has gone b
 
 **What is left.** An empty machine with that backup has just what it would have if the inbox had never grown, and then it must serve. So it does while no peer runs and reaches it. Nothing that the machine has or hears tells the two cases apart, so we see no fix.
 
+**The argument, checked** by a model that did not write it. It holds for the machine: a source's later marks look just like those after any restore. Only the operator knows better.
+`restore` could refuse an empty folder until it is told that the inbox never grew. That adds a step to every sound restore of this kind, and has not been tried.
+
 **Test.** `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`, `TestOneOfFivePeersWithALaterKeyStopsALoneInbox`, `TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
 
 **Cost.** A peer tries one connection a second to each peer that it misses. A lone inbox whose whole folder was restored answers its first sources 3 s later.

@@ -14,6 +14,9 @@ Status: partly fixed
 A kill would then leave the conversation blank or missing under its name, which every release takes for forgotten, and the next `send` would begin another. That loses more than the bug does.
 Linux can exchange two names in one step on some such disks. That was not tried, since it needs a fallback for the others, and we cannot test it on Android.
 
+**The argument, checked** by a model that did not write it. It holds for overwriting first, but not for moving aside. If both versions are on the disk under known names before the old one moves, the next open can finish the renaming.
+Only an earlier release that ran just after such a kill would miss the conversation. That is a fix left to try.
+
 **Test.** `TestASecretIsOverwrittenOnceItsSuccessorIsOnDiskAndNoSooner` failed before, with an injected kill.
 
 **Cost.** One link and one removal in each update.

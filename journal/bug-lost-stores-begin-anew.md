@@ -15,6 +15,8 @@ The tester of that fix, a model, found two new inboxes that it kept from beginni
 
 **What stays.** Peers that never grew begin anew if the folder `store/` itself is gone from all three machines of a shard. That is how released versions begin again after a trial, and refusing it would end that way. To refuse it, take out `forgetRemovedStore`.
 
+**The argument, checked** by a model that did not write it. It does not hold. The manual of cc7f4c5d does not offer that way to begin again, and lone and PostgreSQL stores took one more step for the same reason. Taking out `forgetRemovedStore` is a fix left to try.
+
 **Test.** `TestFolder`, those in `inbox/first_start_test.go`, `TestOneMachineThatKnowsOfAStoreKeepsTheOthersFromBeginningAnew` and `TestAnInboxWhoseOnlyDatabaseIsEmptiedWaitsForARestore`. `TestKnownBugLostStoresBeginAnew` shows what stays.
 
 **Cost.** To begin a lone store anew, or one whose folder stays, takes one more step.

@@ -13,6 +13,9 @@ Keeping the passes on disk would have cost a sync for each, and a new format of 
 **Why it is left.** Neither of the two holds anything from after the saving. For them it is as if the second had been paused and the third had died, and then they must go on. Refusing that would mean that no two replicas could outlive the third.
 An earlier process also still passes if both peers reboot together. Passes on disk could mend that, and are untried.
 
+**The argument, checked** by a model that did not write it. It holds for what the two have stored, but its last step goes too far. Only a replica that has been paused need be doubted, and not every pair.
+The saved machine's clock of running time falls behind its peer's, so the peer could treat such a gap like a reboot. A shard would then wait if one machine was suspended while another is dead. That has not been tried.
+
 **Test.** `TestAReplicaThatRebootsDoesNotJoinAProcessThatWasReplaced`. `TestKnownBugMemoryGoesBackUnseen` shows what is left.
 
 **Cost.** Eight bytes in a greeting and in a report.

@@ -15,6 +15,9 @@ The roll goes by the processes' addresses, since an ID in the folder would be co
 **What stays, and why.** An old disk is served if only a process that it does not list has noted the later commits, or if the folders have gone back too. The servers and every process that is heard then have exactly what they would have if nothing had been saved since, and in that case they must serve.
 Promoting the wrong standby is refused only once a process that knows better runs. With `standby=none`, older files count as a restore, as they do for a lone store. The sources are told in each case.
 
+**The argument, checked** by a model that did not write it. It holds where every folder that is heard has gone back, or never knew. Two cases are choices. With `standby=none` a folder could still show that the disk is old, and the operator could give `accept-restore`.
+And a promotion could wait for the roll, as a restart does. Each costs the operator a step, and neither has been tried.
+
 **Tests.** `TestServersThatAllGoBackWaitForTheProcessThatKnowsBetter`, `TestACrashTakesNoConfirmedCommitFromTheFolder` and `TestAStoppedProcessIsAwaitedOnlyIfTheStandbysCannotTell`. `TestKnownBugOldPrimaryIsServed` shows what stays.
 
 **Cost.** Commits wait for a sync of the inbox's own disk, which those that end together share. If the primary and a standby restart while a process is down, nothing is served until that returns or the operator names it.

@@ -23,6 +23,9 @@ What the old store cannot decide is kept, and the command warns of it. What was 
 **What stays.** If the old store is gone or does not open, nothing recalls these changes. `pg_restore`, `tar` and a disk's snapshot run none of our code, and the stores that they leave cannot tell that they were restored.
 A leader whose own old store was gone or behind serves before the other machines have done their lists (`TestKnownBugPeersServeAheadOfTheCarry`). Having it wait for them is untried. A replica that was behind can also repeat a ban that was both made and lifted after the backup.
 
+**The argument, checked** by a model that did not write it. It holds if the folder is gone too, or has gone back. But a folder outlasts `pg_restore` and a lost store's disk, and [revocations are already repeated from it](bug-old-folder-revives-a-token.md).
+Deletions, withdrawals and bans could be noted there too. That leaves a record of what was deleted, which needs a bound, and has not been tried.
+
 **Tests.** `TestARestoreKeepsDeletionsWithdrawalsAndBansAndNamesLostReplies`, `TestARestoreDeletesOnlyWhatAnOldStoreIsKnownToHaveDeleted` and `TestARestoreThatWasKilledAsItSetTheStoreAsideStillReadsIt`. `TestKnownBugRestoreUndoesDeletions` shows what stays.
 
 **Cost.** A restore reads every message's record in both stores, and the first start waits for the deletions. Whoever restores to undo a deletion must give `--exact`.

@@ -22,3 +22,5 @@ as with any process that has just started. A source with an earlier key sends no
 `TestKnownBugRotationShutsOut` shows the limit with four rotations. A proof for each earlier key takes at least its signature of 64 bytes, so no prekey has room for all. Two remedies were thought through, and neither was built.
 Bare keys and signatures would fit seven rotations, but only in place of the certificates that earlier programs read. Unproven hints at earlier keys would fit, but any listed inbox could then draw another's sources whenever its address failed, which is worse than the bug.
 It would take another way to publish the whole succession.
+
+**The argument, checked** by a model that did not write it. It holds for proofs within one prekey. Publishing the succession apart from the prekeys is left to try.

@@ -5,9 +5,11 @@ Status: partly fixed
 A service is given a message again, under the same `id`, if it crashes before its acknowledgement or a restore undoes that. `TestKnownBugServiceActsTwice` shows the restore.
 
 **The argument, checked** by a model that did not write it. [It says](restores.md#what-no-rule-can-mend) that the action and the acknowledgement are two commits. For a crash that holds: the inbox sees the same whether the service died before or after it acted, and to withhold the message would lose it in the first case.
-For a restore it holds only if the old store is gone. Otherwise `inbox restore` now acknowledges again each message that the old store shows as acknowledged, with the same place and `id` (`TestARestoreKeepsAcknowledgementsUnlessItLosesAReply`).
+For a restore it holds only if the old store is gone.
+It says nothing of [deletions, withdrawals and bans](bug-restore-undoes-deletions.md), or of [replies that come again](bug-replies-repeat.md).
+
+**Fix.** `inbox restore` now acknowledges again each message that the old store shows as acknowledged, with the same place and `id` (`TestARestoreKeepsAcknowledgementsUnlessItLosesAReply`).
 It does so only if it can read every shard, and loses no reply. A service that keeps no state answers again only if it is given the message again, and a repeat is better than a lost reply. The cost is one more pass over the backup's log.
-The argument says nothing of [deletions, withdrawals and bans](bug-restore-undoes-deletions.md), or of [replies that come again](bug-replies-repeat.md).
 
 ## The patches of dadca897, which are gone
 
