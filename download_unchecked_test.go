@@ -36,6 +36,19 @@ func TestWhatCannotBeCheckedIsFetchedAgain(t *testing.T) {
 	}
 }
 
+func TestAHalfOverwrittenFileDoesNotPassForWhole(t *testing.T) {
+	t.Parallel()
+	stream, file := offer(t, testkit.Random(300_000))
+	path := zerosToWriteTo(t, file.Size).Name()
+	ctx, cancel := context.WithCancel(testkit.Context(t))
+	defer cancel()
+	_ = stream.DownloadFile(ctx, undigested(file), path, func(int64) { cancel() })
+	withdrawFirst(t, stream)
+	if stream.DownloadFile(testkit.Context(t), undigested(file), path, nil) == nil {
+		t.Error("its first chunk and zeros have passed for the file")
+	}
+}
+
 func TestDownloadFileGoesOnOnlyFromItsOwnPartWithoutADigest(t *testing.T) {
 	t.Parallel()
 	contents := [][]byte{testkit.Random(1_300_000), testkit.Random(1_300_000)}

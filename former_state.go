@@ -61,7 +61,10 @@ func hasUsers(dir string) (bool, error) {
 // copyEntries leaves alone a user who has entries already.
 func (c *core) copyEntries(from, to string) error {
 	now := c.tracker.Current().Start
-	return config.UpdateSecret(to, func([]byte) ([]byte, error) {
+	wait, waited := c.circuits.WaitForState()
+	defer waited()
+	return config.UpdateSecretUntil(wait, to, func([]byte) ([]byte, error) {
+		waited()
 		if !client.Expired(to, now) || client.Expired(from, now) {
 			return nil, nil
 		}

@@ -22,6 +22,7 @@ The test is `TestARepeatOfAFinishedDownloadSucceedsThoughItCannotBeChecked`.
 **Third fix.** A source's file that the service has sent on has no digest, and an app's own kind of destination may be unreadable. Other content in such a destination still passed for the file, or for its start.
 A start now counts only by the digest, or by the library's own record of a part, and any other is fetched again. The mark of `DownloadFile` holds the reply's ID, so that it goes on with its own part, and with no other file's.
 The tests are `TestWhatCannotBeCheckedIsFetchedAgain` and `TestDownloadFileGoesOnOnlyFromItsOwnPartWithoutADigest`.
+The tester of that fix, a model, crashed `DownloadFile` as it overwrote other content of the full length, and the mixture later passed. It now cuts such content off where it first differs (`TestAHalfOverwrittenFileDoesNotPassForWhole`).
 
 **Cost.** A repeated `Download` that cannot check its destination starts from the beginning.
 

@@ -18,7 +18,7 @@ A call's write now waits no longer than the timeout, and says that another comma
 `TestAllWritesTogetherWaitOneTimeoutForASuspendedWriter` fails without that, and `TestASendSaysThatAnotherCommandIsStuckInAWrite` runs the command.
 
 **The other writes.** Starting, moving, locking and forgetting a conversation, and giving it new reporters, still waited a minute. They now keep its `Timeout` (`TestOpeningAndForgettingKeepTheTimeoutBesideASuspendedWriter`).
-So did saving the entry or the consensus, and neither a dial nor a closing client could leave that wait. A dial now ends with its context. The wait is logged after two seconds, and from then on ends with the client (`TestASendKeepsItsTimeoutBesideACommandThatIsStuckInTheStateFolder`).
-A command that has no timeout, such as `forget`, gives up after a minute, and so does the taking over of a former state folder.
+So did saving the entry or the consensus, or taking over a former state folder, and neither a dial nor a closing client could leave that wait. A dial now ends with its context. The wait is logged after two seconds, and from then on ends with the client (`TestASendKeepsItsTimeoutBesideACommandThatIsStuckInTheStateFolder`).
+A command that has no timeout, such as `forget`, gives up after a minute.
 
 **Cost.** A client that closes beside a suspended one does not save its entry's latest changes.

@@ -195,14 +195,11 @@ func (u *User) adopt(state savedState) {
 func (u *User) awaitFirstSave(ctx context.Context) error {
 	u.firstSave.Do(func() {
 		u.firstSaved = make(chan struct{})
-		if u.BeforeDraws != nil {
-			u.BeforeDraws()
-		}
 		u.client.locked(func() {
 			if u.stateFile == "" || u.closed {
 				close(u.firstSaved)
 			} else {
-				u.client.workers.Go(func() { u.save(); close(u.firstSaved) })
+				u.client.workers.Go(u.saveFirst)
 			}
 		})
 	})
@@ -217,6 +214,19 @@ func (u *User) awaitFirstSave(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+func (u *User) saveFirst() {
+	defer close(u.firstSaved)
+	if u.BeforeDraws != nil {
+		u.BeforeDraws()
+	}
+	u.save()
+}
+
+// WaitForState is config.WaitForState, for the client's life.
+func (c *Client) WaitForState() (_ context.Context, done func()) {
+	return config.WaitForState(c.ctx, c.logger)
 }
 
 // saveSoon writes the state, if it has changed, in the background.
@@ -239,7 +249,7 @@ func (u *User) save() {
 	if sameState(ours, u.stored) {
 		return
 	}
-	wait, waited := config.WaitForState(u.client.ctx, u.client.logger)
+	wait, waited := u.client.WaitForState()
 	defer waited()
 	err := config.UpdateSecretUntil(wait, u.stateFile, func(old []byte) ([]byte, error) {
 		waited()
