@@ -3,6 +3,7 @@
 package inbox
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 )
@@ -19,8 +20,8 @@ func TestKnownBugPeersServeAheadOfTheCarry(t *testing.T) {
 		}
 		check(restoreIn(t, p.config.Dir, m.config.Peers[i], backup))
 	}
-	m.machines[1].run()
-	m.machines[0].run()
-	m.eventually("a leader", func() bool { _, err := m.Status(m.ctx); return err == nil })
+	list := carryFile(filepath.Join(m.machines[2].config.Dir, storeDir), 0)
+	check(os.Rename(list, list+".later")) // the one machine that has a list is slow to do it
+	m.runAll()
 	m.wantHeld(id)
 }
