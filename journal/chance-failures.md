@@ -81,12 +81,13 @@ These were not mended.
 - `TestAnIdleStreamsWatcherHearsThatItsInboxIsDown` once saw "the consensus is out of date". With epochs of 2 s, a relay refuses a build that comes 0.75 s after its epoch.
 - At the worst load, `TestNoRelayLearnsBothEnds`, `TestTheProcessKeepsToItsMemory` and many of the authority's tests ran out of time. They were not traced further.
 
-## Four more
+## Five more
 
 - `TestNobodyOnTheOtherMachinesNoticesAFailover` ran out of its minute in four runs of many packages, with every source at a like count. It needs about 110 echoes in turn, each of several synced commits, and other packages' tests filled the disk's queue. Alone it took 17 s, on cc7f4c5d and since, and 11 s in memory. Beside other tests its folders are now in memory. A second reader found that less strict, since syncs are then free, so CI also runs it alone on the disk, unchanged. Our first guess was a stall behind the compiler's writes.
 - `TestPeakMemoryWith6000Relays` once read 26.2 MB on 12 cores. The peak grows with the machine's cores. The medians of nine runs with 2, 12 and 32 were 21.9, 22.8 and 24.2 MB, and cc7f4c5d's 21.3, 22.6 and 23.9. So the fixes have added about half a megabyte. The 3 MB that the upload added in the failed run were [its window](bug-stalled-upload-takes-memory.md).
 - `TestThreadsFollowTheReadersLoad` needed three quarters of a core, and failed beside three busy loops on one. It now counts two seconds of the reader's work as one period's, and passes there.
 - `TestADamagedReadingOfTheClockDelaysTheRetentionOnce` once found no table with its random boot ID. Compression had probably joined one end to its neighbour, so it now looks for the middle. 270 runs did not show the failure again, so that cause is a guess.
+- `TestSource/forget_leaves_nothing` expected a stalled `send` to outlast its conversation, but that now ends by itself once it is forgotten. The test also stalls a `send` of another conversation.
 
 ## Still open
 

@@ -87,8 +87,11 @@ func testForget(p *tips) {
 	p.run("Saved", "send", "--to", p.address, "--state-dir", "state", "one")
 	p.write(".conversation.toml.123.unfinished", p.read("conversation.toml")) // as a crash leaves it
 	kill := p.startStalled("send", "--file", "big")
+	// That one may end as soon as its conversation is erased.
+	killOther := p.startStalled("send", "--to", p.address, "--conversation", filepath.Join(p.TempDir(), "other.toml"), "--file", "big")
 	p.run("error.*another lanternpost command", "forget")
 	kill()
+	killOther()
 	p.run("Found no conversation.*Erased the choice of entry", "forget", "--state-dir", "state")
 	if left := p.files(); !slices.Equal(left, []string{"big"}) {
 		p.Errorf("left: %q", left)
