@@ -23,7 +23,8 @@ It holds the last place and reply, the unfinished bodies, a mark against restore
 The tester of that, a model, found that a skip's `as_of` outlasted a restore, and passed the tips that had taken its places. Reading one now leaves a random value in the store, which the call must find (`TestAnAsOfFromBeforeARestoreTouchesNothing`).
 
 **What stays.** A request without `as_of` has the same bytes whether it is late or not (`TestKnownBugClosedCallTakesEffect`). The inbox could only refuse all such requests, which would break every service that follows the earlier manual.
-A late call also still does what it names: a reply leaves, or an acknowledgement counts, even for a consumer that was dropped meanwhile. No exchange can prevent that, since the caller may give up just after its last word. By reading, the counts in `GET streams` on PostgreSQL can also pass a commit that is under way.
+A late call also still does what it names: a reply leaves, or an acknowledgement counts. No exchange can prevent that, since the caller may give up just after its last word.
+A late acknowledgement also counts for a consumer that was dropped meanwhile. That could be mended if it carried the drop's value, as a skip does, which has not been tried. By reading, the counts in `GET streams` on PostgreSQL can also pass a commit that is under way.
 
 **The argument, checked** by a model that did not write it. It holds for a request without `as_of`, and for a late call that nothing has followed. It does not hold for one that a later call has overtaken.
 An acknowledgement could carry the value that a drop renews, as a skip does, and a reply could carry one that deleting its stream renews. Neither has been tried.

@@ -1,6 +1,6 @@
 # A reporter's token reached other reporters' tips
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of what the project had admitted.
 
@@ -23,4 +23,4 @@ To narrow the tokens that exist would stop reporters and services at the inbox's
 
 **Cost.** An envelope grows by about 100 bytes. A reporter of an earlier release cannot answer or delete with a new token, and an inbox process of one does not narrow it. `reporter delete --message` searches the streams for its tip.
 
-**What a token still does.** It fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can end its unfinished uploads, withdraw its replies, and delete the tips that an earlier release sealed there.
+**What stays** (`TestKnownBugTokenTooWide`). An earlier release's token is as wide as ever. A new one fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can end its unfinished uploads, withdraw its replies, and delete the tips that an earlier release sealed there.
