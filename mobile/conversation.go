@@ -34,7 +34,7 @@ func (c *ConversationConfig) SetPassphrase(passphrase string) { c.passphrase = p
 
 // ConversationListener is called on any thread. Only its first two methods may throw, which fails the call that they are part of.
 type ConversationListener interface {
-	// OnLoss must tell the user what a restored inbox lacks, or store that. It is not called if all that the user has sent is still there.
+	// OnLoss must tell the user what a restored inbox lacks, or store that. It is not called if all that the user has sent is still there, and no reply can come again as new.
 	OnLoss(loss *Loss, words string) error
 	// OnSaved is given the number of a letter's text or of its file, and 0 for the other.
 	OnSaved(letterID string, message, file int64) error
@@ -60,7 +60,7 @@ func NewConversation(client *Client, config *ConversationConfig, listener Conver
 		OnProgress: func(p lanternpost.Progress) { listener.OnProgress(p.Letter, p.Name, p.Done, p.Size) },
 		OnHoldup:   func(h lanternpost.Holdup) { listener.OnHoldup(string(h.Awaits), describe(h.Problem)) },
 		OnLoss: func(loss *lanternpost.Loss) error {
-			if loss.Harmless() {
+			if loss.Harmless() && !loss.RepliesMayRepeat {
 				return nil
 			}
 			return listener.OnLoss(LossOf(loss), loss.Error())

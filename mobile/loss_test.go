@@ -1,13 +1,10 @@
 package mobile_test
 
 import (
-	"net"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"lanternpost/inbox"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 	"lanternpost/mobile"
@@ -34,11 +31,7 @@ func TestAPhoneIsToldWhichFileIsLost(t *testing.T) {
 	config := &mobile.ConversationConfig{Path: filepath.Join(t.TempDir(), "conversation.toml")}
 	// sendTo sends a file to a copy of a store, which it returns.
 	sendTo := func(store string) string {
-		dir := t.TempDir()
-		testkit.Must(0, os.CopyFS(dir, os.DirFS(store)))
-		testkit.Must(0, filepath.WalkDir(dir, func(path string, _ os.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
-		in, port := testkit.Must(inbox.Open(t.Context(), inbox.Config{Dir: dir})), testkit.Must(net.Listen("tcp", place))
-		go func() { _ = in.Serve(port) }()
+		in, dir := serveCopy(t, store, place)
 		defer in.Close()
 		config.Inbox = in.Key() + "@" + place
 		talk, letter := testkit.Must(mobile.NewConversation(client, config, listener)), mobile.NewLetter("", nil)

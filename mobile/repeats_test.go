@@ -1,0 +1,53 @@
+package mobile_test
+
+import (
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/lanterntest"
+	"lanternpost/mobile"
+)
+
+// A conversation that carries a stream on does not know the replies which that has had.
+func TestAPhoneIsWarnedThatRepliesMayRepeat(t *testing.T) {
+	t.Parallel()
+	place, listener := testkit.ServerAddress(), new(lossListener)
+	client := testkit.Must(mobile.Start(&mobile.Config{NetworkFile: lanterntest.New(t).NetworkFile, MemoryOnly: true, Proxy: "direct"}))
+	defer client.Close()
+	in, backup := serveCopy(t, t.TempDir(), place)
+	stream := testkit.Must(client.OpenStream(in.Key() + "@" + place))
+	testkit.Must(stream.Send(nil, []byte("question")))
+	testkit.Must(0, errors.Join(stream.Flush(nil), stream.Close(), in.Close()))
+
+	in, _ = serveCopy(t, backup, place)
+	testkit.Must(in.Reply(t.Context(), testkit.Must(in.Streams(t.Context(), inbox.StreamID{}, 0))[0].ID, []byte("answer"), ""))
+	stream = testkit.Must(client.ResumeStream(stream.State().Secret()))
+	testkit.Must(stream.Receive(nil))
+	testkit.Must(0, errors.Join(stream.Close(), in.Close()))
+
+	in, _ = serveCopy(t, backup, place)
+	defer in.Close()
+	config := &mobile.ConversationConfig{Path: filepath.Join(t.TempDir(), "conversation.toml")}
+	config.SetFrom(stream.State().Secret())
+	talk := testkit.Must(mobile.NewConversation(client, config, listener))
+	defer talk.Close()
+	testkit.Must(talk.Queue(mobile.NewLetter("", []byte("more"))))
+	if testkit.Must(0, talk.Flush(nil)); !listener.loss.RepliesMayRepeat || listener.loss.GoneMessages != "[]" {
+		t.Errorf("it was told %+v: %s", listener.loss, listener.words)
+	}
+}
+
+// serveCopy runs an inbox on a copy of a folder, which it returns.
+func serveCopy(t *testing.T, folder, place string) (*inbox.Inbox, string) {
+	dir := t.TempDir()
+	testkit.Must(0, os.CopyFS(dir, os.DirFS(folder)))
+	testkit.Must(0, filepath.WalkDir(dir, func(path string, _ os.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
+	in, port := testkit.Must(inbox.Open(t.Context(), inbox.Config{Dir: dir})), testkit.Must(net.Listen("tcp", place))
+	go func() { _ = in.Serve(port) }()
+	return in, dir
+}
