@@ -22,7 +22,7 @@ import (
 // PostgresConfigFile is where [Import] keeps the settings that it has replaced.
 const PostgresConfigFile = ConfigFile + ".postgres"
 
-// Grow makes the stopped, lone inbox in dir one of three peers, for good. The other two each get a copy
+// Grow makes the stopped, lone inbox in dir one of three peers, which only restoring a backup undoes. The other two each get a copy
 // of the folder without its store, set aside any store that they have, and fill themselves. If it is interrupted, it must be called again.
 func Grow(ctx context.Context, dir string, peers []string) error {
 	lone, err := LoadConfig(filepath.Join(dir, ConfigFile))

@@ -16,3 +16,5 @@ In the second, the state has dropped that message from its list, and the inbox's
 **What is mended.** A receipt that never came [no longer casts doubt](bug-needless-doubt.md) on files that the store holds. The conversation's file keeps what the latest loss has taken, so a program that shares it need not call all its letters unsure.
 
 **Test.** `TestKnownBugNeedlessWarnings`.
+
+**A warning of repeats.** A `Stream` that meets a loss sets `RepliesMayRepeat` if it has ever had a reply, even if its recent list has them all (`TestKnownBugNeedlessWarningsOfRepeats`). A narrower rule has not been tried.

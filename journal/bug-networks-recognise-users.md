@@ -20,3 +20,5 @@ Status: open, no fix is possible
 an inbox also led users to a third entry in `TestASearchingInboxMovesNobodyFromTheirEntries` and `TestInboxCannotMakeASourceLeaveItsEntries`.
 
 **Test.** `TestKnownBugNetworksRecogniseUsers`.
+
+**A first entry that shrinks** also shows the second, for at most 7% of the users in 60 days (`TestKnownBugAShrunkenEntryShowsTheSecond`). A flood or a false claim looks like a line that has really shrunk. This part could be ended by giving up [shedding](shedding.md), which would leave such entries overfull.

@@ -12,3 +12,13 @@ Status: open
 A running hash of the replies would not do, since the state would need its value at the backup's end, which may be anywhere. Checkpoints at distances that double would only shorten the repeat. They have not been tried.
 
 **Test.** `TestKnownBugRepliesRepeat`.
+
+## In a conversation
+
+The model that listed the promises found these in the library's comments. No fix has been tried.
+
+| Case | Cause | Test |
+| --- | --- | --- |
+| After a kill a reply comes as new, under its number and with no warning. | The handler and the conversation's file are two commits, and the other order would lose the reply. | `TestKnownBugRepliesRepeatAfterAKill` |
+| Two calls at once are both given it so. | No lock is held across a handler, which would let a suspended program stop the others. | `TestKnownBugRepliesRepeatInTwoCallsAtOnce` |
+| One from before the last 16,384 gets a new number after a restore. By its code, the page drops the library's warning of that. | The file's record is bounded. | `TestKnownBugRepliesRepeatUnderANewNumber` |

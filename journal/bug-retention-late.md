@@ -40,3 +40,6 @@ Two other remedies were thought through and not built. To delete whatever lies b
 To redate the newest entries as soon as they lie in the future would spoil right dates whenever the clock is briefly behind.
 
 **A stop of all replicas** [counts](bug-replicas-stop-delays-retention.md) only if the next leader had heard of the last saved reading (`TestKnownBugRetentionLateUnderALeaderThatHadNotHeard`). Asking the last leader's machine for its clock has not been tried.
+
+**Two smaller cases,** which the model that listed the promises found in the manual. Changes of the clock count as a jump only once they add up to five seconds, so a message can go that much early (`TestKnownBugRetentionIsSecondsEarly`).
+Erasing takes about 50 syncs, so a slow disk keeps deleted text for longer than the promised ten seconds (`TestKnownBugASlowDiskKeepsDeletedText`). No fix has been tried for either.

@@ -122,3 +122,8 @@ That fits the sync which blanks the note, the gap [at the exit](#what-remains), 
 ## The test of a moved folder
 
 With the search by `Anywhere` taken out of `repeated`, the case "delivers once" of `TestASendThatIsRepeatedFromAMovedFolder` fails, and so do `TestOnlyTheVeryFilesRepeatASendFromAnotherFolder` and `TestASendFollowsItsFileThroughChangesAndMoves`. They came with d1eb86b8, and had not been seen to fail before.
+
+## A sealed repeat has another `id`
+
+The model that listed the promises found this in the comment of `Letter.For`. Each sealing makes other bytes, so the inbox gives a keyed repeat a new `id`. The reporter's program knows it by its tag, but keeps no state, so only while the inbox holds the first copy.
+`TestKnownBugSendRepeatsASealedLetter` shows it. A record of tags on each reporter's device would mend it, and has not been tried.

@@ -28,3 +28,5 @@ So the client now draws again as soon as all the beacons that it has asked have 
 `TestTwoRefusedBeaconsAreReplacedAtOnce` takes 32 s without that, and under 6 s with it.
 A network can feign refusals, and a firewall that rejects everything gives them all day, so a user has four quick draws and gains one every 150 s. `TestANetworkThatFeignsRefusalsGetsFewQuickDraws` holds that.
 Beacons are drawn without regard to the second entry, so the network learns nothing of it. The cost is that up to eight more entries see the user's address in such an outage. A user whose first ten beacons are all dead still waits 30 s.
+
+**An idle stream after three middles.** `TestKnownBugSlowFailoverOfAnIdleStream` shows the first and third cases together. It takes 74 to 76 s on twelve seeds, where `KeepAlive` promises about 28.

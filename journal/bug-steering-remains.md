@@ -23,3 +23,6 @@ Liars can hold the old rules in place while they propose, or while an honest aut
 On real processes, one of four authorities was killed after the first epoch. The seed came in the third epoch in three runs and in the second in one, and the killed authority caught up later. Before the change there was none by the fourth. No lying process was tried.
 
 **Test.** `TestKnownBugSteeringRemains`, in which one entry gains 3 draws in 27 runs. With a patience of 1 s all 27 failed, which showed only that an honest detour takes longer.
+
+**An exit can keep a stream past its term.** One that passes a message of 4 MiB at 4 kbit/s keeps it for 140 minutes (`TestKnownBugATrickleKeepsAStream`). That looks like a slow line, on which a message that started again in each term would never arrive.
+A stream also stays while its next exit is full, since leaving would drop an open circuit under overload. `TestKnownBugAFullExitKeepsAStream` shows that with one exit, which is also the next.

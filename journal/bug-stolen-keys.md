@@ -15,3 +15,10 @@ For the retired keys, a new client sees the same in two histories: the founders 
 An end date in the network file would, but would lock out every source whose file is old. The manual has an outgoing authority destroy its key, and the file renewed.
 
 **Test.** `TestKnownBugStolenKeys` shows the retired keys.
+
+## Seized disks
+
+The model that listed the promises found two more in the manual. No fix has been tried.
+
+- The embedded store writes a reading of the clock every ten minutes, whatever `time_step` is, and its files keep the order of writes. The file system also dates each file's last write (`TestKnownBugStolenKeysDateAMessage`). Rarer readings would make the retention [later after each boot](stored-times.md). PostgreSQL's log has exact times, which no test shows.
+- An outbox holds each letter until it is saved, and an unlocked conversation has its key, even if it is sealed (`TestKnownBugStolenKeysOpenAQueuedLetter`). That copy is what lets a letter outlast a kill. `send` and `Send` make none that the device can read.

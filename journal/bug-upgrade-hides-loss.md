@@ -11,7 +11,7 @@ A program that is still of such a release also misses a loss that spares its las
 
 **Why it stays.** The same state and the same store also come about with no restore at all. To replay every held reply at the first hello would give each upgraded app its old replies again under new numbers, and to doubt the files would warn every source of the first release.
 
-**Test.** `TestKnownBugUpgradeHidesLoss`.
+**Tests.** `TestKnownBugUpgradeHidesLoss` has the reply, and `TestKnownBugUpgradeHidesLossOfAFile` the file.
 
 **The argument, checked** by a model that did not write it. It shows that no answer is exact, and for the first release's files the only choice is indeed to warn all or none. For replies it passes over a narrower fix.
 A reply whose withdrawal was undone is one that the state has passed, and that the store holds and does not count as taken. Without a restore, that is true only of replies whose confirmation never arrived.

@@ -1,0 +1,14 @@
+# A skip to a place from before a restore passes newer messages
+
+Status: open
+
+**Found by** the model that listed the promises, in the comment of `Inbox.Skip`.
+
+**How it shows.** A service notes a place, and the inbox goes back to an older backup. A new message then gets that place or a lower one. If the service now skips a consumer to the noted place, it is never given that message. The message stays in the store, and a consumer of a new name gets it.
+
+**Cause.** A place is only a count, which goes back with the store. An `as_of` helps only if it was read before the restore.
+
+**Why it stays.** The store has the same bytes, and is shown the same number, as when a service has read the new message and skips past it on purpose. So the present call cannot tell the two apart.
+Places that follow the clock would [date each message](stored-times.md). A skip to a ref could be refused, but is a new call, and has not been tried.
+
+**Test.** `TestKnownBugSkipPassesANewMessage`.
