@@ -27,7 +27,7 @@ const revokedFile = "revoked.tokens"
 // revokedElsewhere returns where the user's settings have a copy of revokedFile, since the whole folder can go back too. Its name outlasts a change of key.
 func (in *Inbox) revokedElsewhere() string {
 	settings, err := os.UserConfigDir()
-	if err != nil {
+	if err != nil || in.store.SealKey == [32]byte{} { // stores without a key must not share one file
 		return ""
 	}
 	name := crypt.Secret(in.store.SealKey).Derive("lanternpost revocations 1")
