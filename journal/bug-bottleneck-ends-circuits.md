@@ -42,6 +42,10 @@ The expected failure is now `TestABottleneckEndsNoCircuit`, which passes on seed
 **Still open.** A larger crowd waits over five minutes for one round of turns. Of 640 circuits on 100 kbit/s, 7 and 11 ended in two runs of 20 minutes. Of 1,000, 530 ended within ten (`TestKnownBugBottleneckEndsCircuitsOfAThousand`).
 A word from the entry that its circuits' cells are waiting, or repeats that slow down with the crowd, has not been tried. An entry of an earlier release still lets short cells pile up.
 
+**Also open: TLS.** The tester of that fix, a model, ran real processes. Over UDP none of 280 connections ended in ten minutes. Over TLS, 74 of 120 and 269 of 280 did once the line had shrunk, and 16 of 120 on one that was always slow.
+It saw young tunnels with 70 kB unsent each. By reading, a link that is silent for a second gets a new tunnel, so the handshakes and the old tunnels' backlogs may fill the line. No fix was tried.
+In `TestKnownBugBottleneckEndsCircuitsOverTLS`, 5 of 280 end, and it is not known whether that has the same cause.
+
 **What failed.** Putting off a timeout while the circuit's own cells were queued ended 114, since the oldest cell then starved. Stopping the moves on a crowded link left 1 to 3, but an entry can make its link look crowded, and could so keep its users' transfers.
 More patience with unanswered requests gained nothing. Beside the limit, neither did fewer tests of the other entry, nor none while both links are crowded. One leg for each circuit on a crowded link did about as well as the limit, but one middle could then end a circuit.
 Giving the circuits' chat every other packet of a crowded link, in turn with the requests, ended about eight times as many.

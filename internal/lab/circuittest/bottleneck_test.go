@@ -14,6 +14,13 @@ import (
 
 // crowdASlowLine returns circuits that are busy both ways, on a line that has just fallen to 100 kbit/s.
 func crowdASlowLine(t *testing.T, n *Network, circuits int) []*client.Conn {
+	s, line := n.newSession()
+	conns := busyCircuits(t, n, s, circuits)
+	line.Set(netem.Settings{Mbit: 0.1})
+	return conns
+}
+
+func busyCircuits(t *testing.T, n *Network, s *client.Session, circuits int) []*client.Conn {
 	exchange := func(c net.Conn) {
 		go func() { _, _ = io.Copy(io.Discard, c) }()
 		for err, piece := error(nil), make([]byte, 20_000); err == nil; time.Sleep(100 * time.Millisecond) {
@@ -21,7 +28,6 @@ func crowdASlowLine(t *testing.T, n *Network, circuits int) []*client.Conn {
 		}
 	}
 	address, conns := n.Host(exchange), make([]*client.Conn, circuits)
-	s, line := n.newSession()
 	for i := range conns {
 		conns[i] = dial(t, s, address)
 		_ = conns[i].SetDeadline(time.Time{})
@@ -29,7 +35,6 @@ func crowdASlowLine(t *testing.T, n *Network, circuits int) []*client.Conn {
 		time.Sleep(10 * time.Millisecond)
 	}
 	time.Sleep(5 * time.Second)
-	line.Set(netem.Settings{Mbit: 0.1})
 	return conns
 }
 
