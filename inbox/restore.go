@@ -54,18 +54,8 @@ func (b *backupReader) advance() error {
 // backup restored on every machine. The keys and settings that the folder has lost come from the backup. If the settings do, only c.Peer is used.
 // The named tokens are left out, since any may have been revoked after the backup.
 //
-// What the old store shows to have been deleted, withdrawn or banned since the backup stays so. c.Logger is warned of that,
-// of the replies that are lost, and of an old store that cannot be read.
+// c.Logger is warned of the replies that the old store shows to be lost, or that it cannot be read.
 func Restore(ctx context.Context, c Config, from io.Reader) (aside string, _ error) {
-	return c.restoreFrom(ctx, from, false)
-}
-
-// RestoreExactly is [Restore], but does not read the old store. So it undoes deletions, withdrawals and bans, and names no lost reply.
-func RestoreExactly(ctx context.Context, c Config, from io.Reader) (aside string, _ error) {
-	return c.restoreFrom(ctx, from, true)
-}
-
-func (c Config) restoreFrom(ctx context.Context, from io.Reader, exact bool) (aside string, _ error) {
 	b, label, files := &backupReader{archive: tar.NewReader(from), digest: sha256.New()}, backupLabel{}, map[string][]byte{}
 	if err := b.advance(); err != nil {
 		return "", err
@@ -91,7 +81,7 @@ func (c Config) restoreFrom(ctx context.Context, from io.Reader, exact bool) (as
 	} else if err := draft.restore(ctx, label, b); err != nil {
 		return "", err
 	}
-	draft.onceAside = func() error { return draft.compareWithOld(ctx, exact) }
+	draft.onceAside = func() error { return errors.Join(draft.leaveCarries(), draft.listLostReplies(ctx)) }
 	return draft.putInPlace()
 }
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The backup only named an unfinished file. It marks a whole one as damaged, but tells no source of a failure that may pass, and in the restored store it never does.
 
-**Fix.** An unfinished file that is found damaged begins again. A restore lists each body that its backup lacks, [with the deletions](bug-restore-undoes-deletions.md), and the first start tells those sources.
+**Fix.** An unfinished file that is found damaged begins again. A restore lists each body that its backup lacks, and the first start tells those sources.
 
 **Test.** `TestNothingThatABackupLeftOutCountsAsSavedOnceItIsRestored`.
 

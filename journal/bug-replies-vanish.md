@@ -4,7 +4,7 @@ Status: partly fixed
 
 A restore loses the replies that were confirmed since its backup, and nothing named them.
 
-**Fix.** `inbox restore` [reads the store that it sets aside](bug-restore-undoes-deletions.md), and lists the replies that only that one holds and that had not arrived (`TestARestoreKeepsDeletionsWithdrawalsAndBansAndNamesLostReplies`).
+**Fix.** `inbox restore` reads the store that it sets aside, and lists the replies that only that one holds and that had not arrived (`TestARestoreNamesTheRepliesThatItLoses`).
 It does not post them again, since a replica that lags may hold one that has been withdrawn.
 
 **What stays.** Nothing names them if the old store is gone, or after a restore by other tools. `TestKnownBugRepliesVanish` shows that.

@@ -1,6 +1,6 @@
 # After a restore, a service acted twice
 
-Status: partly fixed
+Status: open
 
 A service is given a message again, under the same `id`, if it crashes before its acknowledgement or a restore undoes that. `TestKnownBugServiceActsTwice` shows the restore.
 
@@ -8,8 +8,7 @@ A service is given a message again, under the same `id`, if it crashes before it
 For a restore it holds only if the old store is gone.
 It says nothing of [deletions, withdrawals and bans](bug-restore-undoes-deletions.md), or of [replies that come again](bug-replies-repeat.md).
 
-**Fix.** `inbox restore` now acknowledges again each message that the old store shows as acknowledged, with the same place and `id` (`TestARestoreKeepsAcknowledgementsUnlessItLosesAReply`).
-It does so only if it can read every shard, and loses no reply. A service that keeps no state answers again only if it is given the message again, and a repeat is better than a lost reply. The cost is one more pass over the backup's log.
+**Tried, and undone.** In 8a2e8abd, `inbox restore` acknowledged again what the old store showed as acknowledged, unless it lost a reply. That [went with the repeating of deletions](bug-restore-undoes-deletions.md), on which it was built.
 
 ## The patches of dadca897, which are gone
 

@@ -48,8 +48,8 @@ The tests marked †, and those of the bugs so marked, came with this review, an
 | --- | --- |
 | Lost data and wrong answers are known issues, and not limits. | **Listed** again, each with a test: [old-primary-is-served](bug-old-primary-is-served.md), [replies-vanish](bug-replies-vanish.md), [service-acts-twice](bug-service-acts-twice.md), [send-repeats](bug-send-repeats.md), [old-message-changes-its-id](bug-old-message-changes-its-id.md) and [cut-off-quorum-unlists](bug-cut-off-quorum-unlists.md). That an old retry adds nothing is **true** (`TestNoKeyIsTakenTwiceHoweverOld`). |
 | After a restore a source gets no reply twice. | **Listed:** [replies-repeat](bug-replies-repeat.md), and [needless-warnings](bug-needless-warnings.md) for the warning to every stream (`TestKnownBugNeedlessWarningsOfRepeats`†). |
-| The replies that a restore has lost are named. | **True** if `inbox restore` can read the old store (`TestARestoreKeepsDeletionsWithdrawalsAndBansAndNamesLostReplies`). The rest is **listed** as [replies-vanish](bug-replies-vanish.md). |
-| An ordinary restore repeats nothing to a service. | **True** in that case too, unless it loses a reply (`TestARestoreKeepsAcknowledgementsUnlessItLosesAReply`). The rest is **listed** as [service-acts-twice](bug-service-acts-twice.md). |
+| The replies that a restore has lost are named. | **True** if `inbox restore` can read the old store (`TestARestoreNamesTheRepliesThatItLoses`). The rest is **listed** as [replies-vanish](bug-replies-vanish.md). |
+| An ordinary restore repeats nothing to a service. | **Listed** as [service-acts-twice](bug-service-acts-twice.md). |
 | A loss is told once, and lost numbers are not used again. | The first is **true** (`TestALossIsToldOnceThoughAnotherCommandHasMovedOn`, `TestALossDoesNotNameAgainWhatWasToldBefore`). Needless doubt is **listed** as [needless-warnings](bug-needless-warnings.md) and [loss-casts-doubt-on-the-rest](bug-loss-casts-doubt-on-the-rest.md). Numbers come again by **design**, but no longer name a reply alone (`TestNothingThatNamedALostReplyNamesAnother`). |
 | Several databases read as one log, and a deletion has a bound. | **Design.** A stream lies in one shard, so its order holds, and sources have none among each other. A consumer reads all shards, and refs or `as_of` bound a deletion. One with neither is **listed** as [closed-call-takes-effect](bug-closed-call-takes-effect.md). |
 | A source's device keeps no text. | **Listed** under [stolen-keys](bug-stolen-keys.md), as above. |

@@ -49,10 +49,9 @@ func (c *inboxBackupCommand) Run(ctx context.Context, parent *inboxCommand) erro
 }
 
 type inboxRestoreCommand struct {
-	File  string `arg:"" help:"The backup, or - for standard input."`
-	Peer  string `placeholder:"HOST[:PORT]" help:"Which of the peers this machine is, if it cannot listen at that address."`
-	Exact bool   `help:"Also bring back what has been deleted or withdrawn since the backup, and lift later bans."`
-	Yes   bool   `short:"y" help:"Do not ask."`
+	File string `arg:"" help:"The backup, or - for standard input."`
+	Peer string `placeholder:"HOST[:PORT]" help:"Which of the peers this machine is, if it cannot listen at that address."`
+	Yes  bool   `short:"y" help:"Do not ask."`
 }
 
 func (c *inboxRestoreCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) (err error) {
@@ -76,13 +75,9 @@ func (c *inboxRestoreCommand) Run(ctx context.Context, logger *slog.Logger, pare
 		defer backup.Close()
 	}
 	cfg.Peer, cfg.Logger = cmp.Or(c.Peer, cfg.Peer), logger
-	restore := inbox.Restore
-	if c.Exact {
-		restore = inbox.RestoreExactly
-	}
 	if err := parent.becomeOwner(); err != nil {
 		return err
-	} else if _, err := restore(ctx, cfg, backup); err != nil {
+	} else if _, err := inbox.Restore(ctx, cfg, backup); err != nil {
 		return err
 	}
 	return printLine("%s", strings.TrimSpace("Restored. Named tokens do not come back, so make any anew with `lanternpost inbox token add`. "+tellOfStoresAside(cfg)))

@@ -129,20 +129,15 @@ func (s *shard) ban(ctx context.Context, k ticket, id message.StreamID, banned b
 			return ErrNotFound
 		} else if past != nil && past.ban != t.verdict(banVerdicts, id) {
 			return ErrOutdated
+		} else if !stream.exists() {
+			t.create(stream)
 		}
-		t.setBanned(stream, banned)
+		stream.Banned = banned
+		t.renewVerdict(banVerdicts, id)
+		t.announce(noticeReply, stream, 0)
+		t.announce(noticeChange, stream, 0)
 		return nil
 	})
-}
-
-func (t *txn) setBanned(s *stream, banned bool) {
-	if !s.exists() {
-		t.create(s)
-	}
-	s.Banned = banned
-	t.renewVerdict(banVerdicts, s.id)
-	t.announce(noticeReply, s, 0)
-	t.announce(noticeChange, s, 0)
 }
 
 // longestIdle is the longest that an unused stream lasts.

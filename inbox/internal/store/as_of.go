@@ -72,12 +72,8 @@ func (t *txn) verdict(kind byte, owner [16]byte) verdict {
 
 func (t *txn) renewVerdict(kind byte, owner [16]byte) {
 	random := randomID()
-	random[0] = t.verdict(kind, owner)[0] + 1
 	t.save(verdictKey(kind, owner), (*verdict)(random[:]))
 }
-
-// isAfter goes by the first byte, which counts. So it holds for verdicts of one history that are fewer than 128 apart.
-func (v verdict) isAfter(other verdict) bool { return int8(v[0]-other[0]) > 0 }
 
 // streamPast is how a stream stood.
 type streamPast struct {

@@ -53,9 +53,7 @@ var errUnknownCall = errors.New("the inbox's machines do not understand each oth
 
 // do makes a call on a shard, wherever that is.
 func (store *Store) do(ctx context.Context, index int, c call) error {
-	if err := store.awaitRelease(ctx, index, c); err != nil {
-		return err
-	} else if store.replicas == nil {
+	if store.replicas == nil {
 		return c.on(ctx, store.shards[index])
 	}
 	if ticketed, ok := c.(interface{ ownTicket() *ticket }); ok {

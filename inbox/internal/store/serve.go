@@ -31,22 +31,15 @@ func (s *shard) Serve(calls []*route.Call) {
 	for _, from := range calls {
 		if c := readRequest(from.Request); c == nil {
 			respond(from, nil, errUnknownCall)
-		} else if j, may := c.(joiner); may && j.joins() && s.heldBack[s.ordinal.Index].Load() == nil {
+		} else if j, may := c.(joiner); may && j.joins() {
 			group = append(group, joined{j, from})
 		} else {
-			others.Go(func() { respond(from, c, s.serveAlone(from, c)) })
+			others.Go(func() { respond(from, c, c.on(context.WithValue(from.Context, forwardedKey{}, from), s)) })
 		}
 	}
 	if len(group) > 0 {
 		s.serveJoined(group, &others)
 	}
-}
-
-func (s *shard) serveAlone(from *route.Call, c call) error {
-	if err := s.awaitRelease(from.Context, int(s.ordinal.Index), c); err != nil {
-		return err
-	}
-	return c.on(context.WithValue(from.Context, forwardedKey{}, from), s)
 }
 
 func (s *shard) serveJoined(group []joined, others *sync.WaitGroup) {
