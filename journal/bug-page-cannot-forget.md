@@ -10,4 +10,7 @@ Status: open
 
 **Why it stays.** To erase it anyway can destroy another conversation, which is worse. A name outside the lock would let whoever has two copies link them. The page could ask its user, which has not been tried.
 
+**The argument, checked** by a model that did not write it. It holds only for a fixed name. A tag made from the stream's secret and a fresh random value would differ in each copy, and the page, which has the secret, would know it.
+Whoever has an unlocked copy could then recognise the locked one too. That is a fix left to try.
+
 **Test.** `TestKnownBugPageCannotForget`.

@@ -26,3 +26,5 @@ On real processes, one of four authorities was killed after the first epoch. The
 
 **An exit can keep a stream past its term.** One that passes a message of 4 MiB at 4 kbit/s keeps it for 140 minutes (`TestKnownBugATrickleKeepsAStream`). That looks like a slow line, on which a message that started again in each term would never arrive.
 A stream also stays while its next exit is full, since leaving would drop an open circuit under overload. `TestKnownBugAFullExitKeepsAStream` shows that with one exit, which is also the next.
+
+**The argument, checked** by a model that did not write it. That a trickle looks like a slow line holds. That the stream must stay does not, if a long message went on from its last piece on the next circuit, as a file does. That is a fix left to try.

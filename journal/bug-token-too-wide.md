@@ -24,3 +24,5 @@ To narrow the tokens that exist would stop reporters and services at the inbox's
 **Cost.** An envelope grows by about 100 bytes. A reporter of an earlier release cannot answer or delete with a new token, and an inbox process of one does not narrow it. `reporter delete --message` searches the streams for its tip.
 
 **What stays** (`TestKnownBugTokenTooWide`). An earlier release's token is as wide as ever. A new one fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can end its unfinished uploads, withdraw its replies, and delete the tips that an earlier release sealed there.
+
+**The argument, checked** by a model that did not write it. It holds for an envelope's start, which is all that a key must be tried on. The rest of a long one could need a proof, which has not been tried. Leaving earlier tokens wide is a choice.

@@ -1,6 +1,6 @@
 # The tests that changed with the fixes after 34ab2e24
 
-A fault test may be replaced only by one as strict. So a model that had written none of the fixes read every change to a test, checker or simulator of 34ab2e24, and to the manual, up to af06793f.
+A fault test may be replaced only by one as strict. So a model that had written none of the fixes read every change to a test, checker or simulator of 34ab2e24, and to the manual, up to 8a69699d.
 It judged by reading, and planted no faults. It ran only the tests that it changed, and one old test that is named below.
 
 ## Looser, and made strict again
@@ -43,6 +43,8 @@ Each old case is an ordinary test.
 | The two tests of `countServed` | They went with that count. Their cases are in `TestARestoreBeginsInEveryGroupOrInNone`, and the refill also runs on whole inboxes. |
 | `TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived` | The same faults and checks, on a consensus that lasts. Its author inferred the cause of its one failure, whose output was not kept. |
 | `TestPeakMemoryWith6000Relays` | Stricter, with eight threads for two. [A stall can still take it past its limit](bug-stalled-upload-takes-memory.md). |
+| `TestAnEndDuringALongOutageIsNotCalledASilentExit` | It demanded that an exit forget a reset within 40 s. Its exit now restarts, and the check is the same. The old case is in `TestAResetDuringALongOutageStillReadsAsAReset`, with the truer answer. |
+| `testForget` | The same steps and checks. A second `send` now keeps the state folder in use, since the first may end as its conversation is erased. |
 | `TestAStandbyThatTurnsFsyncOffConfirmsNothing` | Stricter, since it no longer prompts the check. |
 | The manual's dump, and the black box's lost database | They delete `database.count`, as the manual now says. The black box does so only for the inbox that is meant to begin anew, and its checker is unchanged. |
 | `TestTheStoreAgreesWithAPlainModel`, `wantOldReplies` | They pass over only a new table of bounded size and a new field, which other tests check. |
@@ -63,9 +65,9 @@ Each is a fix's recorded cost. No row of the manual's list of promises was weake
 
 Every bug whose status is open or partly fixed has its line. These are called fixed, though their own files say that a part remains.
 
-- [token-too-wide](bug-token-too-wide.md): a token that an earlier release made is as wide as before, and any token fetches every envelope.
-- [records-lock-outlasts-timeout](bug-records-lock-outlasts-timeout.md): taking over a former state folder can still wait a minute.
 - [invitation-works-once](bug-invitation-works-once.md): an invitation is still refused if an earlier release has passed its key.
 - [paused-download-is-reset](bug-paused-download-is-reset.md): a download that needs a second step at a spent exit can still be reset.
 
-The last two had no line before either. Each argument that a rest cannot be mended has its verdict in its bug's file.
+Neither had a line before. Two more were found: token-too-wide has its line again, and the rest of records-lock-outlasts-timeout was mended.
+
+Each argument that a rest cannot be mended has its verdict in its bug's file.

@@ -18,7 +18,7 @@ func TestAResetDuringAnOutageIsNotBlamedOnTheExit(t *testing.T) {
 
 func TestAResetDuringALongOutageStillReadsAsAReset(t *testing.T) {
 	t.Parallel()
-	resetDuring(t, time.Minute, 4*time.Minute)
+	resetDuring(t, 40*time.Second, time.Minute, 4*time.Minute)
 }
 
 func resetDuring(t *testing.T, outages ...time.Duration) {
