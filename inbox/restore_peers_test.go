@@ -4,21 +4,30 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"sync"
 	"testing"
 
 	"lanternpost/inbox/internal/store/replica/core"
 )
 
 func (m *movingInbox) restoreOn(backup []byte, machines ...*peerRig) {
+	var restoring sync.WaitGroup
 	for _, p := range machines {
-		must(Restore(m.ctx, p.config, bytes.NewReader(backup)))
+		restoring.Go(func() { must(Restore(m.ctx, p.config, bytes.NewReader(backup))) })
 	}
+	restoring.Wait()
 }
 
 // newRestoredPeers have gone on from the backup that it returns, and are stopped.
 func newRestoredPeers(t *testing.T, count int) (*movingInbox, []byte) {
-	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(count), Shards: 2})
-	backup := m.backUpAndStop()
+	m := newMovingInbox(t, InitOptions{Shards: 2})
+	backup, peers := m.backUpAndStop(), peerAddresses(count)
+	check(m.config.replaceSettings(fmt.Appendf(nil, "peers = %s", quote(peers)), "peers"))
+	m.addMachines()
+	for i, p := range m.machines {
+		p.config = settingsIn(p.config.Dir)
+		p.config.Peer = peers[i]
+	}
 	m.restoreOn(backup, m.machines...)
 	m.runAll()
 	m.sendRound()
