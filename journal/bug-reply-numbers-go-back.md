@@ -10,4 +10,6 @@ Status: open
 
 **Why it stays.** To give 24 to the other reply would make such an app drop or overwrite one. To hold that reply back would wait for one that may never come. Neither was tried.
 
+**The argument, checked** by a model that did not write it. It holds for those two ways. A third is to give the returning reply a new number, which only trades this bug for [a repeat](bug-replies-repeat.md) in an app that had stored it.
+
 **Test.** `TestKnownBugReplyNumbersGoBack`.

@@ -19,4 +19,7 @@ The command could not change the rows itself, since replicas must be restored to
 The second and the last were mended only in part, since no one machine knows what a shard has done. And the released manual says that a restore brings back what was deleted, which is one reason to restore.
 The check of clients' records holds the inbox to that, and reported replies that were deleted unasked and losses that were not told. So it was taken out.
 
+**The argument, checked** by a model that did not write it. That nothing recalls them holds only if the folder is gone too, or has gone back. A folder outlasts `pg_restore` and a lost store's disk, and [revocations are already repeated from it](bug-old-folder-revives-a-token.md).
+Deletions, withdrawals and bans could be noted there too, within a bound. The two faults that stayed were the replicas' alone, so the attempt could also be kept for a lone store. Both are left to try, and both change what the manual says of a restore.
+
 **Test.** `TestKnownBugRestoreUndoesDeletions`.

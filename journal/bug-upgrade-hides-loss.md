@@ -19,3 +19,5 @@ To replay just those at the first hello would lose none, and repeat few.
 
 **Tried, and not kept.** We had the store refuse an old state that has kept a reply which it holds untaken, and the test then passed. But a state whose last confirmation never arrived shows the very same.
 That source would be told of a restore that never was, and get replies twice, only so that another gets a reply which the service had withdrawn.
+
+**The argument, checked** by a model that did not write it. The reason for not keeping it holds. Both cases leave the same state and store, so the attempt only traded one wrong answer for another.

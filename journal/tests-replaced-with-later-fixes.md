@@ -1,6 +1,6 @@
 # The tests that changed with the fixes after 34ab2e24
 
-A fault test may be replaced only by one as strict. So a model that had written none of the fixes read every change to a test, checker or simulator of 34ab2e24, and to the manual, up to 8a69699d.
+A fault test may be replaced only by one as strict. So a model that had written none of the fixes read every change to a test, checker or simulator of 34ab2e24, and to the manual, up to 1b1b971a.
 It judged by reading, and planted no faults. It ran only the tests that it changed, and one old test that is named below.
 
 ## Looser, and made strict again
