@@ -1,6 +1,6 @@
 # An invitation works once, and is then called another inbox's
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of the fixes to sending, a model.
 
@@ -9,8 +9,11 @@ Status: fixed
 **Cause.** The stream went straight to the latest key, so nothing remembered the invitation's.
 
 **Fix.** A conversation remembers an address as soon as an invitation has proved it.
-One that it first saw after it had passed that key was still refused, since the proof had to start at its present key. It now keeps the inbox's former keys in place of their digests, and takes a proof from any of them. A key that an earlier release has passed is not among those.
+One that it first saw after it had passed that key was still refused, since the proof had to start at its present key. It now keeps the inbox's former keys in place of their digests, and takes a proof from any of them.
 
 **Tests.** `TestAnInvitationFromBetweenTwoChangesOfKeyKeepsWorking` and `TestAnInvitationThatIsFirstSeenAfterItsKeyWasPassed`.
+
+**Still open.** An earlier release kept only the digest of a key that it passed, and no proof is taken from that. If it followed both changes, the invitation from in between is refused as another inbox's. The first invitation still works.
+`TestKnownBugInvitationOfAKeyThatAnEarlierReleasePassed` shows it, by putting the digest in the key's place in a conversation's file.
 
 **Cost.** One more write of the file for such an invitation.

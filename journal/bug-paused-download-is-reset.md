@@ -1,6 +1,6 @@
 # A download whose reader paused was reset
 
-Status: fixed
+Status: partly fixed
 
 A tester of the exit's memory, a model, found it. Forty downloads from a destination 60 ms away rested, resumed, and were then not read. Through an exit of 2 GiB, 2 ended with `ErrReset` after a pause of 70 s, and 30 did not finish after one of 110 s. Over plain TCP all finished.
 It is older than the budget for sockets: before that, 3 of 40 ended after 60 s at an exit of 128 MiB. No byte was wrong, and no cut download looked whole.
@@ -38,6 +38,9 @@ Those runs do not show that the loan was needed. `TestAPausedDownloadGetsRoomInT
 
 **Many that paused together.** A download that never had more than the least buffer took its steps from the shared reserve, which most of a full exit's circuits could spend by pausing together. The model that made the last fix saw that by reading.
 Each plain connection now holds its first step from the start, and a spent budget admits fewer circuits for it. `TestAllOfAFullExitsDownloadsCanPauseTogether` holds that, with a model of the kernel. Further steps still come from the reserve.
+
+**Still open.** Once the reserve is spent, and three quarters of the exit's places are taken or lent, a download gets no second step. A destination that has closed its socket, and has more than 5 KiB to resend, can then give up.
+In `TestKnownBugPausedDownloadGetsNoSecondStep`, 564 of 565 downloads get no room for eight segments. That is with the model of the kernel, and it was not tried on real processes.
 
 **Not tried.** A low `net.core.rmem_max` may leave no room, and other systems than Linux do not report the drops. Neither was tried.
 A destination that has given up sends nothing, so a client that resumes can wait for the exit's keep-alive, up to three minutes, before it sees the reset.

@@ -1,0 +1,37 @@
+//go:build knownbugs
+
+package main
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+func TestKnownBugInvitationOfAKeyThatAnEarlierReleasePassed(t *testing.T) {
+	t.Parallel()
+	n := invitedBetweenTwoKeys(t)
+	n.run("Saved", "send", "-i", "first.txt", "two")
+	n.digestFormerKey()
+	n.run("Saved", "send", "-i", "first.txt", "three")
+	n.run("Saved", "send", "-i", "invitation.txt", "four")
+}
+
+// digestFormerKey stores the inbox's former key as earlier releases did.
+func (n newsroom) digestFormerKey() {
+	path := filepath.Join(n.dir, "conversation.toml")
+	text := string(testkit.Must(os.ReadFile(path)))
+	field := func(name string) string {
+		return regexp.MustCompile(`(?m)^` + name + ` = \[?['"]([^'"]+)`).FindStringSubmatch(text)[1]
+	}
+	state, key := testkit.Must(message.ParseState(field("stream"))), field("former_keys")
+	digest := sha256.Sum256(append(state.Secret[:], key...))
+	n.check(os.WriteFile(path, []byte(strings.ReplaceAll(text, key, hex.EncodeToString(digest[:12]))), 0o600))
+}
