@@ -84,21 +84,33 @@ func (l lineage) entries(gateway bool, signers string, editions ...string) (entr
 		users = append(users, testkit.Must(users[0].NewUser("ann")))
 	}
 	testkit.Must(0, tracker.Offer(l.consensus(signers, editions)))
-	for _, user := range users {
-		ctx, cancel := context.WithTimeout(l.Context(), 100*time.Millisecond)
-		_, _ = user.DialContext(ctx, "tcp", l.address) // it draws, and then fails
-		cancel()
+	drawn := func() bool {
+		entries = l.savedEntries(cfg.Authorities)
+		return len(entries) == len(users) && !slices.Contains(entries, "")
 	}
-	testkit.Must(0, users[0].Close())
+	testkit.Eventually(l, "the draws", func() bool {
+		for _, user := range users {
+			ctx, cancel := context.WithTimeout(l.Context(), 100*time.Millisecond)
+			_, _ = user.DialContext(ctx, "tcp", l.address) // it draws once its folder is ready, and then fails
+			cancel()
+		}
+		return drawn()
+	})
+	if testkit.Must(0, users[0].Close()); !drawn() {
+		l.Fatalf("%d users have the entries %q", len(users), entries)
+	}
+	return entries
+}
+
+// savedEntries reads the folders of a network, which a running client may be moving.
+func (l lineage) savedEntries(authorities []lanternpost.Authority) (entries []string) {
 	for _, dir := range l.folders() {
-		if listed := testkit.Must(os.ReadFile(filepath.Join(dir, "authorities"))); bytes.Contains(listed, []byte(cfg.Authorities[len(signers)-1].Key)) && len(relayKey.FindAll(listed, -1)) == len(signers) {
+		if listed, _ := os.ReadFile(filepath.Join(dir, "authorities")); bytes.Contains(listed, []byte(authorities[len(authorities)-1].Key)) && len(relayKey.FindAll(listed, -1)) == len(authorities) {
 			for _, file := range append(testkit.Must(filepath.Glob(filepath.Join(dir, "users", "[^.]*"))), filepath.Join(dir, "entry")) {
-				entries = append(entries, string(firstEntry.Find(testkit.Must(os.ReadFile(file)))))
+				state, _ := os.ReadFile(file)
+				entries = append(entries, string(firstEntry.Find(state)))
 			}
 		}
-	}
-	if len(entries) != len(users) || slices.Contains(entries, "") {
-		l.Fatalf("%d users have the entries %q", len(users), entries)
 	}
 	return entries
 }
