@@ -16,4 +16,18 @@ The first two rows ran `lanternpost send` against `testnet up` and a lone inbox.
 
 Only the warm message's median is clearly worse, by about 0.1 ms. That fits [the added sync](bug-dropped-write-looks-torn.md), and will be more on a disk whose syncs are slow.
 
-Not timed: replicas and PostgreSQL, where a service's forwarded change takes one more round trip; files, which `send` now reads through first; a full exit; and the fixes after 978a86f3.
+Not timed: replicas and PostgreSQL, where a service's forwarded change takes one more round trip; files, which `send` now reads through first; and a full exit.
+
+## With the later fixes
+
+The same method compared cc7f4c5d with 0bf403f0, without the whole `send`. The host kept the last run's cores waiting for 26 s, and the others' for under 5.
+
+| | cc7f4c5d | 0bf403f0 |
+| --- | --- | --- |
+| A warm message and its receipt, median, in ms | 2.11, 2.08, 2.54 | 2.82, 2.64, 3.45 |
+| Its p99 | 20.7, 14.2, 17.3 | 17.3, 17.6, 59.3 |
+| A receipt at 5,000 messages a second, median, in ms | 13, 13, 13 | 14, 13, 17 |
+| Its p99 | 38, 90, 32 | 143, 46, 89 |
+| The inbox's CPU for each of those, in µs | 394, 389, 387 | 388, 372, 411 |
+
+The warm median is now worse by 0.6 to 0.9 ms. We did not find out whether that is this host's slower syncs or a later fix.

@@ -49,8 +49,11 @@ func TestAFileThatChangesOnItsWayToTheProgramIsRefused(t *testing.T) {
 	}`)
 	v.press("send")
 	v.sees("changed while")
+	if n.server.board.since(0).Entries != nil {
+		t.Fatal("it is queued")
+	}
 	v.press("send")
-	n.awaitStatuses("saved")
+	n.await("the unchanged file is taken", func(v view) bool { return len(v.Entries) == 1 && v.Entries[0].Files[0].Size == digestPiece+1 })
 }
 
 func TestADigestDoesNotDependOnHowTheFileIsRead(t *testing.T) {

@@ -108,6 +108,7 @@ func TestAFileIsFoundByItsContentInAnyPlaceOfAnyStore(t *testing.T) {
 	}
 }
 
+// An old file is never forgotten.
 func TestWhatIsForgottenCountsAsLacking(t *testing.T) {
 	p, s := start(t, newMemory(), roomy), newSource(1)
 	items := append(p.attachAll(s, "first"), message.MessageItem(p.send(s, []byte("first")).Saved))
@@ -120,7 +121,7 @@ func TestWhatIsForgottenCountsAsLacking(t *testing.T) {
 	p.hello(s)
 	p.send(s, []byte("ages"))
 	p.send(s, []byte("them"))
-	if remains := p.recall(&old, old.marks, items...); remains.HasBase || slices.Contains(remains.Has, true) {
+	if remains := p.recall(&old, old.marks, items...); remains.HasBase || !slices.Equal(remains.Has, []bool{true, false}) {
 		t.Errorf("got %+v", remains)
 	}
 	if claims := p.status().LossClaims; claims != 0 {
