@@ -18,3 +18,4 @@ Over UDP, two that failed had about half of their 2,200 packets dropped at the l
 
 **Tests.** `TestKnownBugSlowUploadStallsOverTLS` shows the first case in virtual time, on 8 of 10 seeds, with one entry and a queue of 1 s. In six of those the last attempt failed with "no middle relay". Given time, one upload took 18 minutes and sent 2.1 MB. With queues of 2.4 and 5 s it took 449 and 261 s, and over UDP 97 s at most.
 The second case did not show in virtual time with one entry: with each of those queues, the file was saved in about 180 s.
+`bench/bugs/slow-upload.sh` plays both cases on real processes, and stops each upload after 280 s, before `send` would give up. In its one run, 2 of 6 were unfinished over TLS, and 4 of 6 after the outage. With `CALM=1`, all 12 were saved in 104 to 120 s.
