@@ -89,6 +89,14 @@ These were not mended.
 - `TestADamagedReadingOfTheClockDelaysTheRetentionOnce` once found no table with its random boot ID. Compression had probably joined one end to its neighbour, so it now looks for the middle. 270 runs did not show the failure again, so that cause is a guess.
 - `TestSource/forget_leaves_nothing` expected a stalled `send` to outlast its conversation, but that now ends by itself once it is forgotten. The test also stalls a `send` of another conversation.
 
+## On a host that takes half of the CPU
+
+Two runs of CI failed while the host stole 40 to 50% of the cores' time. In both, transfers of 1 to 32 MB in the library's tests ran out of their minute, and in the first, which shared the machine, so did eight other tests and scripts.
+That fits [relays that shed files on a full and paused machine](bug-waits-under-overload.md), though we did not trace it. The library's tests passed twice on their own in between.
+CI had put 14 packages on 12 cores, beside all its other steps. It now gives 10 packages 26 cores, before those steps. No test's limit changed, and the tests can still fail on such a machine if it is also full.
+
+`TestWhatIsForgottenCountsAsLacking` demanded that an old file be forgotten, which [is mended](bug-old-key-doubles.md). The tests of former state folders gave a dial 100 ms to draw its entry, and now dial until it has. Nobody else has checked those two changes.
+
 ## Still open
 
 Seeds 401 to 420 passed in `internal/lab/replay` and `internal/transport/link` at `48363fa`. These are left.
