@@ -94,6 +94,7 @@ These were not mended.
 Two runs of CI failed while the host stole 40 to 50% of the cores' time. In both, transfers of 1 to 32 MB in the library's tests ran out of their minute, and in the first, which shared the machine, so did eight other tests and scripts.
 That fits [relays that shed files on a full and paused machine](bug-waits-under-overload.md), though we did not trace it. The library's tests passed twice on their own in between.
 CI had put 14 packages on 12 cores, beside all its other steps. It now gives 10 packages 26 cores, before those steps. No test's limit changed, and the tests can still fail on such a machine if it is also full.
+In a third run `TestABackupChangesTheNumberOfMachines` ran out of its minute, while over a hundred threads waited for the disk. So CI's tests now keep their files in memory, apart from the step `alone`. That makes their syncs free, which is less strict, and nobody else has checked it.
 
 `TestWhatIsForgottenCountsAsLacking` demanded that an old file be forgotten, which [is mended](bug-old-key-doubles.md). The tests of former state folders gave a dial 100 ms to draw its entry, and now dial until it has. Nobody else has checked those two changes.
 
