@@ -5,13 +5,29 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lanternpost"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/rig"
+	"lanternpost/internal/transport/udp"
 	"lanternpost/lanterntest"
 )
+
+type deafSocket struct {
+	udp.Socket
+	deaf *atomic.Bool
+}
+
+func (s deafSocket) Read(batch []udp.Datagram) (int, error) {
+	for {
+		if n, err := s.Socket.Read(batch); err != nil || n == 0 || !s.deaf.Load() {
+			return n, err
+		}
+	}
+}
 
 func TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived(t *testing.T) {
 	t.Parallel()
@@ -21,6 +37,9 @@ func TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived(t *testing.T) {
 	t.Cleanup(func() { _ = network.Close() })
 	cfg := network.Config
 	r.attach(&cfg)
+	var deaf atomic.Bool
+	wrap := rig.Of(&cfg).WrapSocket
+	rig.Of(&cfg).WrapSocket = func(socket udp.Socket) udp.Socket { return deafSocket{wrap(socket), &deaf} }
 	c, ctx := testkit.Must(lanternpost.New(cfg)), testkit.Context(t)
 	t.Cleanup(func() { _ = c.Close() })
 	dial := func(address, early string) *lanternpost.Conn {
@@ -34,12 +53,28 @@ func TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	check("the exit has refused", dial(testkit.UnusedAddress(), "pay").Established(ctx), lanternpost.ErrUnreachable, false)
 
-	address := testkit.Serve(t, testkit.Echo)
+	// Bytes that are written to a silent line need not leave, so the line goes only once some have arrived.
+	var written *lanternpost.Conn
+	var address string
 	r.noTCP.Store(true)
+	testkit.Eventually(t, "bytes to arrive unanswered", func() bool {
+		deaf.Store(false)
+		check("the exit has refused", dial(testkit.UnusedAddress(), "pay").Established(ctx), lanternpost.ErrUnreachable, false)
+		arriving, arrive := context.WithTimeout(ctx, 2*time.Second)
+		defer arrive()
+		address = testkit.Serve(t, func(conn *net.TCPConn) {
+			if n, _ := conn.Read(make([]byte, 1)); n > 0 {
+				arrive()
+			}
+		})
+		deaf.Store(true)
+		written = dial(address, "pay")
+		<-arriving.Done()
+		return errors.Is(arriving.Err(), context.Canceled)
+	})
 	r.noUDP.Store(true)
-	written, empty := dial(address, "pay"), dial(address, "")
+	empty := dial(address, "")
 	impatient := dial(address, "pay")
 	brief, cancel := context.WithTimeout(ctx, time.Millisecond)
 	defer cancel()

@@ -96,7 +96,7 @@ That fits [relays that shed files on a full and paused machine](bug-waits-under-
 CI had put 14 packages on 12 cores, beside all its other steps. It now gives 10 packages 26 cores, before those steps. No test's limit changed, and the tests can still fail on such a machine if it is also full.
 In a third run `TestABackupChangesTheNumberOfMachines` ran out of its minute, while over a hundred threads waited for the disk. So CI's tests now keep their files in memory, apart from the step `alone`. That makes their syncs free, which is less strict, and nobody else has checked it.
 
-`TestWhatIsForgottenCountsAsLacking` demanded that an old file be forgotten, which [is mended](bug-old-key-doubles.md). The tests of former state folders gave a dial 100 ms to draw its entry, and now dial until it has. Nobody else has checked those two changes.
+`TestWhatIsForgottenCountsAsLacking` demanded that an old file be forgotten, which [is mended](bug-old-key-doubles.md). The tests of former state folders gave a dial 100 ms to draw its entry, and now dial until it has. `TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived` failed again, so its consensus was not the only cause. It was told, truly, that bytes written to a dead line had not arrived. It now sees them arrive first. Nobody else has checked those three changes.
 
 ## Still open
 
