@@ -95,6 +95,7 @@ Two runs of CI failed while the host stole 40 to 50% of the cores' time. In both
 That fits [relays that shed files on a full and paused machine](bug-waits-under-overload.md), though we did not trace it. The library's tests passed twice on their own in between.
 CI had put 14 packages on 12 cores, beside all its other steps. It now gives 10 packages 26 cores, before those steps. No test's limit changed, and the tests can still fail on such a machine if it is also full.
 In a third run `TestABackupChangesTheNumberOfMachines` ran out of its minute, while over a hundred threads waited for the disk. So CI's tests now keep their files in memory, apart from the step `alone`. That makes their syncs free, which is less strict, and nobody else has checked it.
+Under the race detector that test and the failover's ran out of time once more, beside 25 others or nine packages. The first takes 15 s alone. The inbox's tests now have that step to themselves, six at a time.
 
 `TestWhatIsForgottenCountsAsLacking` demanded that an old file be forgotten, which [is mended](bug-old-key-doubles.md). The tests of former state folders gave a dial 100 ms to draw its entry, and now dial until it has. `TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived` failed again, so its consensus was not the only cause. It was told, truly, that bytes written to a dead line had not arrived. It now sees them arrive first. Nobody else has checked those three changes.
 
