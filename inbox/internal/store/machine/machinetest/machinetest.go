@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"reflect"
 	"runtime"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/testkit"
 )
 
 // Machine is what machine.Start returns.
@@ -36,7 +38,7 @@ func (roomyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 // Cluster is four machines. The zero value has empty disks.
 type Cluster struct {
 	Calm  atomic.Bool // while it is set, fickle leaders stay
-	disks [4]vfs.FS
+	disks [4]string   // folders
 }
 
 // Start starts the machines. The first has no replica, so it forwards every call.
@@ -51,14 +53,15 @@ func (cluster *Cluster) Start(t testing.TB, shards int) []Machine {
 		listeners = append(listeners, listener)
 		c.Machines = append(c.Machines, replica.Machine{Address: listeners[i].Addr().String(), Key: c.Identity.ID()})
 	}
-	for shard, on := range replica.Place(3, shards) {
-		c.Groups = append(c.Groups, replica.Placement{Machines: [3]int{on[0] + 1, on[1] + 1, on[2] + 1}, Dir: fmt.Sprint("/", shard)})
-	}
 	for i := range machines {
-		if cluster.disks[i] == nil {
-			cluster.disks[i] = roomyDisk{vfs.NewMem()}
+		// vfs.MemFS grows a file byte by byte, so under the race detector one large commit would outlast a leader's lease.
+		if cluster.disks[i] == "" {
+			cluster.disks[i] = testkit.QuietDir(t)
 		}
-		c.Self, c.Listener, c.Files = i, listeners[i], cluster.disks[i]
+		c.Self, c.Listener, c.Files, c.Groups = i, listeners[i], roomyDisk{vfs.Default}, nil
+		for shard, on := range replica.Place(3, shards) {
+			c.Groups = append(c.Groups, replica.Placement{Machines: [3]int{on[0] + 1, on[1] + 1, on[2] + 1}, Dir: filepath.Join(cluster.disks[i], fmt.Sprint(shard))})
+		}
 		host, replicas, err := machine.Start(c)
 		if err != nil {
 			t.Fatal(err)
