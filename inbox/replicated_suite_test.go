@@ -9,6 +9,7 @@ import (
 
 	"lanternpost/inbox/internal/store/machine/machinetest"
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/testkit"
 )
 
 // engines returns one for each of a rig's machines.
@@ -17,7 +18,7 @@ func (r *rig) engines() (engines []engine) {
 		return []engine{{dbs: r.databases()}}
 	}
 	check(closeAll(r.databases()))
-	machines, leaders := r.cluster.Start(r.t, len(r.databases())), []kv.DB{}
+	machines, leaders := r.cluster.Start(r.t, len(r.databases()), testkit.QuietDir), []kv.DB{}
 	for shard := range r.databases() {
 		leaders = append(leaders, leadersRows{rig: r, machines: machines, shard: shard})
 	}

@@ -19,7 +19,7 @@ type stoppable struct {
 }
 
 func (r *stoppable) start() {
-	machines, limits, boots, ahead := r.cluster.Start(r.t, 1), roomy, r.boots, r.ahead
+	machines, limits, boots, ahead := r.cluster.Start(r.t, 1, testkit.QuietDir), roomy, r.boots, r.ahead
 	limits.Retention, limits.TimeStep = time.Hour, time.Second
 	for i := range machines {
 		machines[i].BootDir = r.dirs[i]

@@ -19,7 +19,7 @@ func (p process) replicasInPlaceOf(dbs []kv.DB, options Options) []*Store {
 	if !machinetest.Wanted(p.t) {
 		return nil
 	}
-	return openOn(p.t, p.cluster.Start(p.t, len(dbs)), func(int) Options { return options })
+	return openOn(p.t, p.cluster.Start(p.t, len(dbs), testkit.QuietDir), func(int) Options { return options })
 }
 
 func openOn(t testing.TB, machines []machinetest.Machine, options func(machine int) Options) (stores []*Store) {
@@ -119,7 +119,7 @@ func TestTheRetentionIsNeitherLateNorEarlyAfterAFailover(t *testing.T) {
 	t.Parallel()
 	for _, othersAhead := range []time.Duration{0, 48 * time.Hour} {
 		p, system := process{t: t, passed: new(atomic.Int64), cluster: new(machinetest.Cluster)}, SystemClocks()
-		machines, limits, began := p.cluster.Start(t, 1), roomy, time.Now().Truncate(time.Hour)
+		machines, limits, began := p.cluster.Start(t, 1, testkit.QuietDir), roomy, time.Now().Truncate(time.Hour)
 		limits.Retention, limits.TimeStep = time.Hour, 10*time.Minute
 		uptime := func() time.Duration { return system.Uptime() + time.Duration(p.passed.Load()) }
 		var ahead atomic.Int64

@@ -1,4 +1,4 @@
-// Package machinetest runs real replicas in one process, on disks in memory.
+// Package machinetest runs real replicas in one process.
 package machinetest
 
 import (
@@ -20,7 +20,6 @@ import (
 	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 )
 
 // Machine is what machine.Start returns.
@@ -42,7 +41,7 @@ type Cluster struct {
 }
 
 // Start starts the machines. The first has no replica, so it forwards every call.
-func (cluster *Cluster) Start(t testing.TB, shards int) []Machine {
+func (cluster *Cluster) Start(t testing.TB, shards int, newFolder func(testing.TB) string) []Machine {
 	c := replica.Config{Identity: keys.Generate(), Memory: 16 << 20, Logger: slog.New(slog.DiscardHandler)}
 	machines, listeners := make([]Machine, len(cluster.disks)), []net.Listener{}
 	for i := range machines {
@@ -56,7 +55,7 @@ func (cluster *Cluster) Start(t testing.TB, shards int) []Machine {
 	for i := range machines {
 		// vfs.MemFS grows a file byte by byte, so under the race detector one large commit would outlast a leader's lease.
 		if cluster.disks[i] == "" {
-			cluster.disks[i] = testkit.QuietDir(t)
+			cluster.disks[i] = newFolder(t)
 		}
 		c.Self, c.Listener, c.Files, c.Groups = i, listeners[i], roomyDisk{vfs.Default}, nil
 		for shard, on := range replica.Place(3, shards) {
