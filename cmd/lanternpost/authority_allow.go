@@ -40,7 +40,7 @@ func (c *authorityAllowCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "Warning: %q is a pattern, so exits will connect to everything that it matches.\n", address)
 		}
 	}
-	printSupport(charter.Support(ctx))
+	printSupport(charter.Support(ctx, c.Addresses))
 	return nil
 }
 
@@ -57,7 +57,7 @@ func (c *authorityDisallowCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "Warning: the pattern %q still allows it.\n", pattern)
 		}
 	}
-	printSupport(charter.Support(ctx))
+	printSupport(charter.Support(ctx, c.Addresses))
 	return nil
 }
 
@@ -85,7 +85,11 @@ func (a destinationArguments) amend(ctx context.Context, change func(*authority.
 
 // printSupport says what a changed charter still needs.
 func printSupport(s authority.Support) {
-	fmt.Printf("Authorities that vote for the same charter: %d of %d. It takes %d.\n", s.Backers, s.Backers+len(s.Others), s.Quorum)
+	what := "charter"
+	if s.Differ {
+		what = "change"
+	}
+	fmt.Printf("Authorities that vote for the same %s: %d of %d. It takes %d.\n", what, s.Backers, s.Backers+len(s.Others), s.Quorum)
 	for _, other := range s.Others {
 		state := "has another charter"
 		switch {
@@ -100,7 +104,7 @@ func printSupport(s authority.Support) {
 	}
 	switch start := s.Start.UTC().Format(time.RFC3339); {
 	case s.Agreed:
-		fmt.Printf("This charter is the agreed one already. The newest epoch's start is %s.\n", start)
+		fmt.Printf("This %s is the agreed one already. The newest epoch's start is %s.\n", what, start)
 	case s.Backers < s.Quorum:
 		fmt.Printf("It is not in force yet. The operators of %d more must make the same changes, and it then comes with the next epoch.\n", s.Quorum-s.Backers)
 	case s.Start.IsZero():

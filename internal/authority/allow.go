@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/directory/consensus"
@@ -134,37 +133,4 @@ func (c Config) draft(change func(*Draft) error) (*Draft, error) {
 		return nil, err
 	}
 	return draft, draft.validate()
-}
-
-// Support is how far a charter is from being in force, by its members' unsigned word.
-type Support struct {
-	// Backers are the members that vote with this charter, of which it takes Quorum.
-	Backers, Quorum int
-	// Others have another charter, are not voting, or did not answer.
-	Others []Answer
-	// Agreed says that a vote has adopted it.
-	Agreed bool
-	// Start is that of the newest epoch if it is agreed, and else of the next to be voted on. It is zero before the first consensus.
-	Start time.Time
-}
-
-// Support asks the members which charter they vote with.
-func (c Charter) Support(ctx context.Context) Support {
-	roll, digest, agreed := c.CallRoll(ctx), c.terms().Digest(), 0
-	support := Support{Quorum: consensus.Quorum(len(roll.inForce()))}
-	for _, answer := range roll {
-		if status := answer.Status; status.Voting() && status.Charter == digest {
-			support.Backers++
-			support.Start = later(support.Start, status.Start)
-			agreed += count(status.CharterInForce)
-		} else {
-			support.Others = append(support.Others, answer)
-		}
-	}
-	if !support.Start.IsZero() {
-		if support.Agreed = 2*agreed > support.Backers; !support.Agreed {
-			support.Start = support.Start.Add(time.Duration(c.Epoch))
-		}
-	}
-	return support
 }

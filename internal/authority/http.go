@@ -41,7 +41,7 @@ func (a *authority) serve(ctx context.Context, listener net.Listener, extra func
 	a.log.Routes(mux)
 	mux.HandleFunc("GET /v1/ballot/{step}", a.serveBallot)
 	mux.HandleFunc("POST /v1/descriptor", a.takeDescriptor)
-	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, a.status()) })
+	mux.HandleFunc("GET /v1/status", a.serveStatus)
 	mux.Handle("GET /metrics", a.metrics())
 	// An old disk must not speak for the network. But a relay that cannot be reached must hear so.
 	for pattern, serve := range map[string]http.HandlerFunc{

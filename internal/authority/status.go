@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -55,7 +56,9 @@ type Status struct {
 	Charter string
 	// CharterInForce says that the agreed members and rules are those of this authority's charter.
 	CharterInForce bool
-	Height         int64
+	// Stances answer for the destinations that the request names, in order.
+	Stances []Stance `json:",omitempty"`
+	Height  int64
 	// Epoch is the newest published, and Start is when it starts.
 	Epoch uint64
 	Start time.Time
@@ -89,6 +92,12 @@ func (a *authority) status() Status {
 	return status
 }
 
+func (a *authority) serveStatus(w http.ResponseWriter, r *http.Request) {
+	status := a.status()
+	status.Stances = a.stances(r.URL.Query()[destinationParameter])
+	writeJSON(w, status)
+}
+
 // stall returns why the open step has not been agreed, or "".
 func (a *authority) stall() string {
 	if behind := a.log.Behind(); behind != nil {
@@ -113,10 +122,14 @@ func writeJSON(w http.ResponseWriter, v any) {
 }
 
 // ReadStatus asks a running authority. The answer is unsigned, and for people only.
-func ReadStatus(ctx context.Context, member Member) (status Status, err error) {
+func ReadStatus(ctx context.Context, member Member) (Status, error) {
+	return readStatus(ctx, member, nil)
+}
+
+func readStatus(ctx context.Context, member Member, query url.Values) (status Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	body, err := fetch.Get(ctx, fetch.NewClient(nil), member.Address, "/v1/status", 16<<10)
+	body, err := fetch.Get(ctx, fetch.NewClient(nil), member.Address, (&url.URL{Path: "/v1/status", RawQuery: query.Encode()}).String(), 32<<10)
 	if err == nil {
 		err = json.Unmarshal(body, &status)
 	}
@@ -183,13 +196,15 @@ type Answer struct {
 type RollCall []Answer
 
 // CallRoll asks all members at once.
-func (c Charter) CallRoll(ctx context.Context) RollCall {
+func (c Charter) CallRoll(ctx context.Context) RollCall { return c.callRoll(ctx, nil) }
+
+func (c Charter) callRoll(ctx context.Context, query url.Values) RollCall {
 	answers := make(RollCall, len(c.Members))
 	var asking sync.WaitGroup
 	for i, member := range c.Members {
 		asking.Go(func() {
 			answers[i].Member = member
-			if status, err := ReadStatus(ctx, member); err != nil {
+			if status, err := readStatus(ctx, member, query); err != nil {
 				answers[i].Err = err
 			} else {
 				answers[i].Status = status

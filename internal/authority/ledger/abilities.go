@@ -13,13 +13,16 @@ import (
 
 // rules numbers the way in which this program makes a document of votes. A program that changes
 // that way takes the next number, and keeps to the old way until a quorum of votes names the new.
-const rules = 5
+const rules = 6
 
 // hastyRules give a network a first seed before every secret is in. Stored and older votes may name the rules before them.
 const hastyRules = 4
 
 // headroomRules move weight from small exits to large witnesses, mark the witnesses' lines, and let shrunken entries shed clients.
 const headroomRules = 5
+
+// destinationRules allow or disallow each destination on which a quorum agrees, even if none agrees on all the terms.
+const destinationRules = 6
 
 // ErrLaterRules means that the other authorities make documents in a way that this program does not know.
 var ErrLaterRules = errors.New("a quorum of the authorities runs a later release with new rules; upgrade this one")

@@ -165,6 +165,8 @@ func (s *State) decide(ballots []ballot) (*State, error) {
 		next.Terms, next.terms = terms, encoded
 	} else if parent == nil {
 		return nil, errors.New("no quorum of the authorities has the same charter")
+	} else if s.namesRules(ballots, destinationRules) {
+		next.Terms, next.terms = s.amendedTerms(ballots)
 	}
 	in := weights.Input{Start: time.UnixMilli(median(ballots, func(v Vote) int64 { return v.Start.UnixMilli() }))}
 	if parent != nil && in.Start.Before(parent.Start.Add(parent.Length)) {
