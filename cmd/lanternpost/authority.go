@@ -51,7 +51,7 @@ func (f authorityConfigFlag) load() (authority.Config, error) {
 
 type authorityRunCommand struct {
 	authorityConfigFlag
-	TrustDisk bool `help:"Vote although most listed relays are gone for good. On an old disk this can sign a second history."`
+	TrustDisk bool `help:"Vote although most listed relays are gone for good, or found a network with a restored key. On an old or lost disk this can sign a second history."`
 }
 
 func (c *authorityRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -85,7 +85,7 @@ func (c *authorityInitCommand) Run() error {
 		return err
 	}
 	if absent == nil {
-		fmt.Println("Kept the key that was in the folder.")
+		fmt.Println("Kept the key that was in the folder. It may have signed before, so it founds a network only with --trust-disk.")
 	}
 	fmt.Printf("Wrote authority %s to %s.\nHand %s to whoever writes the charter, and put their %s beside it.\n",
 		member.Key, c.Dir, filepath.Join(c.Dir, authority.MemberFile), authority.CharterFile)

@@ -70,6 +70,8 @@ type authority struct {
 	started  time.Time
 	// trustsDisk is Config.TrustDisk.
 	trustsDisk bool
+	// unusedKey is the path of unusedKeyFile.
+	unusedKey string
 
 	log      *engine.Log
 	tracker  *directory.Tracker
@@ -95,7 +97,7 @@ type authority struct {
 	// unpublished is why the newest documents could not be archived or served.
 	unpublished watched[error]
 
-	warnOfClock, warnOfServing, warnOfPending, warnOfCharter rate.Sometimes
+	warnOfClock, warnOfServing, warnOfPending, warnOfCharter, warnOfUnusedKey rate.Sometimes
 }
 
 // agreed is the newest state.
@@ -146,10 +148,11 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	a := &authority{
 		identity: identity, charter: charter, logger: hooks.Logger, client: fetch.NewClient(hooks.Dial), started: time.Now(),
 		archive: cfg.archive(), pending: cfg.pendingFile(), registry: newRegistry(time.Duration(charter.Epoch)), trustsDisk: cfg.TrustDisk,
+		unusedKey: cfg.unusedKeyPath(),
 	}
 	a.destinations.set(charter.Destinations)
 	a.registry.own, _ = relay.OwnAddresses() // where a sandbox hides them, every relay counts as being elsewhere
-	a.warnOfClock.Interval, a.warnOfPending.Interval = time.Hour, time.Hour
+	a.warnOfClock.Interval, a.warnOfPending.Interval, a.warnOfUnusedKey.Interval = time.Hour, time.Hour, time.Hour
 	a.warnOfServing.Interval, a.warnOfCharter.Interval = warnEvery, warnEvery
 	if err := a.openLog(cfg, hooks); err != nil {
 		return err
@@ -300,4 +303,5 @@ func (a *authority) adopt(state *ledger.State) {
 	}
 	a.registry.learn(state.Relays, time.Now())
 	a.agreed.set(now)
+	a.noteKeyUsed()
 }

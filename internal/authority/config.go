@@ -42,8 +42,10 @@ type Config struct {
 	// Bandwidth is the most that calls to relays may use at once, each way.
 	Bandwidth config.Rate `toml:"bandwidth"`
 
-	// TrustDisk is an operator's word, for one run, that the disk is current although most listed relays do not answer.
+	// TrustDisk is an operator's word, for one run, that the disk is current although most listed relays do not answer, or although it is empty.
 	TrustDisk bool `toml:"-"`
+
+	dir string // of the file that it was loaded from
 }
 
 // Charter is what a network's authorities have settled among themselves. A change
@@ -103,6 +105,7 @@ func Defaults() Config {
 // Load reads a configuration file. Its paths count from the file's folder.
 func Load(path string) (Config, error) {
 	cfg := Defaults()
+	cfg.dir = config.Resolve(path, ".")
 	if err := config.Read(path, &cfg); err != nil {
 		return cfg, err
 	}

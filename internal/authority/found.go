@@ -64,7 +64,9 @@ func Init(seat Seat) (Member, error) {
 	identity, err := keys.Load(filepath.Join(seat.Dir, keyFile))
 	if seat.Identity != nil || errors.Is(err, fs.ErrNotExist) {
 		identity = cmp.Or(seat.Identity, keys.Generate())
-		err = identity.Save(filepath.Join(seat.Dir, keyFile))
+		if err = identity.Save(filepath.Join(seat.Dir, keyFile)); err == nil {
+			err = config.WriteAtomic(filepath.Join(seat.Dir, unusedKeyFile), []byte(unusedKeyText), 0o644)
+		}
 	}
 	if err != nil {
 		return Member{}, err

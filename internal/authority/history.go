@@ -49,6 +49,9 @@ func (a *authority) checkHistory() error {
 		return fmt.Errorf("epoch %d was signed, but its disk ends at epoch %d; start an authority whose disk is newer",
 			newest.Epoch, a.agreed.value().Weights.Epoch)
 	}
+	if err := a.checkFounder(); err != nil {
+		return err
+	}
 	state := a.agreed.value()
 	if allTried, most := a.registry.vouchers(state.Latest(), state.Weights.Epoch); !allTried || !most && !a.trustsDisk {
 		return fmt.Errorf("%w, until most relays have answered it over UDP", engine.ErrUnconfirmed)
