@@ -97,7 +97,7 @@ type authority struct {
 	// unpublished is why the newest documents could not be archived or served.
 	unpublished watched[error]
 
-	warnOfClock, warnOfServing, warnOfPending, warnOfCharter, warnOfUnusedKey rate.Sometimes
+	warnOfClock, warnOfServing, warnOfPending, warnOfCharter, warnOfUnusedKey, warnOfRoutes rate.Sometimes
 }
 
 // agreed is the newest state.
@@ -153,7 +153,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	a.destinations.set(charter.Destinations)
 	a.registry.own, _ = relay.OwnAddresses() // where a sandbox hides them, every relay counts as being elsewhere
 	a.warnOfClock.Interval, a.warnOfPending.Interval, a.warnOfUnusedKey.Interval = time.Hour, time.Hour, time.Hour
-	a.warnOfServing.Interval, a.warnOfCharter.Interval = warnEvery, warnEvery
+	a.warnOfServing.Interval, a.warnOfCharter.Interval, a.warnOfRoutes.Interval = warnEvery, warnEvery, warnEvery
 	if err := a.openLog(cfg, hooks); err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })
 	collectPrekeys := func(ctx context.Context) { a.collectPrekeys(ctx, charter.destinationDialer(hooks.Dial)) }
 	followReloads := func(ctx context.Context) { a.followReloads(ctx, cfg, hooks) }
-	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, followReloads, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.drill, a.surveyor.tryCircuits} {
+	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, followReloads, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.takeDetours, a.surveyor.drill, a.surveyor.tryCircuits} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

@@ -117,9 +117,16 @@ func (s *surveyor) hold(ctx context.Context, d *survey.Drill, start time.Time, d
 	if ctx.Err() != nil || doc == nil && s.tracker.Current() != nil { // relays that have a consensus no longer heed one authority
 		return
 	}
-	s.with(func(plan *survey.Survey) { plan.RecordDrill(d, counts) })
+	s.recordDrill(d, counts)
 	s.logDrill(d, counts, doc)
 	s.probed.set(struct{}{})
+}
+
+// recordDrill leaves out a whole drill while the routes have failed. If it only excused the silent, a line could count twice.
+func (s *surveyor) recordDrill(d *survey.Drill, counts []survey.Count) {
+	if !s.registry.routesFailed.Load() {
+		s.with(func(plan *survey.Survey) { plan.RecordDrill(d, counts) })
+	}
 }
 
 func (s *surveyor) logDrill(d *survey.Drill, counts []survey.Count, doc *consensus.Document) {

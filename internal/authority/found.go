@@ -65,7 +65,7 @@ func Init(seat Seat) (Member, error) {
 	if seat.Identity != nil || errors.Is(err, fs.ErrNotExist) {
 		identity = cmp.Or(seat.Identity, keys.Generate())
 		if err = identity.Save(filepath.Join(seat.Dir, keyFile)); err == nil {
-			err = config.WriteAtomic(filepath.Join(seat.Dir, unusedKeyFile), []byte(unusedKeyText), 0o644)
+			err = config.WriteAtomic(filepath.Join(seat.Dir, unusedKeyFile), fmt.Appendf(nil, unusedKeyText, identity.ID()), 0o644)
 		}
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/transport/tunnel"
 	"lanternpost/internal/transport/udp"
@@ -89,4 +90,8 @@ func (p *networkProber) TryCircuit(ctx context.Context, attempt survey.ServicePr
 	default:
 		return len(control.Legs) > 1 && p.service.Try(ctx, control, destination, attempt.Bulk) == nil, false, nil
 	}
+}
+
+func (p *networkProber) Hail(ctx context.Context, entry, relay consensus.Relay) error {
+	return probe.Hail(ctx, p.client, entry, relay)
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/authority/ledger"
@@ -41,6 +42,8 @@ type registry struct {
 	changes watched[struct{}] // of what reachable returns
 	// own are this machine's addresses.
 	own []netip.Addr
+	// routesFailed says that many witnesses answer only by a detour. Drills and service probes then say nothing of the relays.
+	routesFailed atomic.Bool
 
 	mu     sync.Mutex
 	relays map[keys.ID]*registered
@@ -70,6 +73,7 @@ type registered struct {
 	shown        shown // at its last answer
 	unanswered   int   // handshakes in a row
 	answeredAt   time.Time
+	hailedAt     time.Time // its last answer by a detour
 	checkAt      time.Time
 	closedPorts  []Port
 	failingSince time.Time // zero if the last handshake worked
@@ -213,7 +217,7 @@ func (g *registry) mayBeBeyondACut(id keys.ID, doc *consensus.Document, now time
 	shared := false
 	for i := range doc.Relays {
 		if held, capacity := g.relays[doc.Relays[i].ID], uint64(doc.Relays[i].CapacityKbit); held != nil && held.available() {
-			answered := held.answeredAt.After(silent.failingSince)
+			answered := held.answeredAt.After(silent.failingSince) || held != silent && g.excused(held, now)
 			all, heard, shared = all+capacity, heard+capacity*uint64(count(answered)), shared || !answered && held != silent
 		}
 	}
@@ -262,7 +266,7 @@ func (g *registry) checked(tried weights.Candidate, result outcome, now time.Tim
 		if held.failingSince.IsZero() {
 			held.failingSince = now
 		}
-		held.unanswered = count(result == unanswered) * (held.unanswered + 1)
+		held.unanswered = count(result == unanswered && !g.excused(held, now)) * (held.unanswered + 1)
 		failing := now.Sub(held.failingSince)
 		held.reachable = was && (failing < g.absence || held.unanswered < leastUnanswered)
 		if wait = min(wait, 200*time.Millisecond+failing/4); held.reachable {

@@ -46,7 +46,7 @@ func (s *surveyor) tryCircuits(ctx context.Context) {
 func (s *surveyor) tryCircuit(ctx context.Context, attempt survey.ServiceProbe, destination string, failures map[string]int) {
 	carried, byLeg, err := s.prober.TryCircuit(ctx, attempt, destination)
 	s.logger.Debug("tried a circuit", "relay", attempt.Target, "as_middle", attempt.Leg >= 0, "bulk", attempt.Bulk, "carried", carried, "by_leg", byLeg, "error", err)
-	if err != nil || ctx.Err() != nil {
+	if err != nil || ctx.Err() != nil || s.registry.routesFailed.Load() {
 		return
 	}
 	s.with(func(plan *survey.Survey) {

@@ -11,7 +11,8 @@ import (
 // wants other destinations, so an authority that lacks those rules misses no other vote.
 func (s *State) AbilitiesFor(wanted Terms) Abilities {
 	abilities := OwnAbilities()
-	if abilities.Rules == destinationRules && (Terms{Destinations: wanted.Destinations}).Equal(Terms{Destinations: s.Terms.Destinations}) {
+	amends := s.Latest() != nil && !Terms{Destinations: wanted.Destinations}.Equal(Terms{Destinations: s.Terms.Destinations})
+	if abilities.Rules == destinationRules && !amends {
 		abilities.Rules--
 	}
 	return abilities

@@ -55,8 +55,10 @@ func TestEachDestinationChangesByItsOwnQuorum(t *testing.T) {
 
 func TestAVoteThatChangesNoDestinationNamesTheEarlierRules(t *testing.T) {
 	c := newCouncil(4, 9)
-	if got := c.epoch(c.genesis).AbilitiesFor(c.honest.Terms).Rules; got != headroomRules {
-		t.Errorf("it names rules %d", got)
+	for _, state := range []*State{c.genesis, c.epoch(c.genesis)} {
+		if got := state.AbilitiesFor(c.honest.Terms).Rules; got != headroomRules {
+			t.Errorf("in step %d it names rules %d", state.Step(), got)
+		}
 	}
 }
 

@@ -1,0 +1,63 @@
+package authority
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestAuthoritiesThatAllLoseTheirDisksSignNoSecondHistory(t *testing.T) {
+	n := startNetwork(t, 4)
+	for _, m := range n.members {
+		testkit.Eventually(t, "each to have a consensus", func() bool { return m.epoch() > 0 })
+	}
+	stopAll(n.members...)
+	n.audit()
+	for _, m := range n.members {
+		check(t, os.RemoveAll(m.stateDir()))
+	}
+	n.followed.Store(nil) // no relay shows a consensus
+	n.start(n.members...)
+	n.publishFounders()
+	for _, m := range n.members {
+		a := m.running.Load()
+		testkit.Eventually(t, "it to have all else that a founding needs", func() bool { return a.status().Measured == testRelays })
+		if err := a.checkHistory(); !errors.Is(err, errMayHaveSigned) || a.status().CaughtUp {
+			t.Fatalf("it would vote: %v", err)
+		}
+		n.says(m, "its key may have signed before")
+	}
+	n.audit()
+}
+
+func TestARestoredKeyFoundsANetworkOnlyOnItsOperatorsWord(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"before init", "over the key that init made"} {
+		t.Run(when, func(t *testing.T) {
+			n := newNetwork(t, 1)
+			m := n.members[0]
+			backup := filepath.Join(m.seat.Dir, keyFile)
+			m.seat.Dir = t.TempDir()
+			restore := func(now string) {
+				if now == when {
+					check(t, os.Rename(backup, filepath.Join(m.seat.Dir, keyFile)))
+				}
+			}
+			restore("before init")
+			testkit.Must(Init(Seat{Dir: m.seat.Dir, Address: m.seat.Address, PeerAddress: m.seat.PeerAddress}))
+			restore("over the key that init made")
+			check(t, n.charter.Save(m.seat.Dir))
+			n.start(m)
+			if err := m.running.Load().checkHistory(); !errors.Is(err, errMayHaveSigned) {
+				t.Fatalf("with an empty disk: %v", err)
+			}
+			m.stop()
+			m.trustsDisk = true
+			n.start(m)
+			n.found()
+		})
+	}
+}
