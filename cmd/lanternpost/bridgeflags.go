@@ -3,14 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/statedir"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/transport/bridge"
 )
 
@@ -43,14 +42,16 @@ func (f bridgeFlags) addBridges(cfg *lanternpost.Config) (err error) {
 // keepToBridges notes in the state folder that its user needs bridges, so that one forgotten flag does not show them to their network.
 func (f bridgeFlags) keepToBridges(cfg lanternpost.Config) error {
 	note := filepath.Join(cfg.StateDir, statedir.BridgedFile)
-	_, err := os.Stat(note)
-	switch noted := !errors.Is(err, fs.ErrNotExist); {
-	case noted == (len(cfg.Bridges) > 0):
-		return nil
-	case !noted:
+	switch noted, bridged := statedir.Bridged(cfg.StateDir), len(cfg.Bridges) > 0; {
+	case bridged && !noted:
 		return config.WriteAtomic(note, nil, 0o600)
-	case f.NoBridge:
+	case f.NoBridge && noted:
 		return config.Erase(note)
+	case bridged, f.NoBridge:
+		return nil
+	// Only a consensus can show whether a new default folder is for the same network as another.
+	case !noted && (directory.HasSaved(cfg.StateDir) || !statedir.BridgedBeside(cfg.StateDir)):
+		return nil
 	}
 	return errors.New("you have used bridges before, so nothing was sent: name them with --bridge or --bridge-file, " +
 		"or add --no-bridge to let this network see that you use Lanternpost")

@@ -98,3 +98,6 @@ func (t *Tracker) newestIn(file io.Reader) uint64 {
 	}
 	return header.Epoch
 }
+
+// HasSaved reports whether a tracker has kept a consensus in a folder.
+func HasSaved(dir string) bool { return !config.IsMissing(filepath.Join(dir, savedFile)) }

@@ -101,6 +101,18 @@ func keysOf(dir string) ([]string, error) {
 // Former returns the other default folders of dir's network, which Default could not recognise by its file alone.
 // descendsFrom says whether some keys were once that network's, and is given the rule by which two lists are alike.
 func Former(dir string, descendsFrom func(keys []string, alike func(a, b []string) bool) bool) (former []string, _ error) {
+	others, err := otherDefaults(dir)
+	for _, other := range others {
+		known, _ := keysOf(other) // Default has failed for that, unless it found the network's own folder
+		if descendsFrom(known, mostlySame) {
+			former = append(former, other)
+		}
+	}
+	return former, err
+}
+
+// otherDefaults returns the default folders beside dir, if that is one.
+func otherDefaults(dir string) ([]string, error) {
 	root, err := defaultRoot()
 	if err != nil || filepath.Dir(dir) != root {
 		return nil, nil // it is no default folder
@@ -108,13 +120,7 @@ func Former(dir string, descendsFrom func(keys []string, alike func(a, b []strin
 		return nil, err // nor is one that its user has put beside them
 	}
 	dirs, err := listDefaults(root)
-	for _, other := range dirs {
-		known, _ := keysOf(other) // Default has failed for that, unless it found the network's own folder
-		if other != dir && descendsFrom(known, mostlySame) {
-			former = append(former, other)
-		}
-	}
-	return former, err
+	return slices.DeleteFunc(dirs, func(other string) bool { return other == dir }), err
 }
 
 // mostlySame asks for most authorities to be the same, since a network replaces one at a time.
