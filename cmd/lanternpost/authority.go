@@ -215,16 +215,15 @@ func (c *authorityReplaceCommand) Run(ctx context.Context) error {
 func renewNetworkFile(ctx context.Context, path string, outgoing, incoming []consensus.Authority) error {
 	file, err := network.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		file.Authorities = outgoing
+		for _, member := range outgoing {
+			file.Authorities = append(file.Authorities, consensus.Authority{ID: member.ID})
+		}
 	} else if err != nil {
 		return err
 	}
-	for i, known := range file.Authorities { // the charter knows of moves
-		file.Authorities[i].Address = cmp.Or(consensus.RosterOf(0, outgoing).Lookup(known.ID).Address, known.Address)
-	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	switch renewed, err := directory.Renew(ctx, file, relayd.DialEntry); {
+	switch renewed, err := directory.RenewThrough(ctx, file, outgoing, relayd.DialEntry); { // the charter knows of moves
 	case err == nil:
 		file = renewed
 	case len(file.Entries) == 0:

@@ -16,6 +16,7 @@ import (
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
+	"lanternpost/internal/relay/relayd"
 	"lanternpost/internal/transport/bridge/forwarder"
 )
 
@@ -38,7 +39,10 @@ func (c *bridgeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: c.SendFrom.AsSlice()}}
 	tracker, err := directory.NewTracker(directory.TrackerConfig{
-		Authorities: file.Authorities, Epoch: file.Epoch, StateDir: c.StateDir, Logger: logger, Dial: dialer.DialContext,
+		Authorities: file.Authorities, Epoch: file.Epoch, StateDir: c.StateDir, Logger: logger, Dial: dialer.DialContext, Entries: file.Entries,
+		LastResort: func(ctx context.Context, t *directory.Tracker, entry *consensus.Relay) (net.Conn, error) {
+			return relayd.DialEntryFrom(ctx, c.SendFrom, t, entry)
+		},
 	})
 	if err != nil {
 		return err

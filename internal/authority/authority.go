@@ -65,6 +65,7 @@ type authority struct {
 	identity *keys.Identity
 	charter  Charter // as at the start
 	book     memberBook
+	known    knownTerms
 	logger   *slog.Logger
 	client   *http.Client
 	started  time.Time
@@ -154,6 +155,9 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	a.registry.own, _ = relay.OwnAddresses() // where a sandbox hides them, every relay counts as being elsewhere
 	a.warnOfClock.Interval, a.warnOfPending.Interval, a.warnOfUnusedKey.Interval = time.Hour, time.Hour, time.Hour
 	a.warnOfServing.Interval, a.warnOfCharter.Interval, a.warnOfRoutes.Interval = warnEvery, warnEvery, warnEvery
+	if err := a.known.load(cfg.StateDir); err != nil {
+		return err
+	}
 	if err := a.openLog(cfg, hooks); err != nil {
 		return err
 	}
@@ -302,6 +306,7 @@ func (a *authority) adopt(state *ledger.State) {
 		a.logger.Info("a changed charter is in force", "members", state.Terms.Members, "epoch_length", state.Terms.Epoch, "destinations", state.Terms.Destinations)
 	}
 	a.registry.learn(state.Relays, time.Now())
+	a.noteTerms(before.State, state)
 	a.agreed.set(now)
 	a.noteKeyUsed()
 }

@@ -90,9 +90,9 @@ func (m Member) peer() engine.Peer {
 }
 
 // wantedTerms returns the terms to vote for. They are the charter's, but for a change that would
-// stop the network or unbind its cheats. withheld says what is left out, and what to do.
+// stop the network, unbind its cheats or undo a revocation. withheld says what is left out, and what to do.
 func (a *authority) wantedTerms(state *ledger.State) (terms ledger.Terms, withheld error) {
-	terms = a.charterTerms()
+	terms = a.unrevokedTerms(state)
 	if state.Latest() == nil {
 		return terms, nil
 	}
@@ -101,6 +101,9 @@ func (a *authority) wantedTerms(state *ledger.State) (terms ledger.Terms, withhe
 	}
 	if err := a.charter.checkWitnesses(state); err != nil {
 		terms.Witnesses, withheld = state.Terms.Witnesses, err
+	}
+	if !a.unrevokedTerms(state).Equal(a.charterTerms()) {
+		withheld = errRevives
 	}
 	return terms, withheld
 }
@@ -134,10 +137,13 @@ func (a *authority) wantedMoves(state *ledger.State) []consensus.Authority {
 func (a *authority) checkSuccessors(agreed []keys.ID) error {
 	size := len(a.charter.Members)
 	staying := len(slices.DeleteFunc(a.charter.memberKeys(), func(id keys.ID) bool { return !slices.Contains(agreed, id) }))
-	ready, needed := a.log.Ready(), consensus.Quorum(size)
+	ready, met := a.log.Ready()
+	needed := consensus.Quorum(size)
 	switch {
-	case staying == size && size == len(agreed), ready >= needed:
+	case staying == size && size == len(agreed), met >= needed:
 		return nil
+	case ready >= needed:
+		return errors.New("the new members have yet to connect on the peer addresses; if that outlasts the next vote, check the peer ports, in both directions")
 	case staying <= consensus.Faulty(size):
 		return fmt.Errorf("new members catch up from %d that stay, and the charter keeps %d; change fewer at a time", consensus.Faulty(size)+1, staying)
 	}

@@ -47,6 +47,8 @@ func (a *authority) reload(running, next Config) error {
 	}
 	if !slices.Equal(charter.Destinations, a.destinations.value()) {
 		a.destinations.set(charter.Destinations)
+		state := a.agreed.value().State
+		a.noteTerms(state, state)
 	}
 	a.logger.Info("reloaded", "destinations", len(charter.Destinations))
 	return nil

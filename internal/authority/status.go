@@ -81,7 +81,7 @@ func (a *authority) status() Status {
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
 		NoPath: state.noPath, Trouble: text(a.log.Trouble()), Stalled: a.stall(), Unpublished: text(a.unpublished.value()),
 		Unwitnessed: a.surveyor.unwitnessed(), Addresses: a.wantedAddresses(state.State), Moves: a.wantedMoves(state.State),
-		SignedTwice: a.log.SignedTwice(), Charter: terms.Digest(),
+		SignedTwice: a.log.SignedTwice(), Charter: a.unrevokedTerms(state.State).Digest(),
 	}
 	if doc := state.Latest(); doc != nil {
 		status.Epoch, status.Start, status.Listed = doc.Epoch, doc.Start, len(doc.Relays)

@@ -16,7 +16,8 @@ const destinationParameter = "destination"
 type Stance struct{ Wanted, Agreed bool }
 
 func (a *authority) stances(destinations []string) (list []Stance) {
-	wanted, agreed := a.destinations.value(), a.agreed.value().Terms.Destinations
+	state := a.agreed.value().State
+	wanted, agreed := a.unrevokedTerms(state).Destinations, state.Terms.Destinations
 	if len(destinations) > 0 {
 		agreed = hostPorts(agreed) // an earlier release took any spelling
 	}

@@ -103,12 +103,7 @@ func NetworkFile(ctx context.Context, authorities []consensus.Authority) (networ
 // Renew returns a network file with the authorities of the consensus in force, and with entries from it.
 // It asks the old file's entries if none of its authorities has a timely one, since they may all have moved.
 func Renew(ctx context.Context, old network.File, lastResort EntryDialer) (network.File, error) {
-	tracker, _, err := Ask(ctx, TrackerConfig{Authorities: old.Authorities, Epoch: old.Epoch, Entries: old.Entries, LastResort: lastResort})
-	if err != nil {
-		return network.File{}, err
-	}
-	tracker.CheckAddresses(ctx)
-	return tracker.networkFile()
+	return RenewThrough(ctx, old, nil, lastResort)
 }
 
 // networkFile needs a consensus in force.

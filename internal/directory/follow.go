@@ -20,25 +20,27 @@ var (
 const (
 	// lastResortAfter is how long silent authorities are asked in turn before a last resort is.
 	lastResortAfter = 5 * time.Second
-	// everyAuthorityAfter is how long Ask waits for a consensus before it asks all of them at once.
+	// everyAuthorityAfter is how long Ask waits for a consensus before it asks all of them at once, and the entries too.
+	// A caller with little time waits only a third of that time.
 	everyAuthorityAfter = 15 * time.Second
 )
 
 // follower is Run's own state.
 type follower struct {
 	*Tracker
-	random    *rand.Rand
-	authority int               // the one to ask first, modulo their number
-	others    []consensus.Relay // the entries to ask after the client's own, in order
-	epoch     uint64            // the newest held, which due and since are for
-	due       time.Time         // network time
-	since     time.Time         // when the first fetch of the next epoch began
-	fetchedAt time.Time         // when the last one did
-	retryAt   time.Time
-	urgent    uint64 // the wanted epoch that retryAt allows for
-	provedAt  time.Time
-	compared  time.Time // when the entry was last asked only for its clock
-	saved     savedState
+	random     *rand.Rand
+	authority  int               // the one to ask first, modulo their number
+	others     []consensus.Relay // the entries to ask after the client's own, in order
+	epoch      uint64            // the newest held, which due and since are for
+	due        time.Time         // network time
+	since      time.Time         // when the first fetch of the next epoch began
+	fetchedAt  time.Time         // when the last one did
+	retryAt    time.Time
+	urgent     uint64 // the wanted epoch that retryAt allows for
+	provedAt   time.Time
+	resortedAt time.Time // when entries were last asked in place of the authorities
+	compared   time.Time // when the entry was last asked only for its clock
+	saved      savedState
 
 	savedDeparted []departure
 
@@ -92,22 +94,34 @@ func Ask(ctx context.Context, cfg TrackerConfig) (*Tracker, *consensus.Document,
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() { tracker.followUntil(ctx, func() bool { return tracker.Current() != nil }) })
-	running.Go(func() { // silent entries must not use up the time, if one authority still answers
-		if sleep(ctx, everyAuthorityAfter) == nil {
-			tracker.askEveryAuthority(ctx)
-		}
-	})
+	wait := everyAuthorityAfter
+	if deadline, limited := ctx.Deadline(); limited {
+		wait = min(wait, time.Until(deadline)/3)
+	}
+	for _, ask := range []func(context.Context){tracker.askEveryAuthority, tracker.askLastResort} {
+		running.Go(func() { // those that are silent must not use up the time, if any still answers
+			if sleep(ctx, wait) == nil {
+				ask(ctx)
+			}
+		})
+	}
 	if _, err := tracker.Wait(ctx); err != nil {
 		return tracker, nil, err
 	}
 	if !tracker.Timely() { // it may be from one authority or entry that is behind
 		tracker.askEveryAuthority(ctx)
 	}
-	if !tracker.Timely() && cfg.LastResort != nil {
-		f := tracker.asker()
-		f.canvass(ctx, f.candidates())
+	if !tracker.Timely() {
+		tracker.askLastResort(ctx)
 	}
 	return tracker, tracker.Current(), nil
+}
+
+func (t *Tracker) askLastResort(ctx context.Context) {
+	if t.cfg.LastResort != nil {
+		f := t.asker()
+		f.canvass(ctx, f.candidates())
+	}
 }
 
 // asker returns a follower for one round of questions, beside the one that runs.
@@ -226,6 +240,7 @@ func (f *follower) fetch(ctx context.Context) error {
 	err := f.askAuthorities(ctx, hold)
 	if err != nil && !errors.Is(err, errNothingNewer) && f.hasLastResort() {
 		// The authorities may all have been replaced meanwhile. A newer consensus names their successors.
+		f.resortedAt = time.Now()
 		if c := f.canvass(ctx, f.candidates()); c.heard && c.err == nil {
 			return nil
 		}
@@ -234,14 +249,14 @@ func (f *follower) fetch(ctx context.Context) error {
 }
 
 func (f *follower) hasLastResort() bool {
-	return f.cfg.LastResort != nil && f.longWithout() && len(f.candidates()) > 0
+	return f.cfg.LastResort != nil && f.mayAskEntries() && len(f.candidates()) > 0
 }
 
-// longWithout reports whether the tracker has no consensus, or one that ended a day ago. Relays
-// do not turn to entries sooner, since during an outage all of them would at once.
-func (f *follower) longWithout() bool {
+// mayAskEntries reports whether the tracker has no consensus, or a late one and has not asked
+// them for half an epoch. It may not ask more often, since during an outage all relays do.
+func (f *follower) mayAskEntries() bool {
 	doc := f.Current()
-	return doc == nil || f.Now().Sub(end(doc)) > 24*time.Hour
+	return doc == nil || Late(doc, f.Now()) > 0 && time.Since(f.resortedAt) >= doc.Length/2
 }
 
 func (f *follower) askAuthorities(ctx context.Context, hold time.Duration) error {

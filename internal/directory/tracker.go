@@ -39,7 +39,7 @@ type TrackerConfig struct {
 	// Mirror makes this a client's tracker. It opens a stream to an entry, or for nil to
 	// the client's own, which it may draw: the tracker is not Overdue then.
 	Mirror func(ctx context.Context, entry *consensus.Relay) (net.Conn, error)
-	// LastResort is for a tracker that has long had no consensus from the authorities that it knows.
+	// LastResort is for a tracker that gets no timely consensus from the authorities that it knows.
 	LastResort EntryDialer
 	// KeptEntries lists the entries that the client has drawn, best first.
 	KeptEntries func() []keys.ID

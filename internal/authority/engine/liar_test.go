@@ -90,7 +90,7 @@ func (*listener) GetChannels() []*p2p.ChannelDescriptor {
 
 func (l *liar) connect(ctx context.Context, t *testing.T) {
 	n := &node{members: l.peers()}
-	testkit.Must(0, n.listen(l.cfg, l.nodeKey()))
+	testkit.Must(0, n.listen(&Log{cfg: l.cfg}, l.nodeKey()))
 	deaf := new(listener)
 	deaf.BaseReactor = *p2p.NewBaseReactor("liar", deaf)
 	n.peers.AddReactor("consensus", deaf)

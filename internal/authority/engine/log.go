@@ -102,6 +102,7 @@ type Log struct {
 	isolated  atomic.Bool // the others have agreed without it, and its reactor has had no peer since
 
 	signedTwice sync.Map // of keys.ID
+	met         sync.Map // of the p2p.ID that have connected to a reactor since the start
 
 	replica *replica // Run's alone
 

@@ -79,7 +79,8 @@ func (l *Log) Absent() []keys.ID {
 }
 
 // Ready returns how many of the proposed members could vote when they were last asked, on the same history as this one.
-func (l *Log) Ready() int {
+// They catch up over HTTP, so met leaves out the newcomers that have never connected on a peer port.
+func (l *Log) Ready() (caughtUp, met int) {
 	seen, ready := l.seen.Load(), []keys.ID{l.cfg.Identity.ID()}
 	for _, c := range *l.kept.Load() {
 		for _, id := range seen.holders[mark{c.block.Height, c.digest}] {
@@ -88,7 +89,14 @@ func (l *Log) Ready() int {
 			}
 		}
 	}
-	return among(l.proposed(), ready)
+	caughtUp = among(l.proposed(), ready)
+	if !slices.Contains(l.proposed(), l.cfg.Identity.ID()) { // newcomers do not know the peer address of one that is leaving
+		return caughtUp, caughtUp
+	}
+	return caughtUp, among(l.proposed(), slices.DeleteFunc(ready, func(id keys.ID) bool {
+		_, connected := l.met.Load(nodeID(id))
+		return !connected && id != l.cfg.Identity.ID() && !slices.Contains(l.Validators(), id)
+	}))
 }
 
 // StatedAddress returns what another member gave as its own address when it was last asked, unchecked, or "".

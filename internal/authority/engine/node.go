@@ -67,7 +67,7 @@ func (l *Log) startNode() (*node, error) {
 	}
 	n := &node{members: l.peers(), started: time.Now(), events: types.NewEventBus(), done: make(chan struct{}), failed: make(chan error, 1)}
 	logger := cometLogger{l.cfg.Logger, n.failed, func() { l.noteSignedTwice(l.cfg.Identity.ID()) }}
-	if err := n.listen(l.cfg, key); err != nil {
+	if err := n.listen(l, key); err != nil {
 		return nil, errors.Join(err, port.Close(), wal.Stop())
 	}
 
@@ -118,8 +118,8 @@ func (l *Log) timing() *cmtconfig.ConsensusConfig {
 	return c
 }
 
-func (n *node) listen(cfg Config, key *p2p.NodeKey) error {
-	settings := cmtconfig.DefaultP2PConfig()
+func (n *node) listen(l *Log, key *p2p.NodeKey) error {
+	cfg, settings := l.cfg, cmtconfig.DefaultP2PConfig()
 	settings.AllowDuplicateIP = true // every peer is dialled through loopback
 	settings.SendRate, settings.RecvRate = peerBytesPerSecond, peerBytesPerSecond
 	settings.FlushThrottleTimeout, settings.MaxPacketMsgPayloadSize = time.Millisecond, 32<<10
@@ -136,6 +136,7 @@ func (n *node) listen(cfg Config, key *p2p.NodeKey) error {
 			return errors.New("not a member")
 		}
 		n.met.Store(true)
+		l.met.Store(peer.ID(), true)
 		return nil
 	}))
 	n.peers.SetLogger(cometLogger{Logger: cfg.Logger})

@@ -14,7 +14,12 @@ import (
 // DialEntry is a directory.EntryDialer, which asks as a client would.
 // That is how a relay finds the authorities again once all that it knew of have gone.
 func DialEntry(ctx context.Context, tracker *directory.Tracker, entry *consensus.Relay) (net.Conn, error) {
-	socket, err := udp.Listen(netip.AddrPort{})
+	return DialEntryFrom(ctx, netip.Addr{}, tracker, entry)
+}
+
+// DialEntryFrom is DialEntry from one local address, or from any if that is invalid.
+func DialEntryFrom(ctx context.Context, local netip.Addr, tracker *directory.Tracker, entry *consensus.Relay) (net.Conn, error) {
+	socket, err := udp.Listen(netip.AddrPortFrom(local, 0))
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func (s setup) follow(ctx context.Context, cfg Config) ([]consensus.Authority, *
 		saved.CheckAddresses(ctx)
 		from.Authorities, from.Epoch = saved.Authorities(), saved.Current().Epoch
 	}
-	from.StateDir = ""
+	from.StateDir, from.Entries, from.LastResort = "", s.network.Entries, DialEntry
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // there may be no consensus yet
 	defer cancel()
 	if asked, doc, err := directory.Ask(ctx, from); err == nil {

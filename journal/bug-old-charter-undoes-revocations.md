@@ -1,0 +1,17 @@
+# Old disks brought back a retired key and a disallowed inbox
+
+Status: fixed
+
+**Found by** the tester of changes of authorities, a model, on real processes.
+
+**How it showed.** Three of four authorities went back to copies of their whole folders. The manual's recovery did not work. With the checkpoint copied to one more, they handed the network back to a retired key, and allowed a revoked destination.
+
+**Cause.** The charter is on the same disk, and has no date, so the old one read as a new wish. It also did not name the member that had the newest disk.
+
+**Fix.** An authority stores the terms that were in force when its folder was last current, and votes for nothing that has left them unseen. The recovery now begins with handing out the newest charter.
+
+**Not built.** A ban on every retired key would keep a member from ever returning, and do nothing for destinations. To believe a member that neither the disk nor the charter names would need the handovers checked inside the log.
+
+**Test.** `TestFoldersThatGoBackUndoNoRevocation`. It first showed that the old charters would still have removed the inboxes that were allowed since.
+
+**Cost.** An authority that was down during a removal must take the charter in force before it can vote to undo it. Copies that an earlier release wrote, an empty `state`, and changes that only added something all rest on the manual's step.
