@@ -1,14 +1,19 @@
-# A change of destinations waits while the charter is being changed
+# A change of destinations waited while the charter was being changed
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the network, a model, by reading.
 
-**How it shows.** Two of four authorities have restarted with new witnesses. All four then allow a destination, or disallow one, and nothing changes until a third has the new witnesses.
+**How it showed.** Two of four authorities had restarted with new witnesses. All four then allowed a destination, or disallowed one, and nothing changed until a third had the new witnesses.
+A destination that only two had allowed held up every other change in the same way.
 
-**Cause.** A vote names the whole charter, and only one that a quorum names comes into force.
+**Cause.** A vote names the whole charter, and only one that a quorum named came into force.
 
-**Fix left to try.** If no charter has a quorum, take the destinations that a quorum names. That changes how a document is made of votes, so it takes a new number for the rules, and an authority of an earlier release would stop once the other three had upgraded.
-Voting for the destinations first needs no new rules, but two upgraded authorities and two others would then never agree on a charter that changes both.
+**Fix.** If no charter has a quorum, each destination that a quorum names is added, and each that a quorum leaves out is removed. `allow` and `disallow` count the authorities that vote for their change.
 
-**Test.** `TestKnownBugAllowWaitsForTheCharter`.
+**Not built.** Voting for the destinations first needs no new rules, but two upgraded authorities and two others would then never agree on a charter that changes both.
+
+**Tests.** `TestEachDestinationChangesByItsOwnQuorum` and `TestADisallowHoldsWhileTheChartersDiffer`.
+
+**Cost.** These are rules 6, which need a quorum of upgraded authorities. A vote names them only while it would change a destination, so that an authority of an earlier release does not stop for good.
+On real processes, one of cc7f4c5d beside three others logged that it should be upgraded at each such vote, caught up, and later made a quorum with two of them.

@@ -17,7 +17,7 @@ Dropping that condition made the code shorter. It would also have kept a dead re
 
 **Cost.** If most of the capacity really dies at once, it stays listed for those two hours, and clients must draw past it. One dead relay stays listed until half of the others have been tried, which takes about as long as the usual wait.
 
-**Still open.** The others are still unlisted if the cut lasts longer, or if the quorum hears half of the capacity. They are listed again at the first vote after the cut. So host no quorum of the authorities with one provider.
+**Still open.** Where the second fix, below, does not apply, the others are still unlisted if the cut lasts longer, or if the quorum hears half of the capacity. They are listed again at the first vote after the cut. So host no quorum of the authorities with one provider.
 They are unlisted too unless more than f of the quorum have this fix: a second tester saw all seven stay with one authority of fde07fa among the three, and six go with two.
 No fix for all cuts is possible. In one history the relays have died, and in the other they are beyond a cut. The quorum hears the same in both, and in the first it must unlist them in the end, or clients would keep drawing dead relays.
 `TestKnownBugCutOffQuorumUnlists` shows a cut that outlasts the wait.
@@ -28,4 +28,14 @@ But relays that died together stayed listed for good, since each excused the oth
 **Not built.** Waiting without a limit only while an authority is silent too would pass the test as well. It does nothing where all the authorities are on one side, and one authority that is down or lies could then keep most of a dead network listed.
 
 **The argument, checked** by a model that did not write it. It holds for a cut that nothing crosses. It does not hold where only the authorities' own routes have failed, and a relay that they still hear can reach the others: the two histories then differ, but nobody asks.
-The fix left to try is to build a circuit to a silent relay through those that answer, before blaming it. Only the relay's own key can complete that, so no liar could keep a dead one listed.
+
+**Second fix.** An authority hails each silent witness through an entry that answers. The hail is a circuit whose exit is no exit, which a running relay of any release refuses under its seal.
+Once two witnesses with a fifth of the witnesses' capacity answer only so, it keeps every relay that answers a hail, and records no drills or service probes.
+On real processes, four authorities lost their routes to six of seven relays, and in another run to three. All seven stayed listed, and a message was saved. Epochs lasted 5 s, so the three lost a quarter of their capacity before the cut was known.
+The tests are `TestRelaysBeyondFailedRoutesKeepTheirPlaces` and `TestOnlyARelayThatRunsAnswersAHail`.
+
+**Why not every relay that answers a hail.** Listed but silent in drills, it would fall to the least capacity, and its users would leave it for good, which is worse than being unlisted.
+If it kept its capacity instead, a cheat could prove one line under many identities in turn, and hide each. So only witnesses can show a failure, and then all capacities stand still.
+
+**Its cost.** During such a cut no newcomer is measured, and no capacity follows its line. A relay beyond it gets each consensus late, [from entries](bug-bridge-keeps-an-old-consensus.md).
+A small cut, a cut that nothing crosses, and a quorum that hears no entry are as before.

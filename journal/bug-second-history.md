@@ -1,13 +1,20 @@
 # Authorities that all lose their disks can sign a second history
 
-Status: open
+Status: partly fixed, and no fix is possible for the rest
 
 **Found by** the model that listed the known bugs, in the threat model.
 
-**How it shows.** Every authority starts with its key and an empty disk, and no relay shows it a signed consensus. They then sign other documents for epochs that they had signed before.
+**How it showed.** Every authority started with its key and an empty disk, and no relay showed it a signed consensus. They then signed other documents for epochs that they had signed before.
 
-**Cause.** An empty disk looks like that of a network which is being founded, and [only the relays know better](../docs/authorities.md#losing-more-than-f-disks).
+**Cause.** An empty disk looked like that of a network which is being founded, and [only the relays knew better](../docs/authorities.md#losing-more-than-f-disks).
 
-**Fix left to try.** Require an explicit founding. That adds a step to the released way of founding, and a file beside the key would be lost with the same disk.
+**Fix.** A founding needs proof that the key is new. `init` writes a file that names a key which it has just made, and the authority removes it at its first agreement. A lost disk or a restored key has no such file.
 
-**Test.** `TestKnownBugSecondHistory` finds two documents for epoch 1.
+**Wrong guess.** We had thought of a file which says that the key has signed, and dropped it because it would be lost with the disk. A file that says the opposite can be lost safely, and adds no step to a founding.
+
+**Tests.** `TestAuthoritiesThatAllLoseTheirDisksSignNoSecondHistory` and `TestARestoredKeyFoundsANetworkOnlyOnItsOperatorsWord`.
+
+**Cost.** A key that was moved before the founding, or that an earlier release made, founds a network only with `--trust-disk`. An authority that cannot write to its own folder warns, and is protected only once its operator has removed the file.
+
+**Still open.** If whole folders go back to a copy, and no relay that answers remembers anything later, everything that the authorities can see is as it was when the copy was made.
+They had to vote then, so they vote again. Only the clock differs, as it does after an honest outage. `TestKnownBugSecondHistory` shows it with copies from before the founding.
