@@ -15,7 +15,7 @@ The tests marked †, and those of the bugs so marked, came with this review, an
 | A primary on an old disk is neither read nor written. | **Listed:** [old-primary-is-served](bug-old-primary-is-served.md), whose test puts the standby back too. |
 | No restore makes a service skip a message. | **True** of reading (`TestAConsumerSkipsNothingInAnyOrderOfCommitsAndRestores`). `Skip` is **listed** as [skip-passes-a-new-message](bug-skip-passes-a-new-message.md)†. |
 | A seized store dates a message only to `time_step`. | **Listed** under [stolen-keys](bug-stolen-keys.md) (`TestKnownBugStolenKeysDateAMessage`†). |
-| `retention` is on time, and never early. | Lateness is **listed** as [retention-late](bug-retention-late.md). Deleting minutes early is mended (`TestOneProcessesWrongClockMakesNoMessageEarlyOrLate`), and the last five seconds are listed there too (`TestKnownBugRetentionIsSecondsEarly`†). |
+| `retention` is on time, and never early. | Lateness is **listed** as [retention-late](bug-retention-late.md). Deleting minutes early is mended (`TestOneProcessesWrongClockMakesNoMessageEarlyOrLate`), and so are the last five seconds (`TestASmallStepOfTheClockDeletesNothingEarly`). |
 | A bottleneck ends no circuit. | **Listed:** [bottleneck-ends-circuits](bug-bottleneck-ends-circuits.md), whose test counts the circuits that end. |
 | A reply comes twice only after a warning, and keeps its number. | **Listed** under [replies-repeat](bug-replies-repeat.md): `TestKnownBugRepliesRepeatAfterAKill`†, `TestKnownBugRepliesRepeatInTwoCallsAtOnce`† and `TestKnownBugRepliesRepeatUnderANewNumber`†. |
 | The page forgets without a passphrase. | **True** of a locked conversation (`TestALockedConversationShowsNothingAndCanBeForgotten`). One that is locked anew under a running page is **listed** as [page-cannot-forget](bug-page-cannot-forget.md)†. |

@@ -10,15 +10,6 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-func TestKnownBugRetentionIsSecondsEarly(t *testing.T) {
-	m := newMachine(t, aDay)
-	s := m.newMessage(1)
-	m.wrongBy.Store(int64(4 * time.Second))
-	if m.run(aDay - 2*time.Second); !m.holds(s) {
-		t.Error("a clock that was put forward by 4 s has deleted a message 2 s early")
-	}
-}
-
 func TestKnownBugStolenKeysDateAMessage(t *testing.T) {
 	dir := t.TempDir()
 	db := &countsWrites{DB: openFolder(dir)}
