@@ -82,7 +82,7 @@ func (in *Inbox) await(ctx context.Context, step Step, take func(Step) ([]Messag
 }
 
 // Skip makes a consumer acknowledge every message that has been saved up to a place, which may be All.
-// It goes by place alone, so a restore can make it pass a message that the consumer never had.
+// It goes by place alone, so a store that goes back to copied files can make it pass a message that the consumer never had.
 func (in *Inbox) Skip(ctx context.Context, name string, through Place) error {
 	return in.skip(ctx, name, through, "")
 }

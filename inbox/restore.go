@@ -3,6 +3,7 @@ package inbox
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -147,7 +148,7 @@ func (d *storeDraft) restoreShard(ctx context.Context, shard int, keep bool, b *
 		case b.name != fmt.Sprintf(pageEntry, shard+1, 0):
 			err = errBadBackup
 		case keep:
-			err = d.fill(shard, readPages)
+			err = d.fill(shard, func(db kv.DB) error { return cmp.Or(readPages(db), store.AskForLeap(ctx, db)) })
 		default:
 			err = readPages(nil)
 		}

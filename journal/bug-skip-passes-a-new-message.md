@@ -1,6 +1,6 @@
 # A skip to a place from before a restore passes newer messages
 
-Status: open
+Status: partly fixed
 
 **Found by** the model that listed the promises, in the comment of `Inbox.Skip`.
 
@@ -8,10 +8,14 @@ Status: open
 
 **Cause.** A place is only a count, which goes back with the store. An `as_of` helps only if it was read before the restore.
 
-**Why it stays.** The store has the same bytes, and is shown the same number, as when a service has read the new message and skips past it on purpose. So the present call cannot tell the two apart.
-Places that follow the clock would [date each message](stored-times.md). A skip to a ref could be refused, but is a new call, and has not been tried.
+**Fix.** A store that is known to be restored goes on from the place 2^52 plus the time in microseconds, which no other copy has reached. `inbox restore` leaves a row that asks for this, and the first start reads the clock, since replicas must be restored to equal bytes.
+On PostgreSQL that row holds the ID of the transaction that loaded the table, so a dump that is loaded again differs from it. The other shards follow one that has leapt, or a skip to one of its places would pass all their later messages.
 
-**The argument, checked** by a model that did not write it. It holds after a restore by other tools. But `inbox restore` knows that it restores, and could have the places go on after a gap that grows with the clock.
-An old place would then lie before every new message, and only the restore would be dated. That is a fix left to try.
+**The same mistake elsewhere,** found by the tester of the clients' record, a model. A stream's `as_of` held the shard's last place, but only the stream's own mark. An idle stream keeps its mark across a restore, so its deletion took a newer tip. The `as_of` now holds the stream's own last place, which is right after any kind of restore.
 
-**Test.** `TestKnownBugSkipPassesANewMessage`.
+**Cost.** After a restore, places have 16 digits, and show when the inbox then started.
+
+**What stays.** Copied files, a snapshot, a store that begins anew and an earlier release's dump have the same bytes, and are shown the same number, as when a service skips past the new message on purpose. A model that did not write that argument has checked it.
+A leap at every start would cover them, but would [date messages](stored-times.md) in every inbox, and no promise may rest on a store's guess that it was restored. A second restore also reuses places if the clock is then behind the time of the first.
+
+**Tests.** `TestASkipToAPlaceFromBeforeARestorePassesNoLaterMessage`, `TestASkipToAPlaceFromBeforeADumpWasLoadedPassesNoLaterMessage`, `TestAllShardsFollowOneThatHasLeapt` and `TestAnIdleStreamsAsOfSparesWhatComesAfterARestore`. `TestKnownBugSkipPassesANewMessage` shows what stays.

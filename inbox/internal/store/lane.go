@@ -313,7 +313,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation, p *pipeli
 			if t.headerBefore.Version == 0 && l.ordinal.Count > 1 && !l.surveyed.Load() {
 				t.note(errUnsurveyed) // an empty database gets its ordinal for good, so the list is first checked against all the others
 			}
-			upgrading = l.run(t, now.replaces(before), rest)
+			upgrading = l.run(t, tx.Copy, now.replaces(before), rest)
 			var writes []kv.Pair
 			if len(read.missing) == 0 {
 				writes = t.finish()
@@ -383,7 +383,7 @@ func (l *lane) expectedBy(group []*operation) (expect []key) {
 }
 
 // run applies the group, or else a step of an upgrade.
-func (l *lane) run(t *txn, replaced bool, group []*operation) (upgrading bool) {
+func (l *lane) run(t *txn, copyName string, replaced bool, group []*operation) (upgrading bool) {
 	if t.err != nil {
 		return false
 	}
@@ -395,6 +395,7 @@ func (l *lane) run(t *txn, replaced bool, group []*operation) (upgrading bool) {
 	l.readClock(t)
 	if !l.unbroken || replaced || t.headerBefore.Version == 0 {
 		l.restart(t, replaced)
+		t.leapIfRestored(copyName)
 	}
 	t.apply(group)
 	return false

@@ -27,7 +27,7 @@ const (
 	tableHeader    = 'A' // → header
 	tableOldTerms  = 'B' // of earlier formats, which tidy deletes
 	tableOldCopy   = 'C' // likewise
-	tableAgeing    = 'D' // → ageing, and after 'e' and 'u' the other watches
+	tableAgeing    = 'D' // → ageing, after 'e' and 'u' the other watches, and see copyKey
 	tableUntidy    = 'E' // → the key from which tidy goes on, until it has ended
 	tableVerdict   = 'F' // kind, the last byte of its owners → verdict
 	tableArchive   = 'G' // alias, kind, path → archiveRecord, or a count

@@ -14,6 +14,8 @@ const All Place = math.MaxInt64
 // that is from a later copy of the store than this, and that must pass no new message.
 const beforeOldCursors, afterOldCursors Place = 1 << 40, 1 << 52
 
+func (p Place) isOldCursor() bool { return beforeOldCursors <= p && p < afterOldCursors }
+
 // errReconnected means that the database may have been replaced since what a call relies on was seen.
 var errReconnected = errors.New("the process has lost sight of the database")
 
@@ -26,8 +28,8 @@ func (t *txn) nextPlace() Place {
 	if t.wasUpgraded() {
 		least = max(least, afterOldCursors)
 	}
-	// A shard that has begun anew beside upgraded ones stays below the old cursors.
-	if newest := Place(t.elsewhere.Load()); t.ordinal.Count > 1 && (newest < beforeOldCursors || t.wasUpgraded()) {
+	// A shard that has begun anew beside upgraded ones keeps out of the old cursors.
+	if newest := Place(t.elsewhere.Load()); t.ordinal.Count > 1 && !newest.isOldCursor() {
 		least = max(least, newest+1)
 	}
 	t.Head = least + (own+step-least%step)%step

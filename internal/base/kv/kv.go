@@ -58,6 +58,9 @@ var ErrNoSoundReplica = errors.New("every replica is damaged, but perhaps in dif
 // ErrReadFailed comes with ErrDamaged if the disk has returned nothing, which unlike wrong bytes may pass.
 var ErrReadFailed = errors.New("another try may succeed")
 
+// ErrErasedAnyway comes with the ErrDamaged of a Reclaim that has left no deleted value.
+var ErrErasedAnyway = errors.New("what was deleted has been erased all the same")
+
 // DamageError is the ErrDamaged of a scan.
 type DamageError struct {
 	// Only is the key of the piece that stopped it, if no other row was passed over.
@@ -105,6 +108,8 @@ type Tx struct {
 	Interrupted bool
 	// Instance changes when the database is known to have been restarted or loaded anew.
 	Instance string
+	// Copy changes only when it has been loaded anew. It is empty if the database cannot tell.
+	Copy string
 }
 
 // Changes are what a transaction commits.

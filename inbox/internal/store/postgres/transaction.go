@@ -36,7 +36,7 @@ const (
 
 	// beginTurn returns a tableState. The row with the key 0 is never changed, so its xmin changes
 	// only when the table is loaded from a dump. That with the key 255 holds a keyID.
-	beginTurn = `select pg_postmaster_start_time() || ' ' || mark.xmin, pg_conf_load_time(), newest.value, clock_timestamp()
+	beginTurn = `select pg_postmaster_start_time() || ' ' || mark.xmin, mark.xmin::text, pg_conf_load_time(), newest.value, clock_timestamp()
 		from lanternpost_data mark, lanternpost_data newest where mark.key = '\x00' and newest.key = '\xff'`
 
 	writeRows = `with deleted as (delete from lanternpost_data where key = any($3))
@@ -75,6 +75,7 @@ var (
 // tableState is what a transaction finds as it begins.
 type tableState struct {
 	instance string    // the server's run, and its copy of the table
+	copy     string    // the latter alone
 	loaded   time.Time // when the session last read the server's settings
 	key      keyID     // under which rows are to be sealed
 	clock    time.Time // the server's
@@ -83,7 +84,7 @@ type tableState struct {
 
 func (s *tableState) scan(row pgx.Row) error {
 	var key []byte
-	err := row.Scan(&s.instance, &s.loaded, &key, &s.clock)
+	err := row.Scan(&s.instance, &s.copy, &s.loaded, &key, &s.clock)
 	s.seen = time.Now()
 	if s.key = idAt(key, 0); errors.Is(err, pgx.ErrNoRows) {
 		return errUnmarked
@@ -227,7 +228,7 @@ func (w *writer) tryTurn(ctx context.Context, turn kv.Turn, expect [][]byte) (_ 
 		w.lastBegun.Store(new(table))
 		err = from.open(ctx, pairs)
 	}
-	return kv.Tx{Reader: from, Expected: valuesOf(expect, pairs), Interrupted: !w.proven, Instance: table.instance}, table, err
+	return kv.Tx{Reader: from, Expected: valuesOf(expect, pairs), Interrupted: !w.proven, Instance: table.instance, Copy: table.copy}, table, err
 }
 
 // commit returns nil only if the changes, and all before them, are on every disk that counts.
