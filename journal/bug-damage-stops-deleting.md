@@ -21,7 +21,13 @@ Each reclaiming adds a table to the pile, so from 64 on it runs only once an hou
 Now the ends of a damaged table are fences, which no new table crosses. An older one that does is made to merge, by a deletion of a key that cannot exist, and that splits it. A small store also gets a level above its last, in which newer rows meet their deletions.
 This only changes where Pebble cuts its files, and drops nothing. `TestADamagedTableStopsNoErasingAroundIt` tries a wrong bit and a bad sector. The cost is a second reclaiming when a process first meets the damage.
 
-**What stays.** Pebble cannot rewrite a table that it cannot read. So the deleted rows of that table, which holds up to about 8 MB, stay in the files, with older rows in its range. If it is in level 0, so may newer ones. `TestKnownBugDamageStopsDeleting` shows it.
+**The damaged table itself.** Pebble cannot rewrite a table that it cannot read, so its deleted rows stayed, and every stop failed. Reclaiming now replaces it, and each table that overlaps it, by a copy in which the values that a newer row hides are zeros.
+Every block keeps its place and length, and the damaged one its bytes. So no read changes, no record of the gap is needed, and earlier releases open the files. A stop succeeds unless a deleted row may lie in what cannot be read.
+In 3 of 60 random cases, zeros did not compress into the block's length, so a live value of the block is then repeated in their place. The tests are `TestADeletedRowLeavesADamagedTable`, `TestBlankingErasesWhatIsDeletedAndChangesNoRead` and `TestAStopErasesTextsFromADamagedTableAndSucceeds`.
+With damage, each reclaiming reads those tables twice, and may open the store once more.
+
+**What stays.** Deleted rows keep their keys and sizes. A table whose index is damaged keeps its texts too, and so does one that the disk refuses to read (`TestKnownBugDamageStopsDeleting`). A copy would make a passing refusal a loss, and a power cut could tear a write in place.
+A backup still fails. Without the unread rows it would restore to a store that looks whole: a stream's marks would vouch for messages that are gone, so their sources would never be told. The streams' index does not have a message's number, by which they could be.
 Most bytes of files are now [outside the tables](bodies.md), where damage stops no erasing. But a piece stays if the row that says where it is cannot be read.
 
 **What failed.** The next step was to split the table itself around the bad block, with Pebble's `Excise` of a span that holds no key, and then to blank the rest of its file.

@@ -359,7 +359,7 @@ func (s *shard) reclaim(ctx context.Context) error {
 	began := time.Now()
 	err := s.db.Reclaim(ctx)
 	s.sweeper.nextReclaim = start + reclaimRest*s.workIn(time.Since(began))
-	if err != nil && deleted {
+	if isUnerased(err) && deleted {
 		s.deleted.Store(true)
 	}
 	if errors.Is(err, kv.ErrNotNow) {
@@ -367,6 +367,8 @@ func (s *shard) reclaim(ctx context.Context) error {
 	}
 	return err
 }
+
+func isUnerased(err error) bool { return err != nil && !errors.Is(err, kv.ErrErasedAnyway) }
 
 // workIn returns how much of a reclaiming's time can have been work. In a small store it is spent waiting for syncs and for peers.
 func (s *shard) workIn(took time.Duration) time.Duration {
@@ -383,7 +385,7 @@ func (s *shard) reclaimLast() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lastReclaim)
 	defer cancel()
-	if err := s.db.Reclaim(ctx); err != nil {
+	if err := s.db.Reclaim(ctx); isUnerased(err) {
 		return fmt.Errorf("what was deleted may stay in the store's files until the inbox runs again: %w", err)
 	}
 	return nil

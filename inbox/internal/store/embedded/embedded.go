@@ -186,7 +186,10 @@ func (d *database) use(work func(*pebble.DB) error) error {
 }
 
 // reopen closes the database, if it is open, and opens it.
-func (d *database) reopen() (err error) {
+func (d *database) reopen() error { return d.reopenAfter(func() error { return nil }) }
+
+// reopenAfter makes a change to the files in between.
+func (d *database) reopenAfter(change func() error) (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closed {
@@ -199,8 +202,9 @@ func (d *database) reopen() (err error) {
 		return err
 	}
 	d.makeLevelAboveDamage()
+	var unchanged error
 	if err = d.closePebble(); err == nil {
-		d.rewrites = newRewrites()
+		unchanged, d.rewrites = change(), newRewrites()
 		d.disk.opening.Store(true)
 		d.db, err = d.openPebble()
 		d.disk.opening.Store(false)
@@ -208,7 +212,7 @@ func (d *database) reopen() (err error) {
 	if err != nil {
 		return err
 	}
-	return d.removeOldManifests()
+	return errors.Join(unchanged, d.removeOldManifests())
 }
 
 func (d *database) closePebble() error {

@@ -18,6 +18,11 @@ import (
 // compaction's input only at its end, so one over all keys would need the disk half empty.
 const reclaimStep = 32 << 20
 
+// stuckError is the kv.ErrDamaged of a rewriting that nothing else has hindered.
+type stuckError struct{ error }
+
+func (e stuckError) Unwrap() error { return e.error }
+
 // Reclaim begins with the pieces, since moving them leaves old rows.
 func (d *database) Reclaim(ctx context.Context) error {
 	if d.disk.stalls.now() {
@@ -26,7 +31,13 @@ func (d *database) Reclaim(ctx context.Context) error {
 	return d.unlessStalled(func() error {
 		d.reclaiming.Lock()
 		defer d.reclaiming.Unlock()
-		return errors.Join(d.erasePieces(ctx), d.eraseRows(ctx))
+		pieces, rows := d.erasePieces(ctx), d.eraseRows(ctx)
+		if stuck, only := rows.(stuckError); only { //nolint:errorlint // one that is joined to another is not the only failure
+			if pieces = errors.Join(pieces, d.blankStuckTables(ctx)); pieces == nil {
+				return fmt.Errorf("%w; %w", stuck, kv.ErrErasedAnyway)
+			}
+		}
+		return errors.Join(pieces, rows)
 	})
 }
 
@@ -60,9 +71,11 @@ func (d *database) reclaim(ctx context.Context) error {
 	}
 	// Commits wait while it is closed, so little should be left to recover from the log.
 	if err := d.use(func(db *pebble.DB) error { return d.flush(ctx, db) }); err != nil || ctx.Err() != nil {
-		return cmp.Or(failure, err, ctx.Err())
+		return errors.Join(failure, cmp.Or(err, ctx.Err()))
+	} else if err := d.reopen(); err != nil {
+		return errors.Join(failure, err)
 	}
-	return errors.Join(failure, d.reopen())
+	return failure
 }
 
 // removeOldManifests deletes the manifests before the newest, of which Pebble would keep one.
@@ -91,7 +104,7 @@ func (d *database) compact(ctx context.Context, db *pebble.DB) error {
 	if err := d.flush(ctx, db); err != nil {
 		return err
 	}
-	var failure error
+	var failure, damage error
 	for from, damagedTo := []byte{0}, []byte(nil); ctx.Err() == nil; {
 		levels, err := db.SSTables()
 		step := uint64(reclaimStep)
@@ -99,15 +112,17 @@ func (d *database) compact(ctx context.Context, db *pebble.DB) error {
 			step = 1
 		}
 		first, last := nextStep(levels, from, step)
-		if first == nil {
-			return cmp.Or(failure, err)
+		if failure = cmp.Or(failure, err); first == nil && failure == nil && damage != nil {
+			return stuckError{damage}
+		} else if first == nil {
+			return errors.Join(damage, failure)
 		}
 		end := append(bytes.Clone(last), 0)
 		if err := d.rewrites.run(ctx, db, first, end); isDamage(err) && step > 1 {
 			damagedTo = end
 			continue
 		} else if isDamage(err) {
-			failure = fmt.Errorf("%w: %w", kv.ErrDamaged, firstLine(err))
+			damage = fmt.Errorf("%w: %w", kv.ErrDamaged, firstLine(err))
 		} else if err != nil {
 			failure = fmt.Errorf("rewriting the store's files: %w", err)
 		}
