@@ -288,7 +288,7 @@ func (in *Inbox) serveReplyAll(r *request) (any, error) {
 
 func (r *request) respond(result any, err error) {
 	w, status := r.answer, http.StatusOK
-	if err != nil {
+	if r.giveHorizon(); err != nil {
 		status, result = describe(err)
 	}
 	switch result := result.(type) {

@@ -50,16 +50,22 @@ func tokenAsOf(token Token) store.AsOf { return store.AsOf(fmt.Sprintf("%x", tok
 
 // changeAsOfNow makes a call on what the path subject names, such that it touches nothing later if it arrives late.
 func (r *Remote) changeAsOfNow(ctx context.Context, method, subject, part string, query url.Values) error {
-	for tries := 1; ; tries++ {
-		now, err := get[asOfBody](ctx, r, "%s/now", subject)
-		if err == nil {
-			query.Set("as_of", string(now.AsOf))
-		} else if !errors.Is(err, errBadRequest) && !errors.Is(err, ErrForbidden) { // which an earlier release answers
-			return err
+	_, err := whileOutdated(func() (any, error) {
+		if asOf, err := r.now(ctx, subject); err != nil {
+			return nil, err
+		} else if asOf != "" {
+			query.Set("as_of", string(asOf))
 		}
-		_, err = fetch[any](ctx, r, method, subject+part+"?"+query.Encode(), nil)
-		if !errors.Is(err, store.ErrOutdated) || tries == asOfTries {
-			return err
-		}
+		return fetch[any](ctx, r, method, subject+part+"?"+query.Encode(), nil)
+	})
+	return err
+}
+
+// now returns nothing if the inbox runs an earlier release, or the token may not ask.
+func (r *Remote) now(ctx context.Context, subject string) (store.AsOf, error) {
+	now, err := get[asOfBody](ctx, r, "%s/now", subject)
+	if errors.Is(err, errBadRequest) || errors.Is(err, ErrForbidden) {
+		return "", nil
 	}
+	return now.AsOf, err
 }

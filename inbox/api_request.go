@@ -12,17 +12,19 @@ import (
 	"strconv"
 	"time"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
 )
 
 // request reads parameters from the path or the query, and remembers a bad one.
 type request struct {
 	*http.Request
-	control *http.ResponseController
-	unread  url.Values
-	bad     error
-	answer  http.ResponseWriter
-	pages   *pageLoan
+	control  *http.ResponseController
+	unread   url.Values
+	bad      error
+	answer   http.ResponseWriter
+	pages    *pageLoan
+	horizons *store.Horizons
 }
 
 func newRequest(w http.ResponseWriter, r *http.Request) *request {
@@ -32,7 +34,9 @@ func newRequest(w http.ResponseWriter, r *http.Request) *request {
 	} else if r.Method == http.MethodDelete && r.ContentLength != 0 {
 		err = fmt.Errorf("%w: DELETE takes no body; put its parameters in the query", errBadRequest)
 	}
-	return &request{r, http.NewResponseController(w), query, err, w, new(pageLoan)}
+	call := &request{r, http.NewResponseController(w), query, err, w, new(pageLoan), new(store.Horizons)}
+	call.takeHorizon()
+	return call
 }
 
 // value returns a parameter, which can be read once.

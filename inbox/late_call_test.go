@@ -1,7 +1,9 @@
 package inbox
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -20,7 +22,9 @@ func (r *rig) giveUp(call func(context.Context, *Remote) error) (deliver func())
 			onward.ServeHTTP(w, request)
 			return
 		}
-		held <- request.Clone(r.ctx)
+		kept := request.Clone(r.ctx)
+		kept.Body = io.NopCloser(bytes.NewReader(must(io.ReadAll(request.Body))))
+		held <- kept
 		cancel()
 		<-request.Context().Done()
 	}))

@@ -18,6 +18,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
 )
 
@@ -27,6 +28,7 @@ type Remote struct {
 	transport   *http.Transport
 	pin         *pin // or nil
 	proofs      string
+	horizon     *store.Horizon
 }
 
 // Connect returns a Remote for the inbox that Run serves with c. It sends nothing yet.
@@ -41,7 +43,7 @@ func Connect(c Config) (*Remote, error) {
 // NewRemote returns a Remote for the API at a base URL.
 func NewRemote(base, token string) *Remote {
 	// No proxy setting or redirect can carry the token elsewhere, or turn a DELETE into a GET.
-	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{DialContext: dialAPI, MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil, ""}
+	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{DialContext: dialAPI, MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil, "", new(store.Horizon)}
 }
 
 // dialAPI makes a connection that sends nothing more once it is closed. The system would
@@ -102,12 +104,13 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 		return nil, err
 	}
 	transport := r.transport
-	if file, ok := body.(*sizedBody); ok {
+	if file, ok := body.(*lentBody); ok {
 		transport = r.transportFor(file.size)
 		request.ContentLength = file.size
 		request.Header.Set("Expect", "100-continue") // so that a refusal comes before the content goes
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
+	request.Header.Set(horizonHeader, cmp.Or(r.horizon.String(), firstHorizon))
 	if r.proofs != "" {
 		request.Header.Set(proofHeader, r.proofs)
 	}
@@ -119,7 +122,7 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	} else if err != nil {
 		return nil, fmt.Errorf("no answer from the inbox at %s (is it running?): %w", r.base, err)
 	}
-	if response.StatusCode < http.StatusMultipleChoices {
+	if r.learnHorizon(response); response.StatusCode < http.StatusMultipleChoices {
 		return response, nil
 	}
 	defer response.Body.Close()
@@ -181,7 +184,9 @@ func (r *Remote) Next(ctx context.Context, name string, step Step) ([]Message, e
 	body := stepBody{Ack: step.Ack, Delete: step.Delete, Shard: step.Shard, Limit: page(step.Limit)}
 	for left := max(step.Wait, 0); ; left, body.Ack, body.Delete = left-longestCall, nil, false {
 		body.Wait = min(left, longestCall).Seconds()
-		messages, err := postJSON[[]Message](ctx, r, "consumers/"+url.PathEscape(name)+"/next", body)
+		messages, err := whileOutdated(func() ([]Message, error) {
+			return postJSON[[]Message](ctx, r, "consumers/"+url.PathEscape(name)+"/next", body)
+		})
 		if len(messages) > 0 || err != nil || left <= longestCall {
 			return messages, err
 		}
@@ -239,12 +244,12 @@ func (r *Remote) Post(ctx context.Context, reply Outgoing) (Ref, error) {
 	} else if len(reply.Body) > MaxMessageSize {
 		return Ref{}, ErrTooLarge
 	}
-	return r.post(ctx, reply, "replies", url.Values{}, bytes.NewReader(reply.Body))
+	return whileOutdated(func() (Ref, error) { return r.post(ctx, reply, "replies", url.Values{}, bytes.NewReader(reply.Body)) })
 }
 
 // PostFile is [Inbox.PostFile].
 func (r *Remote) PostFile(ctx context.Context, reply Outgoing, file Attachment, content io.Reader) (Ref, error) {
-	var body io.Reader = &sizedBody{content: content, size: file.Size}
+	body, query := &sizedBody{content: content, size: file.Size}, url.Values{"name": {file.Name}}
 	switch {
 	case len(reply.Body) > 0 || reply.File != nil:
 		return Ref{}, errTwoContents
@@ -254,9 +259,21 @@ func (r *Remote) PostFile(ctx context.Context, reply Outgoing, file Attachment, 
 		if _, err := io.Copy(io.Discard, body); err != nil {
 			return Ref{}, err
 		}
-		body = nil
+		return whileOutdated(func() (Ref, error) { return r.post(ctx, reply, "files", query, nil) })
 	}
-	return r.post(ctx, reply, "files", url.Values{"name": {file.Name}}, body)
+	if r.pin == nil { // a refusal would bring the horizon too, but without TLS a proxy may have taken the content by then
+		if _, err := r.now(ctx, "streams/"+reply.Stream.String()); err != nil {
+			return Ref{}, err
+		}
+	}
+	return whileOutdated(func() (Ref, error) {
+		lent := &lentBody{sizedBody: body}
+		ref, err := r.post(ctx, reply, "files", query, lent)
+		if errors.Is(err, store.ErrOutdated) && !lent.claim(heldByCaller) {
+			err = errors.New("a stream was deleted just as the file set out, so it was not saved: post it again")
+		}
+		return ref, err
+	})
 }
 
 func (r *Remote) post(ctx context.Context, reply Outgoing, kind string, query url.Values, body io.Reader) (Ref, error) {
@@ -287,6 +304,29 @@ func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 	}) {
 		return nil, errNotUTF8
 	}
+	results, err := r.postBatch(ctx, replies)
+	for range asOfTries {
+		var outdated []*Sent
+		var again []Outgoing
+		for i := range results {
+			if errors.Is(results[i].Err, store.ErrOutdated) {
+				outdated, again = append(outdated, &results[i]), append(again, replies[i])
+			}
+		}
+		if again == nil {
+			break
+		}
+		repeated, failure := r.postBatch(ctx, again)
+		for i, result := range outdated {
+			if *result = (Sent{Err: failure}); failure == nil {
+				*result = repeated[i]
+			}
+		}
+	}
+	return results, err
+}
+
+func (r *Remote) postBatch(ctx context.Context, replies []Outgoing) ([]Sent, error) {
 	answers, err := postJSON[[]sentBody](ctx, r, "replies", replies)
 	if err != nil {
 		return nil, err

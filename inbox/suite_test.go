@@ -53,6 +53,8 @@ var suite = []struct {
 	{"Tokens", Config{}, testTokens},
 	{"LateDeletion", Config{}, testLateDeletion},
 	{"LateSkip", Config{}, testLateSkip},
+	{"LateAcknowledgement", Config{}, testLateAcknowledgement},
+	{"LateReply", Config{}, testLateReply},
 	{"LateRevocation", Config{}, testLateRevocation},
 	{"Consumers", Config{}, testConsumers},
 	{"SerialsAndErasing", Config{}, testSerialsAndErasing},

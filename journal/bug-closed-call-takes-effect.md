@@ -24,10 +24,15 @@ The tester of that, a model, found that a skip's `as_of` outlasted a restore, an
 
 **What stays.** A request without `as_of` has the same bytes whether it is late or not (`TestKnownBugClosedCallTakesEffect`). The inbox could only refuse all such requests, which would break every service that follows the earlier manual.
 A late call also still does what it names: a reply leaves, or an acknowledgement counts. No exchange can prevent that, since the caller may give up just after its last word.
-A late acknowledgement also counts for a consumer that was dropped meanwhile. That could be mended if it carried the drop's value, as a skip does, which has not been tried. By reading, the counts in `GET streams` on PostgreSQL can also pass a commit that is under way.
+By reading, the counts in `GET streams` on PostgreSQL can also pass a commit that is under way.
 
 **The argument, checked** by a model that did not write it. It holds for a request without `as_of`, and for a late call that nothing has followed. It does not hold for one that a later call has overtaken.
-An acknowledgement could carry the value that a drop renews, as a skip does, and a reply could carry one that deleting its stream renews. Neither has been tried.
+
+**Overtaken calls.** A late acknowledgement counted for a consumer that had been dropped, and a late reply followed its stream's deletion. To read an `as_of` first would double the round trips of the busiest calls, need every shard for an acknowledgement, and take one reading for each stream of a batch.
+So each drop and deletion now takes a place, which its row of the 256 keeps. A request says how far its caller knew each shard to have come, and is refused if the row is further. The refusal tells more, and only a caller that still waits repeats it.
+It is a header, so an earlier release ignores it. `suite/LateAcknowledgement`, `suite/LateReply` and `TestAReportersFileFollowsADeletion` test it.
+It costs one more round trip after a drop or deletion in the same row, and one for each file outside TLS. The rows show between which messages the last 256 or fewer deletions fell.
+A file whose start came in time, and whose end is late, still arrives: by then it cannot be told from one whose caller waits, and whose content cannot be sent again.
 
 **Not taken.** A deadline in the call only shortens the time in which it can come late. To ask outside the turn lets a read overtake the answer. To refuse a call if anything has touched its stream since it set out would starve a busy stream.
 

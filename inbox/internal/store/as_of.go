@@ -55,11 +55,11 @@ func partsOf[Part any, P recordOf[Part]](asOf AsOf, owner [16]byte, count int) (
 	return record.parts, nil
 }
 
-// verdict stands for the last of the calls that can undo each other: bans and their lifting, or the drops of consumers.
+// verdict stands for the last of the calls that can undo each other: bans and their lifting, drops of consumers, or deletions of streams.
 // Owners whose last bytes agree share one, as they do a lane. So the rows are few, and outlast their owners.
 type verdict [8]byte
 
-const banVerdicts, dropVerdicts = 'b', 'd'
+const banVerdicts, dropVerdicts, deletionVerdicts = 'b', 'd', 'e'
 
 func (v *verdict) fields(c *codec) { c.array(v[:]) }
 
@@ -75,7 +75,7 @@ func (t *txn) renewVerdict(kind byte, owner [16]byte) {
 	t.save(verdictKey(kind, owner), (*verdict)(random[:]))
 }
 
-// streamPast is how a stream stood.
+// streamPast is how a stream stood. It has only the stream's own places, since its mark vouches for no others.
 type streamPast struct {
 	extent
 	mark       message.Mark
@@ -110,7 +110,7 @@ func (t *txn) descendsFrom(s *stream, p *streamPast) bool {
 func (t *txn) pastOf(s *stream) *streamPast {
 	spools, allSpools := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
 	uploads, allUploads := rowsOf[uploadRecord](t, in(tableUpload).id(s.alias))
-	past := streamPast{extent{t.Head, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allSpools || !allUploads}
+	past := streamPast{extent{s.newestEntry().Place, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allSpools || !allUploads}
 	for body := range spools {
 		past.unfinished = append(past.unfinished, endOf(body))
 	}
@@ -123,22 +123,33 @@ func (t *txn) pastOf(s *stream) *streamPast {
 // StreamNow returns the AsOf for deleting or banning a stream, which need not exist.
 func (store *Store) StreamNow(ctx context.Context, id message.StreamID) (AsOf, error) {
 	call := streamNowCall{stream: id}
-	err := store.do(ctx, store.of(id), &call)
+	err := store.readPast(ctx, store.of(id), &call)
 	return asOfFrom(id, call.past), unlessUnknownCall(err)
+}
+
+type streamNow struct {
+	past *streamPast
+	head *knownPlace
 }
 
 type streamNowCall struct {
 	smallCall
 	stream message.StreamID
-	past   *streamPast
+	streamNow
 }
 
 func (n *streamNowCall) request(c *codec) { c.array(n.stream[:]) }
-func (n *streamNowCall) answer(c *codec)  { optional(c, &n.past, (*streamPast).fields) }
+
+func (n *streamNowCall) answer(c *codec) {
+	optional(c, &n.past, (*streamPast).fields)
+	addedPart(&n.head, c)
+}
 
 func (n *streamNowCall) on(ctx context.Context, s *shard) (err error) {
 	id := n.stream
-	n.past, err = transact(ctx, s.laneOf(id), operation{looks: true}, func(t *txn) (*streamPast, error) { return t.pastOf(t.stream(id)), nil })
+	n.streamNow, err = transact(ctx, s.laneOf(id), operation{looks: true}, func(t *txn) (streamNow, error) {
+		return streamNow{t.pastOf(t.stream(id)), &knownPlace{t.Head}}, nil
+	})
 	return err
 }
 

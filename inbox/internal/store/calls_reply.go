@@ -81,11 +81,12 @@ func (f *storedFile) fields(c *codec) {
 type draftsCall struct {
 	ticket
 	drafts  []Draft
+	known   *knownPlace
 	results []Result
 }
 
 func (d *draftsCall) on(ctx context.Context, s *shard) (err error) {
-	d.results, err = s.addDrafts(ctx, d.ticket, d.drafts)
+	d.results, err = s.addDrafts(ctx, d.ticket, d.drafts, d.known)
 	return err
 }
 
@@ -100,6 +101,7 @@ func (d *draftsCall) request(c *codec) {
 	d.ticketFields(c)
 	many(c, &d.drafts, (*Draft).fields)
 	c.damaged = c.damaged || len(d.drafts) == 0
+	addedPart(&d.known, c)
 }
 
 func (d *draftsCall) answer(c *codec) {
@@ -145,17 +147,22 @@ func (r *keyRecord) wholeFields(c *codec) {
 
 type beginFileCall struct {
 	smallCall
-	file postedFile
-	used keyRecord
+	file  postedFile
+	known *knownPlace
+	used  keyRecord
 }
 
 func (b *beginFileCall) on(ctx context.Context, s *shard) (err error) {
-	b.used, err = s.beginFile(ctx, b.file)
+	b.used, err = s.beginFile(ctx, b.file, b.known)
 	return err
 }
 
-func (b *beginFileCall) request(c *codec) { b.file.fields(c) }
-func (b *beginFileCall) answer(c *codec)  { b.used.wholeFields(c) }
+func (b *beginFileCall) request(c *codec) {
+	b.file.fields(c)
+	addedPart(&b.known, c)
+}
+
+func (b *beginFileCall) answer(c *codec) { b.used.wholeFields(c) }
 
 type partCall struct {
 	plainCall

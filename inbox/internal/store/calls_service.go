@@ -76,6 +76,7 @@ func (n *nextCall) request(c *codec) {
 	c.flags(&n.step.Delete, &n.step.Small)
 	numbers(c, &n.step.Shard, &n.step.Limit)
 	n.addedTicket(c)
+	addedPart(&n.step.known, c)
 }
 
 type skipCall struct {

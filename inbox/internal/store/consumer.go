@@ -156,7 +156,7 @@ func (s *shard) skip(ctx context.Context, k ticket, c consumer, through Place, p
 				return nil, errReconnected
 			}
 			acked := t.acked(c)
-			foreign := settled.through < beforeOldCursors && beforeOldCursors <= through && through < afterOldCursors && !t.wasUpgraded()
+			foreign := through.isOldCursor() && !settled.through.isOldCursor() && !t.wasUpgraded()
 			if bound > 0 && !foreign {
 				acked.add(1, bound)
 			}
@@ -198,7 +198,7 @@ func (s *shard) dropConsumer(ctx context.Context, k ticket, c consumer, past *co
 			} else {
 				t.delete(c.key(t.names))
 			}
-			t.renewVerdict(dropVerdicts, c.hash())
+			t.overtake(dropVerdicts, c.hash())
 			t.notices = append(t.notices, notice{kind: noticeLog}) // a call that waits under this name has more to give
 			return nil
 		})

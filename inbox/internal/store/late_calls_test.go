@@ -106,7 +106,8 @@ func TestCallsFromBeforeTheyHadTicketsAreUnderstood(t *testing.T) {
 	var added, request codec
 	new(ticket).ticketFields(&added)
 	for _, c := range []call{&nextCall{consumer: "a"}, &skipCall{consumer: "a"}, &dropConsumerCall{consumer: "a"}, &emptyStreamCall{keepMessages: true}, &tokensCall{add: alice}} {
-		if writeRequest(&request, c); reflect.ValueOf(c).Elem().FieldByName("past").IsValid() {
+		_, hasHorizon := c.(*nextCall)
+		if writeRequest(&request, c); hasHorizon || reflect.ValueOf(c).Elem().FieldByName("past").IsValid() {
 			request.data = request.data[:len(request.data)-1] // which came later still
 		}
 		if !reflect.DeepEqual(readRequest(request.data), c) || !reflect.DeepEqual(readRequest(request.data[:len(request.data)-len(added.data)]), c) {

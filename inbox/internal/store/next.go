@@ -33,6 +33,8 @@ type Step struct {
 	Limit int
 	// Small says that the caller has room for only SmallPage bytes.
 	Small bool
+
+	known *knownPlace
 }
 
 // Next stores a consumer's acknowledgements, and returns the oldest messages of one shard that it has not
@@ -71,7 +73,9 @@ func (store *Store) Next(ctx context.Context, name string, step Step) ([]Entry, 
 
 func (store *Store) nextIn(ctx context.Context, shard int, c consumer, step Step) ([]Entry, error) {
 	call := nextCall{consumer: c, step: step}
+	call.step.known = knownOf(ctx, shard)
 	err := store.do(ctx, shard, &call)
+	store.findHorizonAfter(ctx, shard, err)
 	return call.page, err
 }
 
@@ -141,6 +145,8 @@ func (s *shard) review(ctx context.Context, k ticket, c consumer, refs sortedRef
 	l, op := c.lane(s), operation{expect: []key{c.key(s.names.Load())}, bytes: bulkSize, looks: len(refs) == 0}
 	if op.looks {
 		l = s.onlooker
+	} else if step.known != nil {
+		op.expect = append(op.expect, verdictKey(dropVerdicts, c.hash()))
 	}
 	var r *review
 	var walked *snapshot // the rest of a group may have this run again, and one walk is enough
@@ -159,6 +165,11 @@ func (s *shard) review(ctx context.Context, k ticket, c consumer, refs sortedRef
 		if t.note(r.err); op.looks {
 			return r, nil
 		}
-		return r, t.onceOnly(k, func() error { return t.setAcked(c, r.acked) })
+		return r, t.onceOnly(k, func() error {
+			if err := t.checkNotOvertaken(dropVerdicts, c.hash(), step.known); err != nil {
+				return err
+			}
+			return t.setAcked(c, r.acked)
+		})
 	})
 }

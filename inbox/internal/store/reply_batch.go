@@ -83,15 +83,17 @@ func (b replyBatch) add(ctx context.Context, shard int, indexes []int) {
 
 // addStep adds the drafts at some indexes in one commit, and sets their results if that succeeds.
 func (b replyBatch) addStep(ctx context.Context, shard int, indexes []int) error {
-	call := draftsCall{drafts: make([]Draft, len(indexes))}
+	call := draftsCall{drafts: make([]Draft, len(indexes)), known: knownOf(ctx, shard)}
 	for n, i := range indexes {
 		call.drafts[n] = b.drafts[i]
 		call.drafts[n].stalled = *b.stalled[b.drafts[i].Stream]
 	}
 	err := b.store.do(ctx, shard, &call)
+	refusals := make([]error, len(call.results))
 	for n, result := range call.results {
-		b.results[indexes[n]] = result
+		b.results[indexes[n]], refusals[n] = result, result.Err
 	}
+	b.store.findHorizonAfter(ctx, shard, errors.Join(refusals...))
 	return err
 }
 
@@ -106,7 +108,7 @@ func stallAfter(err error) error {
 }
 
 // addDrafts adds one lane's replies in one commit.
-func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft) ([]Result, error) {
+func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft, known *knownPlace) ([]Result, error) {
 	var op operation
 	drafts, named := slices.Clone(drafts), s.names.Load()
 	for i := range drafts {
@@ -121,7 +123,7 @@ func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft) ([]Resu
 		d.digest, d.request = named.idempotency(d.Stream, d.Key), textRequest(d.Key, d.Body)
 		if op.bytes += len(d.Body); s.db.Shared() {
 			a := named.alias(d.Stream)
-			op.expect = append(op.expect, streamKey(a), savesKey(a), idempotencyKey(d.digest))
+			op.expect = append(op.expect, streamKey(a), savesKey(a), idempotencyKey(d.digest), verdictKey(deletionVerdicts, d.Stream))
 		}
 	}
 	if err := s.checkForwards(ctx, drafts); err != nil {
@@ -136,7 +138,7 @@ func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft) ([]Resu
 				d = t.withDigest(d)
 			}
 			ahead := cmp.Or(d.stalled, stalled[d.Stream])
-			ref, err := t.addDraft(t.stream(d.Stream), d, ahead)
+			ref, err := t.addDraft(t.stream(d.Stream), d, cmp.Or(ahead, t.checkNotOvertaken(deletionVerdicts, d.Stream, known)))
 			if err != nil {
 				stalled[d.Stream] = cmp.Or(ahead, stallAfter(err))
 			}

@@ -18,9 +18,9 @@ func (store *Store) ReplyFile(ctx context.Context, d Draft, name string, size in
 	}
 	shard, file := store.of(d.Stream), postedFile{draft: d, name: name, content: content{Body: NewBodyID(), Size: size}}
 	defer store.Discard(context.WithoutCancel(ctx), d.Stream, file.Body) //nolint:errcheck // else a sweep does
-	begin := beginFileCall{file: file}
+	begin := beginFileCall{file: file, known: knownOf(ctx, shard)}
 	err := store.do(ctx, shard, &begin)
-	if err != nil {
+	if store.findHorizonAfter(ctx, shard, err); err != nil {
 		return Ref{}, err
 	}
 	defer store.keepSpool(d.Stream, file.Body)()
@@ -50,21 +50,23 @@ type postedFile struct {
 }
 
 // beginFile opens a spool for a file, unless its key has been used for one that is sound or deleted.
-func (s *shard) beginFile(ctx context.Context, file postedFile) (keyRecord, error) {
-	used, err := s.beginSpool(ctx, file, false)
+func (s *shard) beginFile(ctx context.Context, file postedFile, known *knownPlace) (keyRecord, error) {
+	used, err := s.beginSpool(ctx, file, known, false)
 	if err != nil || used.Number == 0 || used.isBare() { // bodyIfAlike reads the last kind
 		return used, err
 	} else if damaged, err := s.holdsDamagedFile(ctx, file.draft.Stream, used.Number); !damaged {
 		return used, err
 	}
-	return s.beginSpool(ctx, file, true)
+	return s.beginSpool(ctx, file, known, true)
 }
 
-func (s *shard) beginSpool(ctx context.Context, file postedFile, mends bool) (keyRecord, error) {
+func (s *shard) beginSpool(ctx context.Context, file postedFile, known *knownPlace, mends bool) (keyRecord, error) {
 	return onStream(ctx, s, file.draft.Stream, operation{}, func(t *txn, stream *stream) (keyRecord, error) {
 		d := t.withDigest(file.draft)
 		if used, err := t.usedKey(stream, d); used.Number != 0 && !mends || err != nil {
 			return used, err
+		} else if err := t.checkNotOvertaken(deletionVerdicts, stream.id, known); err != nil {
+			return keyRecord{}, err
 		}
 		return keyRecord{}, t.openReplySpool(stream, file.content, spoolRecord{Key: d.digest, Mends: mends, Renewed: t.leaseStart()}, need{
 			size:     min(file.Size, math.MaxInt64/2) + int64(len(file.name)) + entryCost,

@@ -19,7 +19,7 @@ func TestAnAttemptOfADeadProcessDoesNotOutlastItsRetry(t *testing.T) {
 		"a file reply": func(p process, s *source) {
 			part := first()
 			file := postedFile{draft: Draft{Stream: s.id, Key: "plan"}, content: content{Body: part.Of, Size: part.Size}}
-			testkit.Must(p.shardOf(s.id).beginFile(t.Context(), file))
+			testkit.Must(p.shardOf(s.id).beginFile(t.Context(), file, nil))
 			testkit.Must(0, p.shardOf(s.id).spoolPart(t.Context(), s.id, part))
 			testkit.Must(0, p.withdraw(s, testkit.Must(p.replyFile(s, string(piece)+string(piece), "plan"))))
 		},
@@ -50,7 +50,7 @@ func TestAFileReplysSpoolLastsOnlyAsLongAsItsProcess(t *testing.T) {
 		p, s := start(t, db, roomy), newSource(1)
 		p.send(s)
 		orphan := Incoming{Body: make([]byte, message.ChunkSize), Of: NewBodyID(), Size: 2 * message.ChunkSize}
-		testkit.Must(p.shardOf(s.id).beginFile(t.Context(), postedFile{draft: Draft{Stream: s.id}, content: content{Body: orphan.Of, Size: orphan.Size}}))
+		testkit.Must(p.shardOf(s.id).beginFile(t.Context(), postedFile{draft: Draft{Stream: s.id}, content: content{Body: orphan.Of, Size: orphan.Size}}, nil))
 		testkit.Must(0, p.shardOf(s.id).spoolPart(t.Context(), s.id, orphan))
 		slow, service := io.Pipe()
 		go func() {

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// An acknowledgement or a reply that arrives late must not undo a later drop of its consumer, or deletion of its stream.
+// They are too frequent to read an AsOf first. So each drop and deletion takes a place, and such a call says how far its
+// caller knew the shard to have come. If that is not as far, it is refused and told more, and a caller that still waits repeats it.
+
+// Horizon says how far some shards are known to have come. Its text is a list of SHARD:PLACE, with commas.
+type Horizon struct {
+	mu     sync.Mutex
+	places [MaxShards]Place
+	named  [MaxShards]bool
+}
+
+func (h *Horizon) set(shard int, place Place) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.places[shard], h.named[shard] = place, true
+}
+
+// Take replaces what is known of the shards that a text names.
+func (h *Horizon) Take(text string) error {
+	for item := range strings.SplitSeq(text, ",") {
+		first, second, _ := strings.Cut(strings.TrimSpace(item), ":")
+		shard, shardErr := strconv.Atoi(first)
+		place, placeErr := strconv.ParseUint(second, 10, 53)
+		if shardErr != nil || placeErr != nil || shard < 1 || shard > MaxShards {
+			return fmt.Errorf("%w: a horizon is a list of SHARD:PLACE, with commas", ErrInvalid)
+		}
+		h.set(shard-1, Place(place))
+	}
+	return nil
+}
+
+func (h *Horizon) String() string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var items []string
+	for shard, place := range h.places {
+		if h.named[shard] {
+			items = append(items, fmt.Sprint(shard+1, ":", place))
+		}
+	}
+	return strings.Join(items, ",")
+}
+
+// Horizons are those of one request.
+type Horizons struct {
+	Known Horizon // by its caller, as it set out
+	Found Horizon // for its answer
+}
+
+type horizonsKey struct{}
+
+// WithHorizons returns a context whose acknowledgements and replies get ErrOutdated if they may have been overtaken.
+func WithHorizons(ctx context.Context, h *Horizons) context.Context {
+	return context.WithValue(ctx, horizonsKey{}, h)
+}
+
+// knownPlace is one shard's part of a Horizon.
+type knownPlace struct{ place Place }
+
+func (k *knownPlace) fields(c *codec) { numbers(c, &k.place) }
+
+// knownOf returns nil if the caller has given no horizon.
+func knownOf(ctx context.Context, shard int) *knownPlace {
+	if h, given := ctx.Value(horizonsKey{}).(*Horizons); given {
+		return &knownPlace{h.Known.places[shard]}
+	}
+	return nil
+}
+
+// readPast also finds a shard's horizon.
+func (store *Store) readPast(ctx context.Context, shard int, call *streamNowCall) error {
+	err := store.do(ctx, shard, call)
+	if h, given := ctx.Value(horizonsKey{}).(*Horizons); given && err == nil && call.head != nil {
+		h.Found.set(shard, call.head.place)
+	}
+	return err
+}
+
+// findHorizonAfter follows a call that has ended with err.
+func (store *Store) findHorizonAfter(ctx context.Context, shard int, err error) {
+	if errors.Is(err, ErrOutdated) {
+		_ = store.readPast(ctx, shard, &streamNowCall{}) // or else the repeat does
+	}
+}
+
+// overtake renews a verdict with a place of its own.
+func (t *txn) overtake(kind byte, owner [16]byte) {
+	t.save(verdictKey(kind, owner), (*verdict)(binary.BigEndian.AppendUint64(nil, uint64(t.nextPlace()))))
+}
+
+// checkNotOvertaken also refuses a horizon that a restore has left ahead, which would pass whatever came next.
+func (t *txn) checkNotOvertaken(kind byte, owner [16]byte, known *knownPlace) error {
+	if known == nil {
+		return nil
+	}
+	last := t.verdict(kind, owner) // an earlier release's is random, and so past the head
+	if place := Place(binary.BigEndian.Uint64(last[:])); known.place < place && place <= t.Head || known.place > t.Head {
+		return ErrOutdated
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package inbox
+
+import (
+	"context"
+	"strings"
+	"testing"
+)
+
+func testLateAcknowledgement(t *testing.T, r *rig) {
+	check(r.send(r.source(), "tip"))
+	step := Step{Ack: Refs(must(r.Next(r.ctx, "desk", Step{})))}
+	deliver := r.giveUp(func(ctx context.Context, far *Remote) error {
+		_, err := far.Next(ctx, "desk", step)
+		return err
+	})
+	check(r.DropConsumer(r.ctx, "desk"))
+	if deliver(); len(must(r.Next(r.ctx, "desk", Step{}))) != 1 {
+		t.Error("a late acknowledgement hides a message from a consumer that has begun anew")
+	}
+	if left := must(r.remote().Next(r.ctx, "desk", step)); len(left) != 0 {
+		t.Error("an acknowledgement after a drop does not count")
+	}
+}
+
+func testLateReply(t *testing.T, r *rig) {
+	source, waiting, sent := r.source(), r.remote(), 0
+	id := source.State().ID()
+	check(r.send(source, "tip"))
+	for kind, post := range map[string]func(context.Context, *Remote) error{
+		"text": func(ctx context.Context, far *Remote) error {
+			_, err := far.Reply(ctx, id, []byte("Come at six."), "")
+			return err
+		},
+		"file": func(ctx context.Context, far *Remote) error {
+			_, err := far.ReplyFile(ctx, id, Attachment{"map", 4}, strings.NewReader("here"), "")
+			return err
+		},
+		"batch": func(ctx context.Context, far *Remote) error {
+			results, err := far.ReplyAll(ctx, []Outgoing{{Stream: StreamID{1}}, {Stream: id, Body: []byte("Come at six.")}})
+			if err != nil {
+				return err
+			}
+			r.wantError(results[0].Err, ErrNotFound)
+			return results[1].Err
+		},
+	} {
+		deliver := r.giveUp(post)
+		check(r.DeleteStream(r.ctx, id))
+		if deliver(); len(must(r.Replies(r.ctx, id, 0, 0))) != sent {
+			t.Fatalf("a late %s has followed its stream's deletion", kind)
+		}
+		check(post(r.ctx, waiting))
+		if sent++; len(must(r.Replies(r.ctx, id, 0, 0))) != sent {
+			t.Fatalf("a %s after a deletion was not saved just once", kind)
+		}
+	}
+}
+
+// Her token may not read the stream's now, so she learns the horizon from the refusal.
+func TestAReportersFileFollowsADeletion(t *testing.T) {
+	r := newRestorable(t)
+	r.config.Dir = t.TempDir()
+	r.restart()
+	id, content := r.asker().ID(), strings.Repeat("map", 100_000)
+	check(r.DeleteStream(r.ctx, id))
+	far := NewRemote(r.remote().base, must(r.AddTokenForAllStreams(r.ctx, "alice", false)))
+	for want, size := range []int{len(content), 3, 0} {
+		if number := must(far.ReplyFile(r.ctx, id, Attachment{"map", int64(size)}, strings.NewReader(content[:size]), "")); number != uint64(want+1) {
+			t.Errorf("file %d is reply %d", want+1, number)
+		}
+		check(r.DeleteStream(r.ctx, id))
+	}
+}
