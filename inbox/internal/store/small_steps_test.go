@@ -20,7 +20,7 @@ func TestASmallStepOfTheClockDeletesNothingEarly(t *testing.T) {
 
 // Readings are saved only now and then, and the two steps cancel out.
 func TestARestartForgetsNoSmallStepOfTheClock(t *testing.T) {
-	m := &machine{process: process{t: t}, db: newMemory(), retention: aDay, step: time.Minute}
+	m := &machine{process: process{t: t}, db: disk{newMemory(), 1 << 30}, retention: aDay, step: time.Minute}
 	m.start()
 	t.Cleanup(func() { m.Close() })
 	m.wrongBy.Store(int64(-4 * time.Second))
@@ -37,7 +37,7 @@ func TestNoSmallStepsOfTheClockDeleteEarly(t *testing.T) {
 	const retention = 40 * time.Second
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		m := &machine{process: process{t: t}, db: newMemory(), retention: retention, step: time.Duration(seed%3) * 3 * time.Second}
+		m := &machine{process: process{t: t}, db: disk{newMemory(), 1 << 30}, retention: retention, step: time.Duration(seed%3) * 3 * time.Second}
 		m.start()
 		saved := map[*source]int64{}
 		for step := range 150 {
