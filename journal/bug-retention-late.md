@@ -41,7 +41,8 @@ To redate the newest entries as soon as they lie in the future would spoil right
 
 **A stop of all replicas** [counts](bug-replicas-stop-delays-retention.md) only if the next leader had heard of the last saved reading (`TestKnownBugRetentionLateUnderALeaderThatHadNotHeard`). Asking the last leader's machine for its clock has not been tried.
 
-**Up to five seconds early,** as the model that listed the promises found in the manual. Changes of the clock counted as a jump only once they added up to five seconds. Their sum so far is now left out too, rounded up to a quarter of a second, and a reading is saved whenever that changes, so that a restart forgets none.
+**Up to five seconds early,** as the model that listed the promises found in the manual. Changes of the clock counted as a jump only once they added up to five seconds. Their sum so far is now left out too, and a quarter of a second more. A reading is saved whenever the clock has been set by that much, so a restart forgets no more.
+The first try saved one only when the sum changed. That missed a step back which was undone just before a restart.
 The tests are `TestASmallStepOfTheClockDeletesNothingEarly`, `TestARestartForgetsNoSmallStepOfTheClock` and `TestNoSmallStepsOfTheClockDeleteEarly`. The cost is that a message is due between a quarter of a second and five seconds later.
 
 **A slow disk.** Erasing takes about 50 syncs, so a slow disk keeps deleted text for longer than the promised ten seconds (`TestKnownBugASlowDiskKeepsDeletedText`). No fix has been tried.

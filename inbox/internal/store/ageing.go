@@ -13,8 +13,8 @@ const (
 	// Changes of the machine's clock count as a jump once they add up to leastJump.
 	leastJump = 5 * time.Second
 	maxJumps  = 64
-	// Smaller ones are left out too, and saved, in whole creepSteps.
-	creepStep = 250 * time.Millisecond
+	// maxUnsavedStep bounds the changes that a restart can forget.
+	maxUnsavedStep = 250 * time.Millisecond
 	// sweepSpread is how much longer a process may go without a sweep, for each other that shares its database.
 	sweepSpread = 30 * time.Second
 )
@@ -117,10 +117,10 @@ func withOneFewer(jumps []jump, retention time.Duration) []jump {
 }
 
 // now returns the time by which ages are judged.
-func (a ageing) now() time.Time { return time.UnixMilli(a.Wall).Add(-a.doubted() - a.mostCrept()) }
+func (a ageing) now() time.Time { return time.UnixMilli(a.Wall).Add(-a.doubted() - a.Crept - maxUnsavedStep) }
 
-// mostCrept is more than Crept, even if that has grown since the reading was saved.
-func (a ageing) mostCrept() time.Duration { return a.Crept.Truncate(creepStep) + creepStep }
+// bootDate changes only when the clock is set.
+func (a ageing) bootDate() time.Time { return time.UnixMilli(a.Wall).Add(-a.Boot.Up) }
 
 // unwatched returns how far the clock has fallen back since this reading. No stamp follows it there
 // before the next, since the clock could be put right first, and no reading would then show the jump.
@@ -187,7 +187,7 @@ func (w watches) save(t *txn) {
 
 func (w watches) sameJumps(other watches) bool {
 	same := func(a, b ageing) bool {
-		return a.mostCrept() == b.mostCrept() && slices.EqualFunc(a.Jumps, b.Jumps, func(a, b jump) bool { return a.By == b.By })
+		return slices.EqualFunc(a.Jumps, b.Jumps, func(a, b jump) bool { return a.By == b.By })
 	}
 	return same(w.retention, other.retention) && same(w.streams, other.streams) && same(w.uploads, other.uploads)
 }

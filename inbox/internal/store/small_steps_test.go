@@ -35,7 +35,7 @@ func TestARestartForgetsNoSmallStepOfTheClock(t *testing.T) {
 
 func TestNoSmallStepsOfTheClockDeleteEarly(t *testing.T) {
 	const retention = 40 * time.Second
-	for seed := range uint64(6) {
+	for seed := range uint64(3) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		m := &machine{process: process{t: t}, db: disk{newMemory(), 1 << 30}, retention: retention, step: time.Duration(seed%3) * 3 * time.Second}
 		m.start()

@@ -52,6 +52,7 @@ type clockReading struct {
 	watches
 	earliest, latest time.Time     // as in txn
 	savedIn          time.Time     // the period in which the watches were last saved
+	savedBoot        time.Time     // their bootDate just then
 	seeded           time.Duration // by Uptime
 	held             int64         // the shard's bytes just then
 }
@@ -98,12 +99,13 @@ func (s *shard) moveWatches(ctx context.Context) (clockReading, error) {
 // The embedded store's files keep the order of writes, so a write in every sweep would date the messages between them.
 // There it writes only as a step begins, or a challenge's life does if that is shorter, or when the clock has jumped.
 func (s *shard) readClocks(t *txn, last clockReading) clockReading {
-	now := clockReading{s.readWatches(t, last.watches), t.earliest, t.now, last.savedIn, last.seeded, t.Bytes}
+	now := clockReading{s.readWatches(t, last.watches), t.earliest, t.now, last.savedIn, last.savedBoot, last.seeded, t.Bytes}
 	period := t.now.Truncate(min(s.TimeStep, seedLifetime))
-	if !t.hasRoom(0) || !s.db.Shared() && period.Equal(last.savedIn) && now.sameJumps(last.watches) {
+	steady := now.sameJumps(last.watches) && now.retention.bootDate().Sub(last.savedBoot).Abs() < maxUnsavedStep
+	if !t.hasRoom(0) || !s.db.Shared() && period.Equal(last.savedIn) && steady {
 		return now
 	}
-	t.Clock, now.savedIn = s.clockRecord(), period
+	t.Clock, now.savedIn, now.savedBoot = s.clockRecord(), period, now.retention.bootDate()
 	if now.save(t); s.Retention != math.MaxInt64 {
 		t.noteMilestone()
 	}
