@@ -117,7 +117,9 @@ func withOneFewer(jumps []jump, retention time.Duration) []jump {
 }
 
 // now returns the time by which ages are judged.
-func (a ageing) now() time.Time { return time.UnixMilli(a.Wall).Add(-a.doubted() - a.Crept - maxUnsavedStep) }
+func (a ageing) now() time.Time {
+	return time.UnixMilli(a.Wall).Add(-a.doubted() - a.Crept - maxUnsavedStep)
+}
 
 // bootDate changes only when the clock is set.
 func (a ageing) bootDate() time.Time { return time.UnixMilli(a.Wall).Add(-a.Boot.Up) }
