@@ -15,7 +15,7 @@ import (
 	"lanternpost/internal/seal"
 )
 
-// Received is a reply of a [Conversation]. It keeps its Number whenever it comes again. So it does its ID, unless a reporter has sealed it anew.
+// Received is a reply of a [Conversation]. Once a handler has returned nil for it, it keeps its Number whenever it comes again. So it does its ID, unless a reporter has sealed it anew.
 type Received struct {
 	Reply
 	// Seen is set if a handler has returned nil for it before. A process that is killed just then gets it again without Seen.
@@ -54,6 +54,7 @@ type ReceiveOptions struct {
 
 // Receive gives each new reply to handle, in order, and returns when none is left. A reply counts as received, and the service may delete it, only
 // once handle has returned nil. So store it there, under its Number. The conversation itself keeps no reply. Two calls at once may both be given the same one.
+// An error from handle means that it is not stored. If a restore then takes that reply, the next one gets its Number.
 //
 // It goes on past a file that the inbox has spoilt, and returns [ErrDamaged] in the end. Each later call with Into tries
 // that file again, and once it is saved gives its reply again, as Seen. A spoilt text holds up the replies behind it.
@@ -204,15 +205,20 @@ func (r *reader) afterSends(ctx context.Context, l *line, reply *arrival, show f
 	return nil
 }
 
-// claimAndShow uses up a number only as the handler is given it, so a reply that is lost before that leaves no gap.
+// claimAndShow uses up a number only if the handler may have stored the reply, so one that is lost before that leaves no gap.
 func (r *reader) claimAndShow(l *line, reply *arrival) error {
 	var claimed conversation.Numbered
 	if err := l.follow(l.file, func() { claimed, _ = r.numbers.Take(reply.place(), reply.cameWithdrawn) }); err != nil {
 		return err
-	} else if claimed.Number != reply.as.Number { // another call has met another copy of the inbox's store
-		return errOutdated
 	}
-	return r.show(reply)
+	err := errOutdated
+	if claimed.Number == reply.as.Number { // or else another call has met another copy of the inbox's store
+		err = r.show(reply)
+	}
+	if err != nil {
+		_ = l.file.Update(func(c *conversation.Conversation) { c.GiveBack(claimed.Number) }) // or else it stays claimed, as after a kill
+	}
+	return err
 }
 
 // showAgain shows the replies that state has had, under the numbers that they had then. The inbox has accepted state.

@@ -197,7 +197,7 @@ func TestRepliesThatNoHandlerHadLeaveNoGapAfterARestore(t *testing.T) {
 	a.postText("new")
 	a.postFiles("again")
 	a.postText("last")
-	a.expectNew("3 new", "4 again", "5 last")
+	a.expectNew("2 new", "3 again", "4 last")
 }
 
 func TestAWithheldReplyIsNotTaken(t *testing.T) {

@@ -58,9 +58,13 @@ func (n *numbering) take(p message.Print, most int) (number uint64, known bool) 
 
 func (n *numbering) add(item Numbered, most int) {
 	n.last = max(n.last, item.Number)
-	if _, known := n.numberOf(item.Print); known || item.Print == (message.Print{}) {
-		return
-	} else if len(n.known) >= most {
+	if _, known := n.numberOf(item.Print); !known && item.Print != (message.Print{}) {
+		n.push(item, most)
+	}
+}
+
+func (n *numbering) push(item Numbered, most int) {
+	if len(n.known) >= most {
 		n.known, n.partial = n.known[1:], true
 	}
 	n.known = append(n.known, item)
@@ -151,7 +155,7 @@ func (r *Reading) Equate(id message.Hash, number uint64) {
 }
 
 // Take numbers a reply as Receive has given it, and reports whether the source has been shown it before.
-// Call it within a change of the file, and just before the reply is shown. No other reply gets that number, even if this one never comes again.
+// Call it within a change of the file, and just before the reply is shown. Without GiveBack, no other reply gets that number, even if this one never comes again.
 func (r *Reading) Take(reply message.Position, deleted bool) (_ Numbered, before bool) {
 	live, word := replyPrint(reply.Hash, false), replyPrint(reply.Hash, true)
 	_, shown := r.replies.numberOf(live)
@@ -167,12 +171,32 @@ func (r *Reading) Take(reply message.Position, deleted bool) (_ Numbered, before
 		if live == (message.Print{}) { // without an ID, commands know it by its place
 			binary.BigEndian.PutUint64(live[:], uint64(r.stored.State.Losses)<<40|reply.Number)
 		}
-		claims := &r.stored.claims
-		claims.last = max(claims.last, r.stored.replies.last)
-		taken.Number, _ = claims.take(live, maxClaims)
+		taken.Number = r.stored.claim(live)
 	}
 	r.replies.add(taken, maxReplies)
 	return taken, false
+}
+
+// claim adds an entry each time, so that a command can give up its own and leave those of others.
+func (c *Conversation) claim(reply message.Print) uint64 {
+	c.claims.last = max(c.claims.last, c.replies.last)
+	number, before := c.claims.take(reply, maxClaims)
+	if before {
+		c.claims.push(Numbered{reply, number}, maxClaims)
+	}
+	return number
+}
+
+// GiveBack undoes one Take of a reply that could not be shown. The number is free again unless another command may have shown it.
+func (c *Conversation) GiveBack(number uint64) {
+	claims, isOfIt := &c.claims, func(claim Numbered) bool { return claim.Number == number }
+	own := slices.IndexFunc(claims.known, isOfIt)
+	if own < 0 {
+		return
+	}
+	if claims.known = slices.Delete(claims.known, own, own+1); claims.last == number && !slices.ContainsFunc(claims.known, isOfIt) {
+		claims.last--
+	}
 }
 
 // AsDeleted returns a new reply's entry for when the source is only told that it is deleted.
