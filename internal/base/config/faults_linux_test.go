@@ -26,7 +26,7 @@ func replaceUnder(t *testing.T, fault string, more ...string) (path string, bloc
 	held, err := os.Open(path)
 	check(t, err)
 	t.Cleanup(func() { check(t, held.Close()) })
-	write := exec.Command("strace", append(more, "-f", "-P", filepath.Dir(path), "-P", path, "-e", "trace=fsync,linkat", "-e", "inject=fsync:"+fault, os.Args[0], "-test.run=^TestWritesTheSecretThatItIsGiven$")...)
+	write := exec.Command("strace", append(more, "-f", "-P", filepath.Dir(path), "-P", path, "-e", "trace=fsync,linkat,renameat2", "-e", "inject=fsync:"+fault, os.Args[0], "-test.run=^TestWritesTheSecretThatItIsGiven$")...)
 	write.Env = append(os.Environ(), "SECRET_TO_WRITE="+path)
 	output, err := write.CombinedOutput()
 	if now, _ := os.ReadFile(path); err == nil || string(now) != "next" {

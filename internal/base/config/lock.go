@@ -117,7 +117,7 @@ func UpdateInPlace(ctx context.Context, path string, change func(old []byte) ([]
 		if _, err := os.Stat(target); err != nil && old != nil { // its disk has just gone, and has left a mount point
 			return err
 		}
-		return MoveSecret(temporary, target)
+		return putSecret(temporary, target)
 	})
 }
 

@@ -18,7 +18,7 @@ func WriteSecret(path string, data []byte) error {
 	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return placeSecret(path, data, MoveSecret)
+	return placeSecret(path, data, putSecret)
 }
 
 func placeSecret(path string, data []byte, move func(temporary, target string) error) error {
@@ -31,7 +31,12 @@ func placeSecret(path string, data []byte, move func(temporary, target string) e
 
 // MoveSecret renames a file over the secret at path, and overwrites that as WriteSecret does.
 // The file must lie beside path's Target.
-func MoveSecret(from, path string) error {
+func MoveSecret(from, path string) error { return moveSecret(from, path, false) }
+
+// putSecret is MoveSecret for a file that nobody looks for after a crash.
+func putSecret(temporary, path string) error { return moveSecret(temporary, path, true) }
+
+func moveSecret(from, path string, isTemporary bool) error {
 	target, err := Target(path)
 	if err != nil {
 		return err
@@ -43,8 +48,11 @@ func MoveSecret(from, path string) error {
 	defer earlier.Close()
 	// A second name lets the next update overwrite it, if this one does not get that far.
 	second := filepath.Join(filepath.Dir(target), hiddenPrefix(target)+rand.Text()[:10]+unfinished)
-	_ = os.Link(target, second)
-	if err := os.Rename(from, target); err != nil {
+	if os.Link(target, second) != nil && isTemporary && earlier != nil {
+		if err := swapThrough(second, from, target); err != nil {
+			return err
+		}
+	} else if err := os.Rename(from, target); err != nil {
 		return errors.Join(err, remove(second))
 	}
 	if err = SyncDir(filepath.Dir(target)); err == nil { // until then the disk may name only the earlier one
@@ -54,6 +62,15 @@ func MoveSecret(from, path string) error {
 		return fmt.Errorf("%w%.0w", err, ErrTookEffect)
 	}
 	return nil
+}
+
+// swapThrough renames from to target. Where the disk can swap two names, the file that was there is left as second.
+// It must not be left as from, which the caller overwrites even if the renaming has not reached the disk.
+func swapThrough(second, from, target string) error {
+	if err := os.Rename(from, second); err != nil || swapNames(second, target) == nil {
+		return err
+	}
+	return os.Rename(second, target)
 }
 
 func overwriteNameless(file *os.File) error {
