@@ -171,7 +171,7 @@ func (l *line) store(change func(c *conversation.Conversation, began, reached me
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	reached := l.state()
-	err := l.file.Try(func(c *conversation.Conversation) error { return change(c, l.stored, reached) })
+	err := l.change(l.file, reached, func(c *conversation.Conversation) error { return change(c, l.stored, reached) })
 	if err == nil {
 		l.stored = reached
 	}
@@ -183,11 +183,20 @@ func (l *line) follow(file *conversation.File, also func()) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	reached := l.state()
-	err := file.Try(func(c *conversation.Conversation) error { also(); return c.Follow(l.stored, reached) })
+	err := l.change(file, reached, func(c *conversation.Conversation) error { also(); return c.Follow(l.stored, reached) })
 	if err == nil {
 		l.stored.Inbox, l.stored.Former = reached.Inbox, reached.Former
 	}
 	return err
+}
+
+// change makes a change that may take the inbox's key from reached, and stores with it the keys that the stream has skipped.
+func (l *line) change(file *conversation.File, reached message.State, do func(*conversation.Conversation) error) error {
+	return file.Try(func(c *conversation.Conversation) error {
+		err := do(c)
+		c.Retire(l.inner.SkippedKeys(), reached.Inbox.Key)
+		return err
+	})
 }
 
 // lastStored returns the stream's state as it was when the file last took it in.

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"lanternpost/internal/lab/testkit"
@@ -33,5 +32,6 @@ func (n newsroom) digestFormerKey() {
 	}
 	state, key := testkit.Must(message.ParseState(field("stream"))), field("former_keys")
 	digest := sha256.Sum256(append(state.Secret[:], key...))
-	n.check(os.WriteFile(path, []byte(strings.ReplaceAll(text, key, hex.EncodeToString(digest[:12]))), 0o600))
+	text = regexp.MustCompile(`(?m)^former_keys = .*`).ReplaceAllString(text, `former_keys = ["`+hex.EncodeToString(digest[:12])+`"]`)
+	n.check(os.WriteFile(path, []byte(text), 0o600))
 }

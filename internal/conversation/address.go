@@ -64,6 +64,15 @@ func (c *Conversation) Follow(began, reached message.State) error {
 	return nil
 }
 
+// Retire remembers keys from which the inbox has handed over to another, if that is the conversation's.
+func (c *Conversation) Retire(retired []keys.ID, present keys.ID) {
+	for _, key := range retired[max(0, len(retired)-maxFormer+1):] {
+		if present == c.State.Inbox.Key && !slices.Contains(c.formerKeys, key.String()) {
+			c.formerKeys = remembered(c.formerKeys, key.String())
+		}
+	}
+}
+
 // Learn remembers an address that is proved to be the inbox's. The stream may never have it, since it goes straight to the latest key.
 func (c *Conversation) Learn(address message.Address) {
 	if !c.Knows(address) {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lanternpost/internal/base/keys"
 )
 
 // channel keeps a stream or a transfer in touch with its inbox, through any number of connections.
@@ -47,6 +49,7 @@ type channel struct {
 	crawls      uint         // see path
 	trouble     error        // why the last connection failed; nil once one works
 	pace        pace
+	skippedKeys []keys.ID // see SkippedKeys
 }
 
 // cargo is what a channel carries: a stream's messages and replies, or a transfer's steps. Its methods need the channel's lock.

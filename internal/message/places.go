@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"lanternpost/internal/base/keys"
 )
 
 // MaxSpares is how many of its other processes an inbox names in a welcome.
@@ -134,8 +136,18 @@ func (c *connection) followKey() {
 	state, chain := &c.channel.state, c.secure.ConnectionState().PeerCertificates
 	if steps, succeeds := handovers(chain, state.Inbox.Key); succeeds { // or else a transfer has learnt a later key
 		state.Inbox.Key, state.handovers = KeyOf(chain[0]), state.handovers+steps
+		for i := int(steps) - 1; i > 0; i-- {
+			c.channel.skippedKeys = append(c.channel.skippedKeys, KeyOf(chain[i]))
+		}
 	}
 	c.channel.shareInbox()
+}
+
+// SkippedKeys returns the retired keys of the inbox that the stream has gone past without using them, oldest first.
+func (s *Stream) SkippedKeys() []keys.ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.skippedKeys)
 }
 
 // follow is called with the lock held, at a connection's first welcome. It takes the inbox's places from there.
@@ -200,6 +212,7 @@ func (ch *channel) shareInbox() {
 		defer parent.mu.Unlock()
 		ch.state.learnInbox(&parent.state)
 		parent.state.learnInbox(&ch.state)
+		parent.skippedKeys, ch.skippedKeys = append(parent.skippedKeys, ch.skippedKeys...), nil
 		parent.announce()
 	}
 }
