@@ -38,3 +38,7 @@ The testers, all models, left these without a script. "Read" means that only the
 | `Sleep` during a letter's text is undone by its file. | Read, and kept. Any later transfer ends a sleep, as `Sleep` says, and nothing is lost. |
 | A `Stream` that resends a lost message first is told "refused" of others that are held under their old numbers. | Read, and kept. `ErrRefused` speaks of that send alone, and keyed messages keep their `id`. |
 | A power cut within `forget` can leave a half-blank file, which the next `forget` refuses. | Read, and kept. It cannot be told from another file, and the error says to delete it. |
+| The page asks for a lost text that its outbox sends again. | [Fixed](bug-page-asks-for-a-queued-text.md). |
+| `--moved` leads back to a key that the stream has skipped. | [Fixed](bug-moved-returns-to-a-skipped-key.md). |
+| A Save that is pressed during an outage also saves later files. | Read, and kept. It saves all the files that the inbox has once it connects, and shows each as saved. |
+| A queued text is stored twice after an old restore, a told loss and a newer restore. | Read. The loss gives it a new place under the same key, so both copies have one `id`. That is [open](bug-send-repeats.md#from-an-old-copy-of-the-outbox). |

@@ -37,6 +37,12 @@ func goneOf(told lanternpost.Gone) gone {
 	return g
 }
 
+// besideOutbox leaves out what the outbox sends again, since the user would deliver that twice.
+func besideOutbox(told lanternpost.Gone) gone {
+	told.Runs = lanternpost.Gone{Runs: told.Runs, Queued: told.Queued}.ToSendAgain()
+	return goneOf(told)
+}
+
 // statusOf returns what has become of a saved part. Its number is zero if an earlier run had the receipt.
 func (g gone) statusOf(number uint64) string {
 	switch {
@@ -84,7 +90,7 @@ func (b *board) showLoss(told *lanternpost.Loss, earlier uint32) error {
 	}
 	err := errUnacknowledged
 	b.set(func(v *view) {
-		l := &loss{v.Version, goneOf(told.GoneMessages), goneOf(told.GoneFiles), earlier}
+		l := &loss{v.Version, besideOutbox(told.GoneMessages), besideOutbox(told.GoneFiles), earlier}
 		for i := range v.Entries {
 			switch e := &v.Entries[i]; {
 			case e.Status == statusQueued:
@@ -94,7 +100,9 @@ func (b *board) showLoss(told *lanternpost.Loss, earlier uint32) error {
 				v.mark(e, l.statusOf(*e))
 			}
 		}
-		if l.repeats(b.acknowledged) {
+		if l.repeats(&loss{earlier: earlier}) && (told.GoneMessages.Queued != nil || told.GoneFiles.Queued != nil) {
+			v.Loss, b.acknowledged, err = nil, nil, nil
+		} else if l.repeats(b.acknowledged) {
 			b.acknowledged, err = nil, nil
 		} else if !l.repeats(v.Loss) {
 			v.Loss = l
