@@ -131,7 +131,7 @@ func (c *Conversation) Close() error {
 }
 
 // Forget closes the conversation, and erases it as [EraseConversation] does. It spares a later conversation at the same path.
-// It also spares a file that another program has locked or unlocked, which may be either, and then returns ErrConversationGone.
+// If that one has another passphrase, it returns ErrConversationGone.
 func (c *Conversation) Forget() error { return errors.Join(c.Close(), c.hold().EraseOwn(c.cfg.Path)) }
 
 // ForgetIfUnused erases the conversation if its outbox is empty and no inbox can have any of it, as after a mistyped address.

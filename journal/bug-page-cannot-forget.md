@@ -1,6 +1,6 @@
 # A page cannot forget a conversation that another program has just locked
 
-Status: open
+Status: fixed
 
 **Found by** the model that listed the promises, in the manual of the page's API.
 
@@ -8,9 +8,11 @@ Status: open
 
 **Cause.** A locked file does not show whose it is, so the page cannot tell its own from [a later conversation](bug-forget-erases-a-later-conversation.md) at that path.
 
-**Why it stays.** To erase it anyway can destroy another conversation, which is worse. A name outside the lock would let whoever has two copies link them. The page could ask its user, which has not been tried.
+**Not taken.** To erase it anyway can destroy another conversation, which is worse. A fixed name outside the lock would let whoever has two copies link them.
 
-**The argument, checked** by a model that did not write it. It holds only for a fixed name. A tag made from the stream's secret and a fresh random value would differ in each copy, and the page, which has the secret, would know it.
+**Fix.** A locked file has a tag, derived from the stream's secret and the passphrase's salt. The page and `Conversation.Forget` have that secret, so they know their own file under any passphrase, or none. The model that checked the argument against a name proposed it.
 Whoever has an unlocked copy could then recognise the locked one too. That is a fix left to try.
 
-**Test.** `TestKnownBugPageCannotForget`.
+**Tests.** `TestThePageForgetsItsConversationUnderANewPassphrase`, which was the expected failure, and `TestEraseOwnKnowsItsFileUnderAnyPassphrase`.
+
+**Cost.** Whoever has an unlocked copy can recognise the locked one. Two locked copies have the same tag only if they have the same salt, which links them already.

@@ -1,15 +1,26 @@
 # Replies' numbers can go back after a failed handler and a restore
 
-Status: open
+Status: partly fixed
 
 **Found by** the tester who checked a record of requests, a model.
 
-**How it shows.** A handler fails on reply 24, and a restore takes that reply. The service posts another, and then the first again. They come as 25 and 24, so an app that skips all up to its highest `Number` misses one.
+**How it showed.** A handler failed on reply 24, and a restore took that reply. The service posted another, and then the first again. They came as 25 and 24, so an app that skips all up to its highest `Number` missed one.
 
-**Cause.** A reply keeps the number under which a handler has had it, since a handler that fails or is killed may have stored it all the same.
+**Cause.** A reply kept the number under which a handler had had it, since a handler that fails or is killed may have stored it all the same.
 
-**Why it stays.** To give 24 to the other reply would make such an app drop or overwrite one. To hold that reply back would wait for one that may never come. Neither was tried.
+**Fix.** A handler's error is taken at its word: the reply is not stored, and its number is given back. Each call has a claim of its own, so a failure frees no number under which another call, or one that was killed, may have stored the reply.
 
-**The argument, checked** by a model that did not write it. It holds for those two ways. A third is to give the returning reply a new number, which only trades this bug for [a repeat](bug-replies-repeat.md) in an app that had stored it.
+**Tests.** `TestNumbersGoOnInOrderIfARestoreTakesAReplyThatWasNotStored` failed before. `TestAFailedHandlerFreesNoNumberUnderWhichAnotherHasStoredTheReply` holds the limit.
 
-**Test.** `TestKnownBugReplyNumbersGoBack`.
+**Cost.** A failed handler takes one more write. An app that stores a reply and then returns an error can get another under that number, after a restore.
+
+**What stays.** A kill between the claim and the handler leaves the same file as a kill just after the handler. `TestKnownBugReplyNumbersGoBack` shows it. Once a restore has taken that reply, each choice is wrong in one of the two histories.
+
+| Choice | Wrong if |
+| --- | --- |
+| Give 24 to the other reply. | The app had stored the first, and now drops or overwrites one. |
+| Hold the other back. | The first never comes again. |
+| Give the first a new number. | The app had stored it, and now [has it twice](bug-replies-repeat.md). |
+| Keep 24 for the first, as now. | The app had not stored it. It sees a gap, but loses nothing if it keeps each reply under its number. |
+
+**The argument, checked** by a model that did not write it. It holds for each of those ways.

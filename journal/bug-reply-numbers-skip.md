@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** A whole batch claimed its numbers before any of it was shown, and the claims outlasted the replies.
 
 **Fix.** A reply claims its number just before its handler is called. Files are downloaded under the numbers that they would get, and the call starts again if one gets another.
-A reply that a handler was given keeps its number even if the handler failed, since the app may have stored it.
+A reply keeps that number [unless its handler fails](bug-reply-numbers-go-back.md).
 
 **Not taken.** To drop the claims at a loss could give a second reply the number of one that a killed app had stored.
 

@@ -11,5 +11,5 @@ The testers, who are models, left these without a script.
 | To send a stored file on again gets `not_found` if a restore took the original. | By reading, that answer is true. |
 | A file that an earlier release downloaded stays untaken after a restore, or comes as new. | By reading, its state [lists no downloads](bug-old-deletion-called-taken.md). `replies --all --into` confirms it. |
 | `replies` shows about 40 replies a second on a busy machine. | Not measured. |
-| After a failed handler and a restore, replies came as 60, 59 and 61. | By its record, the handler had failed on 59, which may have been stored all the same. The restore put another reply first, and 59 kept its number when it came again. That is [open](bug-reply-numbers-go-back.md). |
+| After a failed handler and a restore, replies came as 60, 59 and 61. | By its record, the handler had failed on 59, which may have been stored all the same. The restore put another reply first, and 59 kept its number when it came again. That is [fixed, except after a kill](bug-reply-numbers-go-back.md). |
 | A kill leaves a lock with a file's name. | [Fixed](bug-lock-keeps-a-files-name.md). |

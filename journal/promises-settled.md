@@ -18,7 +18,7 @@ The tests marked †, and those of the bugs so marked, came with this review, an
 | `retention` is on time, and never early. | Lateness is **listed** as [retention-late](bug-retention-late.md). Deleting minutes early is mended (`TestOneProcessesWrongClockMakesNoMessageEarlyOrLate`), and so are the last five seconds (`TestASmallStepOfTheClockDeletesNothingEarly`). |
 | A bottleneck ends no circuit. | **Listed:** [bottleneck-ends-circuits](bug-bottleneck-ends-circuits.md), whose test counts the circuits that end. |
 | A reply comes twice only after a warning, and keeps its number. | **Listed** under [replies-repeat](bug-replies-repeat.md): `TestKnownBugRepliesRepeatAfterAKill`†, `TestKnownBugRepliesRepeatInTwoCallsAtOnce`† and `TestKnownBugRepliesRepeatUnderANewNumber`†. |
-| The page forgets without a passphrase. | **True** of a locked conversation (`TestALockedConversationShowsNothingAndCanBeForgotten`). One that is locked anew under a running page is **listed** as [page-cannot-forget](bug-page-cannot-forget.md)†. |
+| The page forgets without a passphrase. | **True** of a locked conversation (`TestALockedConversationShowsNothingAndCanBeForgotten`). It was [made true](bug-page-cannot-forget.md) of one that is locked anew under a running page. |
 | The number of peers can change. | **True:** `TestABackupChangesTheNumberOfMachines`. The three sentences that called it fixed are corrected. |
 | An idle stream gets over a relay's death in about 28 s. | **True** of an entry and then an exit (`TestAnIdleStreamGetsOverADeathByItself`). After three middles it takes 75 s, which is **listed** under [slow-failover](bug-slow-failover.md) (`TestKnownBugSlowFailoverOfAnIdleStream`†). |
 | The commands keep no text on a source's device. | **True** of `send` and `replies` (`TestLeavesNoTextOnDiskOrInLogs`, `TestSource`). The outbox that `open` uses is **listed** under [stolen-keys](bug-stolen-keys.md) (`TestKnownBugStolenKeysOpenAQueuedLetter`†). Replies' files are saved only when the user asks, for other programs to open. |

@@ -134,7 +134,7 @@ func (f *File) encode(key *Key) ([]byte, error) {
 	if err != nil || key == nil {
 		return unlocked, err
 	}
-	return key.seal(unlocked)
+	return key.seal(unlocked, f.ownerUnder(key.salt))
 }
 
 // Reload takes in what other commands have written.
@@ -155,6 +155,16 @@ func (f *File) Reload() error {
 	}
 	f.Conversation = c
 	return nil
+}
+
+// CheckOwn fails as Reload does, unless the file holds this conversation under any passphrase or none.
+func (f *File) CheckOwn() error {
+	if d, err := readDocument(f.path); err == nil {
+		if state, _ := message.ParseState(d.Stream); state.Secret == f.State.Secret || d.Owner == f.ownerUnder(d.Salt) {
+			return nil
+		}
+	}
+	return f.Another().Reload()
 }
 
 // Locked reports whether the file needs a passphrase.
@@ -290,7 +300,7 @@ func (f *File) EraseOwn(path string) error {
 		}
 		there := f.Another()
 		there.path = path // a link may lead elsewhere by now
-		err := there.Reload()
+		err := there.CheckOwn()
 		if errors.Is(err, ErrGone) && !errors.Is(err, ErrReplaced) {
 			doubt = fmt.Errorf("%s is not erased: %w", path, err)
 		}

@@ -14,11 +14,12 @@ import (
 
 const version = 6
 
-// document is the file's TOML. A locked one has only Version, Salt and Sealed,
+// document is the file's TOML. A locked one has only Version, Salt, Owner and Sealed,
 // which opens to an unlocked document.
 type document struct {
 	Version      int                 `toml:"version"`
 	Salt         string              `toml:"salt,omitempty"`
+	Owner        string              `toml:"owner,omitempty"`
 	Sealed       string              `toml:"sealed,omitempty"`
 	Stream       string              `toml:"stream,omitempty"`
 	Former       []string            `toml:"former_addresses,omitempty"`

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/crypt"
 )
 
 // The Argon2id costs that RFC 9106 recommends where memory is limited.
@@ -39,13 +40,19 @@ func deriveKey(passphrase, salt string) *Key {
 	return &Key{salt, aead}
 }
 
+// ownerUnder returns the tag by which only those who have the conversation know its locked file. Each passphrase has its own salt, and so its own tag.
+func (c *Conversation) ownerUnder(salt string) string {
+	tag := crypt.Secret(c.State.Secret).Derive("lanternpost owner " + salt)
+	return base64.StdEncoding.EncodeToString(tag[:])
+}
+
 // seal returns the locked document that holds an unlocked one.
-func (k *Key) seal(unlocked []byte) ([]byte, error) {
+func (k *Key) seal(unlocked []byte, owner string) ([]byte, error) {
 	unlocked = append(unlocked, strings.Repeat("\n", paddedSize-len(unlocked)%paddedSize)...)
 	nonce := make([]byte, chacha20poly1305.NonceSizeX)
 	rand.Read(nonce)
 	sealed := k.aead.Seal(nonce, nonce, unlocked, nil)
-	return config.Encode(document{Version: version, Salt: k.salt, Sealed: base64.StdEncoding.EncodeToString(sealed)})
+	return config.Encode(document{Version: version, Salt: k.salt, Owner: owner, Sealed: base64.StdEncoding.EncodeToString(sealed)})
 }
 
 func (k *Key) open(locked document) (document, error) {

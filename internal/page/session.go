@@ -245,7 +245,7 @@ func (s *session) forget() error {
 func (s *session) eraseOwn() (left string, _ error) {
 	var whose error
 	if s.talk != nil {
-		whose = s.opened.Another().Reload()
+		whose = s.opened.CheckOwn()
 	}
 	switch {
 	case s.home.IsAway():
