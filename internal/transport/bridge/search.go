@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -45,6 +46,14 @@ func (h *search) wait(d time.Duration, sooner <-chan struct{}) bool {
 	return h.ctx.Err() == nil
 }
 
+// outlasts reports whether the search goes on once all these tries have failed.
+func (h *search) outlasts(tries []chan struct{}) bool {
+	for _, failed := range tries {
+		h.wait(longestTimeout, failed)
+	}
+	return h.ctx.Err() == nil
+}
+
 func doubled(d time.Duration, times int, most time.Duration) time.Duration {
 	return min(d<<min(times, 8), most)
 }
@@ -66,15 +75,21 @@ func (s *Socket) beginSearch() {
 	h := &search{waiting: make(chan wire.Datagram, queueLength)}
 	h.ctx, h.cancel = context.WithCancel(s.ctx)
 	s.search = h
-	first, pause, choked := s.next, pauseAfter(s.rounds()), s.conn != nil && s.conn.choked
+	first, rounds, failed := s.next, s.rounds(), make([]chan struct{}, len(s.ways))
+	disappointed := make([]bool, len(s.ways))
+	for i, w := range s.ways {
+		disappointed[i] = s.conn != nil && s.conn.way == i || errors.Is(w.problem, errNothingPasses) || errors.Is(w.problem, errHungUp)
+	}
 	s.workers.Go(func() {
 		var lastFailed chan struct{}
-		for i := 0; i < len(s.ways) && h.wait(pause, lastFailed); i++ {
-			failed := make(chan struct{})
-			s.workers.Go(func() { s.keepTrying(h, (first+i)%len(s.ways), sync.OnceFunc(func() { close(failed) })) })
-			if lastFailed, pause = failed, laterStart; choked && i == len(s.ways)-2 { // the last is the choked one, which would greet at once
-				pause = firstTimeout
-			} else if i == 0 {
+		for i, pause := 0, pauseAfter(rounds); i < len(s.ways) && h.wait(pause, lastFailed); i++ {
+			way := (first + i) % len(s.ways)
+			if disappointed[way] && !h.outlasts(failed[:i]) { // it would greet again, and so end the try of a slower one
+				return
+			}
+			failed[i] = make(chan struct{})
+			s.workers.Go(func() { s.keepTrying(h, way, rounds, sync.OnceFunc(func() { close(failed[i]) })) })
+			if lastFailed, pause = failed[i], laterStart; i == 0 {
 				pause = headStart
 			}
 		}
@@ -89,9 +104,9 @@ func (s *Socket) endSearch() {
 	}
 }
 
-func (s *Socket) keepTrying(h *search, way int, failed func()) {
+func (s *Socket) keepTrying(h *search, way, rounds int, failed func()) {
 	for tries := 0; h.wait(pauseAfter(tries), nil); tries++ {
-		c, err := connect(h.ctx, s.ways[way].open, doubled(firstTimeout, tries, longestTimeout))
+		c, err := connect(h.ctx, s.ways[way].open, doubled(firstTimeout, rounds+tries, longestTimeout))
 		if err == nil {
 			c.way = way
 			s.found(h, c)
