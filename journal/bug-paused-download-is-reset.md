@@ -1,6 +1,6 @@
 # A download whose reader paused was reset
 
-Status: partly fixed
+Status: fixed
 
 A tester of the exit's memory, a model, found it. Forty downloads from a destination 60 ms away rested, resumed, and were then not read. Through an exit of 2 GiB, 2 ended with `ErrReset` after a pause of 70 s, and 30 did not finish after one of 110 s. Over plain TCP all finished.
 It is older than the budget for sockets: before that, 3 of 40 ended after 60 s at an exit of 128 MiB. No byte was wrong, and no cut download looked whole.
@@ -37,12 +37,14 @@ Those runs do not show that the loan was needed. `TestAPausedDownloadGetsRoomInT
 `TestAPausedDownloadTakesAllThatItWasOfferedAtAFullExit` was the expected failure. `TestRestingDownloadsKeepWhatTheyWereOfferedAndLeaveRoomForStreams` holds the accounting. The runs on real processes were not repeated.
 
 **Many that paused together.** A download that never had more than the least buffer took its steps from the shared reserve, which most of a full exit's circuits could spend by pausing together. The model that made the last fix saw that by reading.
-Each plain connection now holds its first step from the start, and a spent budget admits fewer circuits for it. `TestAllOfAFullExitsDownloadsCanPauseTogether` holds that, with a model of the kernel. Further steps still come from the reserve.
+Each plain connection now holds its first step from the start, and a spent budget admits fewer circuits for it. `TestAllOfAFullExitsDownloadsCanPauseTogether` holds that, with a model of the kernel.
 
-**Still open.** Once the reserve is spent, and three quarters of the exit's places are taken or lent, a download gets no second step. A destination that has closed its socket, and has more than 5 KiB to resend, can then give up.
-In `TestKnownBugPausedDownloadGetsNoSecondStep`, 564 of 565 downloads get no room for eight segments. That is with the model of the kernel, and it was not tried on real processes.
+**No second step.** Once the reserve was spent, and three quarters of the exit's places were taken or lent, such a download got no more than those 5 KiB. With the model of the kernel, 564 of 565 had no room for eight segments.
+Each plain connection is now pledged 12 KiB, which is three quarters of the least buffer, and a spent budget admits fewer circuits for that too. `TestAFullExitHasRoomForAllThatTheLeastWindowsLetIn` was the expected failure.
+Adding those bytes to the claim itself took too much from streams' downloads, so the reserve counts towards the pledges.
+To see whether that is enough, we paused plain sockets behind a line of 30 Mbit/s with no added delay. Of 100 that had the least buffer before they connected, as an exit's do, none left its sender anything to resend. Those that got it afterwards left up to 28 segments.
 
-**Not tried.** A low `net.core.rmem_max` may leave no room, and other systems than Linux do not report the drops. Neither was tried.
+**Not tried.** A low `net.core.rmem_max` may leave no room, and other systems than Linux do not report the drops. Neither was tried. Nor was it measured whether a large buffer can need more than its former size and 32 KiB, which is all that a spent exit owes it.
 A destination that has given up sends nothing, so a client that resumes can wait for the exit's keep-alive, up to three minutes, before it sees the reset.
 
 **What failed.** Shrinking a buffer only as its earlier window was used up still left 8 of 40 unfinished.

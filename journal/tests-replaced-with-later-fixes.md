@@ -66,7 +66,7 @@ Each is a fix's recorded cost. No row of the manual's list of promises was weake
 Every bug whose status is open or partly fixed has its line. These are called fixed, though their own files say that a part remains.
 
 - [invitation-works-once](bug-invitation-works-once.md): an invitation is still refused if an earlier release has passed its key.
-- [paused-download-is-reset](bug-paused-download-is-reset.md): a download that needs a second step at a spent exit can still be reset.
+- [paused-download-is-reset](bug-paused-download-is-reset.md): a download that needs a second step at a spent exit could still be reset, which has since been fixed.
 
 Neither had a line before. Two more were found: token-too-wide has its line again, and the rest of records-lock-outlasts-timeout was mended.
 

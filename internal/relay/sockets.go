@@ -22,9 +22,10 @@ type socketBudget struct {
 	// lendable returns how much more stretch may take once size is spent. It may be nil.
 	lendable func() int
 
-	mu    sync.Mutex
-	used  int
-	bound int // of used, by binding claims
+	mu      sync.Mutex
+	used    int
+	bound   int // of used, by binding claims
+	pledged int // of used, for binding claims' later steps. The spare counts towards it.
 }
 
 func newSocketBudgets(part int64) (reading, writing *socketBudget) {
@@ -63,6 +64,7 @@ type claim struct {
 	// A binding claim cannot be taken back, so all such together take only half of the budget. It includes room for a pause's first steps.
 	binding bool
 	bound   int // its part of the budget's
+	pledged int // likewise
 }
 
 // mostStepRoom is enough for the segments by which the kernel rounds a window up.
@@ -71,6 +73,15 @@ const mostStepRoom = 32 << 10
 // leastStep is a pause's first step, which lets in a segment or two. A binding claim holds it from the start, as a debt
 // if need be, since an open circuit comes before a new one.
 const leastStep = 5 << 10
+
+// pledgedRoom is for what the least buffer's window has offered. A binding claim can always stretch that far.
+const pledgedRoom = leastReadBuffer * 3 / 4
+
+// pledge needs the budget's lock.
+func (c *claim) pledge(bytes int) {
+	b, more := c.budget, max(bytes, 0)-c.pledged
+	b.used, b.pledged, c.pledged = b.used+more, b.pledged+more, c.pledged+more
+}
 
 // extraFor returns what a buffer of a size takes from the budget.
 func (c *claim) extraFor(size int) int {
@@ -91,7 +102,7 @@ func (c *claim) most() int {
 
 func (c *claim) mostLocked() int {
 	b := c.budget
-	free := b.size - b.used + c.extra
+	free := b.size - b.used + c.extra + min(b.pledged, b.spare)
 	most := min(free/4, free-b.spare)
 	if c.binding {
 		most = min(most, b.size/2-b.bound+c.bound)
@@ -109,10 +120,11 @@ func (c *claim) stretch(size, kept int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	more := max(size-b.least-c.extra, 0)
-	if more > max(max(b.size-b.used, 0)+loan-kept, 0) {
+	if more > c.pledged+max(max(b.size-b.used, 0)+loan-kept, 0) {
 		return false
 	}
 	b.used, c.extra = b.used+more, c.extra+more
+	c.pledge(c.pledged - more)
 	return true
 }
 
@@ -123,8 +135,10 @@ func (c *claim) resize(want, held int) (size int) {
 	defer b.mu.Unlock()
 	size = min(max(want, b.least), c.mostLocked())
 	extra, bound := max(c.extraFor(size), min(c.extraFor(held), c.extra)), 0
+	c.pledge(0)
 	if open := want+held > 0; c.binding && open {
 		bound, extra = extra, max(extra, leastStep)
+		c.pledge(pledgedRoom - extra)
 	}
 	b.used, c.extra = b.used-c.extra+extra, extra
 	b.bound, c.bound = b.bound-c.bound+bound, bound

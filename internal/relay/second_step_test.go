@@ -1,11 +1,9 @@
-//go:build knownbugs
-
 package relay
 
 import "testing"
 
 // The exit is full, its budget for buffers is spent, and each destination has eight segments to resend.
-func TestKnownBugPausedDownloadGetsNoSecondStep(t *testing.T) {
+func TestAFullExitHasRoomForAllThatTheLeastWindowsLetIn(t *testing.T) {
 	r := exitWithSpentBuffers(t)
 	var pauses []func() bool
 	for ; r.roomFor(exitCost) > 0; r.streams++ {
