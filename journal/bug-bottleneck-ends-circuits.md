@@ -42,13 +42,18 @@ The expected failure is now `TestABottleneckEndsNoCircuit`, which passes on seed
 **Still open.** A larger crowd waits over five minutes for one round of turns. Of 640 circuits on 100 kbit/s, 7 and 11 ended in two runs of 20 minutes. Of 1,000, 530 ended within ten (`TestKnownBugBottleneckEndsCircuitsOfAThousand`).
 A word from the entry that its circuits' cells are waiting, or repeats that slow down with the crowd, has not been tried. An entry of an earlier release still lets short cells pile up.
 
-**Also open: TLS.** The tester of that fix, a model, ran real processes. Over UDP none of 280 connections ended in ten minutes. Over TLS, 74 of 120 and 269 of 280 did once the line had shrunk, and 16 of 120 on one that was always slow.
-It saw young tunnels with 70 kB unsent each. By reading, a link that is silent for a second gets a new tunnel, so the handshakes and the old tunnels' backlogs may fill the line. No fix was tried.
-In `TestKnownBugBottleneckEndsCircuitsOverTLS`, 5 of 280 end, and it is not known whether that has the same cause.
+**Over TLS.** The tester of that fix, a model, ran real processes. Over UDP none of 280 connections ended in ten minutes. Over TLS, 74 of 120 and 269 of 280 did once the line had shrunk, and 16 of 120 on one that was always slow.
+It saw young tunnels with 70 kB unsent each. The causes were those of [a slow upload](bug-slow-upload-stalls.md): tunnels were replaced for being late, each new one took any amount of chat, and the link took its own backlog for another's queue. Cells in a tunnel can be neither thinned nor passed.
+A crowd now keeps one second of chat in a slow tunnel, and two packets of bulk while that chat waits. Its chat is thinned by the rate that is delivered, since an entry's controller believed six times that.
+On real processes, none of 20, 120 or 280 connections then ended in seven minutes, in two runs of each. `TestACrowdKeepsAShortBacklogInASlowTunnel` finds a backlog of 65 s without the fix.
+
+The expected failure for TLS also counted dials that were not yet open when the line shrank, and which a bottleneck may refuse. With the fix, up to 47 of its 280 were refused. `TestABottleneckEndsNoCircuitOverTLS` waits until all are open, and passes on seeds 1 to 8, but on the suite's seed it passes without the fix too.
+Without that wait, 1 to 3 open circuits still end in 3 of 12 seeds, which stays open (`TestKnownBugBottleneckEndsCircuitsOverTLS`). Those that we traced, with an earlier form of the fix, had no leg when the line collapsed, and then waited minutes for a turn.
 
 **What failed.** Putting off a timeout while the circuit's own cells were queued ended 114, since the oldest cell then starved. Stopping the moves on a crowded link left 1 to 3, but an entry can make its link look crowded, and could so keep its users' transfers.
 More patience with unanswered requests gained nothing. Beside the limit, neither did fewer tests of the other entry, nor none while both links are crowded. One leg for each circuit on a crowded link did about as well as the limit, but one middle could then end a circuit.
 Giving the circuits' chat every other packet of a crowded link, in turn with the requests, ended about eight times as many.
+A window of seconds at the last known rate let 800 kB into a tunnel whose line had just collapsed, so it also has a fixed limit.
 Keeping a long cell for each circuit with one cell a turn left some of 320 without progress for 20 minutes, and sending it in every turn ended a fifth of 640. Taking the exit's counts of frames as proof that it hears gained nothing.
 
 **Cost.** While both links are crowded, an entry that stalls a circuit keeps it for 100 s, or for as long as it passes some of the exit's frames. On a crowded link, a middle that swallows a leg keeps it until the crowd has gone. Under about 1 Mbit/s, many circuits that are built at once take more round trips. A circuit on a crowded link does not end while it hears its exit and is heard, however little it carries.

@@ -48,6 +48,8 @@ func (c *Conn) whyUnbuilt() *reason.Error {
 		return &reason.Error{Code: reason.PathLost}
 	case line.received == 0:
 		return &reason.Error{Code: reason.Silent, Text: reason.EntryLost.Error()}
+	case c.reusable && c.guard.onSlowLine() && c.guard.queueExplains(0): // a transfer that took this for load would borrow its stream's circuit, and lose it in mid-file
+		return &reason.Error{Code: reason.Silent, Text: unansweredText}
 	}
 	return &reason.Error{Code: reason.Overloaded, Text: unansweredText}
 }

@@ -151,17 +151,17 @@ func (c *Client) NetworkChanged() {
 			}
 			u.endVisit()
 		}
-		c.showAddress()
+		c.showAddress(true)
 	})
 }
 
 // PortChanged shows entries the new port of a client that is still on the same network.
-func (c *Client) PortChanged() { c.locked(c.showAddress) }
+func (c *Client) PortChanged() { c.locked(func() { c.showAddress(false) }) }
 
-func (c *Client) showAddress() {
+func (c *Client) showAddress(inTunnels bool) {
 	for _, u := range c.users {
 		for _, g := range u.guards {
-			if g.link != nil && g.link.Open() && len(g.circuits)+len(g.mirrors) > 0 {
+			if g.link != nil && g.link.Open() && len(g.circuits)+len(g.mirrors) > 0 && (inTunnels || !g.link.Tunnelled()) {
 				g.link.PathChanged()
 			}
 		}

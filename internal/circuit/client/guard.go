@@ -70,6 +70,8 @@ func (g *guard) unused() bool { return g.link == nil && len(g.circuits) == 0 }
 
 func (g *guard) crowded() bool { return g.link != nil && g.link.Crowded() }
 
+func (g *guard) onSlowLine() bool { return g.link != nil && g.link.Slow() }
+
 func (g *guard) nextID() uint32 {
 	g.lastID++
 	return g.lastID

@@ -65,7 +65,7 @@ func (w *routeWatch) stop() {
 // Wake implements clock.Waker.
 func (w *routeWatch) Wake(now clock.Time) {
 	total, last := w.link.Traffic(), w.traffic
-	report := tunnel.Report{Silence: w.link.Silence(), Traffic: tunnel.Traffic{
+	report := tunnel.Report{Silence: w.link.Silence(), Allowance: w.link.Allowance(), Traffic: tunnel.Traffic{
 		Sent: total.Sent - last.Sent, Lost: total.Lost - last.Lost, Received: total.Received - last.Received,
 		Missed: total.Missed - min(last.Missed, total.Missed), Delivered: total.Delivered - last.Delivered,
 	}}

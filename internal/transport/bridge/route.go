@@ -26,7 +26,7 @@ func (s *Socket) Report(_ netip.AddrPort, report tunnel.Report) (route int) {
 	case c == nil || c.choked:
 	case report.Silence == 0 && report.Received > 0:
 		s.trust(c)
-	case s.search == nil && min(report.Silence, time.Since(c.workedAt)) >= doubled(max(firstPatience, c.opening), s.rounds(), longestPatience):
+	case s.search == nil && min(report.Silence, time.Since(c.workedAt)) >= report.Allowance+doubled(max(firstPatience, c.opening), s.rounds(), longestPatience):
 		s.passOver(c, errNothingPasses)
 		s.beginSearch()
 	}

@@ -81,7 +81,7 @@ func (l *Link) shortenTurn() {
 	if !l.outwaitsRepeats(1) || countCells(&f.cells, isLong) == 0 || countCells(&f.cells, isShort) == 0 {
 		return
 	}
-	if rate := longPart * l.Rate(Chat); !l.crowding.long.Allow(l.endpoint.now, rate, MaxPacket+rate, MaxPacket) {
+	if rate := longPart * l.turnRate(); !l.crowding.long.Allow(l.endpoint.now, rate, MaxPacket+rate, MaxPacket) {
 		l.keepNewest(&f.cells, isLong, 0)
 	}
 }
@@ -93,7 +93,7 @@ func (l *Link) dropSuperseded(q *Queue) {
 	if !l.outwaitsRepeats(f.cells.Len()) {
 		return
 	}
-	share := int(l.Rate(Chat) * longestRepeatGap.Seconds() / float64(ring.size))
+	share := int(l.turnRate() * longestRepeatGap.Seconds() / float64(ring.size))
 	l.keepNewest(&f.cells, isLong, share/MaxPacket+1)
 	l.keepNewest(&f.cells, isShort, max(share/shortCell, leastShort))
 	if ring.first != f {

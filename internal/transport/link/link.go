@@ -61,6 +61,7 @@ type Link struct {
 	repair   repair
 	path     path
 	lastFull fullLine // which outlasts a change of path
+	peerLine slowLine
 	traffic  Traffic
 	crowding crowding
 }

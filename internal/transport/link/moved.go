@@ -6,6 +6,7 @@ import "slices"
 // A handshake that is being repeated has only its one id, so its link ends.
 func (e *Endpoint) Moved() {
 	e.flush()
+	e.ownLine = slowLine{}
 	for _, l := range slices.Clone(e.links) {
 		if l.opening != nil && l.Silence() > 0 {
 			l.Abandon()

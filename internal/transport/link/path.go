@@ -52,10 +52,19 @@ type fullLine struct {
 // UDP and TLS starts a new path on the same line. If that is slow, a whole clientWindow would silence it, and so cause the next change.
 func (l *Link) unprovenWindow() float64 {
 	const memory, queue, leastPackets = time.Minute, time.Second, 4
-	if l.lastFull.at == 0 || l.endpoint.now-l.lastFull.at > memory {
-		return clientWindow * MaxPacket
+	window := float64(clientWindow * MaxPacket)
+	if l.Slow() {
+		window = min(window, float64(l.line().delivered))
 	}
-	return min(max(l.lastFull.rate*queue.Seconds(), leastPackets*MaxPacket), clientWindow*MaxPacket)
+	if l.lastFull.at != 0 && l.endpoint.now-l.lastFull.at <= memory {
+		window = min(window, l.lastFull.rate*queue.Seconds())
+	}
+	return max(window, leastPackets*MaxPacket)
+}
+
+// provenWindow lets what a client's link has in flight double in a round trip.
+func (l *Link) provenWindow() float64 {
+	return l.unprovenWindow() + 2*(l.path.Proven()+float64(l.path.round.Delivered))
 }
 
 // Traffic is a link's running totals.
@@ -132,6 +141,7 @@ func (l *Link) delivered(size int) {
 	p.round.Packets++
 	p.round.Delivered += size
 	l.sized(size, false)
+	l.line().deliver(size)
 	l.traffic.Delivered += uint64(size)
 	l.noteQueue(&l.traffic.QueuedOutAt, size, l.traffic.Queue)
 	e.access.out.poll.Delivered(size)
@@ -162,6 +172,7 @@ func (l *Link) sized(size int, lost bool) {
 func (l *Link) noteOutage() {
 	if e := l.endpoint; min(l.Silence(), e.now-e.heardAt) > longOutage {
 		e.cutOffUntil = e.now + longOutage
+		l.line().outlastOutage(e.now)
 	}
 }
 

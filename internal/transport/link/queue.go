@@ -35,7 +35,7 @@ func (l *Link) chatWait(cells int) time.Duration {
 	if !l.out.held[Chat] {
 		return 0
 	}
-	return time.Duration(float64(cells*l.out.rings[Chat].size*MaxPacket) / l.Rate(Chat) * float64(time.Second))
+	return time.Duration(float64(cells*l.out.rings[Chat].size*MaxPacket) / l.turnRate() * float64(time.Second))
 }
 
 // TakesAsChat reports whether c may go ahead of bulk, and if so counts it. It may if its sender marked it

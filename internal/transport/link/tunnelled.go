@@ -13,6 +13,9 @@ func (l *Link) SetTunnelled(tunnelled bool) {
 	}
 }
 
+// Tunnelled reports whether TCP carries the link.
+func (l *Link) Tunnelled() bool { return l.tunnelled }
+
 // repairPause is how long a tunnel's TCP may hold up packets that it has room for. That is neither a queue nor a silence.
 func (l *Link) repairPause() time.Duration {
 	const longest = 700 * time.Millisecond

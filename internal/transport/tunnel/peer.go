@@ -72,7 +72,7 @@ func (s *Socket) dial(p *peer, now time.Time) {
 		return
 	}
 	// An attempt from before a change of network must not hold up the next for long.
-	ctx, cancel := context.WithTimeout(s.ctx, min(4*p.dials.pause, handshakeTimeout))
+	ctx, cancel := context.WithTimeout(s.ctx, min(4*p.dials.pause+p.allowance, handshakeTimeout))
 	p.stopDial = cancel
 	addrs, visit := slices.Clone(p.addrs), s.visit
 	s.workers.Go(func() {
@@ -83,7 +83,7 @@ func (s *Socket) dial(p *peer, now time.Time) {
 			p.stopDial, p.crowded, p.refused = nil, errors.Is(err, ErrCrowded), errors.Is(err, syscall.ECONNREFUSED)
 		}
 		if err == nil {
-			s.adopt(p, conn, visit)
+			s.adopt(p, conn, visit, now)
 		}
 		s.mu.Unlock()
 		s.config.Changed()
@@ -91,14 +91,16 @@ func (s *Socket) dial(p *peer, now time.Time) {
 }
 
 // adopt needs mu.
-func (s *Socket) adopt(p *peer, conn *tls.Conn, visit *visit) {
-	if visit != s.visit || s.peers[p.name] != p || !p.opened(time.Now()) {
+func (s *Socket) adopt(p *peer, conn *tls.Conn, visit *visit, dialledAt time.Time) {
+	recovered := p.tunnelled && p.tunnel != nil && p.workedAt.After(dialledAt) // it was only slow, and a change would lose all that it holds
+	if visit != s.visit || s.peers[p.name] != p || recovered || !p.opened(time.Now()) {
 		_ = conn.NetConn().Close()
 		return
 	}
 	if tcp, ok := conn.NetConn().(interface{ SetLinger(int) error }); ok && p.trial.underWay() {
 		_ = tcp.SetLinger(0) // the link resends what a lost trial leaves unsent, so the kernel must not
 	}
+	p.timeOpening(time.Since(dialledAt))
 	p.hangUp()
 	ctx, cancel := context.WithCancel(s.ctx)
 	t := &clientTunnel{outgoing: make(chan []byte, queueLength), cancel: cancel}

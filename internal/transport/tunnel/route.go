@@ -26,6 +26,8 @@ const (
 type Report struct {
 	// Silence is how long the entry has left the link unanswered.
 	Silence time.Duration
+	// Allowance is how much of a silence the user's slow line explains. Another route would cross the same line.
+	Allowance time.Duration
 	// Queued says that a large packet has waited on its way, in either direction, for longer than jitter explains.
 	Queued bool
 	Traffic
@@ -42,6 +44,8 @@ type route struct {
 
 	workedAt   time.Time // when a link was last answered, or the route switched
 	silence    time.Duration
+	allowance  time.Duration
+	opening    time.Duration // the allowance that a new tunnel has earned by a slow handshake
 	reportedAt time.Time
 	heardSince bool // a datagram has come from udp since that report
 
@@ -74,13 +78,16 @@ func (b *backoff) try(now time.Time, least, most time.Duration) bool {
 }
 
 func (r *route) silent(now time.Time, least time.Duration) bool {
-	return r.silence >= least && now.Sub(r.reportedAt) < reportLife
+	return r.silence >= least+r.allowance && now.Sub(r.reportedAt) < reportLife
 }
 
 // report takes a link's report, and says whether a new tunnel is wanted.
 func (r *route) report(now time.Time, report Report) (wantsTunnel bool) {
 	if report.Silence == 0 {
 		r.workedAt = now
+		if now.Sub(r.switchedAt) > r.opening {
+			r.opening = 0
+		}
 		if !r.tunnelled {
 			r.doubtedAt, r.ports = time.Time{}, backoff{}
 		}
@@ -89,6 +96,7 @@ func (r *route) report(now time.Time, report Report) (wantsTunnel bool) {
 		}
 	}
 	r.silence, r.reportedAt, r.heardSince = min(report.Silence, now.Sub(r.workedAt)), now, false
+	r.allowance = max(report.Allowance, r.opening)
 	switch r.trial.add(now, report, r.tunnelled) {
 	case tryTLS:
 		return true
@@ -126,6 +134,14 @@ func (r *route) opened(now time.Time) bool {
 		r.startTrial(now)
 	}
 	return r.tunnelled || r.trial.underWay()
+}
+
+// timeOpening takes how long the tunnel in use took to open. A link needs several such times to be answered through it.
+func (r *route) timeOpening(took time.Duration) {
+	const trips = 3
+	if r.opening = 0; took > tunnelSilence {
+		r.opening = trips * took
+	}
 }
 
 func (r *route) startTrial(now time.Time) {
