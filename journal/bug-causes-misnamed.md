@@ -9,5 +9,10 @@ An exit now keeps the farewell of a failure for eight minutes more. `TestAResetD
 
 **Cost.** Those records have a sixteenth as much memory as circuits do, and take no circuit's place. That is about 1,000 of them for a process of 64 MiB. Beyond it, the client's error says that the connection may have ended meanwhile.
 
-**Still open.** An exit's firewall reads as a destination that is down, since the exit [cannot tell them apart](exits-own-faults.md). The next dial takes another exit. `TestKnownBugAnExitsFirewallReadsAsADeadDestination` shows it.
-Asking a second exit first has not been tried. It would double the wait and the builds of every dial to a destination that really is down.
+**An exit's firewall** read as a destination that is down, since the exit [cannot tell them apart](exits-own-faults.md). A plain dial now starts again through the term's next exit, and believes only the second such word.
+The tests are `TestAnExitsFirewallDoesNotReadAsADeadDestination` and `TestEachDialToADeadDestinationAsksTwoExitsAtMost`.
+
+**Its cost.** A dial to a destination that really is down takes two builds, is seen by two exits, and waits twice as long, which is 40 s if nothing answers. The rules for draws are unchanged.
+
+**Still open.** The cause is still misnamed if the next exit has such a firewall too, or if the budget of draws allows no other. `TestKnownBugTwoExitsFirewallsReadAsADeadDestination` shows it.
+Only the word of every exit would prove a destination down, and any destination could then lead its users through all the exits by refusing them.

@@ -30,3 +30,5 @@ That test first failed on 8 of 40 seeds with the code unchanged. Where two place
 **Seen since.** In the script core/02, which kills 8 of 12 entries in turn, the open connection stalled at the eighth death in 2 of 7 runs, while new ones worked. In virtual time, with entries that are middles too, it stalled on 55 of 100 seeds, at the sixth to eighth death.
 Each time, every stand-in on the list was dead or was one of that circuit's middles. A middle knows the exit, so the circuit may never enter there, while a new one draws other middles. The runs on real processes were not traced.
 `TestKnownBugEntriesRunOutSoonerInASmallNetwork` shows it. No fix was tried: going past the list is the second attempt above, and keeping all stand-ins out of every path would leave a small network few middles, and depart from the published weights.
+
+**Thought through, and not built.** A circuit could get one more shared spare for each stand-in that is one of its middles. A network that blocks the rest would then have that many more chances to meet its accomplice, in just the small networks where the fix would matter.

@@ -173,7 +173,11 @@ func ChangeCharter(ctx context.Context, dir string, change func(old *Charter) (C
 	if err := charter.validate(); err != nil {
 		return err
 	}
-	return config.Write(path, charter)
+	text, err := config.Encode(charter)
+	if err != nil {
+		return err
+	}
+	return config.Rewrite(path, text)
 }
 
 // Found writes the folders of all of a new network's authorities, each ready for

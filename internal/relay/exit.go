@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/circuit/pipe"
@@ -101,6 +102,12 @@ func (r *Relay) join(from *peer, c *cell.Cell) bool {
 	return true
 }
 
+// lacksListedKey reports whether the consensus has an onion key for this relay that it has lost, as in a restore.
+func (r *Relay) lacksListedKey() bool {
+	self := r.config.Directory.Lookup(r.responder.ID)
+	return self != nil && !slices.ContainsFunc(r.responder.Keys, func(key crypt.Pair) bool { return key.Public == self.OnionKey })
+}
+
 // startExit makes the circuit that j asks for, or buries its refusal. If it can do neither, it returns why.
 func (r *Relay) startExit(j *onion.Join, starter *account) reason.Code {
 	// Refusals have memory of their own, or those who wait for room would hold it.
@@ -109,6 +116,9 @@ func (r *Relay) startExit(j *onion.Join, starter *account) reason.Code {
 		return r.refuseForLoad().Code
 	}
 	request, answer, err := r.responder.OpenJoin(j)
+	if err != nil && r.lacksListedKey() {
+		return reason.ExitLost // it can take no circuit until the next consensus, so its clients should leave it at once
+	}
 	if err != nil || !request.Admits(j) {
 		return reason.Protocol
 	}

@@ -65,6 +65,11 @@ func (l *Log) startNode() (*node, error) {
 	if err != nil {
 		return nil, errors.Join(err, port.Close())
 	}
+	if state.LastBlockHeight == 0 {
+		if wal.found, err = reseat(wal.found, state.Validators); err != nil {
+			return nil, errors.Join(err, port.Close(), wal.Stop())
+		}
+	}
 	n := &node{members: l.peers(), started: time.Now(), events: types.NewEventBus(), done: make(chan struct{}), failed: make(chan error, 1)}
 	logger := cometLogger{l.cfg.Logger, n.failed, func() { l.noteSignedTwice(l.cfg.Identity.ID()) }}
 	if err := n.listen(l, key); err != nil {
