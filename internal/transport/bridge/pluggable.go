@@ -24,7 +24,7 @@ import (
 const launchTimeout = 10 * time.Second
 
 // transport is a client of Tor's pluggable transport specification, version 1. Its program
-// starts when a bridge first needs it, and again if it has died.
+// starts when a bridge first needs it, and again if it has died or hangs.
 type transport struct {
 	name, program string
 	proxy         string          // a URL, or ""
@@ -39,7 +39,31 @@ type transport struct {
 type run struct {
 	ready chan struct{} // closes once the rest is set
 	socks string
+	kill  context.CancelFunc
 	err   error
+}
+
+var errHangs = errors.New("hangs, and is started again")
+
+// localCall dials a program, and notes whether that says anything. One that works answers the first step of SOCKS5 by itself.
+type localCall struct {
+	net.Conn
+	answered bool
+}
+
+func (c *localCall) Dial(network, address string) (net.Conn, error) {
+	return c.DialContext(context.Background(), network, address)
+}
+
+func (c *localCall) DialContext(ctx context.Context, network, address string) (_ net.Conn, err error) {
+	c.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
+	return c, err
+}
+
+func (c *localCall) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.answered = c.answered || n > 0
+	return n, err
 }
 
 func newTransport(ctx context.Context, workers *sync.WaitGroup, name, program string, via *url.URL) (*transport, error) {
@@ -81,9 +105,14 @@ func (t *transport) opener(line Line) opener {
 		if r.err != nil {
 			return nil, fmt.Errorf("the program for %s %w", t.name, r.err)
 		}
-		dialer, _ := proxy.SOCKS5("tcp", r.socks, account, nil) // it never fails
+		var call localCall
+		dialer, _ := proxy.SOCKS5("tcp", r.socks, account, &call) // it never fails
 		conn, err := dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", line.address)
-		if err != nil {
+		timedOut := (ctx.Err() != nil || os.IsTimeout(err)) && !errors.Is(context.Cause(ctx), context.Canceled)
+		if err != nil && timedOut && !call.answered && r.kill != nil {
+			r.kill()
+			return nil, fmt.Errorf("the program for %s %w", t.name, errHangs)
+		} else if err != nil {
 			return nil, fmt.Errorf("%s gave no connection: %s", t.name, strings.TrimPrefix(tcp.WithoutAddresses(err).Error(), "unknown error "))
 		}
 		return conn, nil
@@ -139,6 +168,7 @@ func (t *transport) execute(r *run) error {
 	if late.Stop(); err != nil {
 		return err
 	}
+	r.kill = kill
 	close(r.ready)
 	_, _ = io.Copy(io.Discard, output)
 	return nil

@@ -3,15 +3,22 @@
 package bridge
 
 import (
+	"context"
+	"errors"
+	"io"
 	"log/slog"
+	"net"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"lanternpost/internal/lab/testkit"
 )
 
 // program writes a script that notes each of its runs in a file, and then does what body says.
@@ -104,5 +111,33 @@ func TestATransportRunsOnceAndAgainIfItDiesAndLeavesNothing(t *testing.T) {
 	pid, told := last()
 	if _, err := os.Stat(told[0]); err == nil || syscall.Kill(pid, 0) == nil || len(told) != 2 || told[1] != "socks5://127.0.0.1:1" {
 		t.Errorf("it lives, has left its folder, or was told %q", told)
+	}
+}
+
+func TestOnlyATransportThatHangsIsStartedAgain(t *testing.T) {
+	for answer, hangs := range map[string]bool{"": true, "\x05\x00": false} { // the second waits for its bridge
+		t.Run(strconv.FormatBool(hangs), func(t *testing.T) {
+			asked := make(chan struct{}, 1)
+			socks := testkit.Serve(t, func(conn *net.TCPConn) {
+				_, _ = conn.Read(make([]byte, 100))
+				if _, _ = io.WriteString(conn, answer); !hangs {
+					_, _ = conn.Read(make([]byte, 100))
+				}
+				asked <- struct{}{}
+				_, _ = io.Copy(io.Discard, conn)
+			})
+			path, _ := program(t, strings.Replace(offer, "127.0.0.1:0", socks, 1)+"read x")
+			var workers sync.WaitGroup
+			t.Cleanup(workers.Wait)
+			transport := testkit.Must(newTransport(t.Context(), &workers, "obfs4", path, nil))
+			first := transport.start()
+			try, end := context.WithCancelCause(t.Context())
+			go func() { <-asked; end(context.DeadlineExceeded) }()
+			_, err := transport.opener(Line{address: "192.0.2.1:1"})(try)
+			if errors.Is(err, errHangs) != hangs {
+				t.Fatalf("after the answer %q: %v", answer, err)
+			}
+			testkit.Eventually(t, "a new run only if it hangs", func() bool { return (transport.start() != first) == hangs })
+		})
 	}
 }
