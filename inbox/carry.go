@@ -57,7 +57,7 @@ func (d *storeDraft) listLostReplies(ctx context.Context) error {
 	for shard := 0; shard < max(1, d.Shards) && aside != ""; shard++ {
 		err := d.readShard(aside, shard, func(old kv.Reader) error {
 			return d.readShard(filepath.Join(d.Dir, storeDir), shard, func(restored kv.Reader) error {
-				lost, err := store.LostReplies(ctx, restored, old)
+				lost, err := d.carries[shard].LostReplies(ctx, restored, old)
 				for _, reply := range lost {
 					text, count = appendLostReply(text, reply), count+1
 				}
@@ -73,7 +73,7 @@ func (d *storeDraft) listLostReplies(ctx context.Context) error {
 	if count == 0 {
 		return nil
 	}
-	d.Logger.Warn("replies that were posted since the backup had not arrived, and are lost; post them again", "count", count,
+	d.Logger.Warn("replies that the backup lacks had not arrived, and are lost; post them again, unless you have withdrawn them", "count", count,
 		"list", filepath.Join(storeDir, filepath.Base(aside), lostRepliesFile))
 	return config.WriteAtomic(filepath.Join(aside, lostRepliesFile), text, 0o600)
 }

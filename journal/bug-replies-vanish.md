@@ -6,6 +6,7 @@ A restore loses the replies that were confirmed since its backup, and nothing na
 
 **Fix.** `inbox restore` reads the store that it sets aside, and lists the replies that only that one holds and that had not arrived (`TestARestoreNamesTheRepliesThatItLoses`).
 It does not post them again, since a replica that lags may hold one that has been withdrawn.
+The list first missed a reply whose damaged body the backup had left out, as a tester, a model, saw by reading (`TestAReplyWhoseBodyTheBackupLeftOutIsListedAsLost`).
 
 **What stays.** Nothing names them if the old store is gone, or after a restore by other tools. `TestKnownBugRepliesVanish` shows that.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -15,8 +16,8 @@ type LostReply struct {
 	Reply
 }
 
-// LostReplies returns those that a replaced shard holds untaken, and that the restored one has never had. It goes on past damage, and then returns that too.
-func LostReplies(ctx context.Context, restored, replaced kv.Reader) (lost []LostReply, _ error) {
+// LostReplies returns those that a replaced shard holds untaken, and that the restored one has never had, or had left out. It goes on past damage, and then returns that too.
+func (c *Carry) LostReplies(ctx context.Context, restored, replaced kv.Reader) (lost []LostReply, _ error) {
 	inBackup, err := readStopped(ctx, restored)
 	inOld, unread := readStopped(ctx, replaced)
 	if err := cmp.Or(err, unread); err != nil {
@@ -27,7 +28,7 @@ func LostReplies(ctx context.Context, restored, replaced kv.Reader) (lost []Lost
 	for _, k := range list.keysUnder(in(tableReply)) {
 		backup, old, id := inBackup(), inOld(), list.names.streamOf(k)
 		reply := old.replyAt(old.stream(id), lastNumber(k))
-		if !reply.Taken && old.err == nil && !backup.hasHadReply(backup.stream(id), reply.Position) {
+		if !reply.Taken && old.err == nil && (slices.Contains(c.leftOut, reply.content.Body) || !backup.hasHadReply(backup.stream(id), reply.Position)) {
 			lost = append(lost, LostReply{id, reply})
 		}
 		if !result.note(cmp.Or(context.Cause(ctx), backup.err, old.err)) {
