@@ -73,7 +73,10 @@ func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 	if judged && !t.patient {
 		patience = rivalWait
 	}
-	others := askOthers(ctx, l.finder.config, patience, []string{primary}, before)
+	var others []other
+	if !l.alone {
+		others = askOthers(ctx, l.finder.config, patience, []string{primary}, before)
+	}
 	after, err := progressOf(ctx, conn) // last, so that no healthy standby is past it
 	if err != nil {
 		return err
@@ -96,7 +99,7 @@ func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 			return err
 		}
 	}
-	if err := listed.check(others); err != nil {
+	if err := listed.check(others); err != nil && !l.alone {
 		return err
 	}
 	gone, err := await(others, judged, excused, listed.connected)
@@ -105,15 +108,18 @@ func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 	} else if stored.refuses(known, before.run) {
 		return l.refuse(known, before.run, stored.Sign)
 	}
-	reached := verdict{before.run, primary, gone, unproven(others, judged, found), startsOf(others), found.Unheard}
+	reached := verdict{before.run, primary, gone, unproven(others, judged, found), startsOf(others), found.Unheard, found.Until}
 	if !judged {
-		if reached.Unheard, err = found.witnessesNeeded(ctx, conn, before, others); err != nil {
+		if reached.Unheard, reached.Until, err = found.witnessesNeeded(ctx, conn, before, others); err != nil {
 			return err
 		}
 	}
-	heard := func(process string) bool { return t.accept || process == l.process || slices.Contains(t.gone, process) }
+	waitIsOver := t.accept || reached.Until != 0 && after.now >= reached.Until
+	heard := func(process string) bool {
+		return waitIsOver || process == l.process || slices.Contains(t.gone, process)
+	}
 	if reached.Unheard = without(reached.Unheard, heard); t.dry {
-		return awaitProcesses(reached.Unheard)
+		return awaitProcesses(reached)
 	}
 	if judged {
 		reached.Primary = found.Primary // another process's URL may spell it otherwise
@@ -134,7 +140,7 @@ func (l *lineage) compare(ctx context.Context, t terms) (err error) {
 	}
 	if reached.Unheard != nil && t.gone != nil { // the operator's word is kept, and those that run will soon be heard
 		return nil
-	} else if err := awaitProcesses(reached.Unheard); err != nil {
+	} else if err := awaitProcesses(reached); err != nil {
 		return err
 	} else if err := l.enrol(ctx, conn); err != nil && !hasCode(err, diskFull) {
 		return err
@@ -195,9 +201,6 @@ func await(others []other, judged bool, excused []string, connected int) (gone [
 
 // Hindrance returns what the standbys, or the primary's disk, need of the operator. It records only a refusal, and reports no other failure.
 func (d *DB) Hindrance(ctx context.Context) error {
-	if d.alone {
-		return nil
-	}
 	if err := d.lineage.compare(ctx, terms{dry: true, patient: true}); IsHindrance(err) {
 		return err
 	}
@@ -227,9 +230,6 @@ func (d *DB) Excuse(ctx context.Context, hosts []string) error {
 // AcceptRestore makes every process forget how far the primary once was. It fails while a standby is further on.
 // A Hindrance may remain.
 func (d *DB) AcceptRestore(ctx context.Context) error {
-	if d.alone {
-		return errors.New("the URL has standby=none, with which no restore is refused")
-	}
 	err := d.lineage.settle(ctx, terms{accept: true, patient: true})
 	if errors.Is(err, errAwaited) || errors.Is(err, errLeftOut) {
 		return nil

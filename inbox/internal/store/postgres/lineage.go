@@ -28,7 +28,8 @@ const (
 
 	// askProgress returns a progress. A transaction's age is counted from the next ID, and takes none.
 	askProgress = `select run.*, (pg_current_wal_insert_lsn() - '0/0')::bigint, (pg_current_wal_flush_lsn() - '0/0')::bigint,
-			ended::text::bigint + age(ended::xid), ` + listClients + `, ` + clientAhead + `, pg_last_wal_receive_lsn() is not null
+			ended::text::bigint + age(ended::xid), ` + listClients + `, ` + clientAhead + `, pg_last_wal_receive_lsn() is not null,
+			extract(epoch from clock_timestamp())::bigint
 		from (` + askRun + `) run, pg_snapshot_xmax(pg_current_snapshot()) ended`
 
 	// A connection waits for standbyPatience before it says what is awaited. That is longer than a standby takes to
@@ -42,8 +43,8 @@ var (
 )
 
 func oldDisk(sign string) error {
-	return fmt.Errorf(`%w (%s): keep the standbys running, keep the disk of any former primary, which may have the only copy, and follow "A primary on an old disk" in docs/database.md; `+
-		"or, to lose that for good, copy the standbys anew and run `lanternpost inbox accept-restore`", errOldDisk, sign)
+	return fmt.Errorf(`%w (%s): keep any standbys running, keep the disk of any former primary, which may have the only copy, and follow "A primary on an old disk" in docs/database.md; `+
+		"or, to lose that for good, copy any standbys anew and run `lanternpost inbox accept-restore`", errOldDisk, sign)
 }
 
 // run is a primary from one start or promotion until it stops.
@@ -61,11 +62,12 @@ type progress struct {
 	clients          []string // see listClients
 	outrun           bool     // see clientAhead
 	promoted         bool     // since its start
+	now              int64    // its clock, in Unix seconds
 }
 
 func progressOf(ctx context.Context, conn *pgx.Conn) (p progress, _ error) {
 	var started time.Time
-	err := conn.QueryRow(ctx, askProgress).Scan(&started, &p.Cluster, &p.Timeline, &p.written, &p.flushed, &p.next, &p.clients, &p.outrun, &p.promoted)
+	err := conn.QueryRow(ctx, askProgress).Scan(&started, &p.Cluster, &p.Timeline, &p.written, &p.flushed, &p.next, &p.clients, &p.outrun, &p.promoted, &p.now)
 	p.Started = started.UnixMicro()
 	return p, err
 }
@@ -75,6 +77,7 @@ func progressOf(ctx context.Context, conn *pgx.Conn) (p progress, _ error) {
 type lineage struct {
 	finder      *finder
 	holders     []*holder
+	alone       bool   // no standby is required, so only the folders are asked
 	process     string // its name in the roll, unless it is only a command
 	memory      memory
 	comparisons singleflight.Group

@@ -126,9 +126,6 @@ func (m *memory) save() (err error) {
 
 // Recall reads what Remember has kept in a file. Call it before anything else.
 func (d *DB) Recall(path string) (err error) {
-	if d.alone {
-		return nil
-	}
 	m := &d.lineage.memory
 	if m.clusters, err = readMemory(path); err != nil {
 		return err
@@ -148,7 +145,7 @@ func (d *DB) Save(path string) error {
 
 // Remember is Recall, and then keeps in the file how far the primary has come, and whether it is refused.
 func (d *DB) Remember(path string) error {
-	if err := d.Recall(path); err != nil || d.alone {
+	if err := d.Recall(path); err != nil {
 		return err
 	}
 	m := &d.lineage.memory

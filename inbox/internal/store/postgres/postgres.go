@@ -109,6 +109,7 @@ func New(url string, key [32]byte) (*DB, error) {
 		}
 	}
 	d := &DB{keys: newKeyring(key), alone: alone}
+	d.lineage.alone = alone
 	d.finder = newFinder(config.ConnConfig.Copy(), d.dropIdle)
 	config.PingTimeout = connectTimeout
 	config.BeforeConnect = func(ctx context.Context, config *pgx.ConnConfig) error {
@@ -151,11 +152,8 @@ func (d *DB) connectWriter(ctx context.Context) (_ *pgx.Conn, to run, _ error) {
 	return conn, to, nil
 }
 
-// admit vets a new connection. Where no standby is required, older files are a restore like any other.
+// admit vets a new connection.
 func (d *DB) admit(ctx context.Context, conn *pgx.Conn) (run, error) {
-	if d.alone {
-		return run{}, nil
-	}
 	return d.lineage.admit(ctx, conn)
 }
 

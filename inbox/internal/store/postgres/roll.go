@@ -21,13 +21,14 @@ const (
 	pruneRoll = "delete from lanternpost_roll where seen < current_date - 2"
 
 	rollInterval = time.Minute
+	// promotionPatience is enough for a process that runs to find the new primary.
+	promotionPatience = 20 * time.Second
 )
 
 // ServeAs follows Remember. It names a process that gives receipts, as its operator knows it.
 func (d *DB) ServeAs(process string) {
-	if !d.alone {
+	if d.lineage.memory.last.keepIn(d.lineage.memory.path+lastSuffix, process); !d.alone {
 		d.lineage.process = process
-		d.lineage.memory.last.keepIn(d.lineage.memory.path+lastSuffix, process)
 	}
 }
 
@@ -87,13 +88,17 @@ func startsOf(others []other) (starts []int64) {
 }
 
 // witnessesNeeded returns the processes that must be heard on a new run, given the last verdict on its disk.
-// None is needed if every standby has run since then. Nor is any after a promotion, for which the operator has compared the standbys.
-func (v verdict) witnessesNeeded(ctx context.Context, conn *pgx.Conn, primary progress, others []other) ([]string, error) {
+// None is needed if every standby has run since then. A promotion waits only until some time, since a process may have died with the primary.
+func (v verdict) witnessesNeeded(ctx context.Context, conn *pgx.Conn, primary progress, others []other) (_ []string, until int64, _ error) {
 	restarted := slices.ContainsFunc(others, func(o other) bool { return !slices.Contains(v.Starts, o.started) })
-	if v.Run.Cluster != primary.Cluster || v.Unheard == nil && (primary.promoted || !restarted) {
-		return nil, nil
+	switch {
+	case v.Run.Cluster != primary.Cluster, v.Unheard == nil && !primary.promoted && !restarted:
+		return nil, 0, nil
+	case primary.promoted && (v.Unheard == nil || v.Until != 0):
+		until = primary.now + int64(promotionPatience.Seconds())
 	}
-	return readRoll(ctx, conn)
+	roll, err := readRoll(ctx, conn)
+	return roll, until, err
 }
 
 // without returns nil if none is left.
@@ -106,9 +111,12 @@ func without(names []string, drop func(string) bool) (left []string) {
 	return left
 }
 
-func awaitProcesses(unheard []string) error {
+func awaitProcesses(v verdict) error {
+	unheard := v.Unheard
 	if unheard == nil {
 		return nil
+	} else if v.Until != 0 {
+		return fmt.Errorf("%w, and after a promotion, for up to %v, with the inbox process at %s", errAwaited, promotionPatience, strings.Join(unheard, " and the one at "))
 	}
 	return fmt.Errorf("%w, and since those may have gone back too, with the folder of each inbox process: start the one at %s, "+
 		"or, if you are sure that the primary is on its latest disk, run `lanternpost inbox standby-gone %s`",

@@ -254,9 +254,7 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		}
 		written := w.conn.PgConn().TxStatus() == 'I'
 		if !written {
-			if !w.alone {
-				w.queueStamp(&batch, len(changes.Writes) > 0, &last)
-			}
+			w.queueStamp(&batch, len(changes.Writes) > 0, &last)
 			batch.Queue("commit").Exec(func(pgconn.CommandTag) error { written = true; return nil })
 		}
 		queueWait(&batch)
@@ -303,8 +301,10 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 				return err
 			}
 			w.heeded = now.loaded
+		case now.loaded.Equal(loaded) && w.alone:
+			return w.lineage.confirm(ctx, w.run, last)
 		case now.loaded.Equal(loaded):
-			if err := w.awaitStandby(ctx, now.holder); err != nil || w.alone {
+			if err := w.awaitStandby(ctx, now.holder); err != nil {
 				return err
 			} else if err := w.lineage.awaitSoundStandby(ctx, w.run.Cluster, now.awaited); err != nil {
 				return err

@@ -16,6 +16,7 @@ type verdict struct {
 	Unproven []string // those that could not show it, since their replay was paused or delayed
 	Starts   []int64  // when those that share its history had started
 	Unheard  []string // the processes that have yet to hold it against their folders, before any may use it
+	Until    int64    // if not 0, the server's time in Unix seconds at which those are awaited no longer
 }
 
 // record is the one row of lanternpost_run.
