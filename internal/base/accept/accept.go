@@ -33,7 +33,12 @@ func (s *Seats) Taken() int { return int(s.taken.Load()) }
 func (s *Seats) Serve(ctx context.Context, listener net.Listener, handle func(net.Conn)) error {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	accepting, stop := context.WithCancel(ctx)
+	defer stop()
+	handlers.Go(func() { // Accept fails before Close has freed the port
+		<-accepting.Done()
+		_ = listener.Close()
+	})
 	for {
 		conn, err := listener.Accept()
 		switch {
