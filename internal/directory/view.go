@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -164,11 +165,16 @@ func (t *Tracker) demote() {
 // forgetPrevious makes room for a client's next consensus, so that it holds two and not three.
 // A client keeps the previous one for demote, which is moot once a successor is signed.
 func (t *Tracker) forgetPrevious() {
+	const relaysWorthCollecting = 2000
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	v := *t.view.Load()
+	large := v.previous != nil && len(v.previous.Document.Relays) >= relaysWorthCollecting
 	v.previous = nil
 	t.view.Store(&v)
+	t.mu.Unlock()
+	if large {
+		runtime.GC() // or the next takes fresh pages; the runtime collects every two minutes anyway
+	}
 }
 
 // replace needs mu.
