@@ -125,9 +125,13 @@ func (store *Store) BanAsOf(ctx context.Context, id message.StreamID, banned boo
 
 func (s *shard) ban(ctx context.Context, k ticket, id message.StreamID, banned bool, past *streamPast) error {
 	return s.updateOnce(ctx, k, id, operation{}, func(t *txn, stream *stream) error {
+		outdated := past != nil && past.ban != t.verdict(banVerdicts, id)
 		if !stream.exists() && (!banned || id == message.StreamID{} || t.ended(id)) {
+			if !banned && !outdated { // the ban may be on its way
+				t.renewVerdict(banVerdicts, id)
+			}
 			return ErrNotFound
-		} else if past != nil && past.ban != t.verdict(banVerdicts, id) {
+		} else if outdated {
 			return ErrOutdated
 		} else if !stream.exists() {
 			t.create(stream)
