@@ -16,3 +16,4 @@ A disk that drops both writes leaves exactly an earlier store, which no store ca
 **Cost.** A commit of a lone store makes two syncs in place of one, or three in place of two if it has pieces.
 
 **What stays.** `TestKnownBugBothDroppedWritesGoUnnoticed` shows the disk that drops both writes. The sources are told as they connect, as after a restore, but the operator is not.
+No fix is left to try. Each byte on that disk is as it was before the commit, when the store was right and had to start. A further witness on the same disk could be dropped too, and one on another disk is a replica.

@@ -14,7 +14,9 @@ Any other ignores that, or a retired machine could stop an inbox that has gone b
 **What is left.** An empty machine with that backup has just what it would have if the inbox had never grown, and then it must serve. So it does while no peer runs and reaches it. Nothing that the machine has or hears tells the two cases apart, so we see no fix.
 
 **The argument, checked** by a model that did not write it. It holds for the machine: a source's later marks look just like those after any restore. Only the operator knows better.
-`restore` could refuse an empty folder until it is told that the inbox never grew. That adds a step to every sound restore of this kind, and has not been tried.
+
+**Tried, and not kept.** `restore` refused to take a lone inbox's settings from a backup, as it would until told that the inbox never grew. Both of the testers' scripts that restore a lone inbox's lost folder by the manual then failed, on the real programs.
+So it would stop every such recovery script on the day that it is needed. A script that had gained the option would still have it after the inbox had grown.
 
 **Test.** `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`, `TestOneOfFivePeersWithALaterKeyStopsALoneInbox`, `TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
 

@@ -17,6 +17,8 @@ It does not follow that the service must be unaware. A source that has been told
 **Rejected.** The upgrade could give an old text the `id` that its retry would get, from the stream's hashes. But released programs have already given those texts their `id` by place, and a backup does not say which program upgraded its store.
 Restoring it would then change the `id` of every message in it, where now only those that are sent again change.
 
-**The argument, checked** by a model that did not write it. The rejection holds, since it would change more `id`s than it kept. Marking a possible repeat is still left to try.
+**The argument, checked** by a model that did not write it. The rejection holds, since it would change more `id`s than it kept.
+
+**Marking a possible repeat** was thought through, and not built. All that is sent again after such a restore would have the mark, whether or not the service had acted on it, and nothing would link it to the first `id`. A service that skipped those would lose messages, and one that did not would still act twice.
 
 **Test.** `TestKnownBugOldMessageChangesItsID`, which has only the case of a text.

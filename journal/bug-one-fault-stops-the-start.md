@@ -11,5 +11,6 @@ Status: open
 **Why it stays.** To start would serve with less than was confirmed. An empty `PIECES` has most likely been left out of a copy, and a start would tell every source of a loss, and reuse the slots, so that the file could no longer be put back.
 
 **Fix left to try.** Each write to a log could be padded to the end of its sector. That would not cover the manifest, whose records Pebble does not let us pad.
+It has not been built. The system writes whole pages, so each commit would take 4 KiB, and Pebble ends a log by the size of its rows, so the logs would outgrow the space that the store sets aside.
 
 **Test.** `TestKnownBugOneFaultStopsTheStart`.

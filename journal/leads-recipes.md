@@ -13,3 +13,10 @@ The testers, all models, left these suspicions. This page says what became of ea
 | A lone inbox's backup keeps `own_address` on any machine. | True by reading. The manual now says that it is left out only on other peers. |
 | After two rotations since the backup and the loss of `succession.pem`, a source that knows the middle key is shut out. | Not tried. Only that key could sign the missing step, and it has been deleted. |
 | A damaged piece fails `import` without naming a ref. | Not tried. The databases stay as they were. |
+| A reply whose body the backup left out is not listed as lost. | True, and [mended](bug-replies-vanish.md). |
+| A replica that lags lists a withdrawn reply as lost, and `restore` says to post it again. | True by reading. That machine cannot know, so the advice now excepts what was withdrawn. |
+| A machine that starts late repeats a ban that was lifted after the restore. | Not so, by reading. A restore no longer carries bans over. |
+| Unfinished uploads that were deleted come back with a restore. | That is part of [restore-undoes-deletions](bug-restore-undoes-deletions.md). |
+| PostgreSQL processes that share an address have one name in the roll, so one answers for another that knows better. | True by reading, and not changed. The manual gives each process its own address, and the other still stops all once it connects. |
+| After a read that fails once, `backup` says to delete a sound file. | By reading, it now also says that another try may succeed. |
+| A restart makes a damaged replica `current`. A backup may never end if each replica has another damaged body. `grow` refuses a damaged upload that has no ref. `status` gives no advice on an emptied database. | Not tried. |
