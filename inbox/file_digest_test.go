@@ -25,7 +25,7 @@ func TestAFileIsOfferedWithItsDigestOrWithNone(t *testing.T) {
 		check(result.Err)
 	}
 	sentOn, attachment := must(source.Receive(r.ctx)).File, must(source.Receive(r.ctx)).File
-	if want := message.Digest(sum[:]); posted.Digest != want || sentOn.Digest != want || attachment.Digest != (message.Digest{}) {
+	if want := message.Digest(sum[:]); posted.Digest != want || sentOn.Digest != want || attachment.Digest != want {
 		t.Errorf("the digests are %x, %x and %x", posted.Digest, sentOn.Digest, attachment.Digest)
 	}
 }

@@ -165,7 +165,7 @@ func (t *txn) replyAt(s *stream, number uint64) Reply {
 	reply := Reply{
 		Position: message.Position{Number: number, Hash: record.Tag}, Time: timeOf(record.Time), After: record.After,
 		Body: append([]byte{}, record.Tail...), Size: record.Size, InPieces: record.inPieces(), File: record.File,
-		Fetched: min(record.Size, int64(record.Fetched)*message.ChunkSize), Taken: record.taken(number, s.Kept), content: record.content,
+		Fetched: min(record.Size, int64(record.Fetched)*message.ChunkSize), Taken: record.taken(number, s.Kept), content: record.content, Digest: record.Digest,
 	}
 	if reply.ID, reply.refID = MessageID(record.Tag), s.refID(reply.Position); record.Digested {
 		reply.Digest = message.Digest(record.Origin)

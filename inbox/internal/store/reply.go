@@ -30,6 +30,7 @@ type Draft struct {
 	foreign *foreignFile // File, if that is in another database
 	stalled error        // what it fails with unless it is a repeat, since an earlier one has
 	alike   BodyID       // of the reply under a bare Key, if that has been seen to equal the draft's file
+	read    bodyDigest   // of File, if that has none of its own
 }
 
 // FileRef names a file that the store holds already: a source's attachment by its Ref, or else

@@ -129,6 +129,7 @@ func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft, known *
 	if err := s.checkForwards(ctx, drafts); err != nil {
 		return nil, err
 	}
+	s.digestForwards(ctx, drafts)
 	op.chat = op.bytes <= len(drafts)*InlineSize
 	return transact(ctx, s.laneOf(drafts[0].Stream), op, func(t *txn) ([]Result, error) {
 		stalled := map[message.StreamID]error{}

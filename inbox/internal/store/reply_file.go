@@ -85,6 +85,9 @@ func (t *txn) forward(s *stream, d Draft, ahead error) (Ref, error) {
 		return Ref{}, cmp.Or(ahead, unavailable, ErrNotFound)
 	}
 	record := replyRecord{File: true, content: file.content, Origin: file.origin, Digested: file.digested, Tail: []byte(d.File.Name)}
+	if d.read.body == file.Body {
+		record.Digest = d.read.digest
+	}
 	if refusal := t.makeRoom(s, need{account: &s.Received, size: record.cost(), shared: record.Size}); refusal != 0 {
 		return Ref{}, refusal
 	} else if unavailable != nil {

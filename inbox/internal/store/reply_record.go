@@ -32,14 +32,15 @@ type replyRecord struct {
 	After     Place  // that its stream had reached, or before format 6 the whole log
 	Fetched   uint64 // the chunks of a file that the source has stored
 	File      bool
-	Erase     bool   // it is deleted once it is taken
-	Declined  bool   // the source has had the text, and could make no use of it
-	Retried   bool   // other attempts under its key had spools, which must not outlast it
-	content          // only its Size, for a reply that is not in pieces
-	KeyNumber uint64 // in the stream's Keys, or zero if it was made before format 4
-	Origin    origin // of a file
-	Digested  bool   // Origin is the digest of the content
-	Tail      []byte // a reply that is not in pieces, or a file's name
+	Erase     bool           // it is deleted once it is taken
+	Declined  bool           // the source has had the text, and could make no use of it
+	Retried   bool           // other attempts under its key had spools, which must not outlast it
+	content                  // only its Size, for a reply that is not in pieces
+	KeyNumber uint64         // in the stream's Keys, or zero if it was made before format 4
+	Origin    origin         // of a file
+	Digested  bool           // Origin is the digest of the content
+	Digest    message.Digest // of the content, if that was read as it was sent on
+	Tail      []byte         // a reply that is not in pieces, or a file's name
 }
 
 func (r *replyRecord) fields(c *codec) {
@@ -47,11 +48,13 @@ func (r *replyRecord) fields(c *codec) {
 	c.array(r.Key[:])
 	numbers(c, &r.Time)
 	numbers(c, &r.After)
-	c.array(make([]byte, 9)) // no longer used, nor is the date that format 5 could add
+	digest, hasDigest := r.Digest, r.Digest != message.Digest{} // its halves are in two fields of format 5, which every later release skips
+	c.array(digest[:8])
+	c.byte(new(uint8))
 	numbers(c, &r.Fetched)
-	hasKeyNumber, hasOrigin, dated := r.KeyNumber != 0, r.Origin != origin{}, false
+	hasKeyNumber, hasOrigin, dated := r.KeyNumber != 0, r.Origin != origin{}, hasDigest
 	c.flags(&r.File, &hasKeyNumber, &hasOrigin, &r.Digested, &dated, &r.Erase, &r.Retried, &r.Declined)
-	r.content.fields(c)
+	r.content.fields(c, &hasDigest)
 	if hasKeyNumber {
 		numbers(c, &r.KeyNumber)
 	}
@@ -59,7 +62,10 @@ func (r *replyRecord) fields(c *codec) {
 		c.array(r.Origin[:])
 	}
 	if dated {
-		numbers(c, new(uint64))
+		c.array(digest[8:])
+	}
+	if hasDigest && c.reading {
+		r.Digest = digest
 	}
 	c.rest(&r.Tail)
 }

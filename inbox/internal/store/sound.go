@@ -97,15 +97,20 @@ func (c *checker) isUnreadable(body content) (bool, error) {
 
 // lacksPieces is isUnreadable for those in [first, end). A damaged replica fails instead, while it may give way to a sound one.
 func (c *checker) lacksPieces(body BodyID, first, end int64) (bool, error) {
+	_, lacks, err := c.readPieces(body, first, end)
+	return lacks, err
+}
+
+func (c *checker) readPieces(body BodyID, first, end int64) (_ [][]byte, lacks bool, _ error) {
 	var keys []key
 	for index := first; index < end; index++ {
 		keys = append(keys, pieceKey(body, index))
 	}
 	pieces, err := c.Get(c.ctx, keys...)
 	if c.isLasting(err) {
-		return true, nil
+		return nil, true, nil
 	}
-	return err == nil && slices.ContainsFunc(pieces, func(piece []byte) bool { return len(piece) == 0 }), err
+	return pieces, err == nil && slices.ContainsFunc(pieces, func(piece []byte) bool { return len(piece) == 0 }), err
 }
 
 // heldEntry is an entry of the log, without a message's text.
