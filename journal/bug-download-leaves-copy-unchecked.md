@@ -26,8 +26,12 @@ The tester of that fix, a model, crashed `DownloadFile` as it overwrote other co
 
 **Cost.** A repeated `Download` that cannot check its destination starts from the beginning.
 
-**What stays.** Once such a file has been taken and deleted, another destination of just its length passes for it, which `TestKnownBugDownloadLeavesCopyUnchecked` shows. For `DownloadFile`, the file need not have been taken.
+**Fourth fix.** The store reads a source's file through as it is sent on, and gives the reply a digest. One that it cannot read goes without, as before.
+The digest cannot replace the reply's origin, by which a key knows a repeat under another ref. It lies in two fields that earlier releases skip, so the store's format stays, and a leader of such a release at most drops it.
+`TestOtherContentDoesNotPassForAFileThatWasSentOn` failed before, and `TestAnAttachmentIsSentOnWithItsDigestInEachDatabase` covers several shards.
+The call that sends a file on now waits for that read, and so do the replies that share its commit. Each shard remembers up to 256 digests, so a file for many streams is mostly read once.
+
+**What stays.** Once a file has been taken and deleted, a destination of just its length passes for it if that cannot be read, since nothing could then tell it from the right one.
+So does any, if the file has no digest, as when an earlier release has sent it on. `TestKnownBugDownloadLeavesCopyUnchecked` shows that. For `DownloadFile`, such a file need not have been taken.
 
 **Tried, and undone.** In 9d766c14 that case gave `ErrUnchecked` too. Within 80 s under faults, an app that kept one destination for each file repeated a finished download, and was told that its whole file was removed. That harms more apps than the bug does.
-
-**Fix left to try.** The store could read a file through as it is sent on, and give it a digest. That would leave only the destinations that cannot be read.

@@ -12,4 +12,7 @@ That takes a message that the state has no receipt for, or over a hundred later 
 **Not taken.** We meant to take the two allowances out of the checker once [needless doubt](bug-needless-doubt.md) was mended. But both apply only where a message really is gone, which that fix leaves as it was.
 Without them, a run would fail whenever its faults happen to bring this case about.
 
+**Tried, and not kept.** A state kept its base at a leap, and cast no doubt if all that it had no receipt for lay beyond the store's last message. The test passed.
+But a restore to after the leap, which is exact today, then cast doubt instead (`TestALossThatSparesALeapIsExact`). A state needs a base on each side of the leap, and a hello that asks about both. That is left to try.
+
 **Test.** `TestKnownBugALossCastsDoubtOnTheRest`.

@@ -17,4 +17,5 @@ In the second, the state has dropped that message from its list, and the inbox's
 
 **Test.** `TestKnownBugNeedlessWarnings`.
 
-**A warning of repeats.** A `Stream` that meets a loss sets `RepliesMayRepeat` if it has ever had a reply, even if its recent list has them all (`TestKnownBugNeedlessWarningsOfRepeats`). A narrower rule has not been tried.
+**A warning of repeats.** A `Stream` that meets a loss sets `RepliesMayRepeat` if it has ever had a reply, even if its recent list has them all (`TestKnownBugNeedlessWarningsOfRepeats`). We tried to warn only if some reply is not listed, and that test passed. But the service can post a lost reply again after it has left the list, and it then came twice with no warning.
+`TestAReplyThatIsPostedAgainLateComesOnlyAfterAWarning` now holds that, and the rule was not kept. A state would have to keep the replies of each loss for good.

@@ -15,10 +15,15 @@ A running hash of the replies would not do, since the state would need its value
 
 ## In a conversation
 
-The model that listed the promises found these in the library's comments. No fix has been tried.
+The model that listed the promises found these in the library's comments.
 
 | Case | Cause | Test |
 | --- | --- | --- |
 | After a kill a reply comes as new, under its number and with no warning. | The handler and the conversation's file are two commits, and the other order would lose the reply. | `TestKnownBugRepliesRepeatAfterAKill` |
 | Two calls at once are both given it so. | No lock is held across a handler, which would let a suspended program stop the others. | `TestKnownBugRepliesRepeatInTwoCallsAtOnce` |
 | One from before the last 16,384 gets a new number after a restore. By its code, the page drops the library's warning of that. | The file's record is bounded. | `TestKnownBugRepliesRepeatUnderANewNumber` |
+
+**Tried, and not kept.** A call that found another one receiving left the replies to that. The test of two calls then passed, but `replies` beside a waiting command said "No new replies" without having looked, and `TestCommandsThatOverlap` failed.
+A reply that a suspended program or an unattended page holds would be hidden so, which is worse than showing it twice.
+
+After a kill, the file shows that a handler may have had the reply, since [its number is still claimed](bug-reply-numbers-go-back.md). To call it `Seen` for that would lose it if the kill came just before the handler.

@@ -45,7 +45,12 @@ The cost is a line of warning from each `send`, for the rest of such a conversat
 The tester of a source under disk faults, a model, backed up a device with a letter in its outbox. Another message and then the letter were delivered, and the backup was put back. The text arrived again, under the same `id`.
 That copy finds its place taken, and cannot ask whether a later one holds its text. A fix needs the inbox to drop a repeated key, and so to keep each message's `id` beyond its deletion. It has not been tried. `TestKnownBugSendRepeatsFromAnOldOutbox` shows it.
 That would cost about 40 bytes for good, and a row's read and write, for every keyed text, and it must not swallow a text that is sent again after damage.
-A fork's refusal could instead carry the hashes of the last 1,024 messages, which the inbox keeps anyway. The source could then find its own text among them. That has not been tried either.
+A fork's refusal could instead carry the hashes of the last 1,024 messages, which the inbox keeps anyway. The source could then find its own text among them.
+Neither was built, since both break a promise. Two neighbouring hashes, or an `id`, let whoever seizes the conversation test guesses at a deleted text, unless its key is random. The inbox cannot keep the hashes for true old copies, since it does not know where a chain starts.
+
+**Tried, and not kept.** A keyed text's hash left out the message before it. The old copy could then try each place up to the stream's end, and the inbox gave a receipt in the right one. The test passed, with no change at the inbox.
+But a copy that first read its replies still delivered twice, since it then meets no fork. The walk also takes a connection for each place, and a text that an earlier release has left unfinished would get another hash, and so arrive twice.
+What is left to try is that hash only for letters which are marked for it as they are queued, with a record of the places that the copy has passed without a receipt.
 
 ## Found after the fix
 
@@ -126,4 +131,4 @@ With the search by `Anywhere` taken out of `repeated`, the case "delivers once" 
 ## A sealed repeat has another `id`
 
 The model that listed the promises found this in the comment of `Letter.For`. Each sealing makes other bytes, so the inbox gives a keyed repeat a new `id`. The reporter's program knows it by its tag, but keeps no state, so only while the inbox holds the first copy.
-`TestKnownBugSendRepeatsASealedLetter` shows it. A record of tags on each reporter's device would mend it, and has not been tried.
+`TestKnownBugSendRepeatsASealedLetter` shows it. A record of tags on each reporter's device would mend it, and has not been tried. It would be a trace of each deleted tip, and must not hide one that a source was asked to send again.
