@@ -14,7 +14,7 @@ import (
 
 // staysHome are the fields that the other machine has no use for.
 var staysHome = map[string]bool{
-	"repetition.repeated": true, "Draft.digest": true, "Draft.request": true, "foreignFile.from": true, "foreignFile.digest": true,
+	"repetition.repeated": true, "Draft.digest": true, "Draft.request": true, "Draft.read": true, "foreignFile.from": true, "foreignFile.digest": true,
 }
 
 // fill gives every field that travels a random value, but for errors.
