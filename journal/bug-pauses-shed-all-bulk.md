@@ -10,7 +10,7 @@ Status: fixed
 
 **Test.** `TestPausesDoNotShedAllBulk` was the expected failure, and `TestStallsOnAFullMachineShedBulk` holds the other side.
 
-**The 27 Mbit/s have not been shown again.** These single runs of `peak` had 24 relays, offered 96 Mbit/s, and stopped the relays and client hosts half the time. Their four cores lost much of their time to the host.
+**That did not bring the 27 Mbit/s back.** These single runs of `peak` had 24 relays, offered 96 Mbit/s, and stopped the relays and client hosts half the time. Their four cores lost much of their time to the host.
 
 | Users | Goodput before, Mbit/s | With the fix | With no cut at all |
 | --- | --- | --- | --- |
@@ -18,6 +18,18 @@ Status: fixed
 | 1,600, in a busier spell | 5.9 | 5.9 | 5.4 |
 | 300, with less chat | 1.2 | 1.9 | 3.4 |
 
-In the second row chat's p99 was 5.3 s before and 10.6 s with the fix. In the others it was 1.2 to 1.5 s. The runs need repeating on a quiet machine.
+In the second row chat's p99 was 5.3 s before and 10.6 s with the fix. In the others it was 1.2 to 1.5 s.
 
-**Cost.** A process that stalls briefly and often on an idle machine sheds less. [The older rules](bug-waits-under-overload.md) still shed for pauses.
+**Second fix.** Two older rules also took a pause for a lack of CPU. A late node remembered the rate that it had read as its limit, and a late client slowed its own bulk. Both now have the cut's condition.
+`TestPausesAloneSetNoLimit` fails without the first. The second has no test of its own. These runs had 1,600 users on four cores, and the host stole time throughout.
+
+| Build | Goodput, Mbit/s | Chat's p99, s |
+| --- | --- | --- |
+| The first fix, with no pauses | 90.7 | 0.66 |
+| The first fix | 11.1, 12.1, 15.5 | 1.19, 1.25, 0.99 |
+| No cut at all | 12.3, 16.2, 13.1 | 1.04, 0.97, 1.01 |
+| The second fix | 36.4, 49.9 | 1.41, 1.15 |
+
+Giving the same condition to the grants' quick cut, and to the queue that a late node reports, carried no more (41.4), with a p99 of 1.39 s.
+
+**Cost.** A process that stalls briefly and often on an idle machine sheds less, and its chat shares the machine with that bulk. In those runs 4 and 12% of chat took over a second, against 1 to 6% before. [Other rules](bug-waits-under-overload.md) still shed for pauses.

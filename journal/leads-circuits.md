@@ -12,6 +12,8 @@ The tester of the network, a model, left these. Those that were bugs have files 
 | `Client.Close` between two writes ends a plain connection cleanly. | [Open](bug-cut-copy-looks-whole.md). |
 | With epochs of 3 s, exits that had just been short of files once took no early data. | Not traced. |
 
+For [lost resets](bug-lost-reset.md), [early dials](bug-early-dial-is-reset.md) and [dead exits](bug-dead-exit-hangs-minutes.md), a second reading found no small rule. Each test's history looks just like a cut, which must end no circuit and repeat no byte.
+
 None of the leads about relays was tried.
 The fix for [paused downloads](bug-paused-download-is-reset.md) was not tried with real processes, or with a low `rmem_max`.
 

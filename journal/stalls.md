@@ -102,7 +102,7 @@ The cut is one line of `strength.update`. Builds with and without it alternated 
 The first run with the cut was also the guest's first, and its host was busier then. In the other two, removing the cut raised a surge's p99, and lowered the 32-core goodput by 7%. So the cut stays, [but only for want of CPU](bug-pauses-shed-all-bulk.md).
 
 Even without it, the paused case carried under a third of its load with 70% of the CPU idle, so the older rules also take a pause for a lack of CPU.
-The next thing to try is to shed for lateness only while the machine, or the process's own thread, is nearly full. The beat already measures the machine.
+Two of them [now also wait for a lack of CPU](bug-pauses-shed-all-bulk.md).
 
 ## What is left
 

@@ -56,11 +56,12 @@ func (s *strength) update(elapsed time.Duration, chat, bulk, late, line float64)
 	}
 	elapsed = min(elapsed, longestStep)
 	s.behind, s.calm, s.standing = min(s.behind+elapsed, proof), 0, s.standing+elapsed
+	if !s.lacksCPU() {
+		return
+	}
 	if aim := kept * (chat + bulk); s.rate > 0 {
 		// What a node reads after a stall is a backlog, so a cautious one only lowers its rate.
-		if s.lacksCPU() {
-			aim += float64(s.caution) * (chat + max(min(aim, s.rate)-chat, 0)/min(late, deepestCut) - aim)
-		}
+		aim += float64(s.caution) * (chat + max(min(aim, s.rate)-chat, 0)/min(late, deepestCut) - aim)
 		s.rate += float64(elapsed) / float64(memory) * (aim - s.rate)
 	} else if s.behind == proof {
 		s.rate = aim
