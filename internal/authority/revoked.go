@@ -15,7 +15,7 @@ import (
 )
 
 // A charter has no date, so one from an old disk reads as a wish to undo every change since. An authority therefore
-// keeps the terms that were in force when its folder was last current, and votes for nothing that has left them unseen.
+// keeps what it has known to be in force, and votes for nothing of that which has been removed unseen.
 
 var errRevives = errors.New("it names members, witnesses or destinations that were removed while this authority was away; " +
 	"restart it with the charter in force, and only then add any that should come back")
@@ -40,7 +40,6 @@ func (k *knownTerms) load(stateDir string) error {
 
 // withoutRevoked returns the wanted terms as far as they bring back nothing that was known, and is no longer in force.
 func withoutRevoked(wanted, known, inForce ledger.Terms) ledger.Terms {
-	charter := wanted
 	if slices.ContainsFunc(wanted.Members, removed(known.Members, inForce.Members)) {
 		wanted.Members = inForce.Members
 	}
@@ -48,13 +47,6 @@ func withoutRevoked(wanted, known, inForce ledger.Terms) ledger.Terms {
 		wanted.Witnesses = inForce.Witnesses
 	}
 	wanted.Destinations = slices.DeleteFunc(slices.Clone(wanted.Destinations), removed(known.Destinations, inForce.Destinations))
-	if !wanted.Equal(charter) { // it is out of date, so it says nothing against the destinations that came since
-		for _, destination := range inForce.Destinations {
-			if !slices.Contains(known.Destinations, destination) && !slices.Contains(wanted.Destinations, destination) {
-				wanted.Destinations = append(wanted.Destinations, destination)
-			}
-		}
-	}
 	return wanted
 }
 
@@ -73,16 +65,27 @@ func (a *authority) unrevokedTerms(state *ledger.State) ledger.Terms {
 	return withoutRevoked(a.charterTerms(), a.known.terms, state.Terms)
 }
 
-// noteTerms takes the newest terms as known, if the charter undoes none of their changes, or this authority took part in them.
+// withMissed returns what is in force, and those of the wanted items whose removal was missed.
+func withMissed[T comparable](inForce, wanted []T, missed func(T) bool) []T {
+	return slices.Concat(inForce, slices.DeleteFunc(slices.Clone(wanted), func(item T) bool { return !missed(item) || slices.Contains(inForce, item) }))
+}
+
+// noteTerms takes the newest terms as known. What has left them unseen stays known for as long as the charter names it.
 func (a *authority) noteTerms(before, now *ledger.State) {
+	if now.Step() == 0 {
+		return
+	}
 	k, wanted := &a.known, a.charterTerms()
 	k.Lock()
 	defer k.Unlock()
-	fits := func(s *ledger.State) bool {
-		return s.Step() > 0 && withoutRevoked(wanted, k.terms, s.Terms).Equal(wanted)
+	seen := now.Terms
+	if a.live.Load() && before.Step() > 0 { // it took part in this change, so its operator may dissent
+		seen = before.Terms
 	}
-	if fits(now) || a.live.Load() && fits(before) {
-		k.terms = now.Terms
+	k.terms = ledger.Terms{
+		Members:      withMissed(now.Terms.Members, wanted.Members, removed(k.terms.Members, seen.Members)),
+		Witnesses:    withMissed(now.Terms.Witnesses, wanted.Witnesses, removed(k.terms.Witnesses, seen.Witnesses)),
+		Destinations: withMissed(now.Terms.Destinations, wanted.Destinations, removed(k.terms.Destinations, seen.Destinations)),
 	}
 	if k.terms.Equal(k.saved) {
 		return

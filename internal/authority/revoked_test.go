@@ -5,8 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"lanternpost/internal/authority/ledger"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -26,6 +28,8 @@ func TestFoldersThatGoBackUndoNoRevocation(t *testing.T) {
 	n.votes(successor)
 	stopAll(n.members...)
 
+	want := n.charter.terms()
+	want.Destinations = nil // no vote names one that its charter lacks
 	const checkpoint = "log/checkpoint.json"
 	for _, m := range staying {
 		m.seat.Dir = filepath.Join(copies, m.seat.Address)
@@ -35,7 +39,7 @@ func TestFoldersThatGoBackUndoNoRevocation(t *testing.T) {
 		m.stop() // a restart must not make the old charter a new wish
 		n.start(m)
 		a := m.running.Load()
-		if terms, withheld := a.wantedTerms(a.agreed.value().State); !terms.Equal(n.charter.terms()) || !errors.Is(withheld, errRevives) {
+		if terms, withheld := a.wantedTerms(a.agreed.value().State); !terms.Equal(want) || !errors.Is(withheld, errRevives) {
 			t.Fatalf("it votes for %+v, and says: %v", terms, withheld)
 		}
 	}
@@ -46,5 +50,34 @@ func TestFoldersThatGoBackUndoNoRevocation(t *testing.T) {
 	a := staying[0].running.Load()
 	if terms, withheld := a.wantedTerms(a.agreed.value().State); !slices.Equal(terms.Destinations, revoked) || withheld != nil {
 		t.Errorf("allowed again on purpose, it votes for %v, and says: %v", terms.Destinations, withheld)
+	}
+}
+
+func TestAMissedDisallowChangesNoLaterVote(t *testing.T) {
+	a, state := new(authority), new(ledger.State)
+	check(t, a.known.load(t.TempDir()))
+	for _, step := range []struct {
+		what, charter, inForce, vote string
+		away                         bool
+	}{
+		{"at first", "a x", "a x", "a x", false},
+		{"it misses a disallow", "a x", "a", "a", true},
+		{"the others allow more", "a x", "a y z", "a", false},
+		{"so does its operator", "a x y z", "a y z", "a y z", false},
+		{"who then disallows one", "a x z", "a y z", "a z", false},
+		{"it misses another disallow", "a x z", "a", "a", true},
+		{"it is outvoted", "a x z", "b", "a", false},
+		{"its operator catches up", "b", "b", "b", false},
+		{"and allows one again", "b x", "b", "b x", false},
+	} {
+		before := state
+		state = &ledger.State{Terms: ledger.Terms{Destinations: strings.Fields(step.inForce)}}
+		state.Weights.Epoch = before.Weights.Epoch + 1
+		a.destinations.set(strings.Fields(step.charter))
+		a.live.Store(!step.away)
+		a.noteTerms(before, state)
+		if got := strings.Join(a.unrevokedTerms(state).Destinations, " "); got != step.vote {
+			t.Errorf("%s: it votes for %q, want %q", step.what, got, step.vote)
+		}
 	}
 }
