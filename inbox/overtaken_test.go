@@ -7,8 +7,13 @@ import (
 )
 
 func testLateAcknowledgement(t *testing.T, r *rig) {
+	testLateStep(t, r, Step{Delete: true})
+	testLateStep(t, r, Step{})
+}
+
+func testLateStep(t *testing.T, r *rig, step Step) {
 	check(r.send(r.source(), "tip"))
-	step := Step{Ack: Refs(must(r.Next(r.ctx, "desk", Step{})))}
+	step.Ack = Refs(must(r.Next(r.ctx, "desk", Step{})))
 	deliver := r.giveUp(func(ctx context.Context, far *Remote) error {
 		_, err := far.Next(ctx, "desk", step)
 		return err

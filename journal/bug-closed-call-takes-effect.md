@@ -32,6 +32,7 @@ By reading, the counts in `GET streams` on PostgreSQL can also pass a commit tha
 So each drop and deletion now takes a place, which its row of the 256 keeps. A request says how far its caller knew each shard to have come, and is refused if the row is further. The refusal tells more, and only a caller that still waits repeats it.
 It is a header, so an earlier release ignores it. `suite/LateAcknowledgement`, `suite/LateReply` and `TestAReportersFileFollowsADeletion` test it.
 It costs one more round trip after a drop or deletion in the same row, and one for each file outside TLS. The rows show between which messages the last 256 or fewer deletions fell.
+Its tester, a model, found that a refused step had already deleted its messages, so such a step now looks first, at the cost of a transaction. And one damaged block of those rows stopped all replies, so a row that cannot be read now refuses nothing (`TestDamagedVerdictsStopNoReplyOrAcknowledgement`).
 The tester of the clients' record, a model, saw a late ban follow a lifting that had found no stream. Such a lifting now renews the value too (`TestALateBanDoesNotFollowALiftingThatFoundNoStream`).
 A file whose start came in time, and whose end is late, still arrives: by then it cannot be told from one whose caller waits, and whose content cannot be sent again.
 

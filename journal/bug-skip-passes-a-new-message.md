@@ -12,6 +12,9 @@ Status: partly fixed
 On PostgreSQL that row holds the ID of the transaction that loaded the table, so a dump that is loaded again differs from it. The other shards follow one that has leapt, or a skip to one of its places would pass all their later messages.
 
 **The same mistake elsewhere,** found by the tester of the clients' record, a model. A stream's `as_of` held the shard's last place, but only the stream's own mark. An idle stream keeps its mark across a restore, so its deletion took a newer tip. The `as_of` now holds the stream's own last place, which is right after any kind of restore.
+One whose mark is too old to check is now outdated (`TestAnAsOfThatIsTooOldToCheckIsOutdated`).
+
+**Found by the tester of the fix,** a model. Servers that are set up alike load a dump under the same ID, so the row now names the cluster too (`TestTwoNewServersHoldDifferentCopies`). Servers that are cloned from one image can still agree on both.
 
 **Cost.** After a restore, places have 16 digits, and show when the inbox then started.
 

@@ -25,4 +25,4 @@ The testers, who are models, left these. Those that were bugs have files of thei
 | The retry of an upload that was deleted unfinished may arrive after 1,024 other files. | Not tried. It was never saved, so it would arrive only once. |
 | `keys_forgotten` counts keys that are not forgotten. | Not changed. The manual gives it as an upper bound. |
 | The lookup of a forgotten key gives `not_found`. | True by reading, and the manual now says so. |
-| An `as_of` from before a restore is taken once the stream has had 4,096 later commits, since its mark is then too old to check. | True by reading, and not changed. It can take a newer message only if [places are given twice](bug-skip-passes-a-new-message.md), but it can dismiss a newer reply, which is still delivered. |
+| An `as_of` from before a restore is taken once its mark is too old to check. | [Fixed](bug-skip-passes-a-new-message.md). |

@@ -102,9 +102,9 @@ func (p *streamPast) had(body BodyID) bool {
 	return p == nil || p.partial || slices.Contains(p.unfinished, endOf(body))
 }
 
-// descendsFrom is false if a restore may have given the past's places and numbers to other things.
+// descendsFrom is false if a restore may have given the past's places and numbers to other things, as when its mark is too old to tell.
 func (t *txn) descendsFrom(s *stream, p *streamPast) bool {
-	return p == nil || p.mark.Count == 0 || s.Marks.hasDropped(p.mark) || t.hasMark(s, p.mark)
+	return p == nil || p.mark.Count == 0 || t.hasMark(s, p.mark)
 }
 
 func (t *txn) pastOf(s *stream) *streamPast {

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"lanternpost/internal/base/kv"
 )
 
 // An acknowledgement or a reply that arrives late must not undo a later drop of its consumer, or deletion of its stream.
@@ -103,6 +105,8 @@ func (t *txn) overtake(kind byte, owner [16]byte) {
 // checkNotOvertaken also refuses a horizon that a restore has left ahead, which would pass whatever came next.
 func (t *txn) checkNotOvertaken(kind byte, owner [16]byte, known *knownPlace) error {
 	if known == nil {
+		return nil
+	} else if _, err := t.snapshot.get(verdictKey(kind, owner)); errors.Is(err, kv.ErrDamaged) { // which must not stop every stream
 		return nil
 	}
 	last := t.verdict(kind, owner) // an earlier release's is random, and so past the head

@@ -97,7 +97,9 @@ func (step Step) check(shards int) error {
 func (s *shard) next(ctx context.Context, k ticket, c consumer, step Step) ([]Entry, error) {
 	refs := sortRefs(step.Ack)
 	if step.Delete {
-		if err := s.deleteAll(ctx, refs); err != nil {
+		if err := s.checkNotDropped(ctx, c, step); err != nil {
+			return nil, err
+		} else if err := s.deleteAll(ctx, refs); err != nil {
 			return nil, err
 		}
 	}
@@ -118,7 +120,7 @@ func (s *shard) next(ctx context.Context, k ticket, c consumer, step Step) ([]En
 		switch {
 		case errors.Is(err, errReconnected):
 			continue
-		case step.Delete && len(refs) > 0 && (errors.Is(err, kv.ErrFull) || errors.Is(err, ErrInvalid)):
+		case step.Delete && len(refs) > 0 && (errors.Is(err, kv.ErrFull) || errors.Is(err, ErrInvalid) || errors.Is(err, ErrOutdated)):
 			refs = nil // what is deleted does not come again, even if the row cannot say so
 			continue
 		case err != nil || step.Limit == 0:
@@ -138,6 +140,16 @@ func (s *shard) next(ctx context.Context, k ticket, c consumer, step Step) ([]En
 		}
 		bodiless = placeOf(found.page[0]) // it has just been deleted
 	}
+}
+
+// checkNotDropped comes before a step deletes anything.
+func (s *shard) checkNotDropped(ctx context.Context, c consumer, step Step) error {
+	if step.known == nil || len(step.Ack) == 0 {
+		return nil
+	}
+	op := operation{looks: true, expect: []key{verdictKey(dropVerdicts, c.hash())}}
+	_, err := transact(ctx, s.onlooker, op, func(t *txn) (any, error) { return nil, t.checkNotOvertaken(dropVerdicts, c.hash(), step.known) })
+	return err
 }
 
 // review makes the one transaction of a step. Without refs it writes nothing, and holds up no lane.

@@ -228,7 +228,7 @@ func (w *writer) tryTurn(ctx context.Context, turn kv.Turn, expect [][]byte) (_ 
 		w.lastBegun.Store(new(table))
 		err = from.open(ctx, pairs)
 	}
-	return kv.Tx{Reader: from, Expected: valuesOf(expect, pairs), Interrupted: !w.proven, Instance: table.instance, Copy: table.copy}, table, err
+	return kv.Tx{Reader: from, Expected: valuesOf(expect, pairs), Interrupted: !w.proven, Instance: table.instance, Copy: fmt.Sprint(w.run.Cluster, " ", table.copy)}, table, err
 }
 
 // commit returns nil only if the changes, and all before them, are on every disk that counts.
