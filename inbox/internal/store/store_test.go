@@ -20,6 +20,9 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 	p, s := start(t, db, roomy), newSource(1)
 	first, count := *s, 0
 	p.send(s)
+	for _, l := range p.shards[0].lanes { // a drop in any lane takes a place, which begins that lane's one row
+		testkit.Must(0, l.change(t.Context(), operation{}, func(t *txn) { t.nextPlace() }))
+	}
 	var rows [3]int
 	var sizes [3]int64
 	for round := range rows {
