@@ -24,6 +24,22 @@ func (c *Conversation) noteKey(name string) *crypt.Key {
 	return new(crypt.NewKey(crypt.Secret(c.State.Secret).Derive("lanternpost note " + name)))
 }
 
+// sealNote gives each note a key of its own, since a repeat of a send keeps its name and has other content.
+func (c *Conversation) sealNote(name string, text []byte) []byte {
+	salt := crypt.NewSecret()
+	return append(salt[:], c.noteKey(name+string(salt[:])).Seal(0, text, nil)...)
+}
+
+// unsealNote also opens the notes of earlier releases, which have no salt.
+func (c *Conversation) unsealNote(name string, sealed []byte) []byte {
+	for _, salted := range []int{min(len(crypt.Secret{}), len(sealed)), 0} {
+		if text, ok := c.noteKey(name+string(sealed[:salted])).Open(0, slices.Clone(sealed[salted:]), nil); ok {
+			return text
+		}
+	}
+	return nil
+}
+
 func (s *Sending) note() config.Note { return config.Note{Name: s.head.ID, Beside: s.file.path} }
 
 // End follows a send whose parts are all saved. Whoever ran the command knows of that only by its exit
@@ -40,7 +56,7 @@ func (s *Sending) End() error {
 			return err
 		}
 		own.Parts = nil
-		return s.note().Write(c.noteKey(own.ID).Seal(0, text, nil))
+		return s.note().Write(c.sealNote(own.ID, text))
 	})
 }
 
@@ -146,7 +162,7 @@ func readLeft(note config.Note) ([]byte, error) {
 }
 
 func (c *Conversation) openNote(name string, sealed []byte) (record, error) {
-	text, _ := c.noteKey(name).Open(0, sealed, nil) // what does not open does not parse
+	text := c.unsealNote(name, sealed) // what does not open does not parse
 	saved := savedRecord{ID: name}
 	if json.Unmarshal(text, &saved.Parts) != nil { // version 3 wrote only those
 		if err := json.Unmarshal(text, &saved); err != nil {
