@@ -54,6 +54,8 @@ var judged = []error{kv.ErrUnavailable, errSeal, ErrUnsealed, errNoSync, errNoSt
 var sessionSettings = map[string]string{
 	"synchronous_commit":  "off", // but see awaitDisks
 	"client_min_messages": "warning",
+	// A standby refuses to be asked at the level serializable, and the statements have backslashes.
+	"default_transaction_isolation": "read committed", "standard_conforming_strings": "on",
 	// Every statement finds its rows by the index. A plan made while the table was small would
 	// scan all of it, long after it has grown.
 	"enable_seqscan": "off", "enable_bitmapscan": "off", "jit": "off", "plan_cache_mode": "force_generic_plan",

@@ -97,7 +97,8 @@ func askOthers(ctx context.Context, config *pgx.ConnConfig, patience time.Durati
 // alone returns a configuration that leads only to this host, be it a primary or not.
 func (h host) alone(config *pgx.ConnConfig) *pgx.ConnConfig {
 	config = config.Copy()
-	config.Host, config.Port, config.TLSConfig, config.Fallbacks, config.ValidateConnect = h[0].Host, h[0].Port, h[0].TLSConfig, h[1:], nil
+	keepWays(&config.Config, h...)
+	config.ValidateConnect = nil
 	return config
 }
 

@@ -60,7 +60,7 @@ func (a answer) sameRun(other answer) bool {
 }
 
 func (a answer) pin(config *pgx.ConnConfig) {
-	config.Host, config.Port, config.TLSConfig, config.Fallbacks = a.way.Host, a.way.Port, a.way.TLSConfig, nil
+	keepWays(&config.Config, a.way)
 	config.LookupFunc = func(context.Context, string) ([]string, error) { return []string{a.address}, nil }
 }
 

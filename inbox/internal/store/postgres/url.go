@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -64,14 +63,25 @@ func verifyTLS(config *pgconn.Config) {
 	for _, host := range waysOf(config) {
 		if isLocal(host.Host) {
 			hosts = append(hosts, host)
-		} else if tried := host.TLSConfig; tried != nil {
-			host.TLSConfig = &tls.Config{ServerName: host.Host, RootCAs: tried.RootCAs, Certificates: tried.Certificates, NextProtos: tried.NextProtos}
+		} else if secure := host.TLSConfig; secure != nil {
+			secure.ServerName, secure.InsecureSkipVerify, secure.VerifyPeerCertificate = host.Host, false, nil
 			hosts = append(hosts, host)
 		}
 	}
 	if len(hosts) > 0 { // none only if a service file has turned TLS off
-		config.Host, config.Port, config.TLSConfig, config.Fallbacks = hosts[0].Host, hosts[0].Port, hosts[0].TLSConfig, hosts[1:]
+		keepWays(config, hosts...)
 	}
+}
+
+// keepWays leaves a configuration only these ways, which may be those of another copy of it. It keeps
+// its own TLSConfig for each, since pgx finds the client's certificate by that pointer.
+func keepWays(config *pgconn.Config, wanted ...*pgconn.FallbackConfig) {
+	own := slices.DeleteFunc(waysOf(config), func(way *pgconn.FallbackConfig) bool {
+		return !slices.ContainsFunc(wanted, func(w *pgconn.FallbackConfig) bool {
+			return w.Host == way.Host && w.Port == way.Port && (w.TLSConfig == nil) == (way.TLSConfig == nil)
+		})
+	})
+	config.Host, config.Port, config.TLSConfig, config.Fallbacks = own[0].Host, own[0].Port, own[0].TLSConfig, own[1:]
 }
 
 // waysOf lists each host, once for each kind of connection that its sslmode allows.
