@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"os/user"
 	"path/filepath"
 	"syscall"
 )
@@ -25,6 +26,16 @@ func (c *inboxCommand) becomeOwner() error {
 		return nil
 	} else if err := cmp.Or(syscall.Setgroups(nil), syscall.Setgid(int(owner.Gid)), syscall.Setuid(int(owner.Uid))); err != nil {
 		return fmt.Errorf("run this as the user who owns %s: %w", c.Dir, err)
+	}
+	return useHomeOf(owner.Uid)
+}
+
+// useHomeOf has PostgreSQL's passwords and certificates looked up where the inbox finds them. A HOME that the user owns was given for that.
+func useHomeOf(uid uint32) error {
+	if home, err := os.Stat(os.Getenv("HOME")); err == nil && home.Sys().(*syscall.Stat_t).Uid == uid {
+		return nil
+	} else if account, err := user.LookupId(fmt.Sprint(uid)); err == nil {
+		return os.Setenv("HOME", account.HomeDir)
 	}
 	return nil
 }
