@@ -2,9 +2,7 @@ package inbox
 
 import (
 	"errors"
-	"io"
 	"net/http"
-	"sync/atomic"
 
 	"lanternpost/inbox/internal/store"
 )
@@ -42,23 +40,4 @@ func whileOutdated[T any](call func() (T, error)) (T, error) {
 			return result, err
 		}
 	}
-}
-
-// lentBody is a file's content for one request, which the transport may go on to read after the answer.
-type lentBody struct {
-	*sizedBody
-	holder atomic.Int32
-}
-
-const heldByNobody, heldByRequest, heldByCaller = 0, 1, 2
-
-func (b *lentBody) claim(holder int32) bool {
-	return b.holder.CompareAndSwap(heldByNobody, holder) || b.holder.Load() == holder
-}
-
-func (b *lentBody) Read(p []byte) (int, error) {
-	if !b.claim(heldByRequest) {
-		return 0, io.ErrClosedPipe
-	}
-	return b.sizedBody.Read(p)
 }

@@ -114,7 +114,7 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	if r.proofs != "" {
 		request.Header.Set(proofHeader, r.proofs)
 	}
-	response, err := r.pin.roundTrip(transport, request)
+	response, err := r.pin.roundTrip(request, func(request *http.Request) (*http.Response, error) { return r.watchedTrip(transport, request) })
 	if errors.Is(err, errBadRequest) {
 		return nil, err
 	} else if err != nil && errors.Is(ctx.Err(), context.Canceled) {
@@ -161,8 +161,12 @@ func fetch[T any](ctx context.Context, r *Remote, method, path string, body io.R
 	return result, err
 }
 
-func get[T any](ctx context.Context, r *Remote, format string, args ...any) (T, error) {
-	return fetch[T](ctx, r, http.MethodGet, fmt.Sprintf(format, args...), nil)
+func get[T any](ctx context.Context, r *Remote, format string, args ...any) (result T, _ error) {
+	err := message.AtEachPlace(func() (err error) {
+		result, err = fetch[T](ctx, r, http.MethodGet, fmt.Sprintf(format, args...), nil)
+		return err
+	})
+	return result, err
 }
 
 func (r *Remote) delete(ctx context.Context, format string, args ...any) error {
@@ -267,9 +271,9 @@ func (r *Remote) PostFile(ctx context.Context, reply Outgoing, file Attachment, 
 		}
 	}
 	return whileOutdated(func() (Ref, error) {
-		lent := &lentBody{sizedBody: body}
+		lent := lend(body)
 		ref, err := r.post(ctx, reply, "files", query, lent)
-		if errors.Is(err, store.ErrOutdated) && !lent.claim(heldByCaller) {
+		if unread := lent.takeBack(ctx); errors.Is(err, store.ErrOutdated) && !unread {
 			err = errors.New("a stream was deleted just as the file set out, so it was not saved: post it again")
 		}
 		return ref, err

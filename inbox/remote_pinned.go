@@ -58,10 +58,14 @@ type pin struct {
 // errUnreached marks a failure before which nothing of a call has gone.
 var errUnreached = errors.New("unreached")
 
-func (p *pin) dial(ctx context.Context, _, place string) (net.Conn, error) {
+func (p *pin) presentKey() keys.ID {
 	p.mu.Lock()
-	key := p.key
-	p.mu.Unlock()
+	defer p.mu.Unlock()
+	return p.key
+}
+
+func (p *pin) dial(ctx context.Context, _, place string) (net.Conn, error) {
+	key := p.presentKey()
 	secure, err := dialPinned(ctx, place, key)
 	if err != nil {
 		return nil, fmt.Errorf("%w%.0w", err, errUnreached)
@@ -72,27 +76,54 @@ func (p *pin) dial(ctx context.Context, _, place string) (net.Conn, error) {
 
 // roundTrip leaves a place that fails a call, as when it is cut off from any part of the store, and makes
 // the call at the next if that is safe. If all fail, it returns the first answer. The pin may be nil.
-func (p *pin) roundTrip(transport *http.Transport, request *http.Request) (refusal *http.Response, failures error) {
+func (p *pin) roundTrip(request *http.Request, trip func(*http.Request) (*http.Response, error)) (refusal *http.Response, failures error) {
 	if p == nil {
-		return transport.RoundTrip(request)
+		return trip(request)
 	}
 	first, count := p.working.Load(), int64(len(p.places))
-	for i, again := int64(0), true; i < count && again; i++ {
+	again := true
+	for i := int64(0); i < count && again; i++ {
 		place := (first + i) % count
-		response, err := transport.RoundTrip(requestAt(request, p.places[place]))
-		if err == nil && response.StatusCode != http.StatusServiceUnavailable || request.Context().Err() != nil {
+		response, err := trip(requestAt(request, p.places[place]))
+		if request.Context().Err() != nil {
 			return response, err
+		} else if err == nil && response.StatusCode != http.StatusServiceUnavailable {
+			response.Body = placedAnswer{response.Body, request.Context(), p, place}
+			return response, nil
 		}
-		p.working.CompareAndSwap(place, (place+1)%count)
+		p.leave(place)
 		if again, failures = mayRepeat(request, response, err), errors.Join(failures, err); err == nil {
 			refusal = cmp.Or(refusal, inMemory(response))
 		}
 	}
 	if refusal != nil {
 		return refusal, nil
+	} else if !again && carriesFile(request) && !errors.Is(failures, errBadRequest) {
+		return nil, message.BrokenOff{Cause: failures, Places: len(p.places)}
 	}
 	return nil, failures
 }
+
+func (p *pin) leave(place int64) { p.working.CompareAndSwap(place, (place+1)%int64(len(p.places))) }
+
+// placedAnswer leaves the place that it comes from if it breaks off.
+type placedAnswer struct {
+	io.ReadCloser
+	call  context.Context
+	pin   *pin
+	place int64
+}
+
+func (a placedAnswer) Read(p []byte) (int, error) {
+	n, err := a.ReadCloser.Read(p)
+	if err == nil || err == io.EOF || a.call.Err() != nil {
+		return n, err
+	}
+	a.pin.leave(a.place)
+	return n, message.BrokenOff{Cause: err, Places: len(a.pin.places)}
+}
+
+func carriesFile(request *http.Request) bool { return request.Body != nil && request.GetBody == nil }
 
 func requestAt(request *http.Request, place string) *http.Request {
 	request = request.Clone(request.Context())
@@ -106,7 +137,7 @@ func requestAt(request *http.Request, place string) *http.Request {
 func mayRepeat(request *http.Request, response *http.Response, err error) bool {
 	if errors.Is(err, errUnreached) {
 		return true
-	} else if request.Body != nil && request.GetBody == nil {
+	} else if carriesFile(request) {
 		return false
 	}
 	tokenUnchecked := err == nil && response.Header.Get("WWW-Authenticate") != ""

@@ -44,11 +44,13 @@ func (t *Thread) ReplyFile(ctx context.Context, key, name string, content io.Rea
 		if err := write((*counter)(&file.Size)); err != nil {
 			return err
 		}
-		envelope, to := io.Pipe()
-		defer envelope.Close()
-		go func() { to.CloseWithError(write(to)) }()
-		_, err := t.remote.Proving(t.proof).PostFile(ctx, inbox.Outgoing{Stream: t.stream, Key: tag}, file, envelope)
-		return err
+		return message.AtEachPlace(func() error {
+			envelope, to := io.Pipe()
+			defer envelope.Close()
+			go func() { to.CloseWithError(write(to)) }()
+			_, err := t.remote.Proving(t.proof).PostFile(ctx, inbox.Outgoing{Stream: t.stream, Key: tag}, file, envelope)
+			return err
+		})
 	})
 }
 

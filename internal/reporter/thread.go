@@ -16,6 +16,7 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/inert"
+	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 )
 
@@ -93,7 +94,12 @@ func (t *Thread) firstOf(ref inbox.Ref, label seal.Label, content io.Reader) (in
 	return first, nil
 }
 
+// with gives use a tip, and again from its start if its transfer breaks off.
 func (t *Thread) with(ctx context.Context, m inbox.Message, use func(*seal.Opened) error) error {
+	return message.AtEachPlace(func() error { return t.withOnce(ctx, m, use) })
+}
+
+func (t *Thread) withOnce(ctx context.Context, m inbox.Message, use func(*seal.Opened) error) error {
 	var envelope io.Reader = bytes.NewReader(m.Body)
 	if m.Attachment != nil && m.Attachment.Name != seal.FileName {
 		return seal.ErrUnsealed
