@@ -15,5 +15,8 @@ A destination that only two had allowed held up every other change in the same w
 
 **Tests.** `TestEachDestinationChangesByItsOwnQuorum` and `TestADisallowHoldsWhileTheChartersDiffer`.
 
-**Cost.** These are rules 6, which need a quorum of upgraded authorities. A vote names them only while it would change a destination, so that an authority of an earlier release does not stop for good.
+**Cost.** These are rules 6, which need a quorum of upgraded authorities. A vote names them only after one has failed to change a destination, which costs such a change an epoch, so that an authority of an earlier release does not stop for good.
 On real processes, one of cc7f4c5d beside three others logged that it should be upgraded at each such vote, caught up, and later made a quorum with two of them.
+If another authority fails during that very vote, the epochs wait until it returns, or until the old one is upgraded.
+
+**A wrong step.** At first every vote for other destinations named the new rules. The tester of these fixes, a model, showed that an ordinary `allow` and one fault then stopped the epochs beside an authority of cc7f4c5d. The test is `TestTheFirstVoteForOtherDestinationsNamesTheEarlierRules`.

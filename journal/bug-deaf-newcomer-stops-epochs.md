@@ -10,8 +10,8 @@ Status: fixed
 
 **Fix.** An authority that stays counts a newcomer only once that has connected to it on a peer port.
 
-**Wrong guess.** At first the outgoing one waited too. But the new charter lacks its address, so for half of all keys the two never connected.
+**Wrong guess.** At first the outgoing one waited too. But the new charter lacks its address, so for half of all keys the two never connected. Then it checked nothing, and the tester of these fixes, a model, showed a quorum of leavers voting in a deaf newcomer. Now it takes the newcomer's word that it has met a member.
 
-**Test.** `TestANewcomerWhosePeerPortIsBlockedIsNotHandedTheNetwork`.
+**Tests.** `TestANewcomerWhosePeerPortIsBlockedIsNotHandedTheNetwork` and `TestAQuorumThatIsLeavingHandsNothingToANewcomerThatCannotConnect`.
 
 **Cost.** Peer ports are open only around votes, so a change may take one more epoch.

@@ -109,6 +109,8 @@ func printSupport(s authority.Support) {
 		fmt.Printf("It is not in force yet. The operators of %d more must make the same changes, and it then comes with the next epoch.\n", s.Quorum-s.Backers)
 	case s.Start.IsZero():
 		fmt.Println("That is a quorum, so it comes into force with the first consensus.")
+	case s.Differ:
+		fmt.Printf("That is a quorum. Their charters differ, so it comes into force with one of the next two epochs to be voted on, at %s at the earliest.\n", start)
 	default:
 		fmt.Printf("That is a quorum, so it comes into force with the next epoch to be voted on, at %s at the earliest.\n", start)
 	}

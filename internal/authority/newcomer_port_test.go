@@ -8,17 +8,25 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-// Three authorities need all three, so a handover to one that they cannot hear would end the epochs.
 func TestANewcomerWhosePeerPortIsBlockedIsNotHandedTheNetwork(t *testing.T) {
-	n, newcomers, entries := startWithNewcomers(t, 3, 1, testEpoch)
+	checkDeafNewcomer(t, 3, 2)
+}
+
+func TestAQuorumThatIsLeavingHandsNothingToANewcomerThatCannotConnect(t *testing.T) {
+	checkDeafNewcomer(t, 4, 1)
+}
+
+// Fewer than four authorities need every one, so a handover to one that they cannot hear would end the epochs.
+func checkDeafNewcomer(t *testing.T, founders, staying int) {
+	n, newcomers, entries := startWithNewcomers(t, founders, 1, testEpoch)
 	deaf, nowhere := newcomers[0], testkit.ServerAddress()
-	for _, m := range n.members[:3] {
+	for _, m := range n.members[:founders] {
 		n.detours.Store(m.seat.Address+" "+deaf.seat.PeerAddress, nowhere)
 		n.detours.Store(deaf.seat.Address+" "+m.seat.PeerAddress, nowhere)
 	}
-	n.charter.Members[2] = entries[0]
+	n.charter.Members = append(n.charter.Members[:staying], entries[0])
 	n.restart(deaf)
-	n.restart(n.members[:3]...)
+	n.restart(n.members[:founders]...)
 	testkit.Eventually(t, "the change to wait", func() bool {
 		status := n.status(n.members[0])
 		if slices.Contains(status.Members, entries[0].Key) {

@@ -38,6 +38,7 @@ type status struct {
 	Clock       time.Time // its own, uncorrected
 	Asker       evidence
 	Skips       bool // it can skip an entry that gives ErrEarlierRules
+	Unmet       bool // no validator has connected to its reactor since it started
 }
 
 type mark struct {
@@ -63,6 +64,7 @@ func (l *Log) serveStatus(w http.ResponseWriter, r *http.Request) {
 			answer.Address = peer.Address
 		}
 	}
+	answer.Unmet = !slices.ContainsFunc(l.Validators(), l.hasMet)
 	answer.Clock = l.cfg.Clock().UTC()
 	for _, c := range kept {
 		answer.Checkpoints = append(answer.Checkpoints, mark{c.block.Height, c.digest})
@@ -92,6 +94,7 @@ type survey struct {
 	height    int64              // the highest that f liars could not have made up
 	holders   map[mark][]keys.ID // who keeps each checkpoint
 	voting    []keys.ID          // who knows its own state to be the newest
+	unmet     []keys.ID          // who says Unmet
 	clocks    []clockReading     // of that quorum's council
 	own       []signature        // what they have seen this member sign
 	addresses map[keys.ID]string // each one's word for its own
@@ -162,6 +165,9 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 func (l *Log) note(seen *survey, got answer) (claim int64) {
 	if got.status.Voting {
 		seen.voting = append(seen.voting, got.id)
+	}
+	if got.status.Unmet {
+		seen.unmet = append(seen.unmet, got.id)
 	}
 	seen.addresses[got.id] = got.status.Address
 	seen.own = append(seen.own, got.status.Asker.signedBy(l.cfg.Name, l.cfg.Identity.ID())...)

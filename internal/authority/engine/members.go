@@ -90,13 +90,16 @@ func (l *Log) Ready() (caughtUp, met int) {
 		}
 	}
 	caughtUp = among(l.proposed(), ready)
-	if !slices.Contains(l.proposed(), l.cfg.Identity.ID()) { // newcomers do not know the peer address of one that is leaving
-		return caughtUp, caughtUp
-	}
+	leaving := !slices.Contains(l.proposed(), l.cfg.Identity.ID()) // newcomers then lack its peer address, so it takes their word
 	return caughtUp, among(l.proposed(), slices.DeleteFunc(ready, func(id keys.ID) bool {
-		_, connected := l.met.Load(nodeID(id))
+		connected := l.hasMet(id) || leaving && !slices.Contains(seen.unmet, id)
 		return !connected && id != l.cfg.Identity.ID() && !slices.Contains(l.Validators(), id)
 	}))
+}
+
+func (l *Log) hasMet(id keys.ID) bool {
+	_, met := l.met.Load(nodeID(id))
+	return met
 }
 
 // StatedAddress returns what another member gave as its own address when it was last asked, unchecked, or "".
