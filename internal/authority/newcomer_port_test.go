@@ -27,13 +27,15 @@ func checkDeafNewcomer(t *testing.T, founders, staying int) {
 	n.charter.Members = append(n.charter.Members[:staying], entries[0])
 	n.restart(deaf)
 	n.restart(n.members[:founders]...)
-	testkit.Eventually(t, "the change to wait", func() bool {
-		status := n.status(n.members[0])
-		if slices.Contains(status.Members, entries[0].Key) {
-			t.Fatal("it was made a member")
-		}
-		return strings.Contains(status.Withheld, "check the peer ports")
-	})
+	for _, m := range n.members[:founders] {
+		testkit.Eventually(t, "the change to wait", func() bool {
+			status := n.status(m)
+			if slices.Contains(status.Members, entries[0].Key) {
+				t.Fatal("it was made a member")
+			}
+			return strings.Contains(status.Withheld, "check the peer ports")
+		})
+	}
 	n.advance(3)
 	n.detours.Clear()
 	n.votes(deaf)
