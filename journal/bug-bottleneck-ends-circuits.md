@@ -45,7 +45,7 @@ A word from the entry that its circuits' cells are waiting, or repeats that slow
 **Over TLS.** The tester of that fix, a model, ran real processes. Over UDP none of 280 connections ended in ten minutes. Over TLS, 74 of 120 and 269 of 280 did once the line had shrunk, and 16 of 120 on one that was always slow.
 It saw young tunnels with 70 kB unsent each. The causes were those of [a slow upload](bug-slow-upload-stalls.md): tunnels were replaced for being late, each new one took any amount of chat, and the link took its own backlog for another's queue. Cells in a tunnel can be neither thinned nor passed.
 A crowd now keeps one second of chat in a slow tunnel, and two packets of bulk while that chat waits. Its chat is thinned by the rate that is delivered, since an entry's controller believed six times that.
-On real processes, none of 20, 120 or 280 connections then ended in seven minutes, in two runs of each. `TestACrowdKeepsAShortBacklogInASlowTunnel` finds a backlog of 65 s without the fix.
+On real processes, none of 20, 120 or 280 connections then ended in seven minutes, in two runs of each. Nor did any with entries of cc7f4c5d, in one run, though the 120 then carried under a third as much. `TestACrowdKeepsAShortBacklogInASlowTunnel` finds a backlog of 65 s without the fix.
 
 The expected failure for TLS also counted dials that were not yet open when the line shrank, and which a bottleneck may refuse. With the fix, up to 47 of its 280 were refused. `TestABottleneckEndsNoCircuitOverTLS` waits until all are open, and passes on seeds 1 to 8, but on the suite's seed it passes without the fix too.
 Without that wait, 1 to 3 open circuits still end in 3 of 12 seeds, which stays open (`TestKnownBugBottleneckEndsCircuitsOverTLS`). Those that we traced, with an earlier form of the fix, had no leg when the line collapsed, and then waited minutes for a turn.

@@ -12,4 +12,7 @@ Status: fixed
 
 **Test.** `TestBridgesThatOnlyGreetDoNotShutOutASlowerOne`, which fails without the fix, and `TestASpareThatHangsOnlyDelaysTheWayBack`.
 
+**A bug that the fix brought.** Its tester, a model, cut a working bridge 8 s into each connection, beside a spare whose packets were dropped. Each cut then waited out the spare, for 5 to 42 s.
+A bridge that hangs up now disappoints only if it has carried links for under a second. `TestASpareThatHangsDoesNotHoldUpABridgeThatWorksBetweenCuts` fails without that. Such a bridge can again be preferred to a sound one that takes over a second longer to open.
+
 **Cost.** If the connection to a sound bridge is stuck and the spare hangs, the sound one is called again after five seconds instead of one.

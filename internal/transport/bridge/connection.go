@@ -16,6 +16,7 @@ import (
 var (
 	errNoAnswer   = errors.New("it does not answer")
 	errHungUp     = errors.New("it hung up")
+	errCut        = errors.New("it hung up after a few seconds")
 	errNotABridge = errors.New("what answers is not a bridge")
 )
 
@@ -119,10 +120,18 @@ func (s *Socket) lose(c *connection) bool {
 		return false
 	}
 	if !c.proven() && s.search == nil {
-		s.passOver(c, errHungUp)
+		s.passOver(c, c.whyShort())
 	}
 	s.conn = nil
 	return true
+}
+
+// whyShort tells a bridge that only greets from one that has carried links for a while, and so need not wait for others to fail.
+func (c *connection) whyShort() error {
+	if c.workedAt.Sub(c.openedAt) >= time.Second {
+		return errCut
+	}
+	return errHungUp
 }
 
 // proven reports whether c has lasted long enough that its end says nothing against its bridge.
