@@ -154,7 +154,10 @@ func (r *reader) read(ctx context.Context) error {
 	defer cancel()
 	if err := l.Flush(brief); errors.Is(err, ErrInboxLost) { // after any other failure, the next command tells the inbox
 		return err
-	} else if l.state() == l.lastStored() {
+	} else if err != nil && r.shownNew {
+		r.notice("The inbox has not answered, so the newsroom may not know that you have its replies. It learns that when you next look for replies.")
+	}
+	if l.state() == l.lastStored() {
 		return nil
 	}
 	return l.advance()
@@ -168,15 +171,27 @@ func (r *reader) showNew(ctx context.Context, l *line, replies []arrival) error 
 		return err
 	}
 	r.recogniseReposts(replies)
-	draft := r.numbers.Draft() // the files' names need their numbers
-	for i := range replies {
-		reply := &replies[i]
-		reply.as, reply.seen = draft.Take(reply.place(), reply.Withdrawn)
-		reply.confirms = reply.seen && reply.File != nil && (l.file.HasDownloaded(reply.id()) || l.file.WasSigned(reply.as.Number)) // a restore has made the inbox forget
+	if err := l.file.FreeSkipped(r.draftNumbers(replies)); err != nil {
+		return err
 	}
+	r.draftNumbers(replies)
 	clear(r.signed)
 	shown, failure := r.showBatch(ctx, l, replies, func(reply *arrival) error { return r.showOnce(ctx, l, reply) })
 	return r.conclude(ctx, l, replies[:shown], failure, func() error { return l.record(replies[:shown], replies[len(replies)-1].state) }, l.confirmAndStore)
+}
+
+// draftNumbers gives the replies the numbers that they would get, which the files' names need. It returns those of the new ones.
+func (r *reader) draftNumbers(replies []arrival) (numbers []uint64) {
+	draft := r.numbers.Draft()
+	for i := range replies {
+		reply := &replies[i]
+		reply.as, reply.seen = draft.Take(reply.place(), reply.Withdrawn)
+		reply.confirms = reply.seen && reply.File != nil && (r.file.HasDownloaded(reply.id()) || r.file.WasSigned(reply.as.Number)) // a restore has made the inbox forget
+		if !reply.seen {
+			numbers = append(numbers, reply.as.Number)
+		}
+	}
+	return numbers
 }
 
 // showOnce passes over a reply that a restored inbox has sent again, unless its file is at hand, or All has yet to give it.
@@ -208,8 +223,14 @@ func (r *reader) afterSends(ctx context.Context, l *line, reply *arrival, show f
 // claimAndShow uses up a number only if the handler may have stored the reply, so one that is lost before that leaves no gap.
 func (r *reader) claimAndShow(l *line, reply *arrival) error {
 	var claimed conversation.Numbered
-	if err := l.follow(l.file, func() { claimed, _ = r.numbers.Take(reply.place(), reply.cameWithdrawn) }); err != nil {
+	var claim conversation.Claim
+	if err := l.follow(l.file, func() {
+		claimed, _ = r.numbers.Take(reply.place(), reply.cameWithdrawn)
+		claim = l.file.Claim(claimed.Number)
+	}); err != nil {
 		return err
+	} else if holds, err := l.file.Use(claim); err != nil || !holds {
+		return cmp.Or(err, errOutdated)
 	}
 	err := errOutdated
 	if claimed.Number == reply.as.Number { // or else another call has met another copy of the inbox's store

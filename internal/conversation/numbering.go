@@ -129,9 +129,14 @@ func (r *Reading) Draft() *Reading {
 func replyPrint(id message.Hash, deleted bool) message.Print {
 	p := message.ReplyItem(message.ItemReply, message.Position{Hash: id}).Print
 	if deleted && p != (message.Print{}) {
-		p[0] ^= 0xff
+		return wordOf(p)
 	}
 	return p
+}
+
+func wordOf(reply message.Print) message.Print {
+	reply[0] ^= 0xff
+	return reply
 }
 
 // Find returns the number under which the source was shown a reply, or word that it is deleted.

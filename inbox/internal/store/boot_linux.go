@@ -1,19 +1,15 @@
 package store
 
 import (
-	"crypto/sha256"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lanternpost/internal/base/config"
 )
 
 // bootID changes whenever the machine starts.
-func bootID() (_ [16]byte, known bool) {
-	name, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	digest := sha256.Sum256(name)
-	return [16]byte(digest[:]), err == nil
-}
+func bootID() (_ [16]byte, known bool) { return config.BootID() }
 
 // sinceBoot counts through sleep too. Of the kernel's clocks, only the raw one keeps its rate whatever a time server says.
 func sinceBoot() time.Duration {
