@@ -19,5 +19,7 @@ func TestMovingLeadsBackToNoKeyThatTheConversationHasSkipped(t *testing.T) {
 	present := file.State.Inbox
 	if file.MoveTo(retired); file.State.Inbox != present {
 		t.Error("the conversation trusts a retired key again")
+	} else if !file.Knows(retired) {
+		t.Error("the address that it has just taken is another inbox's from now on")
 	}
 }

@@ -37,6 +37,7 @@ func (c *Conversation) Corrects(address message.Address) bool {
 // MoveTo takes an address on the source's word. A key that the inbox has given up stands for its present one.
 func (c *Conversation) MoveTo(address message.Address) {
 	if key := address.Key.String(); slices.Contains(c.formerKeys, key) || slices.Contains(c.formerKeys, c.digest(key)) {
+		c.Learn(address)
 		address.Key = c.State.Inbox.Key
 	}
 	if address.Key != c.State.Inbox.Key { // none of them has vouched for it
