@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A key that the inbox has given up stands for its present one, but a conversation remembered only those that it had used.
 
-**Fix.** It also remembers the keys in between, which the handshake has proved.
+**Fix.** It also remembers the keys in between, which the handshake has proved. A tester of that fix, a model, found that the address given with `--moved` was then refused in the next command, so that is remembered too.
 
 **Test.** `TestMovingLeadsBackToNoKeyThatTheConversationHasSkipped` failed before.
 

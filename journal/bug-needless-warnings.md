@@ -19,3 +19,6 @@ In the second, the state has dropped that message from its list, and the inbox's
 
 **A warning of repeats.** A `Stream` that meets a loss sets `RepliesMayRepeat` if it has ever had a reply, even if its recent list has them all (`TestKnownBugNeedlessWarningsOfRepeats`). We tried to warn only if some reply is not listed, and that test passed. But the service can post a lost reply again after it has left the list, and it then came twice with no warning.
 `TestAReplyThatIsPostedAgainLateComesOnlyAfterAWarning` now holds that, and the rule was not kept. A state would have to keep the replies of each loss for good.
+
+**A file of an earlier release's outbox.** A tester of these fixes, a model, left a letter with one saved file in the outbox of cc7f4c5d, upgraded, and restored the inbox before the next flush. The loss asked for that file, and the outbox sent it again too.
+That release did not store the file's number. To take the last numbers for it would hide the loss of a file that a `send` has delivered since. The state names its last file, so that one could be matched by its resume key, which has not been tried. `TestKnownBugNeedlessWarningsOfAnOldOutboxFile` shows it.

@@ -14,7 +14,12 @@ Status: partly fixed
 
 **Cost.** A failed handler takes one more write. An app that stores a reply and then returns an error can get another under that number, after a restore.
 
-**What stays.** A kill between the claim and the handler leaves the same file as a kill just after the handler. `TestKnownBugReplyNumbersGoBack` shows it. Once a restore has taken that reply, each choice is wrong in one of the two histories.
+**Second fix.** The check of the clients' record still had one gap, in a run with four restores. The app had been killed 0.3 s after a reply, and got no other before the restore. A claim shows from its renaming on, and several syncs follow that before the handler runs.
+An empty token file now says that a claim is unused, and is removed as the last step before the handler. A call that would skip the number takes the token, and frees the number. A call that was only paused then misses its token, and starts again.
+The removal cannot be synced without opening the same window, so a token counts only until the machine restarts. That takes Linux's boot ID.
+`TestAKillWhileANumberIsBeingStoredLeavesNoGap` failed before, and `TestASkippedNumberIsFreedOnlyIfNoCommandHasUsedIt` holds the limits. It costs one file's making and removal for each reply.
+
+**What stays.** A kill in the handler leaves the same files whether or not the reply was stored. So does a power cut just before it, or a kill then where there is no boot ID. `TestKnownBugReplyNumbersGoBack` shows it. Once a restore has taken that reply, each choice is wrong in one of the two histories.
 
 | Choice | Wrong if |
 | --- | --- |
