@@ -1,12 +1,14 @@
 package inbox
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"lanternpost/inbox/internal/pause"
+	"lanternpost/internal/base/kv"
 )
 
 const sweepInterval = 10 * time.Second
@@ -33,7 +35,9 @@ func (in *Inbox) startSweeps(shards int) {
 
 func (in *Inbox) sweep(shard int, failures, clockWarnings *rate.Sometimes) {
 	clockError, err := in.store.SweepShard(in.ctx, shard)
-	if err != nil && in.ctx.Err() == nil {
+	if errors.Is(err, kv.ErrDamaged) {
+		failures.Do(func() { in.logger.Warn("deleting and erasing have met damage", "error", err) })
+	} else if err != nil && in.ctx.Err() == nil {
 		failures.Do(func() { in.logger.Warn("could not apply the retention", "error", err) })
 	}
 	in.metrics.clockErrors[shard].Store(int64(clockError))

@@ -17,7 +17,7 @@ import (
 type AsOf string
 
 // ErrOutdated is the answer to a call that would undo what has been done since its AsOf.
-var ErrOutdated = errors.New("another call or a restore has come since as_of was read: read it again")
+var ErrOutdated = errors.New("another call or a restore has come since as_of or the horizon was read: read it again")
 
 var errForeignAsOf = fmt.Errorf("%w: as_of is not one that was read for this stream or consumer", ErrInvalid)
 
