@@ -71,6 +71,18 @@ func (r *request) number(name string) uint64 {
 	return r.whole(r.value(name), name+" must be a whole number")
 }
 
+// serial is the caller's own count, so unlike the store's numbers it may have 64 bits.
+func (r *request) serial() uint64 {
+	if !r.unread.Has("serial") {
+		return 0
+	}
+	serial, err := strconv.ParseUint(r.value("serial"), 10, 64)
+	if err != nil {
+		r.refuse(fmt.Errorf("%w: serial must be a whole number", errBadRequest))
+	}
+	return serial
+}
+
 func (r *request) limit() int { return int(min(r.number("limit"), MaxPage)) }
 
 // choice reads a parameter that has one of two values, and reports whether it has the one that is not the default.
@@ -110,7 +122,7 @@ func (r *request) message(name string) Ref {
 
 // outgoing reads all of a reply but its content.
 func (r *request) outgoing() Outgoing {
-	return Outgoing{Stream: r.stream("stream"), Key: r.value("key"), Serial: r.number("serial"), Erase: r.choice("erase", "false", "true")}
+	return Outgoing{Stream: r.stream("stream"), Key: r.value("key"), Serial: r.serial(), Erase: r.choice("erase", "false", "true")}
 }
 
 func (r *request) stream(name string) (id StreamID) {

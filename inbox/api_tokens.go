@@ -178,13 +178,13 @@ func (r *Remote) AddTokenForAllStreams(ctx context.Context, name string, mayDele
 }
 
 func (r *Remote) addToken(ctx context.Context, name string, mayDelete bool, more string) (secret string, _ error) {
-	answer, err := fetch[secretBody](ctx, r, http.MethodPost, fmt.Sprintf("tokens/%s?may_delete=%t%s", url.PathEscape(name), mayDelete, more), nil)
+	answer, err := fetch[secretBody](ctx, r, http.MethodPost, fmt.Sprintf("tokens/%s?may_delete=%t%s", pathWord(name), mayDelete, more), nil)
 	return answer.Secret, err
 }
 
 // RevokeToken is [Inbox.RevokeToken].
 func (r *Remote) RevokeToken(ctx context.Context, name string) error {
-	return r.changeAsOfNow(ctx, http.MethodDelete, "tokens/"+url.PathEscape(name), "", url.Values{})
+	return r.changeAsOfNow(ctx, http.MethodDelete, "tokens/"+pathWord(name), "", url.Values{})
 }
 
 // Tokens is [Inbox.Tokens].

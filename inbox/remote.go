@@ -136,6 +136,9 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	return nil, errorOf(failure.Code, fmt.Sprintf("%d: %q", response.StatusCode, failure.Error))
 }
 
+// pathWord escapes dots too, since a server takes "." and ".." for steps in the path.
+func pathWord(name string) string { return strings.ReplaceAll(url.PathEscape(name), ".", "%2E") }
+
 // errorOf undoes describe.
 func errorOf(code, text string) error {
 	for _, known := range apiErrors {
@@ -189,7 +192,7 @@ func (r *Remote) Next(ctx context.Context, name string, step Step) ([]Message, e
 	for left := max(step.Wait, 0); ; left, body.Ack, body.Delete = left-longestCall, nil, false {
 		body.Wait = min(left, longestCall).Seconds()
 		messages, err := whileOutdated(func() ([]Message, error) {
-			return postJSON[[]Message](ctx, r, "consumers/"+url.PathEscape(name)+"/next", body)
+			return postJSON[[]Message](ctx, r, "consumers/"+pathWord(name)+"/next", body)
 		})
 		if len(messages) > 0 || err != nil || left <= longestCall {
 			return messages, err
@@ -203,12 +206,12 @@ func (r *Remote) Skip(ctx context.Context, name string, through Place) error {
 	if through < All {
 		bound = strconv.FormatUint(uint64(through), 10)
 	}
-	return r.changeAsOfNow(ctx, http.MethodPut, "consumers/"+url.PathEscape(name), "", url.Values{"skip": {bound}})
+	return r.changeAsOfNow(ctx, http.MethodPut, "consumers/"+pathWord(name), "", url.Values{"skip": {bound}})
 }
 
 // DropConsumer is [Inbox.DropConsumer].
 func (r *Remote) DropConsumer(ctx context.Context, name string) error {
-	return r.changeAsOfNow(ctx, http.MethodDelete, "consumers/"+url.PathEscape(name), "", url.Values{})
+	return r.changeAsOfNow(ctx, http.MethodDelete, "consumers/"+pathWord(name), "", url.Values{})
 }
 
 // ReadStream is [Inbox.ReadStream].
