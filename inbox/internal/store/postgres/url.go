@@ -36,7 +36,27 @@ func parseURL(url string) (_ *pgxpool.Config, alone bool, _ error) {
 	if !namesSSLMode.MatchString(url) && os.Getenv("PGSSLMODE") == "" {
 		verifyTLS(&config.ConnConfig.Config)
 	}
+	for _, way := range config.ConnConfig.Fallbacks { // pgx looks up only the first host, and all have the same roles
+		if config.ConnConfig.Password == "" {
+			config.ConnConfig.Password = passwordAt(url, way)
+		}
+	}
 	return config, given, nil
+}
+
+// passwordAt returns what the password file has for one of a URL's hosts, if anything.
+func passwordAt(url string, way *pgconn.FallbackConfig) string {
+	override := " host='%s' port=%d"
+	if strings.HasPrefix(url, "postgres") {
+		if override = "?host=%s&port=%d"; strings.Contains(url, "?") {
+			override = "&host=%s&port=%d"
+		}
+	}
+	config, err := pgconn.ParseConfig(url + fmt.Sprintf(override, way.Host, way.Port))
+	if err != nil {
+		return ""
+	}
+	return config.Password
 }
 
 // Location says which table the URL names, without its password. The role and the options can choose the schema.
