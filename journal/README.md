@@ -130,6 +130,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Patching Go's runtime for the exact replay](exact-replay.md)
 - [Fewer ways to start a network](fewer-labs.md)
 - [Leads about calls and the reporters' commands](leads-calls.md)
+- [Leads from reading the code against its libraries](leads-libraries.md)
 - [Leads about how a source receives replies](leads-replies.md)
 - [Leads about how a source sends and hears of losses](leads-sending.md)
 - [Leads about circuits, exits and charters](leads-circuits.md)

@@ -1,0 +1,20 @@
+//go:build knownbugs && unix
+
+package postgres
+
+import (
+	"testing"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/pgtest"
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestKnownBugDamageKeepsTheOldKey(t *testing.T) {
+	db, piece := open(t, pgtest.Start(t)), []byte{kv.PieceTable, 1}
+	write(t, db, kv.Pair{Key: piece, Value: []byte("minutes")})
+	testkit.Must(db.pool.Exec(t.Context(), "update lanternpost_data set value = value || 'x' where key = $1", piece))
+	if err := db.RenewKey(t.Context(), 0); err != nil {
+		t.Errorf("the key was not replaced: %v", err)
+	}
+}
