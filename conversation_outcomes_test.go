@@ -34,7 +34,7 @@ func TestALetterOfWhichAPartIsSavedIsNotCalledRefused(t *testing.T) {
 	p := newPost(t)
 	testkit.Must(0, p.Close())
 	in, listener := testkit.Must(inbox.Open(t.Context(), inbox.Config{Dir: p.dir, Quota: 50_000})), testkit.Must(net.Listen("tcp", p.place))
-	go func() { _ = in.Serve(listener) }()
+	testkit.StartServing(listener, in.Serve)
 	defer in.Close()
 	talk, tip := p.open(), p.onDisk("tip", 100_000)
 	testkit.Must(talk.Queue(tip))

@@ -34,7 +34,7 @@ func newDesk(t *testing.T) *desk {
 
 func (d *desk) start(dir string) {
 	in, listener := testkit.Must(inbox.Open(d.t.Context(), inbox.Config{Dir: dir})), testkit.Must(net.Listen("tcp", d.place))
-	go func() { _ = in.Serve(listener) }()
+	testkit.StartServing(listener, in.Serve)
 	d.t.Cleanup(func() { in.Close() })
 	d.Inbox, d.dir = in, dir
 }

@@ -45,7 +45,7 @@ func TestAnIdleStreamsWatcherHearsThatItsInboxIsDown(t *testing.T) {
 	config, place := inbox.Config{Dir: t.TempDir()}, testkit.ServerAddress()
 	start := func() *inbox.Inbox {
 		in, listener := testkit.Must(inbox.Open(t.Context(), config)), testkit.Must(net.Listen("tcp", place))
-		go func() { _ = in.Serve(listener) }()
+		testkit.StartServing(listener, in.Serve)
 		t.Cleanup(func() { in.Close() })
 		return in
 	}

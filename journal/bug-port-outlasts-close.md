@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** `Serve` waits for the close. Every server that is built on it gains.
 
+A second test then failed alike. Five rigs could close their inbox before its `Serve` had begun, so that nothing closed the listener in time. They now wait for it, in `testkit.StartServing`.
+
 **Test.** `TestThePortIsFreeOnceServeHasReturned`, which fails without the fix.
 
 **Cost.** None.

@@ -89,7 +89,7 @@ func (n *newsroom) restart() { n.stop(); n.start() }
 
 func (n *newsroom) startInbox(dir string) {
 	in, listener := testkit.Must(inbox.Open(n.Context(), inbox.Config{Dir: dir})), testkit.Must(net.Listen("tcp", n.place))
-	go func() { _ = in.Serve(listener) }()
+	testkit.StartServing(listener, in.Serve)
 	n.Cleanup(func() { _ = in.Close() })
 	n.inbox, n.dir = in, dir
 }
