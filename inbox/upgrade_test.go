@@ -314,7 +314,8 @@ func checkOldInbox(t *testing.T, c Config, beside fs.FS) {
 	id := must(message.ParseState(old.States["last"])).ID()
 
 	for _, left := range must(os.ReadDir(c.Dir)) {
-		if !slices.Contains([]string{storeDir, storeKeyFile, countFile, "store.mounted"}, left.Name()) && !must(filepath.Match("*primary-?.json*", left.Name())) {
+		notesPrimary := c.Postgres != "" && must(filepath.Match("*primary-?.json*", left.Name()))
+		if !slices.Contains([]string{storeDir, storeKeyFile, countFile, "store.mounted"}, left.Name()) && !notesPrimary {
 			t.Errorf("the folder still has %s", left.Name())
 		}
 	}

@@ -16,3 +16,5 @@ The tests are `TestAnExitsFirewallDoesNotReadAsADeadDestination` and `TestEachDi
 
 **Still open.** The cause is still misnamed if the next exit has such a firewall too, or if the budget of draws allows no other. `TestKnownBugTwoExitsFirewallsReadAsADeadDestination` shows it.
 Only the word of every exit would prove a destination down, and any destination could then lead its users through all the exits by refusing them.
+
+**The argument, checked** by a model that did not write it. It holds, since a refusal from a firewall is the same as one from the destination. Each further exit would only make the case rarer, and be one more that a destination can lead its users to.

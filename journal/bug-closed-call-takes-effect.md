@@ -36,6 +36,8 @@ Its tester, a model, found that a refused step had already deleted its messages,
 The tester of the clients' record, a model, saw a late ban follow a lifting that had found no stream. Such a lifting now renews the value too (`TestALateBanDoesNotFollowALiftingThatFoundNoStream`).
 A file whose start came in time, and whose end is late, still arrives: by then it cannot be told from one whose caller waits, and whose content cannot be sent again.
 
+**The argument, checked** by a model that did not write it. It does not hold for a file's late end. The inbox could check the horizon again as it commits, and refuse. A caller that waits would get an error, and send the file again if it can. That is left to try.
+
 **Not taken.** A deadline in the call only shortens the time in which it can come late. To ask outside the turn lets a read overtake the answer. To refuse a call if anything has touched its stream since it set out would starve a busy stream.
 
 **Tests.** `TestACallThatIsOnItsWayAsItsCallerLeavesChangesNothing`, `TestALeaderLearnsWhetherACallerStillWaits`, `TestACallerInTLSIsSeenToHangUp` and `TestAListShowsAReplyThatAProcessHangsInCommitting`.

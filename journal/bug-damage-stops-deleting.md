@@ -30,6 +30,9 @@ With damage, each reclaiming reads those tables twice, and may open the store on
 A backup still fails. Without the unread rows it would restore to a store that looks whole: a stream's marks would vouch for messages that are gone, so their sources would never be told. The streams' index does not have a message's number, by which they could be.
 Most bytes of files are now [outside the tables](bodies.md), where damage stops no erasing. But a piece stays if the row that says where it is cannot be read.
 
+**The argument, checked** by a model that did not write it. It holds against a backup that leaves rows out in silence, but not against every backup. One could carry the range of keys that it could not read, and the restored store could answer there with damage, as this one does.
+That needs an addition to both formats, and is left to try. So is blanking an unreadable table on its operator's word. No expected failure shows the failing backup.
+
 **What failed.** The next step was to split the table itself around the bad block, with Pebble's `Excise` of a span that holds no key, and then to blank the rest of its file.
 But Pebble 2.1.7 does not check for a failed read at the cut, and takes it for the end of the table. In a trial with 16 saved rows and one bad block, a cut beside that block made all 16 absent, and a cut after it two. Neither returned an error.
 A cut that is further off lost nothing, but one more bad block, or a read that fails once, would lose saved messages in silence. That is worse than this bug, so it was dropped.

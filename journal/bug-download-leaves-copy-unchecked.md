@@ -34,4 +34,6 @@ The call that sends a file on now waits for that read, and so do the replies tha
 **What stays.** Once a file has been taken and deleted, a destination of just its length passes for it if that cannot be read, since nothing could then tell it from the right one.
 So does any, if the file has no digest, as when an earlier release has sent it on. `TestKnownBugDownloadLeavesCopyUnchecked` shows that. For `DownloadFile`, such a file need not have been taken.
 
+**The argument, checked** by a model that did not write it. It holds that such a destination cannot be checked. To answer with success is still a choice, and the other answer was tried, as below.
+
 **Tried, and undone.** In 9d766c14 that case gave `ErrUnchecked` too. Within 80 s under faults, an app that kept one destination for each file repeated a finished download, and was told that its whole file was removed. That harms more apps than the bug does.

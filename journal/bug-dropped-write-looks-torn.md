@@ -17,3 +17,5 @@ A disk that drops both writes leaves exactly an earlier store, which no store ca
 
 **What stays.** `TestKnownBugBothDroppedWritesGoUnnoticed` shows the disk that drops both writes. The sources are told as they connect, as after a restore, but the operator is not.
 No fix is left to try. Each byte on that disk is as it was before the commit, when the store was right and had to start. A further witness on the same disk could be dropped too, and one on another disk is a replica.
+
+**The argument, checked** by a model that did not write it. It holds for the start. Later, a source's mark shows that something is gone, but just as it does after a deliberate restore of copied files.

@@ -32,3 +32,5 @@ Each time, every stand-in on the list was dead or was one of that circuit's midd
 `TestKnownBugEntriesRunOutSoonerInASmallNetwork` shows it. No fix was tried: going past the list is the second attempt above, and keeping all stand-ins out of every path would leave a small network few middles, and depart from the published weights.
 
 **Thought through, and not built.** A circuit could get one more shared spare for each stand-in that is one of its middles. A network that blocks the rest would then have that many more chances to meet its accomplice, in just the small networks where the fix would matter.
+
+**The argument, checked** by a model that did not write it. It holds as a reason to reject that spare, which would loosen the bound on colluding entries. It does not show that no fix is possible.

@@ -21,4 +21,6 @@ Restoring it would then change the `id` of every message in it, where now only t
 
 **Marking a possible repeat** was thought through, and not built. All that is sent again after such a restore would have the mark, whether or not the service had acted on it, and nothing would link it to the first `id`. A service that skipped those would lose messages, and one that did not would still act twice.
 
+**The argument, checked** by a model that did not write it. It holds. A mark would be a warning, and no fix is left at the inbox or the source.
+
 **Test.** `TestKnownBugOldMessageChangesItsID`, which has only the case of a text.

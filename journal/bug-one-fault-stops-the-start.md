@@ -13,4 +13,6 @@ Status: open
 **Fix left to try.** Each write to a log could be padded to the end of its sector. That would not cover the manifest, whose records Pebble does not let us pad.
 It has not been built. The system writes whole pages, so each commit would take 4 KiB, and Pebble ends a log by the size of its rows, so the logs would outgrow the space that the store sets aside.
 
+**The argument, checked** by a model that did not write it. It holds for an empty `PIECES`. For the logs it names a cost in space and writes, which the store could set aside. So padding is still a fix left to try.
+
 **Test.** `TestKnownBugOneFaultStopsTheStart`.

@@ -11,7 +11,6 @@ Status: fixed
 **Not taken.** To erase it anyway can destroy another conversation, which is worse. A fixed name outside the lock would let whoever has two copies link them.
 
 **Fix.** A locked file has a tag, derived from the stream's secret and the passphrase's salt. The page and `Conversation.Forget` have that secret, so they know their own file under any passphrase, or none. The model that checked the argument against a name proposed it.
-Whoever has an unlocked copy could then recognise the locked one too. That is a fix left to try.
 
 **Tests.** `TestThePageForgetsItsConversationUnderANewPassphrase`, which was the expected failure, and `TestEraseOwnKnowsItsFileUnderAnyPassphrase`.
 

@@ -27,3 +27,5 @@ The model that listed the promises found these in the library's comments.
 A reply that a suspended program or an unattended page holds would be hidden so, which is worse than showing it twice.
 
 After a kill, the file shows that a handler may have had the reply, since [its number is still claimed](bug-reply-numbers-go-back.md). To call it `Seen` for that would lose it if the kill came just before the handler.
+
+**The argument, checked** by a model that did not write it. It holds for a kill in the handler, which leaves the same files whether or not the reply was stored. For two calls at once, it rejects only leaving at once. A short wait for the other call would narrow that case.

@@ -28,4 +28,4 @@ The removal cannot be synced without opening the same window, so a token counts 
 | Give the first a new number. | The app had stored it, and now [has it twice](bug-replies-repeat.md). |
 | Keep 24 for the first, as now. | The app had not stored it. It sees a gap, but loses nothing if it keeps each reply under its number. |
 
-**The argument, checked** by a model that did not write it. It holds for each of those ways.
+**The argument, checked** by a model that did not write it. It holds for each of those ways after a kill in the handler, or a power cut. Outside Linux it does not cover a kill before the handler: another system's sign of a restart could stand in for the boot ID, which is left to try.

@@ -1,6 +1,6 @@
 # Authorities that all lose their disks can sign a second history
 
-Status: partly fixed, and no fix is possible for the rest
+Status: partly fixed
 
 **Found by** the model that listed the known bugs, in the threat model.
 
@@ -18,3 +18,6 @@ Status: partly fixed, and no fix is possible for the rest
 
 **Still open.** If whole folders go back to a copy, and no relay that answers remembers anything later, everything that the authorities can see is as it was when the copy was made.
 They had to vote then, so they vote again. Only the clock differs, as it does after an honest outage. `TestKnownBugSecondHistory` shows it with copies from before the founding.
+
+**The argument, checked** by a model that did not write it. It holds for copies from after the founding, which must go on after any outage. For copies from before it, as in the test, it is a choice.
+`key-is-unused` could expire, so that a late founding needs `--trust-disk`, as one with a moved key does. That would leave only fresh copies, and is left to try.

@@ -52,6 +52,8 @@ Neither was built, since both break a promise. Two neighbouring hashes, or an `i
 But a copy that first read its replies still delivered twice, since it then meets no fork. The walk also takes a connection for each place, and a text that an earlier release has left unfinished would get another hash, and so arrive twice.
 What is left to try is that hash only for letters which are marked for it as they are queued, with a record of the places that the copy has passed without a receipt.
 
+**The argument, checked** by a model that did not write it. It holds against those two designs for keys that can be guessed. It does not cover random keys, for which they are left to try, beside the marked letters.
+
 ## Found after the fix
 
 A model that tested it on real processes found these. All are fixed.

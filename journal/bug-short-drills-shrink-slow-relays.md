@@ -38,3 +38,5 @@ These are the slow relays' capacities in kbit/s, at 150 ms. Each is one run, wit
 **The replay did not tell its survey how long a drill is.** A length of zero looked like the shortest drill, so its sizes were held, and `TestTheSimulatorVotesAsTheRealRelaysDo` saw 0.66 where the simulator has 0.57. With the real length, the same commit gives 0.59.
 
 **Thought through, and not built.** A size could be held whenever a smaller one got no larger part through, since a full line would. But a cheat's pairs with its accomplices among the witnesses look the same, so it could keep any size that it once had, and the bound above would go.
+
+**The argument, checked** by a model that did not write it. It holds against that rule, and says nothing of others.

@@ -14,3 +14,5 @@ Status: open
 **The argument, checked** by a model that did not write it. It holds for an app that stays as it is, since the app's own note is the only trace and the library never sees that.
 The fix left to try needs the app's help: a stream could take a function that stores its state, and call it before `Attach` returns, as a `Conversation` does with its file.
 It was not built. An app that passes no such function would suffer as now, and one that is changed to pass it can as well store the state after `Attach`, as the manual says.
+
+**The argument, checked** by a model that did not write it. That holds too, since such a function helps only an app that is changed. To require it would rule the mistake out, but would break every program that calls `Attach`.

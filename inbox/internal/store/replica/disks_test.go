@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -109,7 +110,12 @@ func TestRestartedProcessesCarryOnWhileAMachineIsDead(t *testing.T) {
 func TestTokensAreNotKeptOnADisk(t *testing.T) {
 	t.Parallel()
 	m := newCluster(t).machines[0]
-	if m.tokens = t.TempDir(); checkVolatile(m.tokens) == nil {
+	m.tokens = t.TempDir()
+	if lasting, err := os.MkdirTemp("/var/tmp", "lanternpost-test-"); err == nil { //nolint:usetesting // CI keeps that one in memory
+		t.Cleanup(func() { _ = os.RemoveAll(lasting) })
+		m.tokens = lasting
+	}
+	if checkVolatile(m.tokens) == nil {
 		t.Skip("temporary files are in memory here")
 	} else if err := m.tryStart(); !errors.Is(err, errLasting) {
 		t.Error(err)
