@@ -155,4 +155,5 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [The whole size](full-size.md)
 - [Stuck streams, and the return from an outage](return-from-an-outage.md)
 - [What the fixes since cc7f4c5d cost](cost-of-the-fixes.md)
+- [Unexplained runs, tried again](unexplained-runs.md)
 - [The work that was not released](unreleased-work.md)

@@ -31,3 +31,17 @@ The same method compared cc7f4c5d with 0bf403f0, without the whole `send`. The h
 | The inbox's CPU for each of those, in µs | 394, 389, 387 | 388, 372, 411 |
 
 The warm median is now worse by 0.6 to 0.9 ms. We did not find out whether that is this host's slower syncs or a later fix.
+
+## With 3de4a4e5
+
+The method was the same, and the host was quiet.
+
+| | cc7f4c5d | 3de4a4e5 |
+| --- | --- | --- |
+| A warm message and its receipt, median, in ms | 1.89, 1.75, 2.23 | 2.45, 2.45, 2.52 |
+| Its p99 | 16.2, 16.5, 21.2 | 13.9, 17.2, 16.3 |
+| A receipt at 5,000 messages a second, median, in ms | 12, 12, 12 | 12, 12, 13 |
+| Its p99 | 30, 44, 33 | 45, 55, 111 |
+| The inbox's CPU for each of those, in µs | 359, 339, 357 | 349, 337, 366 |
+
+The warm median is worse by about half a millisecond, and the loaded p99 was worse in every run.
