@@ -1,6 +1,6 @@
 # A page cannot forget a conversation that another program has just locked
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the model that listed the promises, in the manual of the page's API.
 
@@ -11,6 +11,8 @@ Status: fixed
 **Not taken.** To erase it anyway can destroy another conversation, which is worse. A fixed name outside the lock would let whoever has two copies link them.
 
 **Fix.** A locked file has a tag, derived from the stream's secret and the passphrase's salt. The page and `Conversation.Forget` have that secret, so they know their own file under any passphrase, or none. The model that checked the argument against a name proposed it.
+
+**What is left.** The tester of this fix, a model, read that a stream of the first two releases shows its inbox the secret. That inbox could have recognised the locked file on a seized device. Such a file now has no tag, which `TestNoInboxCanRecogniseALockedFile` checks, and so keeps this bug, as `TestKnownBugPageCannotForget` shows. A second secret in the file would mend it.
 
 **Tests.** `TestThePageForgetsItsConversationUnderANewPassphrase`, which was the expected failure, and `TestEraseOwnKnowsItsFileUnderAnyPassphrase`.
 

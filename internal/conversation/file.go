@@ -160,7 +160,7 @@ func (f *File) Reload() error {
 // CheckOwn fails as Reload does, unless the file holds this conversation under any passphrase or none.
 func (f *File) CheckOwn() error {
 	if d, err := readDocument(f.path); err == nil {
-		if state, _ := message.ParseState(d.Stream); state.Secret == f.State.Secret || d.Owner == f.ownerUnder(d.Salt) {
+		if state, _ := message.ParseState(d.Stream); state.Secret == f.State.Secret || d.Owner != "" && d.Owner == f.ownerUnder(d.Salt) {
 			return nil
 		}
 	}

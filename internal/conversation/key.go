@@ -42,6 +42,9 @@ func deriveKey(passphrase, salt string) *Key {
 
 // ownerUnder returns the tag by which only those who have the conversation know its locked file. Each passphrase has its own salt, and so its own tag.
 func (c *Conversation) ownerUnder(salt string) string {
+	if !c.State.Signs() { // its inbox has seen the secret
+		return ""
+	}
 	tag := crypt.Secret(c.State.Secret).Derive("lanternpost owner " + salt)
 	return base64.StdEncoding.EncodeToString(tag[:])
 }

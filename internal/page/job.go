@@ -61,7 +61,11 @@ func (j *job) run(life context.Context, work func(context.Context) error, report
 		j.mu.Lock()
 		j.interrupt = cancel
 		j.mu.Unlock()
+		began := time.Now()
 		err := work(ctx)
+		if time.Since(began) >= longestPause { // following replies ends only with an error, however well it has gone
+			pause = firstPause
+		}
 		if ctx.Err() != nil { // whoever has interrupted it wakes it again
 			err = nil
 		}
