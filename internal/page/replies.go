@@ -76,12 +76,14 @@ func (s *session) fetchFiles(ctx context.Context) error {
 func (s *session) receive(ctx context.Context, options lanternpost.ReceiveOptions) error {
 	options.All = true
 	options.HasFile = func(reply lanternpost.Received) bool { _, found := s.labels.of(reply); return found }
+	var highest uint64 // of those that this call has listed; another call waits for the rest
 	options.Commit = func() error {
 		return s.board.await(ctx, func(v *view) bool {
-			return !slices.ContainsFunc(v.Entries, func(e entry) bool { return e.Status == statusNew })
+			return !slices.ContainsFunc(v.Entries, func(e entry) bool { return e.Status == statusNew && e.Reply <= highest })
 		})
 	}
 	return s.talk.Receive(ctx, options, func(reply lanternpost.Received) error {
+		highest = max(highest, reply.Number)
 		e := entryOf(reply)
 		if reply.Path != "" && reply.File != nil {
 			if err := s.labels.write(reply); err != nil {

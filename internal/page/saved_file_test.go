@@ -60,3 +60,22 @@ func TestRepliesKeepTheirOrderAroundAFileThatWasListedFirst(t *testing.T) {
 	v.Holds("the text is first", `document.querySelector(".reply").textContent.includes("fill this in")`)
 	n.await("it is first in the state", func(v view) bool { return v.Entries[0].Reply == 1 })
 }
+
+func TestFetchingDoesNotWaitForALaterReplyToBeSeen(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "1", "form", strings.NewReader("when?")))
+	n.await("the first file is listed", func(v view) bool { return v.find("", 1) != nil })
+	n.call(200, "POST /api/replies/1/seen", "")
+	testkit.Must(0, n.threadOf(alice).Reply(t.Context(), "2", []byte("and another")))
+	n.await("the text", func(v view) bool { return v.find("", 2) != nil })
+	n.call(200, "POST /api/replies/2/seen", "")
+	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "3", "second", strings.NewReader("where?")))
+	n.await("the second file is listed", func(v view) bool { return v.find("", 3) != nil })
+	n.request("POST /api/fetch", nil)
+	n.await("it is saved", func(v view) bool { return v.find("", 3).Files[0].Path != "" })
+	if testkit.Must(n.inbox.Replies(t.Context(), n.stream(), 0, 0))[2].Taken {
+		t.Error("it is received before it was seen")
+	}
+}

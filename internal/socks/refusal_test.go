@@ -57,8 +57,8 @@ func startDeafProxy(t *testing.T) (*proxy, string) {
 
 // The build has left, and the proxy gives up without an answer. It can vouch only for data that it has not sent.
 func TestARefusedRequestHasNotLeft(t *testing.T) {
-	p, _ := startDeafProxy(t)
 	for _, early := range []string{"pay", ""} {
+		p, _ := startDeafProxy(t) // a new one, since one request can fill the window of a link that hears nothing
 		var arrived atomic.Bool
 		before := p.newest.Load()
 		conn := p.sendEarly(testkit.Serve(t, func(far *net.TCPConn) {
