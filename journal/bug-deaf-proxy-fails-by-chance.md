@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The test sent two requests over one link that hears nothing. A link stops sending when too much is unacknowledged, so nothing promises the second. We did not trace which of its limits held it back.
 
-**Fix.** Each case has a proxy of its own. The checks and limits are the same, but no second reader has confirmed that.
+**Fix.** Each case has a proxy of its own. A second reader, a model, found it as strict.
 
 **Test.** The same, which then passed 320 such runs.
 

@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 	"time"
@@ -10,22 +11,21 @@ import (
 	"lanternpost/internal/message"
 )
 
-// createEarly makes a conversation whose hellos show the inbox its secret, as those of the first two releases do.
-func createEarly(path string, key *Key) *File {
-	state := message.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now())
-	state.Name = message.StreamID{}
-	return testkit.Must(Create(path, state, key))
-}
-
-func TestNoInboxCanRecogniseALockedFile(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "conversation.toml")
-	own := createEarly(path, NewKey("first"))
-	if tag := testkit.Must(readDocument(path)).Owner; tag != "" {
-		t.Errorf("its inbox can work out the tag %s", tag)
-	}
-	testkit.Must(0, own.EraseOwn(path))
-	createEarly(path, NewKey("second"))
-	if err := own.EraseOwn(path); err == nil || config.IsMissing(path) {
-		t.Errorf("another file without a tag is not spared: %v", err)
+func TestEraseOwnKnowsItsFileUnderAnyPassphrase(t *testing.T) {
+	first, second := NewKey("first"), NewKey("second")
+	for name, keys := range map[string][2]*Key{"locked": {nil, first}, "changed": {first, second}, "unlocked": {first, nil}} {
+		path := filepath.Join(t.TempDir(), "conversation.toml")
+		create := func(key *Key) *File {
+			return testkit.Must(Create(path, message.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now()), key))
+		}
+		own := create(keys[0])
+		testkit.Must(0, own.Another().SetKey(keys[1]))
+		if err := own.EraseOwn(path); err != nil || !config.IsMissing(path) {
+			t.Fatalf("%s: its own file stays: %v", name, err)
+		}
+		create(keys[1])
+		if err := own.EraseOwn(path); !errors.Is(err, ErrGone) || config.IsMissing(path) {
+			t.Errorf("%s: a later conversation is not spared: %v", name, err)
+		}
 	}
 }
