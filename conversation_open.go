@@ -49,6 +49,9 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 	} else if from := cfg.From.inner(); from != (message.State{}) && from.ID() != file.State.ID() {
 		return nil, fmt.Errorf("%s holds another conversation than the stream to carry on: %w", cfg.Path, fs.ErrExist)
 	}
+	if !file.IsEarlier() { // see checkBeforeConverting
+		_ = file.MakeRecognisable() // a full disk must not stop the reading, and Forget says what it cannot erase
+	}
 	opened := &Conversation{client: c, cfg: cfg, file: func() *conversation.File { return file }}
 	opened.life, opened.end = context.WithCancel(c.ctx)
 	return opened, nil

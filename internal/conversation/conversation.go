@@ -16,6 +16,8 @@ import (
 // Conversation is what the file holds.
 type Conversation struct {
 	State message.State
+	// ownerSecret is zero unless the inbox has seen the stream's.
+	ownerSecret message.Secret
 	// Reporters, unless it is nil, are those for whom all is sealed. replyKey then opens the replies, and signed has those that were shown.
 	Reporters seal.Cards
 	replyKey  *age.X25519Identity

@@ -1,6 +1,8 @@
 package conversation
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -20,12 +22,44 @@ func createEarly(path string, key *Key) *File {
 func TestNoInboxCanRecogniseALockedFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "conversation.toml")
 	own := createEarly(path, NewKey("first"))
-	if tag := testkit.Must(readDocument(path)).Owner; tag != "" {
+	guess := testkit.Must(Create(path+".guess", own.State, own.key))
+	if tag := testkit.Must(readDocument(path)).Owner; tag == testkit.Must(readDocument(guess.path)).Owner {
 		t.Errorf("its inbox can work out the tag %s", tag)
 	}
 	testkit.Must(0, own.EraseOwn(path))
 	createEarly(path, NewKey("second"))
 	if err := own.EraseOwn(path); err == nil || config.IsMissing(path) {
-		t.Errorf("another file without a tag is not spared: %v", err)
+		t.Errorf("another such file is not spared: %v", err)
+	}
+}
+
+func TestAnEarlyFileKeepsItsVersionAndIsKnownUnderAnyPassphrase(t *testing.T) {
+	first, second := NewKey("first"), NewKey("second")
+	for name, keys := range map[string][2]*Key{"locked": {nil, first}, "changed": {first, second}, "unlocked": {first, nil}} {
+		path, stored := filepath.Join(t.TempDir(), "conversation.toml"), testkit.Must(os.ReadFile("testdata/version2.toml"))
+		if keys[0] != nil {
+			stored = testkit.Must(keys[0].seal(stored, 2, ""))
+		}
+		testkit.Must(0, os.WriteFile(path, stored, 0o600))
+		open := func() *File { return testkit.Must(Open(path, func() (string, error) { return "first", nil })) }
+		own, other := open(), open()
+		state := own.State
+		testkit.Must(0, errors.Join(own.MakeRecognisable(), other.MakeRecognisable()))
+		if d, again := testkit.Must(readDocument(path)), open(); d.Version != 2 || d.Owner != "" || !again.IsEarlier() || again.State != state {
+			t.Errorf("%s: its own release can no longer read it", name)
+		}
+		testkit.Must(0, other.SetKey(keys[1]))
+		if err := own.Another().EraseOwn(path); err != nil || !config.IsMissing(path) {
+			t.Errorf("%s: its own file stays: %v", name, err)
+		}
+	}
+}
+
+func TestAFileThatCarriesOnAnEarlyStreamIsKnownOnceItIsLocked(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "conversation.toml")
+	own := createEarly(path, nil)
+	testkit.Must(0, own.Another().SetKey(NewKey("first")))
+	if err := own.EraseOwn(path); err != nil {
+		t.Error(err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -62,6 +63,9 @@ func CreateFor(reporters seal.Cards, path string, state message.State, key *Key,
 		return nil, err
 	}
 	f := &File{Conversation: Conversation{State: state, replies: unknownUpTo(state.Received()), files: unknownUpTo(state.File.Number)}, path: home.target, home: home, key: key, Timeout: timeout}
+	if f.lacksOwnerSecret() {
+		rand.Read(f.ownerSecret[:])
+	}
 	if f.Reporters = reporters; reporters != nil {
 		if f.replyKey, err = age.GenerateX25519Identity(); err != nil {
 			return nil, err
@@ -134,7 +138,7 @@ func (f *File) encode(key *Key) ([]byte, error) {
 	if err != nil || key == nil {
 		return unlocked, err
 	}
-	return key.seal(unlocked, f.ownerUnder(key.salt))
+	return key.seal(unlocked, version, f.ownerUnder(key.salt))
 }
 
 // Reload takes in what other commands have written.
@@ -222,7 +226,7 @@ func (f *File) patiently(write func(wait context.Context) error) error {
 
 // Another returns a second hold on the file, for another goroutine.
 func (f *File) Another() *File {
-	return &File{Conversation: Conversation{State: f.State}, Timeout: f.Timeout, path: f.path, home: f.home, key: f.key}
+	return &File{Conversation: Conversation{State: f.State, ownerSecret: f.ownerSecret}, Timeout: f.Timeout, path: f.path, home: f.home, key: f.key}
 }
 
 // SetKey locks the file under key, or unlocks it if that is nil. No copy that a

@@ -43,6 +43,8 @@ type document struct {
 	Shown      string            `toml:"shown,omitempty"`      // version 4's series of replies, which nothing reads
 	Unfinished []savedPart       `toml:"unfinished,omitempty"` // of versions 2 and 3, which name no command
 	Uploads    map[string]string `toml:"uploads,omitempty"`    // version 1's resume keys, by name
+
+	text string // from which it was read
 }
 
 type savedRecord struct {
@@ -78,6 +80,7 @@ var errDamagedRecord = errors.New("its record of an unfinished send is damaged")
 
 func parseDocument(text string) (d document, _ error) {
 	err := config.Decode(text, &d)
+	d.text = text
 	switch {
 	case d.Version > version:
 		return d, fmt.Errorf("it has version %d, and this program reads up to version %d", d.Version, version)
@@ -90,6 +93,9 @@ func parseDocument(text string) (d document, _ error) {
 func (d document) conversation() (c Conversation, err error) {
 	if c.State, err = message.ParseState(d.Stream); err != nil {
 		return c, err
+	}
+	if !c.State.Signs() {
+		c.ownerSecret = ownerSecretIn(d.text)
 	}
 	if c.series, c.earlier = d.Series, d.Version < 5; c.earlier {
 		c.series = message.ShiftedSeries(d.Stream)
@@ -143,7 +149,8 @@ func (c *Conversation) encode() ([]byte, error) {
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}
-	return config.Encode(d)
+	unlocked, err := config.Encode(d)
+	return c.withOwnerSecret(unlocked), err
 }
 
 func (saved savedRecord) load() (r record, err error) {

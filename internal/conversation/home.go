@@ -38,9 +38,7 @@ func (h Home) IsAway() bool {
 }
 
 // mark is an empty file beside a link that has led to a conversation.
-func (h Home) mark() string {
-	return filepath.Join(filepath.Dir(h.given), "."+filepath.Base(h.given)+".linked")
-}
+func (h Home) mark() string { return config.Hidden(h.given, "linked") }
 
 func (h Home) markLink() {
 	if h.target != h.given && config.IsMissing(h.mark()) {

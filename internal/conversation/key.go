@@ -12,7 +12,6 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/base/crypt"
 )
 
 // The Argon2id costs that RFC 9106 recommends where memory is limited.
@@ -40,17 +39,8 @@ func deriveKey(passphrase, salt string) *Key {
 	return &Key{salt, aead}
 }
 
-// ownerUnder returns the tag by which only those who have the conversation know its locked file. Each passphrase has its own salt, and so its own tag.
-func (c *Conversation) ownerUnder(salt string) string {
-	if !c.State.Signs() { // its inbox has seen the secret
-		return ""
-	}
-	tag := crypt.Secret(c.State.Secret).Derive("lanternpost owner " + salt)
-	return base64.StdEncoding.EncodeToString(tag[:])
-}
-
 // seal returns the locked document that holds an unlocked one.
-func (k *Key) seal(unlocked []byte, owner string) ([]byte, error) {
+func (k *Key) seal(unlocked []byte, version int, owner string) ([]byte, error) {
 	unlocked = append(unlocked, strings.Repeat("\n", paddedSize-len(unlocked)%paddedSize)...)
 	nonce := make([]byte, chacha20poly1305.NonceSizeX)
 	rand.Read(nonce)

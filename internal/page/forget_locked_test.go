@@ -1,9 +1,13 @@
 package page
 
 import (
+	"fmt"
+	"os"
 	"testing"
+	"time"
 
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
 )
 
 func TestThePageForgetsItsConversationUnderANewPassphrase(t *testing.T) {
@@ -19,4 +23,18 @@ func TestThePageForgetsItsConversationUnderANewPassphrase(t *testing.T) {
 			n.expectEmptyHome()
 		})
 	}
+}
+
+func TestThePageForgetsAnEarlyReleasesConversationUnderANewPassphrase(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	n.stop()
+	state := message.NewState(testkit.Must(message.ParseAddress(n.inbox.Key()+"@"+n.place)), time.Now())
+	state.Name = message.StreamID{}
+	testkit.Must(0, os.WriteFile(n.cfg.Conversation.Path, fmt.Appendf(nil, "version = 2\nstream = %q\n", state.Text()), 0o600))
+	n.start()
+	testkit.Eventually(t, "it is open", func() bool { return n.server.board.phase() == phaseOpen })
+	testkit.Must(0, n.command().SetPassphrase("five words"))
+	n.call(200, "POST /api/forget", "")
+	n.expectEmptyHome()
 }

@@ -75,7 +75,10 @@ func TestFetchingDoesNotWaitForALaterReplyToBeSeen(t *testing.T) {
 	n.await("the second file is listed", func(v view) bool { return v.find("", 3) != nil })
 	n.request("POST /api/fetch", nil)
 	n.await("it is saved", func(v view) bool { return v.find("", 3).Files[0].Path != "" })
-	if testkit.Must(n.inbox.Replies(t.Context(), n.stream(), 0, 0))[2].Taken {
-		t.Error("it is received before it was seen")
+	isTaken := func() bool { return testkit.Must(n.inbox.Replies(t.Context(), n.stream(), 0, 0))[2].Taken }
+	if isTaken() {
+		t.Fatal("it is received before it was seen")
 	}
+	n.call(200, "POST /api/replies/3/seen", "")
+	testkit.Eventually(t, "the file is received", isTaken)
 }

@@ -172,6 +172,7 @@ func (s *session) load(cfg lanternpost.ConversationConfig, passphrase string) er
 	if err != nil {
 		return errors.Join(err, talk.Close())
 	}
+	_ = s.file.MakeRecognisable() // a full disk must not stop the reading, and forget says what it cannot erase
 	s.talk, s.losses, s.opened = talk, s.file.State.Losses, *s.file
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -97,7 +99,7 @@ func wipeAbandoned(dir string) {
 	locks, _ := fs.Glob(os.DirFS(dir), ".?*"+suffix) // the pattern is sound
 	for _, lock := range locks {
 		path := filepath.Join(dir, lock[1:len(lock)-len(suffix)])
-		if _, err := os.Lstat(path); err == nil { // it was finished
+		if _, err := os.Lstat(path); err == nil || strings.HasPrefix(lock, standIn) { // it was finished, or may be
 			continue
 		} else if unlock, _ := TryLock(path, updateLock); unlock != nil {
 			_ = WipeLeftovers(path)
@@ -151,7 +153,7 @@ func place(path string, content io.WriterTo, perm fs.FileMode, move func(tempora
 // stage writes content beside path, and once that is on disk, gives it to move.
 func stage(path string, content io.WriterTo, perm fs.FileMode, move func(temporary, path string) error) error {
 	removeUnfinished(path)
-	file, err := os.CreateTemp(filepath.Dir(path), hiddenPrefix(path)+"*"+unfinished)
+	file, err := os.OpenFile(newUnfinished(path), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
@@ -162,6 +164,8 @@ func stage(path string, content io.WriterTo, perm fs.FileMode, move func(tempora
 	}
 	return move(file.Name(), path)
 }
+
+func newUnfinished(path string) string { return Hidden(path, rand.Text()[:10]+unfinished) }
 
 // removeUnfinished removes what crashes left of earlier writes, which may hold a key
 // that was since erased. It spares a write that may be in progress.

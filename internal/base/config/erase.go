@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 )
 
 // Erase overwrites and removes the file at path, with its locks, whatever crashes left of earlier writes,
@@ -162,25 +161,4 @@ func overwrite(file *os.File) error {
 
 func notOverwritten(err error) error {
 	return fmt.Errorf("the old contents cannot be overwritten, so the disk may keep them: %w", err)
-}
-
-// hiddenPrefix starts the names of the files that serve the one at path.
-func hiddenPrefix(path string) string { return "." + filepath.Base(path) + "." }
-
-// hiddenFiles lists those of them that are named prefix, one word and suffix.
-func hiddenFiles(path, suffix string) (paths []string, _ error) {
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return nil, err
-	}
-	defer folder.Close()
-	names, err := folder.Readdirnames(0)
-	for _, name := range names {
-		word, hasPrefix := strings.CutPrefix(name, hiddenPrefix(path))
-		word, hasSuffix := strings.CutSuffix(word, suffix)
-		if hasPrefix && hasSuffix && !strings.Contains(word, ".") {
-			paths = append(paths, filepath.Join(filepath.Dir(path), name))
-		}
-	}
-	return paths, err
 }

@@ -60,7 +60,7 @@ func TryLock(path, name string) (unlock func(), err error) {
 }
 
 func lockPath(target, name string) string {
-	return filepath.Join(filepath.Dir(target), hiddenPrefix(target)+name+"."+lockSuffix)
+	return Hidden(target, name+"."+lockSuffix)
 }
 
 func isInPlace(lock *flock.Flock) bool {

@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 )
 
 const noteSuffix = ".note"
@@ -16,15 +15,14 @@ type Note struct {
 	Beside string
 }
 
-func (n Note) path() string {
-	return filepath.Join(filepath.Dir(n.Beside), hiddenPrefix(n.Beside)+n.Name+noteSuffix)
-}
+func (n Note) path() string { return Hidden(n.Beside, n.Name+noteSuffix) }
 
 // Notes lists the notes beside path.
 func Notes(path string) (notes []Note, _ error) {
 	files, err := hiddenFiles(path, noteSuffix)
 	for _, file := range files {
-		notes = append(notes, Note{strings.TrimSuffix(strings.TrimPrefix(filepath.Base(file), hiddenPrefix(path)), noteSuffix), path})
+		_, name := splitHidden(file, noteSuffix)
+		notes = append(notes, Note{name, path})
 	}
 	return notes, err
 }

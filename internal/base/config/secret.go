@@ -2,7 +2,6 @@ package config
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -47,7 +46,7 @@ func moveSecret(from, path string, isTemporary bool) error {
 	}
 	defer earlier.Close()
 	// A second name lets the next update overwrite it, if this one does not get that far.
-	second := filepath.Join(filepath.Dir(target), hiddenPrefix(target)+rand.Text()[:10]+unfinished)
+	second := newUnfinished(target)
 	if os.Link(target, second) != nil && isTemporary && earlier != nil {
 		if err := swapThrough(second, from, target); err != nil {
 			return err

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
-	"path/filepath"
 )
 
 const tokenSuffix = "-token." + lockSuffix // so that Erase takes it with the locks
@@ -27,7 +26,7 @@ func TokenOf(target, name string) Token {
 		return Token{}
 	}
 	digest := sha256.Sum256(append(boot[:], name...))
-	return Token{filepath.Join(filepath.Dir(target), fmt.Sprintf("%s%x%s", hiddenPrefix(target), digest[:8], tokenSuffix))}
+	return Token{Hidden(target, fmt.Sprintf("%x%s", digest[:8], tokenSuffix))}
 }
 
 // Put reports whether the token is there now.
