@@ -20,10 +20,21 @@ import (
 // A shard begins empty only if all three of its machines have one, or the operator has given it up.
 const firstSign = "FIRST-START"
 
-// forgetRemovedStore makes this a first start if the store's very folder is gone, which is how an operator begins anew.
+// bareWord is in usedFile from a stop at which the machine's replicas held nothing to lose, until one has a leader again.
+const bareWord = "bare"
+
+func (c Config) noteBare() {
+	if word, err := c.readWord(usedFile); err == nil && word == "" {
+		_ = c.keepLine(usedFile, bareWord) // or else the store is awaited like any other
+	}
+}
+
+// forgetBareStore makes this a first start if the store held nothing, and its very folder is gone.
 // A disk that is lost or not mounted leaves an empty folder, or a link.
-func (c Config) forgetRemovedStore() error {
-	if _, err := os.Lstat(filepath.Join(c.Dir, storeDir)); !errors.Is(err, fs.ErrNotExist) || exists(c.Dir, mountedFile) {
+func (c Config) forgetBareStore() error {
+	if word, _ := c.readWord(usedFile); word != bareWord { // as when it cannot be read
+		return nil
+	} else if _, err := os.Lstat(filepath.Join(c.Dir, storeDir)); !errors.Is(err, fs.ErrNotExist) || exists(c.Dir, mountedFile) {
 		return nil
 	}
 	return os.RemoveAll(filepath.Join(c.Dir, usedFile))
@@ -67,7 +78,7 @@ func (c Config) pasts() map[int]core.Past {
 // wasUsed reports whether the folder's usedFile speaks for a peer. One that has a number speaks only for that one.
 func (c Config) wasUsed(place int) bool {
 	only, _ := c.readWord(usedFile) // one that cannot be read speaks for all
-	return exists(c.Dir, usedFile) && (only == "" || only == strconv.Itoa(place+1))
+	return exists(c.Dir, usedFile) && (only == "" || only == bareWord || only == strconv.Itoa(place+1))
 }
 
 // onBegun returns what marks the folder as used, once all its shards have begun. After a first start, shards

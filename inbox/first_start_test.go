@@ -34,6 +34,48 @@ func TestReplicasDoNotBeginAnewOnDisksThatAreEmpty(t *testing.T) {
 	m.answerRound()
 }
 
+// deleteEverywhere restarts the machines, since a replica that has started is current only once it has all that its peers had.
+func (m *movingInbox) deleteEverywhere(stream StreamID) {
+	check(m.DeleteStream(m.ctx, stream))
+	m.stopAll()
+	m.runAll()
+	for _, p := range m.machines {
+		m.eventually("every replica to apply the deletion", func() bool {
+			status := p.replicas.Group(0).Status()
+			return status.Problems == nil && status.Replicas[0].Lag+status.Replicas[1].Lag+status.Replicas[2].Lag == 0
+		})
+	}
+}
+
+func (m *movingInbox) removeStores() {
+	m.stopAll()
+	for _, p := range m.machines {
+		check(os.RemoveAll(filepath.Join(p.config.Dir, storeDir)))
+	}
+}
+
+func TestReplicasWhoseFoldersAreGoneBeginAnewOnlyIfTheyHeldNothing(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 1})
+	check(m.send(m.source(), "a trial"))
+	m.deleteEverywhere(m.all()[0].Stream)
+	m.removeStores()
+	m.runAll()
+	m.sendRound()
+	for range 2 { // replicas that wait are empty, but have not held nothing
+		m.removeStores()
+		m.startAll()
+		m.awaitProblem("all three replicas are empty")
+	}
+	m.removeStores()
+	for _, p := range m.machines {
+		check(os.RemoveAll(filepath.Join(p.config.Dir, usedFile)))
+	}
+	if m.runAll(); len(m.all()) > 0 {
+		t.Error("the new store is not empty")
+	}
+}
+
 func TestACopiedFolderKeepsNoShardOfANewInboxFromBeginning(t *testing.T) {
 	t.Parallel()
 	c := must(Config{Dir: t.TempDir(), Peers: peerAddresses(5), Shards: 2}.complete())

@@ -2,21 +2,17 @@
 
 package inbox
 
-import (
-	"os"
-	"path/filepath"
-	"testing"
-)
+import "testing"
 
 func TestKnownBugLostStoresBeginAnew(t *testing.T) {
 	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 1})
-	m.sendRound()
-	m.stopAll()
-	for _, p := range m.machines {
-		check(os.RemoveAll(filepath.Join(p.config.Dir, storeDir)))
-	}
+	check(m.send(m.source(), "a tip"))
+	stream := m.all()[0].Stream
+	must(m.Reply(m.ctx, stream, []byte("thanks"), ""))
+	m.deleteEverywhere(stream)
+	m.removeStores()
 	m.runAll()
 	if len(m.all()) == 0 {
-		t.Error("the inbox serves without what it had confirmed")
+		t.Error("the inbox serves without a reply that its source had yet to take")
 	}
 }

@@ -166,7 +166,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	key, err := c.peersKey()
 	if err != nil {
 		return none, fmt.Errorf("copy %s from another of the inbox's machines: %w", peersKeyFile, err)
-	} else if err := c.forgetRemovedStore(); err != nil {
+	} else if err := c.forgetBareStore(); err != nil {
 		return none, err
 	} else if err := c.setOutgrownAside(); err != nil {
 		return none, err
@@ -197,6 +197,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}
 	own.Name, own.NameKey = store.Name, store.NameKey()
+	own.IsBare, own.ClosedBare = store.IsBare, c.noteBare
 	own.Pasts, own.Begun, own.Restore, own.SharedKey = c.pasts(), c.onBegun(self), restore, c.peersKey
 	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
 		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})

@@ -13,10 +13,13 @@ A folder that has `database.count` begins no store in an empty PostgreSQL databa
 Peers leave `store.used` too, once their shards have had leaders. A shard begins empty only if all three of its machines are at their first start, which one is not if it has that file beside an empty `store/`. So disks that were lost or did not mount begin nothing, even if only one machine remembers.
 The tester of that fix, a model, found two new inboxes that it kept from beginning. One had more than three machines, and its folder was copied in mid-start. There the file now speaks only for its own machine until that restarts. In the other, the earlier release had left the first start unfinished, which its logs show.
 
-**What stays.** Peers that never grew begin anew if the folder `store/` itself is gone from all three machines of a shard. That is how released versions begin again after a trial, and refusing it would end that way. To refuse it, take out `forgetRemovedStore`.
+**The folder itself.** Peers at first still began anew if `store/` itself was gone from all three machines of a shard, since that is how earlier releases began again after a trial. A model that checked this argument found that it did not hold, because no manual had offered that way.
+They now wait then too, unless there was nothing to lose. A machine notes in `store.used` if it stops with no message, reply, upload, token, consumer or ban in its replicas or their logs, and takes that back once it has a leader.
+Only such a machine takes a missing `store/` for a first start, and a shard needs three. So an operator who deletes a trial's streams and then its stores goes on as before. A replica that has yet to be filled makes no such note, or a restart would end the wait.
 
-**The argument, checked** by a model that did not write it. It does not hold. The manual of cc7f4c5d does not offer that way to begin again, and lone and PostgreSQL stores took one more step for the same reason. Taking out `forgetRemovedStore` is a fix left to try.
+**What stays.** Short replies whose stream has been deleted do not count, though they still wait for their source. The first form of the rule counted them. A tester's script then failed on the real programs: it ends a trial with 40 such replies, removes the three folders and expects a new store.
+No rule can both serve that and refuse it. To refuse it, add `tableReply` to the tables of `IsBare`.
 
-**Test.** `TestFolder`, those in `inbox/first_start_test.go`, `TestOneMachineThatKnowsOfAStoreKeepsTheOthersFromBeginningAnew` and `TestAnInboxWhoseOnlyDatabaseIsEmptiedWaitsForARestore`. `TestKnownBugLostStoresBeginAnew` shows what stays.
+**Test.** `TestFolder`, those in `inbox/first_start_test.go`, `TestAShardIsBareOnlyIfItHasBegunAndHoldsNothingToLose`, `TestOneMachineThatKnowsOfAStoreKeepsTheOthersFromBeginningAnew` and `TestAnInboxWhoseOnlyDatabaseIsEmptiedWaitsForARestore`. `TestKnownBugLostStoresBeginAnew` shows what stays.
 
-**Cost.** To begin a lone store anew, or one whose folder stays, takes one more step.
+**Cost.** To begin a store anew takes one more step.

@@ -48,6 +48,7 @@ type Group struct {
 
 	left, stop, stopped chan struct{}
 	stopFailure         error
+	stoppedBare         bool
 
 	// The rest belongs to the goroutine of run.
 	replica *core.Replica
@@ -204,6 +205,10 @@ func (g *Group) finish() error {
 		<-g.events.filled
 	}
 	g.publish()
+	if isBare := g.host.config.IsBare; isBare != nil && g.replica.Halted() == nil && isBare(g.folder.state.Unsynced) {
+		rows, err := withLog(g.folder.files, g.folder.dir, g.folder.state.Unsynced)
+		g.stoppedBare = err == nil && isBare(rows)
+	}
 	if err := g.replica.Unerased(); err != nil {
 		return errors.Join(fmt.Errorf("what was deleted may stay in shard %d's files until it runs again: %w", g.number+1, err), g.closeFolder())
 	}

@@ -22,6 +22,7 @@ import (
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/kv"
 )
 
 // MaxGroups is the most groups on a list of machines.
@@ -84,6 +85,9 @@ type Config struct {
 	// Name gives the number by which a store's row at NameKey tells it from every other, or 0. It may be nil.
 	Name    func(row []byte) uint64
 	NameKey []byte
+	// ClosedBare is called by Close if IsBare holds for each of this machine's replicas, with all that its log has. Both may be nil.
+	IsBare     func(kv.Reader) bool
+	ClosedBare func()
 	// SharedKey is as in mesh.Config.
 	SharedKey func() (*keys.Identity, error)
 	// Receive, if set, is given what other machines Send, to keep. It must not block.
@@ -156,7 +160,11 @@ func Start(c Config) (*Host, error) {
 	h.close = sync.OnceValue(func() error {
 		cancel()
 		watching.Wait()
-		return errors.Join(<-meshEnded, h.stopGroups())
+		err := errors.Join(<-meshEnded, h.stopGroups())
+		if groups := h.running(); len(groups) > 0 && !slices.ContainsFunc(groups, func(g *Group) bool { return !g.stoppedBare }) {
+			c.ClosedBare()
+		}
+		return err
 	})
 	return h, nil
 }

@@ -37,19 +37,25 @@ func ReadStopped(files vfs.FS, dir string, memory int64, logger *slog.Logger, lo
 		}
 		return errors.Join(look(db), db.Close())
 	}
-	saved, err := raftlog.Read(files, inner)
-	if err != nil {
-		return err
-	}
 	db, err := embedded.OpenUnsynced(files, dir, memory, logger)
 	if err != nil {
 		return err
 	}
-	writes, err := core.Unapplied(&state{Unsynced: db}, saved)
+	rows, err := withLog(files, inner, db)
 	if err == nil {
-		err = look(overlay(db, writes))
+		err = look(rows)
 	}
 	return errors.Join(err, db.Close())
+}
+
+// withLog returns a state as it is at the end of the log in dir.
+func withLog(files vfs.FS, dir string, db *embedded.Unsynced) (kv.Reader, error) {
+	saved, err := raftlog.Read(files, dir)
+	if err != nil {
+		return nil, err
+	}
+	writes, err := core.Unapplied(&state{Unsynced: db}, saved)
+	return overlay(db, writes), err
 }
 
 // overlaid is a state as it would be after some writes.
