@@ -14,4 +14,4 @@ Status: open
 
 **Does it break a promise?** Yes: that relays are loaded alike.
 
-**Tests.** `TestKnownBugLoadUneven` has the worst epoch of a halving. The others are `TestKnownBugANewcomerTakesOverEightEpochs` and `TestKnownBugWildClaimsCutANamedFounding`.
+**Tests.** `TestKnownBugLoadUneven` has the worst epoch of a halving. In `TestKnownBugFilesWaitAtAFullExit` a file takes six to eight minutes at a shrunken exit, beside an idle one (seeds 1 to 3). The others are `TestKnownBugANewcomerTakesOverEightEpochs` and `TestKnownBugWildClaimsCutANamedFounding`.

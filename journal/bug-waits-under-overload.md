@@ -15,3 +15,4 @@ A gateway that is short of CPU and has a socket of 100 packets can keep new stre
 **Why it stays.** Its fixes are speed work, which this release leaves out.
 
 **Test.** The case `trunk-deep-uploads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse` on seeds 4 to 7, which `bench/bugs/run` plays. It failed on five of seeds 4 to 11, with as little as 0.61 of the goodput at full load.
+In `TestKnownBugAShortCPULosesGoodput`, an exit whose CPU carries about 5.3 Mbit/s is offered over four times that. On seeds 1 to 3 it then carried 0.2 to 1.2, and attachments took nearly three minutes.

@@ -1,7 +1,7 @@
 # Promises that contradicted each other or had been weakened
 
 A model listed where the documents of cc7f4c5d disagreed, fell short of the project's goals, or promised less than those of dadca897. Another model then read each against the code and the expected failures.
-Each had to end with the stronger promise **true**, or with its breach **listed** as an open bug. **Design** marks a difference from which a user suffers no breach. Three rows are **not settled** in full.
+Each had to end with the stronger promise **true**, or with its breach **listed** as an open bug. **Design** marks a difference from which a user suffers no breach. One row rests on a mark, since one machine cannot test it.
 The tests marked †, and those of the bugs so marked, came with this review, and were run. The others were not run for it.
 
 ## Where the documents disagreed
@@ -37,10 +37,10 @@ The tests marked †, and those of the bugs so marked, came with this review, an
 | All draw from the epoch's weights. | **True** of each build (`TestEveryBuildIsDrawnFromTheConsensusInForce`). Lasting entries and stand-ins are **design**: all clients draw them by the same published weights, and a draw in every epoch would soon show each user to a hostile entry. |
 | A fixed factor of growth. | **True** of every relay that has a weight. The rest is **design**: no factor leads up from zero, so arrivals together add at most a quarter (`TestCheckSuccessor`), and one that returns gains nothing (`TestAReturnerKeepsItsSideAndNoMoreThanItsWeight`). |
 | No circuit is silently dropped. | **Listed:** [bottleneck-ends-circuits](bug-bottleneck-ends-circuits.md) and [dead-exit-hangs-minutes](bug-dead-exit-hangs-minutes.md), whose tests show these two cases. |
-| Even load. | **Listed** as [load-uneven](bug-load-uneven.md), whose tests show that weights lag. **Not settled:** its README line names the files that wait at a full exit, but no expected failure shows them. The headroom of slow ends is **design**, since one busy user would fill them. |
+| Even load. | **Listed** as [load-uneven](bug-load-uneven.md), whose tests show that weights lag, and that files wait at a full exit beside an idle one (`TestKnownBugFilesWaitAtAFullExit`). The headroom of slow ends is **design**, since one busy user would fill them. |
 | Cheats attract nothing. | **Listed:** [cheats-gain](bug-cheats-gain.md) and [entry-serves-only-probes](bug-entry-serves-only-probes.md), whose tests show both gains. Trusting named witnesses is **design**, as trusting the authorities that name them is. |
 | Cells are split by capacity. | **True** of bulk (`TestFourMiddlesInAnyTiersShareByCapacity`). The rest is **design**: a small message that was split would wait for the slowest leg, and replacing legs without limit would let an entry choose the middles. The last leg is replaced (`TestAConnectionOutlivesMiddlesThatLoseTheirRouteToTheExit`). |
-| The full scale, without waits of seconds. | **Not settled.** [promises-untested](bug-promises-untested.md) lists that no test holds it, and its expected failure only counts such marks. The one run's unanswered messages and its cold p99 of 2.2 s stand, since one machine cannot repeat it. |
+| The full scale, without waits of seconds. | Waits of seconds are **listed** as [waits-under-overload](bug-waits-under-overload.md), at a small size. [promises-untested](bug-promises-untested.md) lists that no test holds the full scale, and its expected failure only counts such marks. The one run's unanswered messages and its cold p99 of 2.2 s stand, since one machine cannot repeat it. |
 
 ## Where they promised less than before
 
@@ -61,4 +61,4 @@ The tests marked †, and those of the bugs so marked, came with this review, an
 | Departures can force only a share past the limit. | **True,** as above. |
 | Each file has its own circuit. | **Design.** A stream's circuits share a draw, so its exit could already group them. One file's refusal spares the others (`TestSmallFilesShareAConnectionAndNotARefusal`). |
 | Deleting leaves 300 kB, and is slow only in a large store. | A slow disk is **listed** under [retention-late](bug-retention-late.md) (`TestKnownBugASlowDiskKeepsDeletedText`†). The 800 kB are **design**: they are the hashes that keep retries from doubling, and hold no text. |
-| A surge only delays messages, and attachments take half a minute. | Delay and lost goodput are **listed** as [backlog-starves-chat](bug-backlog-starves-chat.md) and [waits-under-overload](bug-waits-under-overload.md). **Not settled:** their tests lose goodput only on a full line. None shows it for lack of CPU, or an attachment that takes minutes. |
+| A surge only delays messages, and attachments take half a minute. | Delay and lost goodput are **listed** as [backlog-starves-chat](bug-backlog-starves-chat.md) and [waits-under-overload](bug-waits-under-overload.md). `TestKnownBugAShortCPULosesGoodput` shows the loss for lack of CPU, and attachments that take minutes. |
