@@ -9,6 +9,7 @@ A review of cc7f4c5d listed the tests that had been loosened, that excuse a wron
 | Five expected failures had been renamed limits, and three had gone though part of their bug stayed. | All eight are known issues with tests: [replies-vanish](bug-replies-vanish.md), [service-acts-twice](bug-service-acts-twice.md), [send-repeats](bug-send-repeats.md), [old-message-changes-its-id](bug-old-message-changes-its-id.md), [cut-off-quorum-unlists](bug-cut-off-quorum-unlists.md), [old-key-doubles](bug-old-key-doubles.md), [replies-repeat](bug-replies-repeat.md) and [old-primary-is-served](bug-old-primary-is-served.md). |
 | The black-box check let any exit start 9% higher. | Only one that the consensus marks as a witness may. The 21% stays, since it is [the rule](../docs/weights.md) for every newcomer. |
 | `bench/bugs/run` took a failed build or a panic for the bug, and a name that matches nothing for its absence. | It calls them not tried. `TestTheKnownIssuesAreTheOpenBugs` and `TestTheOpenBugsCommandsRunEveryExpectedFailure` fail if a bug or a test drops out of a list. |
+| `TestAFullStoreGetsItsSpaceBack` ran out of its minute on a crowded machine, since that minute also counted the writing of a gigabyte. | It runs in virtual time, with the same limits and work. |
 | `bench/bugs/surge.sh` always ran on core 0, which CI gives to its tests in real time. | It stays on a core of its own step. |
 | In a run of every expected failure, two did not show: the feigned moves on seed 1, and `trunk-deep-uploads` on seeds 4 to 7. | They showed on 6 of 12 seeds and 4 of 14, and now play 20 and 14. |
 

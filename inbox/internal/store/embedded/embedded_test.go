@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -92,7 +93,10 @@ func change(t *testing.T, db kv.DB, blob int, keep bool) error {
 	return db.Update(t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil })
 }
 
-func TestAFullStoreGetsItsSpaceBack(t *testing.T) {
+// In virtual time the limits count the store's waits, and not how long this machine takes to write a gigabyte.
+func TestAFullStoreGetsItsSpaceBack(t *testing.T) { synctest.Test(t, fillAndReclaim) }
+
+func fillAndReclaim(t *testing.T) {
 	disk := newDisk(t, 1000<<20)
 	db := testkit.Must(disk.open())
 	defer db.Close()
