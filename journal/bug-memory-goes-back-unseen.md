@@ -7,15 +7,20 @@ Status: partly fixed
 **How it shows.** One replica is away. A second is saved with its memory, and then confirms a write with the third. The third fails, the second is put back, and the first returns. Those two go on without the write.
 Likewise, a peer that reboots forgets its passes. If two processes run under one name, and each reaches only one peer, it could then take the earlier for the real one.
 
-**Fixed so far.** A replica that has rebooted must hear both peers anyway, so it now compares them. Each says which pass it holds from the other, and which it has given. It does not join while one has given less than the other holds, and `status` says why.
+**One peer reboots.** A replica that has rebooted must hear both peers anyway, so it now compares them. Each says which pass it holds from the other, and which it has given. It does not join while one has given less than the other holds, and `status` says why.
 Keeping the passes on disk would have cost a sync for each, and a new format of the log.
 
-**Why it is left.** Neither of the two holds anything from after the saving. For them it is as if the second had been paused and the third had died, and then they must go on. Refusing that would mean that no two replicas could outlive the third.
-An earlier process also still passes if both peers reboot together. Passes on disk could mend that, and are untried.
+**Both peers reboot.** Neither then holds a pass to compare. So a replica now joins no running process while the third waits and holds no pass from that place. Reports say when it gets one, and the comparison above then decides.
 
-**The argument, checked** by a model that did not write it. It holds for what the two have stored, but its last step goes too far. Only a replica that has been paused need be doubted, and not every pair.
-The saved machine's clock of running time falls behind its peer's, so the peer could treat such a gap like a reboot. A shard would then wait if one machine was suspended while another is dead. That has not been tried.
+**Going back.** Neither of the two has stored anything from after the saving, so this was first thought to be beyond mending. A model that checked that argument saw that the saved machine's uptime falls behind its peer's.
+Every frame now has its sender's uptime, and each replica keeps its closest comparison with the token. One that has fallen behind by 2 s, and a thousandth of the time since that comparison, waits for both peers as after a reboot.
+The comparison uses an echo, so a paused process or a late frame cannot make a gap. Greetings alone would not do, since a process that goes on from its memory still has its links.
+This has been tried only in the simulation, and not on virtual machines.
 
-**Test.** `TestAReplicaThatRebootsDoesNotJoinAProcessThatWasReplaced`. `TestKnownBugMemoryGoesBackUnseen` shows what is left.
+**What stays.** A machine passes if its uptime runs on through the restore, or goes back by less than that allowance, which is 88 s if the peer has been away for a day. So does one whose peer was suspended for as long.
+The two then have the bytes and the clocks that they would have if nothing had been saved meanwhile and the third had died, and then they must go on.
 
-**Cost.** Eight bytes in a greeting and in a report.
+**Test.** Those in `core/second_process_test.go` and `core/uptime_test.go`. `TestKnownBugMemoryGoesBackUnseen` shows what is left.
+
+**Cost.** Sixteen bytes in every frame, eight more in a greeting and sixteen in a report, and a reading of the clock as each is sent and received.
+A shard waits if one machine is suspended for over 2 s while another is dead, or if two reboot and one of those cannot reach the third. A leader that is suspended for so long always loses the lead.

@@ -61,7 +61,7 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	if found.Saved, err = f.readLog(outer); err == nil {
 		var kept savedToken
 		f.token, kept, err = openToken(c.TokenDir, group, id)
-		found.Token, found.Passes = kept.Token, kept.Passes
+		found.Token, found.Passes, found.Uptimes = kept.Token, kept.Passes, kept.Uptimes
 	}
 	if err == nil {
 		err = f.openState(c, logger)

@@ -278,6 +278,10 @@ func (w world) SavePasses(passes [2]core.Passes) error {
 	return w.opened.token.save(func(saved *savedToken) { saved.Passes = passes })
 }
 
+func (w world) SaveUptimes(uptimes [2]core.Uptimes) error {
+	return w.opened.token.save(func(saved *savedToken) { saved.Uptimes = uptimes })
+}
+
 func (w world) Show(next core.View) {
 	if begun := w.host.config.Begun; next.Leader != 0 && begun != nil {
 		w.begun.Do(func() { begun(w.number) })

@@ -18,9 +18,10 @@ type tokenFile struct {
 }
 
 type savedToken struct {
-	ID     core.ID
-	Token  raftlog.Token
-	Passes [2]core.Passes
+	ID      core.ID
+	Token   raftlog.Token
+	Passes  [2]core.Passes
+	Uptimes [2]core.Uptimes
 }
 
 // openToken returns the zero token unless the file has one of this ID.
@@ -37,7 +38,7 @@ func openToken(dir string, group int, id core.ID) (_ *tokenFile, none savedToken
 		return nil, none, err
 	}
 	var saved savedToken
-	// An earlier release's file ends before the passes, which are then zero.
+	// An earlier release's file is shorter, and the rest is then zero.
 	if file.Truncate(int64(binary.Size(saved))) != nil || binary.Read(file, binary.BigEndian, &saved) != nil || saved.ID != id {
 		saved = savedToken{ID: id}
 	}

@@ -31,8 +31,9 @@ const (
 )
 
 type frame struct {
-	kind byte
-	link linkID
+	kind  byte
+	link  linkID
+	stamp stamp
 
 	greeting   greeting
 	postscript postscript
@@ -41,6 +42,7 @@ type frame struct {
 	timing     timing
 	exchange   exchange
 	gaveThird  uint64 // with a report, the last pass for the third replica
+	thirdsPass uint64 // and the last from it
 	message    *pb.Message
 	piece      piece
 	writes     []byte // the piece's
@@ -97,6 +99,7 @@ func (f frame) encode() []byte {
 	b := append(make([]byte, 0, size), f.kind)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, f.link.Dialer), f.link.Acceptor)
 	b, _ = binary.Append(append(b, 0), binary.BigEndian, f.fixed(&fields)) // each has a fixed size
+	b, _ = binary.Append(b, binary.BigEndian, &f.stamp)
 	b[frameHeader-1] = byte(len(b) - frameHeader)
 	switch f.kind {
 	case kindGreeting:
@@ -105,7 +108,7 @@ func (f frame) encode() []byte {
 	case kindReport:
 		b, _ = binary.Append(b, binary.BigEndian, &f.timing)
 		b, _ = binary.Append(b, binary.BigEndian, &f.exchange)
-		b = binary.BigEndian.AppendUint64(b, f.gaveThird)
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, f.gaveThird), f.thirdsPass)
 	}
 	return append(raftlog.AppendEntries(b, m.GetEntries()), f.writes...)
 }
@@ -117,9 +120,11 @@ func parseFrame(b []byte) (f frame, err error) {
 	f.kind, f.link = b[0], linkID{binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:])}
 	var fields raftFields
 	end := frameHeader + int(b[frameHeader-1])
-	if _, err := binary.Decode(b[frameHeader:end], binary.BigEndian, f.fixed(&fields)); err != nil {
+	fixed, err := binary.Decode(b[frameHeader:end], binary.BigEndian, f.fixed(&fields))
+	if err != nil {
 		return f, errFrame
 	}
+	_, _ = binary.Decode(b[frameHeader+fixed:end], binary.BigEndian, &f.stamp) // an earlier release sends none
 	switch f.kind {
 	case kindRaft:
 		f.message, err = fields.message(b[end:])
@@ -132,9 +137,11 @@ func parseFrame(b []byte) (f frame, err error) {
 			_, _ = binary.Decode(b[end+size:], binary.BigEndian, &f.sequel)
 		}
 	case kindReport:
-		size, _ := binary.Decode(b[end:], binary.BigEndian, &f.timing) // a peer that sends none is never called slow
-		if more, none := binary.Decode(b[end+size:], binary.BigEndian, &f.exchange); none == nil {
-			_, _ = binary.Decode(b[end+size+more:], binary.BigEndian, &f.gaveThird)
+		for _, part := range []any{&f.timing, &f.exchange, &f.gaveThird, &f.thirdsPass} {
+			size, none := binary.Decode(b[end:], binary.BigEndian, part)
+			if end += size; none != nil { // an earlier release's ends sooner
+				break
+			}
 		}
 	}
 	return f, err

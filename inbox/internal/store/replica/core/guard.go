@@ -20,16 +20,19 @@ import (
 //  5. Cease to lead on finding that a peer has less than it has acknowledged.
 //  6. Skip rules 2 to 4 if a token shows that the disk has every sync since the machine booted.
 //  7. Begin again at rule 2 on finding that a peer holds another process's pass, and join no such process: see passes.go.
+//  8. Begin again at rule 2 on finding that this machine's uptime has fallen behind a peer's: see uptime.go.
 
 // lostTicks is how long a replica stays below a floor, with no leader, before it asks for new greetings.
 const lostTicks = 3 * electionTicks
 
 // start is rule 6.
-func (r *Replica) start(name uint64, kept raftlog.Token, passes [2]Passes) {
-	found := r.log.Token
+func (r *Replica) start(c Config) {
+	kept, found := c.Token, r.log.Token
 	r.log.Token = raftlog.Token{Process: r.rand.Uint64() | 1}
-	if r.identify(name); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
-		r.peers[0].passes, r.peers[1].passes = passes[0], passes[1]
+	if r.identify(c.Name); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
+		for i, p := range r.peers {
+			p.passes, p.uptimes = c.Passes[i], c.Uptimes[i]
+		}
 		r.join()
 	} else {
 		r.wait()
@@ -44,6 +47,9 @@ func (r *Replica) wait() {
 		p.met, p.foreign = false, false
 	}
 	r.saveToken(raftlog.Token{})
+	for _, p := range r.peers {
+		r.keepUptimes(p, Uptimes{})
+	}
 	r.review()
 }
 
@@ -69,7 +75,9 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 		r.take(p.holds)
 		return
 	}
-	r.learnFounders()
+	if r.learnFounders(); !f.postscript.Recovered { // it may be another machine, and its floors guard what this one may have lost
+		r.keepUptimes(p, Uptimes{})
+	}
 	deposed := r.overrates(p, g.End)
 	if deposed {
 		r.join()
@@ -97,7 +105,7 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 func (r *Replica) joinIfMet() bool {
 	a, b := r.peers[0], r.peers[1]
 	met := a.met && (b.met || b.foreign) || b.met && a.foreign
-	if !met || r.torn() || r.replaced(a) || r.replaced(b) || r.node != nil || r.halted != nil {
+	if !met || r.torn() || r.replaced(a) || r.replaced(b) || r.unvouched(a) || r.unvouched(b) || r.node != nil || r.halted != nil {
 		return false
 	} else if r.strays() {
 		r.halt(errStray)

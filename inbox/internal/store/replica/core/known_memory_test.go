@@ -7,6 +7,7 @@ import (
 	"time"
 )
 
+// The machine's uptime runs on.
 func TestKnownBugMemoryGoesBackUnseen(t *testing.T) {
 	inCalm(t, func(s *sim, whole, old, behind *machine) {
 		behind.kill()

@@ -1,7 +1,9 @@
 package core
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"lanternpost/inbox/internal/store/replica/raftlog"
 )
@@ -51,7 +53,10 @@ type peer struct {
 	foreign bool    // its last greeting was of another store
 	holds   holding // by its last greeting
 	passes  Passes
-	// By its last greeting it held one pass from the third replica, and by its last report it has given that one another.
+	uptimes Uptimes
+	// lastUptime is from its last report on this link.
+	lastUptime time.Duration
+	// Since its last greeting it has held one pass from the third replica, and by its last report it has given that one another.
 	heldOfThird, gaveThird uint64
 
 	met   bool             // it has greeted this process, and taken its pass
@@ -78,7 +83,7 @@ func (r *Replica) silent(p *peer) bool { return r.now-p.heardAt > silentTicks }
 
 // dropLink must follow a Flush, or what Raft has yet to send would go out on the next link.
 func (r *Replica) dropLink(p *peer) {
-	p.link, p.greeted, p.lastCopy, p.stopwatch = linkID{}, false, 0, stopwatch{}
+	p.link, p.greeted, p.lastCopy, p.lastUptime, p.stopwatch = linkID{}, false, 0, 0, stopwatch{}
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
 		r.incoming = nil
@@ -119,6 +124,7 @@ func (r *Replica) greet(p *peer, link linkID) {
 
 func (r *Replica) send(p *peer, class Class, f frame) {
 	if f.link = p.link; p.greeted && r.halted == nil {
+		f.stamp = stamp{Uptime: r.world.Uptime(), Echo: p.lastUptime}
 		r.world.Send(p.id, class, f.encode())
 	}
 }
@@ -131,7 +137,8 @@ func (r *Replica) sendReports() {
 }
 
 func (r *Replica) sendReport(p *peer) {
-	r.send(p, Control, frame{kind: kindReport, report: r.report(), timing: r.timingFor(p), exchange: exchange{p.passes.Given, p.passes.Held}, gaveThird: r.other(p).passes.Given})
+	third := r.other(p).passes
+	r.send(p, Control, frame{kind: kindReport, report: r.report(), timing: r.timingFor(p), exchange: exchange{p.passes.Given, p.passes.Held}, gaveThird: third.Given, thirdsPass: third.Held})
 }
 
 func (r *Replica) report() report {
@@ -161,6 +168,11 @@ func (r *Replica) Receive(from ID, encoded []byte) {
 		return
 	} else if f.link != p.link || !p.greeted {
 		return
+	} else if r.fellBehind(p, f.stamp) {
+		r.Flush()
+		r.wait()
+		r.reopenBoth()
+		return
 	}
 	p.heardAt = r.now
 	switch f.kind {
@@ -170,6 +182,8 @@ func (r *Replica) Receive(from ID, encoded []byte) {
 		}
 	case kindReport:
 		p.report, p.told, p.toldAt, p.gaveThird = f.report, f.timing, r.now, f.gaveThird
+		p.heldOfThird = cmp.Or(p.heldOfThird, f.thirdsPass) // a later one could always be ahead of what the third reports
+		r.readStamp(p, f.stamp)
 		r.readExchange(p, f.exchange)
 	case kindPiece:
 		r.receivePiece(p, f.piece, f.writes)

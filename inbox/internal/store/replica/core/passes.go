@@ -41,6 +41,12 @@ func (r *Replica) replaced(p *peer) bool {
 	return p.met && r.other(p).met && p.report.Phase != Waiting && p.gaveThird != 0 && p.gaveThird < r.other(p).heldOfThird
 }
 
+// unvouched reports whether a peer takes part, and the third has rebooted too and not yet met any process in that one's place.
+func (r *Replica) unvouched(p *peer) bool {
+	third := r.other(p)
+	return p.report.Phase != Waiting && p.gaveThird != 0 && third.report.Phase == Waiting && third.heldOfThird == 0
+}
+
 func (r *Replica) renewPasses() {
 	renewed := false
 	for _, p := range r.peers {

@@ -24,3 +24,31 @@ func TestAReplicaThatRebootsDoesNotJoinAProcessThatWasReplaced(t *testing.T) {
 		s.settle()
 	})
 }
+
+// The simulation has one process for a machine, so the two take turns.
+func TestTwoReplicasThatRebootTogetherDoNotJoinDifferentProcesses(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, right, replaced, misled *machine) {
+		earlier := replaced.freeze()
+		replaced.startOn(newDisk())
+		s.settle()
+		s.pass(3 * time.Second)
+		later := replaced.freeze()
+		right.cutPower()
+		misled.cutPower()
+		reachOnly := func(peer *machine, run func()) {
+			replaced.cutOff(time.Hour)
+			s.pass(Tick)
+			s.isolate(replaced, peer, 0)
+			run()
+		}
+		reachOnly(misled, earlier)
+		right.start()
+		misled.start()
+		s.expect(!s.await(20*time.Second, misled.recovered), "it has joined while the third knew nothing")
+		reachOnly(right, later)
+		s.expect(!s.await(20*time.Second, misled.recovered), "it has joined, though the third has met a later process")
+		replaced.cutOff(0)
+		s.settle()
+	})
+}

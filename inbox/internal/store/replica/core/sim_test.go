@@ -59,11 +59,13 @@ type sim struct {
 }
 
 type machine struct {
-	sim    *sim
-	id     ID
-	disk   *disk
-	token  raftlog.Token
-	passes [2]Passes
+	sim      *sim
+	id       ID
+	disk     *disk
+	token    raftlog.Token
+	passes   [2]Passes
+	uptimes  [2]Uptimes
+	bootedAt time.Duration // as its uptime has it
 	*process
 	pausedUntil time.Duration
 	syncTime    time.Duration
@@ -92,7 +94,7 @@ type process struct {
 func newSim(seed uint64, grown bool, m mutant) *sim {
 	s := &sim{dice: rand.New(rand.NewPCG(seed, 0)), trace: fnv.New64(), mutant: m, record: newRecord(), counts: map[string]int{}}
 	for i := range s.machines {
-		s.machines[i] = &machine{sim: s, id: ID(i + 1), disk: newDisk()}
+		s.machines[i] = &machine{sim: s, id: ID(i + 1), disk: newDisk(), bootedAt: -time.Hour << i}
 	}
 	if grown {
 		s.machines[0].disk = convertedDisk(7)
@@ -154,7 +156,7 @@ func (m *machine) start() {
 		err = log.Replace(saved)
 	}
 	if d.state.marked = s.compare; err == nil {
-		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Name: nameOf(d.state, saved)})
+		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Uptimes: m.uptimes, Name: nameOf(d.state, saved)})
 	}
 	if err != nil {
 		s.fail("replica %d does not start: %v", m.id, err)
@@ -170,6 +172,7 @@ func (m *machine) kill() { m.process = nil }
 
 func (m *machine) cutPower() {
 	m.process, m.disk, m.token = nil, m.disk.image(m.sim.dice), raftlog.Token{}
+	m.bootedAt = m.sim.now
 }
 
 func (p *process) tick() {
@@ -292,6 +295,13 @@ func (p *process) SaveToken(token raftlog.Token) error {
 func (p *process) SavePasses(passes [2]Passes) error {
 	return p.machine.disk.do(func() { p.machine.passes = passes })
 }
+
+func (p *process) SaveUptimes(uptimes [2]Uptimes) error {
+	p.machine.uptimes = uptimes
+	return nil
+}
+
+func (p *process) Uptime() time.Duration { return p.machine.sim.now - p.machine.bootedAt }
 
 func (s *sim) countPiece(f frame) {
 	if s.counts["snapshot bytes"] += len(f.writes); !f.piece.Last {
