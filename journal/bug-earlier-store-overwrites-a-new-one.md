@@ -15,11 +15,13 @@ A replica also halts if its disk comes with a commit that two recovered peers bo
 
 **What failed.** Each such replica first drew a founder as it was upgraded. That [lost messages](bug-upgrade-makes-replicas-foreign.md), because two disks of one store then differed. Comparing logs alone missed a disk that came while a peer was starting.
 
-**What stays.** Until all three machines of a shard have been upgraded, a trial's disk is believed if it runs the earlier release, or if the peers that it meets run that and have not yet met an upgraded one.
+**What stays.** Until all three machines of a shard have been upgraded, a trial's disk is at first believed if it runs the earlier release, or if the peers that it meets run that and have not yet met an upgraded one.
 That program says nothing of its contents, and an upgraded replica must accept it or there could be no upgrade of one machine at a time. So we see no fix for this part.
 
 **The argument, checked** by a model that did not write it. It holds for replicas that run the earlier release, and for entries that fit an upgraded replica's log.
-But a snapshot has the first row, so that program does show its store's name in one. A fix left to try is for an upgraded replica to refuse a snapshot with another name than its own, which would keep its copy.
+But a snapshot has the first row, so that program does show its store's name in one. An upgraded replica now refuses a snapshot with another name than its own, and holds its sender for foreign until that loses its log, is upgraded, or the replica itself restarts.
+On the real programs, with two machines upgraded and the third back on cc7f4c5d and a trial's disk, all three messages were lost before that change and none after it.
+It does not help a replica that is sent only entries or changes, as when the trial's log has not been cut beyond its own end. With only one machine upgraded, that one keeps its copy but is outvoted.
 
 **Test.** `TestADiskOfAnEarlierStoreNeitherWinsNorIsOverwritten`, `TestSimulatedStormsWithDisksOfAnotherStore`, `TestAnotherStoreWithTheSameOriginDoesNotWin`, `TestTwoStoresThatAnEarlierReleaseBeganAreToldApartByTheirContents` and those in `core/name_test.go`.
 `TestKnownBugEarlierStoreOverwritesANewOne` shows what stays.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
 )
 
 // A replica's folder has a lock, and embedded.ReplicaFolder. That holds the log, and the state in this folder.
@@ -69,12 +71,19 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	if err == nil && c.Name != nil && found.Saved.Origin == uint64(group) { // as in every store that an earlier release began empty
 		var row []byte
 		row, err = core.ReadCommitted(found.State, found.Saved, c.NameKey)
-		found.Name = c.Name(row)
+		found.Name, found.NameIn = c.Name(row), c.nameIn
 	}
 	if err != nil {
 		return nil, found, errors.Join(err, f.close())
 	}
 	return f, found, nil
+}
+
+func (c Config) nameIn(row kv.Pair) uint64 {
+	if !bytes.Equal(row.Key, c.NameKey) {
+		return 0
+	}
+	return c.Name(row.Value)
 }
 
 // readLog begins one in an empty folder. That comes before any state, so a state without a log has lost it.

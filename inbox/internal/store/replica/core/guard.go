@@ -63,7 +63,7 @@ func (r *Replica) saveToken(token raftlog.Token) {
 func (r *Replica) readGreeting(p *peer, f frame) {
 	g := f.greeting
 	p.holds, p.heldOfThird = f.holding(), f.sequel.ThirdsPass
-	if p.foreign = r.holding().excludes(p.holds); p.foreign {
+	if p.foreign = p.staysExposed() || r.holding().excludes(p.holds); p.foreign {
 		p.met, p.floor = false, raftlog.Position{}
 		r.joinIfMet()
 		return

@@ -54,6 +54,8 @@ type peer struct {
 	holds   holding // by its last greeting
 	passes  Passes
 	uptimes Uptimes
+	// exposedIn is the term in which it sent a snapshot of another store, or 0.
+	exposedIn uint64
 	// lastUptime is from its last report on this link.
 	lastUptime time.Duration
 	// Since its last greeting it has held one pass from the third replica, and by its last report it has given that one another.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	tokenOnce   mutant = "6: the token is written once"
 )
 
+// nameless has one replica greet as a release that knows no names.
+func nameless(id ID) mutant { return mutant(fmt.Sprint("replica ", id, " is nameless")) }
+
 // garble changes a frame as it arrives.
 func (m mutant) garble(r *Replica, from ID, encoded []byte) []byte {
 	if m == whole {
@@ -30,6 +34,8 @@ func (m mutant) garble(r *Replica, from ID, encoded []byte) []byte {
 	switch {
 	case m == hearOldLink && f.kind == kindRaft:
 		f.link = r.peer(from).link
+	case f.kind == kindGreeting && m == nameless(from):
+		f.sequel.KnowsNames = false
 	case m == keepOwnTerm:
 		f.greeting.Term = 0
 	case m == noFloor && !r.leads():

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -37,6 +38,20 @@ func (r *Replica) tickName() {
 		own.origin = name
 		r.take(own)
 	}
+}
+
+// showsOtherName reports whether a snapshot's rows are another store's. That is the only way in which the earlier release tells.
+func (r *Replica) showsOtherName(rows []kv.Pair) bool {
+	own := r.holding().name()
+	return own != 0 && r.nameIn != nil && slices.ContainsFunc(rows, func(row kv.Pair) bool { return cmp.Or(r.nameIn(row), own) != own })
+}
+
+// staysExposed reports whether a peer that has greeted still has the log with which it showed another name, and else forgets that.
+func (p *peer) staysExposed() bool {
+	if p.holds.end.Term < p.exposedIn || p.holds.knowsNames {
+		p.exposedIn = 0
+	}
+	return p.exposedIn != 0
 }
 
 // ReadCommitted returns a committed value of a key, or nil if it has had none. After a crash, only the log may have one.

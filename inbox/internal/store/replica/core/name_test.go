@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -13,7 +14,15 @@ import (
 // sharedOrigin is that of all the stores which an earlier release began.
 const sharedOrigin = 5
 
-var nameKey = []byte("name")
+// nameKey comes before all others, as in a real store.
+var nameKey = []byte{1}
+
+func nameIn(row kv.Pair) uint64 {
+	if !bytes.Equal(row.Key, nameKey) || row.Value == nil {
+		return 0
+	}
+	return uint64(row.Value[0])
+}
 
 // nameOf does as the package above does.
 func nameOf(state State, saved raftlog.Record) uint64 {
@@ -117,4 +126,29 @@ func TestAReplacementOnTheEarlierReleaseIsFilledOnlyByASnapshot(t *testing.T) {
 	if s.expect(r.log.last() == 0, "it was filled from the log and kept its own origin, so its next greeting makes it foreign"); s.failure != nil {
 		t.Error(s.failure)
 	}
+}
+
+func TestASnapshotOfAnotherStoreIsRefusedThoughItsSenderShowsNoName(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, last, a, b *machine) {
+		s.settle(kv.Pair{Key: nameKey, Value: []byte{101}})
+		s.settle()
+		trial, far := newDisk(), raftlog.Position{Term: 9, Index: 99}
+		s.expect(raftlog.New(trial, "").Replace(raftlog.Record{Head: raftlog.Head{Term: far.Term, Commit: far.Index, Cut: far}}) == nil, "the disk cannot be written")
+		for _, m := range s.machines {
+			m.kill()
+		}
+		s.pass(Tick)
+		s.mutant = nameless(last.id)
+		a.startOn(s.asEarlierReleases(a.disk))
+		b.startOn(s.asEarlierReleases(b.disk))
+		last.startOn(s.asEarlierReleases(trial, kv.Pair{Key: []byte("trial"), Value: trialText}, Mark{Position: far}.Write()))
+		last.disk.state.rows[string(nameKey)] = []byte{103} // which that release does not read as it starts
+		s.expect(s.await(10*time.Second, last.replica.leads), "it never leads")
+		s.pass(10 * time.Second)
+		s.expect(a.has(secretKey) && b.has(secretKey) && s.commits(5*time.Second) && s.leader() != last, "it has won")
+		s.expect(a.replica.Status().Members[last.id-1].Phase == Foreign && !last.has(secretKey), "it is not left alone")
+		last.startOn(newDisk())
+		s.settle()
+	})
 }

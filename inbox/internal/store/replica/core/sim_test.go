@@ -156,7 +156,7 @@ func (m *machine) start() {
 		err = log.Replace(saved)
 	}
 	if d.state.marked = s.compare; err == nil {
-		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Uptimes: m.uptimes, Name: nameOf(d.state, saved)})
+		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Uptimes: m.uptimes, Name: nameOf(d.state, saved), NameIn: nameIn})
 	}
 	if err != nil {
 		s.fail("replica %d does not start: %v", m.id, err)

@@ -34,6 +34,14 @@ func (r *Replica) receivePiece(p *peer, head piece, encoded []byte) {
 	if r.view.Leader != p.id || r.view.Term != head.Term || !r.holding().sharesOrigin(holding{origin: head.Origin, founders: head.Founders}) {
 		return
 	}
+	pairs, err := parseWrites(encoded)
+	if err != nil || uint64(head.Spans) > uint64(len(pairs)) {
+		return
+	} else if r.showsOtherName(pairs[head.Spans:]) {
+		p.exposedIn = head.Term
+		r.reopen(p)
+		return
+	}
 	if head.Number == 0 && head.Copy > p.lastCopy && r.jobs < maxJobs {
 		r.beginIncoming(p, head)
 	}
@@ -46,9 +54,7 @@ func (r *Replica) receivePiece(p *peer, head piece, encoded []byte) {
 	if head.Number != in.taken || in.taken > 0 && in.latest.Last || in.unwritten >= r.limits.window() {
 		return
 	}
-	if pairs, err := parseWrites(encoded); err == nil && uint64(head.Spans) <= uint64(len(pairs)) {
-		r.takePiece(in, head, pairs, overhead+len(encoded))
-	}
+	r.takePiece(in, head, pairs, overhead+len(encoded))
 }
 
 func (r *Replica) sendReceipt(in *incoming) {
