@@ -16,8 +16,10 @@ Status: partly fixed
 
 **Cost.** A key that was moved before the founding, or that an earlier release made, founds a network only with `--trust-disk`. An authority that cannot write to its own folder warns, and is protected only once its operator has removed the file.
 
-**Still open.** If whole folders go back to a copy, and no relay that answers remembers anything later, everything that the authorities can see is as it was when the copy was made.
-They had to vote then, so they vote again. Only the clock differs, as it does after an honest outage. `TestKnownBugSecondHistory` shows it with copies from before the founding.
+**Copies of that file.** A folder that was backed up between `init` and the founding could found a network again for ever. The file now holds its date, and counts only for an authority that starts within three days of it. One that keeps running may wait for the others for any time.
+`TestAnOldCopyFromBeforeTheFoundingFoundsNothing` fails without that. A later founding needs `--trust-disk`, as the authority says. A shorter life would make that flag a habit.
 
-**The argument, checked** by a model that did not write it. It holds for copies from after the founding, which must go on after any outage. For copies from before it, as in the test, it is a choice.
-`key-is-unused` could expire, so that a late founding needs `--trust-disk`, as one with a moved key does. That would leave only fresh copies, and is left to try.
+**Still open.** If whole folders go back to a copy, and no relay that answers remembers anything later, everything that the authorities can see is as it was when the copy was made.
+They had to vote then, so they vote again. Only the clock differs, as it does after an honest outage. `TestKnownBugSecondHistory` shows it with copies that are under three days old.
+
+**The argument, checked** by a model that did not write it. It holds for copies from after the founding, which must go on after any outage. For copies from before it, it was a choice, which the expiry has narrowed to three days.

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
@@ -65,7 +66,7 @@ func Init(seat Seat) (Member, error) {
 	if seat.Identity != nil || errors.Is(err, fs.ErrNotExist) {
 		identity = cmp.Or(seat.Identity, keys.Generate())
 		if err = identity.Save(filepath.Join(seat.Dir, keyFile)); err == nil {
-			err = config.WriteAtomic(filepath.Join(seat.Dir, unusedKeyFile), fmt.Appendf(nil, unusedKeyText, identity.ID()), 0o644)
+			err = config.WriteAtomic(filepath.Join(seat.Dir, unusedKeyFile), unusedKeyNote(identity.ID(), time.Now()), 0o644)
 		}
 	}
 	if err != nil {

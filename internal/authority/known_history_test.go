@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Every folder goes back to a copy from before the founding.
+// Every folder goes back to a copy from before the founding, within three days of init.
 func TestKnownBugSecondHistory(t *testing.T) {
 	n, copies := newNetwork(t, 4), t.TempDir()
 	for _, m := range n.members {

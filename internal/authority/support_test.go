@@ -2,6 +2,7 @@ package authority
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"lanternpost/internal/authority/ledger"
@@ -22,6 +23,21 @@ func TestADisallowHoldsWhileTheChartersDiffer(t *testing.T) {
 		all, half := charter.Support(t.Context(), revoked), charter.Support(t.Context(), charter.Destinations)
 		return all.Agreed && all.Differ && all.Backers == 4 && !half.Agreed && half.Backers == 2
 	})
+}
+
+// A disallow does not wait for the operators to agree on what comes instead, and the network outlives an empty list.
+func TestTheLastDestinationGoesBeforeItsSuccessorIsAgreed(t *testing.T) {
+	n := startNetwork(t, 4)
+	successors := [][]string{{"one.example:443"}, {"two.example:443"}}
+	for i, m := range n.members {
+		m.running.Load().destinations.set(successors[i/2])
+	}
+	n.until("an empty list", func(doc *consensus.Document) bool { return len(doc.Destinations) == 0 })
+	testkit.Eventually(t, "status to say so", func() bool { return strings.Contains(n.status(n.members[0]).NoPath, "allows no destination") })
+	for _, m := range n.members {
+		m.running.Load().destinations.set(successors[0])
+	}
+	n.until("the successor", func(doc *consensus.Document) bool { return slices.Equal(doc.Destinations, successors[0]) })
 }
 
 // An earlier release refuses a bundle in which a quorum names later rules than its own.

@@ -1,11 +1,14 @@
 package authority
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -59,5 +62,30 @@ func TestARestoredKeyFoundsANetworkOnlyOnItsOperatorsWord(t *testing.T) {
 			n.start(m)
 			n.found()
 		})
+	}
+}
+
+func TestAnOldCopyFromBeforeTheFoundingFoundsNothing(t *testing.T) {
+	n := newNetwork(t, 4)
+	m := n.members[0]
+	key := testkit.Must(keys.Load(filepath.Join(m.seat.Dir, keyFile))).ID()
+	aged := func(hours int) []byte { return unusedKeyNote(key, time.Now().Add(-time.Duration(hours)*time.Hour)) }
+	undated, _, _ := bytes.Cut(aged(0), []byte("\n"))
+	for name, test := range map[string]struct {
+		note   []byte
+		founds bool
+	}{
+		"in time":         {aged(71), true},
+		"with CRLF":       {bytes.ReplaceAll(aged(0), []byte("\n"), []byte("\r\n")), true},
+		"old":             {aged(73), false},
+		"from the future": {aged(-73), false},
+		"undated":         {undated, false},
+	} {
+		check(t, os.WriteFile(filepath.Join(m.seat.Dir, unusedKeyFile), test.note, 0o600))
+		n.start(m)
+		if err := m.running.Load().checkHistory(); errors.Is(err, errMayHaveSigned) == test.founds {
+			t.Errorf("%s: %v", name, err)
+		}
+		m.stop()
 	}
 }

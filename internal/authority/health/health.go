@@ -23,6 +23,8 @@ func NoPath(doc *consensus.Document) string {
 		}
 	}
 	switch {
+	case len(doc.Destinations) == 0:
+		return "the network allows no destination; have a quorum of the authorities allow the same one"
 	case len(serving[consensus.Entry]) == 0:
 		return "no relay serves as an entry; add one made without --no-entry or --exit"
 	case len(serving[consensus.Exit]) == 0:

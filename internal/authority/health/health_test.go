@@ -23,7 +23,7 @@ func document(change func(i int, r *consensus.Relay)) *consensus.Document {
 		}
 		change(i, r)
 	}
-	return &consensus.Document{Relays: relays, TierShares: consensus.TierSharesOf(relays)}
+	return &consensus.Document{Relays: relays, Destinations: []string{"inbox.example:7400"}, TierShares: consensus.TierSharesOf(relays)}
 }
 
 func TestEachCauseOfNoPathIsNamed(t *testing.T) {

@@ -59,7 +59,7 @@ func (p *Page) present(s *snapshot) *present {
 	}
 	if s.NoPath == "" && slices.ContainsFunc(now.Positions, position.Alarming) {
 		answering := slices.DeleteFunc(slices.Clone(s.Relays), func(r consensus.Relay) bool { return now.silent[r.ID] })
-		now.Severed = health.NoPath(&consensus.Document{Relays: answering, TierShares: consensus.TierSharesOf(answering)}) != ""
+		now.Severed = health.NoPath(&consensus.Document{Relays: answering, Destinations: s.Destinations, TierShares: consensus.TierSharesOf(answering)}) != ""
 	}
 	return now
 }
