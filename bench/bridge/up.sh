@@ -22,6 +22,15 @@ await() {
 	done
 }
 listens() { ss -Hltn "sport = $1" | grep -q .; }
+# narrow_line silently drops packets of over 1,280 bytes to and from the bridges.
+narrow_line() {
+	nft -f - <<END
+table inet narrow { chain in { type filter hook input priority 0;
+  tcp dport 8441-8443 tcp flags syn tcp option maxseg size > 1240 ct mark set 1
+  ct mark 1 meta length > 1280 drop
+}; }
+END
+}
 # manual LANGUAGE prints the manual's example in that language.
 manual() { sed -n "/^\`\`\`$1\$/,/^\`\`\`\$/{/^\`/d; s/SECRET/$secret/; p}" "$here/../../docs/bridges.md"; }
 

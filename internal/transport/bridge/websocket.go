@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"github.com/coder/websocket"
 	utls "github.com/refraction-networking/utls"
@@ -27,7 +28,13 @@ var (
 
 // webSocketOpener reaches a bridge behind a web server. Nil roots are the system's.
 func webSocketOpener(line Line, dial tunnel.DialFunc, roots *x509.CertPool) opener {
+	// TLS begins with full packets, which some lines silently drop. Small ones set the
+	// client apart from a browser, so only a try that follows a stalled handshake has them.
+	var stalled atomic.Bool
 	return func(ctx context.Context) (net.Conn, error) {
+		if stalled.Swap(false) {
+			ctx = tcp.WithSmallPackets(ctx)
+		}
 		raw, err := dial(ctx, "tcp", line.address)
 		if err != nil {
 			return nil, err
@@ -37,6 +44,8 @@ func webSocketOpener(line Line, dial tunnel.DialFunc, roots *x509.CertPool) open
 		secure, err := handshake(ctx, raw, &utls.Config{ServerName: line.site.Hostname(), RootCAs: roots})
 		if err == nil {
 			socket, err = upgrade(ctx, secure, line)
+		} else if errors.Is(err, context.DeadlineExceeded) {
+			stalled.Store(true)
 		}
 		if err != nil {
 			_ = raw.Close()

@@ -12,11 +12,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/coder/websocket"
 
 	"lanternpost/internal/transport/bridge/wire"
+	"lanternpost/internal/transport/tcp"
 )
 
 func TestAWebSocketGoesOnlyToItsOwnSite(t *testing.T) {
@@ -73,4 +75,29 @@ func TestAWebSocketGoesOnlyToItsOwnSite(t *testing.T) {
 			t.Errorf("%s: %v", url, err)
 		}
 	}
+}
+
+func TestOnlyTheTryAfterAStalledHandshakeHasSmallPackets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var last, fault string
+		line, _ := Parse("wss://example.com/hidden")
+		open := webSocketOpener(line, func(ctx context.Context, _, _ string) (net.Conn, error) {
+			if small := tcp.WantsSmallPackets(ctx); small != (last == "stall") {
+				t.Errorf("after %q, small packets are wanted: %v", last, small)
+			}
+			near, far := net.Pipe()
+			switch fault {
+			case "outage":
+				<-ctx.Done()
+				return nil, ctx.Err()
+			case "hang-up":
+				_ = far.Close()
+			}
+			return near, nil
+		}, nil)
+		for _, fault = range []string{"outage", "hang-up", "stall", "stall", "hang-up", "outage"} {
+			_, _ = connect(t.Context(), open, firstTimeout)
+			last = fault
+		}
+	})
 }

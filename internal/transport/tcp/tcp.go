@@ -17,6 +17,25 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return (&net.Dialer{Control: limitUnlessLoopback}).DialContext(ctx, network, address)
 }
 
+type smallPacketsKey struct{}
+
+// WithSmallPackets asks DialPlainly for those, through any proxy's dialer that lies between.
+func WithSmallPackets(ctx context.Context) context.Context {
+	return context.WithValue(ctx, smallPacketsKey{}, true)
+}
+
+// WantsSmallPackets reports whether ctx comes from WithSmallPackets.
+func WantsSmallPackets(ctx context.Context) bool { return ctx.Value(smallPacketsKey{}) != nil }
+
+// DialPlainly opens a connection with packets of the size that other programs use, unless ctx wants small ones.
+func DialPlainly(ctx context.Context, network, address string) (net.Conn, error) {
+	var dialer net.Dialer
+	if WantsSmallPackets(ctx) {
+		dialer.Control = func(_, _ string, socket syscall.RawConn) error { return Limit(socket) }
+	}
+	return dialer.DialContext(ctx, network, address)
+}
+
 func limitUnlessLoopback(_, address string, socket syscall.RawConn) error {
 	if to, _ := netip.ParseAddrPort(address); to.Addr().IsLoopback() {
 		return nil
