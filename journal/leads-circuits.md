@@ -14,7 +14,7 @@ The tester of the network, a model, left these. Those that were bugs have files 
 
 For [lost resets](bug-lost-reset.md), [early dials](bug-early-dial-is-reset.md) and [dead exits](bug-dead-exit-hangs-minutes.md), a second reading found no small rule. Each test's history looks just like a cut, which must end no circuit and repeat no byte.
 
-The tester of lossy lines, a model, saw no text saved over TLS at a round trip of 5 s. By reading, both ends give a tunnel 10 s to open, which is two such round trips. That was not traced, and no fix was tried.
+The tester of lossy lines, a model, saw no text saved over TLS at a round trip of 5 s, which is [fixed](bug-long-round-trips-open-no-tunnel.md).
 
 None of the leads about relays was tried.
 The fix for [paused downloads](bug-paused-download-is-reset.md) was not tried with real processes, or with a low `rmem_max`.

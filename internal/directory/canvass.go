@@ -140,6 +140,12 @@ type canvassed struct {
 	answered  []keys.ID // each is one witness, at however many addresses
 }
 
+// canvassPatience grows while no consensus comes, since a new tunnel and link take four round trips, of seconds on some lines.
+func (f *follower) canvassPatience() time.Duration {
+	const longest = 45 * time.Second
+	return max(f.patience(), clamp(time.Since(f.since)/2, 2*stagger, longest))
+}
+
 // canvass asks entries in turn, until one has the consensus in force or enough have
 // answered. One entry could otherwise choose the weights that a client draws from,
 // out of a week of consensuses.
@@ -152,7 +158,7 @@ func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c ca
 	defer queries.Wait()
 	defer cancel()
 	replies, began := make(chan reply, len(entries)), make(chan int64, len(entries))
-	q := query{have: f.epoch, patience: max(f.patience(), 2*stagger), began: func(length int64) { began <- length }}
+	q := query{have: f.epoch, patience: f.canvassPatience(), began: func(length int64) { began <- length }}
 	unasked, next := entries, time.NewTimer(stagger)
 	defer next.Stop()
 	askNext := func() {

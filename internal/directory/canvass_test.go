@@ -283,3 +283,15 @@ func FuzzSignedTimes(f *testing.F) {
 		}
 	})
 }
+
+func TestANewClientOutwaitsRoundTripsOfSeconds(t *testing.T) {
+	inWorld(t, func(_ *testing.T, w *world) {
+		relay := w.ready(w.follow("", 0, nil))
+		w.name(func(conn net.Conn) {
+			if sleep(w.ctx, 4*5*time.Second) == nil {
+				relay.ServeMirror(conn)
+			}
+		})
+		w.drawsFromTheTruth(w.follow("", 0, silent), 2*time.Minute)
+	})
+}

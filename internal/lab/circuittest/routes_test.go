@@ -37,6 +37,7 @@ type hotspot struct {
 	host              *memnet.Host
 	noIPv4, noIPv6    bool
 	dials, datagrams  int
+	delay             time.Duration // each way
 }
 
 const hotspotDelay = 20 * time.Millisecond
@@ -48,7 +49,7 @@ func newLines() netem.Duplex {
 // inHotspot runs test with a session whose entry also serves TLS.
 func inHotspot(t *testing.T, proxied bool, test func(*testing.T, *hotspot, *client.Session)) {
 	Simulate(t, Standard(50, 1), func(t *testing.T, n *Network) {
-		h := &hotspot{n: n, entry: n.Nodes[0].Listed.Addr, udp: newLines(), inside: n.Wire.NewAddr(), began: time.Now()}
+		h := &hotspot{n: n, entry: n.Nodes[0].Listed.Addr, udp: newLines(), inside: n.Wire.NewAddr(), began: time.Now(), delay: hotspotDelay}
 		n.Directory.Lookup(n.Nodes[0].Listed.ID).Addr6 = entryAddr6
 		h.tcp = memnet.New(h, time.Millisecond)
 		h.move()
@@ -93,9 +94,9 @@ func (h *hotspot) AppendRoute(route []netem.Hop, from, to int) []netem.Hop {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if from == 0 {
-		return append(route, netem.Hop{Line: h.tcpLines[to-1].Down, Delay: hotspotDelay})
+		return append(route, netem.Hop{Line: h.tcpLines[to-1].Down, Delay: h.delay})
 	}
-	return append(route, netem.Hop{Line: h.tcpLines[from-1].Up, Delay: hotspotDelay})
+	return append(route, netem.Hop{Line: h.tcpLines[from-1].Up, Delay: h.delay})
 }
 
 func (h *hotspot) dial(ctx context.Context, _, address string) (net.Conn, error) {
@@ -136,7 +137,7 @@ func (h *hotspot) pass(p memnet.Packet) bool {
 	now := time.Since(h.began)
 	if leaves, ok := line.Admit(now, len(p.Data)+28); ok {
 		p.Data = bytes.Clone(p.Data)
-		time.AfterFunc(leaves-now+hotspotDelay, func() { h.n.Wire.Inject(p) })
+		time.AfterFunc(leaves-now+h.delay, func() { h.n.Wire.Inject(p) })
 	}
 	return false
 }

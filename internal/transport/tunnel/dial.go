@@ -34,20 +34,23 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 
 // Check reports why a client could not open a tunnel to addr, or nil if it could.
 func Check(ctx context.Context, dial DialFunc, addr netip.AddrPort) error {
-	conn, err := connect(ctx, dial, addr)
+	conn, err := connect(ctx, dial, addr, handshakeTimeout)
 	if err == nil {
 		_ = conn.NetConn().Close() // the handshake was the test
 	}
 	return err
 }
 
-func connect(ctx context.Context, dial DialFunc, addr netip.AddrPort) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	raw, err := dial(ctx, "tcp", addr.String())
+// connect has the same patience with TCP's handshake and with that of TLS, since each takes a round trip.
+func connect(ctx context.Context, dial DialFunc, addr netip.AddrPort, patience time.Duration) (*tls.Conn, error) {
+	dialling, stopDial := context.WithTimeout(ctx, patience)
+	defer stopDial()
+	raw, err := dial(dialling, "tcp", addr.String())
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	tcp.StopKeepAlives(raw)
 	// See the package comment for why the certificate goes unchecked.
 	conn := tls.Client(raw, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
@@ -61,7 +64,7 @@ func connect(ctx context.Context, dial DialFunc, addr netip.AddrPort) (*tls.Conn
 }
 
 // connectAny returns the first tunnel that opens, or the first address's error.
-func connectAny(ctx context.Context, dial DialFunc, addrs []netip.AddrPort) (*tls.Conn, error) {
+func connectAny(ctx context.Context, dial DialFunc, addrs []netip.AddrPort, patience time.Duration) (*tls.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -78,7 +81,7 @@ func connectAny(ctx context.Context, dial DialFunc, addrs []netip.AddrPort) (*tl
 				return
 			}
 			var conn *tls.Conn
-			if conn, errs[i] = connect(ctx, dial, addr); conn == nil {
+			if conn, errs[i] = connect(ctx, dial, addr, patience); conn == nil {
 				return
 			}
 			select {

@@ -72,11 +72,12 @@ func (s *Socket) dial(p *peer, now time.Time) {
 		return
 	}
 	// An attempt from before a change of network must not hold up the next for long.
-	ctx, cancel := context.WithTimeout(s.ctx, min(4*p.dials.pause+p.allowance, handshakeTimeout))
+	patience := min(4*p.dials.pause+p.allowance, handshakeTimeout)
+	ctx, cancel := context.WithCancel(s.ctx)
 	p.stopDial = cancel
 	addrs, visit := slices.Clone(p.addrs), s.visit
 	s.workers.Go(func() {
-		conn, err := connectAny(ctx, s.config.Dial, addrs)
+		conn, err := connectAny(ctx, s.config.Dial, addrs, patience)
 		cancel()
 		s.mu.Lock()
 		if visit == s.visit {

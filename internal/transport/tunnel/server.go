@@ -145,9 +145,9 @@ func (c *openingConn) Write(p []byte) (int, error) {
 }
 
 // bridge keeps a tunnel only while the relay answers it, so bytes that are not
-// a link hold a place for handshakeTimeout at most.
+// a link hold a place for no longer than a client gives its two handshakes.
 func (s *Server) bridge(raw *openingConn, conn net.Conn, from netip.Prefix) {
-	firstAnswer, frames := time.Now().Add(handshakeTimeout), frame.NewReader(conn)
+	firstAnswer, frames := time.Now().Add(2*handshakeTimeout), frame.NewReader(conn)
 	_ = raw.SetDeadline(firstAnswer)
 	if _, err := frames.Peek(1); err != nil {
 		return

@@ -16,7 +16,7 @@ func TestACrowdBehindOneAddressGetsHalfThePlacesAndThenTheReason(t *testing.T) {
 	server, addr := startEntry(t, places)
 	dial := new(net.Dialer).DialContext
 	for range places / 2 {
-		defer must(connect(t.Context(), dial, addr)).NetConn().Close()
+		defer must(connect(t.Context(), dial, addr, handshakeTimeout)).NetConn().Close()
 	}
 	if err := Check(t.Context(), dial, addr); !errors.Is(err, ErrCrowded) || server.Stats().RefusedCrowded != 1 {
 		t.Errorf("one more: %v, %+v", err, server.Stats())
@@ -53,7 +53,7 @@ func TestHandshakesAreCounted(t *testing.T) {
 	var sent, received uint64
 	for range 5 {
 		raw := countingConn{must(net.Dial("tcp", addr.String())), &sent, &received}
-		_ = must(connect(t.Context(), func(context.Context, string, string) (net.Conn, error) { return raw, nil }, addr)).NetConn().Close()
+		_ = must(connect(t.Context(), func(context.Context, string, string) (net.Conn, error) { return raw, nil }, addr, handshakeTimeout)).NetConn().Close()
 	}
 	testkit.Eventually(t, "every byte to be counted", func() bool {
 		connections, in, out := server.Unrelayed()
