@@ -12,13 +12,15 @@ import (
 // asOfTries is how often a Remote makes a call that others keep overtaking.
 const asOfTries = 64
 
+var errEmptyAsOf = fmt.Errorf("%w: as_of is empty", errBadRequest)
+
 type asOfBody struct {
 	AsOf store.AsOf `json:"as_of"`
 }
 
 func (r *request) asOf() store.AsOf {
 	if r.unread.Has("as_of") && r.unread.Get("as_of") == "" { // as from a script whose reading has failed
-		r.refuse(fmt.Errorf("%w: as_of is empty", errBadRequest))
+		r.refuse(errEmptyAsOf)
 	}
 	return store.AsOf(r.value("as_of"))
 }

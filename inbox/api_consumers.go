@@ -68,8 +68,9 @@ func (in *Inbox) serveNext(r *request) (any, error) {
 
 func (in *Inbox) serveSkip(r *request) (any, error) {
 	name, through, asOf := r.value("name"), All, r.asOf()
+	shard := int(min(r.number("shard"), store.MaxShards+1))
 	if text := r.value("skip"); text != skipAll {
 		through = Place(r.whole(text, "skip must be a place, or "+skipAll))
 	}
-	return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.skip(ctx, name, through, asOf) })
+	return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.skip(ctx, shard, name, through, asOf) })
 }

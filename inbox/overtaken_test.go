@@ -2,6 +2,8 @@ package inbox
 
 import (
 	"context"
+	"errors"
+	"io"
 	"strings"
 	"testing"
 )
@@ -74,5 +76,31 @@ func TestAReportersFileFollowsADeletion(t *testing.T) {
 			t.Errorf("file %d is reply %d", want+1, number)
 		}
 		check(r.DeleteStream(r.ctx, id))
+	}
+}
+
+func testLateEndOfAFile(t *testing.T, r *rig) {
+	source, direct := r.source(), r.remote()
+	id := source.State().ID()
+	check(r.send(source, "tip"))
+	postAround := func(meanwhile func()) error {
+		content, writer := io.Pipe()
+		posted := make(chan error)
+		go func() {
+			_, err := direct.ReplyFile(r.ctx, id, Attachment{"map", 4}, content, "map")
+			posted <- errors.Join(err, content.Close())
+		}()
+		must(writer.Write([]byte("he"))) // which is read only once the inbox has begun the file
+		meanwhile()
+		must(writer.Write([]byte("re")))
+		check(writer.Close())
+		return <-posted
+	}
+	if err := postAround(func() { check(direct.DeleteStream(r.ctx, id)) }); err == nil || len(must(r.Replies(r.ctx, id, 0, 0))) > 0 {
+		t.Fatalf("the end of a file has followed its stream's deletion, and its caller got %v", err)
+	}
+	lateDeletion := r.giveUp(func(ctx context.Context, far *Remote) error { return far.DeleteStream(ctx, id) })
+	if err := postAround(lateDeletion); err != nil {
+		t.Errorf("a deletion that was given up before the file began has stopped it: %v", err)
 	}
 }

@@ -202,11 +202,27 @@ func (r *Remote) Next(ctx context.Context, name string, step Step) ([]Message, e
 
 // Skip is [Inbox.Skip].
 func (r *Remote) Skip(ctx context.Context, name string, through Place) error {
-	bound := skipAll
+	return r.changeAsOfNow(ctx, http.MethodPut, "consumers/"+pathWord(name), "", url.Values{"skip": {skipBound(through)}})
+}
+
+// ConsumerNow is [Inbox.ConsumerNow].
+func (r *Remote) ConsumerNow(ctx context.Context, name string) (AsOf, error) {
+	now, err := get[asOfBody](ctx, r, "consumers/%s/now", pathWord(name))
+	return now.AsOf, err
+}
+
+// SkipAsOf is [Inbox.SkipAsOf].
+func (r *Remote) SkipAsOf(ctx context.Context, name string, through Place, asOf AsOf) error {
+	query := url.Values{"skip": {skipBound(through)}, "as_of": {string(asOf)}}
+	_, err := fetch[any](ctx, r, http.MethodPut, "consumers/"+pathWord(name)+"?"+query.Encode(), nil)
+	return err
+}
+
+func skipBound(through Place) string {
 	if through < All {
-		bound = strconv.FormatUint(uint64(through), 10)
+		return strconv.FormatUint(uint64(through), 10)
 	}
-	return r.changeAsOfNow(ctx, http.MethodPut, "consumers/"+pathWord(name), "", url.Values{"skip": {bound}})
+	return skipAll
 }
 
 // DropConsumer is [Inbox.DropConsumer].
@@ -277,7 +293,7 @@ func (r *Remote) PostFile(ctx context.Context, reply Outgoing, file Attachment, 
 		lent := lend(body)
 		ref, err := r.post(ctx, reply, "files", query, lent)
 		if unread := lent.takeBack(ctx); errors.Is(err, store.ErrOutdated) && !unread {
-			err = errors.New("a stream was deleted just as the file set out, so it was not saved: post it again")
+			err = errors.New("a stream was deleted while the file was on its way, so it was not saved: post it again if you still want it sent")
 		}
 		return ref, err
 	})

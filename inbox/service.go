@@ -20,6 +20,8 @@ const (
 type (
 	// Place is where a message stands in the order in which its shard saved them. A restore can give it to another.
 	Place = store.Place
+	// AsOf is a text that says what the inbox had saved at one moment.
+	AsOf = store.AsOf
 	// Ref names a message by its place, or a reply by its number, for as long as that has the same ID.
 	// Its text form is NUMBER-ID, in which the ID's first eight digits are enough.
 	Ref = store.Ref
@@ -39,6 +41,7 @@ var (
 	ErrNotFound         = store.ErrNotFound
 	ErrConflict         = store.ErrConflict
 	ErrKeyExpired       = store.ErrKeyExpired
+	ErrOutdated         = store.ErrOutdated
 	ErrClosed           = store.ErrClosed
 	ErrTooLarge   error = message.ErrTooLarge
 	ErrFull       error = message.ErrFull

@@ -52,6 +52,7 @@ var suite = []struct {
 	{"API", Config{}, testAPI},
 	{"Tokens", Config{}, testTokens},
 	{"LateDeletion", Config{}, testLateDeletion},
+	{"LateEndOfAFile", Config{}, testLateEndOfAFile},
 	{"LateSkip", Config{}, testLateSkip},
 	{"LateAcknowledgement", Config{}, testLateAcknowledgement},
 	{"LateReply", Config{}, testLateReply},

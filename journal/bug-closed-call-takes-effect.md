@@ -34,9 +34,10 @@ It is a header, so an earlier release ignores it. `suite/LateAcknowledgement`, `
 It costs one more round trip after a drop or deletion in the same row, and one for each file outside TLS. The rows show between which messages the last 256 or fewer deletions fell.
 Its tester, a model, found that a refused step had already deleted its messages, so such a step now looks first, at the cost of a transaction. And one damaged block of those rows stopped all replies, so a row that cannot be read now refuses nothing (`TestDamagedVerdictsStopNoReplyOrAcknowledgement`).
 The tester of the clients' record, a model, saw a late ban follow a lifting that had found no stream. Such a lifting now renews the value too (`TestALateBanDoesNotFollowALiftingThatFoundNoStream`).
-A file whose start came in time, and whose end is late, still arrives: by then it cannot be told from one whose caller waits, and whose content cannot be sent again.
 
-**The argument, checked** by a model that did not write it. It does not hold for a file's late end. The inbox could check the horizon again as it commits, and refuse. A caller that waits would get an error, and send the file again if it can. That is left to try.
+**A file's late end** still followed a deletion. We had argued that it cannot be told from a file whose caller waits, and the model that checked this answered that both can be refused.
+A deletion now marks the files that are on their way to its stream, and a marked one is `outdated` as it commits, if its request has a horizon (`suite/LateEndOfAFile`). A caller that still waits must post it again.
+To check the row of the 256 again would have let the deletions of other streams keep a long file from ever arriving. The mark is a flag that earlier releases ignore.
 
 **Not taken.** A deadline in the call only shortens the time in which it can come late. To ask outside the turn lets a read overtake the answer. To refuse a call if anything has touched its stream since it set out would starve a busy stream.
 

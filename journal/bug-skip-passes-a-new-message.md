@@ -21,6 +21,11 @@ One whose mark is too old to check is now outdated (`TestAnAsOfThatIsTooOldToChe
 **What stays.** Copied files, a snapshot, a store that begins anew and an earlier release's dump have the same bytes, and are shown the same number, as when a service skips past the new message on purpose. A model that did not write that argument has checked it.
 A leap at every start would cover them, but would [date messages](stored-times.md) in every inbox, and no promise may rest on a store's guess that it was restored. A second restore also reuses places if the clock is then behind the time of the first.
 
-**The argument, checked** by a model that did not write it. It holds for a skip to a bare place, unless every start leaps. A skip that names a ref could be refused after any kind of restore. That is a new call, and is left to try.
+**The argument, checked** by a model that did not write it. It holds for a skip to a bare place, unless every start leaps. It proposed a skip that names a ref.
+
+**A skip that says what it may pass.** A ref would not do. A source can send a lost message again, which then has its old ID and can get its old place, behind a new message. Nor does a ref vouch for the other shards.
+An `as_of` that is noted with the place does both, but the Go calls could only read one as they skipped. They now have `ConsumerNow` and `SkipAsOf`, and the manual says to note it (`TestASkipWithItsAsOfPassesNothingNewInCopiedFiles`). The commands only skip all.
+
+**The same mistake elsewhere,** found by reading. The error of a damaged block advised a skip to the place behind it, which also passed the unread messages of every other shard. It now names its shard (`TestASkipInOneShardPassesNothingInAnother`).
 
 **Tests.** `TestASkipToAPlaceFromBeforeARestorePassesNoLaterMessage`, `TestASkipToAPlaceFromBeforeADumpWasLoadedPassesNoLaterMessage`, `TestAllShardsFollowOneThatHasLeapt` and `TestAnIdleStreamsAsOfSparesWhatComesAfterARestore`. `TestKnownBugSkipPassesANewMessage` shows what stays.

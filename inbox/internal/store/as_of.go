@@ -218,7 +218,7 @@ func (store *Store) ConsumerNow(ctx context.Context, name string) (AsOf, error) 
 }
 
 // inEveryShard makes a call on a consumer, and gives each shard its own past.
-func (store *Store) inEveryShard(ctx context.Context, name string, asOf AsOf, callFor func(consumer, *consumerPast) call) error {
+func (store *Store) inEveryShard(ctx context.Context, name string, asOf AsOf, callFor func(shard int, _ consumer, _ *consumerPast) call) error {
 	c, err := consumerNamed(name)
 	if err != nil {
 		return err
@@ -227,7 +227,7 @@ func (store *Store) inEveryShard(ctx context.Context, name string, asOf AsOf, ca
 	if err != nil {
 		return err
 	}
-	return together(store.count, func(i int) error { return store.do(ctx, i, callFor(c, pasts[i])) })
+	return together(store.count, func(i int) error { return store.do(ctx, i, callFor(i, c, pasts[i])) })
 }
 
 type consumerNowCall struct {

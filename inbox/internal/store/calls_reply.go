@@ -183,11 +183,12 @@ type endFileCall struct {
 	ticket
 	file   postedFile
 	digest origin
+	known  *knownPlace
 	ref    Ref
 }
 
 func (e *endFileCall) on(ctx context.Context, s *shard) (err error) {
-	e.ref, err = s.endFile(ctx, e.ticket, e.file, e.digest)
+	e.ref, err = s.endFile(ctx, e.ticket, e.file, e.digest, e.known)
 	return err
 }
 
@@ -195,6 +196,7 @@ func (e *endFileCall) request(c *codec) {
 	e.ticketFields(c)
 	e.file.fields(c)
 	c.array(e.digest[:])
+	addedPart(&e.known, c)
 }
 
 func (e *endFileCall) answer(c *codec) { e.ref.fields(c) }

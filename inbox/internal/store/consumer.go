@@ -137,7 +137,20 @@ func (store *Store) Skip(ctx context.Context, name string, through Place) error 
 
 // SkipAsOf is Skip, for what had been saved by then.
 func (store *Store) SkipAsOf(ctx context.Context, name string, through Place, asOf AsOf) error {
-	return store.inEveryShard(ctx, name, asOf, func(c consumer, past *consumerPast) call { return &skipCall{consumer: c, through: through, past: past} })
+	return store.SkipIn(ctx, 0, name, through, asOf)
+}
+
+// SkipIn is SkipAsOf for one shard, counted from 1, or with 0 for all.
+func (store *Store) SkipIn(ctx context.Context, shard int, name string, through Place, asOf AsOf) error {
+	if shard > store.count {
+		return fmt.Errorf("%w: the shards go from 1 to %d", ErrInvalid, store.count)
+	}
+	return store.inEveryShard(ctx, name, asOf, func(i int, c consumer, past *consumerPast) call {
+		if shard != 0 && shard != i+1 {
+			return &skipCall{consumer: c}
+		}
+		return &skipCall{consumer: c, through: through, past: past}
+	})
 }
 
 func (s *shard) skip(ctx context.Context, k ticket, c consumer, through Place, past *consumerPast) error {
@@ -180,7 +193,7 @@ func (store *Store) DropConsumer(ctx context.Context, name string) error {
 
 // DropConsumerAsOf is DropConsumer, but keeps what the consumer has gone on to since.
 func (store *Store) DropConsumerAsOf(ctx context.Context, name string, asOf AsOf) error {
-	return store.inEveryShard(ctx, name, asOf, func(c consumer, past *consumerPast) call { return &dropConsumerCall{consumer: c, past: past} })
+	return store.inEveryShard(ctx, name, asOf, func(_ int, c consumer, past *consumerPast) call { return &dropConsumerCall{consumer: c, past: past} })
 }
 
 func (s *shard) dropConsumer(ctx context.Context, k ticket, c consumer, past *consumerPast) error {

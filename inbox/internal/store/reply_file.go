@@ -100,7 +100,7 @@ func (t *txn) forward(s *stream, d Draft, ahead error) (Ref, error) {
 }
 
 // addSpooled is addDraft, for a file that is in a spool unless the draft is a repeat.
-func (t *txn) addSpooled(s *stream, d Draft, file replyRecord) (Ref, error) {
+func (t *txn) addSpooled(s *stream, d Draft, file replyRecord, known *knownPlace) (Ref, error) {
 	// The same reply can be asked for again by naming it as a stored file.
 	self, stored := FileRef{Name: string(file.Tail), Stream: s.id}, &storedFile{origin: file.Origin}
 	d.request = fileRequest(d.Key, self, stored)
@@ -117,6 +117,8 @@ func (t *txn) addSpooled(s *stream, d Draft, file replyRecord) (Ref, error) {
 	}
 	if spool, found := load[spoolRecord](t, spoolKey(s.alias, file.Body)); !found || spool.Received != file.Size {
 		return Ref{}, message.ErrBusy // a retry, a sweep or a restore has taken all or part of it
+	} else if spool.Overtaken && known != nil {
+		return Ref{}, ErrOutdated
 	}
 	t.delete(spoolKey(s.alias, file.Body)) // the reply takes its place
 	t.count(&s.Received, int64(len(file.Tail)))

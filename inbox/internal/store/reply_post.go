@@ -37,8 +37,9 @@ func (store *Store) ReplyFile(ctx context.Context, d Draft, name string, size in
 	if err != nil {
 		return Ref{}, err
 	}
-	end := endFileCall{file: file, digest: digest}
+	end := endFileCall{file: file, digest: digest, known: begin.known}
 	err = store.do(ctx, shard, &end)
+	store.findHorizonAfter(ctx, shard, err)
 	return end.ref, err
 }
 
@@ -111,15 +112,27 @@ func (s *shard) spoolPart(ctx context.Context, id message.StreamID, part Incomin
 	})
 }
 
+// overtakeFiles marks the files that are on their way to a stream which is being deleted. Its verdict
+// would not do at their ends, since the deletions of streams that share it could keep a long file from ever arriving.
+func (t *txn) overtakeFiles(s *stream, past *streamPast) {
+	spools, _ := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
+	for body, spool := range spools {
+		if spool.Reply && past.had(body) {
+			spool.Overtaken = true
+			t.save(spoolKey(s.alias, body), &spool)
+		}
+	}
+}
+
 // endFile adds the reply for a file that has been read whole.
-func (s *shard) endFile(ctx context.Context, k ticket, file postedFile, digest origin) (Ref, error) {
+func (s *shard) endFile(ctx context.Context, k ticket, file postedFile, digest origin, known *knownPlace) (Ref, error) {
 	record := replyRecord{File: true, content: file.content, Origin: digest, Digested: true, Tail: []byte(file.name)}
 	var spooled bool
 	ref, err := onStream(ctx, s, file.draft.Stream, operation{}, func(t *txn, stream *stream) (Ref, error) {
 		d := t.withDigest(file.draft)
 		spooled = t.get(spoolKey(stream.alias, file.Body)) != nil
 		record.Retried = d.Key != "" && len(t.spoolsOf(stream, &stream.Received, d.digest)) > 1
-		result := t.once(k, 1, func(int) (Ref, error) { return t.addSpooled(stream, d, record) })[0]
+		result := t.once(k, 1, func(int) (Ref, error) { return t.addSpooled(stream, d, record, known) })[0]
 		return result.Ref, result.Err
 	})
 	if err != nil || spooled {

@@ -138,12 +138,13 @@ func (r *review) takeSingly(ctx context.Context, from kv.Reader, places []Place)
 	return nil
 }
 
-// obstacle returns the damage, if any, that ended the walk, with the way past it.
-func (r *review) obstacle() error {
+// obstacle returns the damage, if any, that ended the walk, with the way past it. The other shards may have unread messages before that place.
+func (r *review) obstacle(shard ordinal) error {
 	if r.damage == nil {
 		return nil
 	} else if next, err := r.damage.Resume(); err == nil && len(next) == len(logKey(0)) && next[0] == tableLog {
-		return fmt.Errorf("%w; to read on without the damaged messages, skip to place %d", r.damage, lastNumber(next)-1)
+		return fmt.Errorf("%w; to read on without the damaged messages, skip to place %d in this shard alone: PUT consumers/NAME?skip=%[2]d&shard=%d",
+			r.damage, lastNumber(next)-1, shard.Index+1)
 	}
 	return r.damage
 }

@@ -213,13 +213,14 @@ type spoolRecord struct {
 	Reply                  bool     // it is charged to what the stream receives
 	Shared                 bool     // as in content
 	Mends                  bool     // it is to replace the damaged file of the reply with its key
+	Overtaken              bool     // its stream has been deleted since it began
 	Key                    [16]byte // as in replyRecord
 }
 
 func (r *spoolRecord) fields(c *codec) {
 	numbers(c, &r.Size, &r.Received, &r.Active)
 	hasKey, leased := r.Key != [16]byte{}, r.Renewed != 0
-	if c.flags(&r.Reply, &r.Shared, &hasKey, &r.Mends, &leased); hasKey {
+	if c.flags(&r.Reply, &r.Shared, &hasKey, &r.Mends, &leased, &r.Overtaken); hasKey {
 		c.array(r.Key[:])
 	}
 	if leased {
