@@ -60,7 +60,7 @@ func (c Config) backupLabel() (backupLabel, error) {
 	return label, err
 }
 
-// ErrDamageLeftOut comes with a backup that is whole and can be restored, but for the damaged bodies that the error names.
+// ErrDamageLeftOut comes with a backup that is whole and can be restored, but for the damaged parts that the error names.
 var ErrDamageLeftOut = errors.New("the backup is written, and has all but what is damaged")
 
 // Backup writes a backup of the running inbox whose folder c describes, with its keys and texts in the clear. It holds

@@ -93,7 +93,7 @@ func (in *Inbox) refuseDamage(ctx context.Context) error {
 		}
 	}
 	if damaged != nil {
-		return fmt.Errorf("the inbox has not grown, since no peer could copy what is damaged; start it, and delete that first:\n%s", strings.Join(slices.Compact(damaged), "\n"))
+		return fmt.Errorf("the inbox has not grown, since no peer could copy what is damaged; start it and delete that first, or if it is a table, restore an earlier backup:\n%s", strings.Join(slices.Compact(damaged), "\n"))
 	}
 	return nil
 }

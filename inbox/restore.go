@@ -135,6 +135,8 @@ func (d *storeDraft) restoreShard(ctx context.Context, shard int, keep bool, b *
 		for number := 0; err == nil && !page.Last && b.name == fmt.Sprintf(pageEntry, shard+1, number); number++ {
 			if page, err = store.ParseBackupPage(b.content); err != nil {
 				return errBadBackup
+			} else if page.HasGaps() && d.isReplicated() {
+				return errors.New("the backup lacks part of a damaged table, so only an inbox without peers can restore it")
 			} else if keep {
 				d.carries[shard].AddLeftOut(page)
 				err = page.WithoutTokens().Apply(ctx, db)

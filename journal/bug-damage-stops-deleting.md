@@ -27,11 +27,14 @@ In 3 of 60 random cases, zeros did not compress into the block's length, so a li
 With damage, each reclaiming reads those tables twice, and may open the store once more.
 
 **What stays.** Deleted rows keep their keys and sizes. A table whose index is damaged keeps its texts too, and so does one that the disk refuses to read (`TestKnownBugDamageStopsDeleting`). A copy would make a passing refusal a loss, and a power cut could tear a write in place.
-A backup still fails. Without the unread rows it would restore to a store that looks whole: a stream's marks would vouch for messages that are gone, so their sources would never be told. The streams' index does not have a message's number, by which they could be.
 Most bytes of files are now [outside the tables](bodies.md), where damage stops no erasing. But a piece stays if the row that says where it is cannot be read.
 
-**The argument, checked** by a model that did not write it. It holds against a backup that leaves rows out in silence, but not against every backup. One could carry the range of keys that it could not read, and the restored store could answer there with damage, as this one does.
-That needs an addition to both formats, and is left to try. So is blanking an unreadable table on its operator's word. No expected failure shows the failing backup.
+**The backup** failed on a damaged table, so one bit put all the rest at risk. To leave rows out in silence would restore to a store that looks whole, in which a stream's marks vouch for messages that are gone.
+The model that checked that argument proposed to carry the ranges of keys that could not be read. The backup's header now lists them, and the restored store answers with damage for any row that it lacks there.
+The header and the totals come from memory. Consumers, tokens and verdicts get no such range, since any restore may take those back.
+The tests are `TestABackupOfADamagedTableRestoresAllElseAndCallsNothingAbsent` and `TestAStoreWithAGapInItsLogServesItsConsumers`.
+Earlier releases call such a header damaged, and replicas refuse the backup. The range is all that a scan cannot pass, so a block of a new table can cover many older rows that could still be read one by one.
+Blanking an unreadable table on its operator's word is left to try.
 
 **What failed.** The next step was to split the table itself around the bad block, with Pebble's `Excise` of a span that holds no key, and then to blank the rest of its file.
 But Pebble 2.1.7 does not check for a failed read at the cut, and takes it for the end of the table. In a trial with 16 saved rows and one bad block, a cut beside that block made all 16 absent, and a cut after it two. Neither returned an error.

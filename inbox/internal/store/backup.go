@@ -35,13 +35,15 @@ type backup struct {
 	backlog   int
 	last      []byte // in case its answer is lost
 	askedAt   time.Duration
+	metDamage bool // in a table
+	gaps      gaps
 }
 
 // BackupPage is some writes, which may hold a key several times.
 type BackupPage struct {
 	Writes []kv.Pair
 	Last   bool
-	// LeftOut names what holds each damaged piece. An earlier release refuses a page that has any.
+	// LeftOut names what holds each damaged piece, and any damaged table. An earlier release refuses a page that has any.
 	LeftOut []string
 }
 
@@ -147,11 +149,13 @@ func (l *lane) backupPage(ctx context.Context, id, number uint64) ([]byte, error
 	}
 	page := BackupPage{Writes: b.behind[:count]}
 	if count == len(b.behind) {
-		rows, err := l.rowsToBackUp(ctx, b.next)
+		rows, err := l.walkOn(ctx, b)
 		if err != nil {
 			return nil, err
-		} else if page = (BackupPage{Writes: slices.Concat(page.Writes, rows), Last: len(rows) == 0}); !page.Last {
-			b.next = after(rows[len(rows)-1].Key)
+		} else if page = (BackupPage{Writes: slices.Concat(page.Writes, rows), Last: len(rows) == 0}); page.Last {
+			if err := l.addGaps(ctx, b, &page); err != nil {
+				return nil, err
+			}
 		}
 	}
 	b.last, b.pages, b.askedAt = encode(&page), b.pages+1, l.Uptime()

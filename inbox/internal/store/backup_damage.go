@@ -37,8 +37,8 @@ func (s *shard) noReplicaHas(ctx context.Context, e Entry, first int64) (bool, e
 }
 
 // rowsToBackUp returns the next rows of any tables. A damaged piece ends them, and is left out.
-func (s *shard) rowsToBackUp(ctx context.Context, from key) ([]kv.Pair, error) {
-	rows, err := s.db.Scan(ctx, from, key{255}, pageRows) // a database that is not shared reads across tables
+func (s *shard) rowsToBackUp(ctx context.Context, from, to key) ([]kv.Pair, error) {
+	rows, err := withoutGaps(s.db).Scan(ctx, from, to, pageRows)
 	if damage, ok := errors.AsType[*kv.DamageError](err); ok && damage.Only != nil && s.isLasting(err) {
 		return append(damage.Before, kv.Pair{Key: damage.Only, Value: []byte{}}), nil
 	}

@@ -20,6 +20,10 @@ var errUnsurveyed = fmt.Errorf("%w: it is empty, and must wait until this proces
 // They must be the same, in the same order, as when they were empty. If only some
 // are unavailable, it serves the others' streams, and takes them in when they are back.
 func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
+	dbs, err := allWithGaps(ctx, dbs)
+	if err != nil {
+		return nil, err
+	}
 	store := newStore(len(dbs), options)
 	store.shards = make([]*shard, len(dbs))
 	if !dbs[0].Shared() {
@@ -46,6 +50,18 @@ func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 		}
 	}
 	return store, nil
+}
+
+// allWithGaps closes the databases if it fails.
+func allWithGaps(ctx context.Context, dbs []kv.DB) (gapped []kv.DB, _ error) {
+	for _, db := range dbs {
+		db, err := withGaps(ctx, db)
+		if err != nil {
+			return nil, errors.Join(err, together(len(dbs), func(i int) error { return dbs[i].Close() }))
+		}
+		gapped = append(gapped, db)
+	}
+	return gapped, nil
 }
 
 func isFinal(err error) bool { return err != nil && !errors.Is(err, kv.ErrUnavailable) }

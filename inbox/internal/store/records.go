@@ -13,6 +13,7 @@ type header struct {
 	Clock     clockRecord
 	Seeds     [2][16]byte // of the challenges in force, newest first
 	Upgrade   [16]byte    // drawn as the store came to format 6, or zero if it began with that
+	Gaps      string      // encoded, if there are any; earlier releases then call the header damaged
 }
 
 func (h *header) wasUpgraded() bool { return h.Upgrade != [16]byte{} }
@@ -29,6 +30,9 @@ func (h *header) fields(c *codec) {
 	c.array(make([]byte, 16))
 	c.array(h.Seeds[0][:])
 	c.array(h.Seeds[1][:])
+	if h.Gaps != "" || c.reading && !c.ended() {
+		characters(&h.Gaps, c)
+	}
 }
 
 // laneRecord is a tally: what one lane, or those in one seat, have added to the store's totals.

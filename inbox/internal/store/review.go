@@ -142,11 +142,20 @@ func (r *review) takeSingly(ctx context.Context, from kv.Reader, places []Place)
 func (r *review) obstacle(shard ordinal) error {
 	if r.damage == nil {
 		return nil
-	} else if next, err := r.damage.Resume(); err == nil && len(next) == len(logKey(0)) && next[0] == tableLog {
+	} else if next, err := r.damage.Resume(); err == nil && next[0] == tableLog {
 		return fmt.Errorf("%w; to read on without the damaged messages, skip to place %d in this shard alone: PUT consumers/NAME?skip=%[2]d&shard=%d",
-			r.damage, lastNumber(next)-1, shard.Index+1)
+			r.damage, firstPlaceFrom(next)-1, shard.Index+1)
 	}
 	return r.damage
+}
+
+// firstPlaceFrom returns the first place whose key is not before k, which is in the log's table.
+func firstPlaceFrom(k key) Place {
+	size := len(logKey(0))
+	if len(k) > size {
+		return Place(lastNumber(k[:size])) + 1
+	}
+	return Place(lastNumber(slices.Concat(k, make(key, size-len(k)))))
 }
 
 // sortedRefs are in the order of their places.
