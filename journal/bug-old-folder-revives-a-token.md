@@ -14,7 +14,8 @@ Status: partly fixed
 A snapshot has every byte that the machine had before the revocation, when the token had to work. Only the clock differs, so only an expiry could help, and only after it has run out. It would also shut out every honest reporter in turn, and was not built.
 To refuse all tokens in a folder whose files have new inodes would do that at each move to another disk, and would still miss a snapshot.
 
-**The argument, checked** by a model that did not write it. It holds for a snapshot and for a new machine. A container is no such case if its settings get a volume of their own, which is left to try.
+**The argument, checked** by a model that did not write it. It holds for a snapshot and for a new machine. A container is no such case if its settings get a volume of their own.
+The image now has that folder, and the manual gives an inbox such a volume. No test builds the image, so that is untried in a container. An image cannot name a volume itself, so one that is run without it is as before.
 
 **Tests.** `TestAnOldFolderRevivesNoToken`. `TestKnownBugOldFolderRevivesAToken` shows what stays.
 
