@@ -18,8 +18,11 @@ Any other ignores that, or a retired machine could stop an inbox that has gone b
 **Tried, and not kept.** `restore` refused to take a lone inbox's settings from a backup, as it would until told that the inbox never grew. Both of the testers' scripts that restore a lone inbox's lost folder by the manual then failed, on the real programs.
 So it would stop every such recovery script on the day that it is needed. A script that had gained the option would still have it after the inbox had grown.
 
-**The argument, checked** by a model that did not write it. That shows a high cost, but not that no fix is possible. The refusal would still stop an operator who restores by hand. To ask only at a terminal would spare the scripts, and is left to try.
+**The argument, checked** by a model that did not write it. That shows a high cost, but not that no fix is possible. The refusal would still stop an operator who restores by hand. So `restore` now asks at a terminal whether the inbox has grown, before it takes a backup's settings, and the manual's command no longer has `--yes`. A script is not asked.
 
-**Test.** `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`, `TestOneOfFivePeersWithALaterKeyStopsALoneInbox`, `TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
+**Not built: joining in place of stopping.** The tester's script expects the two machines to become peers again, and so fails at their refusal. They would need the list of peers and `peers.key` over the port for sources.
+All that either side can show there is in the early backup. So whoever had that file could make a restored lone inbox join false peers, or be given the key that `grow` makes to shut earlier holders out.
+
+**Test.** `TestARestoreByHandAsksBeforeItTakesTheBackupsSettings`, `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`, `TestOneOfFivePeersWithALaterKeyStopsALoneInbox`, `TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
 
 **Cost.** A peer tries one connection a second to each peer that it misses. A lone inbox whose whole folder was restored answers its first sources 3 s later.

@@ -54,6 +54,10 @@ type inboxRestoreCommand struct {
 	Yes  bool   `short:"y" help:"Do not ask."`
 }
 
+// sameMachinesQuestion is one that only the operator can answer.
+const sameMachinesQuestion = "This folder will take the backup's settings. If the inbox has grown since, that makes a second, separate inbox.\n" +
+	"Does the inbox have as many machines as it had at the backup?"
+
 func (c *inboxRestoreCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) (err error) {
 	cfg, backup := inbox.Config{Dir: parent.Dir}, os.Stdin
 	if parent.hasInbox() {
@@ -67,6 +71,9 @@ func (c *inboxRestoreCommand) Run(ctx context.Context, logger *slog.Logger, pare
 		} else if confirm(ctx, "The inbox will lose all that it has saved since the backup. Restore it?") != nil {
 			return errors.New("nothing was restored")
 		}
+	}
+	if !c.Yes && !parent.hasInbox() && isTerminal(os.Stdin) && confirm(ctx, sameMachinesQuestion) != nil {
+		return errors.New("nothing was restored: copy another machine's folder here without store/, and restore again")
 	}
 	if c.File != "-" {
 		if backup, err = os.Open(c.File); err != nil {

@@ -84,7 +84,7 @@ func (o *operator) awaitStatus(texts ...string) {
 
 func (o *operator) restoreLive() {
 	backups := testkit.Must(filepath.Glob(filepath.Join(o.dir, "tips-2*.tar")))
-	o.shell(strings.Replace(o.says("tips restore"), "BACKUP", backups[0], 1))
+	o.shell(strings.Replace(o.says("tips restore"), "BACKUP", "--yes "+backups[0], 1))
 }
 
 func TestTheManualsLiveBackupOfALoneInbox(t *testing.T) {
