@@ -85,9 +85,10 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 	formerKey, formerReporters := file.State.Inbox.Key, file.Reporters
 	moves := cfg.Moved || file.Corrects(address)
 	renews, err := cfg.checkReporters(file)
-	if unknown := !moves && cfg.Inbox != "" && !file.Knows(address); unknown && !cfg.invitesToNextKey(file, address) {
+	unknown := !moves && cfg.Inbox != "" && !file.Knows(address)
+	if proved := unknown && cfg.invitesToNextKey(file, address); unknown && !proved && !cfg.invitesToPassedKey(file, address) {
 		err = fmt.Errorf("%s is %w, %s", cfg.Path, ErrOtherInbox, inert.Line(file.State.Inbox.String()))
-	} else if unknown && err == nil && !file.IsEarlier() { // see checkBeforeConverting
+	} else if proved && err == nil && !file.IsEarlier() { // see checkBeforeConverting
 		err = file.Update(func(c *conversation.Conversation) { c.Learn(address) })
 	}
 	if err == nil && moves {
@@ -112,6 +113,10 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 // invitesToNextKey reports whether the invitation proves that the file's inbox has only changed its key. The stream takes that as it connects.
 func (cfg *ConversationConfig) invitesToNextKey(file *conversation.File, address message.Address) bool {
 	return cfg.Invitation != nil && file.IsHandedOverTo(address, cfg.Invitation.inner.Succession)
+}
+
+func (cfg *ConversationConfig) invitesToPassedKey(file *conversation.File, address message.Address) bool {
+	return cfg.Invitation != nil && file.MayHavePassed(address, cfg.Invitation.inner.Succession, cfg.reporters())
 }
 
 // newKey returns nil if the file is to stay unlocked.

@@ -237,7 +237,7 @@ func (r *reader) claimAndShow(l *line, reply *arrival) error {
 		err = r.show(reply)
 	}
 	if err != nil {
-		_ = l.file.Update(func(c *conversation.Conversation) { c.GiveBack(claimed.Number) }) // or else it stays claimed, as after a kill
+		l.file.Release(claim)
 	}
 	return err
 }

@@ -31,6 +31,8 @@ The digest cannot replace the reply's origin, by which a key knows a repeat unde
 `TestOtherContentDoesNotPassForAFileThatWasSentOn` failed before, and `TestAnAttachmentIsSentOnWithItsDigestInEachDatabase` covers several shards.
 The call that sends a file on now waits for that read, and so do the replies that share its commit. Each shard remembers up to 256 digests, so a file for many streams is mostly read once.
 
+**Fifth fix.** A destination that has `Read` but no `ReadAt` counted as unreadable, although every destination can seek. It is now checked too. `TestADestinationWithoutReadAtIsCheckedByRead` failed before.
+
 **What stays.** Once a file has been taken and deleted, a destination of just its length passes for it if that cannot be read, since nothing could then tell it from the right one.
 So does any, if the file has no digest, as when an earlier release has sent it on. `TestKnownBugDownloadLeavesCopyUnchecked` shows that. For `DownloadFile`, such a file need not have been taken.
 

@@ -13,7 +13,11 @@ One that it first saw after it had passed that key was still refused, since the 
 
 **Tests.** `TestAnInvitationFromBetweenTwoChangesOfKeyKeepsWorking` and `TestAnInvitationThatIsFirstSeenAfterItsKeyWasPassed`.
 
-**Still open.** An earlier release kept only the digest of a key that it passed, and no proof is taken from that. If it followed both changes, the invitation from in between is refused as another inbox's. The first invitation still works.
+**Second fix.** An earlier release kept only the digest of a key that it passed, and no signature can be checked against that. If it followed both changes, the invitation from in between was refused as another inbox's.
+A sealed conversation with such a digest now takes an invitation that has a succession, one of its own places and its very reporters. It stores nothing of it and keeps its own key, so its letters go only where they always did.
+If that is a new inbox after all, the source learns so when it connects, and no longer as it opens the file. The tests are `TestASealedInvitationOfAKeyThatAnEarlierReleasePassed` and `TestAnUnprovedInvitationNeedsTheSamePlaceAndReporters`.
+
+**Still open.** An unsealed conversation still refuses it, and the first invitation still works. To go by the place alone could give a letter to an inbox that has moved away, when it was meant for the one that is there now.
 `TestKnownBugInvitationOfAKeyThatAnEarlierReleasePassed` shows it, by putting the digest in the key's place in a conversation's file.
 
 **Cost.** One more write of the file for such an invitation.

@@ -19,6 +19,9 @@ An empty token file now says that a claim is unused, and is removed as the last 
 The removal cannot be synced without opening the same window, so a token counts only until the machine restarts. That takes Linux's boot ID.
 `TestAKillWhileANumberIsBeingStoredLeavesNoGap` failed before, and `TestASkippedNumberIsFreedOnlyIfNoCommandHasUsedIt` holds the limits. It costs one file's making and removal for each reply.
 
+**Third fix.** The model that worked on this bug read that a failed handler kept its number if the next write failed too, as on a full disk. It now puts its token back, which takes no block of the disk. `TestAFailedHandlersNumberIsFreedThoughTheFileCannotBeWritten` failed without that.
+On Apple's systems, `kern.bootsessionuuid` now serves as the boot ID. That is compiled, but has not been run. Where it is refused, there are no tokens, as before.
+
 **What stays.** A kill in the handler leaves the same files whether or not the reply was stored. So does a power cut just before it, or a kill then where there is no boot ID. `TestKnownBugReplyNumbersGoBack` shows it. Once a restore has taken that reply, each choice is wrong in one of the two histories.
 
 | Choice | Wrong if |
@@ -28,4 +31,4 @@ The removal cannot be synced without opening the same window, so a token counts 
 | Give the first a new number. | The app had stored it, and now [has it twice](bug-replies-repeat.md). |
 | Keep 24 for the first, as now. | The app had not stored it. It sees a gap, but loses nothing if it keeps each reply under its number. |
 
-**The argument, checked** by a model that did not write it. It holds for each of those ways after a kill in the handler, or a power cut. Outside Linux it does not cover a kill before the handler: another system's sign of a restart could stand in for the boot ID, which is left to try.
+**The argument, checked** by a model that did not write it. It holds for each of those ways after a kill in the handler, or a power cut. On Windows and the BSDs it does not cover a kill before the handler: their own sign of a restart could stand in for the boot ID, which is left to try.

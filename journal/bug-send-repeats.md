@@ -134,3 +134,4 @@ With the search by `Anywhere` taken out of `repeated`, the case "delivers once" 
 
 The model that listed the promises found this in the comment of `Letter.For`. Each sealing makes other bytes, so the inbox gives a keyed repeat a new `id`. The reporter's program knows it by its tag, but keeps no state, so only while the inbox holds the first copy.
 `TestKnownBugSendRepeatsASealedLetter` shows it. A record of tags on each reporter's device would mend it, and has not been tried. It would be a trace of each deleted tip, and must not hide one that a source was asked to send again.
+The source could instead remember its saved keys, as the outbox does, and not send again. That was not built. It would say "Saved" without a receipt, and leave on disk a way to test guesses at a sealed text, where `Send` promises to leave nothing.

@@ -35,18 +35,20 @@ func TestAnInvitationThatIsFirstSeenAfterItsKeyWasPassed(t *testing.T) {
 }
 
 // invitedBetweenTwoKeys has a conversation that knows the inbox's first key, an invitation with its second, and an inbox with its third.
-func invitedBetweenTwoKeys(t *testing.T) newsroom {
+func invitedBetweenTwoKeys(t *testing.T) newsroom { return invitedBetweenTwoKeysFor(t, "alice.card") }
+
+func invitedBetweenTwoKeysFor(t *testing.T, whom string) newsroom {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("", "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())
 	n.run("", "reporter", "init", "alice")
-	n.run("", "inbox", "invite", "alice.card")
-	n.run("", "inbox", "invite", "alice.card", "--out", "first.txt")
+	n.run("", "inbox", "invite", whom)
+	n.run("", "inbox", "invite", whom, "--out", "first.txt")
 	stop := n.start("inbox", "run")
 	n.awaitBytes(0)
 	n.run("Saved", "send", "-i", "invitation.txt", "one")
 	stop()
 	n.run("", "inbox", "rotate-key")
-	n.run("", "inbox", "invite", "alice.card")
+	n.run("", "inbox", "invite", whom)
 	n.run("", "inbox", "rotate-key")
 	n.start("inbox", "run")
 	n.awaitBytes(0)

@@ -2,36 +2,9 @@
 
 package main
 
-import (
-	"crypto/sha256"
-	"encoding/hex"
-	"os"
-	"path/filepath"
-	"regexp"
-	"testing"
-
-	"lanternpost/internal/lab/testkit"
-	"lanternpost/internal/message"
-)
+import "testing"
 
 func TestKnownBugInvitationOfAKeyThatAnEarlierReleasePassed(t *testing.T) {
 	t.Parallel()
-	n := invitedBetweenTwoKeys(t)
-	n.run("Saved", "send", "-i", "first.txt", "two")
-	n.digestFormerKey()
-	n.run("Saved", "send", "-i", "first.txt", "three")
-	n.run("Saved", "send", "-i", "invitation.txt", "four")
-}
-
-// digestFormerKey stores the inbox's former key as earlier releases did.
-func (n newsroom) digestFormerKey() {
-	path := filepath.Join(n.dir, "conversation.toml")
-	text := string(testkit.Must(os.ReadFile(path)))
-	field := func(name string) string {
-		return regexp.MustCompile(`(?m)^` + name + ` = \[?['"]([^'"]+)`).FindStringSubmatch(text)[1]
-	}
-	state, key := testkit.Must(message.ParseState(field("stream"))), field("former_keys")
-	digest := sha256.Sum256(append(state.Secret[:], key...))
-	text = regexp.MustCompile(`(?m)^former_keys = .*`).ReplaceAllString(text, `former_keys = ["`+hex.EncodeToString(digest[:12])+`"]`)
-	n.check(os.WriteFile(path, []byte(text), 0o600))
+	invitedBetweenTwoKeysFor(t, "--unsealed").passAsAnEarlierRelease().run("Saved", "send", "-i", "invitation.txt", "three")
 }

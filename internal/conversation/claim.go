@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -46,6 +47,14 @@ func (f *File) Use(claim Claim) (holds bool, _ error) {
 		holds = slices.Contains(c.claims.known, claim.entry) || slices.Contains(c.replies.known, claim.entry) || slices.Contains(c.replies.known, word)
 	})
 	return holds, err
+}
+
+// Release follows Use, if the reply could not be shown. Where the file cannot be written, as on a full disk, the token says so again.
+func (f *File) Release(claim Claim) {
+	err := f.Update(func(c *Conversation) { c.GiveBack(claim.entry.Number) })
+	if err != nil && claim.hasToken && !errors.Is(err, config.ErrTookEffect) && !errors.Is(err, ErrGone) {
+		claim.token.Put() // or else it stays claimed, as after a kill
+	}
 }
 
 // FreeSkipped is given the numbers that some new replies would get. If they skip the last that is claimed, it frees that unless a command has used it.

@@ -10,7 +10,11 @@ import (
 
 // contentOf returns what a destination that is not empty holds, or nil if that cannot be read. It opens a file again that is open only for writing.
 func contentOf(to Destination) (_ io.ReaderAt, done func()) {
-	if content, has := to.(io.ReaderAt); has {
+	content, has := to.(io.ReaderAt)
+	if reader, reads := to.(io.ReadSeeker); reads && !has {
+		content, has = seekingReader{reader}, true
+	}
+	if has {
 		if read, _ := content.ReadAt(make([]byte, 1), 0); read == 1 {
 			return content, func() {}
 		}
@@ -29,6 +33,23 @@ func contentOf(to Destination) (_ io.ReaderAt, done func()) {
 		return nil, done
 	}
 	return readable, done
+}
+
+// seekingReader leaves a destination where it was, for the next write.
+type seekingReader struct{ io.ReadSeeker }
+
+func (r seekingReader) ReadAt(into []byte, at int64) (int, error) {
+	was, err := r.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return 0, err
+	} else if _, err := r.Seek(at, io.SeekStart); err != nil {
+		return 0, err
+	}
+	read, err := io.ReadFull(r, into)
+	if _, err := r.Seek(was, io.SeekStart); err != nil {
+		return 0, err
+	}
+	return read, err
 }
 
 // endOf returns what may not be synced of content of that size, or nil if it cannot be read.

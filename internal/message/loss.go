@@ -28,11 +28,14 @@ type LossError struct {
 	forgotten   Forgotten // zero unless it covers a recent item
 	unlisted    kinds     // which of the Earlier flags are set only for what the state has no receipt for
 	filesUnsure bool      // EarlierFiles is set alone, but no file is known to be gone for it
+	allNamed    bool      // the range may reach beyond the recent list, though EarlierMessages is not set
 }
 
 // OwnLoss leaves out of a loss the doubt about what the state has no receipt for, and reports whether there was any.
+// Its EarlierMessages then says whether the recent list may lack a message that is gone, even if the range names it.
 func OwnLoss(loss LossError) (_ LossError, others bool) {
 	loss.EarlierMessages, loss.EarlierFiles = loss.EarlierMessages && !loss.unlisted.messages, loss.EarlierFiles && !loss.unlisted.files
+	loss.EarlierMessages, loss.allNamed = loss.EarlierMessages || loss.allNamed, false
 	others, loss.unlisted, loss.filesUnsure = loss.unlisted.any(), kinds{}, loss.filesUnsure && loss.EarlierFiles
 	return loss, others
 }
@@ -132,13 +135,13 @@ func (s *State) assess(remains Remains) (*LossError, *finding) {
 			loss.Files++
 		}
 	}
-	s.doubtTheRest(loss, found, fileRemains)
+	s.doubtTheRest(loss, found, held, fileRemains)
 	loss.SomeMayRemain = slices.ContainsFunc(held, func(number uint64) bool { return loss.FirstMessage <= number && number <= loss.LastMessage })
 	return loss, found
 }
 
 // doubtTheRest adds what may be gone beyond the recent list, unless the store has shown that it holds all of that kind.
-func (s *State) doubtTheRest(loss *LossError, found *finding, fileRemains bool) {
+func (s *State) doubtTheRest(loss *LossError, found *finding, held []uint64, fileRemains bool) {
 	intact := found.Intact
 	if loss.forgotten != (Forgotten{}) {
 		intact = Intact{}
@@ -156,9 +159,20 @@ func (s *State) doubtTheRest(loss *LossError, found *finding, fileRemains bool) 
 	}
 	others := s.unreceipted(found)
 	others = kinds{others.messages && !intact.Messages, others.files && !intact.Files}
+	if older.messages && loss.forgotten == (Forgotten{}) && s.accountsForEachMessage(found, held) {
+		older.messages, others.messages, loss.allNamed = false, false, true
+	}
 	loss.filesUnsure = (older.files || others.files) && !older.messages && !others.messages && !loss.EarlierFiles
 	loss.unlisted = kinds{others.messages && !older.messages, others.files && !older.files && !loss.EarlierFiles}
 	loss.EarlierMessages, loss.EarlierFiles = older.messages || others.messages, older.files || others.files || loss.EarlierFiles
+}
+
+// accountsForEachMessage reports whether each that the state's marks cover is either shown to be held, or past the store's last
+// and so named as gone. That takes a single history, in which no number has two messages. Version 1's uncounted files keep its doubt.
+func (s *State) accountsForEachMessage(found *finding, held []uint64) bool {
+	single := s.Losses == 0 && s.Marks.Len() == 1 && !s.mayDiverge && !s.Marks.Has(OldMark) && s.Expiry == 0
+	shown := uint64(len(slices.Compact(slices.Sorted(slices.Values(held)))))
+	return single && shown == found.Messages && shown < s.Saved.Number && s.covered.LastMessage == s.Saved.Number
 }
 
 // unreceipted reports whether the state's marks may cover something that it has no receipt for.

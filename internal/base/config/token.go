@@ -8,9 +8,9 @@ import (
 
 const tokenSuffix = "-token." + lockSuffix // so that Erase takes it with the locks
 
-// BootID changes whenever the machine starts. Only Linux has one.
+// BootID changes whenever the machine starts. Only Linux and Apple's systems have one.
 func BootID() (_ [16]byte, known bool) {
-	name, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	name, err := bootName()
 	digest := sha256.Sum256(name)
 	return [16]byte(digest[:]), err == nil
 }
