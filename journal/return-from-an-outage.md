@@ -1,6 +1,6 @@
 # Stuck streams, and the return from an outage
 
-The [second full run](full-size.md#the-second-full-runs-question) left two faults. The first is mended in the replay. The second was in large part one machine's trouble, and no replay has shown it.
+The [second full run](full-size.md#the-second-full-runs-question) left two faults. The first is mended in the replay, and [on a small testnet](unexplained-runs.md#unanswered-at-the-full-size). The second was in large part one machine's trouble, and no replay has shown it.
 
 ## A gateway that could not get its consensus
 
