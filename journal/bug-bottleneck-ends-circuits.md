@@ -1,6 +1,6 @@
 # Many transfers on a slow line ended their circuits
 
-Status: partly fixed
+Status: fixed
 
 The tester of the core, a model, found it (the script tester-core/08). With 120 busy connections on a line of 100 kbit/s, half ended within six minutes. In simulation, 91 ended within ten.
 
@@ -39,8 +39,9 @@ For a lease after its link was last seen crowded, a circuit now counts any frame
 
 The expected failure is now `TestABottleneckEndsNoCircuit`, which passes on seeds 1 to 32. `TestABottleneckEndsNoneOfHundredsOfCircuits` and `TestACrowdOfDownloadsSettlesOnASlowLine` hold the other two cases.
 
-**Still open.** A larger crowd waits over five minutes for one round of turns. Of 640 circuits on 100 kbit/s, 7 and 11 ended in two runs of 20 minutes. Of 1,000, 530 ended within ten (`TestKnownBugBottleneckEndsCircuitsOfAThousand`).
-A word from the entry that its circuits' cells are waiting, or repeats that slow down with the crowd, has not been tried. An entry of an earlier release still lets short cells pile up.
+**Rounds that outlast the lease.** A larger crowd waits over five minutes for one round of turns. Of 640 circuits on 100 kbit/s, 7 and 11 ended in two runs of 20 minutes. Of 1,000, 530 ended within ten.
+Two rules in the client now make the length of a round immaterial. While a crowded link brings any circuit a frame from its exit, no circuit on it times out, unless two middles say that its exit is gone. And each sends one short frame out of turn every 100 to 150 s, so that no relay forgets it.
+`TestABottleneckEndsNoneOfAThousandCircuits` was the expected failure, and passes on seeds 1 to 6.
 
 **Over TLS.** The tester of that fix, a model, ran real processes. Over UDP none of 280 connections ended in ten minutes. Over TLS, 74 of 120 and 269 of 280 did once the line had shrunk, and 16 of 120 on one that was always slow.
 It saw young tunnels with 70 kB unsent each. The causes were those of [a slow upload](bug-slow-upload-stalls.md): tunnels were replaced for being late, each new one took any amount of chat, and the link took its own backlog for another's queue. Cells in a tunnel can be neither thinned nor passed.
@@ -48,12 +49,16 @@ A crowd now keeps one second of chat in a slow tunnel, and two packets of bulk w
 On real processes, none of 20, 120 or 280 connections then ended in seven minutes, in two runs of each. Nor did any with entries of cc7f4c5d, in one run, though the 120 then carried under a third as much. `TestACrowdKeepsAShortBacklogInASlowTunnel` finds a backlog of 65 s without the fix.
 
 The expected failure for TLS also counted dials that were not yet open when the line shrank, and which a bottleneck may refuse. With the fix, up to 47 of its 280 were refused. `TestABottleneckEndsNoCircuitOverTLS` waits until all are open, and passes on seeds 1 to 8, but on the suite's seed it passes without the fix too.
-Without that wait, 1 to 3 open circuits still end in 3 of 12 seeds, which stays open (`TestKnownBugBottleneckEndsCircuitsOverTLS`). Those that we traced, with an earlier form of the fix, had no leg when the line collapsed, and then waited minutes for a turn.
+Without that wait, 1 to 3 open circuits still ended in 3 of 12 seeds. Those that we traced, with an earlier form of the fix, had no leg when the line collapsed, and then waited minutes for a turn.
+With the two rules above, that expected failure passes on seeds 1 to 12, as `TestABottleneckEndsNoYoungCircuitOverTLS`. Just before them it failed only on seed 11.
 
 **What failed.** Putting off a timeout while the circuit's own cells were queued ended 114, since the oldest cell then starved. Stopping the moves on a crowded link left 1 to 3, but an entry can make its link look crowded, and could so keep its users' transfers.
 More patience with unanswered requests gained nothing. Beside the limit, neither did fewer tests of the other entry, nor none while both links are crowded. One leg for each circuit on a crowded link did about as well as the limit, but one middle could then end a circuit.
 Giving the circuits' chat every other packet of a crowded link, in turn with the requests, ended about eight times as many.
 A window of seconds at the last known rate let 800 kB into a tunnel whose line had just collapsed, so it also has a fixed limit.
 Keeping a long cell for each circuit with one cell a turn left some of 320 without progress for 20 minutes, and sending it in every turn ended a fifth of 640. Taking the exit's counts of frames as proof that it hears gained nothing.
+Holding bulk back in a crowd, or asking the exit in the circuit's own turn, still ended over 550 of 1,000. Renewing only the circuits that awaited an answer ended up to 11, whose acknowledgements had waited for eight minutes.
+Counting any packet from the entry as progress kept a crowd whose middles were all dead, since its own repeats crowd the link. `TestACrowdStillEndsOnceItsPathIsGone` holds that.
 
-**Cost.** While both links are crowded, an entry that stalls a circuit keeps it for 100 s, or for as long as it passes some of the exit's frames. On a crowded link, a middle that swallows a leg keeps it until the crowd has gone. Under about 1 Mbit/s, many circuits that are built at once take more round trips. A circuit on a crowded link does not end while it hears its exit and is heard, however little it carries.
+**Cost.** The renewals of 1,000 circuits take about an eighth of 100 kbit/s, so by arithmetic several thousand would fill it. In a lasting crowd, a circuit whose own path is dead can wait until the crowd has gone.
+While both links are crowded, an entry that stalls a circuit keeps it for 100 s, or for as long as it passes some of the exit's frames. On a crowded link, a middle that swallows a leg keeps it until the crowd has gone. Under about 1 Mbit/s, many circuits that are built at once take more round trips. A circuit on a crowded link does not end while it hears its exit and is heard, however little it carries.

@@ -50,6 +50,7 @@ type guard struct {
 	askedAt      clock.Time  // with a ping or a handshake
 	pingedAt     clock.Time
 	resetUntil   clock.Time // how long a Close waits for the latest reset
+	exitHeardAt  clock.Time // by any of its circuits
 	toldOffline  bool
 
 	askedLegs int

@@ -3,11 +3,14 @@ package circuittest
 import (
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/lab/netem"
 )
 
@@ -19,6 +22,37 @@ func TestABottleneckEndsNoneOfHundredsOfCircuits(t *testing.T) {
 			t.Fail()
 		}
 	})
+}
+
+// Each has 12 bytes a second.
+func TestABottleneckEndsNoneOfAThousandCircuits(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
+		if endedByABottleneck(t, n, 1000, 10*time.Minute) > 0 {
+			t.Fail()
+		}
+	})
+}
+
+func TestACrowdStillEndsOnceItsPathIsGone(t *testing.T) {
+	t.Parallel()
+	for name, side := range map[string]consensus.Side{"entries": consensus.Entry, "middles": consensus.MiddleOnly, "exits": consensus.Exit} {
+		t.Run(name, func(t *testing.T) {
+			Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
+				conns := crowdASlowLine(t, n, 160)
+				time.Sleep(time.Minute)
+				for _, node := range n.Nodes {
+					if node.Listed.Side == side {
+						node.Cut()
+					}
+				}
+				time.Sleep(2 * onion.Lease) // what the entries have queued comes for minutes
+				if open := slices.DeleteFunc(conns, func(c *client.Conn) bool { return c.Err() != nil }); len(open) > 0 {
+					t.Errorf("%d circuits are still open", len(open))
+				}
+			})
+		})
+	}
 }
 
 // The client has little to send, so only its entries' reports show it the crowd.

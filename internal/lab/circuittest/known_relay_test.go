@@ -67,13 +67,3 @@ func TestKnownBugVanishedClients(t *testing.T) {
 		}
 	})
 }
-
-// Each has 12 bytes a second.
-func TestKnownBugBottleneckEndsCircuitsOfAThousand(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
-		if endedByABottleneck(t, n, 1000, 10*time.Minute) > 0 {
-			t.Fail()
-		}
-	})
-}
