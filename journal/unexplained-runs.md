@@ -48,7 +48,7 @@ We played this plan with bundles on eight machines in namespaces, by `MACHINES=8
 | 1, 11s, 75s | Yes | 4 s | 2 s |
 | 2, 11s, 75s | Yes | 6 s | 5 s |
 
-No small message waited over 29 s, the outage included. So the waits of 30 to 58 s after the return **did not recur, and stay unexplained**. Four client hosts in each of the last two runs had not been cut off, and still got the consensus 8 to 13 s late.
+No small message waited over 29 s, the outage included. So the waits of 30 to 58 s after the return **did not recur, and stay unexplained**. In the last two runs, two and five client hosts that had not been cut off still got the consensus 8 to 13 s late.
 In the first run, users with intact ends had a p99 of 3.9 s for 10 s after the return, on cores that were 93% busy. A returning host that is also starved was not tried.
 
 ### Late or stuck
@@ -98,7 +98,8 @@ That last run left a new lead. `replies --into` took 20, 22, 26 and 27 s for eac
 ### Goodput after two machines pause
 
 We stopped two of three replicas' processes for 10 s, under `bench/inbox users` and `forward`. With `--count 3000 --busy 0.5` and 4,000 messages a second, the backlog was gone about 25 s later.
-With `--count 12000 --rate 9000,9000,3000 --for 20s`, which is about twice what the cores carry, goodput fell to a third or less for about 20 s, in both of two runs. Every message arrived once and in order.
+With `--count 12000 --rate 9000,9000,3000 --for 20s`, which is about twice what the cores carry, goodput fell to a third or less for about 15 to 20 s, in each of three runs. Every message arrived once and in order.
 
-**The benchmark makes one user's wait everyone's.** It offers all messages from one loop, and `Send` blocks once a stream has 1,024 without a receipt. In the run that we traced, one busy user held that loop for 35 s, and goodput came back after it let go.
-That user had been refused as busy several times, and then waited 16 s after its last dial. We did not find why. A fall that lasts 140 s was not seen.
+**The benchmark makes one user's wait everyone's.** It offers all messages from one loop, and `Send` blocks once a stream has 1,024 without a receipt. In the two runs that we traced, one busy user held that loop for 35 and 32 s, and goodput came back within 15 s of its letting go.
+That user had been refused as busy, and then waited 16 to 18 s after its last dial. In the last run the listeners' queues were nearly empty meanwhile, and the cores were full.
+We suspect the handshakes of 12,000 users in one process, but did not profile it. A fall that lasts 140 s was not seen.
