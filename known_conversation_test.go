@@ -58,3 +58,7 @@ func TestKnownBugStolenKeysOpenAQueuedLetter(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownBugRepliesRepeatASealedFileOfVersion5(t *testing.T) {
+	repostASavedFile(t, true).expectReplies(lanternpost.ReceiveOptions{})
+}

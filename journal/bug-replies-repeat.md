@@ -29,3 +29,10 @@ A reply that a suspended program or an unattended page holds would be hidden so,
 After a kill, the file shows that a handler may have had the reply, since [its number is still claimed](bug-reply-numbers-go-back.md). To call it `Seen` for that would lose it if the kill came just before the handler.
 
 **The argument, checked** by a model that did not write it. It holds for a kill in the handler, which leaves the same files whether or not the reply was stored. For two calls at once, it rejects only leaving at once. A short wait for the other call would narrow that case.
+
+## A sealed file that the fifth release saved
+
+The tester of upgrades, a model, saved a reporter's file with cc7f4c5d and upgraded. A restore took the reply, and the reporter posted it again. The source was told that no reply would repeat, and then had the file listed as new.
+That release kept only a digest of the signer and the whole tag, and the file's name shows just the tag's start. So the copy is known only once it is fetched, when its number is spent.
+
+The loss now warns of repeats (`TestALossWarnsOfRepeatsOnlyIfASealedFileWouldNotBeRecognised`, which failed before). The repeat stays, as `TestKnownBugRepliesRepeatASealedFileOfVersion5` shows. To fetch the start of each such file before it is numbered is left to try.

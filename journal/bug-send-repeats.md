@@ -135,3 +135,10 @@ With the search by `Anywhere` taken out of `repeated`, the case "delivers once" 
 The model that listed the promises found this in the comment of `Letter.For`. Each sealing makes other bytes, so the inbox gives a keyed repeat a new `id`. The reporter's program knows it by its tag, but keeps no state, so only while the inbox holds the first copy.
 `TestKnownBugSendRepeatsASealedLetter` shows it. A record of tags on each reporter's device would mend it, and has not been tried. It would be a trace of each deleted tip, and must not hide one that a source was asked to send again.
 The source could instead remember its saved keys, as the outbox does, and not send again. That was not built. It would say "Saved" without a receipt, and leave on disk a way to test guesses at a sealed text, where `Send` promises to leave nothing.
+
+## Files of one name, across the upgrade
+
+The tester of upgrades, a model, gave a keyed letter to the page of cc7f4c5d, and again after the upgrade. Of two sealed files with one name, the second was shown twice. Of two equal unsealed ones with another between them, the second got a new `id`.
+That release counted a file among its namesakes, or went by its place, and this one counts it among its twins, so that the order does not matter. Only a letter that is still in the outbox keeps the old rule.
+
+No fix has been tried. A cancelled letter leaves no trace of its key, so the old rule would have to last for the whole conversation, and would again double a letter whose files come in another order. `TestKnownBugSendRepeatsANamesakeOfVersion5` shows the changed tag.

@@ -56,6 +56,21 @@ func (c *Conversation) AnnouncedAs(name string) (_ uint64, shown bool) {
 	return c.opened.numberOf(c.printOfName(name))
 }
 
+// hasUnannouncedFile reports whether version 5 has saved a sealed file. It kept nothing by which AnnouncedAs could know that.
+func (c *Conversation) hasUnannouncedFile() bool {
+	unannounced, saved := map[uint64]bool{}, map[message.Print]bool{}
+	for _, reply := range c.signed.known {
+		unannounced[reply.Number] = true
+	}
+	for _, reply := range c.opened.known {
+		delete(unannounced, reply.Number)
+	}
+	for _, file := range c.downloads.known {
+		saved[file.Print] = true
+	}
+	return slices.ContainsFunc(c.replies.known, func(reply Numbered) bool { return unannounced[reply.Number] && saved[reply.Print] })
+}
+
 func (c *Conversation) printOfName(name string) message.Print {
 	sum := sha256.Sum256([]byte(c.digest(name)))
 	return message.Print(sum[:])
