@@ -245,7 +245,7 @@ func (r *reader) claimAndShow(l *line, reply *arrival) error {
 // showAgain shows the replies that state has had, under the numbers that they had then. The inbox has accepted state.
 func (r *reader) showAgain(ctx context.Context, state message.State) error {
 	through := max(state.Taken.Number, state.Replay)
-	if through == 0 {
+	if through == 0 && state.Losses == 0 {
 		return nil
 	}
 	l, err := r.open(state.Rewound())
@@ -263,9 +263,14 @@ func (r *reader) showAgain(ctx context.Context, state message.State) error {
 		return err
 	}
 	waiting, err := l.waiting(ctx)
-	for left := min(waiting, int(through)); left > 0 && err == nil; {
+	if state.Losses == 0 { // or else one may have been posted again, behind new ones
+		waiting = min(waiting, int(through))
+	}
+	for left := waiting; left > 0 && err == nil; {
 		replies, receiveErr := l.receiveSome(ctx, left)
-		left -= len(replies)
+		if left -= len(replies); errors.Is(receiveErr, ErrDamaged) && waiting-left >= int(through) { // the new replies before it come first
+			left, receiveErr = 0, nil
+		}
 		replies = r.shownBefore(state, replies, given)
 		shown, failure := r.showBatch(ctx, l, replies, func(reply *arrival) error { return r.afterSends(ctx, l, reply, r.show) })
 		err = cmp.Or(r.conclude(ctx, l, replies[:shown], failure, func() error { return l.recordAgain(replies[:shown]) }, confirm), receiveErr)

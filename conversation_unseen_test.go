@@ -84,3 +84,20 @@ func TestAllGivesAReplyThatWasPostedAgainAfterARestore(t *testing.T) {
 		a.expectGiven(true, "1 text true;")
 	})
 }
+
+func TestAllGivesWhatWasPostedAgainBehindANewReply(t *testing.T) {
+	t.Parallel()
+	a := answer(newPost(t))
+	post := func() { a.postText("sign"); a.postFiles("form") }
+	restore := a.snapshot()
+	post()
+	a.expectGiven(false, "1 sign false;2  false;")
+	restore()
+	a.expectGiven(false, "")
+	a.postText("sorry")
+	post()
+	a.into.All = true
+	a.expectReplies(a.into, ": sign", ": form form", ": sorry")
+	a.expectTaken(true, true, true)
+	a.expectGiven(false, "")
+}

@@ -62,3 +62,14 @@ func TestKnownBugStolenKeysOpenAQueuedLetter(t *testing.T) {
 func TestKnownBugRepliesRepeatASealedFileOfVersion5(t *testing.T) {
 	repostASavedFile(t, true).expectReplies(lanternpost.ReceiveOptions{})
 }
+
+func TestKnownBugReturnedFileIsNotOffered(t *testing.T) {
+	a := answer(newPost(t))
+	restore := a.snapshot()
+	a.postFiles("form")
+	a.expectGiven(false, "1  false;")
+	restore()
+	a.expectReplies(lanternpost.ReceiveOptions{All: true, Into: a.into.Into})
+	a.postFiles("form")
+	a.expectReplies(a.into, ": form form")
+}

@@ -13,3 +13,6 @@ Status: fixed
 **Test.** `TestAllGivesAReplyThatWasPostedAgainAfterARestore`.
 
 **Cost.** None.
+
+**Second fix.** The tester of the source's programs, a model, posted an unsealed text and file again behind a new reply. `replies --all --into` left both out, since it looked only as far as the state had come, and the stream drops a repeat beyond that.
+After any loss, `All` now looks through all that the inbox holds. `TestAllGivesWhatWasPostedAgainBehindANewReply` failed before. The cost is that such a call fetches its new texts twice.

@@ -22,3 +22,5 @@ In the second, the state has dropped that message from its list, and the inbox's
 
 **A file of an earlier release's outbox.** A tester of these fixes, a model, left a letter with one saved file in the outbox of cc7f4c5d, upgraded, and restored the inbox before the next flush. The loss asked for that file, and the outbox sent it again too.
 That release did not store the file's number. To take the last numbers for it would hide the loss of a file that a `send` has delivered since. The state names its last file, so that one could be matched by its resume key, which has not been tried. `TestKnownBugNeedlessWarningsOfAnOldOutboxFile` shows it.
+
+**An app's letter in the page.** The tester of the source's programs, a model, had an app flush a letter without a key while the page ran. The page called it unsure, since the file records only keyed letters as saved. To add the others would push keyed ones out of that list. Going by the list of cancelled letters is left to try. `TestKnownBugNeedlessWarningsOfAnAppsLetter` shows it.

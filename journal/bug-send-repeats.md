@@ -142,3 +142,8 @@ The tester of upgrades, a model, gave a keyed letter to the page of cc7f4c5d, an
 That release counted a file among its namesakes, or went by its place, and this one counts it among its twins, so that the order does not matter. Only a letter that is still in the outbox keeps the old rule.
 
 No fix has been tried. A cancelled letter leaves no trace of its key, so the old rule would have to last for the whole conversation, and would again double a letter whose files come in another order. `TestKnownBugSendRepeatsANamesakeOfVersion5` shows the changed tag.
+
+## Beside a page that nobody looks at
+
+The tester of the source's programs, a model, left `open` running with no tab. It listed a reply, and the repeat of an interrupted `send` then delivered twice, with the warning, although nobody had seen that reply.
+The record is closed before the handler, and the page shows a reply only later. To close it once the page says "seen" would let an answer that comes just before that pass for a repeat. No fix has been tried. `TestKnownBugSendRepeatsBesideAnUntendedPage` shows it.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestATextInUTF16IsShownAsText`.
 
 **Cost.** None.
+
+**In the page.** The tester of the source's programs, a model, saw such a reply as garbage in Chromium. The page now decodes it in the same way (`TestAReplyInUTF16IsListedAsText`).

@@ -10,10 +10,8 @@ import (
 	"os"
 	"runtime"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/term"
-	"golang.org/x/text/encoding/unicode"
 
 	"lanternpost/internal/base/inert"
 )
@@ -33,13 +31,7 @@ func columns() int {
 }
 
 // quote shows a stranger's text.
-func quote(text []byte) string {
-	// PowerShell and Notepad save UTF-16, with a byte order mark.
-	if decoded, err := unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Bytes(text); err == nil && !bytes.ContainsRune(decoded, utf8.RuneError) {
-		text = decoded
-	}
-	return inert.Fold(inert.Quote(string(text)), columns())
-}
+func quote(text []byte) string { return inert.Fold(inert.Quote(inert.Decode(text)), columns()) }
 
 // checkTyped refuses what the terminal may have cut. It keeps only so much of a line, though it shows the rest.
 func checkTyped(text []byte) error {

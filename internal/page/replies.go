@@ -10,6 +10,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/inert"
 )
 
 // A reply's status.
@@ -99,7 +100,7 @@ func (s *session) receive(ctx context.Context, options lanternpost.ReceiveOption
 }
 
 func entryOf(reply lanternpost.Received) entry {
-	e := entry{Reply: reply.Number, Status: statusNew, Text: string(reply.Body), From: reply.From, Written: reply.Written.UTC(), Withdrawn: reply.Withdrawn}
+	e := entry{Reply: reply.Number, Status: statusNew, Text: inert.Decode(reply.Body), From: reply.From, Written: reply.Written.UTC(), Withdrawn: reply.Withdrawn}
 	if reply.Seen {
 		e.Status = statusSeen
 	}
