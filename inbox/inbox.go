@@ -200,6 +200,9 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		defer in.beat.close()
 		return in.store.Close()
 	})
+	if err := in.repeatBans(c); err != nil {
+		return nil, errors.Join(fmt.Errorf("keeping the bans from before the restore, which %s lists: %w", filepath.Join(storeDir, bansFile), err), in.Close())
+	}
 	in.watchGrowth(c)
 	in.carryOver(c)
 	in.startSweeps(on.shards())

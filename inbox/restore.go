@@ -82,7 +82,9 @@ func Restore(ctx context.Context, c Config, from io.Reader) (aside string, _ err
 	} else if err := draft.restore(ctx, label, b); err != nil {
 		return "", err
 	}
-	draft.onceAside = func() error { return errors.Join(draft.leaveCarries(), draft.listLostReplies(ctx)) }
+	draft.onceAside = func() error {
+		return errors.Join(draft.leaveCarries(), draft.leaveBans(ctx), draft.listLostReplies(ctx))
+	}
 	return draft.putInPlace()
 }
 

@@ -1,6 +1,6 @@
 # A restore undoes deletions, withdrawals and bans
 
-Status: open
+Status: partly fixed
 
 **Found by** the model that listed the known bugs, in the manual.
 
@@ -22,4 +22,8 @@ The check of clients' records holds the inbox to that, and reported replies that
 **The argument, checked** by a model that did not write it. That nothing recalls them holds only if the folder is gone too, or has gone back. A folder outlasts `pg_restore` and a lost store's disk, and [revocations are already repeated from it](bug-old-folder-revives-a-token.md).
 Deletions, withdrawals and bans could be noted there too, within a bound. The two faults that stayed were the replicas' alone, so the attempt could also be kept for a lone store. Both are left to try, and both change what the manual says of a restore.
 
-**Test.** `TestKnownBugRestoreUndoesDeletions`.
+**Fix, for a lone inbox's bans.** `inbox restore` lists those of the store that it replaces, and the next start sets them before it serves, or fails. A ban destroys nothing, and one call lifts it.
+A lifting is not repeated, since the replaced store may be one that was begun anew. No earlier store is asked, and no replica, which may be behind.
+Deletions and withdrawals still go back, since a restore is the released way to undo a mistaken one.
+
+**Tests.** `TestALoneInboxKeepsItsBansAcrossARestore`. `TestKnownBugRestoreUndoesDeletions` shows what stays.

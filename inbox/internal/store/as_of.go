@@ -82,6 +82,7 @@ type streamPast struct {
 	ban        verdict
 	unfinished []bodyEnd // its uploads and spools
 	partial    bool      // it had too many of those to name, so all count
+	ofService  bool      // a deletion spares the source's own
 }
 
 // bodyEnd is enough of a BodyID to tell a stream's unfinished bodies apart.
@@ -94,7 +95,7 @@ func (p *streamPast) fields(c *codec) {
 	c.marks(&p.mark)
 	p.ban.fields(c)
 	many(c, &p.unfinished, func(end *bodyEnd, c *codec) { c.array(end[:]) })
-	c.flags(&p.partial)
+	c.flags(&p.partial, &p.ofService)
 }
 
 // had reports whether an unfinished body had been begun. The past may be nil.
@@ -110,7 +111,7 @@ func (t *txn) descendsFrom(s *stream, p *streamPast) bool {
 func (t *txn) pastOf(s *stream) *streamPast {
 	spools, allSpools := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
 	uploads, allUploads := rowsOf[uploadRecord](t, in(tableUpload).id(s.alias))
-	past := streamPast{extent{s.newestEntry().Place, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allSpools || !allUploads}
+	past := streamPast{extent{s.newestEntry().Place, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allSpools || !allUploads, false}
 	for body := range spools {
 		past.unfinished = append(past.unfinished, endOf(body))
 	}
