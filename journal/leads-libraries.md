@@ -7,7 +7,7 @@ The tester of the libraries' contracts, a model, left these.
 | A second `Sending.End` reuses a nonce. | It did, and is [fixed](bug-note-reuses-a-nonce.md). |
 | `Remote.PostFile` returns while its content is still read. | It did. It now waits for a read that is under way, unless its context ends, and lets no other begin (`TestPostFileReadsNothingOnceItHasReturned`). |
 | The operator's commands wait without end for a hung inbox. | They did, and are [fixed](bug-transfer-hangs-with-a-machine.md). |
-| A damaged piece stops the renewal of PostgreSQL's key. | It does, and is [open](bug-damage-keeps-the-old-key.md). |
+| A damaged piece stops the renewal of PostgreSQL's key. | It does, and is [partly fixed](bug-damage-keeps-the-old-key.md). |
 | Every option that takes one value keeps its last. | Each did, and all are [fixed](bug-second-option-drops-the-first.md). |
 | `.pgpass` counts only for the URL's first host. | A real `inbox init` was refused for that. The first host that has a line now gives the password for all (`TestThePasswordFileMayNameAnyOfTheHosts`). |
 | `standard_conforming_strings = off` stops the inbox. | Every connection now [sets it](bug-database-defaults-stop-receipts.md). |

@@ -11,9 +11,9 @@ import (
 )
 
 func TestKnownBugDamageKeepsTheOldKey(t *testing.T) {
-	db, piece := open(t, pgtest.Start(t)), []byte{kv.PieceTable, 1}
-	write(t, db, kv.Pair{Key: piece, Value: []byte("minutes")})
-	testkit.Must(db.pool.Exec(t.Context(), "update lanternpost_data set value = value || 'x' where key = $1", piece))
+	db, entry := open(t, pgtest.Start(t)), []byte{kv.LogTable, 1}
+	write(t, db, kv.Pair{Key: entry, Value: []byte("minutes")})
+	testkit.Must(db.pool.Exec(t.Context(), "update lanternpost_data set value = value || 'x' where key = $1", entry))
 	if err := db.RenewKey(t.Context(), 0); err != nil {
 		t.Errorf("the key was not replaced: %v", err)
 	}

@@ -90,10 +90,11 @@ func (d *DB) replaceKey(ctx context.Context, conn *pgx.Conn, age time.Duration) 
 	}); err != nil || !begun && !old {
 		return err
 	}
+	lost := map[string]bool{}
 	for from := []byte{0, 255}; from != nil; { // past the stamps
 		began := time.Now()
 		if err := inTime(ctx, func(ctx context.Context) (err error) {
-			from, err = d.reseal(ctx, conn, table.key, from)
+			from, err = d.reseal(ctx, conn, table.key, from, lost)
 			return err
 		}); err != nil {
 			return err
@@ -105,14 +106,14 @@ func (d *DB) replaceKey(ctx context.Context, conn *pgx.Conn, age time.Duration) 
 	return inTime(ctx, func(ctx context.Context) error { return deleteOldKeys(ctx, conn, table) })
 }
 
-// reseal works on the first rows after one. It returns the key up to which all have the new seal, or nil at the end.
-func (d *DB) reseal(ctx context.Context, conn *pgx.Conn, id keyID, after []byte) (done []byte, _ error) {
+// reseal works on the first rows after one. It returns the key up to which all have the new seal or are lost, or nil at the end.
+func (d *DB) reseal(ctx context.Context, conn *pgx.Conn, id keyID, after []byte, lost map[string]bool) (done []byte, _ error) {
 	var stale, headers [][]byte
 	var key, header []byte
 	var size, total int
 	rows, _ := conn.Query(ctx, surveyRows, after, sealHeader, surveyPage) // its error comes with the rows
 	if _, err := pgx.ForEachRow(rows, []any{&key, &header, &size}, func() error {
-		if idAt(header, 1) != id && total < kv.ScanBytes {
+		if idAt(header, 1) != id && !lost[string(key)] && total < kv.ScanBytes {
 			stale, headers, total = append(stale, key), append(headers, header), total+size
 		} else if len(stale) == 0 {
 			after = key
@@ -127,9 +128,10 @@ func (d *DB) reseal(ctx context.Context, conn *pgx.Conn, id keyID, after []byte)
 	if err != nil {
 		return nil, err
 	}
-	values, err := reader{d.keys, conn}.Get(ctx, stale...)
-	if err != nil {
-		return nil, err
+	lostBefore := len(lost)
+	values, err := d.soundValues(ctx, conn, stale, lost)
+	if err != nil || len(lost) > lostBefore {
+		return after, err
 	}
 	for i, value := range values {
 		values[i] = fresh.seal(stale[i], value)
