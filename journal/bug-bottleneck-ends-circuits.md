@@ -41,7 +41,7 @@ The expected failure is now `TestABottleneckEndsNoCircuit`, which passes on seed
 
 **Rounds that outlast the lease.** A larger crowd waits over five minutes for one round of turns. Of 640 circuits on 100 kbit/s, 7 and 11 ended in two runs of 20 minutes. Of 1,000, 530 ended within ten.
 Two rules in the client now make the length of a round immaterial. While a crowded link brings any circuit a frame from its exit, no circuit on it times out, unless two middles say that its exit is gone. And each sends one short frame out of turn every 100 to 150 s, so that no relay forgets it.
-`TestABottleneckEndsNoneOfAThousandCircuits` was the expected failure, and passes on seeds 1 to 6.
+`TestABottleneckEndsNoneOfAThousandCircuits` was the expected failure, and passes on seeds 1 to 6. On real processes, none of 1,000 connections ended in ten minutes, with UDP or with TLS alone. Before, 17 and 619 did. Each figure is of one run.
 
 **Over TLS.** The tester of that fix, a model, ran real processes. Over UDP none of 280 connections ended in ten minutes. Over TLS, 74 of 120 and 269 of 280 did once the line had shrunk, and 16 of 120 on one that was always slow.
 It saw young tunnels with 70 kB unsent each. The causes were those of [a slow upload](bug-slow-upload-stalls.md): tunnels were replaced for being late, each new one took any amount of chat, and the link took its own backlog for another's queue. Cells in a tunnel can be neither thinned nor passed.
