@@ -15,4 +15,7 @@ It has not been built. The system writes whole pages, so each commit would take 
 
 **The argument, checked** by a model that did not write it. It holds for an empty `PIECES`. For the logs it names a cost in space and writes, which the store could set aside. So padding is still a fix left to try.
 
+**A third fault.** We flipped one bit at every 500th byte of a small store's seven tables. The start failed in two of them, and only where the header or the totals could not be read, which every commit needs.
+A spare copy of those rows is left to try, and no expected failure shows this case. An inbox that still runs has both in memory, so [its backup](bug-damage-stops-deleting.md) saves them.
+
 **Test.** `TestKnownBugOneFaultStopsTheStart`.
