@@ -3,7 +3,9 @@
 package postgres
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 
 	"lanternpost/internal/base/kv"
@@ -40,17 +42,20 @@ func TestAPieceThatEveryServerHasLostKeepsNoOldKey(t *testing.T) {
 func TestARenewalMendsAPieceFromTheStandby(t *testing.T) {
 	p := pairOf(pgtest.Start(t))
 	db := openURL(t, p.both)
-	write(t, db, kv.Pair{Key: testPiece, Value: []byte("minutes")})
+	content := testkit.Random(kv.PieceBytes) // in pages of its own, since a write to a damaged page sends all of it to the standby
+	write(t, db, kv.Pair{Key: testPiece, Value: content})
 	var sealed []byte
 	testkit.Must(0, db.pool.QueryRow(t.Context(), "select value from lanternpost_data where key = $1", testPiece).Scan(&sealed))
-	file := p.primary.SQL("select current_setting('data_directory') || '/' || pg_relation_filepath('lanternpost_data')")
+	file := p.primary.SQL("select current_setting('data_directory') || '/' || pg_relation_filepath(reltoastrelid) from pg_class where relname = 'lanternpost_data'")
 	p.awaitReplay(t)
 	p.primary.SQL("checkpoint")
 	p.primary.Stop()
-	testkit.Must(0, testkit.Damage(file, sealed[sealHeader:]))
+	testkit.Must(0, testkit.Damage(file, sealed[len(sealed)/2:][:16]))
 	p.primary.Resume()
-	testkit.Eventually(t, "the renewal", func() bool { return db.RenewKey(t.Context(), 0) == nil })
-	if values, err := db.Get(t.Context(), testPiece); err != nil || string(values[0]) != "minutes" || keyCount(p.primary) != "1" {
-		t.Errorf("the piece is %q: %v", values, err)
+	testkit.Eventually(t, "a renewal to erase the old key", func() bool {
+		return db.RenewKey(t.Context(), 0) == nil && p.primary.SQL(fmt.Sprintf(`select count(*) from lanternpost_keys where id = '\x%x'`, idAt(sealed, 1))) == "0"
+	})
+	if values, err := db.Get(t.Context(), testPiece); err != nil || !bytes.Equal(values[0], content) {
+		t.Errorf("the piece is not mended: %v", err)
 	}
 }
