@@ -46,10 +46,20 @@ func TestACrowdStillEndsOnceItsPathIsGone(t *testing.T) {
 						node.Cut()
 					}
 				}
-				time.Sleep(2 * onion.Lease) // what the entries have queued comes for minutes
-				if open := slices.DeleteFunc(conns, func(c *client.Conn) bool { return c.Err() != nil }); len(open) > 0 {
-					t.Errorf("%d circuits are still open", len(open))
+				// What the entries have queued comes for minutes, so the lease counts from the last of it.
+				cutAt, heardAt := time.Now(), time.Now()
+				for ended := func(c *client.Conn) bool { return c.Err() != nil }; len(conns) > 0; conns = slices.DeleteFunc(conns, ended) {
+					for _, conn := range conns {
+						if silence := conn.Silence(); silence < time.Since(heardAt) {
+							heardAt = time.Now().Add(-silence)
+						}
+					}
+					if time.Since(heardAt) > onion.Renewal+onion.Lease { // a circuit that awaits nothing asks only at its renewal
+						t.Fatalf("%d circuits are still open %v after the last frame", len(conns), time.Since(heardAt))
+					}
+					time.Sleep(time.Second)
 				}
+				t.Logf("the last frame came after %v, and the last circuit ended after %v", heardAt.Sub(cutAt), time.Since(cutAt))
 			})
 		})
 	}
