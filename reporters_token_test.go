@@ -127,24 +127,3 @@ func TestAReportersReplyStaysListedBesideAColleaguesTip(t *testing.T) {
 		t.Errorf("%d streams are listed: %v", len(listed), err)
 	}
 }
-
-func TestAReportersTokenSparesAColleaguesRepliesInASharedStream(t *testing.T) {
-	t.Parallel()
-	p, ctx := newSealedPost(t), testkit.Context(t)
-	talk := p.open()
-	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("for both")}, nil))
-	_, hers := p.deskOf(alice)
-	_, his := p.deskOf(bob)
-	for _, thread := range []*reporter.Thread{hers, his} {
-		testkit.Must(0, errors.Join(thread.Reply(ctx, "", []byte("thanks")), thread.ReplyFile(ctx, "", "terms", strings.NewReader("none"))))
-	}
-	replies := testkit.Must(p.Replies(ctx, p.id(), 0, 0))
-	p.expectForbidden(his.ForReply(ctx, 1).Withdraw(ctx, p.id(), replies[0].Ref), his.ForReply(ctx, 2).Withdraw(ctx, p.id(), replies[1].Ref))
-	testkit.Must(0, his.DeleteAllButMessages(ctx))
-	p.expectReplies(lanternpost.ReceiveOptions{Into: t.TempDir()}, "alice: thanks", "alice: terms none", "bob: thanks", "bob: terms none")
-	for i, reply := range testkit.Must(p.Replies(ctx, p.id(), 0, 0)) {
-		if bobs := i >= 2; reply.Withdrawn != bobs {
-			t.Errorf("reply %d is deleted: %t", reply.Number, reply.Withdrawn)
-		}
-	}
-}

@@ -133,9 +133,6 @@ func (in *Inbox) Handler(token string) http.Handler {
 			return nil, errThrough
 		}
 		return r.unlessBad(func(ctx context.Context) (any, error) {
-			if r.isNarrow() { // whose proofs do not show whose an upload is, nor every reply
-				return nil, in.logged(ctx, "deleted a stream", in.do(ctx, func(ctx context.Context) error { return in.store.StopLateReplies(ctx, stream, asOf) }))
-			}
 			return nil, in.logged(ctx, "deleted a stream", in.deleteStream(ctx, stream, keepMessages, asOf))
 		})
 	})
@@ -162,12 +159,8 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("POST /v1/replies", in.serveReplyAll)
 	route(routeDeleteReply, func(r *request) (any, error) {
 		stream, ref, key := r.stream("stream"), r.refOrNumber("ref"), r.value("key")
-		remove := in.withdraw
-		if r.choice("when", "now", "taken") {
-			remove = in.dismiss
-		}
 		return r.unlessBad(func(ctx context.Context) (any, error) {
-			return nil, in.loggedIfNamed(ctx, "deleted a reply", remove(ctx, stream, ref, key))
+			return nil, in.loggedIfNamed(ctx, "deleted a reply", in.withdraw(ctx, stream, ref, key))
 		})
 	})
 	for method, act := range map[string]string{http.MethodPut: "banned a stream", http.MethodDelete: "lifted a ban"} {

@@ -53,12 +53,16 @@ func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 			return seal.IsEnvelope(start), err
 		case routeDeleteMessage:
 			stream, start, err := in.store.Start(ctx, r.message("ref"))
-			if isUnopenable(err) {
+			if errors.Is(err, kv.ErrDamaged) && !errors.Is(err, kv.ErrReadFailed) { // nobody can open it
 				return seal.ProvesStream(r.proofs(), stream), nil
 			}
 			return seal.ProvesEnvelope(r.proofs(), stream, start), err
 		case routeDeleteReply:
-			return in.isOwnReply(ctx, r.stream("stream"), r.refOrNumber("ref").Number, r.proofs())
+			if seal.ProvesStream(r.proofs(), r.stream("stream")) { // whoever shares a source may have to take a colleague's reply back
+				return true, nil
+			}
+			reply, err := in.store.ReplyStart(ctx, r.stream("stream"), r.refOrNumber("ref").Number)
+			return reply.Withdrawn || seal.ProvesEnvelope(r.proofs(), r.stream("stream"), reply.Body), err
 		case routeDeleteStream:
 			if r.unread.Get("messages") == "keep" {
 				return in.isOwnStream(ctx, r.stream("stream"), r.proofs())
@@ -66,19 +70,6 @@ func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 		}
 		return false, nil
 	})
-}
-
-// isOwnReply leaves a reply that shows no writer to any of the stream's reporters.
-func (in *Inbox) isOwnReply(ctx context.Context, stream StreamID, number uint64, proofs []string) (bool, error) {
-	reply, err := in.store.ReplyStart(ctx, stream, number)
-	if isUnopenable(err) || err == nil && !reply.Withdrawn && !seal.IsEnvelope(reply.Body) {
-		return seal.ProvesStream(proofs, stream), nil
-	}
-	return reply.Withdrawn || seal.ProvesEnvelope(proofs, stream, reply.Body), err
-}
-
-func isUnopenable(err error) bool {
-	return errors.Is(err, kv.ErrDamaged) && !errors.Is(err, kv.ErrReadFailed)
 }
 
 // isOwnStream also takes the number and the proof of a reply, since that can outlast the stream's tips.
@@ -120,13 +111,4 @@ func (r *Remote) Proving(proofs ...string) *Remote {
 	proving := *r
 	proving.proofs = strings.Join(proofs, " ")
 	return &proving
-}
-
-// NeedsProofs reports whether the token is a reporter's. [Remote.DeleteAllButMessages] then only
-// refuses the replies that are still on their way, and each saved one needs [Remote.Dismiss].
-func (r *Remote) NeedsProofs() bool { return strings.HasPrefix(r.token, narrowPrefix) }
-
-// Dismiss deletes a reply as soon as its source has taken it.
-func (r *Remote) Dismiss(ctx context.Context, stream StreamID, ref Ref) error {
-	return r.delete(ctx, "streams/%s/replies/%s?when=taken", stream, ref)
 }

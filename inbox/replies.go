@@ -242,10 +242,3 @@ func (in *Inbox) withdraw(ctx context.Context, stream StreamID, ref Ref, key str
 	}
 	return in.do(ctx, func(ctx context.Context) error { return in.store.Withdraw(ctx, stream, ref, key) })
 }
-
-func (in *Inbox) dismiss(ctx context.Context, stream StreamID, ref Ref, key string) error {
-	if err := checkReplyName(ref, key); err != nil {
-		return err
-	}
-	return in.do(ctx, func(ctx context.Context) error { return in.store.Dismiss(ctx, stream, ref, key) })
-}

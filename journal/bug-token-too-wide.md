@@ -13,12 +13,8 @@ To answer in a stream, a reporter shows the source's public key, of which the st
 A token's secret says whether it is narrow. A flag in the store alone would be dropped by an earlier release that rewrites the row, which would widen the token.
 
 **Found by the tester of that fix,** a model. `reporter delete STREAM` said "Deleted" when it had been refused in a stream with only replies. One damaged file stopped all of it, and a damaged reply could not be withdrawn.
-The command now tells of a refusal, and deletes all that it can open. The stream's proof serves for a damaged reply, and for a file whose start is damaged (`TestWhatCannotBeReadKeepsAReporterFromDeletingNothingElse`).
+The command now tells of a refusal, and deletes all that it can open. The stream's proof serves for any reply, and for a file whose start is damaged (`TestWhatCannotBeReadKeepsAReporterFromDeletingNothingElse`).
 Only the operator can delete a damaged text, or an earlier release's reply in a stream with no tip left.
-
-**A shared stream.** One tip's proof also withdrew a colleague's replies, and ended uploads that may have been for the colleague alone. A sealed reply now takes its own proof.
-With a new token, a stream's deletion only refuses the replies that are still on their way. The command then names each of its own, to be deleted once it is taken.
-The tests are `TestAReportersTokenSparesAColleaguesRepliesInASharedStream` and `TestStoppingLateRepliesSparesAnUnfinishedUpload`. It costs a call for each reply, and leaves unfinished uploads and a departed colleague's replies to the operator.
 
 **Not taken.** To tie a token to a card, envelopes would have to name their reporters to whoever seizes the store. To go by the token's name would trust a label that the operator chooses freely.
 To narrow the tokens that exist would stop reporters and services at the inbox's upgrade, so `token list` marks those, for the operator to replace.
@@ -27,6 +23,8 @@ To narrow the tokens that exist would stop reporters and services at the inbox's
 
 **Cost.** An envelope grows by about 100 bytes. A reporter of an earlier release cannot answer or delete with a new token, and an inbox process of one does not narrow it. `reporter delete --message` searches the streams for its tip.
 
-**What stays** (`TestKnownBugTokenTooWide`). An earlier release's token is as wide as ever. A new one fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can delete what an earlier release sealed there.
+**What stays** (`TestKnownBugTokenTooWide`). An earlier release's token is as wide as ever. A new one fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can end its unfinished uploads, withdraw its replies, and delete the tips that an earlier release sealed there.
 
 **The argument, checked** by a model that did not write it. It holds for an envelope's start, which is all that a key must be tried on. The rest of a long one could need a proof, which has not been tried. Leaving earlier tokens wide is a choice.
+
+**An attempt that was taken out.** 5d77deb0 let a new token delete only its own reporter's sealed replies, and no upload. `TestSealedNewsroom` then failed: a reporter who may not delete relies on a colleague who may, to take a reply back. It also left unfinished uploads in a stream that its only reporter had deleted.

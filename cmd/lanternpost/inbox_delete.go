@@ -94,13 +94,11 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent caller) er
 		}
 		messages = append(messages, reporter.Target{Ref: m.Ref, IsFile: m.Attachment != nil, Remote: remote})
 	}
-	return c.deleteCounted(ctx, id, messages, withUploads, func(ctx context.Context) error { return remote.DeleteAllButMessages(ctx, id) })
+	return c.deleteCounted(ctx, id, messages, func(ctx context.Context) error { return remote.DeleteAllButMessages(ctx, id) })
 }
 
-const withUploads = "its unfinished uploads and your replies"
-
 // deleteCounted spares a message that arrives while it asks. The messages go last, since a repeat may need their proofs.
-func (c *inboxDeleteCommand) deleteCounted(ctx context.Context, id inbox.StreamID, messages []reporter.Target, rest string, deleteRest func(context.Context) error) error {
+func (c *inboxDeleteCommand) deleteCounted(ctx context.Context, id inbox.StreamID, messages []reporter.Target, deleteRest func(context.Context) error) error {
 	files := 0
 	for _, m := range messages {
 		if m.IsFile {
@@ -111,7 +109,7 @@ func (c *inboxDeleteCommand) deleteCounted(ctx context.Context, id inbox.StreamI
 	switch {
 	case c.Yes:
 	case isTerminal(os.Stdin):
-		if err := confirm(ctx, "Delete "+extent+", with "+rest+", for good?"); err != nil {
+		if err := confirm(ctx, "Delete "+extent+", with its unfinished uploads and your replies, for good?"); err != nil {
 			return err
 		}
 	case len(strings.TrimSpace(c.Stream)) < shortDigits:

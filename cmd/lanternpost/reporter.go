@@ -271,15 +271,11 @@ func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *report
 	if err != nil {
 		return err
 	}
-	rest := withUploads
-	if t.remote.NeedsProofs() {
-		rest = "your replies"
-	}
 	own, others, unread := t.Own(ctx)
 	if len(own) == 0 && errors.Is(unread, inbox.ErrNotFound) {
 		return unread
 	} else if len(own) > 0 || unread == nil {
-		err = (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).deleteCounted(ctx, t.id, own, rest, t.DeleteAllButMessages)
+		err = (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).deleteCounted(ctx, t.id, own, t.DeleteAllButMessages)
 	}
 	if err == nil && unread != nil {
 		return explainUnopened(unread)

@@ -82,28 +82,7 @@ func Prove(ctx context.Context, remote *inbox.Remote, key *seal.Key, refs []inbo
 }
 
 // DeleteAllButMessages does nothing unless Own has found a tip, or the stream holds a reply of this reporter's.
-// With a reporter's token it spares the colleagues' replies, and the source's unfinished transfers, which may be for them.
 func (t *Thread) DeleteAllButMessages(ctx context.Context) error {
-	if !t.remote.NeedsProofs() {
-		return t.deleteInStream(ctx)
-	}
-	replies, err := Replies(ctx, t.remote, t.stream)
-	if _, damaged := damagedIn(err); err != nil && !damaged {
-		return err
-	} else if err := t.deleteInStream(ctx); err != nil {
-		return err
-	}
-	for _, reply := range replies {
-		if proof := t.replyProof(reply); proof != "" {
-			if err := t.remote.Proving(proof, t.proof).Dismiss(ctx, t.stream, reply.Ref); err != nil && !errors.Is(err, inbox.ErrForbidden) {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (t *Thread) deleteInStream(ctx context.Context) error {
 	if t.proof != "" {
 		return t.remote.Proving(t.proof).DeleteAllButMessages(ctx, t.stream)
 	}
@@ -120,7 +99,7 @@ func (t *Thread) deleteInStream(ctx context.Context) error {
 	return failure
 }
 
-// ForReply returns a Remote that may withdraw a reply, if this reporter has written it, or has a tip in its stream and it shows no writer.
+// ForReply returns a Remote that may withdraw a reply, if this reporter has written it or has a tip in its stream.
 func (t *Thread) ForReply(ctx context.Context, number uint64) *inbox.Remote {
 	replies, _ := t.remote.Replies(ctx, t.stream, max(number, 1)-1, 1) // withdrawing tells of any failure
 	_ = t.findAddress(ctx)                                             // without a tip, the reply's own proof may do

@@ -82,7 +82,6 @@ type streamPast struct {
 	ban        verdict
 	unfinished []bodyEnd // its uploads and spools
 	partial    bool      // it had too many of those to name, so all count
-	ofService  bool      // a deletion spares the source's own
 }
 
 // bodyEnd is enough of a BodyID to tell a stream's unfinished bodies apart.
@@ -95,7 +94,7 @@ func (p *streamPast) fields(c *codec) {
 	c.marks(&p.mark)
 	p.ban.fields(c)
 	many(c, &p.unfinished, func(end *bodyEnd, c *codec) { c.array(end[:]) })
-	c.flags(&p.partial, &p.ofService)
+	c.flags(&p.partial)
 }
 
 // had reports whether an unfinished body had been begun. The past may be nil.
@@ -111,7 +110,7 @@ func (t *txn) descendsFrom(s *stream, p *streamPast) bool {
 func (t *txn) pastOf(s *stream) *streamPast {
 	spools, allSpools := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
 	uploads, allUploads := rowsOf[uploadRecord](t, in(tableUpload).id(s.alias))
-	past := streamPast{extent{s.newestEntry().Place, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allSpools || !allUploads, false}
+	past := streamPast{extent{s.newestEntry().Place, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allSpools || !allUploads}
 	for body := range spools {
 		past.unfinished = append(past.unfinished, endOf(body))
 	}

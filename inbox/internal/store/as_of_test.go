@@ -86,16 +86,3 @@ func FuzzAsOf(f *testing.F) {
 		}
 	})
 }
-
-func TestStoppingLateRepliesSparesAnUnfinishedUpload(t *testing.T) {
-	p, s := start(t, privateDB(t), roomy), newSource(1)
-	upload := uploadOf(randomID(), nil)
-	upload.Messages = chained(message.Position{}, message.Encode(nil, int64(3*message.ChunkSize)), testkit.Random(message.ChunkSize))
-	p.show(s, upload)
-	before := p.status().Bytes
-	for _, asOf := range []AsOf{"", testkit.Must(p.StreamNow(t.Context(), s.id))} {
-		if testkit.Must(0, p.StopLateReplies(t.Context(), s.id, asOf)); before < message.ChunkSize || p.status().Bytes < before {
-			t.Errorf("%d of %d bytes are left", p.status().Bytes, before)
-		}
-	}
-}

@@ -29,7 +29,6 @@ var callTypes = typesOf(
 	&deleteCall{}, &emptyStreamCall{}, &banCall{}, &repliesCall{}, &draftsCall{}, &withdrawCall{},
 	&beginFileCall{}, &partCall{}, &endFileCall{}, &originalCall{}, &usedKeysCall{}, &alikeCall{}, &openCopyCall{},
 	&backupCall{}, &appendAllCall{}, &renewCall{}, &tokensCall{}, &spoilCall{}, &streamNowCall{}, &consumerNowCall{}, &carryCall{},
-	&dismissCall{},
 )
 
 func typesOf(calls ...call) (types []reflect.Type) {

@@ -123,14 +123,7 @@ type withdrawCall struct {
 }
 
 func (w *withdrawCall) on(ctx context.Context, s *shard) error {
-	return s.onReply(ctx, w.ticket, w.stream, w.ref, w.key, (*txn).withdraw)
-}
-
-// dismissCall is no flag of withdrawCall, which an earlier release would ignore.
-type dismissCall struct{ withdrawCall }
-
-func (d *dismissCall) on(ctx context.Context, s *shard) error {
-	return s.onReply(ctx, d.ticket, d.stream, d.ref, d.key, (*txn).dismissOne)
+	return s.withdraw(ctx, w.ticket, w.stream, w.ref, w.key)
 }
 
 func (w *withdrawCall) request(c *codec) {

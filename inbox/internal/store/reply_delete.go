@@ -13,17 +13,12 @@ func (store *Store) Withdraw(ctx context.Context, id message.StreamID, ref Ref, 
 	return store.do(ctx, store.of(id), &withdrawCall{stream: id, ref: ref, key: idempotency})
 }
 
-// Dismiss is Withdraw, but waits until the source has taken the reply.
-func (store *Store) Dismiss(ctx context.Context, id message.StreamID, ref Ref, idempotency string) error {
-	return store.do(ctx, store.of(id), &dismissCall{withdrawCall{stream: id, ref: ref, key: idempotency}})
-}
-
-func (s *shard) onReply(ctx context.Context, k ticket, id message.StreamID, ref Ref, idempotency string, apply func(*txn, *stream, uint64)) error {
+func (s *shard) withdraw(ctx context.Context, k ticket, id message.StreamID, ref Ref, idempotency string) error {
 	return s.updateOnce(ctx, k, id, operation{expect: []key{replyKey(s.alias(id), ref.Number)}}, func(t *txn, stream *stream) error {
 		if named, err := t.namesReply(stream, ref, idempotency); !named {
 			return cmp.Or(err, ErrNotFound)
 		}
-		apply(t, stream, ref.Number)
+		t.withdraw(stream, ref.Number)
 		return nil
 	})
 }
@@ -33,14 +28,6 @@ func (t *txn) dismiss(s *stream, through uint64) {
 	first := s.Dismissed + 1
 	s.Dismissed = max(s.Dismissed, through)
 	for number := first; number <= through && s.Received.Bytes > 0; number++ {
-		t.eraseIfDue(s, number)
-	}
-}
-
-func (t *txn) dismissOne(s *stream, number uint64) {
-	if record, held := t.reply(s, number); held {
-		record.Erase, s.Answers.LastToErase = true, max(s.Answers.LastToErase, number)
-		t.save(replyKey(s.alias, number), &record)
 		t.eraseIfDue(s, number)
 	}
 }
