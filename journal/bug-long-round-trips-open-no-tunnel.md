@@ -17,3 +17,5 @@ The third showed only on real processes, behind a delay line, once the test in v
 **Tests.** `TestATextIsSavedOverTLSWithRoundTripsOfSeconds` and `TestANewClientOutwaitsRoundTripsOfSeconds`.
 
 **Cost.** A connection that says nothing holds an entry's place for twice as long. A client whose entries are all silent goes on to others more slowly. A link's ticket lasts 10 s, so no round trip may be longer than that.
+
+**The fix caused a bug,** which CI found. The longer patience also applied to later consensuses, so a silent entry held a build back for over a minute. `TestWithholdingEntryCannotHoldAClientBack` failed 161 of 3,893 runs. The patience now grows only for the first consensus, and it failed none of 3,869.

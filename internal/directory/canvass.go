@@ -140,9 +140,13 @@ type canvassed struct {
 	answered  []keys.ID // each is one witness, at however many addresses
 }
 
-// canvassPatience grows while no consensus comes, since a new tunnel and link take four round trips, of seconds on some lines.
+// canvassPatience grows while no first consensus comes, since a new tunnel and link take four round trips, of seconds on some lines.
+// For a later one that would only let a silent entry hold the client back.
 func (f *follower) canvassPatience() time.Duration {
 	const longest = 45 * time.Second
+	if f.Current() != nil {
+		return max(f.patience(), 2*stagger)
+	}
 	return max(f.patience(), clamp(time.Since(f.since)/2, 2*stagger, longest))
 }
 
