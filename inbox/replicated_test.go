@@ -229,7 +229,11 @@ func TestWhatAMachineMissedWakesItsReadersAndSources(t *testing.T) {
 	absent, other := peers[0], peers[1]
 	listener, banned := absent.sourceIn(1), absent.sourceIn(1)
 	check(errors.Join(absent.send(listener, "hello"), absent.send(banned, "hello"), absent.Skip(absent.ctx, "desk", All)))
-	grown := absent.store.Grown(2)
+	grown, refusal := absent.store.Grown(2), make(chan error, 1)
+	go func() { // a call that began after the refusal would connect again, to see if the ban is lifted
+		_, err := banned.Receive(absent.ctx)
+		refusal <- err
+	}()
 	absent.cut.Store(true)
 	_, err := absent.Status(absent.ctx) // by then, its links have ended
 	absent.wantError(err, kv.ErrUnavailable)
@@ -240,8 +244,7 @@ func TestWhatAMachineMissedWakesItsReadersAndSources(t *testing.T) {
 	if reply := must(listener.Receive(absent.ctx)); string(reply.Body) != "news" {
 		t.Errorf("got %q", reply.Body)
 	}
-	_, err = banned.Receive(absent.ctx)
-	absent.wantError(err, ErrBanned)
+	absent.wantError(<-refusal, ErrBanned)
 	select {
 	case <-grown:
 	case <-absent.ctx.Done():

@@ -43,6 +43,6 @@ Without these excuses a run would fail whenever its faults brought the known bug
 
 - `TestKnownBugOneDrillDelaysChat` shows on few of its 30 seeds. That is the same in every run of one commit, but a change to the data plane can hide it.
 - Tests in real time still run out of their minute at a load of several hundred. [Longer limits hid planted stalls](chance-failures.md#a-sweep-on-a-crowded-machine), so CI gives them cores of their own. They run real disks, processes or PostgreSQL, or have not been moved to virtual time.
-- The bottlenecks that fail on other seeds and `policed-uplink.sh` show [waits-under-overload](bug-waits-under-overload.md), and `commands.sh` meets send-repeats. CI [leaves them out](bug-promises-untested.md#what-ci-runs), and nothing runs them or new seeds on a schedule.
+- The bottlenecks that fail on other seeds and `policed-uplink.sh` show [waits-under-overload](bug-waits-under-overload.md), and `commands.sh` meets send-repeats. CI [leaves them out](bug-promises-untested.md#what-ci-runs), and nothing runs them or new seeds on a schedule. One sweep of 5dfc1a75 passed the replay's seeds 501 to 1,000, and three new seeds of the property tests in 32 packages.
 - `TestBundlesCarryWhatThePlainEmulatorDoes` still compares no counts if a run leaves messages unanswered. It tests the emulator, and not the product.
-- No independent tester is known to have tried `authority allow`, bundled TCP or the founding's last change.
+- A tester has since tried `authority allow`, and [found a bug](bug-allow-waits-for-the-charter.md). None is known to have tried bundled TCP or the founding's last change.
