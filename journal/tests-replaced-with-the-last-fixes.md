@@ -11,6 +11,8 @@ This follows [the earlier check](tests-replaced-after-7e486282.md). A model that
 | `TestASendThatCannotMakeItsLockFails` | The same check with another fault. It now runs only on Linux. |
 | `TestABottleneckEndsNoneOfAThousandCircuits` | The body of the expected failure. |
 | `TestABottleneckEndsNoYoungCircuitOverTLS` | The same body, but looser: it has one seed for twelve. Only seed 11 failed just before the fix, so it guards that only with `-seed 1-12`. |
+| `TestACrowdStillEndsOnceItsPathIsGone` | Its limit changed after it failed, in 7b53e995. It was two leases from the cut, and is a renewal and a lease from the last frame. That is looser when frames come late. |
+| `TestARenewalMendsAPieceFromTheStandby` | As strict, but it now damages a large piece, so mending a small one is not tested. |
 | `bench/bridge/narrow-line` | The same line and file. Its WebSocket half has moved to `bench/bridge/check`. |
 | The manual's live restore | It adds `--yes`, which the manual has dropped. |
 
