@@ -19,8 +19,8 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/path"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

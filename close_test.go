@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestCloseWaitsForAllLevelsOfUsersAtOnce(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/accept"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // watchEnd serves one connection. It reads nothing until told, and then reports how the connection ended.

@@ -11,8 +11,8 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/reporter"
+	"lanternpost/internal/testkit"
 )
 
 // halting acts once, when it has written more than sockets hold, so that its reader has begun.

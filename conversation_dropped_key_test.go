@@ -7,7 +7,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // dropAlice takes a new invitation, as another program would.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnEarlyReleasesConversationIsForgottenUnderANewPassphrase(t *testing.T) {

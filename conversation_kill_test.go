@@ -18,7 +18,7 @@ import (
 	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 var instants = flag.Int("instants", 40, "at how many instants TestTheManualsTenLinesSurviveAKill kills them")

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAConversationWorksUnderTheLongestNames(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // A second write to a mapped page changes none of a file's times.

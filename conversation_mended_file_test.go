@@ -8,7 +8,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAFileThatWasSpoiltIsFetchedOnceItIsMended(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAWaitingLetterFollowsAnotherCallsMove(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestAKillWhileANumberIsBeingStoredLeavesNoGap(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // whileHeldUp runs a Send while the inbox is down, and calls meanwhile once it waits.

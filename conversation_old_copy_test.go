@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnOldCopyGetsADeletedReplyThatARestoreBringsBack(t *testing.T) {

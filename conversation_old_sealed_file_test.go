@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // repostASavedFile has a restore take a sealed file that the source has saved, and its reporter post it again.

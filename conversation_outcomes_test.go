@@ -10,7 +10,7 @@ import (
 	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestFlushDoesNotConfirmALetterThatAnotherCallCancels(t *testing.T) {

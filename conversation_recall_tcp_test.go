@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // bufferingConn keeps what is written while its line is down, as the system does. Only a reset empties it.

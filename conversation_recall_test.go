@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // flushOffline writes a letter to a line that has been cut, drops its reader's key, and cancels it.

@@ -12,7 +12,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // delayFirstConnection puts a path before the inbox that holds all of the first connection but its handshake, and calls full once

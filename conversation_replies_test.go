@@ -12,8 +12,8 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
 )
 
 // answered is a post whose source has written, and has a folder for the replies' files.

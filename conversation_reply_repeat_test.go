@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/reporter"
+	"lanternpost/internal/testkit"
 )
 
 func TestARepeatedReplyTellsWhatBecameOfTheFirstOnceItsStreamIsCleared(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // restorer returns what takes the inbox back to this moment, once.

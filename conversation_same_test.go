@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // Letters under one key draw their files from a few names and contents, so they are full of namesakes and twins.

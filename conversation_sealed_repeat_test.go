@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
 )
 
 // sendAndDie has a letter saved, and leaves its send unfinished.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/reporter"
+	"lanternpost/internal/testkit"
 )
 
 func TestARepeatedSealedReplyIsSavedOnlyIfTheInboxsCopyIsSound(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestALetterThatLeavesTheOutboxWhileItsLossIsToldIsNamedAgain(t *testing.T) {

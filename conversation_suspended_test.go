@@ -7,7 +7,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestOpeningAndForgettingKeepTheTimeoutBesideASuspendedWriter(t *testing.T) {

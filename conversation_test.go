@@ -18,8 +18,8 @@ import (
 	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // post is a desk whose source has a folder for a conversation.

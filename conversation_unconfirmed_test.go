@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestReceiveSaysIfTheInboxHasNotHeardOfAReceivedReply(t *testing.T) {

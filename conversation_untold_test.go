@@ -12,8 +12,8 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestALossThatComesBehindAFilesAnnouncementIsTold(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/steady"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // onDisk returns a letter that Send takes, with files of these sizes that are named after them.

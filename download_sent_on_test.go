@@ -9,7 +9,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestOtherContentDoesNotPassForAFileThatWasSentOn(t *testing.T) {

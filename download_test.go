@@ -13,7 +13,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func streamID(stream *lanternpost.Stream) (id inbox.StreamID) {

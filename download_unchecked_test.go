@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // undigested returns a file as it is offered once the service has sent it on from a source.

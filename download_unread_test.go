@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // zerosToWriteTo returns a file that cannot be read.

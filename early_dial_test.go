@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/udp"
 	"lanternpost/lanterntest"
 )

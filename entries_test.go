@@ -14,8 +14,8 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/path"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
 )
 
 // countAuthorityDials counts a client's connections to the authority.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // Erasing overwrites a file and then removes it, so a kill between the two leaves zeros.

@@ -20,8 +20,8 @@ import (
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay/relayd"
+	"lanternpost/internal/testkit"
 )
 
 var idleFor = flag.Duration("idle", 0, "how long TestIdleData watches an idle stream")

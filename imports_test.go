@@ -18,7 +18,7 @@ func TestImportsStaySmall(t *testing.T) {
 	allowed := []string{"lanternpost", "filippo.io/age", "filippo.io/edwards25519", "filippo.io/hpke", "github.com/BurntSushi/toml", "github.com/cloudflare/circl", "github.com/flynn/noise", "github.com/gofrs/flock", "golang.org/x/crypto", "golang.org/x/net", "golang.org/x/sys", "golang.org/x/text"}
 	// Bridges need a WebSocket, and a browser's TLS with its two kinds of compressed certificate.
 	allowed = append(allowed, "github.com/coder/websocket", "github.com/refraction-networking/utls", "github.com/andybalholm/brotli", "github.com/klauspost/compress")
-	serverSide := []string{"lanternpost/inbox", "lanternpost/internal/authority", "lanternpost/internal/relay", "lanternpost/internal/lab"}
+	serverSide := []string{"lanternpost/inbox", "lanternpost/internal/authority", "lanternpost/internal/relay", "lanternpost/lab"}
 	for _, target := range []string{"linux/amd64", "darwin/arm64", "windows/amd64", "android/arm64", "ios/arm64"} {
 		system, arch, _ := strings.Cut(target, "/")
 		list := exec.Command("go", "list", "-deps", "-f", "{{if .Module}}{{.Module.Path}} {{.ImportPath}}{{end}}", ".")
@@ -39,8 +39,8 @@ func TestImportsStaySmall(t *testing.T) {
 // layers lists the folders from the bottom up. A package may import its own layer and those below it.
 var layers = [][]string{
 	{"internal/base"}, {"internal/transport"}, {"internal/directory"}, {"internal/circuit"}, {"internal/message", "internal/seal", "internal/invitation", "internal/conversation", "internal/rig"},
-	{"internal/relay"}, {"internal/authority"}, {".", "inbox"}, {"internal/socks", "internal/reporter", "internal/page"}, {"cmd", "examples", "mobile"},
-	{"internal/lab", "lanterntest", "bench"},
+	{"internal/relay"}, {"internal/authority"}, {".", "inbox"}, {"internal/socks", "internal/reporter", "internal/page"}, {"internal/cli"}, {"cmd", "examples", "mobile"},
+	{"internal/testkit"}, {"lab", "lanterntest", "bench", "e2e"},
 }
 
 // doors are the files through which the one binary reaches the lab.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The reporter's program knows a repeat only while the inbox holds the first copy.

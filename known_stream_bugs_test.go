@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestKnownBugUploadFinishedWithoutItsState(t *testing.T) {

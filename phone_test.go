@@ -11,8 +11,8 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/directory/path"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/udp"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // A new user's first write holds no entry yet, and so looks like a file that has expired.

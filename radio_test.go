@@ -12,8 +12,8 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/udp"
 	"lanternpost/lanterntest"
 )

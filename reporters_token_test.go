@@ -9,9 +9,9 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/reporter"
 	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
 )
 
 // deskOf gives a reporter a token that may delete.

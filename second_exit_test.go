@@ -9,8 +9,8 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
 )
 
 // The network's two exits are alike, so neither is among the slowest.

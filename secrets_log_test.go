@@ -14,7 +14,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 type account struct{ State lanternpost.StreamState }

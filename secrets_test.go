@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestNoWayOfPrintingShowsAStreamsSecret(t *testing.T) {

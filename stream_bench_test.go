@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/net/proxy"
 
-	"lanternpost/internal/lab/figures"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/socks"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/figures"
 )
 
 // BenchmarkWarmMessage alternates a message and its receipt with the same bytes

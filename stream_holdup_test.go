@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAWatcherHearsWhatHoldsAStreamUp(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestAWatcherIsToldOfALossOnlyOnceItReads(t *testing.T) {

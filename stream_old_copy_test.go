@@ -6,7 +6,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // asked returns a desk whose stream has had a receipt.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func fallAsleep(ctx context.Context, t *testing.T, client *lanternpost.Client, stream *lanternpost.Stream) {

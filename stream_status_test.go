@@ -7,7 +7,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestWatchersHearOfAnOutageThatTheCircuitOutlasts(t *testing.T) {

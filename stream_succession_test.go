@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // heldContent waits for its gate before any read.

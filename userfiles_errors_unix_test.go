@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // A link to itself stands for what the disk cannot read, since permissions do not stop root.

@@ -15,8 +15,8 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
 )
 
 func TestAGatewayKeepsOnlyTheFilesOfLiveEntries(t *testing.T) {

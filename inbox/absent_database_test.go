@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/store"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 func TestAProcessStartsWhileOneDatabaseIsDown(t *testing.T) {

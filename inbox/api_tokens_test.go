@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 func testTokens(t *testing.T, r *rig) {

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"lanternpost/inbox/internal/store"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // damage restarts the inbox with a wrong bit in a body's second piece.

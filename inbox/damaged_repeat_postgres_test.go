@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"testing"
 
-	"lanternpost/internal/lab/pgtest"
+	"lanternpost/lab/pgtest"
 )
 
 func TestRepeatsMendPostgres(t *testing.T) {

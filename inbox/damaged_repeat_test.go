@@ -14,8 +14,8 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // losePiece restarts the inbox without the one piece that has some content.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 func TestAnInboxWhoseOnlyDatabaseIsEmptiedWaitsForARestore(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // Nothing reads the caller's closing alert, as in a process that has hung.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/pgtest"
+	"lanternpost/lab/pgtest"
 )
 
 func wantRefusal(t *testing.T, c Config, words string) {

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 const folderVariable = "LANTERNPOST_TEST_INBOX"

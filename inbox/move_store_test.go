@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 // movingInbox has sources and a consumer that outlast its processes. The sources reach its first machine.

@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/pgtest"
+	"lanternpost/lab/pgtest"
 )
 
 func openAndClose(t *testing.T, c Config) error {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lanternpost/internal/lab/pgtest"
 	"lanternpost/internal/message"
+	"lanternpost/lab/pgtest"
 )
 
 // No consensus lists the second process, and it starts after the stream's welcome.

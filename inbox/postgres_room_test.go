@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"testing"
 
-	"lanternpost/internal/lab/pgtest"
+	"lanternpost/lab/pgtest"
 )
 
 func TestAnUpgradeOnPostgresReusesTheRoomOfWhatItHasMoved(t *testing.T) {

@@ -21,9 +21,9 @@ import (
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 func inPostgres(address string) func() (kv.DB, error) {

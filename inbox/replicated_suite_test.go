@@ -9,7 +9,7 @@ import (
 
 	"lanternpost/inbox/internal/store/machine/machinetest"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // engines returns one for each of a rig's machines.

@@ -20,8 +20,8 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // peerRig is a machine with a copy of a replicated inbox's folder. Its links pass through proxies, which can hold their bytes.

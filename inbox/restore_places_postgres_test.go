@@ -5,7 +5,7 @@ package inbox
 import (
 	"testing"
 
-	"lanternpost/internal/lab/pgtest"
+	"lanternpost/lab/pgtest"
 )
 
 func TestASkipToAPlaceFromBeforeADumpWasLoadedPassesNoLaterMessage(t *testing.T) {

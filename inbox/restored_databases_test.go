@@ -14,7 +14,7 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
+	"lanternpost/lab/pgtest"
 )
 
 // restorableDatabase is one of an inbox's databases. The inbox is closed while one is restored.

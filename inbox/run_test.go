@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // onWarning is a log that only says when it is warned.

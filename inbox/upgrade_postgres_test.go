@@ -11,7 +11,7 @@ import (
 
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
+	"lanternpost/lab/pgtest"
 )
 
 func oldPostgresStore(t *testing.T, format int) *pgtest.Server {

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestADamagedStoreGrowsOnlyOnceThatIsDeleted(t *testing.T) {

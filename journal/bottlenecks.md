@@ -168,7 +168,7 @@ each Tor sender that gives up draws a new path. The rate-only design did no bett
 
 ## An exit that slows for a trunk's queue
 
-`trunk-queue-chat` fell under its bound on 2 seeds of 60, to 0.73 and 0.84 (`go test ./internal/lab/replay -run ThreeTimes/trunk-queue-chat -seed 1-60`, at `bf47de4`).
+`trunk-queue-chat` fell under its bound on 2 seeds of 60, to 0.73 and 0.84 (`go test ./lab/replay -run ThreeTimes/trunk-queue-chat -seed 1-60`, at `bf47de4`).
 The entry keeps 30 to 90 ms in the trunk's buffer, and the exit's acknowledgements meet that queue. The exit took it for its own line's,
 and lowered its rate to 0.5 Mbit/s, which also held back its writes to the destination, though those do not cross the trunk. The queue dipped often enough to restart the test for another's queue.
 

@@ -22,7 +22,7 @@ Two others checked the change. The first found that it counts less than before. 
 That rate has a median of 120 kB a second, but was 70 to 74 in those runs. TLS then carried 132 to 147, which is over the margin of 1.75, and was kept. The file arrived, with 3.0 to 3.4 MB on the wire.
 So the script is right, and shows a wrong choice between UDP and TLS. A longer sample of UDP would delay every trial, which is a matter of speed, and was not tried.
 
-**The table of bottlenecks (K65)** fails 8 of 126 runs on other seeds, because goodput falls: `go test ./internal/lab/replay -run ThreeTimes/trunk-deep-uploads -every-bottleneck -seed 4-7`. No fix was tried, since it is speed work.
+**The table of bottlenecks (K65)** fails 8 of 126 runs on other seeds, because goodput falls: `go test ./lab/replay -run ThreeTimes/trunk-deep-uploads -every-bottleneck -seed 4-7`. No fix was tried, since it is speed work.
 
 **A banned source connected again.** `TestWhatAMachineMissedWakesItsReadersAndSources` failed in one of ten runs of all tests, and in four of twelve loops on a crowded machine. A log of each read showed that the refusal had come on the old connection, as it should. The test called `Receive` only afterwards, and the stream then asked anew.
 That call now waits from before the cut, under the same assertions. Our wrong guess was a dial that the cut had caused, and that came just after it.

@@ -10,4 +10,4 @@ Relays already keep cells that overtake a build. A leg now keeps up to eight too
 The longest wait on 17 seeds is now 3.6 s. The change alters the draws, so that is weak evidence, and we only infer that the first failure had the same cause.
 
 That mend missed two cases of the same kind. Data that overtook the exit's `Joined` was still dropped, which cost a new circuit's first echo 2.5 s in place of 0.35. And a test of the second entry dropped a `Joined`
-that overtook its `Created`, so the circuit stayed at a dead entry until a later test. One list now serves all three, and `overtaking_test.go` in `internal/lab/circuittest` shows each directly.
+that overtook its `Created`, so the circuit stayed at a dead entry until a later test. One list now serves all three, and `overtaking_test.go` in `lab/circuittest` shows each directly.

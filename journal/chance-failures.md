@@ -101,9 +101,9 @@ Under the race detector that test and the failover's ran out of time once more, 
 
 ## Still open
 
-Seeds 401 to 420 passed in `internal/lab/replay` and `internal/transport/link` at `48363fa`. These are left.
+Seeds 401 to 420 passed in `lab/replay` and `internal/transport/link` at `48363fa`. These are left.
 
-- Two tests in `internal/lab/circuittest` [have since been traced](bug-tests-fail-by-chance.md).
+- Two tests in `lab/circuittest` [have since been traced](bug-tests-fail-by-chance.md).
 - `ThreeTimes…/carrier-deep-downloads` carried just under its 0.85 on one seed of 64. Its queue overflowed again 50 s into the run.
 - With `-every-bottleneck`, and each case played alone, all 63 bottlenecks pass on seed 1, but 8 of the 126 runs on seeds 2 and 3 fail. At `bf47de4` it was 11 of all 189. The worst is `trunk-deep-uploads`, at 0.61.
 - `policed-uplink.sh` kept TLS in one of 105 runs, on a busy machine. [The rule has since been found](bug-tests-fail-by-chance.md).

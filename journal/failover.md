@@ -8,7 +8,7 @@ In the first release a dead entry cost its senders 8 s, an idle source learnt of
 could fail rotations until 97% of a day's messages crossed its accomplice. The two pull against each other: whatever makes a
 client move quickly, an attacker can feign and a queue can mimic.
 
-Replay figures come from `go test ./internal/lab/replay -v -run 'TestFailoverAtPeak|TestCongestionAtFullLoad|TestSuddenBottlenecks' -failover-seed N`. The
+Replay figures come from `go test ./lab/replay -v -run 'TestFailoverAtPeak|TestCongestionAtFullLoad|TestSuddenBottlenecks' -failover-seed N`. The
 replay has no prekeys, so a rebuild there takes one round trip more than in a real network. Real figures are from `lanternpost testnet run` at `7e3f761`,
 three seeds each, with six or seven networks at a time on a 32-core EPYC guest. The first release had one seed, on a busier machine.
 
@@ -166,7 +166,7 @@ One exit in 20 is the entry's accomplice. The gain is its share of a day's messa
 
 With a tenth of the exits broken so that every failure counts, 3 of 2,020 clients left an honest entry in a month.
 The commands are `go test ./internal/directory/path -v -run 'Hostile|FewLeave|Lying' -scale 20` and
-`go test ./internal/lab/circuittest -v -run TestAccomplicesShare -steering-days 160`, with `-steering-sabotage` for the way to fail.
+`go test ./lab/circuittest -v -run TestAccomplicesShare -steering-days 160`, with `-steering-sabotage` for the way to fail.
 
 ## What failed
 

@@ -5,7 +5,7 @@
 Seven pieces of code started a network: the replay, the testnet, the simulator, the referee, `lanterntest`, `circuittest` and the black-box check.
 The last two repeated the first two. `circuittest` also dialled real TCP inside virtual time and drew unseeded choices, so its failures could not be played again.
 
-The aim was five ways, and 22,500 lines of lab. Lines are those of the Go files that are not tests in `internal/lab`, `bench` and `lanterntest`:
+The aim was five ways, and 22,500 lines of lab. Lines are those of the Go files that are not tests in `lab`, `bench` and `lanterntest`:
 25,998 at `faa8cd6`, and 27,418 at `c765393`.
 
 ## What was merged

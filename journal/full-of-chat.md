@@ -23,7 +23,7 @@ turned away a round trip later, forgave the leg in 2 s, and came back.
 
 ## Options
 
-The two tests in `internal/lab/replay/conversation_test.go` are these cases by themselves. Each figure is the mean p99 of eight seeds, in seconds. The exit's varies by about 0.5.
+The two tests in `lab/replay/conversation_test.go` are these cases by themselves. Each figure is the mean p99 of eight seeds, in seconds. The exit's varies by about 0.5.
 
 | Change | Full exit, by itself | Slow middle, by itself | Kept |
 | --- | --- | --- | --- |

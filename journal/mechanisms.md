@@ -147,10 +147,10 @@ Three more showed nothing when switched off alone, were deleted, and came back.
 | Bound on cells in flight | `TestALongPathHoldsOnlyPartOfTheMemory` |
 | Round robin, new flows first | `TestCircuitsTakeTurnsAndOneThatHasSatOutGoesFirst` |
 | Chat's meter | `TestACircuitThatFloodsAsChatGoesAsBulk` |
-| A busy circuit's chat gets part of a line; not of a full one | `TestBusyConversationGoesAheadOfTransfers`; `TestBusyConversationsThatFillAnExitLetNewcomersIn`, in `internal/lab/replay` |
-| Grants drain a queue in a full inbound line | `TestChatMeetsLittleQueueAtAFullExit`, in `internal/lab/replay` |
+| A busy circuit's chat gets part of a line; not of a full one | `TestBusyConversationGoesAheadOfTransfers`; `TestBusyConversationsThatFillAnExitLetNewcomersIn`, in `lab/replay` |
+| Grants drain a queue in a full inbound line | `TestChatMeetsLittleQueueAtAFullExit`, in `lab/replay` |
 | Order of a circuit's last cell | `TestALinksOwnCellFollowsItsCircuitsChat` |
-| Timing a round trip by late packets | `TestCloseDeliversOverASlowLink`, in `internal/lab/circuittest` |
+| Timing a round trip by late packets | `TestCloseDeliversOverASlowLink`, in `lab/circuittest` |
 
 ### `internal/circuit/flow`
 

@@ -4,7 +4,7 @@ The watchdog, the heartbeat, the byte meter and the verdict on a circuit each ke
 They are now one pure state machine with one timer, in `monitor.go`. Dialling, racing, lending and pausing stay beside it, since they do I/O.
 That made the rules easier to find, but saved no lines, where we had guessed at 300.
 
-This is the p99 and the longest wait of the senders that a fault hits, in seconds (`go test ./internal/lab/replay -run FailoverAtPeak -failover-seed N`).
+This is the p99 and the longest wait of the senders that a fault hits, in seconds (`go test ./lab/replay -run FailoverAtPeak -failover-seed N`).
 The last column also has wider windows, [shared transfers](many-files.md) and [the test after a receipt](lost-replies.md).
 
 | Fault, seed | Before | The monitor alone | With later changes |

@@ -3,7 +3,7 @@
 ## The problem
 
 `flow` and `pace` had grown by a rule for each fault, and nobody knew which still earned its place. So 42 rules were switched off one at a time, and the
-table in `internal/lab/replay/bottleneck_test.go` was played. Twelve played all 63 bottlenecks and the 100 lines shared with TCP, twice. The others played
+table in `lab/replay/bottleneck_test.go` was played. Twelve played all 63 bottlenecks and the 100 lines shared with TCP, twice. The others played
 a third of the bottlenecks and half of those lines, once. A mean moves by about 1% between seeds, and a worst share by a third, so only large effects show.
 
 ## What the table needs

@@ -67,7 +67,7 @@ The first row is from real daemons and the kernel's TCP. The rest are from the r
 | case | result |
 | --- | --- |
 | Three times the load that an exit's or an entry's line carries, in 8 cases (`bench/networks/bottleneck.sh`) | Goodput is 0.91 to 1.24 of that at full load. In two cases it fails: where chat overloads a shaper on the exit's own machine, the kernel gives up 2 of 150 TCP connections (0 to 5 in other runs). |
-| The same at seven places, in 63 cases (`go test ./internal/lab/replay -run ThreeTimes -every-bottleneck -v`) | Goodput is at least 0.86 of that at full load, except for chat through an exit's 100 ms queue: 0.77. Resends are at most 9.3%, and no circuit breaks. |
+| The same at seven places, in 63 cases (`go test ./lab/replay -run ThreeTimes -every-bottleneck -v`) | Goodput is at least 0.86 of that at full load, except for chat through an exit's 100 ms queue: 0.77. Resends are at most 9.3%, and no circuit breaks. |
 | A line that flaps between 20 and 4 Mbit/s every 3 s | 7.7 to 8.0 Mbit/s of about 10, and 6.3 to 7.6 with a 3 s buffer. |
 | 24 relays into one policer | 6 to 7% of their packets are lost on average, and 14% at most. |
 | A threefold overload of chat that starts on fresh links into an entry's 3 s buffer | A third of the best goodput, for 12 s. |

@@ -41,7 +41,7 @@ and a backup made of hard links would be destroyed, so a file that still has a n
 
 ## Many small files
 
-`bench/many-files.sh --scenario $PWD/internal/lab/testnet/testdata/fast` moves 200 files of 20 kB, with 5 ms between hosts. These are three rounds each on a busy 32-core AMD EPYC.
+`bench/many-files.sh --scenario $PWD/lab/testnet/testdata/fast` moves 200 files of 20 kB, with 5 ms between hosts. These are three rounds each on a busy 32-core AMD EPYC.
 The last two rows had four cores to themselves, and the first did not.
 
 | Files at once | `send` | `replies --into` |

@@ -67,7 +67,7 @@ With 6,000 relays, of which 2,000 are entries, the document grows from 474 to 47
 
 ## Results
 
-`go test ./internal/lab/circuittest -v -run 'FeignsMoves|OpenAsTheDevice|LearnsOnlyTheFirst|SearchingNetwork|HoldsOnly'` plays networks that meddle with the first entry.
+`go test ./lab/circuittest -v -run 'FeignsMoves|OpenAsTheDevice|LearnsOnlyTheFirst|SearchingNetwork|HoldsOnly'` plays networks that meddle with the first entry.
 When two networks each feign 24 moves, the second recognises 1 to 3 of 16 users of one entry on seeds 1 to 7. A guess gets 1 on average.
 
 | Network | Users who showed their second entry |
@@ -76,7 +76,7 @@ When two networks each feign 24 moves, the second recognises 1 to 3 of 16 users 
 | Random policies of dropping, holding and reordering; 120 entries, seeds 1 to 8 | 0 of 24. Without the check for losses, 8. |
 | Holds only a far exit's answer | Without the fresh ping, 10 of 10. With it the test's bound of 5 holds on seeds 1 to 5. |
 
-The wait for a dead entry comes from `go test ./internal/lab/replay -v -run 'TestFailoverAtPeak/entry/(cut|kill)' -failover-seed N`. This is the p99 of those who used it, in seconds, for seeds 3, 4 and 5.
+The wait for a dead entry comes from `go test ./lab/replay -v -run 'TestFailoverAtPeak/entry/(cut|kill)' -failover-seed N`. This is the p99 of those who used it, in seconds, for seeds 3, 4 and 5.
 
 | | Killed | Cut off |
 | --- | --- | --- |

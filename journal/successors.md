@@ -79,7 +79,7 @@ A sender whose receipt has come and whose reply is lost is an idle recipient. It
 ## Steering
 
 One exit in 20 is the entry's accomplice. The entry plays the worst policy that a search of 200 found, or one of nine fixed sabotages, on
-every other circuit. The command is `go test ./internal/lab/circuittest -v -run AccomplicesShare -steering-days 57 -search-rounds 200`.
+every other circuit. The command is `go test ./lab/circuittest -v -run AccomplicesShare -steering-days 57 -search-rounds 200`.
 
 | user | messages | the accomplice's share, over its fair one |
 | --- | --- | --- |

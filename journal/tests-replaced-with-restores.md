@@ -69,6 +69,6 @@ The new tests ran six times each, three at once, on four busy cores.
 
 - The switches' tests collided on a fixed address. One also showed that a switch could swap datagrams, which was mended in the switch.
 - `TestAGoneStandbyThatReturnsTooLateToBeAheadConfirmsNothing` missed its case in one run of three, and passed. It now holds the standby's replay until the wait has ended.
-- The property tests drew new cases in every run. `internal/lab/seeded` fixes their seed, and `-rapid.seed` chooses another.
+- The property tests drew new cases in every run. `internal/testkit/seeded` fixes their seed, and `-rapid.seed` chooses another.
 - `TestBundlesCarryWhatThePlainEmulatorDoes` still skips its comparison of counts if the machine is too slow to answer every message. A broken promise fails it regardless.
 - `bench/networks/stale-nat-entry.sh` failed in both runs with dadca897, and passed with the second port.

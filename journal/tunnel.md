@@ -19,7 +19,7 @@ proof that UDP worked. With only outgoing UDP blocked, a download was reset afte
 links report whether they are answered, and what they carry. Silence turns at once. UDP that is only poor may be
 throttled, or the whole path may be bad, and nothing but trying TLS tells which.
 
-On a 10 Mbit/s line in virtual time (`routes_test.go` in `internal/lab/circuittest`):
+On a 10 Mbit/s line in virtual time (`routes_test.go` in `lab/circuittest`):
 
 | Rule for keeping TLS | What happened |
 | --- | --- |

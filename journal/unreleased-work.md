@@ -29,5 +29,5 @@ Three more were only seen, and have no test.
 
 - **Speed work:** cheaper naps, warmed caches, pieces written eight at a time, earned answers, and two changes to the pacing of long transfers.
 - **New programs and features:** `lanternpost-source` and `lanternpost-relay` with their packages, the start from a desktop, longer help, and a notice about files' metadata.
-- **Moves:** `cmd/lanternpost` to `internal/cli`, `internal/lab` to `lab`, and the split of `internal/message`.
+- **Moves:** `cmd/lanternpost` to `internal/cli`, `lab` to `lab`, and the split of `internal/message`.
 - **Words:** the shorter manual and changelog, a shorter error after a loss, and its measurements.

@@ -24,7 +24,7 @@ At the full size that floor is more than an equal part, so parts now follow capa
 
 ## Results
 
-`internal/lab/circuittest/passed_on_test.go` has 40 users dial during a flood, through the relays that it takes.
+`lab/circuittest/passed_on_test.go` has 40 users dial during a flood, through the relays that it takes.
 All four cases failed before, and now every dial is through within a second: junk through an entry, through a middle, through both, and one client that fills its entry's part of a middle's memory.
 The case through both needed the middle to pass the exit's word on, and to count apart what the entry vouches for.
 

@@ -8,9 +8,9 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/invitation"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/reporter"
 	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 	"lanternpost/mobile"
 )

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 	"lanternpost/mobile"
 )

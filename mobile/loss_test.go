@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 	"lanternpost/mobile"
 )

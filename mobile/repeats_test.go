@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 	"lanternpost/mobile"
 )

@@ -12,10 +12,10 @@ import (
 
 	"lanternpost/bench/blackbox/internal/actor"
 	"lanternpost/bench/blackbox/internal/lab"
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/journal"
-	launcher "lanternpost/internal/lab/testnet/machine"
-	"lanternpost/internal/lab/traffic/messages"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/journal"
+	launcher "lanternpost/lab/testnet/machine"
+	"lanternpost/lab/traffic/messages"
 )
 
 const (

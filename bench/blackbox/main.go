@@ -14,7 +14,7 @@ import (
 
 	"lanternpost/bench/blackbox/internal/actor"
 	"lanternpost/bench/blackbox/internal/check"
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 func main() {

@@ -11,7 +11,7 @@ import (
 
 	"lanternpost/bench/blackbox/internal/actor"
 	"lanternpost/bench/blackbox/internal/lab"
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // observer plays what no fault strikes: the destination, the services and the authorities' watchers.

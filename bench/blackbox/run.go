@@ -15,7 +15,7 @@ import (
 
 	"lanternpost/bench/blackbox/internal/check"
 	"lanternpost/bench/blackbox/internal/lab"
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 type runCommand struct {

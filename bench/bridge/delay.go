@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/udp"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lanternpost/bench/internal/relayproc"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestMain(m *testing.M) {

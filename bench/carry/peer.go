@@ -21,7 +21,7 @@ import (
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 	"lanternpost/internal/transport/udp"

@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/message"
+	"lanternpost/lab/figures"
 )
 
 type load struct {

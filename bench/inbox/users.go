@@ -17,8 +17,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/message"
+	"lanternpost/lab/figures"
 )
 
 // users write to each other through the forward command, and check all that they get.

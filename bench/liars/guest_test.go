@@ -21,9 +21,9 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/netem"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay/relayd"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/netem"
 )
 
 // These make a relay drop one class of its users' data cells. Acknowledgements, builds and padding still pass.

@@ -17,8 +17,8 @@ import (
 	"lanternpost/internal/authority"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/testnet/layout"
+	"lanternpost/lab/scenario"
+	"lanternpost/lab/testnet/layout"
 )
 
 const port = 9030

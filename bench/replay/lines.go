@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/internal/lab/exact"
-	"lanternpost/internal/lab/replay"
+	"lanternpost/internal/testkit/exact"
+	"lanternpost/lab/replay"
 )
 
 // lineMark starts what a line's transfer got.

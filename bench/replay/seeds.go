@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/internal/lab/exact"
-	"lanternpost/internal/lab/replay"
+	"lanternpost/internal/testkit/exact"
+	"lanternpost/lab/replay"
 )
 
 const (

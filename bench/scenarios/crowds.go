@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 const crowdMishapAt = 20 * time.Second

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 func TestEveryRecipeWritesAScenarioThatReads(t *testing.T) {

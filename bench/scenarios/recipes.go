@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 // storm is many short messages in bursts, for random faults to strike.

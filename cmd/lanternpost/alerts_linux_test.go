@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestTheAlertRulesNameMetricsThatTheDaemonsServe(t *testing.T) {

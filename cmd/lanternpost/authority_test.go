@@ -10,7 +10,7 @@ import (
 	"lanternpost/internal/authority"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"lanternpost/internal/authority"
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestFoundersNameWitnessesByTheKeysThatRelayInitPrints(t *testing.T) {

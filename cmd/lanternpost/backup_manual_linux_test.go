@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // stoppedWith returns an operator whose embedded store has one message.

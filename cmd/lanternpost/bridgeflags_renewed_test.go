@@ -8,7 +8,7 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/statedir"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestANetworkFileWithOtherAuthoritiesDoesNotForgetTheBridges(t *testing.T) {

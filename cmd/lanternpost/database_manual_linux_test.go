@@ -19,10 +19,10 @@ import (
 	"time"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/postgres"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/pgtest"
+	"lanternpost/lab/postgres"
 	"lanternpost/lanterntest"
 )
 

@@ -6,7 +6,7 @@ import (
 	"context"
 	"os"
 
-	"lanternpost/internal/lab/testnet"
+	"lanternpost/lab/testnet"
 )
 
 type demoCommand struct{}

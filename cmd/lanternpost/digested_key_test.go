@@ -8,8 +8,8 @@ import (
 	"regexp"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestASealedInvitationOfAKeyThatAnEarlierReleasePassed(t *testing.T) {

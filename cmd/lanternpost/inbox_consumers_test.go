@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // follow runs the command until it has shown a text, and returns all that it printed. meanwhile comes after its start.

@@ -10,7 +10,7 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

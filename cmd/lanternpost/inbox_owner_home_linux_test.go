@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestRootsCommandsTakeTheHomeOfTheInboxsUser(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The folder of one `inbox init --peers` is copied and run three times. The first process serves the service.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/pgtest"
+	"lanternpost/lab/pgtest"
 )
 
 func TestSealNamesTheDatabaseAndAsks(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // startLoggingInbox does not wait for the inbox to open. It returns what waits for a text in its log.

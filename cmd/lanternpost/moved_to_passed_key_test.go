@@ -6,8 +6,8 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestMovingLeadsBackToNoKeyThatTheConversationHasSkipped(t *testing.T) {

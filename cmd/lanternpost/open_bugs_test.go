@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 const openList = "bench/bugs/open.txt"

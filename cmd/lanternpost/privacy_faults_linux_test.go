@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // straced runs a command under strace's options, and returns its output and the trace.

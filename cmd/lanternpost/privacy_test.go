@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // files lists all that is under the source's folder, which is also its home.

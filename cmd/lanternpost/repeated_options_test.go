@@ -7,7 +7,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func parseWords(line string) (*commands, error) {

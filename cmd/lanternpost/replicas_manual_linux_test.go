@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // fleet does what docs/operating-replicas.md says. Each machine is a folder, and ports on loopback.

@@ -8,7 +8,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/invitation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // A repeat asks for the conversation's end, and then connects again to send at its earlier place. A restore comes between the two.

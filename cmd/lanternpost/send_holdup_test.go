@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestCommandsSayThatTheyWaitForTheInbox(t *testing.T) {

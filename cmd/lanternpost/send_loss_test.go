@@ -10,8 +10,8 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func (r *restorable) remote() (*inbox.Remote, inbox.StreamID) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAFailedSendPromisesOnceOnlyIfNoReplyWasReadMeanwhile(t *testing.T) {

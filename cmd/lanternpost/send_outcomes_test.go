@@ -17,8 +17,8 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/conversation/folder"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

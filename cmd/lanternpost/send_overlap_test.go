@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // restorable is a conversation with an inbox that can go back to a backup.

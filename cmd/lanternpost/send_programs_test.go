@@ -10,7 +10,7 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

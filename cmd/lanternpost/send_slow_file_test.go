@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestASendKeepsItsTimeoutBesideACommandThatIsStuckInTheStateFolder(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestASendSaysThatAnotherCommandIsStuckInAWrite(t *testing.T) {

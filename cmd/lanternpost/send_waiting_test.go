@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

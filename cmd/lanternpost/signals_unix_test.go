@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestADaemonOutlivesTheReaderOfItsLog(t *testing.T) {

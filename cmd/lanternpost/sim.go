@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"lanternpost/internal/lab/sim"
-	"lanternpost/internal/lab/sim/report"
-	"lanternpost/internal/lab/sim/spec"
+	"lanternpost/lab/sim"
+	"lanternpost/lab/sim/report"
+	"lanternpost/lab/sim/spec"
 )
 
 type simCommand struct {

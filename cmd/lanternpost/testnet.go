@@ -14,10 +14,10 @@ import (
 	"strconv"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testnet"
-	"lanternpost/internal/lab/testnet/machine"
-	"lanternpost/internal/lab/testnet/node"
-	"lanternpost/internal/lab/testnet/report"
+	"lanternpost/lab/testnet"
+	"lanternpost/lab/testnet/machine"
+	"lanternpost/lab/testnet/node"
+	"lanternpost/lab/testnet/report"
 )
 
 // unixCommands pause and kill processes with signals.

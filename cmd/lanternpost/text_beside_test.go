@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func (r *restorable) pipe(input io.Reader, succeeds bool, want string, args ...string) {

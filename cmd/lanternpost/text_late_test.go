@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAStoppedWaitDoesNotHideALateText(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/lab/netem"
-	"lanternpost/internal/lab/replay"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/netem"
+	"lanternpost/lab/replay"
 	"lanternpost/lanterntest"
 )
 

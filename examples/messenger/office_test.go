@@ -13,8 +13,8 @@ import (
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/conversation/folder"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

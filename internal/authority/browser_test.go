@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/browser"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/browser"
 )
 
 func TestAVolunteersQuestionsInABrowser(t *testing.T) {

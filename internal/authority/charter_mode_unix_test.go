@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAChangedCharterStaysReadableToTheAuthority(t *testing.T) {

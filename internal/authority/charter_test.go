@@ -8,7 +8,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnInboxsAddressIsADestination(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestMain(m *testing.M) {

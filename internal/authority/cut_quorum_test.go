@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // cutQuorum founds a network, and has three of its four authorities hear only one relay from then on.

@@ -19,7 +19,7 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // away is more epochs than the log keeps blocks for.

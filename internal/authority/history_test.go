@@ -9,7 +9,7 @@ import (
 	"lanternpost/internal/authority/engine"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // laterHeader returns a header of a far epoch, with these signatures.

@@ -7,7 +7,7 @@ import (
 
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnOperatorsOwnWayToAnAuthorityStaysOutOfTheNetworkFile(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // startWithNewcomers founds a network, and has seats ready for so many more authorities.

@@ -9,7 +9,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnAuthorityServesTheNetworkPage(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAFoundingMeasuresNobodyUntilItsLastRelayComesAndSaysSo(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // By its old disk, the witnesses that the others have since agreed on have too little of the capacity.

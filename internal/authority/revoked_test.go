@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/authority/ledger"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestFoldersThatGoBackUndoNoRevocation(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/fetch"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func (n *testNetwork) problem(want string) {

@@ -8,7 +8,7 @@ import (
 	"lanternpost/internal/authority/ledger"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestADisallowHoldsWhileTheChartersDiffer(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAuthoritiesThatAllLoseTheirDisksSignNoSecondHistory(t *testing.T) {

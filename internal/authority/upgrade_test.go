@@ -15,7 +15,7 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The second release wrote these checkpoints of four authorities: after an epoch's votes, and after its signatures.

@@ -11,7 +11,7 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // newPublicNetwork has relays at public addresses, which only the test's prober answers for. Its founding waits for no number of relays.

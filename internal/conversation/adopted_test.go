@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // A command that reads replies finds the text at the inbox before its send has stored the receipt.

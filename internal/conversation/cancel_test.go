@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
 )
 
 // Each row is held up on its way, and its first letter is then cancelled. One of the rows arrives in the end.

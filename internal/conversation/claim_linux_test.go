@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestASkippedNumberIsFreedOnlyIfNoCommandHasUsedIt(t *testing.T) {

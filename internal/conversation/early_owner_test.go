@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // createEarly makes a conversation whose hellos show the inbox its secret, as those of the first two releases do.

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The disk takes no write, but lets a name be removed. The limit would hit go test's own log too, so the test has a process to itself.

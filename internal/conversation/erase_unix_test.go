@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // A descriptor that stays open shows what the file system is left with when a version is replaced.

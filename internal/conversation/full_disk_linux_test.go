@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // smallDisk returns a folder with room for a megabyte, which only the calling goroutine sees.

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // Version 1 left the state before a send's text until its files were saved too, and recorded only those.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // keysOf runs a send, and returns the key of its text, those of its files, and that of its first file's second upload.

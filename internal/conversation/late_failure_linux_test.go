@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The file's new version fits the limit on sizes, and the overwriting of the one that it has replaced does not.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The length of the path leaves room for every hidden file but the send's own lock.

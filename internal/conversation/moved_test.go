@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // at returns files that have no identity.

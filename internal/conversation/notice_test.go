@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestOnlyASendThatDiesInFinishLeavesANotice(t *testing.T) {

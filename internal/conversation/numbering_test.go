@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // idOf returns IDs that begin alike, as those of an earlier release's replies do.

@@ -10,7 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // Flushes die at every step. What has left may arrive at any later time, and sends without the outbox and replies come in between.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestEraseOwnKnowsItsFileUnderAnyPassphrase(t *testing.T) {

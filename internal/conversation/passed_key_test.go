@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnUnprovedInvitationNeedsTheSamePlaceAndReporters(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestACommandWaitsForAnothersTurnWhileThatMoves(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // What fails a handler, such as a full disk, may fail the next write too.

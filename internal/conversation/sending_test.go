@@ -12,9 +12,9 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/base/config"
-	_ "lanternpost/internal/lab/seeded"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 // Begin starts a send without a key.

@@ -3,8 +3,8 @@ package conversation
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // The slower command's loss is a second restore, which has taken the other's message too.

@@ -13,7 +13,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The roster records no move of the first authority, and its address is not the network file's.

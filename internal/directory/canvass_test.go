@@ -19,8 +19,8 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	_ "lanternpost/internal/lab/seeded"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 // drawsFromTheTruth checks that a client is given the consensus in force, and soon.

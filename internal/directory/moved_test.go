@@ -6,7 +6,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestOnlyAnAuthoritysPlainAddressIsHeeded(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // mirroring returns a last resort that serves one epoch, and counts its callers.

@@ -12,7 +12,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // dynasty is four authorities, of which one is replaced in each epoch.

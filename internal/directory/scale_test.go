@@ -14,7 +14,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // fullSize is seven authorities, and a chain of consensuses of 6,000 relays in which every number changes each epoch.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func stored(name string) *consensus.Document {

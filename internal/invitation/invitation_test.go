@@ -11,8 +11,8 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
 )
 
 var (

@@ -12,7 +12,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // throughExit is a circuit whose exit is always another, or the network's only one.

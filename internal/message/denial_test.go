@@ -9,7 +9,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The consensus lists a process whatever has become of its place. The inbox's own address is only down here.

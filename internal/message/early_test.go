@@ -15,7 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func newServer(t testing.TB, identity *keys.Identity) (*Server, *Prekey) {

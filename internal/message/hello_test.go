@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // earlyText returns what an inbox can read of a stream before any handshake is over, which is

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // twoProcesses is an inbox with a second process. It counts what its stream asks of circuits.

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The first circuit's term is about to end, and it carries just enough to count as progress. Any other would be quick.

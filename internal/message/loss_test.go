@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // storeCopy is what one copy of a store holds of a stream.

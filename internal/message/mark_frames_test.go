@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func randomMarks(random *rand.Rand, count int) MarkSet {

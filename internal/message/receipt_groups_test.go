@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // A command stores its files' receipts in the groups in which they come. That decides whether an older

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func replyWithID(number uint64, id byte) Frame {

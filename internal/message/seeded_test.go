@@ -1,3 +1,3 @@
 package message
 
-import _ "lanternpost/internal/lab/seeded"
+import _ "lanternpost/internal/testkit/seeded"

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // Each connection pauses for long enough to be blamed, and is moving again by the time that its successor is ready.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnAddressMustBePrintableUnlessItIsStored(t *testing.T) {

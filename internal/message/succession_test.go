@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAStreamWithAnEarlierKeyFindsTheInboxsOtherProcesses(t *testing.T) {

@@ -3,7 +3,7 @@ package message
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // One command hears of another copy's file. After a restore, a second command's file takes that one's place.

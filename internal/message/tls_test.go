@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestBothEndsInsistOnTheHybridKeyExchange(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // An inbox sends no welcome if it refuses part of a connection's first batch. Without the mark, a later loss would go unseen.

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 const withFiles = `{"key":"k","text":"hello","for":"alice","files":["a","a","empty"]}`

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // BenchmarkReceipt times a sealed letter up to its receipt, through relays on loopback.

@@ -8,7 +8,7 @@ import (
 	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func (n *newsroom) copies() []string { return testkit.Must(filepath.Glob(n.home + "/.*.note")) }

@@ -11,7 +11,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // secondRun serves the same conversation beside the first.

@@ -17,8 +17,8 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 
 	"lanternpost"
-	"lanternpost/internal/lab/browser"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/browser"
 )
 
 // visitor has a narrow screen, and no mouse but to drop files.

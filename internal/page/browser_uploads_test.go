@@ -11,7 +11,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestALetterThatWasNeverQueuedIsNotPromised(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestThePageForgetsItsConversationUnderANewPassphrase(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
 )
 
 // command opens the page's conversation as another program would.

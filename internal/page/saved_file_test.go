@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAFileThatAnEarlierRunSavedIsReceivedOnceItIsSeen(t *testing.T) {

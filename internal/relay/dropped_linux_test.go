@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost/internal/lab/exact"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/exact"
 	"lanternpost/internal/transport/tcp"
 )
 

@@ -14,8 +14,8 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/memnet"
 )
 
 func TestCircuitsThatWaitForADestinationTakeTurnsToTryIt(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/tcp"
 )
 

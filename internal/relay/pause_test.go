@@ -7,8 +7,8 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/memnet"
 )
 
 // resendingConn fills whatever room it is told of, and goes on resending until it holds all that it was offered.

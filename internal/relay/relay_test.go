@@ -7,9 +7,9 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/udp"
+	"lanternpost/lab/memnet"
 )
 
 // faultySocket panics in a call that the relay makes under its lock.

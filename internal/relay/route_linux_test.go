@@ -10,7 +10,7 @@ import (
 
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/exact"
+	"lanternpost/internal/testkit/exact"
 )
 
 // The addresses exist only in a namespace of the test's own, and nothing is sent to them.

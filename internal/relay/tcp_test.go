@@ -10,7 +10,7 @@ import (
 
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // Some dials are cancelled as they complete, and the rest are closed before any circuit has taken them.

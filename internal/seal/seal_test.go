@@ -15,8 +15,8 @@ import (
 	"filippo.io/age"
 	"pgregory.net/rapid"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 var alice, bob = testkit.Must(NewKey("Alice")), testkit.Must(NewKey("bob"))

@@ -14,8 +14,8 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/circuit/client"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/udp"
 	"lanternpost/lanterntest"
 )

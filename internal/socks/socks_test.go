@@ -17,8 +17,8 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestADamagedSpoolDoesNotKeepTheStoreShut(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestTimeWithoutARetentionIsNotTakenForTimeSpentOff(t *testing.T) {

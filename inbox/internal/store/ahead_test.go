@@ -15,7 +15,7 @@ import (
 
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 var errNotWritten = errors.New("the commit was not written")

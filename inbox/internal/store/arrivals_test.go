@@ -9,8 +9,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestAReplyIsTakenOnlyIfItsSourceConfirmedItBeforeItWasDeleted(test *testing.T) {

@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The stream keeps its mark across the restore, which takes only other streams' places.

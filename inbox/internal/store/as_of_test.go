@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestDeletingAStreamTakesAnUnfinishedText(t *testing.T) {

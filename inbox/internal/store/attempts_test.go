@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // withRoomFor returns the limits under which a stream can hold one body of some chunks, but not two.

@@ -12,8 +12,8 @@ import (
 
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func privateDB(t *testing.T) kv.DB {

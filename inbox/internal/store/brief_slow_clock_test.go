@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // outlasts checks that a message which was saved just now is kept for the retention, and hardly longer.

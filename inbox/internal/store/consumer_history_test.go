@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 var consumerHistories = flag.Int("consumer-histories", 300, "how many seeded histories of a consumer to play")

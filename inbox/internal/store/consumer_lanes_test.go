@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // conductor lets the processes' databases take one step at a time, in a seeded order. So lanes commit out of

@@ -8,8 +8,8 @@ import (
 
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 // Two processes go on working while their two databases are dumped and loaded, one or both at a time.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func ackOf(page ...Entry) (refs []Ref) {

@@ -13,8 +13,8 @@ import (
 
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 // A machine vanishes between two segments of one request, just after the statement that takes its turn.

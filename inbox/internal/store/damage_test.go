@@ -16,7 +16,7 @@ import (
 
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func openFolder(dir string) kv.DB {

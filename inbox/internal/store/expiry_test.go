@@ -4,8 +4,8 @@ import (
 	"math"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnIdleStreamLastsItsYearHoweverTheClockIsPutForward(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // oldStoreWithFiles returns a store of format 1 or 2, in which a stream has finished some files,

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // asFormat3 returns a copy of a database without what later formats record of keys, arrivals and marks.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnAttachmentIsSentOnWithItsDigestInEachDatabase(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // restoredCopy also returns what its backup has left out.

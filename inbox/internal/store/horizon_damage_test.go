@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // withoutVerdicts is a database whose transactions cannot read that table.

@@ -5,7 +5,7 @@ package store
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestKnownBugOldMessageChangesItsID(t *testing.T) {

@@ -5,8 +5,8 @@ package store
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestKnownBugOldDeletionCalledTaken(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestALateBanDoesNotFollowALiftingThatFoundNoStream(t *testing.T) {

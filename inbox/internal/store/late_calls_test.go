@@ -14,8 +14,8 @@ import (
 	"lanternpost/inbox/internal/store/machine/machinetest"
 	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // visible is what the service's calls can change.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // A restore undoes a withdrawal, and a process whose clock is behind delivers the reply. The source then meets one that saw the withdrawal.

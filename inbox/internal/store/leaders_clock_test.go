@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/store/machine/machinetest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // stoppable is a replicated store of one shard, with a retention of an hour and clocks that only the test moves.

@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAllShardsFollowOneThatHasLeapt(t *testing.T) {

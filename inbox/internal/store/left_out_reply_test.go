@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAReplyWhoseBodyTheBackupLeftOutIsListedAsLost(t *testing.T) {

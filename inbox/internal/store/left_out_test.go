@@ -13,8 +13,8 @@ import (
 
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // failingPieces returns a database whose disk refuses to read pieces for as long as it is told to.

@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestALossCountsOnceWhicheverProcessesHearOfIt(t *testing.T) {

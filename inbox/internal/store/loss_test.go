@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // recall dials with a recent list, and fails the test unless the answer is a loss.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // wired is a process's line to a shared database, which passes its news to a listener unless it is cut.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func (p process) ids() (ids []MessageID) {

@@ -10,8 +10,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // Two processes do all kinds of things to a few streams, in one database or several. The service and the sources must see what a

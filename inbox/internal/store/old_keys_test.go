@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // oldStoreWithAKey returns a store of format 3 that has had one reply, and the digest of its key.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestOnlyAReadThatGoesOnFailingMakesALoss(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 // tapped shows its writer's bytes to a function first.

@@ -7,8 +7,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // receipted is a message or a file in a recent list.

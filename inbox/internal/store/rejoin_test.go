@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // Anyone can claim a loss. The numbers that it skips are remembered, which deleting does not undo.

@@ -10,8 +10,8 @@ import (
 
 	"lanternpost/inbox/internal/store/machine/machinetest"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // replicasInPlaceOf returns nothing unless the test is being run again on replicas.

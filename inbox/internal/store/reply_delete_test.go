@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestEraseDeletesAReplyOnceItIsTakenAndNoOther(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestAKeyStandsForOneContentWhetherOrNotItsReplyIsHeld(t *testing.T) {

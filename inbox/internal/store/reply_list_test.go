@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // intercepted lets a test act before the next read outside a transaction, or before the next wait for a lane.

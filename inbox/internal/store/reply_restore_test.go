@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // comeBack opens a source's own connection, and takes the steps after a loss if it is told of one.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func serialDraft(s *source, serial uint64) Draft {

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // attachAsOld saves a file of one byte as an earlier release did. Format 3 gave it no ID.

@@ -16,8 +16,8 @@ import (
 
 	"lanternpost/inbox/internal/store/machine/machinetest"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // memory is a shared database, whose lanes commit at the same time.

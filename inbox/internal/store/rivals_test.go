@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestOfTwoMovingUploadsThatNoLongerBothFitOneFinishes(t *testing.T) {

@@ -1,3 +1,3 @@
 package store
 
-import _ "lanternpost/internal/lab/seeded"
+import _ "lanternpost/internal/testkit/seeded"

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // failingOver shows reads outside a transaction a commit that never becomes durable.

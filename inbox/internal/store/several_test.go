@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // sourceIn returns a source whose stream is in a given database.

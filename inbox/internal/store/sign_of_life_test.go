@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/store/machine/machinetest"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // Each write ends a fickle leader's tenure, so a call whose repeats each write a later time would never return.

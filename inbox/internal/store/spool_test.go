@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestAnAttemptOfADeadProcessDoesNotOutlastItsRetry(t *testing.T) {

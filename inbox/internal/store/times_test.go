@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func (m *machine) takeStep(step time.Duration) {

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The process has been silent for so long that the other has taken it for gone, and then dies in its first commit.

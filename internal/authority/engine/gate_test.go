@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestOnlyMembersTakeUpThePeerPort(t *testing.T) {

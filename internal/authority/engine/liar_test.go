@@ -22,7 +22,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // council is four members. The last one lies.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 var soleMember = keys.FromSeed([32]byte{1})

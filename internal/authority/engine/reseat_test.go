@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 type founders struct {

@@ -17,8 +17,8 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/base/keys"
-	_ "lanternpost/internal/lab/seeded"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 func vote(kind cmtproto.SignedMsgType, round int32, block byte) *cmtproto.Vote {

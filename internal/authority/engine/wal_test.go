@@ -13,7 +13,7 @@ import (
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/types"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func records(messages ...cmtconsensus.WALMessage) []byte {

@@ -9,7 +9,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // voteOn has each member name a list of destinations. The first two have restarted with a new witness.

@@ -14,8 +14,8 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	_ "lanternpost/internal/lab/seeded"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 var founded = time.UnixMilli(1e12)

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAPrekeyIsListedOnlyIfAnHonestAuthorityFetchedIt(t *testing.T) {

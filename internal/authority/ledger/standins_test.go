@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // epochOf returns the state after these votes and their signatures, as an authority that restarts has it.

@@ -14,8 +14,8 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/browser"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/browser"
 )
 
 func TestInABrowser(t *testing.T) {

@@ -3,7 +3,7 @@ package probe
 import (
 	"testing"
 
-	"lanternpost/internal/lab/exact"
+	"lanternpost/internal/testkit/exact"
 )
 
 func TestMain(m *testing.M) { exact.Suite(m) }

@@ -11,8 +11,8 @@ import (
 
 	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
-	_ "lanternpost/internal/lab/seeded"
 	"lanternpost/internal/relay/drill"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 func drawMembers(t *rapid.T) []Member {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func (n *testNetwork) entries() []*testRelay {

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestTheCauseThatIsNamedIsTheOneThatHoldsTheWeightBack(t *testing.T) {

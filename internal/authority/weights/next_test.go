@@ -13,7 +13,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 // Next checks the growth limit itself, so the property is that it always finds

@@ -13,7 +13,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestTheScarcestPositionGetsNearlyAllThatItCan(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 type sample struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/flynn/noise"
 	"pgregory.net/rapid"
 
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 func TestReplayTakesEachCounterOnce(t *testing.T) {

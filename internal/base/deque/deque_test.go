@@ -5,7 +5,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 func TestDequeMatchesASlice(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 func TestAChartPlacesItsValuesAndLeavesGaps(t *testing.T) {

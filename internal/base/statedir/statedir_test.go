@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestANetworkKeepsItsStateFolderAsAuthoritiesAreReplaced(t *testing.T) {

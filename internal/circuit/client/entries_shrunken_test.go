@@ -7,7 +7,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func sizedEntries() *consensus.Document {

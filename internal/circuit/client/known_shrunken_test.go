@@ -5,7 +5,7 @@ package client
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // A flood, or the entry's own claim, has made the consensus tell it to shed users.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/circuittest"
-	"lanternpost/internal/lab/netem"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/circuittest"
+	"lanternpost/lab/netem"
 )
 
 // What a circuit leaves queued as it moves goes ahead of all other circuits' chat.

@@ -9,7 +9,7 @@ import (
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/split"
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 	"lanternpost/internal/transport/cell"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/reason"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The build is written here as a later release might, with every unknown flag set and something added in every place.

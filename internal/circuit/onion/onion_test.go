@@ -12,8 +12,8 @@ import (
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
-	_ "lanternpost/internal/lab/seeded"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	_ "lanternpost/internal/testkit/seeded"
 	"lanternpost/internal/transport/cell"
 )
 

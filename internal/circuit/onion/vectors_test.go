@@ -10,7 +10,7 @@ import (
 
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/reason"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
 )
 

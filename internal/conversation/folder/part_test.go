@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestAWholeDownloadIsFoundAfterItsReplyIsDeleted(t *testing.T) {

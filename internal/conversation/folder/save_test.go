@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 func TestAFileThatVanishesOnceItIsWholeIsNotCalledDeleted(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/base/keys"
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 func randomKey(rng *rand.Rand) (key [32]byte) {

@@ -7,7 +7,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // unevenExits has two slow exits, which hold a tenth of the weight.

@@ -10,10 +10,10 @@ import (
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/split"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
+	"lanternpost/lab/memnet"
 )
 
 // host counts the cells that reach it, and rescues those on its silent links.

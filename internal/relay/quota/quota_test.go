@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/base/config"
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 func date(month time.Month, day int) time.Time {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // A path that cannot be written stands in for a full file system that copies on write, which refuses even a write in place.

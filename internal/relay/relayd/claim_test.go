@@ -9,8 +9,8 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay"
+	"lanternpost/internal/testkit"
 )
 
 func TestARelayClaimsLessOnlyWhileItCarriesLess(t *testing.T) {

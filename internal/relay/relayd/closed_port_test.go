@@ -9,8 +9,8 @@ import (
 
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay/relayd"
+	"lanternpost/internal/testkit"
 )
 
 // The exit's router loses its port forward for a while. Its kernel then answers just as that of a dead exit would.

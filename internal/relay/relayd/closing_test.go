@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay/relayd"
+	"lanternpost/internal/testkit"
 )
 
 // The volunteer's drain is zero, and that is for a stop alone.

@@ -14,7 +14,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // initRelay returns the path of a new relay's configuration, and what Init was given.

@@ -17,8 +17,8 @@ import (
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay/relayd"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/udp"
 )
 

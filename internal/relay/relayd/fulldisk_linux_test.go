@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay"
+	"lanternpost/internal/testkit"
 )
 
 func TestARelayStartsOnAFullDisk(t *testing.T) { startOnAFullDisk(t, false) }

@@ -9,8 +9,8 @@ import (
 
 	"lanternpost/internal/authority"
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay/relayd"
+	"lanternpost/internal/testkit"
 )
 
 // No address that the relays know is left to tell them of the move.

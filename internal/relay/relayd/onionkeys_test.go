@@ -13,8 +13,8 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	_ "lanternpost/internal/lab/seeded"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 // Whatever the delay in publishing, a listed key is held. Without outages, none outlives its day by much.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // Whether the kernel follows the advice depends on the file system and on other processes, so this checks that it is given.

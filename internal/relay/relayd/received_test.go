@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay/relayd"
+	"lanternpost/internal/testkit"
 )
 
 // Junk gets no answer, so what the relay sends cannot use up this quota.

@@ -24,8 +24,8 @@ import (
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/directory/path"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay/relayd"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/udp"
 	"lanternpost/lanterntest"
 )

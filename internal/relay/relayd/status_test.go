@@ -12,7 +12,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestStatusTellsWhetherARelayWithoutMetricsRuns(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/relay"
+	"lanternpost/internal/testkit"
 )
 
 func TestWorkThatIsTurnedAwayIsAProblemForAnHour(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternpost/internal/directory"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // openFirstRelease copies a folder in which the first release ran an entry, in a network of eight relays.

@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // program writes a script that notes each of its runs in a file, and then does what body says.

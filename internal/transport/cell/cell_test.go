@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 func FuzzDecode(f *testing.F) {

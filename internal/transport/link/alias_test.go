@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"lanternpost/internal/base/crypt"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/lab/memnet"
 )
 
 // shown returns the ids and the counters that an observer of one address sees, both ways.

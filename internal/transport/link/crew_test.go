@@ -9,9 +9,9 @@ import (
 
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/reason"
-	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/udp"
+	"lanternpost/lab/memnet"
 )
 
 // withCrews replaces the rig's two nodes with ones that spread their work when told to.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/crypt"
-	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/udp"
+	"lanternpost/lab/memnet"
 )
 
 // dialAsRelay makes the rig's client a node with a fixed port, and returns the count of the others that it opens.

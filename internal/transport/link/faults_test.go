@@ -9,11 +9,11 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/base/crypt"
-	"lanternpost/internal/lab/memnet"
-	_ "lanternpost/internal/lab/seeded"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	_ "lanternpost/internal/testkit/seeded"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/pace"
+	"lanternpost/lab/memnet"
 )
 
 func TestLostReportsAreNoLostData(t *testing.T) {

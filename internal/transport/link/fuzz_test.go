@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"lanternpost/internal/base/crypt"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/lab/memnet"
 )
 
 // idleServer returns a server that does not run, and the packets that it sends.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/udp"
+	"lanternpost/lab/memnet"
 )
 
 // costlySocket sends 4,000 packets a second, as a node that is short of CPU would.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/reason"
-	"lanternpost/internal/lab/memnet"
+	"lanternpost/lab/memnet"
 )
 
 func TestFloodOfHellosCostsADialOneRoundTrip(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/reason"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/lab/memnet"
 )
 
 // rough loses, repeats and reorders packets.

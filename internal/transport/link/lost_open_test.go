@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/lab/memnet"
 )
 
 func TestTheResetsThatFollowALostOpenAreNotCalledMalformed(t *testing.T) {

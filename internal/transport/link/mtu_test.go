@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"lanternpost/internal/base/crypt"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/lab/memnet"
 )
 
 // narrowed drops large packets without a word, and gives the others a fate.

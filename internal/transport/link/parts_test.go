@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/lab/memnet"
 )
 
 // linksOfOneRelay returns the server's ends of them.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/pace"
+	"lanternpost/lab/memnet"
 )
 
 func (w way) carriedMbit() (mbit float64) {

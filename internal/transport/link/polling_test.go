@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/memnet"
+	"lanternpost/lab/memnet"
 )
 
 type pollingSocket struct{ *memnet.Socket }

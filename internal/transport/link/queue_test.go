@@ -7,8 +7,8 @@ import (
 	"time"
 	"weak"
 
-	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/lab/memnet"
 )
 
 func TestSilentLinkKeepsNoCancelledQueueAlive(t *testing.T) {

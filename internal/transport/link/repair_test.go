@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/lab/memnet"
 )
 
 func (n *node) counters() (c Counters) {

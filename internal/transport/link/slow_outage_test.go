@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestANewLinkDoesNotFloodASlowLineAfterAnOutage(t *testing.T) {

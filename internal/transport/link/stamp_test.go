@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/memnet"
+	"lanternpost/lab/memnet"
 )
 
 // Stamps wrap round in 16 s, so a packet that a paused host has kept for 10 s looks 6 s early.

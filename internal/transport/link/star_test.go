@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"lanternpost/internal/base/crypt"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/lab/memnet"
 )
 
 const ms = time.Millisecond

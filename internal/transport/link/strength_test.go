@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"lanternpost/internal/base/crypt"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/pace"
 	"lanternpost/internal/transport/udp"
+	"lanternpost/lab/memnet"
 )
 
 // weakSocket is read by a CPU that pays for each packet, and more for each train. It overflows as a kernel's does.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
-	"lanternpost/internal/lab/memnet"
+	"lanternpost/lab/memnet"
 )
 
 // medianTrain returns how many full packets the server sends to one peer at one instant. The

@@ -13,9 +13,9 @@ import (
 
 	"github.com/flynn/noise"
 
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/lab/memnet"
 )
 
 // The ticket and the cookie are left out: only the responder that made them reads them.

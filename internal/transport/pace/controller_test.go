@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 )
 
 func buffered(mbits float64, roundTrip, buffer time.Duration) line {

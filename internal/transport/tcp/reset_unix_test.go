@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAResetThatAWriteMetIsNoCleanEndForTheReader(t *testing.T) {

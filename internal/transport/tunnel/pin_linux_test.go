@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost/internal/lab/exact"
+	"lanternpost/internal/testkit/exact"
 	"lanternpost/internal/transport/udp"
 )
 

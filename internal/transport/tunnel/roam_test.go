@@ -6,9 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/frame"
 	"lanternpost/internal/transport/udp"
+	"lanternpost/lab/memnet"
 )
 
 func TestNoTwoNetworksSeeOnePort(t *testing.T) {

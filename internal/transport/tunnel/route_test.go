@@ -11,10 +11,10 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lanternpost/internal/lab/memnet"
-	_ "lanternpost/internal/lab/seeded"
+	_ "lanternpost/internal/testkit/seeded"
 	"lanternpost/internal/transport/frame"
 	"lanternpost/internal/transport/udp"
+	"lanternpost/lab/memnet"
 )
 
 func TestATransferThatFillsAGoodLineIsNeverInterruptedForATrial(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"net"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/frame"
 )
 

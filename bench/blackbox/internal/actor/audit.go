@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // Audit lists one stream's messages after another at one process, until ctx ends. It goes on

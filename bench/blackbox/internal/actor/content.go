@@ -10,7 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"lanternpost/internal/lab/traffic"
+	"lanternpost/lab/traffic"
 )
 
 // noise returns the endless bytes that belong to a label.

@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // opensEarlyData is the first byte of a connection that carries a message before its handshake.

@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/traffic"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/traffic"
 )
 
 // KeyPrefix starts each reply's key, so that a search of a disk can find it.

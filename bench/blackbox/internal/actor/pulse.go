@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 const (

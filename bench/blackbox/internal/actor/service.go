@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/traffic"
-	"lanternpost/internal/lab/traffic/messages"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/traffic"
+	"lanternpost/lab/traffic/messages"
 )
 
 var web = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 32}}

@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/traffic"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/scenario"
+	"lanternpost/lab/traffic"
 )
 
 // terms open a connection. Both ends derive its bytes from them.

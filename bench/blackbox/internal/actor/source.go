@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost"
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/traffic/messages"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/scenario"
+	"lanternpost/lab/traffic/messages"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/traffic"
-	"lanternpost/internal/lab/traffic/messages"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/traffic"
+	"lanternpost/lab/traffic/messages"
 )
 
 const (

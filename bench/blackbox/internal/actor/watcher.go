@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // Watcher records the documents that one authority serves.

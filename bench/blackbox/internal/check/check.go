@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // Rule names a promise.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	. "lanternpost/internal/lab/journal"
+	. "lanternpost/lab/journal"
 )
 
 var authority = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))

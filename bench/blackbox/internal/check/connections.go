@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // lease is how long a silence must last before it may end a circuit.

@@ -3,7 +3,7 @@ package check
 import (
 	"slices"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // reading is a message on a page. A store that has all from the call to the acknowledgement knows that it was read.

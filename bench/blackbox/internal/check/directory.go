@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // mostFirstWeight bounds a weight that follows none. Last is what the relay once had in the position, or 0.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 const (

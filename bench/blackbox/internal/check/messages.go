@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // What a source is told if its stream has expired, or if its own state is an old copy.

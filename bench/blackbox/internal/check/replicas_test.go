@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	. "lanternpost/internal/lab/journal"
+	. "lanternpost/lab/journal"
 )
 
 func TestEachPlantedFaultOfAReplicaIsFound(t *testing.T) {

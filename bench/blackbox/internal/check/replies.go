@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // replies is what a stream's service has posted and its source has got. A reply is known by its digest.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	. "lanternpost/internal/lab/journal"
+	. "lanternpost/lab/journal"
 )
 
 // story is events in order, a second apart.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // clockError is how far the machines' clocks may be apart.

@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/scenario"
 )
 
 var (

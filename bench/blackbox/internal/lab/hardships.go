@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/scenario"
 )
 
 var (

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"syscall"
 
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/testnet/layout"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/testnet/layout"
 )
 
 // Host is one node, with its disk.

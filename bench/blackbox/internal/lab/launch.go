@@ -15,13 +15,13 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/testnet/layout"
-	"lanternpost/internal/lab/testnet/machine"
-	"lanternpost/internal/lab/testnet/plan"
 	"lanternpost/internal/relay/relayd"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/scenario"
+	"lanternpost/lab/testnet/layout"
+	"lanternpost/lab/testnet/machine"
+	"lanternpost/lab/testnet/plan"
 )
 
 var kinds = map[Role]scenario.Kind{

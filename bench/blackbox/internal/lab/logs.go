@@ -7,7 +7,7 @@ import (
 	"regexp"
 	"strings"
 
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/journal"
 )
 
 // SearchLogs records each line of a relay's or a client's log that names a client or a destination.

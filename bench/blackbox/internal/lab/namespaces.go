@@ -10,8 +10,8 @@ import (
 	"strings"
 	"syscall"
 
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/scenario"
 )
 
 var bridgeAddress = netip.AddrFrom4([4]byte{10, 0, 0, 1})

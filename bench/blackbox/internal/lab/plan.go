@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/testnet/layout"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/testnet/layout"
 )
 
 // Role is what a host does.

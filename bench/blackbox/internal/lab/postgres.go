@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/postgres"
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/postgres"
+	"lanternpost/lab/scenario"
 )
 
 // databases are the PostgreSQL servers. The first inbox uses a primary with a

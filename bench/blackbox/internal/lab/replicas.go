@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/journal"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/journal"
 )
 
 // catchUpLimit is how long the replicas may take to become current after a fault.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost/internal/lab/fault"
+	"lanternpost/lab/fault"
 )
 
 // volume is the folder at which a host's own file system is mounted, from a sparse file beside it.

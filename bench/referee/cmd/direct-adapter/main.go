@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/traffic/directproxy"
+	"lanternpost/lab/scenario"
+	"lanternpost/lab/traffic/directproxy"
 )
 
 func main() {

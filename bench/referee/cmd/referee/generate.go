@@ -5,7 +5,7 @@ import (
 	"flag"
 	"fmt"
 
-	"lanternpost/internal/lab/scenario/generate"
+	"lanternpost/lab/scenario/generate"
 )
 
 func generateCommand(args []string) error {

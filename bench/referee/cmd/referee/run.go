@@ -12,7 +12,7 @@ import (
 
 	"lanternpost/bench/referee/internal/report"
 	"lanternpost/bench/referee/internal/trial"
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 func runCommand(args []string) error {

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 // inspect checks, with the streams open, that Tor is set up as intended.

@@ -14,7 +14,7 @@ import (
 	"regexp"
 	"strings"
 
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 var certificateFingerprint = regexp.MustCompile(`(?m)^fingerprint ([0-9A-F]{40})$`)

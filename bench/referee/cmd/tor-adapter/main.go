@@ -6,7 +6,7 @@ import (
 	"log"
 	"os"
 
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 // settings are the choices that were tried in search of Tor's best.

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 const (

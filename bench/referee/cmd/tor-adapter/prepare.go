@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 // prepare writes keys, the bandwidth file, and each node's torrc and launcher.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 // liveParams are the public network's consensus parameters for exit circuits.

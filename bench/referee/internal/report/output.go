@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost/internal/lab/figures"
+	"lanternpost/lab/figures"
 )
 
 // Save writes report.txt, report.json and waits.csv, which has a row for each

@@ -4,8 +4,8 @@ package report
 import (
 	"lanternpost/bench/referee/internal/trial"
 	"lanternpost/bench/referee/internal/wan"
-	"lanternpost/internal/lab/figures"
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/figures"
+	"lanternpost/lab/scenario"
 )
 
 // Report is everything reported about one trial.

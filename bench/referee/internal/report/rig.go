@@ -5,8 +5,8 @@ import (
 	"runtime"
 
 	"lanternpost/bench/referee/internal/trial"
-	"lanternpost/internal/lab/figures"
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/figures"
+	"lanternpost/lab/scenario"
 )
 
 // Beyond these limits a run measures the machine rather than the system.

@@ -17,8 +17,8 @@ import (
 
 	"lanternpost/bench/referee/internal/netns"
 	"lanternpost/bench/referee/internal/wan"
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/scenario"
 )
 
 // System is the processes of all hosts, which are named by their index.

@@ -12,9 +12,9 @@ import (
 
 	"lanternpost/bench/referee/internal/system"
 	"lanternpost/bench/referee/internal/wan"
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/traffic"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/scenario"
+	"lanternpost/lab/traffic"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/figures"
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/figures"
+	"lanternpost/lab/scenario"
 )
 
 const ms = time.Millisecond

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternpost/bench/referee/internal/netns"
-	"lanternpost/internal/lab/netem"
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/netem"
+	"lanternpost/lab/scenario"
 )
 
 // Network is a running emulation. Hosts are named by their index in the scenario.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/lab/scenario"
+	"lanternpost/lab/scenario"
 )
 
 const near, far = 0, 1

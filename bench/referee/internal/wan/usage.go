@@ -1,8 +1,8 @@
 package wan
 
 import (
-	"lanternpost/internal/lab/figures"
-	"lanternpost/internal/lab/netem"
+	"lanternpost/lab/figures"
+	"lanternpost/lab/netem"
 )
 
 // Usage describes the network over one period.

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost/internal/lab/figures"
+	"lanternpost/lab/figures"
 )
 
 const (

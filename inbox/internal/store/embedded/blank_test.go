@@ -11,7 +11,7 @@ import (
 	"github.com/golang/snappy"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestADeletedRowLeavesADamagedTable(t *testing.T) {

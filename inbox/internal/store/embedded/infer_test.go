@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // ofEarlierRelease returns a copy without the witness, or filler in its logs.

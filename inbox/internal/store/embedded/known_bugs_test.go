@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The disk refuses a read, so the table cannot be copied.

@@ -6,7 +6,7 @@ import (
 	"bytes"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestKnownBugOneFaultStopsTheStart(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 
 	"lanternpost/inbox/internal/store/embedded/slots"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func keyOfPiece(number int) []byte { return fmt.Appendf(nil, "%c%024d", kv.PieceTable, number) }

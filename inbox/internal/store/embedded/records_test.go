@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestATransactionReadsWhatWasLastWritten(t *testing.T) {

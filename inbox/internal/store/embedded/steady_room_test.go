@@ -3,7 +3,7 @@ package embedded
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The store keeps a part of its room for chat. That means nothing if the room can leap down by itself.

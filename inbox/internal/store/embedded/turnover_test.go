@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestABusyStoreErasesWithoutClosing(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 func TestTheClockIsTheServers(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 // Servers that are set up alike load the table in transactions of the same number.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestAGoneStandbyWithoutASlotThatComesAndGoesConfirmsNothing(t *testing.T) {

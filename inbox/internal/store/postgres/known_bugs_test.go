@@ -5,7 +5,7 @@ package postgres
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // Both servers go back, and the only process that knew better has stopped, and left no folder.

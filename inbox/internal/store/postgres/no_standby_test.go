@@ -5,8 +5,8 @@ package postgres
 import (
 	"testing"
 
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 func TestAnOldDiskWithoutAStandbyIsRefusedUntilItIsAccepted(t *testing.T) {

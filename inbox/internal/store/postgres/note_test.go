@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // startOldDiskThatNoServerShows returns the one folder that knows of the lost row. The old history has overtaken it.

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 // startOldDiskAndSpare leaves the standby with the lost row down, and the spare following the primary. No folder knows of the row.

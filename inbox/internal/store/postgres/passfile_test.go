@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestThePasswordFileMayNameAnyOfTheHosts(t *testing.T) {

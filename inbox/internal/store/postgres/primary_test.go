@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 // line leads to a server over TCP. While it is silent, it passes nothing and closes nothing.

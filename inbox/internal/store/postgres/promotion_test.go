@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func (p pair) promote(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"regexp"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // The spare follows the old disk, so it is further in the log than the standby that has the row.

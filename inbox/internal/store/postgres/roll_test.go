@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func serving(t *testing.T, url, folder, name string) *DB {

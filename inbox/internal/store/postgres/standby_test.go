@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/fault"
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/fault"
+	"lanternpost/lab/pgtest"
 )
 
 // admitAnyClient starts a server with a standby that has no slot, and with the role plain.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lanternpost/internal/lab/pgtest"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/pgtest"
 )
 
 // awaitErased runs renewals that replace no key.

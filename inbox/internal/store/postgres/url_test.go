@@ -3,7 +3,7 @@ package postgres
 import (
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestTLSIsVerifiedUnlessTheURLSaysOtherwise(t *testing.T) {

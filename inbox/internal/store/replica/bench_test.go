@@ -25,7 +25,7 @@ import (
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // BenchmarkCommit makes one commit at a time, as the store does. The rooflines only append the same bytes to

@@ -12,7 +12,7 @@ import (
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestOnlyTheLeaderServesAndTheOthersNameIt(t *testing.T) {

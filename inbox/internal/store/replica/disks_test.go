@@ -17,7 +17,7 @@ import (
 	"lanternpost/inbox/internal/store/replica/raftlog"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // awaitProblem waits until a machine's status has a problem and a remedy with these words.

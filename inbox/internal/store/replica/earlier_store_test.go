@@ -5,7 +5,7 @@ import (
 
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/raftlog"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // beginAsEarlierRelease leaves stopped machines with a new store, which has the origin that all such stores once had.

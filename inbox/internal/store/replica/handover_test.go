@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestPlaceSpreadsLeadersAndReplicas(t *testing.T) {

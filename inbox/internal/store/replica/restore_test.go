@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"lanternpost/inbox/internal/store/replica/core"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // restore stops some machines, gives each the same store, and starts them.

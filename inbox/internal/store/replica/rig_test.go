@@ -21,7 +21,7 @@ import (
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestMain(m *testing.M) {

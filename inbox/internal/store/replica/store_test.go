@@ -14,8 +14,8 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
 )
 
 // newsroom runs the store's own rules on whichever machine leads. Each process opens its store when it first does, and keeps it.

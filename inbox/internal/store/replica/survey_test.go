@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"lanternpost/inbox/internal/store/replica/core"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 func TestASurveyShowsGroupsThatAreElsewhere(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/bridge/wire"
 	"lanternpost/internal/transport/frame"
 )

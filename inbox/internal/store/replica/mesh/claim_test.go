@@ -5,7 +5,7 @@ import (
 	"net"
 	"testing"
 
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // runElsewhere runs a second process with a machine's settings, at another address.

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/testkit"
 )
 
 // pair returns the configurations of two machines, and what the second receives.

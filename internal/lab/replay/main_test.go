@@ -1,9 +1,0 @@
-package replay
-
-import (
-	"testing"
-
-	"lanternpost/internal/lab/exact"
-)
-
-func TestMain(m *testing.M) { exact.Suite(m) }

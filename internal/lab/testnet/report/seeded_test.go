@@ -1,3 +1,0 @@
-package report
-
-import _ "lanternpost/internal/lab/seeded"

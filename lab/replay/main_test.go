@@ -1,0 +1,9 @@
+package replay
+
+import (
+	"testing"
+
+	"lanternpost/internal/testkit/exact"
+)
+
+func TestMain(m *testing.M) { exact.Suite(m) }

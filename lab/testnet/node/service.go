@@ -1,0 +1,196 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternpost/inbox"
+	"lanternpost/lab/history"
+	"lanternpost/lab/journal"
+	"lanternpost/lab/traffic"
+	"lanternpost/lab/traffic/messages"
+)
+
+const (
+	maxReplying    = 8192
+	deleteInterval = 10 * time.Second
+	consumer       = "service"
+)
+
+func (n *node) runInbox(ctx context.Context) error {
+	cfg, err := inbox.LoadConfig(filepath.Join(n.Disk, inbox.ConfigFile))
+	if err != nil {
+		return err
+	}
+	cfg.Logger = n.logger
+	cfg.OwnsProcess = true
+	if n.Plan == "" {
+		return inbox.Run(ctx, cfg)
+	}
+	in, err := inbox.Open(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return err
+	}
+	s := &service{node: n, inbox: in, before: messages.NewReadings(), replying: map[inbox.StreamID]chan struct{}{}}
+	if err := s.recall(ctx); err != nil {
+		return err
+	}
+	s.tasks, ctx = errgroup.WithContext(ctx)
+	s.tasks.SetLimit(maxReplying)
+	context.AfterFunc(ctx, func() { _ = in.Close() })
+	s.tasks.Go(func() error { return in.Serve(n.link.WrapListener(listener)) })
+	s.tasks.Go(func() error { return s.run(ctx) })
+	return s.tasks.Wait()
+}
+
+// service reads an inbox as a messaging service would: as a consumer, which skips what its journal
+// shows it to have read. It goes by place, so that a message which is saved twice shows as a repeat.
+// It answers the messages that ask for a reply.
+type service struct {
+	*node
+	inbox   *inbox.Inbox
+	journal journal.Log
+	before  *messages.Readings // what earlier lives did
+	tasks   *errgroup.Group
+
+	// The reading goroutine's.
+	replying map[inbox.StreamID]chan struct{} // closed when the stream's latest reply is saved
+	round    *round
+}
+
+// round is the messages read since the last deletion.
+type round struct {
+	began   time.Time
+	read    []inbox.Ref
+	replies sync.WaitGroup
+}
+
+func (s *service) recall(ctx context.Context) (err error) {
+	if s.journal, err = journal.Mend(s.Journal); err != nil {
+		return err
+	}
+	if err := s.journal.Past(s.before.Apply); err != nil {
+		return err
+	}
+	if s.DisksLost > s.before.DisksLost {
+		s.before = messages.NewReadings()
+		s.journal.Add(journal.Event{Kind: journal.DiskLost, Number: s.DisksLost})
+	} else if err := s.findLastRead(ctx); err != nil {
+		return fmt.Errorf("the inbox kept its disk, but not what the service had read: %w", err)
+	}
+	return s.inbox.DropConsumer(ctx, consumer)
+}
+
+// findLastRead looks for the last message that the journal has, which is never deleted.
+func (s *service) findLastRead(ctx context.Context) error {
+	last := inbox.Place(s.before.Place)
+	if last == 0 {
+		return nil
+	} else if err := errors.Join(s.inbox.DropConsumer(ctx, consumer), s.inbox.Skip(ctx, consumer, last-1)); err != nil {
+		return err
+	}
+	page, err := s.inbox.Next(ctx, consumer, inbox.Step{Limit: 1})
+	if err == nil && (len(page) == 0 || page[0].Ref.Place() != last) {
+		err = inbox.ErrNotFound
+	}
+	return err
+}
+
+// run starts from the oldest message held, since a reply to one that was read may be unsent.
+func (s *service) run(ctx context.Context) error {
+	waiting, stop := context.WithCancel(ctx)
+	defer context.AfterFunc(s.finish, stop)()
+	s.round = &round{began: time.Now()}
+	for read := []inbox.Ref(nil); ; {
+		page, err := s.inbox.Next(waiting, consumer, inbox.Step{Ack: read, Wait: deleteInterval})
+		if s.finish.Err() != nil {
+			if page, err = s.inbox.Next(ctx, consumer, inbox.Step{Ack: read}); err == nil && len(page) == 0 {
+				s.notify(Notice{Done: true})
+				return nil
+			}
+		}
+		if err != nil {
+			return err
+		}
+		for _, m := range page {
+			s.take(ctx, m)
+		}
+		if read = inbox.Refs(page); s.KeepAll {
+			continue
+		} else if s.round.read = append(s.round.read, read...); len(page) > 0 && time.Since(s.round.began) > deleteInterval {
+			s.deleteRound(ctx)
+		}
+	}
+}
+
+func (s *service) take(ctx context.Context, m inbox.Message) {
+	f, intact := messages.ParseFrame(m.Body)
+	if m.Ref.Number > s.before.Place {
+		if !intact {
+			s.journal.Add(journal.Event{Kind: journal.Corrupt, Tag: f.Tag})
+		}
+		s.journal.Add(journal.Event{Kind: journal.Read, Tag: f.Tag, Place: m.Ref.Number})
+	}
+	earlier := s.before.Views[f.Stream]
+	answered := earlier != nil && len(history.Runs{{f.Reply, f.Reply}}.Without(earlier.Replied)) == 0
+	if intact && f.ReplyBytes > 0 && !answered {
+		s.reply(ctx, m.Stream, f)
+	}
+}
+
+// reply saves replies side by side, but one stream's in order.
+func (s *service) reply(ctx context.Context, to inbox.StreamID, f messages.Frame) {
+	previous, done, round := s.replying[to], make(chan struct{}), s.round
+	s.replying[to] = done
+	round.replies.Add(1)
+	s.tasks.Go(func() error {
+		defer round.replies.Done()
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		if f.ReplyAt > 0 && !traffic.Sleep(s.finish, time.Until(s.zero().Add(f.ReplyAt))) {
+			return nil
+		}
+		_, err := s.inbox.Post(ctx, inbox.Outgoing{Stream: to, Body: f.Answer(time.Since(s.zero())), Key: strconv.Itoa(int(f.Number)), Erase: !s.KeepAll})
+		if err != nil && !errors.Is(err, inbox.ErrConflict) { // an earlier life's answer holds another time
+			return err
+		}
+		s.journal.Add(journal.Event{Kind: journal.Posted, Tag: f.Tag})
+		return nil
+	})
+}
+
+// deleteRound frees the disk of what is read and answered, so that a long run fits on it. It leaves the last message to the next round.
+func (s *service) deleteRound(ctx context.Context) {
+	ended, last := s.round, len(s.round.read)-1
+	next := &round{began: time.Now(), read: []inbox.Ref{ended.read[last]}}
+	s.round = next
+	next.replies.Add(1) // so that deletions keep their order
+	s.tasks.Go(func() error {
+		defer next.replies.Done()
+		ended.replies.Wait()
+		if err := s.journal.Sync(); err != nil {
+			return err
+		}
+		for refs := range slices.Chunk(ended.read[:last], inbox.MaxPage) {
+			if _, err := s.inbox.Next(ctx, consumer, inbox.Step{Ack: refs, Delete: true, Limit: 1}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

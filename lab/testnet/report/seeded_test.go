@@ -1,0 +1,3 @@
+package report
+
+import _ "lanternpost/internal/testkit/seeded"
