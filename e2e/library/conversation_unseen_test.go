@@ -1,0 +1,103 @@
+package library_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/internal/testkit"
+)
+
+func (a *answered) postAsBob(text string) {
+	if a.cfg.Invitation == nil {
+		a.postText(text)
+	} else {
+		testkit.Must(0, a.threadOf(bob).Reply(a.t.Context(), text, []byte(text)))
+	}
+}
+
+// expectGiven compares each reply's number, text and Seen.
+func (a *answered) expectGiven(all bool, want string) {
+	a.t.Helper()
+	got := ""
+	err := a.open().Receive(testkit.Context(a.t), lanternpost.ReceiveOptions{All: all}, func(r lanternpost.Received) error {
+		got += fmt.Sprintf("%d %s %t;", r.Number, r.Body, r.Seen)
+		return nil
+	})
+	if err != nil || got != want {
+		a.t.Fatalf("%v, after %q, want %q", err, got, want)
+	}
+}
+
+func TestAReplyThatWasWithheldIsNewOnceItOpens(t *testing.T) {
+	t.Parallel()
+	for name, restored := range map[string]bool{"among all": false, "after a restore": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := answer(newSealedPost(t))
+			a.postAsBob("sure?")
+			restore := a.snapshot()
+			a.takeReporters(alice)
+			a.expectGiven(false, "1  false;")
+			if a.takeReporters(alice, bob); restored {
+				restore()
+			}
+			send := func(last func() error) error { return a.open().Send(testkit.Context(t), letter("", "yes"), last) }
+			if err := send(func() error { return errStopped }); !errors.Is(err, errStopped) {
+				t.Fatal(err)
+			}
+			a.expectGiven(!restored, "1 sure? false;")
+			a.expectTaken(true)
+			a.expectGiven(true, "1 sure? true;")
+			testkit.Must(0, send(nil)) // which is now an answer, and no repeat
+			a.expectTips(bob, "hello", "yes", "yes")
+		})
+	}
+}
+
+func TestAReplyThatWasCalledDeletedIsNewOnceWhenItComesBack(t *testing.T) {
+	sealedAndNot(t, func(t *testing.T, p *post) {
+		a := answer(p)
+		a.postAsBob("text")
+		restore := a.snapshot()
+		testkit.Must(0, a.Withdraw(t.Context(), a.id(), testkit.Must(a.Replies(t.Context(), a.id(), 0, 0))[0].Ref))
+		a.expectGiven(false, "1  false;")
+		restore()
+		a.expectGiven(true, "2 text false;")
+		a.expectGiven(true, "2 text true;")
+	})
+}
+
+func TestAllGivesAReplyThatWasPostedAgainAfterARestore(t *testing.T) {
+	sealedAndNot(t, func(t *testing.T, p *post) {
+		a := answer(p)
+		first, second := a.snapshot(), a.snapshot()
+		a.postAsBob("text")
+		a.expectGiven(false, "1 text false;")
+		first()
+		a.postAsBob("text")
+		a.expectGiven(true, "1 text true;")
+		second()
+		a.expectGiven(true, "") // so that the loss is passed first
+		a.postAsBob("text")
+		a.expectGiven(true, "1 text true;")
+	})
+}
+
+func TestAllGivesWhatWasPostedAgainBehindANewReply(t *testing.T) {
+	t.Parallel()
+	a := answer(newPost(t))
+	post := func() { a.postText("sign"); a.postFiles("form") }
+	restore := a.snapshot()
+	post()
+	a.expectGiven(false, "1 sign false;2  false;")
+	restore()
+	a.expectGiven(false, "")
+	a.postText("sorry")
+	post()
+	a.into.All = true
+	a.expectReplies(a.into, ": sign", ": form form", ": sorry")
+	a.expectTaken(true, true, true)
+	a.expectGiven(false, "")
+}

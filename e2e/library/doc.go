@@ -1,0 +1,2 @@
+// Package library holds the tests that use the public library through whole networks.
+package library

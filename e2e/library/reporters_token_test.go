@@ -1,0 +1,129 @@
+package library_test
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/inbox"
+	"lanternpost/internal/reporter"
+	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
+)
+
+// deskOf gives a reporter a token that may delete.
+func (p *post) deskOf(key *seal.Key) (*inbox.Remote, *reporter.Thread) {
+	server := httptest.NewServer(p.Handler(""))
+	p.t.Cleanup(server.Close)
+	remote := inbox.NewRemote(server.URL, testkit.Must(p.AddToken(p.t.Context(), key.Card().Name, true)))
+	return remote, reporter.NewThread(remote, key, p.id())
+}
+
+func (p *post) expectForbidden(errs ...error) {
+	p.t.Helper()
+	for i, err := range errs {
+		if !errors.Is(err, inbox.ErrForbidden) {
+			p.t.Errorf("call %d gave %v", i+1, err)
+		}
+	}
+}
+
+func TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter(t *testing.T) {
+	t.Parallel()
+	p, ctx := newSealedPost(t), testkit.Context(t)
+	talk, private := p.open(), p.onDisk(strings.Repeat("a long tip ", 10_000), 1)
+	private.For = "alice"
+	testkit.Must(0, talk.Send(ctx, private, nil))
+	_, hers := p.deskOf(alice)
+	bobs, his := p.deskOf(bob)
+	testkit.Must(0, errors.Join(hers.Reply(ctx, "", []byte("thanks")), hers.ReplyFile(ctx, "", "terms", strings.NewReader("none"))))
+	tips, replies := p.held(), testkit.Must(bobs.Replies(ctx, p.id(), 0, 0))
+	_, textErr := bobs.Reply(ctx, p.id(), []byte("filler"), "")
+	_, fileErr := bobs.ReplyFile(ctx, p.id(), inbox.Attachment{Size: 1}, strings.NewReader("x"), "")
+	p.expectForbidden(textErr, fileErr, bobs.DeleteStream(ctx, p.id()), bobs.DeleteAllButMessages(ctx, p.id()), his.DeleteAllButMessages(ctx),
+		his.ForReply(ctx, 1).Withdraw(ctx, p.id(), replies[0].Ref), his.ForReply(ctx, 2).Withdraw(ctx, p.id(), replies[1].Ref))
+
+	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("for both")}, nil))
+	own, others, err := his.Own(ctx)
+	if len(own) != 1 || others != 2 {
+		t.Fatalf("bob has %d tips beside %d others: %v", len(own), others, err)
+	}
+	proving := own[0].Remote
+	p.expectForbidden(proving.Delete(ctx, tips[0].Ref), proving.Delete(ctx, tips[1].Ref), proving.DeleteStream(ctx, p.id()))
+	testkit.Must(0, proving.Delete(ctx, own[0].Ref))
+
+	own, _, _ = hers.Own(ctx)
+	for _, tip := range own {
+		testkit.Must(0, tip.Remote.Delete(ctx, tip.Ref))
+	}
+	later := reporter.NewThread(own[0].Remote.Proving(), alice, p.id()) // which finds no tip
+	testkit.Must(0, later.DeleteAllButMessages(ctx))
+	for _, reply := range replies {
+		testkit.Must(0, later.ForReply(ctx, reply.Number).Withdraw(ctx, p.id(), reply.Ref))
+	}
+	if left := testkit.Must(bobs.Streams(ctx, inbox.StreamID{}, 0))[0].Bytes; left != 0 {
+		t.Errorf("%d bytes are left", left)
+	}
+}
+
+func TestWhatCannotBeReadKeepsAReporterFromDeletingNothingElse(t *testing.T) {
+	t.Parallel()
+	p, ctx := newSealedPost(t), testkit.Context(t)
+	talk := p.open()
+	testkit.Must(0, errors.Join(talk.Send(ctx, p.onDisk("", 1), nil), talk.Send(ctx, p.onDisk("a tip"), nil)))
+	reply, api := testkit.Must(p.Post(ctx, inbox.Outgoing{Stream: p.id()})), p.Handler("")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/replies") || strings.HasSuffix(r.URL.Path, "/attachment") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			api.ServeHTTP(w, r)
+		}
+	}))
+	defer server.Close()
+	thread := reporter.NewThread(inbox.NewRemote(server.URL, testkit.Must(p.AddToken(ctx, "alice", true))), alice, p.id())
+	if err := thread.ForReply(ctx, reply.Number).Withdraw(ctx, p.id(), reply); err != nil {
+		t.Error(err)
+	}
+	if own, _, unread := thread.Own(ctx); len(own) != 1 || unread == nil {
+		t.Errorf("it would delete %d tips, and tells of %v", len(own), unread)
+	}
+}
+
+func TestAReportersTokenReadsNothingUnsealed(t *testing.T) {
+	t.Parallel()
+	p, ctx := newPost(t), testkit.Context(t)
+	letter := p.onDisk("a tip", 1, 2)
+	letter.Files[0].Name = seal.FileName
+	testkit.Must(0, p.open().Send(ctx, letter, nil))
+	testkit.Must(p.Reply(ctx, p.id(), []byte("thanks"), "key"))
+	remote, _ := p.deskOf(bob)
+	messages := testkit.Must(remote.ReadStream(ctx, p.id(), inbox.Ref{}, 0))
+	for _, m := range messages[:3] {
+		if !m.Withheld && m.Attachment == nil || len(m.Body) > 0 || m.Attachment != nil && m.Attachment.Name == "2" {
+			t.Errorf("it reads %+v", m)
+		} else if _, err := remote.OpenAttachment(ctx, m.Ref); m.Attachment != nil {
+			p.expectForbidden(err)
+		}
+	}
+	for _, reply := range append(testkit.Must(remote.Replies(ctx, p.id(), 0, 0)), testkit.Must(remote.KeyedReply(ctx, p.id(), "key"))) {
+		if !reply.Withheld || len(reply.Body) > 0 {
+			t.Errorf("it reads %+v", reply)
+		}
+	}
+}
+
+func TestAReportersReplyStaysListedBesideAColleaguesTip(t *testing.T) {
+	t.Parallel()
+	p, ctx := newSealedPost(t), testkit.Context(t)
+	talk := p.open()
+	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("first"), For: "alice"}, nil))
+	remote, thread := p.deskOf(alice)
+	testkit.Must(0, errors.Join(thread.Reply(ctx, "", []byte("thanks")), p.Delete(ctx, p.held()[0].Ref)))
+	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("second"), For: "bob"}, nil))
+	if listed, _, err := reporter.StreamsFor(ctx, remote, alice); len(listed) != 1 {
+		t.Errorf("%d streams are listed: %v", len(listed), err)
+	}
+}
