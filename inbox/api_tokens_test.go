@@ -14,7 +14,6 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
-	"lanternpost/lab/pgtest"
 )
 
 func testTokens(t *testing.T, r *rig) {
@@ -126,15 +125,4 @@ func TestARevokedTokenThatComesBackDoesNotKeepItsName(t *testing.T) {
 	if _, err := in.AddToken(ctx, "alice", false); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestEveryProcessKnowsATokenAtOnce(t *testing.T) {
-	t.Parallel()
-	open := inPostgres(pgtest.URL("postgres", pgtest.Start(t)) + alone)
-	one, other := newRig(t, open, Config{Dir: t.TempDir()}), newRig(t, open, Config{Dir: t.TempDir()})
-	secret := must(one.AddToken(one.ctx, "alice", false))
-	must(other.admit(other.ctx, reportersRoutes[0], secret, ""))
-	check(one.RevokeToken(one.ctx, "alice"))
-	_, err := other.admit(other.ctx, reportersRoutes[0], secret, "")
-	other.wantError(err, errUnauthorized)
 }

@@ -64,13 +64,11 @@ func (c Config) backupLabel() (backupLabel, error) {
 var ErrDamageLeftOut = errors.New("the backup is written, and has all but what is damaged")
 
 // Backup writes a backup of the running inbox whose folder c describes, with its keys and texts in the clear. It holds
-// each shard as it was at one moment during the call. A later backup makes it fail. PostgreSQL has its own tools instead.
+// each shard as it was at one moment during the call. A later backup makes it fail.
 func Backup(ctx context.Context, c Config, to io.Writer) error {
 	c, err := c.complete()
 	if err != nil {
 		return err
-	} else if c.Postgres != "" {
-		return errors.New("this inbox's store is in PostgreSQL, so back it up with pg_dump, as docs/database.md says")
 	}
 	label, err := c.backupLabel()
 	if err != nil {

@@ -105,7 +105,7 @@ func appendLostReply(text []byte, reply store.LostReply) []byte {
 func (in *Inbox) carryOver(c Config) {
 	folder := filepath.Join(c.Dir, storeDir)
 	for shard := range in.shards {
-		if c.Postgres != "" || !exists(carryFile(folder, shard)) || in.replicas == nil && in.carryShard(folder, shard) == nil {
+		if !exists(carryFile(folder, shard)) || in.replicas == nil && in.carryShard(folder, shard) == nil {
 			continue
 		}
 		in.working.Go(func() {

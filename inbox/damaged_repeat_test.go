@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
@@ -139,7 +138,7 @@ func checkOldFileIsMended(t *testing.T, c Config, beside fs.FS) {
 	}
 	check(json.Unmarshal(must(fs.ReadFile(beside, "notes.json")), &old))
 	r := newRigAt(t, func() (kv.DB, error) {
-		return must(openDatabases(t.Context(), must(c.complete()), keys.FromSeed([32]byte{1})))[0], nil
+		return must(must(c.complete()).openEmbedded(t.Context()))[0], nil
 	}, c, time.Until(old.Written))
 	files := func() []Message {
 		return slices.DeleteFunc(r.all(), func(m Message) bool { return m.Attachment == nil })

@@ -2,11 +2,11 @@ package inbox
 
 import (
 	"context"
+	"errors"
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/inbox/internal/store/route"
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 )
 
@@ -17,14 +17,14 @@ type engine struct {
 	replicas route.Replicas
 }
 
-func (c *Config) openEngine(ctx context.Context, identity *keys.Identity) (engine, error) {
+func (c *Config) openEngine(ctx context.Context) (engine, error) {
 	defer c.warnOfStoresAside()
 	if err := c.removeDraft(); err != nil {
 		return engine{}, err
 	} else if c.isReplicated() {
 		return c.startReplicas(ctx)
 	}
-	dbs, err := openDatabases(ctx, *c, identity)
+	dbs, err := c.openEmbedded(ctx)
 	return engine{dbs: dbs}, err
 }
 
@@ -43,4 +43,11 @@ func (e engine) close() error {
 		return e.host.Close()
 	}
 	return closeAll(e.dbs)
+}
+
+func closeAll(dbs []kv.DB) (err error) {
+	for _, db := range dbs {
+		err = errors.Join(err, db.Close())
+	}
+	return err
 }

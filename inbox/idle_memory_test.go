@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
@@ -32,7 +31,7 @@ func BenchmarkIdleConnection(b *testing.B) {
 	for name, size := range map[string]int{"chat": 300, "large": 20_000} {
 		b.Run(name, func(b *testing.B) {
 			r := newRig(b, func() (kv.DB, error) {
-				return must(openDatabases(b.Context(), must(Config{Dir: b.TempDir()}.complete()), keys.Generate()))[0], nil
+				return must(must(Config{Dir: b.TempDir()}.complete()).openEmbedded(b.Context()))[0], nil
 			}, Config{})
 			r.publishPrekey()
 			use := func() {

@@ -22,7 +22,6 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
-	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/crypt"
@@ -93,11 +92,6 @@ func (c Config) open(ctx context.Context) (*Inbox, error) {
 	} else if err := c.checkPresumption(); err != nil {
 		return nil, err
 	}
-	if !c.hasIdentity() {
-		if err := c.refuseEarlierStores(ctx); err != nil {
-			return nil, err
-		}
-	}
 	identity, made, err := c.identity()
 	if err != nil {
 		return nil, err
@@ -107,7 +101,7 @@ func (c Config) open(ctx context.Context) (*Inbox, error) {
 		return nil, err
 	}
 	c.sealKey = crypt.Secret(storeKey).Derive("lanternpost file seals 1")
-	opened, err := c.openEngine(ctx, identity)
+	opened, err := c.openEngine(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -209,11 +203,6 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	in.working.Go(in.keepInTouch)
 	in.working.Go(in.keepRevocations)
 	in.working.Go(func() { in.recheckMissed(on.shards()) })
-	for _, db := range on.dbs {
-		if server, ok := db.(*postgres.DB); ok {
-			in.working.Go(func() { in.renewKeys(server) })
-		}
-	}
 	if c.OwnsProcess {
 		in.working.Go(func() { in.limitProcess(c) })
 	}

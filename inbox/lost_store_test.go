@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"lanternpost/lab/pgtest"
 )
 
 func wantRefusal(t *testing.T, c Config, words string) {
@@ -49,19 +47,6 @@ func TestAFirstStartThatMadeOnlyOneShardCanBeRepeated(t *testing.T) {
 	_, _, err := c.identity()
 	check(errors.Join(err, must(c.openShard(0)).Close()))
 	check(must(Open(t.Context(), c)).Close())
-}
-
-func TestAnInboxDoesNotServeWithOneOfItsDatabasesEmptied(t *testing.T) {
-	t.Parallel()
-	server, dir := pgtest.Start(t), t.TempDir()
-	server.SQL("create database second")
-	url := func(name string) string { return pgtest.URL(name, server) + "&standby=none" }
-	must(Init(dir, InitOptions{Address: "inbox.test:1", Postgres: url("postgres"), MorePostgres: []string{url("second")}}))
-	server.SQL("drop database second with (force)")
-	server.SQL("create database second")
-	wantRefusal(t, settingsIn(dir), "database 2: it is empty")
-	check(os.Remove(filepath.Join(dir, countFile)))
-	check(must(Open(t.Context(), settingsIn(dir))).Close())
 }
 
 func (m *movingInbox) awaitProblem(words string) {

@@ -56,9 +56,7 @@ type budget struct {
 func (c Config) budget() budget {
 	memory := int64(c.Memory)
 	b := budget{transit: min(memory/12, maxTransit)}
-	if c.Postgres == "" {
-		b.store = min(memory/storePart, int64(c.embeddedStores())*embedded.MaxMemory)
-	}
+	b.store = min(memory/storePart, int64(c.embeddedStores())*embedded.MaxMemory)
 	if c.isReplicated() {
 		b.logs = min(memory/logPart, int64(c.embeddedStores())*replica.MaxLogMemory)
 	}

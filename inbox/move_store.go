@@ -13,14 +13,9 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
-	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/base/kv"
 )
-
-// PostgresConfigFile is where [Import] keeps the settings that it has replaced.
-const PostgresConfigFile = ConfigFile + ".postgres"
 
 // Grow makes the stopped, lone inbox in dir one of three peers, which only restoring a backup undoes. The other two each get a copy
 // of the folder without its store, set aside any store that they have, and fill themselves. If it is interrupted, it must be called again.
@@ -31,8 +26,6 @@ func Grow(ctx context.Context, dir string, peers []string) error {
 		return err
 	case lone.isReplicated():
 		return errors.New("the inbox has peers already")
-	case lone.Postgres != "":
-		return errors.New("the store is in PostgreSQL: first bring it here with `lanternpost inbox import`")
 	case len(peers) != 3:
 		return errors.New("an inbox grows to three machines; for more, restore a backup on each, as docs/operating-replicas.md says")
 	}
@@ -94,67 +87,6 @@ func (in *Inbox) refuseDamage(ctx context.Context) error {
 	}
 	if damaged != nil {
 		return fmt.Errorf("the inbox has not grown, since no peer could copy what is damaged; start it and delete that first, or if it is a table, restore an earlier backup:\n%s", strings.Join(slices.Compact(damaged), "\n"))
-	}
-	return nil
-}
-
-// Import copies the PostgreSQL store of the stopped inbox in dir into that folder, with a shard for each database. Once it has
-// checked the copy, it changes the settings to use that. The databases stay as they were, and must not be used again.
-func Import(ctx context.Context, dir string) error {
-	c, err := LoadConfig(filepath.Join(dir, ConfigFile))
-	if err != nil {
-		return err
-	} else if c.Postgres == "" {
-		return fmt.Errorf("%s names no PostgreSQL database", filepath.Join(dir, ConfigFile))
-	}
-	identity, _, err := c.identity()
-	if err != nil {
-		return err
-	}
-	key, err := c.storeKey(identity)
-	if err != nil {
-		return err
-	}
-	draft, err := c.draftStore()
-	if err != nil {
-		return err
-	}
-	defer draft.discard()
-	draft.Shards = len(c.urls())
-	if err := c.withServers(key, func(servers []*postgres.DB) error { return draft.importAll(ctx, servers) }); err != nil {
-		return err
-	} else if _, err := draft.putInPlace(); err != nil {
-		return err
-	} else if old, err := config.ReadFile(filepath.Join(dir, ConfigFile)); err != nil {
-		return err
-	} else if err := config.WriteAtomic(filepath.Join(dir, PostgresConfigFile), old, 0o600); err != nil {
-		return err
-	}
-	return c.replaceSettings(fmt.Appendf(nil, "\nshards = %d\n", draft.Shards), "postgres", "more_postgres", "shards")
-}
-
-func (d *storeDraft) importAll(ctx context.Context, servers []*postgres.DB) error {
-	check := func(i int, db *postgres.DB) error {
-		if numbered, err := d.checkDatabase(ctx, db, i, len(servers)); err != nil {
-			return err
-		} else if !numbered {
-			return errors.New("the database holds no store")
-		}
-		running, err := db.Processes(ctx)
-		if running > 0 {
-			return fmt.Errorf("stop every process of the inbox first: the database has %d", running)
-		}
-		return err
-	}
-	copyRows := func(i int, db *postgres.DB) error {
-		return d.fill(i, func(to kv.DB) error { return store.Import(ctx, db, to) })
-	}
-	for _, step := range []func(int, *postgres.DB) error{check, copyRows, check} {
-		for i, db := range servers {
-			if err := step(i, db); err != nil {
-				return d.ofDatabase(i, err)
-			}
-		}
 	}
 	return nil
 }

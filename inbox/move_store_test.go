@@ -13,7 +13,6 @@ import (
 
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
-	"lanternpost/lab/pgtest"
 )
 
 // movingInbox has sources and a consumer that outlast its processes. The sources reach its first machine.
@@ -144,33 +143,6 @@ func TestSourcesAndConsumersCarryOnAcrossGrowing(t *testing.T) {
 			m.carriesOnAcross(func() {
 				m.stopAll()
 				check(Grow(m.ctx, m.config.Dir, peers))
-			})
-		})
-	}
-}
-
-func TestSourcesAndConsumersCarryOnAcrossAnImport(t *testing.T) {
-	t.Parallel()
-	for _, names := range [][]string{{"postgres"}, {"postgres", "second", "third"}} {
-		t.Run(fmt.Sprint(len(names)), func(t *testing.T) {
-			t.Parallel()
-			server, urls := pgtest.Start(t), []string(nil)
-			for i, name := range names {
-				if urls = append(urls, pgtest.URL(name, server)+"&standby=none"); i > 0 {
-					server.SQL("create database " + name)
-				}
-			}
-			m := newMovingInbox(t, InitOptions{Postgres: urls[0], MorePostgres: urls[1:]})
-			m.carriesOnAcross(func() {
-				m.stopAll()
-				m.eventually("its sessions to end", func() bool {
-					return server.SQL("select count(*) from pg_stat_activity where backend_type = 'client backend'") == "1"
-				})
-				const rows = "select md5(string_agg(key || value, '' order by key)) from lanternpost_data"
-				before := server.SQL(rows)
-				if check(Import(m.ctx, m.config.Dir)); server.SQL(rows) != before {
-					t.Error("the original has changed")
-				}
 			})
 		})
 	}

@@ -66,8 +66,6 @@ func (c *Config) completePeers() error {
 		return fmt.Errorf("peers takes from 3 to %d machines, since two must outvote a third", mesh.MaxMachines)
 	case c.Shards < 0 || c.Shards > store.MaxShards:
 		return fmt.Errorf("shards = %d: want 1 to %d", c.Shards, store.MaxShards)
-	case c.Shards > 0 && c.Postgres != "":
-		return errors.New("peers and shards are for the inbox's own store, so they cannot go with postgres")
 	case c.Peer != "" && !slices.Contains(c.Peers, c.Peer):
 		return fmt.Errorf("peer = %q: want one of peers", c.Peer)
 	}
@@ -77,7 +75,7 @@ func (c *Config) completePeers() error {
 func (c Config) isReplicated() bool { return len(c.Peers) > 0 }
 
 // isAlone reports whether no other process can serve the inbox.
-func (c Config) isAlone() bool { return c.Postgres == "" && !c.isReplicated() }
+func (c Config) isAlone() bool { return !c.isReplicated() }
 
 // addressOfPeer returns where exits reach a peer, unless it is told otherwise.
 func (c Config) addressOfPeer(place int) string {

@@ -283,7 +283,7 @@ func TestSettingsThatDoNotSuitTheReplicasAreRefused(t *testing.T) {
 		"twice":               func(c *Config) { c.Peers = []string{"127.0.0.1", "127.0.0.2", " 127.0.0.1:7402"} },
 		"the one for sources": func(c *Config) { c.Peers[2] = "127.0.0.1:7400" },
 		"want HOST":           func(c *Config) { c.Peers[2] = "" },
-		"cannot go with":      func(c *Config) { c.Postgres = "postgres://127.0.0.1:1" },
+		"inbox import":        func(c *Config) { c.Postgres = "postgres://127.0.0.1:1" },
 		"want one of peers":   func(c *Config) { c.Peer = "127.0.0.9" },
 		"replicas of peer 1":  func(c *Config) { c.Peer = c.Peers[1] },
 		"and 3 shards":        func(c *Config) { c.Shards++ },

@@ -89,8 +89,8 @@ func Restore(ctx context.Context, c Config, from io.Reader) (aside string, _ err
 }
 
 func (d *storeDraft) restore(ctx context.Context, label backupLabel, b *backupReader) error {
-	if max(1, d.Shards) != label.Shards || d.Postgres != "" {
-		return fmt.Errorf("the backup needs shards = %d in %s, and no postgres", label.Shards, ConfigFile)
+	if max(1, d.Shards) != label.Shards {
+		return fmt.Errorf("the backup needs shards = %d in %s", label.Shards, ConfigFile)
 	}
 	holds, err := d.heldShards(ctx)
 	for shard := 0; shard < label.Shards && err == nil; shard++ {

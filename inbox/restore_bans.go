@@ -60,7 +60,7 @@ func (d *storeDraft) leaveBans(ctx context.Context) error {
 // repeatBans comes before the inbox serves. Only a failed start leaves the file, so no later one undoes a lifting.
 func (in *Inbox) repeatBans(c Config) error {
 	folder := filepath.Join(c.Dir, storeDir)
-	if c.Postgres != "" || in.replicas != nil || !exists(folder, bansFile) {
+	if in.replicas != nil || !exists(folder, bansFile) {
 		return nil
 	}
 	banned, err := readBans(folder)

@@ -14,7 +14,6 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/base/kv"
-	"lanternpost/lab/pgtest"
 )
 
 // restorableDatabase is one of an inbox's databases. The inbox is closed while one is restored.
@@ -37,15 +36,6 @@ func restorableDisks(count int) (databases []restorableDatabase) {
 		})
 	}
 	return databases
-}
-
-func restorableServer(t *testing.T) restorableDatabase {
-	server := pgtest.Start(t)
-	return restorableDatabase{
-		open:   inPostgres(pgtest.URL("postgres", server) + alone),
-		backUp: func() func() { return backUp(server) },
-		wipe:   func() { server.SQL("drop table if exists lanternpost_data") },
-	}
 }
 
 // databasesStory is a service, and an inbox whose databases are restored one by one or together.
@@ -201,45 +191,29 @@ func TestAServiceSkipsNothingWhicheverDatabasesAreRestored(t *testing.T) {
 			})
 		}
 	}
-	t.Run("on PostgreSQL", func(t *testing.T) {
-		t.Parallel()
-		databases := []restorableDatabase{restorableServer(t), restorableServer(t)}
-		for seed := range max(*restoreSeeds/10, 1) {
-			newDatabasesStory(t, databases...).play(seed, 80)
-		}
-	})
 }
 
 // The service reads past a message while its database is an older copy. Then every database
 // goes forward again, and another program reads before the service does.
 func TestAMessageThatComesBackBehindTheServiceIsRead(t *testing.T) {
-	for name, two := range map[string]func(*testing.T) []restorableDatabase{
-		"on disks": func(*testing.T) []restorableDatabase { return restorableDisks(2) },
-		"on PostgreSQL": func(t *testing.T) []restorableDatabase {
-			return []restorableDatabase{restorableServer(t), restorableServer(t)}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			databases := two(t)
-			for restored := 1; restored <= 2; restored++ {
-				s := newDatabasesStory(t, databases...)
-				s.write(0, 1)
-				s.wantGiven("1")
-				older := databases[0].backUp()
-				s.write(1, 1)
-				s.write(0, 1)
-				s.write(1, 1)
-				newest := []func(){databases[0].backUp(), databases[1].backUp()}
-				s.stopped(older)
-				s.wantGiven("24")
-				s.stopped(newest[:restored]...)
-				s.readAsAnother()
-				s.act(Step{Ack: s.done, Delete: true, Shard: 2})
-				s.wantGiven("3")
-				check(s.Close())
-			}
-		})
+	t.Parallel()
+	databases := restorableDisks(2)
+	for restored := 1; restored <= 2; restored++ {
+		s := newDatabasesStory(t, databases...)
+		s.write(0, 1)
+		s.wantGiven("1")
+		older := databases[0].backUp()
+		s.write(1, 1)
+		s.write(0, 1)
+		s.write(1, 1)
+		newest := []func(){databases[0].backUp(), databases[1].backUp()}
+		s.stopped(older)
+		s.wantGiven("24")
+		s.stopped(newest[:restored]...)
+		s.readAsAnother()
+		s.act(Step{Ack: s.done, Delete: true, Shard: 2})
+		s.wantGiven("3")
+		check(s.Close())
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternpost/inbox/internal/pause"
-	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
@@ -27,16 +26,13 @@ const (
 	smallHeader = 16 << 10
 )
 
-// openPatiently is Open, but waits for a database that is down or a disk that is full. It returns nothing if ctx ends first.
+// openPatiently is Open, but waits for a disk that is full. It returns nothing if ctx ends first.
 func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
 	warnings := rate.Sometimes{Interval: warnInterval}
-	for hindrance := ""; ; {
+	for {
 		in, err := Open(ctx, c)
 		if !errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrFull) && !errors.Is(err, syscall.ENOSPC) {
 			return in, err
-		}
-		if postgres.IsHindrance(err) && err.Error() != hindrance {
-			hindrance, warnings = err.Error(), rate.Sometimes{Interval: warnInterval}
 		}
 		warnings.Do(func() { c.Logger.Warn("waiting for the store", "error", err) })
 		if !pause.For(ctx, openPause) {
@@ -46,7 +42,7 @@ func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
 }
 
 // Run is the inbox daemon: it serves sources on c.Listen and the HTTP API on
-// c.API until ctx ends. Unlike Open, it waits while no database can be used, or for room on its disk.
+// c.API until ctx ends. Unlike Open, it waits for room on its disk.
 func Run(ctx context.Context, c Config) (err error) {
 	c, err = c.complete()
 	if err != nil {

@@ -41,7 +41,7 @@ func (d *troubled) open() (kv.DB, error) { return d, nil }
 func TestCallsThatWaitForOneShardLeaveMemoryForAnothersPages(t *testing.T) {
 	t.Parallel()
 	first := &troubled{DB: must(onDisk(vfs.NewMem())())}
-	r := newRig(t, spreadOver(first.open, onDisk(vfs.NewMem())), Config{Memory: leastMemory, Postgres: "postgres:///unused"})
+	r := newRig(t, spreadOver(first.open, onDisk(vfs.NewMem())), Config{Memory: leastMemory, Peers: peerAddresses(3)})
 	streams := map[int]StreamID{}
 	for len(streams) < 2 {
 		source := r.source()

@@ -6,23 +6,14 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
-	"time"
 
-	"lanternpost/inbox/internal/pause"
-	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/keys"
 )
 
-const (
-	// storeKeyFile keeps the key that opens a PostgreSQL store, whatever becomes of the identity that it came from.
-	storeKeyFile = "store.key"
-	// The rows have a key of their own, which is replaced at this age.
-	keyLifetime      = 24 * time.Hour
-	keyCheckInterval = time.Minute
-)
+// storeKeyFile keeps the store's key, whatever becomes of the identity that it came from.
+const storeKeyFile = "store.key"
 
-// storeKey returns the key that opens a PostgreSQL store. It comes from the inbox's first
-// identity, so that every process has it without its ever passing through the database.
+// storeKey returns the key of the store's seals, which comes from the inbox's first identity.
 func (c Config) storeKey(identity *keys.Identity) ([32]byte, error) {
 	kept, err := keys.Load(filepath.Join(c.Dir, storeKeyFile))
 	if err == nil {
@@ -58,13 +49,4 @@ func (c Config) keepStoreKey(identity *keys.Identity) error {
 		return nil
 	}
 	return err
-}
-
-// renewKeys bounds how long a PostgreSQL server can read what was deleted, even with the inbox's folder.
-func (in *Inbox) renewKeys(db *postgres.DB) {
-	for pause.For(in.ctx, keyCheckInterval) {
-		if err := db.RenewKey(in.ctx, keyLifetime); err != nil && in.ctx.Err() == nil {
-			in.logger.Warn("could not replace the key of the database's rows, or erase what is old", "error", err)
-		}
-	}
 }

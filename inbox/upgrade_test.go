@@ -21,7 +21,6 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
@@ -307,15 +306,14 @@ func checkOldInbox(t *testing.T, c Config, beside fs.FS) {
 	}
 	check(json.Unmarshal(must(fs.ReadFile(beside, "notes.json")), &old))
 	r := newRigAt(t, func() (kv.DB, error) {
-		dbs := must(openDatabases(t.Context(), must(c.complete()), keys.FromSeed([32]byte{1})))
+		dbs := must(must(c.complete()).openEmbedded(t.Context()))
 		return spread{dbs[0], dbs}, nil
 	}, c, time.Until(old.Written))
 	resume := func(name string) *message.Stream { return r.resume(must(message.ParseState(old.States[name]))) }
 	id := must(message.ParseState(old.States["last"])).ID()
 
 	for _, left := range must(os.ReadDir(c.Dir)) {
-		notesPrimary := c.Postgres != "" && must(filepath.Match("*primary-?.json*", left.Name()))
-		if !slices.Contains([]string{storeDir, storeKeyFile, countFile, "store.mounted"}, left.Name()) && !notesPrimary {
+		if !slices.Contains([]string{storeDir, storeKeyFile, "store.mounted"}, left.Name()) {
 			t.Errorf("the folder still has %s", left.Name())
 		}
 	}

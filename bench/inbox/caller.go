@@ -51,8 +51,8 @@ func (f forward) open(ctx context.Context) (processes []service, _ error) {
 func openLibrary(ctx context.Context, config inbox.Config) (service, error) {
 	config.Logger, config.OwnsProcess = slog.Default(), true
 	in, err := inbox.Open(ctx, config)
-	if err != nil || config.Postgres != "" { // whose other processes serve the sources
-		return in, err
+	if err != nil {
+		return nil, err
 	}
 	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
