@@ -21,7 +21,7 @@ const (
 
 // line is an open stream of a conversation. A new key or place that it learns is stored at once.
 type line struct {
-	*Stream
+	*run
 	source
 	opened       message.State
 	steps        atomic.Uint64                   // of the stream's headway, at the last look
@@ -41,12 +41,12 @@ func (s source) open(state message.State) (*line, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream, err := s.client.startStream(asStored, true, new(latestStreams)) // calls share only the file, as processes do
+	stream, err := s.client.startRun(asStored, true) // calls share only the file, as processes do
 	if err != nil {
 		return nil, err
 	}
 	watching, stop := context.WithCancel(context.Background())
-	l, file := &line{Stream: stream, stopWatching: stop, source: s, opened: state, stored: state, address: s.file.Permit()}, s.file.Another()
+	l, file := &line{run: stream, stopWatching: stop, source: s, opened: state, stored: state, address: s.file.Permit()}, s.file.Another()
 	if s.cfg.OnHoldup != nil {
 		l.following.Go(func() { tellHoldups(stream.WatchHoldups(watching), s.cfg.OnHoldup) })
 	}
@@ -162,7 +162,7 @@ func (l *line) close() {
 
 // state is as it would be read back from the file.
 func (l *line) state() message.State {
-	state, _ := message.ParseState(l.State().Export()) // it cannot fail on a stream's own
+	state, _ := message.ParseState(l.inner.State().Text()) // it cannot fail on a stream's own
 	return state
 }
 

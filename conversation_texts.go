@@ -96,11 +96,12 @@ func (l *line) isAt(wanted message.State) bool {
 
 // sendRow returns how many texts are saved, and the outcome of the next.
 func (l *line) sendRow(ctx context.Context, row []conversation.Attempt) (saved int, unsent error) {
-	var deliveries []*Delivery
+	var deliveries []*message.Delivery
 	for _, attempt := range row {
 		l.inner.SetSalt(attempt.Salt)
-		var delivery *Delivery
-		if delivery, unsent = l.SendKeyed(ctx, attempt.Key, attempt.Text); unsent != nil {
+		var delivery *message.Delivery
+		l.source.client.core.health.setAsleep(false)
+		if delivery, unsent = l.inner.SendKeyed(ctx, attempt.Key, attempt.Text); unsent != nil {
 			break
 		}
 		deliveries = append(deliveries, delivery)

@@ -18,6 +18,6 @@ func init() {
 		if err != nil {
 			return nil, nil, err
 		}
-		return l.Stream, l.advance, nil
+		return &Stream{run: l.run}, l.advance, nil
 	}
 }

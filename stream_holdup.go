@@ -52,20 +52,23 @@ type Holdup struct {
 // WatchHoldups delivers what the stream is waiting for once it has got no further for three seconds, again whenever that changes,
 // and AwaitsNothing when it moves on. A wait for a reply that the service has yet to write is none, while the connection works.
 // A slow reader skips to the newest. The channel is closed once ctx or the stream ends.
-func (s *Stream) WatchHoldups(ctx context.Context) <-chan Holdup {
+func (s *Stream) WatchHoldups(ctx context.Context) <-chan Holdup { return s.run.WatchHoldups(ctx) }
+
+// WatchHoldups closes its channel once ctx or the run ends.
+func (r *run) WatchHoldups(ctx context.Context) <-chan Holdup {
 	updates := make(chan Holdup, 1)
 	go func() {
 		defer close(updates)
 		for told, steps, since := AwaitsNothing, uint64(0), time.Now(); ctx.Err() == nil; {
-			status, changed := s.inner.Status()
+			status, changed := r.inner.Status()
 			if status.Ended {
 				return
 			}
-			headway, holdup := s.inner.Headway(), Holdup{}
+			headway, holdup := r.inner.Headway(), Holdup{}
 			if count := headway.Steps + headway.Stirs; count != steps {
 				steps, since = count, time.Now()
 			} else if wait := time.Since(since); wait >= holdupAfter {
-				holdup = s.holdup(headway, wait)
+				holdup = r.holdup(headway, wait)
 			}
 			if holdup.Awaits != told {
 				replaceUpdate(updates, holdup)
@@ -86,15 +89,15 @@ func (s *Stream) WatchHoldups(ctx context.Context) <-chan Holdup {
 	return updates
 }
 
-func (s *Stream) holdup(headway message.Headway, wait time.Duration) Holdup {
+func (r *run) holdup(headway message.Headway, wait time.Duration) Holdup {
 	if headway.Need == message.NeedsNothing {
 		return Holdup{}
 	} else if headway.Need == message.NeedsDirectory {
-		return Holdup{AwaitsDirectory, s.client.Status().Problem}
-	} else if onlyLate(headway.Problem) && s.client.user.LineExplains(wait) {
+		return Holdup{AwaitsDirectory, r.client.Status().Problem}
+	} else if onlyLate(headway.Problem) && r.client.user.LineExplains(wait) {
 		return Holdup{Awaits: AwaitsLine}
-	} else if s.client.user.Offline() {
-		return Holdup{AwaitsEntry, s.client.Status().Problem}
+	} else if r.client.user.Offline() {
+		return Holdup{AwaitsEntry, r.client.Status().Problem}
 	}
 	return Holdup{awaitedBy(headway), publicError(headway.Problem)}
 }
