@@ -43,8 +43,8 @@ var layers = [][]string{
 	{"internal/testkit"}, {"lab", "lanterntest", "bench", "e2e"},
 }
 
-// doors are the files through which the one binary reaches the lab.
-var doors = []string{"cmd/lanternpost/testnet*.go", "cmd/lanternpost/demo.go", "cmd/lanternpost/sim*.go"}
+// doors are the files through which the one program with every command reaches the lab.
+var doors = []string{"cmd/lanternpost/main.go"}
 
 func layerOf(folder string) int {
 	return slices.IndexFunc(layers, func(roots []string) bool {

@@ -27,7 +27,7 @@ for target; do
 	name=lanternpost-$version-${target%/*}-${target#*/}
 	mkdir "$stage/$name"
 	export GOOS="${target%/*}" GOARCH="${target#*/}"
-	CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.release=$version" -o "$stage/$name/" ./cmd/lanternpost
+	CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X lanternpost/internal/cli.release=$version" -o "$stage/$name/" ./cmd/lanternpost
 	packaging/notices.sh >"$stage/$name/THIRD-PARTY-NOTICES.txt"
 	cp -R "$manual/." "$stage/$name"
 	cp packaging/*.service packaging/alerts.yml "$stage/$name"

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/cli"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/testkit"
@@ -95,7 +96,7 @@ func TestAllowingChangesOnlyTheListOrElseNothing(t *testing.T) {
 	leaves(edited, "error.*nothing was changed: no authority answers", "allow", inbox)
 	n.start("authority")
 	n.awaitOutput(1, "Reloaded", "authority", "reload")
-	if mode := testkit.Must(os.Stat(filepath.Join(n.dir, "state", reloadSocket))).Mode(); mode.Perm() != 0o600 {
+	if mode := testkit.Must(os.Stat(filepath.Join(n.dir, "state", cli.ReloadSocket))).Mode(); mode.Perm() != 0o600 {
 		t.Errorf("the socket has mode %v", mode)
 	}
 

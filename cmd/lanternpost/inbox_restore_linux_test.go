@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lanternpost/internal/cli/compose"
 	"lanternpost/internal/testkit"
 )
 
@@ -35,7 +36,7 @@ func TestARestoreByHandAsksBeforeItTakesTheBackupsSettings(t *testing.T) {
 		restore := o.command("inbox", "restore", "backup.tar")
 		restore.Stdin = typedAtTerminal(t, answer)
 		said, err := restore.CombinedOutput()
-		if agreed := answer == "yes"; !strings.Contains(string(said), "has grown") || (err == nil) != agreed || exists(filepath.Join(o.dir, "tips")) != agreed {
+		if agreed := answer == "yes"; !strings.Contains(string(said), "has grown") || (err == nil) != agreed || compose.Exists(filepath.Join(o.dir, "tips")) != agreed {
 			t.Fatalf("after %q: %v, %s", answer, err, said)
 		}
 	}

@@ -120,10 +120,7 @@ func TestThePromisesNameTestsThatExist(t *testing.T) {
 }
 
 func TestDocumentedCommandsAndFlagsExist(t *testing.T) {
-	grammar, err := kong.New(&commands{}, append(exactArguments, kong.Vars{"version": ""})...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	grammar := everyRole().Parser()
 	// A command line starts with the program's name. In a sentence, one with a flag may leave that out.
 	commandLine := regexp.MustCompile("(?m)(?:^|[ (`])lanternpost ([a-z][^`#)\n]*)|`((?:send|replies|lock|forget|inbox|relay|authority|testnet|sim) [^`\n]*--[^`\n]*)`")
 	// The name is also a system user's, a flag's value, and the start of signatures' contexts.

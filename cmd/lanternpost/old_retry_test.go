@@ -12,7 +12,7 @@ import (
 func TestAnOldRetryIsWarnedOf(t *testing.T) {
 	t.Parallel()
 	r := newRestorable(t)
-	remote := testkit.Must((&inboxCommand{Dir: filepath.Join(r.dir, "tips")}).connect())
+	remote := testkit.Must(inbox.Connect(testkit.Must(inbox.LoadConfig(filepath.Join(r.dir, "tips", inbox.ConfigFile)))))
 	defer remote.Close()
 	id := testkit.Must(remote.Streams(t.Context(), inbox.StreamID{}, 1))[0].ID
 	reply := []string{"inbox", "reply", r.stream, "--key", "k", "thanks"}

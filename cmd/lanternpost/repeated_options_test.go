@@ -5,15 +5,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/alecthomas/kong"
-
+	"lanternpost/internal/cli/sourcecmd"
 	"lanternpost/internal/testkit"
 )
 
-func parseWords(line string) (*commands, error) {
-	cli := new(commands)
-	_, err := testkit.Must(kong.New(cli, append(exactArguments, kong.Vars{"version": ""})...)).Parse(strings.Fields(line))
-	return cli, err
+func parseWords(line string) (*sourcecmd.Commands, error) {
+	program := everyRole()
+	_, err := program.Parser().Parse(strings.Fields(line))
+	return program.Roles[0].(*sourcecmd.Commands), err
 }
 
 func TestNoOptionDropsAnEarlierValue(t *testing.T) {

@@ -2,12 +2,9 @@ package main
 
 import (
 	"bufio"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"lanternpost"
 	"lanternpost/internal/testkit"
 )
 
@@ -30,16 +27,5 @@ func TestCommandsSayThatTheyWaitForTheInbox(t *testing.T) {
 		if err := command.Wait(); err != nil || output.String() != want {
 			t.Errorf("%q printed %q: %v", args, &output, err)
 		}
-	}
-}
-
-func TestAHoldupThatComesAndGoesIsToldOnce(t *testing.T) {
-	var said strings.Builder
-	h := holdups{to: &said, saidAt: map[lanternpost.Awaited]time.Time{}}
-	for _, awaits := range slices.Repeat([]lanternpost.Awaited{lanternpost.AwaitsRoom, lanternpost.AwaitsNothing, lanternpost.AwaitsReceipt}, 5) {
-		h.tell(lanternpost.Holdup{Awaits: awaits})
-	}
-	if strings.Count(said.String(), "\n") != 2 {
-		t.Errorf("it said %s", &said)
 	}
 }

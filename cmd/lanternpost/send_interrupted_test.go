@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/cli/compose"
 	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
@@ -248,8 +249,8 @@ func testLinkedConversation(p *tips) {
 func TestAFileThatChangesIsNotSent(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "growing")
 	testkit.Must(0, os.WriteFile(path, []byte("start"), 0o600))
-	files := testkit.Must(openFiles([]string{path, path}))
-	defer closeFiles(files)
+	files := testkit.Must(compose.OpenFiles([]string{path, path}))
+	defer compose.CloseFiles(files)
 	testkit.Must(0, os.WriteFile(path, []byte("start and more"), 0o600))
 	if _, err := files[0].ReadAt(make([]byte, 5), 0); err == nil || len(files) != 1 {
 		t.Errorf("%d files, and a read gave %v", len(files), err)

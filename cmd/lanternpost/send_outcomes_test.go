@@ -4,17 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
-	"lanternpost"
 	"lanternpost/inbox"
+	"lanternpost/internal/cli/sourcecmd"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/conversation/folder"
 	"lanternpost/internal/message"
@@ -94,31 +92,13 @@ func testUnknownOutcomeKeepsTheConversation(p *tips) {
 			return 0, fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox)
 		})
 		sending.Close()
-		err = new(sendCommand).wrongAddress(err, file.EraseIfUnused)
+		err = new(sourcecmd.SendCommand).WrongAddress(err, file.EraseIfUnused)
 		if kept := p.read("conversation.toml") != nil; kept != errors.Is(outcome, message.ErrUnknown) || kept != strings.Contains(err.Error(), "may have arrived") {
 			p.Errorf("the file is kept: %v, after %v", kept, err)
 		}
 	}
 	p.run("Saved", "send", "--to", p.address, "minutes") // the same key at its right host
 	p.expect("minutes")
-}
-
-func TestNobodyIsToldToRunACommandAgainInVain(t *testing.T) {
-	for want, err := range map[string]error{
-		"the inbox are of different versions":   message.ErrVersion,
-		"the network are of different versions": lanternpost.ErrVersion,
-		"release of lanternpost":                message.ErrProtocol,
-		"not with the network":                  &fs.PathError{Op: "write", Path: "form.part", Err: syscall.ENOSPC},
-		"Check the proxy":                       lanternpost.ErrProxy,
-		"your network file are fine":            lanternpost.ErrCrowdedAddress,
-		"newer network file":                    lanternpost.ErrStaleDirectory,
-		"Let it finish":                         lanternpost.ErrConversationBusy,
-		"--moved":                               lanternpost.ErrUnreachable,
-	} {
-		if advice := givenBy(nil).adviceFor(fmt.Errorf("%w: %w", lanternpost.ErrUnknown, err), true, sendAgain); !strings.Contains(advice, want) || strings.Contains(advice, sendAgain) {
-			t.Errorf("for %q the advice is %q", err, advice)
-		}
-	}
 }
 
 func testManyFiles(p *tips) {

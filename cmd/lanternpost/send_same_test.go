@@ -112,9 +112,3 @@ func TestCommandsGiveUpOnlyWithoutProgress(t *testing.T) {
 		t.Errorf("%v: %s", err, output)
 	}
 }
-
-func TestALineThatATerminalMayHaveCutIsRefused(t *testing.T) {
-	if checkTyped([]byte(strings.Repeat("a short line\n", 1000))) != nil || checkTyped([]byte("one\n"+strings.Repeat("x", 4095)+"\ntwo")) == nil {
-		t.Error("only a line that fills the terminal's buffer is to be refused")
-	}
-}

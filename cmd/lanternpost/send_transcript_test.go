@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost"
+	"lanternpost/internal/cli/sourcecmd"
 )
 
 // holdupAfter is how long the manual says that a command gets no further before it says so.
@@ -41,8 +42,8 @@ func (t *transcript) Write(piece []byte) (int, error) {
 }
 
 func (t *transcript) isDue(line string) bool {
-	for awaited, words := range holdupWords {
-		due := time.Since(t.began) >= holdupAfter+time.Duration(t.told[awaited])*repeatHoldup
+	for awaited, words := range sourcecmd.HoldupWords {
+		due := time.Since(t.began) >= holdupAfter+time.Duration(t.told[awaited])*sourcecmd.RepeatHoldup
 		if due && strings.HasPrefix(line, "Still waiting for "+words[0]) && strings.HasSuffix(line, ". "+words[1]+".\n") {
 			t.told[awaited]++
 			return true

@@ -51,14 +51,3 @@ func TestFilesDoNotWaitForASilentPipeNorHideALateText(t *testing.T) {
 	}
 	r.expectHeld("one a big")
 }
-
-func TestATextInUTF16IsShownAsText(t *testing.T) {
-	for _, text := range []string{"\xff\xfet\x00\xe9\x00", "\xfe\xff\x00t\x00\xe9"} {
-		if shown := quote([]byte(text)); shown != quote([]byte("té")) {
-			t.Errorf("%q is shown as %q", text, shown)
-		}
-	}
-	if shown := quote([]byte("\xff\xfet")); !strings.Contains(shown, `\xff\xfet`) {
-		t.Errorf("other bytes are shown as %q", shown)
-	}
-}

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost"
 	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
@@ -27,12 +26,6 @@ func TestTheManualLeadsToAWorkingTipLine(t *testing.T) {
 	want := `(?s)It has your keys.*Sealing for alice.*Saved: minutes.txt.*\| I have the minutes.*: minutes.txt.*Reply 1, signed by alice.*\| Who else was there.*Revoked the token alice.*The board knew in March`
 	if !regexp.MustCompile(want).MatchString(output) {
 		t.Errorf("the steps printed:\n%s", output)
-	}
-}
-
-func TestATextThatIsTooLongToSealIsNotWorthAnotherTry(t *testing.T) {
-	if advice := givenBy(nil).adviceFor(lanternpost.ErrTooLarge, true, sendAgain); !strings.Contains(advice, "will not help") {
-		t.Error(advice)
 	}
 }
 

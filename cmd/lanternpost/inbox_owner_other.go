@@ -1,6 +1,0 @@
-//go:build !unix
-
-package main
-
-// becomeOwner does nothing where new files inherit their folder's rights.
-func (*inboxCommand) becomeOwner() error { return nil }

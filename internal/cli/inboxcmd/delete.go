@@ -1,0 +1,141 @@
+package inboxcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/cli/console"
+	"lanternpost/internal/reporter"
+)
+
+// deletionsAtOnce lets deletions share their syncs, and is half of the fewest connections that the API takes.
+const deletionsAtOnce = 8
+
+type inboxDeleteCommand struct {
+	Stream   string   `arg:"" optional:"" help:"The start of the stream's ID."`
+	Message  []string `placeholder:"REF" help:"Delete only this message or attachment. May be repeated."`
+	Consumer string   `placeholder:"NAME" help:"Only forget what this consumer has read."`
+	Yes      bool     `short:"y" help:"Do not ask."`
+	Through  *string  `hidden:""`
+}
+
+func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	switch stream, messages, consumer := c.Stream != "", len(c.Message) > 0, c.Consumer != ""; {
+	case c.Through != nil:
+		return errors.New("--through has gone with cursors. Delete each message with --message REF, or the whole stream without it")
+	case stream && !messages && !consumer:
+		return c.deleteStream(ctx, parent)
+	case stream || messages == consumer:
+		return errors.New("name one of a stream, --message and --consumer")
+	}
+	remote, err := parent.connect()
+	if err != nil {
+		return err
+	} else if c.Consumer != "" {
+		return c.dropConsumer(ctx, remote)
+	}
+	refs, err := parseRefs(c.Message)
+	if err != nil {
+		return err
+	}
+	return deleteMessages(ctx, reporter.Targets(remote, refs))
+}
+
+func (c *inboxDeleteCommand) dropConsumer(ctx context.Context, remote *inbox.Remote) error {
+	if status, err := remote.Status(ctx); err != nil {
+		return err
+	} else if !slices.Contains(status.Consumers, c.Consumer) {
+		return fmt.Errorf("there is no consumer %q: `lanternpost inbox status` lists them", c.Consumer)
+	} else if err := remote.DropConsumer(ctx, c.Consumer); err != nil {
+		return err
+	}
+	return console.PrintLine("Dropped the consumer %s.", c.Consumer)
+}
+
+func parseRefs(texts []string) (_ []inbox.Ref, err error) {
+	refs := make([]inbox.Ref, len(texts))
+	for i, text := range texts {
+		if refs[i], err = parseRef(text); err != nil {
+			return nil, err
+		}
+	}
+	return refs, nil
+}
+
+func deleteMessages(ctx context.Context, messages []reporter.Target) error {
+	var failures error // one that has gone must not keep a repeat of an interrupted command from the rest
+	for _, m := range messages {
+		if err := m.Remote.Delete(ctx, m.Ref); err != nil {
+			if failures = errors.Join(failures, fmt.Errorf("message %s: %w", m.Ref, err)); !errors.Is(err, inbox.ErrNotFound) {
+				break
+			}
+		} else if err := console.PrintLine("Deleted message %s.", m.Ref); err != nil {
+			return err
+		}
+	}
+	return failures
+}
+
+func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent caller) error {
+	remote, id, err := findStream(ctx, parent, c.Stream)
+	if err != nil {
+		return err
+	}
+	var messages []reporter.Target
+	for m, err := range reporter.Messages(ctx, remote, id) {
+		if err != nil {
+			return err
+		}
+		messages = append(messages, reporter.Target{Ref: m.Ref, IsFile: m.Attachment != nil, Remote: remote})
+	}
+	return c.deleteCounted(ctx, id, messages, func(ctx context.Context) error { return remote.DeleteAllButMessages(ctx, id) })
+}
+
+// deleteCounted spares a message that arrives while it asks. The messages go last, since a repeat may need their proofs.
+func (c *inboxDeleteCommand) deleteCounted(ctx context.Context, id inbox.StreamID, messages []reporter.Target, deleteRest func(context.Context) error) error {
+	files := 0
+	for _, m := range messages {
+		if m.IsFile {
+			files++
+		}
+	}
+	extent := fmt.Sprintf("%s and %s of stream %s", console.Count(len(messages)-files, "message"), console.Count(files, "file"), shortID(id))
+	switch {
+	case c.Yes:
+	case console.IsTerminal(os.Stdin):
+		if err := console.Confirm(ctx, "Delete "+extent+", with its unfinished uploads and your replies, for good?"); err != nil {
+			return err
+		}
+	case len(strings.TrimSpace(c.Stream)) < shortDigits:
+		return fmt.Errorf("this would delete %s: add --yes, or give the whole ID", extent)
+	}
+	if err := deleteRest(ctx); err != nil {
+		return err
+	} else if err := deleteAll(ctx, messages); err != nil {
+		return err
+	}
+	return console.PrintLine("Deleted %s.", extent)
+}
+
+// deleteAll passes over the messages that have gone already.
+func deleteAll(ctx context.Context, messages []reporter.Target) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for part := range slices.Chunk(messages, len(messages)/deletionsAtOnce+1) {
+		calls.Go(func() error {
+			for _, m := range part {
+				if err := m.Remote.Delete(ctx, m.Ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}

@@ -1,0 +1,226 @@
+package inboxcmd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/authority"
+	"lanternpost/internal/cli"
+	"lanternpost/internal/cli/console"
+)
+
+type inboxCommand struct {
+	Dir string `default:"." env:"LANTERNPOST_INBOX" type:"path" help:"The inbox's folder."`
+
+	Init     inboxInitCommand     `cmd:"" help:"Make a new inbox in the folder, and print its address."`
+	Run      inboxRunCommand      `cmd:"" help:"Receive messages, and serve the HTTP API."`
+	Status   inboxStatusCommand   `cmd:"" help:"Show the address, whether exits may reach it, and how full the inbox is."`
+	List     inboxListCommand     `cmd:"" help:"List the sources' streams, most recent last."`
+	Read     inboxReadCommand     `cmd:"" help:"Show one stream's messages and replies."`
+	Follow   inboxFollowCommand   `cmd:"" help:"Show messages as they arrive."`
+	Save     inboxSaveCommand     `cmd:"" help:"Copy an attachment to a file."`
+	Reply    inboxReplyCommand    `cmd:"" help:"Answer a source."`
+	Withdraw inboxWithdrawCommand `cmd:"" help:"Delete one of your replies."`
+	Events   inboxEventsCommand   `cmd:"" help:"Show when sources connect and receive replies."`
+	Ban      inboxBanCommand      `cmd:"" help:"Refuse all that a stream sends."`
+	Delete   inboxDeleteCommand   `cmd:"" help:"Delete a stream's messages, some messages, or a consumer."`
+
+	Invite inboxInviteCommand `cmd:"" help:"Write the one file that a source needs, with the reporters' keys."`
+	Token  inboxTokenCommand  `cmd:"" help:"Add, list and revoke the reporters' tokens."`
+
+	Backup  inboxBackupCommand  `cmd:"" help:"Copy the running inbox's keys, settings and store to a file."`
+	Restore inboxRestoreCommand `cmd:"" help:"Replace the stopped inbox's store with a backup's."`
+	Grow    inboxGrowCommand    `cmd:"" help:"Make a stopped, lone inbox one of three replicas."`
+	Import  inboxImportCommand  `cmd:"" help:"Copy the stopped inbox's PostgreSQL store into its folder, and use that."`
+
+	Seal          inboxSealCommand          `cmd:"" help:"Seal the PostgreSQL store of an earlier release under the key of this inbox."`
+	StandbyGone   inboxStandbyGoneCommand   `cmd:"" help:"Use a PostgreSQL primary that has started, without comparing it with standbys that are gone."`
+	AcceptRestore inboxAcceptRestoreCommand `cmd:"" help:"Use a PostgreSQL primary that has gone back to older files, and lose what it lacks."`
+	RotateKey     inboxRotateKeyCommand     `cmd:"" help:"Give the inbox a new key, which its sources follow, and print its new address."`
+}
+
+func (c *inboxCommand) load() (inbox.Config, error) {
+	cfg, err := inbox.LoadConfig(filepath.Join(c.Dir, inbox.ConfigFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s holds no inbox: name its folder with --dir, or make one with `lanternpost inbox init`", c.Dir)
+	}
+	return cfg, err
+}
+
+// loadAsOwner is load for a command that writes in the folder.
+func (c *inboxCommand) loadAsOwner() (inbox.Config, error) {
+	if err := c.becomeOwner(); err != nil {
+		return inbox.Config{}, err
+	}
+	return c.load()
+}
+
+func (c *inboxCommand) connect() (*inbox.Remote, error) {
+	cfg, err := c.load()
+	if err != nil {
+		return nil, err
+	}
+	return inbox.Connect(cfg)
+}
+
+type inboxInitCommand struct {
+	Address      string   `placeholder:"HOST:PORT" help:"Where exits reach the inbox. Required, unless there are peers (default: the first one's host, port 7400)."`
+	Listen       string   `placeholder:"HOST:PORT" help:"Where to listen for them (default: the address's port, on every interface)."`
+	API          string   `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default: 127.0.0.1:7401)."`
+	Reporters    string   `placeholder:"[HOST]:PORT" help:"Where to listen for reporters on their own machines (default: nowhere)."`
+	Peers        []string `placeholder:"HOST[:PORT]" help:"Replicate the store on these three or more machines (default port: 7402). Copy the folder to each."`
+	Shards       int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: two for each peer)."`
+	Postgres     string   `placeholder:"URL" help:"Store messages in this PostgreSQL database instead of the folder."`
+	MorePostgres []string `sep:"none" placeholder:"URL" help:"Spread the streams over this database too. May be repeated."`
+}
+
+func (c *inboxInitCommand) Validate() error {
+	if c.Address == "" && len(c.Peers) == 0 {
+		return errors.New("missing flags: --address=HOST:PORT")
+	}
+	return nil
+}
+
+func (c *inboxInitCommand) Run(parent *inboxCommand) error {
+	if parent.hasAuthoritysKey() {
+		return fmt.Errorf("the key in %s is an authority's; give the inbox a folder of its own with --dir", parent.Dir)
+	}
+	address, err := inbox.Init(parent.Dir, inbox.InitOptions{
+		Listen: c.Listen, Address: c.Address, API: c.API, Reporters: c.Reporters, Postgres: c.Postgres, MorePostgres: c.MorePostgres, Peers: c.Peers, Shards: c.Shards,
+	})
+	if err == nil {
+		err = console.PrintLine("%s", address)
+	}
+	return err
+}
+
+// hasAuthoritysKey reports whether an authority in the folder uses the key's file, which has the same name for both.
+func (c *inboxCommand) hasAuthoritysKey() bool {
+	cfg, err := authority.Load(filepath.Join(c.Dir, authority.ConfigFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	own, ownErr := os.Stat(filepath.Join(c.Dir, authority.Defaults().Key))
+	theirs, _ := os.Stat(cfg.Key)
+	return ownErr == nil && (err != nil || os.SameFile(own, theirs))
+}
+
+type inboxRotateKeyCommand struct{}
+
+func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
+	if _, err := parent.loadAsOwner(); err != nil {
+		return err
+	}
+	if parent.hasAuthoritysKey() {
+		return fmt.Errorf("the key in %s is an authority's too, and would be erased; first copy it, and name the copy as `key` in %s", parent.Dir, authority.ConfigFile)
+	}
+	address, err := inbox.RotateKey(parent.Dir)
+	if err == nil {
+		err = console.PrintLine("%s", address)
+		fmt.Fprintln(os.Stderr, "Back up the whole folder. Copy only store.key, succession.pem and identity.key to the inbox's other machines, in that order.\n"+
+			"Then restart the inbox, and publish this address. The old one goes on working.")
+	}
+	return err
+}
+
+type inboxRunCommand struct {
+	cli.Daemon
+	listingFlags
+	OwnAddress string `placeholder:"HOST:PORT" help:"Where exits reach this process, if not at the inbox's address. It listens on that port."`
+	Peer       string `placeholder:"HOST[:PORT]" help:"Which of the peers this machine is, if it cannot listen at that address, as behind NAT."`
+	Listen     string `placeholder:"HOST:PORT" help:"Where to listen, in place of the setting."`
+	API        string `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API, in place of the setting."`
+}
+
+func (c *inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) error {
+	cfg, err := parent.load()
+	if err != nil {
+		return err
+	}
+	if _, port, err := net.SplitHostPort(c.OwnAddress); err == nil {
+		host, _, _ := net.SplitHostPort(cfg.Listen) // load has checked it
+		cfg.Listen = net.JoinHostPort(host, port)
+	}
+	cfg.OwnAddress, cfg.Listen, cfg.API = cmp.Or(c.OwnAddress, cfg.OwnAddress), cmp.Or(c.Listen, cfg.Listen), cmp.Or(c.API, cfg.API)
+	cfg.Logger, cfg.Ready = logger, cli.ServiceManager{Logger: logger}.Ready
+	cfg.Peer, cfg.OwnsProcess = cmp.Or(c.Peer, cfg.Peer), true
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.watchListing(ctx, cfg, logger)
+	return inbox.Run(ctx, cfg)
+}
+
+type inboxStatusCommand struct{ listingFlags }
+
+func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	cfg, err := parent.load()
+	if err != nil {
+		return err
+	}
+	if !cfg.HasKey() { // then its settings may not be the inbox's either
+		if err := console.PrintLine("address    not known here, since this folder has no readable key"); err != nil {
+			return err
+		}
+		return printContents(ctx, cfg)
+	}
+	address, err := cfg.SourceAddress()
+	if err != nil {
+		return err
+	}
+	retention := "until deleted"
+	if cfg.Retention > 0 {
+		retention = cfg.Retention.String()
+	}
+	if err := console.PrintLine("address    %s\nretention  %s\nquota      %s a stream", address, retention, cfg.Quota); err != nil {
+		return err
+	} else if err := inbox.CheckPrimaries(ctx, cfg); err != nil {
+		return err
+	}
+	if err := printContents(ctx, cfg); err != nil {
+		return err
+	}
+	return c.printListing(ctx, cfg)
+}
+
+// printContents shows what the running inbox says of itself.
+func printContents(ctx context.Context, cfg inbox.Config) error {
+	remote, err := inbox.Connect(cfg)
+	if err != nil {
+		return err
+	} else if len(cfg.Peers) > 0 {
+		if err := printReplicas(ctx, remote); err != nil {
+			return err
+		}
+	}
+	status, err := remote.Status(ctx)
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("holds      %s\nremembers  %s, to recognise streams and retries", console.Size(status.Bytes-status.Remembered), console.Size(status.Remembered))
+	if cfg.HasKey() && cfg.Postgres == "" || cfg.Capacity > 0 {
+		text += "\nroom for   " + console.Size(status.Room)
+	}
+	if status.Shards > 1 {
+		text += fmt.Sprintf("\nshards     %d", status.Shards)
+	}
+	if len(status.Consumers) > 0 {
+		text += "\nconsumers  " + strings.Join(status.Consumers, ", ")
+	}
+	if aside := tellOfStoresAside(cfg); aside != "" {
+		text += "\nwarning    " + aside
+	}
+	if status.LossClaims > 0 {
+		text += fmt.Sprintf("\nwarning    %d times a source has claimed a receipt for something that is not here.\n"+
+			"           If the inbox came back with an old or empty disk, those messages are lost.", status.LossClaims)
+	}
+	return console.PrintLine("%s", text)
+}

@@ -1,0 +1,92 @@
+package inboxcmd
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"lanternpost"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/cli/compose"
+	"lanternpost/internal/cli/console"
+	"lanternpost/internal/directory/network"
+	"lanternpost/internal/invitation"
+	"lanternpost/internal/reporter"
+)
+
+// invitedKeys is how many of the inbox's last changes of key an invitation proves.
+const invitedKeys = 16
+
+type inboxInviteCommand struct {
+	Cards      []string `arg:"" optional:"" type:"path" help:"The card of each reporter, from 'lanternpost reporter init'."`
+	Unsealed   bool     `help:"Name no reporters, so that the inbox and its service can read what sources send."`
+	Network    string   `default:"network.toml" env:"LANTERNPOST_NETWORK" type:"path" placeholder:"FILE" help:"The network file."`
+	BridgeFile *string  `type:"path" placeholder:"FILE" help:"A file with a bridge on each line. The invitation's users then connect only through those."`
+	Out        string   `default:"invitation.txt" type:"path" placeholder:"FILE" help:"Where to write the invitation."`
+}
+
+func (c *inboxInviteCommand) Run(parent *inboxCommand) error {
+	if c.Unsealed != (len(c.Cards) == 0) {
+		return errors.New("give either the reporters' cards or --unsealed")
+	}
+	cfg, inboxErr := parent.load()
+	invited, err := c.ofNetwork()
+	if err := cmp.Or(inboxErr, err); err != nil {
+		return err
+	} else if invited.Inbox, err = cfg.SourceAddress(); err != nil {
+		return err
+	} else if invited.Succession, err = cfg.Succession(); err != nil {
+		return err
+	}
+	invited.Succession = invited.Succession[:min(len(invited.Succession), invitedKeys)]
+	for _, path := range c.Cards {
+		card, err := reporter.LoadCard(path)
+		if err != nil {
+			return err
+		}
+		invited.Reporters = append(invited.Reporters, card)
+	}
+	text, fingerprint, err := invited.Encode()
+	if err != nil {
+		return err
+	} else if !mayTakeInvitation(c.Out) {
+		return fmt.Errorf("%s exists, and is not an invitation: name another file with --out", c.Out)
+	} else if err := config.WriteAtomic(c.Out, []byte(text), 0o644); err != nil {
+		return err
+	}
+	return console.PrintLine("%s\nWrote %s. Publish it once each reporter has checked it.", compose.ShowInvitation(invited, fingerprint), c.Out)
+}
+
+// mayTakeInvitation reports whether nothing but an earlier invitation would be lost at a path.
+func mayTakeInvitation(path string) bool {
+	if found, err := os.Stat(path); err != nil || found.Size() == 0 {
+		return true
+	}
+	return invitation.IsAloneIn(path)
+}
+
+func (c *inboxInviteCommand) ofNetwork() (invited invitation.Invitation, _ error) {
+	cfg, err := lanternpost.LoadConfig(c.Network)
+	if err != nil {
+		return invited, fmt.Errorf("network file: %w", err)
+	}
+	listed, err := compose.ReadBridges(c.BridgeFile)
+	if err != nil {
+		return invited, err
+	}
+	cfg.Bridges = append(cfg.Bridges, listed...)
+	public := slices.ContainsFunc(cfg.Authorities, func(a lanternpost.Authority) bool { return !network.IsPrivate(a.Address) })
+	if len(cfg.Entries) == 0 && (public || len(cfg.Bridges) > 0) {
+		return invited, errors.New("the network file names no entries, so no source could use it: run `lanternpost network-file` first")
+	}
+	invited.Epoch, invited.Bridges = cfg.AuthoritiesEpoch, cfg.Bridges
+	for _, authority := range cfg.Authorities {
+		invited.Authorities = append(invited.Authorities, network.Authority(authority))
+	}
+	for _, entry := range cfg.Entries {
+		invited.Entries = append(invited.Entries, network.Entry(entry))
+	}
+	return invited, nil
+}

@@ -1,0 +1,47 @@
+package inboxcmd
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/cli/console"
+)
+
+// printReplicas fails if a shard cannot serve.
+func printReplicas(ctx context.Context, remote *inbox.Remote) error {
+	all, err := remote.Replicas(ctx)
+	if err != nil || len(all.Shards) == 0 {
+		return err
+	}
+	lines, leaderless := []string{"replicas   all current"}, 0
+	if len(all.Problems) > 0 {
+		lines[0] = "replicas   in need of time or care, so stop no machine that runs"
+	}
+	for i, shard := range all.Shards {
+		var replicas []string
+		for _, r := range shard.Replicas {
+			replicas = append(replicas, fmt.Sprintf("%s %s, lag %d", r.Peer, r.State, r.Lag))
+		}
+		if shard.Leader == "" {
+			leaderless++
+		}
+		lines = append(lines, fmt.Sprintf("shard %-4d led by %s; %s", i+1, cmp.Or(shard.Leader, "none"), strings.Join(replicas, "; ")))
+	}
+	for _, p := range all.Problems {
+		shards := "every shard"
+		if len(p.Shards) < len(all.Shards) {
+			shards = "shard " + strings.ReplaceAll(strings.Trim(fmt.Sprint(p.Shards), "[]"), " ", ", ")
+		}
+		if p.Cause != "" {
+			p.What += ": " + p.Cause
+		}
+		lines = append(lines, fmt.Sprintf("problem    %s: %s", shards, p.What), "           To do: "+p.Remedy+".")
+	}
+	if err := console.PrintLine("%s", strings.Join(lines, "\n")); err != nil || leaderless == 0 {
+		return err
+	}
+	return fmt.Errorf("%d of %d shards cannot serve", leaderless, len(all.Shards))
+}

@@ -1,0 +1,288 @@
+package inboxcmd
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/cli/compose"
+	"lanternpost/internal/cli/console"
+	"lanternpost/internal/invitation"
+	"lanternpost/internal/reporter"
+	"lanternpost/internal/seal"
+)
+
+type reporterCommand struct {
+	Dir string `default:"." env:"LANTERNPOST_REPORTER" type:"path" help:"Your folder, with reporter.key and inbox.token."`
+
+	Init     reporterInitCommand     `cmd:"" help:"Make your key, and a card for the inbox's operator."`
+	Check    reporterCheckCommand    `cmd:"" help:"Check that an invitation has your own keys, and show its fingerprint."`
+	List     reporterListCommand     `cmd:"" help:"List the streams that hold a tip for you, most recent last."`
+	Read     reporterReadCommand     `cmd:"" help:"Open one stream's tips."`
+	Save     reporterSaveCommand     `cmd:"" help:"Open a stream's files into a folder."`
+	Reply    reporterReplyCommand    `cmd:"" help:"Answer a source, sealed and signed."`
+	Delete   reporterDeleteCommand   `cmd:"" help:"Delete a stream's tips for you or some of them, if your token may."`
+	Withdraw reporterWithdrawCommand `cmd:"" help:"Delete one of your replies, if your token may."`
+}
+
+func (c *reporterCommand) connect() (*inbox.Remote, error) {
+	remote, err := reporter.Connect(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	remote.OnNewKey(func(address string) {
+		if err := reporter.Readdress(c.Dir, address); err != nil {
+			fmt.Fprintf(os.Stderr, "The inbox has a new key, but %s still trusts the old one: %v. Make this its first line:\n%s\n", reporter.TokenFile, err, address)
+		}
+	})
+	return remote, nil
+}
+
+// thread is a stream that a reporter has named.
+type thread struct {
+	*reporter.Thread
+	remote *inbox.Remote
+	id     inbox.StreamID
+}
+
+func (c *reporterCommand) thread(ctx context.Context, prefix string) (thread, error) {
+	key, err := reporter.LoadKey(c.Dir)
+	if err != nil {
+		return thread{}, err
+	}
+	remote, id, err := findStream(ctx, c, prefix)
+	return thread{reporter.NewThread(remote, key, id), remote, id}, err
+}
+
+type reporterInitCommand struct {
+	Name string `arg:"" help:"What sources will call you, in one word."`
+}
+
+func (c *reporterInitCommand) Run(parent *reporterCommand) error {
+	card, err := reporter.Init(parent.Dir, c.Name)
+	if err != nil {
+		return err
+	}
+	return console.PrintLine("Give %s to the inbox's operator.\nKeep %s private, and back it up: nothing else opens your tips.", card, reporter.KeyFile)
+}
+
+type reporterCheckCommand struct {
+	Invitation string `arg:"" type:"path" help:"The invitation's file."`
+}
+
+func (c *reporterCheckCommand) Run(parent *reporterCommand) error {
+	key, keyErr := reporter.LoadKey(parent.Dir)
+	invited, fingerprint, err := invitation.Read(c.Invitation)
+	if err := cmp.Or(keyErr, err); err != nil {
+		return err
+	} else if !slices.Contains(invited.Reporters, key.Card()) {
+		return fmt.Errorf("the invitation does not have your keys under the name %s, so do not publish it", key.Card().Name)
+	}
+	return console.PrintLine("%s\nIt has your keys under the name %s.", compose.ShowInvitation(invited, fingerprint), key.Card().Name)
+}
+
+type reporterListCommand struct{}
+
+func (reporterListCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	key, keyErr := reporter.LoadKey(parent.Dir)
+	remote, err := parent.connect()
+	if err := cmp.Or(keyErr, err); err != nil {
+		return err
+	}
+	streams, others, err := reporter.StreamsFor(ctx, remote, key)
+	if others > 0 {
+		fmt.Fprintf(os.Stderr, "Not listed: %s with nothing that is sealed for you.\n", console.Count(others, "stream"))
+	}
+	if len(streams) == 0 && err != nil {
+		return err
+	}
+	return errors.Join(printStreams(streams, true), err)
+}
+
+type reporterReadCommand inboxReadCommand
+
+func (c *reporterReadCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	t, err := parent.thread(ctx, c.Stream)
+	if err != nil {
+		return err
+	}
+	var unread error // one damaged file must not hide the rest
+	err = printStream(ctx, t.remote, t.id, t.printReply, func(m inbox.Message) error {
+		tip, err := t.Open(ctx, m)
+		switch {
+		case tip.Repeat: // whose ref is needed to delete the tip
+			return console.PrintLine("%s\n  The same again as %s.\n", headingOf(m), tip.First.Short())
+		case err == nil:
+			return printEntry(headingOf(m), tip.File, tip.Text)
+		case !errors.Is(err, seal.ErrRejected):
+			unread = fmt.Errorf("message %s: %w", m.Ref.Short(), err)
+		}
+		return cmp.Or(ctx.Err(), console.PrintLine("%s\n  Not shown: %v.\n", headingOf(m), err))
+	})
+	return cmp.Or(err, unread)
+}
+
+func (t thread) printReply(r inbox.Reply) (err error) {
+	what := "Not yours."
+	if r.Attachment != nil {
+		what = "A file of " + console.Size(r.Attachment.Size) + ", with any envelope."
+	} else if r.Body, err = t.OpenOwn(r); err == nil {
+		return printReply(r)
+	}
+	return console.PrintLine("%s  reply %d, %s  ref %s\n  %s\n", console.ShowTime(r.Time), r.Number, replyState(r), r.Ref.Short(), what)
+}
+
+type reporterSaveCommand struct {
+	Stream string `arg:"" help:"The start of the stream's ID."`
+	Ref    string `arg:"" optional:"" help:"One file's ref. Default: every file that is sealed for you."`
+	Into   string `default:"." type:"path" help:"The folder to put them in, which is made if need be."`
+}
+
+func (c *reporterSaveCommand) Run(ctx context.Context, parent *reporterCommand) (unsaved error) {
+	t, err := parent.thread(ctx, c.Stream)
+	if err := cmp.Or(err, compose.MakeFolder(c.Into)); err != nil {
+		return err
+	} else if c.Ref != "" {
+		ref, err := parseRef(c.Ref)
+		if err != nil {
+			return err
+		}
+		return t.save(ctx, ref, c.Into)
+	}
+	for m, err := range reporter.Messages(ctx, t.remote, t.id) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return errors.Join(unsaved, err)
+		}
+		tip, err := t.Open(ctx, m)
+		if tip.File != nil && !tip.Repeat {
+			err = t.save(ctx, m.Ref, c.Into)
+		}
+		if err != nil && m.Attachment != nil && !errors.Is(err, seal.ErrForOthers) {
+			unsaved = errors.Join(unsaved, fmt.Errorf("file %s was not saved: %w", m.Ref.Short(), err))
+		}
+	}
+	return unsaved
+}
+
+func (t thread) save(ctx context.Context, ref inbox.Ref, into string) error {
+	path, err := t.Save(ctx, ref, into)
+	if err != nil {
+		return err
+	}
+	return console.PrintLine("%s", path)
+}
+
+type reporterReplyCommand inboxReplyCommand
+
+func (c *reporterReplyCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	files, err := compose.OpenFiles(c.File)
+	if err != nil {
+		return err
+	}
+	defer compose.CloseFiles(files)
+	t, err := parent.thread(ctx, c.Stream)
+	if err != nil {
+		return err
+	}
+	text, checkLate, err := compose.ReadTextBeside(ctx, c.Text, files)
+	if err != nil {
+		return err
+	}
+	key := cmp.Or(c.Key, rand.Text()[:10])
+	var deleted error // which must not keep an interrupted command's later parts from leaving
+	printOutcome := func(part string, err error) error {
+		if errors.Is(err, reporter.ErrDeleted) {
+			deleted = errors.Join(deleted, fmt.Errorf("%s was not sent: %w", part, err))
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return console.PrintLine("Saved: %s.", part)
+	}
+	if text != nil {
+		err = printOutcome("your reply", t.Reply(ctx, key, text))
+	}
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = printOutcome(compose.ShowFile(files[i].Name(), files[i].Size()), t.ReplyFile(ctx, fmt.Sprintf("%s file %d", key, i+1), files[i].Name(), files[i]))
+	}
+	if err == nil || errors.Is(err, reporter.ErrNoTip) || errors.Is(err, inbox.ErrTooLarge) {
+		return cmp.Or(err, deleted, checkLate())
+	}
+	return adviseReply(err, key)
+}
+
+type reporterWithdrawCommand struct {
+	Stream string `arg:"" help:"The start of the stream's ID."`
+	Ref    string `arg:"" help:"The reply's ref."`
+}
+
+func (c *reporterWithdrawCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	return explainRights((&inboxWithdrawCommand{Ref: c.Ref}).runOn(ctx, func(reply uint64) (*inbox.Remote, inbox.StreamID, error) {
+		t, err := parent.thread(ctx, c.Stream)
+		if err != nil {
+			return nil, t.id, err
+		}
+		return t.ForReply(ctx, reply), t.id, nil
+	}))
+}
+
+func explainUnopened(cause error) error {
+	return fmt.Errorf("what you could not open stays, so try again or ask the inbox's operator to delete it: %w", cause)
+}
+
+func explainRights(err error) error {
+	if errors.Is(err, inbox.ErrForbidden) {
+		return fmt.Errorf("%w. It needs --may-delete, and then deletes only your own tips and replies. The inbox's operator can delete any", err)
+	}
+	return err
+}
+
+type reporterDeleteCommand struct {
+	Stream  string   `arg:"" optional:"" help:"The start of the stream's ID. Its tips for other reporters alone stay."`
+	Message []string `placeholder:"REF" help:"Delete only this message or file. May be repeated."`
+	Yes     bool     `short:"y" help:"Do not ask."`
+}
+
+func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	if (c.Stream == "") == (len(c.Message) == 0) {
+		return errors.New("name either a stream or --message")
+	}
+	if c.Stream != "" {
+		return explainRights(c.deleteStream(ctx, parent))
+	}
+	refs, refErr := parseRefs(c.Message)
+	key, keyErr := reporter.LoadKey(parent.Dir)
+	remote, err := parent.connect()
+	if err := cmp.Or(refErr, keyErr, err); err != nil {
+		return err
+	}
+	messages, missed := reporter.Prove(ctx, remote, key, refs)
+	if err = deleteMessages(ctx, messages); errors.Is(err, inbox.ErrForbidden) && missed != nil {
+		return explainUnopened(missed)
+	}
+	return explainRights(err)
+}
+
+func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *reporterCommand) error {
+	t, err := parent.thread(ctx, c.Stream)
+	if err != nil {
+		return err
+	}
+	own, others, unread := t.Own(ctx)
+	if len(own) == 0 && errors.Is(unread, inbox.ErrNotFound) {
+		return unread
+	} else if len(own) > 0 || unread == nil {
+		err = (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).deleteCounted(ctx, t.id, own, t.DeleteAllButMessages)
+	}
+	if err == nil && unread != nil {
+		return explainUnopened(unread)
+	} else if err != nil || others == 0 {
+		return err
+	}
+	return console.PrintLine("Left %s, not sealed for you. The inbox's operator can delete any.", console.Count(others, "message"))
+}

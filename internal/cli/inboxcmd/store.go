@@ -1,0 +1,136 @@
+package inboxcmd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/cli/console"
+)
+
+type inboxBackupCommand struct {
+	File string `arg:"" help:"The new file, or - for standard output."`
+}
+
+func (c *inboxBackupCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	cfg, err := parent.load()
+	if err != nil {
+		return err
+	} else if c.File == "-" {
+		if console.IsTerminal(os.Stdout) {
+			return errors.New("a backup is not for a terminal: name a file, or pipe it to a program")
+		}
+		return inbox.Backup(ctx, cfg, os.Stdout)
+	} else if _, err := os.Lstat(c.File); err == nil {
+		return fmt.Errorf("%s exists, and a backup replaces no file", c.File)
+	}
+	content, writer := io.Pipe()
+	defer content.Close()
+	var damage error
+	go func() {
+		err := inbox.Backup(ctx, cfg, writer)
+		if errors.Is(err, inbox.ErrDamageLeftOut) {
+			damage, err = err, nil
+		}
+		writer.CloseWithError(err)
+	}()
+	if err := config.CopyNew(c.File, content, 0o600); err != nil {
+		return err
+	}
+	return errors.Join(console.PrintLine("Wrote %s. It holds the keys and the texts in the clear.", c.File), damage)
+}
+
+type inboxRestoreCommand struct {
+	File string `arg:"" help:"The backup, or - for standard input."`
+	Peer string `placeholder:"HOST[:PORT]" help:"Which of the peers this machine is, if it cannot listen at that address."`
+	Yes  bool   `short:"y" help:"Do not ask."`
+}
+
+// sameMachinesQuestion is one that only the operator can answer.
+const sameMachinesQuestion = "This folder will take the backup's settings. If the inbox has grown since, that makes a second, separate inbox.\n" +
+	"Does the inbox have as many machines as it had at the backup?"
+
+func (c *inboxRestoreCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) (err error) {
+	cfg, backup := inbox.Config{Dir: parent.Dir}, os.Stdin
+	if parent.hasInbox() {
+		if cfg, err = parent.load(); err != nil {
+			return err
+		}
+	}
+	if _, noStore := os.Stat(filepath.Join(parent.Dir, "store")); !c.Yes && (parent.hasInbox() || noStore == nil) {
+		if c.File == "-" {
+			return errors.New("a restore from standard input cannot ask, so give --yes")
+		} else if console.Confirm(ctx, "The inbox will lose all that it has saved since the backup. Restore it?") != nil {
+			return errors.New("nothing was restored")
+		}
+	}
+	if !c.Yes && !parent.hasInbox() && console.IsTerminal(os.Stdin) && console.Confirm(ctx, sameMachinesQuestion) != nil {
+		return errors.New("nothing was restored: copy another machine's folder here without store/, and restore again")
+	}
+	if c.File != "-" {
+		if backup, err = os.Open(c.File); err != nil {
+			return err
+		}
+		defer backup.Close()
+	}
+	cfg.Peer, cfg.Logger = cmp.Or(c.Peer, cfg.Peer), logger
+	if err := parent.becomeOwner(); err != nil {
+		return err
+	} else if _, err := inbox.Restore(ctx, cfg, backup); err != nil {
+		return err
+	}
+	return console.PrintLine("%s", strings.TrimSpace("Restored. Named tokens do not come back, so make any anew with `lanternpost inbox token add`. "+tellOfStoresAside(cfg)))
+}
+
+// tellOfStoresAside names them all, since a command that was interrupted has named none.
+func tellOfStoresAside(cfg inbox.Config) string {
+	switch folders := cfg.StoresAside(); len(folders) {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprintf("The old store is in %s. It still holds texts, so delete it once the inbox has what you expect.", folders[0])
+	default:
+		return fmt.Sprintf("Old stores are in %s. They still hold texts, so delete them once the inbox has what you expect.", strings.Join(folders, " and "))
+	}
+}
+
+func (c *inboxCommand) hasInbox() bool {
+	_, err := os.Stat(filepath.Join(c.Dir, inbox.ConfigFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+type inboxGrowCommand struct {
+	Peers []string `required:"" placeholder:"HOST[:PORT]" help:"The three machines, of which this is one (default port: 7402)."`
+}
+
+func (c *inboxGrowCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	if _, err := parent.loadAsOwner(); err != nil {
+		return err
+	} else if err := inbox.Grow(ctx, parent.Dir, c.Peers); err != nil {
+		return err
+	}
+	return console.PrintLine("Copy this folder without store/ to the other two machines, and start all three. It holds the only copy until they are current.\n" +
+		"Then make a new backup, since an earlier one has the settings of a lone inbox.")
+}
+
+type inboxImportCommand struct{}
+
+func (inboxImportCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	cfg, err := parent.loadAsOwner()
+	if err != nil {
+		return err
+	} else if err := inbox.Import(ctx, parent.Dir); err != nil {
+		return err
+	}
+	return console.PrintLine("Imported and checked. The store is now in this folder, and is not encrypted. The old settings are in %s.\n%s", inbox.PostgresConfigFile,
+		strings.TrimSpace("Start no process on PostgreSQL again, since what it saved would not come here.\n"+tellOfStoresAside(cfg)))
+}

@@ -1,0 +1,49 @@
+package sourcecmd
+
+import (
+	"context"
+	"log/slog"
+
+	"lanternpost"
+	"lanternpost/internal/cli/compose"
+)
+
+type repliesCommand struct {
+	sourceFlags
+	Wait bool   `help:"If there is no new reply, wait for one."`
+	All  bool   `help:"Show again the replies that you have seen."`
+	Into string `type:"path" placeholder:"FOLDER" help:"Save the files among the replies in this folder, which is made if need be."`
+}
+
+func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if err := c.checkExists(); err != nil {
+		return err
+	}
+	if err := compose.MakeFolder(c.Into); err != nil {
+		return err
+	}
+	s, err := c.newSource(ctx, logger)
+	if err != nil {
+		return err
+	}
+	defer s.stop()
+	if err := s.open(lanternpost.ConversationConfig{Passphrase: c.passphrases(ctx, false)}); err != nil {
+		return err
+	}
+	return s.advise(ctx, s.showReplies(lanternpost.ReceiveOptions{All: c.All, Wait: c.Wait, Into: c.Into}), "Run the same command again to carry on")
+}
+
+func (s *source) showReplies(options lanternpost.ReceiveOptions) error {
+	options.Commit = syncOutput
+	options.OnWait = func() { s.notice("Waiting for a reply. It is safe to stop, and come back with `lanternpost replies`.") }
+	anyNew := false
+	err := s.conversation.Receive(s.untilLoss, options, func(reply lanternpost.Received) error {
+		anyNew = anyNew || !reply.Seen
+		s.meter.clear()
+		return s.output.reply(reply)
+	})
+	if err == nil && !anyNew {
+		s.notice("No new replies.")
+	}
+	return err
+}

@@ -1,0 +1,147 @@
+package sourcecmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"lanternpost"
+	"lanternpost/internal/cli/compose"
+	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
+)
+
+const (
+	sendAgain      = "Run the same command again to carry on; until you read a reply, nothing will arrive twice"
+	sendAfterReply = "Run the same command again to carry on; since you have read a reply meanwhile, what it has delivered may arrive twice"
+)
+
+type SendCommand struct {
+	sourceFlags
+	To    string   `placeholder:"KEY@HOST:PORT" help:"The inbox's address. Needed only the first time, and only without an invitation."`
+	For   *string  `placeholder:"NAME" help:"Seal it for this reporter alone. Default: for all whom the invitation names."`
+	Moved bool     `help:"The conversation's inbox has moved to the address in --to or in the invitation. Whoever holds that address can then write as you, and read your replies."`
+	File  []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
+	Key   string   `help:"Name this send, so that the inbox gives its text and files the same ids however often it is repeated."`
+	Lock  bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
+	Wait  bool     `help:"Then wait for a reply."`
+	Text  *string  `arg:"" optional:"" type:"bytes" help:"The message, or - to read it from standard input (the default without --file)."`
+}
+
+func (c *SendCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	files, err := compose.OpenFiles(c.File) // to refuse them before anything is asked
+	if err != nil {
+		return err
+	}
+	compose.CloseFiles(files)
+	cfg, isNew, err := c.prepare(ctx)
+	if err != nil {
+		return err
+	}
+	s, err := c.newSource(ctx, logger)
+	if err != nil {
+		return err
+	}
+	defer s.stop()
+	letter := lanternpost.Letter{Key: c.Key}
+	if !isNew { // a wrong passphrase or address must show before the text is typed
+		if err := s.open(cfg); err != nil {
+			return err
+		}
+	}
+	if letter.For, err = c.chooseReporter(s); err != nil {
+		return err
+	}
+	for _, file := range files {
+		letter.Files = append(letter.Files, lanternpost.Enclosure{Path: file.Path()})
+	}
+	var checkLate func() error
+	if letter.Text, checkLate, err = compose.ReadTextBeside(ctx, c.Text, files); err == nil && isNew {
+		err = s.open(cfg)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.send(ctx, s, letter, isNew, checkLate); err != nil {
+		return err
+	}
+	return checkLate()
+}
+
+// prepare asks for the passphrase of a new conversation, whose file is made only once there is something to send.
+func (c *SendCommand) prepare(ctx context.Context) (cfg lanternpost.ConversationConfig, isNew bool, _ error) {
+	hasAddress := c.To != "" || c.Invitation != nil
+	if c.Moved && !hasAddress {
+		return cfg, false, errors.New("--moved needs the new address in --to")
+	} else if _, err := message.ParseAddress(c.To); c.To != "" && err != nil {
+		return cfg, false, err
+	}
+	cfg = lanternpost.ConversationConfig{Inbox: c.To, Moved: c.Moved, Passphrase: c.passphrases(ctx, c.Lock || c.PassphraseFile != "")}
+	if err := c.checkExists(); err == nil || !hasAddress || c.Moved {
+		return cfg, false, err
+	}
+	_, err := cfg.Passphrase(true)
+	return cfg, true, err
+}
+
+// chooseReporter refuses a wrong --for before the text is typed, and tells a new source who can read that.
+func (c *SendCommand) chooseReporter(s *source) (name string, err error) {
+	var readers []string
+	if s.conversation != nil {
+		readers, err = s.conversation.Reporters()
+	} else if s.invitation != nil {
+		readers = s.invitation.Reporters()
+	}
+	if c.For != nil && err == nil {
+		name, err = seal.Find(*c.For, readers)
+		readers = []string{name}
+	}
+	switch {
+	case err != nil || s.conversation != nil || s.invitation == nil:
+	case readers == nil:
+		s.notice("This invitation names no reporters, so whoever runs the inbox can read what you send.")
+	default:
+		s.notice(fmt.Sprintf("Sealing for %s. The invitation's fingerprint is %s.", strings.Join(readers, ", "), s.invitation.Fingerprint()))
+	}
+	return name, err
+}
+
+func (c *SendCommand) send(ctx context.Context, s *source, letter lanternpost.Letter, isNew bool, checkLate func() error) error {
+	saved := false
+	err := s.conversation.Send(s.untilLoss, letter, func() error {
+		defer s.stop() // now, since a command that is killed after Send looks unfinished to its caller alone
+		if saved = true; !c.Wait || checkLate() != nil {
+			return nil
+		}
+		err := s.showReplies(lanternpost.ReceiveOptions{Wait: true})
+		if late := checkLate(); err != nil && late != nil {
+			return fmt.Errorf("%w; %w", s.advise(ctx, err, "Come back with `lanternpost replies`"), late)
+		} else if errors.As(err, new(*lanternpost.Loss)) {
+			return s.advise(ctx, err, "Come back with `lanternpost replies`")
+		} else if errors.Is(err, lanternpost.ErrInboxLost) {
+			return s.advise(ctx, err, sendAgain)
+		}
+		return s.advise(ctx, err, "Come back with `lanternpost replies`; all that you sent was saved")
+	})
+	switch {
+	case saved:
+		return err
+	case isNew && isWrongAddress(err) && !s.conversation.Answered():
+		return c.WrongAddress(s.advise(ctx, err, sendAgain), s.conversation.ForgetIfUnused)
+	case errors.Is(err, lanternpost.ErrReplyHandled):
+		return s.advise(ctx, err, sendAfterReply)
+	}
+	return s.advise(ctx, err, sendAgain)
+}
+
+// WrongAddress erases a new conversation, which would only refuse the right address. But one
+// exit's word proves nothing, so the file stays if a copy of the message may have reached the inbox.
+func (c *SendCommand) WrongAddress(cause error, forgetIfUnused func() (bool, error)) error {
+	if erased, err := forgetIfUnused(); erased || err != nil {
+		return errors.Join(cause, err)
+	}
+	return fmt.Errorf("%w. The message may have arrived all the same, so %s is kept. If the address is right, run the same command again. "+
+		"If its key is wrong, run `lanternpost forget --keep-entry` first", cause, c.Conversation)
+}

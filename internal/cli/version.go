@@ -1,0 +1,25 @@
+package cli
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+)
+
+// release is set by packaging/release.sh. Other builds report their module version.
+var release string
+
+type versionCommand struct{}
+
+func (versionCommand) Run() error {
+	fmt.Println(version())
+	return nil
+}
+
+func version() string {
+	name := release
+	if info, ok := debug.ReadBuildInfo(); ok && name == "" {
+		name = info.Main.Version
+	}
+	return fmt.Sprintf("lanternpost %s %s/%s %s", name, runtime.GOOS, runtime.GOARCH, runtime.Version())
+}

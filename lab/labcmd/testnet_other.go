@@ -1,0 +1,5 @@
+//go:build !unix
+
+package labcmd
+
+type unixCommands struct{}
