@@ -1,18 +1,25 @@
 package lanternpost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
+	"time"
 
 	"lanternpost/internal/base/inert"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
 
-// OpenConversation opens the conversation at cfg.Path, or starts one there. It needs no network.
+// keyProofTime stands in for the Timeout of a conversation that has none, since nothing else would end the wait of OpenConversation.
+const keyProofTime = 2 * time.Minute
+
+// OpenConversation opens the conversation at cfg.Path, or starts one there. It needs the network only for an Invitation
+// with an unknown key at a known place, which it takes if the inbox proves that the key was once its own.
 // If there is neither a file nor an inbox to start one with, the error is [fs.ErrNotExist].
 func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error) {
 	if cfg.Path == "" || cfg.OnLoss == nil {
@@ -33,7 +40,7 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 			return nil, err
 		}
 	}
-	file, missing, err := cfg.openFile(address)
+	file, missing, err := c.openFile(&cfg, address)
 	if state := cfg.From.inner(); missing && !cfg.Moved && (cfg.Inbox != "" || state != message.State{}) {
 		if state == (message.State{}) {
 			state = message.NewState(address, c.now())
@@ -41,7 +48,7 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 			return nil, fmt.Errorf("the stream to carry on is %w, %s", ErrOtherInbox, inert.Line(state.Inbox.String()))
 		}
 		if file, err = cfg.createFile(state); errors.Is(err, fs.ErrExist) { // another process has just done so
-			file, _, err = cfg.openFile(address)
+			file, _, err = c.openFile(&cfg, address)
 		}
 	}
 	if err != nil {
@@ -70,7 +77,7 @@ func (cfg *ConversationConfig) createFile(state message.State) (*conversation.Fi
 }
 
 // openFile takes the conversation to its new address and reporters, and locks it, as far as the config says so.
-func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversation.File, missing bool, _ error) {
+func (c *Client) openFile(cfg *ConversationConfig, address message.Address) (_ *conversation.File, missing bool, _ error) {
 	asked := false // an error from then on may be about another file
 	file, err := conversation.Open(cfg.Path, func() (string, error) {
 		if asked = true; cfg.Passphrase == nil {
@@ -85,11 +92,10 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 	formerKey, formerReporters := file.State.Inbox.Key, file.Reporters
 	moves := cfg.Moved || file.Corrects(address)
 	renews, err := cfg.checkReporters(file)
-	unknown := !moves && cfg.Inbox != "" && !file.Knows(address)
-	if proved := unknown && cfg.invitesToNextKey(file, address); unknown && !proved && !cfg.invitesToPassedKey(file, address) {
-		err = fmt.Errorf("%s is %w, %s", cfg.Path, ErrOtherInbox, inert.Line(file.State.Inbox.String()))
-	} else if proved && err == nil && !file.IsEarlier() { // see checkBeforeConverting
-		err = file.Update(func(c *conversation.Conversation) { c.Learn(address) })
+	if !moves && cfg.Inbox != "" && !file.Knows(address) {
+		if err = cmp.Or(c.checkAddress(cfg, file, address), err); err == nil && !file.IsEarlier() { // see checkBeforeConverting
+			err = file.Update(func(c *conversation.Conversation) { c.Learn(address) })
+		}
 	}
 	if err == nil && moves {
 		err = file.Update(func(c *conversation.Conversation) { c.MoveTo(address) })
@@ -110,13 +116,29 @@ func (cfg *ConversationConfig) openFile(address message.Address) (_ *conversatio
 	return file, false, err
 }
 
-// invitesToNextKey reports whether the invitation proves that the file's inbox has only changed its key. The stream takes that as it connects.
-func (cfg *ConversationConfig) invitesToNextKey(file *conversation.File, address message.Address) bool {
-	return cfg.Invitation != nil && file.IsHandedOverTo(address, cfg.Invitation.inner.Succession)
+// checkAddress returns ErrOtherInbox unless the invitation proves that its address, which the file does not know, is of the file's inbox.
+func (c *Client) checkAddress(cfg *ConversationConfig, file *conversation.File, address message.Address) (err error) {
+	proved := cfg.Invitation != nil && file.IsHandedOverTo(address, cfg.Invitation.inner.Succession)
+	if !proved && cfg.Invitation != nil && file.KnowsPlace(address.HostPort) {
+		cfg.notice("The invitation has a key that this conversation does not know. Asking the inbox whether that was once its own.")
+		if proved, err = c.inboxHadKey(file.State, address.Key, cmp.Or(cfg.Timeout, keyProofTime)); err != nil {
+			return fmt.Errorf("the inbox has not said whether the invitation's key was once its own: %w", err)
+		}
+	}
+	if !proved {
+		return fmt.Errorf("%s is %w, %s", cfg.Path, ErrOtherInbox, inert.Line(file.State.Inbox.String()))
+	}
+	return nil
 }
 
-func (cfg *ConversationConfig) invitesToPassedKey(file *conversation.File, address message.Address) bool {
-	return cfg.Invitation != nil && file.MayHavePassed(address, cfg.Invitation.inner.Succession, cfg.reporters())
+// inboxHadKey asks on a new stream, so that nothing of the conversation leaves.
+func (c *Client) inboxHadKey(conversation message.State, key keys.ID, limit time.Duration) (bool, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, limit)
+	defer cancel()
+	c.core.health.setAsleep(false)
+	state := message.NewState(conversation.Inbox, c.now())
+	state.Former = conversation.Former
+	return message.InboxHadKey(ctx, state, c.route(state), key)
 }
 
 // newKey returns nil if the file is to stay unlocked.

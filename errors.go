@@ -17,8 +17,9 @@ var (
 	ErrOverloaded = errors.New("the network is overloaded")
 	// ErrNotAllowed means that exits may not connect to the destination.
 	ErrNotAllowed = errors.New("the destination is not allowed")
-	// ErrUnreachable means that the destination's name does not exist, or that it refused the exit or did not answer.
-	ErrUnreachable = errors.New("the destination is unreachable")
+	// ErrExitsCannotConnect means that the exits which were tried did not find the destination's name, or were refused or not answered.
+	// The destination may be down, or the fault may be theirs, as with a firewall. [Error.Exits] says how many tried.
+	ErrExitsCannotConnect = errors.New("exits could not connect to the destination")
 	// ErrStaleDirectory means that the client could not get the current consensus.
 	ErrStaleDirectory = errors.New("no current consensus")
 	// ErrNoPath means that the consensus has too few usable relays.
@@ -56,6 +57,8 @@ type Error struct {
 	Kind error
 	// RetryAfter is the least time to wait before a retry, if a relay named one.
 	RetryAfter time.Duration
+	// Exits is how many exits have tried, for [ErrExitsCannotConnect].
+	Exits int
 
 	cause error
 }
@@ -87,8 +90,11 @@ func publicError(err error) error {
 		return err
 	}
 	public := &Error{Kind: kindOf(code), cause: err}
+	if code == reason.Unreachable {
+		public.Exits = 1
+	}
 	if advice, ok := errors.AsType[*reason.Error](err); ok {
-		public.RetryAfter = advice.RetryAfter
+		public.RetryAfter, public.Exits = advice.RetryAfter, public.Exits+advice.OtherExits
 	}
 	return public
 }
@@ -100,7 +106,7 @@ func kindOf(code reason.Code) error {
 	case reason.NotAllowed:
 		return ErrNotAllowed
 	case reason.Unreachable:
-		return ErrUnreachable
+		return ErrExitsCannotConnect
 	case reason.StaleEpoch:
 		return ErrStaleDirectory
 	case reason.NoPath:

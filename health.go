@@ -46,7 +46,7 @@ func (h *health) state() (State, error) {
 // observe takes the outcome of a build or a read.
 func (h *health) observe(err error) {
 	switch {
-	case err == nil, errors.Is(err, ErrUnreachable), errors.Is(err, ErrReset): // the exit answered
+	case err == nil, errors.Is(err, ErrExitsCannotConnect), errors.Is(err, ErrReset): // the exit answered
 		if now := time.Now().Unix(); h.workedAt.Load() != now {
 			h.update(func() { h.problem = nil; h.workedAt.Store(now) })
 		}

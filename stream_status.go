@@ -48,7 +48,7 @@ func publicStatus(status message.Status) StreamStatus {
 		public.Connection = Connected
 	case status.Problem == nil:
 		public.Connection = Connecting
-	case ofCircuit && !errors.Is(failure, ErrUnreachable) && !errors.Is(failure, ErrReset):
+	case ofCircuit && !errors.Is(failure, ErrExitsCannotConnect) && !errors.Is(failure, ErrReset):
 		public.Connection = PathDown
 	}
 	return public

@@ -3,6 +3,7 @@ package lanternpost
 import (
 	"errors"
 	"io"
+	"strings"
 	"testing"
 
 	"lanternpost/internal/base/reason"
@@ -37,6 +38,15 @@ func TestAHoldupNamesTheCauseBeforeTheNeed(t *testing.T) {
 	} {
 		if got := awaitedBy(message.Headway{Need: message.NeedsReceipt, Problem: publicError(problem)}); got != want {
 			t.Errorf("after %v it awaits %q", problem, got)
+		}
+	}
+}
+
+func TestAnErrorCountsTheExitsThatCouldNotConnect(t *testing.T) {
+	for others := range 2 {
+		err := publicError(&reason.Error{Code: reason.Unreachable, OtherExits: others})
+		if failure, _ := errors.AsType[*Error](err); !errors.Is(err, ErrExitsCannotConnect) || failure.Exits != others+1 || !strings.Contains(err.Error(), "the fault may be") {
+			t.Errorf("after %d other exits it counts %d: %v", others, failure.Exits, err)
 		}
 	}
 }

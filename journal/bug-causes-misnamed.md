@@ -1,6 +1,6 @@
 # Some failures are put down to the wrong cause
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the model that listed the known bugs, in the journal and the manual.
 
@@ -14,7 +14,8 @@ The tests are `TestAnExitsFirewallDoesNotReadAsADeadDestination` and `TestEachDi
 
 **Its cost.** A dial to a destination that really is down takes two builds, is seen by two exits, and waits twice as long, which is 40 s if nothing answers. The rules for draws are unchanged.
 
-**Still open.** The cause is still misnamed if the next exit has such a firewall too, or if the budget of draws allows no other. `TestKnownBugTwoExitsFirewallsReadAsADeadDestination` shows it.
-Only the word of every exit would prove a destination down, and any destination could then lead its users through all the exits by refusing them.
+**Two firewalls in a row** still read as a dead destination. A refusal by a firewall is, packet for packet, one by the destination. Only the word of every exit would prove a destination down, and any destination could then lead its users through all the exits by refusing them.
+We first kept that open, and its expected failure demanded a third exit. But the fault was in the claim, since no client can know the cause.
 
-**The argument, checked** by a model that did not write it. It holds, since a refusal from a firewall is the same as one from the destination. Each further exit would only make the case rarer, and be one more that a destination can lead its users to.
+**Fix.** The error names only what was seen. `ErrUnreachable` became `ErrExitsCannotConnect`, which says how many different exits tried, and that the fault may be theirs.
+`TestAFailedDialSaysHowManyExitsTriedAndNamesNoCause` replaces the expected failure. The cost is a renamed error.

@@ -6,15 +6,36 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
+	"lanternpost"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
 )
 
-func TestASealedInvitationOfAKeyThatAnEarlierReleasePassed(t *testing.T) {
+func TestAnInvitationOfAKeyThatAnEarlierReleasePassed(t *testing.T) {
 	t.Parallel()
-	invitedBetweenTwoKeys(t).passAsAnEarlierRelease().run("Saved", "send", "-i", "invitation.txt", "three")
+	for _, whom := range []string{"alice.card", "--unsealed"} {
+		invitedBetweenTwoKeysFor(t, whom).passAsAnEarlierRelease().run("Saved", "send", "-i", "invitation.txt", "three")
+	}
+}
+
+func TestAnInvitationFromBeforeTheConversationsFirstKey(t *testing.T) {
+	t.Parallel()
+	n := invitedBetweenTwoKeysFor(t, "--unsealed")
+	n.run("Saved", "send", "--conversation", "later.toml", "-i", "invitation.txt", "two")
+	n.run("Asking the inbox(?s).*Saved", "send", "--conversation", "later.toml", "-i", "first.txt", "three")
+}
+
+func TestAnInvitationOfAnotherInboxAtTheSamePlaceIsRefused(t *testing.T) {
+	t.Parallel()
+	n := invitedBetweenTwoKeysFor(t, "--unsealed")
+	_, place, _ := strings.Cut(testkit.Must(lanternpost.LoadInvitation(filepath.Join(n.dir, "first.txt"))).Inbox(), "@")
+	other := newsroom{t, t.TempDir(), n.network}
+	other.run("", "inbox", "init", "--address", place)
+	other.run("", "inbox", "invite", "--unsealed")
+	n.run("error.*another inbox", "send", "-i", filepath.Join(other.dir, "invitation.txt"), "two")
 }
 
 func (n newsroom) passAsAnEarlierRelease() newsroom {

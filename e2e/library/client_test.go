@@ -123,7 +123,7 @@ func TestErrorsSayWhetherToRetry(t *testing.T) {
 	}{
 		{c, "127.0.0.2:1", lanternpost.ErrNotAllowed, false},
 		{c, "no port", lanternpost.ErrNotAllowed, false},
-		{c, testkit.UnusedAddress(), lanternpost.ErrUnreachable, true},
+		{c, testkit.UnusedAddress(), lanternpost.ErrExitsCannotConnect, true},
 		{closed, "127.0.0.1:1", lanternpost.ErrClosed, false},
 		{closed.Isolate(), "127.0.0.1:1", lanternpost.ErrClosed, false},
 	} {

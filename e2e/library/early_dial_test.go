@@ -60,7 +60,7 @@ func TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived(t *testing.T) {
 	r.noTCP.Store(true)
 	testkit.Eventually(t, "bytes to arrive unanswered", func() bool {
 		deaf.Store(false)
-		check("the exit has refused", dial(testkit.UnusedAddress(), "pay").Established(ctx), lanternpost.ErrUnreachable, false)
+		check("the exit has refused", dial(testkit.UnusedAddress(), "pay").Established(ctx), lanternpost.ErrExitsCannotConnect, false)
 		arriving, arrive := context.WithTimeout(ctx, 2*time.Second)
 		defer arrive()
 		address = testkit.Serve(t, func(conn *net.TCPConn) {

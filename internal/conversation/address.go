@@ -6,7 +6,6 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
-	"lanternpost/internal/seal"
 )
 
 // maxFormer bounds the earlier addresses, and the earlier keys, that are remembered. The first always is.
@@ -29,12 +28,9 @@ func (c *Conversation) IsHandedOverTo(address message.Address, succession [][]by
 	})
 }
 
-// MayHavePassed reports whether an invitation may be from a key that an earlier release went past. That kept only a digest of the key
-// before, against which no succession can be checked. The same place and reporters have to do, since the stream keeps its own key and nobody else can open its letters.
-func (c *Conversation) MayHavePassed(address message.Address, succession [][]byte, reporters seal.Cards) bool {
-	isDigest := func(known string) bool { _, err := keys.ParseID(known); return err != nil }
-	return slices.ContainsFunc(c.formerKeys, isDigest) && len(succession) > 0 && c.Reporters != nil && slices.Equal(reporters, c.Reporters) &&
-		c.Knows(message.Address{Key: c.State.Inbox.Key, HostPort: address.HostPort})
+// KnowsPlace reports whether the inbox's present key has been at hostPort.
+func (c *Conversation) KnowsPlace(hostPort string) bool {
+	return c.Knows(message.Address{Key: c.State.Inbox.Key, HostPort: hostPort})
 }
 
 // Corrects reports whether address mends a slip in a first one that has never answered. With

@@ -3,6 +3,8 @@ package message
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -29,6 +31,8 @@ type Route struct {
 	Sleep     *Sleep
 	// Resumed says that an earlier run may have sent messages beyond the state's Saved, and files.
 	Resumed bool
+
+	onChain func([]*x509.Certificate) // is shown the inbox's succession, under the lock
 }
 
 // place is where a connection goes: the inbox's address, or one of its processes.
@@ -140,7 +144,29 @@ func (c *connection) followKey() {
 			c.channel.skippedKeys = append(c.channel.skippedKeys, KeyOf(chain[i]))
 		}
 	}
+	if c.channel.route.onChain != nil {
+		c.channel.route.onChain(chain)
+	}
 	c.channel.shareInbox()
+}
+
+// InboxHadKey connects to a state's inbox, and reports whether its handshake leads from key to its present one.
+// It is false if the state's own key is no longer at that place.
+func InboxHadKey(ctx context.Context, state State, route Route, key keys.ID) (had bool, _ error) {
+	answered, answer := context.WithCancel(ctx)
+	defer answer()
+	shown := false
+	route.onChain = func(chain []*x509.Certificate) {
+		_, had = handovers(chain, key)
+		shown = true
+		answer()
+	}
+	stream := OpenAt(ctx, state, route)
+	_, err := stream.Welcome(answered)
+	if stream.Close(); shown || errors.Is(err, ErrWrongInbox) && ctx.Err() == nil {
+		return had, nil
+	}
+	return false, err
 }
 
 // SkippedKeys returns the retired keys of the inbox that the stream has gone past without using them, oldest first.

@@ -268,7 +268,7 @@ func replyFor(err error) replyCode {
 	switch {
 	case errors.Is(err, lanternpost.ErrNotAllowed):
 		return notAllowed
-	case errors.Is(err, lanternpost.ErrUnreachable):
+	case errors.Is(err, lanternpost.ErrExitsCannotConnect):
 		return hostUnreachable
 	case errors.Is(err, lanternpost.ErrPathLost), errors.Is(err, lanternpost.ErrNoPath), errors.Is(err, lanternpost.ErrStaleDirectory):
 		return networkUnreachable

@@ -36,3 +36,16 @@ func TestEachDialToADeadDestinationAsksTwoExitsAtMost(t *testing.T) {
 		}
 	})
 }
+
+// The third exit would reach the destination, which no client can know.
+func TestAFailedDialSaysHowManyExitsTriedAndNamesNoCause(t *testing.T) {
+	t.Parallel()
+	specs, dials := failingExits(2, 0, os.NewSyscallError("connect", syscall.ECONNREFUSED))
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		s, _ := n.newSession()
+		err := dial(t, s, n.Host(echoStream)).Established(t.Context())
+		if want := "2 exits could not connect to the destination, and the fault may be theirs"; !errors.Is(err, reason.Unreachable) || err.Error() != want || dials.Load() != 2 {
+			t.Errorf("after %d tries it gave: %v", dials.Load(), err)
+		}
+	})
+}

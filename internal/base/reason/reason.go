@@ -56,7 +56,7 @@ var texts = [...]string{
 	Overloaded:  "a relay is overloaded",
 	Draining:    "a relay is shutting down",
 	NotAllowed:  "the network does not allow this destination",
-	Unreachable: "the exit cannot reach the destination",
+	Unreachable: "one exit could not connect to the destination, and the fault may be the exit's",
 	StaleEpoch:  "the consensus is out of date",
 	EntryLost:   "the entry relay does not answer: it is down, overloaded or out of reach",
 	ExitLost:    "the exit relay does not answer",
@@ -86,10 +86,15 @@ type Error struct {
 	RetryAfter time.Duration // zero if the relay gave none
 	// Text, if set, is said in place of the Code's own, which would claim more than is known. It never travels.
 	Text string
+	// OtherExits is how many exits before the last have said Unreachable too. It never travels.
+	OtherExits int
 }
 
 func (e *Error) Error() string {
 	text := cmp.Or(e.Text, e.Code.Error())
+	if e.OtherExits > 0 {
+		text = fmt.Sprintf("%d exits could not connect to the destination, and the fault may be theirs", e.OtherExits+1)
+	}
 	if e.RetryAfter > 0 {
 		return fmt.Sprintf("%v; retry in %v", text, e.RetryAfter.Round(100*time.Millisecond))
 	}

@@ -44,7 +44,7 @@ type Pipe struct {
 	OnReadable func()
 	// OnWritable, if set, is called whenever a Write that is blocked would look again.
 	OnWritable func()
-	// OnFarewell, if set, hears the peer's reason for ending, and reports whether it has restarted the stream.
+	// OnFarewell, if set, hears the peer's reason for ending, and reports whether it has restarted or failed the stream itself.
 	OnFarewell func(reason.Code) bool
 
 	endpoint         *link.Endpoint

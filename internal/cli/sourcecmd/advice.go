@@ -115,9 +115,9 @@ func (g given) adviceFor(err error, answered bool, again string) string {
 		return notAllowed + "If it " + follow + then
 	case isWrongAddress(err) && !answered:
 		return "Check the inbox's address"
-	case isWrongAddress(err), errors.Is(err, lanternpost.ErrUnreachable) && answered:
+	case isWrongAddress(err), errors.Is(err, lanternpost.ErrExitsCannotConnect) && answered:
 		return "The inbox may be down, or have moved. If the newsroom " + follow + "If not, wait a while. " + then
-	case errors.Is(err, lanternpost.ErrUnreachable):
+	case errors.Is(err, lanternpost.ErrExitsCannotConnect):
 		return "Check the inbox's address, and if it is right, wait until the inbox is back. " + then
 	case errors.Is(err, lanternpost.ErrStaleDirectory):
 		return "Check your connection, and if it works, get a newer " + g.file + " from the newsroom. " + then

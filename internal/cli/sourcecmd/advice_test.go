@@ -14,7 +14,7 @@ import (
 
 func TestASourceWithAnInvitationIsNotSentForANetworkFileOrAnAddress(t *testing.T) {
 	for _, err := range []error{
-		lanternpost.ErrStreamExpired, lanternpost.ErrVersion, lanternpost.ErrCrowdedAddress, lanternpost.ErrNotAllowed, lanternpost.ErrUnreachable, lanternpost.ErrStaleDirectory,
+		lanternpost.ErrStreamExpired, lanternpost.ErrVersion, lanternpost.ErrCrowdedAddress, lanternpost.ErrNotAllowed, lanternpost.ErrExitsCannotConnect, lanternpost.ErrStaleDirectory,
 	} {
 		advice := givenBy(new(lanternpost.Invitation)).adviceFor(err, true, sendAgain)
 		if !strings.Contains(advice, "invitation") || strings.Contains(advice, "network file") || strings.Contains(advice, "--to") {
@@ -40,7 +40,7 @@ func TestNobodyIsToldToRunACommandAgainInVain(t *testing.T) {
 		"your network file are fine":            lanternpost.ErrCrowdedAddress,
 		"newer network file":                    lanternpost.ErrStaleDirectory,
 		"Let it finish":                         lanternpost.ErrConversationBusy,
-		"--moved":                               lanternpost.ErrUnreachable,
+		"--moved":                               lanternpost.ErrExitsCannotConnect,
 	} {
 		if advice := givenBy(nil).adviceFor(fmt.Errorf("%w: %w", lanternpost.ErrUnknown, err), true, sendAgain); !strings.Contains(advice, want) || strings.Contains(advice, sendAgain) {
 			t.Errorf("for %q the advice is %q", err, advice)

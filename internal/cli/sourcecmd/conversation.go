@@ -148,7 +148,9 @@ func (s *source) open(cfg lanternpost.ConversationConfig) (err error) {
 	cfg.NewReporters = s.flags.NewReporters
 	cfg.OnLoss, cfg.OnSaved, cfg.OnProgress, cfg.OnNotice = s.showLoss, s.showSaved, s.meter.show, s.notice
 	cfg.OnHoldup = (&holdups{to: os.Stderr, saidAt: map[lanternpost.Awaited]time.Time{}}).tell
+	stopWatching := context.AfterFunc(s.untilLoss, s.stop) // it may wait for the inbox
 	s.conversation, err = s.client.OpenConversation(cfg)
+	stopWatching()
 	return adviseOnOpening(err, s.invitation)
 }
 

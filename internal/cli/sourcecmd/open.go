@@ -75,7 +75,7 @@ func (c *openCommand) Run(ctx context.Context, logger *slog.Logger) error {
 func (g given) explain(err error) string {
 	const again = "Try again"
 	words := inert.Line(plainWords.Replace(err.Error()))
-	if advice := g.adviceFor(err, true, again); advice != again && !errors.Is(err, lanternpost.ErrUnreachable) {
+	if advice := g.adviceFor(err, true, again); advice != again && !errors.Is(err, lanternpost.ErrExitsCannotConnect) {
 		words += ". " + advice
 	}
 	return words
