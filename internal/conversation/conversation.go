@@ -25,6 +25,8 @@ type Conversation struct {
 	// formerReporters has the cards that it has given up, oldest first. opened has the very envelopes that were shown.
 	formerReporters seal.Cards
 	opened          numbering
+	// items has the texts and files that the inbox is known to have had, and handled the replies that the source has had.
+	items, handled List
 	// These number the replies that were shown, and the files that were saved.
 	replies, files numbering
 	// claims has the replies that a command has numbered, and is not known to have shown.
@@ -52,6 +54,8 @@ type Conversation struct {
 	// cancelled is set if a letter was cancelled, which may have arrived. It is stored only until the inbox has answered.
 	cancelled bool
 	earlier   bool
+	// version is that of the file from which it was read.
+	version int
 }
 
 // IsEarlier reports whether it was read from an earlier version's file, which that version cannot read once it is changed.

@@ -19,8 +19,8 @@ import (
 	"lanternpost/internal/seal"
 )
 
-// maxFileSize is well above that of a locked file in which every list is full.
-const maxFileSize = 2 << 20
+// maxHeadSize is well above that of a locked file with a full outbox. The lists are in its body, which has no limit.
+const maxHeadSize = 2 << 20
 
 // ErrGone means that another command removed or replaced the file that this one had open.
 var ErrGone = errors.New("another command has forgotten this conversation, or changed its passphrase")
@@ -44,7 +44,9 @@ type File struct {
 	gaveUp bool // on the last such wait
 	path   string
 	home   Home
-	key    *Key // nil unless the file is locked
+	key    *Key          // nil unless the file is locked
+	ledger config.Ledger // as it was last read
+	shelf  *shelf
 }
 
 // Create makes the file of a stream, locked if key is set. It fails with
@@ -71,11 +73,14 @@ func CreateFor(reporters seal.Cards, path string, state message.State, key *Key,
 			return nil, err
 		}
 	}
-	err = f.update(func(old []byte) ([]byte, error) {
-		if old != nil {
-			return nil, fs.ErrExist
+	f.version = version
+	f.useKey(key)
+	err = f.alone(func() error {
+		head, err := f.encode(key)
+		if err != nil {
+			return err
 		}
-		return f.encode(key)
+		return config.CreateLedger(f.path, head)
 	})
 	if err == nil {
 		home.markLink()
@@ -101,17 +106,29 @@ func Open(path string, passphrase func() (string, error)) (*File, error) {
 		}
 		f.key = deriveKey(phrase, d.Salt)
 	}
+	f.useKey(f.key)
 	f.Conversation, err = f.decode(d)
 	return f, err
 }
 
+func (f *File) useKey(key *Key) {
+	f.key, f.shelf = key, &shelf{path: f.path, key: key, read: map[int]shelved{}}
+	f.shelve(&f.Conversation)
+}
+
+func (f *File) shelve(c *Conversation) {
+	for place, l := range c.lists() {
+		l.shelf, l.place = f.shelf, place
+	}
+}
+
 func readDocument(path string) (document, error) {
-	text, err := config.ReadTextUpTo(path, maxFileSize)
+	ledger, err := config.ReadLedger(path, maxHeadSize)
 	if err != nil {
 		return document{}, err
 	}
-	d, err := parseDocument(text)
-	if err != nil {
+	d, err := parseDocument(ledger.Head)
+	if d.ledger = ledger; err != nil {
 		return d, fmt.Errorf("%s: %w", path, err)
 	}
 	return d, nil
@@ -130,6 +147,7 @@ func (f *File) decode(d document) (c Conversation, err error) {
 	if err != nil {
 		return c, fmt.Errorf("%s: %w", f.path, err)
 	}
+	f.shelve(&c)
 	return c, nil
 }
 
@@ -157,7 +175,7 @@ func (f *File) Reload() error {
 	} else if c.State.ID() != f.State.ID() {
 		return ErrReplaced
 	}
-	f.Conversation = c
+	f.Conversation, f.ledger = c, d.ledger
 	return nil
 }
 
@@ -182,31 +200,65 @@ func (f *File) Update(change func(*Conversation)) error {
 // Try is Update for a change that can fail. The file then stays as it was.
 func (f *File) Try(change func(*Conversation) error) error { return f.rewrite(f.key, change) }
 
-// rewrite writes nothing if nothing has changed. It still syncs the name, which a command that was killed may not have.
+// rewrite writes nothing if nothing has changed. It still syncs the file, which a command that was killed may not have.
 func (f *File) rewrite(key *Key, change func(*Conversation) error) error {
 	if f.home.IsAway() {
 		return ErrAway
 	}
-	return f.update(func([]byte) ([]byte, error) {
+	return f.alone(func() error {
 		if err := f.Reload(); err != nil {
-			return nil, err
+			return err
 		} else if err := config.WipeLeftovers(f.path); err != nil { // or they would keep the keys and digests that a change drops
-			return nil, err
+			return err
 		}
 		before, _ := f.Conversation.encode() // a failure comes again below
 		if err := change(&f.Conversation); err != nil {
-			return nil, err
+			return err
 		}
 		f.prune()
 		if after, err := f.Conversation.encode(); err == nil && bytes.Equal(after, before) && key == f.key && !f.earlier {
-			return nil, config.SyncDir(filepath.Dir(f.path))
+			if tidy, err := f.ledger.Confirm(); tidy || err != nil {
+				return err
+			}
 		}
-		return f.encode(key)
+		return f.store(key)
 	})
 }
 
-func (f *File) update(change func(old []byte) ([]byte, error)) error {
-	return f.patiently(func(wait context.Context) error { return config.UpdateInPlace(wait, f.path, change) })
+// store appends a new head where it can. So a change costs the same however long the lists are, but for a rare whole write.
+func (f *File) store(key *Key) error {
+	if key == f.key && !f.hasManyFresh() && f.ledger.HasBody() {
+		head, err := f.encode(key)
+		if err != nil {
+			return err
+		} else if done, err := f.ledger.Append(head); done || err != nil {
+			return err
+		}
+	}
+	gathered := *f
+	body, err := gathered.gatherLists()
+	if err != nil {
+		return err
+	} else if body != nil && key != nil {
+		body = key.encrypt(body)
+	}
+	head, err := gathered.encode(key)
+	if err != nil {
+		return err
+	}
+	return f.ledger.Replace(fmt.Sprint("version = ", version), body, head)
+}
+
+// alone keeps other commands' writes out.
+func (f *File) alone(write func() error) error {
+	return f.patiently(func(wait context.Context) error {
+		unlock, err := config.LockUpdates(wait, f.path)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+		return write()
+	})
 }
 
 // patiently limits a write's wait for another command's. The writes that tidy up after one has given up do not wait again.
@@ -226,7 +278,7 @@ func (f *File) patiently(write func(wait context.Context) error) error {
 
 // Another returns a second hold on the file, for another goroutine.
 func (f *File) Another() *File {
-	return &File{Conversation: Conversation{State: f.State, ownerSecret: f.ownerSecret}, Timeout: f.Timeout, path: f.path, home: f.home, key: f.key}
+	return &File{Conversation: Conversation{State: f.State, ownerSecret: f.ownerSecret}, Timeout: f.Timeout, path: f.path, home: f.home, key: f.key, shelf: f.shelf}
 }
 
 // SetKey locks the file under key, or unlocks it if that is nil. No copy that a
@@ -234,11 +286,11 @@ func (f *File) Another() *File {
 func (f *File) SetKey(key *Key) error {
 	err := f.rewrite(key, func(*Conversation) error { return nil })
 	if err == nil {
-		err = f.update(func([]byte) ([]byte, error) { return nil, config.WipeLeftovers(f.path) })
+		err = f.alone(func() error { return config.WipeLeftovers(f.path) })
 	} else if !errors.Is(err, config.ErrTookEffect) {
 		return err
 	}
-	if f.key = key; err != nil {
+	if f.useKey(key); err != nil {
 		return fmt.Errorf("the passphrase has changed, but the disk has then failed and may go back to the old file, so keep both: %w", err)
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-const version = 6
+const version = 7
 
 // document is the file's TOML. A locked one has only Version, Salt, Owner and Sealed,
 // which opens to an unlocked document.
@@ -38,13 +38,16 @@ type document struct {
 	Letters      *savedNumbering     `toml:"letters,omitempty"`
 	Sealing      *savedSealing       `toml:"sealing,omitempty"`
 	Series       []message.OldSeries `toml:"series,omitempty"`
+	Items        *savedList          `toml:"items,omitempty"`
+	Handled      *savedList          `toml:"handled,omitempty"`
 	Sends        []savedRecord       `toml:"send,omitempty"`
 
 	Shown      string            `toml:"shown,omitempty"`      // version 4's series of replies, which nothing reads
 	Unfinished []savedPart       `toml:"unfinished,omitempty"` // of versions 2 and 3, which name no command
 	Uploads    map[string]string `toml:"uploads,omitempty"`    // version 1's resume keys, by name
 
-	text string // from which it was read
+	text   string        // from which it was read
+	ledger config.Ledger // the file that has it
 }
 
 type savedRecord struct {
@@ -117,11 +120,15 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	} else if c.letters, err = d.Letters.load(); err != nil {
 		return c, err
+	} else if c.items, err = d.Items.load(); err != nil {
+		return c, err
+	} else if c.handled, err = d.Handled.load(); err != nil {
+		return c, err
 	} else if err = c.loadSealing(d.Sealing); err != nil {
 		return c, err
 	}
 	c.former, c.formerKeys, c.round, c.unrepeatable, c.cancelled = d.Former, d.FormerKeys, d.Round, d.Unrepeatable, d.Cancelled
-	c.latestLoss = d.LatestLoss
+	c.latestLoss, c.version = d.LatestLoss, d.Version
 	earlier := savedRecord{ID: "EARLIER"}
 	for _, name := range slices.Sorted(maps.Keys(d.Uploads)) {
 		earlier.Parts = append(earlier.Parts, savedPart{Name: name, ResumeKey: d.Uploads[name]})
@@ -145,6 +152,7 @@ func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Cancelled: c.cancelled && !c.Answered(), Series: c.series, Sealing: c.saveSealing()}
 	d.Replies, d.Claims, d.Files, d.Downloads, d.Letters = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save(), c.letters.save()
 	d.Unconfirmed, d.Spoilt = saveConfirmations(c.unconfirmed), saveConfirmations(c.spoilt)
+	d.Items, d.Handled = c.items.save(), c.handled.save()
 	d.Cancels, d.LatestLoss = c.cancels.save(), c.latestLoss
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())

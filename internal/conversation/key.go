@@ -41,21 +41,35 @@ func deriveKey(passphrase, salt string) *Key {
 
 // seal returns the locked document that holds an unlocked one.
 func (k *Key) seal(unlocked []byte, version int, owner string) ([]byte, error) {
-	unlocked = append(unlocked, strings.Repeat("\n", paddedSize-len(unlocked)%paddedSize)...)
-	nonce := make([]byte, chacha20poly1305.NonceSizeX)
-	rand.Read(nonce)
-	sealed := k.aead.Seal(nonce, nonce, unlocked, nil)
+	sealed := k.encrypt(append(unlocked, strings.Repeat("\n", paddedSize-len(unlocked)%paddedSize)...))
 	return config.Encode(document{Version: version, Salt: k.salt, Owner: owner, Sealed: base64.StdEncoding.EncodeToString(sealed)})
 }
 
 func (k *Key) open(locked document) (document, error) {
 	sealed, err := base64.StdEncoding.DecodeString(locked.Sealed)
-	if err != nil || len(sealed) < chacha20poly1305.NonceSizeX {
-		return document{}, errors.New("the file is damaged")
-	}
-	unlocked, err := k.aead.Open(nil, sealed[:chacha20poly1305.NonceSizeX], sealed[chacha20poly1305.NonceSizeX:], nil)
 	if err != nil {
-		return document{}, ErrWrongPassphrase
+		return document{}, config.ErrDamagedLedger
+	}
+	unlocked, err := k.decrypt(sealed)
+	if err != nil {
+		return document{}, err
 	}
 	return parseDocument(string(unlocked))
+}
+
+func (k *Key) encrypt(plain []byte) []byte {
+	nonce := make([]byte, chacha20poly1305.NonceSizeX)
+	rand.Read(nonce)
+	return k.aead.Seal(nonce, nonce, plain, nil)
+}
+
+func (k *Key) decrypt(sealed []byte) ([]byte, error) {
+	if len(sealed) < chacha20poly1305.NonceSizeX {
+		return nil, config.ErrDamagedLedger
+	}
+	plain, err := k.aead.Open(nil, sealed[:chacha20poly1305.NonceSizeX], sealed[chacha20poly1305.NonceSizeX:], nil)
+	if err != nil {
+		return nil, ErrWrongPassphrase
+	}
+	return plain, nil
 }

@@ -52,21 +52,26 @@ func (f *File) MakeRecognisable() error {
 	if !f.lacksOwnerSecret() {
 		return nil
 	}
-	return f.update(func([]byte) ([]byte, error) {
+	return f.alone(func() error {
 		if err := f.Reload(); err != nil || !f.lacksOwnerSecret() {
-			return nil, err
+			return err
+		} else if rand.Read(f.ownerSecret[:]); f.version == version {
+			return f.store(f.key)
 		}
 		d, err := readDocument(f.path)
 		if err != nil {
-			return nil, err
-		}
-		if rand.Read(f.ownerSecret[:]); !f.Locked() {
-			return f.withOwnerSecret([]byte(d.text)), nil
+			return err
+		} else if !f.Locked() {
+			return f.ledger.Replace("", nil, f.withOwnerSecret([]byte(d.text)))
 		}
 		unlocked, err := f.key.open(d)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		return f.key.seal(f.withOwnerSecret([]byte(unlocked.text)), d.Version, "")
+		head, err := f.key.seal(f.withOwnerSecret([]byte(unlocked.text)), d.Version, "")
+		if err != nil {
+			return err
+		}
+		return f.ledger.Replace("", nil, head)
 	})
 }

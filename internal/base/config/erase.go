@@ -46,15 +46,24 @@ func EraseIf(ctx context.Context, path string, wanted func() bool) (erased bool,
 	return true, errors.Join(err, wipeHidden(target, "."+lockSuffix), SyncDir(filepath.Dir(target)))
 }
 
+// maxBlankBytes is more than a ledger of millions of entries takes.
+const maxBlankBytes = 256 << 20
+
 // Erased reports whether content is that of a missing file, or of one whose erasing a crash cut short.
 func Erased(content []byte) bool {
 	return content == nil || len(content) > 0 && len(bytes.Trim(content, "\x00")) == 0
 }
 
-// IsBlank reports whether the small file at path is one whose erasing a crash cut short.
+// IsBlank reports whether the file at path is one whose erasing a crash cut short.
 func IsBlank(path string) bool {
 	content, err := readCurrent(path, maxFileBytes+1)
-	return err == nil && len(content) <= maxFileBytes && Erased(content)
+	if info, _ := os.Stat(path); err == nil && len(content) > maxFileBytes && Erased(content) {
+		if info == nil || !info.Mode().IsRegular() || info.Size() > maxBlankBytes {
+			return false
+		}
+		content, err = ReadFile(path)
+	}
+	return err == nil && Erased(content)
 }
 
 // EraseUnfinished erases only what crashes left of earlier updates of the file at path.

@@ -113,12 +113,18 @@ func UpdateInPlace(ctx context.Context, path string, change func(old []byte) ([]
 	if err != nil || data == nil {
 		return err
 	}
-	return placeSecret(path, data, func(temporary, target string) error {
-		if _, err := os.Stat(target); err != nil && old != nil { // its disk has just gone, and has left a mount point
-			return err
-		}
-		return putSecret(temporary, target)
-	})
+	if old == nil {
+		return placeSecret(path, data, putSecret)
+	}
+	return placeSecret(path, data, replaceSecret)
+}
+
+// replaceSecret is putSecret for a file that must be there. Its disk may just have gone, and left a mount point.
+func replaceSecret(temporary, target string) error {
+	if _, err := os.Stat(target); err != nil {
+		return err
+	}
+	return putSecret(temporary, target)
 }
 
 // UpdateLarge is like UpdateSecret, for a file that is no secret and is too large to hold in memory. It writes content
