@@ -57,7 +57,7 @@ func testNoTextLeft(p *tips) {
 	if guess := message.NewChain(state.Secret, message.AttachmentID{}).Next(message.Position{}, []byte(text)); guess == state.Saved {
 		p.Error("the file confirms a guess of the text")
 	}
-	if !regexp.MustCompile(`^version = 6\nstream = \S+\n\n\[files\]\nlast = 1\nknown = "[\w-]{12}"\n$`).Match(p.read("conversation.toml")) {
+	if !regexp.MustCompile(`^version = 7\nstream = \S+\n\n\[files\]\nlast = 1\nknown = "[\w-]{12}"\n$`).Match(p.read("conversation.toml")) {
 		p.Errorf("the file holds more than its version, the stream and the numbers of its files:\n%s", p.read("conversation.toml"))
 	}
 }

@@ -47,12 +47,19 @@ func (l *List) Add(entry string) {
 func (l *List) Len() int { return l.count }
 
 // All returns the entries, oldest first.
-func (l *List) All() ([]string, error) {
+func (l *List) All() ([]string, error) { return l.From(0) }
+
+// From returns the entries behind the first few. It reads the body only if one of them is there.
+func (l *List) From(skipped int) ([]string, error) {
+	fresh := entriesOf(l.fresh)
+	if inBody := l.count - len(fresh); skipped >= inBody {
+		return fresh[min(skipped-inBody, len(fresh)):], nil
+	}
 	older, err := l.loadOlder()
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat(older.entries(), entriesOf(l.fresh)), nil
+	return slices.Concat(older.entries()[min(skipped, len(older.entries())):], fresh), nil
 }
 
 // Has reports whether an entry was added.

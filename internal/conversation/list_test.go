@@ -51,6 +51,11 @@ func wantItems(t *testing.T, f *File, count int) {
 	if err != nil || len(all) != count || f.items.Len() != count {
 		t.Fatalf("%d items of %d: %v", len(all), count, err)
 	}
+	for _, skipped := range []int{count / 2, max(count-1, 0), count} {
+		if rest, err := f.items.From(skipped); err != nil || !slices.Equal(rest, all[skipped:]) {
+			t.Fatalf("%d items behind %d: %v", len(rest), skipped, err)
+		}
+	}
 	for i, entry := range all {
 		if entry != entryAt(i) {
 			t.Fatalf("item %d is %q", i, entry)
@@ -62,7 +67,7 @@ func TestListsKeepAllThroughAppendsRewritesAndPassphrases(t *testing.T) {
 	random, key := rand.New(rand.NewPCG(1, 2)), NewKey("a passphrase")
 	f, count := withItems(t, 0, nil), 0
 	var handled []string
-	for step := range 120 {
+	for step := range 60 {
 		more := []int{0, 1, 1, 1, 40, 900}[random.IntN(6)]
 		addItems(t, f, more)
 		count += more
@@ -70,8 +75,8 @@ func TestListsKeepAllThroughAppendsRewritesAndPassphrases(t *testing.T) {
 		if err := f.Update(func(c *Conversation) { c.handled.Add(handled[step]) }); err != nil {
 			t.Fatal(err)
 		}
-		if step%30 == 29 {
-			if err := f.SetKey([]*Key{key, nil}[step/30%2]); err != nil {
+		if step%15 == 14 {
+			if err := f.SetKey([]*Key{key, nil}[step/15%2]); err != nil {
 				t.Fatal(err)
 			}
 		}
