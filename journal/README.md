@@ -154,6 +154,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Bundles between a testnet's machines](bundles.md)
 - [Does one machine carry its part of the full size?](bundles-on-machines.md)
 - [The whole size](full-size.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Stuck streams, and the return from an outage](return-from-an-outage.md)
 - [What the fixes since cc7f4c5d cost](cost-of-the-fixes.md)
 - [Unexplained runs, tried again](unexplained-runs.md)

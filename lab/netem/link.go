@@ -41,6 +41,7 @@ type Link struct {
 	started   time.Time
 	settings  atomic.Pointer[Settings]
 	datagrams atomic.Int64
+	dwells    dwellMeter
 }
 
 // NewLink returns a link under the given conditions.

@@ -18,7 +18,33 @@ func PeakRSS(processDir string) int64 {
 }
 
 // Ticks is CPU time. Stolen is the part of Busy in which a virtual CPU had work, and waited for its host.
-type Ticks struct{ Busy, Stolen, Total float64 }
+// Kernel is the part that the system took, and Disk is idle time in which a disk was awaited.
+type Ticks struct{ Busy, Stolen, Kernel, Disk, Total float64 }
+
+// Plus returns the sum of two readings.
+func (t Ticks) Plus(u Ticks) Ticks {
+	return Ticks{t.Busy + u.Busy, t.Stolen + u.Stolen, t.Kernel + u.Kernel, t.Disk + u.Disk, t.Total + u.Total}
+}
+
+// Since returns the time after an earlier reading.
+func (t Ticks) Since(u Ticks) Ticks {
+	return t.Plus(Ticks{-u.Busy, -u.Stolen, -u.Kernel, -u.Disk, -u.Total})
+}
+
+// Shares splits all of some CPUs' time.
+type Shares struct {
+	Programs float64 `json:"programs"`
+	Kernel   float64 `json:"kernel"`
+	Stolen   float64 `json:"stolen"`
+	Disk     float64 `json:"waiting_for_disk"`
+	Idle     float64 `json:"idle"`
+}
+
+// Shares returns the parts of Total.
+func (t Ticks) Shares() Shares {
+	total := max(t.Total, 1)
+	return Shares{(t.Busy - t.Kernel - t.Stolen) / total, t.Kernel / total, t.Stolen / total, t.Disk / total, (t.Total - t.Busy - t.Disk) / total}
+}
 
 // SharesSince returns the shares of the time after an earlier reading.
 func (t Ticks) SharesSince(before Ticks) (busy, stolen float64) {
@@ -35,7 +61,7 @@ func MachineTicks() (t Ticks) {
 		_, _ = fmt.Sscan(line, &name, &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &stolen)
 		if cpu, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err == nil && allowed.Bit(cpu) == 1 {
 			used := user + nice + system + irq + softIRQ + stolen
-			t = Ticks{t.Busy + used, t.Stolen + stolen, t.Total + used + idle + ioWait}
+			t = t.Plus(Ticks{used, stolen, system + irq + softIRQ, ioWait, used + idle + ioWait})
 		}
 	}
 	return t

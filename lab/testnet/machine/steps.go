@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"lanternpost/lab/figures"
+	"lanternpost/lab/netem"
 	"lanternpost/lab/procfs"
+	"lanternpost/lab/tally"
 	"lanternpost/lab/testnet/node"
 	"lanternpost/lab/testnet/report"
 	"lanternpost/lab/traffic"
@@ -19,6 +21,8 @@ const minShed = 0.25
 type hostStep struct {
 	reorder  int64 // the most
 	shedding bool
+	dwells   netem.Dwells
+	commits  tally.Tally
 
 	length           time.Duration
 	waits            figures.Histogram
@@ -27,6 +31,10 @@ type hostStep struct {
 }
 
 func (h *hostStep) add(s *node.Sample) {
+	if s.Period >= 0 {
+		h.dwells.Merge(s.Dwells)
+		h.commits.Merge(s.Commits)
+	}
 	if s.Relay != nil {
 		h.reorder, h.shedding = max(h.reorder, int64(s.Relay.ReorderBytes)), h.shedding || s.Relay.BulkShed >= minShed
 	}
@@ -48,9 +56,10 @@ func (m *Machine) meterSteps(ctx context.Context, zero time.Time) {
 		ticks := procfs.MachineTicks()
 		before := procfs.ReadNetwork(nil)
 		traffic.Sleep(ctx, time.Until(zero.Add(min(from+width, m.Plan.Length()))))
-		busy, stolen := procfs.MachineTicks().SharesSince(ticks)
+		now := procfs.MachineTicks()
+		busy, stolen := now.SharesSince(ticks)
 		counted := procfs.ReadNetwork(nil).Since(before)
-		effort := report.Effort{Busy: busy, Stolen: stolen, Packets: counted.Packets[facing]}
+		effort := report.Effort{Busy: busy, Stolen: stolen, Packets: counted.Packets[facing], Ticks: now.Since(ticks), Dwells: map[string]netem.Dwells{}}
 		for _, count := range counted.Drops {
 			effort.Dropped += count
 		}
@@ -61,6 +70,10 @@ func (m *Machine) meterSteps(ctx context.Context, zero time.Time) {
 				if h.step.shedding {
 					effort.Shedding++
 				}
+				role := report.RoleOf(h.node.Host)
+				h.step.dwells.Merge(effort.Dwells[role])
+				effort.Dwells[role] = h.step.dwells
+				effort.Commits.Merge(h.step.commits)
 				steps, h.step = append(steps, h.step), hostStep{}
 			}
 			effort.Switch = m.carrier.takeStep()

@@ -27,6 +27,7 @@ import (
 	"lanternpost/lab/netem"
 	"lanternpost/lab/procfs"
 	"lanternpost/lab/scenario"
+	"lanternpost/lab/tally"
 	"lanternpost/lab/testnet/layout"
 )
 
@@ -41,6 +42,7 @@ type node struct {
 	finish   context.Context  // ends at the order to finish
 	relay    atomic.Pointer[relay.Relay]
 	users    atomic.Pointer[users] // set only if Watched
+	commits  tally.Meter
 	noticing sync.Mutex
 	notices  *json.Encoder
 }
@@ -100,6 +102,7 @@ func (n *node) obey(orders *json.Decoder, zero chan<- time.Time, finish func()) 
 		case order.Sample != nil:
 			total := CPUTime()
 			sample := &Sample{Period: *order.Sample, Usage: n.link.TakeUsage(), Datagrams: n.link.TakeDatagrams(), CPU: total - cpu, PeakRSS: procfs.PeakRSS("/proc/self")}
+			sample.Dwells, sample.Commits = n.link.TakeDwells(), n.commits.Take()
 			now := time.Now()
 			if u := n.users.Load(); u != nil && sample.Period >= 0 {
 				sample.Waits = u.waits(sampled, now)

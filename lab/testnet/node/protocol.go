@@ -9,6 +9,7 @@ import (
 	"lanternpost/lab/netem"
 	"lanternpost/lab/netem/bundle"
 	"lanternpost/lab/scenario"
+	"lanternpost/lab/tally"
 	"lanternpost/lab/testnet/report"
 )
 
@@ -86,6 +87,9 @@ type Sample struct {
 	Length time.Duration
 	Waits  *Waits `json:",omitempty"`
 	Usage  netem.Usage
+	Dwells netem.Dwells `json:",omitzero"`
+	// Commits is how long a service waited for each reply to be saved.
+	Commits tally.Tally `json:",omitzero"`
 	// Datagrams is how many the node wrote, and Resent how many of those a relay had sent before.
 	Datagrams, Resent int64
 	CPU               time.Duration

@@ -165,10 +165,12 @@ func (s *service) reply(ctx context.Context, to inbox.StreamID, f messages.Frame
 		if f.ReplyAt > 0 && !traffic.Sleep(s.finish, time.Until(s.zero().Add(f.ReplyAt))) {
 			return nil
 		}
+		began := time.Now()
 		_, err := s.inbox.Post(ctx, inbox.Outgoing{Stream: to, Body: f.Answer(time.Since(s.zero())), Key: strconv.Itoa(int(f.Number)), Erase: !s.KeepAll})
 		if err != nil && !errors.Is(err, inbox.ErrConflict) { // an earlier life's answer holds another time
 			return err
 		}
+		s.commits.Add(time.Since(began))
 		s.journal.Add(journal.Event{Kind: journal.Posted, Tag: f.Tag})
 		return nil
 	})

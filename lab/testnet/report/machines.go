@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"lanternpost/lab/figures"
+	"lanternpost/lab/netem"
 	"lanternpost/lab/netem/bundle"
 	"lanternpost/lab/procfs"
+	"lanternpost/lab/tally"
 	"lanternpost/lab/testnet/plan"
 )
 
@@ -40,9 +42,12 @@ type Effort struct {
 	procfs.Packets
 	Dropped int64 `json:",omitempty"` // by its system
 	// Reorder adds up the most that each relay held out of order when it was sampled, and ReorderPeaks their own peaks since they started.
-	Reorder, ReorderPeaks int64        `json:",omitempty"`
-	Shedding              int          `json:",omitempty"` // relays that closed a good part of their links to bulk
-	Switch                bundle.Stats `json:",omitzero"`
+	Reorder, ReorderPeaks int64                   `json:",omitempty"`
+	Shedding              int                     `json:",omitempty"` // relays that closed a good part of their links to bulk
+	Switch                bundle.Stats            `json:",omitzero"`
+	Ticks                 procfs.Ticks            `json:",omitzero"`
+	Dwells                map[string]netem.Dwells `json:",omitempty"` // by RoleOf
+	Commits               tally.Tally             `json:",omitzero"`
 }
 
 // MachinesStep is what all machines did in one step of the timeline.

@@ -45,6 +45,7 @@ type Phase struct {
 	BrokenIntact map[string]int `json:"broken_with_ends_intact"`
 	Reorder      int64          `json:"most_reorder_bytes"`
 	Slowest      []SlowHost     `json:"slowest_hosts"`
+	Spent        Spent          `json:"time_spent"`
 }
 
 // Window is the p99 of the small messages due in ten seconds of a phase, or in what is left of it.
@@ -115,6 +116,7 @@ type phaseTraffic struct {
 	Broken             int
 	BrokenIntact       map[string]int
 	Slow               map[int]int // by host
+	Spent              spending
 }
 
 // phasesTraffic makes each phase's on first use.
@@ -124,7 +126,7 @@ func (p phasesTraffic) of(phase int) *phaseTraffic {
 	if p[phase] == nil {
 		p[phase] = &phaseTraffic{
 			Waits: Histograms[Class]{}, Warm: Histograms[int]{}, Intact: Histograms[int]{},
-			Floors: figures.Histogram{}, BrokenIntact: map[string]int{}, Slow: map[int]int{},
+			Floors: figures.Histogram{}, BrokenIntact: map[string]int{}, Slow: map[int]int{}, Spent: newSpending(),
 		}
 	}
 	return p[phase]
@@ -139,6 +141,7 @@ func (t *phaseTraffic) merge(other *phaseTraffic) {
 	t.Bulk, t.BulkAnswered, t.Broken = t.Bulk+other.Bulk, t.BulkAnswered+other.BulkAnswered, t.Broken+other.Broken
 	addCounts(t.BrokenIntact, other.BrokenIntact)
 	addCounts(t.Slow, other.Slow)
+	t.Spent.merge(other.Spent)
 }
 
 func (t *phaseTraffic) addAttachment(payload float64, wait time.Duration) {

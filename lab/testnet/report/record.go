@@ -19,7 +19,7 @@ import (
 	"lanternpost/lab/traffic/messages"
 )
 
-const recordVersion = 6
+const recordVersion = 7
 
 // Record is one machine's account of a run. Its size follows the number of streams,
 // not of messages.

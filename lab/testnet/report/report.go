@@ -138,6 +138,7 @@ func New(p *plan.Plan, records []*Record) (*Report, error) {
 	r.addMachines(p, records)
 	r.addSwitches(p, records)
 	r.addPhases(p, all.Traffic)
+	r.addSpent(p, all.Traffic, records)
 	return r, nil
 }
 

@@ -54,6 +54,7 @@ func (r *Report) Text() string {
 	r.machineLines(&b)
 	r.Switches.lines(&b)
 	r.phaseTable(&b)
+	r.spentTable(&b)
 	r.timelineTable(&b)
 	r.verdict(&b)
 	return b.String()
