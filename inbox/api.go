@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -31,6 +32,7 @@ const (
 
 var (
 	errBadRequest   = store.ErrInvalid
+	errNoRoute      = fmt.Errorf("%w: no such method and path. docs/api.md lists them, and CHANGELOG.md says what replaces an earlier release's", errBadRequest)
 	errNotUTF8      = fmt.Errorf("%w: the keys and names in a batch of replies must be UTF-8", errBadRequest)
 	errUnauthorized = errors.New("this API needs the header Authorization: Bearer TOKEN, with the token in the inbox's " + tokenFile)
 )
@@ -43,6 +45,8 @@ var apiErrors = []struct {
 }{
 	{errBadRequest, codeBadRequest, http.StatusBadRequest},
 	{errUnauthorized, "unauthorized", http.StatusUnauthorized},
+	{errRetiredToken, "token_retired", http.StatusForbidden},
+	{errPrecondition, codePrecondition, http.StatusPreconditionRequired},
 	{ErrNotFound, "not_found", http.StatusNotFound},
 	{ErrConflict, "conflict", http.StatusConflict},
 	{ErrKeyExpired, "key_expired", http.StatusConflict},
@@ -55,7 +59,7 @@ var apiErrors = []struct {
 	{ErrForbidden, "forbidden", http.StatusForbidden},
 }
 
-const codeBadRequest = "bad_request"
+const codeBadRequest, codePrecondition = "bad_request", "precondition_required"
 
 type errorBody struct {
 	Code  string `json:"code,omitzero"`
@@ -71,7 +75,7 @@ type sentBody struct {
 
 func sentAs(ref Ref) sentBody { return sentBody{Number: ref.Number, Ref: ref} }
 
-// Handler returns the HTTP API, which docs/inbox.md describes. token opens all of it, unless it is
+// Handler returns the HTTP API, which docs/api.md describes. token opens all of it, unless it is
 // shorter than 16 characters. Any other request needs a secret from [Inbox.AddToken].
 func (in *Inbox) Handler(token string) http.Handler {
 	mux := http.NewServeMux()
@@ -86,9 +90,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 			call.respond(answer(call))
 		})
 	}
-	route("/", refuseWith(fmt.Errorf("%w: no such method and path", errBadRequest)))
-	route("GET /v1/messages", refuseWith(errCursors))
-	route("DELETE /v1/messages", refuseWith(errTrims))
+	route("/", func(*request) (any, error) { return nil, errNoRoute })
 	route("GET /v1/status", func(r *request) (any, error) {
 		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Status(ctx) })
 	})
@@ -101,11 +103,12 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("DELETE /v1/tokens/{name}", in.serveRevokeToken)
 	route("GET /v1/tokens/{name}/now", in.serveTokenNow)
 	route("GET /v1/consumers/{name}/now", in.serveConsumerNow)
+	route(routeHorizon, in.serveHorizon)
 	route(routeStreamNow, in.serveStreamNow)
 	route("POST /v1/consumers/{name}/next", in.serveNext)
 	route("PUT /v1/consumers/{name}", in.serveSkip)
 	route("DELETE /v1/consumers/{name}", func(r *request) (any, error) {
-		asOf := r.asOf()
+		asOf := r.asOf("consumers/NAME")
 		return r.unlessBad(func(ctx context.Context) (any, error) {
 			return nil, in.logged(ctx, "deleted a consumer", in.dropConsumer(ctx, r.value("name"), asOf))
 		})
@@ -128,18 +131,12 @@ func (in *Inbox) Handler(token string) http.Handler {
 		})
 	})
 	route(routeDeleteStream, func(r *request) (any, error) {
-		stream, keepMessages, asOf := r.stream("stream"), r.choice("messages", "delete", "keep"), r.asOf()
-		if r.unread.Has("through") {
-			return nil, errThrough
-		}
+		stream, keepMessages, asOf := r.stream("stream"), r.choice("messages", "delete", "keep"), r.asOf("streams/STREAM")
 		return r.unlessBad(func(ctx context.Context) (any, error) {
 			return nil, in.logged(ctx, "deleted a stream", in.deleteStream(ctx, stream, keepMessages, asOf))
 		})
 	})
 	route(routeReadStream, func(r *request) (any, error) {
-		if r.unread.Get("after") == "0" { // an earlier release's reader would ask for the first page without end
-			return nil, errBareCursor
-		}
 		stream, after, limit := r.stream("stream"), r.message("after"), r.limit()
 		return in.withPage(r, ShardOf(stream, in.shards), func(ctx context.Context) (any, error) {
 			return r.shownMessages(in.ReadStream(ctx, stream, after, limit))
@@ -163,9 +160,15 @@ func (in *Inbox) Handler(token string) http.Handler {
 			return nil, in.loggedIfNamed(ctx, "deleted a reply", in.withdraw(ctx, stream, ref, key))
 		})
 	})
+	route(routeWithdrawByKey, func(r *request) (any, error) {
+		stream, key, asOf := r.stream("stream"), r.value("key"), r.asOf("streams/STREAM")
+		return r.unlessBad(func(ctx context.Context) (any, error) {
+			return nil, in.loggedIfNamed(ctx, "deleted a reply", in.withdrawByKey(ctx, stream, key, asOf))
+		})
+	})
 	for method, act := range map[string]string{http.MethodPut: "banned a stream", http.MethodDelete: "lifted a ban"} {
 		route(method+" /v1/streams/{stream}/ban", func(r *request) (any, error) {
-			stream, asOf := r.stream("stream"), r.asOf()
+			stream, asOf := r.stream("stream"), r.asOf("streams/STREAM")
 			return r.unlessBad(func(ctx context.Context) (any, error) {
 				return nil, in.logged(ctx, act, in.ban(ctx, stream, method == http.MethodPut, asOf))
 			})
@@ -270,10 +273,13 @@ func (in *Inbox) serveFile(r *request) (any, error) {
 }
 
 func (in *Inbox) serveReplyAll(r *request) (any, error) {
+	r.needHorizon()
 	return r.withBody(in.transit.posted, maxBatchBytes, func(ctx context.Context, body []byte) (any, error) {
 		replies, err := parseBatch(body)
 		if err != nil {
 			return nil, err
+		} else if slices.ContainsFunc(replies, Outgoing.lacksKey) {
+			return nil, errNoKey
 		}
 		results, err := in.ReplyAll(ctx, replies)
 		bodies := make([]sentBody, len(results))

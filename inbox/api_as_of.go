@@ -12,14 +12,22 @@ import (
 // asOfTries is how often a Remote makes a call that others keep overtaking.
 const asOfTries = 64
 
-var errEmptyAsOf = fmt.Errorf("%w: as_of is empty", errBadRequest)
+var (
+	// errPrecondition refuses a request that could do harm if it arrived late or twice. Its details say how to comply.
+	errPrecondition = errors.New("nothing was done")
+	errNoKey        = fmt.Errorf("%w: a reply needs a key, such as the id of the message that it answers, so that it can be repeated or withdrawn if no answer comes", errPrecondition)
+	errEmptyAsOf    = fmt.Errorf("%w: as_of is empty", errBadRequest)
+)
 
 type asOfBody struct {
 	AsOf store.AsOf `json:"as_of"`
 }
 
-func (r *request) asOf() store.AsOf {
-	if r.unread.Has("as_of") && r.unread.Get("as_of") == "" { // as from a script whose reading has failed
+// asOf reads the precondition of a call on what the path subject names.
+func (r *request) asOf(subject string) store.AsOf {
+	if !r.unread.Has("as_of") {
+		r.lack(fmt.Errorf("%w: read as_of from GET /v1/%s/now, and add it to this call's query, so that the call can touch nothing later", errPrecondition, subject))
+	} else if r.unread.Get("as_of") == "" { // as from a script whose reading has failed
 		r.refuse(errEmptyAsOf)
 	}
 	return store.AsOf(r.value("as_of"))
@@ -53,21 +61,12 @@ func tokenAsOf(token Token) store.AsOf { return store.AsOf(fmt.Sprintf("%x", tok
 // changeAsOfNow makes a call on what the path subject names, such that it touches nothing later if it arrives late.
 func (r *Remote) changeAsOfNow(ctx context.Context, method, subject, part string, query url.Values) error {
 	_, err := whileOutdated(func() (any, error) {
-		if asOf, err := r.now(ctx, subject); err != nil {
+		now, err := get[asOfBody](ctx, r, "%s/now", subject)
+		if err != nil {
 			return nil, err
-		} else if asOf != "" {
-			query.Set("as_of", string(asOf))
 		}
+		query.Set("as_of", string(now.AsOf))
 		return fetch[any](ctx, r, method, subject+part+"?"+query.Encode(), nil)
 	})
 	return err
-}
-
-// now returns nothing if the inbox runs an earlier release, or the token may not ask.
-func (r *Remote) now(ctx context.Context, subject string) (store.AsOf, error) {
-	now, err := get[asOfBody](ctx, r, "%s/now", subject)
-	if errors.Is(err, errBadRequest) || errors.Is(err, ErrForbidden) {
-		return "", nil
-	}
-	return now.AsOf, err
 }

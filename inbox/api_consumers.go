@@ -45,6 +45,8 @@ func (in *Inbox) serveNext(r *request) (any, error) {
 	step, err := r.withBody(in.transit.steps, maxStepBytes, func(_ context.Context, body []byte) (any, error) { return parseStep(body) })
 	if err != nil {
 		return nil, err
+	} else if r.needHorizon(); r.lacks != nil && len(step.(Step).Ack) > 0 {
+		return nil, r.lacks
 	}
 	within := func(memory int64, step Step) ([]Message, error) {
 		messages, err := withMemory(in, r, step.Shard, memory, func(ctx context.Context) ([]Message, error) {
@@ -66,11 +68,14 @@ func (in *Inbox) serveNext(r *request) (any, error) {
 	})
 }
 
+var errSkipsAll = fmt.Errorf("%w: a skip takes no place, which a restore could give to a new message. "+
+	"Give skip=all, and as_of from GET /v1/consumers/NAME/now: it passes what had been saved by then", errBadRequest)
+
 func (in *Inbox) serveSkip(r *request) (any, error) {
-	name, through, asOf := r.value("name"), All, r.asOf()
+	name, asOf := r.value("name"), r.asOf("consumers/NAME")
 	shard := int(min(r.number("shard"), store.MaxShards+1))
-	if text := r.value("skip"); text != skipAll {
-		through = Place(r.whole(text, "skip must be a place, or "+skipAll))
+	if r.value("skip") != skipAll {
+		r.refuse(errSkipsAll)
 	}
-	return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.skip(ctx, shard, name, through, asOf) })
+	return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.skip(ctx, shard, name, asOf) })
 }

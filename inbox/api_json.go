@@ -46,27 +46,11 @@ func (p *upToPage[Item]) UnmarshalJSONFrom(from *jsontext.Decoder) error {
 
 // parseBatch reads the JSON of many replies.
 func parseBatch(body []byte) ([]Outgoing, error) {
-	var items upToPage[struct {
-		Outgoing
-		File *struct {
-			StoredFile
-			Cursor jsontext.Value `json:"cursor"`
-		} `json:"file"`
-	}]
+	var replies upToPage[Outgoing]
 	if !utf8.Valid(body) {
 		return nil, errNotUTF8
-	} else if err := decodeStrictly(body, &items, "a JSON array of replies"); err != nil {
+	} else if err := decodeStrictly(body, &replies, "a JSON array of replies"); err != nil {
 		return nil, err
-	}
-	replies := make([]Outgoing, len(items))
-	for i := range items {
-		file := items[i].File
-		if replies[i] = items[i].Outgoing; file == nil {
-			continue
-		} else if file.Cursor != nil {
-			return nil, errBareCursor
-		}
-		replies[i].File = &file.StoredFile
 	}
 	return replies, nil
 }

@@ -44,9 +44,9 @@ func (in *Inbox) checkOwn(r *request) error {
 func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 	return using(ctx, in, func(ctx context.Context) (bool, error) {
 		switch r.Pattern {
-		case routeListStreams, routeReadStream, routeListReplies, routeStreamNow:
+		case routeListStreams, routeReadStream, routeListReplies, routeStreamNow, routeHorizon:
 			return true, nil
-		case routePostReply, routePostFile:
+		case routePostReply, routePostFile, routeWithdrawByKey:
 			return seal.ProvesStream(r.proofs(), r.stream("stream")), nil
 		case routeOpenAttachment:
 			_, start, err := in.store.Start(ctx, r.message("ref"))

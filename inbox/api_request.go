@@ -22,6 +22,7 @@ type request struct {
 	control  *http.ResponseController
 	unread   url.Values
 	bad      error
+	lacks    error // a precondition, which counts only in a request that is otherwise sound
 	answer   http.ResponseWriter
 	pages    *pageLoan
 	horizons *store.Horizons
@@ -34,7 +35,7 @@ func newRequest(w http.ResponseWriter, r *http.Request) *request {
 	} else if r.Method == http.MethodDelete && r.ContentLength != 0 {
 		err = fmt.Errorf("%w: DELETE takes no body; put its parameters in the query", errBadRequest)
 	}
-	call := &request{r, http.NewResponseController(w), query, err, w, new(pageLoan), new(store.Horizons)}
+	call := &request{r, http.NewResponseController(w), query, err, nil, w, new(pageLoan), new(store.Horizons)}
 	call.takeHorizon()
 	return call
 }
@@ -53,6 +54,9 @@ func (r *request) value(name string) string {
 
 // refuse remembers the first thing that is wrong.
 func (r *request) refuse(err error) { r.bad = cmp.Or(r.bad, err) }
+
+// lack remembers a missing precondition.
+func (r *request) lack(err error) { r.lacks = errors.Join(r.lacks, err) }
 
 // whole reads a whole number, and complains of anything else.
 func (r *request) whole(text, complaint string) uint64 {
@@ -111,18 +115,23 @@ func (r *request) refOrNumber(name string) Ref {
 	return ref
 }
 
-// message reads a message's ref, or 0 for none.
+// message reads a message's ref. One that is left out is zero.
 func (r *request) message(name string) Ref {
-	ref := r.refOrNumber(name)
-	if ref.Number != 0 && !ref.HasID() {
-		r.refuse(errBareCursor)
+	if r.PathValue(name) == "" && !r.unread.Has(name) {
+		return Ref{}
 	}
+	ref, err := ParseRef(r.value(name))
+	r.refuse(err)
 	return ref
 }
 
 // outgoing reads all of a reply but its content.
 func (r *request) outgoing() Outgoing {
-	return Outgoing{Stream: r.stream("stream"), Key: r.value("key"), Serial: r.serial(), Erase: r.choice("erase", "false", "true")}
+	reply := Outgoing{Stream: r.stream("stream"), Key: r.value("key"), Serial: r.serial(), Erase: r.choice("erase", "false", "true")}
+	if r.needHorizon(); reply.lacksKey() {
+		r.lack(errNoKey)
+	}
+	return reply
 }
 
 func (r *request) stream(name string) (id StreamID) {
@@ -134,14 +143,14 @@ func (r *request) stream(name string) (id StreamID) {
 	return id
 }
 
-// unlessBad makes the call if every parameter was understood. To ignore one could
-// widen a deletion, or repeat a reply.
+// unlessBad makes the call if every parameter was understood, and no precondition is missing. To ignore a parameter
+// could widen a deletion, or repeat a reply.
 func (r *request) unlessBad(call func(context.Context) (any, error)) (any, error) {
 	for name := range r.unread {
 		r.refuse(fmt.Errorf("%w: the parameter %q is unknown here, or repeated", errBadRequest, name))
 	}
-	if r.bad != nil {
-		return nil, r.bad
+	if err := cmp.Or(r.bad, r.lacks); err != nil {
+		return nil, err
 	}
 	return call(r.Context())
 }

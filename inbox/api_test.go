@@ -58,7 +58,7 @@ func testAPI(t *testing.T, r *rig) {
 	must(remote.Reply(r.ctx, id, []byte("thanks"), "a&b"))
 	_, err := remote.Reply(r.ctx, id, []byte("other"), "a&b")
 	r.wantError(err, ErrConflict)
-	_, err = remote.Reply(r.ctx, StreamID{1}, nil, "")
+	_, err = remote.Reply(r.ctx, StreamID{1}, nil, "key")
 	r.wantError(err, ErrNotFound)
 	if replies := must(remote.Replies(r.ctx, id, 0, 0)); len(replies) != 1 || string(replies[0].Body) != "thanks" {
 		t.Errorf("replies %+v", replies)
@@ -99,9 +99,9 @@ func TestAPIRefusals(t *testing.T) {
 		{testToken, testToken, "POST", stream + "/replies?kee=1", 400},
 		{testToken, testToken, "POST", stream + "/replies?erase=yes", 400},
 		{testToken, testToken, "POST", stream + "/replies?key=a&serial=x", 400},
-		{testToken, testToken, "POST", stream + "/replies", 413},
+		{testToken, testToken, "POST", stream + "/replies?key=a", 413},
 		{testToken, testToken, "POST", "/v1/replies", 400},
-		{testToken, testToken, "POST", stream + "/files?name=" + strings.Repeat("n", 256), 400},
+		{testToken, testToken, "POST", stream + "/files?key=a&name=" + strings.Repeat("n", 256), 400},
 		{testToken, testToken, "DELETE", stream + "/replies/all", 400},
 		{testToken, "", "GET", "/metrics", 401},
 	} {
@@ -110,7 +110,7 @@ func TestAPIRefusals(t *testing.T) {
 			body = strings.Repeat("x", MaxMessageSize+1)
 		}
 		request := httptest.NewRequest(test.method, path, strings.NewReader(body))
-		request.Header = http.Header{"Authorization": {"Bearer " + test.given}}
+		request.Header = http.Header{"Authorization": {"Bearer " + test.given}, horizonHeader: {firstHorizon}}
 		answer := httptest.NewRecorder()
 		if r.Handler(test.token).ServeHTTP(answer, request); answer.Code != test.want {
 			t.Errorf("%+v: got %d %s", test, answer.Code, answer.Body)

@@ -22,7 +22,11 @@ type Token = store.Token
 // ErrForbidden means that a named token lacks the right to a call.
 var ErrForbidden = errors.New("this token lacks the right to do that")
 
+var errRetiredToken = errors.New("an earlier release made this token, which could reach every stream, so it no longer works: " +
+	"the inbox's operator replaces it with `lanternpost inbox token revoke NAME` and `token add NAME`")
+
 const (
+	routeHorizon        = "GET /v1/horizon"
 	routeListStreams    = "GET /v1/streams"
 	routeReadStream     = "GET /v1/streams/{stream}/messages"
 	routeOpenAttachment = "GET /v1/messages/{ref}/attachment"
@@ -33,6 +37,7 @@ const (
 	routeDeleteMessage  = "DELETE /v1/messages/{ref}"
 	routeDeleteStream   = "DELETE /v1/streams/{stream}"
 	routeDeleteReply    = "DELETE /v1/streams/{stream}/replies/{ref}"
+	routeWithdrawByKey  = "DELETE /v1/streams/{stream}/replies"
 )
 
 // A named token may make only these calls, so a new route is closed to it. A consumer's step
@@ -40,9 +45,9 @@ const (
 var (
 	reportersRoutes = []string{
 		routeListStreams, routeReadStream, routeOpenAttachment, routeListReplies,
-		routePostReply, routePostFile,
+		routePostReply, routePostFile, routeHorizon,
 	}
-	deletersRoutes = []string{routeStreamNow, routeDeleteMessage, routeDeleteStream, routeDeleteReply}
+	deletersRoutes = []string{routeStreamNow, routeDeleteMessage, routeDeleteStream, routeDeleteReply, routeWithdrawByKey}
 )
 
 // callerKey is the key under which a request's context holds the name of its token, if that has one.
@@ -85,6 +90,8 @@ func (in *Inbox) admit(ctx context.Context, route, given, ownToken string) (cont
 	i := slices.IndexFunc(tokens, func(t Token) bool { return t.Digest == digest })
 	if i < 0 {
 		return nil, errUnauthorized
+	} else if tokens[i].Retired() {
+		return nil, errRetiredToken
 	} else if slices.Contains(reportersRoutes, route) || tokens[i].MayDelete && slices.Contains(deletersRoutes, route) {
 		return context.WithValue(ctx, callerKey{}, tokens[i].Name), nil
 	}
@@ -137,7 +144,7 @@ func (in *Inbox) addToken(ctx context.Context, name string, mayDelete, allStream
 		secret = narrowPrefix + secret
 	}
 	return secret, in.do(ctx, func(ctx context.Context) error {
-		return in.store.AddToken(ctx, Token{Name: name, MayDelete: mayDelete, OwnTips: !allStreams, Digest: sha256.Sum256([]byte(secret))})
+		return in.store.AddToken(ctx, Token{Name: name, MayDelete: mayDelete, OwnTips: !allStreams, AllStreams: allStreams, Digest: sha256.Sum256([]byte(secret))})
 	})
 }
 
@@ -161,7 +168,7 @@ func (in *Inbox) serveAddToken(r *request) (any, error) {
 }
 
 func (in *Inbox) serveRevokeToken(r *request) (any, error) {
-	name, asOf := r.value("name"), r.asOf()
+	name, asOf := r.value("name"), r.asOf("tokens/NAME")
 	return r.unlessBad(func(ctx context.Context) (any, error) {
 		return nil, in.logged(ctx, "revoked the token "+name, in.revokeToken(ctx, name, asOf))
 	})

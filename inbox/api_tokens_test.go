@@ -28,8 +28,8 @@ func testTokens(t *testing.T, r *rig) {
 	reader, deleter, id := as("Reader", false), as("deleter", true), source.State().ID()
 	check(r.send(source, "one", "two"))
 	ref := must(reader.ReadStream(r.ctx, id, Ref{}, 0))[0].Ref
-	reply := must(reader.Post(r.ctx, Outgoing{Stream: id, Body: []byte("thanks")}))
-	for _, err := range []error{reader.Delete(r.ctx, ref), reader.DeleteStream(r.ctx, id), reader.Withdraw(r.ctx, id, reply)} {
+	reply := must(reader.Post(r.ctx, Outgoing{Stream: id, Body: []byte("thanks"), Key: "thanks"}))
+	for _, err := range []error{reader.Delete(r.ctx, ref), reader.DeleteStream(r.ctx, id), reader.Withdraw(r.ctx, id, reply), reader.WithdrawByKey(r.ctx, id, "thanks")} {
 		r.wantError(err, ErrForbidden)
 	}
 	reporters := NewRemote(operator.base, must(operator.AddToken(r.ctx, "reporter", true)))

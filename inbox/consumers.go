@@ -8,12 +8,8 @@ import (
 	"lanternpost/inbox/internal/store"
 )
 
-const (
-	// All is past every place, for [Inbox.Skip].
-	All = store.All
-	// TemporaryConsumer starts the name of a consumer that the inbox may drop to make room for another. It has room for 1,024.
-	TemporaryConsumer = store.TemporaryConsumer
-)
+// TemporaryConsumer starts the name of a consumer that the inbox may drop to make room for another. It has room for 1,024.
+const TemporaryConsumer = store.TemporaryConsumer
 
 // Step is what a consumer has done, and what it wants next.
 type Step struct {
@@ -81,29 +77,25 @@ func (in *Inbox) await(ctx context.Context, step Step, take func(Step) ([]Messag
 	}
 }
 
-// Skip makes a consumer acknowledge every message that has been saved up to a place, which may be All.
-// It goes by place alone, so a store that goes back to copied files can make it pass a message that the consumer never had.
-// For a place that you have noted, use [Inbox.SkipAsOf].
-func (in *Inbox) Skip(ctx context.Context, name string, through Place) error {
-	return in.skip(ctx, 0, name, through, "")
-}
+// Skip makes a consumer acknowledge every message that has been saved.
+func (in *Inbox) Skip(ctx context.Context, name string) error { return in.skip(ctx, 0, name, "") }
 
-// ConsumerNow returns the AsOf for a later [Inbox.SkipAsOf]. Read it before the page from which you note a place, and keep both.
+// ConsumerNow returns the AsOf for a later [Inbox.SkipAsOf].
 func (in *Inbox) ConsumerNow(ctx context.Context, name string) (AsOf, error) {
 	return using(ctx, in, func(ctx context.Context) (AsOf, error) { return in.store.ConsumerNow(ctx, name) })
 }
 
-// SkipAsOf is Skip, but passes only what had been saved when asOf was read. It returns ErrOutdated if a restore
-// of any kind or a drop of the consumer may have come since, and can do so once 32 later ones have been read.
-func (in *Inbox) SkipAsOf(ctx context.Context, name string, through Place, asOf AsOf) error {
+// SkipAsOf is Skip, but passes only what had been saved when asOf was read. The error for damaged messages has one that ends behind them.
+// It returns ErrOutdated if a restore of any kind or a drop of the consumer may have come since, and can do so once 32 later ones have been read.
+func (in *Inbox) SkipAsOf(ctx context.Context, name string, asOf AsOf) error {
 	if asOf == "" {
 		return errEmptyAsOf
 	}
-	return in.skip(ctx, 0, name, through, asOf)
+	return in.skip(ctx, 0, name, asOf)
 }
 
-func (in *Inbox) skip(ctx context.Context, shard int, name string, through Place, asOf AsOf) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.SkipIn(ctx, shard, name, through, asOf) })
+func (in *Inbox) skip(ctx context.Context, shard int, name string, asOf AsOf) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.SkipAsOf(ctx, shard, name, asOf) })
 }
 
 // DropConsumer forgets what a consumer has acknowledged. It deletes no message.

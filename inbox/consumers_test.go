@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
@@ -19,14 +18,18 @@ import (
 // consumerCalls are those that an Inbox and a Remote have in common.
 type consumerCalls interface {
 	Next(context.Context, string, Step) ([]Message, error)
-	Skip(context.Context, string, Place) error
+	Skip(context.Context, string) error
+	ConsumerNow(context.Context, string) (AsOf, error)
+	SkipAsOf(context.Context, string, AsOf) error
 	DropConsumer(context.Context, string) error
 }
 
 func testConsumers(t *testing.T, r *rig) {
 	for _, in := range []consumerCalls{r, r.remote()} {
 		source := r.source()
-		check(r.send(source, "1", "2", "3", "4"))
+		check(r.send(source, "1", "2", "3"))
+		afterThree := must(in.ConsumerNow(r.ctx, "b.2"))
+		check(r.send(source, "4"))
 		all := r.all()
 		want := func(name string, step Step, want []Message) {
 			t.Helper()
@@ -36,9 +39,9 @@ func testConsumers(t *testing.T, r *rig) {
 		}
 		want("a", Step{Limit: 2}, all[:2])
 		want("a", Step{Ack: []Ref{all[1].Ref.Short()}}, slices.Concat(all[:1], all[2:]))
-		check(in.Skip(r.ctx, "b.2", all[2].Ref.Place()))
+		check(in.SkipAsOf(r.ctx, "b.2", afterThree))
 		want("b.2", Step{}, all[3:])
-		check(in.Skip(r.ctx, "c", All))
+		check(in.Skip(r.ctx, "c"))
 		want("c", Step{Wait: time.Millisecond}, []Message{})
 		if names := must(r.Status(r.ctx)).Consumers; !slices.Equal(names, []string{"a", "b.2", "c"}) {
 			t.Errorf("the consumers are %q", names)
@@ -64,25 +67,25 @@ func testConsumers(t *testing.T, r *rig) {
 	r.wantEmpty()
 }
 
-func TestWhatHasGoneIsRefusedWithItsUpgradeStep(t *testing.T) {
+func TestAPlaceOrANumberAloneIsRefused(t *testing.T) {
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	check(r.source().Attach(r.ctx, file("kept", noise(10), "")))
 	m := r.all()[0]
 	must(r.Reply(r.ctx, m.Stream, []byte("kept"), ""))
 	fill := strings.NewReplacer("STREAM", m.Stream.String(), "CURSOR", fmt.Sprint(m.Ref.Place()))
 	for call, step := range map[string]string{
-		"GET messages?after=CURSOR&wait=60":                                                   "consumers/NAME?skip=PLACE",
-		"GET messages":                                                                        "consumers/NAME/next",
-		"DELETE messages?through=CURSOR":                                                      "erase=true",
-		"DELETE messages/CURSOR":                                                              "message's `ref`",
-		"GET messages/CURSOR/attachment":                                                      "message's `ref`",
-		"GET streams/STREAM/messages?after=CURSOR&restored=1":                                 "message's `ref`",
-		"GET streams/STREAM/messages?after=0":                                                 "leave out `after`",
-		"DELETE streams/STREAM?through=CURSOR":                                                "messages=keep",
-		"DELETE streams/STREAM/replies/1":                                                     "its number and its key",
-		"DELETE streams/STREAM/replies/1?key=(present)":                                       "its number and its key",
-		`POST replies [{"stream":"STREAM","file":{"name":"a","cursor":CURSOR}}]`:              "message's `ref`",
-		`POST replies [{"stream":"STREAM","file":{"name":"a","stream":"STREAM","number":1}}]`: "its number and its key",
+		"GET messages?after=CURSOR&wait=60":                   "CHANGELOG.md",
+		"GET messages":                                        "CHANGELOG.md",
+		"DELETE messages?through=CURSOR":                      "CHANGELOG.md",
+		"DELETE messages/CURSOR":                              "not a ref",
+		"GET messages/CURSOR/attachment":                      "not a ref",
+		"GET streams/STREAM/messages?after=CURSOR&restored=1": "not a ref",
+		"GET streams/STREAM/messages?after=0":                 "not a ref",
+		"DELETE streams/STREAM?through=CURSOR":                "through",
+		"DELETE streams/STREAM/replies/1":                     "its number and its key",
+		"PUT consumers/desk?skip=CURSOR":                      "skip=all",
+		`POST replies [{"stream":"STREAM","key":"a","file":{"name":"a","cursor":CURSOR}}]`:              "cursor",
+		`POST replies [{"stream":"STREAM","key":"a","file":{"name":"a","stream":"STREAM","number":1}}]`: "its number and its key",
 	} {
 		parts := append(strings.Fields(fill.Replace(call)), "")
 		if answer := r.ask(parts[0], parts[1], parts[2]); answer.Code != http.StatusBadRequest || !strings.Contains(answer.Body.String(), step) {
@@ -136,16 +139,6 @@ func TestCallersThatWaitHoldNoMemoryForPages(t *testing.T) {
 	must(remote.ReadStream(r.ctx, source.State().ID(), Ref{}, 0))
 	check(r.send(source, "second"))
 	waiting.Wait()
-}
-
-func TestARemoteTakesNoPageOfAnEarlierRelease(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `[{"cursor":7}]`) }))
-	defer server.Close()
-	remote := NewRemote(server.URL, readingToken)
-	defer remote.Close()
-	if _, err := remote.ReadStream(t.Context(), StreamID{1}, Ref{}, 0); err == nil || !strings.Contains(err.Error(), "earlier release") {
-		t.Errorf("got %v", err)
-	}
 }
 
 func FuzzStep(f *testing.F) {

@@ -58,7 +58,7 @@ func testLateSkip(t *testing.T, r *rig) {
 			t.Errorf("%s: %d are unread, want %d", otherwise, len(unread), count)
 		}
 	}
-	skip := func(ctx context.Context, far *Remote) error { return far.Skip(ctx, "desk", All) }
+	skip := func(ctx context.Context, far *Remote) error { return far.Skip(ctx, "desk") }
 	drop := func(ctx context.Context, far *Remote) error { return far.DropConsumer(ctx, "desk") }
 	check(r.send(source, "old"))
 	deliver := r.giveUp(skip)
@@ -67,7 +67,7 @@ func testLateSkip(t *testing.T, r *rig) {
 	wantUnread(1, "a late skip has passed a newer message")
 
 	deliver = r.giveUp(drop)
-	check(r.Skip(r.ctx, "desk", All))
+	check(r.Skip(r.ctx, "desk"))
 	deliver()
 	wantUnread(1, "a late drop has forgotten a later acknowledgement")
 
@@ -75,7 +75,7 @@ func testLateSkip(t *testing.T, r *rig) {
 	check(r.DropConsumer(r.ctx, "desk"))
 	lateSkip()
 	wantUnread(2, "a late skip has undone a later drop")
-	check(r.Skip(r.ctx, "desk", All))
+	check(r.Skip(r.ctx, "desk"))
 	lateDrop()
 	wantUnread(0, "a late drop has taken a later consumer of that name")
 }

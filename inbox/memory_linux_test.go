@@ -3,6 +3,7 @@
 package inbox
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -46,7 +47,7 @@ func TestTheProcessKeepsToItsMemory(t *testing.T) {
 			source := r.source()
 			check(r.send(source, string(body)))
 			check(source.Close())
-			must(remote.Reply(r.ctx, source.State().ID(), body, ""))
+			must(remote.Reply(r.ctx, source.State().ID(), body, rand.Text()))
 			deaf := r.rawHello(source.State())
 			t.Cleanup(func() { deaf.NetConn().Close() })
 		})

@@ -3,6 +3,7 @@ package inbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -35,15 +36,15 @@ func testLateReply(t *testing.T, r *rig) {
 	check(r.send(source, "tip"))
 	for kind, post := range map[string]func(context.Context, *Remote) error{
 		"text": func(ctx context.Context, far *Remote) error {
-			_, err := far.Reply(ctx, id, []byte("Come at six."), "")
+			_, err := far.Reply(ctx, id, []byte("Come at six."), "text")
 			return err
 		},
 		"file": func(ctx context.Context, far *Remote) error {
-			_, err := far.ReplyFile(ctx, id, Attachment{"map", 4}, strings.NewReader("here"), "")
+			_, err := far.ReplyFile(ctx, id, Attachment{"map", 4}, strings.NewReader("here"), "file")
 			return err
 		},
 		"batch": func(ctx context.Context, far *Remote) error {
-			results, err := far.ReplyAll(ctx, []Outgoing{{Stream: StreamID{1}}, {Stream: id, Body: []byte("Come at six.")}})
+			results, err := far.ReplyAll(ctx, []Outgoing{{Stream: StreamID{1}, Key: "batch"}, {Stream: id, Body: []byte("Come at six."), Key: "batch"}})
 			if err != nil {
 				return err
 			}
@@ -63,7 +64,6 @@ func testLateReply(t *testing.T, r *rig) {
 	}
 }
 
-// Her token may not read the stream's now, so she learns the horizon from the refusal.
 func TestAReportersFileFollowsADeletion(t *testing.T) {
 	r := newRestorable(t)
 	r.config.Dir = t.TempDir()
@@ -72,7 +72,7 @@ func TestAReportersFileFollowsADeletion(t *testing.T) {
 	check(r.DeleteStream(r.ctx, id))
 	far := NewRemote(r.remote().base, must(r.AddTokenForAllStreams(r.ctx, "alice", false)))
 	for want, size := range []int{len(content), 3, 0} {
-		if number := must(far.ReplyFile(r.ctx, id, Attachment{"map", int64(size)}, strings.NewReader(content[:size]), "")); number != uint64(want+1) {
+		if number := must(far.ReplyFile(r.ctx, id, Attachment{"map", int64(size)}, strings.NewReader(content[:size]), fmt.Sprint(size))); number != uint64(want+1) {
 			t.Errorf("file %d is reply %d", want+1, number)
 		}
 		check(r.DeleteStream(r.ctx, id))

@@ -31,10 +31,11 @@ func (r *rig) serveAPI() (*httptest.Server, *Remote) {
 	return server, remote
 }
 
-// ask makes a call with no header but the token.
+// ask makes a call with no headers but the token and the first horizon.
 func (r *rig) ask(method, path, body string) *httptest.ResponseRecorder {
 	request, answer := httptest.NewRequestWithContext(r.ctx, method, "/v1/"+path, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header.Del("Content-Length")
+	request.Header.Set(horizonHeader, firstHorizon)
 	request.Header.Set("Authorization", "Bearer "+readingToken)
 	r.Handler(readingToken).ServeHTTP(answer, request)
 	return answer
@@ -121,7 +122,7 @@ func TestTheAPIRefusesWhatTheManualRefuses(t *testing.T) {
 		{http.MethodDelete, fmt.Sprint("messages/", m.Ref, "1"), "", http.StatusBadRequest},
 		{http.MethodGet, "streams/" + StreamID{2}.String() + "/messages", "", http.StatusNotFound},
 		{http.MethodGet, "streams/" + StreamID{2}.String() + "/replies", "", http.StatusNotFound},
-		{http.MethodPost, stream + "/files?name=x", "", http.StatusBadRequest},
+		{http.MethodPost, stream + "/files?key=x&name=x", "", http.StatusBadRequest},
 		{http.MethodPost, "replies", "[" + strings.Repeat(item+"},", MaxPage) + item + "}]", http.StatusRequestEntityTooLarge},
 		{http.MethodPost, "replies", "[" + item + `,"Body":""}]`, http.StatusBadRequest},
 		{http.MethodPost, "replies", "[" + item + `,"file":{"number":1,"number":2}}]`, http.StatusBadRequest},
@@ -146,12 +147,12 @@ func TestARemoteStoresNoFileThatDiffersFromItsSize(t *testing.T) {
 		// slowly gives the inbox the time to save what it has been sent.
 		slowly := readerFunc(func([]byte) (int, error) { time.Sleep(100 * time.Millisecond); return 0, io.EOF })
 		for name, rest := range map[string]io.Reader{"longer": strings.NewReader("y"), "unreadable": iotest.ErrReader(errCut)} {
-			_, err := remote.ReplyFile(r.ctx, stream, Attachment{name, int64(size)}, io.MultiReader(strings.NewReader(content), slowly, rest), "")
+			_, err := remote.ReplyFile(r.ctx, stream, Attachment{name, int64(size)}, io.MultiReader(strings.NewReader(content), slowly, rest), name)
 			r.wantError(err, errBadRequest)
 		}
-		_, err := remote.ReplyFile(r.ctx, stream, Attachment{"shorter", int64(size + 1)}, strings.NewReader(content), "")
+		_, err := remote.ReplyFile(r.ctx, stream, Attachment{"shorter", int64(size + 1)}, strings.NewReader(content), "shorter")
 		r.wantError(err, errBadRequest)
-		must(remote.ReplyFile(r.ctx, stream, Attachment{"whole", int64(size)}, iotest.DataErrReader(strings.NewReader(content)), ""))
+		must(remote.ReplyFile(r.ctx, stream, Attachment{"whole", int64(size)}, iotest.DataErrReader(strings.NewReader(content)), fmt.Sprint("whole", size)))
 	}
 	if replies := must(r.Replies(r.ctx, stream, 0, 0)); len(replies) != 3 {
 		t.Errorf("the stream has %d replies", len(replies))

@@ -142,7 +142,7 @@ func pathWord(name string) string { return strings.ReplaceAll(url.PathEscape(nam
 // errorOf undoes describe.
 func errorOf(code, text string) error {
 	for _, known := range apiErrors {
-		if known.code == code && code == codeBadRequest {
+		if known.code == code && (code == codeBadRequest || code == codePrecondition) {
 			return fmt.Errorf("%w: the inbox answered %s", known.err, text)
 		} else if known.code == code {
 			return known.err
@@ -201,8 +201,8 @@ func (r *Remote) Next(ctx context.Context, name string, step Step) ([]Message, e
 }
 
 // Skip is [Inbox.Skip].
-func (r *Remote) Skip(ctx context.Context, name string, through Place) error {
-	return r.changeAsOfNow(ctx, http.MethodPut, "consumers/"+pathWord(name), "", url.Values{"skip": {skipBound(through)}})
+func (r *Remote) Skip(ctx context.Context, name string) error {
+	return r.changeAsOfNow(ctx, http.MethodPut, "consumers/"+pathWord(name), "", url.Values{"skip": {skipAll}})
 }
 
 // ConsumerNow is [Inbox.ConsumerNow].
@@ -212,17 +212,10 @@ func (r *Remote) ConsumerNow(ctx context.Context, name string) (AsOf, error) {
 }
 
 // SkipAsOf is [Inbox.SkipAsOf].
-func (r *Remote) SkipAsOf(ctx context.Context, name string, through Place, asOf AsOf) error {
-	query := url.Values{"skip": {skipBound(through)}, "as_of": {string(asOf)}}
+func (r *Remote) SkipAsOf(ctx context.Context, name string, asOf AsOf) error {
+	query := url.Values{"skip": {skipAll}, "as_of": {string(asOf)}}
 	_, err := fetch[any](ctx, r, http.MethodPut, "consumers/"+pathWord(name)+"?"+query.Encode(), nil)
 	return err
-}
-
-func skipBound(through Place) string {
-	if through < All {
-		return strconv.FormatUint(uint64(through), 10)
-	}
-	return skipAll
 }
 
 // DropConsumer is [Inbox.DropConsumer].
@@ -236,11 +229,7 @@ func (r *Remote) ReadStream(ctx context.Context, stream StreamID, after Ref, lim
 	if after != (Ref{}) {
 		from = "&after=" + after.String()
 	}
-	messages, err := get[[]Message](ctx, r, "streams/%s/messages?limit=%d%s", stream, page(limit), from)
-	if len(messages) > 0 && !messages[0].Ref.HasID() { // its caller would ask for the first page without end
-		return nil, fmt.Errorf("the inbox at %s runs an earlier release: upgrade and restart it", r.base)
-	}
-	return messages, err
+	return get[[]Message](ctx, r, "streams/%s/messages?limit=%d%s", stream, page(limit), from)
 }
 
 // OpenAttachment is [Inbox.OpenAttachment].
@@ -256,9 +245,11 @@ func (r *Remote) OpenAttachment(ctx context.Context, ref Ref) (*File, error) {
 	return &File{Attachment{name, answer.ContentLength}, answer.Body}, nil
 }
 
-// Post is [Inbox.Post].
+// Post is [Inbox.Post]. Every reply of a Remote needs a Key, by which its caller can repeat or withdraw it if no answer comes.
 func (r *Remote) Post(ctx context.Context, reply Outgoing) (Ref, error) {
-	if reply.File != nil {
+	if reply.lacksKey() {
+		return Ref{}, errNoKey
+	} else if reply.File != nil {
 		results, err := r.ReplyAll(ctx, []Outgoing{reply})
 		if err != nil {
 			return Ref{}, err
@@ -274,6 +265,8 @@ func (r *Remote) Post(ctx context.Context, reply Outgoing) (Ref, error) {
 func (r *Remote) PostFile(ctx context.Context, reply Outgoing, file Attachment, content io.Reader) (Ref, error) {
 	body, query := &sizedBody{content: content, size: file.Size}, url.Values{"name": {file.Name}}
 	switch {
+	case reply.lacksKey():
+		return Ref{}, errNoKey
 	case len(reply.Body) > 0 || reply.File != nil:
 		return Ref{}, errTwoContents
 	case file.Size < 0:
@@ -285,7 +278,7 @@ func (r *Remote) PostFile(ctx context.Context, reply Outgoing, file Attachment, 
 		return whileOutdated(func() (Ref, error) { return r.post(ctx, reply, "files", query, nil) })
 	}
 	if r.pin == nil { // a refusal would bring the horizon too, but without TLS a proxy may have taken the content by then
-		if _, err := r.now(ctx, "streams/"+reply.Stream.String()); err != nil {
+		if _, err := get[any](ctx, r, "horizon?stream=%s", reply.Stream); err != nil {
 			return Ref{}, err
 		}
 	}
@@ -293,7 +286,7 @@ func (r *Remote) PostFile(ctx context.Context, reply Outgoing, file Attachment, 
 		lent := lend(body)
 		ref, err := r.post(ctx, reply, "files", query, lent)
 		if unread := lent.takeBack(ctx); errors.Is(err, store.ErrOutdated) && !unread {
-			err = errors.New("a stream was deleted while the file was on its way, so it was not saved: post it again if you still want it sent")
+			err = errors.New("a deletion or a withdrawal came while the file was on its way, so it was not saved: post it again if you still want it sent")
 		}
 		return ref, err
 	})
@@ -326,6 +319,8 @@ func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 		return !utf8.ValidString(reply.Key) || reply.File != nil && (!utf8.ValidString(reply.File.Name) || !utf8.ValidString(reply.File.Key))
 	}) {
 		return nil, errNotUTF8
+	} else if slices.ContainsFunc(replies, Outgoing.lacksKey) {
+		return nil, errNoKey
 	}
 	results, err := r.postBatch(ctx, replies)
 	for range asOfTries {
@@ -373,6 +368,11 @@ func (r *Remote) Withdraw(ctx context.Context, stream StreamID, ref Ref) error {
 // WithdrawKeyed is [Inbox.WithdrawKeyed].
 func (r *Remote) WithdrawKeyed(ctx context.Context, stream StreamID, number uint64, key string) error {
 	return r.delete(ctx, "streams/%s/replies/%d?key=%s", stream, number, url.QueryEscape(key))
+}
+
+// WithdrawByKey is [Inbox.WithdrawByKey].
+func (r *Remote) WithdrawByKey(ctx context.Context, stream StreamID, key string) error {
+	return r.changeAsOfNow(ctx, http.MethodDelete, "streams/"+stream.String(), "/replies", url.Values{"key": {key}})
 }
 
 // Ban is [Inbox.Ban].

@@ -74,7 +74,7 @@ func TestAFileThatATunnelPassesOnSlowlyIsNotGivenUp(t *testing.T) {
 		remote.transport.DialTLSContext = func(context.Context, string, string) (net.Conn, error) { return near, nil }
 		outcome := make(chan error)
 		go func() {
-			_, err := remote.PostFile(t.Context(), Outgoing{}, Attachment{"contract", size}, bytes.NewReader(make([]byte, size)))
+			_, err := remote.PostFile(t.Context(), Outgoing{Key: "key"}, Attachment{"contract", size}, bytes.NewReader(make([]byte, size)))
 			outcome <- err
 		}()
 		call := must(http.ReadRequest(bufio.NewReader(far)))
@@ -101,7 +101,7 @@ func TestAReporterPassesAMachineThatIsCutOffFromTheStore(t *testing.T) {
 	source := sound.source()
 	check(errors.Join(sound.send(source, "a tip"), cutOff.Close()))
 	remote := must(NewPinnedRemote(pinnedAddress(sound.identity.ID(), places), must(sound.AddTokenForAllStreams(sound.ctx, "alice", false))))
-	if number, err := remote.Reply(sound.ctx, source.State().ID(), []byte("thanks"), ""); number != 1 {
+	if number, err := remote.Reply(sound.ctx, source.State().ID(), []byte("thanks"), "key"); number != 1 {
 		t.Error(err)
 	}
 }

@@ -76,7 +76,7 @@ func TestATransferLeavesAMachineThatHangs(t *testing.T) {
 	const size = 100 * message.ChunkSize
 	upload := func(name string) func(context.Context, *Remote) error {
 		return func(ctx context.Context, r *Remote) error {
-			_, err := r.PostFile(ctx, Outgoing{}, Attachment{name, size}, bytes.NewReader(make([]byte, size)))
+			_, err := r.PostFile(ctx, Outgoing{Key: "key"}, Attachment{name, size}, bytes.NewReader(make([]byte, size)))
 			return err
 		}
 	}
@@ -153,7 +153,7 @@ func TestPostFileReadsNothingOnceItHasReturned(t *testing.T) {
 			must(io.WriteString(conn, "HTTP/1.1 500 Failed\r\nContent-Length: 0\r\n\r\n"))
 		})
 		content := new(slowContent)
-		_, err := remote.PostFile(ctx, Outgoing{}, Attachment{"minutes", 1 << 20}, content)
+		_, err := remote.PostFile(ctx, Outgoing{Key: "key"}, Attachment{"minutes", 1 << 20}, content)
 		reads := content.reads
 		if time.Sleep(time.Minute); err == nil || content.reads != reads {
 			t.Errorf("%d reads ended after PostFile gave %v", content.reads-reads, err)

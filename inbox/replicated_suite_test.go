@@ -63,7 +63,7 @@ func TestSourcesAndServicesGetTheSameFromReplicas(t *testing.T) {
 		TestAPIRefusals,
 		TestMetrics,
 		TestOnlyAReaderThatIsBehindStopsTheBeat,
-		TestWhatHasGoneIsRefusedWithItsUpgradeStep,
+		TestAPlaceOrANumberAloneIsRefused,
 		TestAStepThatIsNotUnderstoodDoesNothing,
 		TestCallersThatWaitHoldNoMemoryForPages,
 		TestAFileIsOfferedWithItsDigestOrWithNone,

@@ -228,7 +228,7 @@ func TestWhatAMachineMissedWakesItsReadersAndSources(t *testing.T) {
 	peers := startPeers(t)
 	absent, other := peers[0], peers[1]
 	listener, banned := absent.sourceIn(1), absent.sourceIn(1)
-	check(errors.Join(absent.send(listener, "hello"), absent.send(banned, "hello"), absent.Skip(absent.ctx, "desk", All)))
+	check(errors.Join(absent.send(listener, "hello"), absent.send(banned, "hello"), absent.Skip(absent.ctx, "desk")))
 	grown, refusal := absent.store.Grown(2), make(chan error, 1)
 	go func() { // a call that began after the refusal would connect again, to see if the ban is lifted
 		_, err := banned.Receive(absent.ctx)

@@ -22,18 +22,28 @@ type Reply struct {
 	Body       []byte      `json:"body"`
 	Attachment *Attachment `json:"attachment,omitzero"` // for a file, in place of Body
 	Fetched    int64       `json:"fetched,omitzero"`    // bytes of the file that the source has stored
-	Taken      bool        `json:"taken"`               // the source's application stored it, or all of the file, before any deletion
-	Withdrawn  bool        `json:"withdrawn"`           // its body is deleted
-	// TakenUnsure says that Taken is only a guess, since an early release made the reply, and may have deleted it.
-	TakenUnsure bool `json:"taken_unsure,omitzero"`
-	Withheld    bool `json:"withheld,omitzero"` // as in Message
+	Fate       Fate        `json:"fate"`
+	Taken      bool        `json:"taken"`             // its Fate is FateTaken
+	Withdrawn  bool        `json:"withdrawn"`         // its body is deleted, whatever its Fate
+	Withheld   bool        `json:"withheld,omitzero"` // as in Message
 }
+
+// Fate is what has become of a reply.
+type Fate = store.Fate
+
+// The fates of a reply.
+const (
+	FateWaiting   = store.FateWaiting   // the source's application has yet to confirm it
+	FateTaken     = store.FateTaken     // the application has stored it, or all of its file
+	FateWithdrawn = store.FateWithdrawn // it was deleted before that
+	FateUnknown   = store.FateUnknown   // one of the first three releases made it, and stored too little to tell
+)
 
 // Outgoing is a reply to be made.
 type Outgoing struct {
 	Stream StreamID `json:"stream"`
 	Body   []byte   `json:"body"`
-	// Key, unless it is empty, makes a retry safe: a repeat adds nothing, and other content gets ErrConflict.
+	// Key makes a retry safe: a repeat adds nothing, and other content gets ErrConflict. A Remote requires it.
 	// Without a Serial, the inbox keeps about 40 bytes of it for as long as the stream lasts.
 	Key  string      `json:"key,omitzero"`
 	File *StoredFile `json:"file,omitzero"` // in place of Body
@@ -64,6 +74,8 @@ type Sent struct {
 	Err    error
 }
 
+func (o Outgoing) lacksKey() bool { return o.Key == "" }
+
 func (o Outgoing) draft() (store.Draft, error) {
 	draft, file := store.Draft{Stream: o.Stream, Body: o.Body, Key: o.Key, Serial: o.Serial, Erase: o.Erase}, o.File
 	switch {
@@ -79,8 +91,8 @@ func (o Outgoing) draft() (store.Draft, error) {
 
 // checkReplyName refuses a bare number, which a restore can give to another reply.
 func checkReplyName(ref Ref, key string) error {
-	if !ref.HasID() && (key == "" || key == presentKey) {
-		return errBareNumber
+	if !ref.HasID() && key == "" {
+		return fmt.Errorf("%w: a reply's number names nothing by itself. Give the reply's `ref`, or its number and its key", errBadRequest)
 	}
 	return nil
 }
@@ -197,7 +209,7 @@ func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, lim
 		}
 		replies := make([]Reply, len(stored))
 		for i, reply := range stored {
-			replies[i] = Reply{reply.Number, reply.Ref(), reply.ID, reply.After, reply.Time, reply.Body, nil, reply.Fetched, reply.Taken, reply.Withdrawn, reply.Unsure, false}
+			replies[i] = Reply{reply.Number, reply.Ref(), reply.ID, reply.After, reply.Time, reply.Body, nil, reply.Fetched, reply.Fate(), reply.Fate() == FateTaken, reply.Withdrawn, false}
 			if !reply.Ref().HasID() {
 				replies[i].Ref = Ref{}
 			}
@@ -241,4 +253,14 @@ func (in *Inbox) withdraw(ctx context.Context, stream StreamID, ref Ref, key str
 		return err
 	}
 	return in.do(ctx, func(ctx context.Context) error { return in.store.Withdraw(ctx, stream, ref, key) })
+}
+
+// WithdrawByKey is Withdraw, by a reply's key alone. It settles a post that got no answer: if it returns
+// ErrNotFound, the stream remembers no reply under that key, and no request that is still on its way will add one.
+func (in *Inbox) WithdrawByKey(ctx context.Context, stream StreamID, key string) error {
+	return in.withdrawByKey(ctx, stream, key, "")
+}
+
+func (in *Inbox) withdrawByKey(ctx context.Context, stream StreamID, key string, asOf AsOf) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.WithdrawByKey(ctx, stream, key, asOf) })
 }

@@ -37,7 +37,7 @@ func testFileDown(t *testing.T, r *rig) {
 			t.Fatalf("the file got number %d", number)
 		}
 	}
-	must(remote.ReplyFile(r.ctx, id, Attachment{Name: "empty"}, strings.NewReader(""), ""))
+	must(remote.ReplyFile(r.ctx, id, Attachment{Name: "empty"}, strings.NewReader(""), "empty"))
 	file, empty := *must(source.Receive(r.ctx)).File, *must(source.Receive(r.ctx)).File
 	source.Keep(2)
 	check(errors.Join(source.Flush(r.ctx), r.DeleteStream(r.ctx, id)))
@@ -79,10 +79,10 @@ func testFileRefusals(t *testing.T, r *rig) {
 	for _, service := range []interface {
 		ReplyFile(context.Context, StreamID, Attachment, io.Reader, string) (uint64, error)
 	}{r, r.remote()} {
-		_, err := service.ReplyFile(r.ctx, id, Attachment{Size: 2 << 20}, bytes.NewReader(noise(2<<20)), "")
+		_, err := service.ReplyFile(r.ctx, id, Attachment{Size: 2 << 20}, bytes.NewReader(noise(2<<20)), "large")
 		r.wantError(err, ErrQuota)
 		for _, size := range []int64{-1, 0, 900_001} {
-			if _, err := service.ReplyFile(r.ctx, id, Attachment{Size: size}, bytes.NewReader(noise(900_000)), ""); err == nil {
+			if _, err := service.ReplyFile(r.ctx, id, Attachment{Size: size}, bytes.NewReader(noise(900_000)), fmt.Sprint(size)); err == nil {
 				t.Errorf("900,000 bytes passed for %d", size)
 			}
 		}
@@ -121,8 +121,8 @@ func testRepliesToManyAndEvents(t *testing.T, r *rig) {
 	}
 	must(other.Welcome(r.ctx))
 	results := must(remote.ReplyAll(r.ctx, []Outgoing{
-		{Stream: id, Body: []byte("first"), Key: "a"}, {Stream: StreamID{1}}, {Stream: other.State().ID(), Body: []byte("other"), Key: "a"},
-		{Stream: id, Body: []byte("second")}, {Stream: id, Body: []byte("first"), Key: "a"},
+		{Stream: id, Body: []byte("first"), Key: "a"}, {Stream: StreamID{1}, Key: "a"}, {Stream: other.State().ID(), Body: []byte("other"), Key: "a"},
+		{Stream: id, Body: []byte("second"), Key: "b"}, {Stream: id, Body: []byte("first"), Key: "a"},
 	}))
 	own, others := must(remote.Replies(r.ctx, id, 0, 0)), must(remote.Replies(r.ctx, other.State().ID(), 0, 0))
 	if want := []Sent{{1, own[0].Ref, nil}, {Err: ErrNotFound}, {1, others[0].Ref, nil}, {2, own[1].Ref, nil}, {1, own[0].Ref, nil}}; !slices.Equal(results, want) {

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -23,7 +24,7 @@ func TestNothingThatNamedALostReplyNamesAnother(t *testing.T) {
 		use := func(file StoredFile, want error) {
 			t.Helper()
 			file.Stream = id
-			_, forward := remote.Post(r.ctx, Outgoing{Stream: bob.State().ID(), File: &file})
+			_, forward := remote.Post(r.ctx, Outgoing{Stream: bob.State().ID(), Key: fmt.Sprint(file), File: &file})
 			var withdrawal error
 			if file.Number != 0 {
 				withdrawal = remote.WithdrawKeyed(r.ctx, id, file.Number, file.Key)

@@ -252,7 +252,7 @@ func TestARefNamesNoOtherMessageAfterARestore(t *testing.T) {
 	for _, ref := range []Ref{lost.Ref, lost.Ref.Short()} {
 		_, err := remote.OpenAttachment(r.ctx, ref)
 		r.wantError(err, ErrNotFound)
-		_, err = remote.Post(r.ctx, Outgoing{Stream: private.Stream, File: &StoredFile{Name: "copy", Ref: ref}})
+		_, err = remote.Post(r.ctx, Outgoing{Stream: private.Stream, Key: "copy", File: &StoredFile{Name: "copy", Ref: ref}})
 		r.wantError(err, ErrNotFound)
 		r.wantError(remote.Delete(r.ctx, ref), ErrNotFound)
 		if page := must(remote.Next(r.ctx, "service", Step{Ack: []Ref{ref}, Delete: true})); len(page) != 1 {

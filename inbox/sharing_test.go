@@ -47,7 +47,7 @@ func TestAFileForFiftyStreamsIsStoredOnce(t *testing.T) {
 			t.Errorf("%s did not arrive whole", offered.Name)
 		}
 	}
-	_, err := remote.ReplyAll(r.ctx, []Outgoing{{Stream: letters[0].Stream, File: &StoredFile{Name: "which?"}}})
+	_, err := remote.ReplyAll(r.ctx, []Outgoing{{Stream: letters[0].Stream, Key: "which", File: &StoredFile{Name: "which?"}}})
 	r.wantError(err, errBadRequest)
 }
 

@@ -93,7 +93,7 @@ func TestNamesAndKeysThatAreNotUTF8AreKeptOrRefused(t *testing.T) {
 	defer remote.Close()
 	check(source.Attach(r.ctx, file(name, nil, "")))
 	id := source.State().ID()
-	must(remote.ReplyFile(r.ctx, id, Attachment{Name: name}, bytes.NewReader(nil), ""))
+	must(remote.ReplyFile(r.ctx, id, Attachment{Name: name}, bytes.NewReader(nil), "key"))
 	for _, got := range []string{
 		must(remote.Next(r.ctx, "desk", Step{}))[0].Attachment.Name, must(remote.Replies(r.ctx, id, 0, 0))[0].Attachment.Name, must(source.Receive(r.ctx)).File.Name,
 	} {

@@ -20,6 +20,7 @@ func TestKeysThatWouldDecodeAlikeAreRefused(t *testing.T) {
 	} {
 		body := fmt.Sprintf(`[{"stream": "%v", "key": "%s"}]`, source.State().ID(), key)
 		request, answer := httptest.NewRequest(http.MethodPost, "/v1/replies", strings.NewReader(body)), httptest.NewRecorder()
+		request.Header.Set(horizonHeader, firstHorizon)
 		request.Header.Set("Authorization", "Bearer "+testToken)
 		if r.Handler(testToken).ServeHTTP(answer, request); answer.Code != want {
 			t.Errorf("the key %s gave %d, %s", key, answer.Code, answer.Body)

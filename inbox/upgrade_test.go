@@ -61,7 +61,16 @@ func (r *rig) wantOldReplies(stream StreamID, old []Reply) {
 	for i := range min(len(got), len(old)) {
 		old[i].Time = old[i].Time.Truncate(defaultTimeStep)
 		old[i].Ref, old[i].ID, old[i].After = got[i].Ref, got[i].ID, got[i].After // which are new
-		old[i].TakenUnsure = got[i].TakenUnsure && old[i].Withdrawn
+		switch was := &old[i]; {
+		case got[i].Fate == FateUnknown && (was.Withdrawn || was.Attachment != nil && !was.Taken):
+			was.Fate, was.Taken = FateUnknown, false
+		case was.Taken:
+			was.Fate = FateTaken
+		case was.Withdrawn:
+			was.Fate = FateWithdrawn
+		default:
+			was.Fate = FateWaiting
+		}
 	}
 	r.wantSameJSON("list of replies", got, old)
 }
@@ -75,8 +84,8 @@ func (r *rig) wantSameJSON(what string, now, before any) {
 
 // unreadAfter takes the upgrade's step for a service that has read up to a cursor.
 func (r *rig) unreadAfter(cursor Place) []Message {
-	check(r.Skip(r.ctx, "service", cursor))
-	return must(r.Next(r.ctx, "service", Step{}))
+	read := slices.DeleteFunc(r.all(), func(m Message) bool { return m.Ref.Place() > cursor })
+	return must(r.Next(r.ctx, "service", Step{Ack: Refs(read)}))
 }
 
 // finishUploads attaches files under their keys, and wants every held one to be as it is here.

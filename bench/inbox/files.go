@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	crand "crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -75,7 +76,7 @@ func (f files) send(ctx context.Context, remote *inbox.Remote, sources []*source
 			if !f.Replies {
 				return s.Attach(ctx, file)
 			}
-			_, err = remote.ReplyFile(ctx, s.id, inbox.Attachment{Name: file.Name, Size: file.Size}, bytes.NewReader(content[at:at+size]), "")
+			_, err = remote.ReplyFile(ctx, s.id, inbox.Attachment{Name: file.Name, Size: file.Size}, bytes.NewReader(content[at:at+size]), crand.Text())
 			return err
 		})
 	}

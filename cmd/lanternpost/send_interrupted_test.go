@@ -34,7 +34,7 @@ type tips struct {
 func newTips(t *testing.T, network *lanterntest.Network) *tips {
 	p := &tips{newsroom: newsroom{t, t.TempDir(), network.NetworkFile}, inbox: network.Inbox}
 	p.reader = rand.Text()
-	p.check(p.inbox.Skip(t.Context(), p.reader, inbox.All))
+	p.check(p.inbox.Skip(t.Context(), p.reader))
 	t.Cleanup(func() { _ = p.inbox.DropConsumer(context.Background(), p.reader) })
 	p.gate(network.InboxAddress)
 	return p

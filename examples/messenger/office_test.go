@@ -159,7 +159,7 @@ func TestAReplyThatTookALostOnesNumberIsFreed(t *testing.T) {
 	o.stop()
 	testkit.Must(0, os.CopyFS(backup, os.DirFS(store)))
 	o.start()
-	testkit.Must(o.remote.Reply(t.Context(), bob, []byte("lost"), ""))
+	testkit.Must(o.remote.Reply(t.Context(), bob, []byte("lost"), "lost"))
 	o.stop()
 	testkit.Must(0, os.RemoveAll(store))
 	testkit.Must(0, os.CopyFS(store, os.DirFS(backup)))

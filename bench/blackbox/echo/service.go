@@ -2,12 +2,16 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
 )
+
+// horizon is how far the inbox, which has one shard, is known to have come.
+var horizon = "1:0"
 
 var web = &http.Client{Timeout: 20 * time.Second}
 
@@ -52,13 +56,15 @@ func (c serviceCommand) insist(method, path string, body []byte) ([]byte, error)
 			return nil, err
 		}
 		request.Header.Set("Authorization", "Bearer "+string(bytes.TrimSpace(c.Token)))
+		request.Header.Set("Lanternpost-Horizon", horizon)
 		response, err := web.Do(request)
 		if err != nil {
 			continue
 		}
 		answer, err := io.ReadAll(response.Body)
 		response.Body.Close()
-		if err != nil || response.StatusCode == http.StatusServiceUnavailable {
+		horizon = cmp.Or(response.Header.Get("Lanternpost-Horizon"), horizon)
+		if err != nil || response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusConflict && bytes.Contains(answer, []byte(`"outdated"`)) {
 			continue
 		}
 		if response.StatusCode/100 != 2 {

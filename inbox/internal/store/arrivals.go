@@ -104,12 +104,3 @@ func (t *txn) nextLacked(s *stream, number uint64) uint64 {
 	}
 	return number
 }
-
-// repliesReceived returns how many replies the source has.
-func (t *txn) repliesReceived(s *stream) uint64 {
-	count := s.Kept
-	for _, row := range t.allArrivals(s) {
-		count += row.Fetched.countTo(row.last) - row.Fetched.countTo(s.Kept) - row.Lacked.countTo(s.Kept)
-	}
-	return count
-}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -10,10 +11,10 @@ import (
 	"lanternpost/internal/message"
 )
 
-// A request can arrive after its caller has given it up. So a call that names no refs may carry an AsOf,
+// A request can arrive after its caller has given it up. So a request that names no refs must carry an AsOf,
 // which its caller has read just before, and then touches nothing that has come since.
 
-// AsOf says how a stream or a consumer stood at one moment. If it is empty, a call goes by the moment of its commit.
+// AsOf says how a stream or a consumer stood at one moment. A call from within the process may leave it empty, and then goes by the moment of its commit.
 type AsOf string
 
 // ErrOutdated is the answer to a call that would undo what has been done since its AsOf.
@@ -21,7 +22,7 @@ var ErrOutdated = errors.New("another call or a restore has come since as_of or 
 
 var errForeignAsOf = fmt.Errorf("%w: as_of is not one that was read for this stream or consumer", ErrInvalid)
 
-// asOfRecord is what an AsOf encodes. It has a part for each shard that is concerned, or nil if an earlier release leads that.
+// asOfRecord is what an AsOf encodes. A consumer's has a part for each shard, which is nil for one that a call is to leave alone.
 type asOfRecord[Part any, P recordOf[Part]] struct {
 	owner [16]byte
 	parts []*Part
@@ -29,14 +30,11 @@ type asOfRecord[Part any, P recordOf[Part]] struct {
 
 func (r *asOfRecord[Part, P]) fields(c *codec) {
 	c.array(r.owner[:])
-	many(c, &r.parts, addedPart[Part, P])
+	many(c, &r.parts, optionalPart[Part, P])
 }
 
-// addedPart also ends a request that had none in an earlier release.
-func addedPart[Part any, P recordOf[Part]](part **Part, c *codec) {
-	if !c.ended() {
-		optional(c, part, func(part *Part, c *codec) { P(part).fields(c) })
-	}
+func optionalPart[Part any, P recordOf[Part]](part **Part, c *codec) {
+	optional(c, part, func(part *Part, c *codec) { P(part).fields(c) })
 }
 
 func asOfFrom[Part any, P recordOf[Part]](owner [16]byte, parts ...*Part) AsOf {
@@ -49,7 +47,7 @@ func partsOf[Part any, P recordOf[Part]](asOf AsOf, owner [16]byte, count int) (
 	}
 	value, textErr := base64.RawURLEncoding.DecodeString(string(asOf))
 	record, err := decode[asOfRecord[Part, P]](value)
-	if textErr != nil || err != nil || len(record.parts) != count || asOfFrom[Part, P](owner, record.parts...) != asOf {
+	if textErr != nil || err != nil || len(record.parts) != count || cmp.Or(record.parts...) == nil || asOfFrom[Part, P](owner, record.parts...) != asOf {
 		return nil, errForeignAsOf
 	}
 	return record.parts, nil
@@ -81,7 +79,7 @@ type streamPast struct {
 	mark       message.Mark
 	ban        verdict
 	unfinished []bodyEnd // its uploads and spools
-	partial    bool      // it had too many of those to name, so all count
+	partial    bool      // it had more uploads than are named
 }
 
 // bodyEnd is enough of a BodyID to tell a stream's unfinished bodies apart.
@@ -99,7 +97,7 @@ func (p *streamPast) fields(c *codec) {
 
 // had reports whether an unfinished body had been begun. The past may be nil.
 func (p *streamPast) had(body BodyID) bool {
-	return p == nil || p.partial || slices.Contains(p.unfinished, endOf(body))
+	return p == nil || slices.Contains(p.unfinished, endOf(body))
 }
 
 // descendsFrom is false if a restore may have given the past's places and numbers to other things, as when its mark is too old to tell.
@@ -108,9 +106,9 @@ func (t *txn) descendsFrom(s *stream, p *streamPast) bool {
 }
 
 func (t *txn) pastOf(s *stream) *streamPast {
-	spools, allSpools := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
+	spools, _ := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
 	uploads, allUploads := rowsOf[uploadRecord](t, in(tableUpload).id(s.alias))
-	past := streamPast{extent{s.newestEntry().Place, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allSpools || !allUploads}
+	past := streamPast{extent{s.newestEntry().Place, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allUploads}
 	for body := range spools {
 		past.unfinished = append(past.unfinished, endOf(body))
 	}
@@ -124,7 +122,7 @@ func (t *txn) pastOf(s *stream) *streamPast {
 func (store *Store) StreamNow(ctx context.Context, id message.StreamID) (AsOf, error) {
 	call := streamNowCall{stream: id}
 	err := store.readPast(ctx, store.of(id), &call)
-	return asOfFrom(id, call.past), unlessUnknownCall(err)
+	return asOfFrom(id, call.past), err
 }
 
 type streamNow struct {
@@ -142,7 +140,7 @@ func (n *streamNowCall) request(c *codec) { c.array(n.stream[:]) }
 
 func (n *streamNowCall) answer(c *codec) {
 	optional(c, &n.past, (*streamPast).fields)
-	addedPart(&n.head, c)
+	optionalPart(&n.head, c)
 }
 
 func (n *streamNowCall) on(ctx context.Context, s *shard) (err error) {
@@ -182,10 +180,11 @@ func (r *readings) fields(c *codec) {
 	list(c, &r.Random, func(one *verdict) { one.fields(c) })
 }
 
-func (t *txn) noteReading(c consumer) verdict {
+// readingOf returns a reading that vouches for the places up to one.
+func (t *txn) readingOf(c consumer, through Place) verdict {
 	k := verdictKey(readingsKind, c.hash())
 	all, _ := load[readings](t, k)
-	if random := randomID(); len(all.Random) == 0 || all.Head != t.Head {
+	if random := randomID(); len(all.Random) == 0 || all.Head < through {
 		all = readings{t.Head, append(all.Random[max(0, len(all.Random)+1-readingsKept):], verdict(random[:]))}
 		t.save(k, &all)
 	}
@@ -209,16 +208,16 @@ func (store *Store) ConsumerNow(ctx context.Context, name string) (AsOf, error) 
 	}
 	pasts := make([]*consumerPast, store.count)
 	err = together(store.count, func(i int) error {
-		call := consumerNowCall{consumer: c}
+		call := consumerNowCall{consumer: c, through: All}
 		err := store.do(ctx, i, &call)
 		pasts[i] = call.past
-		return unlessUnknownCall(err)
+		return err
 	})
 	return asOfFrom(c.hash(), pasts...), err
 }
 
-// inEveryShard makes a call on a consumer, and gives each shard its own past.
-func (store *Store) inEveryShard(ctx context.Context, name string, asOf AsOf, callFor func(shard int, _ consumer, _ *consumerPast) call) error {
+// inShards makes a call on a consumer in one shard, counted from 1, or with 0 in all. It gives each shard its own past.
+func (store *Store) inShards(ctx context.Context, shard int, name string, asOf AsOf, callFor func(consumer, *consumerPast) call) error {
 	c, err := consumerNamed(name)
 	if err != nil {
 		return err
@@ -227,30 +226,41 @@ func (store *Store) inEveryShard(ctx context.Context, name string, asOf AsOf, ca
 	if err != nil {
 		return err
 	}
-	return together(store.count, func(i int) error { return store.do(ctx, i, callFor(i, c, pasts[i])) })
+	return together(store.count, func(i int) error {
+		if shard != 0 && shard != i+1 || asOf != "" && pasts[i] == nil {
+			return nil
+		}
+		return store.do(ctx, i, callFor(c, pasts[i]))
+	})
 }
 
 type consumerNowCall struct {
 	smallCall
 	consumer consumer
+	through  Place // the past ends here at the latest
 	past     *consumerPast
 }
 
-func (n *consumerNowCall) request(c *codec) { characters(&n.consumer, c) }
-func (n *consumerNowCall) answer(c *codec)  { optional(c, &n.past, (*consumerPast).fields) }
+func (n *consumerNowCall) request(c *codec) {
+	characters(&n.consumer, c)
+	numbers(c, &n.through)
+}
+
+func (n *consumerNowCall) answer(c *codec) { optional(c, &n.past, (*consumerPast).fields) }
 
 func (n *consumerNowCall) on(ctx context.Context, s *shard) (err error) {
-	c := n.consumer
+	c, through := n.consumer, n.through
 	n.past, err = transact(ctx, c.lane(s), operation{harmless: true}, func(t *txn) (*consumerPast, error) {
-		return &consumerPast{t.Head, t.acked(c).last(), t.verdict(dropVerdicts, c.hash()), t.noteReading(c)}, nil
+		saved := min(t.Head, through)
+		return &consumerPast{saved, t.acked(c).last(), t.verdict(dropVerdicts, c.hash()), t.readingOf(c, saved)}, nil
 	})
 	return err
 }
 
-// unlessUnknownCall passes over the answer of an earlier release's leader, of which only the text comes back.
-func unlessUnknownCall(err error) error {
-	if failure, ok := errors.AsType[*leadersError](err); ok && failure.text == errUnknownCall.Error() {
-		return nil
-	}
-	return err
+// asOfThrough returns an AsOf that ends at a place of this shard, and leaves the other shards alone.
+func (s *shard) asOfThrough(ctx context.Context, c consumer, through Place) (AsOf, error) {
+	call, pasts := consumerNowCall{consumer: c, through: through}, make([]*consumerPast, s.ordinal.Count)
+	err := call.on(ctx, s)
+	pasts[s.ordinal.Index] = call.past
+	return asOfFrom(c.hash(), pasts...), err
 }

@@ -68,7 +68,7 @@ func TestAnAsOfFromBeforeARestoreTouchesNothing(t *testing.T) {
 		t.Errorf("it gave %v, and left %d", err, len(p.entries()))
 	}
 	testkit.Must(p.ConsumerNow(ctx, "desk"))
-	if err := p.SkipAsOf(ctx, "desk", All, desks); !errors.Is(err, ErrOutdated) {
+	if err := p.SkipAsOf(ctx, 0, "desk", desks); !errors.Is(err, ErrOutdated) {
 		t.Errorf("a skip gave %v", err)
 	}
 }

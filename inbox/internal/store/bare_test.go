@@ -17,7 +17,7 @@ func TestAShardIsBareOnlyIfItHasBegunAndHoldsNothingToLose(t *testing.T) {
 		"a reply":    func(p process, s *source) { testkit.Must(p.reply(s, []byte("thanks"), "")) },
 		"a ban":      func(p process, s *source) { testkit.Must(0, p.Ban(ctx, s.id, true)) },
 		"a token":    func(p process, _ *source) { testkit.Must(0, p.AddToken(ctx, Token{Name: "ann", Digest: [32]byte{1}})) },
-		"a consumer": func(p process, _ *source) { testkit.Must(0, p.Skip(ctx, "desk", All)) },
+		"a consumer": func(p process, _ *source) { testkit.Must(0, p.Skip(ctx, "desk")) },
 	} {
 		db, s := newMemory(), newSource(1)
 		p := start(t, db, roomy)

@@ -101,7 +101,7 @@ func (d *draftsCall) request(c *codec) {
 	d.ticketFields(c)
 	many(c, &d.drafts, (*Draft).fields)
 	c.damaged = c.damaged || len(d.drafts) == 0
-	addedPart(&d.known, c)
+	optionalPart(&d.known, c)
 }
 
 func (d *draftsCall) answer(c *codec) {
@@ -120,9 +120,14 @@ type withdrawCall struct {
 	stream message.StreamID
 	ref    Ref
 	key    string
+	byKey  bool // alone
+	past   *streamPast
 }
 
 func (w *withdrawCall) on(ctx context.Context, s *shard) error {
+	if w.byKey {
+		return s.withdrawByKey(ctx, w.ticket, w.stream, w.key, w.past)
+	}
 	return s.withdraw(ctx, w.ticket, w.stream, w.ref, w.key)
 }
 
@@ -131,6 +136,8 @@ func (w *withdrawCall) request(c *codec) {
 	c.array(w.stream[:])
 	w.ref.fields(c)
 	characters(&w.key, c)
+	c.flags(&w.byKey)
+	optionalPart(&w.past, c)
 }
 
 func (f *postedFile) fields(c *codec) {
@@ -159,7 +166,7 @@ func (b *beginFileCall) on(ctx context.Context, s *shard) (err error) {
 
 func (b *beginFileCall) request(c *codec) {
 	b.file.fields(c)
-	addedPart(&b.known, c)
+	optionalPart(&b.known, c)
 }
 
 func (b *beginFileCall) answer(c *codec) { b.used.wholeFields(c) }
@@ -196,7 +203,7 @@ func (e *endFileCall) request(c *codec) {
 	e.ticketFields(c)
 	e.file.fields(c)
 	c.array(e.digest[:])
-	addedPart(&e.known, c)
+	optionalPart(&e.known, c)
 }
 
 func (e *endFileCall) answer(c *codec) { e.ref.fields(c) }

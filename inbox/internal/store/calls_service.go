@@ -75,27 +75,25 @@ func (n *nextCall) request(c *codec) {
 	many(c, &n.step.Ack, (*Ref).fields)
 	c.flags(&n.step.Delete, &n.step.Small)
 	numbers(c, &n.step.Shard, &n.step.Limit)
-	n.addedTicket(c)
-	addedPart(&n.step.known, c)
+	n.ticketFields(c)
+	optionalPart(&n.step.known, c)
 }
 
 type skipCall struct {
 	plainCall
 	ticket
 	consumer consumer
-	through  Place
 	past     *consumerPast
 }
 
 func (k *skipCall) on(ctx context.Context, s *shard) error {
-	return s.skip(ctx, k.ticket, k.consumer, k.through, k.past)
+	return s.skip(ctx, k.ticket, k.consumer, k.past)
 }
 
 func (k *skipCall) request(c *codec) {
 	characters(&k.consumer, c)
-	numbers(c, &k.through)
-	k.addedTicket(c)
-	addedPart(&k.past, c)
+	k.ticketFields(c)
+	optionalPart(&k.past, c)
 }
 
 type dropConsumerCall struct {
@@ -111,8 +109,8 @@ func (d *dropConsumerCall) on(ctx context.Context, s *shard) error {
 
 func (d *dropConsumerCall) request(c *codec) {
 	characters(&d.consumer, c)
-	d.addedTicket(c)
-	addedPart(&d.past, c)
+	d.ticketFields(c)
+	optionalPart(&d.past, c)
 }
 
 type readStreamCall struct {
@@ -261,8 +259,8 @@ func (e *emptyStreamCall) on(ctx context.Context, s *shard) error {
 func (e *emptyStreamCall) request(c *codec) {
 	c.array(e.stream[:])
 	c.flags(&e.keepMessages)
-	e.addedTicket(c)
-	addedPart(&e.past, c)
+	e.ticketFields(c)
+	optionalPart(&e.past, c)
 }
 
 type banCall struct {
@@ -281,5 +279,5 @@ func (b *banCall) request(c *codec) {
 	b.ticketFields(c)
 	c.array(b.stream[:])
 	c.flags(&b.banned)
-	addedPart(&b.past, c)
+	optionalPart(&b.past, c)
 }

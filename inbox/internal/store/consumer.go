@@ -129,38 +129,27 @@ func consumersIn(ctx context.Context, db kv.Reader) (map[string]consumerRecord, 
 	}
 }
 
-// Skip acknowledges, in every shard, all that was saved before the call and is in a place up to the given one, which
-// may be All. After an error it may have done so in some shards.
-func (store *Store) Skip(ctx context.Context, name string, through Place) error {
-	return store.SkipAsOf(ctx, name, through, "")
+// Skip acknowledges, in every shard, all that was saved before the call. After an error it may have done so in some shards.
+func (store *Store) Skip(ctx context.Context, name string) error {
+	return store.SkipAsOf(ctx, 0, name, "")
 }
 
-// SkipAsOf is Skip, for what had been saved by then.
-func (store *Store) SkipAsOf(ctx context.Context, name string, through Place, asOf AsOf) error {
-	return store.SkipIn(ctx, 0, name, through, asOf)
-}
-
-// SkipIn is SkipAsOf for one shard, counted from 1, or with 0 for all.
-func (store *Store) SkipIn(ctx context.Context, shard int, name string, through Place, asOf AsOf) error {
+// SkipAsOf is Skip, for what had been saved by then in one shard, counted from 1, or with 0 in all.
+func (store *Store) SkipAsOf(ctx context.Context, shard int, name string, asOf AsOf) error {
 	if shard > store.count {
 		return fmt.Errorf("%w: the shards go from 1 to %d", ErrInvalid, store.count)
 	}
-	return store.inEveryShard(ctx, name, asOf, func(i int, c consumer, past *consumerPast) call {
-		if shard != 0 && shard != i+1 {
-			return &skipCall{consumer: c}
-		}
-		return &skipCall{consumer: c, through: through, past: past}
-	})
+	return store.inShards(ctx, shard, name, asOf, func(c consumer, past *consumerPast) call { return &skipCall{consumer: c, past: past} })
 }
 
-func (s *shard) skip(ctx context.Context, k ticket, c consumer, through Place, past *consumerPast) error {
-	bound := through
+func (s *shard) skip(ctx context.Context, k ticket, c consumer, past *consumerPast) error {
+	bound := All
 	if past != nil {
-		bound = min(bound, past.saved)
+		bound = past.saved
 	}
 	for {
 		settled, err := s.settle(ctx)
-		if err != nil || through == 0 {
+		if err != nil {
 			return err
 		}
 		bound = min(bound, settled.through) // so that another try passes nothing newer
@@ -169,8 +158,7 @@ func (s *shard) skip(ctx context.Context, k ticket, c consumer, through Place, p
 				return nil, errReconnected
 			}
 			acked := t.acked(c)
-			foreign := through.isOldCursor() && !settled.through.isOldCursor() && !t.wasUpgraded()
-			if bound > 0 && !foreign {
+			if bound > 0 {
 				acked.add(1, bound)
 			}
 			return nil, t.onceOnly(k, func() error {
@@ -193,7 +181,7 @@ func (store *Store) DropConsumer(ctx context.Context, name string) error {
 
 // DropConsumerAsOf is DropConsumer, but keeps what the consumer has gone on to since.
 func (store *Store) DropConsumerAsOf(ctx context.Context, name string, asOf AsOf) error {
-	return store.inEveryShard(ctx, name, asOf, func(_ int, c consumer, past *consumerPast) call { return &dropConsumerCall{consumer: c, past: past} })
+	return store.inShards(ctx, 0, name, asOf, func(c consumer, past *consumerPast) call { return &dropConsumerCall{consumer: c, past: past} })
 }
 
 func (s *shard) dropConsumer(ctx context.Context, k ticket, c consumer, past *consumerPast) error {

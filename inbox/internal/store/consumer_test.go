@@ -92,12 +92,14 @@ func TestAConsumerGetsWhatItHasNotAcknowledged(t *testing.T) {
 func TestSkipPassesOnlyWhatHasBeenSaved(t *testing.T) {
 	inBothKinds(t, func(t *testing.T, p process) {
 		s := newSource(1)
-		testkit.Must(0, p.Skip(t.Context(), "desk", All))
-		p.say(s, "a b c")
-		testkit.Must(0, p.Skip(t.Context(), "desk", p.step("desk", Step{})[1].Place))
-		testkit.Must(0, p.Skip(t.Context(), "desk", 0))
-		wantTexts(t, "after a place", p.step("desk", Step{}), "c")
-		testkit.Must(0, p.Skip(t.Context(), "desk", All))
+		testkit.Must(0, p.Skip(t.Context(), "desk"))
+		early := testkit.Must(p.ConsumerNow(t.Context(), "desk"))
+		p.say(s, "a b")
+		late := testkit.Must(p.ConsumerNow(t.Context(), "desk"))
+		p.say(s, "c")
+		testkit.Must(0, errors.Join(p.SkipAsOf(t.Context(), 0, "desk", late), p.SkipAsOf(t.Context(), 0, "desk", early)))
+		wantTexts(t, "after an as_of", p.step("desk", Step{}), "c")
+		testkit.Must(0, p.Skip(t.Context(), "desk"))
 		p.say(s, "d")
 		wantTexts(t, "after all", p.step("desk", Step{}), "d")
 	})
@@ -147,7 +149,7 @@ func TestABadStepIsRefused(t *testing.T) {
 	ref := p.step("A-1.b_"+strings.Repeat("c", 58), Step{})[0].Ref()
 	for _, name := range []string{"", "..", "-a", "a/b", "a b", "a\n", "é", strings.Repeat("a", 65)} {
 		_, err := p.Next(t.Context(), name, Step{})
-		for _, err := range []error{err, p.Skip(t.Context(), name, All), p.DropConsumer(t.Context(), name)} {
+		for _, err := range []error{err, p.Skip(t.Context(), name), p.DropConsumer(t.Context(), name)} {
 			if !errors.Is(err, ErrInvalid) {
 				t.Errorf("the name %q gave %v", name, err)
 			}
@@ -164,7 +166,7 @@ func TestABadStepIsRefused(t *testing.T) {
 func TestConsumersAreBounded(t *testing.T) {
 	inBothKinds(t, func(t *testing.T, p process) {
 		p.say(newSource(1), "a")
-		skip := func(name string) error { return p.Skip(t.Context(), name, All) }
+		skip := func(name string) error { return p.Skip(t.Context(), name) }
 		testkit.Must(0, skip("tmp-killed"))
 		p.say(newSource(2), "b")
 		testkit.Must(0, skip("tmp-live"))
@@ -295,7 +297,7 @@ func TestPlacesCountOnWithoutTheClock(t *testing.T) {
 }
 
 // Before format 6, a reader's cursor could be another shard's, and this one then stored it as its floor.
-func TestSkippingToAnOldCursorPassesNoNewMessage(t *testing.T) {
+func TestANewMessageIsBeyondEveryOldCursor(t *testing.T) {
 	t.Parallel()
 	const cursor = 1 << 50
 	dbs := memories(2)
@@ -303,8 +305,9 @@ func TestSkippingToAnOldCursorPassesNoNewMessage(t *testing.T) {
 	dbs[1].(*memory).rows[string(laneKey(2))] = keyBuilder(nil).number(7).number(cursor).number(0).number(0).number(0)
 	p := startOn(t, dbs, roomy)
 	p.say(sourceIn(1, 0), "new")
-	testkit.Must(0, p.Skip(t.Context(), "desk", cursor))
-	wantTexts(t, "after the skip", p.step("desk", Step{}), "new")
+	if place := p.step("desk", Step{})[0].Place; place <= cursor {
+		t.Errorf("it has the place %d", place)
+	}
 }
 
 func TestOnlyARefDeletesOrOpensAMessage(t *testing.T) {
@@ -370,18 +373,6 @@ func TestAConsumerOfSeveralShardsMayLeaveMessagesForLater(t *testing.T) {
 		if runs := len(p.runsOf("desk")); runs > MaxPage/10+1 {
 			t.Fatalf("its row has %d runs", runs)
 		}
-	}
-}
-
-// A restore from before the upgrade, or to nothing, takes the consumer with it, so its service skips again.
-func TestSkippingToAnOldCursorAfterARestorePassesNoNewMessage(t *testing.T) {
-	t.Parallel()
-	older, _ := oldStoreWithFiles(2, newSource(1), 1)
-	for cursor, db := range map[Place]*memory{1000: older, 1 << 50: newMemory()} {
-		p := start(t, db, roomy)
-		p.say(newSource(2), "new")
-		testkit.Must(0, p.Skip(t.Context(), "desk", cursor))
-		wantTexts(t, "after the skip", p.step("desk", Step{}), "new")
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -127,12 +126,16 @@ func TestAConsumerIsToldHowToPassADamagedBlockOfMessages(t *testing.T) {
 	p.send(newSource(len(sources)), []byte("later"))
 	before := p.step("desk", Step{})
 	_, err := p.Next(t.Context(), "desk", Step{Ack: ackOf(before...)})
-	var place Place
-	if _, advice, _ := strings.Cut(fmt.Sprint(err), "skip to place "); !errors.Is(err, kv.ErrDamaged) || len(before) == 0 || testkit.Must(fmt.Sscan(advice, &place)) != 1 {
+	if !errors.Is(err, kv.ErrDamaged) || len(before) == 0 {
 		t.Fatalf("after %d messages came %v", len(before), err)
 	}
-	testkit.Must(0, p.Skip(t.Context(), "desk", place))
-	whole := 1
+	const meanwhile = readingsKept + 1
+	for i := range meanwhile { // a service that keeps asking must not outdate the advice in its log
+		p.send(newSource(len(sources)+1+i), []byte("meanwhile"))
+		_, _ = p.Next(t.Context(), "desk", Step{})
+	}
+	p.followAdvice(t, err)
+	whole := 1 + meanwhile
 	for _, s := range sources {
 		entries, _ := p.ReadStream(t.Context(), s.id, Ref{}, 1)
 		whole += len(entries)

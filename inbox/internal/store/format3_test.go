@@ -90,7 +90,12 @@ func TestAReplyThatAnEarlierReleaseDeletedIsTakenOnlyIfItsSourceHadComeToIt(t *t
 			p.comeBack(s)
 
 			want := []bool{format > 1 && before != "nothing", before != "both"}
-			received := uint64(len(slices.DeleteFunc(slices.Clone(want), func(taken bool) bool { return !taken })))
+			var received uint64
+			for _, reply := range []Reply{p.replyNumbered(s, 1), p.replyNumbered(s, 2)} {
+				if reply.Fate() == FateTaken {
+					received++
+				}
+			}
 			if got := []bool{p.replyNumbered(s, 1).Taken, p.replyNumbered(s, 2).Taken}; !slices.Equal(got, want) || p.summary().RepliesReceived != received {
 				t.Errorf("from format %d, with %s sent before, taken is %v, and the stream is %+v", format, before, got, p.summary())
 			}

@@ -29,19 +29,24 @@ func (p process) restoredCopy(t *testing.T) (_ process, leftOut []string) {
 	return start(t, db, roomy), leftOut
 }
 
+// followAdvice skips as an error for damaged messages says.
+func (p process) followAdvice(t *testing.T, damage error) {
+	t.Helper()
+	_, asOf, found := strings.Cut(damage.Error(), "PUT consumers/desk?skip=all&as_of=")
+	if !found {
+		t.Fatalf("there is no advice in %v", damage)
+	}
+	testkit.Must(0, p.SkipAsOf(t.Context(), 0, "desk", AsOf(asOf)))
+}
+
 // readPastDamage follows the errors' advice.
 func (p process) readPastDamage(t *testing.T) (all []Entry) {
 	for page := []Entry(nil); ; all = append(all, page...) {
 		var err error
-		var place Place
 		if page, err = p.Next(t.Context(), "desk", Step{Ack: ackOf(page...), Limit: MaxPage}); err == nil && len(page) == 0 {
 			return all
 		} else if err != nil {
-			_, advice, _ := strings.Cut(err.Error(), "skip to place ")
-			if _, none := fmt.Sscan(advice, &place); none != nil {
-				t.Fatalf("after %d messages came %v", len(all), err)
-			}
-			testkit.Must(0, p.Skip(t.Context(), "desk", place))
+			p.followAdvice(t, err)
 		}
 	}
 }

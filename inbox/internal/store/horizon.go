@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/message"
 )
 
 // An acknowledgement or a reply that arrives late must not undo a later drop of its consumer, or deletion of its stream.
@@ -73,7 +74,7 @@ type knownPlace struct{ place Place }
 
 func (k *knownPlace) fields(c *codec) { numbers(c, &k.place) }
 
-// knownOf returns nil if the caller has given no horizon.
+// knownOf returns nil for a call from within the process.
 func knownOf(ctx context.Context, shard int) *knownPlace {
 	if h, given := ctx.Value(horizonsKey{}).(*Horizons); given {
 		return &knownPlace{h.Known.places[shard]}
@@ -88,6 +89,14 @@ func (store *Store) readPast(ctx context.Context, shard int, call *streamNowCall
 		h.Found.set(shard, call.head.place)
 	}
 	return err
+}
+
+// FindHorizon sets the horizon for a request's answer. It asks the shard of a stream, or for the zero ID every shard.
+func (store *Store) FindHorizon(ctx context.Context, id message.StreamID) error {
+	if id != (message.StreamID{}) {
+		return store.readPast(ctx, store.of(id), &streamNowCall{})
+	}
+	return together(store.count, func(i int) error { return store.readPast(ctx, i, &streamNowCall{}) })
 }
 
 // findHorizonAfter follows a call that has ended with err.

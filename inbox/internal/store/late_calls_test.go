@@ -44,8 +44,8 @@ func TestARepeatedCallSparesWhatCameAfterIt(t *testing.T) {
 			meanwhile func()
 		}{
 			{&nextCall{consumer: "desk", step: Step{Ack: []Ref{p.entries()[0].Ref()}}}, func() { testkit.Must(0, p.DropConsumer(ctx, "desk")) }},
-			{&skipCall{consumer: "desk", through: All}, writeAgain},
-			{&dropConsumerCall{consumer: "desk"}, func() { testkit.Must(0, p.Skip(ctx, "desk", All)) }},
+			{&skipCall{consumer: "desk"}, writeAgain},
+			{&dropConsumerCall{consumer: "desk"}, func() { testkit.Must(0, p.Skip(ctx, "desk")) }},
 			{&tokensCall{add: alice}, func() { testkit.Must(0, p.DropToken(ctx, alice)) }},
 			{&emptyStreamCall{stream: s.id}, func() {
 				writeAgain()
@@ -83,13 +83,13 @@ func TestACallThatIsOnItsWayAsItsCallerLeavesChangesNothing(t *testing.T) {
 	machinetest.Rerun(t, machinetest.Steady, func(t *testing.T) {
 		p, s := start(t, nil, roomy), newSource(1)
 		p.send(s, []byte("read"))
-		testkit.Must(0, p.Skip(t.Context(), "desk", All))
+		testkit.Must(0, p.Skip(t.Context(), "desk"))
 		p.send(s, []byte("unread"))
 		testkit.Must(0, p.AddToken(t.Context(), alice))
 		unread, reply := p.entries()[1].Ref(), testkit.Must(p.Reply(t.Context(), Draft{Stream: s.id}))
 		for _, c := range []call{
 			&draftsCall{drafts: []Draft{{Stream: s.id}}}, &withdrawCall{stream: s.id, ref: reply}, &backupCall{id: 1},
-			&nextCall{consumer: "desk", step: Step{Ack: []Ref{unread}}}, &dropConsumerCall{consumer: "desk"}, &skipCall{consumer: "desk", through: All},
+			&nextCall{consumer: "desk", step: Step{Ack: []Ref{unread}}}, &dropConsumerCall{consumer: "desk"}, &skipCall{consumer: "desk"},
 			&tokensCall{add: Token{Name: "bob"}}, &tokensCall{revoke: alice},
 			&deleteCall{ref: unread}, &emptyStreamCall{stream: s.id}, &banCall{stream: s.id, banned: true},
 		} {
@@ -100,20 +100,6 @@ func TestACallThatIsOnItsWayAsItsCallerLeavesChangesNothing(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestCallsFromBeforeTheyHadTicketsAreUnderstood(t *testing.T) {
-	var added, request codec
-	new(ticket).ticketFields(&added)
-	for _, c := range []call{&nextCall{consumer: "a"}, &skipCall{consumer: "a"}, &dropConsumerCall{consumer: "a"}, &emptyStreamCall{keepMessages: true}, &tokensCall{add: alice}} {
-		_, hasHorizon := c.(*nextCall)
-		if writeRequest(&request, c); hasHorizon || reflect.ValueOf(c).Elem().FieldByName("past").IsValid() {
-			request.data = request.data[:len(request.data)-1] // which came later still
-		}
-		if !reflect.DeepEqual(readRequest(request.data), c) || !reflect.DeepEqual(readRequest(request.data[:len(request.data)-len(added.data)]), c) {
-			t.Errorf("%T is not", c)
-		}
-	}
 }
 
 func TestALateCallForABackupsFirstPageLosesNoWrite(t *testing.T) {

@@ -15,9 +15,8 @@ func TestAllShardsFollowOneThatHasLeapt(t *testing.T) {
 	p.say(sourceIn(0, 1), "first")
 	p.say(sourceIn(1, 0), "second")
 
-	testkit.Must(0, p.Skip(t.Context(), "desk", beforeOldCursors))
-	page := p.step("desk", Step{Shard: 1})
-	wantTexts(t, "after a skip to an earlier release's cursor", page, "old first")
-	testkit.Must(0, p.Skip(t.Context(), "desk", page[len(page)-1].Place))
-	wantTexts(t, "after a skip to a place that has leapt", p.step("desk", Step{}), "second")
+	leapt, other := p.step("desk", Step{Shard: 1}), p.step("desk", Step{Shard: 2})
+	if wantTexts(t, "the shard that has leapt", leapt, "old first"); leapt[1].Place < afterOldCursors || other[0].Place < leapt[1].Place {
+		t.Errorf("the later messages have the places %d and %d", leapt[1].Place, other[0].Place)
+	}
 }

@@ -132,7 +132,7 @@ func (s *shard) next(ctx context.Context, k ticket, c consumer, step Step) ([]En
 		if refs = nil; !found.full() && !fresh {
 			continue
 		} else if len(found.page) == 0 {
-			return nil, found.obstacle(s.ordinal)
+			return nil, s.obstacle(ctx, c, found.damage)
 		} else if page, err := s.entriesIn(ctx, found.page, false); len(page) > 0 || err != nil {
 			return page, err
 		} else if placeOf(found.page[0]) == bodiless {

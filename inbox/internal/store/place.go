@@ -7,11 +7,11 @@ import (
 	"slices"
 )
 
-// All is past every place, for Skip.
+// All is past every place.
 const All Place = math.MaxInt64
 
-// Earlier formats' cursors leapt to the time in microseconds, so they lie between these. A service may skip to one
-// that is from a later copy of the store than this, and that must pass no new message.
+// Earlier formats' cursors leapt to the time in microseconds, so they lie between these. No new message gets one, so a service
+// that still has such a cursor can tell by a ref whether it has read the message.
 const beforeOldCursors, afterOldCursors Place = 1 << 40, 1 << 52
 
 func (p Place) isOldCursor() bool { return beforeOldCursors <= p && p < afterOldCursors }

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"lanternpost/internal/message"
 )
@@ -20,6 +21,34 @@ func (s *shard) withdraw(ctx context.Context, k ticket, id message.StreamID, ref
 		}
 		t.withdraw(stream, ref.Number)
 		return nil
+	})
+}
+
+// WithdrawByKey settles a reply whose call got no answer. It deletes the reply under a key, if that had been saved by asOf.
+// If there is none, it returns ErrNotFound, and outdates the stream's requests that are still on their way.
+func (store *Store) WithdrawByKey(ctx context.Context, id message.StreamID, key string, asOf AsOf) error {
+	past, err := partsOf[streamPast](asOf, id, 1)
+	if err != nil {
+		return err
+	} else if key == "" {
+		return fmt.Errorf("%w: the key is empty", ErrInvalid)
+	}
+	return store.do(ctx, store.of(id), &withdrawCall{stream: id, key: key, byKey: true, past: past[0]})
+}
+
+func (s *shard) withdrawByKey(ctx context.Context, k ticket, id message.StreamID, key string, past *streamPast) error {
+	return s.updateOnce(ctx, k, id, operation{}, func(t *txn, stream *stream) error {
+		digest := t.names.idempotency(id, key)
+		switch number := t.keyOf(stream, digest).Number; {
+		case !t.descendsFrom(stream, past), past != nil && number > past.reply:
+			return ErrOutdated
+		case number != 0:
+			t.withdraw(stream, number)
+			return nil
+		}
+		t.overtake(deletionVerdicts, id)
+		t.overtakeFiles(stream, func(_ BodyID, spool spoolRecord) bool { return spool.Key == digest })
+		return ErrNotFound
 	})
 }
 

@@ -112,12 +112,12 @@ func (s *shard) spoolPart(ctx context.Context, id message.StreamID, part Incomin
 	})
 }
 
-// overtakeFiles marks the files that are on their way to a stream which is being deleted. Its verdict
+// overtakeFiles marks some of the files that are on their way to a stream, for a deletion or a withdrawal. The verdict of that
 // would not do at their ends, since the deletions of streams that share it could keep a long file from ever arriving.
-func (t *txn) overtakeFiles(s *stream, past *streamPast) {
+func (t *txn) overtakeFiles(s *stream, which func(BodyID, spoolRecord) bool) {
 	spools, _ := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
 	for body, spool := range spools {
-		if spool.Reply && past.had(body) {
+		if spool.Reply && which(body, spool) {
 			spool.Overtaken = true
 			t.save(spoolKey(s.alias, body), &spool)
 		}

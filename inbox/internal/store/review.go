@@ -138,15 +138,16 @@ func (r *review) takeSingly(ctx context.Context, from kv.Reader, places []Place)
 	return nil
 }
 
-// obstacle returns the damage, if any, that ended the walk, with the way past it. The other shards may have unread messages before that place.
-func (r *review) obstacle(shard ordinal) error {
-	if r.damage == nil {
+// obstacle returns the damage, if any, that ended a consumer's walk, with the way past it.
+func (s *shard) obstacle(ctx context.Context, c consumer, damage *kv.DamageError) error {
+	if damage == nil {
 		return nil
-	} else if next, err := r.damage.Resume(); err == nil && next[0] == tableLog {
-		return fmt.Errorf("%w; to read on without the damaged messages, skip to place %d in this shard alone: PUT consumers/NAME?skip=%[2]d&shard=%d",
-			r.damage, firstPlaceFrom(next)-1, shard.Index+1)
+	} else if next, err := damage.Resume(); err != nil || next[0] != tableLog {
+		return damage
+	} else if asOf, err := s.asOfThrough(ctx, c, firstPlaceFrom(next)-1); err == nil {
+		return fmt.Errorf("%w; to read on without the damaged messages: PUT consumers/%s?skip=all&as_of=%s", damage, c, asOf)
 	}
-	return r.damage
+	return damage
 }
 
 // firstPlaceFrom returns the first place whose key is not before k, which is in the log's table.

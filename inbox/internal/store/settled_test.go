@@ -58,7 +58,7 @@ func TestASkipThatARestoreInterruptsPassesNoLaterMessage(t *testing.T) {
 			db.restore(backup)
 		}
 	}))
-	testkit.Must(0, p.Skip(t.Context(), "desk", All))
+	testkit.Must(0, p.Skip(t.Context(), "desk"))
 	p.say(newSource(2), "later")
 	wantTexts(t, "after the skip", p.step("desk", Step{}), "later")
 }

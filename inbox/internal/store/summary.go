@@ -17,7 +17,7 @@ type Summary struct {
 	ReplyBytes   int64            `json:"reply_bytes"`   // of those, the replies', which have a quota of their own
 	Replies      uint64           `json:"replies"`       // ever made
 	RepliesTaken uint64           `json:"replies_taken"` // the last that the source's application has stored, or stored word of
-	// RepliesReceived counts those that it has whole. That leaves out one that was deleted first, and a file until it is downloaded.
+	// RepliesReceived counts those that have FateTaken.
 	RepliesReceived uint64    `json:"replies_received"`
 	KeysForgotten   uint64    `json:"keys_forgotten"` // at most how many of its replies' keys count as new if they come again without a serial
 	Lost            uint64    `json:"lost"`           // messages that a restore took, by their source's word

@@ -23,13 +23,6 @@ func (k *ticket) ticketFields(c *codec) {
 	c.flags(&k.again)
 }
 
-// addedTicket ends a request that had no ticket in an earlier release.
-func (k *ticket) addedTicket(c *codec) {
-	if !c.ended() {
-		k.ticketFields(c)
-	}
-}
-
 // ownTicket is how a call that embeds one is known.
 func (k *ticket) ownTicket() *ticket { return k }
 

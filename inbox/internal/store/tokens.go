@@ -17,15 +17,19 @@ const MaxRevoked = 4 * MaxTokens
 
 // Token is a named right to call the API.
 type Token struct {
-	Name      string   `json:"name"`
-	MayDelete bool     `json:"may_delete"`
-	OwnTips   bool     `json:"own_tips"` // it serves only what is sealed for its reporter
-	Digest    [32]byte `json:"-"`        // of its secret
+	Name       string   `json:"name"`
+	MayDelete  bool     `json:"may_delete"`
+	OwnTips    bool     `json:"own_tips"`    // it serves only what is sealed for its reporter
+	AllStreams bool     `json:"all_streams"` // it serves every stream
+	Digest     [32]byte `json:"-"`           // of its secret
 }
+
+// Retired reports whether an earlier release made the token without a record of how far it was meant to reach. It opens nothing.
+func (t Token) Retired() bool { return !t.OwnTips && !t.AllStreams }
 
 func (t *Token) fields(c *codec) {
 	characters(&t.Name, c)
-	c.flags(&t.MayDelete, &t.OwnTips)
+	c.flags(&t.MayDelete, &t.OwnTips, &t.AllStreams)
 	c.array(t.Digest[:])
 }
 
@@ -87,7 +91,7 @@ type tokensCall struct {
 func (k *tokensCall) request(c *codec) {
 	k.add.fields(c)
 	k.revoke.fields(c)
-	k.addedTicket(c)
+	k.ticketFields(c)
 }
 
 func (k *tokensCall) answer(c *codec) {

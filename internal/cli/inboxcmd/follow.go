@@ -38,7 +38,7 @@ func (c *inboxFollowCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	f := follower{remote: remote, name: cmp.Or(c.As, inbox.TemporaryConsumer+rand.Text()), lasting: c.As != ""}
 	defer f.part(ctx)
 	if !f.lasting && !c.All && c.After == nil {
-		if err := remote.Skip(ctx, f.name, inbox.All); err != nil {
+		if err := remote.Skip(ctx, f.name); err != nil {
 			return err
 		}
 	}

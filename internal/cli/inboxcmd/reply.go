@@ -96,9 +96,11 @@ func showSaved(number uint64, replies []inbox.Reply) string {
 	switch {
 	case len(replies) == 0:
 		return fmt.Sprintf("Reply %d is saved", number)
-	case replies[0].TakenUnsure:
+	case replies[0].Withdrawn && replies[0].Fate == inbox.FateUnknown:
 		return fmt.Sprintf("Reply %d was saved by an earlier release, and is deleted. It may not have reached the source. To send it again, use another key", number)
-	case replies[0].Withdrawn && !replies[0].Taken:
+	case replies[0].Fate == inbox.FateUnknown:
+		return fmt.Sprintf("Reply %d was saved by an earlier release, which may have delivered it", number)
+	case replies[0].Fate == inbox.FateWithdrawn:
 		return fmt.Sprintf("Reply %d was saved earlier, and was deleted before the source confirmed it. To send it again, use another key", number)
 	case replies[0].Withdrawn:
 		return fmt.Sprintf("Reply %d has reached the source, and is deleted. To send anything more, use another key", number)
@@ -119,10 +121,9 @@ func adviseReply(err error, key string) error {
 }
 
 type inboxWithdrawCommand struct {
-	Stream  string `arg:"" help:"The start of the stream's ID."`
-	Ref     string `arg:"" help:"The reply's ref, or with --key its number."`
-	Key     string `help:"The key that the reply was saved under."`
-	Present bool   `hidden:""` // an earlier release's, whose user is told to give the ref
+	Stream string `arg:"" help:"The start of the stream's ID."`
+	Ref    string `arg:"" help:"The reply's ref, or with --key its number."`
+	Key    string `help:"The key that the reply was saved under."`
 }
 
 func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) error {
@@ -156,7 +157,7 @@ func (c *inboxWithdrawCommand) runOn(ctx context.Context, connectFor func(reply 
 	replies, err := remote.Replies(ctx, id, ref.Number-1, 1)
 	if err != nil {
 		return err
-	} else if len(replies) == 1 && replies[0].TakenUnsure {
+	} else if len(replies) == 1 && replies[0].Fate == inbox.FateUnknown {
 		return console.PrintLine("The source may have received it already.")
 	} else if len(replies) == 1 && replies[0].Taken {
 		return console.PrintLine("The source had already received it.")

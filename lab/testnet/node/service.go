@@ -99,14 +99,18 @@ func (s *service) findLastRead(ctx context.Context) error {
 	last := inbox.Place(s.before.Place)
 	if last == 0 {
 		return nil
-	} else if err := errors.Join(s.inbox.DropConsumer(ctx, consumer), s.inbox.Skip(ctx, consumer, last-1)); err != nil {
+	} else if err := s.inbox.DropConsumer(ctx, consumer); err != nil {
 		return err
 	}
-	page, err := s.inbox.Next(ctx, consumer, inbox.Step{Limit: 1})
-	if err == nil && (len(page) == 0 || page[0].Ref.Place() != last) {
-		err = inbox.ErrNotFound
+	for step := (inbox.Step{}); ; {
+		page, err := s.inbox.Next(ctx, consumer, step)
+		if err != nil || slices.ContainsFunc(page, func(m inbox.Message) bool { return m.Ref.Place() == last }) {
+			return err
+		} else if len(page) == 0 {
+			return inbox.ErrNotFound
+		}
+		step.Ack = inbox.Refs(page)
 	}
-	return err
 }
 
 // run starts from the oldest message held, since a reply to one that was read may be unsent.

@@ -13,7 +13,7 @@ import (
 // asking while a call hangs, so that a process which has been deposed is asked at once.
 func (s *Service) Audit(ctx context.Context, address string) {
 	get := func(path string, into any) bool {
-		status, body, err := call(ctx, http.MethodGet, "http://"+address+"/v1/"+path, s.Token, nil)
+		status, body, err := call(ctx, http.MethodGet, "http://"+address+"/v1/"+path, s.caller(), nil)
 		return err == nil && answer{status: status, body: body}.decode(into) == nil
 	}
 	list := func(stream string) {

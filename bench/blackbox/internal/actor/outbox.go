@@ -97,7 +97,7 @@ func (s *Service) post(ctx context.Context, r *reply) error {
 // listen follows the events of one process at a time.
 func (s *Service) listen(ctx context.Context) {
 	for pause(ctx, 100*time.Millisecond) {
-		response, err := open(ctx, &http.Client{Transport: web.Transport}, http.MethodGet, s.url("events"), s.Token, nil)
+		response, err := open(ctx, &http.Client{Transport: web.Transport}, http.MethodGet, s.url("events"), s.caller(), nil)
 		if err != nil {
 			continue
 		}
@@ -153,8 +153,7 @@ func (s *Service) dropTaken(ctx context.Context, stream string) error {
 	taken := map[string]bool{}
 	for after := ""; ; {
 		var page []struct {
-			Ref, ID string
-			Taken   bool
+			Ref, ID, Fate string
 		}
 		got := s.insist(ctx, http.MethodGet, "streams/"+stream+"/replies"+after, nil)
 		if err := got.decode(&page); err != nil && got.status != http.StatusNotFound {
@@ -163,7 +162,7 @@ func (s *Service) dropTaken(ctx context.Context, stream string) error {
 			break
 		}
 		for _, r := range page {
-			taken[r.ID], after = r.Taken, "?after="+r.Ref
+			taken[r.ID], after = r.Fate == "taken", "?after="+r.Ref
 		}
 	}
 	s.outbox.Lock()

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,18 +22,50 @@ import (
 
 var web = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
 
-func open(ctx context.Context, client *http.Client, method, url, token string, body []byte) (*http.Response, error) {
+const horizonHeader = "Lanternpost-Horizon"
+
+// caller has what each request carries.
+type caller struct {
+	token   string
+	horizon *sync.Map // the last place that each shard has told of
+}
+
+func (c caller) sign(header http.Header) {
+	places := []string{"1:0"} // a later item for a shard replaces this one
+	c.horizon.Range(func(shard, place any) bool {
+		places = append(places, fmt.Sprint(shard, ":", place))
+		return true
+	})
+	header.Set("Authorization", "Bearer "+c.token)
+	header.Set(horizonHeader, strings.Join(places, ","))
+}
+
+func (c caller) learn(header http.Header) {
+	for item := range strings.SplitSeq(header.Get(horizonHeader), ",") {
+		if shard, place, found := strings.Cut(item, ":"); found {
+			c.horizon.Store(shard, place)
+		}
+	}
+}
+
+func (s *Service) caller() caller { return caller{s.Token, &s.horizon} }
+
+func open(ctx context.Context, client *http.Client, method, url string, as caller, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+token)
-	return client.Do(request)
+	as.sign(request.Header)
+	response, err := client.Do(request)
+	if err == nil {
+		as.learn(response.Header)
+	}
+	return response, err
 }
 
 // call makes one request. An error means that no whole answer came.
-func call(ctx context.Context, method, url, token string, body []byte) (int, []byte, error) {
-	response, err := open(ctx, web, method, url, token, body)
+func call(ctx context.Context, method, url string, as caller, body []byte) (int, []byte, error) {
+	response, err := open(ctx, web, method, url, as, body)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -41,7 +74,7 @@ func call(ctx context.Context, method, url, token string, body []byte) (int, []b
 	return response.StatusCode, answer, err
 }
 
-// Service reads an inbox as docs/inbox.md says, with a worker for each shard. It answers some messages, and deletes most that it has read.
+// Service reads an inbox as docs/api.md says, with a worker for each shard. It answers some messages, and deletes most that it has read.
 type Service struct {
 	Addresses     []string // of the inbox's processes. Each request goes to one at random.
 	Token         string
@@ -51,6 +84,7 @@ type Service struct {
 	Log           journal.Log
 	Trash         *Trash
 	acted         sync.Map // by ID
+	horizon       sync.Map
 	outbox        outbox
 }
 
@@ -96,8 +130,9 @@ func (s *Service) url(path string) string {
 func (s *Service) insist(ctx context.Context, method, path string, body []byte) answer {
 	for {
 		began := time.Now()
-		status, text, err := call(ctx, method, s.url(path), s.Token, body)
-		if err == nil && status != http.StatusServiceUnavailable && status != http.StatusInsufficientStorage {
+		status, text, err := call(ctx, method, s.url(path), s.caller(), body)
+		outdated := status == http.StatusConflict && bytes.Contains(text, []byte(`"outdated"`)) // and has brought a newer horizon
+		if err == nil && !outdated && status != http.StatusServiceUnavailable && status != http.StatusInsufficientStorage {
 			return answer{status, text, began, time.Now()}
 		}
 		if !pause(ctx, 100*time.Millisecond) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"lanternpost/lab/journal"
@@ -18,7 +19,7 @@ type Watcher struct {
 
 // Fetch returns the item of an epoch or of "current", or nil.
 func (w Watcher) Fetch(ctx context.Context, epoch string) []byte {
-	status, item, err := call(ctx, http.MethodGet, "http://"+w.Address+"/v1/consensus/"+epoch, "", nil)
+	status, item, err := call(ctx, http.MethodGet, "http://"+w.Address+"/v1/consensus/"+epoch, caller{horizon: new(sync.Map)}, nil)
 	if err != nil || status != http.StatusOK {
 		return nil
 	}
