@@ -23,6 +23,7 @@ func TestACallWhoseCallerHasLeftChangesNothing(t *testing.T) {
 	source := r.source()
 	check(r.send(source, "the only copy"))
 	id := r.all()[0].Stream
+	asOf := must(r.store.StreamNow(r.ctx, id))
 	read, ended := make(chan struct{}), make(chan int)
 	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, call *http.Request) {
 		body := must(io.ReadAll(call.Body))
@@ -43,12 +44,13 @@ func TestACallWhoseCallerHasLeftChangesNothing(t *testing.T) {
 		{"POST", fmt.Sprintf("streams/%s/replies?key=1", id), "text"},
 		{"POST", fmt.Sprintf("streams/%s/files?name=plan&key=2", id), "file"},
 		{"POST", "consumers/a/next", fmt.Sprintf(`{"ack": [%q], "delete": true}`, r.all()[0].Ref)},
-		{"PUT", fmt.Sprintf("streams/%s/ban", id), ""},
-		{"DELETE", fmt.Sprintf("streams/%s", id), ""},
+		{"PUT", fmt.Sprintf("streams/%s/ban?as_of=%s", id, asOf), ""},
+		{"DELETE", fmt.Sprintf("streams/%s?as_of=%s", id, asOf), ""},
 	} {
 		conn := must(net.Dial("tcp", listener.Addr().String()))
 		request := must(http.NewRequest(call.method, "http://inbox/v1/"+call.path, strings.NewReader(call.body)))
 		request.Header.Set("Authorization", "Bearer "+token)
+		request.Header.Set(horizonHeader, firstHorizon)
 		check(request.Write(conn))
 		<-read
 		check(conn.Close())

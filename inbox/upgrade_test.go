@@ -237,7 +237,11 @@ func checkNotesOfFormat2(t *testing.T, name string, open func() (kv.DB, error)) 
 	streams, status := must(r.Streams(r.ctx, StreamID{}, 0)), must(r.Status(r.ctx))
 	for i := range streams {
 		streams[i].ReplyBytes, streams[i].Newest = 0, 0
-		old.Streams[i].RepliesReceived = old.Streams[i].RepliesTaken // the release did not count them apart
+		for _, reply := range old.Replies { // the release did not count them apart, and the fate of a deleted one is unknown
+			if old.Streams[i].ID == id && reply.Taken && !reply.Withdrawn {
+				old.Streams[i].RepliesReceived++
+			}
+		}
 		old.Streams[i].Active = old.Streams[i].Active.Truncate(defaultTimeStep)
 	}
 	r.wantSameJSON("list of streams", streams, old.Streams)

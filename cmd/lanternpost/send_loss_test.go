@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -124,7 +123,11 @@ func testLongLoss(r *restorable) {
 // fillRecentList leaves the source unable to ask about anything that it has sent so far.
 func (r *restorable) fillRecentList() {
 	remote, stream := r.remote()
-	testkit.Must(remote.ReplyAll(r.Context(), slices.Repeat([]inbox.Outgoing{{Stream: stream, Body: []byte("text")}}, message.MaxRecent)))
+	replies, call := make([]inbox.Outgoing, message.MaxRecent), testkit.Random(8)
+	for i := range replies {
+		replies[i] = inbox.Outgoing{Stream: stream, Body: []byte("text"), Key: fmt.Sprintf("%x %d", call, i)}
+	}
+	testkit.Must(remote.ReplyAll(r.Context(), replies))
 	r.run("text", "replies")
 }
 

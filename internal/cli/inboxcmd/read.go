@@ -93,6 +93,8 @@ func printEntry(heading string, file *inbox.Attachment, body []byte) error {
 
 func replyState(r inbox.Reply) string {
 	switch {
+	case r.Fate == inbox.FateUnknown:
+		return "perhaps received"
 	case r.Taken:
 		return "received"
 	case r.Fetched > 0:

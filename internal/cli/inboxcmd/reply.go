@@ -53,7 +53,7 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 	}
 	for i, file := range files {
 		attachment := inbox.Attachment{Name: file.Name(), Size: file.Size()}
-		reply := inbox.Outgoing{Stream: id, Key: fmt.Sprintf("%s file %d", key, i+1)}
+		reply := inbox.Outgoing{Stream: id, Key: keyOfFile(key, i+1)}
 		ref, err := remote.PostFile(ctx, reply, attachment, io.NewSectionReader(file, 0, math.MaxInt64))
 		if err != nil {
 			return adviseReply(err, key)
@@ -64,6 +64,8 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 	}
 	return checkLate()
 }
+
+func keyOfFile(key string, number int) string { return fmt.Sprintf("%s file %d", key, number) }
 
 func warnIfSealed(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) {
 	first, _ := remote.ReadStream(ctx, id, inbox.Ref{}, 1) // posting tells of any failure
@@ -122,12 +124,58 @@ func adviseReply(err error, key string) error {
 
 type inboxWithdrawCommand struct {
 	Stream string `arg:"" help:"The start of the stream's ID."`
-	Ref    string `arg:"" help:"The reply's ref, or with --key its number."`
-	Key    string `help:"The key that the reply was saved under."`
+	Ref    string `arg:"" optional:"" help:"The reply's ref. Leave it out to go by --key alone."`
+	Key    string `help:"The key of a reply command. Its text and files are deleted, and none that is still on its way is saved."`
 }
 
 func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	return c.runOn(ctx, func(uint64) (*inbox.Remote, inbox.StreamID, error) { return findStream(ctx, parent, c.Stream) })
+	if c.Ref != "" {
+		return c.runOn(ctx, func(uint64) (*inbox.Remote, inbox.StreamID, error) { return findStream(ctx, parent, c.Stream) })
+	} else if c.Key == "" {
+		return errors.New("give the reply's ref, or --key")
+	}
+	remote, id, err := findStream(ctx, parent, c.Stream)
+	if err != nil {
+		return err
+	}
+	return withdrawAllUnder(ctx, remote, id, c.Key)
+}
+
+// withdrawAllUnder undoes a reply command. That posts one part after another, so only the first that is missing can still be on its way.
+func withdrawAllUnder(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, key string) error {
+	found := false
+	for file, partKey := 0, key; ; file, partKey = file+1, keyOfFile(key, file+1) {
+		err := remote.WithdrawByKey(ctx, id, partKey)
+		switch missing := errors.Is(err, inbox.ErrNotFound); {
+		case missing && file == 0: // there may be files without a text
+			continue
+		case missing && found:
+			return nil
+		case missing:
+			return fmt.Errorf("stream %s remembers no reply under that key, and none that is on its way will be saved", shortID(id))
+		case err != nil:
+			return err
+		}
+		reply, err := remote.KeyedReply(ctx, id, partKey)
+		if errors.Is(err, inbox.ErrNotFound) { // an old key goes with its reply
+			err = console.PrintLine("A reply is deleted. The source may have received it already.")
+		} else if err == nil {
+			err = console.PrintLine("Reply %d is deleted.\n%s", reply.Number, showWithdrawn(reply.Fate))
+		}
+		if found = true; err != nil {
+			return err
+		}
+	}
+}
+
+func showWithdrawn(fate inbox.Fate) string {
+	switch fate {
+	case inbox.FateTaken:
+		return "The source had already received it."
+	case inbox.FateWithdrawn:
+		return "The source had not confirmed it, but has it if it was fetching replies just then."
+	}
+	return "The source may have received it already."
 }
 
 func (c *inboxWithdrawCommand) runOn(ctx context.Context, connectFor func(reply uint64) (*inbox.Remote, inbox.StreamID, error)) error {
@@ -155,12 +203,8 @@ func (c *inboxWithdrawCommand) runOn(ctx context.Context, connectFor func(reply 
 		return err
 	}
 	replies, err := remote.Replies(ctx, id, ref.Number-1, 1)
-	if err != nil {
-		return err
-	} else if len(replies) == 1 && replies[0].Fate == inbox.FateUnknown {
-		return console.PrintLine("The source may have received it already.")
-	} else if len(replies) == 1 && replies[0].Taken {
-		return console.PrintLine("The source had already received it.")
+	if len(replies) == 0 {
+		return cmp.Or(err, inbox.ErrNotFound)
 	}
-	return console.PrintLine("The source had not confirmed it, but has it if it was fetching replies just then.")
+	return console.PrintLine("%s", showWithdrawn(replies[0].Fate))
 }

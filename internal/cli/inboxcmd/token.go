@@ -75,7 +75,9 @@ func (inboxTokenListCommand) Run(ctx context.Context, parent *inboxCommand) erro
 		if tokens[i].MayDelete {
 			rights = "reads, answers and deletes"
 		}
-		if !tokens[i].OwnTips {
+		if tokens[i].Retired() {
+			rights = "no longer works, since an earlier release made it for all streams: revoke it, and add it anew"
+		} else if tokens[i].AllStreams {
 			rights += ", in all streams"
 		}
 		err = console.PrintLine("%-16s  %s", tokens[i].Name, rights)
