@@ -34,7 +34,7 @@ type Remote struct {
 // Connect returns a Remote for the inbox that Run serves with c. It sends nothing yet.
 func Connect(c Config) (*Remote, error) {
 	token, err := c.token()
-	if err != nil {
+	if err = cmp.Or(err, c.checkAPI()); err != nil {
 		return nil, err
 	}
 	return NewRemote("http://"+cmp.Or(c.API, defaultAPI), token), nil

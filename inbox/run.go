@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -45,7 +46,7 @@ func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
 // c.API until ctx ends. Unlike Open, it waits for room on its disk.
 func Run(ctx context.Context, c Config) (err error) {
 	c, err = c.complete()
-	if err != nil {
+	if err = cmp.Or(err, c.checkAPI()); err != nil {
 		return err
 	}
 	in, err := openPatiently(ctx, c)

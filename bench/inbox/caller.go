@@ -38,6 +38,7 @@ func (f forward) open(ctx context.Context) (processes []service, _ error) {
 	} else if len(f.API) == 0 {
 		f.API = []string{config.API}
 	}
+	config.PlainAPI = true // its user has named the addresses
 	for _, config.API = range f.API {
 		in, err := inbox.Connect(config)
 		if err != nil {

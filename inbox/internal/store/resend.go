@@ -128,8 +128,11 @@ func (s *shard) spoil(ctx context.Context, e Entry) error {
 		}
 		for _, upload := range uploads {
 			if closed, _ := load[closedRecord](t, closedKey(stream.alias, upload.id)); closed.isOld() {
+				anyFile := closed.Spoilt && len(closed.Suspects) == 0 // as format 6 noted it
 				if closed.Spoilt = true; sure {
 					closed.Linked, closed.Held, entry.Upload = true, e.Place, upload.id
+				} else if !anyFile {
+					closed.suspect(t.likenessOf(stream, entry.Tail, entry.Size))
 				}
 				t.save(closedKey(stream.alias, upload.id), &closed)
 			}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -16,6 +18,11 @@ import (
 // attachAsOld saves a file of one byte as an earlier release did. Format 3 gave it no ID.
 func (p process) attachAsOld(s *source, content byte, withID bool) {
 	p.attach(s, message.AttachmentID{content}, []byte{content})
+	p.makeOld(s, content, withID)
+}
+
+// makeOld takes the links out of the file of the upload whose ID starts with a byte.
+func (p process) makeOld(s *source, content byte, withID bool) {
 	testkit.Must(0, p.shardOf(s.id).update(p.t.Context(), s.id, operation{}, func(t *txn, s *stream) error {
 		k := closedKey(s.alias, message.AttachmentID{content})
 		closed, _ := load[closedRecord](t, k)
@@ -34,7 +41,7 @@ func TestOnlyTheOldFilesThatMayBeDamagedAreTakenAgain(t *testing.T) {
 	for _, c := range []struct {
 		withID        bool
 		deleted, want string
-	}{{true, "", "c"}, {true, "a", "c"}, {true, "ac", "c"}, {false, "", "c"}, {false, "c", "c"}, {false, "a", "bc"}, {false, "e", "cd"}} {
+	}{{true, "", "c"}, {true, "a", "c"}, {true, "ac", "c"}, {false, "", "c"}, {false, "c", "c"}, {false, "a", "c"}, {false, "e", "c"}} {
 		db, s := newMemory(), newSource(0)
 		p := start(t, db, roomy)
 		for _, content := range []byte("abcde") {
@@ -57,10 +64,52 @@ func TestOnlyTheOldFilesThatMayBeDamagedAreTakenAgain(t *testing.T) {
 		for _, entry := range p.entries() {
 			if entry.Place > before[4].Place {
 				again = append(again, testkit.Must(p.Chunk(t.Context(), entry, 0))...)
+				if !strings.Contains(c.deleted, "c") && entry.ID != before[2].ID {
+					t.Errorf("%+v: the repeat has another ID than the damaged file", c)
+				}
 			}
 		}
 		if slices.Sort(again); string(again) != c.want {
 			t.Errorf("%+v: %q were taken again", c, again)
+		}
+	}
+}
+
+// The middle file is damaged, and its neighbours have been read and deleted. So any of the three uploads may have made it.
+func TestADamagedOldFileIsToldFromItsDeletedNeighbours(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		neighbour string
+		deleted   bool // the damaged file is, too
+		repeated  int
+	}{{"longer", false, 0}, {"longer", true, 0}, {"alike", false, 2}, {"alike", true, 2}} {
+		db, s := newMemory(), newSource(0)
+		p := start(t, db, roomy)
+		files := [][]byte{[]byte(c.neighbour), []byte("minut"), []byte(strings.ToUpper(c.neighbour))}
+		for i, content := range files {
+			p.attach(s, message.AttachmentID{byte(i + 1)}, content)
+			p.makeOld(s, byte(i+1), false)
+		}
+		before, rows := p.entries(), db.copy()
+		delete(rows, string(pieceKey(before[1].parts, 0)))
+		db.restore(rows)
+		testkit.Must(0, errors.Join(p.Delete(t.Context(), before[0].Ref()), p.Delete(t.Context(), before[2].Ref())))
+		if _, _ = p.Chunk(t.Context(), before[1], 0); c.deleted {
+			testkit.Must(0, p.Delete(t.Context(), before[1].Ref()))
+		}
+		s.marks = ""
+		for i, content := range files {
+			if outcome := p.attach(s, message.AttachmentID{byte(i + 1)}, content); outcome.File != uint64(i+1) {
+				t.Errorf("%+v: file %d gave %d and %v", c, i+1, outcome.File, outcome.Refusal)
+			}
+		}
+		held := map[MessageID]string{}
+		for _, entry := range p.entries() {
+			held[entry.ID] = string(testkit.Must(p.Chunk(t.Context(), entry, 0)))
+		}
+		// Nothing tells the files apart if they have one name and size, and no piece can be read. Then none may be lost.
+		if len(held) != 1+c.repeated || !slices.Contains(slices.Collect(maps.Values(held)), "minut") || c.repeated == 0 && !c.deleted && held[before[1].ID] != "minut" {
+			t.Errorf("%+v: the store has %q", c, held)
 		}
 	}
 }

@@ -72,6 +72,12 @@ func (t *txn) finishUpload(s *stream, id message.AttachmentID, upload *uploadRec
 	if earlier.Spoilt && earlier.Hash != last.Hash {
 		t.evict(s, id, upload)
 		return earlier, message.ErrForked
+	} else if earlier.Spoilt && earlier.isOld() {
+		if earlier = t.identifyRepeat(s, id, upload, earlier); !earlier.Spoilt {
+			t.evict(s, id, upload)
+			t.save(closedKey(s.alias, id), &earlier)
+			return earlier, 0
+		}
 	}
 	entry := entryRecord{ID: newMessageID(s.id, id, last), content: upload.content, Upload: id, Tail: upload.Name}
 	if earlier.Held != 0 {
@@ -188,19 +194,25 @@ func (r *uploadRecord) fields(c *codec) {
 
 // closedRecord is what recognises the retry of an upload that has ended.
 type closedRecord struct {
-	Number  uint64 // among the stream's finished attachments, from 1
-	Hash    message.Hash
-	Removed bool  // it was deleted before it was finished
-	Spoilt  bool  // it could not be read, so a retry is saved anew
-	Linked  bool  // Held is kept right, which no earlier release did
-	Retired bool  // it is no longer recent, so the record goes with the file
-	Held    Place // until it is deleted
+	Number   uint64 // among the stream's finished attachments, from 1
+	Hash     message.Hash
+	Removed  bool       // it was deleted before it was finished
+	Spoilt   bool       // it could not be read, so a retry is saved anew
+	Linked   bool       // Held is kept right, which no earlier release did
+	Retired  bool       // it is no longer recent, so the record goes with the file
+	Held     Place      // until it is deleted
+	Suspects []likeness // the damaged files that an old upload may have made
 }
 
 func (r *closedRecord) fields(c *codec) {
 	numbers(c, &r.Number)
 	c.array(r.Hash[:])
-	if c.flags(&r.Removed, &r.Spoilt, &r.Linked, &r.Retired); r.Linked {
+	suspected := len(r.Suspects) > 0
+	if c.flags(&r.Removed, &r.Spoilt, &r.Linked, &r.Retired, &suspected); r.Linked {
 		numbers(c, &r.Held)
+	}
+	if suspected {
+		many(c, &r.Suspects, func(file *likeness, c *codec) { c.array(file[:]) })
+		c.damaged = c.damaged || len(r.Suspects) == 0
 	}
 }

@@ -76,6 +76,7 @@ type inboxInitCommand struct {
 	Address      string   `placeholder:"HOST:PORT" help:"Where exits reach the inbox. Required, unless there are peers (default: the first one's host, port 7400)."`
 	Listen       string   `placeholder:"HOST:PORT" help:"Where to listen for them (default: the address's port, on every interface)."`
 	API          string   `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default: 127.0.0.1:7401)."`
+	PlainAPI     bool     `name:"plain-api" help:"Allow an API address outside loopback, although the API has no TLS."`
 	Reporters    string   `placeholder:"[HOST]:PORT" help:"Where to listen for reporters on their own machines (default: nowhere)."`
 	Peers        []string `placeholder:"HOST[:PORT]" help:"Replicate the store on these three or more machines (default port: 7402). Copy the folder to each."`
 	Shards       int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: two for each peer)."`
@@ -95,7 +96,7 @@ func (c *inboxInitCommand) Run(parent *inboxCommand) error {
 		return fmt.Errorf("the key in %s is an authority's; give the inbox a folder of its own with --dir", parent.Dir)
 	}
 	address, err := inbox.Init(parent.Dir, inbox.InitOptions{
-		Listen: c.Listen, Address: c.Address, API: c.API, Reporters: c.Reporters, Postgres: c.Postgres, MorePostgres: c.MorePostgres, Peers: c.Peers, Shards: c.Shards,
+		Listen: c.Listen, Address: c.Address, API: c.API, PlainAPI: c.PlainAPI, Reporters: c.Reporters, Postgres: c.Postgres, MorePostgres: c.MorePostgres, Peers: c.Peers, Shards: c.Shards,
 	})
 	if err == nil {
 		err = console.PrintLine("%s", address)
@@ -139,6 +140,7 @@ type inboxRunCommand struct {
 	Peer       string `placeholder:"HOST[:PORT]" help:"Which of the peers this machine is, if it cannot listen at that address, as behind NAT."`
 	Listen     string `placeholder:"HOST:PORT" help:"Where to listen, in place of the setting."`
 	API        string `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API, in place of the setting."`
+	PlainAPI   bool   `name:"plain-api" help:"Allow an API address outside loopback, although the API has no TLS."`
 }
 
 func (c *inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) error {
@@ -152,6 +154,7 @@ func (c *inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *
 	}
 	cfg.OwnAddress, cfg.Listen, cfg.API = cmp.Or(c.OwnAddress, cfg.OwnAddress), cmp.Or(c.Listen, cfg.Listen), cmp.Or(c.API, cfg.API)
 	cfg.Logger, cfg.Ready = logger, cli.ServiceManager{Logger: logger}.Ready
+	cfg.PlainAPI = cfg.PlainAPI || c.PlainAPI
 	cfg.Peer, cfg.OwnsProcess = cmp.Or(c.Peer, cfg.Peer), true
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

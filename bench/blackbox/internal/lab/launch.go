@@ -109,7 +109,7 @@ func (h *Host) equip(launched *fault.Host) (err error) {
 	case Entry, Middle, Exit:
 		args = []string{"relay", "run", "-c", filepath.Join(h.folder, layout.RelayFile)}
 	case Inbox, Process:
-		args, h.Disk = []string{"inbox", "--dir", h.folder, "run", "--listen", h.Address(), "--api", h.SecondAddress()}, filepath.Join(h.folder, "store")
+		args, h.Disk = []string{"inbox", "--dir", h.folder, "run", "--listen", h.Address(), "--plain-api", "--api", h.SecondAddress()}, filepath.Join(h.folder, "store")
 		if h.Role == Process {
 			args = append(args, "--own-address", h.Front().String())
 		}

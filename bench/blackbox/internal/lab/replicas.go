@@ -44,7 +44,7 @@ func (h *Host) installReplica() error {
 			peers = append(peers, peer.IP.String())
 		}
 		err = errors.Join(os.Mkdir(original, 0o700), p.network.Identity(first.node).Save(filepath.Join(original, "identity.key")))
-		_, initErr := fault.Run(p.Program, "inbox", "--dir", original, "init", "--peers", strings.Join(peers, ","), "--address", first.Front().String(), "--api", first.SecondAddress())
+		_, initErr := fault.Run(p.Program, "inbox", "--dir", original, "init", "--peers", strings.Join(peers, ","), "--address", first.Front().String(), "--plain-api", "--api", first.SecondAddress())
 		err = errors.Join(err, initErr, os.WriteFile(filepath.Join(original, "api.token"), []byte(p.Token()), 0o600))
 	})
 	settings, readErr := os.ReadFile(filepath.Join(original, "inbox.toml"))
