@@ -23,7 +23,7 @@ func (r *rig) losePiece(piece []byte) {
 	db := must(r.open())
 	rows := must(db.Scan(r.ctx, []byte{kv.PieceTable}, []byte{kv.PieceTable + 1}, 100))
 	lost := rows[slices.IndexFunc(rows, func(row kv.Pair) bool { return bytes.Equal(row.Value, piece) })].Key
-	check(errors.Join(db.Update(r.ctx, kv.Turn{All: true}, nil, func(kv.Tx) (kv.Changes, error) {
+	check(errors.Join(db.Update(r.ctx, func(kv.Tx) (kv.Changes, error) {
 		return kv.Changes{Writes: []kv.Pair{{Key: lost}}}, nil
 	}), db.Close()))
 	r.start()

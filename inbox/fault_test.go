@@ -104,8 +104,8 @@ type fused struct {
 	cut *atomic.Bool
 }
 
-func (f fused) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	err := f.DB.Update(ctx, turn, expect, change)
+func (f fused) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	err := f.DB.Update(ctx, change)
 	if f.cut.Load() {
 		return errCut
 	}

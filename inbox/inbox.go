@@ -162,7 +162,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	}
 	in.server.Alone, in.server.Place = c.isAlone(), c.OwnAddress
 	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, SealKey: c.sealKey, OnReply: in.onReply, OnEvent: in.listeners.tell}
-	options.OnChange, options.OnAnnounce, options.Others = in.onChange, in.onAnnounce, in.peers.othersHeard
+	options.OnChange, options.OnAnnounce = in.onChange, in.onAnnounce
 	if c.isAlone() { // round trips set a beat of their own
 		in.gatherer = newGatherer()
 		options.Gather = func() { in.beat.gather(in.server.Queueing) }

@@ -140,11 +140,11 @@ type brimming struct {
 	full *atomic.Bool
 }
 
-func (b brimming) Update(ctx context.Context, turn kv.Turn, expect [][]byte, apply func(kv.Tx) (kv.Changes, error)) error {
+func (b brimming) Update(ctx context.Context, apply func(kv.Tx) (kv.Changes, error)) error {
 	if b.full.Load() {
 		return kv.ErrFull
 	}
-	return b.DB.Update(ctx, turn, expect, apply)
+	return b.DB.Update(ctx, apply)
 }
 
 func TestAResumedStreamCallsNothingRefusedThatIsNotFenced(t *testing.T) {

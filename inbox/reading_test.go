@@ -77,9 +77,9 @@ type slowDB struct {
 	failing *atomic.Bool
 }
 
-func (d slowDB) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (d slowDB) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	if !d.failing.Load() {
-		return d.DB.Update(ctx, turn, expect, change)
+		return d.DB.Update(ctx, change)
 	}
 	_, err := d.Scan(ctx, nil, nil, 0)
 	return err

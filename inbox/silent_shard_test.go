@@ -26,8 +26,8 @@ func (d *troubled) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 	return d.DB.Get(ctx, keys...)
 }
 
-func (d *troubled) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	return d.DB.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+func (d *troubled) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	return d.DB.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		changes, err := change(tx)
 		if d.full.Load() && len(changes.Writes) > 0 {
 			err = kv.ErrFull

@@ -50,10 +50,10 @@ type stalling struct {
 	sync.RWMutex
 }
 
-func (s *stalling) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (s *stalling) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	s.RLock()
 	defer s.RUnlock()
-	return s.DB.Update(ctx, turn, expect, change)
+	return s.DB.Update(ctx, change)
 }
 
 // oneOfSeveral returns a process that takes itself for one of several, and its database.

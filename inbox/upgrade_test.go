@@ -164,12 +164,12 @@ type oneCommit struct {
 	done bool
 }
 
-func (d *oneCommit) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (d *oneCommit) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	if d.done {
 		return errCut
 	}
 	d.done = true
-	return d.DB.Update(ctx, turn, expect, change)
+	return d.DB.Update(ctx, change)
 }
 
 func checkFormat1(t *testing.T, notes string, open func() (kv.DB, error)) {

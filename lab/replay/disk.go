@@ -116,11 +116,10 @@ func (db *database) Scan(ctx context.Context, from, to []byte, limit int) (found
 	return found, err
 }
 
-func (db *database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (db *database) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	wrote := false
 	err := db.use(func(t transaction) error {
-		expected, _ := t.Get(ctx, expect...)
-		changes, err := change(kv.Tx{Reader: t, Expected: expected})
+		changes, err := change(kv.Tx{Reader: t})
 		for _, p := range changes.Writes {
 			t.unsynced = append(t.unsynced, kv.Pair{Key: p.Key, Value: t.pairs.set(p.Key, bytes.Clone(p.Value))})
 		}
@@ -138,8 +137,6 @@ func (db *database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, chan
 	}
 }
 
-func (*database) Shared() bool                         { return false }
-func (*database) Listen(context.Context, func([]byte)) {}
-func (*database) Free() (int64, error)                 { return math.MaxInt64, nil }
-func (*database) Reclaim(context.Context) error        { return nil }
-func (*database) Close() error                         { return nil }
+func (*database) Free() (int64, error)          { return math.MaxInt64, nil }
+func (*database) Reclaim(context.Context) error { return nil }
+func (*database) Close() error                  { return nil }

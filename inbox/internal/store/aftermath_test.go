@@ -41,11 +41,11 @@ type fillsUp struct {
 	full *atomic.Bool
 }
 
-func (db fillsUp) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (db fillsUp) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	if rows, _ := db.size(tableLeftover); rows > 0 && db.full.Load() {
 		return kv.ErrFull
 	}
-	return db.memory.Update(ctx, turn, expect, change)
+	return db.memory.Update(ctx, change)
 }
 
 func TestAReplyThatIsSavedIsNotRefusedAsFull(t *testing.T) {

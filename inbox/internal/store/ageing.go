@@ -15,8 +15,6 @@ const (
 	maxJumps  = 64
 	// maxUnsavedStep bounds the changes that a restart can forget.
 	maxUnsavedStep = 250 * time.Millisecond
-	// sweepSpread is how much longer a process may go without a sweep, for each other that shares its database.
-	sweepSpread = 30 * time.Second
 )
 
 // Boot is a reading of a clock that nobody can set or speed up. Only readings with the same ID can be compared.
@@ -198,7 +196,7 @@ func (w watches) sameJumps(other watches) bool {
 func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration) ageing {
 	boot := s.boot(s.origin)
 	last := own
-	if own.Wall == 0 || !s.isPrivate() {
+	if own.Wall == 0 || !s.private {
 		last = own.continuing(t.savedAgeing(row))
 	}
 	if own.Wall == 0 && s.replicas != nil {
@@ -206,9 +204,6 @@ func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration)
 	}
 	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran
 		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli()}
-	}
-	if s.db.Shared() && s.Others != nil { // until its own next sweep, another process can date things as before a jump
-		doubtFor = max(doubtFor, doubtFor+time.Duration(s.Others())*sweepSpread)
 	}
 	return last.at(boot, t.now, doubtFor)
 }

@@ -36,7 +36,7 @@ func (l *lane) runAhead(earlier *txn) *ahead {
 	a := &ahead{follows: earlier.snapshot, ended: make(chan struct{}), ready: make(chan struct{})}
 	go func() {
 		read := &snapshot{ctx: l.ctx, from: overlay{db.Cached(), earlier, a.ended}}
-		a.t = l.begin(read, earlier.turn, earlier.room, len(earlier.writes))
+		a.t = l.begin(read, earlier.room, len(earlier.writes))
 		a.t.admittedBefore = earlier.admitted
 		l.readClock(a.t)
 		a.applyArrivals(l.groups)

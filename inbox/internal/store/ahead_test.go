@@ -34,8 +34,8 @@ func newHalting(t *testing.T) *halting {
 
 func (*halting) Free() (int64, error) { return math.MaxInt64, nil }
 
-func (h *halting) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	return h.DB.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+func (h *halting) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	return h.DB.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		changes, err := change(tx)
 		if hook := h.beforeWrite.Load(); hook != nil && err == nil && len(changes.Writes) > 0 {
 			err = (*hook)()

@@ -61,10 +61,10 @@ func (s *shard) appendRepeats(ctx context.Context, batches []Batch) ([]Outcome, 
 
 func (s *shard) appendAll(ctx context.Context, batches []Batch) ([]Outcome, error) {
 	id := batches[0].Stream
-	op := operation{fromSource: true, only: &id}
+	op := operation{fromSource: true}
 	for _, batch := range batches {
 		bytes, _ := batch.weigh()
-		op.bytes, op.expect = op.bytes+bytes, append(op.expect, s.expectedBy(batch)...)
+		op.bytes += bytes
 	}
 	return onStream(ctx, s, id, op, func(t *txn, stream *stream) (outcomes []Outcome, _ error) {
 		for _, batch := range batches {

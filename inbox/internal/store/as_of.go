@@ -145,7 +145,7 @@ func (n *streamNowCall) answer(c *codec) {
 
 func (n *streamNowCall) on(ctx context.Context, s *shard) (err error) {
 	id := n.stream
-	n.streamNow, err = transact(ctx, s.laneOf(id), operation{looks: true}, func(t *txn) (streamNow, error) {
+	n.streamNow, err = transact(ctx, s.lane, operation{looks: true}, func(t *txn) (streamNow, error) {
 		return streamNow{t.pastOf(t.stream(id)), &knownPlace{t.Head}}, nil
 	})
 	return err
@@ -250,7 +250,7 @@ func (n *consumerNowCall) answer(c *codec) { optional(c, &n.past, (*consumerPast
 
 func (n *consumerNowCall) on(ctx context.Context, s *shard) (err error) {
 	c, through := n.consumer, n.through
-	n.past, err = transact(ctx, c.lane(s), operation{harmless: true}, func(t *txn) (*consumerPast, error) {
+	n.past, err = transact(ctx, s.lane, operation{harmless: true}, func(t *txn) (*consumerPast, error) {
 		saved := min(t.Head, through)
 		return &consumerPast{saved, t.acked(c).last(), t.verdict(dropVerdicts, c.hash()), t.readingOf(c, saved)}, nil
 	})

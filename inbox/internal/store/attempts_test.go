@@ -177,8 +177,6 @@ type disk struct {
 	bytes int64
 }
 
-func (disk) Shared() bool { return false }
-
 func (d disk) Free() (int64, error) {
 	_, used := d.size()
 	return d.bytes - used, nil

@@ -2,7 +2,6 @@ package store
 
 import (
 	"testing"
-	"time"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -14,7 +13,7 @@ func TestABacklogOfChatPassesFiles(t *testing.T) {
 	db := newMemory()
 	p := start(t, db, roomy)
 	inOneLane := func(number int) *source { return newSource(number << 8) }
-	groups, held, resume := p.shards[0].lanes[0].groups, make(chan bool), make(chan bool)
+	groups, held, resume := p.shards[0].lane.groups, make(chan bool), make(chan bool)
 	db.beforeCommit.Store(new(func(kv.Changes) {
 		db.beforeCommit.Store(nil)
 		held <- true
@@ -56,7 +55,7 @@ func TestBacklogsOfChatHoldUpNoOtherChat(t *testing.T) {
 	}
 	chat := &operation{fromSource: true, chat: true, bytes: 100}
 	g.queueFor(chat) <- chat
-	if group := g.next(nil, time.Time{}, nil); len(g.sources) > 0 || len(group) > 20 {
+	if group := g.next(nil, nil); len(g.sources) > 0 || len(group) > 20 {
 		t.Errorf("a group of %d leaves %d small operations waiting", len(group), len(g.sources))
 	}
 }

@@ -76,7 +76,7 @@ func (p BackupPage) Apply(ctx context.Context, db kv.DB) error {
 	slices.Reverse(writes)
 	slices.SortStableFunc(writes, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
 	writes = slices.CompactFunc(writes, func(a, b kv.Pair) bool { return bytes.Equal(a.Key, b.Key) })
-	return db.Update(ctx, kv.Turn{All: true}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, ctx.Err() })
+	return db.Update(ctx, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, ctx.Err() })
 }
 
 // Backup returns a shard's pages, which must be asked for in order from 0 and under one random ID. After
@@ -100,9 +100,6 @@ func (b *backupCall) request(c *codec) { numbers(c, &b.id, &b.number) }
 func (b *backupCall) answer(c *codec)  { c.bytes(&b.page) }
 
 func (b *backupCall) on(ctx context.Context, s *shard) (err error) {
-	if s.db.Shared() {
-		return fmt.Errorf("%w: PostgreSQL is backed up with its own tools", ErrInvalid)
-	}
 	if err = b.takePage(ctx, s); err == nil {
 		b.page, err = s.nameLeftOut(ctx, b.page) // once the lane has its turn back
 	}
@@ -110,7 +107,7 @@ func (b *backupCall) on(ctx context.Context, s *shard) (err error) {
 }
 
 func (b *backupCall) takePage(ctx context.Context, s *shard) (err error) {
-	l := s.lanes[0]
+	l := s.lane
 	if b.number == 0 { // a commit outwaits any that was given up, and shows that the caller still wants to end another's backup
 		if err := l.change(ctx, operation{}, func(*txn) {}); err != nil {
 			return err

@@ -20,7 +20,7 @@ func (s *shard) walkOn(ctx context.Context, b *backup) ([]kv.Pair, error) {
 	for to := (key{255}); b.next[0] < 255; to = (key{b.next[0] + 1}) { // a database that is not shared reads across tables, but finds a way past damage only within one
 		rows, err := s.rowsToBackUp(ctx, b.next, to)
 		damage, damaged := errors.AsType[*kv.DamageError](err)
-		if damaged && s.isPrivate() {
+		if damaged && s.private {
 			rows, err = damage.Before, nil
 		}
 		switch {
@@ -62,8 +62,12 @@ func (s *shard) passGap(ctx context.Context, b *backup, end key) error {
 
 // vitalRows returns those without which no store opens. A transaction has them from memory.
 func (s *shard) vitalRows(ctx context.Context) (h header, totals laneRecord, _ error) {
-	err := s.db.Update(ctx, kv.Turn{All: true}, []key{in(tableHeader), laneKey(0)}, func(tx kv.Tx) (kv.Changes, error) {
-		return kv.Changes{}, errors.Join(decodeInto(&h, tx.Expected[0]), decodeInto(&totals, tx.Expected[1]))
+	err := s.db.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
+		values, err := tx.Get(ctx, in(tableHeader), totalsKey())
+		if err != nil {
+			return kv.Changes{}, err
+		}
+		return kv.Changes{}, errors.Join(decodeInto(&h, values[0]), decodeInto(&totals, values[1]))
 	})
 	return h, totals, err
 }
@@ -82,7 +86,7 @@ func (s *shard) addGaps(ctx context.Context, b *backup, last *BackupPage) error 
 		h.Gaps = string(encode(&all))
 		last.LeftOut = all.messages(s.ordinal)
 	}
-	last.Writes = append(last.Writes, kv.Pair{Key: in(tableHeader), Value: encode(&h)}, kv.Pair{Key: laneKey(0), Value: encode(&totals)})
+	last.Writes = append(last.Writes, kv.Pair{Key: in(tableHeader), Value: encode(&h)}, kv.Pair{Key: totalsKey(), Value: encode(&totals)})
 	last.LeftOut = append(last.LeftOut, gapsLeftOut)
 	return err
 }

@@ -78,8 +78,8 @@ func TestABackupThatCannotBeWholeIsRefused(t *testing.T) {
 // forgetful loses the last write of each commit.
 type forgetful struct{ kv.DB }
 
-func (f forgetful) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	return f.DB.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+func (f forgetful) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	return f.DB.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		changes, err := change(tx)
 		return kv.Changes{Writes: changes.Writes[:len(changes.Writes)-1]}, err
 	})

@@ -1,11 +1,11 @@
 package store
 
 import (
+	"math"
 	"testing"
 	"time"
 
-	"lanternpost/internal/base/kv"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/message"
 )
 
 // outlasts checks that a message which was saved just now is kept for the retention, and hardly longer.
@@ -29,25 +29,14 @@ func TestAClockThatIsBehindOnlyBetweenTwoSweepsDeletesNothingEarly(t *testing.T)
 	m.outlasts(s)
 }
 
-// The second process has followed the clock less far back, so its sweep notes a jump ahead before the first dates a message.
-func TestProcessesThatFollowASlowClockUnevenlyDeleteNothingEarly(t *testing.T) {
-	shared := &server{db: newMemory()}
-	first, second := shared.newMachine(t, aDay), shared.newMachine(t, aDay)
-	pass := func(d time.Duration) {
-		first.passed.Add(int64(d))
-		second.passed.Add(int64(d))
+func TestAStreamInUseOutlastsTheCorrectionOfASlowClock(t *testing.T) {
+	m := newMachine(t, math.MaxInt64)
+	s := m.newMessage(1)
+	m.wrongBy.Store(int64(1000 * aDay))
+	for day := range 10 {
+		m.run(aDay)
+		if outcome := m.send(s, []byte("daily")); outcome.Refusal == message.ErrExpired {
+			t.Fatalf("it expired on day %d", day)
+		}
 	}
-	testkit.Must(0, first.Close())
-	first.Others = func() int { return 1 }
-	first.Store = testkit.Must(Open(t.Context(), []kv.DB{first.db}, first.Options))
-	first.run(0)
-	pass(10 * time.Second)
-	second.run(0)
-	shared.wrongBy = -aDay
-	first.run(0)
-	second.run(0)
-	pass(20 * time.Second)
-	s := first.newMessage(1)
-	shared.wrongBy = 0
-	first.outlasts(s)
 }

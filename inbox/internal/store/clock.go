@@ -2,8 +2,6 @@ package store
 
 import (
 	"time"
-
-	"lanternpost/internal/base/kv"
 )
 
 const (
@@ -39,14 +37,6 @@ func (c Clocks) boot(process [16]byte) Boot {
 		return c.Boot()
 	}
 	return Boot{process, c.Uptime()}
-}
-
-// takeServersClock makes all processes of a database date things, and judge their age, by one clock.
-func (s *shard) takeServersClock() {
-	s.machineNow = s.Now
-	if server, ok := s.db.(kv.Timekeeper); ok {
-		s.Now = func() time.Time { return s.machineNow().Add(server.Clock()).Round(0) }
-	}
 }
 
 // clockRecord is a steadyClock between runs.

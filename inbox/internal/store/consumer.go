@@ -52,9 +52,6 @@ func (c consumer) key(n *names) key {
 	return in(tableConsumer).id(n.digest(tableConsumer, message.StreamID{}, c.hash()))
 }
 
-// lane returns the lane that alone changes the consumer's row.
-func (c consumer) lane(s *shard) *lane { return s.laneOf(c.hash()) }
-
 type consumerRecord struct {
 	Acked runs[Place] // places whose messages it has acknowledged, and settled places that are empty
 	Name  []byte
@@ -90,7 +87,7 @@ func (t *txn) setAcked(c consumer, acked runs[Place]) error {
 
 // roomForConsumer drops the temporary consumer that is furthest behind, if there is no other room.
 func (t *txn) roomForConsumer() error {
-	if t.needAllLanes(); t.err != nil {
+	if t.err != nil {
 		return t.err
 	}
 	all, err := consumersIn(t.snapshot.ctx, t.snapshot.from)
@@ -153,7 +150,7 @@ func (s *shard) skip(ctx context.Context, k ticket, c consumer, past *consumerPa
 			return err
 		}
 		bound = min(bound, settled.through) // so that another try passes nothing newer
-		_, err = transact(ctx, c.lane(s), operation{expect: []key{c.key(s.names.Load())}}, func(t *txn) (any, error) {
+		_, err = transact(ctx, s.lane, operation{}, func(t *txn) (any, error) {
 			if !s.stillHolds(settled) {
 				return nil, errReconnected
 			}
@@ -185,7 +182,7 @@ func (store *Store) DropConsumerAsOf(ctx context.Context, name string, asOf AsOf
 }
 
 func (s *shard) dropConsumer(ctx context.Context, k ticket, c consumer, past *consumerPast) error {
-	_, err := transact(ctx, c.lane(s), operation{}, func(t *txn) (any, error) {
+	_, err := transact(ctx, s.lane, operation{}, func(t *txn) (any, error) {
 		return nil, t.onceOnly(k, func() error {
 			var later runs[Place]
 			if t.isOutdated(c, past) {

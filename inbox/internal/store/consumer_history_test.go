@@ -62,7 +62,7 @@ func (d *desk) someRefs() (refs []Ref) {
 func (d *desk) draw() func() {
 	p, kind := d.processes[d.random.IntN(len(d.processes))], d.random.IntN(10)
 	if kind < 4 || len(d.streams) == 0 {
-		d.streams = append(d.streams, message.StreamID{0: 1, 1: byte(len(d.streams)), 14: byte(d.random.IntN(6)), 15: byte(d.random.IntN(kv.Lanes))})
+		d.streams = append(d.streams, message.StreamID{0: 1, 1: byte(len(d.streams)), 14: byte(d.random.IntN(6)), 15: byte(d.random.IntN(8))})
 	}
 	stream := d.streams[len(d.streams)-1]
 	if kind >= 4 {

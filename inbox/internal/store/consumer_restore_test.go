@@ -32,7 +32,7 @@ func TestAMessageThatAnOlderCopyLackedIsGiven(t *testing.T) {
 	newer := []map[string][]byte{p.backUpShard(0), p.backUpShard(1)}
 
 	p = startOnCopies(t, newer[0], older)
-	p.say(sourceIn(1, kv.Lanes), "instead")
+	p.say(sourceIn(1, 8), "instead")
 	had := p.consume("desk")
 	p = startOnCopies(t, newer...)
 	p.consume("other")

@@ -16,11 +16,9 @@ const syncTime = 10 * time.Millisecond
 // syncing is a database of one process, whose commits take syncTime.
 type syncing struct{ kv.DB }
 
-func (syncing) Shared() bool { return false }
-
-func (s syncing) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (s syncing) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	time.Sleep(syncTime)
-	return s.DB.Update(ctx, turn, expect, change)
+	return s.DB.Update(ctx, change)
 }
 
 // readDuringSurge has sources offer 2,000 messages to each of so many commits, while a consumer spends some time on each page.

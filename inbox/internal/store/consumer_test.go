@@ -55,11 +55,11 @@ func wantTexts(t *testing.T, what string, page []Entry, want string) {
 	}
 }
 
-// inBothKinds runs a test on a database with one lane, and on one with several.
+// inBothKinds runs a test on a database that can peek, and on one that cannot.
 func inBothKinds(t *testing.T, test func(*testing.T, process)) {
 	t.Parallel()
 	t.Run("embedded", func(t *testing.T) { test(t, start(t, openFolder(t.TempDir()), roomy)) })
-	t.Run("shared", func(t *testing.T) { test(t, start(t, newMemory(), roomy)) })
+	t.Run("memory", func(t *testing.T) { test(t, start(t, newMemory(), roomy)) })
 }
 
 func (p process) runsOf(name string) runs[Place] {
@@ -121,8 +121,8 @@ func TestAPageCostsOneRowAndALookNone(t *testing.T) {
 	t.Parallel()
 	db := newMemory()
 	p := start(t, db, roomy)
-	for lane := range kv.Lanes {
-		p.send(newSource(lane), repeated(100, "hello")...)
+	for number := range 8 {
+		p.send(newSource(number), repeated(100, "hello")...)
 	}
 	var rows atomic.Int64
 	db.beforeCommit.Store(new(func(changes kv.Changes) { rows.Add(int64(len(changes.Writes))) }))
@@ -215,14 +215,14 @@ type stalling struct {
 	hung, down, full atomic.Bool
 }
 
-func (s *stalling) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (s *stalling) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	if s.hung.Load() {
 		<-ctx.Done()
 	}
 	if s.down.Load() || ctx.Err() != nil {
 		return kv.ErrUnavailable
 	}
-	return s.DB.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+	return s.DB.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		changes, err := change(tx)
 		if s.full.Load() && slices.ContainsFunc(changes.Writes, func(row kv.Pair) bool { return row.Key[0] == tableConsumer }) {
 			return kv.Changes{}, kv.ErrFull
@@ -261,7 +261,7 @@ func TestReadingOneShardWaitsForNoOther(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		first := &stalling{DB: newMemory()}
-		p, s := startOn(t, []kv.DB{first, newMemory()}, roomy), sourceIn(1, 0)
+		p, s := startOn(t, []kv.DB{first, newMemory()}, roomy).asLeader(), sourceIn(1, 0)
 		p.say(s, "a b")
 		first.hung.Store(true)
 		began := time.Now()
@@ -302,7 +302,7 @@ func TestANewMessageIsBeyondEveryOldCursor(t *testing.T) {
 	const cursor = 1 << 50
 	dbs := memories(2)
 	testkit.Must(0, startOn(t, dbs, roomy).Close())
-	dbs[1].(*memory).rows[string(laneKey(2))] = keyBuilder(nil).number(7).number(cursor).number(0).number(0).number(0)
+	dbs[1].(*memory).rows[string(totalsKey())] = keyBuilder(nil).number(7).number(cursor).number(0).number(0).number(0)
 	p := startOn(t, dbs, roomy)
 	p.say(sourceIn(1, 0), "new")
 	if place := p.step("desk", Step{})[0].Place; place <= cursor {

@@ -66,11 +66,7 @@ type keyUse struct {
 }
 
 func (s *shard) usedKeys(ctx context.Context, drafts []Draft) ([]keyUse, error) {
-	l, op := s.onlooker, operation{looks: true}
-	if len(drafts) == 1 { // as in replies
-		l, op.only = s.laneOf(drafts[0].Stream), &drafts[0].Stream
-	}
-	return transact(ctx, l, op, func(t *txn) ([]keyUse, error) {
+	return transact(ctx, s.lane, operation{looks: true}, func(t *txn) ([]keyUse, error) {
 		uses := make([]keyUse, len(drafts))
 		for i, d := range drafts {
 			uses[i].keyRecord, uses[i].err = t.usedKey(t.stream(d.Stream), t.withDigest(d))
@@ -111,7 +107,7 @@ func (c fileCopies) lookUp(ctx context.Context, ref FileRef) *foreignFile {
 }
 
 func (s *shard) original(ctx context.Context, ref FileRef) (*storedFile, error) {
-	return transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (*storedFile, error) {
+	return transact(ctx, s.lane, operation{looks: true}, func(t *txn) (*storedFile, error) {
 		original, _, err := t.original(ref)
 		return original, err
 	})

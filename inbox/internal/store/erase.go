@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,12 +10,12 @@ import (
 	"lanternpost/internal/message"
 )
 
-// These bound the pieces that one transaction deletes. The rest of a body is left over for later transactions.
 const (
-	// eraseBytes is for a shared database, which may write as much to its log as it deletes.
-	eraseBytes = 8 << 20
-	// ownEraseBytes is for others, which write only the keys. Replicas take about a million in one commit.
-	ownEraseBytes = 16 << 30
+	// maxErased bounds the pieces that one transaction deletes. It writes only their keys, and replicas take
+	// about a million of those in one commit. The rest of a body is left over for later transactions.
+	maxErased = 16 << 30
+	// wholeStepBytes of leftovers count as a whole deleteStep.
+	wholeStepBytes = 8 << 20
 )
 
 // leftoverRecord says how much of a deleted body, from its start, is still stored.
@@ -24,7 +25,7 @@ func (r *leftoverRecord) fields(c *codec) { numbers(c, &r.Size) }
 
 // erase deletes as many of a body's pieces as the transaction may, and reports whether that is all.
 func (t *txn) erase(c content) bool {
-	for c.Size > 0 && (t.erased < eraseBytes || !t.snapshot.shared && t.erased < ownEraseBytes) {
+	for c.Size > 0 && t.erased < cmp.Or(t.limits.erased, maxErased) {
 		last := message.Chunks(c.Size) - 1
 		t.delete(pieceKey(c.Body, last))
 		t.erased, c.Size = t.erased+c.Size-last*message.ChunkSize, last*message.ChunkSize
@@ -51,8 +52,8 @@ func (s *shard) eraseLeftovers(ctx context.Context) error {
 func (s *shard) erasing(pair kv.Pair) (task, error) {
 	body := BodyID(pair.Key[1:])
 	found, err := decode[leftoverRecord](pair.Value)
-	size := int(min(found.Size, eraseBytes) * deleteStep / eraseBytes)
-	return task{lane: s.laneOf(message.StreamID(body)), size: size, expect: []key{pair.Key}, apply: func(t *txn) {
+	size := int(min(found.Size, wholeStepBytes) * deleteStep / wholeStepBytes)
+	return task{size: size, apply: func(t *txn) {
 		if left, found := load[leftoverRecord](t, pair.Key); found && t.erase(content{Body: body, Size: left.Size}) {
 			t.delete(pair.Key)
 		}

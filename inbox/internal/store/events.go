@@ -1,14 +1,10 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"iter"
-	"sync"
-	"sync/atomic"
 
-	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
@@ -17,11 +13,6 @@ const (
 	MaxAnnouncement = 300
 	// maxOwed is the most notices that are kept for commits whose outcome is unknown.
 	maxOwed = 4 * maxGroup
-	// maxSilence is how many of its own announcements a process hears before it takes a silent one for gone.
-	maxSilence = 3
-	// A process that counts as gone can still commit as it dies. So readers look again after each maxSilence
-	// announcements, and sources, who are many, after each recheckAfter.
-	recheckAfter = 30
 )
 
 // EventKind says what an Event reports.
@@ -76,7 +67,7 @@ func (n *notice) fields(c *codec) {
 	c.array(n.stream[:])
 	size := uint64(len(n.text))
 	numbers(c, &n.number, &size)
-	c.slice(&n.text, int(min(size, kv.MaxNews)))
+	c.slice(&n.text, int(min(size, MaxAnnouncement)))
 }
 
 func (t *txn) announce(kind uint8, s *stream, number uint64) {
@@ -87,7 +78,7 @@ func (s *shard) announce(ctx context.Context, text string) error {
 	if len(text) > MaxAnnouncement {
 		return fmt.Errorf("%w: an announcement has at most %d bytes", ErrInvalid, MaxAnnouncement)
 	}
-	return s.lanes[0].change(ctx, operation{harmless: true}, func(t *txn) {
+	return s.lane.change(ctx, operation{harmless: true}, func(t *txn) {
 		t.notices = append(t.notices, notice{kind: noticeText, number: uint64(t.Head), text: []byte(text)})
 	})
 }
@@ -111,57 +102,6 @@ func inDoubt(notices []notice) (safe []notice) {
 	return safe
 }
 
-// news packs notices for a shared database. Each item starts with this process's origin.
-func (s *shard) news(notices []notice) (items [][]byte) {
-	if !s.db.Shared() {
-		return nil
-	}
-	for _, n := range notices {
-		if len(items) == 0 || len(items[len(items)-1]) > kv.MaxNews-2*MaxAnnouncement {
-			items = append(items, bytes.Clone(s.origin[:]))
-		}
-		c := codec{data: items[len(items)-1]}
-		n.fields(&c)
-		items[len(items)-1] = c.data
-	}
-	return items
-}
-
-func (s *shard) heardNews(item []byte) {
-	if len(item) < len(s.origin) {
-		s.others.hear([16]byte{}) // stands for any process whose news was missed, and that dies before its next
-		s.heard(notice{kind: noticeUnknown})
-		return
-	}
-	own := bytes.HasPrefix(item, s.origin[:])
-	if !own {
-		s.others.hear([16]byte(item))
-	}
-	for n := range noticesIn(item[len(s.origin):]) {
-		if !own || n.kind == noticeText {
-			s.heard(n)
-		}
-		if own && n.kind == noticeText {
-			s.makeUpForLostNews()
-		}
-	}
-}
-
-// makeUpForLostNews follows each of this process's announcements. News follows its commit, so a process that has gone may have committed without telling.
-func (s *shard) makeUpForLostNews() {
-	if s.others.someHaveGone() {
-		s.heard(notice{kind: noticeUnknown})
-	}
-	count := s.others.announcements.Add(1)
-	if count%maxSilence == 0 {
-		s.hasGrown(int(s.ordinal.Index))
-	}
-	if count%recheckAfter == 0 {
-		tell(s.OnMissed, int(s.ordinal.Index))
-		s.revocations.raise()
-	}
-}
-
 // noticesIn stops at any damage.
 func noticesIn(news []byte) iter.Seq[notice] {
 	return func(yield func(notice) bool) {
@@ -172,36 +112,6 @@ func noticesIn(news []byte) iter.Seq[notice] {
 			}
 		}
 	}
-}
-
-// silences counts, for each other process's origin, this one's announcements since its last news.
-type silences struct {
-	announcements atomic.Uint64 // in all
-
-	mu     sync.Mutex
-	counts map[[16]byte]int
-}
-
-func (s *silences) hear(origin [16]byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.counts == nil {
-		s.counts = map[[16]byte]int{}
-	}
-	s.counts[origin] = 0
-}
-
-// someHaveGone counts an announcement, and forgets the processes that have been silent for too long.
-func (s *silences) someHaveGone() (gone bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for origin := range s.counts {
-		if s.counts[origin]++; s.counts[origin] > maxSilence {
-			delete(s.counts, origin)
-			gone = true
-		}
-	}
-	return gone
 }
 
 func tell[T any](listener func(T), news T) {

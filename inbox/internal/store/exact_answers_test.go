@@ -21,12 +21,3 @@ func TestTheFateOfAReplyThatAnEarlyReleaseDeletedIsCalledUnsure(t *testing.T) {
 		}
 	}
 }
-
-func TestAPieceThatWasAbsentOnlyUntilAFailoverMakesNoLoss(t *testing.T) {
-	p, s := start(t, newMemory(), roomy), newSource(1)
-	p.attach(s, message.AttachmentID{1}, []byte("minutes"))
-	testkit.Must(0, p.do(t.Context(), 0, &spoilCall{entry: p.entries()[0]}))
-	if refusal := p.send(s).Refusal; refusal != 0 {
-		t.Errorf("the source gets %q", refusal)
-	}
-}

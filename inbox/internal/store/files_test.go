@@ -95,13 +95,13 @@ type laggingStandby struct {
 	received            map[string][]byte
 }
 
-func (l *laggingStandby) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (l *laggingStandby) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	if l.commits++; l.commits == 2 {
 		l.received = l.copy()
 	} else if l.commits == l.promotedAt {
 		l.rows = l.received
 	}
-	return l.memory.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+	return l.memory.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		tx.Interrupted = l.commits == l.promotedAt
 		return change(tx)
 	})

@@ -67,9 +67,6 @@ type gappedDB struct {
 
 // withGaps returns a database that has none as it is.
 func withGaps(ctx context.Context, db kv.DB) (kv.DB, error) {
-	if db.Shared() {
-		return db, nil
-	}
 	values, err := db.Get(ctx, in(tableHeader))
 	if err != nil {
 		return nil, err
@@ -97,12 +94,9 @@ func (d gappedDB) Scan(ctx context.Context, from, to key, limit int) ([]kv.Pair,
 	return gappedReader{d.DB, d.gaps}.Scan(ctx, from, to, limit)
 }
 
-func (d gappedDB) Update(ctx context.Context, turn kv.Turn, expect []key, change func(kv.Tx) (kv.Changes, error)) error {
-	return d.DB.Update(ctx, turn, nil, func(tx kv.Tx) (_ kv.Changes, err error) {
+func (d gappedDB) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	return d.DB.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		tx.Reader = gappedReader{tx.Reader, d.gaps}
-		if tx.Expected, err = tx.Get(ctx, expect...); err != nil {
-			return kv.Changes{}, err
-		}
 		return change(tx)
 	})
 }

@@ -43,35 +43,23 @@ func (g grouper) queueFor(op *operation) chan *operation {
 	return g.service
 }
 
-// first waits for an operation that may start a commit, which a source's small one may not before a time.
-func (g grouper) first(stop <-chan struct{}, sourcesAt time.Time) *operation {
-	sources, rested := g.sources, (<-chan time.Time)(nil)
-	if wait := time.Until(sourcesAt); wait > 0 {
-		sources, rested = nil, time.After(wait)
+// first waits for an operation.
+func (g grouper) first(stop <-chan struct{}) (op *operation) {
+	select {
+	case op = <-g.service:
+	case op = <-g.sources:
+	case op = <-g.bulk:
+	case op = <-g.backlogs:
+	case <-stop:
 	}
-	for {
-		select {
-		case op := <-g.service:
-			return op
-		case op := <-sources:
-			return op
-		case op := <-g.bulk:
-			return op
-		case op := <-g.backlogs:
-			return op
-		case <-rested:
-			sources = g.sources
-		case <-stop:
-			return nil
-		}
-	}
+	return op
 }
 
 // next waits for a first operation unless the group has begun, calls gather if it is not nil, and adds
 // all that then waits. It returns nothing once stop is closed.
-func (g grouper) next(stop <-chan struct{}, sourcesAt time.Time, gather func(), group ...*operation) []*operation {
+func (g grouper) next(stop <-chan struct{}, gather func(), group ...*operation) []*operation {
 	if len(group) == 0 {
-		first := g.first(stop, sourcesAt)
+		first := g.first(stop)
 		if first == nil {
 			return nil
 		}

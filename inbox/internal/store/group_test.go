@@ -19,7 +19,7 @@ func TestABacklogOfOneKindHoldsUpNoOther(t *testing.T) {
 		add(operation{bytes: bulkSize})
 	}
 	var chat *operation
-	group := g.next(nil, time.Time{}, func() { chat = add(operation{fromSource: true, bytes: 100}) })
+	group := g.next(nil, func() { chat = add(operation{fromSource: true, bytes: 100}) })
 	bytes := 0
 	for _, op := range group {
 		bytes += op.bytes
@@ -40,7 +40,7 @@ func TestBulkGivesWayOnlyWhileChatIsLate(t *testing.T) {
 		add(20, operation{fromSource: true, bytes: groupBytes / 8})
 		add(lateCount, operation{fromSource: true, bytes: 100})
 		add(2, operation{chat: true, bytes: 4 * bulkSize}) // pages of replies
-		if g.next(nil, time.Time{}, nil); len(g.bulk) != 20-wantBulk || len(g.sources)+len(g.service)+len(g.backlogs) > 0 {
+		if g.next(nil, nil); len(g.bulk) != 20-wantBulk || len(g.sources)+len(g.service)+len(g.backlogs) > 0 {
 			t.Errorf("after a wait of %v, a commit leaves %d of bulk and %d of chat", waited, len(g.bulk), len(g.sources)+len(g.service))
 		}
 	}

@@ -20,8 +20,8 @@ func (db withoutVerdicts) Get(ctx context.Context, keys ...[]byte) ([][]byte, er
 	return db.disk.Get(ctx, keys...)
 }
 
-func (db withoutVerdicts) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	return db.disk.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+func (db withoutVerdicts) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	return db.disk.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		tx.Reader = db
 		return change(tx)
 	})

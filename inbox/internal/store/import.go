@@ -66,5 +66,5 @@ func sumOfTallies(rows []kv.Pair) ([]kv.Pair, error) {
 		}
 		sum = sum.plus(tally)
 	}
-	return []kv.Pair{{Key: laneKey(0), Value: encode(&sum)}}, nil
+	return []kv.Pair{{Key: totalsKey(), Value: encode(&sum)}}, nil
 }

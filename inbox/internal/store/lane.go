@@ -2,49 +2,31 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/message"
 )
 
-const (
-	commitTimeout = 10 * time.Second
-	// sharedBeat is how often a busy lane commits to a shared database. A transaction costs
-	// the server as much as several messages do.
-	sharedBeat = 20 * time.Millisecond
-	// A process leaves a lane this long to each of the others before its sources start another commit
-	// there. So the server has about as many transactions however many processes there are.
-	turnLength = 14 * time.Millisecond
-	// The service waits one part in servicePart of that, so that one which polls leaves the lane free too.
-	servicePart = 6
-)
+const commitTimeout = 10 * time.Second
 
 // operation is one caller's part of a commit.
 type operation struct {
-	expect     []key // keys that it will probably read, which saves a round trip
 	bytes      int
 	fromSource bool
-	chat       bool              // its messages are small, however many
-	only       *message.StreamID // if set, it changes no row but this stream's own, unless it asks for all lanes
-	looks      bool              // it will hardly ever write
-	harmless   bool              // it may be made however late, since no reader sees what it writes
-	forwarded  *route.Call       // if it needs its caller, and that is at another machine
+	chat       bool        // its messages are small, however many
+	looks      bool        // it will hardly ever write
+	harmless   bool        // it may be made however late, since no reader sees what it writes
+	forwarded  *route.Call // if it needs its caller, and that is at another machine
 	apply      func(*txn)
 	done       chan error
 	queued     time.Time
 }
 
-// lane commits the operations on a fixed part of the streams. In a shared database the lanes
-// commit at the same time, and within each the processes take turns or share one.
+// lane commits a shard's operations, a group at a time.
 type lane struct {
 	*shard
-	number  int
 	groups  grouper
 	stopped chan struct{} // closed when no more operations will finish
 
@@ -70,8 +52,8 @@ func (s sight) replaces(earlier sight) bool {
 	return s.head < earlier.head || earlier.instance != "" && s.instance != earlier.instance
 }
 
-// transact runs apply in a lane's next commit, and returns once that is durable. An
-// error from apply does not undo its writes. It may be run more than once: see snapshot.
+// transact runs apply in the lane's next commit, and returns once that is durable. An
+// error from apply does not undo its writes. It may be run more than once, so it must change nothing but the txn.
 func transact[T any](ctx context.Context, l *lane, op operation, apply func(*txn) (T, error)) (none T, _ error) {
 	call := &struct { // in one allocation
 		operation
@@ -104,7 +86,7 @@ func transact[T any](ctx context.Context, l *lane, op operation, apply func(*txn
 // that only looks needs no sync. So it waits for no group, only for a commit that is under way.
 func (l *lane) submit(ctx context.Context, op *operation) error {
 	queue, turn := l.groups.queueFor(op), l.turn
-	if op.looks && l.isPrivate() {
+	if op.looks && l.private {
 		queue = nil
 	} else {
 		op.done, op.queued, turn = make(chan error, 1), time.Now(), nil
@@ -143,8 +125,8 @@ func (l *lane) change(ctx context.Context, op operation, apply func(*txn)) error
 func (l *lane) commitLoop() {
 	defer close(l.stopped)
 	var pipeline pipeline
-	for sourcesAt := (time.Time{}); l.ctx.Err() == nil; {
-		group := l.groups.next(l.ctx.Done(), sourcesAt, l.Gather, pipeline.begun()...)
+	for l.ctx.Err() == nil {
+		group := l.groups.next(l.ctx.Done(), l.Gather, pipeline.begun()...)
 		if len(group) == 0 {
 			return
 		}
@@ -166,11 +148,7 @@ func (l *lane) commitLoop() {
 			}
 		})
 		pipeline.pass()
-		if l.commitApart(reads); l.db.Shared() && bytes < groupBytes/4 {
-			all, sources := l.rests(len(group))
-			time.Sleep(all - time.Since(began))
-			sourcesAt = began.Add(sources)
-		} else if l.replicas != nil && len(group) > 2 && bytes < groupBytes/4 {
+		if l.commitApart(reads); l.replicas != nil && len(group) > 2 && bytes < groupBytes/4 {
 			time.Sleep(l.replicas.Router.Pace() - time.Since(began)) // answers leave no more often, and each commit costs packets and three syncs
 		}
 	}
@@ -188,34 +166,16 @@ func (l *lane) commitApart(reads []*operation) {
 	}
 }
 
-// rests returns how long after the start of a small commit the next may start, and the next for sources alone.
-func (l *lane) rests(operations int) (all, sources time.Duration) {
-	if l.Others != nil {
-		sources = time.Duration(l.Others()) * turnLength
-	}
-	switch {
-	case l.number == kv.Onlooker:
-		return 0, sources / 2
-	case operations > 2:
-		all = sharedBeat
-	}
-	return max(all, sources/servicePart), sources
-}
-
-// report logs when the first lane fails, and when the last recovers.
+// report logs when commits begin to fail, and when they recover.
 func (l *lane) report(err error) {
 	if l.failed == (err != nil) || l.ctx.Err() != nil || errors.Is(err, kv.ErrDamaged) { // the database logs damage
 		return
 	} else if l.replicas != nil && errors.Is(err, kv.ErrUnavailable) { // another machine takes over
 		return
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	if l.failed = err != nil; l.failed {
-		if l.failing++; l.failing == 1 {
-			l.Logger.Error("the store failed; nothing is acknowledged until it recovers", "error", err)
-		}
-	} else if l.failing--; l.failing == 0 {
+		l.Logger.Error("the store failed; nothing is acknowledged until it recovers", "error", err)
+	} else {
 		l.Logger.Info("the store has recovered")
 	}
 }
@@ -230,55 +190,16 @@ func (l *lane) commit(group []*operation, p *pipeline) error {
 			<-l.turn
 		}
 	}()
-	named := l.names.Load()
-	for turn := l.turnFor(group, named); ; {
-		switch upgrading, err := l.attempt(turn, named, group, p); {
-		case errors.Is(err, errAllLanes):
-			turn = kv.Turn{Lane: l.number, All: true}
-		case err != nil || !upgrading:
+	for {
+		if upgrading, err := l.attempt(group, p); err != nil || !upgrading {
 			l.report(err)
 			return err
 		}
 	}
 }
 
-// turnFor shares the lane with other processes if a group keeps to a few streams. A turn lasts a
-// round trip or two, so many processes would otherwise spend their time waiting for each other.
-func (l *lane) turnFor(group []*operation, named *names) kv.Turn {
-	alone := kv.Turn{Lane: l.number, All: len(l.lanes) == 1}
-	if alone.All || len(group) > kv.MaxClaims {
-		return alone
-	}
-	claims := make([]int32, len(group))
-	for i, op := range group {
-		if op.only == nil {
-			return alone
-		}
-		a := named.alias(*op.only)
-		claims[i] = int32(binary.BigEndian.Uint32(a[:]))
-	}
-	slices.Sort(claims)
-	return kv.Turn{Lane: l.number, Claims: claims, Seat: rand.IntN(kv.Seats)}
-}
-
-// tallies returns how many rows of totals there are: one for each lane, and then one for each seat.
-func (s *shard) tallies() int {
-	if len(s.lanes) == 1 {
-		return 1
-	}
-	return len(s.lanes) + kv.Seats
-}
-
-// tallyOf returns the row of totals that a turn has to itself.
-func (l *lane) tallyOf(turn kv.Turn) int {
-	if len(turn.Claims) > 0 {
-		return len(l.lanes) + turn.Seat
-	}
-	return turn.Lane
-}
-
 // attempt makes one transaction, which is either the group's or a step of an upgrade.
-func (l *lane) attempt(turn kv.Turn, named *names, group []*operation, p *pipeline) (upgrading bool, _ error) {
+func (l *lane) attempt(group []*operation, p *pipeline) (upgrading bool, _ error) {
 	free, err := l.db.Free()
 	if err != nil {
 		return false, err
@@ -290,51 +211,33 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation, p *pipeli
 	before := l.seen
 	l.mu.Unlock()
 	var now sight
-	expect := l.expectedBy(group)
-	err = l.db.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+	err = l.db.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		confirmCallers(ctx, group)
-		read := &snapshot{ctx: ctx, from: tx, shared: l.db.Shared(), values: make(map[string][]byte, len(expect))}
-		read.add(expect, tx.Expected)
+		read := &snapshot{ctx: ctx, from: tx}
 		now.instance, l.unbroken = tx.Instance, l.unbroken && !tx.Interrupted
 		if tx.Interrupted {
 			l.upgraded = nil // the database may have gone back to before that place
 		}
-		for {
-			room, rest := free-l.Reserve-l.unwritten, group
-			if t = p.resume(l.lastWriter, read, room); t != nil {
-				rest = group[len(p.begun()):]
-			} else {
-				t = l.begin(read, turn, room, 4*len(group))
-			}
-			if len(turn.Claims) > 0 && t.names.secret != named.secret {
-				t.needAllLanes() // the claims name no stream
-			}
-			now.head = t.Head
-			if t.headerBefore.Version == 0 && l.ordinal.Count > 1 && !l.surveyed.Load() {
-				t.note(errUnsurveyed) // an empty database gets its ordinal for good, so the list is first checked against all the others
-			}
-			upgrading = l.run(t, tx.Copy, now.replaces(before), rest)
-			var writes []kv.Pair
-			if len(read.missing) == 0 {
-				writes = t.finish()
-			}
-			if len(read.missing) > 0 {
-				if err := read.fetch(); err != nil {
-					return kv.Changes{}, err
-				}
-			} else if t.err != nil {
-				return kv.Changes{}, t.err
-			} else {
-				if l.owed = append(l.owed, t.notices...); p != nil && !upgrading {
-					p.next = l.runAhead(t)
-				}
-				return kv.Changes{Writes: writes, News: l.news(l.owed)}, nil
-			}
+		room, rest := free-l.Reserve-l.unwritten, group
+		if t = p.resume(l.lastWriter, read, room); t != nil {
+			rest = group[len(p.begun()):]
+		} else {
+			t = l.begin(read, room, 4*len(group))
 		}
+		now.head = t.Head
+		upgrading = l.run(t, now.replaces(before), rest)
+		writes := t.finish()
+		if t.err != nil {
+			return kv.Changes{}, t.err
+		}
+		if l.owed = append(l.owed, t.notices...); p != nil && !upgrading {
+			p.next = l.runAhead(t)
+		}
+		return kv.Changes{Writes: writes}, nil
 	})
 	if l.backUp(t, err); err != nil {
 		l.owed, l.lastWriter = inDoubt(l.owed), nil
-		if l.unresolved && l.isPrivate() && t != nil && t.deleted { // it takes effect once there is space
+		if l.unresolved && l.private && t != nil && t.deleted { // it takes effect once there is space
 			l.deleted.Store(true)
 		}
 		return false, err
@@ -351,11 +254,11 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation, p *pipeli
 }
 
 // begin starts a transaction that will write about so many rows.
-func (l *lane) begin(read *snapshot, turn kv.Turn, room int64, rows int) *txn {
+func (l *lane) begin(read *snapshot, room int64, rows int) *txn {
 	t := newTxn(read, l.names.Load())
-	t.turn, t.tallies, t.tally, t.ordinal = turn, l.tallies(), l.tallyOf(turn), l.ordinal
+	t.ordinal = l.ordinal
 	t.seals, t.limits, t.room, t.writes = l.seals, l.Limits, room, make([]kv.Pair, 0, rows)
-	t.private, t.elsewhere = l.isPrivate(), &l.newest
+	t.private, t.elsewhere = l.private, &l.newest
 	t.begin()
 	return t
 }
@@ -367,35 +270,19 @@ func (s *shard) readClock(t *txn) {
 	t.unwatched = s.watched.unwatched(s.boot(s.origin), t.now)
 }
 
-// expectedBy returns the keys to read as a transaction begins.
-func (l *lane) expectedBy(group []*operation) (expect []key) {
-	if !l.db.Shared() {
-		return nil
-	}
-	expect = append(expect, in(tableHeader))
-	for tally := range l.tallies() {
-		expect = append(expect, laneKey(tally))
-	}
-	for _, op := range group {
-		expect = append(expect, op.expect...)
-	}
-	return expect
-}
-
 // run applies the group, or else a step of an upgrade.
-func (l *lane) run(t *txn, copyName string, replaced bool, group []*operation) (upgrading bool) {
+func (l *lane) run(t *txn, replaced bool, group []*operation) (upgrading bool) {
 	if t.err != nil {
 		return false
 	}
 	if t.Upgrading {
-		t.needAllLanes()
 		t.upgrade(l.upgraded, l.Now())
 		return true
 	}
 	l.readClock(t)
 	if !l.unbroken || replaced || t.headerBefore.Version == 0 {
 		l.restart(t, replaced)
-		t.leapIfRestored(copyName)
+		t.leapIfRestored()
 	}
 	t.apply(group)
 	return false
@@ -404,7 +291,6 @@ func (l *lane) run(t *txn, copyName string, replaced bool, group []*operation) (
 // restart begins the first transaction since a moment at which the store could have
 // been replaced by an old copy, or by an empty one.
 func (l *lane) restart(t *txn, replaced bool) {
-	t.needAllLanes()
 	l.reconnections.Add(1)
 	if t.Clock.Time == 0 {
 		t.Clock = l.clockRecord()
@@ -428,9 +314,7 @@ func (l *lane) committed(t *txn, before, now sight) {
 	}
 	l.unbroken = true
 	l.hasIssued(t.Head)
-	if !l.db.Shared() {
-		l.unwritten = max(0, l.unwritten+t.unwritten) // those of an earlier process were never counted
-	}
+	l.unwritten = max(0, l.unwritten+t.unwritten) // those of an earlier process were never counted
 	l.names.Store(t.names)
 	if t.deleted {
 		l.deleted.Store(true)
@@ -448,9 +332,7 @@ func (l *lane) committed(t *txn, before, now sight) {
 	l.admission.recent += float64(t.admitted)
 	l.mu.Unlock()
 	for _, n := range l.owed {
-		if n.kind != noticeText || !l.db.Shared() {
-			l.heard(n)
-		}
+		l.heard(n)
 	}
 	if l.replicas != nil {
 		l.publish(l.owed...)

@@ -127,14 +127,14 @@ type tardy struct {
 	late    []kv.Pair
 }
 
-func (d *tardy) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (d *tardy) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.late != nil {
 		testkit.Must(0, BackupPage{Writes: d.late}.Apply(ctx, d.DB))
 		d.late = nil
 	}
-	return d.DB.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+	return d.DB.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		changes, err := change(tx)
 		if d.givesUp.Swap(false) {
 			d.late, err = changes.Writes, kv.ErrUnavailable

@@ -97,7 +97,7 @@ func streamKey(a alias) key                 { return in(tableStream).id(a) }
 func arrivalsKey(a alias) key               { return in(tableArrivals).id(a) }
 func sparedKey(a alias) key                 { return in(tableSpared).id(a) }
 func leftoverKey(body BodyID) key           { return in(tableLeftover).id(body) }
-func laneKey(lane int) key                  { return in(tableLane).byte(byte(lane)) }
+func totalsKey() key                        { return in(tableLane).byte(0) }
 
 // alias is a stream's ID, enciphered under the store's secret.
 type alias [16]byte

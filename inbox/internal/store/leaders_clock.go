@@ -47,7 +47,7 @@ func (r *replicas) onOwnClock(shard int, read Boot) Boot {
 // readClocksAfterStop comes before a leader that has heard of no reading dates anything. Otherwise a machine
 // that goes on from the saved one would not learn that this one's clock was behind, and would delete early.
 func (s *shard) readClocksAfterStop(ctx context.Context) error {
-	saved, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) (ageing, error) { return t.savedAgeing(retentionWatchKey()), nil })
+	saved, err := transact(ctx, s.lane, operation{}, func(t *txn) (ageing, error) { return t.savedAgeing(retentionWatchKey()), nil })
 	started := s.replicas.started
 	if isOwn := saved.Boot.ID == started.ID && saved.Boot.Up >= started.Up; err != nil || saved.Wall == 0 || isOwn {
 		return err

@@ -51,7 +51,7 @@ func (t *txn) remove(place Place, entry entryRecord) {
 	s := t.stream(entry.Stream)
 	t.unlist(s, place)
 	// A read may have failed since the service had it whole.
-	sound := entry.Spoilt && !entry.GivenUp && !t.snapshot.shared && t.canRead(entry.content)
+	sound := entry.Spoilt && !entry.GivenUp && t.canRead(entry.content)
 	t.changeClosed(s, place, entry, func(closed *closedRecord) { closed.Held, closed.Spoilt = 0, closed.Spoilt && !sound })
 	if entry.Spoilt && !sound {
 		t.giveUp(s, entry)

@@ -127,17 +127,6 @@ func (r *streamMarks) hasDropped(mark message.Mark) bool {
 	return mark.Count > 0 && pageOf(mark.Count) < r.Dropped
 }
 
-// pagesExpectedFor returns the pages that checking a connection's marks may well read. Those are
-// seldom more than a few behind, so only a mark near the end of its page has left the record.
-func pagesExpectedFor(a alias, marks message.MarkSet) (expect []key) {
-	for mark := range marks.All() {
-		if pageOf(mark.Count+markPage/4) > pageOf(mark.Count) {
-			expect = append(expect, markPageKey(a, pageOf(mark.Count)))
-		}
-	}
-	return expect
-}
-
 // ageMarks drops old marks, but for those of the last hello, and those of a batch whose answer may never arrive.
 // Only a source that has moved on, by sending or keeping, has reason to store its state. So no number of replies can age the marks of another.
 func (t *txn) ageMarks(s *stream, batch Batch, movedOn bool) {

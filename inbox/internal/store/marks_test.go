@@ -43,17 +43,19 @@ func (p process) addMarks(s *source, count int) {
 // countedReads is a shared database that counts the reads which a transaction did not announce, and can be full.
 type countedReads struct {
 	*memory
-	lateReads atomic.Int64
+	pageReads atomic.Int64
 	full      atomic.Bool
 }
 
 func (w *countedReads) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
-	w.lateReads.Add(1)
+	if keys[0][0] == tableMark {
+		w.pageReads.Add(1)
+	}
 	return w.memory.Get(ctx, keys...)
 }
 
-func (w *countedReads) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	return w.memory.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+func (w *countedReads) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	return w.memory.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		tx.Reader = w
 		changes, err := change(tx)
 		if len(changes.Writes) > 0 && w.full.Load() {
@@ -87,7 +89,7 @@ func TestOnlyWhatASourceReliesOnMakesAMark(t *testing.T) {
 	}
 }
 
-func TestASmallMessageSeldomWritesARowForItsMarkAndReadsNone(t *testing.T) {
+func TestASmallMessageSeldomWritesOrReadsARowForItsMark(t *testing.T) {
 	db := &countedReads{memory: newMemory()}
 	p, s := start(t, db, roomy), newSource(1)
 	p.send(s, []byte("first"))
@@ -97,13 +99,13 @@ func TestASmallMessageSeldomWritesARowForItsMarkAndReadsNone(t *testing.T) {
 			pages.Add(1)
 		}
 	}))
-	db.lateReads.Store(0)
+	db.pageReads.Store(0)
 	for range 3 * markPage {
 		p.send(s, []byte("question"))
 		p.addMarks(s, 2) // which the source has yet to hear of
 	}
-	if pages.Load() != 3*3 || db.lateReads.Load() != 0 {
-		t.Errorf("%d marks took %d rows and %d further round trips", 3*3*markPage, pages.Load(), db.lateReads.Load())
+	if pages.Load() != 3*3 || db.pageReads.Load() > pages.Load() {
+		t.Errorf("%d marks took %d rows and %d reads", 3*3*markPage, pages.Load(), db.pageReads.Load())
 	}
 }
 

@@ -169,6 +169,7 @@ func FuzzRecords(f *testing.F) {
 		_, _ = decode[sparedFiles](value)
 		_, _ = decode[keyRecord](value)
 		_, _ = decode[arrivals](value)
-		(&shard{common: new(common)}).heardNews(value)
+		for range noticesIn(value) {
+		}
 	})
 }

@@ -147,23 +147,18 @@ func (s *shard) checkNotDropped(ctx context.Context, c consumer, step Step) erro
 	if step.known == nil || len(step.Ack) == 0 {
 		return nil
 	}
-	op := operation{looks: true, expect: []key{verdictKey(dropVerdicts, c.hash())}}
-	_, err := transact(ctx, s.onlooker, op, func(t *txn) (any, error) { return nil, t.checkNotOvertaken(dropVerdicts, c.hash(), step.known) })
+	op := operation{looks: true}
+	_, err := transact(ctx, s.lane, op, func(t *txn) (any, error) { return nil, t.checkNotOvertaken(dropVerdicts, c.hash(), step.known) })
 	return err
 }
 
-// review makes the one transaction of a step. Without refs it writes nothing, and holds up no lane.
+// review makes the one transaction of a step. Without refs it writes nothing.
 func (s *shard) review(ctx context.Context, k ticket, c consumer, refs sortedRefs, step Step, settled *settlement) (*review, error) {
-	l, op := c.lane(s), operation{expect: []key{c.key(s.names.Load())}, bytes: bulkSize, looks: len(refs) == 0}
-	if op.looks {
-		l = s.onlooker
-	} else if step.known != nil {
-		op.expect = append(op.expect, verdictKey(dropVerdicts, c.hash()))
-	}
+	op := operation{bytes: bulkSize, looks: len(refs) == 0}
 	var r *review
 	var walked *snapshot // the rest of a group may have this run again, and one walk is enough
 	var before runs[Place]
-	return transact(ctx, l, op, func(t *txn) (*review, error) {
+	return transact(ctx, s.lane, op, func(t *txn) (*review, error) {
 		if !s.stillHolds(settled) {
 			return nil, errReconnected
 		}

@@ -19,7 +19,7 @@ func (s *shard) upgradeReplies(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.lanes[0].change(ctx, operation{}, func(t *txn) { t.delete(in(tableUnlisted)) })
+	return s.lane.change(ctx, operation{}, func(t *txn) { t.delete(in(tableUnlisted)) })
 }
 
 func (s *shard) listUnfetched(ctx context.Context) error {
@@ -48,7 +48,7 @@ func (s *shard) listDeleted(ctx context.Context) error {
 		if len(steps) == 0 {
 			return task{}, err
 		}
-		return steps[0], steps[0].lane.perform(ctx, steps[1:]) // most streams have one, which shares a commit
+		return steps[0], s.lane.perform(ctx, steps[1:]) // most streams have one, which shares a commit
 	})
 }
 

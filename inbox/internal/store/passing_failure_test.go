@@ -48,11 +48,11 @@ type filling struct {
 	first func()
 }
 
-func (d *filling) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (d *filling) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	if d.full.Load() {
 		d.first()
 	}
-	return d.DB.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+	return d.DB.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		changes, err := change(tx)
 		if d.full.Load() && len(changes.Writes) > 0 {
 			return kv.Changes{}, kv.ErrFull
@@ -63,7 +63,7 @@ func (d *filling) Update(ctx context.Context, turn kv.Turn, expect [][]byte, cha
 
 func TestAReadThatSharesACommitOutlastsAFullDisk(t *testing.T) {
 	db := &filling{DB: newMemory()}
-	l := start(t, db, roomy).shards[0].lanes[0]
+	l := start(t, db, roomy).asLeader().shards[0].lane
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	db.first = sync.OnceFunc(func() {

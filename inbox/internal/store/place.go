@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 )
 
 // All is past every place.
@@ -19,11 +18,11 @@ func (p Place) isOldCursor() bool { return beforeOldCursors <= p && p < afterOld
 // errReconnected means that the database may have been replaced since what a call relies on was seen.
 var errReconnected = errors.New("the process has lost sight of the database")
 
-// nextPlace returns a place after all that any lane has committed. Each tally of each shard
-// has a remainder of its own, so no other turn can issue it. It also follows what the other shards
+// nextPlace returns a place after all that the shard has issued. Each shard
+// has a remainder of its own, so no other can issue it. It also follows what the other shards
 // are known to have issued, so that places order the messages of all.
 func (t *txn) nextPlace() Place {
-	step, own := Place(t.tallies)*Place(t.ordinal.Count), Place(t.tally)*Place(t.ordinal.Count)+Place(t.ordinal.Index)
+	step, own := Place(t.ordinal.Count), Place(t.ordinal.Index)
 	least := t.Head + 1
 	if t.wasUpgraded() {
 		least = max(least, afterOldCursors)
@@ -57,23 +56,14 @@ type settlement struct {
 }
 
 // settle returns a settlement that covers all that was saved before the call.
-//
-// In a turn that is not shared, a lane has committed all that it has issued, and will only issue places after
-// the head that it sees. So the log is settled up to the oldest head that any lane sees.
-func (s *shard) settle(ctx context.Context) (*settlement, error) {
-	reconnections, heads := s.reconnections.Load(), make([]Place, len(s.lanes))
-	if err := together(len(s.lanes), func(i int) (err error) {
-		var only laneRecord
-		if s.peek(func(t *txn) { only, _ = load[laneRecord](t, laneKey(0)) }) {
-			heads[i] = only.Head
-			return nil
-		}
-		heads[i], err = transact(ctx, s.lanes[i], operation{looks: true}, func(t *txn) (Place, error) { return t.Head, nil })
-		return err
-	}); err != nil {
+func (s *shard) settle(ctx context.Context) (_ *settlement, err error) {
+	settled := &settlement{reconnections: s.reconnections.Load()}
+	var totals laneRecord
+	if s.peek(func(t *txn) { totals, _ = load[laneRecord](t, totalsKey()) }) {
+		settled.through = totals.Head
+	} else if settled.through, err = transact(ctx, s.lane, operation{looks: true}, func(t *txn) (Place, error) { return t.Head, nil }); err != nil {
 		return nil, err
 	}
-	settled := &settlement{slices.Min(heads), reconnections}
 	s.settled.Store(settled)
 	return settled, nil
 }

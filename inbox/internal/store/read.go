@@ -122,7 +122,7 @@ func (s *shard) readStream(ctx context.Context, id message.StreamID, after Ref, 
 		}
 	}
 	for passed := Place(0); ; { // again if all that it found was deleted meanwhile
-		places, err := onStream(ctx, s, id, operation{looks: true, expect: []key{logKey(after.Place())}}, func(t *txn, stream *stream) ([]Place, error) {
+		places, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) ([]Place, error) {
 			if !stream.exists() {
 				return nil, ErrNotFound
 			}
@@ -181,7 +181,7 @@ func (s *shard) named(ctx context.Context, refs sortedRefs) (rows []kv.Pair, _ e
 	if rows, err := refs.namedAt(ctx, s.db, refs.places()); len(rows) == len(refs) || err != nil {
 		return rows, err
 	}
-	return transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) ([]kv.Pair, error) {
+	return transact(ctx, s.lane, operation{looks: true}, func(t *txn) ([]kv.Pair, error) {
 		rows, err := refs.namedAt(t.snapshot.ctx, t.snapshot.from, refs.places())
 		t.note(err)
 		return rows, nil

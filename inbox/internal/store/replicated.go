@@ -20,6 +20,8 @@ type replicas struct {
 	close   func() error
 }
 
+const reopenPause = 500 * time.Millisecond
+
 // OpenReplicated starts a store whose shards each run on the machine that leads their group. It waits for none of them.
 // Every call goes to its shard's leader, and after a failover to the next.
 func OpenReplicated(own route.Replicas, options Options) *Store {
@@ -27,7 +29,6 @@ func OpenReplicated(own route.Replicas, options Options) *Store {
 	r := &replicas{Replicas: own, tickets: make([]ticketBook, store.count), watches: make([]atomic.Pointer[watches], store.count)}
 	r.started = store.boot(store.origin)
 	store.replicas, store.sharers = r, 0
-	store.surveyed.Store(true) // machines that disagree on the shards do not talk
 	for i, group := range own.Groups {
 		r.tickets[i].last, r.tickets[i].open = ticket{machine: uint8(own.Router.Self()), run: rand.Uint64()}, map[uint64]bool{}
 		if group != nil {
@@ -77,7 +78,7 @@ func (store *Store) leadInTurn(ctx context.Context, index int, group route.Group
 
 func (s *shard) lead(term uint64) {
 	for s.open(s.ctx) != nil { // its lane logs why
-		if !pause.For(s.ctx, catchUpPause) {
+		if !pause.For(s.ctx, reopenPause) {
 			return
 		}
 	}
@@ -86,7 +87,7 @@ func (s *shard) lead(term uint64) {
 		s.watch(known.retention)
 	} else {
 		for isInterruption(s.readClocksAfterStop(s.ctx)) { // a full or damaged shard must still serve
-			if !pause.For(s.ctx, catchUpPause) {
+			if !pause.For(s.ctx, reopenPause) {
 				return
 			}
 		}

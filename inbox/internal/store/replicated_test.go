@@ -77,7 +77,7 @@ func TestTheRulesHoldOnReplicas(t *testing.T) {
 		TestRepliesWithoutKeysPushNoKeyOut,
 		TestAFullDatabaseLeavesTheOthersTheirPartOfTheCapacity,
 		TestAKeyIsRecognisedForAsLongAsItsReplyIsHeld,
-		TestLanesTogetherKeepToTheCapacity,
+		TestSourcesTogetherKeepToTheCapacity,
 		TestRepliesDoNotStopTheirStreamFromSending,
 		TestAStreamInUseDoesNotExpire,
 		TestASweepReachesEveryPartOfALargeTable,

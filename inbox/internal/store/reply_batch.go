@@ -54,31 +54,27 @@ func (b replyBatch) addWithCopies(ctx context.Context, copies fileCopies, indexe
 
 // add adds the drafts at some indexes, and sets the results there.
 func (b replyBatch) add(ctx context.Context, shard int, indexes []int) {
-	lanes := b.store.lanesIn(shard)
-	_ = inLanes(lanes, indexes, func(i int) int { return laneNumber(b.drafts[i].Stream, lanes) }, func(indexes []int) error {
-		var result outcome
-		for len(indexes) > 0 {
-			count := 0
-			for size := 0; count < len(indexes) && size < groupBytes; count++ {
-				size += len(b.drafts[indexes[count]].Body)
-			}
-			aroundDamage(indexes[:count], func(step []int) error {
-				if result.failure != nil {
-					return result.failure
-				}
-				return b.addStep(ctx, shard, step)
-			}, func(step []int, err error) {
-				result.note(err)
-				for _, i := range step {
-					b.results[i].Err = cmp.Or(err, b.results[i].Err)
-					stall := b.stalled[b.drafts[i].Stream]
-					*stall = cmp.Or(*stall, stallAfter(b.results[i].Err))
-				}
-			})
-			indexes = indexes[count:]
+	var result outcome
+	for len(indexes) > 0 {
+		count := 0
+		for size := 0; count < len(indexes) && size < groupBytes; count++ {
+			size += len(b.drafts[indexes[count]].Body)
 		}
-		return nil
-	})
+		aroundDamage(indexes[:count], func(step []int) error {
+			if result.failure != nil {
+				return result.failure
+			}
+			return b.addStep(ctx, shard, step)
+		}, func(step []int, err error) {
+			result.note(err)
+			for _, i := range step {
+				b.results[i].Err = cmp.Or(err, b.results[i].Err)
+				stall := b.stalled[b.drafts[i].Stream]
+				*stall = cmp.Or(*stall, stallAfter(b.results[i].Err))
+			}
+		})
+		indexes = indexes[count:]
+	}
 }
 
 // addStep adds the drafts at some indexes in one commit, and sets their results if that succeeds.
@@ -107,7 +103,7 @@ func stallAfter(err error) error {
 	return fmt.Errorf("it follows a reply to the same stream that failed: %w", err)
 }
 
-// addDrafts adds one lane's replies in one commit.
+// addDrafts adds replies in one commit.
 func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft, known *knownPlace) ([]Result, error) {
 	var op operation
 	drafts, named := slices.Clone(drafts), s.names.Load()
@@ -121,17 +117,14 @@ func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft, known *
 			d.foreign = new(*d.foreign)
 		}
 		d.digest, d.request = named.idempotency(d.Stream, d.Key), textRequest(d.Key, d.Body)
-		if op.bytes += len(d.Body); s.db.Shared() {
-			a := named.alias(d.Stream)
-			op.expect = append(op.expect, streamKey(a), savesKey(a), idempotencyKey(d.digest), verdictKey(deletionVerdicts, d.Stream))
-		}
+		op.bytes += len(d.Body)
 	}
 	if err := s.checkForwards(ctx, drafts); err != nil {
 		return nil, err
 	}
 	s.digestForwards(ctx, drafts)
 	op.chat = op.bytes <= len(drafts)*InlineSize
-	return transact(ctx, s.laneOf(drafts[0].Stream), op, func(t *txn) ([]Result, error) {
+	return transact(ctx, s.lane, op, func(t *txn) ([]Result, error) {
 		stalled := map[message.StreamID]error{}
 		return t.once(k, len(drafts), func(i int) (Ref, error) {
 			d := drafts[i]

@@ -15,7 +15,7 @@ func (store *Store) Withdraw(ctx context.Context, id message.StreamID, ref Ref, 
 }
 
 func (s *shard) withdraw(ctx context.Context, k ticket, id message.StreamID, ref Ref, idempotency string) error {
-	return s.updateOnce(ctx, k, id, operation{expect: []key{replyKey(s.alias(id), ref.Number)}}, func(t *txn, stream *stream) error {
+	return s.updateOnce(ctx, k, id, operation{}, func(t *txn, stream *stream) error {
 		if named, err := t.namesReply(stream, ref, idempotency); !named {
 			return cmp.Or(err, ErrNotFound)
 		}

@@ -47,7 +47,6 @@ func (t *txn) original(ref FileRef) (_ *storedFile, save func(content), _ error)
 // forward is addDraft, for a reply that shares a stored file. A repeat succeeds even if that file
 // has been deleted since, or its database does not answer.
 func (t *txn) forward(s *stream, d Draft, ahead error) (Ref, error) {
-	t.needAllLanes()
 	if len(d.File.Name) > message.MaxNameSize {
 		return Ref{}, fmt.Errorf("%w: a file's name has at most %d bytes", ErrInvalid, message.MaxNameSize)
 	}

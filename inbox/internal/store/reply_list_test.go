@@ -10,7 +10,7 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-// intercepted lets a test act before the next read outside a transaction, or before the next wait for a lane.
+// intercepted lets a test act before the next read outside a transaction, or before the next transaction.
 type intercepted struct {
 	kv.DB
 	beforeGet, beforeTurn atomic.Pointer[func()]
@@ -23,11 +23,11 @@ func (d *intercepted) Get(ctx context.Context, keys ...[]byte) ([][]byte, error)
 	return d.DB.Get(ctx, keys...)
 }
 
-func (d *intercepted) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	if act := d.beforeTurn.Load(); act != nil && turn.Lane != kv.Onlooker {
+func (d *intercepted) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	if act := d.beforeTurn.Load(); act != nil {
 		(*act)()
 	}
-	return d.DB.Update(ctx, turn, expect, change)
+	return d.DB.Update(ctx, change)
 }
 
 func TestAReplyThatIsTakenAndErasedDuringAListIsListedAsTaken(t *testing.T) {

@@ -101,7 +101,7 @@ func (store *Store) spoolFile(ctx context.Context, shard int, id message.StreamI
 }
 
 func (s *shard) spoolPart(ctx context.Context, id message.StreamID, part Incoming) error {
-	op := operation{bytes: len(part.Body), harmless: true, expect: []key{spoolKey(s.alias(id), part.Of)}}
+	op := operation{bytes: len(part.Body), harmless: true}
 	return s.update(ctx, id, op, func(t *txn, stream *stream) error {
 		if t.hasSpooled(stream, part) {
 			return nil

@@ -147,11 +147,6 @@ func (s *shard) spoil(ctx context.Context, e Entry) error {
 // lose is spoil, where no repeat is at hand. It tells the source at once, unless the failure may pass or another replica may
 // have what failed. The pieces before first were read.
 func (s *shard) lose(ctx context.Context, e Entry, first int64, mayPass bool) error {
-	if s.db.Shared() { // the read may have met a deletion that a failover has undone
-		if unreadable, err := s.checker(e.Stream).isUnreadable(content{Body: e.parts, Size: e.Size}); !unreadable {
-			return err
-		}
-	}
 	if err := s.spoil(ctx, e); err != nil || mayPass {
 		return err
 	} else if s.replicas != nil {
@@ -227,7 +222,7 @@ func (t *txn) canRead(text content) bool {
 		if _, justSaved := t.written[string(k)]; !justSaved {
 			piece, err := t.snapshot.get(k)
 			t.note(unlessDamage(err))
-			if whole = whole && len(piece) > 0; !whole && !t.snapshot.shared { // a failing disk may take long over each
+			if whole = whole && len(piece) > 0; !whole { // a failing disk may take long over each
 				break
 			}
 		}

@@ -20,12 +20,9 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-// memory is a shared database, whose lanes commit at the same time.
+// memory is a database that several stores may take turns at.
 type memory struct {
-	all    sync.RWMutex
-	lanes  [kv.Onlooker + 1]sync.RWMutex
-	seats  [kv.Seats]sync.Mutex
-	claims sync.Map // of *sync.Mutex
+	turn sync.Mutex
 	// beforeCommit, if set, is called with a transaction's turn held.
 	beforeCommit atomic.Pointer[func(kv.Changes)]
 
@@ -63,31 +60,10 @@ func (m *memory) Scan(_ context.Context, from, to []byte, limit int) (pairs []kv
 	return pairs[:min(len(pairs), limit)], nil
 }
 
-func (m *memory) locksOf(turn kv.Turn) []sync.Locker {
-	if len(turn.Claims) == 0 {
-		return []sync.Locker{&m.lanes[turn.Lane]}
-	}
-	locks := []sync.Locker{m.lanes[turn.Lane].RLocker(), &m.seats[turn.Seat]}
-	for _, claim := range slices.Compact(slices.Clone(turn.Claims)) {
-		lock, _ := m.claims.LoadOrStore(claim, new(sync.Mutex))
-		locks = append(locks, lock.(*sync.Mutex))
-	}
-	return locks
-}
-
-func (m *memory) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	if turn.All {
-		m.all.Lock()
-		defer m.all.Unlock()
-	} else {
-		m.all.RLock()
-		defer m.all.RUnlock()
-		for _, lock := range m.locksOf(turn) {
-			lock.Lock()
-			defer lock.Unlock()
-		}
-	}
-	changes, err := change(kv.Tx{Reader: m, Expected: testkit.Must(m.Get(ctx, expect...))})
+func (m *memory) Update(_ context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	m.turn.Lock()
+	defer m.turn.Unlock()
+	changes, err := change(kv.Tx{Reader: m})
 	if hook := m.beforeCommit.Load(); hook != nil {
 		(*hook)(changes)
 	}
@@ -101,11 +77,9 @@ func (m *memory) Update(ctx context.Context, turn kv.Turn, expect [][]byte, chan
 	return err
 }
 
-func (*memory) Shared() bool                         { return true }
-func (*memory) Listen(context.Context, func([]byte)) {}
-func (*memory) Free() (int64, error)                 { return math.MaxInt64, nil }
-func (*memory) Reclaim(context.Context) error        { return nil }
-func (*memory) Close() error                         { return nil }
+func (*memory) Free() (int64, error)          { return math.MaxInt64, nil }
+func (*memory) Reclaim(context.Context) error { return nil }
+func (*memory) Close() error                  { return nil }
 
 func (m *memory) copy() map[string][]byte {
 	m.mu.Lock()
@@ -139,7 +113,10 @@ type process struct {
 	machines []*Store // its own, and then any that hold its replicas
 }
 
-var roomy = Limits{Quota: 1 << 40, Capacity: math.MaxInt64, Retention: math.MaxInt64, Burst: 1 << 20}
+// eraseBytes lets a small body have leftovers.
+const eraseBytes = 8 << 20
+
+var roomy = Limits{erased: eraseBytes, Quota: 1 << 40, Capacity: math.MaxInt64, Retention: math.MaxInt64, Burst: 1 << 20}
 
 func start(t testing.TB, db kv.DB, limits Limits) process { return startOn(t, []kv.DB{db}, limits) }
 
@@ -157,6 +134,14 @@ func startAt(t testing.TB, dbs []kv.DB, limits Limits, wrongBy time.Duration) pr
 	}
 	p.Store = p.machines[0]
 	t.Cleanup(func() { p.Close() })
+	return p
+}
+
+// asLeader makes an idle store queue its reads and lease its spools, as the leader of replicas does.
+func (p process) asLeader() process {
+	for _, s := range p.shards {
+		s.private = false
+	}
 	return p
 }
 

@@ -49,7 +49,7 @@ func (s *shard) serveJoined(group []joined, others *sync.WaitGroup) {
 		for _, j := range part {
 			op.bytes = min(op.bytes+len(j.from.Request), bulkSize) // a frame holds little more, and they stay with the chat
 		}
-		refusals, err = transact(part[0].from.Context, s.lanes[0], op, func(t *txn) ([]error, error) {
+		refusals, err = transact(part[0].from.Context, s.lane, op, func(t *txn) ([]error, error) {
 			refusals := make([]error, len(part))
 			for i, j := range part {
 				if t.err == nil {

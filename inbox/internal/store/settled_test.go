@@ -24,8 +24,8 @@ func (f *failingOver) Get(ctx context.Context, keys ...[]byte) ([][]byte, error)
 	return f.memory.Get(ctx, keys...)
 }
 
-func (f *failingOver) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	return f.memory.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+func (f *failingOver) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	return f.memory.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		tx.Interrupted = f.interrupted.Swap(false)
 		return change(tx)
 	})
@@ -54,7 +54,7 @@ func TestASkipThatARestoreInterruptsPassesNoLaterMessage(t *testing.T) {
 	p.say(newSource(1), "a b c")
 	var visits atomic.Int64
 	db.beforeCommit.Store(new(func(kv.Changes) {
-		if visits.Add(1) == kv.Lanes {
+		if visits.Add(1) == 1 {
 			db.restore(backup)
 		}
 	}))

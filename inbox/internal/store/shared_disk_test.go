@@ -13,7 +13,6 @@ const oneDisksRoom = 100 << 20
 // onOneDisk is a shard of a lone store.
 type onOneDisk struct{ kv.DB }
 
-func (onOneDisk) Shared() bool         { return false }
 func (onOneDisk) Free() (int64, error) { return roomy.Reserve + oneDisksRoom, nil }
 
 func TestShardsOnOneDiskCountItsRoomOnce(t *testing.T) {

@@ -83,7 +83,6 @@ func (t *txn) putPieces(body BodyID, offset int64, content []byte) {
 // share adds a holder to a body. The store counts the body once, so it needs no loan, and every
 // holder's account counts it in full.
 func (t *txn) share(holder *account, c *content) {
-	t.needAllLanes()
 	record := shareRecord{Holders: 1}
 	if c.Shared {
 		record, _ = load[shareRecord](t, shareKey(c.Body))
@@ -96,7 +95,6 @@ func (t *txn) share(holder *account, c *content) {
 // release deletes a body's pieces, unless another holder is left. The caller refunds its size either way.
 func (t *txn) release(c content) {
 	if c.Shared {
-		t.needAllLanes()
 		record, _ := load[shareRecord](t, shareKey(c.Body))
 		if record.Holders--; record.Holders > 0 {
 			t.save(shareKey(c.Body), &record)
@@ -151,7 +149,7 @@ func (s *shard) discardSpools(ctx context.Context, prefix keyBuilder, givenUp fu
 }
 
 func (s *shard) discard(ctx context.Context, id message.StreamID, body BodyID) error {
-	return s.update(ctx, id, operation{harmless: true, expect: []key{spoolKey(s.alias(id), body)}}, func(t *txn, stream *stream) error {
+	return s.update(ctx, id, operation{harmless: true}, func(t *txn, stream *stream) error {
 		t.discard(stream, body)
 		return nil
 	})

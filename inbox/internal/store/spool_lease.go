@@ -21,7 +21,7 @@ func (r spoolRecord) hasLapsed(now time.Time) bool {
 // keepSpool renews a spool until stop is called. A lone store needs no lease, since it discards all spools as it opens.
 func (store *Store) keepSpool(id message.StreamID, body BodyID) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background()) // not the caller's, whose connection is being read
-	if shard := store.of(id); store.replicas != nil || !store.shards[shard].isPrivate() {
+	if shard := store.of(id); store.replicas != nil || !store.shards[shard].private {
 		go func() {
 			for pause.For(ctx, renewInterval) {
 				_ = store.do(ctx, shard, &renewCall{discardCall{stream: id, body: body}}) // else the next may

@@ -47,7 +47,7 @@ func TestAnAttemptOfADeadProcessDoesNotOutlastItsRetry(t *testing.T) {
 func TestAFileReplysSpoolLastsOnlyAsLongAsItsProcess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := newMemory()
-		p, s := start(t, db, roomy), newSource(1)
+		p, s := start(t, db, roomy).asLeader(), newSource(1)
 		p.send(s)
 		orphan := Incoming{Body: make([]byte, message.ChunkSize), Of: NewBodyID(), Size: 2 * message.ChunkSize}
 		testkit.Must(p.shardOf(s.id).beginFile(t.Context(), postedFile{draft: Draft{Stream: s.id}, content: content{Body: orphan.Of, Size: orphan.Size}}, nil))

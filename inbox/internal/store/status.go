@@ -50,7 +50,7 @@ type totals struct {
 }
 
 func (s *shard) totals(ctx context.Context) (totals, error) {
-	own, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (totals, error) {
+	own, err := transact(ctx, s.lane, operation{looks: true}, func(t *txn) (totals, error) {
 		room := min(t.free(), max(0, t.room/int64(s.sharers)))
 		return totals{Bytes: t.Bytes, Remembered: t.Remembered, Room: room, LossClaims: t.LossClaims, WorkBits: s.price(t)}, nil
 	})

@@ -1,14 +1,12 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
 
-	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
 )
@@ -20,9 +18,6 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 	p, s := start(t, db, roomy), newSource(1)
 	first, count := *s, 0
 	p.send(s)
-	for _, l := range p.shards[0].lanes { // a drop in any lane takes a place, which begins that lane's one row
-		testkit.Must(0, l.change(t.Context(), operation{}, func(t *txn) { t.nextPlace() }))
-	}
 	var rows [3]int
 	var sizes [3]int64
 	for round := range rows {
@@ -83,51 +78,12 @@ func TestAKeyIsRecognisedForAsLongAsItsReplyIsHeld(t *testing.T) {
 	}
 }
 
-var errSeatTaken = errors.New("the seat is taken")
-
-// seatsApart fails a transaction that has drawn another's seat, for which it would wait whatever its lane.
-type seatsApart struct{ *memory }
-
-func (db seatsApart) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	if len(turn.Claims) > 0 {
-		if !db.seats[turn.Seat].TryLock() {
-			return errSeatTaken
-		}
-		db.seats[turn.Seat].Unlock()
-	}
-	return db.memory.Update(ctx, turn, expect, change)
-}
-
-func TestAReaderSkipsNothingThatASlowLaneCommits(t *testing.T) {
-	db := newMemory()
-	p, q, slow, quick := start(t, seatsApart{db}, roomy), start(t, db, roomy), newSource(1), newSource(2)
-	p.send(quick, []byte("first"))
-	step := Step{Ack: []Ref{testkit.Must(q.Next(t.Context(), "desk", Step{}))[0].Ref()}}
-	stalled, resume := make(chan struct{}), make(chan struct{})
-	db.beforeCommit.Store(new(func(kv.Changes) {
-		db.beforeCommit.Store(nil)
-		close(stalled)
-		<-resume
-	}))
-	var calls sync.WaitGroup
-	calls.Go(func() { p.send(slow, []byte("slow")) })
-	<-stalled
-	for err := errSeatTaken; errors.Is(err, errSeatTaken); {
-		_, err = p.Append(t.Context(), quick.batch([]byte("a"), []byte("b"))) // which the slow lane does not hold up, and which gets later places
-	}
-	time.AfterFunc(20*time.Millisecond, func() { close(resume) })
-	if entries := testkit.Must(q.Next(t.Context(), "desk", step)); len(entries) != 3 {
-		t.Errorf("read %d entries of 3", len(entries))
-	}
-	calls.Wait()
-}
-
-func TestLanesTogetherKeepToTheCapacity(t *testing.T) {
+func TestSourcesTogetherKeepToTheCapacity(t *testing.T) {
 	limits := roomy
 	limits.Capacity = 1 << 20
 	p := start(t, newMemory(), limits)
 	var senders sync.WaitGroup
-	for i := range 4 * kv.Lanes {
+	for i := range 32 {
 		senders.Go(func() { p.send(newSource(i), make([]byte, 60_000), make([]byte, 60_000)) })
 	}
 	senders.Wait()

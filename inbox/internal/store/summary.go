@@ -53,10 +53,8 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 		op, ids := operation{looks: true}, make([]message.StreamID, len(roster))
 		for i, pair := range roster {
 			ids[i] = message.StreamID(pair.Key[1:])
-			a := s.alias(ids[i])
-			op.expect = append(op.expect, streamKey(a), arrivalsKey(a))
 		}
-		page, err := transact(ctx, s.onlooker, op, func(t *txn) (page []Summary, _ error) {
+		page, err := transact(ctx, s.lane, op, func(t *txn) (page []Summary, _ error) {
 			for _, id := range ids {
 				if r := t.stream(id); r.exists() {
 					page = append(page, Summary{

@@ -60,9 +60,7 @@ type clockReading struct {
 func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error) {
 	s.sweeping.Lock()
 	defer s.sweeping.Unlock()
-	if clockError, err = s.expire(ctx); err != nil && s.db.Shared() {
-		return clockError, err
-	}
+	clockError, err = s.expire(ctx)
 	return clockError, errors.Join(err, s.tidy(ctx), s.reclaim(ctx))
 }
 
@@ -83,7 +81,7 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 // moveWatches commits a reading of the clocks, and makes it the one to go on from.
 func (s *shard) moveWatches(ctx context.Context) (clockReading, error) {
 	last := s.sweeper.clocks
-	now, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) (clockReading, error) { return s.readClocks(t, last), nil })
+	now, err := transact(ctx, s.lane, operation{}, func(t *txn) (clockReading, error) { return s.readClocks(t, last), nil })
 	if err != nil {
 		return now, err
 	}
@@ -96,13 +94,13 @@ func (s *shard) moveWatches(ctx context.Context) (clockReading, error) {
 
 // readClocks moves the watches on, and retires old challenges, so that work cannot be done far in advance.
 //
-// The embedded store's files keep the order of writes, so a write in every sweep would date the messages between them.
-// There it writes only as a step begins, or a challenge's life does if that is shorter, or when the clock has jumped.
+// The store's files keep the order of writes, so a write in every sweep would date the messages between them.
+// It writes only as a step begins, or a challenge's life does if that is shorter, or when the clock has jumped.
 func (s *shard) readClocks(t *txn, last clockReading) clockReading {
 	now := clockReading{s.readWatches(t, last.watches), t.earliest, t.now, last.savedIn, last.savedBoot, last.seeded, t.Bytes}
 	period := t.now.Truncate(min(s.TimeStep, seedLifetime))
 	steady := now.sameJumps(last.watches) && now.retention.bootDate().Sub(last.savedBoot).Abs() < maxUnsavedStep
-	if !t.hasRoom(0) || !s.db.Shared() && period.Equal(last.savedIn) && steady {
+	if !t.hasRoom(0) || period.Equal(last.savedIn) && steady {
 		return now
 	}
 	t.Clock, now.savedIn, now.savedBoot = s.clockRecord(), period, now.retention.bootDate()
@@ -341,7 +339,7 @@ func (d deadlines) ended(pair kv.Pair) (task, error) {
 	if record, err := decode[rosterRecord](pair.Value); err != nil || !over(record) {
 		return task{}, err
 	}
-	return task{lane: d.laneOf(message.StreamID(pair.Key[1:])), expect: []key{pair.Key}, apply: func(t *txn) {
+	return task{apply: func(t *txn) {
 		if record, _ := load[rosterRecord](t, pair.Key); over(record) {
 			t.delete(pair.Key)
 			t.remember(-rowCost)
@@ -364,9 +362,6 @@ func (s *shard) reclaim(ctx context.Context) error {
 	if isUnerased(err) && deleted {
 		s.deleted.Store(true)
 	}
-	if errors.Is(err, kv.ErrNotNow) {
-		return nil
-	}
 	return err
 }
 
@@ -374,15 +369,12 @@ func isUnerased(err error) bool { return err != nil && !errors.Is(err, kv.ErrEra
 
 // workIn returns how much of a reclaiming's time can have been work. In a small store it is spent waiting for syncs and for peers.
 func (s *shard) workIn(took time.Duration) time.Duration {
-	if s.db.Shared() {
-		return took
-	}
 	return min(took, time.Duration(s.sweeper.clocks.held/(reclaimSpeed/1000))*time.Millisecond)
 }
 
 // reclaimLast leaves nothing that was deleted in the files of a database that is about to be closed.
 func (s *shard) reclaimLast() error {
-	if s.db.Shared() || !s.deleted.Swap(false) {
+	if !s.deleted.Swap(false) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lastReclaim)

@@ -14,8 +14,6 @@ type slowToReclaim struct {
 	reclaims atomic.Int32
 }
 
-func (*slowToReclaim) Shared() bool { return false }
-
 func (db *slowToReclaim) Reclaim(context.Context) error {
 	db.reclaims.Add(1)
 	time.Sleep(2 * time.Second)
@@ -28,7 +26,7 @@ func TestOnlyALargeStoreRestsAfterASlowErasing(t *testing.T) {
 			db := &slowToReclaim{memory: newMemory()}
 			p, s := start(t, db, roomy), newSource(1)
 			p.onLeader(s.id, func(s *shard) error {
-				return s.lanes[0].change(t.Context(), operation{}, func(t *txn) { t.Bytes = held })
+				return s.lane.change(t.Context(), operation{}, func(t *txn) { t.Bytes = held })
 			})
 			for range 3 {
 				p.send(s, []byte("secret"))

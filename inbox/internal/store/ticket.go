@@ -118,6 +118,6 @@ func (s *shard) voidTickets(ctx context.Context, oldest ticket) error {
 		if bytes.HasPrefix(row.Key, run) && bytes.Compare(row.Key, from) >= 0 {
 			return task{}, nil
 		}
-		return task{lane: s.lanes[0], apply: func(t *txn) { t.delete(row.Key) }}, nil
+		return task{apply: func(t *txn) { t.delete(row.Key) }}, nil
 	})
 }

@@ -112,6 +112,7 @@ func TestAnUpgradeRoundsOldTimesAndDeletesOldRows(t *testing.T) {
 	m.passed.Add(int64(8 * time.Minute))
 	m.start()
 	m.run(time.Minute) // in which the store's clock makes up for the stop
+	m.run(m.step)      // it is saved as a step begins
 	m.wantTimes(s, began)
 	m.wantNoTimeNear(at)
 	if rows, _ := db.size(tableOldTerms, tableOldCopy, tableOldTrims, tableUntidy); rows > 0 {
@@ -177,8 +178,8 @@ type countsWrites struct {
 	commits atomic.Int64
 }
 
-func (c *countsWrites) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	return c.DB.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+func (c *countsWrites) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	return c.DB.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		changes, err := change(tx)
 		c.commits.Add(int64(min(1, len(changes.Writes))))
 		return changes, err

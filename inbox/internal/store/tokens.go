@@ -102,8 +102,8 @@ func (k *tokensCall) answer(c *codec) {
 
 func (k *tokensCall) on(ctx context.Context, s *shard) error {
 	own, add, revoke := k.ticket, k.add, k.revoke
-	op := operation{expect: []key{in(tableTokens), revokedKey()}, looks: add == Token{} && revoke == Token{}}
-	found, err := transact(ctx, s.lanes[0], op, func(t *txn) (_ tokensCall, err error) {
+	op := operation{looks: add == Token{} && revoke == Token{}}
+	found, err := transact(ctx, s.lane, op, func(t *txn) (_ tokensCall, err error) {
 		if add != (Token{}) {
 			err = t.onceOnly(own, func() error { return t.addToken(add) })
 		} else if revoke != (Token{}) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -14,80 +13,34 @@ import (
 	"lanternpost/internal/message"
 )
 
-// errAllLanes ends a transaction that has to begin again with every lane's turn.
-var errAllLanes = errors.New("the transaction needs every lane")
-
-// snapshot is what a transaction has read from the database.
-//
-// A round trip to a shared database is dear, so a key that has not been read counts as absent,
-// and is noted. The whole group is then run again, once all such keys have been read together.
-// So the rules ask for one key at a time, and yet a batch takes only as many round trips as its
-// longest chain of reads that depend on each other. The rules must change nothing but the txn.
+// snapshot is the database as one transaction reads it.
 type snapshot struct {
-	ctx     context.Context
-	from    kv.Reader
-	shared  bool
-	values  map[string][]byte // only if it is shared
-	damage  map[string]error  // likewise
-	one     [1]key
-	missing []key
-}
-
-func (s *snapshot) add(keys []key, values [][]byte) {
-	for i, value := range values {
-		s.values[string(keys[i])] = value
-	}
-}
-
-// fetch reads the keys that are missing.
-func (s *snapshot) fetch() error {
-	var result outcome
-	aroundDamage(s.missing, func(keys []key) error {
-		values, err := s.from.Get(s.ctx, keys...)
-		s.add(keys, values)
-		return err
-	}, func(keys []key, err error) {
-		if result.note(err) && err != nil {
-			if s.damage == nil {
-				s.damage = map[string]error{}
-			}
-			s.damage[string(keys[0])] = err
-		}
-	})
-	s.missing = nil
-	return result.failure
+	ctx  context.Context
+	from kv.Reader
+	one  [1]key
 }
 
 func (s *snapshot) get(k key) ([]byte, error) {
-	if !s.shared {
-		s.one[0] = k
-		values, err := s.from.Get(s.ctx, s.one[:]...)
-		if err != nil {
-			return nil, err
-		}
-		return values[0], nil
+	s.one[0] = k
+	values, err := s.from.Get(s.ctx, s.one[:]...)
+	if err != nil {
+		return nil, err
 	}
-	value, read := s.values[string(k)]
-	if !read {
-		s.missing, s.values[string(k)] = append(s.missing, k), nil
-	}
-	return value, s.damage[string(k)]
+	return values[0], nil
 }
 
 // txn is one run of a group's operations. The first failure of the database sticks and undoes
 // the whole group, so the rules need not check for it at each step.
 type txn struct {
 	header
-	laneRecord     // the sum of all lanes, with the newest head
-	snapshot       *snapshot
-	turn           kv.Turn
-	tallies, tally int // how many rows of totals there are, and which is its own
-	ordinal        ordinal
-	elsewhere      *atomic.Int64 // as common.newest
-	names          *names
-	seals          *names
-	limits         Limits
-	private        bool // as in shard.isPrivate
+	laneRecord
+	snapshot  *snapshot
+	ordinal   ordinal
+	elsewhere *atomic.Int64 // as common.newest
+	names     *names
+	seals     *names
+	limits    Limits
+	private   bool // as in shard
 	// The clocks may disagree. What is saved is dated by the later, and what is
 	// deleted or refused for its age is judged by the earlier.
 	now, earliest time.Time
@@ -95,9 +48,9 @@ type txn struct {
 	room          int64         // bytes that the disk can still take, beside what open spools are yet to write
 
 	// As the transaction found them.
-	headerBefore      header
-	sumBefore, ownRow laneRecord
-	admittedBefore    int // by a commit that was still under way
+	headerBefore   header
+	sumBefore      laneRecord
+	admittedBefore int // by a commit that was still under way
 
 	streams   map[message.StreamID]*stream
 	opened    []*stream // the same
@@ -156,13 +109,7 @@ func (t *txn) recycle() {
 
 // begin reads the header and the totals.
 func (t *txn) begin() {
-	for tally := range t.tallies {
-		row, _ := load[laneRecord](t, laneKey(tally))
-		t.laneRecord = t.plus(row)
-		if tally == t.tally {
-			t.ownRow = row
-		}
-	}
+	t.laneRecord, _ = load[laneRecord](t, totalsKey())
 	t.sumBefore = t.laneRecord
 	switch value := t.get(in(tableHeader)); {
 	case len(value) == 0:
@@ -205,20 +152,10 @@ func (t *txn) finish() []kv.Pair {
 		}
 	}
 	if t.header != t.headerBefore {
-		if t.tally != 0 {
-			t.needAllLanes()
-		}
 		t.save(in(tableHeader), &t.header)
 	}
-	grown := t.Bytes - t.sumBefore.Bytes
-	if grown > 0 && grown*int64(t.tallies) > t.limits.Capacity-t.sumBefore.Bytes {
-		t.needAllLanes() // or the lanes together could pass the capacity
-	}
 	if t.laneRecord != t.sumBefore {
-		t.save(laneKey(t.tally), &laneRecord{
-			t.Head, t.ownRow.Bytes + grown, t.ownRow.Remembered + t.Remembered - t.sumBefore.Remembered,
-			t.ownRow.LossClaims + t.LossClaims - t.sumBefore.LossClaims,
-		})
+		t.save(totalsKey(), &t.laneRecord)
 	}
 	if t.Head != t.sumBefore.Head {
 		t.notices = append(t.notices, notice{kind: noticeLog, number: uint64(t.Head)})
@@ -227,13 +164,6 @@ func (t *txn) finish() []kv.Pair {
 }
 
 func (t *txn) note(err error) { t.err = cmp.Or(t.err, err) }
-
-// needAllLanes is called before a change to anything that is not one lane's own.
-func (t *txn) needAllLanes() {
-	if !t.turn.All {
-		t.note(errAllLanes)
-	}
-}
 
 // get returns nil if the key is absent. The caller must not change the value.
 func (t *txn) get(k key) []byte {
@@ -265,14 +195,14 @@ func load[R any, P recordOf[R]](t *txn, k key) (_ R, found bool) {
 	return r, value != nil
 }
 
-// scan costs a round trip of its own, and does not see the transaction's writes.
+// scan does not see the transaction's writes.
 func (t *txn) scan(from, to key, limit int) []kv.Pair {
 	pairs, err := t.snapshot.from.Scan(t.snapshot.ctx, from, to, limit)
 	t.note(err)
 	return pairs
 }
 
-// stream returns a stream's record. Only the stream's own lane may change it.
+// stream returns a stream's record.
 func (t *txn) stream(id message.StreamID) *stream {
 	s := t.streams[id]
 	if s == nil {

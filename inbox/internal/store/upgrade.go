@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -87,11 +86,6 @@ var oldTables = []struct {
 // upgradeSpace is the free space below which an upgrade reclaims the rows that it has moved.
 const upgradeSpace = 64 << 20
 
-// reuser is a database that cannot tell how much space is free, and so decides itself when to reclaim what was moved.
-type reuser interface {
-	Reuse(ctx context.Context, moved int) error
-}
-
 // decodeOld splits an old value into its record and what follows.
 func decodeOld[Record any](t *txn, value []byte) (Record, []byte) {
 	record, tail, err := message.Decode[Record](value)
@@ -143,9 +137,6 @@ func (l *lane) afterUpgradeStep(t *txn) error {
 		l.Logger.Info("upgrading the store's format, which rewrites all that it holds")
 	}
 	l.upgraded, l.unbroken = t.lastMoved, false
-	if db, ok := l.db.(reuser); ok {
-		return db.Reuse(l.ctx, len(t.writes))
-	}
 	if free, err := l.db.Free(); err != nil || free > upgradeSpace {
 		return err
 	}

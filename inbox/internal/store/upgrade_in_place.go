@@ -32,7 +32,7 @@ func (s *shard) tidy(ctx context.Context) error {
 		if later := untidyTables[slices.Index(untidyTables, from[0])+1:]; next == nil && len(later) > 0 {
 			next = in(later[0])
 		}
-		if err := s.lanes[0].change(ctx, operation{expect: []key{in(tableUntidy)}}, func(t *txn) {
+		if err := s.lane.change(ctx, operation{}, func(t *txn) {
 			if bytes.Equal(t.get(in(tableUntidy)), from) { // or another process, or a restore, has moved it
 				t.put(in(tableUntidy), next)
 			}
@@ -65,7 +65,7 @@ func (s *shard) tidying(pair kv.Pair) (task, error) {
 			t.save(k, &reply)
 		})(pair)
 	}
-	return task{lane: s.lanes[0], apply: func(t *txn) { t.delete(pair.Key) }}, nil
+	return task{apply: func(t *txn) { t.delete(pair.Key) }}, nil
 }
 
 // beginUpgradeInPlace notes what is left to do for a store whose rows can stay. It shares a transaction with the new header.

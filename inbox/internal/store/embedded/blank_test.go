@@ -68,7 +68,7 @@ func testBlanking(t *testing.T, random *rand.Rand, inLastLevel bool) {
 			values[row] = value()
 			writes = append(writes, kv.Pair{Key: keyOf(row), Value: values[row]})
 		}
-		testkit.Must(0, db.Update(t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
+		testkit.Must(0, db.Update(t.Context(), func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
 	}
 	readable := func() (sound []int) {
 		for row, want := range values {

@@ -126,7 +126,7 @@ func testErasingAroundDamage(t *testing.T, unreadable bool) {
 	for round := range 3 {
 		db = testkit.Must(Open(sector, disk.dir, MaxMemory, slog.New(slog.DiscardHandler)))
 		first, last, amid, newer := round, rows-1-round, append(keyOf(damagedRow), 'x'), testkit.Random(2000)
-		testkit.Must(0, errors.Join(put(t, db, string(amid), newer), flushNow(db), db.Update(t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) {
+		testkit.Must(0, errors.Join(put(t, db, string(amid), newer), flushNow(db), db.Update(t.Context(), func(kv.Tx) (kv.Changes, error) {
 			return kv.Changes{Writes: []kv.Pair{{Key: keyOf(first)}, {Key: amid}, {Key: keyOf(last)}}}, nil
 		})))
 		if err := db.Reclaim(t.Context()); !errors.Is(err, kv.ErrDamaged) {

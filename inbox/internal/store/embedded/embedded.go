@@ -116,23 +116,13 @@ func open(files vfs.FS, dir string, memory int64, unsynced bool, logger *slog.Lo
 	return d, nil
 }
 
-// Shared is false: one process owns the folder.
-func (*database) Shared() bool { return false }
-
-func (*database) Listen(context.Context, func([]byte)) {}
-
 // Update reports an interruption only after a stall, since nothing can replace a folder that is open.
-func (d *database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (d *database) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	interrupted, err := d.settle()
 	if err != nil {
 		return err
 	}
-	from := cachedReader{d, d.records}
-	expected, err := from.Get(ctx, expect...)
-	if err != nil {
-		return err
-	}
-	changes, err := change(kv.Tx{Reader: from, Expected: expected, Interrupted: interrupted})
+	changes, err := change(kv.Tx{Reader: cachedReader{d, d.records}, Interrupted: interrupted})
 	if err != nil || len(changes.Writes) == 0 {
 		return err
 	}

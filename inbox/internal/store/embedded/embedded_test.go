@@ -90,7 +90,7 @@ func change(t *testing.T, db kv.DB, blob int, keep bool) error {
 		}
 		writes = append(writes, pair)
 	}
-	return db.Update(t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil })
+	return db.Update(t.Context(), func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil })
 }
 
 // In virtual time the limits count the store's waits, and not how long this machine takes to write a gigabyte.

@@ -18,7 +18,7 @@ func TestATransactionReadsWhatWasLastWritten(t *testing.T) {
 	random, saved, errAbandoned := rand.New(rand.NewPCG(1, 2)), map[byte][]byte{}, errors.New("abandoned")
 	for range 2000 {
 		var writes []kv.Pair
-		err := db.Update(t.Context(), kv.Turn{}, nil, func(tx kv.Tx) (kv.Changes, error) {
+		err := db.Update(t.Context(), func(tx kv.Tx) (kv.Changes, error) {
 			for name := range byte(4) {
 				key := []byte{'A', name}
 				if value := testkit.Must(tx.Get(t.Context(), key))[0]; !bytes.Equal(value, saved[name]) || (value == nil) != (saved[name] == nil) {

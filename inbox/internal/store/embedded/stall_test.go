@@ -39,15 +39,20 @@ func TestAFullDiskHoldsNoCallAndNoStop(t *testing.T) {
 		}
 	}
 	var last kv.Tx
+	var read [][]byte
 	look := func() error {
-		return db.Update(t.Context(), kv.Turn{}, [][]byte{[]byte("m")}, func(tx kv.Tx) (kv.Changes, error) { last = tx; return kv.Changes{}, nil })
+		return db.Update(t.Context(), func(tx kv.Tx) (_ kv.Changes, err error) {
+			last = tx
+			read, err = tx.Get(t.Context(), []byte("m"))
+			return kv.Changes{}, err
+		})
 	}
 	commit := func() error { return put(t, db, "m", []byte{1}) }
 	full.Store(true)
 	fails("a commit", kv.ErrUnavailable, commit)
 	fails("a read of what is not yet durable", kv.ErrUnavailable, look)
 	full.Store(false)
-	if testkit.Eventually(t, "a read", func() bool { return look() == nil }); !last.Interrupted || last.Expected[0] == nil {
+	if testkit.Eventually(t, "a read", func() bool { return look() == nil }); !last.Interrupted || read[0] == nil {
 		t.Errorf("once there is space, a transaction sees %+v", last)
 	}
 	full.Store(true)

@@ -128,7 +128,7 @@ func (s *storm) writes() (writes []kv.Pair) {
 // commit reports whether the writes are saved.
 func (s *storm) commit(db stormStore, writes []kv.Pair) bool {
 	if !s.unsynced {
-		testkit.Must(0, db.Update(s.t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
+		testkit.Must(0, db.Update(s.t.Context(), func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
 		return true
 	}
 	overwritten := kv.Pair{Key: writes[0].Key, Value: s.value(1 + s.random.IntN(32<<10))}

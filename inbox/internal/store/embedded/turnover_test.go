@@ -27,7 +27,7 @@ func TestABusyStoreErasesWithoutClosing(t *testing.T) {
 	defer stop()
 	writer.Go(func() {
 		for busy.Err() == nil {
-			testkit.Must(0, d.Update(busy, kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
+			testkit.Must(0, d.Update(busy, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
 		}
 	})
 	stayedOpen := false

@@ -25,7 +25,7 @@ import (
 )
 
 func put(t *testing.T, db kv.DB, key string, value []byte) error {
-	return db.Update(t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) {
+	return db.Update(t.Context(), func(kv.Tx) (kv.Changes, error) {
 		return kv.Changes{Writes: []kv.Pair{{Key: []byte(key), Value: value}}}, nil
 	})
 }

@@ -46,7 +46,7 @@ func TestADeposedLeaderGivesNoAnswer(t *testing.T) {
 	key := []byte("k")
 	looks := func(refusal error) func(context.Context, kv.DB) error {
 		return func(ctx context.Context, db kv.DB) error {
-			return db.Update(ctx, kv.Turn{}, [][]byte{key}, func(kv.Tx) (kv.Changes, error) { return kv.Changes{}, refusal })
+			return db.Update(ctx, func(kv.Tx) (kv.Changes, error) { return kv.Changes{}, refusal })
 		}
 	}
 	for name, call := range map[string]func(context.Context, kv.DB) error{
@@ -80,8 +80,12 @@ func TestADeposedLeaderGivesNoAnswer(t *testing.T) {
 // increment returns the count that it has made.
 func increment(ctx context.Context, db kv.DB) (count uint64, _ error) {
 	key := []byte("count")
-	err := db.Update(ctx, kv.Turn{}, [][]byte{key}, func(tx kv.Tx) (kv.Changes, error) {
-		count, _ = binary.Uvarint(tx.Expected[0])
+	err := db.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
+		values, err := tx.Get(ctx, key)
+		if err != nil {
+			return kv.Changes{}, err
+		}
+		count, _ = binary.Uvarint(values[0])
 		count++
 		return kv.Changes{Writes: []kv.Pair{{Key: key, Value: binary.AppendUvarint(nil, count)}, {Key: fmt.Append(nil, "n", count), Value: key}}}, nil
 	})
@@ -110,7 +114,7 @@ func TestANewTermIsAnInterruption(t *testing.T) {
 	c := startCluster(t)
 	look := func() (seen kv.Tx) {
 		c.onLeader(0, func(ctx context.Context, db kv.DB) error {
-			return db.Update(ctx, kv.Turn{}, nil, func(tx kv.Tx) (kv.Changes, error) { seen = tx; return kv.Changes{}, nil })
+			return db.Update(ctx, func(tx kv.Tx) (kv.Changes, error) { seen = tx; return kv.Changes{}, nil })
 		})
 		return seen
 	}

@@ -18,7 +18,7 @@ func TestKnownBugSlowShardKeepsLead(t *testing.T) {
 	var queue sync.WaitGroup
 	for range calls {
 		queue.Go(func() {
-			_ = slow.group().DB().Update(t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) {
+			_ = slow.group().DB().Update(t.Context(), func(kv.Tx) (kv.Changes, error) {
 				time.Sleep(each)
 				return kv.Changes{Writes: []kv.Pair{{Key: []byte("k"), Value: []byte("v")}}}, nil
 			})

@@ -296,7 +296,7 @@ func (c *cluster) onLeader(group int, call func(context.Context, kv.DB) error) {
 }
 
 func write(ctx context.Context, db kv.DB, writes ...kv.Pair) error {
-	return db.Update(ctx, kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil })
+	return db.Update(ctx, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil })
 }
 
 func (c *cluster) put(key string, value []byte) {

@@ -132,9 +132,9 @@ type fickleDB struct {
 	group *fickleGroup
 }
 
-func (db fickleDB) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+func (db fickleDB) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
 	var made kv.Changes
-	err := db.DB.Update(ctx, turn, expect, func(tx kv.Tx) (_ kv.Changes, err error) {
+	err := db.DB.Update(ctx, func(tx kv.Tx) (_ kv.Changes, err error) {
 		made, err = change(tx)
 		return made, err
 	})

@@ -15,8 +15,8 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-// conductor lets the processes' databases take one step at a time, in a seeded order. So lanes commit out of
-// order, and a backup or a restore can come between any two reads or commits. It runs in virtual time.
+// conductor lets the processes' databases take one step at a time, in a seeded order. So
+// a backup or a restore can come between any two reads or commits. It runs in virtual time.
 type conductor struct {
 	*desk
 	shards []*conductedShard
@@ -30,15 +30,15 @@ type conductedShard struct {
 	*memory
 	backups  []map[string][]byte
 	restores atomic.Int64
-	turns    map[*kv.Turn]bool // that are held
+	busy     bool // a transaction has its turn
 }
 
 // move is a step that waits to be taken.
 type move struct {
-	name  string
-	shard *conductedShard
-	turn  *kv.Turn // that it takes, if any
-	taken chan struct{}
+	name   string
+	shard  *conductedShard
+	begins bool // a transaction
+	taken  chan struct{}
 }
 
 func (c *conductor) await(m move) {
@@ -52,33 +52,17 @@ func (c *conductor) await(m move) {
 	<-m.taken
 }
 
-func (m *move) blocked() bool {
-	for held := range m.shard.turns {
-		if own := m.turn; own != nil && (own.All || held.All || turnsClash(own, held)) {
-			return true
-		}
-	}
-	return false
-}
-
-func turnsClash(a, b *kv.Turn) bool {
-	if len(a.Claims) == 0 || len(b.Claims) == 0 {
-		return a.Lane == b.Lane && a.Lane != kv.Onlooker
-	}
-	return a.Seat == b.Seat || slices.ContainsFunc(a.Claims, func(claim int32) bool { return slices.Contains(b.Claims, claim) })
-}
-
 // moveOne takes one step, once all have come to theirs. A source's commit is slow, so that others pass it.
 func (c *conductor) moveOne() {
 	synctest.Wait()
 	c.waitingMu.Lock()
 	slices.SortStableFunc(c.waiting, func(a, b *move) int { return cmp.Compare(a.name, b.name) })
-	ready := slices.DeleteFunc(slices.Clone(c.waiting), func(m *move) bool { return m.blocked() || m.name[0] == 's' && c.random.IntN(20) > 0 })
+	ready := slices.DeleteFunc(slices.Clone(c.waiting), func(m *move) bool { return m.begins && m.shard.busy || m.name[0] == 's' && c.random.IntN(20) > 0 })
 	var m *move
 	if len(ready) > 0 {
 		m = ready[c.random.IntN(len(ready))]
-		if c.waiting = slices.DeleteFunc(c.waiting, func(other *move) bool { return other == m }); m.turn != nil {
-			m.shard.turns[m.turn] = true
+		if c.waiting = slices.DeleteFunc(c.waiting, func(other *move) bool { return other == m }); m.begins {
+			m.shard.busy = true
 		}
 	}
 	c.waitingMu.Unlock()
@@ -95,7 +79,7 @@ type conducted struct {
 	*conductedShard
 	conductor *conductor
 	name      string
-	seen      [kv.Onlooker + 1]int64 // restores, as each lane last committed
+	seen      int64 // restores, as it last committed
 }
 
 func (db *conducted) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
@@ -108,23 +92,23 @@ func (db *conducted) Scan(ctx context.Context, from, to []byte, limit int) ([]kv
 	return db.memory.Scan(ctx, from, to, limit)
 }
 
-func (db *conducted) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
-	c, name := db.conductor, fmt.Sprint(db.name, " lane ", turn.Lane)
+func (db *conducted) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, error)) error {
+	c, name := db.conductor, db.name
 	if c.free.Load() {
-		return db.memory.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+		return db.memory.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 			restores := db.restores.Load()
-			tx.Interrupted, db.seen[turn.Lane] = db.seen[turn.Lane] != restores, restores
+			tx.Interrupted, db.seen = db.seen != restores, restores
 			return change(tx)
 		})
 	}
-	c.await(move{name: "begin " + name, shard: db.conductedShard, turn: &turn})
+	c.await(move{name: "begin " + name, shard: db.conductedShard, begins: true})
 	defer func() {
 		c.waitingMu.Lock()
 		defer c.waitingMu.Unlock()
-		delete(db.turns, &turn)
+		db.busy = false
 	}()
 	restores := db.restores.Load()
-	changes, err := change(kv.Tx{Reader: db, Expected: testkit.Must(db.memory.Get(ctx, expect...)), Interrupted: db.seen[turn.Lane] != restores})
+	changes, err := change(kv.Tx{Reader: db, Interrupted: db.seen != restores})
 	if slices.ContainsFunc(changes.Writes, func(row kv.Pair) bool { return row.Key[0] == tableLog && row.Value != nil }) {
 		name = "save " + name
 	} else {
@@ -135,9 +119,9 @@ func (db *conducted) Update(ctx context.Context, turn kv.Turn, expect [][]byte, 
 	} else if err != nil {
 		return err
 	}
-	db.seen[turn.Lane] = restores
+	db.seen = restores
 	before := db.copy()
-	testkit.Must(0, db.memory.Update(ctx, turn, nil, func(kv.Tx) (kv.Changes, error) { return changes, nil }))
+	testkit.Must(0, db.memory.Update(ctx, func(kv.Tx) (kv.Changes, error) { return changes, nil }))
 	if len(changes.Writes) > 0 {
 		c.checkCommit(before, db.copy())
 	}
@@ -188,14 +172,14 @@ func (c *conductor) backUpOrRestore() {
 func (c *conductor) play(shards, processes int) {
 	c.free.Store(true)
 	for range shards {
-		c.shards = append(c.shards, &conductedShard{memory: newMemory(), backups: []map[string][]byte{{}}, turns: map[*kv.Turn]bool{}})
+		c.shards = append(c.shards, &conductedShard{memory: newMemory(), backups: []map[string][]byte{{}}})
 	}
 	for p := range processes {
 		var dbs []kv.DB
 		for i, s := range c.shards {
 			dbs = append(dbs, &conducted{conductedShard: s, conductor: c, name: fmt.Sprint("process ", p, " shard ", i)})
 		}
-		c.processes = append(c.processes, startOn(c.t, dbs, roomy))
+		c.processes = append(c.processes, startOn(c.t, dbs, roomy).asLeader())
 	}
 	c.free.Store(false)
 	var running atomic.Int64
