@@ -37,7 +37,7 @@ type Attachment struct {
 // Eight larger uploads move at once, and the others wait their turn.
 func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
 	s.client.core.health.setAsleep(false)
-	return s.inner.Attach(ctx, message.Attachment(attachment))
+	return s.inner.Attach(ctx, attachment.inner())
 }
 
 // AttachAll is Attach for files that the service is to see in order. None waits for the receipt of the one before,
@@ -47,7 +47,7 @@ func (s *Stream) AttachAll(ctx context.Context, attachments ...Attachment) (save
 	s.client.core.health.setAsleep(false)
 	files := make([]message.Attachment, len(attachments))
 	for i, attachment := range attachments {
-		files[i] = message.Attachment(attachment)
+		files[i] = attachment.inner()
 	}
 	return s.inner.AttachAll(ctx, files, nil)
 }
@@ -61,4 +61,8 @@ func (s *Stream) AttachFile(ctx context.Context, path string, attachment Attachm
 	defer file.Close()
 	attachment.Content, attachment.Size = file, file.Size()
 	return s.Attach(ctx, attachment)
+}
+
+func (a Attachment) inner() message.Attachment {
+	return message.Attachment{Name: a.Name, Content: a.Content, Size: a.Size, ResumeKey: a.ResumeKey, Progress: a.Progress}
 }

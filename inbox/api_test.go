@@ -186,7 +186,7 @@ func TestMetrics(t *testing.T) {
 	r.wantError(r.send(source, string(noise(1000))), ErrQuota)
 	answer := httptest.NewRecorder()
 	r.metricsHandler().ServeHTTP(answer, httptest.NewRequest("GET", "/metrics", nil))
-	for _, want := range []string{"receipts_total 2\n", `refusals_total{reason="quota"} 1`, "held_bytes 726\n", "store_up 1\n"} {
+	for _, want := range []string{"receipts_total 2\n", `refusals_total{reason="quota"} 1`, "held_bytes 822\n", "store_up 1\n"} {
 		if !strings.Contains(answer.Body.String(), metricPrefix+want) {
 			t.Errorf("no %s in\n%s", want, answer.Body)
 		}

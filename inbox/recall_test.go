@@ -58,16 +58,16 @@ func TestAMarkPrecedesWhateverDependsOnIt(t *testing.T) {
 	state := r.newState()
 	conn := r.helloWith(state, showing())
 	last := r.expect(conn, message.KindMark, message.KindWelcome)
-	replacedBefore := func(kind message.Kind) {
+	replacedBefore := func(kinds ...message.Kind) {
 		t.Helper()
-		next := r.expect(conn, message.KindMark, kind)
+		next := r.expect(conn, append([]message.Kind{message.KindMark}, kinds...)...)
 		if next.Newest.Count <= last.Newest.Count || next.Checked != message.SetOf(last.Newest) {
 			t.Errorf("after %+v came %+v", last, next)
 		}
 		last = next
 	}
 	check(message.WriteFrames(conn, messageFrame([]byte("text"))))
-	replacedBefore(message.KindReceipt)
+	replacedBefore(message.KindSaved, message.KindReceipt)
 	r.postMany(state.ID(), 1, "reply")
 	replacedBefore(message.KindReply)
 

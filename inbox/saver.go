@@ -105,7 +105,8 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 		s.out.due = s.out.due || outcome.Replies > s.out.sent.Number
 	}
 	if outcome.Saved != batch.After {
-		s.out.receipt = outcome.Saved
+		// A source that keeps to its window never has more than that without a receipt.
+		s.out.receipt, s.out.texts = outcome.Saved, append(s.out.texts[max(0, len(s.out.texts)-message.WindowCount):], outcome.Texts...)
 		s.in.metrics.receipts.Add(outcome.Saved.Number - batch.After.Number)
 	}
 	if outcome.Refusal != 0 {

@@ -266,12 +266,15 @@ func (s *session) read() error {
 		switch {
 		case err != nil:
 		case kind == message.KindPiece && hello.Attachment == message.ManyFiles:
-			err = s.readPieceStep(size)
+			err = s.readPieceStep(size, next.Name)
+			next.Name = [16]byte{}
 		case kind == message.KindFetch && hello.Attachment == message.ManyFiles:
 			err = s.readFetch(size)
 		case kind == message.KindProgress:
 			err = s.readProgress(size)
-		case kind == message.KindKey && !s.side:
+		case kind == message.KindList && !s.side:
+			err = s.readListRequest(size)
+		case kind == message.KindKey && (!s.side || hello.Attachment == message.ManyFiles):
 			next.Name, _, err = readFields[[16]byte](s.frames, size)
 		case kind == message.KindPing || !kind.Known():
 			err = s.skip(kind, size)

@@ -34,7 +34,7 @@ type runAnswer struct {
 	fetch message.Fetch // the chunks that must go first
 }
 
-func (s *session) readPieceStep(size int) error {
+func (s *session) readPieceStep(size int, name message.AttachmentID) error {
 	head := binary.Size(message.Piece{})
 	piece, _, err := readFields[message.Piece](s.frames, min(size, head))
 	if err != nil {
@@ -52,7 +52,7 @@ func (s *session) readPieceStep(size int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := s.newRun(piece.Attachment)
-	next.After, next.Ends, next.follows = piece.After, piece.Ends, piece.Follows
+	next.Name, next.After, next.Ends, next.follows = name, piece.After, piece.Ends, piece.Follows
 	if next.Age.Reached, next.Age.WantsFence = piece.Finished, piece.WantsFence; len(body) > 0 {
 		next.Messages = []store.Incoming{{Position: message.Position{Number: piece.After.Number + 1, Hash: piece.Hash}, Body: body}}
 	}
@@ -99,7 +99,7 @@ func (s *session) onStep(next run) error {
 func (q *sessionSteps) add(next run) {
 	if q.count += next.steps; len(q.unsaved) > 0 && len(next.Messages) > 0 && next.follows {
 		last := &q.unsaved[len(q.unsaved)-1]
-		if count := len(last.Messages); count > 0 && !last.Ends && last.Attachment == next.Attachment && last.Messages[count-1].Position == next.After {
+		if count := len(last.Messages); count > 0 && !last.Ends && last.Attachment == next.Attachment && last.Name == next.Name && last.Messages[count-1].Position == next.After {
 			last.Messages, last.Ends, last.steps = append(last.Messages, next.Messages...), next.Ends, last.steps+1
 			return
 		}

@@ -106,7 +106,7 @@ func TestFlightsAndRecordSizes(t *testing.T) {
 	r.eventually("the reply is taken", func() bool { return r.summary(source.State().ID()).RepliesTaken == 1 })
 	check(source.Close())
 	// The first receipt comes with the welcome, and the last record says that the reply is kept.
-	if len(up) != 4 || up[2] != 10_042 || up[3] != 67 || !slices.Equal(down[len(down)-3:], []int{126, 86, 86}) {
+	if len(up) != 4 || up[2] != 10_042 || up[3] != 67 || !slices.Equal(down[len(down)-3:], []int{143, 100, 86}) {
 		t.Errorf("wrote %v and read %v", up, down)
 	}
 	t.Logf("wrote %v and read %v", up, down)

@@ -16,6 +16,9 @@ type Attachment struct {
 	Size      int64
 	ResumeKey string            // the same key names the same upload; "" is a new one
 	Progress  func(saved int64) // optional
+	// Identity, if set, stands for the content in place of its bytes, which differ with each sealing.
+	// The file counts as saved once any upload with that identity has been finished.
+	Identity string
 }
 
 func (a Attachment) check() error {

@@ -83,6 +83,10 @@ type exchange struct {
 	lastWaiting uint64     // the last reply that the inbox has announced
 	damaged     bool       // the inbox cannot read the one after lastReply
 	digest      FileDigest // the latest
+	saved       []Entry    // for the next receipt
+	listing     *listCall  // that it has asked for
+	listed      []Entry    // of the answer so far
+	listFrames  uint64
 }
 
 // close ends the connection at once, and keeps its circuit for the next. Closing raw, not secure,

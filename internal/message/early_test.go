@@ -62,7 +62,7 @@ func TestARefusalAfterARestartDoesNotDenyAnEarlyCopy(t *testing.T) {
 					if code == ErrLost && circuit == 1 {
 						refuse(conn, ErrRecall, nil)
 					} else {
-						_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{}})
+						_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: names})
 					}
 				}
 				if err := send(t, inbox.open(t)).Wait(t.Context()); !errors.Is(err, want) || !errors.Is(err, code) {

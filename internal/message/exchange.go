@@ -54,7 +54,7 @@ func (s *Stream) collect(c *connection, frames []Frame, draining bool) []Frame {
 		c.written = len(s.queue)
 		s.announce()
 	}
-	return frames
+	return s.askForList(c, frames)
 }
 
 func (d *Delivery) appendFrames(frames []Frame) []Frame {
@@ -65,17 +65,17 @@ func (d *Delivery) appendFrames(frames []Frame) []Frame {
 }
 
 func (s *Stream) debt(c *connection) debt {
-	d := debt{answers: s.state.Saved.Number + c.lastReply, receiving: s.receivers > 0}
+	d := debt{answers: s.state.Saved.Number + c.lastReply + c.listFrames, receiving: s.receivers > 0}
 	if c.written > 0 && len(s.queue) > 0 {
 		d.oldest, d.bytes = s.queue[0], len(s.queue[0].body)
 	}
 	d.replies = c.lastReply < c.lastWaiting && len(s.replies) == 0 && !c.damaged
-	d.owed = d.oldest != nil || c.polled || c.asked > s.confirmed() || d.replies
+	d.owed = d.oldest != nil || c.polled || c.listing != nil || c.asked > s.confirmed() || d.replies
 	return d
 }
 
 func (s *Stream) load() load {
-	idle := len(s.queue) == 0 && !s.keepDue() && !s.askingAgain && s.polls == 0
+	idle := len(s.queue) == 0 && !s.keepDue() && !s.askingAgain && s.polls == 0 && s.listing == nil
 	waiting := !idle || s.midFrame || s.welcome == nil || s.welcome.Replies > s.state.Taken.Number
 	return load{idle, waiting, len(s.queue) > 0, s.queueBytes}
 }
@@ -84,6 +84,14 @@ func (s *Stream) handle(c *connection, kind Kind, body []byte) (err error) {
 	switch kind {
 	case KindWelcome:
 		s.onWelcome(c)
+	case KindSaved:
+		if c.saved, err = AppendEntries(c.saved, body); len(c.saved) > c.written {
+			err = outOfPlace(kind)
+		}
+	case KindEntries:
+		err = s.onEntries(c, body)
+	case KindListed:
+		err = s.onListed(c, body)
 	case KindReceipt:
 		err = s.onReceipt(c, body)
 	case KindReply, KindWithdrawn, KindFile:
@@ -125,15 +133,20 @@ func (s *Stream) onReceipt(c *connection, body []byte) error {
 	count := receipt.Number - s.state.Saved.Number
 	if count == 0 || count > uint64(c.written) || s.queue[count-1].position != receipt {
 		return fmt.Errorf("%w: a receipt for a message that was not sent", ErrProtocol)
+	} else if len(c.saved) == 0 {
+		return s.endOnOldInbox()
+	} else if uint64(len(c.saved)) != count {
+		return outOfPlace(KindSaved)
 	}
 	c.noteDelivery()
 	c.monitor.saved(count, time.Now())
 	c.heard.onReceipt(receipt.Number)
 	s.state.replaceMarks("", c.heard.standing())
-	for range count {
+	for _, entry := range c.saved {
+		s.queue[0].entry = entry
 		s.settle(nil)
 	}
-	c.written -= int(count)
+	c.written, c.saved = c.written-int(count), c.saved[:0]
 	if c.written == 0 && c.retiring {
 		s.wakeWriter() // its successor waits for this lull
 	}

@@ -76,6 +76,8 @@ const (
 	TagFence = 15
 	// tagCountsOnly is in the hello of a connection that wants replies without their bodies.
 	tagCountsOnly = 30
+	// tagNames is in the welcome of an inbox that saves each name once, and lists what it has had.
+	tagNames = 26
 	// These have their encoders in mark_frames.go.
 	tagShown, tagRecent, tagRemains, tagPrint, tagTally = 18, 19, 20, 21, 22
 	// These are explained in last_saves.go.
@@ -92,6 +94,9 @@ func (a Additions) With(tag byte, value []byte) Additions {
 	}
 	return Additions(fields.List(a).With(tag, string(value)))
 }
+
+// WithNames adds what every welcome must have.
+func (a Additions) WithNames() Additions { return a.With(tagNames, []byte{1}) }
 
 // Get returns the value of a field, or nil.
 func (a Additions) Get(tag byte) []byte {

@@ -58,12 +58,14 @@ const (
 
 	// KindMark is a Replacement, which the inbox sends before whatever depends on it.
 	KindMark
-	// KindKey comes from the source, and gives its next message a name.
+	// KindKey comes from the source, and gives its next message or piece a name.
 	KindKey
 	// KindTally is the Tally and the LastSaves of the marks that follow it.
 	KindTally
 	// KindDamaged says that the inbox cannot read the next reply, for which the later ones wait.
 	KindDamaged
+	// KindSaved has an Entry for each message of the next receipt. There may be several.
+	KindSaved
 )
 
 // The frames of a transfer, beside the replies that hold a download's chunks.
@@ -73,9 +75,16 @@ const (
 	KindAnswer
 )
 
+// A source sends KindList, which any number of KindEntries answer, and then KindListed with a Tally.
+const (
+	KindList Kind = iota + 23
+	KindEntries
+	KindListed
+)
+
 // Known reports whether this version has the kind. A reader skips any other frame.
 func (k Kind) Known() bool {
-	return k >= KindHello && k <= KindDamaged || k >= KindPiece && k <= KindAnswer || k == KindProbe
+	return k >= KindHello && k <= KindSaved || k >= KindPiece && k <= KindListed || k == KindProbe
 }
 
 const (

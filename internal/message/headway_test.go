@@ -10,7 +10,7 @@ func TestHeadwaySaysWhatMustComeNext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stream := (&script{keepAlive: time.Second, answer: func(circuit int, position Position) []Frame {
 			time.Sleep(10 * time.Second)
-			return append(receipt(circuit, position), Frame{Kind: KindWelcome, Fields: Welcome{Replies: 1}})
+			return append(receipt(circuit, position), Frame{Kind: KindWelcome, Fields: Welcome{Replies: 1}, Payload: names})
 		}}).open(t)
 		expect := func(after time.Duration, need Need, steps uint64) {
 			t.Helper()

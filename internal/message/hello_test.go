@@ -56,7 +56,7 @@ func TestASourceSkipsWhatALaterInboxAdds(t *testing.T) {
 			if circuit == 1 {
 				return []Frame{{Kind: KindRefusal, Fields: Refusal{Code: firstTemporary + 9}, Payload: future}}
 			}
-			return []Frame{{Kind: 200, Payload: future}, {Kind: KindWelcome, Fields: Welcome{}, Payload: future}, {Kind: KindReceipt, Fields: position, Payload: future}}
+			return []Frame{{Kind: 200, Payload: future}, {Kind: KindWelcome, Fields: Welcome{}, Payload: future.WithNames()}, savedFrame(position), {Kind: KindReceipt, Fields: position, Payload: future}}
 		}}
 		timeToSave(t, inbox.open(t))
 

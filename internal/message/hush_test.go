@@ -64,9 +64,9 @@ func (p *twoProcesses) open(t *testing.T) *Stream {
 	server, _ := newServer(t, identity)
 	var conns sync.Map
 	p.greet = func(circuit int, conn net.Conn) {
-		welcome := Frame{Kind: KindWelcome, Fields: Welcome{}}
+		welcome := Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: names}
 		if conns.Store(circuit, conn); !p.unnamed {
-			welcome.Payload = Additions(nil).With(TagPlaces, []byte("a.test:1 b.test:1"))
+			welcome.Payload = names.With(TagPlaces, []byte("a.test:1 b.test:1"))
 		}
 		if _ = WriteFrames(conn, welcome); p.afterWelcome != nil {
 			go p.afterWelcome(circuit, conn)

@@ -99,7 +99,7 @@ func TestAPathThatDiesBetweenTwoAnnouncedRepliesIsNoticed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inbox := &script{answer: receipt, keepAlive: testKeepAlive}
 		inbox.greet = func(circuit int, conn net.Conn) {
-			_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{Replies: 2}}, reply(uint64(circuit)))
+			_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{Replies: 2}, Payload: names}, reply(uint64(circuit)))
 		}
 		inbox.hung.Store(true)
 		stream := inbox.open(t)
@@ -119,7 +119,7 @@ func TestAStreamThatIsCutOffInAReplyComesBackAtOnce(t *testing.T) {
 		const idle = time.Minute
 		inbox := &script{answer: receipt, onCircuits: true}
 		inbox.greet = func(circuit int, conn net.Conn) {
-			_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{}})
+			_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: names})
 			if circuit > 1 {
 				_ = WriteFrames(conn, reply(1))
 				return

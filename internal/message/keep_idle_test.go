@@ -13,7 +13,7 @@ func TestKeepBringsAnIdleStreamBack(t *testing.T) {
 	for range 5 {
 		synctest.Test(t, func(t *testing.T) {
 			inbox := &script{onCircuits: true, greet: func(circuit int, conn net.Conn) {
-				_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{Replies: 1}})
+				_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{Replies: 1}, Payload: names})
 				if circuit == 1 {
 					_ = WriteFrames(conn, reply(1))
 					time.Sleep(idle)

@@ -14,7 +14,7 @@ func TestARefusalThatNamesANewAddressEndsNoNewStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inbox := &script{answer: receipt}
 		inbox.greet = func(circuit int, conn net.Conn) {
-			frame := Frame{Kind: KindWelcome, Fields: Welcome{}}
+			frame := Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: names}
 			if circuit == 1 {
 				frame = Frame{Kind: KindRefusal, Fields: Refusal{Code: ErrBusy}, Payload: Additions(nil).With(TagMoveTo, []byte("new.test:2"))}
 			}

@@ -39,8 +39,7 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 		c.followKey()
 	}
 	if !c.marked && (kind == KindWelcome || kind == KindReceipt || kind == KindAnswer) { // nothing would tell of a loss
-		ch.end(ErrVersion, nil)
-		return ErrVersion
+		return ch.endOnOldInbox()
 	}
 	switch kind {
 	case KindTally:
@@ -64,6 +63,14 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 	ch.doze()
 	ch.announce()
 	return err
+}
+
+// errOldInbox ends a stream whose inbox would save a text twice, or could not say what it has lost.
+var errOldInbox = fmt.Errorf("%w: its operator must upgrade it", ErrVersion)
+
+func (ch *channel) endOnOldInbox() error {
+	ch.end(errOldInbox, nil)
+	return errOldInbox
 }
 
 func outOfPlace(kind Kind) error { return fmt.Errorf("%w: frame of kind %d", ErrProtocol, kind) }
@@ -111,6 +118,8 @@ func (c *connection) onWelcome(body []byte) error {
 	welcome, additions, err := DecodeWithAdditions[Welcome](body)
 	if err != nil {
 		return err
+	} else if additions.Get(tagNames) == nil {
+		return ch.endOnOldInbox()
 	}
 	if !c.welcomed {
 		c.follow(additions)

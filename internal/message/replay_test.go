@@ -27,7 +27,7 @@ func replaying(replay, replies uint64, frames ...Frame) *script {
 			s.pass(&finding{Remains: Remains{Extent: Extent{Replies: replay, HasBase: true}}})
 		},
 		greet: func(_ int, conn net.Conn) {
-			_ = WriteFrames(conn, append([]Frame{{Kind: KindWelcome, Fields: Welcome{Replies: replies}}}, frames...)...)
+			_ = WriteFrames(conn, append([]Frame{{Kind: KindWelcome, Fields: Welcome{Replies: replies}, Payload: names}}, frames...)...)
 		},
 	}
 }

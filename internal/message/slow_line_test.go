@@ -122,7 +122,7 @@ func TestTheStatusMendsWhileALongReplyFlows(t *testing.T) {
 		stream := path.open(t, &script{greet: func(_ int, conn net.Conn) {
 			long := reply(1)
 			long.Payload = make([]byte, 1_000_000)
-			_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{Replies: 1}}, long)
+			_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{Replies: 1}, Payload: names}, long)
 		}})
 		time.Sleep(4 * time.Second)
 		path.cut.Store(true)

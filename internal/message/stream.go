@@ -56,6 +56,7 @@ type Stream struct {
 	dropping               map[Position]arrival // the repeats to come that Waiting has left out, which may leave the recent list first
 
 	// Losses.
+	listing     *listCall
 	askingAgain bool       // a transfer has met a loss, and no new connection has been welcomed since
 	recalling   bool       // the inbox has asked for the recent list
 	loss        *LossError // that ended the stream
@@ -79,6 +80,7 @@ type Delivery struct {
 	body      []byte
 	firstSent *connection
 	outcome   error
+	entry     Entry
 }
 
 // Open is OpenAt, for a dial that knows where the inbox is.
@@ -232,6 +234,9 @@ func (s *Stream) settleAll(cause error, refusedOn *connection) {
 
 // Number returns the message's place in its stream, from 1.
 func (d *Delivery) Number() uint64 { return d.position.Number }
+
+// Entry returns the text as the inbox lists it, once it is saved. A repeat has the number of its first saving.
+func (d *Delivery) Entry() Entry { return d.entry }
 
 // Done is closed once the outcome is final.
 func (d *Delivery) Done() <-chan struct{} { return d.done }

@@ -47,7 +47,15 @@ type script struct {
 	kept     uint64
 }
 
-func receipt(_ int, position Position) []Frame { return []Frame{{Kind: KindReceipt, Fields: position}} }
+var names = Additions(nil).WithNames()
+
+func savedFrame(position Position) Frame {
+	return Frame{Kind: KindSaved, Payload: Entry{Item: MessageItem(position)}.AppendTo(nil)}
+}
+
+func receipt(_ int, position Position) []Frame {
+	return []Frame{savedFrame(position), {Kind: KindReceipt, Fields: position}}
+}
 
 func (s *script) open(t *testing.T) *Stream {
 	identity := keys.Generate()
@@ -134,7 +142,7 @@ func (s *script) serve(server *Server, raw net.Conn, circuit int) {
 			if s.greet != nil {
 				s.greet(circuit, conn)
 			} else {
-				_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{}})
+				_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: names})
 			}
 			continue
 		} else if kind == KindProgress {
@@ -269,7 +277,7 @@ func TestExpiredCircuitEndsThoughItsSuccessorFails(t *testing.T) {
 func TestSilentCircuitIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inbox := &script{answer: func(circuit int, position Position) []Frame {
-			return receipt(circuit, position)[:min(circuit-1, 1)]
+			return receipt(circuit, position)[:2*min(circuit-1, 1)]
 		}}
 		if took := timeToSave(t, inbox.open(t)); took > longPatience+5*roundTrip || !slices.Equal(inbox.arrivals, []uint64{1, 1}) {
 			t.Errorf("took %v, with arrivals %v", took, inbox.arrivals)
@@ -375,10 +383,10 @@ func TestFramesSurviveTheWire(t *testing.T) {
 func FuzzInboxFrames(f *testing.F) {
 	saved := NewChain(Secret{}, AttachmentID{}).Next(Position{}, nil)
 	var seed bytes.Buffer
-	_ = WriteFrames(&seed, Replacement{Newest: Mark{Count: 1}}.Frame(), Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: Additions(nil).With(TagMoveTo, []byte("new.test:1"))},
+	_ = WriteFrames(&seed, Replacement{Newest: Mark{Count: 1}}.Frame(), Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: names.With(TagMoveTo, []byte("new.test:1"))},
 		Frame{Kind: KindReply, Fields: Position{Number: 1}, Payload: []byte("x")},
 		Frame{Kind: KindFile, Fields: Position{Number: 2}, Payload: append(Encode(nil, int64(5)), "name"...)},
-		Frame{Kind: KindReceipt, Fields: saved}, Frame{Kind: KindRefusal, Fields: Refusal{Code: ErrWork}, Payload: Additions(nil).With(TagChallenge, Encode(nil, Challenge{}))})
+		savedFrame(saved), Frame{Kind: KindReceipt, Fields: saved}, Frame{Kind: KindRefusal, Fields: Refusal{Code: ErrWork}, Payload: Additions(nil).With(TagChallenge, Encode(nil, Challenge{}))})
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		s := newStream(t.Context(), State{}, Route{})

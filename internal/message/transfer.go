@@ -164,11 +164,14 @@ func (t *transfer) collect(c *connection, frames []Frame, draining bool) []Frame
 		case next.position.Number < next.upload.held.Number:
 			t.settle(next, nil)
 			continue
-		case next.position.Number == next.upload.held.Number && next.position != next.upload.held:
+		case next.position.Number == next.upload.held.Number && next.position != next.upload.held && !next.upload.isNamedBy(next.upload.held):
 			next.refused = true
 			t.settle(next, ErrForked)
 			continue
 		default:
+			if next.upload.name != (Salt{}) {
+				frames = append(frames, KeyFrame(next.upload.name))
+			}
 			frames, size = append(frames, t.pieceOf(next)), size+len(next.body)
 			c.written++
 		}
@@ -183,7 +186,7 @@ func (t *transfer) collect(c *connection, frames []Frame, draining bool) []Frame
 func (t *transfer) pieceOf(s *step) Frame {
 	u, body := s.upload, s.body
 	piece := Piece{u.id, s.after, s.position.Hash, t.finished, u.repeated, s.job == t.lastJob, s.position.Number == u.messages()}
-	if s.position == u.held {
+	if s.position == u.held || s.position.Number == u.held.Number && u.isNamedBy(u.held) {
 		piece.After, body = s.position, nil
 	}
 	return Frame{Kind: KindPiece, Fields: piece, Payload: body}

@@ -20,7 +20,7 @@ func TestAnInboxWithoutMarksEndsATransfer(t *testing.T) {
 
 func FuzzAnswers(f *testing.F) {
 	var seed bytes.Buffer
-	_ = WriteFrames(&seed, Replacement{}.Frame(), Frame{Kind: KindWelcome, Fields: Welcome{}},
+	_ = WriteFrames(&seed, Replacement{}.Frame(), Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: names},
 		Frame{Kind: KindAnswer, Fields: Answer{Steps: 1}}, Frame{Kind: KindReply, Fields: Position{Number: 1}}, Frame{Kind: KindAnswer, Fields: Answer{Steps: 1, Code: ErrRemoved}})
 	f.Add(seed.Bytes(), true)
 	f.Add(seed.Bytes(), false)

@@ -18,6 +18,7 @@ var errManyMarks = errors.New("too many uploads have finished side by side")
 type upload struct {
 	Attachment
 	id       AttachmentID
+	name     Salt // from its Identity, or zero
 	repeated bool // an earlier call may have had its key
 	// ctx ends with the attempt, or once no more of the file will be queued.
 	ctx     context.Context
@@ -25,6 +26,9 @@ type upload struct {
 	calling *sync.Mutex // keeps the calls of Content and of Progress apart
 	held    Position    // what the inbox last said that it has; under the transfer's lock
 }
+
+// isNamedBy reports whether what the inbox holds is a finished upload of the same identity.
+func (u *upload) isNamedBy(held Position) bool { return u.name != Salt{} && held.Hash == Hash(u.name) }
 
 // Attach is AttachAll for one file.
 func (s *Stream) Attach(ctx context.Context, a Attachment) error {
@@ -39,7 +43,10 @@ func (s *Stream) AttachAll(ctx context.Context, files []Attachment, onSaved func
 	s.mu.Lock()
 	for i, a := range files {
 		digest := sha256.Sum256(slices.Concat(s.state.Secret[:], []byte(cmp.Or(a.ResumeKey, rand.Text()))))
-		uploads[i] = upload{Attachment: a, id: AttachmentID(digest[:16]), repeated: s.mayRepeat(a.ResumeKey)}
+		uploads[i] = upload{Attachment: a, id: AttachmentID(digest[:16]), repeated: s.mayRepeat(a.ResumeKey) || s.mayRepeat(a.Identity)}
+		if a.Identity != "" {
+			uploads[i].name = s.state.Secret.name("lanternpost file name 1", nil, a.Identity)
+		}
 	}
 	s.mu.Unlock()
 	retried := false
@@ -56,9 +63,9 @@ func (s *Stream) AttachAll(ctx context.Context, files []Attachment, onSaved func
 	}
 	for i, a := range files {
 		if i == saved {
-			err = s.unattached(a.ResumeKey, retried, err)
+			err = s.unattached(cmp.Or(a.Identity, a.ResumeKey), retried, err)
 		} else if i < saved || !errors.Is(err, ErrRefused) {
-			_ = s.unattached(a.ResumeKey, false, nil) // which only notes the key
+			_ = s.unattached(cmp.Or(a.Identity, a.ResumeKey), false, nil) // which only notes the key
 		}
 	}
 	return saved, s.Tell(err)
@@ -131,7 +138,7 @@ type pipeline struct {
 func (p pipeline) ask(uploads []upload, again bool) {
 	var questions []*step
 	for i := range uploads {
-		if u := &uploads[i]; u.Size > SmallFile && (u.ResumeKey != "" || again) {
+		if u := &uploads[i]; u.Size > SmallFile && (u.ResumeKey+u.Identity != "" || again) {
 			questions = append(questions, &step{upload: u})
 		}
 	}
@@ -243,7 +250,7 @@ func (p pipeline) finish(last *step) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case last.answer.File == 0 || last.answer.Held.Hash != last.position.Hash:
+	case last.answer.File == 0 || last.answer.Held.Hash != last.position.Hash && !last.upload.isNamedBy(last.answer.Held):
 		return unknown(fmt.Errorf("%w: a whole file did not count as finished", ErrProtocol))
 	case s.loss != nil:
 		return unknown(s.loss)

@@ -13,14 +13,14 @@ import (
 func countingInbox(count *atomic.Uint64) *script {
 	count.Store(1)
 	return &script{greet: func(_ int, conn net.Conn) {
-		_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{Replies: count.Load()}}, reply(1))
+		_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{Replies: count.Load()}, Payload: names}, reply(1))
 		for {
 			kind, body, err := ReadFrame(conn, func(int) error { return nil })
 			if err != nil {
 				return
 			}
 			if progress, _, _ := Decode[Progress](body); kind == KindProgress && progress.Confirm {
-				_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{Replies: count.Load(), Kept: progress.Kept}})
+				_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{Replies: count.Load(), Kept: progress.Kept}, Payload: names})
 			}
 		}
 	}}

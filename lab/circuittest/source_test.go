@@ -44,10 +44,11 @@ func (n *Network) hostInboxThat(answers func() bool) message.Address {
 			switch kind {
 			case message.KindHello:
 				hello, _, _ := message.Decode[message.Hello](body)
-				last, answer = hello.Saved, []message.Frame{mark, {Kind: message.KindWelcome, Fields: message.Welcome{}}}
+				last, answer = hello.Saved, []message.Frame{mark, {Kind: message.KindWelcome, Fields: message.Welcome{}, Payload: message.Additions(nil).WithNames()}}
 			case message.KindMessage:
 				last = message.Position{Number: last.Number + 1, Hash: message.Hash(body)}
-				answer = []message.Frame{mark, {Kind: message.KindReceipt, Fields: last}}
+				saved := message.Frame{Kind: message.KindSaved, Payload: message.Entry{Item: message.MessageItem(last)}.AppendTo(nil)}
+				answer = []message.Frame{mark, saved, {Kind: message.KindReceipt, Fields: last}}
 			}
 			if answers() && message.WriteFrames(conn, answer...) != nil {
 				return

@@ -49,12 +49,11 @@ func (a *appendAllCall) on(ctx context.Context, s *shard) (err error) {
 func (s *shard) appendRepeats(ctx context.Context, batches []Batch) ([]Outcome, error) {
 	c := s.checker(batches[0].Stream)
 	for i := range batches {
-		if err := c.checkRepeat(ctx, batches[i]); err != nil && i == 0 {
+		if err := c.checkRepeat(ctx, &batches[i]); err != nil && i == 0 {
 			return nil, err
 		} else if err != nil {
 			return s.appendAll(ctx, batches[:i])
 		}
-		batches[i].checked = true
 	}
 	return s.appendAll(ctx, batches)
 }

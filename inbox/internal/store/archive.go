@@ -10,16 +10,21 @@ import (
 // A forgotten key looks like a new one. So what would otherwise arrive twice is not forgotten
 // while its stream lasts. It leaves its trail for the stream's archive, where it takes far less room.
 //
-// An archive is a tree of rows. An item is in the first row that had room, on the path that its name spells.
+// Texts and uploads have a row each. Replies' keys are in a tree of rows, where an item is in the first row that had room, on the path that its name spells.
 
 const (
 	archiveRow      = 48 // items
 	archiveBranches = 8
 	archivedSize    = 32
+	uploadCost      = 64
 
 	// The kinds of a stream's rows.
-	archivedKeys, archivedFiles, archivedKeyCount = 'k', 'f', 'n'
-	retiredFiles                                  = 'r' // whose Content is the ID of an attachment that was still held
+	archivedKeys     = 'k' // path → archiveRecord
+	archivedKeyCount = 'n' // → numberRecord
+	archivedTexts    = 't' // enciphered ID → numberRecord
+	archivedOldTexts = 'o' // → oldTexts
+	archivedUploads  = 'u' // attachment → closedRecord
+	archivedFiles    = 'f' // path → archiveRecord, from before format 7
 )
 
 // archived is what is left of a reply's key or of an upload.
@@ -102,13 +107,26 @@ func (t *txn) keysForgotten(s *stream) uint64 {
 	return old - min(old, count.Number)
 }
 
+// archiveCost returns what a row counts for.
+func archiveCost(kind byte, row []byte) int64 {
+	switch {
+	case row == nil:
+		return 0
+	case kind == archivedTexts:
+		return textCost
+	case kind == archivedUploads:
+		return uploadCost
+	}
+	return rowCost + int64(len(row))/archivedSize*archivedSize
+}
+
 // dropArchive deletes that of a stream which is over, in as many commits as it takes.
 func (s *shard) dropArchive(ctx context.Context, a alias, over func(*streamRecord) bool) error {
 	return s.each(ctx, in(tableArchive).id(a), func(pair kv.Pair) (task, error) {
 		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
 			if over(&stream.streamRecord) {
-				t.remember(-int64(len(t.get(pair.Key))) / archivedSize * archivedSize)
-				t.deleteRemembered(pair.Key)
+				t.remember(-archiveCost(pair.Key[len(archiveKey(stream, 0))-1], t.get(pair.Key)))
+				t.delete(pair.Key)
 			}
 		}), nil
 	})

@@ -75,6 +75,7 @@ func (a *appendCall) request(c *codec) {
 func (b *Batch) fields(c *codec) {
 	c.array(b.Stream[:])
 	c.array(b.Attachment[:])
+	c.array(b.Name[:])
 	c.array(b.Spool[:])
 	c.positions(&b.Download, &b.After, &b.Taken, &b.File)
 	numbers(c, &b.Work, &b.Rejoin, &b.Kept, &b.Age.Heard, &b.Age.Reached)
@@ -114,6 +115,7 @@ func (o *Outcome) fields(c *codec) {
 	c.flags(&o.Fenced, &o.Checked, &o.Known, new(bool), &o.unchecked) // the fourth is no longer used
 	c.standing(&o.Mark, &o.Tally)
 	c.array(o.Print[:])
+	c.entries(&o.Texts)
 	if c.byte((*uint8)(&o.Refusal)); o.Refusal != 0 {
 		c.array(o.Challenge.Seed[:])
 		c.byte(&o.Challenge.Bits)

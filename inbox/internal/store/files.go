@@ -55,11 +55,11 @@ func (t *txn) retireFile(s *stream, attachment [16]byte) {
 	closed, _ := load[closedRecord](t, k)
 	if closed.Held != 0 && !s.ending {
 		closed.Retired = true
-		t.archive(s, retiredFiles, t.archivedName(s, t.printStartOf(attachment)), closed.Number, attachment)
 		t.save(k, &closed)
 		return
 	} else if closed.Linked && !closed.Spoilt && !s.ending {
-		t.archive(s, archivedFiles, t.archivedName(s, t.printStartOf(attachment)), closed.Number, closed.Hash)
+		t.save(archiveKey(s, archivedUploads).id(attachment), &closedRecord{Number: closed.Number, Hash: closed.Hash})
+		t.remember(uploadCost)
 	}
 	t.delete(k)
 	t.remember(-rowCost)
@@ -70,8 +70,11 @@ func (t *txn) endedUpload(s *stream, attachment [16]byte) (closedRecord, bool) {
 	closed, found := load[closedRecord](t, closedKey(s.alias, attachment))
 	if found || s.Files.forgotten() == 0 {
 		return closed, found
+	} else if closed, found = load[closedRecord](t, archiveKey(s, archivedUploads).id(attachment)); found {
+		closed.Linked = true
+		return closed, true
 	}
-	old := t.fromArchive(s, archivedFiles, t.archivedName(s, t.printStartOf(attachment)))
+	old := t.fromArchive(s, archivedFiles, t.archivedName(s, t.seals.printStartOf(attachment)))
 	return closedRecord{Number: old.Number, Hash: old.Content, Linked: true}, old.Number != 0
 }
 
@@ -85,12 +88,12 @@ func (t *txn) forgetFiles(s *stream) {
 // printStart is the first half of a file's fingerprint. It needs only the attachment's ID, so a search reads few rows.
 type printStart [len(message.Print{}) / 2]byte
 
-func (t *txn) printStartOf(attachment [16]byte) printStart {
-	enciphered := t.seals.alias(attachment)
+func (n *names) printStartOf(attachment [16]byte) printStart {
+	enciphered := n.encipher(attachment)
 	return printStart(enciphered[:])
 }
 
-// archivedName lets a file be found by its fingerprint too.
+// archivedName is what an earlier format archived a file under.
 func (t *txn) archivedName(s *stream, start printStart) [16]byte {
 	var padded [16]byte
 	copy(padded[:], start[:])
@@ -99,12 +102,12 @@ func (t *txn) archivedName(s *stream, start printStart) [16]byte {
 
 // filePrint returns the fingerprint of a finished attachment. The second half covers its content. Its key
 // outlasts the store, and no source has it, so a seized state confirms no guess at a file.
-func (t *txn) filePrint(s *stream, attachment [16]byte, closed closedRecord) message.Print {
-	return t.printFrom(s, t.printStartOf(attachment), closed.Hash)
+func (n *names) filePrint(id message.StreamID, attachment [16]byte, last message.Hash) message.Print {
+	return n.printFrom(id, n.printStartOf(attachment), last)
 }
 
-func (t *txn) printFrom(s *stream, start printStart, last message.Hash) (whole message.Print) {
-	digest := t.seals.digest(tableClosed, s.id, last)
+func (n *names) printFrom(id message.StreamID, start printStart, last message.Hash) (whole message.Print) {
+	digest := n.digest(tableClosed, id, last)
 	copy(whole[copy(whole[:], start[:]):], digest[:])
 	return whole
 }
@@ -121,25 +124,14 @@ func (t *txn) findFiles(s *stream, items []message.Item) map[message.Print]bool 
 	if len(wanted) == 0 {
 		return nil
 	}
-	ended, _ := load[sparedFiles](t, sparedKey(s.alias))
-	for trail, number := t.files(s), s.Files.forgotten()+1; number <= s.Files.Count; number++ {
-		ended = append(ended, trail.position(number))
-	}
 	found := map[message.Print]bool{}
-	for start := range wanted { // a repeat makes an old file recent for its source
-		if s.Files.forgotten() == 0 {
-			break
-		} else if old := t.fromArchive(s, archivedFiles, t.archivedName(s, start)); old.Number != 0 {
-			found[t.printFrom(s, start, old.Content)] = true
-		} else if held := t.fromArchive(s, retiredFiles, t.archivedName(s, start)); held.Number != 0 {
-			ended = append(ended, message.Position{Hash: held.Content})
-		}
-	}
-	for _, file := range ended {
-		if !wanted[t.printStartOf(file.Hash)] {
-			continue
-		} else if closed, _ := load[closedRecord](t, closedKey(s.alias, file.Hash)); closed.Number != 0 && !closed.Spoilt {
-			found[t.filePrint(s, file.Hash, closed)] = true
+	for _, prefix := range []keyBuilder{in(tableClosed).id(s.alias), archiveKey(s, archivedUploads)} {
+		for _, k := range t.keysUnder(prefix) {
+			if !wanted[t.seals.printStartOf(lastID(k))] {
+				continue
+			} else if closed, _ := load[closedRecord](t, k); closed.Number != 0 && !closed.Spoilt {
+				found[t.seals.filePrint(s.id, lastID(k), closed.Hash)] = true
+			}
 		}
 	}
 	return found

@@ -16,7 +16,7 @@ import (
 // formatVersion covers every key in this file and every record. upgrade.go
 // reads versions 1 and 2. Later ones only add to version 3, whose rows stay in place.
 const (
-	formatVersion = 6
+	formatVersion = 7
 	oldestInPlace = 3
 )
 
@@ -30,7 +30,7 @@ const (
 	tableAgeing    = 'D' // → ageing, after 'e' and 'u' the other watches, and see copyKey
 	tableUntidy    = 'E' // → the key from which tidy goes on, until it has ended
 	tableVerdict   = 'F' // kind, the last byte of its owners → verdict
-	tableArchive   = 'G' // alias, kind, path → archiveRecord, or a count
+	tableArchive   = 'G' // alias, kind, path or ID → as archive.go says of each kind
 	tableClaim     = 'H' // alias, or its first two bytes if the stream is unknown → lossClaim
 	tableLane      = 'a' // tally → laneRecord
 	tableRoster    = 'b' // stream ID → rosterRecord
@@ -119,9 +119,16 @@ func newNames(secret [32]byte) *names {
 	return &names{secret, block, sync.Pool{New: func() any { return &digester{Hash: hmac.New(sha256.New, secret[16:])} }}}
 }
 
-func (n *names) alias(stream message.StreamID) (a alias) {
-	n.block.Encrypt(a[:], stream[:])
-	return a
+func (n *names) alias(stream message.StreamID) alias { return n.encipher(stream) }
+
+func (n *names) encipher(id [16]byte) [16]byte {
+	n.block.Encrypt(id[:], id[:])
+	return id
+}
+
+func (n *names) decipher(id [16]byte) [16]byte {
+	n.block.Decrypt(id[:], id[:])
+	return id
 }
 
 // streamOf returns the stream whose alias follows the table's byte in k.

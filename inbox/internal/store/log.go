@@ -55,6 +55,8 @@ func (t *txn) remove(place Place, entry entryRecord) {
 	t.changeClosed(s, place, entry, func(closed *closedRecord) { closed.Held, closed.Spoilt = 0, closed.Spoilt && !sound })
 	if entry.Spoilt && !sound {
 		t.giveUp(s, entry)
+	} else if entry.Number != 0 && !entry.GivenUp && s.hasUnlistedTexts() {
+		t.noteUnlessHad(s, entry.ID, entry.Number)
 	}
 	if entry.Body != (BodyID{}) {
 		t.release(entry.content)

@@ -19,8 +19,8 @@ func newMessageID(stream message.StreamID, attachment message.AttachmentID, last
 	return MessageID(sum[:])
 }
 
-// id returns a message's ID. One with a name keeps it under any number.
-func (i Incoming) id(stream message.StreamID) MessageID {
+// idIn returns a message's ID. One with a name keeps it under any number.
+func (i Incoming) idIn(stream message.StreamID) MessageID {
 	if i.Name != [16]byte{} {
 		return newMessageID(stream, i.Name, message.Position{}) // no attachment ends at zero
 	}

@@ -72,10 +72,12 @@ func TestANamedMessageKeepsItsIDUnderAnyNumber(t *testing.T) {
 		s.saved = p.show(s, batch).Saved
 	}
 	send(s, 1, false)
-	send(s, 1, true)
+	first := p.ids()[0]
+	p, s = start(t, newMemory(), roomy), newSource(1)
 	send(s, 2, false)
+	send(s, 1, true)
 	send(other, 1, false)
-	if ids := p.ids(); ids[0] != ids[1] || ids[0] == ids[2] || ids[0] == ids[3] {
-		t.Errorf("the IDs are %v", ids)
+	if ids := p.ids(); ids[1] != first || ids[0] == first || ids[2] == first {
+		t.Errorf("the ID was %v, and those of another store are %v", first, ids)
 	}
 }

@@ -128,7 +128,7 @@ func (h *history) send(t *rapid.T) {
 	}
 	a.marks = a.marks.Replace(batch.Shown, outcome.Mark)
 	for _, sent := range batch.Messages[:outcome.Saved.Number-batch.After.Number] {
-		h.note(message.MessageItem(sent.Position), sent.id(a.id))
+		h.note(message.MessageItem(sent.Position), sent.idIn(a.id))
 	}
 	if a.saved = outcome.Held; outcome.Refusal == 0 {
 		a.saved, h.open = outcome.Saved, new(message.SetOf(outcome.Mark))

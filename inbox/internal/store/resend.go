@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,14 +17,31 @@ func unchecked(batch Batch) Outcome {
 	return Outcome{Saved: batch.After, Refusal: message.ErrBusy, unchecked: true}
 }
 
-// checkRepeat reads what the store holds of a batch.
-func (c *checker) checkRepeat(ctx context.Context, batch Batch) error {
+// codeUnchecked stops a batch at such a repeat. No source is sent it.
+const codeUnchecked = message.Code(255)
+
+// checkRepeat reads what the store holds of a batch, and notes that in the batch.
+func (c *checker) checkRepeat(ctx context.Context, batch *Batch) (err error) {
+	batch.checked = true
 	if batch.Attachment != (message.AttachmentID{}) {
-		return c.checkFile(ctx, batch.Attachment)
-	} else if len(batch.Messages) > 0 {
-		return c.checkMessages(ctx, batch.Messages)
+		if batch.Name != (message.AttachmentID{}) {
+			err = c.checkFile(ctx, batch.Name)
+		}
+		return cmp.Or(err, c.checkFile(ctx, batch.Attachment))
+	} else if len(batch.Messages) == 0 {
+		return nil
 	}
-	return nil
+	record, err := fetch[streamRecord](ctx, c.shard, streamKey(c.alias(c.stream)))
+	if err = unlessAbsent(err); err == nil && record.hasUnlistedTexts() {
+		err = c.listOldTexts(ctx)
+	}
+	if err == nil && batch.Messages[0].Number <= record.Messages.Count {
+		err = c.checkMessages(ctx, batch.Messages)
+	}
+	if err == nil {
+		batch.Messages, err = c.checkNames(ctx, batch.Messages)
+	}
+	return err
 }
 
 // checkFile spoils an upload's file, if that is held and cannot be read.
@@ -92,13 +110,17 @@ func (c *checker) mendPiece(ctx context.Context, held heldEntry, piece Incoming)
 	}
 	return c.update(ctx, c.stream, operation{bytes: len(piece.Body)}, func(t *txn, s *stream) error {
 		if entry, _ := load[entryRecord](t, logKey(held.place)); entry.Body == held.Body && t.messages(s).knows(piece.Number) && t.messages(s).leadsTo(piece.Position) {
+			if entry.GivenUp && t.firstNumber(s, entry.ID) != 0 { // it has been saved anew
+				return nil
+			}
 			t.putPieces(entry.Body, piece.Offset, piece.Body)
 			entry.Spoilt, t.deleted = !t.canRead(entry.content), true
 			if entry.GivenUp && !entry.Spoilt {
 				t.messages(s).set(entry.Number, 0, piece.Hash)
 				entry.GivenUp, s.Answers.Skipped = false, s.Answers.Skipped-1
-				t.mark(s)
-				t.lastSaves(s).Message = s.newestMark()
+				t.noteUnlessHad(s, entry.ID, entry.Number)
+				t.setOldPrint(s, entry.Number, message.MessageItem(piece.Position).Print)
+				t.markMessage(s)
 			}
 			t.save(logKey(held.place), &entry)
 			t.notices = append(t.notices, notice{kind: noticeLog})
@@ -195,6 +217,8 @@ func (t *txn) giveUp(s *stream, entry entryRecord) {
 	} else if messages := t.messages(s); entry.Number != 0 {
 		messages.set(entry.Number, 0, skipped(messages.position(entry.Number)).Hash)
 		s.Answers.Skipped++
+		t.freeText(s, entry)
+		t.setOldPrint(s, entry.Number, message.Print{})
 	}
 	t.forgetMarks(s)
 	t.mark(s)

@@ -46,8 +46,8 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 		t.Errorf("%d dropped consumers have left %d rows", len(rows), verdicts)
 	}
 	_, archive := db.size(tableArchive)
-	if archive > 2*(remembered+3*trailPage)*(archivedSize+2) {
-		t.Errorf("the old files take %d bytes", archive)
+	if archive > (remembered+3*trailPage)*(2*uploadCost+3*textCost) {
+		t.Errorf("the old files and texts take %d bytes", archive)
 	}
 	if rows[2] != rows[1] || sizes[2] != sizes[1] || status.Bytes != status.Remembered || status.Bytes < sizes[2]+archive {
 		t.Errorf("rounds left %v rows of %v bytes, and the status is %+v", rows, sizes, status)

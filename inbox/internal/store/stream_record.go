@@ -33,6 +33,8 @@ type streamRecord struct {
 	// Format 6 added these.
 	Marks   streamMarks
 	Answers streamAnswers
+
+	Texts streamTexts // since format 7
 }
 
 // indexed is an entry as its stream knows it.
@@ -82,4 +84,8 @@ func (r *streamRecord) fields(c *codec) {
 		numbers(c, &entry.Place)
 		numbers(c, &entry.Time)
 	})
+	if r.Texts.any() || c.reading && !c.ended() {
+		r.Texts.fields(c)
+		c.damaged = c.damaged || !r.Texts.any()
+	}
 }

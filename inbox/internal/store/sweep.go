@@ -306,7 +306,7 @@ func (d deadlines) streams(ctx context.Context) func(kv.Pair) (task, error) {
 				}), nil
 			})
 		}
-		if record.Keys.forgotten()+record.Files.forgotten() > 0 {
+		if record.Keys.forgotten()+record.Files.forgotten()+record.Texts.Old > 0 || record.Texts.Archived {
 			err = cmp.Or(err, d.dropArchive(ctx, alias(pair.Key[1:]), over))
 		}
 		work := d.streamTask(pair.Key, func(t *txn, s *stream) {
@@ -324,6 +324,7 @@ func (t *txn) forget(s *stream) {
 	s.ending = true
 	t.deleteRemembered(claimKey(s.alias))
 	t.messages(s).restart(0)
+	t.remember(-textCost * int64(len(s.Texts.Newest)))
 	t.forgetFiles(s)
 	t.forgetReplies(s)
 	t.forgetMarks(s)

@@ -118,7 +118,7 @@ func TestAnUpgradeRoundsOldTimesAndDeletesOldRows(t *testing.T) {
 	if rows, _ := db.size(tableOldTerms, tableOldCopy, tableOldTrims, tableUntidy); rows > 0 {
 		t.Errorf("%d old rows are left", rows)
 	}
-	if version := db.copy()[string(in(tableHeader))][0]; version != 6 {
+	if version := db.copy()[string(in(tableHeader))][0]; version != formatVersion {
 		t.Errorf("the store has format %d, so an older process would go on using it", version)
 	}
 	if m.run(at.Add(aDay - time.Second).Sub(m.Now())); !m.holds(s) || !m.holdsReply(s) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 
 	"lanternpost/internal/message"
@@ -37,9 +38,19 @@ func (s *stream) isStale(batch Batch) bool {
 
 func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	upload, begun := load[uploadRecord](t, uploadKey(s.alias, batch.Attachment))
+	if batch.Name != (message.AttachmentID{}) {
+		if closed, _ := t.endedUpload(s, batch.Name); closed.Hash == message.Hash(batch.Name) && !closed.Spoilt {
+			if begun { // another sealing has overtaken it
+				t.evict(s, batch.Attachment, &upload)
+			}
+			return t.repeatedUpload(s, batch.Name, closed, batch)
+		}
+	}
 	if !begun {
 		if closed, ended := t.endedUpload(s, batch.Attachment); ended && !closed.Spoilt {
-			return t.repeatedUpload(s, closed, batch)
+			return t.repeatedUpload(s, batch.Attachment, closed, batch)
+		} else if closed.Spoilt { // it was saved without a name, and is mended so
+			batch.Name = message.AttachmentID{}
 		}
 		upload.Body = NewBodyID()
 	}
@@ -51,13 +62,13 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 		return Outcome{Welcome: message.Welcome{Held: s.LastFile}, Saved: batch.After, Refusal: message.ErrStale}
 	}
 	before := chunks.Count
-	outcome := t.extend(s, chunks, batch, func(incoming Incoming) message.Code { return t.saveChunk(s, batch.Attachment, &upload, incoming) })
+	outcome := t.extend(s, chunks, batch, func(incoming Incoming) message.Code { return t.saveChunk(s, batch.Attachment, &upload, incoming) }, nil)
 	if chunks.Count > 0 && upload.Received == upload.Size {
-		closed, refusal := t.finishUpload(s, batch.Attachment, &upload)
+		closed, refusal := t.finishUpload(s, batch, &upload)
 		if refusal != 0 {
 			return Outcome{Saved: batch.After, Refusal: refusal}
 		}
-		outcome.File, outcome.Print = closed.Number, t.filePrint(s, batch.Attachment, closed)
+		outcome.File, outcome.Print = closed.Number, t.seals.filePrint(s.id, cmp.Or(batch.Name, batch.Attachment), closed.Hash)
 	} else if chunks.Count != before || begun && batch.Arriving && t.needsSign(upload.Active) {
 		upload.Active = t.now.UnixMilli()
 		t.save(uploadKey(s.alias, batch.Attachment), &upload)
@@ -66,11 +77,14 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 }
 
 // finishUpload publishes a whole file. One that replaces a spoilt file keeps that one's number, but gets a new place, so that the service sees it.
-func (t *txn) finishUpload(s *stream, id message.AttachmentID, upload *uploadRecord) (closedRecord, message.Code) {
-	last := t.chunks(upload).last()
+func (t *txn) finishUpload(s *stream, batch Batch, upload *uploadRecord) (closedRecord, message.Code) {
+	id, last := batch.Attachment, t.chunks(upload).last()
+	if batch.Name != (message.AttachmentID{}) { // so that every sealing has the same ID and print
+		id, last = batch.Name, message.Position{Number: 1, Hash: message.Hash(batch.Name)}
+	}
 	earlier, _ := load[closedRecord](t, closedKey(s.alias, id))
 	if earlier.Spoilt && earlier.Hash != last.Hash {
-		t.evict(s, id, upload)
+		t.evict(s, batch.Attachment, upload)
 		return earlier, message.ErrForked
 	} else if earlier.Spoilt && earlier.isOld() {
 		if earlier = t.identifyRepeat(s, id, upload, earlier); !earlier.Spoilt {
@@ -88,15 +102,14 @@ func (t *txn) finishUpload(s *stream, id message.AttachmentID, upload *uploadRec
 	}
 	t.saveEntry(s, entry)
 	closed := closedRecord{Number: earlier.Number, Hash: last.Hash, Linked: true, Retired: earlier.Retired, Held: s.newestEntry().Place}
-	if earlier.Spoilt {
+	if t.dropUpload(s, batch.Attachment, upload); earlier.Spoilt {
 		t.deleted = true
-		t.dropUpload(s, id, upload)
 		t.saveRemembered(closedKey(s.alias, id), &closed) // a retired record has gone with the spoilt file
 		return closed, 0
 	}
 	s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(id)}
 	closed.Number = s.LastFile.Number
-	t.closeUpload(s, id, upload, closed)
+	t.closeUpload(s, id, new(uploadRecord), closed)
 	return closed, 0
 }
 
@@ -131,17 +144,17 @@ func (t *txn) saveChunk(s *stream, id message.AttachmentID, upload *uploadRecord
 
 // repeatedUpload answers a retry of an upload that has ended. Of a finished one only the last hash
 // is left, which the source compares with its own before it calls the file saved.
-func (t *txn) repeatedUpload(s *stream, r closedRecord, batch Batch) Outcome {
+func (t *txn) repeatedUpload(s *stream, id message.AttachmentID, r closedRecord, batch Batch) Outcome {
 	if r.Removed {
 		return Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
 	} else if !batch.checked && s.Entries > 0 && (r.Held != 0 || r.isOld()) {
 		return unchecked(batch)
 	}
-	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Number}, Saved: batch.After, Print: t.filePrint(s, batch.Attachment, r)}
+	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Number}, Saved: batch.After, Print: t.seals.filePrint(s.id, id, r.Hash)}
 	if count := len(batch.Messages); count > 0 {
 		outcome.Saved = batch.Messages[count-1].Position
 	}
-	if batch.Ends && outcome.Saved.Hash != r.Hash { // so that no file is saved which was to follow this one
+	if batch.Ends && id != batch.Name && outcome.Saved.Hash != r.Hash { // so that no file is saved which was to follow this one
 		return Outcome{Saved: batch.After, Refusal: message.ErrForked}
 	}
 	return outcome

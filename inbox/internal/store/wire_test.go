@@ -15,6 +15,7 @@ import (
 // staysHome are the fields that the other machine has no use for.
 var staysHome = map[string]bool{
 	"repetition.repeated": true, "Draft.digest": true, "Draft.request": true, "Draft.read": true, "foreignFile.from": true, "foreignFile.digest": true,
+	"Incoming.id": true, "Incoming.mends": true,
 }
 
 // fill gives every field that travels a random value, but for errors.
@@ -22,6 +23,8 @@ func fill(v reflect.Value, random *rand.Rand) {
 	switch v = reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem(); {
 	case v.Type() == reflect.TypeFor[time.Time]():
 		v.Set(reflect.ValueOf(timeOf(random.Int64N(2) << 40)))
+	case v.Type() == reflect.TypeFor[message.ItemKind]():
+		v.SetUint(uint64(message.ItemMessage) + random.Uint64N(2))
 	case v.CanInt():
 		v.SetInt(1 + random.Int64N(32))
 	case v.CanUint():

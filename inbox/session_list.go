@@ -1,0 +1,52 @@
+package inbox
+
+import (
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/message"
+)
+
+// sessionList is a list that is being sent.
+type sessionList struct {
+	store.ListQuery
+	tally message.Tally // as the first page found it
+}
+
+func (s *session) readListRequest(size int) error {
+	request, _, err := readFields[message.ListRequest](s.frames, size)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil || s.out.list != nil {
+		return message.ErrProtocol
+	}
+	s.out.list = &sessionList{ListQuery: store.ListQuery{Stream: s.stream, ListRequest: request}}
+	s.startSender()
+	return nil
+}
+
+// sendList writes the next page, behind the mark that vouches for it.
+func (s *session) sendList() error {
+	if err := s.in.transit.bulkOut.Acquire(s.ctx, message.ChunkSize); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	list := s.out.list
+	list.Shown = s.marks.set
+	s.mu.Unlock()
+	page, err := s.in.store.List(s.ctx, list.ListQuery)
+	if s.in.transit.bulkOut.Release(message.ChunkSize); err != nil {
+		return err
+	} else if list.From == nil {
+		list.tally = page.Tally
+	}
+	s.mu.Lock()
+	s.marks.replace(list.Shown, page.Newest)
+	frames := message.AppendEntryFrames(s.takeAnswer(), message.KindEntries, page.Entries)
+	if list.From = page.Next; page.Next == nil {
+		frames, s.out.list = append(frames, message.Frame{Kind: message.KindListed, Fields: list.tally}), nil
+	} else if len(page.Entries) == 0 { // which shows the source that the list is coming
+		frames = append(frames, message.Frame{Kind: message.KindEntries})
+	}
+	s.mu.Unlock()
+	s.write(frames...)
+	return nil
+}

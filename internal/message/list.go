@@ -1,0 +1,86 @@
+package message
+
+import (
+	"context"
+	"fmt"
+)
+
+// maxListed bounds the memory that an inbox can make a source use.
+const maxListed = 1 << 22
+
+// List is what an inbox has had of a stream, in no order. An entry may be in it more than once.
+type List struct {
+	Entries []Entry
+	Tally   Tally // nothing that this counts is left out
+}
+
+// ListRequest is the body of a KindList. It leaves out the texts and the files up to these numbers.
+type ListRequest struct{ AfterMessage, AfterFile uint64 }
+
+// Wants reports whether an entry belongs in the answer.
+func (r ListRequest) Wants(e Entry) bool {
+	return e.Kind == ItemMessage && e.Number > r.AfterMessage || e.Kind == ItemFile && e.Number > r.AfterFile
+}
+
+// listCall is one call of List. It is under the stream's lock.
+type listCall struct {
+	ListRequest
+	List
+	done bool
+}
+
+// List asks the inbox for all that it has had beyond a tally. The stream's marks then vouch for every entry.
+func (s *Stream) List(ctx context.Context, after Tally) (_ List, err error) {
+	defer func() { err = s.Tell(err) }()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.await(ctx, func() bool { return s.listing == nil }); err != nil {
+		return List{}, err
+	}
+	own := &listCall{ListRequest: ListRequest{after.LastMessage, after.Files}}
+	s.listing = own
+	s.announce() // for a stream that sleeps
+	s.wakeWriter()
+	err = s.await(ctx, func() bool { return own.done })
+	s.listing = nil
+	s.announce()
+	s.doze()
+	if err != nil {
+		return List{}, err
+	}
+	return own.List, nil
+}
+
+// askForList is called with the lock held, as is what follows. A connection has one question out at a time, and each new one asks for all again.
+func (s *Stream) askForList(c *connection, frames []Frame) []Frame {
+	if s.listing == nil || s.listing.done || c.listing != nil {
+		return frames
+	}
+	c.listing, c.listed = s.listing, nil
+	return append(frames, Frame{Kind: KindList, Fields: s.listing.ListRequest})
+}
+
+func (s *Stream) onEntries(c *connection, body []byte) (err error) {
+	if c.listing == nil {
+		return outOfPlace(KindEntries)
+	} else if len(c.listed) >= maxListed {
+		err = fmt.Errorf("the inbox lists more than %d messages and files of this stream", maxListed)
+		s.end(err, nil)
+		return err
+	}
+	c.listed, err = AppendEntries(c.listed, body)
+	c.listFrames++
+	s.steps.Add(1)
+	return err
+}
+
+func (s *Stream) onListed(c *connection, body []byte) error {
+	tally, _, err := Decode[Tally](body)
+	if err != nil || c.listing == nil {
+		return outOfPlace(KindListed)
+	}
+	c.listing.List, c.listing.done = List{c.listed, tally}, true
+	c.listing, c.listed = nil, nil
+	s.wakeWriter() // for a later call
+	return nil
+}
