@@ -2,6 +2,9 @@
 
 Status: partly fixed
 
+**What no program can tell.** A tunnel holds a reply's request, and nothing else happens to its stream. In one history the caller still waits, and in the other it has just given up, and its close is behind the request.
+The inbox has received the same bytes in both, and must save the reply in the first. So it saves it in the second too (`TestKnownBugClosedCallTakesEffect`). The caller has had no answer, and can settle the call by repeating it, or by withdrawing the reply under its key.
+
 **Found by** three testers, all models: of the replicated inbox, of the clients' record, and of the reporters' commands.
 
 **How it showed.** After a cut of under a second, a closed call deleted a newer saved message, doubled a reply or lifted a ban. On the reporters' port, a pause of a lone inbox was enough.
@@ -18,13 +21,11 @@ The lookup of a reply by its key had also passed a commit that was still to come
 
 **A close can always come too late,** since a tunnel may hold the request. So each call now names what it may touch. Deleting a stream, banning, skipping, dropping a consumer and revoking take an `as_of`, which `Remote` reads first.
 It holds the last place and reply, the unfinished bodies, a mark against restores, and a random value that each ban or drop renews. A count in the stream's record would have changed the store's format, and a dropped consumer has no record. So 256 rows of each kind hold those values.
-`suite/LateDeletion`, `suite/LateSkip` and `suite/LateRevocation` fail without it. It costs those calls one more round trip, and holds once the shard's leader has this release. A stream with 256 or more unfinished uploads loses later ones too, and their source is told.
+`suite/LateDeletion`, `suite/LateSkip` and `suite/LateRevocation` fail without it. It costs those calls one more round trip, and holds once the shard's leader has this release.
 
 The tester of that, a model, found that a skip's `as_of` outlasted a restore, and passed the tips that had taken its places. Reading one now leaves a random value in the store, which the call must find (`TestAnAsOfFromBeforeARestoreTouchesNothing`).
 
-**What stays.** A request without `as_of` has the same bytes whether it is late or not (`TestKnownBugClosedCallTakesEffect`). The inbox could only refuse all such requests, which would break every service that follows the earlier manual.
-A late call also still does what it names: a reply leaves, or an acknowledgement counts. No exchange can prevent that, since the caller may give up just after its last word.
-By reading, the counts in `GET streams` on PostgreSQL can also pass a commit that is under way.
+**What stayed.** A request without `as_of` has the same bytes whether it is late or not. Such requests are [now refused](required-preconditions.md).
 
 **The argument, checked** by a model that did not write it. It holds for a request without `as_of`, and for a late call that nothing has followed. It does not hold for one that a later call has overtaken.
 

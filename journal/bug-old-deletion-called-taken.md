@@ -1,6 +1,6 @@
 # `taken` can be wrong for a reply that an early release deleted
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the model that wrote the upgrade of the store.
 
@@ -8,13 +8,10 @@ Status: partly fixed
 
 **Cause.** Those releases [left the same rows](naming-replies.md#a-file-that-an-earlier-release-deleted) for a reply that was taken and for one that was withdrawn, and their sources' states list no downloads.
 
-**Why it stays.** Both histories leave the same bytes at both ends, so neither `true` nor `false` is right for all. A third value would break the programs that read `taken`, and a store that is already upgraded no longer shows which deletions came before that.
+**First attempt.** Such a reply had `taken_unsure` beside a guess in `taken`. A program that read only `taken` still got the guess, as did `replies_received`.
 
-**Test.** `TestKnownBugOldDeletionCalledTaken`.
+**Fix.** A reply has a `fate`, which can be `unknown`. That is so for each reply from before store format 4 that is deleted, or is a file that is not known to have been fetched. `taken` and `replies_received` cover only the sure ones.
 
-**The argument, checked** by a model that did not write it. That neither `true` nor `false` can be exact holds. That the wrong answer must stay does not.
+**Cost.** Such a reply becomes unknown even if a later release deletes it, since the store does not record when a deletion came. A list of streams scans the replies that a stream still holds from those formats.
 
-**Fix.** A deleted reply from before store format 4 has `taken_unsure` if it counts as taken, or if its stream was trimmed, and `inbox reply` and `withdraw` then say that they cannot tell (`TestTheFateOfAReplyThatAnEarlyReleaseDeletedIsCalledUnsure`).
-A program that reads only `taken` still gets the guess.
-
-**Cost.** Such a reply is also called unsure if a later release deleted it.
+**Tests.** `TestTheFateOfAReplyThatAnEarlyReleaseDeletedIsUnknown` and `TestAnInheritedFileIsUnknownUntilItIsFetched`.

@@ -1,6 +1,9 @@
 # What an earlier release saved can get another `id` after a restore
 
-Status: open
+Status: partly fixed
+
+**What no program can tell.** An early release saved a message in place 7 in one history, and in place 9 in the other, and the message's `id` came from that place. The receipt and the store were then lost.
+The backup and the source are the same in both, but the retry needs different IDs (`TestKnownBugOldMessageChangesItsID`).
 
 **Found by** the tester of the operator's tools, a model.
 
@@ -23,4 +26,11 @@ Restoring it would then change the `id` of every message in it, where now only t
 
 **The argument, checked** by a model that did not write it. It holds. A mark would be a warning, and no fix is left at the inbox or the source.
 
-**Test.** `TestKnownBugOldMessageChangesItsID`, which has only the case of a text.
+**Fix, for a damaged file's neighbour.** The repeat of an upload of format 3 is compared with the stream's old files. If it equals a sound one, it is a duplicate. If it has the name, the size and the readable pieces of a damaged one, it replaces that and takes its `id`.
+Any other is a duplicate too, unless it has the name and size of a damaged file that has gone. Each upload that may have made a damaged file keeps four bytes of a digest of those two, until it is sent again.
+We first meant to call every unmatched repeat a duplicate. That would have lost the file whenever the service had deleted the damaged copy, which is just what it does to have one sent again.
+
+A deleted neighbour with the same name, size and readable pieces looks just like the damaged file's own repeat. Both are then delivered, so that neither is lost.
+`TestOnlyTheOldFilesThatMayBeDamagedAreTakenAgain` and `TestADamagedOldFileIsToldFromItsDeletedNeighbours` test this.
+
+**Cost.** The commit of such a repeat reads the stream's entries and both files, and its shard's receipts wait for that.

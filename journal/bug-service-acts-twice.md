@@ -1,8 +1,13 @@
 # After a restore, a service acted twice
 
-Status: open
+Status: partly fixed
 
-A service is given a message again, under the same `id`, if it crashes before its acknowledgement or a restore undoes that. `TestKnownBugServiceActsTwice` shows the restore.
+A service is given a message again, under the same `id`, if it crashes before its acknowledgement or a restore undoes that.
+
+**What no program can tell.** In one history the service dies just before it acts on a message, and in the other just after. The inbox has seen the same calls in both, and must give the message again in the first (`TestKnownBugServiceActsTwice`).
+Only the service's own transaction knows which it was, and the `id` is for that. Likewise, a backup is the same whether or not an acknowledgement followed it.
+
+**What is closed.** The API [refuses a reply without a key](required-preconditions.md), so a service that answers again adds nothing (`TestTheRecipeActsOnceAcrossRestores`).
 
 **The argument, checked** by a model that did not write it. [It says](restores.md#what-no-rule-can-mend) that the action and the acknowledgement are two commits. For a crash that holds: the inbox sees the same whether the service died before or after it acted, and to withhold the message would lose it in the first case.
 For a restore it holds only if the old store is gone.

@@ -1,6 +1,6 @@
 # A skip to a place from before a restore passes newer messages
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the model that listed the promises, in the comment of `Inbox.Skip`.
 
@@ -18,7 +18,7 @@ One whose mark is too old to check is now outdated (`TestAnAsOfThatIsTooOldToChe
 
 **Cost.** After a restore, places have 16 digits, and show when the inbox then started.
 
-**What stays.** Copied files, a snapshot, a store that begins anew and an earlier release's dump have the same bytes, and are shown the same number, as when a service skips past the new message on purpose. A model that did not write that argument has checked it.
+**What stayed.** Copied files, a snapshot, a store that begins anew and an earlier release's dump have the same bytes, and are shown the same number, as when a service skips past the new message on purpose. A model that did not write that argument has checked it.
 A leap at every start would cover them, but would [date messages](stored-times.md) in every inbox, and no promise may rest on a store's guess that it was restored. A second restore also reuses places if the clock is then behind the time of the first.
 
 **The argument, checked** by a model that did not write it. It holds for a skip to a bare place, unless every start leaps. It proposed a skip that names a ref.
@@ -28,4 +28,6 @@ An `as_of` that is noted with the place does both, but the Go calls could only r
 
 **The same mistake elsewhere,** found by reading. The error of a damaged block advised a skip to the place behind it, which also passed the unread messages of every other shard. It now names its shard (`TestASkipInOneShardPassesNothingInAnother`).
 
-**Tests.** `TestASkipToAPlaceFromBeforeARestorePassesNoLaterMessage`, `TestASkipToAPlaceFromBeforeADumpWasLoadedPassesNoLaterMessage`, `TestAllShardsFollowOneThatHasLeapt` and `TestAnIdleStreamsAsOfSparesWhatComesAfterARestore`. `TestKnownBugSkipPassesANewMessage` shows what stays.
+**Closed** by [deleting the skip to a place](required-preconditions.md). A skip passes exactly what had been saved at its `as_of`, which a store that has gone back refuses.
+
+**Tests.** `TestASkipFromBeforeARestorePassesNoLaterMessage`, `TestASkipWithItsAsOfPassesNothingNewInCopiedFiles`, `TestAConsumerIsToldHowToPassADamagedBlockOfMessages` and `TestAnIdleStreamsAsOfSparesWhatComesAfterARestore`.

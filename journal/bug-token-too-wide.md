@@ -17,14 +17,16 @@ The command now tells of a refusal, and deletes all that it can open. The stream
 Only the operator can delete a damaged text, or an earlier release's reply in a stream with no tip left.
 
 **Not taken.** To tie a token to a card, envelopes would have to name their reporters to whoever seizes the store. To go by the token's name would trust a label that the operator chooses freely.
-To narrow the tokens that exist would stop reporters and services at the inbox's upgrade, so `token list` marks those, for the operator to replace.
+
+**Earlier releases' tokens** at first stayed as wide as ever, and `token list` marked them. They now open nothing, and their error says to replace them (`TestATokenThatAnEarlierReleaseMadeTooWideSaysToReplaceIt`).
+The sixth release stored a token with `--all-streams` in the same bytes, so those stop too. A new one has a flag for that.
 
 **Tests.** `TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter`, `TestAReportersTokenReadsNothingUnsealed` and `TestOnlyAnEarlierReleasesEnvelopeTakesItsStreamsProof`.
 
 **Cost.** An envelope grows by about 100 bytes. A reporter of an earlier release cannot answer or delete with a new token, and an inbox process of one does not narrow it. `reporter delete --message` searches the streams for its tip.
 
-**What stays** (`TestKnownBugTokenTooWide`). An earlier release's token is as wide as ever. A new one fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can end its unfinished uploads, withdraw its replies, and delete the tips that an earlier release sealed there.
+**What stays** (`TestKnownBugTokenTooWide`). A token fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can end its unfinished uploads, withdraw its replies, and delete the tips that an earlier release sealed there.
 
-**The argument, checked** by a model that did not write it. It holds for an envelope's start, which is all that a key must be tried on. The rest of a long one could need a proof, which has not been tried. Leaving earlier tokens wide is a choice.
+**The argument, checked** by a model that did not write it. It holds for an envelope's start, which is all that a key must be tried on. The rest of a long one could need a proof, which has not been tried.
 
 **An attempt that was taken out.** 5d77deb0 let a new token delete only its own reporter's sealed replies, and no upload. `TestSealedNewsroom` then failed: a reporter who may not delete relies on a colleague who may, to take a reply back. It also left unfinished uploads in a stream that its only reporter had deleted.
