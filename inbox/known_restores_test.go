@@ -20,17 +20,6 @@ func TestKnownBugRepliesVanish(t *testing.T) {
 	}
 }
 
-func TestKnownBugServiceActsTwice(t *testing.T) {
-	r := newRestorable(t)
-	r.asker()
-	r.backUp()
-	must(r.Next(r.ctx, "desk", Step{Ack: Refs(must(r.Next(r.ctx, "desk", Step{})))}))
-	r.restore()
-	if again := must(r.Next(r.ctx, "desk", Step{})); len(again) > 0 {
-		t.Errorf("the service has acknowledged %q, and is given it again", again[0].Body)
-	}
-}
-
 func TestKnownBugRestoreUndoesDeletions(t *testing.T) {
 	r := newRestorable(t)
 	state, banned := r.asker(), r.asker()

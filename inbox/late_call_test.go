@@ -41,6 +41,9 @@ func testLateDeletion(t *testing.T, r *rig) {
 	check(r.send(source, "new"))
 	deliver()
 	r.wantTexts("new")
+	deliver = r.giveUp(func(ctx context.Context, far *Remote) error { return far.delete(ctx, "streams/%s", id) })
+	deliver() // without as_of
+	r.wantTexts("new")
 
 	check(r.Ban(r.ctx, id, true))
 	deliver = r.giveUp(func(ctx context.Context, far *Remote) error { return far.Ban(ctx, id, false) })

@@ -56,6 +56,7 @@ var suite = []struct {
 	{"LateSkip", Config{}, testLateSkip},
 	{"LateAcknowledgement", Config{}, testLateAcknowledgement},
 	{"LateReply", Config{}, testLateReply},
+	{"WithdrawalByKey", Config{}, testWithdrawalByKey},
 	{"LateRevocation", Config{}, testLateRevocation},
 	{"Consumers", Config{}, testConsumers},
 	{"SerialsAndErasing", Config{}, testSerialsAndErasing},

@@ -97,6 +97,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [A copy of a state trusts only its own marks](copies-of-a-state.md)
 - [A mark names the last message and file that it covers](last-saves.md)
 - [Named consumers in place of cursors](consumers.md)
+- [Calls must say what they may touch](required-preconditions.md)
 - [Naming replies, and knowing which were taken](naming-replies.md)
 
 ## The inbox and its store

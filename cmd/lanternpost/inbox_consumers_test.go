@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -57,10 +58,24 @@ func TestCommandsNameTheStepThatReplacesACursor(t *testing.T) {
 	place := d.run(`ref (\d+)-`, "inbox", "read", d.stream)[1]
 	d.run("error.*--as NAME", "inbox", "follow", "--after", place)
 	d.run("error.*--message REF", "inbox", "delete", d.stream, "--through", place)
-	for _, args := range []string{"save " + place, "delete --message " + place, "withdraw " + d.stream + " 1", "withdraw " + d.stream + " 1 --present"} {
+	for _, args := range []string{"save " + place, "delete --message " + place, "withdraw " + d.stream + " 1"} {
 		d.run("error.*NUMBER-ID that `lanternpost inbox read` shows", strings.Fields("inbox "+args)...)
 	}
 	d.run("hello.*Thanks", "inbox", "read", d.stream)
+}
+
+func TestAKeyWithdrawsAllThatItsReplyCommandSaved(t *testing.T) {
+	d := newDesk(t)
+	d.check(os.WriteFile(filepath.Join(d.dir, "map"), []byte("here"), 0o600))
+	d.check(os.WriteFile(filepath.Join(d.dir, "plan"), []byte("there"), 0o600))
+	d.run("is saved", "inbox", "reply", d.stream, "Come at six.", "--file", "map", "--file", "plan", "--key", "six")
+	d.run("is saved", "inbox", "reply", d.stream, "Kept.", "--key", "kept")
+	d.run("Reply 1 is deleted.*had not confirmed.*Reply 2 is deleted.*Reply 3 is deleted", "inbox", "withdraw", d.stream, "--key", "six")
+	d.run("error.*no reply under that key", "inbox", "withdraw", d.stream, "--key", "seven")
+	d.run("error.*ref, or --key", "inbox", "withdraw", d.stream)
+	if left := d.run(".*Kept.*", "inbox", "read", d.stream)[0]; strings.Contains(left, "six") || strings.Contains(left, "map") {
+		t.Errorf("the stream still has\n%s", left)
+	}
 }
 
 // All of it falls within one step of the stored times.

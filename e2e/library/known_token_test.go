@@ -3,7 +3,6 @@
 package library_test
 
 import (
-	"net/http/httptest"
 	"testing"
 
 	"lanternpost"
@@ -16,11 +15,5 @@ func TestKnownBugTokenTooWide(t *testing.T) {
 	testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Text: []byte("a tip"), For: "alice"}, nil))
 	if remote, _ := p.deskOf(bob); len(testkit.Must(remote.ReadStream(ctx, p.id(), inbox.Ref{}, 0))[0].Body) > 0 {
 		t.Error("bob has fetched an envelope that only alice can open")
-	}
-	server := httptest.NewServer(p.Handler(""))
-	defer server.Close()
-	earlier := testkit.Must(p.AddTokenForAllStreams(ctx, "earlier", true)) // which is stored just as an earlier release's
-	if inbox.NewRemote(server.URL, earlier).DeleteStream(ctx, p.id()) == nil {
-		t.Error("an earlier release's token has deleted it")
 	}
 }

@@ -55,6 +55,27 @@ func TestADeletionSparesWhatWasBegunAfterItsAsOf(t *testing.T) {
 	p.wantNothingHeld(db)
 }
 
+func TestADeletionSparesTheUploadsThatItsAsOfHadNoRoomFor(t *testing.T) {
+	db, s, ctx := newMemory(), newSource(1), t.Context()
+	p := start(t, db, roomy)
+	begin := func(count int) {
+		for range count {
+			batch := uploadOf(randomID(), []byte("a file"))
+			batch.Messages = batch.Messages[:1]
+			p.show(s, batch)
+		}
+	}
+	begin(maxAttempts + 1)
+	asOf := testkit.Must(p.StreamNow(ctx, s.id))
+	begin(1)
+	err := p.DeleteStreamAsOf(ctx, s.id, false, asOf)
+	if left, _ := db.size(tableUpload); left != 2 || !errors.Is(err, ErrOutdated) {
+		t.Errorf("it left %d uploads, and gave %v", left, err)
+	}
+	testkit.Must(0, p.DeleteStreamAsOf(ctx, s.id, false, testkit.Must(p.StreamNow(ctx, s.id))))
+	p.wantNothingHeld(db)
+}
+
 func TestAnAsOfFromBeforeARestoreTouchesNothing(t *testing.T) {
 	db, s, ctx := newMemory(), newSource(1), t.Context()
 	p := start(t, db, roomy)

@@ -9,15 +9,6 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-func TestKnownBugOldDeletionCalledTaken(t *testing.T) {
-	db, s, replies := oldStoreWithADeletion(t, 3)
-	p := start(t, db, roomy)
-	s.marks, s.Taken = message.SetOf(message.OldMark), replies[0] // it was only told of the withdrawal
-	if p.comeBack(s); p.replyNumbered(s, 1).Taken {
-		t.Error("a reply that was withdrawn unread is called taken")
-	}
-}
-
 func TestKnownBugUpgradeHidesLoss(t *testing.T) {
 	p, db, s := answerable(t)
 	p.post(Draft{Stream: s.id})
