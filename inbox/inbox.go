@@ -40,6 +40,7 @@ type Inbox struct {
 	server   *message.Server
 	store    *store.Store
 	replicas *replica.Host // or nil
+	limits   *agreedLimits // likewise
 	logger   *slog.Logger
 	transit  transit
 	seats    *seats
@@ -142,6 +143,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	in := &Inbox{
 		key:      identity.ID(),
 		replicas: on.host,
+		limits:   on.limits,
 		logger:   c.Logger,
 		transit:  newTransit(c.budget().transit),
 		seats:    newSeats(c.allowedConnections()),

@@ -15,6 +15,7 @@ type Replication struct {
 	Shards []ShardStatus `json:"shards"`
 	// Problems are none if every shard has a leader and three current replicas. Only then may a machine be stopped.
 	Problems []Problem `json:"problems"`
+	Limits   Limits    `json:"limits,omitzero"`
 }
 
 // ShardStatus is one shard's part of a [Replication].
@@ -48,6 +49,7 @@ func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 		if in.replicas == nil {
 			return all, nil
 		}
+		all.Limits = in.limits.describe()
 		for i, group := range in.replicas.Survey(ctx) {
 			var shard ShardStatus
 			if group.Leader >= 0 {

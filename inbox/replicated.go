@@ -183,6 +183,10 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	if err == nil {
 		err = c.settleAs(self)
 	}
+	var limits *agreedLimits
+	if err == nil {
+		limits, err = c.loadAgreedLimits(self)
+	}
 	if err != nil {
 		return none, errors.Join(err, listener.Close())
 	}
@@ -190,6 +194,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 
 	own := replica.Config{Self: self, Identity: key, Listener: listener, Claimed: c.Peer != "", Files: vfs.Default, Logger: c.Logger, TokenDir: tokens}
 	own.Memory, own.Reserve = c.budget().store/int64(c.embeddedStores()), int64(c.Reserve)
+	own.Settings, own.OnSettings = c.settings(), limits.hear
 	own.LogMemory = c.budget().logs / int64(c.embeddedStores())
 	for _, peer := range c.Peers {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
@@ -202,5 +207,5 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	}
 	c.Logger.Info("this machine is one of the inbox's peers", "peer", self+1, "of", len(c.Peers))
 	host, replicas, err := machine.Start(own)
-	return engine{host: host, replicas: replicas}, err
+	return engine{host: host, replicas: replicas, limits: limits}, err
 }

@@ -173,7 +173,7 @@ func uploadsWatchKey() key   { return in(tableAgeing).byte('u') }
 // readWatches reads the retention's even if there is none, since one may be set later.
 func (s *shard) readWatches(t *txn, own watches) watches {
 	return watches{
-		s.takeReading(t, retentionWatchKey(), own.retention, s.Retention),
+		s.takeReading(t, retentionWatchKey(), own.retention, s.inForce().Retention),
 		s.takeReading(t, streamsWatchKey(), own.streams, longestIdle),
 		s.takeReading(t, uploadsWatchKey(), own.uploads, maxUploadPause),
 	}

@@ -257,7 +257,7 @@ func (l *lane) attempt(group []*operation, p *pipeline) (upgrading bool, _ error
 func (l *lane) begin(read *snapshot, room int64, rows int) *txn {
 	t := newTxn(read, l.names.Load())
 	t.ordinal = l.ordinal
-	t.seals, t.limits, t.room, t.writes = l.seals, l.Limits, room, make([]kv.Pair, 0, rows)
+	t.seals, t.limits, t.room, t.writes = l.seals, l.inForce(), room, make([]kv.Pair, 0, rows)
 	t.private, t.elsewhere = l.private, &l.newest
 	t.begin()
 	return t

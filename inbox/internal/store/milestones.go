@@ -59,7 +59,7 @@ func (d deadlines) lastDue(all milestones) (place Place) {
 
 // sweepToMilestone deletes the misdated entries before one that is due.
 func (d deadlines) sweepToMilestone(ctx context.Context) error {
-	if d.Retention == math.MaxInt64 {
+	if d.inForce().Retention == math.MaxInt64 {
 		return nil
 	}
 	all, err := fetch[milestones](ctx, d.shard, milestonesKey())

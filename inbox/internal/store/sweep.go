@@ -73,7 +73,8 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 	if now.latest.Sub(now.earliest) >= clockTolerance {
 		clockError = now.latest.Sub(now.earliest)
 	}
-	kept := min(now.retention.now().Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())
+	retention := s.inForce().Retention
+	kept := min(now.retention.now().Add(-retention).UnixMilli(), s.Now().Add(-retention).UnixMilli())
 	due := deadlines{s, now.watches, now.earliest, kept, now.latest.Add(clockTolerance).UnixMilli()}
 	return clockError, due.apply(ctx)
 }
@@ -98,13 +99,13 @@ func (s *shard) moveWatches(ctx context.Context) (clockReading, error) {
 // It writes only as a step begins, or a challenge's life does if that is shorter, or when the clock has jumped.
 func (s *shard) readClocks(t *txn, last clockReading) clockReading {
 	now := clockReading{s.readWatches(t, last.watches), t.earliest, t.now, last.savedIn, last.savedBoot, last.seeded, t.Bytes}
-	period := t.now.Truncate(min(s.TimeStep, seedLifetime))
+	period := t.now.Truncate(min(s.inForce().TimeStep, seedLifetime))
 	steady := now.sameJumps(last.watches) && now.retention.bootDate().Sub(last.savedBoot).Abs() < maxUnsavedStep
 	if !t.hasRoom(0) || period.Equal(last.savedIn) && steady {
 		return now
 	}
 	t.Clock, now.savedIn, now.savedBoot = s.clockRecord(), period, now.retention.bootDate()
-	if now.save(t); s.Retention != math.MaxInt64 {
+	if now.save(t); s.inForce().Retention != math.MaxInt64 {
 		t.noteMilestone()
 	}
 	if s.Uptime()-last.seeded > seedLifetime*9/10 { // since periods begin a little more or less than that apart
@@ -116,7 +117,7 @@ func (s *shard) readClocks(t *txn, last clockReading) clockReading {
 // apply does all that is due. One part's failure holds up no other.
 func (d deadlines) apply(ctx context.Context) error {
 	failures := []error{d.sweepToMilestone(ctx), d.sweepLog(ctx)}
-	if d.Retention != math.MaxInt64 {
+	if d.inForce().Retention != math.MaxInt64 {
 		failures = append(failures, d.walk(ctx, tableReply, d.replies()))
 	}
 	return cmp.Or(append(failures,
@@ -254,7 +255,7 @@ func (d deadlines) replies() func(kv.Pair) (task, error) {
 	})
 }
 
-func (d deadlines) blurred(active int64) int64 { return blurred(active, d.TimeStep, d.now) }
+func (d deadlines) blurred(active int64) int64 { return blurred(active, d.inForce().TimeStep, d.now) }
 
 func (d deadlines) uploads() func(kv.Pair) (task, error) {
 	idle := max(d.kept, d.by(d.watches.uploads).Add(-maxUploadPause).UnixMilli())

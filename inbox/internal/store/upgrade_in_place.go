@@ -50,7 +50,7 @@ func (s *shard) tidying(pair kv.Pair) (task, error) {
 		if stepStart(stamp) != stamp {
 			return stamp
 		}
-		return stampOf(time.UnixMilli(stamp), s.TimeStep)
+		return stampOf(time.UnixMilli(stamp), s.inForce().TimeStep)
 	}
 	switch pair.Key[0] {
 	case tableLog:

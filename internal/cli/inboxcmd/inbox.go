@@ -179,11 +179,11 @@ func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	if err != nil {
 		return err
 	}
-	retention := "until deleted"
-	if cfg.Retention > 0 {
-		retention = cfg.Retention.String()
+	text := "address    " + address
+	if len(cfg.Peers) == 0 { // else the machines settle them
+		text += "\n" + limitLines(cfg.Retention, cfg.Quota)
 	}
-	if err := console.PrintLine("address    %s\nretention  %s\nquota      %s a stream", address, retention, cfg.Quota); err != nil {
+	if err := console.PrintLine("%s", text); err != nil {
 		return err
 	} else if err := inbox.CheckPrimaries(ctx, cfg); err != nil {
 		return err
@@ -192,6 +192,14 @@ func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) erro
 		return err
 	}
 	return c.printListing(ctx, cfg)
+}
+
+func limitLines(retention inbox.Duration, quota inbox.Size) string {
+	kept := "until deleted"
+	if retention > 0 {
+		kept = retention.String()
+	}
+	return fmt.Sprintf("retention  %s\nquota      %s a stream", kept, quota)
 }
 
 // printContents shows what the running inbox says of itself.

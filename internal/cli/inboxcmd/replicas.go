@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"time"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/cli/console"
@@ -16,9 +19,15 @@ func printReplicas(ctx context.Context, remote *inbox.Remote) error {
 	if err != nil || len(all.Shards) == 0 {
 		return err
 	}
-	lines, leaderless := []string{"replicas   all current"}, 0
+	limits := all.Limits
+	lines, leaderless := []string{limitLines(inbox.Duration(limits.RetentionSeconds*float64(time.Second)), inbox.Size(limits.Quota))}, 0
+	for _, name := range slices.Sorted(maps.Keys(limits.Smaller)) {
+		lines = append(lines, fmt.Sprintf("settings   %s is smaller on %s, and the largest is in force until every machine runs with the same", name, strings.Join(limits.Smaller[name], ", ")))
+	}
 	if len(all.Problems) > 0 {
-		lines[0] = "replicas   in need of time or care, so stop no machine that runs"
+		lines = append(lines, "replicas   in need of time or care, so stop no machine that runs")
+	} else {
+		lines = append(lines, "replicas   all current")
 	}
 	for i, shard := range all.Shards {
 		var replicas []string

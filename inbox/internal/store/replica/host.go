@@ -88,8 +88,10 @@ type Config struct {
 	// ClosedBare is called by Close if IsBare holds for each of this machine's replicas, with all that its log has. Both may be nil.
 	IsBare     func(kv.Reader) bool
 	ClosedBare func()
-	// SharedKey is as in mesh.Config.
-	SharedKey func() (*keys.Identity, error)
+	// These three are as in mesh.Config.
+	Settings   mesh.Settings
+	OnSettings func(machine int, settings mesh.Settings)
+	SharedKey  func() (*keys.Identity, error)
 	// Receive, if set, is given what other machines Send, to keep. It must not block.
 	Receive func(from int, channel mesh.Channel, frame []byte)
 
@@ -122,7 +124,7 @@ func Start(c Config) (*Host, error) {
 		warnings := rate.Sometimes{Interval: time.Minute}
 		h.mesh, err = mesh.New(mesh.Config{
 			Machines: c.Machines, Self: c.Self, Identity: c.Identity, Listener: c.Listener, Claimed: c.Claimed, SharedKey: c.SharedKey,
-			Terms: terms, Needs: func(int) bool { return true }, Receive: h.receive,
+			Terms: terms, Settings: c.Settings, OnSettings: c.OnSettings, Needs: func(int) bool { return true }, Receive: h.receive,
 			OnWrongKey: func() {
 				warnings.Do(func() { c.Logger.Warn("a machine on the peers' port has another peers.key", "remedy", shareKey) })
 			},

@@ -150,6 +150,8 @@ func (h *Host) whyUnreachable(machine int) (remedy string, cause error) {
 		return "see the status on that machine", errors.New("its machine is connected")
 	case errors.Is(cause, mesh.ErrWrongKey):
 		return shareKey, cause
+	case errors.Is(cause, mesh.ErrEarlier):
+		return "stop every machine, upgrade them all, and start them again", cause
 	case errors.Is(cause, mesh.ErrStranger):
 		return "if that machine is running, " + shareKey, cause
 	case errors.Is(cause, mesh.ErrMisplaced):

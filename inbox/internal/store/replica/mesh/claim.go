@@ -17,7 +17,7 @@ var ErrTaken = errors.New("another process answers at this peer's address")
 // checkClaim calls this machine's own address. Whoever answers there is the one that the others reach, and this process does not answer itself.
 func (m *Mesh) checkClaim(ctx context.Context) error {
 	self := uint16(m.Self)
-	if m.call(ctx, hello{self, self, m.ownCall}, func(connection) {}) == nil {
+	if m.call(ctx, hello{From: self, To: self, Terms: m.ownCall}, func(connection) {}) == nil {
 		return ErrTaken
 	}
 	return nil

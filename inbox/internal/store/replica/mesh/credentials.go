@@ -25,10 +25,12 @@ func (m *Mesh) useKeys(own *keys.Identity, listed []keys.ID) error {
 		return err
 	}
 	// The listed keys stand in for a certificate chain.
-	config.NextProtos, config.ClientAuth, config.InsecureSkipVerify = []string{protocol}, tls.RequireAnyClientCert, true
+	config.NextProtos, config.ClientAuth, config.InsecureSkipVerify = []string{protocol, formerProtocol}, tls.RequireAnyClientCert, true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if state.NegotiatedProtocol != protocol || !slices.Contains(listed, keyOf(state)) {
+		if !slices.Contains(listed, keyOf(state)) {
 			return ErrWrongKey
+		} else if state.NegotiatedProtocol != protocol {
+			return ErrEarlier
 		}
 		return nil
 	}

@@ -27,7 +27,10 @@ const (
 	// MaxMachines is the longest list.
 	MaxMachines = 256
 
-	protocol      = "lanternpost-replicas/1"
+	protocol = "lanternpost-replicas/2"
+	// formerProtocol is offered only so that a refusal can say why.
+	formerProtocol = "lanternpost-replicas/1"
+
 	openTimeout   = 2 * time.Second
 	redialPause   = 100 * time.Millisecond
 	strangerSeats = 256
@@ -42,6 +45,7 @@ var (
 	// ErrStranger is only a hint, since a handshake that fails does not show who called.
 	ErrStranger  = fmt.Errorf("%w, and a caller with another key has tried", ErrNoCall)
 	ErrDiffers   = errors.New("its list of machines or of groups is not the same")
+	ErrEarlier   = errors.New("a machine runs an earlier release")
 	ErrMisplaced = errors.New("the process at its address runs as another peer")
 )
 
@@ -57,6 +61,9 @@ type Channel struct {
 	Bulk   bool
 }
 
+// Settings are what a machine tells each other one as they connect.
+type Settings [4]int64
+
 // Config is one machine's part in a mesh.
 type Config struct {
 	Machines []Machine
@@ -69,6 +76,9 @@ type Config struct {
 	Claimed bool
 	// Terms must be the same on two machines for them to talk.
 	Terms [32]byte
+	// OnSettings, if set, is given another machine's Settings before any of its messages.
+	Settings   Settings
+	OnSettings func(machine int, settings Settings)
 	// Needs reports whether this machine has anything to do with another.
 	Needs func(machine int) bool
 	// Receive is given each message to keep, and must not block.
@@ -81,6 +91,7 @@ type Config struct {
 type hello struct {
 	From, To uint16
 	Terms    [32]byte
+	Settings Settings
 }
 
 // Mesh is safe for concurrent use.
@@ -88,8 +99,13 @@ type Mesh struct {
 	Config
 	credentials atomic.Pointer[credentials]
 	peers       []peer
-	ownCall     [32]byte                  // random terms, by which it knows a call from itself
-	strangerAt  atomic.Pointer[time.Time] // when one last called
+	ownCall     [32]byte                // random terms, by which it knows a call from itself
+	stranger    atomic.Pointer[refusal] // the last caller that failed its handshake
+}
+
+type refusal struct {
+	at    time.Time
+	cause error
 }
 
 type peer struct {
@@ -153,7 +169,10 @@ func (m *Mesh) keepDialing(ctx context.Context, to int) {
 	}
 }
 
-type connection struct{ raw, secured net.Conn }
+type connection struct {
+	raw, secured net.Conn
+	settings     Settings
+}
 
 // call dials the machine that a hello is for, and uses the connection if that machine answers.
 func (m *Mesh) call(ctx context.Context, mine hello, use func(connection)) error {
@@ -174,7 +193,7 @@ func (m *Mesh) call(ctx context.Context, mine hello, use func(connection)) error
 	} else if err := m.check(to, theirs, conn.ConnectionState()); err != nil {
 		return err
 	}
-	use(connection{raw, conn})
+	use(connection{raw, conn, theirs.Settings})
 	return nil
 }
 
@@ -183,8 +202,10 @@ func (m *Mesh) answer(raw net.Conn) {
 	conn := accept.TLS(raw, m.credentials.Load().tls)
 	var theirs hello
 	if err := binary.Read(conn, binary.BigEndian, &theirs); err != nil {
-		if errors.Is(err, ErrWrongKey) || refusesOurKey(err) {
-			m.strangerAt.Store(new(time.Now()))
+		if errors.Is(err, ErrEarlier) {
+			m.stranger.Store(&refusal{time.Now(), ErrEarlier})
+		} else if errors.Is(err, ErrWrongKey) || refusesOurKey(err) {
+			m.stranger.Store(&refusal{time.Now(), ErrStranger})
 			m.OnWrongKey()
 		}
 		return
@@ -199,7 +220,7 @@ func (m *Mesh) answer(raw net.Conn) {
 		m.peers[from].fail(nil, err)
 		return
 	}
-	m.carry(from, connection{raw, conn})
+	m.carry(from, connection{raw, conn, theirs.Settings})
 }
 
 // refusesOurKey compares texts, since crypto/tls does not export the type of an alert that it has received.
@@ -209,7 +230,9 @@ func refusesOurKey(err error) bool {
 	return ok && remote.Err.Error() == badCertificate.Error()
 }
 
-func (m *Mesh) helloTo(machine int) hello { return hello{uint16(m.Self), uint16(machine), m.Terms} }
+func (m *Mesh) helloTo(machine int) hello {
+	return hello{uint16(m.Self), uint16(machine), m.Terms, m.Settings}
+}
 
 func (m *Mesh) check(machine int, theirs hello, state tls.ConnectionState) error {
 	if keyOf(state) != m.credentials.Load().listed[machine] {
@@ -224,6 +247,9 @@ func (m *Mesh) check(machine int, theirs hello, state tls.ConnectionState) error
 
 // carry makes a connection the link to a machine, in the place of any other, until it fails.
 func (m *Mesh) carry(machine int, c connection) {
+	if m.OnSettings != nil {
+		m.OnSettings(machine, c.settings)
+	}
 	_ = c.raw.SetDeadline(time.Time{})
 	keepUnsentShort(c.raw)
 	l, p := newLink(c.raw, c.secured), &m.peers[machine]
@@ -270,8 +296,8 @@ func (m *Mesh) Trouble(machine int) error {
 	p := &m.peers[machine]
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if at := m.strangerAt.Load(); at != nil && time.Since(*at) < strangerMemory && machine < m.Self && p.link == nil && !errors.Is(p.trouble, ErrDiffers) {
-		return ErrStranger
+	if last := m.stranger.Load(); last != nil && time.Since(last.at) < strangerMemory && machine < m.Self && p.link == nil && !errors.Is(p.trouble, ErrDiffers) {
+		return last.cause
 	}
 	return p.trouble
 }
