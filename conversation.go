@@ -176,6 +176,7 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 	s.file.AwaitTurn = s.takeTurn
 	err := s.file.Reload()
 	if err == nil {
+		s.file.SweepLocks()
 		err = do(ctx, s)
 	}
 	if c.life.Err() != nil {

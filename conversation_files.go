@@ -70,7 +70,7 @@ func (s source) noteRepeatedFiles(sending *conversation.Sending, someLeft bool) 
 
 // beginFiles takes over no other command's upload of a small file. That may be finished before the inbox has shown whether it was.
 func beginFiles(sending *conversation.Sending, files []conversation.Attachment) ([]conversation.Upload, error) {
-	small := slices.DeleteFunc(slices.Clone(files), func(file conversation.Attachment) bool { _, _, size := file.Sent(); return size > smallFile })
+	small := slices.DeleteFunc(slices.Clone(files), func(file conversation.Attachment) bool { _, _, size := file.Sent(); return size > message.SmallFile })
 	if err := sending.Disinherit(conversation.PathsOf(small)); err != nil {
 		return nil, err
 	}

@@ -41,7 +41,10 @@ func (s source) open(state message.State) (*line, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream, err := s.client.startRun(asStored, true) // calls share only the file, as processes do
+	if !s.file.MayKeepReplies() {
+		asStored.Kept = 0
+	}
+	stream, err := s.client.startRun(asStored.WithRepeats(), true) // calls share only the file, as processes do
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +119,7 @@ func (l *line) await(ctx context.Context, wait func(context.Context) error) erro
 	return l.untilMoved(ctx, func(ctx context.Context) error { return l.patience.Limit(ctx, l.moved, wait) })
 }
 
-// untilMoved runs a wait, and ends it with errMoved once the conversation has left the line's address.
+// untilMoved runs a wait, and ends it with errMoved once the conversation has left the line's address, or with ErrConversationGone.
 func (l *line) untilMoved(ctx context.Context, wait func(context.Context) error) error {
 	here, leave := context.WithCancelCause(ctx)
 	defer leave(nil)
@@ -127,14 +130,16 @@ func (l *line) untilMoved(ctx context.Context, wait func(context.Context) error)
 				return
 			case <-time.After(time.Second):
 			}
-			if inbox, err := l.address(); err == nil && l.isAwayFrom(inbox) {
+			if inbox, err := l.address(); errors.Is(err, ErrConversationGone) {
+				leave(err)
+			} else if err == nil && l.isAwayFrom(inbox) {
 				leave(errMoved)
 			}
 		}
 	}()
 	err := wait(here)
-	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(here), errMoved) {
-		return errMoved
+	if cause := context.Cause(here); errors.Is(err, context.Canceled) && (errors.Is(cause, errMoved) || errors.Is(cause, ErrConversationGone)) {
+		return cause
 	}
 	return err
 }

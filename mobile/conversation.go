@@ -34,7 +34,7 @@ func (c *ConversationConfig) SetPassphrase(passphrase string) { c.passphrase = p
 
 // ConversationListener is called on any thread. Only its first two methods may throw, which fails the call that they are part of.
 type ConversationListener interface {
-	// OnLoss must tell the user what a restored inbox lacks, or store that. It is not called if all that the user has sent is still there, and no reply can come again as new.
+	// OnLoss must tell the user what a restored inbox lacks, or store that. It is not called if all that the user has sent is still there.
 	OnLoss(loss *Loss, words string) error
 	// OnSaved is given the number of a letter's text or of its file, and 0 for the other.
 	OnSaved(letterID string, message, file int64) error
@@ -60,7 +60,7 @@ func NewConversation(client *Client, config *ConversationConfig, listener Conver
 		OnProgress: func(p lanternpost.Progress) { listener.OnProgress(p.Letter, p.Name, p.Done, p.Size) },
 		OnHoldup:   func(h lanternpost.Holdup) { listener.OnHoldup(string(h.Awaits), describe(h.Problem)) },
 		OnLoss: func(loss *lanternpost.Loss) error {
-			if loss.Harmless() && !loss.RepliesMayRepeat {
+			if loss.Harmless() {
 				return nil
 			}
 			return listener.OnLoss(LossOf(loss), loss.Error())
@@ -149,9 +149,12 @@ func (c *Conversation) Cancel(scope *Scope, letterID string) (bool, error) {
 	return c.inner.Cancel(scope.context(), letterID)
 }
 
-// ReplyHandler stores a reply under its Number. It comes again unless this returns. path is that of its file, or is empty.
+// ReplyHandler gets each reply exactly once.
 type ReplyHandler interface {
+	// OnReply stores a reply under its ID, and throws if it has not. path is that of its file, or is empty.
 	OnReply(reply *Reply, path string) error
+	// HasReply reports whether the reply with an ID is stored. It is asked only if a crash has left that open.
+	HasReply(id string) (bool, error)
 }
 
 // ReceiveOptions are all optional.
@@ -171,10 +174,13 @@ func (c *Conversation) Receive(scope *Scope, options *ReceiveOptions, handler Re
 	} else if options == nil {
 		options = new(ReceiveOptions)
 	}
-	inner := lanternpost.ReceiveOptions{Into: options.Into, All: options.All, Follow: options.Follow}
+	inner := lanternpost.ReceiveOptions{Has: handler.HasReply, Into: options.Into, All: options.All, Follow: options.Follow}
 	return c.inner.Receive(scope.context(), inner, func(r lanternpost.Received) error {
-		reply := newReply(r.Reply)
-		if reply.Reporter, reply.Rejected = r.From, describe(r.Rejected); r.From != "" {
+		reply := &Reply{ID: r.ID, Body: r.Body, Withdrawn: r.Withdrawn, Seen: r.Seen, Reporter: r.From, Rejected: describe(r.Rejected)}
+		if r.File != nil {
+			reply.File = &RemoteFile{Name: r.File.Name, Size: r.File.Size}
+		}
+		if r.From != "" {
 			reply.WrittenMillis = r.Written.UnixMilli()
 		}
 		return handler.OnReply(reply, r.Path)

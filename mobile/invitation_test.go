@@ -23,6 +23,8 @@ type quietApp struct {
 func (*quietApp) OnSaved(string, int64, int64) error { return nil }
 func (*quietApp) OnHoldup(string, string)            {}
 
+func (*quietApp) HasReply(string) (bool, error) { return false, nil }
+
 func (a *quietApp) OnReply(reply *mobile.Reply, _ string) error {
 	a.replies = append(a.replies, reply)
 	return nil

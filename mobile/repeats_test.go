@@ -13,8 +13,8 @@ import (
 	"lanternpost/mobile"
 )
 
-// A conversation that carries a stream on does not know the replies which that has had.
-func TestAPhoneIsWarnedThatRepliesMayRepeat(t *testing.T) {
+// A conversation that carries a stream on asks about a doubtful reply, so no reply repeats.
+func TestAPhoneIsNotToldOfARestoreThatTookOnlyAReply(t *testing.T) {
 	t.Parallel()
 	place, listener := testkit.ServerAddress(), new(lossListener)
 	client := testkit.Must(mobile.Start(&mobile.Config{NetworkFile: lanterntest.New(t).NetworkFile, MemoryOnly: true, Proxy: "direct"}))
@@ -37,7 +37,7 @@ func TestAPhoneIsWarnedThatRepliesMayRepeat(t *testing.T) {
 	talk := testkit.Must(mobile.NewConversation(client, config, listener))
 	defer talk.Close()
 	testkit.Must(talk.Queue(mobile.NewLetter("", []byte("more"))))
-	if testkit.Must(0, talk.Flush(nil)); !listener.loss.RepliesMayRepeat || listener.loss.GoneMessages != "[]" {
+	if testkit.Must(0, talk.Flush(nil)); listener.words != "" {
 		t.Errorf("it was told %+v: %s", listener.loss, listener.words)
 	}
 }

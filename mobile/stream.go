@@ -133,6 +133,8 @@ type Reply struct {
 	File *RemoteFile
 	// Withdrawn means that the inbox deleted the reply before it was fetched.
 	Withdrawn bool
+	// Seen means that a Conversation's handler has had the reply before. It comes again for All, or with news of its file.
+	Seen bool
 	// Reporter has signed this reply of a sealed Conversation, at WrittenMillis since 1970. A file shows those only once it is saved.
 	Reporter      string
 	WrittenMillis int64

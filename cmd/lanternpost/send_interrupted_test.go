@@ -224,14 +224,14 @@ func testFileDown(p *tips) {
 	if saved := testkit.Must(filepath.Glob(filepath.Join(p.dir, "*form.pdf"))); saved != nil {
 		p.Errorf("an unfinished file has its name: %q", saved)
 	}
-	name := p.run(`Saved as \S*/(reply-1-\w{8}-__2J_form.pdf)\n`, save...)[1]
+	name := p.run(`Saved as \S*/(reply-\w{16}-__2J_form.pdf)\n`, save...)[1]
 	if !bytes.Equal(p.read(name), content) || p.read(name+".part") != nil {
 		p.Errorf("%s is not the file, or its part is left", name)
 	}
 
 	reply("withdrawn.pdf")
 	p.withdraw(stream, 2)
-	p.run("Reply 2 has been deleted", "replies", "--into", ".")
+	p.run(`Reply \w{8} has been deleted`, "replies", "--into", ".")
 }
 
 func testLinkedConversation(p *tips) {

@@ -95,7 +95,7 @@ func testLossInJSON(r *restorable) {
 	r.run("Saved", "send", "two", "--file", "big")
 	r.restore()
 	out, err := r.command("replies", "--json").Output()
-	if want := `{"event":"lost","files":[[1,1]],"messages":[[2,2]],"replies_may_repeat":false,"unsure_files":0,"unsure_messages":0}` + "\n"; err == nil || string(out) != want {
+	if want := `{"event":"lost","files":[[1,1]],"messages":[[2,2]],"unsure_files":0,"unsure_messages":0}` + "\n"; err == nil || string(out) != want {
 		r.Errorf("%v: %s", err, out)
 	}
 }
@@ -259,14 +259,14 @@ func testRepliesComeOnce(r *restorable) {
 		post(n + 1)
 	}
 	r.backUp()
-	r.run(fmt.Sprintf("text 1\n.*Reply %d:", many), "replies")
+	r.run(fmt.Sprintf("text 1\n.*text %d\n", many), "replies")
 	post(many + 1)
-	r.run(fmt.Sprintf("^Reply %d:", many+1), "replies")
+	r.run(fmt.Sprintf(`^Reply \w{8}:\n  \| text %d\n`, many+1), "replies")
 	r.restore()
 	post(many+2, many+1)
-	r.run(fmt.Sprintf(`replies\.\nNothing[^\n]*\nReply %d:\n  \| text %[1]d\n\n$`, many+2), "replies")
+	r.run(fmt.Sprintf(`replies\.\nNothing[^\n]*\nReply \w{8}:\n  \| text %d\n\n$`, many+2), "replies")
 	r.expectAllTaken()
-	r.run(fmt.Sprintf(`^Reply 1:\n  \| text 1\n.*Reply %d:\n  \| text %[1]d\n\nReply %d:\n  \| text %[2]d\n\nNo new`, many+2, many+1), "replies", "--all")
+	r.run(fmt.Sprintf(`^Reply \w{8}:\n  \| text 1\n.*Reply \w{8}:\n  \| text %d\n\nReply \w{8}:\n  \| text %d\n\nNo new`, many+2, many+1), "replies", "--all")
 
 	r.copyStore("rival", "tips/store")
 	post(1)
@@ -319,7 +319,7 @@ func testSkippedReply(r *restorable) {
 	r.check(remote.Withdraw(r.Context(), stream, post("typo")))
 	post("noon")
 	r.run("No new replies", "replies")
-	r.run(`^Reply 1:\n  \| noon\n\nNo new`, "replies", "--all")
+	r.run(`^Reply \w{8}:\n  \| noon\n\nNo new`, "replies", "--all")
 }
 
 func testAdoptedText(r *restorable) {
@@ -354,7 +354,7 @@ func testFileDeletedInMidDownload(r *restorable) {
 		r.restart(func() {})
 	})
 	r.restore()
-	r.run("Reply 2:.*big", "replies")
+	r.run(`Reply \w{8}:.*big`, "replies")
 }
 
 func TestAnOldRetryOfFilesIsWarnedOf(t *testing.T) {

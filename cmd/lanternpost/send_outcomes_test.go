@@ -57,8 +57,8 @@ func testSavedFileIsTaken(p *tips) {
 		testkit.Must(p.inbox.ReplyFile(p.Context(), stream, inbox.Attachment{Name: "form", Size: int64(len(content))}, bytes.NewReader(content), ""))
 	}
 	// This is what a run leaves that is stopped as the file gets its name.
-	p.run("Reply 2", "replies")
-	second := "new/folder/" + folder.Prefix(2, testkit.Must(conversation.Open(filepath.Join(p.dir, "conversation.toml"), nil)).State.Taken.Hash) + "-form"
+	p.run("Reply.*Reply", "replies")
+	second := "new/folder/" + folder.Prefix(testkit.Must(conversation.Open(filepath.Join(p.dir, "conversation.toml"), nil)).State.Taken.Hash) + "-form"
 	p.check(os.MkdirAll(filepath.Join(p.dir, "new", "folder"), 0o700))
 	p.check(os.Symlink("unplugged/form", filepath.Join(p.dir, second)))
 	p.run("error.*is in the way", "replies", "--all", "--into", "new/folder")
@@ -75,10 +75,10 @@ func testSavedFileIsTaken(p *tips) {
 	if string(p.read(second)) != "the source has since filled it in" {
 		p.Error("the source's copy was changed")
 	}
-	p.run("Saved as .*/other/new/reply-1", "replies", "--all", "--into", "other/new")
+	p.run("Saved as .*/other/new/reply-", "replies", "--all", "--into", "other/new")
 	p.run("error.*is a file, not a folder", "replies", "--into", second)
 	p.withdraw(stream, 2)
-	p.run("Reply 2 has been deleted at the inbox.\n  Saved as .*"+second, "replies", "--all", "--into", "new/folder")
+	p.run("has been deleted at the inbox.\n  Saved as .*"+second, "replies", "--all", "--into", "new/folder")
 }
 
 // One exit can pass on early data and then fake a wrong key, so only a refusal lets the file go.

@@ -112,7 +112,7 @@ func TestCommandsThatOverlap(t *testing.T) {
 			replies.Stdout = readOnly
 			r.across(replies, r.restore)
 			r.run("error.*message 2", "replies")
-			r.run("^Reply 1:", "replies")
+			r.run(`^Reply \w{8}:.*big`, "replies")
 		},
 		"an upload that a command has carried on is its own": func(r *restorable) {
 			r.write("big", testkit.Random(4<<20))

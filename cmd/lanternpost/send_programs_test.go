@@ -82,7 +82,7 @@ func testExactReplies(p *tips) {
 	if file := got[len(bodies)]; string(file.Attachment.NameBytes) != "\xd6.txt" || string(testkit.Must(os.ReadFile(file.Path))) != "file" {
 		p.Errorf("the file came as %+v", file)
 	}
-	p.run(`^Reply 1:\n  \| \\xd6\n\nReply 2:\n  \| \\\\xd6\n`, "replies", "--all")
+	p.run(`^Reply \w{8}:\n  \| \\xd6\n\nReply \w{8}:\n  \| \\\\xd6\n`, "replies", "--all")
 }
 
 func testKeyedSend(p *tips) {

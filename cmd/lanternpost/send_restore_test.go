@@ -31,12 +31,12 @@ func TestCommandsAcrossRestores(t *testing.T) {
 	p.run("Saved", "send", "--to", address, "one")
 	stream := p.run(`\n([0-9a-f]{16}) `, "inbox", "list")[1]
 	p.run("is saved", "inbox", "reply", stream, "old")
-	p.run("Reply 1:.*old", "replies")
+	old := p.run(`(Reply \w{8}:).*old`, "replies")[1]
 	p.run("is saved", "inbox", "reply", stream, "unread")
 	swap("full", "full")
 
 	// A send that was stopped keeps its place, which is in the middle of what is then lost.
-	p.run("Reply 2:.*unread", "replies")
+	unread := p.run(`(Reply \w{8}:).*unread`, "replies")[1]
 	p.killAfter("Waiting for a reply", 0, "send", "--wait", "two")
 	p.run("Saved", "send", "three")
 	swap("later", "")
@@ -44,11 +44,11 @@ func TestCommandsAcrossRestores(t *testing.T) {
 	p.run("^Saved", "send", "two")
 	p.run(`two`, "inbox", "read", stream)
 	p.run("is saved", "inbox", "reply", stream, "between")
-	p.run("^Reply 3:.*between", "replies", "--all")
+	p.run(`^Reply \w{8}:\n  \| between`, "replies", "--all")
 
 	swap("empty", "full")
 	p.run("is saved", "inbox", "reply", stream, "new")
 	p.run("error.*: message 4\\.", "replies") // it has been told of 2 and 3
-	p.run("^Reply 4:\n[^\n]*new\n\n$", "replies")
-	p.run("^Reply 1:.*old.*Reply 2:.*unread.*Reply 4:.*new", "replies", "--all")
+	latest := p.run(`^(Reply \w{8}:)\n[^\n]*new\n\n$`, "replies")[1]
+	p.run("^"+old+".*old.*"+unread+".*unread.*"+latest+".*new", "replies", "--all")
 }

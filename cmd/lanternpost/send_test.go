@@ -139,7 +139,7 @@ func TestNewsroom(t *testing.T) {
 	n.run(`new.folder.`+ref, "inbox", "save", ref, "--into", "new/folder")
 
 	n.run("Reply 1 is saved", "inbox", "reply", stream, "Thanks.\x1b[H")
-	n.run(`Reply 1:\n  \| Thanks.\\x1b\[H`, "replies")
+	n.run(`Reply \w{8}:\n  \| Thanks.\\x1b\[H`, "replies")
 	n.run("No new replies", "replies")
 	n.run("Thanks", "replies", "--all")
 	n.run("1 of 1", "inbox", "list")
@@ -165,7 +165,7 @@ func TestNewsroom(t *testing.T) {
 	}
 	n.run("Reply 2 is deleted.*had not confirmed", "inbox", "withdraw", stream, second)
 	n.run("error.*no such reply", "inbox", "withdraw", stream, "9"+second[1:])
-	n.run("Reply 2 has been deleted.*Saved as.*form.txt", "replies", "--into", ".")
+	n.run(`Reply \w{8} has been deleted.*Saved as.*form.txt`, "replies", "--into", ".")
 	n.run("reply 3, received  ref \\S+\n  file, 6 B: form.txt", "inbox", "read", stream)
 	n.run("is banned", "inbox", "ban", stream)
 	n.run("2 of 3 +banned", "inbox", "list")

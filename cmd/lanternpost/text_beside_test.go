@@ -27,7 +27,7 @@ func TestInputBesideFilesIsSentOnlyWithADash(t *testing.T) {
 		r.pipe(strings.NewReader("See report.pdf"), true, "aved", append(command, "-")...)
 	}
 	r.expectHeld("one See report.pdf a")
-	r.run(`^Reply 1:\n  \| See report`, "replies")
+	r.run(`^Reply \w{8}:\n  \| See report`, "replies")
 }
 
 func TestFilesDoNotWaitForASilentPipeNorHideALateText(t *testing.T) {

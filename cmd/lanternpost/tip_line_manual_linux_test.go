@@ -23,7 +23,7 @@ func TestTheManualLeadsToAWorkingTipLine(t *testing.T) {
 		steps = append(steps, freePorts.Replace(block[1]))
 	}
 	output := o.shell(append(steps, "trap - EXIT; wait; cat opened/*-minutes.txt", "! grep -r -e minutes -e March -e 'Who else' tips")...)
-	want := `(?s)It has your keys.*Sealing for alice.*Saved: minutes.txt.*\| I have the minutes.*: minutes.txt.*Reply 1, signed by alice.*\| Who else was there.*Revoked the token alice.*The board knew in March`
+	want := `(?s)It has your keys.*Sealing for alice.*Saved: minutes.txt.*\| I have the minutes.*: minutes.txt.*Reply \w{8}, signed by alice.*\| Who else was there.*Revoked the token alice.*The board knew in March`
 	if !regexp.MustCompile(want).MatchString(output) {
 		t.Errorf("the steps printed:\n%s", output)
 	}
@@ -83,7 +83,7 @@ func TestSealedNewsroom(t *testing.T) {
 	}
 	do("", "inbox reply", stream, "meet me")
 	do(`\| hello.*minutes.pdf.*\| thanks.*A file of 30 MB.*reply 3.*Not yours`, "reporter --dir a read", stream)
-	do(`Reply 1, signed by alice.*\| thanks.*Reply 2:\n  A sealed file.*Reply 3 is not shown, since it is neither sealed nor signed.\n\n$`, "replies -i invitation.txt")
+	do(`Reply \w{8}, signed by alice.*\| thanks.*Reply \w{8}:\n  A sealed file.*Reply \w{8} is not shown, since it is neither sealed nor signed.\n\n$`, "replies -i invitation.txt")
 	saved := do(`"name":"minutes.pdf","size":30000000.*"from":"alice".*"path":"([^"]+)".*"rejected"`, "replies -i invitation.txt --all --json --into back")[1]
 	if string(testkit.Must(os.ReadFile(saved))) != content {
 		t.Error("the reply's file has changed")

@@ -145,7 +145,7 @@ func (t *trial) byConversation() preparation {
 		var texts [][]byte
 		var paths []string
 		return func() error {
-			return talk.Receive(t.Context(), lanternpost.ReceiveOptions{Into: l.dir}, func(reply lanternpost.Received) error {
+			return talk.Receive(t.Context(), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Into: l.dir}, func(reply lanternpost.Received) error {
 				if l.isText {
 					texts = append(texts, reply.Body)
 				} else {

@@ -36,14 +36,19 @@ func tenLines(ctx context.Context, client *lanternpost.Client, address, key stri
 	if _, err := talk.Queue(lanternpost.Letter{Key: key, Text: text, Files: files}); err != nil {
 		return err
 	}
-	return errors.Join(talk.Flush(ctx), talk.Receive(ctx, lanternpost.ReceiveOptions{Into: "files"}, store))
+	return errors.Join(talk.Flush(ctx), talk.Receive(ctx, lanternpost.ReceiveOptions{Has: has, Into: "files"}, store))
 }
 
 func tellUser(loss *lanternpost.Loss) error { return fmt.Errorf("there was no restore: %w", loss) }
 
 func store(reply lanternpost.Received) error {
-	return config.WriteAtomic(fmt.Sprint("replies/", reply.Number), append(reply.Body, reply.Path...), 0o600)
+	if stored, _ := has(reply.ID); stored || reply.Seen || reply.Doubtful {
+		return fmt.Errorf("reply %s has come twice", reply.ID)
+	}
+	return config.WriteAtomic("replies/"+reply.ID, append(reply.Body, reply.Path...), 0o600)
 }
+
+func has(id string) (bool, error) { return !config.IsMissing("replies/" + id), nil }
 
 // The test binary stands in for the app. It prints a byte as it comes to the ten lines.
 func init() {
@@ -126,15 +131,21 @@ func TestTheManualsTenLinesSurviveAKill(t *testing.T) {
 		}
 	}
 	for i, want := range replied {
-		got := testkit.Must(os.ReadFile(fmt.Sprint(p.home, "/replies/", i+1)))
+		posted := testkit.Must(p.Replies(t.Context(), p.id(), uint64(i), 1))[0]
+		got := testkit.Must(os.ReadFile(fmt.Sprint(p.home, "/replies/", posted.ID)))
 		if i%2 == 1 {
 			got = testkit.Must(os.ReadFile(filepath.Join(p.home, string(got))))
 		}
-		if !bytes.Equal(got, want) || !testkit.Must(p.Replies(t.Context(), p.id(), uint64(i), 1))[0].Taken {
+		if !bytes.Equal(got, want) || !posted.Taken {
 			t.Errorf("reply %d is not what was posted, or is not taken", i+1)
 		}
 	}
-	if stored := testkit.Must(filepath.Glob(p.home + "/replies/[0-9]*")); len(stored) != len(replied) {
-		t.Errorf("%d replies came under %d numbers", len(replied), len(stored))
+	if stored := testkit.Must(filepath.Glob(p.home + "/replies/[0-9a-f]*")); len(stored) != len(replied) {
+		t.Errorf("%d replies came under %d IDs", len(replied), len(stored))
+	}
+	for _, pattern := range []string{"/.*", "/files/.*", "/files/*.part"} {
+		if stray := testkit.Must(filepath.Glob(p.home + pattern)); stray != nil {
+			t.Errorf("the kills have left %q", stray)
+		}
 	}
 }

@@ -22,8 +22,8 @@ func TestAFileThatWasSpoiltIsFetchedOnceItIsMended(t *testing.T) {
 	expect := func(wantHandled, wantSaved int, wantErr error) {
 		t.Helper()
 		handled, saved := 0, 0
-		err := p.open().Receive(ctx, lanternpost.ReceiveOptions{Into: into}, func(r lanternpost.Received) error {
-			if handled++; r.Path != "" && r.Number == 1 {
+		err := p.open().Receive(ctx, lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Into: into}, func(r lanternpost.Received) error {
+			if handled++; r.Path != "" {
 				saved++
 			}
 			return nil

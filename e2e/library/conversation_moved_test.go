@@ -42,7 +42,7 @@ func TestAWaitForRepliesFollowsAnotherCallsMove(t *testing.T) {
 		testkit.Must(p.Post(ctx, inbox.Outgoing{Stream: p.id(), Body: []byte("answer")}))
 	}
 	var got string
-	err := talk.Receive(ctx, lanternpost.ReceiveOptions{Wait: true, OnWait: move}, func(reply lanternpost.Received) error { got = string(reply.Body); return nil })
+	err := talk.Receive(ctx, lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Wait: true, OnWait: move}, func(reply lanternpost.Received) error { got = string(reply.Body); return nil })
 	if err != nil || got != "answer" {
 		t.Errorf("got %q: %v", got, err)
 	}

@@ -14,10 +14,10 @@ func TestAnOldCopyGetsADeletedReplyThatARestoreBringsBack(t *testing.T) {
 	old := testkit.Must(os.ReadFile(a.cfg.Path))
 	testkit.Must(a.Post(t.Context(), inbox.Outgoing{Stream: a.id(), Body: []byte("thanks"), Erase: true}))
 	restore := a.snapshot()
-	a.expectNew("1 thanks")
+	a.expectNew("thanks")
 	testkit.Eventually(t, "it is erased", func() bool { a.expectNew(); return testkit.Must(a.Replies(t.Context(), a.id(), 0, 0))[0].Withdrawn })
 	testkit.Must(0, os.WriteFile(a.cfg.Path, old, 0o600))
-	a.expectNew("1 ")
+	a.expectNew("")
 	restore()
-	a.expectNew("2 thanks")
+	a.expectNew("thanks")
 }

@@ -24,7 +24,7 @@ type answered struct {
 }
 
 func answer(p *post) *answered {
-	a := &answered{post: p, into: lanternpost.ReceiveOptions{Into: p.t.TempDir()}}
+	a := &answered{post: p, into: lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Into: p.t.TempDir()}}
 	p.cfg.OnLoss = func(loss *lanternpost.Loss) error { a.losses = append(a.losses, loss); return nil }
 	testkit.Must(0, p.open().Send(testkit.Context(p.t), letter("", "hello"), nil))
 	return a
@@ -61,7 +61,7 @@ func (a *answered) expectTaken(want ...bool) {
 	}
 }
 
-// expectNew compares the numbers, and the texts or the files' names, of the replies that come as new.
+// expectNew compares the texts or the files' names, of the replies that come as new. A doubtful one ends in "?".
 func (a *answered) expectNew(want ...string) {
 	a.t.Helper()
 	var got []string
@@ -70,7 +70,7 @@ func (a *answered) expectNew(want ...string) {
 			r.Body = []byte(r.File.Name)
 		}
 		if !r.Seen {
-			got = append(got, fmt.Sprint(r.Number, " ", string(r.Body)))
+			got = append(got, string(r.Body)+map[bool]string{true: "?"}[r.Doubtful])
 		}
 		return nil
 	})
@@ -79,11 +79,20 @@ func (a *answered) expectNew(want ...string) {
 	}
 }
 
-// stopAt has the handler take the replies before one, and fail for that.
-func (a *answered) stopAt(options lanternpost.ReceiveOptions, number uint64) {
+func (a *answered) receive(options lanternpost.ReceiveOptions) (given []lanternpost.Received) {
 	a.t.Helper()
-	err := a.open().Receive(testkit.Context(a.t), options, func(r lanternpost.Received) error {
-		if r.Number == number {
+	if err := a.open().Receive(testkit.Context(a.t), options, func(r lanternpost.Received) error { given = append(given, r); return nil }); err != nil {
+		a.t.Fatal(err)
+	}
+	return given
+}
+
+// stopAt has the handler take the replies before the one in some place, and fail for that.
+func (a *answered) stopAt(options lanternpost.ReceiveOptions, place int) {
+	a.t.Helper()
+	options.Has = lanternpost.CannotTell
+	err := a.open().Receive(testkit.Context(a.t), options, func(lanternpost.Received) error {
+		if place--; place == 0 {
 			return errStopped
 		}
 		return nil
@@ -151,8 +160,12 @@ func TestASealedFileThatCannotBeOpenedIsNotTaken(t *testing.T) {
 // sealedForm posts a first reply, and returns where it is to be saved.
 func (a *answered) sealedForm() string {
 	testkit.Must(0, a.threadOf(alice).ReplyFile(a.t.Context(), "", "form", strings.NewReader("fill in")))
-	id := testkit.Must(a.Replies(a.t.Context(), a.id(), 0, 0))[0].ID
-	return filepath.Join(a.into.Into, fmt.Sprintf("reply-1-%x-form", id[12:]))
+	var id string
+	err := a.open().Receive(testkit.Context(a.t), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell}, func(r lanternpost.Received) error { id = r.ID; return errStopped })
+	if !errors.Is(err, errStopped) {
+		a.t.Fatal(err)
+	}
+	return filepath.Join(a.into.Into, "reply-"+id[16:]+"-form")
 }
 
 func TestAnEmptyFileThatHoldsASealedFilesNameIsNotTakenForIt(t *testing.T) {
@@ -168,7 +181,7 @@ func TestFilesThatWereDownloadedAndNotShownOutlastARestore(t *testing.T) {
 	var want []string
 	for number := 1; number <= 170; number++ { // more than a state lists
 		a.postFiles(fmt.Sprint("f", number))
-		want = append(want, fmt.Sprint(number, " f", number))
+		want = append(want, fmt.Sprint("f", number))
 	}
 	restore := a.snapshot()
 	a.postText("lost")
@@ -187,7 +200,7 @@ func TestFilesThatWereDownloadedAndNotShownOutlastARestore(t *testing.T) {
 	a.expectNew(want[1:]...)
 }
 
-func TestRepliesThatNoHandlerHadLeaveNoGapAfterARestore(t *testing.T) {
+func TestRepliesThatNoHandlerHadAreNewAfterARestore(t *testing.T) {
 	t.Parallel()
 	a := answer(newPost(t))
 	restore := a.snapshot()
@@ -197,7 +210,7 @@ func TestRepliesThatNoHandlerHadLeaveNoGapAfterARestore(t *testing.T) {
 	a.postText("new")
 	a.postFiles("again")
 	a.postText("last")
-	a.expectNew("2 new", "3 again", "4 last")
+	a.expectNew("new", "again", "last")
 }
 
 func TestAWithheldReplyIsNotTaken(t *testing.T) {
@@ -235,32 +248,31 @@ func TestASealedReplyThatIsPostedAgainAfterARestoreArrivesOnce(t *testing.T) {
 	}
 	restore := a.snapshot()
 	post()
-	a.expectNew("1 yes", "2 form")
+	a.expectNew("yes", "form")
 	restore()
 	post()
 	a.expectReplies(lanternpost.ReceiveOptions{})
 	a.expectTaken(true, true)
 	testkit.Must(0, a.threadOf(bob).Reply(ctx, "", []byte("new")))
 	testkit.Must(a.Reply(ctx, a.id(), testkit.Must(a.Replies(ctx, a.id(), 0, 0))[0].Body, ""))
-	a.expectNew("3 new")
+	a.expectNew("new")
 	a.expectReplies(lanternpost.ReceiveOptions{All: true, Into: t.TempDir()}, "bob: yes", "bob: form fill in", "bob: new")
 }
 
-func TestACopyOfADeletedSealedReplyIsShownAgainOnlyUnderThatOnesNumber(t *testing.T) {
+func TestACopyOfADeletedSealedReplyIsShownAgainOnlyUnderThatOnesID(t *testing.T) {
 	t.Parallel()
 	a, ctx := answer(newSealedPost(t)), testkit.Context(t)
 	testkit.Must(0, a.threadOf(bob).Reply(ctx, "", []byte("yes")))
 	original := testkit.Must(a.Replies(ctx, a.id(), 0, 0))[0]
 	testkit.Must(a.Reply(ctx, a.id(), original.Body, ""))
-	a.expectReplies(a.into, "bob: yes", ": it is a copy of reply 1")
+	first := a.receive(a.into)
 	a.expectTaken(true, true)
 	testkit.Must(0, a.Withdraw(ctx, a.id(), original.Ref))
 	a.into.All = true
 	a.expectReplies(a.into, ": ", "bob: yes")
-	testkit.Must(0, a.open().Receive(ctx, a.into, func(r lanternpost.Received) error {
-		if r.Number != 1 {
-			t.Errorf("it has moved to %d", r.Number)
+	for _, again := range a.receive(a.into) {
+		if len(first) != 1 || again.ID != first[0].ID || !again.Seen {
+			t.Errorf("%+v has become %+v", first, again)
 		}
-		return nil
-	}))
+	}
 }

@@ -22,7 +22,7 @@ func (p *post) restorer() func() {
 }
 
 func meetLoss(ctx context.Context, talk *lanternpost.Conversation) error {
-	return talk.Receive(ctx, lanternpost.ReceiveOptions{}, nil)
+	return talk.Receive(ctx, lanternpost.ReceiveOptions{Has: lanternpost.CannotTell}, nil)
 }
 
 func TestSendSucceedsOnlyWithAllOfItsLetter(t *testing.T) {

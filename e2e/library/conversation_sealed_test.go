@@ -77,6 +77,7 @@ func (p *post) expectTips(key *seal.Key, want ...string) {
 func (p *post) expectReplies(options lanternpost.ReceiveOptions, want ...string) {
 	p.t.Helper()
 	var got []string
+	options.Has = lanternpost.CannotTell
 	err := p.open().Receive(testkit.Context(p.t), options, func(r lanternpost.Received) error {
 		text := r.From + ": " + string(r.Body)
 		if r.Path != "" {
@@ -226,11 +227,10 @@ func TestTheOperatorCannotAnswerAsAReporter(t *testing.T) {
 		testkit.Must(p.ReplyFile(ctx, id, inbox.Attachment{Name: name, Size: 1}, strings.NewReader("x"), ""))
 	}
 	unsealed, forged := ": "+seal.ErrUnsealed.Error(), ": "+seal.ErrForged.Error()
-	p.expectReplies(lanternpost.ReceiveOptions{}, "alice: yes", ": unopened", unsealed, ": it is a copy of reply 1", forged, ": unopened", ": unopened", ": unopened")
-	for range 2 {
-		p.expectReplies(lanternpost.ReceiveOptions{All: true, Into: into},
-			"alice: yes", "alice: ../form fill in", unsealed, ": it is a copy of reply 1", forged, ": it is a copy of reply 2", unsealed, unsealed)
-	}
+	p.expectReplies(lanternpost.ReceiveOptions{}, "alice: yes", ": unopened", unsealed, forged, ": unopened", ": unopened", ": unopened")
+	all := lanternpost.ReceiveOptions{All: true, Into: into}
+	p.expectReplies(all, "alice: yes", "alice: ../form fill in", unsealed, forged, ": it is a copy of an earlier reply", unsealed, unsealed)
+	p.expectReplies(all, "alice: yes", "alice: ../form fill in", unsealed, forged, unsealed, unsealed)
 	if saved := testkit.Must(os.ReadDir(into)); len(saved) != 1 {
 		t.Errorf("the folder has %v", saved)
 	}
@@ -238,7 +238,7 @@ func TestTheOperatorCannotAnswerAsAReporter(t *testing.T) {
 
 func TestASealedFileOutlastsAFailedHandlerAndItsDeletion(t *testing.T) {
 	t.Parallel()
-	p, ctx, options := newSealedPost(t), testkit.Context(t), lanternpost.ReceiveOptions{Into: t.TempDir()}
+	p, ctx, options := newSealedPost(t), testkit.Context(t), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Into: t.TempDir()}
 	testkit.Must(0, p.open().Send(ctx, letter("", "hello"), nil))
 	testkit.Must(0, p.threadOf(alice).ReplyFile(ctx, "", "form", strings.NewReader("fill in")))
 	if err := p.open().Receive(ctx, options, func(lanternpost.Received) error { return io.ErrShortWrite }); !errors.Is(err, io.ErrShortWrite) {

@@ -209,7 +209,7 @@ func testReplyBetween(t *testing.T, p *post) {
 	if err := talk.Send(testkit.Context(t), letter("", "interrupted"), func() error { return errCrash }); !errors.Is(err, errCrash) { // whose record the reply closes
 		t.Fatal(err)
 	}
-	testkit.Must(0, talk.Receive(testkit.Context(t), lanternpost.ReceiveOptions{Wait: true}, func(lanternpost.Received) error { return nil }))
+	testkit.Must(0, talk.Receive(testkit.Context(t), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Wait: true}, func(lanternpost.Received) error { return nil }))
 	p.flushAndExpect(talk, "yes interrupted")
 }
 
@@ -252,7 +252,7 @@ func testLostMidLetter(t *testing.T, p *post) {
 	reader := p.open()
 	lose := sync.OnceValue(func() error {
 		p.restoreFrom(backup)
-		return reader.Receive(testkit.Context(t), lanternpost.ReceiveOptions{}, nil)
+		return reader.Receive(testkit.Context(t), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell}, nil)
 	})
 	p.cfg.OnSaved = func(lanternpost.Saved) error { return lose() }
 	talk := p.open()
@@ -267,7 +267,7 @@ func testFollowersLoss(t *testing.T, p *post) {
 	backup, talk := t.TempDir(), p.open()
 	queue(talk, "one")
 	p.flushAndExpect(talk, "one")
-	err := talk.Receive(testkit.Context(t), lanternpost.ReceiveOptions{Follow: true, OnWait: func() {
+	err := talk.Receive(testkit.Context(t), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Follow: true, OnWait: func() {
 		p.copyTo(backup)
 		queue(talk, "two")
 		p.flushAndExpect(talk, "one two")
@@ -297,8 +297,8 @@ func testManyGoroutines(t *testing.T, p *post) {
 		})
 	}
 	replies := uint64(0)
-	err := p.open().Receive(ctx, lanternpost.ReceiveOptions{Follow: true}, func(reply lanternpost.Received) error {
-		if replies++; reply.Number != replies || replies == writers*each {
+	err := p.open().Receive(ctx, lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Follow: true}, func(reply lanternpost.Received) error {
+		if replies++; reply.Seen || replies == writers*each {
 			return errCrash
 		}
 		return nil
@@ -363,7 +363,7 @@ func testRefusals(t *testing.T, p *post) {
 			t.Errorf("letter %d: %v, and %q is left", i, err, p.copies())
 		}
 	}
-	options := lanternpost.ReceiveOptions{Follow: true, OnWait: func() { talk.Close() }}
+	options := lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Follow: true, OnWait: func() { talk.Close() }}
 	if err := talk.Receive(testkit.Context(t), options, nil); !errors.Is(err, lanternpost.ErrStreamClosed) {
 		t.Errorf("after Close: %v", err)
 	}
@@ -378,11 +378,11 @@ func testFromAStream(t *testing.T, p *post) {
 	talk, got := p.open(), ""
 	queue(talk, "after")
 	p.flushAndExpect(talk, "before after")
-	testkit.Must(0, talk.Receive(testkit.Context(t), lanternpost.ReceiveOptions{All: true}, func(reply lanternpost.Received) error {
-		got += fmt.Sprintf("%d %s %t;", reply.Number, reply.Body, reply.Seen)
+	testkit.Must(0, talk.Receive(testkit.Context(t), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, All: true}, func(reply lanternpost.Received) error {
+		got += fmt.Sprintf("%s %t;", reply.Body, reply.Seen)
 		return nil
 	}))
-	if got != "1 old true;2 new false;" {
+	if got != "old true;new false;" {
 		t.Errorf("the replies are %s", got)
 	}
 }
@@ -403,7 +403,7 @@ func TestMoreCommandsThanAStateHasMarksTellOfNoLoss(t *testing.T) {
 	for _, finish := range commands {
 		testkit.Must(0, finish())
 	}
-	if err := p.open().Receive(t.Context(), lanternpost.ReceiveOptions{}, nil); err != nil {
+	if err := p.open().Receive(t.Context(), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell}, nil); err != nil {
 		t.Error(err)
 	}
 }

@@ -17,12 +17,12 @@ func (a *answered) postAsBob(text string) {
 	}
 }
 
-// expectGiven compares each reply's number, text and Seen.
+// expectGiven compares each reply's text and Seen.
 func (a *answered) expectGiven(all bool, want string) {
 	a.t.Helper()
 	got := ""
-	err := a.open().Receive(testkit.Context(a.t), lanternpost.ReceiveOptions{All: all}, func(r lanternpost.Received) error {
-		got += fmt.Sprintf("%d %s %t;", r.Number, r.Body, r.Seen)
+	err := a.open().Receive(testkit.Context(a.t), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, All: all}, func(r lanternpost.Received) error {
+		got += fmt.Sprintf("%s %t;", r.Body, r.Seen)
 		return nil
 	})
 	if err != nil || got != want {
@@ -39,7 +39,7 @@ func TestAReplyThatWasWithheldIsNewOnceItOpens(t *testing.T) {
 			a.postAsBob("sure?")
 			restore := a.snapshot()
 			a.takeReporters(alice)
-			a.expectGiven(false, "1  false;")
+			a.expectGiven(false, " false;")
 			if a.takeReporters(alice, bob); restored {
 				restore()
 			}
@@ -47,9 +47,9 @@ func TestAReplyThatWasWithheldIsNewOnceItOpens(t *testing.T) {
 			if err := send(func() error { return errStopped }); !errors.Is(err, errStopped) {
 				t.Fatal(err)
 			}
-			a.expectGiven(!restored, "1 sure? false;")
+			a.expectGiven(!restored, "sure? false;")
 			a.expectTaken(true)
-			a.expectGiven(true, "1 sure? true;")
+			a.expectGiven(true, "sure? true;")
 			testkit.Must(0, send(nil)) // which is now an answer, and no repeat
 			a.expectTips(bob, "hello", "yes", "yes")
 		})
@@ -62,10 +62,10 @@ func TestAReplyThatWasCalledDeletedIsNewOnceWhenItComesBack(t *testing.T) {
 		a.postAsBob("text")
 		restore := a.snapshot()
 		testkit.Must(0, a.Withdraw(t.Context(), a.id(), testkit.Must(a.Replies(t.Context(), a.id(), 0, 0))[0].Ref))
-		a.expectGiven(false, "1  false;")
+		a.expectGiven(false, " false;")
 		restore()
-		a.expectGiven(true, "2 text false;")
-		a.expectGiven(true, "2 text true;")
+		a.expectGiven(true, "text false;")
+		a.expectGiven(true, "text true;")
 	})
 }
 
@@ -74,14 +74,14 @@ func TestAllGivesAReplyThatWasPostedAgainAfterARestore(t *testing.T) {
 		a := answer(p)
 		first, second := a.snapshot(), a.snapshot()
 		a.postAsBob("text")
-		a.expectGiven(false, "1 text false;")
+		a.expectGiven(false, "text false;")
 		first()
 		a.postAsBob("text")
-		a.expectGiven(true, "1 text true;")
+		a.expectGiven(true, "text true;")
 		second()
 		a.expectGiven(true, "") // so that the loss is passed first
 		a.postAsBob("text")
-		a.expectGiven(true, "1 text true;")
+		a.expectGiven(true, "text true;")
 	})
 }
 
@@ -91,13 +91,13 @@ func TestAllGivesWhatWasPostedAgainBehindANewReply(t *testing.T) {
 	post := func() { a.postText("sign"); a.postFiles("form") }
 	restore := a.snapshot()
 	post()
-	a.expectGiven(false, "1 sign false;2  false;")
+	a.expectGiven(false, "sign false; false;")
 	restore()
 	a.expectGiven(false, "")
 	a.postText("sorry")
 	post()
 	a.into.All = true
-	a.expectReplies(a.into, ": sign", ": form form", ": sorry")
+	a.expectReplies(a.into, ": sorry", ": sign", ": form form")
 	a.expectTaken(true, true, true)
 	a.expectGiven(false, "")
 }

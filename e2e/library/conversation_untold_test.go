@@ -42,7 +42,7 @@ func TestALossThatComesBehindAFilesAnnouncementIsTold(t *testing.T) {
 	testkit.Must(a.Reply(t.Context(), a.id(), []byte(strings.Repeat("long ", 30_000)), ""))
 	talk, ended := a.open(), make(chan error, 1)
 	go func() {
-		ended <- talk.Receive(testkit.Context(t), lanternpost.ReceiveOptions{}, func(lanternpost.Received) error { return nil })
+		ended <- talk.Receive(testkit.Context(t), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell}, func(lanternpost.Received) error { return nil })
 	}()
 	select {
 	case <-halfway:
@@ -73,7 +73,7 @@ func TestAConversationTakesNoDownloadFromAnotherStreamOfItsClient(t *testing.T) 
 	}
 	a.stopAt(lanternpost.ReceiveOptions{}, 1)
 	restore()
-	a.expectNew("1 form")
+	a.expectNew("form")
 }
 
 func TestAFileThatGotNoNumberDoesNotMakeALossNameAnother(t *testing.T) {

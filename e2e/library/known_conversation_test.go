@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternpost"
 	"lanternpost/internal/testkit"
 )
 
@@ -25,28 +24,6 @@ func TestKnownBugSendRepeatsASealedLetter(t *testing.T) {
 	}
 }
 
-// A kill just as the handler returns leaves the file as the handler saw it.
-func TestKnownBugRepliesRepeatAfterAKill(t *testing.T) {
-	a := answer(newPost(t))
-	a.postText("thanks")
-	var atTheKill []byte
-	testkit.Must(0, a.open().Receive(testkit.Context(t), a.into, func(lanternpost.Received) (err error) {
-		atTheKill, err = os.ReadFile(a.cfg.Path)
-		return err
-	}))
-	testkit.Must(0, os.WriteFile(a.cfg.Path, atTheKill, 0o600))
-	a.expectNew()
-}
-
-func TestKnownBugRepliesRepeatInTwoCallsAtOnce(t *testing.T) {
-	a := answer(newPost(t))
-	a.postText("thanks")
-	testkit.Must(0, a.open().Receive(testkit.Context(t), a.into, func(lanternpost.Received) error {
-		a.expectNew()
-		return nil
-	}))
-}
-
 func TestKnownBugStolenKeysOpenAQueuedLetter(t *testing.T) {
 	p, seized := newSealedPost(t), t.TempDir()
 	queue(p.open(), "the tip")
@@ -57,19 +34,4 @@ func TestKnownBugStolenKeysOpenAQueuedLetter(t *testing.T) {
 			t.Errorf("a copy of the source's disk shows %q", queued.Text)
 		}
 	}
-}
-
-func TestKnownBugRepliesRepeatASealedFileOfVersion5(t *testing.T) {
-	repostASavedFile(t, true).expectReplies(lanternpost.ReceiveOptions{})
-}
-
-func TestKnownBugReturnedFileIsNotOffered(t *testing.T) {
-	a := answer(newPost(t))
-	restore := a.snapshot()
-	a.postFiles("form")
-	a.expectGiven(false, "1  false;")
-	restore()
-	a.expectReplies(lanternpost.ReceiveOptions{All: true, Into: a.into.Into})
-	a.postFiles("form")
-	a.expectReplies(a.into, ": form form")
 }

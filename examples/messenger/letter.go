@@ -11,6 +11,7 @@ import (
 type letter struct {
 	Peer, Text, File string
 	Key              string // tells a letter from an equal one
+	ID               string `json:",omitempty"` // of the reply that brought it
 
 	// Only an earlier release has set these.
 	Keyed bool              // it goes under its Key

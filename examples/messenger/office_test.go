@@ -110,7 +110,7 @@ func TestAFileThatComesAgainIsShownOnceAndWhole(t *testing.T) {
 	o.forwardAll()
 	// A folder in its place stops the download.
 	reply := testkit.Must(o.remote.Replies(t.Context(), o.streamOf(o.bob), 0, 1))[0]
-	shown := filepath.Join(files, inert.FileName(folder.Prefix(1, message.Hash(reply.ID)), reply.Attachment.Name))
+	shown := filepath.Join(files, inert.FileName(folder.Prefix(message.Hash(reply.ID)), reply.Attachment.Name))
 	testkit.Must(0, os.MkdirAll(shown, 0o700))
 	if bob := (&user{dir: o.bob.dir}); bob.act(testkit.Context(t), "") == nil || bob.Received != nil {
 		t.Fatal("the download was not stopped, or its letter was shown")
@@ -135,7 +135,7 @@ func TestWhatAnEarlierReleaseLeftIsFinished(t *testing.T) {
 		path, shown := filepath.Join(o.bob.dir, "conversation.toml"), filepath.Join(o.bob.dir, "file-1")
 		stream := testkit.Must(o.network.NewClient(t).ResumeStream(testkit.Must(lanternpost.ParseStreamState(testkit.Must(conversation.Open(path, nil)).State.Text()))))
 		reply, former := testkit.Must(stream.Receive(testkit.Context(t))), &user{dir: o.bob.dir}
-		testkit.Must(0, former.take(lanternpost.Received{Reply: reply, Path: shown}))
+		testkit.Must(0, former.take(lanternpost.Received{ID: reply.ID, File: reply.File, Path: shown}))
 		former.State, former.Received[0].Due = stream.State().Export(), reply.File
 		former.Outbox = []letter{{Peer: o.ann.address, Text: "thanks", Key: "1", Keyed: true}, {Peer: o.ann.address, File: filepath.Join(o.ann.dir, "photo"), Key: "2", Keyed: true}}
 		if testkit.Must(0, stream.Close()); restored {

@@ -59,7 +59,7 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 	u.Address = conversation.ID()
 	unfinished := u.finishFormer(ctx, client, config.From)
 	// It fetches first, so that a letter which cannot be sent keeps none from arriving.
-	if err = conversation.Receive(ctx, lanternpost.ReceiveOptions{Into: filepath.Join(u.dir, "files")}, u.take); errors.Is(err, lanternpost.ErrDamaged) {
+	if err = conversation.Receive(ctx, lanternpost.ReceiveOptions{Has: u.has, Into: filepath.Join(u.dir, "files")}, u.take); errors.Is(err, lanternpost.ErrDamaged) {
 		err = warn(err)
 	}
 	if err := errors.Join(unfinished, err); err != nil {
@@ -79,14 +79,14 @@ func (l letter) addressed() lanternpost.Letter {
 // take stores a reply, which the service may then delete.
 func (u *user) take(reply lanternpost.Received) error {
 	if reply.Withdrawn { // as when an old copy of the folder asks for it again
-		return warn(fmt.Sprint("the service no longer has letter ", reply.Number, " ", reply.Path))
+		return warn(fmt.Sprint("the service no longer has letter ", reply.Code(), " ", reply.Path))
 	} else if reply.File != nil {
 		reply.Body = []byte(reply.File.Name)
 	}
-	l := letter{File: reply.Path}
+	l := letter{ID: reply.ID, File: reply.Path}
 	l.Peer, l.Text, _ = strings.Cut(string(reply.Body), " ")
 	l.Peer, l.Key, _ = strings.Cut(l.Peer, "/")
-	// It comes again after a crash, or if a restored inbox forwards it again.
+	// It comes again with a file that was left at the inbox, or if a restored inbox forwards it again.
 	if had := slices.IndexFunc(u.Received, func(earlier letter) bool { return l.Key != "" && earlier.Key == l.Key }); had < 0 {
 		u.Received = append(u.Received, l)
 	} else if l.File == "" || l.File == u.Received[had].File {
@@ -96,6 +96,10 @@ func (u *user) take(reply lanternpost.Received) error {
 	}
 	fmt.Printf("%q: %q %s\n", l.Peer, l.Text, l.File)
 	return u.store()
+}
+
+func (u *user) has(id string) (bool, error) {
+	return slices.ContainsFunc(u.Received, func(l letter) bool { return l.ID == id }), nil
 }
 
 // warn fails if nobody was told, so that the next run tells it.

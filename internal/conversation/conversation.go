@@ -18,25 +18,18 @@ type Conversation struct {
 	State message.State
 	// ownerSecret is zero unless the inbox has seen the stream's.
 	ownerSecret message.Secret
-	// Reporters, unless it is nil, are those for whom all is sealed. replyKey then opens the replies, and signed has those that were shown.
+	// Reporters, unless it is nil, are those for whom all is sealed. replyKey then opens the replies.
 	Reporters seal.Cards
 	replyKey  *age.X25519Identity
-	signed    numbering
-	// formerReporters has the cards that it has given up, oldest first. opened has the very envelopes that were shown.
+	// formerReporters has the cards that it has given up, oldest first.
 	formerReporters seal.Cards
-	opened          numbering
 	// items has the texts and files that the inbox is known to have had, and handled the replies that the source has had.
 	items, handled List
-	// These number the replies that were shown, and the files that were saved.
-	replies, files numbering
-	// claims has the replies that a command has numbered, and is not known to have shown.
-	claims numbering
-	// downloads has the replies whose files were saved and handled, and unconfirmed those of which the inbox has yet to hear that.
-	downloads   numbering
+	earlierReplies earlierReplies
+	// files numbers those that were saved.
+	files numbering
+	// unconfirmed has the handled replies of which the inbox has yet to hear that the source has their content.
 	unconfirmed []Confirmation
-	spoilt      []Confirmation // files whose replies were handled without them, since the inbox could not read them
-	// series has the numbers of the replies that an earlier version showed after a loss.
-	series []message.OldSeries
 	// These have digests of the addresses from which the inbox has handed over, and those keys, oldest first. Earlier releases stored digests of the keys too.
 	former, formerKeys []string
 	// sends has the records of the sends and the queued letters that have yet to save all their parts, oldest first.
@@ -68,7 +61,7 @@ func (c *Conversation) digest(of string) string {
 
 // Answered reports whether the inbox is known to have had anything of the conversation.
 func (c *Conversation) Answered() bool {
-	return c.State.Saved.Number > 0 || c.replies.last > 0 || c.files.last > 0
+	return c.State.Saved.Number > 0 || c.State.Received() > 0 || c.handled.Len() > 0 || c.files.last > 0
 }
 
 // Used reports whether an inbox may have had, or is about to get, a text or a file of the conversation.

@@ -49,9 +49,8 @@ func TestVersion4OpensWhole(t *testing.T) {
 		testkit.Must(0, sending.SendText(func(a Attempt) error { text = a; return nil }))
 		upload := testkit.Must(sending.BeginFiles("/tip/stopped"))[0]
 		sending.Close()
-		reply, _ := file.BeginReading().Take(message.Position{Hash: message.Hash{15: 1}}, false)
-		got := fmt.Sprintf("%t %d %q %x %v %d %d", sending.Repeats, text.From.Saved.Number, text.Key, text.Salt, upload, reply.Number, file.FilesSaved())
-		if got != `true 1 "" 22ce1480eab70a20a5e7858545ab1d19 {JPDUXGO542R6RTXGFCI34KS3F2 false} 4 2` {
+		got := fmt.Sprintf("%t %d %q %x %v %d %d", sending.Repeats, text.From.Saved.Number, text.Key, text.Salt, upload, file.State.Received(), file.FilesSaved())
+		if got != `true 1 "" 22ce1480eab70a20a5e7858545ab1d19 {JPDUXGO542R6RTXGFCI34KS3F2 false} 3 2` {
 			t.Errorf("it holds %s", got)
 		}
 	}
@@ -86,7 +85,7 @@ func TestTheFileStaysReadableHoweverManySendsAreAbandoned(t *testing.T) {
 		defer sending.Close()
 		return testkit.Must(sending.BeginFiles(paths...))
 	}
-	testkit.Must(0, file.Update(func(c *Conversation) { c.replies, c.files = fullNumbering(maxReplies), fullNumbering(maxFiles) }))
+	testkit.Must(0, file.Update(func(c *Conversation) { c.files = fullNumbering(maxFiles) }))
 	var latest []Upload
 	for send := range 10 {
 		latest = begin(send)
@@ -145,7 +144,7 @@ func TestALossIsPassedOnlyIfAllOfItWasTold(t *testing.T) {
 
 func FuzzDocument(f *testing.F) {
 	seed := Conversation{State: newState(), round: 1, sends: []record{{ID: "ID", Command: "command", Round: 1, Parts: []part{{Name: "text"}, {Name: "file", ResumeKey: "key", Saved: true}}}}}
-	seed.NoteShown(Numbered{message.Print{1}, 3})
+	seed.addToBook(bookEntry{name: message.Print{1}, standing: whole})
 	f.Add(string(testkit.Must(seed.encode())))
 	f.Add(string(testkit.Must(os.ReadFile("testdata/version4/conversation.toml"))))
 	f.Add(string(testkit.Must(os.ReadFile("testdata/version1.toml"))))
@@ -162,7 +161,7 @@ func FuzzDocument(f *testing.F) {
 			return
 		}
 		second, err := decode(string(testkit.Must(first.encode())))
-		if err != nil || first.State != second.State || !reflect.DeepEqual(first.replies, second.replies) || !reflect.DeepEqual(first.sends, second.sends) && len(first.sends) > 0 {
+		if err != nil || first.State != second.State || !bytes.Equal(first.handled.fresh, second.handled.fresh) || first.earlierReplies != second.earlierReplies || !reflect.DeepEqual(first.sends, second.sends) && len(first.sends) > 0 {
 			t.Errorf("%+v came back as %+v, %v", first, second, err)
 		}
 	})

@@ -64,8 +64,8 @@ func CreateFor(reporters seal.Cards, path string, state message.State, key *Key,
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Conversation: Conversation{State: state, replies: unknownUpTo(state.Received()), files: unknownUpTo(state.File.Number)}, path: home.target, home: home, key: key, Timeout: timeout}
-	if f.lacksOwnerSecret() {
+	f := &File{Conversation: Conversation{State: state, files: unknownUpTo(state.File.Number)}, path: home.target, home: home, key: key, Timeout: timeout}
+	if f.bookRecent(); f.lacksOwnerSecret() {
 		rand.Read(f.ownerSecret[:])
 	}
 	if f.Reporters = reporters; reporters != nil {
@@ -300,6 +300,9 @@ func (f *File) SetKey(key *Key) error {
 func (f *File) TakeTurn(ctx context.Context, job string) (done func(), err error) {
 	return config.Lock(ctx, f.path, job)
 }
+
+// SweepLocks removes the files of the turns that killed commands had.
+func (f *File) SweepLocks() { config.SweepLocks(f.path) }
 
 // PulseOf returns how the command that is doing a job shows the others that it is getting on.
 func (f *File) PulseOf(job string) *config.Pulse { return config.PulseOf(f.path, job) }

@@ -17,34 +17,37 @@ const version = 7
 // document is the file's TOML. A locked one has only Version, Salt, Owner and Sealed,
 // which opens to an unlocked document.
 type document struct {
-	Version      int                 `toml:"version"`
-	Salt         string              `toml:"salt,omitempty"`
-	Owner        string              `toml:"owner,omitempty"`
-	Sealed       string              `toml:"sealed,omitempty"`
-	Stream       string              `toml:"stream,omitempty"`
-	Former       []string            `toml:"former_addresses,omitempty"`
-	FormerKeys   []string            `toml:"former_keys,omitempty"`
-	Round        uint64              `toml:"round,omitzero"`
-	Unrepeatable bool                `toml:"unrepeatable,omitempty"`
-	Cancelled    bool                `toml:"cancelled,omitempty"`
-	Replies      *savedNumbering     `toml:"replies,omitempty"`
-	Claims       *savedNumbering     `toml:"claims,omitempty"`
-	Files        *savedNumbering     `toml:"files,omitempty"`
-	Downloads    *savedNumbering     `toml:"downloads,omitempty"`
-	Unconfirmed  string              `toml:"unconfirmed,omitempty"`
-	Spoilt       string              `toml:"spoilt,omitempty"`
-	LatestLoss   *savedLoss          `toml:"latest_loss,omitempty"`
-	Cancels      *savedNumbering     `toml:"cancels,omitempty"`
-	Letters      *savedNumbering     `toml:"letters,omitempty"`
-	Sealing      *savedSealing       `toml:"sealing,omitempty"`
-	Series       []message.OldSeries `toml:"series,omitempty"`
-	Items        *savedList          `toml:"items,omitempty"`
-	Handled      *savedList          `toml:"handled,omitempty"`
-	Sends        []savedRecord       `toml:"send,omitempty"`
+	Version      int             `toml:"version"`
+	Salt         string          `toml:"salt,omitempty"`
+	Owner        string          `toml:"owner,omitempty"`
+	Sealed       string          `toml:"sealed,omitempty"`
+	Stream       string          `toml:"stream,omitempty"`
+	Former       []string        `toml:"former_addresses,omitempty"`
+	FormerKeys   []string        `toml:"former_keys,omitempty"`
+	Round        uint64          `toml:"round,omitzero"`
+	Unrepeatable bool            `toml:"unrepeatable,omitempty"`
+	Cancelled    bool            `toml:"cancelled,omitempty"`
+	Files        *savedNumbering `toml:"files,omitempty"`
+	Unconfirmed  string          `toml:"unconfirmed,omitempty"`
+	LatestLoss   *savedLoss      `toml:"latest_loss,omitempty"`
+	Cancels      *savedNumbering `toml:"cancels,omitempty"`
+	Letters      *savedNumbering `toml:"letters,omitempty"`
+	Sealing      *savedSealing   `toml:"sealing,omitempty"`
+	Items        *savedList      `toml:"items,omitempty"`
+	Handled      *savedList      `toml:"handled,omitempty"`
+	Sends        []savedRecord   `toml:"send,omitempty"`
 
 	Shown      string            `toml:"shown,omitempty"`      // version 4's series of replies, which nothing reads
 	Unfinished []savedPart       `toml:"unfinished,omitempty"` // of versions 2 and 3, which name no command
 	Uploads    map[string]string `toml:"uploads,omitempty"`    // version 1's resume keys, by name
+
+	EarlierReplies earlierReplies `toml:"earlier_replies,omitempty"`
+	// Up to version 6, replies had numbers. Nothing reads the last two.
+	Replies   *savedNumbering  `toml:"replies,omitempty"`
+	Claims    *savedNumbering  `toml:"claims,omitempty"`
+	Downloads *savedNumbering  `toml:"downloads,omitempty"`
+	Spoilt    string           `toml:"spoilt,omitempty"`
+	Series    []map[string]any `toml:"series,omitempty"`
 
 	text   string        // from which it was read
 	ledger config.Ledger // the file that has it
@@ -100,29 +103,18 @@ func (d document) conversation() (c Conversation, err error) {
 	if !c.State.Signs() {
 		c.ownerSecret = ownerSecretIn(d.text)
 	}
-	if c.series, c.earlier = d.Series, d.Version < 5; c.earlier {
-		c.series = message.ShiftedSeries(d.Stream)
-		d.Replies, d.Files = &savedNumbering{Last: c.State.Received(), Partial: true}, &savedNumbering{Last: c.State.File.Number, Partial: true}
+	if c.earlier = d.Version < 5; c.earlier {
+		d.Files = &savedNumbering{Last: c.State.File.Number, Partial: true}
 	}
-	if c.replies, err = d.Replies.load(); err != nil {
+	if err = c.loadReplies(d); err != nil {
 		return c, err
 	} else if c.files, err = d.Files.load(); err != nil {
-		return c, err
-	} else if c.claims, err = d.Claims.load(); err != nil {
-		return c, err
-	} else if c.downloads, err = d.Downloads.load(); err != nil {
-		return c, err
-	} else if c.unconfirmed, err = loadConfirmations(d.Unconfirmed); err != nil {
-		return c, err
-	} else if c.spoilt, err = loadConfirmations(d.Spoilt); err != nil {
 		return c, err
 	} else if c.cancels, err = d.Cancels.load(); err != nil {
 		return c, err
 	} else if c.letters, err = d.Letters.load(); err != nil {
 		return c, err
 	} else if c.items, err = d.Items.load(); err != nil {
-		return c, err
-	} else if c.handled, err = d.Handled.load(); err != nil {
 		return c, err
 	} else if err = c.loadSealing(d.Sealing); err != nil {
 		return c, err
@@ -149,9 +141,9 @@ func (d document) conversation() (c Conversation, err error) {
 }
 
 func (c *Conversation) encode() ([]byte, error) {
-	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Cancelled: c.cancelled && !c.Answered(), Series: c.series, Sealing: c.saveSealing()}
-	d.Replies, d.Claims, d.Files, d.Downloads, d.Letters = c.replies.save(), c.claims.save(), c.files.save(), c.downloads.save(), c.letters.save()
-	d.Unconfirmed, d.Spoilt = saveConfirmations(c.unconfirmed), saveConfirmations(c.spoilt)
+	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable, Cancelled: c.cancelled && !c.Answered(), Sealing: c.saveSealing()}
+	d.Files, d.Letters = c.files.save(), c.letters.save()
+	d.Unconfirmed, d.EarlierReplies = saveConfirmations(c.unconfirmed), c.earlierReplies
 	d.Items, d.Handled = c.items.save(), c.handled.save()
 	d.Cancels, d.LatestLoss = c.cancels.save(), c.latestLoss
 	for _, r := range c.sends {

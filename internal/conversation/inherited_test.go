@@ -118,12 +118,11 @@ func TestALossWarnsOfTheFilesThatVersion1DidNotCount(t *testing.T) {
 	}
 }
 
-func TestRepliesKeepTheNumbersThatAnEarlierVersionGaveThemAfterALoss(t *testing.T) {
+func TestAFileWhoseRepliesALossHasShiftedOpens(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "conversation.toml")
 	testkit.Must(0, os.WriteFile(path, testkit.Must(os.ReadFile("testdata/shifted.toml")), 0o600))
 	testkit.Must(0, testkit.Must(Open(path, nil)).Update(func(*Conversation) {}))
-	c := testkit.Must(Open(path, nil))
-	if got := c.GuessNumber(c.State, c.State.Taken); got != c.State.Received() || got == c.State.Taken.Number {
-		t.Errorf("reply %d is now %d, by %+v", c.State.Received(), got, c.series)
+	if c := testkit.Must(Open(path, nil)); c.State.Received() <= c.State.Taken.Number || !c.earlierReplies.Forgotten {
+		t.Errorf("it has had %d replies, of which it knows %+v", c.State.Received(), c.earlierReplies)
 	}
 }

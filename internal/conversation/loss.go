@@ -166,7 +166,7 @@ func (c *Conversation) Explain(whole message.LossError, after message.State) *Lo
 	loss.Files = min(loss.Files, c.files.last-runs(loss.GoneFiles.Runs).highestBeside(c.files.last)) // the stream's last need not be the source's
 	loss.EarlierMessages, loss.EarlierFiles = loss.GoneMessages.Unsure > 0, loss.GoneFiles.Unsure > 0 || loss.GoneFiles.Count() > loss.Files
 	loss.SomeMayRemain = loss.SomeMayRemain || len(loss.GoneMessages.Runs) > 1 // or an earlier loss has told of them
-	loss.RepliesMayRepeat = told.RepliesMayRepeat && (c.replies.partial || c.hasUnannouncedFile())
+	loss.RepliesMayRepeat = false                                              // the book has them all
 	return c.attribute(loss)
 }
 

@@ -84,7 +84,7 @@ func TestAFullOutboxRefusesALetterAndKeepsTheOthers(t *testing.T) {
 	file := testkit.Must(Create(path, newState(), NewKey("x")))
 	first := testkit.Must(file.Queue("key", []byte("first"), nil))
 	testkit.Must(0, file.Update(func(c *Conversation) {
-		c.replies, c.downloads, c.claims, c.letters = fullNumbering(maxReplies), fullNumbering(maxReplies), fullNumbering(maxClaims), fullNumbering(maxLetters)
+		c.letters = fullNumbering(maxLetters)
 		parts := slices.Repeat([]part{{Name: first, Base: first, Identity: first, ResumeKey: first, Saved: true}}, MaxFiles)
 		c.sends[0].Parts = slices.Repeat([]part{{Name: first, Keyed: true}}, 1+maxEarlierPlaces)
 		c.sends = append(slices.Repeat(c.sends, MaxQueued), slices.Repeat([]record{{ID: "ABANDONED", Parts: parts}}, 3)...)

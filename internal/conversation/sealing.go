@@ -12,11 +12,13 @@ import (
 
 // savedSealing is in the file of a sealed conversation. A release that cannot seal refuses that file.
 type savedSealing struct {
-	ReplyKey  string          `toml:"reply_key"`
-	Reporters seal.Cards      `toml:"reporters"`
-	Signed    *savedNumbering `toml:"signed,omitempty"`
-	Former    seal.Cards      `toml:"former_reporters,omitempty"`
-	Opened    *savedNumbering `toml:"opened,omitempty"`
+	ReplyKey  string     `toml:"reply_key"`
+	Reporters seal.Cards `toml:"reporters"`
+	Former    seal.Cards `toml:"former_reporters,omitempty"`
+
+	// Versions 5 and 6 kept these prints of the replies that they had shown.
+	Signed *savedNumbering `toml:"signed,omitempty"`
+	Opened *savedNumbering `toml:"opened,omitempty"`
 }
 
 func (c *Conversation) loadSealing(saved *savedSealing) (err error) {
@@ -26,18 +28,14 @@ func (c *Conversation) loadSealing(saved *savedSealing) (err error) {
 		return errors.New("its keys for sealing are damaged")
 	}
 	c.Reporters, c.formerReporters = saved.Reporters, saved.Former
-	if c.opened, err = saved.Opened.load(); err != nil {
-		return err
-	}
-	c.signed, err = saved.Signed.load()
-	return err
+	return nil
 }
 
 func (c *Conversation) saveSealing() *savedSealing {
 	if c.Reporters == nil {
 		return nil
 	}
-	return &savedSealing{c.replyKey.String(), c.Reporters, c.signed.save(), c.formerReporters, c.opened.save()}
+	return &savedSealing{ReplyKey: c.replyKey.String(), Reporters: c.Reporters, Former: c.formerReporters}
 }
 
 // Sealer returns the conversation's keys, or nil if it is not sealed.

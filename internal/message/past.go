@@ -37,15 +37,6 @@ func (s State) Covered() Tally { return s.covered }
 // Recent returns the state's last items, oldest first.
 func (s State) Recent() []Item { return s.recent.items() }
 
-// NumberOf returns the number that the application was given with a reply, or a guess if that was long ago.
-func (s State) NumberOf(reply Position) uint64 {
-	items := s.Recent()
-	if i := slices.IndexFunc(items, ReplyItem(ItemReply, reply).is); i >= 0 {
-		return items[i].Number
-	}
-	return reply.Number
-}
-
 // Rewound returns a state that receives again all that the inbox holds. It is not for storing.
 func (s State) Rewound() State {
 	base := checkpoint{marks: s.recent.base.marks, tally: s.covered}

@@ -16,12 +16,21 @@ type arrival struct {
 // mayRepeat reports whether the inbox may send replies that are to be passed over.
 func (s *State) mayRepeat() bool { return s.recent.beforeLoss > 0 || s.Taken.Number < s.Replay }
 
+// WithRepeats returns the state for a stream whose application knows every reply that it has had, and so is given repeats too.
+func (s State) WithRepeats() State {
+	s.withRepeats = true
+	return s
+}
+
 func (s *State) judge(reply Reply) arrival {
 	if !s.mayRepeat() {
 		return arrival{Reply: reply}
 	}
 	downloaded := s.recent.has(ReplyItem(ItemDownload, reply.Position))
 	stale := reply.Withdrawn && (reply.Number <= s.Replay || reply.Hash == Hash{}) // without its ID, nobody could tell it from a repeat
+	if s.withRepeats {
+		return arrival{Reply: reply, repeat: stale}
+	}
 	repeat := downloaded || stale || s.recent.has(ReplyItem(ItemReply, reply.Position))
 	return arrival{Reply: reply, repeat: repeat, downloaded: downloaded && reply.File != nil}
 }

@@ -74,6 +74,8 @@ type State struct {
 	handovers, moves uint32
 	// unkept counts the last replies that were received, and that Keep has yet to cover. It is not stored.
 	unkept uint64
+	// withRepeats is not stored either.
+	withRepeats bool
 }
 
 // NewState returns the state of a new stream to inbox. now serves only to guess its expiry.

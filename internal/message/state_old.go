@@ -1,12 +1,5 @@
 package message
 
-import (
-	"encoding/base64"
-	"encoding/binary"
-	"slices"
-	"strings"
-)
-
 // These are the states of versions 1 to 6. What they held to recognise a restored store is skipped, since OldMark stands for it.
 
 type storedStateV1 struct {
@@ -93,26 +86,4 @@ func decodeOldState(version string, raw []byte) (_ State, addresses string, err 
 		s.recent.base = checkpoint{s.Marks, s.Taken.Number, Tally{held, held, s.File.Number}}
 	}
 	return s, string(raw[lists:]), nil
-}
-
-// OldSeries is some replies that a state of version 3 to 6 has had, and how far the application's numbers for them are ahead.
-type OldSeries struct {
-	Start       [8]byte // of their IDs
-	Last, Shift uint64
-}
-
-// ShiftedSeries returns a state's series, unless it has none with a Shift. ParseState must have accepted the text.
-func ShiftedSeries(text string) []OldSeries {
-	version, encoded, _ := strings.Cut(strings.Trim(text, "\ufeff \t\r\n"), ":")
-	head := map[string]any{"3": storedStateV3{}, "4": storedStateV4{}, "5": storedStateV5{}, "6": storedStateV6{}}[strings.TrimPrefix(version, "lanternpost-stream-v")]
-	if head == nil {
-		return nil
-	}
-	raw, _ := base64.RawURLEncoding.DecodeString(encoded)
-	v3, _, _ := Decode[storedStateV3](raw)
-	all := make([]OldSeries, int(v3.ListSizes[0])/binary.Size(OldSeries{}))
-	if _, err := binary.Decode(raw[binary.Size(head):], binary.BigEndian, all); err != nil || !slices.ContainsFunc(all, func(s OldSeries) bool { return s.Shift != 0 }) {
-		return nil
-	}
-	return all
 }

@@ -24,13 +24,15 @@ type call func(http.ResponseWriter, *http.Request) (any, error)
 // calls lists all that needs the token.
 func (s *Server) calls() map[string]call {
 	return map[string]call{
-		"GET /api/state":                  s.getState,
-		"POST /api/open":                  s.postOpen,
-		"POST /api/letters":               s.postLetter,
-		"DELETE /api/letters/{id}":        s.deleteLetter,
-		"DELETE /api/attempts/{name}":     s.deleteAttempt,
-		"POST /api/replies/{number}/seen": numbered(s.board.acknowledgeReply),
-		"POST /api/losses/{number}/seen":  numbered(s.acknowledgeLoss),
+		"GET /api/state":              s.getState,
+		"POST /api/open":              s.postOpen,
+		"POST /api/letters":           s.postLetter,
+		"DELETE /api/letters/{id}":    s.deleteLetter,
+		"DELETE /api/attempts/{name}": s.deleteAttempt,
+		"POST /api/replies/{id}/seen": func(_ http.ResponseWriter, r *http.Request) (any, error) {
+			return nil, s.board.acknowledgeReply(r.PathValue("id"))
+		},
+		"POST /api/losses/{number}/seen": numbered(s.acknowledgeLoss),
 		"POST /api/fetch": func(http.ResponseWriter, *http.Request) (any, error) {
 			return nil, s.whileOpen(func() error { s.fetching.wake(); return nil })
 		},

@@ -95,7 +95,7 @@ func TestAReplyStaysNewUntilItIsSeen(t *testing.T) {
 	if e := n.awaitStatuses("new").Entries[0]; string(e.Body) != "first \xff" || e.Text != "first \ufffd" {
 		t.Errorf("the reply is %+v", e)
 	}
-	n.call(200, "POST /api/replies/1/seen", "")
+	n.acknowledge(1)
 	n.awaitStatuses("seen", "new")
 	n.restart()
 	n.awaitStatuses("seen", "new")
@@ -209,11 +209,11 @@ func TestAFileStreamsToDiskAndForgettingDoesNotWaitForIt(t *testing.T) {
 
 func TestTheBoardDropsOnlyWhatIsSettled(t *testing.T) {
 	for _, text := range []string{"", strings.Repeat("x", 1<<20)} {
-		v := view{Entries: []entry{{Letter: "l", Status: statusQueued}, {Reply: 1, Status: statusNew}}}
+		v := view{Entries: []entry{{Letter: "l", Status: statusQueued}, {Reply: "1", Status: statusNew}}}
 		for number := range uint64(2 * mostEntries) {
-			v.takeReply(entry{Reply: number + 2, Status: statusSeen, Text: text})
+			v.takeReply(entry{Reply: fmt.Sprint(number + 2), Status: statusSeen, Text: text})
 		}
-		if len(v.Entries) > mostEntries || (len(v.Entries)-2)*len(text) > mostBytes || v.find("l", 0) == nil || v.find("", 1) == nil {
+		if len(v.Entries) > mostEntries || (len(v.Entries)-2)*len(text) > mostBytes || v.find("l", "") == nil || v.find("", "1") == nil {
 			t.Errorf("it has %d entries of %d bytes", len(v.Entries), len(text))
 		}
 	}

@@ -75,7 +75,7 @@ func (s *session) stopAttempt(ctx context.Context, a *attempt) (letter any, _ er
 		}
 		return s.lookAtOutbox(func(v *view) {
 			letter = entry{Letter: id, Status: statusUnsure}
-			if e := v.find(id, 0); e != nil {
+			if e := v.find(id, ""); e != nil {
 				letter = e.clone()
 			}
 		})

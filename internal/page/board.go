@@ -33,6 +33,7 @@ type view struct {
 	Fingerprint string              `json:"fingerprint"`
 	Reporters   []string            `json:"reporters"`
 	Folder      string              `json:"folder"`
+	StartedIn   string              `json:"started_in,omitzero"` // the program's working folder
 	Fetching    bool                `json:"fetching,omitzero"`
 	Upload      progress            `json:"upload,omitzero"`
 	Download    progress            `json:"download,omitzero"`
@@ -63,7 +64,7 @@ type progress struct {
 // entry is a letter or a reply.
 type entry struct {
 	Letter string `json:"letter,omitzero"`
-	Reply  uint64 `json:"reply,omitzero"`
+	Reply  string `json:"reply,omitzero"`
 	Status string `json:"status"`
 	Text   string `json:"text,omitzero"`
 	Files  []file `json:"files,omitempty"`
@@ -76,6 +77,8 @@ type entry struct {
 	Written   time.Time `json:"written,omitzero"`
 	Withdrawn bool      `json:"withdrawn,omitzero"`
 	Rejected  string    `json:"rejected,omitzero"`
+	Doubtful  bool      `json:"doubtful,omitzero"`
+	Order     uint64    `json:"order,omitzero"` // rises from each reply to the next, within one run
 
 	version  uint64 // of the view in which it last changed
 	doubted  bool   // it was saved, and has its status from a loss that the conversation has yet to pass
@@ -191,8 +194,8 @@ func (b *board) tellProgress(p lanternpost.Progress) {
 	})
 }
 
-// find returns the letter with an ID or the reply with a number, or nil.
-func (v *view) find(letter string, reply uint64) *entry {
+// find returns the letter or the reply with an ID, or nil.
+func (v *view) find(letter, reply string) *entry {
 	for i := len(v.Entries) - 1; i >= 0; i-- {
 		if e := &v.Entries[i]; e.Letter == letter && e.Reply == reply {
 			return e
@@ -216,9 +219,5 @@ func (v *view) add(added entry) {
 		return true
 	})
 	added.version = v.Version
-	place := slices.IndexFunc(v.Entries, func(e entry) bool { return added.Reply != 0 && e.Reply > added.Reply })
-	if place < 0 {
-		place = len(v.Entries)
-	}
-	v.Entries = slices.Insert(v.Entries, place, added)
+	v.Entries = append(v.Entries, added)
 }

@@ -116,7 +116,7 @@ func TestASavedFileKeepsItsNameSenderAndPath(t *testing.T) {
 	v.press("Save the replies")
 	v.sees("It is on this computer")
 	testkit.Eventually(t, "the fetch has ended", func() bool {
-		n.call(200, "POST /api/replies/1/seen", "")
+		n.acknowledge(1)
 		return !n.server.board.since(0).Fetching
 	})
 	testkit.Must(0, n.inbox.DeleteStream(t.Context(), n.stream()))

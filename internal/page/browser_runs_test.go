@@ -218,7 +218,7 @@ func TestForgettingWaitsForAPageThatIsSavingFiles(t *testing.T) {
 		testkit.Must(n.inbox.ReplyFile(t.Context(), n.stream(), inbox.Attachment{Name: "photo", Size: 180_000}, bytes.NewReader(testkit.Random(180_000)), ""))
 	}
 	n.call(200, "POST /api/fetch", "")
-	n.await("a saved file", func(v view) bool { e := v.find("", 1); return e != nil && e.Files[0].Path != "" })
+	n.await("a saved file", func(v view) bool { e := v.reply(1); return e != nil && e.Files[0].Path != "" })
 	if _, left, err := Erase(n.cfg.Conversation.Path); left != "" || err != nil {
 		t.Errorf("it has left %q: %v", left, err)
 	}

@@ -17,10 +17,10 @@ import (
 const savingLock = "saving"
 
 var (
-	replyName           = regexp.MustCompile(`^\.?(unopened-)?reply-\d+-[0-9a-f]{8}`) // whole or not
-	unfinishedLabelName = regexp.MustCompile(`^\.\.label-\d+\.`)
+	replyName           = regexp.MustCompile(`^\.?(unopened-)?reply-(\d+-[0-9a-f]{8}|[0-9a-f]{16})`) // whole or not
+	unfinishedLabelName = regexp.MustCompile(`^\.\.label-[0-9a-f]+\.`)
 	// managersName is that of the files in which file managers keep a folder's names and thumbnails.
-	managersName = regexp.MustCompile(`(?i)^(\.DS_Store|Thumbs\.db|desktop\.ini|\.directory|\._reply-\d+-.*)$`)
+	managersName = regexp.MustCompile(`(?i)^(\.DS_Store|Thumbs\.db|desktop\.ini|\.directory|\._reply-[0-9a-f]+-.*)$`)
 	launcherName = regexp.MustCompile(`^page-[A-Z2-7]{26,}\.html$`)
 )
 

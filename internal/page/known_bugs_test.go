@@ -33,7 +33,7 @@ func TestKnownBugSendRepeatsBesideAnUntendedPage(t *testing.T) {
 	command := testkit.Must(n.cfg.Client.OpenConversation(cfg))
 	_ = command.Send(testkit.Context(t), tip, func() error { return errors.New("interrupted") })
 	testkit.Must(0, n.threadOf(alice).Reply(t.Context(), "1", []byte("thanks")))
-	n.await("the reply is listed", func(v view) bool { return v.find("", 1) != nil })
+	n.await("the reply is listed", func(v view) bool { return v.reply(1) != nil })
 	if testkit.Must(0, command.Send(testkit.Context(t), tip, nil)); last != 2 {
 		t.Errorf("nobody has seen a reply, and the repeat is message %d", last)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -19,11 +18,12 @@ import (
 	"lanternpost/internal/base/crypt"
 )
 
-var labelName = regexp.MustCompile(`^\.label-\d+$`)
+// labelName ends in the reply's ID, or for an earlier release in its number.
+var labelName = regexp.MustCompile(`^\.label-[0-9a-f]+$`)
 
 // label is what only the download of a reply's file tells, and the inbox may then delete.
 type label struct {
-	Reply   uint64    `json:"reply"`
+	Order   int64     `json:"reply"` // when it was written, or for an earlier release the reply's number
 	ID      string    `json:"id"`
 	File    string    `json:"file"` // in the folder
 	Name    string    `json:"name"`
@@ -34,8 +34,9 @@ type label struct {
 
 // labels keeps each saved file's beside it, under a key of the conversation.
 type labels struct {
-	folder string
-	cipher cipher.AEAD
+	folder   string
+	cipher   cipher.AEAD
+	numbered map[string]string // the paths of an earlier release's, by ID
 }
 
 func newLabels(folder string, secret crypt.Secret) (labels, error) {
@@ -45,21 +46,30 @@ func newLabels(folder string, secret crypt.Secret) (labels, error) {
 		return labels{}, err
 	}
 	aead, err := cipher.NewGCMWithRandomNonce(block)
-	return labels{folder, aead}, err
+	if err != nil {
+		return labels{}, err
+	}
+	ls := labels{folder, aead, map[string]string{}}
+	for _, path := range ls.paths() {
+		if l, found := ls.read(path); found && path != ls.pathOf(l.ID) {
+			ls.numbered[l.ID] = path
+		}
+	}
+	return ls, nil
 }
 
-func (ls labels) pathOf(reply uint64) string {
-	return filepath.Join(ls.folder, fmt.Sprint(".label-", reply))
+func (ls labels) pathOf(id string) string {
+	return cmp.Or(ls.numbered[id], filepath.Join(ls.folder, ".label-"+id))
 }
 
 // write takes a reply whose file has just been saved.
 func (ls labels) write(reply lanternpost.Received) error {
-	l := label{reply.Number, reply.ID, filepath.Base(reply.Path), reply.File.Name, reply.File.Size, reply.From, reply.Written.UTC()}
+	l := label{time.Now().UnixNano(), reply.ID, filepath.Base(reply.Path), reply.File.Name, reply.File.Size, reply.From, reply.Written.UTC()}
 	text, err := json.Marshal(l, jsontext.AllowInvalidUTF8(true))
 	if err != nil {
 		return err
 	}
-	return config.WriteSecret(ls.pathOf(l.Reply), ls.cipher.Seal(nil, nil, text, nil))
+	return config.WriteSecret(ls.pathOf(l.ID), ls.cipher.Seal(nil, nil, text, nil))
 }
 
 // read finds no label that is damaged or another conversation's, nor one whose file has gone.
@@ -70,24 +80,28 @@ func (ls labels) read(path string) (l label, found bool) {
 	return l, found
 }
 
-func (ls labels) of(reply lanternpost.Received) (l label, found bool) {
-	l, found = ls.read(ls.pathOf(reply.Number))
-	return l, found && (l.ID == reply.ID || reply.ID == "") // the inbox forgets the IDs of deleted replies
+func (ls labels) of(id string) (l label, found bool) { return ls.read(ls.pathOf(id)) }
+
+func (ls labels) paths() (paths []string) {
+	files, _ := os.ReadDir(ls.folder) // which only saving makes
+	for _, file := range files {
+		if labelName.MatchString(file.Name()) {
+			paths = append(paths, filepath.Join(ls.folder, file.Name()))
+		}
+	}
+	return paths
 }
 
 func (ls labels) all() (all []label) {
-	files, _ := os.ReadDir(ls.folder) // which only saving makes
-	for _, file := range files {
-		if !labelName.MatchString(file.Name()) {
-			continue
-		} else if l, found := ls.read(filepath.Join(ls.folder, file.Name())); found {
+	for _, path := range ls.paths() {
+		if l, found := ls.read(path); found {
 			all = append(all, l)
 		}
 	}
-	slices.SortFunc(all, func(a, b label) int { return cmp.Compare(a.Reply, b.Reply) })
+	slices.SortFunc(all, func(a, b label) int { return cmp.Compare(a.Order, b.Order) })
 	return all
 }
 
 func (ls labels) entryOf(l label, status string) entry {
-	return entry{Reply: l.Reply, Status: status, From: l.From, Written: l.Written, Files: []file{{Name: l.Name, Size: l.Size, Path: filepath.Join(ls.folder, l.File)}}}
+	return entry{Reply: l.ID, Status: status, From: l.From, Written: l.Written, Files: []file{{Name: l.Name, Size: l.Size, Path: filepath.Join(ls.folder, l.File)}}}
 }

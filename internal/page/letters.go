@@ -42,10 +42,10 @@ func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queu
 	}
 	s.sending.wake()
 	err = s.lookAtOutbox(func(v *view) {
-		if v.find(id, 0) == nil {
+		if v.find(id, "") == nil {
 			v.add(entry{Letter: id, Status: statusUnsure, Text: string(letter.Text), Files: describe()})
 		}
-		e := v.find(id, 0)
+		e := v.find(id, "")
 		if s.isSaved(v, id) { // so Queue has left it out
 			e.Status = statusSaved
 		}
@@ -68,7 +68,7 @@ func (s *session) lookAtOutbox(then func(*view)) error {
 		waiting := map[string]bool{}
 		for _, letter := range outbox {
 			waiting[letter.ID] = true
-			if e := v.find(letter.ID, 0); e == nil || e.Status != statusQueued && e.Status != statusSaved {
+			if e := v.find(letter.ID, ""); e == nil || e.Status != statusQueued && e.Status != statusSaved {
 				s.sending.wake() // whoever has queued it may end first
 			}
 			v.takeQueued(letter)
@@ -103,7 +103,7 @@ func (v *view) takeQueued(letter lanternpost.QueuedLetter) {
 	for _, f := range letter.Files {
 		queued.Files = append(queued.Files, file{Name: f.Name, Size: f.Size})
 	}
-	switch e := v.find(letter.ID, 0); {
+	switch e := v.find(letter.ID, ""); {
 	case e == nil:
 		v.add(queued)
 	case e.Status == statusSaved: // it leaves the outbox just after its last receipt
@@ -159,7 +159,7 @@ func (s *session) takeReceipt(saved lanternpost.Saved) error {
 	defer s.receiving.wake()
 	taken := false
 	take := func(v *view) {
-		e := v.find(saved.Letter, 0)
+		e := v.find(saved.Letter, "")
 		if taken = e != nil && e.Status == statusQueued && !e.isUnread(); !taken {
 			return
 		}
@@ -214,7 +214,7 @@ func (s *session) takeBack(ctx context.Context, id string) error {
 	}
 	s.receiving.wake() // what has arrived of it may be answered
 	return s.lookAtOutbox(func(v *view) {
-		if e := v.find(id, 0); e != nil && e.Status == statusUnsure {
+		if e := v.find(id, ""); e != nil && e.Status == statusUnsure {
 			v.mark(e, statusCancelled)
 		}
 	})
@@ -223,7 +223,7 @@ func (s *session) takeBack(ctx context.Context, id string) error {
 // awaitReceipt returns a letter's entry once it is no longer queued, or sending has met trouble, or ctx has ended.
 func (s *session) awaitReceipt(ctx context.Context, letter entry) entry {
 	_ = s.board.await(ctx, func(v *view) bool { // its status is the answer
-		e := v.find(letter.Letter, 0)
+		e := v.find(letter.Letter, "")
 		if e != nil {
 			letter = e.clone()
 		}

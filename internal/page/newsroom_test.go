@@ -162,6 +162,21 @@ func (n *newsroom) await(what string, done func(v view) bool) (v view) {
 	return v
 }
 
+// reply returns the first, the second or a later one, or nil.
+func (v view) reply(place int) *entry {
+	replies := slices.DeleteFunc(slices.Clone(v.Entries), func(e entry) bool { return e.Reply == "" })
+	if slices.SortFunc(replies, func(a, b entry) int { return int(a.Order) - int(b.Order) }); place > len(replies) {
+		return nil
+	}
+	return &replies[place-1]
+}
+
+func (n *newsroom) acknowledge(place int) {
+	n.Helper()
+	v := n.await("the reply is listed", func(v view) bool { return v.reply(place) != nil })
+	n.call(200, "POST /api/replies/"+v.reply(place).Reply+"/seen", "")
+}
+
 func (n *newsroom) awaitStatuses(want ...string) view {
 	n.Helper()
 	return n.await(fmt.Sprint(want), func(v view) bool {

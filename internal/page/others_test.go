@@ -53,7 +53,7 @@ func TestALossThatACommandWasToldEndsSaved(t *testing.T) {
 				other := n.command()
 				testkit.Must(0, other.Flush(t.Context()))
 				restore()
-				return other.Receive(t.Context(), lanternpost.ReceiveOptions{}, nil)
+				return other.Receive(t.Context(), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell}, nil)
 			}))
 			if !repeated {
 				n.awaitStatuses("saved", "lost")
@@ -75,7 +75,7 @@ func TestAReplyToACommandsLetterIsShown(t *testing.T) {
 	testkit.Must(other.Queue(lanternpost.Letter{Text: []byte("hello")}))
 	testkit.Must(0, other.Flush(t.Context()))
 	testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte("thanks"), ""))
-	n.await("the reply", func(v view) bool { return v.find("", 1) != nil })
+	n.await("the reply", func(v view) bool { return v.reply(1) != nil })
 }
 
 func TestThePageShowsNothingThatACommandHasForgotten(t *testing.T) {
@@ -147,7 +147,7 @@ func TestAReplyToAStoppedLetterWithNoReceiptIsShown(t *testing.T) {
 					t.Fatal("the conversation is erased")
 				}
 			}
-			n.await("the reply", func(v view) bool { return v.find("", 1) != nil })
+			n.await("the reply", func(v view) bool { return v.reply(1) != nil })
 		})
 	}
 }

@@ -17,18 +17,26 @@ import (
 const statusNew, statusSeen = "new", "seen"
 
 var (
-	errNoReply  = errors.New("there is no such reply")
+	errNoReply  = errors.New("there is no such reply: name it by the ID in its entry's \"reply\"")
+	errGaveWay  = errors.New("the follower has left its turn to a fetch")
 	errFileGone = errors.New("the newsroom's inbox no longer has one of the files, so ask the newsroom to send it again")
 )
 
 func (s *session) follow(ctx context.Context) error {
 	defer s.showSavedFiles()
 	foundNoLoss := s.watchLoss()
-	return s.receive(ctx, lanternpost.ReceiveOptions{Follow: true, OnWait: func() {
+	options := lanternpost.ReceiveOptions{Follow: true, OnWait: func() {
 		foundNoLoss()
 		s.report(s.receiving.name, nil)
 		s.showSavedFiles()
-	}})
+	}}
+	for {
+		if err := s.receive(ctx, options); !errors.Is(err, errGaveWay) {
+			return err
+		} else if err := s.board.await(ctx, func(v *view) bool { return !v.Fetching }); err != nil {
+			return err
+		}
+	}
 }
 
 // showSavedFiles adds those whose replies the inbox no longer has, or cannot give just now.
@@ -65,7 +73,7 @@ func (s *session) fetchFiles(ctx context.Context) error {
 	err = errors.Join(s.receive(ctx, lanternpost.ReceiveOptions{Into: s.folder}), share.Leave(nil))
 	if unlisted, _ := s.board.read(func(v *view) bool {
 		return slices.ContainsFunc(v.Entries, func(e entry) bool {
-			return e.Reply != 0 && e.version <= began && e.Files != nil && e.Files[0].Path == "" && !e.Withdrawn
+			return e.Reply != "" && e.version <= began && e.Files != nil && e.Files[0].Path == "" && !e.Withdrawn
 		})
 	}); unlisted {
 		return cmp.Or(err, errFileGone)
@@ -75,24 +83,33 @@ func (s *session) fetchFiles(ctx context.Context) error {
 
 // receive lets no reply count as received before a caller has seen it, since the inbox may then delete the only copy on disk.
 func (s *session) receive(ctx context.Context, options lanternpost.ReceiveOptions) error {
-	options.All = true
-	options.HasFile = func(reply lanternpost.Received) bool { _, found := s.labels.of(reply); return found }
-	var highest uint64 // of those that this call has listed; another call waits for the rest
+	options.All, options.Has = true, s.board.hasShown
+	options.HasFile = func(reply lanternpost.Received) bool { _, found := s.labels.of(reply.ID); return found }
+	var listed []string // since the last Commit; another call waits for the rest
 	options.Commit = func() error {
-		return s.board.await(ctx, func(v *view) bool {
-			return !slices.ContainsFunc(v.Entries, func(e entry) bool { return e.Status == statusNew && e.Reply <= highest })
+		defer func() { listed = nil }()
+		unread := true
+		err := s.board.await(ctx, func(v *view) bool {
+			unread = slices.ContainsFunc(v.Entries, func(e entry) bool { return e.Status == statusNew && slices.Contains(listed, e.Reply) })
+			return !unread || options.Follow && v.Fetching
 		})
+		if err == nil && unread {
+			return errGaveWay
+		}
+		return err
 	}
 	return s.talk.Receive(ctx, options, func(reply lanternpost.Received) error {
-		highest = max(highest, reply.Number)
+		if !reply.Seen {
+			listed = append(listed, reply.ID)
+		}
 		e := entryOf(reply)
 		if reply.Path != "" && reply.File != nil {
 			if err := s.labels.write(reply); err != nil {
 				return err
 			}
-		} else if l, found := s.labels.of(reply); found {
+		} else if l, found := s.labels.of(reply.ID); found {
 			e = s.labels.entryOf(l, e.Status)
-			e.Withdrawn = reply.Withdrawn
+			e.Withdrawn, e.Doubtful = reply.Withdrawn, reply.Doubtful
 		}
 		s.board.set(func(v *view) { v.takeReply(e) })
 		return nil
@@ -100,7 +117,7 @@ func (s *session) receive(ctx context.Context, options lanternpost.ReceiveOption
 }
 
 func entryOf(reply lanternpost.Received) entry {
-	e := entry{Reply: reply.Number, Status: statusNew, Text: inert.Decode(reply.Body), From: reply.From, Written: reply.Written.UTC(), Withdrawn: reply.Withdrawn}
+	e := entry{Reply: reply.ID, Status: statusNew, Text: inert.Decode(reply.Body), From: reply.From, Written: reply.Written.UTC(), Withdrawn: reply.Withdrawn, Doubtful: reply.Doubtful}
 	if reply.Seen {
 		e.Status = statusSeen
 	}
@@ -120,18 +137,44 @@ func entryOf(reply lanternpost.Received) entry {
 
 // takeReply keeps a text or a saved file, whatever becomes of it at the inbox.
 func (v *view) takeReply(reply entry) {
-	if e := v.find("", reply.Reply); e == nil {
+	switch e := v.find("", reply.Reply); {
+	case e == nil || e.recalled && !reply.recalled: // only the inbox shows its place among the others
+		v.Entries = slices.DeleteFunc(v.Entries, func(e entry) bool { return e.Reply == reply.Reply })
+		reply.Order = v.Version
 		v.add(reply)
-	} else if e.recalled && !reply.recalled || e.Files == nil && e.Withdrawn || e.Rejected != "" && reply.From != "" || e.Files != nil && e.Files[0].Path == "" {
+	case e.Files == nil && e.Withdrawn || e.Rejected != "" && reply.From != "" || e.Files != nil && e.Files[0].Path == "":
+		reply.Order, reply.version = e.Order, v.Version
 		*e = reply
-		e.version = v.Version
+	case e.Status == statusNew && reply.Status == statusSeen && !reply.recalled: // another program has shown it meanwhile
+		v.mark(e, statusSeen)
 	}
 }
 
-func (b *board) acknowledgeReply(number uint64) error {
+func (b *board) hasUnread() bool {
+	unread, _ := b.read(func(v *view) bool {
+		return slices.ContainsFunc(v.Entries, func(e entry) bool { return e.Status == statusNew })
+	})
+	return unread
+}
+
+// hasShown knows only what this run has done.
+func (b *board) hasShown(id string) (bool, error) {
+	err := lanternpost.ErrCannotTell
+	shown, _ := b.read(func(v *view) bool {
+		e := v.find("", id)
+		if e == nil || e.recalled || e.Doubtful && e.Status == statusNew {
+			return false
+		}
+		err = nil
+		return e.Status == statusSeen
+	})
+	return shown, err
+}
+
+func (b *board) acknowledgeReply(id string) error {
 	err := errNoReply
 	b.set(func(v *view) {
-		if e := v.find("", number); e != nil {
+		if e := v.find("", id); e != nil {
 			v.mark(e, statusSeen)
 			err = nil
 		}

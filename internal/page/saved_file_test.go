@@ -12,7 +12,7 @@ func TestAFileThatAnEarlierRunSavedIsReceivedOnceItIsSeen(t *testing.T) {
 	n := begun(t, alice)
 	n.call(200, "POST /api/letters", textLetter("hello"))
 	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "1", "form", strings.NewReader("when?")))
-	isSaved := func(v view) bool { e := v.find("", 1); return e != nil && e.Files[0].Path != "" }
+	isSaved := func(v view) bool { e := v.reply(1); return e != nil && e.Files[0].Path != "" }
 	isTaken := func() bool { return testkit.Must(n.inbox.Replies(t.Context(), n.stream(), 0, 0))[0].Taken }
 	n.request("POST /api/fetch", nil)
 	n.await("the file is saved", isSaved)
@@ -20,7 +20,7 @@ func TestAFileThatAnEarlierRunSavedIsReceivedOnceItIsSeen(t *testing.T) {
 	if n.await("the file is shown again", isSaved); isTaken() {
 		t.Fatal("it is received before it was seen")
 	}
-	n.call(200, "POST /api/replies/1/seen", "")
+	n.acknowledge(1)
 	testkit.Eventually(t, "the file is received", isTaken)
 }
 
@@ -29,14 +29,14 @@ func TestASavedFileIsListedWhileTheInboxIsDown(t *testing.T) {
 	n := begun(t, alice)
 	n.call(200, "POST /api/letters", textLetter("hello"))
 	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "1", "form", strings.NewReader("when?")))
-	isSaved := func(v view) bool { e := v.find("", 1); return e != nil && e.Files[0].Path != "" }
+	isSaved := func(v view) bool { e := v.reply(1); return e != nil && e.Files[0].Path != "" }
 	n.request("POST /api/fetch", nil)
 	n.await("the file is saved", isSaved)
 	testkit.Must(0, n.inbox.Close())
 	n.restart()
 	n.await("the file is listed", isSaved)
 	n.startInbox(n.dir)
-	n.await("it has yet to be seen", func(v view) bool { return isSaved(v) && v.find("", 1).Status == statusNew })
+	n.await("it has yet to be seen", func(v view) bool { return isSaved(v) && v.reply(1).Status == statusNew })
 	if testkit.Must(n.inbox.Replies(t.Context(), n.stream(), 0, 0))[0].Taken {
 		t.Error("it is received before it was seen")
 	}
@@ -48,17 +48,17 @@ func TestRepliesKeepTheirOrderAroundAFileThatWasListedFirst(t *testing.T) {
 	n.call(200, "POST /api/letters", textLetter("hello"))
 	testkit.Must(0, n.threadOf(alice).Reply(t.Context(), "1", []byte("fill this in")))
 	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "2", "form", strings.NewReader("when?")))
-	n.await("the text", func(v view) bool { return v.find("", 1) != nil })
-	n.call(200, "POST /api/replies/1/seen", "")
+	n.await("the text", func(v view) bool { return v.reply(1) != nil })
+	n.acknowledge(1)
 	n.request("POST /api/fetch", nil)
-	n.await("the file is saved", func(v view) bool { e := v.find("", 2); return e != nil && e.Files[0].Path != "" })
+	n.await("the file is saved", func(v view) bool { e := v.reply(2); return e != nil && e.Files[0].Path != "" })
 	testkit.Must(0, n.inbox.Close())
 	n.restart()
 	v.visit(n, "It is on this computer")
 	n.startInbox(n.dir)
 	v.sees("fill this in")
 	v.Holds("the text is first", `document.querySelector(".reply").textContent.includes("fill this in")`)
-	n.await("it is first in the state", func(v view) bool { return v.Entries[0].Reply == 1 })
+	n.await("it is first in the state", func(v view) bool { return v.reply(1).Text == "fill this in" })
 }
 
 func TestFetchingDoesNotWaitForALaterReplyToBeSeen(t *testing.T) {
@@ -66,19 +66,19 @@ func TestFetchingDoesNotWaitForALaterReplyToBeSeen(t *testing.T) {
 	n := begun(t, alice)
 	n.call(200, "POST /api/letters", textLetter("hello"))
 	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "1", "form", strings.NewReader("when?")))
-	n.await("the first file is listed", func(v view) bool { return v.find("", 1) != nil })
-	n.call(200, "POST /api/replies/1/seen", "")
+	n.await("the first file is listed", func(v view) bool { return v.reply(1) != nil })
+	n.acknowledge(1)
 	testkit.Must(0, n.threadOf(alice).Reply(t.Context(), "2", []byte("and another")))
-	n.await("the text", func(v view) bool { return v.find("", 2) != nil })
-	n.call(200, "POST /api/replies/2/seen", "")
+	n.await("the text", func(v view) bool { return v.reply(2) != nil })
+	n.acknowledge(2)
 	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "3", "second", strings.NewReader("where?")))
-	n.await("the second file is listed", func(v view) bool { return v.find("", 3) != nil })
+	n.await("the second file is listed", func(v view) bool { return v.reply(3) != nil })
 	n.request("POST /api/fetch", nil)
-	n.await("it is saved", func(v view) bool { return v.find("", 3).Files[0].Path != "" })
+	n.await("it is saved", func(v view) bool { return v.reply(3).Files[0].Path != "" })
 	isTaken := func() bool { return testkit.Must(n.inbox.Replies(t.Context(), n.stream(), 0, 0))[2].Taken }
 	if isTaken() {
 		t.Fatal("it is received before it was seen")
 	}
-	n.call(200, "POST /api/replies/3/seen", "")
+	n.acknowledge(3)
 	testkit.Eventually(t, "the file is received", isTaken)
 }

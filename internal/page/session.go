@@ -6,6 +6,7 @@ package page
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -78,7 +79,9 @@ func newSession(cfg Config) (*session, error) {
 	s.life, s.end = context.WithCancel(context.Background())
 	s.watching, s.endWatching = context.WithCancel(context.Background())
 	invited, isNew := cfg.Conversation.Invitation, s.isNew()
+	startedIn, _ := os.Getwd() // or else the page names no folder
 	s.board.set(func(v *view) {
+		v.StartedIn = startedIn
 		v.Phase, v.Fingerprint, v.Reporters, v.Folder = phaseLocked, invited.Fingerprint(), invited.Reporters(), s.folder
 		if isNew {
 			v.Phase = phaseNew
@@ -131,6 +134,9 @@ func (s *session) open(passphrase string, onlyUnlock bool) error {
 	}
 	cfg.OnLoss, cfg.OnSaved, cfg.OnProgress = s.tellLoss, s.takeReceipt, s.board.tellProgress
 	cfg.OnHoldup = func(holdup lanternpost.Holdup) {
+		if holdup.Awaits == lanternpost.AwaitsTurn && s.board.hasUnread() { // the turn is the page's own
+			holdup.Awaits = lanternpost.AwaitsNothing
+		}
 		s.board.set(func(v *view) { v.Awaits = holdup.Awaits })
 		s.report("waiting", holdup.Problem)
 		s.showSavedFiles()
@@ -180,7 +186,8 @@ func (s *session) load(cfg lanternpost.ConversationConfig, passphrase string) er
 // report shows why some work has failed, or for nil, that it no longer does.
 func (s *session) report(work string, err error) {
 	words := ""
-	if err != nil && !errors.Is(err, errUnacknowledged) {
+	ownTurn := work == s.receiving.name && errors.Is(err, lanternpost.ErrConversationBusy) && s.board.hasUnread() // a fetch has it
+	if err != nil && !errors.Is(err, errUnacknowledged) && !ownTurn {
 		words = s.Explain(err)
 	}
 	s.board.tellProblem(work, words)

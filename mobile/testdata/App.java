@@ -10,6 +10,10 @@ import mobile.*;
 
 /** Uses every part of the bindings, against a service that echoes each message and file. */
 public class App {
+    interface Store extends ReplyHandler {
+        default boolean hasReply(String id) { return false; }
+    }
+
     interface Call { void run() throws Exception; }
 
     static void check(boolean holds, String what) {
@@ -64,11 +68,11 @@ public class App {
         ReceiveOptions options = new ReceiveOptions();
         options.setInto(dir.resolveSibling("files").toString());
         options.setFollow(true);
-        check(failure(() -> talk.receive(scope, options, (reply, path) -> { throw new Exception("full"); })).getMessage().equals("full"), "a handler throws");
+        check(failure(() -> talk.receive(scope, options, (Store) (reply, path) -> { throw new Exception("full"); })).getMessage().equals("full"), "a handler throws");
         Scope following = new Scope(60_000);
-        failure(() -> talk.receive(following, options, (reply, path) -> {
+        failure(() -> talk.receive(following, options, (Store) (reply, path) -> {
             seen.append(path.isEmpty() ? new String(reply.getBody(), UTF_8) : Files.mismatch(Path.of(path), photo));
-            if (reply.getNumber() == 2) following.cancel();
+            if (!path.isEmpty()) following.cancel();
         }));
         check(seen.toString().equals("true1hello-1"), "both replies come, not " + seen);
         config.setPassphrase("another");

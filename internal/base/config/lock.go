@@ -165,3 +165,15 @@ func lockBriefly(ctx context.Context, path, name string) (unlock func(), err err
 	defer cancel()
 	return Lock(ctx, path, name)
 }
+
+// SweepLocks removes the files of the locks for path that killed processes have left.
+func SweepLocks(path string) {
+	files, _ := hiddenFiles(path, "."+lockSuffix) // each is only untidy
+	for _, file := range files {
+		lock := flock.New(file, flock.SetFlag(os.O_RDWR))
+		if locked, _ := lock.TryLock(); locked && isInPlace(lock) {
+			release(lock)
+		}
+		_ = lock.Close()
+	}
+}

@@ -35,7 +35,10 @@ func (inWords) savedFile(number uint64, name string, size int64) error {
 }
 
 func (inWords) reply(reply lanternpost.Received) error {
-	heading := fmt.Sprint("Reply ", reply.Number)
+	heading := "Reply " + reply.Code()
+	if reply.Doubtful {
+		heading += " (perhaps shown before)"
+	}
 	if reply.From != "" {
 		heading += fmt.Sprintf(", signed by %s on %s", reply.From, console.ShowTime(reply.Written))
 	}
@@ -50,17 +53,12 @@ func (inWords) reply(reply lanternpost.Received) error {
 	case reply.File != nil:
 		text += compose.FileLine(reply.File.Name, reply.File.Size) + "\n"
 	}
-	paths := reply.Namesakes
 	if reply.Path != "" {
-		paths = append([]string{reply.Path}, paths...)
-	}
-	for _, path := range paths {
-		text += "  Saved as " + inert.Line(path) + "\n"
-	}
-	if paths != nil && reply.ID == "" {
-		text += "  Only the number shows that, so it may be another conversation's file.\n"
-	} else if paths == nil && reply.File != nil && !reply.Withdrawn {
+		text += "  Saved as " + inert.Line(reply.Path) + "\n"
+	} else if reply.File != nil && !reply.Withdrawn && reply.Seen {
 		text += "  To save it, run `lanternpost replies --all --into FOLDER`.\n"
+	} else if reply.File != nil && !reply.Withdrawn {
+		text += "  To save it, run `lanternpost replies --into FOLDER`.\n"
 	}
 	_, err := fmt.Println(text)
 	return err
@@ -137,9 +135,9 @@ func (inJSON) savedFile(number uint64, name string, size int64) error {
 }
 
 func (inJSON) reply(reply lanternpost.Received) error {
-	f := fields{"number": reply.Number, "seen": reply.Seen, "withdrawn": reply.Withdrawn}
-	if reply.ID != "" {
-		f["id"] = reply.ID
+	f := fields{"id": reply.ID, "seen": reply.Seen, "withdrawn": reply.Withdrawn}
+	if reply.Doubtful {
+		f["doubtful"] = true
 	}
 	if reply.Path != "" {
 		f.withText("path", reply.Path)
@@ -165,7 +163,6 @@ func (inJSON) lost(loss *lanternpost.Loss) error {
 	f := fields{
 		"messages": append([]conversation.Run{}, loss.GoneMessages.Runs...), "unsure_messages": max(loss.GoneMessages.Unsure, loss.GoneMessages.Others),
 		"files": append([]conversation.Run{}, loss.GoneFiles.Runs...), "unsure_files": max(loss.GoneFiles.Unsure, loss.GoneFiles.Others),
-		"replies_may_repeat": loss.RepliesMayRepeat,
 	}
 	for name, runs := range map[string][]conversation.Run{
 		"unfinished_messages": loss.GoneMessages.Unfinished, "unfinished_files": loss.GoneFiles.Unfinished,

@@ -12,7 +12,7 @@ type repliesCommand struct {
 	sourceFlags
 	Wait bool   `help:"If there is no new reply, wait for one."`
 	All  bool   `help:"Show again the replies that you have seen."`
-	Into string `type:"path" placeholder:"FOLDER" help:"Save the files among the replies in this folder, which is made if need be."`
+	Into string `type:"path" placeholder:"FOLDER" help:"Save the replies' files in this folder, even those that were listed earlier."`
 }
 
 func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -34,11 +34,11 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 func (s *source) showReplies(options lanternpost.ReceiveOptions) error {
-	options.Commit = syncOutput
+	options.Has, options.Commit = lanternpost.CannotTell, syncOutput
 	options.OnWait = func() { s.notice("Waiting for a reply. It is safe to stop, and come back with `lanternpost replies`.") }
 	anyNew := false
 	err := s.conversation.Receive(s.untilLoss, options, func(reply lanternpost.Received) error {
-		anyNew = anyNew || !reply.Seen
+		anyNew = anyNew || !reply.Seen || !options.All
 		s.meter.clear()
 		return s.output.reply(reply)
 	})

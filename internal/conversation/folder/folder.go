@@ -2,11 +2,12 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -15,9 +16,50 @@ import (
 	"lanternpost/internal/message"
 )
 
-// Prefix starts the name of a reply's file. The end of its ID keeps apart the files of two conversations.
-func Prefix(number uint64, id message.Hash) string {
-	return fmt.Sprintf("reply-%d-%x", number, id[len(id)-4:])
+// codeSize is how many of the last digits of a reply's ID people see. A file's name has twice as many, which no two replies share.
+const codeSize = 8
+
+// Code returns the short form of a reply's ID.
+func Code(id string) string { return id[max(0, len(id)-codeSize):] }
+
+// Prefix starts the name of a reply's file.
+func Prefix(id message.Hash) string { return fmt.Sprintf("reply-%x", id[len(id)-codeSize:]) }
+
+// savedName matches the start of a reply's file, whole or not. Earlier releases put a number and the code there.
+var savedName = regexp.MustCompile(`^(unopened-)?(reply-(?:[0-9a-f]{16}|\d{1,12}-([0-9a-f]{8})))(?:-|$|\.part$)`)
+
+// Folder is a folder as it was when it was opened. It is safe for concurrent use.
+type Folder struct {
+	path     string
+	numbered map[string]string   // from a code to the prefix that an earlier release gave it
+	files    map[string][]string // by prefix, without envelopes
+}
+
+// Open lists what earlier runs have saved in a folder.
+func Open(path string) (*Folder, error) {
+	entries, err := os.ReadDir(path)
+	f := &Folder{path, map[string]string{}, map[string][]string{}}
+	for _, entry := range entries {
+		match := savedName.FindStringSubmatch(entry.Name())
+		if match == nil {
+			continue
+		}
+		isEnvelope, prefix, code := match[1] != "", match[2], match[3]
+		if f.numbered[code] = prefix; !isEnvelope {
+			f.files[prefix] = append(f.files[prefix], strings.TrimSuffix(entry.Name(), partSuffix))
+		}
+	}
+	return f, err
+}
+
+func (f *Folder) prefixOf(id message.Hash) string {
+	prefix := Prefix(id)
+	return cmp.Or(f.numbered[Code(prefix)], prefix)
+}
+
+// Save is the package's Save, under the name of the reply with an ID.
+func (f *Folder) Save(id message.Hash, name string, size int64, fetch Fetch) (string, error) {
+	return Save(f.path, f.prefixOf(id), name, size, fetch)
 }
 
 // Fetch downloads a reply's file.
@@ -25,18 +67,18 @@ type Fetch func(to message.Destination) error
 
 // Save saves a reply's file in a folder, unless an earlier run has. It returns the file's path if the file is whole.
 // There is no path and no error if the inbox has deleted the file.
-func Save(into, prefix, name string, size int64, fetch Fetch) ([]string, error) {
+func Save(into, prefix, name string, size int64, fetch Fetch) (string, error) {
 	path := pathOf(into, prefix, name)
 	if err := finishIfWhole(path); err != nil {
-		return nil, err
+		return "", err
 	} else if isFile(path) { // that run may have been killed before the name was on disk
-		return []string{path}, errors.Join(config.SyncDir(into), dropPart(path))
+		return path, errors.Join(config.SyncDir(into), dropPart(path))
 	} else if exists(path) {
-		return nil, inTheWay(path)
+		return "", inTheWay(path)
 	}
 	opened, err := os.OpenFile(path+partSuffix, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	part := &partialFile{File: opened, final: path, size: size}
 	if err = fetch(part); err == nil && !part.ended { // an earlier run's, which matches the inbox's digest
@@ -44,15 +86,15 @@ func Save(into, prefix, name string, size int64, fetch Fetch) ([]string, error) 
 	}
 	_ = part.Close()                                                                // a finished one is closed already
 	if errors.Is(err, message.ErrRemoved) || errors.Is(err, message.ErrUnchecked) { // a whole part would have had its own digest
-		return nil, dropPart(path)
+		return "", dropPart(path)
 	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // the conversation may need that room to send
-		return nil, errors.Join(err, dropPart(path))
+		return "", errors.Join(err, dropPart(path))
 	} else if err != nil {
-		return nil, err
+		return "", err
 	} else if _, err := os.Stat(path); err != nil { // its disk has been pulled, or it was moved
-		return nil, err
+		return "", err
 	}
-	return []string{path}, nil
+	return path, nil
 }
 
 func inTheWay(path string) error {
@@ -69,24 +111,18 @@ func isFile(path string) bool {
 	return err == nil && info.Mode().IsRegular()
 }
 
-// EarlierCopies returns the paths of what an earlier run saved of a reply that has since been deleted. It removes a copy
-// that can now never be whole. If the inbox has forgotten the reply's code, they are those of any reply with its number.
-func EarlierCopies(into string, number uint64, id message.Hash) (paths []string, _ error) {
-	prefix, forgotten := Prefix(number, id), id == message.Hash{}
-	if forgotten {
-		prefix = fmt.Sprintf("reply-%d-", number)
-	}
-	entries, err := os.ReadDir(into)
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), prefix) {
-			continue
-		}
-		path := filepath.Join(into, strings.TrimSuffix(entry.Name(), partSuffix))
-		if err = errors.Join(err, finishIfWhole(path)); isFile(path) {
-			paths = append(paths, path)
-		} else if err == nil && !forgotten {
-			err = dropPart(path)
+// EarlierCopy returns the path of what an earlier run saved of a reply that has since been deleted, if there is one.
+// It removes a copy that can now never be whole.
+func (f *Folder) EarlierCopy(id message.Hash) (found string, _ error) {
+	for _, name := range f.files[f.prefixOf(id)] {
+		path := filepath.Join(f.path, name)
+		if err := finishIfWhole(path); err != nil {
+			return "", err
+		} else if isFile(path) {
+			found = path
+		} else if err := dropPart(path); err != nil {
+			return "", err
 		}
 	}
-	return slices.Compact(paths), err
+	return found, nil
 }

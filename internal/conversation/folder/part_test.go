@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"lanternpost/internal/message"
@@ -12,20 +11,20 @@ import (
 )
 
 func TestAWholeDownloadIsFoundAfterItsReplyIsDeleted(t *testing.T) {
-	reply := message.Position{Number: 1, Hash: message.Hash(testkit.Random(message.HashSize))}
+	id := message.Hash(testkit.Random(message.HashSize))
 	for name, c := range map[string]struct {
-		asked   message.Position
+		prefix  string
 		written []string
 		spoilt  bool
 		found   bool
 	}{
-		"killed before its last sync": {reply, []string{"min", "utes"}, false, true},
-		"forgotten by the inbox":      {message.Position{Number: 1}, []string{"min", "utes"}, false, true},
-		"short":                       {reply, []string{"min"}, false, false},
-		"spoilt by a power cut":       {reply, []string{"min", "utes"}, true, false},
+		"killed before its last sync": {Prefix(id), []string{"min", "utes"}, false, true},
+		"of an earlier release":       {"reply-12-" + Code(Prefix(id)), []string{"min", "utes"}, false, true},
+		"short":                       {Prefix(id), []string{"min"}, false, false},
+		"spoilt by a power cut":       {Prefix(id), []string{"min", "utes"}, true, false},
 	} {
 		into := t.TempDir()
-		final := filepath.Join(into, Prefix(reply.Number, reply.Hash)+"-minutes")
+		final := filepath.Join(into, c.prefix+"-minutes")
 		part := &partialFile{File: testkit.Must(os.Create(final + partSuffix)), final: final, size: int64(len("minutes"))}
 		for _, piece := range c.written {
 			testkit.Must(part.Write([]byte(piece)))
@@ -34,9 +33,9 @@ func TestAWholeDownloadIsFoundAfterItsReplyIsDeleted(t *testing.T) {
 			testkit.Must(part.WriteAt(make([]byte, 4), 3))
 		}
 		closeErr := part.Close()
-		paths, err := EarlierCopies(into, c.asked.Number, c.asked.Hash)
-		if left := testkit.Must(os.ReadDir(into)); errors.Join(closeErr, err) != nil || slices.Equal(paths, []string{final}) != c.found || len(left) != len(paths) {
-			t.Errorf("%s: %q, %v, and the folder holds %v", name, paths, err, left)
+		path, err := testkit.Must(Open(into)).EarlierCopy(id)
+		if left := testkit.Must(os.ReadDir(into)); errors.Join(closeErr, err) != nil || (path == final) != c.found || len(left) != min(len(path), 1) {
+			t.Errorf("%s: %q, %v, and the folder holds %v", name, path, err, left)
 		}
 	}
 }

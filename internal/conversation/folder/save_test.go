@@ -35,7 +35,7 @@ func TestAPartWhoseLastSyncFailedIsWrittenAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	testkit.Must(0, os.Chtimes(filepath.Join(into, "reply-form"+partSuffix), longAgo, longAgo))
-	path := testkit.Must(Save(into, "reply", "form", 4, fetch))[0]
+	path := testkit.Must(Save(into, "reply", "form", 4, fetch))
 	if content := testkit.Must(os.ReadFile(path)); string(content) != "form" || testkit.Must(os.Stat(path)).ModTime().Equal(longAgo) {
 		t.Errorf("it holds %q, or was not written again", content)
 	}
@@ -48,9 +48,9 @@ func TestNoHiddenCopyOfAnOpenedFileOutlastsTheNextRun(t *testing.T) {
 		hidden, _ = filepath.Glob(filepath.Join(into, ".*.unfinished"))
 		return 0, io.EOF
 	})
-	path := testkit.Must(SaveOpened(into, "reply", "form", io.MultiReader(strings.NewReader("secret"), look)))
+	path := testkit.Must(testkit.Must(Open(into)).SaveOpened(message.Hash{}, "form", io.MultiReader(strings.NewReader("secret"), look)))
 	testkit.Must(0, os.Link(path, hidden[0])) // as a kill leaves it
-	testkit.Must(SaveOpened(into, "reply", "form", strings.NewReader("secret")))
+	testkit.Must(testkit.Must(Open(into)).SaveOpened(message.Hash{}, "form", strings.NewReader("secret")))
 	if left := testkit.Must(os.ReadDir(into)); len(left) != 1 || string(testkit.Must(os.ReadFile(path))) != "secret" {
 		t.Errorf("the folder has %v", left)
 	}

@@ -127,7 +127,7 @@ async function follow() {
 // Showing the state
 
 const mostShown = 2000;
-const shown = new Map(); // from a letter's ID or a reply's number, to its entry and its node
+const shown = new Map(); // from a letter's or a reply's ID to its entry and its node
 
 function show(next) {
   if (state.phase === "forgotten") return;
@@ -151,6 +151,7 @@ function show(next) {
 function enterPhase() {
   for (const section of document.querySelectorAll("section")) section.hidden = section.id !== "phase-" + state.phase;
   for (const node of document.querySelectorAll(".fingerprint")) node.textContent = state.fingerprint ?? "";
+  $("started").textContent = state.started_in ? `the folder ${state.started_in}` : "the same folder";
   const interrupted = state.phase === "closed" || state.phase === "stopped";
   if (!interrupted && state.phase !== "open") dropDraft();
   offerDraft(interrupted ? $("text").value : "");
@@ -198,15 +199,15 @@ function showReaders() {
     : "This invitation names no reporters, so whoever runs the newsroom’s inbox can read what you send.";
 }
 
-// addCard puts a reply before any that has a higher number.
-function addCard(reply) {
-  const later = reply && [...$("thread").children].find(card => card.reply > reply);
-  return $("thread").insertBefore(Object.assign(element("li", ""), {reply}), later || null);
+// placeCard puts a reply before any that comes later.
+function placeCard(card, order) {
+  const later = order && [...$("thread").children].find(other => other.order > order);
+  return $("thread").insertBefore(Object.assign(card, {order}), later || null);
 }
 
 function showEntry(entry) {
   const id = entry.letter ?? entry.reply, before = shown.get(id);
-  const node = before?.node ?? addCard(entry.reply);
+  const node = before && before.entry.order === entry.order ? before.node : placeCard(before?.node ?? element("li", ""), entry.order);
   const focused = node.contains(document.activeElement);
   node.className = `card ${entry.letter ? "letter" : "reply"} ${entry.status}`;
   node.replaceChildren(...(entry.letter ? letterParts(entry) : replyParts(entry)).filter(Boolean));
@@ -225,8 +226,9 @@ const meter = () => element("label", "meter soft", element("span", ""), element(
 
 function letterParts(letter) {
   const queued = letter.status === "queued", numbered = (thing, number) => number && element("span", "soft", `${thing} ${number}`);
+  const readers = letter.for ?? (state.reporters.length > 1 && "all the reporters");
   return [
-    element("h2", "row", element("span", "", letter.for ? `You, to ${letter.for}` : "You"), numbered("message", letter.message)),
+    element("h2", "row", element("span", "", readers ? `You, to ${readers}` : "You"), numbered("message", letter.message)),
     words(letter.text),
     letter.files && element("ul", "files", ...letter.files.map(file => fileRow(file, numbered("file", file.number)))),
     queued && meter(),
@@ -240,15 +242,16 @@ function replyParts(reply) {
   const [file] = reply.files ?? [], toFetch = file && !file.path && !reply.withdrawn;
   const sealed = state.reporters.length > 0, soft = text => element("p", "soft", text);
   const written = reply.written && new Date(reply.written).toLocaleString(undefined, {dateStyle: "medium", timeStyle: "short"});
-  const heading = reply.from ? `From ${reply.from}` : sealed ? "Sender not confirmed" : "From the newsroom";
+  const heading = reply.from ? `From ${reply.from}` : !sealed ? "From the newsroom" : reply.withdrawn ? "A deleted reply" : "Sender not confirmed";
   return [
     element("h2", "row", element("span", "", heading), written && element("span", "soft", written)),
+    reply.doubtful && soft("This reply was perhaps shown before."),
     words(reply.text),
     reply.rejected && soft(`For your safety this reply is not shown, since ${reply.rejected}.`),
     reply.withdrawn && !file?.path && soft("The newsroom has deleted this reply."),
     file && (!reply.withdrawn || file.path && file.name) && element("ul", "files", fileRow(file)),
     file?.path && soft(`It is on this computer, as ${file.path}`),
-    toFetch && soft(`${sealed ? "Its name and sender show once it is saved. " : ""}No passphrase protects a saved file.`),
+    toFetch && soft(`${sealed && !reply.from ? "Its name and sender show once it is saved. " : ""}No passphrase protects a saved file.`),
     toFetch && meter(),
     toFetch && button("Save the replies’ files on this computer", () => tell("POST", "fetch")),
   ];
@@ -437,6 +440,17 @@ onSubmit($("erase"), async () => {
   }
   show(await call("POST", "forget"));
 });
+
+// A click can move the buttons, so the rest of a double click counts only on the button where it began.
+let clicked;
+addEventListener("click", event => {
+  const target = event.target.closest("button");
+  if (event.detail <= 1) clicked = target;
+  else if (target && target !== clicked) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}, {capture: true});
 
 $("for").onchange = showReaders;
 $("drop").onclick = () => $("picker").click();

@@ -1,15 +1,13 @@
-package lanternpost
+package conversation
 
 import (
 	"context"
 	"slices"
 	"sync"
-
-	"lanternpost/internal/message"
 )
 
 // A small download costs mostly round trips, so this many travel at once. A larger one fills the line, and goes alone.
-const filesAtOnce, smallFile = 500, message.SmallFile
+const filesAtOnce = 500
 
 // job moves one file.
 type job struct {

@@ -1,0 +1,135 @@
+package conversation
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"lanternpost/internal/message"
+)
+
+// earlierReplies is what the book lacks of the replies that an earlier release, or an app's own stream, has handed over.
+type earlierReplies struct {
+	// Unsorted is set until the inbox has shown which of those replies are files that are still owed.
+	Unsorted bool `toml:"unsorted,omitempty"`
+	// Unchecked is set meanwhile for a state from before there were marks. A restore may have brought back a reply that it passed as deleted.
+	Unchecked bool `toml:"unchecked,omitempty"`
+	// Forgotten is set while some of their IDs are unknown.
+	Forgotten bool `toml:"forgotten,omitempty"`
+	// Unnamed is set if version 5 has saved a sealed file, which only its opening can tell from a new one.
+	Unnamed bool `toml:"unnamed,omitempty"`
+}
+
+// MayKeepReplies reports whether a connection may tell the inbox that the source has all the replies which its state has passed.
+func (c *Conversation) MayKeepReplies() bool { return !c.earlierReplies.Unchecked }
+
+// loadReplies reads the conversation's record of replies, or converts that of an earlier version.
+func (c *Conversation) loadReplies(d document) (err error) {
+	if c.unconfirmed, err = loadConfirmations(d.Unconfirmed); err != nil {
+		return err
+	} else if d.Version >= 7 {
+		c.earlierReplies = d.EarlierReplies
+		c.handled, err = d.Handled.load()
+		return err
+	} else if c.bookRecent(); d.Version < 5 {
+		return nil
+	}
+	return c.bookNumbered(d)
+}
+
+// bookRecent begins the book with the last replies, which a stream's state lists.
+func (c *Conversation) bookRecent() {
+	var known uint64
+	for _, item := range c.State.Recent() {
+		switch item.Kind {
+		case message.ItemReply:
+			c.addToBook(bookEntry{name: item.Print, standing: listed})
+			known++
+		case message.ItemDownload:
+			c.addToBook(bookEntry{name: item.Print, standing: whole})
+		}
+	}
+	c.earlierReplies = earlierReplies{
+		Unsorted:  c.State.Received() > 0,
+		Unchecked: c.State.Received() > 0 && c.State.Marks.Has(message.OldMark),
+		Forgotten: c.State.Received() > known,
+	}
+}
+
+// bookNumbered converts what versions 5 and 6 kept under the replies' numbers.
+func (c *Conversation) bookNumbered(d document) error {
+	var sealing savedSealing
+	if d.Sealing != nil {
+		sealing = *d.Sealing
+	}
+	var failure error
+	load := func(saved *savedNumbering) []Numbered {
+		loaded, err := saved.load()
+		failure = errors.Join(failure, err)
+		return loaded.known
+	}
+	replies, signed, opened := load(d.Replies), load(sealing.Signed), load(sealing.Opened)
+	saved, shown, named := map[message.Print]bool{}, map[uint64]bool{}, map[uint64]bool{}
+	for _, file := range load(d.Downloads) {
+		saved[file.Print] = true
+	}
+	for _, reply := range signed {
+		shown[reply.Number] = true
+	}
+	for _, reply := range opened {
+		named[reply.Number] = true
+	}
+	for _, claim := range load(d.Claims) {
+		c.addToBook(bookEntry{name: claim.Print, standing: listed | doubtful})
+	}
+	for _, reply := range slices.Concat(replies, signed, opened) {
+		entry := bookEntry{name: reply.Print, standing: listed}
+		if saved[reply.Print] || shown[reply.Number] {
+			entry.standing = whole
+		}
+		c.addToBook(entry)
+		c.earlierReplies.Unnamed = c.earlierReplies.Unnamed || saved[reply.Print] && shown[reply.Number] && !named[reply.Number]
+	}
+	c.earlierReplies.Unsorted = c.earlierReplies.Unsorted || replies != nil
+	c.earlierReplies.Forgotten = d.Replies != nil && d.Replies.Partial
+	return failure
+}
+
+// catchUp is a converted conversation's first look at the replies that it has passed. It returns errOutdated once it has stored the outcome.
+func (r *reader) catchUp(ctx context.Context, state message.State) error {
+	earlier := r.File.earlierReplies
+	if !earlier.Unsorted {
+		return nil
+	} else if _, err := r.lookAgain(ctx, state, pass{untaken: true}); err != nil {
+		return err
+	}
+	learnt := false
+	if earlier.Forgotten && state.Losses == 0 {
+		var err error
+		if learnt, err = r.lookAgain(ctx, state, pass{}); err != nil {
+			return err
+		}
+	}
+	err := r.File.Update(func(c *Conversation) {
+		c.earlierReplies = earlierReplies{Forgotten: c.earlierReplies.Forgotten && !learnt, Unnamed: earlier.Unnamed}
+	})
+	if err != nil {
+		return err
+	}
+	return errOutdated
+}
+
+// recall gives a standing to a reply that the book does not know, if an earlier release may have handed it over.
+func (r *reader) recall(reply *arrival, p pass) {
+	earlier, entry := r.File.earlierReplies, reply.entry(listed|doubtful)
+	passed := p.again && p.losses == 0
+	switch {
+	case !earlier.Forgotten || r.book.standings[reply.name] != unseen || !passed && p.losses == 0:
+		return
+	case passed && reply.withdrawn: // the source has had either the reply or this word
+		r.book.set(bookEntry{name: wordOf(reply.name), standing: listed})
+	case passed && !(p.untaken && earlier.Unchecked):
+		entry.standing = listed
+	}
+	r.book.set(entry)
+}
