@@ -21,7 +21,9 @@ func TestEveryShardKeepsToTheLargestLimitsOfAnyMachine(t *testing.T) {
 	}
 	awaitSpread(peers)
 	for shard := range peerShards {
-		must(peers[shard].sourceIn(shard).Send(peers[0].ctx, []byte("tip")))
+		source := peers[shard].sourceIn(shard)
+		peers[shard].send(source, "tip")
+		check(source.Close())
 	}
 	kept := func() (tips int) {
 		for shard, p := range peers {
