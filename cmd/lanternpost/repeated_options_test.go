@@ -17,15 +17,15 @@ func parseWords(line string) (*sourcecmd.Commands, error) {
 
 func TestNoOptionDropsAnEarlierValue(t *testing.T) {
 	for line, option := range map[string]string{
-		"send --for alice --for bob hello":                   "--for",
-		"send --for=bob hello --for=alice --for bob":         "--for",
-		"send -ia --invitation b hello":                      "--invitation",
-		"send --lock --lock=false hello":                     "--lock",
-		"forget --conversation a --conversation b":           "--conversation",
-		"inbox init --address a:1 --postgres a --postgres b": "--postgres",
-		"inbox --dir a status --dir b":                       "--dir",
-		"relay init --no-entry --entry":                      "--entry",
-		"--log-level info version --log-level warn":          "--log-level",
+		"send --for alice --for bob hello":           "--for",
+		"send --for=bob hello --for=alice --for bob": "--for",
+		"send -ia --invitation b hello":              "--invitation",
+		"send --lock --lock=false hello":             "--lock",
+		"forget --conversation a --conversation b":   "--conversation",
+		"inbox init --address a:1 --api a --api b":   "--api",
+		"inbox --dir a status --dir b":               "--dir",
+		"relay init --no-entry --entry":              "--entry",
+		"--log-level info version --log-level warn":  "--log-level",
 	} {
 		if _, err := parseWords(line); err == nil || !strings.Contains(err.Error(), option+" takes one value") {
 			t.Errorf("%s: %v", line, err)

@@ -151,18 +151,3 @@ func TestTheManualsStepsForReplicasLoseNothing(t *testing.T) {
 	f.awaitCurrent()
 	first.wantTexts("one two")
 }
-
-func TestTheManualsStepsFromPostgresToReplicas(t *testing.T) {
-	t.Parallel()
-	o := newOperator(t)
-	o.setUpPostgres()
-	o.makeInbox()
-	o.send("one")
-	f := newFleet(o)
-	o.run("error.*stop every process", "inbox", "import")
-	o.stopInbox()
-	o.shell(o.says("tips import"), "grep postgres:// tips/"+o.says("toml.postgres"))
-	f.grow()
-	o.send("two")
-	f.machines[1].wantTexts("one two")
-}

@@ -11,8 +11,8 @@ import (
 
 var errImportDiffers = errors.New("the copy differs from the database, so that has changed meanwhile or a disk is faulty: stop every process of the inbox, and try again")
 
-// Import copies a shared database into an empty one that is not shared, and then reads both again to compare them.
-// It only reads the first. The rows are the same but for the tallies, since one lane has only one.
+// Import copies a PostgreSQL database into an empty one, and then reads both again to compare them.
+// It only reads the first. The rows are the same but for the totals, which it kept in several tallies.
 func Import(ctx context.Context, from kv.Reader, to kv.DB) error {
 	if err := asOneLane(ctx, from, func(rows []kv.Pair) error { return BackupPage{Writes: rows}.Apply(ctx, to) }); err != nil {
 		return err

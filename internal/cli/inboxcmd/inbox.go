@@ -40,12 +40,9 @@ type inboxCommand struct {
 	Backup  inboxBackupCommand  `cmd:"" help:"Copy the running inbox's keys, settings and store to a file."`
 	Restore inboxRestoreCommand `cmd:"" help:"Replace the stopped inbox's store with a backup's."`
 	Grow    inboxGrowCommand    `cmd:"" help:"Make a stopped, lone inbox one of three replicas."`
-	Import  inboxImportCommand  `cmd:"" help:"Copy the stopped inbox's PostgreSQL store into its folder, and use that."`
+	Import  inboxImportCommand  `cmd:"" help:"Copy an earlier release's PostgreSQL store into the stopped inbox's folder."`
 
-	Seal          inboxSealCommand          `cmd:"" help:"Seal the PostgreSQL store of an earlier release under the key of this inbox."`
-	StandbyGone   inboxStandbyGoneCommand   `cmd:"" help:"Use a PostgreSQL primary that has started, without comparing it with standbys that are gone."`
-	AcceptRestore inboxAcceptRestoreCommand `cmd:"" help:"Use a PostgreSQL primary that has gone back to older files, and lose what it lacks."`
-	RotateKey     inboxRotateKeyCommand     `cmd:"" help:"Give the inbox a new key, which its sources follow, and print its new address."`
+	RotateKey inboxRotateKeyCommand `cmd:"" help:"Give the inbox a new key, which its sources follow, and print its new address."`
 }
 
 func (c *inboxCommand) load() (inbox.Config, error) {
@@ -73,15 +70,13 @@ func (c *inboxCommand) connect() (*inbox.Remote, error) {
 }
 
 type inboxInitCommand struct {
-	Address      string   `placeholder:"HOST:PORT" help:"Where exits reach the inbox. Required, unless there are peers (default: the first one's host, port 7400)."`
-	Listen       string   `placeholder:"HOST:PORT" help:"Where to listen for them (default: the address's port, on every interface)."`
-	API          string   `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default: 127.0.0.1:7401)."`
-	PlainAPI     bool     `name:"plain-api" help:"Allow an API address outside loopback, although the API has no TLS."`
-	Reporters    string   `placeholder:"[HOST]:PORT" help:"Where to listen for reporters on their own machines (default: nowhere)."`
-	Peers        []string `placeholder:"HOST[:PORT]" help:"Replicate the store on these three or more machines (default port: 7402). Copy the folder to each."`
-	Shards       int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: two for each peer)."`
-	Postgres     string   `placeholder:"URL" help:"Store messages in this PostgreSQL database instead of the folder."`
-	MorePostgres []string `sep:"none" placeholder:"URL" help:"Spread the streams over this database too. May be repeated."`
+	Address   string   `placeholder:"HOST:PORT" help:"Where exits reach the inbox. Required, unless there are peers (default: the first one's host, port 7400)."`
+	Listen    string   `placeholder:"HOST:PORT" help:"Where to listen for them (default: the address's port, on every interface)."`
+	API       string   `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default: 127.0.0.1:7401)."`
+	PlainAPI  bool     `name:"plain-api" help:"Allow an API address outside loopback, although the API has no TLS."`
+	Reporters string   `placeholder:"[HOST]:PORT" help:"Where to listen for reporters on their own machines (default: nowhere)."`
+	Peers     []string `placeholder:"HOST[:PORT]" help:"Replicate the store on these three or more machines (default port: 7402). Copy the folder to each."`
+	Shards    int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: two for each peer)."`
 }
 
 func (c *inboxInitCommand) Validate() error {
@@ -96,7 +91,7 @@ func (c *inboxInitCommand) Run(parent *inboxCommand) error {
 		return fmt.Errorf("the key in %s is an authority's; give the inbox a folder of its own with --dir", parent.Dir)
 	}
 	address, err := inbox.Init(parent.Dir, inbox.InitOptions{
-		Listen: c.Listen, Address: c.Address, API: c.API, PlainAPI: c.PlainAPI, Reporters: c.Reporters, Postgres: c.Postgres, MorePostgres: c.MorePostgres, Peers: c.Peers, Shards: c.Shards,
+		Listen: c.Listen, Address: c.Address, API: c.API, PlainAPI: c.PlainAPI, Reporters: c.Reporters, Peers: c.Peers, Shards: c.Shards,
 	})
 	if err == nil {
 		err = console.PrintLine("%s", address)
@@ -185,8 +180,6 @@ func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	}
 	if err := console.PrintLine("%s", text); err != nil {
 		return err
-	} else if err := inbox.CheckPrimaries(ctx, cfg); err != nil {
-		return err
 	}
 	if err := printContents(ctx, cfg); err != nil {
 		return err
@@ -217,7 +210,7 @@ func printContents(ctx context.Context, cfg inbox.Config) error {
 		return err
 	}
 	text := fmt.Sprintf("holds      %s\nremembers  %s, to recognise streams and retries", console.Size(status.Bytes-status.Remembered), console.Size(status.Remembered))
-	if cfg.HasKey() && cfg.Postgres == "" || cfg.Capacity > 0 {
+	if cfg.HasKey() || cfg.Capacity > 0 {
 		text += "\nroom for   " + console.Size(status.Room)
 	}
 	if status.Shards > 1 {

@@ -122,15 +122,27 @@ func (c *inboxGrowCommand) Run(ctx context.Context, parent *inboxCommand) error 
 		"Then make a new backup, since an earlier one has the settings of a lone inbox.")
 }
 
-type inboxImportCommand struct{}
+type inboxImportCommand struct {
+	Folder   []string `sep:"none" placeholder:"ADDRESS=FOLDER" help:"The folder of one of several processes, or a copy of it. May be repeated."`
+	Gone     []string `placeholder:"ADDRESS" help:"A database host or a process that is lost, and so cannot be compared. May be repeated."`
+	WentBack bool     `help:"Import the databases even if they lack what the inbox has saved, and lose that."`
+}
 
-func (inboxImportCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	cfg, err := parent.loadAsOwner()
-	if err != nil {
+func (c *inboxImportCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) error {
+	options := inbox.ImportOptions{Folders: map[string]string{}, Gone: c.Gone, WentBack: c.WentBack, Logger: logger}
+	for _, pair := range c.Folder {
+		address, folder, _ := strings.Cut(pair, "=")
+		if folder == "" || options.Folders[address] != "" {
+			return fmt.Errorf("--folder %q: want ADDRESS=FOLDER, once for each address", pair)
+		}
+		options.Folders[address] = folder
+	}
+	if err := parent.becomeOwner(); err != nil {
 		return err
-	} else if err := inbox.Import(ctx, parent.Dir); err != nil {
+	} else if err := inbox.Import(ctx, parent.Dir, options); err != nil {
 		return err
 	}
+	cfg := inbox.Config{Dir: parent.Dir}
 	return console.PrintLine("Imported and checked. The store is now in this folder, and is not encrypted. The old settings are in %s.\n%s", inbox.PostgresConfigFile,
 		strings.TrimSpace("Start no process on PostgreSQL again, since what it saved would not come here.\n"+tellOfStoresAside(cfg)))
 }
