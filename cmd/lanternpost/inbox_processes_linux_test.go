@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
 )
-
 
 // inboxProcess is one `inbox run` of several.
 type inboxProcess struct {

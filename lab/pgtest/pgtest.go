@@ -4,12 +4,9 @@
 package pgtest
 
 import (
-	"bytes"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"testing"
 
@@ -45,7 +42,7 @@ func newServer(t testing.TB) *Server {
 // Start starts an empty server.
 func Start(t testing.TB) *Server {
 	s := newServer(t)
-	s.check(s.self.Init())
+	s.check(s.self.Init("autovacuum = off"))
 	s.Resume()
 	return s
 }
@@ -82,18 +79,6 @@ func (s *Server) SQL(statement string) string {
 	return output
 }
 
-// FilesWith returns the files under a folder of the server's data that hold any of the texts.
-func (s *Server) FilesWith(folder string, texts ...[]byte) (paths []string) {
-	s.check(filepath.WalkDir(filepath.Join(s.self.Data, folder), func(path string, _ fs.DirEntry, _ error) error {
-		content, _ := os.ReadFile(path) // it may be a folder, or have gone meanwhile
-		if slices.ContainsFunc(texts, func(text []byte) bool { return bytes.Contains(content, text) }) {
-			paths = append(paths, path)
-		}
-		return nil
-	}))
-	return paths
-}
-
 // Resume starts a stopped server.
 func (s *Server) Resume() {
 	command := s.self.Command(s.primary)
@@ -125,12 +110,6 @@ func (s *Server) Snapshot() (putBack func()) {
 		s.check(os.RemoveAll(s.self.Data))
 		s.check(os.Rename(snapshot, s.self.Data))
 	}
-}
-
-// CopyAnew starts a stopped standby on a new copy of its primary.
-func (s *Server) CopyAnew() {
-	s.check(os.Remove(filepath.Join(s.self.Data, "global", "pg_control")))
-	s.Resume()
 }
 
 // Promote makes a standby the primary.
