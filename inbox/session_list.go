@@ -8,7 +8,7 @@ import (
 // sessionList is a list that is being sent.
 type sessionList struct {
 	store.ListQuery
-	tally message.Tally // as the first page found it
+	scope message.Scope // as the first page found it
 }
 
 func (s *session) readListRequest(size int) error {
@@ -36,13 +36,13 @@ func (s *session) sendList() error {
 	if s.in.transit.bulkOut.Release(message.ChunkSize); err != nil {
 		return err
 	} else if list.From == nil {
-		list.tally = page.Tally
+		list.scope = page.Scope
 	}
 	s.mu.Lock()
 	s.marks.replace(list.Shown, page.Newest)
 	frames := message.AppendEntryFrames(s.takeAnswer(), message.KindEntries, page.Entries)
 	if list.From = page.Next; page.Next == nil {
-		frames, s.out.list = append(frames, message.Frame{Kind: message.KindListed, Fields: list.tally}), nil
+		frames, s.out.list = append(frames, message.Frame{Kind: message.KindListed, Fields: list.scope}), nil
 	} else if len(page.Entries) == 0 { // which shows the source that the list is coming
 		frames = append(frames, message.Frame{Kind: message.KindEntries})
 	}

@@ -75,7 +75,7 @@ const (
 	KindAnswer
 )
 
-// A source sends KindList, which any number of KindEntries answer, and then KindListed with a Tally.
+// A source sends KindList, which any number of KindEntries answer, and then KindListed with a Scope.
 const (
 	KindList Kind = iota + 23
 	KindEntries

@@ -3,6 +3,7 @@ package message
 import (
 	"context"
 	"fmt"
+	"slices"
 )
 
 // maxListed bounds the memory that an inbox can make a source use.
@@ -11,7 +12,14 @@ const maxListed = 1 << 22
 // List is what an inbox has had of a stream, in no order. An entry may be in it more than once.
 type List struct {
 	Entries []Entry
-	Tally   Tally // nothing that this counts is left out
+	Scope
+}
+
+// Scope is the body of a KindListed.
+type Scope struct {
+	Tally Tally // nothing that this counts is left out, but for what is forgotten
+	// Forgotten counts the first texts, of which an earlier format of the store has kept nothing unless it held them.
+	Forgotten uint64
 }
 
 // ListRequest is the body of a KindList. It leaves out the texts and the files up to these numbers.
@@ -29,9 +37,8 @@ type listCall struct {
 	done bool
 }
 
-// List asks the inbox for all that it has had beyond a tally. The stream's marks then vouch for every entry.
-func (s *Stream) List(ctx context.Context, after Tally) (_ List, err error) {
-	defer func() { err = s.Tell(err) }()
+// List asks the inbox for all that it has had beyond a tally. The stream's marks then vouch for every entry. A loss that it meets stays untold.
+func (s *Stream) List(ctx context.Context, after Tally) (List, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.await(ctx, func() bool { return s.listing == nil }); err != nil {
@@ -41,7 +48,7 @@ func (s *Stream) List(ctx context.Context, after Tally) (_ List, err error) {
 	s.listing = own
 	s.announce() // for a stream that sleeps
 	s.wakeWriter()
-	err = s.await(ctx, func() bool { return own.done })
+	err := s.await(ctx, func() bool { return own.done })
 	s.listing = nil
 	s.announce()
 	s.doze()
@@ -49,6 +56,13 @@ func (s *Stream) List(ctx context.Context, after Tally) (_ List, err error) {
 		return List{}, err
 	}
 	return own.List, nil
+}
+
+// Quiet reports whether nothing that the stream has sent is without its answer.
+func (s *Stream) Quiet() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.queue) == 0 && !slices.ContainsFunc(s.transfers, func(t *transfer) bool { return !t.fetches && len(t.jobs) > 0 })
 }
 
 // askForList is called with the lock held, as is what follows. A connection has one question out at a time, and each new one asks for all again.
@@ -75,11 +89,11 @@ func (s *Stream) onEntries(c *connection, body []byte) (err error) {
 }
 
 func (s *Stream) onListed(c *connection, body []byte) error {
-	tally, _, err := Decode[Tally](body)
+	scope, _, err := Decode[Scope](body)
 	if err != nil || c.listing == nil {
 		return outOfPlace(KindListed)
 	}
-	c.listing.List, c.listing.done = List{c.listed, tally}, true
+	c.listing.List, c.listing.done = List{c.listed, scope}, true
 	c.listing, c.listed = nil, nil
 	s.wakeWriter() // for a later call
 	return nil

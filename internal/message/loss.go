@@ -88,6 +88,19 @@ func (e *LossError) Error() string {
 // Unwrap returns ErrLost.
 func (e *LossError) Unwrap() error { return ErrLost }
 
+// Verdict is what an inbox has said of the recent list of a state whose marks it lacks. Only the past of an earlier release needs it.
+type Verdict struct {
+	missing []Item
+	hasBase bool
+}
+
+// Verdict returns that of the loss which has ended the stream.
+func (s *Stream) Verdict() Verdict {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.verdict
+}
+
 // finding is an inbox's answer to a state whose marks it lacks.
 type finding struct {
 	Remains
@@ -110,6 +123,7 @@ func (s *Stream) onLost(c *connection, additions Additions) error {
 		return ErrBusy
 	}
 	s.loss, s.untold = s.state.assess(*remains)
+	s.verdict = Verdict{s.untold.missing, s.untold.HasBase}
 	return s.loss
 }
 

@@ -56,6 +56,7 @@ type Stream struct {
 	dropping               map[Position]arrival // the repeats to come that Waiting has left out, which may leave the recent list first
 
 	// Losses.
+	verdict     Verdict
 	listing     *listCall
 	askingAgain bool       // a transfer has met a loss, and no new connection has been welcomed since
 	recalling   bool       // the inbox has asked for the recent list

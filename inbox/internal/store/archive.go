@@ -23,8 +23,9 @@ const (
 	archivedKeyCount = 'n' // → numberRecord
 	archivedTexts    = 't' // enciphered ID → numberRecord
 	archivedOldTexts = 'o' // → oldTexts
-	archivedUploads  = 'u' // attachment → closedRecord
+	archivedUploads  = 'u' // attachment, enciphered as for its print → closedRecord
 	archivedFiles    = 'f' // path → archiveRecord, from before format 7
+	retiredFiles     = 'r' // likewise, whose Content is the ID of an attachment that was still held
 )
 
 // archived is what is left of a reply's key or of an upload.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 
 	"lanternpost/internal/message"
@@ -53,16 +54,29 @@ func (t *txn) spareRecentFiles(s *stream, leaving ...message.Position) {
 func (t *txn) retireFile(s *stream, attachment [16]byte) {
 	k := closedKey(s.alias, attachment)
 	closed, _ := load[closedRecord](t, k)
-	if closed.Held != 0 && !s.ending {
+	if t.archiveUpload(s, attachment, closed); closed.Held != 0 && !s.ending {
 		closed.Retired = true
 		t.save(k, &closed)
 		return
-	} else if closed.Linked && !closed.Spoilt && !s.ending {
-		t.save(archiveKey(s, archivedUploads).id(attachment), &closedRecord{Number: closed.Number, Hash: closed.Hash})
-		t.remember(uploadCost)
 	}
 	t.delete(k)
 	t.remember(-rowCost)
+}
+
+func (t *txn) archivedUploadKey(s *stream, attachment [16]byte) key {
+	return archiveKey(s, archivedUploads).id(t.seals.encipher(attachment))
+}
+
+// archiveUpload keeps a row for a file unless it is spoilt.
+func (t *txn) archiveUpload(s *stream, attachment [16]byte, closed closedRecord) {
+	k, row := t.archivedUploadKey(s, attachment), []byte(nil)
+	if closed.Number != 0 && !closed.Spoilt && !s.ending {
+		row = encode(&closedRecord{Number: closed.Number, Hash: closed.Hash})
+	}
+	if stored := t.get(k); !bytes.Equal(stored, row) {
+		t.remember(archiveCost(archivedUploads, row) - archiveCost(archivedUploads, stored))
+		t.put(k, row)
+	}
 }
 
 // endedUpload returns what recognises an upload's retry, however old.
@@ -70,7 +84,7 @@ func (t *txn) endedUpload(s *stream, attachment [16]byte) (closedRecord, bool) {
 	closed, found := load[closedRecord](t, closedKey(s.alias, attachment))
 	if found || s.Files.forgotten() == 0 {
 		return closed, found
-	} else if closed, found = load[closedRecord](t, archiveKey(s, archivedUploads).id(attachment)); found {
+	} else if closed, found = load[closedRecord](t, t.archivedUploadKey(s, attachment)); found {
 		closed.Linked = true
 		return closed, true
 	}
@@ -124,14 +138,28 @@ func (t *txn) findFiles(s *stream, items []message.Item) map[message.Print]bool 
 	if len(wanted) == 0 {
 		return nil
 	}
+	ended, _ := load[sparedFiles](t, sparedKey(s.alias))
+	for trail, number := t.files(s), s.Files.forgotten()+1; number <= s.Files.Count; number++ {
+		ended = append(ended, trail.position(number))
+	}
 	found := map[message.Print]bool{}
-	for _, prefix := range []keyBuilder{in(tableClosed).id(s.alias), archiveKey(s, archivedUploads)} {
-		for _, k := range t.keysUnder(prefix) {
-			if !wanted[t.seals.printStartOf(lastID(k))] {
-				continue
-			} else if closed, _ := load[closedRecord](t, k); closed.Number != 0 && !closed.Spoilt {
-				found[t.seals.filePrint(s.id, lastID(k), closed.Hash)] = true
-			}
+	for start := range wanted { // a repeat makes an old file recent for its source
+		if s.Files.forgotten() == 0 {
+			break
+		} else if old := t.fromArchive(s, archivedFiles, t.archivedName(s, start)); old.Number != 0 {
+			found[t.seals.printFrom(s.id, start, old.Content)] = true
+		} else if held := t.fromArchive(s, retiredFiles, t.archivedName(s, start)); held.Number != 0 {
+			ended = append(ended, message.Position{Hash: held.Content})
+		}
+		for _, k := range t.keysUnder(append(archiveKey(s, archivedUploads), start[:]...)) {
+			ended = append(ended, message.Position{Hash: t.seals.decipher(lastID(k))})
+		}
+	}
+	for _, file := range ended {
+		if !wanted[t.seals.printStartOf(file.Hash)] {
+			continue
+		} else if closed, _ := t.endedUpload(s, file.Hash); closed.Number != 0 && !closed.Spoilt {
+			found[t.seals.filePrint(s.id, file.Hash, closed.Hash)] = true
 		}
 	}
 	return found

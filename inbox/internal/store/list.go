@@ -23,10 +23,10 @@ type ListQuery struct {
 
 // ListPage is the answer.
 type ListPage struct {
-	Entries []message.Entry
-	Next    []byte           // nil after the last
-	Tally   message.Tally    // from before the page was read
-	Newest  message.Standing // from after, so it replaces the marks that were shown
+	Entries       []message.Entry
+	Next          []byte           // nil after the last
+	message.Scope                  // from before the page was read
+	Newest        message.Standing // from after, so it replaces the marks that were shown
 }
 
 // List returns message.ErrRecall if the stream lacks one of the marks. Together the pages have all that the first one's Tally counts.
@@ -53,7 +53,7 @@ func (s *shard) list(ctx context.Context, q ListQuery) (page ListPage, err error
 		return page, err
 	}
 	sources, from := start.sources, key(start.sources[0].prefix)
-	if page.Tally = start.newest.Tally; q.From == nil {
+	if page.Scope = (message.Scope{Tally: start.newest.Tally, Forgotten: start.forgotten}); q.From == nil {
 		page.Entries = start.first
 	} else if at := slices.IndexFunc(sources, func(s listSource) bool { return bytes.HasPrefix(q.From, s.prefix) }); at >= 0 {
 		sources, from = sources[at:], q.From
@@ -91,8 +91,9 @@ func (s *shard) list(ctx context.Context, q ListQuery) (page ListPage, err error
 
 // listState is what a transaction has found of a stream's list.
 type listState struct {
-	newest   message.Standing
-	unlisted bool
+	newest    message.Standing
+	unlisted  bool
+	forgotten uint64
 	// An entry moves only from first to a source, or from one source to a later one, so none is missed while it moves.
 	first   []message.Entry
 	sources []listSource
@@ -119,7 +120,7 @@ func (s *shard) lookAtList(ctx context.Context, q ListQuery) (listState, error) 
 			}
 			return []message.Entry{{Item: message.Item{Kind: message.ItemFile, Number: closed.Number, Print: seals.filePrint(id, attachment, closed.Hash)}}}
 		}
-		state := listState{newest: t.newestStanding(stream), unlisted: stream.hasUnlistedTexts(), first: old.entries()}
+		state := listState{newest: t.newestStanding(stream), unlisted: stream.hasUnlistedTexts(), forgotten: old.Forgotten, first: old.entries()}
 		for _, had := range stream.Texts.Newest {
 			state.first = append(state.first, text(had.id, had.number))
 		}
@@ -134,7 +135,7 @@ func (s *shard) lookAtList(ctx context.Context, q ListQuery) (listState, error) 
 			}},
 			{archiveKey(stream, archivedUploads), func(row kv.Pair) ([]message.Entry, error) {
 				closed, err := decode[closedRecord](row.Value)
-				return file(lastID(row.Key), closed), err
+				return file(seals.decipher(lastID(row.Key)), closed), err
 			}},
 			{archiveKey(stream, archivedFiles), func(row kv.Pair) (entries []message.Entry, _ error) {
 				files, err := decode[archiveRecord](row.Value)
@@ -173,7 +174,7 @@ func (l *listCall) answer(c *codec) {
 	p := &l.page
 	c.entries(&p.Entries)
 	c.cursor(&p.Next)
-	numbers(c, &p.Tally.LastMessage, &p.Tally.Messages, &p.Tally.Files)
+	numbers(c, &p.Tally.LastMessage, &p.Tally.Messages, &p.Tally.Files, &p.Forgotten)
 	c.standing(&p.Newest.Mark, &p.Newest.Tally)
 	c.marks(&p.Newest.Saves.Message, &p.Newest.Saves.File)
 }

@@ -1,0 +1,291 @@
+package message
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Loss is what an inbox has lost of all that one copy of a source has seen it have. It wraps ErrLost.
+type Loss struct{ Messages, Files Runs }
+
+// Harmless reports whether nothing is gone.
+func (l *Loss) Harmless() bool { return len(l.Messages)+len(l.Files) == 0 }
+
+func (l *Loss) Error() string {
+	var lost []string
+	if len(l.Messages) > 0 {
+		lost = append(lost, l.Messages.Name("message"))
+	}
+	if len(l.Files) > 0 {
+		lost = append(lost, l.Files.Name("file"))
+	}
+	return fmt.Sprintf("%v: %s", ErrLost, cmp.Or(strings.Join(lost, ", and "), "none that this copy has seen"))
+}
+
+// Unwrap returns ErrLost.
+func (l *Loss) Unwrap() error { return ErrLost }
+
+// Ledger has every text and file that a source knows its inbox has had. A loss is what it has and the inbox's list lacks.
+// It is not safe for concurrent use.
+type Ledger struct {
+	*LedgerHead
+	Records Records
+}
+
+// Records only grow, and an ordinary send reads none of them.
+type Records interface {
+	Add(record string)
+	All() ([]string, error)
+}
+
+// LedgerHead is the part of a ledger that changes in place.
+type LedgerHead struct {
+	// The ledger has all that the store has saved up to these numbers of the inbox's.
+	KnownMessages uint64 `toml:"known_messages,omitzero"`
+	KnownFiles    uint64 `toml:"known_files,omitzero"`
+	// Files counts the source's own numbers for files, which no restore frees.
+	Files uint64 `toml:"files,omitzero"`
+	// NewAfter is a number of the inbox's, beyond which a file cannot be in the ledger already.
+	NewAfter uint64       `toml:"new_after,omitzero"`
+	Earlier  *earlierPast `toml:"earlier,omitempty"`
+}
+
+// anyNumber is the NewAfter of a ledger that has known more than one copy of the store.
+const anyNumber = 1 << 62
+
+type memoryRecords []string
+
+func (m *memoryRecords) Add(record string)      { *m = append(*m, record) }
+func (m *memoryRecords) All() ([]string, error) { return *m, nil }
+
+// NewLedger returns an empty one that is kept in memory.
+func NewLedger() Ledger { return Ledger{new(LedgerHead), new(memoryRecords)} }
+
+// A record is one of these, and then an entry under the number that the source knows it by.
+const (
+	recordSaved   = 's' // it has had a receipt
+	recordListed  = 'l' // a list has had it
+	recordTold    = 't' // the source has been told that it is gone, which holds until its next receipt
+	recordOldFile = 'o' // an earlier release has numbered it, and may have told that it is gone
+)
+
+var errDamagedLedger = errors.New("the record of what the inbox has saved is damaged")
+
+func (l Ledger) add(news byte, entry Entry) {
+	entry.Unsure = false
+	l.Records.Add(string(entry.AppendTo([]byte{news})))
+}
+
+// NoteText adds a text that has had its receipt, in a place of the chain.
+func (l Ledger) NoteText(entry Entry, place uint64) {
+	if l.add(recordSaved, entry); place == l.KnownMessages+1 {
+		l.KnownMessages = place
+	}
+}
+
+// NoteFiles adds files that have had their receipts, and returns the source's numbers for them. One that comes again keeps its own.
+func (l Ledger) NoteFiles(files []Item) (numbers []uint64, err error) {
+	had := things{byPrint: map[thingKey]*thing{}}
+	if slices.ContainsFunc(files, func(file Item) bool { return file.Number <= l.NewAfter }) {
+		if had, err = l.read(ItemFile); err != nil {
+			return nil, err
+		}
+	}
+	for _, file := range files {
+		if l.NewAfter = max(l.NewAfter, file.Number); file.Number == l.KnownFiles+1 {
+			l.KnownFiles++
+		}
+		entry := Entry{Item: file}
+		if known := had.find(entry); known != nil {
+			entry.Number = known.Number
+		} else {
+			entry.Number = l.numberFile(file)
+		}
+		had.apply(recordSaved, entry)
+		l.add(recordSaved, entry)
+		numbers = append(numbers, entry.Number)
+	}
+	return numbers, nil
+}
+
+func (l Ledger) numberFile(file Item) uint64 {
+	if l.Earlier != nil && file.Number <= l.Earlier.UnknownFiles {
+		return file.Number
+	}
+	l.Files++
+	return l.Files
+}
+
+// Behind reports whether a state's marks cover something that the ledger lacks, such as another copy's text.
+func (l Ledger) Behind(state State) bool {
+	return state.covered.LastMessage > l.KnownMessages || state.covered.Files > l.KnownFiles || l.Earlier != nil && !l.Earlier.Listed
+}
+
+// Known returns what Learn's list may leave out.
+func (l Ledger) Known() Tally { return Tally{LastMessage: l.KnownMessages, Files: l.KnownFiles} }
+
+// Learn takes in a list from a store that has all of the source's marks.
+func (l Ledger) Learn(list List) error {
+	had, err := l.read(ItemMessage, ItemFile)
+	if err == nil {
+		l.learn(had, list)
+	}
+	return err
+}
+
+func (l Ledger) learn(had things, list List) {
+	// Files are numbered in the inbox's order, and a text's entry with both prints comes before that with one.
+	entries := slices.SortedFunc(slices.Values(list.Entries), func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Number, b.Number), slices.Compare(b.Print[:], a.Print[:]))
+	})
+	for _, entry := range entries {
+		if entry.Kind == ItemFile {
+			l.NewAfter = max(l.NewAfter, entry.Number)
+		}
+		known := had.find(entry)
+		switch {
+		case known != nil && known.news != recordOldFile && had.linksAll(known, entry):
+			continue
+		case known != nil:
+			entry.Number = known.Number
+		case entry.Kind == ItemFile && entry.Print == Print{}, entry.Unsure && !l.Earlier.had(entry.Number):
+			continue
+		case entry.Kind == ItemFile:
+			entry.Number = l.numberFile(entry.Item)
+		}
+		had.apply(recordListed, entry)
+		l.add(recordListed, entry)
+	}
+	l.Earlier.narrow(had, list)
+	l.KnownMessages, l.KnownFiles = max(l.KnownMessages, list.Tally.LastMessage), max(l.KnownFiles, list.Tally.Files)
+}
+
+// Lacks returns what the whole list of another copy of the store lacks. A source that no earlier release began may give the zero Verdict.
+func (l Ledger) Lacks(list List, met Verdict) (*Loss, error) {
+	had, err := l.read(ItemMessage, ItemFile)
+	if err != nil {
+		return nil, err
+	}
+	loss, _ := l.lacks(had, list, met)
+	return loss, nil
+}
+
+func (l Ledger) lacks(had things, list List, met Verdict) (_ *Loss, gone []*thing) {
+	held := had.within(list)
+	numbers := map[ItemKind][]uint64{}
+	for _, t := range had.all {
+		// An earlier format forgot old texts that it still had.
+		forgotten := t.Kind == ItemMessage && t.Was != Print{} && t.Number <= list.Forgotten
+		if t.isCounted() && !held[t] && !forgotten {
+			gone, numbers[t.Kind] = append(gone, t), append(numbers[t.Kind], t.Number)
+		}
+	}
+	earlier := l.Earlier.lacks(had, held, list, met)
+	return &Loss{RunsOf(numbers[ItemMessage]...).With(earlier.Messages), RunsOf(numbers[ItemFile]...).With(earlier.Files)}, gone
+}
+
+// Pass moves the ledger on to that copy, once the source has been told what it lacks.
+func (l Ledger) Pass(list List, met Verdict) error {
+	had, err := l.read(ItemMessage, ItemFile)
+	if err != nil {
+		return err
+	}
+	loss, gone := l.lacks(had, list, met)
+	for _, t := range gone {
+		t.news = recordTold
+		l.add(recordTold, t.Entry)
+	}
+	l.Earlier.drop(loss)
+	l.KnownMessages, l.KnownFiles, l.NewAfter = 0, 0, anyNumber
+	l.learn(had, list)
+	return nil
+}
+
+// thing is a text or a file, as all its records leave it.
+type thing struct {
+	Entry
+	news byte // of its latest record that counts, or zero once it has turned out to be another thing
+}
+
+func (t *thing) isCounted() bool { return t.news == recordSaved || t.news == recordListed }
+
+type thingKey struct {
+	ItemKind
+	Print
+}
+
+func (e Entry) keys() [2]thingKey { return [2]thingKey{{e.Kind, e.Print}, {e.Kind, e.Was}} }
+
+// things are found by any of their prints, none of which is zero.
+type things struct {
+	all     []*thing
+	byPrint map[thingKey]*thing
+}
+
+func (l Ledger) read(kinds ...ItemKind) (things, error) {
+	records, err := l.Records.All()
+	had := things{byPrint: map[thingKey]*thing{}}
+	var one [1]Entry
+	for _, record := range records {
+		if record == "" {
+			return had, errDamagedLedger
+		} else if entries, err := AppendEntries(one[:0], []byte(record[1:])); err != nil || len(entries) != 1 {
+			return had, errDamagedLedger
+		} else if slices.Contains(kinds, entries[0].Kind) {
+			had.apply(record[0], entries[0])
+		}
+	}
+	return had, err
+}
+
+func (h *things) find(entry Entry) *thing {
+	keys := entry.keys()
+	return cmp.Or(h.byPrint[keys[0]], h.byPrint[keys[1]])
+}
+
+// linksAll reports whether a thing has each of an entry's prints.
+func (h *things) linksAll(t *thing, entry Entry) bool {
+	keys := entry.keys()
+	return !slices.ContainsFunc(keys[:], func(k thingKey) bool { return k.Print != Print{} && h.byPrint[k] != t })
+}
+
+func (h *things) apply(news byte, entry Entry) {
+	t := h.find(entry)
+	if t == nil {
+		t = &thing{entry, news}
+		h.all = append(h.all, t)
+	} else if news != recordListed || t.news == recordOldFile {
+		t.Number, t.news = entry.Number, news
+	}
+	t.Print, t.Was = cmp.Or(t.Print, entry.Print), cmp.Or(t.Was, entry.Was)
+	for _, k := range entry.keys() {
+		if other := h.byPrint[k]; other != nil && other != t { // an earlier release's text, which has been sent again
+			other.news = 0
+		}
+		if k.Print != (Print{}) {
+			h.byPrint[k] = t
+		}
+	}
+}
+
+// within returns those that a list has.
+func (h *things) within(list List) map[*thing]bool {
+	held, halves := map[*thing]bool{}, map[Print]bool{}
+	for _, entry := range list.Entries {
+		for _, k := range entry.keys() {
+			held[h.byPrint[k]] = true
+		}
+		if entry.Kind == ItemFile && entry.Print == (Print{}) {
+			halves[entry.Was] = true
+		}
+	}
+	for i := 0; len(halves) > 0 && i < len(h.all); i++ {
+		t, half := h.all[i], h.all[i].Print
+		clear(half[:len(half)/2])
+		held[t] = held[t] || t.Kind == ItemFile && halves[half]
+	}
+	return held
+}

@@ -1,0 +1,118 @@
+package message
+
+import "slices"
+
+// earlierPast is what a release without a ledger had been told is saved. That kept prints only of its last few items, so
+// the rest goes by numbers until a list has shown it. What the inbox had forgotten by its own upgrade always does.
+type earlierPast struct {
+	Messages Runs `toml:"messages,omitempty"`
+	Files    Runs `toml:"files,omitempty"`
+	// UnknownFiles counts the first files, which have no prints, and the same numbers at the source as at the inbox.
+	UnknownFiles uint64 `toml:"unknown_files,omitzero"`
+	// Unbroken says that it had met no loss, so a gap in a list is none that it has been told of.
+	Unbroken bool `toml:"unbroken,omitempty"`
+	Listed   bool `toml:"listed,omitempty"`
+}
+
+// EarlierRecords is what a conversation of an earlier release has kept beside its state.
+type EarlierRecords struct {
+	Files     []Item // the last, under the source's numbers
+	FileCount uint64
+	Told      Loss // the latest
+}
+
+// CarryOn begins an empty ledger with the past of a state that had none.
+func (l Ledger) CarryOn(state State, kept EarlierRecords) {
+	if state.Marks == "" && state.Saved.Number == 0 && kept.FileCount == 0 {
+		return
+	}
+	past := &earlierPast{UnknownFiles: kept.FileCount - min(kept.FileCount, uint64(len(kept.Files))), Unbroken: state.Losses == 0 && !state.Marks.Has(OldMark)}
+	l.Earlier, l.Files, l.NewAfter = past, kept.FileCount, max(state.covered.Files, state.File.Number)
+	if !past.Unbroken {
+		l.NewAfter = anyNumber
+	}
+	numbers := map[Print]uint64{}
+	for _, file := range kept.Files {
+		numbers[file.Print] = file.Number
+		l.add(recordOldFile, Entry{Item: file})
+	}
+	var recent []uint64
+	for _, item := range state.Recent() {
+		if item.Kind == ItemMessage {
+			recent = append(recent, item.Number)
+		} else if item.Kind == ItemFile {
+			if number, known := numbers[item.Print]; known {
+				item.Number = number
+			} else {
+				item.Number = l.numberFile(item)
+			}
+			l.add(recordSaved, Entry{Item: item})
+		}
+	}
+	if base := state.recent.base; base.marks != "" { // or else nothing has left the recent list, but what was lost
+		past.Messages = Runs{{0, min(base.tally.LastMessage, slices.Min(append(recent, state.Saved.Number)))}}.after(0)
+		past.Files = Runs{{0, kept.FileCount}}.after(0)
+	}
+	past.drop(&kept.Told)
+	past.Messages = past.Messages.With(RunsOf(recent...))
+}
+
+// had does nothing with a nil past, and neither does what follows.
+func (p *earlierPast) had(message uint64) bool { return p != nil && p.Messages.Has(message) }
+
+func (p *earlierPast) drop(told *Loss) {
+	if p != nil {
+		p.Messages, p.Files = p.Messages.Without(told.Messages), p.Files.Without(told.Files)
+	}
+}
+
+// narrow leaves what a list, which the ledger has taken in, cannot show.
+func (p *earlierPast) narrow(had things, list List) {
+	if p != nil {
+		p.drop(&Loss{p.Messages.after(list.Forgotten), had.fileNumbers(func(*thing) bool { return true })})
+		p.Listed = true
+	}
+}
+
+func (h *things) fileNumbers(wanted func(*thing) bool) Runs {
+	var numbers []uint64
+	for _, t := range h.all {
+		if t.Kind == ItemFile && wanted(t) {
+			numbers = append(numbers, t.Number)
+		}
+	}
+	return RunsOf(numbers...)
+}
+
+// lacks goes by the inbox's answer to the state's recent list. Beyond that, all is gone that follows the last which the store has.
+func (p *earlierPast) lacks(had things, held map[*thing]bool, list List, met Verdict) (loss Loss) {
+	if p == nil {
+		return loss
+	}
+	var missing, listed []uint64
+	for _, item := range met.missing {
+		if item.Kind == ItemMessage && p.had(item.Number) && item.Number+WindowCount > list.Tally.LastMessage {
+			missing = append(missing, item.Number)
+		}
+	}
+	if loss.Messages = RunsOf(missing...); met.hasBase {
+		return loss
+	}
+	for _, entry := range list.Entries {
+		if entry.Kind == ItemMessage {
+			listed = append(listed, entry.Number)
+		}
+	}
+	unlisted := p.Messages.after(list.Forgotten).Without(RunsOf(listed...))
+	if !p.Unbroken {
+		unlisted = unlisted.after(p.Messages.Without(unlisted.With(loss.Messages)).last())
+	}
+	loss.Messages = loss.Messages.With(unlisted)
+
+	numbered := had.fileNumbers(func(*thing) bool { return true })
+	absent := had.fileNumbers(func(t *thing) bool {
+		return t.news == recordOldFile && !held[t] && p.Files.Has(t.Number) && t.Number+WindowCount > p.Files.last()
+	})
+	loss.Files = p.Files.Without(numbered).after(list.Tally.Files).With(absent)
+	return loss
+}
