@@ -70,8 +70,8 @@ func forward(ctx context.Context, in *inbox.Remote, page []inbox.Message, again 
 	}
 	letters := make([]inbox.Outgoing, len(page))
 	for i, m := range page {
-		if !bounced[m.ID] {
-			letters[i] = readdress(m)
+		if letters[i] = readdress(m); bounced[m.ID] {
+			letters[i] = inbox.Outgoing{Key: m.ID.String()} // to the zero ID, which the inbox refuses
 		}
 	}
 	results, err := in.ReplyAll(ctx, letters)
