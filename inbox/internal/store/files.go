@@ -70,7 +70,7 @@ func (t *txn) archivedUploadKey(s *stream, attachment [16]byte) key {
 // archiveUpload keeps a row for a file unless it is spoilt.
 func (t *txn) archiveUpload(s *stream, attachment [16]byte, closed closedRecord) {
 	k, row := t.archivedUploadKey(s, attachment), []byte(nil)
-	if closed.Number != 0 && !closed.Spoilt && !s.ending {
+	if closed.Number != 0 && !closed.Spoilt && !s.ending && !t.Upgrading { // an upgrade has yet to empty a table with the archive's letter
 		row = encode(&closedRecord{Number: closed.Number, Hash: closed.Hash})
 	}
 	if stored := t.get(k); !bytes.Equal(stored, row) {
