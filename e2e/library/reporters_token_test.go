@@ -41,9 +41,9 @@ func TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter(t *testing.T) {
 	bobs, his := p.deskOf(bob)
 	testkit.Must(0, errors.Join(hers.Reply(ctx, "", []byte("thanks")), hers.ReplyFile(ctx, "", "terms", strings.NewReader("none"))))
 	tips, replies := p.held(), testkit.Must(bobs.Replies(ctx, p.id(), 0, 0))
-	_, textErr := bobs.Reply(ctx, p.id(), []byte("filler"), "")
-	_, fileErr := bobs.ReplyFile(ctx, p.id(), inbox.Attachment{Size: 1}, strings.NewReader("x"), "")
-	p.expectForbidden(textErr, fileErr, bobs.DeleteStream(ctx, p.id()), bobs.DeleteAllButMessages(ctx, p.id()), his.DeleteAllButMessages(ctx),
+	_, textErr := bobs.Reply(ctx, p.id(), []byte("filler"), "filler")
+	_, fileErr := bobs.ReplyFile(ctx, p.id(), inbox.Attachment{Size: 1}, strings.NewReader("x"), "file")
+	p.expectForbidden(textErr, fileErr, bobs.DeleteStream(ctx, p.id()), bobs.DeleteAllButMessages(ctx, p.id()), his.DeleteAllButMessages(ctx), bobs.WithdrawByKey(ctx, p.id(), "any"),
 		his.ForReply(ctx, 1).Withdraw(ctx, p.id(), replies[0].Ref), his.ForReply(ctx, 2).Withdraw(ctx, p.id(), replies[1].Ref))
 
 	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("for both")}, nil))
