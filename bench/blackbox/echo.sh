@@ -1,18 +1,9 @@
 #!/bin/bash
-# echo.sh SEED [POSTGRES-BIN] has a service send back messages and files of every size, while connections to its inbox end
+# echo.sh SEED has a service send back messages and files of every size, while connections to its inbox end
 # in their midst and exits pause or die. It needs root, and lanternpost and this folder's echo, named lanternpost-echo, on PATH.
 . "$(dirname "$0")/../networks/lab.sh"
 RANDOM=$1 RATE=100Mbit/s
 prepare
-if [ $# = 2 ]; then
-	chmod 711 . && install -d -o nobody db
-	nobody=(setpriv --reuid nobody --regid nogroup --clear-groups)
-	"${nobody[@]}" "$2/initdb" -A trust -U postgres -D db >/dev/null
-	on inbox "${nobody[@]}" "$2/pg_ctl" -D db -o "-k ''" -l db/log start >/dev/null
-	on inbox "$2/createdb" -h 127.0.0.1 -U postgres second
-	url() { echo "postgres://postgres@127.0.0.1/$1?standby=none"; }
-	rm -r tips && TO=$(on inbox lanternpost inbox --dir tips init --address $N.50:7400 --postgres "$(url postgres)" --more-postgres "$(url second)")
-fi
 launch
 ip netns exec inbox lanternpost-echo service --token tips/api.token & service=$!
 ip netns exec cl lanternpost-echo sources --to "$TO" --seed "$1" & sources=$!

@@ -15,7 +15,6 @@ import (
 	"lanternpost/lab/fault"
 	"lanternpost/lab/journal"
 	launcher "lanternpost/lab/testnet/machine"
-	"lanternpost/lab/traffic/messages"
 )
 
 const (
@@ -110,10 +109,7 @@ func (m *machine) endClients() {
 
 func (m *machine) end() error {
 	m.launched.Stop()
-	for _, h := range lab.With(m.hosts, lab.Database) {
-		h.Kill()
-	}
-	if err := errors.Join(m.plan.SearchLogs(m.index), m.plan.SearchDatabases(m.index, messages.FilePrefix, actor.KeyPrefix)); err != nil {
+	if err := m.plan.SearchLogs(m.index); err != nil {
 		return err
 	}
 	m.note(journal.Left)

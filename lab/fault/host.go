@@ -27,8 +27,6 @@ type Host struct {
 	Spawn func() (*Process, error)
 	// Link carries out the faults of the network.
 	Link func(scenario.Fault) error
-	// Signalled, if set, passes each signal on to processes that have left the group.
-	Signalled func(syscall.Signal)
 	// Disk is the folder that faults replace with Backup, or remove.
 	Disk, Backup string
 
@@ -104,9 +102,6 @@ func (h *Host) start() error {
 func (h *Host) signal(s syscall.Signal) {
 	if p := h.Process(); p != nil {
 		p.signal(s)
-		if h.Signalled != nil {
-			h.Signalled(s)
-		}
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"lanternpost/internal/testkit"
 	"lanternpost/lab/fault"
-	"lanternpost/lab/postgres"
 )
 
 // Variable names the folder that holds PostgreSQL's programs. Without it, tests
@@ -23,7 +22,7 @@ const Variable = "LANTERNPOST_TEST_POSTGRES"
 // it competes for no port, and it ends with its test.
 type Server struct {
 	t             testing.TB
-	self, primary postgres.Server
+	self, primary cluster
 	process       *fault.Process
 }
 
@@ -32,7 +31,7 @@ func newServer(t testing.TB) *Server {
 		t.Skip("set " + Variable + " to PostgreSQL's bin folder")
 	}
 	dir, err := os.MkdirTemp("", "pgtest") //nolint:usetesting // another user must be able to reach it
-	s := &Server{t: t, self: postgres.Server{Bin: os.Getenv(Variable), Data: filepath.Join(dir, "data"), Host: dir, Port: 5432}}
+	s := &Server{t: t, self: cluster{Bin: os.Getenv(Variable), Data: filepath.Join(dir, "data"), Host: dir, Port: 5432}}
 	s.check(err)
 	t.Cleanup(s.Destroy)
 	s.check(s.self.Claim())
@@ -62,11 +61,11 @@ func (s *Server) Standby() *Server {
 
 // URL names a database on whichever of the servers is the primary.
 func URL(database string, servers ...*Server) string {
-	var all []postgres.Server
+	var all []cluster
 	for _, s := range servers {
 		all = append(all, s.self)
 	}
-	return postgres.URL(database, all...)
+	return urlOf(database, all...)
 }
 
 // Socket returns the path at which the server listens.

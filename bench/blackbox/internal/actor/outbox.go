@@ -18,8 +18,7 @@ import (
 	"lanternpost/lab/traffic"
 )
 
-// KeyPrefix starts each reply's key, so that a search of a disk can find it.
-const KeyPrefix = "answer-to-message-"
+const keyPrefix = "answer-to-message-"
 
 // outbox keeps a service's replies until they are taken.
 type outbox struct {
@@ -55,7 +54,7 @@ func (s *Service) offer(m message, body []byte) *reply {
 	s.outbox.Lock()
 	defer s.outbox.Unlock()
 	s.outbox.serial++
-	r := &reply{stream: m.Stream, key: KeyPrefix + m.ID, serial: s.outbox.serial, body: body}
+	r := &reply{stream: m.Stream, key: keyPrefix + m.ID, serial: s.outbox.serial, body: body}
 	s.outbox.replies[r.key] = r
 	return r
 }

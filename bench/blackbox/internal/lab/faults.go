@@ -57,7 +57,7 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 	if p.Clocks {
 		storm.Kinds = append(storm.Kinds, wrongClock, wrongClock)
 	}
-	for _, role := range []Role{Entry, Middle, Middle, Exit, Authority, Inbox, Source, Proxy, Database, Process} {
+	for _, role := range []Role{Entry, Middle, Middle, Exit, Authority, Inbox, Source, Proxy} {
 		if hosts := deck(role); hosts != nil {
 			storm.Decks = append(storm.Decks, hosts)
 		}
@@ -65,31 +65,17 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 	rng, add := rand.New(rand.NewPCG(p.Seed, 0)), func(e fault.Episode) { episodes = append(episodes, e) }
 	_ = storm.Draw(rng, add) // as many as there is room for
 	if p.Restores > 0 {
-		stores := slices.DeleteFunc(append(deck(Inbox), deck(Database)...), func(i int) bool { return !p.Hosts[i].restored() })
-		storm.Count, storm.Decks, storm.Allow = 2*p.Restores, [][]int{stores}, p.mayStrike
+		storm.Count, storm.Decks, storm.Allow = 2*p.Restores, [][]int{deck(Inbox)[1:]}, p.mayStrike
 		storm.Kinds = []fault.Kind{kill, kill, kill, kill, restore, restore, restore, wipe}
 		storm.Lasts = func(rng *rand.Rand) time.Duration { return time.Duration(rng.Int64N(int64(time.Second))) }
-		if p.Together {
-			storm.Decks = [][]int{stores[:1]}
-			add = func(e fault.Episode) {
-				for _, e.Host = range stores {
-					episodes = append(episodes, e)
-				}
-			}
-		}
 		_ = storm.Draw(rng, add)
 	}
 	slices.SortFunc(episodes, func(a, b fault.Episode) int { return cmp.Compare(a.From, b.From) })
 	return episodes
 }
 
-// restored reports whether the host holds the second inbox's store, or a part of it.
-func (h *Host) restored() bool {
-	if h.plan.Postgres != "" {
-		return slices.Contains(h.plan.databases().lone, h)
-	}
-	return h == With(h.plan.Hosts, Inbox)[1]
-}
+// restored reports whether the host is the second inbox.
+func (h *Host) restored() bool { return h == With(h.plan.Hosts, Inbox)[1] }
 
 // mayStrike spares the exits and proxies for the first third, so that no SOCKS connection may
 // break then. The first inbox never loses its store.
@@ -103,10 +89,8 @@ func (p *Plan) mayStrike(e fault.Episode) bool {
 		return true
 	case h.Role == Exit || h.Role == Proxy:
 		return e.From >= p.For/3
-	case (h.Role == Inbox || h.Role == Process) && e.LosesDisk():
-		return p.Postgres == "" && h != With(p.Hosts, Inbox)[0]
-	case h.Role == Database:
-		return e.Kind != stop && (!e.LosesDisk() || e.Kind == restore && h.restored())
+	case h.Role == Inbox && e.LosesDisk():
+		return h.restored()
 	}
 	return true
 }
@@ -117,9 +101,9 @@ func (p *Plan) Storm(machine int, start time.Time) error {
 		return p.tryReplicas(start)
 	}
 	late, schedule := time.Since(start), p.schedule()
-	play := func(h *Host, from, to time.Duration) error {
+	play := func(h *Host) error {
 		for _, e := range schedule {
-			if p.Hosts[e.Host] == h && e.From >= max(from, late) && e.From < to {
+			if p.Hosts[e.Host] == h && e.From >= late && e.From < p.For {
 				time.Sleep(time.Until(start.Add(e.From)))
 				if err := h.suffer(e.Kind, start.Add(e.To)); err != nil {
 					return err
@@ -131,12 +115,7 @@ func (p *Plan) Storm(machine int, start time.Time) error {
 	time.Sleep(time.Until(start))
 	var hosts errgroup.Group
 	for _, h := range p.On(machine) {
-		if !p.Alone() || h.Role != Database || !p.databases().paired(h) {
-			hosts.Go(func() error { return errors.Join(h.backUpOnce(), play(h, 0, p.For)) })
-		}
-	}
-	if p.Alone() && p.Postgres != "" {
-		hosts.Go(func() error { return p.databases().storm(start, p.For, play) })
+		hosts.Go(func() error { return errors.Join(h.backUpOnce(), play(h)) })
 	}
 	time.Sleep(time.Until(start.Add(p.For)))
 	return hosts.Wait()
@@ -161,12 +140,10 @@ func (h *Host) copyDisk(since time.Time) error {
 	return err
 }
 
-// noteOfStore records an event in the name of the second inbox, whose store or shard the host holds.
+// noteOfStore records an event of the second inbox's one shard.
 func (h *Host) noteOfStore(e journal.Event) {
-	if e.Shard = 1; h.Role == Database {
-		e.Shard += slices.Index(h.plan.databases().lone, h)
-	}
-	h.Log.For(With(h.plan.Hosts, Inbox)[1].Name).Add(e)
+	e.Shard = 1
+	h.Log.Add(e)
 }
 
 // backUp makes a newer old disk. A host of Options.Restores keeps the earlier ones too.
@@ -222,7 +199,7 @@ func (h *Host) suffer(kind fault.Kind, until time.Time) error {
 		case kind == kill:
 			return h.backUp(time.Now())
 		case kind.LosesDisk() && h.restored():
-			return errors.Join(h.loseStore(kind), h.giveUpDatabase())
+			return h.loseStore(kind)
 		case kind.LosesDisk():
 			h.Log.Add(journal.Event{Kind: journal.DiskLost})
 		}

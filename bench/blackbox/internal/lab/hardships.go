@@ -35,7 +35,7 @@ type hardship struct {
 var hardships = map[fault.Kind]hardship{
 	powerCut:        {inflict: (*Host).cutPower},
 	fullDisk:        {having(Authority, Entry, Middle, Exit, Inbox, Proxy), true, (*Host).fillDisk},
-	startOnFullDisk: {having(Authority, Entry, Middle, Exit, Inbox, Proxy, Database), false, (*Host).startOnFullDisk},
+	startOnFullDisk: {having(Authority, Entry, Middle, Exit, Inbox, Proxy), false, (*Host).startOnFullDisk},
 	starve:          {having(Authority, Entry, Middle, Exit, Inbox, Process, Source, Proxy), true, (*Host).starve},
 	narrow:          {nil, true, (*Host).narrow},
 	swallow:         {having(Entry, Middle, Exit), false, tamper("meta length > 300 drop")},
@@ -77,11 +77,7 @@ func (h *Host) startOnFullDisk(until time.Time) error {
 	time.Sleep(time.Until(until) / 2)
 	err = errors.Join(err, h.do(scenario.Restart))
 	time.Sleep(time.Until(until))
-	err = errors.Join(err, h.volume.free())
-	if h.Role == Database { // PostgreSQL ends when its log has no room
-		err = errors.Join(err, h.do(scenario.Restart))
-	}
-	return err
+	return errors.Join(err, h.volume.free())
 }
 
 func (h *Host) starve(until time.Time) (err error) {

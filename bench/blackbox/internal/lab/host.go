@@ -89,7 +89,7 @@ func (h *Host) spawn() (*fault.Process, error) {
 		return nil, err
 	}
 	return h.Launch(h.Command(), func(crash error) {
-		if crash != nil && h.Role != Database { // one that stays down shows as stuck
+		if crash != nil {
 			h.Log.Add(journal.Event{Kind: journal.Crashed, Text: fmt.Sprint("it ended by itself: ", crash)})
 		}
 	})

@@ -40,15 +40,10 @@ func (p *Plan) Start(index int, disks string, log journal.Log) (*machine.Machine
 	if err == nil && p.Harsh {
 		err = shareMounts(disks)
 	}
-	for _, h := range With(p.On(index), Database) { // of which the testnet knows nothing
-		err = errors.Join(err, h.startDatabase())
-	}
 	s, settings := &scenario.Scenario{}, plan.Settings{Seed: p.Seed, Epoch: config.Duration(Epoch), ProbeInterval: config.Duration(20 * time.Second)}
 	for _, h := range p.Hosts {
-		if h.Role != Database {
-			s.Hosts = append(s.Hosts, scenario.Host{Name: h.Name, Kind: kinds[h.Role], Mbit: float64(h.Mbit), Entry: h.Role == Entry, Exit: h.Role == Exit})
-			settings.Placement = append(settings.Placement, h.Machine)
-		}
+		s.Hosts = append(s.Hosts, scenario.Host{Name: h.Name, Kind: kinds[h.Role], Mbit: float64(h.Mbit), Entry: h.Role == Entry, Exit: h.Role == Exit})
+		settings.Placement = append(settings.Placement, h.Machine)
 	}
 	if err != nil {
 		return nil, err
@@ -126,9 +121,6 @@ func (h *Host) install() error {
 	if _, err := os.Stat(h.folder); err == nil {
 		return nil
 	}
-	if h.Role == Database {
-		return errors.Join(h.initDatabase(), fault.Sync(h.folder))
-	}
 	if node.Kind == scenario.Destination && p.Replicas > 0 {
 		return h.installReplica()
 	}
@@ -145,7 +137,7 @@ func (h *Host) install() error {
 		cfg.Drain, cfg.Memory = config.Duration(2*time.Second), cmp.Or(p.Memory, cfg.Memory)
 		err = errors.Join(err, config.Write(path, cfg))
 	case node.Kind == scenario.Destination:
-		err = errors.Join(os.WriteFile(filepath.Join(h.folder, "api.token"), []byte(p.Token()), 0o600), h.useDatabase())
+		err = os.WriteFile(filepath.Join(h.folder, "api.token"), []byte(p.Token()), 0o600)
 	}
 	return errors.Join(err, fault.Sync(h.folder))
 }

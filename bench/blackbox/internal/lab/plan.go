@@ -28,10 +28,9 @@ const (
 	Middle    Role = "middle"
 	Exit      Role = "exit"
 	Inbox     Role = "inbox"
-	Process   Role = "process" // a further one of an inbox on PostgreSQL
+	Process   Role = "process" // a further one of a replicated inbox
 	Source    Role = "source"
 	Proxy     Role = "proxy"
-	Database  Role = "database"
 )
 
 // Epoch is the length of the network's epochs.
@@ -64,10 +63,6 @@ type Options struct {
 	Bulk  int           `default:"3" help:"How many of those sources upload, and how many more programs transfer in bulk."`
 
 	Restores int `placeholder:"N" help:"About how often the second inbox's store goes back to any of its backups, or starts empty. It then has no other faults but kills."`
-
-	Postgres string `type:"existingdir" help:"The folder of PostgreSQL's programs, to use that store, and several processes for each inbox."`
-	Spread   bool   `help:"With --postgres, spread each inbox's streams over two databases. Either of the second's is restored alone."`
-	Together bool   `help:"With --spread and --restores, both of the second's databases go back at once."`
 }
 
 // Conditions make a run on one machine harder. They are also its flags.
@@ -106,6 +101,9 @@ func (p *Plan) ClientsFile() string { return p.path("clients.toml") }
 
 // Record is the path of a machine's record.
 func (p *Plan) Record(machine int) string { return p.path(fmt.Sprintf("record%d.jsonl", machine)) }
+
+// Shards is how many shards each inbox has.
+func (p *Plan) Shards() int { return max(1, 2*p.Replicas) }
 
 // Alone reports whether the run has one machine.
 func (p *Plan) Alone() bool { return len(p.Machines) == 0 }
@@ -147,17 +145,9 @@ func (p *Plan) layOut() error {
 	p.add(Inbox, 0, 0)
 	p.add(Source, 0, 0, 0)
 	p.add(Proxy, 0, 0)
-	if p.Postgres != "" {
-		if p.Spread {
-			p.add(Database, 0, 0, 0, 0, 0)
-		} else {
-			p.add(Database, 0, 0, 0)
-		}
-		p.add(Process, 0, 0, 0)
-	}
 	if !p.Alone() {
 		p.deal(clientMachines, inboxMachines, Source, Proxy)
-		p.deal(inboxMachines, relayMachines, Inbox, Database, Process)
+		p.deal(inboxMachines, relayMachines, Inbox)
 		p.deal(relayMachines, len(p.Machines), Authority, Entry, Middle, Exit)
 	}
 	return nil

@@ -20,8 +20,8 @@ const catchUpLimit = time.Minute
 
 // layOutReplicas gives one replicated inbox a network that has room to spare, so that each wait is the inbox's.
 func (p *Plan) layOutReplicas() error {
-	if p.Replicas < 3 || p.Postgres != "" || p.Restores > 0 {
-		return errors.New("--replicas needs three or more, and neither --postgres nor --restores")
+	if p.Replicas < 3 || p.Restores > 0 {
+		return errors.New("--replicas needs three or more, and no --restores")
 	}
 	p.add(Authority, 100, 100, 100, 100)
 	p.add(Entry, 100, 100)

@@ -1,7 +1,6 @@
 //go:build unix
 
-// Package postgres sets up and runs PostgreSQL servers that trust their own network.
-package postgres
+package pgtest
 
 import (
 	"errors"
@@ -18,15 +17,15 @@ import (
 // nobody runs the servers in place of root, which they refuse to be.
 const nobody = 65534
 
-// Server is where a server's programs and data are, and where it listens.
-type Server struct {
+// cluster is where a server's programs and data are, and where it listens.
+type cluster struct {
 	Bin, Data string
-	Host      string // an address, or the folder of a Unix socket
+	Host      string // the folder of its Unix socket
 	Port      int
 }
 
-// URL names a database on whichever of the servers is the primary.
-func URL(database string, servers ...Server) string {
+// urlOf names a database on whichever of the servers is the primary.
+func urlOf(database string, servers ...cluster) string {
 	var hosts, ports []string
 	for _, s := range servers {
 		hosts, ports = append(hosts, s.Host), append(ports, strconv.Itoa(s.Port))
@@ -34,8 +33,8 @@ func URL(database string, servers ...Server) string {
 	return fmt.Sprintf("postgres:///%s?user=postgres&port=%s&host=%s", database, strings.Join(ports, ","), strings.Join(hosts, ","))
 }
 
-// AsOwner makes a command run as the servers' user.
-func AsOwner(command ...string) []string {
+// asOwner makes a command run as the servers' user.
+func asOwner(command ...string) []string {
 	if os.Geteuid() != 0 {
 		return command
 	}
@@ -44,7 +43,7 @@ func AsOwner(command ...string) []string {
 }
 
 // Claim makes the data folder, and gives it and its parent to the server's user.
-func (s Server) Claim() error {
+func (s cluster) Claim() error {
 	if err := os.MkdirAll(s.Data, 0o700); err != nil || os.Geteuid() != 0 {
 		return err
 	}
@@ -52,16 +51,14 @@ func (s Server) Claim() error {
 }
 
 // Init makes an empty database in a claimed folder, with lines added to its configuration.
-func (s Server) Init(settings ...string) error {
-	if _, err := fault.Run(AsOwner(filepath.Join(s.Bin, "initdb"), "--no-sync", "--auth=trust", "--username=postgres", "--no-locale", "-D", s.Data)...); err != nil {
+func (s cluster) Init(settings ...string) error {
+	if _, err := fault.Run(asOwner(filepath.Join(s.Bin, "initdb"), "--no-sync", "--auth=trust", "--username=postgres", "--no-locale", "-D", s.Data)...); err != nil {
 		return err
 	}
-	return errors.Join(
-		s.addLines("postgresql.conf", append(settings, "wal_keep_size = 1GB", "wal_retrieve_retry_interval = 100ms")...),
-		s.addLines("pg_hba.conf", "host all all samenet trust", "host replication all samenet trust"))
+	return s.addLines("postgresql.conf", append(settings, "wal_keep_size = 1GB", "wal_retrieve_retry_interval = 100ms")...)
 }
 
-func (s Server) addLines(name string, lines ...string) error {
+func (s cluster) addLines(name string, lines ...string) error {
 	file, err := os.OpenFile(filepath.Join(s.Data, name), os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
@@ -71,26 +68,22 @@ func (s Server) addLines(name string, lines ...string) error {
 }
 
 // Command runs the server in the foreground. Without a database, it first copies primary's, and is its standby.
-func (s Server) Command(primary Server) []string {
+func (s cluster) Command(primary cluster) []string {
 	const script = `until [ -e "$2/global/pg_control" ]; do
 			find "$2" -mindepth 1 -delete
 			"$1/pg_basebackup" --dbname "$3" --pgdata "$2" --no-sync --checkpoint fast --write-recovery-conf || sleep 0.2
 		done
 		bin=$1 data=$2; shift 3; exec "$bin/postgres" -D "$data" "$@"`
-	address, sockets := s.Host, ""
-	if filepath.IsAbs(s.Host) {
-		address, sockets = "", s.Host
-	}
-	return AsOwner("sh", "-c", script, "sh", s.Bin, s.Data, URL("postgres", primary), "-h", address, "-k", sockets, "-p", strconv.Itoa(s.Port))
+	return asOwner("sh", "-c", script, "sh", s.Bin, s.Data, urlOf("postgres", primary), "-h", "", "-k", s.Host, "-p", strconv.Itoa(s.Port))
 }
 
 // SQL runs a statement, and returns its output.
-func (s Server) SQL(statement string) (string, error) {
-	return fault.Run(filepath.Join(s.Bin, "psql"), "-XAt", "-d", URL("postgres", s)+"&connect_timeout=2", "-c", statement)
+func (s cluster) SQL(statement string) (string, error) {
+	return fault.Run(filepath.Join(s.Bin, "psql"), "-XAt", "-d", urlOf("postgres", s)+"&connect_timeout=2", "-c", statement)
 }
 
 // Await returns once the server answers, or after a minute.
-func (s Server) Await() error {
+func (s cluster) Await() error {
 	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		if _, err := s.SQL("select 1"); err == nil || time.Since(start) > time.Minute {
 			return err
@@ -99,7 +92,7 @@ func (s Server) Await() error {
 }
 
 // Promote makes a standby the primary.
-func (s Server) Promote() error {
+func (s cluster) Promote() error {
 	_, err := s.SQL("select pg_promote()")
 	return err
 }
