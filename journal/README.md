@@ -110,6 +110,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [One address, many processes](one-address.md)
 - [One database for many processes](one-database.md)
 - [Several databases](several-databases.md)
+- [PostgreSQL goes, and `inbox import` reads what it held](postgres-goes.md)
 - [Writing large bodies once, and one sync a commit](bodies.md)
 - [Replicating the store](replication.md)
 - [Leads about which copy of a store serves](leads-stores.md)

@@ -1,6 +1,8 @@
 # A damaged piece keeps PostgreSQL's old key
 
-Status: partly fixed
+Status: fixed
+
+It went [with PostgreSQL](postgres-goes.md), since no store has a key for its rows now. `inbox import` takes a damaged piece from a standby (`TestImportTakesADamagedPieceFromAnotherHostOrLeavesItOut`). The rest describes the sixth release.
 
 The tester of the libraries' contracts, a model, suspected it from the code. A test changed one piece in the database, and the daily renewal of the rows' key then failed. So whoever had the inbox's folder could read deleted rows for more than a day.
 

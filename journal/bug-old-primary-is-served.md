@@ -1,6 +1,8 @@
 # A PostgreSQL primary on an old disk is served if nothing that runs knows better
 
-Status: partly fixed
+Status: fixed
+
+It went [with PostgreSQL](postgres-goes.md). `inbox import` asks every standby and every folder on the roll once (`TestImportAsksTheFolderOfEveryProcessOnTheRoll`), and the imported store is held. The rest describes the sixth release.
 
 **Found by** the review of what the project had admitted.
 
