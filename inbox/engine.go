@@ -34,7 +34,6 @@ func (e engine) shards() int { return len(e.dbs) + len(e.replicas.Groups) }
 // openStore takes over the engine, even if it fails.
 func (e engine) openStore(ctx context.Context, options store.Options) (*store.Store, error) {
 	if e.host != nil {
-		options.Raise = e.limits.raise
 		return store.OpenReplicated(e.replicas, options), nil
 	}
 	return store.Open(ctx, e.dbs, options)

@@ -175,6 +175,9 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		}
 	}
 	options.OnMissed, options.Burst = in.rechecks.add, in.seats.max/2*max(1, len(c.Peers))
+	if on.limits != nil {
+		options.Raise = on.limits.raise
+	}
 	in.store, err = on.openStore(ctx, options)
 	if err != nil {
 		in.beat.close()

@@ -49,7 +49,9 @@ func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 		if in.replicas == nil {
 			return all, nil
 		}
-		all.Limits = in.limits.describe()
+		if in.limits != nil {
+			all.Limits = in.limits.describe()
+		}
 		for i, group := range in.replicas.Survey(ctx) {
 			var shard ShardStatus
 			if group.Leader >= 0 {
