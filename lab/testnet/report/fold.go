@@ -1,8 +1,6 @@
 package report
 
 import (
-	"cmp"
-	"math"
 	"time"
 
 	"lanternpost/lab/figures"
@@ -50,14 +48,9 @@ func (r *Record) AddClient(p *plan.Plan, host int, path string) error {
 		if !s.Cold() {
 			r.Traffic.WarmStreams++
 		}
-		var fileUntil int64 // when the stream's files so far were all saved
 		for j, m := range s.Messages {
-			fate := &c.Fates[i][j]
 			if m.Payload >= 0 {
-				f.add(s, m, fate, j == 0 && s.Cold(), f.zero+int64(m.At) < fileUntil)
-			}
-			if !m.Small {
-				fileUntil = max(fileUntil, cmp.Or(fate.WaitedUntil(m), math.MaxInt64))
+				f.add(s, m, &c.Fates[i][j], j == 0 && s.Cold())
 			}
 		}
 	}
@@ -76,7 +69,7 @@ type folder struct {
 	zero     int64
 }
 
-func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, cold, behindFile bool) {
+func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, cold bool) {
 	payload, wait, rate := float64(m.Payload), figures.Never, 0.0
 	phase, step := f.Phases.of(f.plan.PhaseAt(m.At)), int(m.At/f.plan.Step())
 	f.Offered += payload
@@ -129,7 +122,7 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 	if trouble != Struck {
 		phase.addIntact(part, wait, s.Client, int(fate.Entry), int(fate.Exit), s.Destination)
 		if !cold {
-			f.spend(&phase.Spent, s, m, fate, wait, behindFile)
+			f.spend(&phase.Spent, s, m, fate, wait)
 		}
 	}
 	if s.Cold() {

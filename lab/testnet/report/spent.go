@@ -16,11 +16,8 @@ import (
 	"lanternpost/lab/traffic/messages"
 )
 
-const (
-	narrowMbit = 5 // a relay with less has a narrow line
-	// worstMachines is the share of the machines whose part in the slow messages is given.
-	worstMachines = 0.05
-)
+// worstMachines is the share of the machines whose part in the slow messages is given.
+const worstMachines = 0.05
 
 // Spent says where the time went in one phase.
 type Spent struct {
@@ -45,16 +42,12 @@ type Stages struct {
 	Distance float64 `json:"distance_ms"`
 	Beyond   float64 `json:"beyond_distance_ms"` // the rest of the wait for the receipt
 	Reply    float64 `json:"reply_after_receipt_ms"`
-	// These are shares of the messages.
-	Asked      float64 `json:"asked_for_a_reply"`
-	BehindFile float64 `json:"behind_own_file"`
-	NarrowEnd  float64 `json:"narrow_entry_or_exit"`
+	Asked    float64 `json:"asked_for_a_reply"` // a share of the messages
 }
 
 func (s *Stages) add(other Stages, weight float64) {
 	s.Count, s.Sender, s.Distance = s.Count+weight*other.Count, s.Sender+weight*other.Sender, s.Distance+weight*other.Distance
-	s.Beyond, s.Reply = s.Beyond+weight*other.Beyond, s.Reply+weight*other.Reply
-	s.Asked, s.BehindFile, s.NarrowEnd = s.Asked+weight*other.Asked, s.BehindFile+weight*other.BehindFile, s.NarrowEnd+weight*other.NarrowEnd
+	s.Beyond, s.Reply, s.Asked = s.Beyond+weight*other.Beyond, s.Reply+weight*other.Reply, s.Asked+weight*other.Asked
 }
 
 // Hop sums up netem.Dwells.
@@ -108,12 +101,10 @@ func oneIf(condition bool) float64 {
 }
 
 // spend counts a warm small message with intact ends.
-func (f folder) spend(into *spending, s messages.Stream, m messages.Message, fate *messages.Fate, wait time.Duration, behindFile bool) {
-	narrow := false
-	for i, host := range []int{int(fate.Entry), int(fate.Exit), s.Client, s.Destination} {
+func (f folder) spend(into *spending, s messages.Stream, m messages.Message, fate *messages.Fate, wait time.Duration) {
+	for _, host := range []int{int(fate.Entry), int(fate.Exit), s.Client, s.Destination} {
 		if host < len(f.plan.Hosts) {
 			into.addEnds(f.plan.Placement[host], [2]float64{1, oneIf(wait > time.Second)})
-			narrow = narrow || i < 2 && f.plan.Hosts[host].Mbit < narrowMbit
 		}
 	}
 	if wait == figures.Never {
@@ -122,7 +113,7 @@ func (f folder) spend(into *spending, s messages.Stream, m messages.Message, fat
 	sent, saved := time.Duration(fate.SentAt-f.zero)-m.At, time.Duration(fate.SavedAt-f.zero)-m.At
 	into.addStages(coarse(wait).Milliseconds(), Stages{
 		Count: 1, Sender: figures.Millis(sent), Distance: figures.Millis(fate.Floor), Beyond: figures.Millis(saved - sent - fate.Floor), Reply: figures.Millis(wait - saved),
-		Asked: oneIf(m.ReplyBytes > 0 && m.ReplyAfter == 0), BehindFile: oneIf(behindFile), NarrowEnd: oneIf(narrow),
+		Asked: oneIf(m.ReplyBytes > 0 && m.ReplyAfter == 0),
 	})
 }
 
@@ -203,10 +194,10 @@ func (s spending) worst(ticks map[int]procfs.Ticks) (w Worst) {
 }
 
 func (r *Report) spentTable(b *figures.Page) {
-	b.Line("\n%-26s %10s %10s %10s %10s %12s", "warm, ends intact (ms)", "to send", "distance", "beyond it", "then reply", "behind file")
+	b.Line("\n%-26s %10s %10s %10s %10s", "warm, ends intact (ms)", "to send", "distance", "beyond it", "then reply")
 	for _, phase := range r.Phases {
 		for i, s := range []Stages{phase.Spent.Typical, phase.Spent.Slowest} {
-			b.Line("%-26s %10.0f %10.0f %10.0f %10.0f %11.0f%%", fmt.Sprint(phase.Name, []string{", typical", ", slowest 1%"}[i]), s.Sender, s.Distance, s.Beyond, s.Reply, 100*s.BehindFile)
+			b.Line("%-26s %10.0f %10.0f %10.0f %10.0f", fmt.Sprint(phase.Name, []string{", typical", ", slowest 1%"}[i]), s.Sender, s.Distance, s.Beyond, s.Reply)
 		}
 	}
 }

@@ -9,11 +9,11 @@ import (
 func TestTheSlowestHundredthIsSplitApartFromTheRest(t *testing.T) {
 	s := newSpending()
 	s.addStages(300, Stages{Count: 995, Distance: 995 * 240, Beyond: 995 * 60})
-	s.addStages(2000, Stages{Count: 5, Distance: 5 * 400, Beyond: 5 * 1600, BehindFile: 5})
-	if got := s.between(0.45, 0.55); !near(got.Distance, 240) || !near(got.Beyond, 60) || got.BehindFile != 0 {
+	s.addStages(2000, Stages{Count: 5, Distance: 5 * 400, Beyond: 5 * 1600, Asked: 5})
+	if got := s.between(0.45, 0.55); !near(got.Distance, 240) || !near(got.Beyond, 60) || got.Asked != 0 {
 		t.Errorf("typical: %+v", got)
 	}
-	if got := s.between(0.99, 1); !near(got.Count, 10) || !near(got.Distance, 320) || !near(got.Beyond, 830) || !near(got.BehindFile, 0.5) {
+	if got := s.between(0.99, 1); !near(got.Count, 10) || !near(got.Distance, 320) || !near(got.Beyond, 830) || !near(got.Asked, 0.5) {
 		t.Errorf("slowest: %+v", got)
 	}
 }
