@@ -10,6 +10,7 @@ import (
 
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/testkit/exact"
 )
 
@@ -38,6 +39,10 @@ rule add ipproto tcp dport 81 lookup 81
 	if out, err := setUp.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	testkit.Eventually(t, "the kernel, which routes a new IPv6 address in the background", func() bool {
+		own, _ := exec.CommandContext(t.Context(), "ip", "route", "get", "2001:db8:7::5").Output()
+		return strings.HasPrefix(string(own), "local ")
+	})
 	r := &Relay{config: Config{Directory: directory.Fixed(&consensus.Document{Destinations: []string{"*:80"}})}}
 	for host, allowed := range map[string]bool{
 		"203.0.113.6": true, "[2001:db8:7::6]": true,
