@@ -47,7 +47,7 @@ var (
 	ErrMayHaveArrived = errors.New("what was written may have reached the destination, or may yet")
 )
 
-// ErrInboxVersion ends a Stream whose inbox is of another version than this program. That includes
+// ErrInboxVersion means that the inbox is of another version than this program. That includes
 // an inbox of a release that cannot tell a source of every loss.
 var ErrInboxVersion error = message.ErrVersion
 

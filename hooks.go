@@ -11,13 +11,24 @@ import (
 
 func init() {
 	rig.Of = func(cfg any) *rig.Hooks { return &cfg.(*Config).hooks }
-	rig.Inner = func(stream any) *message.Stream { return stream.(*Stream).inner }
-	rig.Connect = func(ctx context.Context, of any) (any, func() error, error) {
+	rig.Inner = func(stream any) *message.Stream { return stream.(*Stream).latest().inner }
+	rig.Resume = func(client any, from rig.Resumption) (any, error) {
+		s := client.(*Client).newStream()
+		if earlier, _ := from.Earlier.(*Stream); earlier != nil {
+			s.memory, s.receipts = earlier.memory, earlier.receipts
+		} else {
+			s.receipts.ledger.CarryOn(from.State, message.EarlierRecords{FileCount: from.State.File.Number})
+			s.receipts.learns = from.OnLoss != nil
+		}
+		s.onLoss, s.resumed, s.endsAtRefusal = from.OnLoss, !from.IsNew, from.EndsAtRefusal
+		return s.begin(from.State)
+	}
+	rig.Connect = func(ctx context.Context, of any) (*message.Stream, func() error, error) {
 		c := of.(*Conversation)
 		l, _, err := source{c.client, &c.cfg, &c.idle, c.hold(), &conversation.Patience{Timeout: time.Minute}, nil}.connect(ctx)
 		if err != nil {
 			return nil, nil, err
 		}
-		return &Stream{run: l.run}, l.advance, nil
+		return l.inner, l.advance, nil
 	}
 }

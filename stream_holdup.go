@@ -52,7 +52,20 @@ type Holdup struct {
 // WatchHoldups delivers what the stream is waiting for once it has got no further for three seconds, again whenever that changes,
 // and AwaitsNothing when it moves on. A wait for a reply that the service has yet to write is none, while the connection works.
 // A slow reader skips to the newest. The channel is closed once ctx or the stream ends.
-func (s *Stream) WatchHoldups(ctx context.Context) <-chan Holdup { return s.run.WatchHoldups(ctx) }
+func (s *Stream) WatchHoldups(ctx context.Context) <-chan Holdup {
+	updates := make(chan Holdup, 1)
+	go func() {
+		defer close(updates)
+		for r, last := s.latest(), (*streamRun)(nil); r != last && ctx.Err() == nil; r, last = s.latest(), r {
+			tellHoldups(r.WatchHoldups(ctx), func(holdup Holdup) { replaceUpdate(updates, holdup) })
+			select {
+			case <-r.over:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return updates
+}
 
 // WatchHoldups closes its channel once ctx or the run ends.
 func (r *run) WatchHoldups(ctx context.Context) <-chan Holdup {

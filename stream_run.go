@@ -20,12 +20,16 @@ type run struct {
 
 // startRun connects in the background. resumed says that an earlier run may have sent what this one is about to.
 func (c *Client) startRun(state message.State, resumed bool) (*run, error) {
+	return c.startRunWith(state, resumed, nil)
+}
+
+func (c *Client) startRunWith(state message.State, resumed bool, memory *message.Memory) (*run, error) {
 	if err := message.CheckTLS(); err != nil {
 		return nil, err
 	}
 	c.core.health.setAsleep(false)
 	route := c.route(state)
-	route.Resumed = resumed
+	route.Resumed, route.Memory = resumed, memory
 	inner := message.OpenAt(context.Background(), state, route)
 	release, err := c.adopt(inner)
 	if err != nil {
@@ -59,7 +63,7 @@ func (c *Client) route(state message.State) message.Route {
 // Receive waits for the next reply.
 func (r *run) Receive(ctx context.Context) (Reply, error) {
 	reply, err := r.inner.Receive(ctx)
-	public := Reply{Number: reply.Number, Body: reply.Body, File: publicFile(reply.File), Withdrawn: reply.Withdrawn}
+	public := Reply{place: reply.Number, Body: reply.Body, File: publicFile(reply.File), Withdrawn: reply.Withdrawn}
 	if reply.Hash != (message.Hash{}) {
 		public.ID = hex.EncodeToString(reply.Hash[:])
 	}

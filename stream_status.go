@@ -3,7 +3,6 @@ package lanternpost
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"lanternpost/internal/message"
 )
@@ -23,7 +22,7 @@ const (
 	InboxDown Connection = "inbox down"
 	// Sleeping means that the stream has given up its connection after [Client.Sleep].
 	Sleeping Connection = "sleeping"
-	// Ended means that the stream was closed or refused.
+	// Ended means that the stream was closed, or that the inbox has refused all of it. After a refusal, the next call tries again.
 	Ended Connection = "ended"
 )
 
@@ -56,18 +55,26 @@ func publicStatus(status message.Status) StreamStatus {
 
 // Status returns how the stream's connection stands.
 func (s *Stream) Status() StreamStatus {
-	status, _ := s.status()
-	status.Problem = s.inner.Tell(status.Problem)
+	status, _, _ := s.status()
 	return publicStatus(status)
 }
 
-// status adds what the stream cannot see: its circuit outlasts a short outage of the user's own network.
-func (s *Stream) status() (_ message.Status, changed <-chan struct{}) {
-	status, changed := s.inner.Status()
+// status adds what a run cannot see: its successor, and that its circuit outlasts a short outage of the user's own network.
+func (s *Stream) status() (status message.Status, changed, succeeded <-chan struct{}) {
+	s.mu.Lock()
+	status, changed = s.run.inner.Status()
+	if succeeded = s.changed; s.run.phase == stopped {
+		status.Problem = s.run.cause
+	} else if s.life.Err() != nil {
+		status = message.Status{Ended: true, Problem: ErrStreamClosed}
+	} else if status.Ended {
+		status = message.Status{}
+	}
+	s.mu.Unlock()
 	if !status.Ended && !status.Asleep && s.client.user.Offline() {
 		status = message.Status{Problem: errOffline}
 	}
-	return status, changed
+	return status, changed, succeeded
 }
 
 // Watch delivers the status, and again whenever its Connection changes. A slow reader
@@ -78,40 +85,23 @@ func (s *Stream) Watch(ctx context.Context) <-chan StreamStatus {
 		defer close(updates)
 		for last := Connection(""); ctx.Err() == nil; {
 			healthChanged := s.client.core.health.changes()
-			inner, changed := s.status()
-			if status := publicStatus(inner); inner.Ended {
-				s.leaveEnd(updates, status)
-				return
-			} else if status.Connection != last {
+			inner, changed, succeeded := s.status()
+			if status := publicStatus(inner); status.Connection != last {
 				replaceUpdate(updates, status)
 				last = status.Connection
 			}
+			if inner.Ended {
+				return
+			}
 			select {
 			case <-changed:
+			case <-succeeded:
 			case <-healthChanged:
 			case <-ctx.Done():
 			}
 		}
 	}()
 	return updates
-}
-
-// leaveEnd gives a watcher its last update. If that is a loss, it is told only once it has been read.
-func (s *Stream) leaveEnd(updates chan StreamStatus, end StreamStatus) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	replaceUpdate(updates, end)
-	if errors.Is(end.Problem, ErrInboxLost) {
-		s.lastUpdates = append(s.lastUpdates, updates)
-	}
-}
-
-func (s *Stream) tellWatchedEnd() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if slices.ContainsFunc(s.lastUpdates, func(updates chan StreamStatus) bool { return len(updates) == 0 }) {
-		s.Status()
-	}
 }
 
 // replaceUpdate puts a value in a channel of size one, in place of any that is unread.

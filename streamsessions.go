@@ -13,13 +13,11 @@ import (
 const keepSession = 30 * time.Minute
 
 // streamSessions gives each stream a session of its own, so that streams meet at
-// an exit only by chance. A stream that is resumed gets the one that it had.
+// an exit only by chance. Each run of a stream gets the same one.
 type streamSessions struct {
 	mu      sync.Mutex
 	byID    map[message.StreamID]streamSession
 	sweptAt time.Time
-
-	latest latestStreams
 }
 
 type streamSession struct {

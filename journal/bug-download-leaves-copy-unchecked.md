@@ -1,6 +1,6 @@
 # `DownloadFile` did not check a copy that it could have, and `Download` did not sync one that it could not
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the model that tried the fix of [spoilt-download](bug-spoilt-download.md), from reading.
 
@@ -33,9 +33,7 @@ The call that sends a file on now waits for that read, and so do the replies tha
 
 **Fifth fix.** A destination that has `Read` but no `ReadAt` counted as unreadable, although every destination can seek. It is now checked too. `TestADestinationWithoutReadAtIsCheckedByRead` failed before.
 
-**What stays.** Once a file has been taken and deleted, a destination of just its length passes for it if that cannot be read, since nothing could then tell it from the right one.
-So does any, if the file has no digest, as when an earlier release has sent it on. `TestKnownBugDownloadLeavesCopyUnchecked` shows that. For `DownloadFile`, such a file need not have been taken.
+**What stayed.** Once a file had been taken and deleted, a destination of just its length passed for it if that could not be read, or if the file had no digest. In 9d766c14 that case gave `ErrUnchecked` too, and within 80 s under faults an app was told that its whole file was removed.
 
-**The argument, checked** by a model that did not write it. It holds that such a destination cannot be checked. To answer with success is still a choice, and the other answer was tried, as below.
-
-**Tried, and undone.** In 9d766c14 that case gave `ErrUnchecked` too. Within 80 s under faults, an app that kept one destination for each file repeated a finished download, and was told that its whole file was removed. That harms more apps than the bug does.
+**Last fix,** which replaces the others and their tests. No app brings a destination any more. `DownloadFile` writes a hidden part of its own, names it once it is whole, and refuses a path that is taken. So there is nothing to check.
+The tests are `TestNoOtherContentPassesForADownloadOrIsOverwritten` and `TestAnInterruptedDownloadHasNoNameAndGoesOnOnlyFromItsOwnPart`.

@@ -26,7 +26,7 @@ type ConversationConfig struct {
 	from, passphrase string // Java would print them if they were exported
 }
 
-// SetFrom takes the Secret of a Stream that the app has stored by itself, for a new conversation to carry on.
+// SetFrom takes the Secret of a State that the app has stored with an earlier release, for a new conversation to carry on.
 func (c *ConversationConfig) SetFrom(secret string) { c.from = secret }
 
 // SetPassphrase sets what locks and opens the conversation and its outbox.

@@ -15,7 +15,6 @@ const (
 	CauseInboxLost       = "inbox_lost"
 	CauseExpired         = "expired"
 	CauseRemoved         = "removed"
-	CauseUnchecked       = "unchecked"
 	CauseDamaged         = "damaged"
 	CauseBanned          = "banned"
 	CauseTooLarge        = "too_large"
@@ -42,7 +41,6 @@ var causes = []struct {
 }{
 	{context.DeadlineExceeded, CauseTimeout},
 	{context.Canceled, CauseCancelled},
-	{lanternpost.ErrUnchecked, CauseUnchecked}, // which comes with one of the others
 	{lanternpost.ErrInboxFull, CauseInboxFull},
 	{lanternpost.ErrQuota, CauseQuota},
 	{lanternpost.ErrForked, CauseForked},

@@ -53,27 +53,29 @@ func (c wholeContent) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// Attach sends content, and returns once all of it is saved. Store State afterwards.
-// With the same resumeKey, even after a restart, it sends only what the inbox lacks,
+// Attach sends content, and once all of it is saved, returns the number by which a Loss names it.
+// With the same resumeKey, it sends only what the inbox lacks,
 // and the service gets the file once. progress may be null.
-func (s *Stream) Attach(scope *Scope, name string, content Content, resumeKey string, progress ProgressListener) error {
+func (s *Stream) Attach(scope *Scope, name string, content Content, resumeKey string, progress ProgressListener) (int64, error) {
 	attachment := lanternpost.Attachment{Name: name, ResumeKey: resumeKey, Progress: reporter(progress)}
 	if content != nil { // the library refuses an attachment without any
 		attachment.Content, attachment.Size = contentReader{content}, content.Size()
 	}
-	return s.inner.Attach(scope.context(), attachment)
+	number, err := s.inner.Attach(scope.context(), attachment)
+	return int64(number), err
 }
 
 // AttachFile is Attach for the file at path.
-func (s *Stream) AttachFile(scope *Scope, name, path, resumeKey string, progress ProgressListener) error {
-	return s.inner.AttachFile(scope.context(), path, lanternpost.Attachment{Name: name, ResumeKey: resumeKey, Progress: reporter(progress)})
+func (s *Stream) AttachFile(scope *Scope, name, path, resumeKey string, progress ProgressListener) (int64, error) {
+	number, err := s.inner.AttachFile(scope.context(), path, lanternpost.Attachment{Name: name, ResumeKey: resumeKey, Progress: reporter(progress)})
+	return int64(number), err
 }
 
 // FileList is files to send in order. It is not safe for several threads.
 type FileList struct {
-	files []lanternpost.Attachment
-	paths []string
-	saved int
+	files   []lanternpost.Attachment
+	paths   []string
+	numbers []uint64 // of those that are saved
 }
 
 // NewFileList returns an empty one.
@@ -85,15 +87,23 @@ func (l *FileList) Add(name, path, resumeKey string, progress ProgressListener) 
 }
 
 // Saved is how many of the first files AttachAll knows to be saved.
-func (l *FileList) Saved() int { return l.saved }
+func (l *FileList) Saved() int { return len(l.numbers) }
+
+// Number is that by which a Loss names the file at an index, from 0. It is 0 unless the file is saved.
+func (l *FileList) Number(index int) int64 {
+	if index < 0 || index >= len(l.numbers) {
+		return 0
+	}
+	return int64(l.numbers[index])
+}
 
 // AttachAll sends the files of a list that are not yet saved, in about the time of one file of their total size.
-// A failure is that of the first which is left. Store State afterwards, even then.
+// A failure is that of the first which is left.
 func (s *Stream) AttachAll(scope *Scope, list *FileList) error {
 	if list == nil {
 		return errors.New("the list is null")
 	}
-	for list.saved < len(list.files) {
+	for list.Saved() < len(list.files) {
 		if err := s.attachSome(scope, list); err != nil {
 			return err
 		}
@@ -104,11 +114,12 @@ func (s *Stream) AttachAll(scope *Scope, list *FileList) error {
 // attachSome sends as many files as it can open.
 func (s *Stream) attachSome(scope *Scope, list *FileList) error {
 	var opened []lanternpost.Attachment
-	for i := list.saved; i < len(list.files); i++ {
+	for i := list.Saved(); i < len(list.files); i++ {
 		file, err := steady.Open(list.paths[i])
 		if err != nil && opened == nil { // the library knows what that means for a key that was used before
-			if err = s.inner.AttachFile(scope.context(), list.paths[i], list.files[i]); err == nil {
-				list.saved++
+			number, err := s.inner.AttachFile(scope.context(), list.paths[i], list.files[i])
+			if err == nil {
+				list.numbers = append(list.numbers, number)
 			}
 			return err
 		} else if err != nil {
@@ -120,11 +131,11 @@ func (s *Stream) attachSome(scope *Scope, list *FileList) error {
 		opened = append(opened, next)
 	}
 	saved, err := s.inner.AttachAll(scope.context(), opened...)
-	list.saved += saved
+	list.numbers = append(list.numbers, saved...)
 	return err
 }
 
-// RemoteFile is a file that the service has sent. Store its fields to download it later.
+// RemoteFile is a file that the service has sent.
 type RemoteFile struct {
 	// Name is the service's choice, so do not use it as a path.
 	Name   string
@@ -139,8 +150,8 @@ func newRemoteFile(file *lanternpost.File) *RemoteFile {
 	return &RemoteFile{file.Name, file.Size, file.ID}
 }
 
-// Download fetches what the file at path lacks of remote, and returns once all is on
-// disk. Use one path for each RemoteFile. progress may be null.
+// Download makes a new file at path, and returns once all of remote is on disk there.
+// If it is interrupted, the next call goes on. progress may be null.
 func (s *Stream) Download(scope *Scope, remote *RemoteFile, path string, progress ProgressListener) error {
 	if remote == nil {
 		return errors.New("the reply is no file")

@@ -46,8 +46,7 @@ func TestAPhoneIsToldWhichFileIsLost(t *testing.T) {
 	sendTo(two)
 	sendTo(two) // file 3 is lost, and file 4 is sent
 	sendTo(one)
-	if loss := listener.loss; loss.GoneFiles != "[[2,2],[4,4]]" || loss.ResendFiles != loss.GoneFiles || loss.GoneMessages != "[]" ||
-		loss.Files != 1 || !loss.EarlierFiles || !strings.Contains(listener.words, "files 2, 4") {
+	if loss := listener.loss; loss.Files != "[[2,2],[4,4]]" || loss.Messages != "[]" || !strings.Contains(listener.words, "files 2, 4") {
 		t.Errorf("it was told %+v: %s", loss, listener.words)
 	}
 }

@@ -63,12 +63,6 @@ func TestATimeoutIsNotMistakenForTheLastAttemptsFailure(t *testing.T) {
 	}
 }
 
-func TestAnUncheckedCopyIsNotCalledRemoved(t *testing.T) {
-	if cause := mobile.Cause(errors.Join(lanternpost.ErrRemoved, lanternpost.ErrUnchecked)); cause != mobile.CauseUnchecked {
-		t.Errorf("the cause is %s", cause)
-	}
-}
-
 func TestAListGoesOnFromTheFileThatFailed(t *testing.T) {
 	network, dir, list := lanterntest.New(t), t.TempDir(), mobile.NewFileList()
 	client := testkit.Must(mobile.Start(&mobile.Config{NetworkFile: network.NetworkFile, MemoryOnly: true}))
@@ -84,6 +78,9 @@ func TestAListGoesOnFromTheFileThatFailed(t *testing.T) {
 		if err := stream.AttachAll(nil, list); names != nil && (list.Saved() != want || mobile.Refused(err) != (want < 3)) {
 			t.Fatalf("%d are saved: %v", list.Saved(), err)
 		}
+	}
+	if list.Number(0) != 1 || list.Number(2) != 3 || list.Number(3) != 0 {
+		t.Errorf("the files have the numbers %d and %d", list.Number(0), list.Number(2))
 	}
 	var held string
 	for _, m := range testkit.Must(network.Inbox.Next(t.Context(), "test", inbox.Step{})) {

@@ -9,6 +9,7 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
+	"lanternpost/lab/resume"
 	"lanternpost/lanterntest"
 	"lanternpost/mobile"
 )
@@ -16,24 +17,25 @@ import (
 // A conversation that carries a stream on asks about a doubtful reply, so no reply repeats.
 func TestAPhoneIsNotToldOfARestoreThatTookOnlyAReply(t *testing.T) {
 	t.Parallel()
-	place, listener := testkit.ServerAddress(), new(lossListener)
-	client := testkit.Must(mobile.Start(&mobile.Config{NetworkFile: lanterntest.New(t).NetworkFile, MemoryOnly: true, Proxy: "direct"}))
+	network, place, listener := lanterntest.New(t), testkit.ServerAddress(), new(lossListener)
+	client := testkit.Must(mobile.Start(&mobile.Config{NetworkFile: network.NetworkFile, MemoryOnly: true, Proxy: "direct"}))
 	defer client.Close()
 	in, backup := serveCopy(t, t.TempDir(), place)
-	stream := testkit.Must(client.OpenStream(in.Key() + "@" + place))
-	testkit.Must(stream.Send(nil, []byte("question")))
-	testkit.Must(0, errors.Join(stream.Flush(nil), stream.Close(), in.Close()))
+	earlier := network.NewClient(t)
+	stream := testkit.Must(earlier.OpenStream(in.Key() + "@" + place))
+	testkit.Must(stream.Send(t.Context(), []byte("question")))
+	testkit.Must(0, errors.Join(stream.Flush(t.Context()), stream.Close(), in.Close()))
 
 	in, _ = serveCopy(t, backup, place)
 	testkit.Must(in.Reply(t.Context(), testkit.Must(in.Streams(t.Context(), inbox.StreamID{}, 0))[0].ID, []byte("answer"), ""))
-	stream = testkit.Must(client.ResumeStream(stream.State().Secret()))
-	testkit.Must(stream.Receive(nil))
+	stream = testkit.Must(resume.Stream(earlier, resume.State(stream)))
+	testkit.Must(stream.Receive(t.Context()))
 	testkit.Must(0, errors.Join(stream.Close(), in.Close()))
 
 	in, _ = serveCopy(t, backup, place)
 	defer in.Close()
 	config := &mobile.ConversationConfig{Path: filepath.Join(t.TempDir(), "conversation.toml")}
-	config.SetFrom(stream.State().Secret())
+	config.SetFrom(resume.State(stream).Text())
 	talk := testkit.Must(mobile.NewConversation(client, config, listener))
 	defer talk.Close()
 	testkit.Must(talk.Queue(mobile.NewLetter("", []byte("more"))))

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"lanternpost"
-	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
 )
 
 // StreamStatus is how a Stream's connection stands.
@@ -16,15 +16,12 @@ type StreamStatus struct {
 	Problem string
 	// Cause is what Mobile.cause gives for that, or is empty.
 	Cause string
-	// Loss is null unless the Stream has ended because the inbox has lost something.
-	Loss *Loss
 }
 
-// Status returns a snapshot. If its Cause is CauseForked or CauseInboxLost, the State may have leapt.
-// The State passes a Loss once Status has returned it, so tell the user.
+// Status returns a snapshot.
 func (s *Stream) Status() *StreamStatus {
 	inner := s.inner.Status()
-	status := &StreamStatus{Connection: string(inner.Connection), Problem: describe(inner.Problem), Loss: LossOf(inner.Problem)}
+	status := &StreamStatus{Connection: string(inner.Connection), Problem: describe(inner.Problem)}
 	if inner.Problem != nil {
 		status.Cause = Cause(inner.Problem)
 	}
@@ -46,47 +43,41 @@ func (s *Stream) WatchHoldups(scope *Scope, listener HoldupListener) {
 	}
 }
 
-// Loss says what a restored inbox has lost. Package lanternpost's LossError explains the fields.
+// Loss is what a restored inbox lacks, under the numbers that the receipts had.
 type Loss struct {
-	FirstMessage     int64
-	LastMessage      int64
-	Files            int64
-	SomeMayRemain    bool
-	EarlierMessages  bool
-	EarlierFiles     bool
-	RepliesMayRepeat bool
+	// Each is JSON with the first and the last number of each run, such as [[2,2],[4,6]].
+	Messages, Files string
 
-	// The rest is set only for a Conversation, and has the numbers that OnSaved gave. GoneMessages and GoneFiles are those that are surely gone,
-	// as JSON with the first and last of each run, such as [[2,2],[4,6]]. The two Resend fields leave out what Flush or an unfinished send brings again.
-	GoneMessages, GoneFiles     string
-	ResendMessages, ResendFiles string
-	// Any up to these numbers may be gone too.
-	UnsureMessages, UnsureFiles int64
+	inner *message.Loss
 }
+
+// HasMessage reports whether the message with a number is gone.
+func (l *Loss) HasMessage(number int64) bool {
+	return l.inner != nil && l.inner.Messages.Has(uint64(number))
+}
+
+// HasFile reports whether the file with a number is gone.
+func (l *Loss) HasFile(number int64) bool { return l.inner != nil && l.inner.Files.Has(uint64(number)) }
 
 // LossOf returns the Loss that an exception or an NSError tells of, or null.
 func LossOf(err error) *Loss {
-	loss, ok := errors.AsType[*lanternpost.LossError](err)
+	loss, ok := errors.AsType[*message.Loss](err)
+	if old, is := errors.AsType[*lanternpost.Loss](err); is && !ok {
+		loss, ok = &message.Loss{}, true
+		for _, run := range old.GoneMessages.ToSendAgain() {
+			loss.Messages = append(loss.Messages, message.Run(run))
+		}
+		for _, run := range old.GoneFiles.ToSendAgain() {
+			loss.Files = append(loss.Files, message.Run(run))
+		}
+	}
 	if !ok {
 		return nil
 	}
-	told := &Loss{
-		FirstMessage: int64(loss.FirstMessage), LastMessage: int64(loss.LastMessage), Files: int64(loss.Files), SomeMayRemain: loss.SomeMayRemain,
-		EarlierMessages: loss.EarlierMessages, EarlierFiles: loss.EarlierFiles, RepliesMayRepeat: loss.RepliesMayRepeat,
-	}
-	if own, ok := errors.AsType[*lanternpost.Loss](err); ok {
-		told.GoneMessages, told.ResendMessages, told.UnsureMessages = describeGone(own.GoneMessages)
-		told.GoneFiles, told.ResendFiles, told.UnsureFiles = describeGone(own.GoneFiles)
-		told.EarlierMessages = told.EarlierMessages || own.GoneMessages.Others > 0
-		told.EarlierFiles = told.EarlierFiles || own.GoneFiles.Others > 0
-	}
-	return told
+	return &Loss{inJSON(loss.Messages), inJSON(loss.Files), loss}
 }
 
-func describeGone(gone lanternpost.Gone) (all, resend string, unsure int64) {
-	inJSON := func(runs []conversation.Run) string {
-		text, _ := json.Marshal(append([]conversation.Run{}, runs...)) // numbers cannot fail
-		return string(text)
-	}
-	return inJSON(gone.Runs), inJSON(gone.ToSendAgain()), int64(max(gone.Unsure, gone.Others))
+func inJSON(runs message.Runs) string {
+	text, _ := json.Marshal(append(message.Runs{}, runs...)) // numbers cannot fail
+	return string(text)
 }

@@ -84,7 +84,8 @@ func (w waits) timeOne(ctx context.Context, cfg lanternpost.Config, inbox, folde
 	}
 	content, path := testkit.Random(*megabytes*1e6), stream.ID()
 	w.time("up", func() error {
-		return stream.Attach(ctx, lanternpost.Attachment{Name: "f", Content: bytes.NewReader(content), Size: int64(len(content))})
+		_, err := stream.Attach(ctx, lanternpost.Attachment{Name: "f", Content: bytes.NewReader(content), Size: int64(len(content))})
+		return err
 	})
 	reply := exec.Command("lanternpost", "inbox", "reply", "--dir", folder, stream.ID(), "--file", path)
 	testkit.Must(0, errors.Join(os.WriteFile(path, content, 0o600), reply.Run(), os.Remove(path)))

@@ -15,6 +15,7 @@ import (
 	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
+	"lanternpost/lab/resume"
 )
 
 // inboxProcess is one `inbox run` of several.
@@ -74,7 +75,7 @@ func echo(ctx context.Context, t *testing.T, service echoService) {
 
 // exchange sends a stream's next message, and waits for its echo.
 func exchange(ctx context.Context, t *testing.T, stream *lanternpost.Stream) {
-	text := fmt.Sprint(stream.State().Saved() + 1)
+	text := fmt.Sprint(resume.State(stream).Saved.Number + 1)
 	delivery := testkit.Must(stream.Send(ctx, []byte(text)))
 	if reply, err := stream.Receive(ctx); err != nil || delivery.Wait(ctx) != nil || string(reply.Body) != text {
 		t.Errorf("the echo of %s was %q, %v", text, reply.Body, err)

@@ -19,6 +19,7 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
 	"lanternpost/lab/replay"
+	"lanternpost/lab/resume"
 	"lanternpost/lanterntest"
 )
 
@@ -87,7 +88,7 @@ func (t *trial) byStream() preparation {
 	t.saved()
 	resumed := func(move func() error) func() error {
 		return func() error {
-			stream = testkit.Must(client.ResumeStream(stream.State()))
+			stream = testkit.Must(resume.Stream(client, resume.State(stream)))
 			return errors.Join(move(), stream.Flush(ctx), stream.Close())
 		}
 	}
@@ -113,7 +114,7 @@ func (t *trial) byStream() preparation {
 			var downloads errgroup.Group
 			for _, path := range l.paths {
 				reply := testkit.Must(stream.Receive(ctx))
-				if stream.Keep(reply.Number); l.isText {
+				if stream.Keep(reply); l.isText {
 					texts = append(texts, reply.Body)
 					continue
 				}

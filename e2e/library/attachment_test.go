@@ -16,7 +16,7 @@ func TestAttachFileRefusesAFileThatChanges(t *testing.T) {
 	network, ctx, path := sharedNetwork(t), testkit.Context(t), filepath.Join(t.TempDir(), "minutes.txt")
 	stream := openStream(t, network.NewClient(t), network.InboxAddress)
 	testkit.Must(0, os.WriteFile(path, testkit.Random(size), 0o600))
-	err := stream.AttachFile(ctx, path, lanternpost.Attachment{Progress: func(saved int64) {
+	_, err := stream.AttachFile(ctx, path, lanternpost.Attachment{Progress: func(saved int64) {
 		if saved == 0 {
 			testkit.Must(0, os.WriteFile(path, testkit.Random(size+1), 0o600))
 		}

@@ -106,7 +106,7 @@ func TestAStreamIsCarriedOnOnlyWithItsOwnInboxAndFile(t *testing.T) {
 	t.Parallel()
 	p := newPost(t)
 	p.open()
-	p.cfg.From = p.stream.State()
+	p.cfg.From = storedState(p.stream)
 	if _, err := p.client.OpenConversation(p.cfg); err == nil {
 		t.Error("another conversation passed for the stream")
 	}

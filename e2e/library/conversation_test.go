@@ -374,7 +374,7 @@ func testFromAStream(t *testing.T, p *post) {
 	testkit.Must(p.Reply(t.Context(), streamID(p.stream), []byte("old"), ""))
 	testkit.Must(p.stream.Receive(testkit.Context(t)))
 	testkit.Must(p.Reply(t.Context(), streamID(p.stream), []byte("new"), ""))
-	p.cfg.From = p.stream.State()
+	p.cfg.From = storedState(p.stream)
 	talk, got := p.open(), ""
 	queue(talk, "after")
 	p.flushAndExpect(talk, "before after")
@@ -397,7 +397,7 @@ func TestMoreCommandsThanAStateHasMarksTellOfNoLoss(t *testing.T) {
 		stream, store, err := rig.Connect(t.Context(), p.open())
 		testkit.Must(0, err)
 		commands = append(commands, func() error {
-			return errors.Join(stream.(*lanternpost.Stream).Attach(t.Context(), lanternpost.Attachment{Name: "page", Content: strings.NewReader("x"), Size: 1}), store())
+			return errors.Join(stream.Attach(t.Context(), message.Attachment{Name: "page", Content: strings.NewReader("x"), Size: 1}), store())
 		})
 	}
 	for _, finish := range commands {

@@ -14,6 +14,7 @@ import (
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
+	"lanternpost/lab/resume"
 )
 
 func TestALossThatComesBehindAFilesAnnouncementIsTold(t *testing.T) {
@@ -61,11 +62,12 @@ func TestAConversationTakesNoDownloadFromAnotherStreamOfItsClient(t *testing.T) 
 	t.Parallel()
 	p, ctx := newPost(t), testkit.Context(t)
 	testkit.Must(0, testkit.Must(p.stream.Send(ctx, []byte("first"))).Wait(ctx))
-	p.cfg.From = p.stream.State()
+	old := resume.State(p.stream)
+	p.cfg.From = storedState(p.stream)
 	a := answer(p)
 	a.postFiles("form")
 	restore := a.snapshot()
-	other := testkit.Must(p.client.ResumeStream(p.cfg.From))
+	other := testkit.Must(resume.Stream(p.client, old))
 	defer other.Close()
 	testkit.Must(0, other.DownloadFile(ctx, *testkit.Must(other.Receive(ctx)).File, filepath.Join(t.TempDir(), "form"), nil))
 	if err := testkit.Must(other.Send(ctx, []byte("which ends it"))).Wait(ctx); !errors.Is(err, lanternpost.ErrForked) {
@@ -82,10 +84,10 @@ func TestAFileThatGotNoNumberDoesNotMakeALossNameAnother(t *testing.T) {
 	testkit.Must(0, a.open().Send(ctx, enclose(t, "", "kept"), nil))
 	restore := a.snapshot()
 	file := testkit.Must(conversation.Open(a.cfg.Path, nil))
-	killed := testkit.Must(a.client.ResumeStream(testkit.Must(lanternpost.ParseStreamState(file.State.Text()))))
-	testkit.Must(0, errors.Join(killed.Attach(ctx, lanternpost.Attachment{Name: "untold", Content: strings.NewReader("x"), Size: 1}), killed.Close()))
+	killed := testkit.Must(resume.Stream(a.client, file.State))
+	testkit.Must(0, errors.Join(errOf(killed.Attach(ctx, lanternpost.Attachment{Name: "untold", Content: strings.NewReader("x"), Size: 1})), killed.Close()))
 	testkit.Must(0, file.Try(func(c *conversation.Conversation) error { // as a send does that finds another's upload finished
-		return c.Advance(c.State, testkit.Must(message.ParseState(killed.State().Export())))
+		return c.Advance(c.State, testkit.Must(message.ParseState(resume.State(killed).Text())))
 	}))
 	testkit.Must(0, a.open().Send(ctx, enclose(t, "", "lost"), nil))
 	restore()

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"lanternpost"
 	"lanternpost/inbox"
@@ -36,6 +35,15 @@ func withdrawFirst(t *testing.T, stream *lanternpost.Stream) {
 	testkit.Must(0, in.Withdraw(ctx, streamID(stream), testkit.Must(in.Replies(ctx, streamID(stream), 0, 1))[0].Ref))
 }
 
+// expectFolder checks that a folder holds nothing but a file with that content, or for nil, nothing.
+func expectFolder(t *testing.T, path string, content []byte) {
+	t.Helper()
+	got, _ := os.ReadFile(path)
+	if left := testkit.Must(os.ReadDir(filepath.Dir(path))); !bytes.Equal(got, content) || len(left) != min(len(content), 1) {
+		t.Errorf("the file has %d bytes, and the folder holds %v", len(got), left)
+	}
+}
+
 func TestOverlappingDownloadsKeepTheFile(t *testing.T) {
 	t.Parallel()
 	content, ctx := testkit.Random(100_000), testkit.Context(t)
@@ -44,42 +52,80 @@ func TestOverlappingDownloadsKeepTheFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), strings.Repeat("n", 255))
 
 	// The second call begins as the first is about to write its last piece.
-	var second sync.WaitGroup
-	var secondErr error
-	err := stream.DownloadFile(ctx, file, path, func(have int64) {
+	second := make(chan error, 1)
+	testkit.Must(0, stream.DownloadFile(ctx, file, path, func(have int64) {
 		if have < file.Size {
-			second.Go(func() { secondErr = stream.DownloadFile(ctx, file, path, nil) })
-			time.Sleep(time.Millisecond)
+			go func() { second <- stream.DownloadFile(ctx, file, path, nil) }()
 		}
-	})
-	second.Wait()
-	got, readErr := os.ReadFile(path)
-	if err := errors.Join(err, secondErr, readErr); err != nil || !bytes.Equal(got, content) {
-		t.Errorf("the file has %d bytes: %v", len(got), err)
+	}))
+	if err := <-second; !errors.Is(err, fs.ErrExist) {
+		t.Errorf("the second call gave %v", err)
 	}
-	if left := testkit.Must(os.ReadDir(filepath.Dir(path))); len(left) != 1 {
-		t.Errorf("the folder holds %v", left)
-	}
+	expectFolder(t, path, content)
 }
 
-func TestADownloadThatWasNeverSyncedDoesNotPassForWhole(t *testing.T) {
+// undigested returns a file as it is offered once an earlier release has sent it on from a source.
+func undigested(file lanternpost.File) lanternpost.File {
+	file.ID = file.ID[:48]
+	return file
+}
+
+func TestNoOtherContentPassesForADownloadOrIsOverwritten(t *testing.T) {
 	t.Parallel()
-	for _, withdrawn := range []bool{false, true} {
-		content, ctx := testkit.Random(200_000), testkit.Context(t)
+	ctx := testkit.Context(t)
+	stream, file := offer(t, testkit.Random(100))
+	refuses := func() {
+		for _, size := range []int64{1, file.Size, file.Size + 1} {
+			path, zeros := filepath.Join(t.TempDir(), "a.pdf"), make([]byte, size)
+			testkit.Must(0, os.WriteFile(path, zeros, 0o600))
+			for _, file := range []lanternpost.File{file, undigested(file)} {
+				if err := stream.DownloadFile(ctx, file, path, nil); !errors.Is(err, fs.ErrExist) {
+					t.Errorf("%d zeros gave %v", size, err)
+				}
+			}
+			expectFolder(t, path, zeros)
+		}
+	}
+	refuses()
+	testkit.Must(0, stream.DownloadFile(ctx, file, filepath.Join(t.TempDir(), "a.pdf"), nil))
+	withdrawFirst(t, stream)
+	refuses()
+}
+
+func TestAnInterruptedDownloadHasNoNameAndGoesOnOnlyFromItsOwnPart(t *testing.T) {
+	t.Parallel()
+	content := testkit.Random(2_500_000)
+	for _, then := range []string{"again", "another file", "withdrawn", "closed"} {
 		stream, file := offer(t, content)
-		path := filepath.Join(t.TempDir(), "a.pdf")
-		cut, powerCut := context.WithCancel(ctx)
-		if err := stream.DownloadFile(cut, file, path, func(int64) { powerCut() }); !errors.Is(err, context.Canceled) {
-			t.Fatal(err)
+		file, path, want := undigested(file), filepath.Join(t.TempDir(), "a.pdf"), content
+		ctx, interrupt := context.WithCancel(testkit.Context(t))
+		err := stream.DownloadFile(ctx, file, path, func(have int64) {
+			if have > 1<<20 {
+				interrupt()
+			}
+		})
+		interrupt()
+		if _, missing := os.Stat(path); !errors.Is(err, context.Canceled) || missing == nil {
+			t.Fatalf("the part has its name, or the download gave %v", err)
 		}
-		testkit.Must(0, os.Truncate(path, file.Size)) // the length has reached the disk, and not the content
-		if withdrawn {
+		least, wantErr := file.Size, error(nil)
+		switch then {
+		case "another file":
+			want = testkit.Random(1000)
+			testkit.Must(sharedNetwork(t).Inbox.ReplyFile(t.Context(), streamID(stream), inbox.Attachment{Size: 1000}, bytes.NewReader(want), ""))
+			file = undigested(*testkit.Must(stream.Receive(testkit.Context(t))).File)
+		case "withdrawn":
 			withdrawFirst(t, stream)
+			want, wantErr = nil, lanternpost.ErrRemoved
+		case "closed":
+			testkit.Must(0, stream.Close())
+			want, wantErr = nil, lanternpost.ErrStreamClosed
 		}
-		err := stream.DownloadFile(ctx, file, path, nil)
-		got, _ := os.ReadFile(path)
-		if withdrawn && (!errors.Is(err, lanternpost.ErrRemoved) || got != nil) || !withdrawn && (err != nil || !bytes.Equal(got, content)) {
-			t.Errorf("withdrawn: %v; got %d bytes, and %v", withdrawn, len(got), err)
+		err = stream.DownloadFile(testkit.Context(t), file, path, func(have int64) { least = min(least, have) })
+		if !errors.Is(err, wantErr) || then == "again" && least <= 1<<20 {
+			t.Errorf("%s: it went on from %d, and gave %v", then, least, err)
 		}
+		testkit.Must(0, stream.Close())
+		expectFolder(t, path, want)
 	}
 }

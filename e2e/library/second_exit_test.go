@@ -29,7 +29,7 @@ func TestFilesTakeTwoExitsOnlyIfTheAppAsks(t *testing.T) {
 			}
 		}), network.InboxAddress)
 		attach := func(progress func(int64)) {
-			if err := stream.Attach(ctx, lanternpost.Attachment{Content: bytes.NewReader(content), Size: int64(len(content)), Progress: progress}); err != nil {
+			if _, err := stream.Attach(ctx, lanternpost.Attachment{Content: bytes.NewReader(content), Size: int64(len(content)), Progress: progress}); err != nil {
 				t.Error(err)
 			}
 		}

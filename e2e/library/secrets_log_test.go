@@ -15,6 +15,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/testkit"
+	"lanternpost/lab/resume"
 )
 
 type account struct{ State lanternpost.StreamState }
@@ -26,8 +27,9 @@ func (a selfEncoding) MarshalJSON() ([]byte, error) { return json.Marshal(accoun
 
 func TestNoLogHasAStreamsSecret(t *testing.T) {
 	network := sharedNetwork(t)
-	state := openStream(t, network.NewClient(t), network.InboxAddress).State()
-	_, encoded, _ := strings.Cut(state.Export(), ":")
+	stream := openStream(t, network.NewClient(t), network.InboxAddress)
+	state := storedState(stream)
+	_, encoded, _ := strings.Cut(resume.State(stream).Text(), ":")
 	for _, value := range []any{
 		state, state.Sealed, account{state}, &account{state}, selfEncoding{state}, []lanternpost.StreamState{state}, map[string]any{"a": []any{&state}},
 		map[lanternpost.StreamState]int{state: 1}, []struct{ lanternpost.StreamState }{{state}},
@@ -44,22 +46,22 @@ func TestNoLogHasAStreamsSecret(t *testing.T) {
 
 func TestNoEncoderStoresAUselessState(t *testing.T) {
 	network := sharedNetwork(t)
-	user := account{openStream(t, network.NewClient(t), network.InboxAddress).State()}
+	user := account{storedState(openStream(t, network.NewClient(t), network.InboxAddress))}
 	for _, encoder := range []interface{ Encode(any) error }{json.NewEncoder(io.Discard), xml.NewEncoder(io.Discard), toml.NewEncoder(io.Discard), gob.NewEncoder(io.Discard)} {
 		if encoder.Encode(user) == nil {
 			t.Errorf("a %T took the state", encoder)
 		}
 	}
-	if _, err := json.Marshal(user); !strings.Contains(fmt.Sprint(err), "Export") {
+	if _, err := json.Marshal(user); !strings.Contains(fmt.Sprint(err), "ConversationConfig.From") {
 		t.Errorf("the error does not say what to do: %v", err)
 	}
 }
 
 func TestAStateThatAnEncoderOnceStoredStillOpens(t *testing.T) {
 	network := sharedNetwork(t)
-	state := openStream(t, network.NewClient(t), network.InboxAddress).State()
+	text := resume.State(openStream(t, network.NewClient(t), network.InboxAddress)).Text()
 	var user account
-	if err := json.Unmarshal(testkit.Must(json.Marshal(map[string]string{"State": state.Export()})), &user); err != nil || user.State != state {
+	if err := json.Unmarshal(testkit.Must(json.Marshal(map[string]string{"State": text})), &user); err != nil || user.State != testkit.Must(lanternpost.ParseStreamState(text)) {
 		t.Errorf("the state did not come back: %v", err)
 	}
 }

@@ -8,16 +8,17 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/testkit"
+	"lanternpost/lab/resume"
 )
 
 func TestNoWayOfPrintingShowsAStreamsSecret(t *testing.T) {
 	network := sharedNetwork(t)
 	client := network.NewClient(t)
 	stream := openStream(t, client, network.InboxAddress)
-	delivery, state := testkit.Must(stream.Send(t.Context(), nil)), stream.State()
+	delivery, state := testkit.Must(stream.Send(t.Context(), nil)), storedState(stream)
 	testkit.Must(0, stream.Flush(t.Context()))
 	stream.Close()
-	_, encoded, _ := strings.Cut(state.Export(), ":")
+	_, encoded, _ := strings.Cut(resume.State(stream).Text(), ":")
 	secret := testkit.Must(base64.RawURLEncoding.DecodeString(encoded))[:8]
 	type account struct {
 		state    lanternpost.StreamState

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/testkit"
+	"lanternpost/lab/resume"
 )
 
 func TestWhatAnEarlierRunHadSavedIsNeverCalledRefused(t *testing.T) {
@@ -16,22 +17,14 @@ func TestWhatAnEarlierRunHadSavedIsNeverCalledRefused(t *testing.T) {
 	client := network.NewClient(t)
 	file := lanternpost.Attachment{Name: "a", Content: strings.NewReader("scan"), Size: 4, ResumeKey: "key"}
 	first := openStream(t, client, network.InboxAddress)
-	stored := first.State() // the app crashes before it stores a later one
+	stored := resume.State(first) // the app crashes before it stores a later one
 	testkit.Must(first.Send(ctx, []byte("tip")))
-	testkit.Must(0, errors.Join(first.Flush(ctx), first.Attach(ctx, file), first.Close()))
+	testkit.Must(0, errors.Join(first.Flush(ctx), errOf(first.Attach(ctx, file)), first.Close()))
 	ended, end := context.WithCancel(ctx)
 	end()
 
-	// The inbox has shown what it holds, but the first run may have left a later message on its way.
-	again := testkit.Must(client.ResumeStream(stored))
-	testkit.Must(again.Send(ctx, []byte("tip")))
-	testkit.Must(0, errors.Join(again.Flush(ctx), again.Close()))
-	if _, err := again.Send(ctx, []byte("new")); !errors.Is(err, lanternpost.ErrUnknown) || errors.Is(err, lanternpost.ErrRefused) {
-		t.Errorf("a new message on a closed stream gave: %v", err)
-	}
-
 	testkit.Must(0, network.Inbox.Ban(ctx, streamID(first), true))
-	again = testkit.Must(client.ResumeStream(stored))
+	again := testkit.Must(resume.Stream(client, stored))
 	defer again.Close()
 	_, late := again.Send(ended, []byte("tip"))
 	delivery, banned := again.Send(ctx, []byte("tip"))
@@ -40,8 +33,8 @@ func TestWhatAnEarlierRunHadSavedIsNeverCalledRefused(t *testing.T) {
 	}
 	for name, err := range map[string]error{
 		"a cancelled send": late, "a banned send": banned,
-		"a cancelled upload": again.Attach(ended, file), "a banned upload": again.Attach(ctx, file),
-		"a file that is gone": again.AttachFile(ctx, "gone", file),
+		"a cancelled upload": errOf(again.Attach(ended, file)), "a banned upload": errOf(again.Attach(ctx, file)),
+		"a file that is gone": errOf(again.AttachFile(ctx, "gone", file)),
 	} {
 		if errors.Is(err, lanternpost.ErrRefused) || !errors.Is(err, lanternpost.ErrUnknown) {
 			t.Errorf("%s gave: %v", name, err)
@@ -54,11 +47,13 @@ func TestAFileThatThisStreamHasSavedIsNeverCalledRefused(t *testing.T) {
 	network, ctx := sharedNetwork(t), testkit.Context(t)
 	stream := openStream(t, network.NewClient(t), network.InboxAddress)
 	file := lanternpost.Attachment{Name: "a", Content: strings.NewReader("scan"), Size: 4, ResumeKey: "key"}
-	if err := stream.AttachFile(ctx, "gone", file); !errors.Is(err, lanternpost.ErrRefused) {
+	if _, err := stream.AttachFile(ctx, "gone", file); !errors.Is(err, lanternpost.ErrRefused) {
 		t.Errorf("a first try gave: %v", err)
 	}
-	testkit.Must(0, stream.Attach(ctx, file))
-	if err := stream.AttachFile(ctx, "gone", file); !errors.Is(err, lanternpost.ErrUnknown) {
+	testkit.Must(stream.Attach(ctx, file))
+	if _, err := stream.AttachFile(ctx, "gone", file); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("a repeat gave: %v", err)
 	}
 }
+
+func errOf[T any](_ T, err error) error { return err }

@@ -39,7 +39,7 @@ func TestAPhoneFetchesKeepsAndSleepsAgain(t *testing.T) {
 		if round == 1 { // a thread that was still storing
 			fallAsleep(ctx, t, client, stream)
 		}
-		stream.Keep(reply.Number)
+		stream.Keep(reply)
 		if fallAsleep(ctx, t, client, stream); !testkit.Must(network.Inbox.Replies(ctx, streamID(stream), round, 1))[0].Taken {
 			t.Errorf("round %d: the stream sleeps, and the inbox has not heard of Keep", round)
 		}

@@ -15,6 +15,8 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
+	"lanternpost/internal/testkit"
+	"lanternpost/lab/resume"
 )
 
 // received returns what the example network's service has from a stream.
@@ -66,46 +68,6 @@ func ExampleClient_OpenStream() {
 	// Please send them. <nil>
 }
 
-// An app that stores the stream's state beside its outbox loses and repeats
-// nothing, whenever it is killed.
-func ExampleClient_ResumeStream() {
-	ctx, network := context.Background(), exampleNetwork()
-	client, err := lanternpost.New(network.Config)
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer client.Close()
-	stream, err := client.OpenStream(network.InboxAddress)
-	if err != nil {
-		log.Fatal(err)
-	}
-	outbox := []string{"one", "two", "three"}
-	stored := stream.State().Export()
-	stream.Close()
-
-	// The app is killed twice before it can store a newer state.
-	for range 3 {
-		state, err := lanternpost.ParseStreamState(stored)
-		if err != nil {
-			log.Fatal(err)
-		}
-		if stream, err = client.ResumeStream(state); err != nil {
-			log.Fatal(err)
-		}
-		for _, text := range outbox[state.Saved():] {
-			if _, err := stream.Send(ctx, []byte(text)); err != nil {
-				log.Fatal(err)
-			}
-		}
-		if err := stream.Flush(ctx); err != nil {
-			log.Fatal(err)
-		}
-		stream.Close()
-	}
-	fmt.Println(stream.State().Saved(), "saved,", len(received(ctx, stream)), "at the inbox")
-	// Output: 3 saved, 3 at the inbox
-}
-
 func ExampleStream_Attach() {
 	ctx, network := context.Background(), exampleNetwork()
 	client, err := lanternpost.New(network.Config)
@@ -120,15 +82,15 @@ func ExampleStream_Attach() {
 
 	content := strings.NewReader(strings.Repeat("page ", 20_000)) // or an *os.File
 	var status string
-	err = stream.Attach(ctx, lanternpost.Attachment{
+	number, err := stream.Attach(ctx, lanternpost.Attachment{
 		Name: "minutes.txt", Content: content, Size: content.Size(),
 		ResumeKey: "outbox item 17",
 		Progress:  func(saved int64) { status = fmt.Sprint(saved, " bytes saved") },
 	})
-	fmt.Println(status)
+	fmt.Println(status, "as file", number)
 	fmt.Println(*received(ctx, stream)[0].Attachment, err)
 	// Output:
-	// 100000 bytes saved
+	// 100000 bytes saved as file 1
 	// {minutes.txt 100000} <nil>
 }
 
@@ -145,11 +107,11 @@ func TestAnAttachmentNeedsContentAndItsSize(t *testing.T) {
 	stream := openStream(t, network.NewClient(t), network.InboxAddress)
 	defer stream.Close()
 	for _, attachment := range []lanternpost.Attachment{{Size: 3}, {Content: strings.NewReader("abc")}} {
-		if err := stream.Attach(t.Context(), attachment); !errors.Is(err, lanternpost.ErrRefused) {
+		if _, err := stream.Attach(t.Context(), attachment); !errors.Is(err, lanternpost.ErrRefused) {
 			t.Errorf("%+v: got %v", attachment, err)
 		}
 	}
-	if err := stream.Attach(t.Context(), lanternpost.Attachment{Name: "empty", Content: strings.NewReader("")}); err != nil {
+	if _, err := stream.Attach(t.Context(), lanternpost.Attachment{Name: "empty", Content: strings.NewReader("")}); err != nil {
 		t.Error(err)
 	}
 }
@@ -161,7 +123,7 @@ func TestAttachmentOutlivesAMiddle(t *testing.T) {
 	stream := openStream(t, network.NewClient(t), network.InboxAddress)
 	content := make([]byte, 6<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	if err := stream.Attach(ctx, lanternpost.Attachment{
+	if _, err := stream.Attach(ctx, lanternpost.Attachment{
 		Content: bytes.NewReader(content), Size: int64(len(content)),
 		Progress: func(saved int64) {
 			if saved == 1<<20 {
@@ -202,13 +164,19 @@ func TestClosingTheClientEndsItsStreams(t *testing.T) {
 	if _, err := stream.Receive(t.Context()); !errors.Is(err, lanternpost.ErrStreamClosed) {
 		t.Errorf("Receive gave %v", err)
 	}
-	if _, err := client.ResumeStream(stream.State()); !errors.Is(err, lanternpost.ErrClosed) {
-		t.Errorf("ResumeStream gave %v", err)
+	if _, err := client.OpenStream(network.InboxAddress); !errors.Is(err, lanternpost.ErrClosed) {
+		t.Errorf("OpenStream gave %v", err)
 	}
 
 	var shown strings.Builder
-	slog.New(slog.NewJSONHandler(&shown, nil)).Info("", "state", stream.State())
-	if got := fmt.Sprintf("%#v", stream.State()); got != "[secret]" || !strings.Contains(shown.String(), `"state":"[secret]"`) {
+	state := storedState(stream)
+	slog.New(slog.NewJSONHandler(&shown, nil)).Info("", "state", state)
+	if got := fmt.Sprintf("%#v", state); got != "[secret]" || !strings.Contains(shown.String(), `"state":"[secret]"`) {
 		t.Errorf("the state prints as %s and logs as %s", got, &shown)
 	}
+}
+
+// storedState is what an earlier release's app would have stored of a stream.
+func storedState(stream *lanternpost.Stream) lanternpost.StreamState {
+	return testkit.Must(lanternpost.ParseStreamState(resume.State(stream).Text()))
 }

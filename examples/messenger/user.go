@@ -57,7 +57,7 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 		return err
 	}
 	u.Address = conversation.ID()
-	unfinished := u.finishFormer(ctx, client, config.From)
+	unfinished := u.queueFormer(conversation)
 	// It fetches first, so that a letter which cannot be sent keeps none from arriving.
 	if err = conversation.Receive(ctx, lanternpost.ReceiveOptions{Has: u.has, Into: filepath.Join(u.dir, "files")}, u.take); errors.Is(err, lanternpost.ErrDamaged) {
 		err = warn(err)

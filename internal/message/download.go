@@ -140,6 +140,7 @@ func (d *download) conclude(outcome error) error {
 		s.giveUp(d.file.Reply)
 	} else if !d.unconfirmed {
 		s.state.noteTransfer(ReplyItem(ItemDownload, d.file.Reply), AttachmentID{})
+		s.route.Memory.note(d.file.Reply.Hash, true)
 	}
 	if (outcome != nil || d.last.failure != nil) && d.recalls > 0 || d.recalls != d.last.recalls { // the second has dropped the mark of the confirmation
 		s.insistOnLoss()
@@ -150,6 +151,7 @@ func (d *download) conclude(outcome error) error {
 // giveUp is called with the lock held. The application is offered the reply again, if it comes again.
 func (s *Stream) giveUp(reply Position) {
 	s.state.recent.remove(ReplyItem(ItemReply, reply))
+	s.route.Memory.forget(reply.Hash)
 	maps.DeleteFunc(s.dropping, func(other Position, _ arrival) bool { return other.Hash == reply.Hash })
 }
 

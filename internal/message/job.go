@@ -203,18 +203,3 @@ func (t *transfer) endIfIdle() {
 		t.cancel(ErrClosed)
 	}
 }
-
-// GiveWay is for a stream that is being resumed from state. If it has ended, it stops its transfers, since no state that the
-// application goes on with would show a file that it finished later. It returns state with the transfers that it has finished or given up.
-func (s *Stream) GiveWay(state State) State {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ctx.Err() == nil {
-		return state
-	}
-	s.endLife(ErrClosed)
-	if state.dropGivenUp(state.Recent(), &s.state); s.state.Losses == state.Losses {
-		state.LearnTransfers(s.state)
-	}
-	return state
-}

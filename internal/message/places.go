@@ -31,6 +31,8 @@ type Route struct {
 	Sleep     *Sleep
 	// Resumed says that an earlier run may have sent messages beyond the state's Saved, and files.
 	Resumed bool
+	// Memory, unless it is nil, is shared with the stream's earlier runs.
+	Memory *Memory
 
 	onChain func([]*x509.Certificate) // is shown the inbox's succession, under the lock
 }

@@ -32,6 +32,7 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	s.given = reply.Position
 	if reply.Number = s.state.received; !reply.Withdrawn {
 		s.state.recent.add(ReplyItem(ItemReply, reply.Position), s.state.checkpoint())
+		s.route.Memory.note(reply.Hash, false)
 	}
 	s.passRepeats()
 	return reply, nil
@@ -110,7 +111,8 @@ func (s *Stream) keepDue() bool {
 	return s.toConfirm() > s.confirmed() || s.keeping > max(s.toldKept, s.confirmed())
 }
 
-func (s *Stream) flushKept(ctx context.Context) error {
+// FlushKept waits until the inbox has recorded what Keep was told.
+func (s *Stream) FlushKept(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.loss != nil {

@@ -1,6 +1,9 @@
 package message
 
-import "errors"
+import (
+	"context"
+	"errors"
+)
 
 // After a restart an application sends again all that had no receipt. An earlier run may have had some of that
 // saved, or left it on its way. So a resumed stream calls nothing refused until the inbox has shown that it lacks it for good.
@@ -10,6 +13,15 @@ func (s *Stream) FirstTry() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.route.Resumed = false
+}
+
+// Resend sends a message that the stream's last run has left without a receipt.
+func (s *Stream) Resend(ctx context.Context, failed *Delivery) (*Delivery, error) {
+	var firstSent *connection
+	if !failed.Refused() {
+		firstSent = new(connection) // no refusal speaks for that run's copy
+	}
+	return s.send(ctx, failed.name, failed.body, firstSent)
 }
 
 // showsLack reports whether a failure shows that the store looked for what was sent, and can never have it.
@@ -27,7 +39,8 @@ func (s *Stream) unsent(cause error) error {
 
 // mayRepeat is called with the lock held. It reports whether an earlier upload under a key is saved, or may yet be.
 func (s *Stream) mayRepeat(resumeKey string) bool {
-	return resumeKey != "" && (s.route.Resumed || s.tried[resumeKey])
+	_, tried := s.tried.Load(resumeKey)
+	return resumeKey != "" && (s.route.Resumed || tried)
 }
 
 // unattached returns the outcome of an upload, given that of its latest try. An earlier one may have finished it, under its key or, if retried is set, in this call.
@@ -38,7 +51,7 @@ func (s *Stream) unattached(resumeKey string, retried bool, err error) error {
 		err = unknown(refusal.cause)
 	}
 	if resumeKey != "" && !errors.Is(err, ErrRefused) {
-		s.tried[resumeKey] = true
+		s.tried.Store(resumeKey, true)
 	}
 	return err
 }

@@ -1,9 +1,12 @@
 package message
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -64,10 +67,10 @@ type Stream struct {
 	untold      *finding   // of that loss, until a call has returned it
 
 	// Files.
-	transfers   []*transfer     // that are running
-	speeds      map[way]speed   // of the last job on each
-	filesPassed uint64          // how many the stream has dropped as repeats
-	tried       map[string]bool // the resume keys of the uploads that are saved, or may be
+	transfers   []*transfer   // that are running
+	speeds      map[way]speed // of the last job on each
+	filesPassed uint64        // how many the stream has dropped as repeats
+	tried       *sync.Map     // the resume keys of the uploads that are saved, or may be
 }
 
 // Delivery follows one message to its outcome.
@@ -103,7 +106,7 @@ func OpenAt(ctx context.Context, state State, route Route) *Stream {
 
 func newStream(ctx context.Context, state State, route Route) *Stream {
 	state.Kept = min(state.Kept, state.Taken.Number)
-	s := &Stream{tried: map[string]bool{}, chain: NewChain(state.Secret, state.Attachment)}
+	s := &Stream{tried: &cmp.Or(route.Memory, new(Memory)).tried, chain: NewChain(state.Secret, state.Attachment)}
 	if state.unkept == state.Taken.Number-state.Kept { // or else they are kept only all at once
 		s.runs = []run{{state.received - state.unkept + 1, state.Kept + 1}}
 	}
@@ -118,7 +121,7 @@ func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
 	return s.SendKeyed(ctx, "", body)
 }
 
-func (s *Stream) send(ctx context.Context, name Salt, body []byte) (*Delivery, error) {
+func (s *Stream) send(ctx context.Context, name Salt, body []byte, firstSent *connection) (*Delivery, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.await(ctx, func() bool {
@@ -134,7 +137,7 @@ func (s *Stream) send(ctx context.Context, name Salt, body []byte) (*Delivery, e
 	if name != (Salt{}) {
 		chain = name.Chain(s.state.Secret)
 	}
-	delivery := &Delivery{stream: s, position: chain.Next(last, body), name: name, done: make(chan struct{}), body: body}
+	delivery := &Delivery{stream: s, position: chain.Next(last, body), name: name, done: make(chan struct{}), body: body, firstSent: firstSent}
 	s.queue = append(s.queue, delivery)
 	s.queueBytes += len(body)
 	s.sentAt = time.Now()
@@ -151,7 +154,7 @@ func (s *Stream) send(ctx context.Context, name Salt, body []byte) (*Delivery, e
 func (s *Stream) Flush(ctx context.Context) error {
 	err := s.flushMessages(ctx)
 	if err == nil {
-		err = s.flushKept(ctx)
+		err = s.FlushKept(ctx)
 	}
 	return s.Tell(err)
 }
@@ -185,6 +188,19 @@ func (s *Stream) Welcome(ctx context.Context) (_ Welcome, err error) {
 	return *s.welcome, nil
 }
 
+// Done is closed once the stream has ended.
+func (s *Stream) Done() <-chan struct{} { return s.ctx.Done() }
+
+// Err returns why the stream has ended, or nil.
+func (s *Stream) Err() error { return context.Cause(s.ctx) }
+
+// Explain adds to a caller's timeout the reason that there is no connection.
+func (s *Stream) Explain(timeout error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.explain(timeout)
+}
+
 // Close ends the stream and waits for its goroutines. It returns the outcome of
 // the oldest message without a receipt, or else a loss that no call has returned.
 // Its result is often dropped, so the state stays before that loss.
@@ -213,8 +229,9 @@ func (s *Stream) settle(outcome error) {
 	s.queueBytes -= len(delivery.body)
 	if outcome == nil {
 		s.state.Adopt(delivery.position)
+		delivery.body = nil
 	}
-	delivery.body, delivery.firstSent, delivery.outcome = nil, nil, outcome
+	delivery.firstSent, delivery.outcome = nil, outcome
 	close(delivery.done)
 }
 
@@ -259,5 +276,11 @@ func (d *Delivery) wait(ctx context.Context) error {
 	}
 	return unknown(d.stream.explain(ctx.Err()))
 }
+
+// Saved reports whether the message has its receipt.
+func (d *Delivery) Saved() bool { return d.settled() && d.outcome == nil }
+
+// Refused reports whether its outcome is ErrRefused.
+func (d *Delivery) Refused() bool { return d.settled() && errors.Is(d.outcome, ErrRefused) }
 
 func (d *Delivery) settled() bool { return closed(d.done) }

@@ -51,7 +51,7 @@ func (s *Stream) polling() bool { return s.polls > 0 && s.answeredPoll < s.lastP
 // countArrived is called with the lock held. It counts the latest welcome's replies that Receive will return, once no more of them are due.
 func (s *Stream) countArrived() (count uint64, all, counted bool) {
 	last := s.welcome.Replies
-	if !s.state.mayRepeat() && len(s.dropping) == 0 && !slices.ContainsFunc(s.replies, func(a arrival) bool { return a.repeat }) || last <= s.state.Taken.Number {
+	if !s.mayGetRepeats() && len(s.dropping) == 0 && !slices.ContainsFunc(s.replies, func(a arrival) bool { return a.repeat }) || last <= s.state.Taken.Number {
 		return last - min(last, s.state.Taken.Number), true, true
 	} else if c := s.carrier; c != nil && c.damaged && c.lastReply < last && !s.passing() { // no more will arrive
 		return s.countNew(last) + 1, false, true
@@ -82,7 +82,7 @@ func (s *Stream) countAll(ctx context.Context) (uint64, error) {
 	}
 	s.mu.Unlock()
 	from.recent, from.Replay, from.unkept = recentList{base: state.recent.base}, 0, 1 // so it drops none, and keeps none
-	route.Sleep = nil
+	route.Sleep, route.Memory = nil, nil
 	counter := newStream(s.ctx, from, route)
 	counter.countsOnly, counter.onlyLooks = true, true
 	go counter.run()
@@ -95,7 +95,7 @@ func (s *Stream) countAll(ctx context.Context) (uint64, error) {
 			return 0, err
 		}
 		reply.Position = counter.State().Taken
-		next := state.judge(reply)
+		next := s.route.Memory.review(state.judge(reply))
 		if reached = reply.Number; next.repeat {
 			dropping[reply.Position] = next
 		} else if reached <= last {
@@ -110,7 +110,7 @@ func (s *Stream) countAll(ctx context.Context) (uint64, error) {
 
 // judge is called with the lock held. It keeps to what Waiting has said.
 func (s *Stream) judge(reply Reply) arrival {
-	next := s.state.judge(reply)
+	next := s.route.Memory.review(s.state.judge(reply))
 	if counted, left := s.dropping[reply.Position]; left {
 		next.repeat, next.downloaded = true, next.downloaded || counted.downloaded && reply.File != nil
 	}

@@ -11,8 +11,10 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/message"
 	"lanternpost/internal/rig"
 	"lanternpost/internal/testkit"
+	"lanternpost/lab/resume"
 )
 
 // libraryClient returns a client as an app has it. The first node must be an entry.
@@ -40,16 +42,16 @@ func TestEachStreamDrawsItsOwnExitOnce(t *testing.T) {
 		})
 		defer c.Close()
 		inbox := n.hostInboxBehind(func(conn net.Conn) net.Conn { return conn }).String()
-		use := func(stream *lanternpost.Stream) lanternpost.StreamState {
+		use := func(stream *lanternpost.Stream) message.State {
 			file := lanternpost.Attachment{Name: "a", Content: strings.NewReader("a"), Size: 1}
-			if err := errors.Join(stream.Attach(testkit.Context(t), file), stream.Close()); err != nil {
+			if _, err := stream.Attach(testkit.Context(t), file); errors.Join(err, stream.Close()) != nil {
 				t.Fatal(err)
 			}
-			return stream.State()
+			return resume.State(stream)
 		}
 		state := use(testkit.Must(c.OpenStream(inbox)))
 		for range 12 {
-			state = use(testkit.Must(c.ResumeStream(state)))
+			state = use(testkit.Must(resume.Stream(c, state)))
 		}
 		if len(exits) != 1 {
 			t.Errorf("one stream and its attachments used %d exits", len(exits))

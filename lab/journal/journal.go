@@ -46,7 +46,7 @@ const (
 	Fetched   Kind = "fetched"   // all of such a file, just before the inbox can hear of that
 	FileGone  Kind = "file-gone" // its download was given up
 	Ended     Kind = "ended"     // Text is the stream's error
-	ToldLost  Kind = "told-lost" // of messages Number to Size. Files is the most files that it can mean
+	ToldLost  Kind = "told-lost" // of the messages in Numbers, and of so many Files
 	Finished  Kind = "finished"
 	InEpoch   Kind = "in-epoch"  // Number is the epoch, Began its start, Digest its hash
 	Abandoned Kind = "abandoned" // the source no longer knows of the message, or cannot retry it
@@ -134,9 +134,7 @@ type Event struct {
 	Numbers []uint64 `json:"numbers,omitempty"`
 
 	// In ToldLost:
-	Files   uint32 `json:"files,omitzero"`
-	Partly  bool   `json:"partly,omitzero"`  // some of the messages between the two may remain
-	Earlier bool   `json:"earlier,omitzero"` // others may be gone too
+	Files uint32 `json:"files,omitzero"`
 }
 
 // Tag is what a message or a reply says of itself in its content. It is the run's own

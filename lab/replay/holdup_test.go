@@ -29,7 +29,7 @@ func holdupsOf(t *testing.T, transfer Flow, changes ...string) (told []lanternpo
 			var err error
 			if files := s.attachments[0].files; len(files) > 0 {
 				content := bytes.NewReader(files[0].content(false))
-				err = stream.Attach(ctx, lanternpost.Attachment{Name: "file", Content: content, Size: content.Size()})
+				_, err = stream.Attach(ctx, lanternpost.Attachment{Name: "file", Content: content, Size: content.Size()})
 			} else if _, err = stream.Send(ctx, s.messages[0].content(false)); err == nil {
 				_, err = stream.Receive(ctx)
 			}

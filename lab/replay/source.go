@@ -9,7 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost"
+	"lanternpost/internal/message"
 	"lanternpost/lab/history"
+	"lanternpost/lab/resume"
 	"lanternpost/lab/scenario"
 	"lanternpost/lab/traffic"
 )
@@ -22,7 +24,7 @@ type source struct {
 	messages    []letter
 	attachments []*uploads
 
-	state lanternpost.StreamState
+	state message.State
 	saved int // of the messages
 }
 
@@ -76,7 +78,7 @@ func (s *source) converse(g *gateway) error {
 	}
 	err = group.Wait()
 	_ = stream.Close()
-	for s.state = stream.State(); s.saved < int(s.state.Saved()); s.saved++ {
+	for s.state = resume.State(stream); s.saved < int(s.state.Saved.Number); s.saved++ {
 		s.recordReceipt(s.messages[s.saved])
 	}
 	return err
@@ -87,10 +89,10 @@ func (s *source) open(g *gateway) (*lanternpost.Stream, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case s.state == lanternpost.StreamState{}:
+	case s.state == message.State{}:
 		return user.OpenStream(s.post.inboxAddress(s.Destination))
 	}
-	return user.ResumeStream(s.state)
+	return resume.Stream(user, s.state)
 }
 
 func (s *source) send(ctx context.Context, stream *lanternpost.Stream, letters []letter, deliveries chan<- *lanternpost.Delivery) error {
@@ -157,7 +159,7 @@ func (s *source) upload(ctx context.Context, stream *lanternpost.Stream, queue *
 			return err
 		}
 		content := l.content(false)
-		err := stream.Attach(ctx, lanternpost.Attachment{Name: "file", Content: bytes.NewReader(content), Size: int64(len(content)), ResumeKey: fmt.Sprint(l.index)})
+		_, err := stream.Attach(ctx, lanternpost.Attachment{Name: "file", Content: bytes.NewReader(content), Size: int64(len(content)), ResumeKey: fmt.Sprint(l.index)})
 		if err != nil {
 			return err
 		}

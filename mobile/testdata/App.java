@@ -82,10 +82,10 @@ public class App {
     }
 
     static void run(String[] args) throws Exception {
-        for (Class<?> type : new Class<?>[] {Client.class, Stream.class, State.class, Delivery.class, Scope.class, Conversation.class, Letter.class}) {
+        for (Class<?> type : new Class<?>[] {Client.class, Stream.class, Delivery.class, Scope.class, Conversation.class, Letter.class}) {
             check(failure(type::getConstructor) instanceof NoSuchMethodException, type + " has an empty constructor");
         }
-        check(!Mobile.cause(failure(() -> new State("no state"))).isEmpty(), "a constructor's exception has a cause");
+        check(!Mobile.cause(failure(() -> new Stream(null, "no address"))).isEmpty(), "a constructor's exception has a cause");
         Path home = Path.of(args[2]), stateDir = home.resolve("state");
         Config config = new Config();
         config.setNetworkFile(args[0]);
@@ -93,46 +93,43 @@ public class App {
         Client client = Mobile.start(config);
         Scope scope = new Scope(60_000);
 
-        Stream first = client.openStream(args[1]);
+        Stream stream = client.openStream(args[1]);
         CountDownLatch heard = new CountDownLatch(1), connected = new CountDownLatch(1);
         client.watch(scope, status -> { if (status.getState().equals("ready")) heard.countDown(); });
         String text = "caf\u00e9 \ud83c\udfee";
-        first.sendKeyed(scope, "text-1", text.getBytes(UTF_8)).awaitReceipt(scope);
+        stream.sendKeyed(scope, "text-1", text.getBytes(UTF_8)).awaitReceipt(scope);
         heard.await();
 
-        Exception tooLarge = failure(() -> first.send(null, new byte[(int) Mobile.MaxMessageSize + 1]));
+        Exception tooLarge = failure(() -> stream.send(null, new byte[(int) Mobile.MaxMessageSize + 1]));
         check(Mobile.refused(tooLarge) && Mobile.cause(tooLarge).equals(Mobile.CauseTooLarge), "a refusal keeps its cause");
         check(Mobile.cause(new Exception("the app's own")).equals(Mobile.CauseOther), "a foreign exception");
-        first.close();
         client.sleep();
         client.wake();
         client.networkChanged();
 
-        Stream stream = client.resumeStream(first.state().secret());
-        check(stream.name().equals(first.name()) && stream.state().saved() == 1, "the same stream resumes");
-        check(!stream.state().toString().contains("lanternpost-stream"), "a State does not print its secret");
         Reply echo = stream.receive(scope);
         check(new String(echo.getBody(), UTF_8).equals(text) && echo.getFile() == null, "the text comes back");
         check(echo.getID().length() == 32, "a reply has an ID");
-        stream.keep(echo.getNumber());
+        stream.keep(echo);
         check(Mobile.cause(failure(() -> stream.receive(new Scope(50)))).equals(Mobile.CauseTimeout), "a timeout");
 
         byte[] photo = new byte[300_000];
         new Random(1).nextBytes(photo);
         AtomicLong sent = new AtomicLong();
-        stream.attach(scope, "photo.jpg", new Content() {
+        long number = stream.attach(scope, "photo.jpg", new Content() {
             public long size() { return photo.length; }
             public byte[] read(long offset, long length) {
                 return Arrays.copyOfRange(photo, (int) offset, (int) Math.min(offset + length, photo.length));
             }
         }, "upload-1", sent::set);
-        check(sent.get() == photo.length, "progress reaches the end");
+        check(number == 1 && sent.get() == photo.length, "progress reaches the end");
         Path copy = home.resolve("copy");
         stream.download(scope, stream.receive(scope).getFile(), copy.toString(), null);
         check(Arrays.equals(Files.readAllBytes(copy), photo), "the file comes back");
         stream.attachFile(scope, "again.jpg", copy.toString(), "", null);
         check(stream.receive(scope).getFile().getSize() == photo.length, "a file goes by its path");
         stream.flush(scope);
+        check(stream.waiting(scope) == 0, "no reply is left");
         converse(client, scope, home.resolve("talk"), args[1], copy);
 
         scope.cancel();

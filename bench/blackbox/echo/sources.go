@@ -110,7 +110,8 @@ func (c *conversation) send(ctx context.Context, until time.Time) error {
 	repeat(c.fetched, func() error {
 		number := c.files.Add(1)
 		body := c.content(true, number)
-		return c.Attach(ctx, lanternpost.Attachment{Name: strconv.FormatUint(number, 10), Content: bytes.NewReader(body), Size: int64(len(body))})
+		_, err := c.Attach(ctx, lanternpost.Attachment{Name: strconv.FormatUint(number, 10), Content: bytes.NewReader(body), Size: int64(len(body))})
+		return err
 	})
 	if err := both.Wait(); err != nil {
 		return err
@@ -147,7 +148,7 @@ func (c *conversation) receive(ctx context.Context) error {
 			c.totals.bytes.Add(int64(len(reply.Body)))
 			<-c.window
 		}
-		c.Keep(reply.Number)
+		c.Keep(reply)
 	}
 }
 

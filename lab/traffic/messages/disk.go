@@ -12,16 +12,17 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/message"
 	"lanternpost/lab/history"
 )
 
 // bookmark is what an application stores to carry on a stream.
 type bookmark struct {
 	ID       history.StreamID
-	State    lanternpost.StreamState `json:"-"`
-	Attached uint32                  // files saved
-	Fetching lanternpost.File        `json:",omitzero"` // a reply that it has yet to download
-	// Outbox lists the messages that follow State.Saved(), by their place in the schedule.
+	State    message.State    `json:"-"`
+	Attached uint32           // files saved
+	Fetching lanternpost.File `json:",omitzero"` // a reply that it has yet to download
+	// Outbox lists the messages that follow State.Saved, by their place in the schedule.
 	Outbox []uint32 `json:"-"`
 }
 
@@ -68,7 +69,7 @@ func openDisk(dir string, synced bool) (d *disk, err error) {
 		var s slot
 		if err := json.Unmarshal(text, &s); err != nil {
 			return nil, err
-		} else if s.State, err = lanternpost.ParseStreamState(s.Exported); err != nil {
+		} else if s.State, err = message.ParseState(s.Exported); err != nil {
 			return nil, err
 		}
 		for _, run := range s.Runs {
@@ -86,7 +87,7 @@ func (d *disk) save(b bookmark) error {
 	if d.file == nil {
 		return nil
 	}
-	s := slot{bookmark: b, Exported: b.State.Export()}
+	s := slot{bookmark: b, Exported: b.State.Text()}
 	for _, number := range b.Outbox {
 		s.Runs.Append(number)
 	}

@@ -3,8 +3,9 @@ package messages
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"time"
 
 	"lanternpost"
@@ -21,13 +22,7 @@ func (s *sender) download(ctx context.Context) error {
 	if file.ID == "" || !traffic.Sleep(ctx, rand.N(longestDither)) {
 		return ctx.Err()
 	}
-	to := &memoryFile{synced: func(content []byte) {
-		if int64(len(content)) == file.Size {
-			s.Note(journal.Event{Kind: journal.Fetched, Stream: s.stream.ID(), Digest: journal.Digest(content)})
-		}
-	}}
-	err := s.stream.Download(ctx, file, to, nil)
-	if _, ofStream := errors.AsType[*lanternpost.LossError](err); !ofStream && (errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost)) {
+	if err := s.fetch(ctx, file); errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
 		s.Note(journal.Event{Kind: journal.FileGone, Stream: s.stream.ID(), Digest: file.Name, Text: err.Error()})
 	} else if err != nil {
 		return err
@@ -39,25 +34,24 @@ func (s *sender) download(ctx context.Context) error {
 	return nil
 }
 
-// memoryFile is a download's destination.
-type memoryFile struct {
-	content []byte
-	at      int64
-	synced  func(content []byte)
-}
-
-func (m *memoryFile) Write(p []byte) (int, error) {
-	m.content = append(m.content[:m.at], p...)
-	m.at += int64(len(p))
-	return len(p), nil
-}
-
-func (m *memoryFile) Seek(offset int64, whence int) (int64, error) {
-	m.at = offset + map[int]int64{io.SeekCurrent: m.at, io.SeekEnd: int64(len(m.content))}[whence]
-	return m.at, nil
-}
-
-func (m *memoryFile) Sync() error {
-	m.synced(m.content)
-	return nil
+// fetch notes a file as soon as all of it has come, since the inbox may then hear of that. Its name is its digest.
+func (s *sender) fetch(ctx context.Context, file lanternpost.File) error {
+	folder, err := os.MkdirTemp("", "fetched")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(folder)
+	path, fetched := filepath.Join(folder, "file"), journal.Event{Kind: journal.Fetched, Stream: s.stream.ID(), Digest: file.Name}
+	if err := s.stream.DownloadFile(ctx, file, path, func(have int64) {
+		if have == file.Size {
+			s.Note(fetched)
+		}
+	}); err != nil {
+		return err
+	}
+	content, err := os.ReadFile(path)
+	if fetched.Digest = journal.Digest(content); err == nil && fetched.Digest != file.Name {
+		s.Note(fetched)
+	}
+	return err
 }

@@ -21,7 +21,7 @@ func reply(number uint32) journal.Event {
 	return journal.Event{Kind: journal.Received, Tag: journal.Tag{Stream: id, Number: number, Reply: number}}
 }
 
-func resume(taken uint64) journal.Event {
+func reopen(taken uint64) journal.Event {
 	return journal.Event{Kind: journal.Opened, Tag: journal.Tag{Stream: id}, Number: taken}
 }
 
@@ -35,9 +35,9 @@ func fold(events ...journal.Event) *history.ClientView {
 
 func TestOnlyAResumedStreamMayReceiveAReplyAgain(t *testing.T) {
 	for name, c := range map[string]struct{ got, want history.Runs }{
-		"replayed":             {fold(reply(1), reply(2), resume(1), reply(2), reply(3)).Received, history.Runs{{1, 3}}},
+		"replayed":             {fold(reply(1), reply(2), reopen(1), reply(2), reply(3)).Received, history.Runs{{1, 3}}},
 		"repeated":             {fold(reply(1), reply(2), reply(2)).Received, history.Runs{{1, 2}, {2, 2}}},
-		"replayed from before": {fold(reply(1), reply(2), resume(1), reply(1)).Received, history.Runs{{1, 2}, {1, 1}}},
+		"replayed from before": {fold(reply(1), reply(2), reopen(1), reply(1)).Received, history.Runs{{1, 2}, {1, 1}}},
 	} {
 		if !slices.Equal(c.got, c.want) {
 			t.Errorf("%s: received %v, want %v", name, c.got, c.want)
@@ -47,10 +47,10 @@ func TestOnlyAResumedStreamMayReceiveAReplyAgain(t *testing.T) {
 
 func TestOnlyAReplyThatWasReceivedMayBeWithdrawn(t *testing.T) {
 	withdrawn := journal.Event{Kind: journal.Withdrawn, Tag: journal.Tag{Stream: id}}
-	if view := fold(reply(1), resume(0), withdrawn); view.Corrupt != 0 || len(view.Received) != 1 {
+	if view := fold(reply(1), reopen(0), withdrawn); view.Corrupt != 0 || len(view.Received) != 1 {
 		t.Errorf("after a received reply was withdrawn: %+v", view)
 	}
-	if view := fold(reply(1), resume(0), withdrawn, withdrawn); view.Corrupt != 1 {
+	if view := fold(reply(1), reopen(0), withdrawn, withdrawn); view.Corrupt != 1 {
 		t.Errorf("after an unseen reply was withdrawn: %+v", view)
 	}
 }

@@ -12,16 +12,17 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/message"
+	"lanternpost/internal/rig"
 	"lanternpost/lab/history"
 	"lanternpost/lab/journal"
+	"lanternpost/lab/resume"
 	"lanternpost/lab/traffic"
 )
 
 // retryPause follows a refusal that a retry at once would only meet again.
 const retryPause = 500 * time.Millisecond
 
-// sender plays one stream's schedule as a careful application would: it stores its
-// outbox before it sends, and retries by the rules that the client package states.
+// sender plays one stream's schedule. To outlive its host, it stores its outbox and the stream's state before it sends.
 type sender struct {
 	*Host
 	index    int
@@ -35,8 +36,10 @@ type sender struct {
 	mark     bookmark
 	advanced time.Time // when mark last moved on
 	flying   []flight
-	received uint64 // the last reply in the journal
-	noted    uint64 // the last receipt in the journal, by the stream's numbering
+	received uint64            // the last reply in the journal
+	reply    lanternpost.Reply // that one, if this stream has given it
+	losses   uint32            // how many of the state's the journal has
+	noted    uint64            // the last receipt in the journal, by the stream's numbering
 	// maybeSaved holds the messages of the outbox that an earlier attempt may have saved.
 	maybeSaved map[uint32]bool
 }
@@ -88,6 +91,7 @@ func (s *sender) run(ctx context.Context, opened func()) error {
 // not type a message again, and the disk for the phone, which may have forgotten it.
 func (s *sender) recall() {
 	s.mark, s.maybeSaved, s.next = s.disk.found[s.index], map[uint32]bool{}, 1
+	s.losses = s.mark.State.Losses
 	for _, number := range s.mark.Outbox {
 		s.maybeSaved[number], s.next = true, number+1
 	}
@@ -106,21 +110,46 @@ func (s *sender) open() error {
 	if err != nil {
 		return err
 	}
-	if s.mark.ID != 0 {
-		s.stream, err = client.ResumeStream(s.mark.State)
-	} else if s.stream, err = client.OpenStream(address); err == nil {
+	from := rig.Resumption{IsNew: s.mark.ID == 0, Earlier: s.stream, OnLoss: s.tell, EndsAtRefusal: true}
+	if s.mark.ID == 0 {
+		to, err := message.ParseAddress(address)
+		if err != nil {
+			return err
+		}
 		s.mu.Lock()
-		s.mark.Fetching = lanternpost.File{}
-		s.mark.Attached, s.mark.ID, s.mark.State = 0, history.NewStreamID(s.Index, s.index, s.lives[s.index]+1), s.stream.State()
+		s.mark.Fetching, s.losses, from.Earlier = lanternpost.File{}, 0, nil
+		s.mark.Attached, s.mark.ID, s.mark.State = 0, history.NewStreamID(s.Index, s.index, s.lives[s.index]+1), message.NewState(to, time.Now())
 		s.mu.Unlock()
 	}
-	if err != nil {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	from.State = s.mark.State
+	if s.stream, err = resume.With(client, from); err != nil {
 		return err
 	}
-	s.received, s.numbered = s.mark.State.Received(), s.mark.State.Saved()
+	s.received, s.numbered, s.reply = s.mark.State.Received(), s.mark.State.Saved.Number, lanternpost.Reply{}
 	s.note(journal.Event{Kind: journal.Opened, Name: s.schedule.Name, Peer: inbox, Number: s.received, Size: s.numbered})
 	s.abandonForgotten()
+	return s.save()
+}
+
+// save stores no state that has passed a loss which the journal lacks.
+func (s *sender) save() error {
+	if s.mark.State.Losses > s.losses {
+		return nil
+	}
 	return s.disk.save(s.mark)
+}
+
+// tell comes before the stream sends anything to a restored inbox.
+func (s *sender) tell(loss *message.Loss, passed message.State) {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	if s.bookmark(); loss != nil {
+		s.note(toldLost(loss))
+	}
+	s.losses = passed.Losses
+	s.bookmark()
 }
 
 // abandonForgotten gives up the messages that nothing can answer any more.
@@ -150,20 +179,21 @@ func (s *sender) play(ctx context.Context, opened func()) error {
 	if s.Public {
 		helpers.Go(func() {
 			if err := s.upload(ctx); err != nil {
-				end(s.causeOf(err))
+				end(err)
 			}
 			close(uploaded)
 		})
 	}
 	end(s.sendAll(ctx, &helpers, uploaded))
+	cause := s.causeOf(context.Cause(ctx))
 	_ = s.stream.Close() // each delivery has its own outcome
 	helpers.Wait()
-	return context.Cause(ctx)
+	return cause
 }
 
-// causeOf returns why the stream has ended, if that is all that a transfer's error says.
+// causeOf returns why the stream has ended, if that is all that an error says.
 func (s *sender) causeOf(err error) error {
-	if status := s.stream.Status(); errors.Is(err, lanternpost.ErrClosed) && status.Connection == lanternpost.Ended {
+	if status := s.stream.Status(); errors.Is(err, lanternpost.ErrStreamClosed) && status.Connection == lanternpost.Ended {
 		return status.Problem
 	}
 	return err
@@ -260,23 +290,23 @@ func (s *sender) send(ctx context.Context, helpers *sync.WaitGroup, number uint3
 // bookmark notes the receipts that have come, and saves the furthest state that the
 // journal has caught up with.
 func (s *sender) bookmark() {
-	state := s.stream.State()
-	for len(s.flying) > 0 && s.flying[0].delivery.Number() <= state.Saved() && s.flying[0].delivery.Wait(context.Background()) == nil {
+	state := resume.State(s.stream)
+	for len(s.flying) > 0 && s.flying[0].delivery.Number() <= state.Saved.Number && s.flying[0].delivery.Wait(context.Background()) == nil {
 		saved := s.flying[0].outcome(journal.Saved)
 		_, saved.Span = s.Route(s.schedule)
 		s.note(saved)
 		delete(s.maybeSaved, saved.Tag.Number)
 		s.noted, s.flying = s.flying[0].delivery.Number(), s.flying[1:]
 	}
-	if state.Received() == s.received && state.Saved() == max(s.noted, s.mark.State.Saved()) && time.Since(s.advanced) >= s.Lag {
+	if state.Losses == s.losses && state.Received() == s.received && state.Saved.Number == max(s.noted, s.mark.State.Saved.Number) && time.Since(s.advanced) >= s.Lag {
 		s.advanced = time.Now()
-		s.mark.Outbox, s.mark.State = s.mark.Outbox[state.Saved()-s.mark.State.Saved():], state
+		s.mark.Outbox, s.mark.State = s.mark.Outbox[state.Saved.Number-s.mark.State.Saved.Number:], state
 	}
-	if err := s.disk.save(s.mark); err != nil {
+	if err := s.save(); err != nil {
 		s.fail(err)
-		return
+	} else if s.mark.State.Received() == s.received {
+		s.stream.Keep(s.reply)
 	}
-	s.stream.Keep(s.mark.State.Received())
 }
 
 // receive takes replies, and is the first to learn that the stream has ended.
@@ -288,7 +318,7 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 	}
 	for opened(); ; {
 		if err := s.download(ctx); err != nil {
-			return s.causeOf(err)
+			return err
 		}
 		reply, err := s.stream.Receive(ctx)
 		if err != nil {
@@ -296,8 +326,8 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 		}
 		at := time.Now()
 		s.lock.Lock()
+		s.received, s.reply = s.received+1, reply
 		s.noteReply(reply, at)
-		s.received = reply.Number
 		s.bookmark()
 		s.lock.Unlock()
 	}
@@ -305,11 +335,11 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 
 func (s *sender) noteReply(reply lanternpost.Reply, at time.Time) {
 	if reply.Withdrawn {
-		s.note(journal.Event{Kind: journal.Withdrawn, Number: reply.Number, Key: reply.ID})
+		s.note(journal.Event{Kind: journal.Withdrawn, Number: s.received, Key: reply.ID})
 		return
 	}
 	if reply.File != nil {
-		s.note(journal.Event{Kind: journal.Announced, Number: reply.Number, Key: reply.ID, Digest: reply.File.Name})
+		s.note(journal.Event{Kind: journal.Announced, Number: s.received, Key: reply.ID, Digest: reply.File.Name})
 		s.mark.Fetching, s.advanced = *reply.File, time.Time{}
 		return
 	}
@@ -317,7 +347,7 @@ func (s *sender) noteReply(reply lanternpost.Reply, at time.Time) {
 	if !intact || f.Stream != s.mark.ID || f.ReplyBytes != isReply {
 		s.note(journal.Event{Kind: journal.Corrupt})
 	}
-	received := journal.Event{Kind: journal.Received, Time: at, Tag: f.Tag, Span: f.ReplyAt, Number: reply.Number, Digest: s.digest(reply.Body)}
+	received := journal.Event{Kind: journal.Received, Time: at, Tag: f.Tag, Span: f.ReplyAt, Number: s.received, Digest: s.digest(reply.Body)}
 	if s.Public {
 		received.Key = reply.ID
 	}
@@ -325,16 +355,13 @@ func (s *sender) noteReply(reply lanternpost.Reply, at time.Time) {
 }
 
 // endings are the causes that are counted apart. Others' texts may differ from stream to stream.
-var endings = []error{message.ErrLost, message.ErrForked, message.ErrFull, message.ErrQuota, message.ErrExpired, message.ErrForgotten}
+var endings = []error{message.ErrForked, message.ErrFull, message.ErrQuota, message.ErrExpired, message.ErrForgotten}
 
 // conclude decides, for a stream that has ended, what to send again and where.
 func (s *sender) conclude(cause error) {
-	if errors.Is(cause, lanternpost.ErrInboxLost) { // before the state that goes on past the loss is stored
-		s.note(toldLost(cause))
-	}
 	s.bookmark()
-	if s.noted > s.mark.State.Saved() { // the state jumped, so bookmark could not follow it
-		s.mark.Outbox = s.mark.Outbox[s.noted-s.mark.State.Saved():]
+	if s.noted > s.mark.State.Saved.Number { // the state jumped, so bookmark could not follow it
+		s.mark.Outbox = s.mark.Outbox[s.noted-s.mark.State.Saved.Number:]
 	}
 	for _, f := range s.flying {
 		if !errors.Is(f.delivery.Wait(context.Background()), lanternpost.ErrRefused) {
@@ -343,7 +370,7 @@ func (s *sender) conclude(cause error) {
 			s.note(f.outcome(journal.Refused))
 		}
 	}
-	s.flying, s.noted, s.mark.State = nil, 0, s.stream.State()
+	s.flying, s.noted, s.mark.State = nil, 0, resume.State(s.stream)
 	if errors.Is(cause, errTurnover) || errors.Is(cause, context.Canceled) {
 		return
 	}
@@ -358,24 +385,17 @@ func (s *sender) conclude(cause error) {
 	switch {
 	case errors.Is(cause, lanternpost.ErrForked) && !s.schedule.Keyed: // new numbers follow, under which a saved message would get a second ID
 		s.mark.Outbox = slices.DeleteFunc(s.mark.Outbox, func(number uint32) bool { return s.maybeSaved[number] })
-	case errors.Is(cause, lanternpost.ErrInboxLost) && s.Public: // it goes on under the same ID
-	case errors.Is(cause, lanternpost.ErrInboxLost), errors.Is(cause, lanternpost.ErrStreamExpired):
+	case errors.Is(cause, lanternpost.ErrStreamExpired):
 		s.mark.ID = 0
 		clear(s.maybeSaved)
 	}
 }
 
-// toldLost has the first and the last lost message in Number and Size, and any warning about replies in Text.
-func toldLost(cause error) journal.Event {
-	told := journal.Event{Kind: journal.ToldLost}
-	if loss, detailed := errors.AsType[*lanternpost.LossError](cause); detailed {
-		told.Number, told.Size, told.Files = loss.FirstMessage, loss.LastMessage, uint32(loss.Files)
-		told.Partly, told.Earlier = loss.SomeMayRemain, loss.EarlierMessages
-		if loss.EarlierFiles {
-			told.Files = math.MaxUint32
-		}
-		if loss.RepliesMayRepeat {
-			told.Text = "replies may repeat"
+func toldLost(loss *message.Loss) journal.Event {
+	told := journal.Event{Kind: journal.ToldLost, Files: uint32(loss.Files.Count())}
+	for _, run := range loss.Messages {
+		for number := run[0]; number <= run[1]; number++ {
+			told.Numbers = append(told.Numbers, number)
 		}
 	}
 	return told

@@ -53,7 +53,7 @@ func (s *sender) attach(ctx context.Context, number uint32) error {
 	name, body := filePrefix+strconv.Itoa(int(tag.Reply)), Frame{Tag: tag}.body(int(float64(s.schedule.FileBytes)*math.Exp(min(spread, 3))))
 	e := journal.Event{Kind: journal.Sent, Stream: s.stream.ID(), Name: name, Digest: journal.Digest(body)}
 	s.Note(e)
-	err := s.stream.Attach(ctx, lanternpost.Attachment{Name: name, ResumeKey: name, Content: bytes.NewReader(body), Size: int64(len(body))})
+	_, err := s.stream.Attach(ctx, lanternpost.Attachment{Name: name, ResumeKey: name, Content: bytes.NewReader(body), Size: int64(len(body))})
 	if errors.Is(err, lanternpost.ErrRefused) {
 		e.Kind = journal.Refused
 		s.Note(e)

@@ -59,7 +59,6 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 	end := func(size uint64, how Ending) Event {
 		return Event{Kind: UserEnd, Stream: "c", Number: 10, Size: size, Ending: how}
 	}
-	told := func(first, last uint64) Event { return Event{Kind: ToldLost, Stream: "s", Number: first, Size: last} }
 	finished := message(Finished, 0, "")
 	forked := Event{Kind: Ended, Host: "source", Stream: "s", Text: oldState[0]}
 	fileLost := func(meanwhile ...Event) []Event {
@@ -113,7 +112,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a gap that was read before":      {[]Event{message(Read, 2, "b"), diskLost, resent, anew, message(Read, 3, "c")}, nil},
 		"a number lost again untold":      {[]Event{diskLost, told(2, 2), {Kind: Saved, Host: "source", Stream: "s", Number: 2, Digest: "b"}, diskLost, message(Read, 3, "c")}, []Rule{SilentLoss}},
 		"an older copy's gap":             {[]Event{diskLost, told(2, 2), message(Saved, 3, "c"), {Kind: Saved, Host: "source", Stream: "s", Number: 2, Digest: "b"}, diskLost, message(Read, 3, "c")}, nil},
-		"a recent reply after a warning":  {[]Event{diskLost, {Kind: ToldLost, Stream: "s", Text: "replies may repeat"}, message(Received, 2, "r")}, []Rule{Reply}},
+		"a recent reply after a restart":  {[]Event{diskLost, {Kind: Opened, Host: "source", Stream: "s", Peer: "inbox", Number: 1}, message(Received, 2, "r"), finished}, []Rule{Reply}},
 		"an expiry in a power cut":        {[]Event{struck("source", "power cut"), {Kind: Ended, Host: "source", Stream: "s", Text: expired}}, []Rule{Failed}},
 		"a loss told twice":               {[]Event{diskLost, opened, told(1, 1), opened, told(1, 1), finished}, []Rule{FalseAlarm}},
 		"two losses told":                 {[]Event{diskLost, opened, told(1, 1), opened, diskLost, told(1, 1), finished}, nil},

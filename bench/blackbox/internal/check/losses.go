@@ -2,28 +2,22 @@ package check
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"lanternpost/lab/journal"
 )
 
-const (
-	recentItems  = 64   // a source surely remembers so many, of its "last hundred or so"
-	recentHashes = 1024 // an inbox remembers so many of a stream's messages
-)
+// recentItems is how many of its last receipts and replies a stored state surely has.
+const recentItems = 64
 
 // loss is what a source was told, on the connection that it had begun at asked.
 type loss struct {
 	journal.Event
-	asked   time.Time
-	highest uint64 // of the numbers that it had sent
+	asked time.Time
 }
 
-func (l loss) covers(number uint64) bool {
-	return l.Number <= number && number <= l.Size || l.Earlier && number <= l.highest
-}
+func (l loss) covers(number uint64) bool { return slices.Contains(l.Numbers, number) }
 
 // losses is what a source has been promised and told.
 type losses struct {
@@ -31,21 +25,12 @@ type losses struct {
 	untold   map[uint64]*fate // the messages whose receipts its state has, and that have not been told lost
 	owed     map[uint64]*fate // those with any receipt, that have been neither passed nor told lost
 	items    []time.Time      // of its receipts and replies
-	uploaded time.Time        // of its latest receipt for a file
 	heard    time.Time        // no answer that it has yet to get is older
 	wentOnIn int              // how many losses the store had had at its latest receipt
-	reached  uint64           // its state's message number
-	forked   bool             // its stream has just ended because the state was an old copy
-	leapt    []uint64         // the messages that its state has leapt over at a fork, since it was last told of a loss
 }
 
 // resume takes the message number of the state that a stream is opened from.
 func (l *losses) resume(saved uint64) {
-	for n := l.reached + 1; l.forked && n < saved; n++ {
-		l.leapt = append(l.leapt, n)
-	}
-	l.reached, l.forked = saved, false
-	l.leapt = slices.DeleteFunc(l.leapt, func(number uint64) bool { return number >= saved })
 	maps.DeleteFunc(l.untold, func(number uint64, _ *fate) bool { return number > saved })
 }
 
@@ -53,10 +38,9 @@ func (l *losses) resume(saved uint64) {
 func (c conversations) goOn(s *stream, f *fate, e journal.Event) {
 	s.items = append(s.items, e.Time)
 	if e.Name != "" {
-		s.uploaded = e.Time
 		return
 	}
-	if s.saved, s.reached = e.Number, e.Number; f.sentAgain.After(s.heard) {
+	if s.saved = e.Number; f.sentAgain.After(s.heard) {
 		s.heard = f.sentAgain
 	}
 	if s.wentOnIn < s.store.losses() && s.store.keptSince(f.sentAgain) {
@@ -76,9 +60,6 @@ func (c conversations) goOn(s *stream, f *fate, e journal.Event) {
 // tell allows one telling for each loss, unless the source has had a fault that could make it forget.
 func (c conversations) tell(s *stream, e journal.Event) {
 	c.Counts["losses told to a source"]++
-	if !e.Earlier {
-		c.Counts["losses told to a source, exactly"]++
-	}
 	agreed, forgot := span{s.opened, s.opened}, false // when the source last knew what the store had
 	if len(s.told) > 0 {
 		before := s.told[len(s.told)-1]
@@ -90,46 +71,21 @@ func (c conversations) tell(s *stream, e journal.Event) {
 		c.broke(FalseAlarm, e, "the inbox claims a loss, though it kept its disk")
 	case s.store.keptSince(agreed.from) && !forgot:
 		c.broke(FalseAlarm, e, "it is told of one loss twice")
-	case e.Earlier && !forgot && !s.lostWhatItLeapt(e, in) && !s.lostWhatAFileOvertook(in) && in.has(s.beforeRecent(agreed)):
-		c.broke(FalseAlarm, e, "it is warned of earlier messages, though the store has all but its last %d items", recentItems)
 	default:
 		c.checkNamed(s, e, in)
 	}
-	told := loss{e, s.resumed, s.highest}
-	s.told, s.leapt = append(s.told, told), nil
+	told := loss{e, s.resumed}
+	s.told, s.resumed, s.heard = append(s.told, told), e.Time, e.Time // it goes on by itself
 	for _, receipts := range []map[uint64]*fate{s.owed, s.untold} {
 		maps.DeleteFunc(receipts, func(number uint64, _ *fate) bool { return told.covers(number) })
 	}
 }
 
-// lostWhatItLeapt reports whether a loss takes a message that the state leapt over. It has no receipt for that one, and so must warn.
-func (s *stream) lostWhatItLeapt(e journal.Event, in view) bool {
-	return slices.ContainsFunc(s.leapt, func(n uint64) bool {
-		return e.Number <= n && n <= e.Size && !slices.ContainsFunc(s.at[place{number: n}], func(f *fate) bool { return in.has(f.held...) })
-	})
-}
-
-// lostWhatAFileOvertook reports whether a loss takes a message that the store surely had, and whose receipt a file's has overtaken.
-// The file's mark covers that message, which may as well be another copy's, so the source must warn.
-func (s *stream) lostWhatAFileOvertook(in view) bool {
-	return slices.ContainsFunc(s.at[place{number: s.reached + 1}], func(f *fate) bool {
-		return len(f.held) > 0 && f.sentAgain.Before(s.uploaded) && !in.has(f.held...)
-	})
-}
-
-// beforeRecent extends a span to the source's last item that is not recent.
-func (l *losses) beforeRecent(s span) span {
-	if old := len(l.items) - recentItems; old >= 0 && l.items[old].After(s.to) {
-		s.to = l.items[old]
-	}
-	return s
-}
-
 // checkNamed demands that the store may lack each message that a loss names, and as many files as it counts.
 func (c conversations) checkNamed(s *stream, e journal.Event, in view) {
 	mayLack := func(f *fate) bool { return !in.has(f.held...) }
-	for n := e.Number; n != 0 && n <= e.Size; n++ {
-		if sure := !e.Partly || n == e.Number || n == e.Size; sure && n+recentHashes > s.highest && !slices.ContainsFunc(s.at[place{number: n}], mayLack) {
+	for _, n := range e.Numbers {
+		if !slices.ContainsFunc(s.at[place{number: n}], mayLack) {
 			c.broke(FalseAlarm, e, "it is told that message %d is gone, which the store has", n)
 			return
 		}
@@ -140,7 +96,7 @@ func (c conversations) checkNamed(s *stream, e journal.Event, in view) {
 			files++
 		}
 	}
-	if e.Files > files && e.Files != math.MaxUint32 {
+	if e.Files > files {
 		c.broke(FalseAlarm, e, "it is told that %d files are gone, and the store can lack only %d", e.Files, files)
 	}
 }

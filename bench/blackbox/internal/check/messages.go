@@ -178,7 +178,6 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 		}
 	case journal.Ended:
 		c.Counts["streams ended: "+e.Text]++
-		s.forked = e.Text == forked
 		c.end(s, e)
 	case journal.ToldLost:
 		c.tell(s, e)

@@ -14,6 +14,7 @@ type replies struct {
 	numbered map[string]uint64
 	ids      map[string]string
 	taken    uint64
+	reopened time.Time
 	received []journal.Event
 	shown    []showing            // what the source has not gone back behind
 	had      map[string]time.Time // when it first had each one's content
@@ -30,7 +31,7 @@ type showing struct {
 func (c conversations) applyToReplies(s *stream, e journal.Event) {
 	switch e.Kind {
 	case journal.Opened:
-		s.taken = e.Number
+		s.taken, s.reopened = e.Number, e.Time
 		s.shown = slices.DeleteFunc(s.shown, func(r showing) bool { return r.Number > e.Number })
 	case journal.Offered:
 		s.offered[e.Digest] = true
@@ -93,15 +94,15 @@ func (c conversations) post(s *stream, e journal.Event) {
 	s.posted[e.Number], s.numbered[e.Digest], s.ids[e.Digest] = e.Digest, e.Number, e.Key
 }
 
-// checkRepeat lets a reply come under another number only after a warning, and once it is no longer recent.
+// checkRepeat lets a reply come under another number only to a source that has since been opened from its disk, and once it is no longer recent. The lab stores no more of a stream than its state.
 func (c conversations) checkRepeat(s *stream, e journal.Event) {
 	for _, earlier := range slices.Backward(s.shown) {
 		if earlier.Digest != e.Digest || earlier.Number == e.Number || earlier.gone {
 			continue
 		}
 		c.Counts["replies that came again"]++
-		if !slices.ContainsFunc(s.told, func(l loss) bool { return l.Text != "" && l.Time.After(earlier.Time) }) {
-			c.broke(Reply, e, "reply %d had come as %d, and its source was not warned", e.Number, earlier.Number)
+		if !s.reopened.After(earlier.Time) || s.intact() {
+			c.broke(Reply, e, "reply %d had come as %d, and its source has kept its memory", e.Number, earlier.Number)
 		} else if since := len(s.items) - earlier.items + int(s.highest-s.saved); since < recentItems { // an app hears of receipts a little late
 			c.broke(Reply, e, "reply %d had come as %d, only %d items before", e.Number, earlier.Number, since)
 		}

@@ -19,6 +19,14 @@ func keyed(kind Kind, number uint64, digest, id string) Event {
 	return e
 }
 
+func told(first, last uint64) Event {
+	e := Event{Kind: ToldLost, Stream: "s"}
+	for number := first; number <= last; number++ {
+		e.Numbers = append(e.Numbers, number)
+	}
+	return e
+}
+
 func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 	digest := func(n uint64) string { return fmt.Sprint("text", n) }
 	of := func(kind Kind) func(uint64) Event {
@@ -38,10 +46,9 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		return Event{Kind: Opened, Host: "source", Stream: "s", Peer: "inbox", Size: saved}
 	}
 	finished := message(Finished, 0, "")
-	told := func(first, last uint64) Event { return Event{Kind: ToldLost, Stream: "s", Number: first, Size: last} }
 	toldFiles := func(n uint32) Event { return Event{Kind: ToldLost, Stream: "s", Files: n} }
-	toldEarlier, warned := Event{Kind: ToldLost, Stream: "s", Earlier: true}, Event{Kind: ToldLost, Stream: "s", Text: "replies may repeat"}
-	toldSome := Event{Kind: ToldLost, Stream: "s", Number: 2, Size: 4, Partly: true}
+	restarted := story{{Kind: Opened, Host: "source", Stream: "s", Peer: "inbox", Number: 1, Size: 100}, finished}
+	toldSome := Event{Kind: ToldLost, Stream: "s", Numbers: []uint64{2, 4}}
 	file := func(kind Kind, name string) Event {
 		return Event{Kind: kind, Host: "inbox", Shard: 1, Stream: "s", Name: name}
 	}
@@ -51,13 +58,6 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 	announced, fetched, fileGone := keyed(Announced, 1, "r", "R"), message(Fetched, 0, "r"), message(FileGone, 0, "r")
 	longAgo := slices.Concat(posted, story{got}, delivered(2, 100), story{backUp(1), restore(1)})
 	join := slices.Concat[story]
-	wentBack := join(story{backUp(1)}, delivered(2, 3), story{backUp(2), {Kind: DiskLost, Host: "source"}, opened(1)})
-	fork := Event{Kind: Ended, Host: "source", Stream: "s", Text: forked}
-	leapt := join(wentBack, story{fork, opened(3)}, delivered(4, 4), story{finished})
-	unsure := func(first, last uint64) Event {
-		return Event{Kind: ToldLost, Stream: "s", Number: first, Size: last, Earlier: true}
-	}
-	overtaken := story{sent(2), read(2), file(Sent, "x"), file(Saved, "x"), file(Read, "x")}
 	healthy := join(story{opened(0)}, delivered(1, 1), story{finished})
 
 	for name, test := range map[string]struct {
@@ -85,16 +85,9 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		"a loss in a restore forwards":       {join(story{backUp(1), backUp(2), restore(1)}, delivered(2, 2), story{restore(2)}, delivered(3, 3)), SilentLoss},
 		"a receipt that its state lacks":     {join(story{backUp(1)}, delivered(2, 2), story{restore(1), opened(1)}, delivered(3, 3), story{finished}), ""},
 		"a loss of what it leapt over":       {join(story{backUp(1), sent(2), saved(2), {Kind: DiskLost, Host: "source"}, opened(1), opened(2), sent(3), saved(3), restore(1), told(3, 3)}, delivered(4, 4), story{finished}), SilentLoss},
-		"a long loss":                        {join(story{backUp(1)}, delivered(2, 200), story{restore(1), toldEarlier}, delivered(201, 201)), ""},
-		"a short loss called long":           {join(delivered(2, 200), story{backUp(1)}, delivered(201, 201), story{restore(1), toldEarlier}), FalseAlarm},
-		"unsure of a lost leap":              {join(leapt, story{restore(1), unsure(2, 4)}), ""},
-		"unsure of a leap that is held":      {join(leapt, story{restore(2), unsure(4, 4)}), FalseAlarm},
-		"unsure of one leap twice":           {join(leapt, story{restore(1), opened(4), unsure(2, 4), opened(4), backUp(3)}, delivered(5, 5), story{restore(3), unsure(5, 5), finished}), FalseAlarm},
-		"unsure after a fork with no leap":   {join(story{backUp(1)}, delivered(2, 2), story{{Kind: DiskLost, Host: "source"}, opened(1), fork, opened(2), restore(1), unsure(2, 2), finished}), FalseAlarm},
-		"unsure with no fork":                {join(wentBack, story{opened(3), restore(1), unsure(2, 3), finished}), FalseAlarm},
-		"unsure of what a file overtook":     {join(story{backUp(1)}, overtaken, story{restore(1), toldEarlier}), ""},
-		"unsure, though that is held":        {join(overtaken, story{backUp(1), restore(1), toldEarlier}), FalseAlarm},
-		"unsure, though no file overtook":    {story{backUp(1), sent(2), read(2), restore(1), toldEarlier}, FalseAlarm},
+		"a long loss":                        {join(story{backUp(1)}, delivered(2, 200), story{restore(1), told(2, 200)}, delivered(201, 201)), ""},
+		"a long loss half told":              {join(story{backUp(1)}, delivered(2, 200), story{restore(1), told(100, 200)}, delivered(201, 201)), SilentLoss},
+		"a short loss called long":           {join(delivered(2, 200), story{backUp(1)}, delivered(201, 201), story{restore(1), told(2, 201)}), FalseAlarm},
 		"a held message called gone":         {join(story{backUp(1)}, delivered(2, 2), story{restore(1), told(1, 2)}), FalseAlarm},
 		"some called gone":                   {join(story{sent(2), sent(3), saved(3), backUp(1), saved(2), read(2), read(3)}, delivered(4, 4), story{restore(1), toldSome}), ""},
 		"an unsent message called gone":      {story{restore(0), told(1, 2)}, FalseAlarm},
@@ -119,7 +112,7 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		"an erased reply that it had":     {join(longAgo, story{keyed(Withdrawn, 2, "", "R")}), ""},
 		"an erased reply that it had not": {join(longAgo, story{keyed(Withdrawn, 2, "", "Q")}), Reply},
 
-		// Repeats come only under the same ID, or after a warning.
+		// Repeats come only under the same ID, or to a source that has lost its memory.
 		"a repeat under its ID":             {story{sent(2), saved(2), backUp(1), read(2), restore(1), read(2)}, ""},
 		"a repeat under another ID":         {story{sent(2), saved(2), backUp(1), read(2), restore(1), keyed(Read, 2, digest(2), "new")}, Duplicate},
 		"an acknowledgement lost":           {story{backUp(1), acked, restore(1), read(1)}, ""},
@@ -128,10 +121,10 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		"a step back in a restored store":   {story{sent(2), deleted(2), sent(3), read(3), acked, backUp(1), restore(1), read(2)}, Disorder},
 		"a new number under its ID":         {story{keyed(Sent, 2, digest(1), ""), keyed(Read, 2, digest(1), "id1")}, ""},
 		"a new number under another ID":     {story{keyed(Sent, 2, digest(1), ""), keyed(Read, 2, digest(1), "id2")}, Duplicate},
-		"an old reply after a warning":      {join(longAgo, story{warned, again}), ""},
-		"an old reply without a warning":    {join(longAgo, story{told(0, 0), again}), Reply},
+		"an old reply after a restart":      {join(longAgo, restarted, story{again}), ""},
+		"an old reply without a restart":    {join(longAgo, story{again}), Reply},
 		"a repost that gets another ID":     {join(longAgo, story{keyed(Posted, 1, "r", "Q")}), Reply},
-		"an old reply again under a new ID": {join(longAgo, story{warned, keyed(Received, 2, "r", "Q")}), Reply},
+		"an old reply again under a new ID": {join(longAgo, restarted, story{keyed(Received, 2, "r", "Q")}), Reply},
 	} {
 		events := join(healthy, test.then)
 		for i := range events {

@@ -60,7 +60,7 @@ func main() {
 		}
 		if size > 0 {
 			file := lanternpost.Attachment{Name: "zeros", Content: must(os.Open("/dev/zero")), Size: size}
-			must(0, stream.Attach(context.Background(), file))
+			must(stream.Attach(context.Background(), file))
 		}
 		peak := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(must(os.ReadFile("/proc/self/status")))[1]
 		fmt.Println(string(peak), client.Status().Epoch, moved.Load())
