@@ -37,19 +37,30 @@ func (store *Store) WithdrawByKey(ctx context.Context, id message.StreamID, key 
 }
 
 func (s *shard) withdrawByKey(ctx context.Context, k ticket, id message.StreamID, key string, past *streamPast) error {
-	return s.updateOnce(ctx, k, id, operation{}, func(t *txn, stream *stream) error {
-		digest := t.names.idempotency(id, key)
-		switch number := t.keyOf(stream, digest).Number; {
-		case !t.descendsFrom(stream, past), past != nil && number > past.reply:
-			return ErrOutdated
-		case number != 0:
-			t.withdraw(stream, number)
-			return nil
+	return s.update(ctx, id, operation{}, func(t *txn, stream *stream) error {
+		// To find nothing is a change too, which a repeat of the call must not make again.
+		found := t.once(k, 1, func(int) (Ref, error) { return t.withdrawByKey(stream, key, past) })[0]
+		if found.Err == nil && found.Ref.Number == 0 {
+			return ErrNotFound
 		}
-		t.overtake(deletionVerdicts, id)
-		t.overtakeFiles(stream, func(_ BodyID, spool spoolRecord) bool { return spool.Key == digest })
-		return ErrNotFound
+		return found.Err
 	})
+}
+
+// withdrawByKey returns the reply's number, or 0 if there is none.
+func (t *txn) withdrawByKey(s *stream, key string, past *streamPast) (Ref, error) {
+	digest := t.names.idempotency(s.id, key)
+	number := t.keyOf(s, digest).Number
+	switch {
+	case !t.descendsFrom(s, past), past != nil && number > past.reply:
+		return Ref{}, ErrOutdated
+	case number != 0:
+		t.withdraw(s, number)
+	default:
+		t.overtake(deletionVerdicts, s.id)
+		t.overtakeFiles(s, func(_ BodyID, spool spoolRecord) bool { return spool.Key == digest })
+	}
+	return Ref{Number: number}, nil
 }
 
 // dismiss deletes the replies up to a number that are taken, and the rest as soon as they are.
