@@ -169,7 +169,7 @@ func TestAnOlderProgramNamesItsDownloadInItsHello(t *testing.T) {
 	source, file := r.offer(noise(message.ChunkSize + 1))
 	state := source.State()
 	state.Hello = message.Hello{Version: message.Version, Download: file.Reply}
-	conn := r.helloWith(state, nil)
+	conn := r.helloWith(state, showing())
 	for chunks, taken := 0, false; !taken; {
 		kind, body, err := message.ReadFrame(conn, anyFrame)
 		if check(err); kind == message.KindReply {

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"slices"
@@ -93,16 +94,14 @@ func TestRepliesAreReadOnlyForAConnectionWhoseMarksAreKnown(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	state := r.asker()
-	for want, additions := range map[message.Code]message.Additions{message.ErrRecall: showing(), message.ErrBusy: nil} {
-		conn := r.helloWith(state, additions)
-		check(awaitFrame(conn, message.KindWelcome))
-		for range r.summary(state.ID()).Replies {
-			check(awaitFrame(conn, message.KindReply))
-		}
-		r.sessionsOf(state.ID(), func(s *session) { s.marks.set = message.SetOf(message.Mark{}.Next()) })
-		r.postMany(state.ID(), 1, "reply")
-		r.wantError(awaitFrame(conn, message.KindReply), want)
+	conn := r.helloWith(state, showing())
+	check(awaitFrame(conn, message.KindWelcome))
+	for range r.summary(state.ID()).Replies {
+		check(awaitFrame(conn, message.KindReply))
 	}
+	r.sessionsOf(state.ID(), func(s *session) { s.marks.set = message.SetOf(message.Mark{}.Next()) })
+	r.postMany(state.ID(), 1, "reply")
+	r.wantError(awaitFrame(conn, message.KindReply), message.ErrRecall)
 }
 
 func TestAKeyedMessageSharesItsSyncWithTheWelcome(t *testing.T) {
@@ -118,28 +117,10 @@ func TestAKeyedMessageSharesItsSyncWithTheWelcome(t *testing.T) {
 	}
 }
 
-func TestAProgramWithoutMarksWorksUntilItsPastIsGone(t *testing.T) {
+func TestAProgramWithoutMarksIsToldOfAnotherVersion(t *testing.T) {
 	t.Parallel()
-	r := newRestorable(t)
-	state := r.asker()
-	r.backUp()
-	conn := r.helloWith(state, nil, messageFrame([]byte("text")))
-	check(awaitFrame(conn, message.KindReceipt))
-	r.postMany(state.ID(), 1, "reply")
-	check(awaitFrame(conn, message.KindReply))
-
-	// Its finished upload asks for another welcome with tag 3.
-	upload := state
-	upload.Attachment, upload.Saved = message.AttachmentID{1}, message.Position{}
-	conn = r.helloWith(upload, nil, attachmentStart(0))
-	check(awaitFrame(conn, message.KindReceipt))
-	check(message.WriteFrames(conn, progressWith(message.Additions(nil).With(3, message.Encode(nil, message.Position{})))))
-	check(awaitFrame(conn, message.KindWelcome))
-
-	r.restore()
-	check(awaitFrame(r.helloWith(state, nil), message.KindWelcome))
-	state.Saved = message.Position{Number: 2, Hash: message.Hash{1}}
-	r.wantError(refusalOn(r.helloWith(state, nil, messageFrame([]byte("after a gap")))), message.ErrVersion)
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	r.wantError(refusalOn(r.helloWith(r.asker(), nil, messageFrame([]byte("text")))), message.ErrVersion)
 	r.wantTexts("question")
 }
 
@@ -186,7 +167,8 @@ func FuzzRecall(f *testing.F) {
 	})
 }
 
-func TestAProgramWithoutMarksPassesNoReplyThatARestoreBrings(t *testing.T) {
+// The state is one that a program without marks has stored, with a stamp in its last reply.
+func TestAStampedStatePassesNoReplyThatARestoreBrings(t *testing.T) {
 	t.Parallel()
 	post := func(r *restorable, id StreamID, key string) Ref {
 		return must(r.Post(r.ctx, Outgoing{Stream: id, Body: []byte(key), Key: key}))
@@ -215,16 +197,20 @@ func TestAProgramWithoutMarksPassesNoReplyThatARestoreBrings(t *testing.T) {
 			r := newRestorable(t)
 			state := r.asker()
 			c.before(r, state.ID())
-			for conn := r.helloWith(state, nil); state.Taken.Number < 2; {
+			conn := r.helloWith(state, showing())
+			newest := r.expect(conn, message.KindTally, message.KindMark).Newest
+			for state.Taken.Number < 2 {
 				kind, body, err := message.ReadFrame(conn, anyFrame)
 				if check(err); kind == message.KindReply {
 					state.Taken, _, _ = message.Decode[message.Position](body)
 				}
 			}
-			check(awaitFrame(r.helloWith(state, nil), message.KindWelcome))
+			binary.BigEndian.PutUint32(state.Taken.Hash[:], uint32(newest.Count))
+			copy(state.Taken.Hash[4:8], newest.Random[:])
+			check(awaitFrame(r.helloWith(state, showing(message.OldMark)), message.KindWelcome))
 			r.restore()
 			c.after(r, state.ID())
-			if awaitFrame(r.helloWith(state, nil), message.KindWelcome) == nil {
+			if awaitFrame(r.helloWith(state, showing(message.OldMark)), message.KindWelcome) == nil {
 				t.Error("it goes on after a reply that it never had")
 			}
 		})

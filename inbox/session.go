@@ -240,7 +240,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 	if err == nil {
 		s.batch = store.Batch{
 			Stream: s.stream, Expiry: hello.Expiry, Attachment: hello.Attachment, Download: hello.Download,
-			Work: hello.Work, First: true, After: hello.Saved, Rejoin: hello.Rejoin, Had: hello.Had, Age: hello.Age, Recent: hello.Recent, Old: hello.Old,
+			Work: hello.Work, First: true, After: hello.Saved, Rejoin: hello.Rejoin, Had: hello.Had, Age: hello.Age, Recent: hello.Recent,
 			Losses: hello.Reader.Losses,
 		}
 		s.marks.show(hello.Shown)

@@ -44,8 +44,6 @@ type Greeting struct {
 	Recent *Recent // if the hello answers ErrRecall
 	// CountsOnly asks for replies without their bodies.
 	CountsOnly bool
-	// Old says that the source is a program from before there were marks. It counts as showing OldMark.
-	Old bool
 }
 
 // ParseHello reads the body of a hello that arrived on secure, which Server.Accept returned.
@@ -61,9 +59,8 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 	if greeting.Stream, greeting.Expiry, err = additions.provenStream(secure); err != nil {
 		return Greeting{}, err
 	}
-	if greeting.Old = additions.Get(tagShown) == nil; greeting.Old {
-		greeting.Shown = SetOf(OldMark)
-		return greeting, nil
+	if additions.Get(tagShown) == nil { // a program from before there were marks
+		return Greeting{}, ErrVersion
 	}
 	if greeting.Shown, greeting.Reader, err = additions.Shown(); err == nil {
 		greeting.Recent, err = additions.Recent()

@@ -44,7 +44,7 @@ func TestMarksAndListsComeBackFromTheWire(t *testing.T) {
 		additions := Additions(nil).WithShown(marks, replay).WithRecent(recent).WithRemains(remains).WithPrint(file)
 
 		hello := testkit.Must(ParseHello(nil, helloShowing(additions)))
-		if hello.Old || hello.Shown != marks || hello.Reader != replay || !reflect.DeepEqual(hello.Recent, &recent) {
+		if hello.Shown != marks || hello.Reader != replay || !reflect.DeepEqual(hello.Recent, &recent) {
 			t.Fatalf("seed %d: the hello became %+v", seed, hello)
 		}
 		if got := testkit.Must(additions.Remains(len(recent.Items))); !reflect.DeepEqual(got, &remains) || testkit.Must(additions.Print()) != file {
@@ -81,9 +81,9 @@ func TestMarksHaveTheSpecifiedLayout(t *testing.T) {
 	}
 }
 
-func TestAHelloWithoutMarksShowsTheOldMark(t *testing.T) {
-	if hello := testkit.Must(ParseHello(nil, helloShowing(nil))); !hello.Old || hello.Shown != SetOf(OldMark) {
-		t.Errorf("got %+v", hello)
+func TestAHelloWithoutMarksIsOfAnotherVersion(t *testing.T) {
+	if _, err := ParseHello(nil, helloShowing(nil)); !errors.Is(err, ErrVersion) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -30,12 +30,7 @@ func (t *txn) holdsOldPast(s *stream, batch Batch) bool {
 // refuseUnknown answers a batch with a mark that the stream lacks.
 func (t *txn) refuseUnknown(s *stream, batch Batch) Outcome {
 	outcome := Outcome{Saved: batch.After, Refusal: message.ErrRecall}
-	switch {
-	case batch.Old && batch.Shown.Has(message.OldMark):
-		outcome.Refusal = message.ErrVersion
-	case batch.Old:
-		outcome.Refusal = message.ErrBusy // its next hello shows whether it has had what is gone
-	case batch.Recent != nil:
+	if batch.Recent != nil {
 		outcome.Refusal, outcome.Remains = message.ErrLost, t.remains(s, batch)
 	}
 	return outcome
@@ -58,9 +53,6 @@ func claimKey(a alias) key { return in(tableClaim).id(a) }
 // countClaim counts the loss that a batch meets, once. Anyone can name a stream that the store lacks, so all those share 65,536 rows.
 func (t *txn) countClaim(s *stream, batch Batch) {
 	which := keyBuilder(nil).number(uint64(batch.Losses)).number(0)
-	if batch.Old { // which does not count its losses
-		which = keyBuilder(nil).number(batch.After.Number).number(batch.File.Number + batch.Taken.Number)
-	}
 	claim, own := lossClaim(t.names.digest(tableClaim, s.id, [16]byte(which))), claimKey(s.alias)
 	shared := own[:3]
 	if bytes.Equal(t.get(own), claim[:]) || bytes.Equal(t.get(shared), claim[:]) {

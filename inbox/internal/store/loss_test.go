@@ -279,47 +279,21 @@ func TestAnOldStateGetsAMarkThatNoEarlierBackupKnows(t *testing.T) {
 	}
 }
 
-func TestAnOldProgramWorksUntilTheStoreLacksWhatItHasHad(t *testing.T) {
+func TestAnOldStateGoesOnAfterALossThatItHasBeenToldOf(t *testing.T) {
 	db := newMemory()
 	p := start(t, db, roomy)
-	s, backups := p.oldStream(db)
-	connect := func(s source) Outcome {
+	s, _ := p.oldStream(db)
+	s.saved = chained(s.saved, repeated(3, "lost")...)[2].Position
+	connect := func(rejoin uint64) Outcome {
 		batch := s.batch()
-		batch.Old = true
-		return p.show(&s, batch)
+		batch.Rejoin = rejoin
+		return p.show(s, batch)
 	}
-	outcome, connected := connect(*s), *s
-	p.want("a hello", outcome.Refusal, 0)
-	connected.marks = message.SetOf(outcome.Mark)
-	for _, backup := range backups {
-		db.restore(backup)
-		p.want("its open connection", connect(connected).Refusal, message.ErrBusy)
-		p.want("its next hello", connect(*s).Refusal, message.ErrVersion)
-		if claims := p.status().LossClaims; claims != 1 {
-			t.Errorf("there are %d claims", claims)
-		}
+	if connect(3).Checked {
+		t.Error("it went on, though the store lacks one more than it was told of")
 	}
-}
-
-func TestAnOldStateGoesOnAfterALossThatItHasBeenToldOf(t *testing.T) {
-	for _, old := range []bool{false, true} {
-		db := newMemory()
-		p := start(t, db, roomy)
-		s, _ := p.oldStream(db)
-		s.saved = chained(s.saved, repeated(3, "lost")...)[2].Position
-		connect := func(rejoin uint64) Outcome {
-			batch := s.batch()
-			if batch.Old, batch.Rejoin = old, rejoin; old {
-				s.marks = oldMarkAlone
-			}
-			return p.show(s, batch)
-		}
-		if connect(3).Checked {
-			t.Error("it went on, though the store lacks one more than it was told of")
-		}
-		p.want("its hello", connect(2).Refusal, 0)
-		p.want("its next", connect(0).Refusal, 0)
-	}
+	p.want("its hello", connect(2).Refusal, 0)
+	p.want("its next", connect(0).Refusal, 0)
 }
 
 func TestLostMessagesAreCountedOnceAndWithoutAnotherMessage(t *testing.T) {

@@ -50,9 +50,8 @@ const (
 	kindCancel
 	kindAnswer
 	kindNotHere
-	kindTakesQuestions // begins each class, so that it comes before any call
-	kindQuestion       // the numbers of some of the recipient's calls
-	kindWanted         // for each of those, a byte that is 1 if its caller still waits
+	kindQuestion // the numbers of some of the recipient's calls
+	kindWanted   // for each of those, a byte that is 1 if its caller still waits
 )
 
 type item struct {

@@ -180,9 +180,6 @@ func (p *peer) beginSession(n name) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.session = newSession(p, n)
-	for class := range Classes {
-		p.session.queue(class, item{kind: kindTakesQuestions})
-	}
 	p.session.sendClaims()
 }
 

@@ -25,9 +25,7 @@ const (
 func Confirm(ctx context.Context, calls []*Call) {
 	bySession := map[*session][]*Call{}
 	for _, call := range calls {
-		if call.session.takesQuestions.Load() { // an earlier release's machine can only cancel
-			bySession[call.session] = append(bySession[call.session], call)
-		}
+		bySession[call.session] = append(bySession[call.session], call)
 	}
 	var asking sync.WaitGroup
 	defer asking.Wait()

@@ -18,13 +18,6 @@ func TestALeaderLearnsWhetherACallerStillWaits(t *testing.T) {
 		"it has given up":  {func(_ *network, _, cancel func()) { cancel() }, false, 2 * time.Millisecond},
 		"it is cut off":    {func(n *network, _, _ func()) { n.cutOff(0) }, false, questionPatience},
 		"its link is down": {func(n *network, _, _ func()) { n.lose(func(from, to int, _ Class) bool { return from+to == 1 }) }, true, 2 * questionPause},
-		"its machine runs an earlier release": {func(n *network, hangUp, _ func()) {
-			peer := n.routers[1].Load().peers[0]
-			peer.mu.Lock()
-			defer peer.mu.Unlock()
-			peer.session.takesQuestions.Store(false)
-			hangUp()
-		}, true, 0},
 	} {
 		inNetwork(t, func(n *network) {
 			var left atomic.Bool

@@ -27,8 +27,7 @@ type session struct {
 	served  sync.WaitGroup
 	overrun atomic.Bool
 
-	takesQuestions atomic.Bool // the peer does
-	questions      sync.Map    // for each that is open, the channel for its answer
+	questions sync.Map // for each that is open, the channel for its answer
 
 	// These belong to the peer's goroutine.
 	answered bool
@@ -185,8 +184,6 @@ func (s *session) take(i item) {
 		terms := make([]uint64, len(s.tenures))
 		_, _ = binary.Decode(i.body, binary.BigEndian, terms) // too few claim nothing
 		s.review(func() { s.claims[s] = terms })
-	case kindTakesQuestions:
-		s.takesQuestions.Store(true)
 	case kindNews:
 		s.heard(int(i.shard), i.body)
 	case kindCancel:
