@@ -55,6 +55,7 @@ var apiErrors = []struct {
 	{ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{ErrFull, "full", http.StatusInsufficientStorage},
 	{ErrQuota, "quota", http.StatusInsufficientStorage},
+	{ErrHeld, "held", http.StatusServiceUnavailable},
 	{ErrBanned, "banned", http.StatusForbidden},
 	{ErrForbidden, "forbidden", http.StatusForbidden},
 }
@@ -98,6 +99,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Replicas(ctx) })
 	})
 	route("POST /v1/backup", in.serveBackup)
+	route("POST /v1/resume", in.serveResume)
 	route("GET /v1/tokens", in.serveTokens)
 	route("POST /v1/tokens/{name}", in.serveAddToken)
 	route("DELETE /v1/tokens/{name}", in.serveRevokeToken)

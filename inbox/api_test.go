@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -129,20 +128,12 @@ func TestFolder(t *testing.T) {
 	if c.Listen != ":7000" || c.API != "127.0.0.1:7401" || c.Quota != defaultQuota || must(c.SourceAddress()) != address {
 		t.Errorf("loaded %+v", c)
 	}
-	for _, lose := range []bool{false, true} {
-		if lose {
-			check(os.RemoveAll(filepath.Join(dir, storeDir)))
-			wantRefusal(t, c, "has lost")
-			wantRefusal(t, c, emptySign)
-			check(os.WriteFile(filepath.Join(dir, storeDir, emptySign), nil, 0o600))
-		}
-		var log bytes.Buffer
-		c.Logger = slog.New(slog.NewTextHandler(&log, nil))
-		check(must(Open(t.Context(), c)).Close())
-		if strings.Contains(log.String(), "the store is empty") != lose {
-			t.Errorf("with the store lost = %v, the log says %q", lose, &log)
-		}
-	}
+	check(must(Open(t.Context(), c)).Close())
+	check(os.RemoveAll(filepath.Join(dir, storeDir)))
+	wantRefusal(t, c, "has no store")
+	wantRefusal(t, c, "resume --empty")
+	check(BeginEmpty(t.Context(), c))
+	check(must(Open(t.Context(), c)).Close())
 	check(os.Remove(filepath.Join(dir, keyFile)))
 	if _, err := Open(t.Context(), c); err == nil || !strings.Contains(err.Error(), "restore it") {
 		t.Errorf("without its key, Open gave %v", err)

@@ -82,14 +82,17 @@ func (in *Inbox) admit(ctx context.Context, route, given, ownToken string) (cont
 	} else if sameToken(given, ownToken) {
 		return ctx, nil
 	}
+	held := in.do(ctx, in.store.CheckServesTokens) // first, since resuming deletes the tokens
 	tokens, err := in.Tokens(ctx)
-	if err != nil { // whose cause is not for a stranger to know
+	if err != nil || held != nil && !errors.Is(held, ErrHeld) { // whose cause is not for a stranger to know
 		return nil, errors.New("the inbox cannot check the token just now, since its store does not answer")
 	}
 	digest := sha256.Sum256([]byte(given))
 	i := slices.IndexFunc(tokens, func(t Token) bool { return t.Digest == digest })
 	if i < 0 {
 		return nil, errUnauthorized
+	} else if held != nil {
+		return nil, held
 	} else if tokens[i].Retired() {
 		return nil, errRetiredToken
 	} else if slices.Contains(reportersRoutes, route) || tokens[i].MayDelete && slices.Contains(deletersRoutes, route) {

@@ -1,21 +1,17 @@
 package inbox
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store"
-	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/base/kv"
 )
 
 // A restore tells of two losses that no source would notice: later replies, and bodies that its backup has left out.
@@ -23,8 +19,6 @@ import (
 const (
 	// carryPrefix and a shard's number name a file in a restored store's folder. It has a store.Carry, until a start has done that.
 	carryPrefix = "carry-"
-	// spentFile is in the folder of an old store once its successor is in place. No later restore asks that store.
-	spentFile = "SUPERSEDED"
 	// lostRepliesFile is in the folder of the old store that holds them.
 	lostRepliesFile = "lost-replies.txt"
 )
@@ -50,47 +44,17 @@ func (d *storeDraft) leaveCarries() (err error) {
 	return err
 }
 
-// listLostReplies follows setOldAside.
-func (d *storeDraft) listLostReplies(ctx context.Context) error {
-	var text []byte
-	aside, count := d.atHome().replacedStore(), 0
-	for shard := 0; shard < max(1, d.Shards) && aside != ""; shard++ {
-		err := d.readShard(aside, shard, func(old kv.Reader) error {
-			return d.readShard(filepath.Join(d.Dir, storeDir), shard, func(restored kv.Reader) error {
-				lost, err := d.carries[shard].LostReplies(ctx, restored, old)
-				for _, reply := range lost {
-					text, count = appendLostReply(text, reply), count+1
-				}
-				return err
-			})
-		})
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		} else if err != nil && !errors.Is(err, replica.ErrNoStore) {
-			d.Logger.Warn("the old store cannot be read whole, so replies may be lost unnamed", "shard", shard+1, "error", err)
-		}
-	}
-	if count == 0 {
+func (d *storeDraft) listLostReplies(aside string, lost []store.LostReply) error {
+	if lost == nil {
 		return nil
 	}
-	d.Logger.Warn("replies that the backup lacks had not arrived, and are lost; post them again, unless you have withdrawn them", "count", count,
-		"list", filepath.Join(storeDir, filepath.Base(aside), lostRepliesFile))
-	return config.WriteAtomic(filepath.Join(aside, lostRepliesFile), text, 0o600)
-}
-
-// replacedStore returns the folder that this restore, or an interrupted run of it, has set aside, if any.
-func (c Config) replacedStore() string {
-	if folders := c.newestAside(); len(folders) > 0 && !exists(folders[0], spentFile) {
-		return folders[0]
+	var text []byte
+	for _, reply := range lost {
+		text = appendLostReply(text, reply)
 	}
-	return ""
-}
-
-func (d *storeDraft) readShard(storeFolder string, shard int, look func(kv.Reader) error) error {
-	if d.Shards > 1 {
-		storeFolder = filepath.Join(storeFolder, filepath.Base(d.shardDir(shard)))
-	}
-	return replica.ReadStopped(vfs.Default, storeFolder, d.budget().store/2, d.Logger, look)
+	list := filepath.Join(aside, lostRepliesFile)
+	d.Logger.Warn("replies that the backup lacks had not arrived, and are lost; post them again, unless you have withdrawn them", "count", len(lost), "list", d.atHome().within(list))
+	return config.WriteAtomic(list, text, 0o600)
 }
 
 func appendLostReply(text []byte, reply store.LostReply) []byte {

@@ -26,7 +26,7 @@ func (m *movingInbox) loseAReply() (backup []byte, wantNamed func()) {
 	m.runAll() // so that every replica has it all
 	m.stopAll()
 	return backup, func() {
-		list, _ := os.ReadFile(filepath.Join(m.config.newestAside()[0], lostRepliesFile))
+		list, _ := os.ReadFile(filepath.Join(m.config.StoresAside()[0], lostRepliesFile))
 		if text := string(list); !strings.HasPrefix(text, away.ID().String()+" "+lost.String()) || strings.Count(text, "\n") != 1 {
 			m.t.Errorf("the lost replies are %q", text)
 		}
@@ -38,32 +38,35 @@ func TestARestoreNamesTheRepliesThatItLoses(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newMovingInbox(t, options)
 			backup, wantNamed := m.loseAReply()
-			check(restoreIn(t, m.config.Dir, "", backup))
+			check(m.restoreIn(m.config.Dir, "", backup))
 			wantNamed()
 		})
 	}
 }
 
-func TestARestoreThatWasKilledAsItSetTheStoreAsideStillReadsIt(t *testing.T) {
+func TestARestoreWaitsUntilAllOfTheStoreHasBeenMovedAside(t *testing.T) {
 	t.Parallel()
 	m := newMovingInbox(t, InitOptions{})
 	backup, wantNamed := m.loseAReply()
 	dir := filepath.Join(m.config.Dir, storeDir)
-	moving := filepath.Join(dir, "tips"+asideMark+"1-1"+movingSuffix)
-	check(os.Mkdir(moving, 0o700))
-	for _, path := range must(filepath.Glob(filepath.Join(dir, "MANIFEST-*"))) {
-		check(os.Rename(path, filepath.Join(moving, filepath.Base(path))))
+	aside := filepath.Join(dir, "old") // as on a disk of its own
+	check(os.Mkdir(aside, 0o700))
+	for _, pattern := range []string{"MANIFEST-*", "[^o]*"} {
+		m.wantError(Restore(m.ctx, m.config, bytes.NewReader(backup)), ErrHasStore)
+		for _, path := range must(filepath.Glob(filepath.Join(dir, pattern))) {
+			check(os.Rename(path, filepath.Join(aside, filepath.Base(path))))
+		}
 	}
-	check(restoreIn(t, m.config.Dir, "", backup))
+	check(Restore(m.ctx, m.config, bytes.NewReader(backup)))
 	wantNamed()
 }
 
 func TestARestoredFolderRefusesToGoOnWithoutItsStore(t *testing.T) {
 	t.Parallel()
-	lost := t.TempDir()
-	check(restoreIn(t, lost, "", newMovingInbox(t, InitOptions{}).backUpAndStop()))
+	lost, m := t.TempDir(), newMovingInbox(t, InitOptions{})
+	check(m.restoreIn(lost, "", m.backUpAndStop()))
 	check(os.RemoveAll(filepath.Join(lost, storeDir)))
-	wantRefusal(t, settingsIn(lost), "has lost")
+	wantRefusal(t, settingsIn(lost), "has no store")
 }
 
 func TestABackupBesideARotationNeverHasTheNewKeyAlone(t *testing.T) {

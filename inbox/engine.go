@@ -13,6 +13,8 @@ import (
 // engine is what a store runs on: databases, or else a machine's replicas.
 type engine struct {
 	dbs      []kv.DB
+	counts   *syncCounts // of a lone inbox in a folder
+	evidence []store.Evidence
 	host     *replica.Host
 	replicas route.Replicas
 	limits   *agreedLimits
@@ -26,7 +28,14 @@ func (c *Config) openEngine(ctx context.Context) (engine, error) {
 		return c.startReplicas(ctx)
 	}
 	dbs, err := c.openEmbedded(ctx)
-	return engine{dbs: dbs}, err
+	if err != nil {
+		return engine{}, err
+	}
+	e := engine{dbs: dbs, counts: c.openCounts()}
+	if e.evidence, err = c.evidence(e.counts); err != nil {
+		return engine{}, errors.Join(err, e.close())
+	}
+	return e, nil
 }
 
 func (e engine) shards() int { return len(e.dbs) + len(e.replicas.Groups) }
@@ -35,15 +44,21 @@ func (e engine) shards() int { return len(e.dbs) + len(e.replicas.Groups) }
 func (e engine) openStore(ctx context.Context, options store.Options) (*store.Store, error) {
 	if e.host != nil {
 		return store.OpenReplicated(e.replicas, options), nil
+	} else if e.counts != nil {
+		options.Evidence, options.OnSync = e.evidence, e.counts.note
 	}
-	return store.Open(ctx, e.dbs, options)
+	opened, err := store.Open(ctx, e.dbs, options)
+	if err != nil {
+		return nil, errors.Join(err, e.counts.close())
+	}
+	return opened, nil
 }
 
 func (e engine) close() error {
 	if e.host != nil {
 		return e.host.Close()
 	}
-	return closeAll(e.dbs)
+	return errors.Join(closeAll(e.dbs), e.counts.close())
 }
 
 func closeAll(dbs []kv.DB) (err error) {

@@ -143,7 +143,7 @@ func TestOldOrEmptyDisk(t *testing.T) {
 		seen := Refs(r.all())
 		must(r.Next(r.ctx, "service", Step{Ack: seen}))
 		check(errors.Join(source.Close(), reader.Close()))
-		disk = backup
+		disk = givenUp(backup)
 		r.restart()
 
 		r.wantError(r.send(r.resume(source.State()), "three"), message.ErrRefused, message.ErrLost)

@@ -78,7 +78,7 @@ func (c Config) setOutgrownAside() error {
 		return err
 	}
 	defer empty.discard()
-	if _, err := empty.setOldAside(); err != nil {
+	if err := empty.setOldAside(); err != nil {
 		return err
 	} else if err := errors.Join(os.RemoveAll(filepath.Join(c.Dir, peerFile)), os.RemoveAll(filepath.Join(c.Dir, storeDir, emptySign)), os.RemoveAll(filepath.Join(c.Dir, storeDir, firstSign))); err != nil {
 		return err

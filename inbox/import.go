@@ -57,6 +57,9 @@ func Import(ctx context.Context, dir string, options ImportOptions) error {
 		return err
 	}
 	defer draft.discard()
+	if err := draft.refuseAStore(ctx); err != nil {
+		return err
+	}
 	job := importer{ImportOptions: options, draft: draft, dbs: make([]*postgres.DB, len(urls))}
 	defer job.close(ctx)
 	open := func(ctx context.Context, i int) (err error) {
@@ -76,7 +79,7 @@ func Import(ctx context.Context, dir string, options ImportOptions) error {
 		return err
 	} else if err := config.WriteAtomic(filepath.Join(dir, PostgresConfigFile), old, 0o600); err != nil {
 		return err
-	} else if _, err := draft.putInPlace(); err != nil {
+	} else if err := draft.putInPlace(); err != nil {
 		return err
 	}
 	return c.replaceSettings(fmt.Appendf(nil, "\nshards = %d\n", len(urls)), "postgres", "more_postgres", "shards")

@@ -58,6 +58,10 @@ type Inbox struct {
 	entitled context.Context // ends, with the cause, if another process turns out to hold this one's place
 	growth   growthWatch
 
+	holding      sync.Mutex // for a change of every shard's hold
+	newHolds     chan struct{}
+	warnedOfHold rate.Sometimes
+
 	// working counts everything that may touch the store.
 	working   sync.WaitGroup
 	warned    [message.LastCode + 1]rate.Sometimes // by code
@@ -71,7 +75,8 @@ type Inbox struct {
 	sessions map[StreamID][]*session
 }
 
-// Open opens the inbox in c.Dir, and creates it if the folder is new. If the disk
+// Open opens the inbox in c.Dir. It creates one only if it has to make the key too, and otherwise returns ErrNoStore in
+// place of an empty store. A store that may be old is opened, but held: see [ErrHeld]. If the disk
 // fails a write or a sync of the embedded store, the process ends, since nothing more can be
 // known to be saved. A full disk is only an error. A replicated inbox does not wait for its peers here,
 // but each call waits up to five seconds for its shard to have a leader.
@@ -80,11 +85,7 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	in, err := c.open(ctx)
-	if err == nil && c.isAlone() {
-		c.noteUse()
-	}
-	return in, err
+	return c.open(ctx)
 }
 
 func (c Config) open(ctx context.Context) (*Inbox, error) {
@@ -102,15 +103,12 @@ func (c Config) open(ctx context.Context) (*Inbox, error) {
 		return nil, err
 	}
 	c.sealKey = crypt.Secret(storeKey).Derive("lanternpost file seals 1")
+	c.beginsEmpty = c.beginsEmpty || made
 	opened, err := c.openEngine(ctx)
 	if err != nil {
 		return nil, err
 	}
-	in, err := start(ctx, c, identity, opened, store.SystemClocks())
-	if err == nil && in.store.Fresh() && !made {
-		c.Logger.Warn("the store is empty but the key is not new: if this inbox has run before, what it held is lost, and sources with receipts will be told so")
-	}
-	return in, err
+	return start(ctx, c, identity, opened, store.SystemClocks())
 }
 
 // shareDescriptors returns how many connections leave the store its files, without
@@ -152,6 +150,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		shards:   on.shards(),
 		moveTo:   []byte(c.MoveTo),
 		revoked:  filepath.Join(c.Dir, revokedFile),
+		newHolds: make(chan struct{}, 1),
 		sessions: map[StreamID][]*session{},
 	}
 	in.listeners.queues, in.rechecks.due = map[chan Event]bool{}, make(chan struct{}, 1)
@@ -178,6 +177,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	if on.limits != nil {
 		options.Raise = on.limits.raise
 	}
+	options.OnHold, in.warnedOfHold.Interval = in.onHold, warnInterval
 	in.store, err = on.openStore(ctx, options)
 	if err != nil {
 		in.beat.close()
@@ -185,7 +185,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	}
 	if err := c.retireSideFiles(ctx, in.store); err != nil {
 		defer in.beat.close()
-		return nil, errors.Join(err, in.store.Close())
+		return nil, errors.Join(err, in.store.Close(), on.counts.close())
 	}
 	in.ctx, in.stop = context.WithCancelCause(context.Background())
 	in.close = sync.OnceValue(func() error {
@@ -197,11 +197,19 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		in.crew.release(true)
 		in.server.Close()
 		defer in.beat.close()
-		return in.store.Close()
+		return errors.Join(in.store.Close(), on.counts.close())
 	})
 	if err := in.repeatBans(c); err != nil {
 		return nil, errors.Join(fmt.Errorf("keeping the bans from before the restore, which %s lists: %w", filepath.Join(storeDir, bansFile), err), in.Close())
 	}
+	if on.counts != nil {
+		if err := in.spreadHold(); err != nil {
+			return nil, errors.Join(err, in.Close())
+		}
+		c.anchorShards()
+		in.working.Go(func() { on.counts.keepLasting(in.ctx) })
+	}
+	in.working.Go(in.spreadHolds)
 	in.watchGrowth(c)
 	in.carryOver(c)
 	in.startSweeps(on.shards())

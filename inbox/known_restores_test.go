@@ -3,13 +3,12 @@
 package inbox
 
 import (
-	"slices"
 	"testing"
 
 	"lanternpost/internal/message"
 )
 
-func TestKnownBugRepliesVanish(t *testing.T) {
+func TestKnownBugEveryCopyIsGone(t *testing.T) {
 	r := newRestorable(t)
 	state := r.asker()
 	r.backUp()
@@ -17,26 +16,6 @@ func TestKnownBugRepliesVanish(t *testing.T) {
 	r.restore()
 	if source, loss := r.comeBack(state); r.takeAll(source) == nil && loss == (message.LossError{}) {
 		t.Error("a confirmed reply is gone, and its source is told nothing")
-	}
-}
-
-func TestKnownBugRestoreUndoesDeletions(t *testing.T) {
-	r := newRestorable(t)
-	state, banned := r.asker(), r.asker()
-	reply := r.postMany(state.ID(), 1, "Come at six.")[0]
-	r.backUp()
-	check(r.Withdraw(r.ctx, state.ID(), reply))
-	check(r.DeleteStream(r.ctx, banned.ID()))
-	check(r.Ban(r.ctx, banned.ID(), true))
-	r.restore()
-	if len(r.all()) > 1 {
-		t.Error("a deleted message is back")
-	}
-	if slices.Contains(r.takeAll(r.resume(state)), "Come at six.") {
-		t.Error("a withdrawn reply is delivered")
-	}
-	if r.send(r.resume(banned), "more") == nil {
-		t.Error("a banned source is served")
 	}
 }
 

@@ -3,6 +3,7 @@
 package inbox
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -15,7 +16,7 @@ func TestARestoreTakesNoShardOffItsDisk(t *testing.T) {
 	m := newMovingInbox(t, InitOptions{Shards: 2})
 	backup, shard, disk := m.backUpAndStop(), m.config.shardDir(1), filepath.Join(t.TempDir(), "disk")
 	check(errors.Join(os.Rename(shard, disk), os.Symlink(disk, shard)))
-	if err := restoreIn(t, m.config.Dir, "", backup); err == nil || !strings.Contains(err.Error(), shard+" is a link") {
+	if err := Restore(m.ctx, m.config, bytes.NewReader(backup)); err == nil || !strings.Contains(err.Error(), shard+" is a link") {
 		t.Error(err)
 	}
 }

@@ -37,15 +37,17 @@ func TestALoneInboxDoesNotServeWithoutAShard(t *testing.T) {
 	})
 	m.stopAll()
 	dir := m.config.shardDir(1)
-	check(errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "MAY-BEGIN-EMPTY"), nil, 0o600)))
+	check(errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), BeginEmpty(m.ctx, m.config)))
 	m.runAll()
 }
 
-func TestAFirstStartThatMadeOnlyOneShardCanBeRepeated(t *testing.T) {
+func TestAFirstStartThatMadeOnlyOneShardCanBeFinished(t *testing.T) {
 	t.Parallel()
 	c := must(Config{Dir: t.TempDir(), Shards: 2, Memory: leastMemory}.complete())
 	_, _, err := c.identity()
 	check(errors.Join(err, must(c.openShard(0)).Close()))
+	wantRefusal(t, c, "resume --empty")
+	check(BeginEmpty(t.Context(), c))
 	check(must(Open(t.Context(), c)).Close())
 }
 
@@ -115,7 +117,7 @@ func TestGrowingOntoRetiredMachinesKeepsTheLoneStore(t *testing.T) {
 		m.backUpTo(&backup)
 		m.stopAll()
 		check(errors.Join(m.config.replaceSettings(nil, "peers"), os.RemoveAll(filepath.Join(m.config.Dir, storeDir))))
-		must(Restore(m.ctx, settingsIn(m.config.Dir), &backup))
+		check(m.restore(settingsIn(m.config.Dir), &backup))
 		m.machines = machines[:1]
 		m.runAll()
 		m.carriesOnAcross(func() {

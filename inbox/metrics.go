@@ -44,6 +44,7 @@ func (in *Inbox) collect(gauge, counter metrics.Emit) {
 	status, err := in.Status(ctx)
 	gauge("store_up", "1 if the store answers.", metrics.Flag(err == nil))
 	if err == nil {
+		gauge("on_hold", "1 if the inbox serves nobody until it is resumed.", metrics.Flag(status.Held != nil))
 		gauge("held_bytes", "Bytes counted against the capacity.", float64(status.Bytes))
 		gauge("room_bytes", "Bytes that the store can still take.", float64(status.Room))
 		gauge("loss_claims", "Sources that showed a receipt for something that the store lacks.", float64(status.LossClaims))

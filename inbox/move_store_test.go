@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"lanternpost/internal/message"
@@ -21,6 +23,7 @@ type movingInbox struct {
 	machines []*peerRig
 	sources  []*message.Stream
 	rounds   int
+	restored atomic.Bool
 }
 
 func settingsIn(dir string) Config {
@@ -63,7 +66,27 @@ func (m *movingInbox) addMachines() {
 	}
 }
 
+// runAll also resumes a store that has been restored.
 func (m *movingInbox) runAll() {
+	if m.runAsFound(); m.restored.Swap(false) {
+		m.goOn()
+	}
+}
+
+// restore first moves the old store aside.
+func (m *movingInbox) restore(c Config, from io.Reader) error {
+	m.restored.Store(true)
+	moveAside(c.Dir)
+	return Restore(m.ctx, c, from)
+}
+
+func moveAside(dir string) {
+	if exists(dir, storeDir) {
+		check(os.Rename(filepath.Join(dir, storeDir), filepath.Join(dir, "store.old-"+rand.Text())))
+	}
+}
+
+func (m *movingInbox) runAsFound() {
 	m.addMachines()
 	for _, p := range m.machines {
 		p.config = settingsIn(p.config.Dir)
@@ -190,7 +213,7 @@ func TestSourcesAndConsumersCarryOnAcrossABackupThatLacksNothing(t *testing.T) {
 				}
 				m.stopAll()
 				for _, p := range m.machines {
-					check(os.RemoveAll(must(Restore(m.ctx, p.config, bytes.NewReader(backup.Bytes())))))
+					check(m.restore(p.config, bytes.NewReader(backup.Bytes())))
 					if held := shardsIn(filepath.Join(p.config.Dir, storeDir)); len(held) != p.config.embeddedStores() {
 						t.Errorf("a machine has %v", held)
 					}
@@ -218,7 +241,7 @@ func TestABackupChangesTheNumberOfMachines(t *testing.T) {
 				if count > 0 {
 					c.Peer = peers[i]
 				}
-				must(Restore(m.ctx, c, bytes.NewReader(backup.Bytes())))
+				check(m.restore(c, bytes.NewReader(backup.Bytes())))
 			}
 		})
 	}
@@ -233,7 +256,7 @@ func TestSourcesAreToldOfWhatARestoredBackupLacks(t *testing.T) {
 	check(m.send(m.sources[0], "lost"))
 	m.stopAll()
 	for _, p := range m.machines {
-		must(Restore(m.ctx, p.config, bytes.NewReader(backup.Bytes())))
+		check(m.restore(p.config, bytes.NewReader(backup.Bytes())))
 	}
 	m.runAll()
 	m.answerRound()
@@ -253,9 +276,15 @@ func TestABadBackupChangesNothing(t *testing.T) {
 	m.carriesOnAcross(func() {
 		m.stopAll()
 		for i, bad := range [][]byte{nil, []byte("text"), foreign.Bytes(), flipped, own.Bytes()[:end], own.Bytes()[:end-600]} {
-			if _, err := Restore(m.ctx, m.config, bytes.NewReader(bad)); err == nil {
+			dir := filepath.Join(m.config.Dir, storeDir)
+			check(os.Rename(dir, dir+".old"))
+			if Restore(m.ctx, m.config, bytes.NewReader(bad)) == nil {
 				t.Fatalf("number %d was restored", i)
 			}
+			if made, _ := partsOfStore(dir); len(made) > 0 {
+				t.Fatalf("number %d has left %q", i, made)
+			}
+			check(errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)))
 		}
 	})
 }
@@ -271,7 +300,8 @@ func TestAnInterruptedRestoreOfSeveralShardsIsNotOpened(t *testing.T) {
 		if _, err := Open(m.ctx, m.config); err == nil {
 			t.Fatal("it opened")
 		}
-		must(Restore(m.ctx, m.config, &backup))
+		m.restored.Store(true)
+		check(Restore(m.ctx, m.config, &backup))
 	})
 }
 

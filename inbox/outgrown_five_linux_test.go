@@ -26,7 +26,7 @@ func stopALoneInboxAmongFive(t *testing.T, laterKey bool) {
 	file, line := filepath.Join(m.config.Dir, ConfigFile), func(count int) string { return fmt.Sprintf("peers = %s\n", quote(peers[:count])) }
 	check(os.WriteFile(file, []byte(strings.Replace(string(must(os.ReadFile(file))), line(3), line(5), 1)), 0o600))
 	check(os.RemoveAll(filepath.Join(m.config.Dir, storeDir)))
-	check(errors.Join(restoreIn(t, lost, "", backup), restoreIn(t, m.config.Dir, "", backup)))
+	check(errors.Join(m.restoreIn(lost, "", backup), m.restoreIn(m.config.Dir, "", backup)))
 	if laterKey {
 		must(RotateKey(m.config.Dir))
 	}
@@ -46,7 +46,7 @@ func stopALoneInboxAmongFive(t *testing.T, laterKey bool) {
 func TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource(t *testing.T) {
 	t.Parallel()
 	m, lost := newMovingInbox(t, InitOptions{}), t.TempDir()
-	check(restoreIn(t, lost, "", m.backUpAndStop()))
+	check(m.restoreIn(lost, "", m.backUpAndStop()))
 	began := time.Now()
 	lone := must(Open(m.ctx, settingsIn(lost)))
 	defer lone.Close()

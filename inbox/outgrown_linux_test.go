@@ -18,7 +18,7 @@ func TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes(t *testing.T) {
 	host, _, _ := net.SplitHostPort(peers[1])
 	peers[1] = strings.Replace(peers[1], host, "127.0.0.254", 1)
 	check(Grow(m.ctx, m.config.Dir, peers))
-	check(errors.Join(restoreIn(t, lost, "", backup), restoreIn(t, m.config.Dir, "", backup)))
+	check(errors.Join(m.restoreIn(lost, "", backup), m.restoreIn(m.config.Dir, "", backup)))
 	lone, ended := must(Open(m.ctx, settingsIn(lost))), make(chan error, 1)
 	defer lone.Close()
 	listener := must(net.Listen("tcp", settingsIn(m.config.Dir).addressOfPeer(1)))

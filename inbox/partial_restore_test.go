@@ -19,7 +19,7 @@ func TestNoShardServesWhileARestoreHasReachedOnlySome(t *testing.T) {
 	backup := m.backUpAndStop()
 	restore := func(machines []*peerRig) {
 		for _, p := range machines {
-			must(Restore(m.ctx, p.config, bytes.NewReader(backup)))
+			check(m.restore(p.config, bytes.NewReader(backup)))
 		}
 	}
 	restore(m.machines[:2])

@@ -50,40 +50,41 @@ func (b *backupReader) advance() error {
 	return nil
 }
 
-// Restore replaces the store of the stopped inbox in c.Dir with that in a [Backup], and returns the folder in which it has set
-// the old one aside, if there was one. It changes nothing until it has read the backup whole. A replicated inbox needs the same
-// backup restored on every machine. The keys and settings that the folder has lost come from the backup. If the settings do, only c.Peer is used.
-// The named tokens are left out, since any may have been revoked after the backup.
+// Restore gives the stopped inbox in c.Dir the store in a [Backup], which is then held until [Inbox.Resume]. It returns ErrHasStore
+// until any old store has been moved away, and changes nothing until it has read the backup whole. A replicated inbox needs the same
+// backup restored on every machine. The keys and settings that the folder has lost come from the backup. If the settings do,
+// c must have Alone or Peers, and of the rest only Peer is used.
 //
-// c.Logger is warned of the replies that the old store shows to be lost, or that it cannot be read.
-func Restore(ctx context.Context, c Config, from io.Reader) (aside string, _ error) {
+// A lone inbox keeps the bans of later stores among the [Config.StoresAside]. c.Logger is warned of the replies that those show to be lost.
+func Restore(ctx context.Context, c Config, from io.Reader) error {
 	b, label, files := &backupReader{archive: tar.NewReader(from), digest: sha256.New()}, backupLabel{}, map[string][]byte{}
 	if err := b.advance(); err != nil {
-		return "", err
+		return err
 	} else if b.name != labelEntry || json.Unmarshal(b.content, &label) != nil {
-		return "", errBadBackup
+		return errBadBackup
 	} else if label.Format != backupFormat {
-		return "", errors.New("the backup is from a later release")
+		return errors.New("the backup is from a later release")
 	}
 	err := b.advance()
 	for ; err == nil && slices.Contains(folderFiles, b.name); err = b.advance() {
 		files[b.name] = b.content
 	}
 	if err != nil {
-		return "", err
+		return err
 	}
 	draft, err := c.draftStore()
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer draft.discard()
-	if err := draft.takeFolder(ctx, label, files); err != nil {
-		return "", err
+	if err := draft.refuseAStore(ctx); err != nil {
+		return err
+	} else if err := draft.takeFolder(ctx, label, files); err != nil {
+		return err
 	} else if err := draft.restore(ctx, label, b); err != nil {
-		return "", err
-	}
-	draft.onceAside = func() error {
-		return errors.Join(draft.leaveCarries(), draft.leaveBans(ctx), draft.listLostReplies(ctx))
+		return err
+	} else if err := errors.Join(draft.leaveCarries(), draft.learnFromStoresAside(ctx)); err != nil {
+		return err
 	}
 	return draft.putInPlace()
 }
@@ -105,8 +106,8 @@ func (d *storeDraft) restore(ctx context.Context, label backupLabel, b *backupRe
 		return nil
 	}
 	// Machines with the same backup agree on the origin, and keep out any that still has the old store.
-	// A release that restored the tokens too took the digest's first bytes.
-	origin := binary.BigEndian.Uint64(b.content[8:])
+	// Earlier releases restored other rows, and took the digest's first bytes.
+	origin := binary.BigEndian.Uint64(b.content[16:])
 	for shard := 0; shard < label.Shards && err == nil; shard++ {
 		if holds[shard] {
 			err = replica.Convert(vfs.Default, d.shardDir(shard), origin+uint64(shard), d.Logger)
@@ -141,7 +142,7 @@ func (d *storeDraft) restoreShard(ctx context.Context, shard int, keep bool, b *
 				return errors.New("the backup lacks part of a damaged table, so only an inbox without peers can restore it")
 			} else if keep {
 				d.carries[shard].AddLeftOut(page)
-				err = page.WithoutTokens().Apply(ctx, db)
+				err = page.Apply(ctx, db)
 			}
 			err = errors.Join(err, b.advance())
 		}
@@ -152,7 +153,7 @@ func (d *storeDraft) restoreShard(ctx context.Context, shard int, keep bool, b *
 		case b.name != fmt.Sprintf(pageEntry, shard+1, 0):
 			err = errBadBackup
 		case keep:
-			err = d.fill(shard, func(db kv.DB) error { return cmp.Or(readPages(db), store.AskForLeap(ctx, db)) })
+			err = d.fill(shard, func(db kv.DB) error { return cmp.Or(readPages(db), store.HoldAtStart(ctx, db, Restored)) })
 		default:
 			err = readPages(nil)
 		}

@@ -1,20 +1,17 @@
 package inbox
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 
-	"lanternpost/inbox/internal/store"
-	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
 )
 
-// A lone inbox's restore keeps the bans of the store that it replaces. A replica's cannot, since it may have missed a lifting.
+// A lone inbox's restore keeps the bans of a later store that was moved aside. A replica's cannot, since it may have missed a lifting.
 
 // bansFile is in a restored store's folder, until a start has set the bans that it lists.
 const bansFile = carryPrefix + "bans"
@@ -29,28 +26,8 @@ func readBans(storeFolder string) (banned []StreamID, _ error) {
 	return banned, err
 }
 
-// leaveBans follows setOldAside.
-func (d *storeDraft) leaveBans(ctx context.Context) error {
-	aside := d.atHome().replacedStore()
-	if aside == "" || d.isReplicated() {
-		return nil
-	}
-	banned, unread := readBans(aside) // if that store has never run
-	for shard := range max(1, d.Shards) {
-		if err := d.readShard(aside, shard, func(old kv.Reader) error {
-			found, err := store.BannedIn(ctx, old)
-			banned = append(banned, found...)
-			return err
-		}); !errors.Is(err, replica.ErrNoStore) {
-			unread = errors.Join(unread, err)
-		}
-	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	} else if unread != nil {
-		d.Logger.Warn("the old store cannot be read whole, so repeat the bans that you have set since the backup", "error", unread)
-	}
-	if banned == nil {
+func (d *storeDraft) leaveBans(banned []StreamID) error {
+	if banned == nil || d.isReplicated() {
 		return nil
 	}
 	text, _ := json.Marshal(banned) // an ID has a text form

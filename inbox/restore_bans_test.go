@@ -26,7 +26,7 @@ func TestALoneInboxKeepsItsBansAcrossARestore(t *testing.T) {
 	}
 	m.stopAll()
 	for range 2 { // the second replaces a store that has never run
-		check(restoreIn(t, m.config.Dir, "", backup))
+		check(m.restoreIn(m.config.Dir, "", backup))
 	}
 	m.runAll()
 	wantBanned(3)

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
+	"slices"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
@@ -74,23 +76,35 @@ func (d *storeDraft) fitKeys(label backupLabel) error {
 	return d.handOver(own.ID()) // the key has been rotated since the backup, and the proof of that is lost
 }
 
-// fitSettings takes the backup's settings, but for those that belong to the machine on which it was made.
+var errWhichMachines = errors.New("the folder has no settings, and a backup cannot know whether the inbox has grown since: " +
+	"give either --alone, or --peers with all its machines in their order")
+
+// fitSettings takes the backup's settings, but for the peers and what belongs to the machine on which it was made.
 func (d *storeDraft) fitSettings(ctx context.Context, label backupLabel) error {
 	saved, err := LoadConfig(filepath.Join(d.Dir, ConfigFile))
 	if err != nil {
 		return err
 	}
+	if d.Alone == d.isReplicated() {
+		return errWhichMachines
+	}
 	here := saved
-	here.Peer, here.Logger = d.peer, d.Logger
+	here.Peers, here.Peer, here.Logger, here.Shards = d.Peers, d.peer, d.Logger, label.Shards
 	switch d.Config, err = here.complete(); {
 	case err != nil:
 		return fmt.Errorf("with the backup's settings, %w", err)
 	case !d.isReplicated() && (exists(d.home, peerFile) || exists(d.home, grownFile)):
-		return fmt.Errorf("this machine has had peers, but the backup's settings name none: copy %s from another machine", ConfigFile)
+		return errors.New("this machine has had peers: name them with --peers, or restore into a new folder")
+	case !d.isReplicated() && saved.isReplicated():
+		return errors.Join(d.replaceSettings(fmt.Appendf(nil, "\nshards = %d\n", d.Shards), "peers", "peer", "own_address", "shards"), d.keepLine(presumedFile, "lone"))
 	case !d.isReplicated():
-		d.Logger.Warn("the settings come from the backup, and are a lone inbox's; if the inbox has grown since, take the folder of another machine, and restore again")
 		return d.keepLine(presumedFile, "lone")
-	case saved.Peer == "" && saved.OwnAddress == "" && d.peer == "":
+	case !slices.Equal(d.Peers, saved.Peers):
+		if err := d.replaceSettings(fmt.Appendf(nil, peersTemplate, quote(d.Peers), d.Shards), "peers", "shards"); err != nil {
+			return err
+		}
+	}
+	if saved.Peer == "" && saved.OwnAddress == "" && d.peer == "" {
 		return nil
 	}
 	place, err := d.atHome().findPlace(ctx)
@@ -108,10 +122,24 @@ func (d *storeDraft) fitSettings(ctx context.Context, label backupLabel) error {
 	return d.replaceSettings(line, "peer", "own_address")
 }
 
+// HasPeers reports whether the settings name just these peers, in this order.
+func (c Config) HasPeers(peers []string) bool {
+	return slices.EqualFunc(c.Peers, peers, func(own, given string) bool { return withPeerPort(own) == withPeerPort(given) })
+}
+
 // findPlace returns which peer a stopped machine is.
 func (c Config) findPlace(ctx context.Context) (int, error) {
 	if places, _ := c.possiblePeers(); len(places) == 1 { // a failure comes again below
 		return places[0], nil
+	}
+	for _, aside := range c.StoresAside() { // several peers may share a host
+		var own, peers, shards int
+		text, _ := config.ReadText(filepath.Join(aside, filepath.Base(peerFile)))
+		if _, err := fmt.Sscanf(text, peerFileText, &own, &peers, &shards); err == nil && peers == len(c.Peers) && 0 < own && own <= peers {
+			if listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Peers[own-1]); err == nil {
+				return own - 1, listener.Close()
+			}
+		}
 	}
 	place, listener, err := c.listenAsPeer(ctx)
 	if err != nil {

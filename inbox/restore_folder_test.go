@@ -23,14 +23,13 @@ func folderOf(dir string) map[string]string {
 }
 
 // restoreIn does as the command does.
-func restoreIn(t *testing.T, dir, peer string, backup []byte) error {
-	c := Config{Dir: dir}
+func (m *movingInbox) restoreIn(dir, peer string, backup []byte) error {
+	c := Config{Dir: dir, Peers: m.config.Peers, Alone: m.config.Peers == nil}
 	if _, err := os.Stat(filepath.Join(dir, ConfigFile)); err == nil {
 		c = settingsIn(dir)
 	}
 	c.Peer = peer
-	_, err := Restore(t.Context(), c, bytes.NewReader(backup))
-	return err
+	return m.restore(c, bytes.NewReader(backup))
 }
 
 func (m *movingInbox) backUpAndStop() []byte {
@@ -52,7 +51,7 @@ func TestARestoreBringsBackWhicheverFilesAreLost(t *testing.T) {
 				check(os.Remove(filepath.Join(m.config.Dir, name)))
 			}
 		}
-		err := restoreIn(t, m.config.Dir, "", backup)
+		err := m.restoreIn(m.config.Dir, "", backup)
 		if revoked := lost>>3 == 1; revoked { // this fails if the token has come back
 			err = errors.Join(err, config.WriteNew(filepath.Join(m.config.Dir, tokenFile), []byte(whole[tokenFile]), 0o600))
 		}
@@ -74,14 +73,14 @@ func TestARestoreLeadsSourcesToTheLatestKey(t *testing.T) {
 	must(RotateKey(dir))
 	latest := folderOf(dir)[keyFile]
 	check(os.Remove(filepath.Join(dir, successionFile)))
-	check(restoreIn(t, dir, "", backup))
+	check(m.restoreIn(dir, "", backup))
 	identity, _, err := m.config.identity()
 	if chain := must(m.config.succession(must(identity, err).ID())); len(chain) != 3 || folderOf(dir)[keyFile] != latest {
 		t.Errorf("%d of 3 earlier keys lead to the latest, or that is gone", len(chain))
 	}
 	for _, key := range earlier {
 		check(os.WriteFile(filepath.Join(dir, keyFile), []byte(key), 0o600))
-		if err := restoreIn(t, dir, "", backup); err == nil || !strings.Contains(err.Error(), "a later key") {
+		if err := m.restoreIn(dir, "", backup); err == nil || !strings.Contains(err.Error(), "a later key") {
 			t.Errorf("with an earlier key: %v", err)
 		}
 	}
@@ -89,13 +88,14 @@ func TestARestoreLeadsSourcesToTheLatestKey(t *testing.T) {
 
 func TestARestoreMixesNoTwoInboxesKeys(t *testing.T) {
 	t.Parallel()
-	backup := newMovingInbox(t, InitOptions{}).backUpAndStop()
+	m := newMovingInbox(t, InitOptions{})
+	backup := m.backUpAndStop()
 	for _, lost := range []string{keyFile, storeKeyFile} {
 		dir := t.TempDir()
 		must(Init(dir, InitOptions{Address: "other.test:1"}))
 		must(RotateKey(dir))
 		check(os.Remove(filepath.Join(dir, lost)))
-		if err := restoreIn(t, dir, "", backup); err == nil || !strings.Contains(err.Error(), "another inbox's") {
+		if err := m.restoreIn(dir, "", backup); err == nil || !strings.Contains(err.Error(), "another inbox's") {
 			t.Errorf("without %s: %v", lost, err)
 		}
 	}
@@ -109,7 +109,7 @@ func TestARestoreGivesNoMachineAnothersPeerOrAddress(t *testing.T) {
 	backup := m.backUpAndStop()
 	for i, want := range []string{"first.test:1", "", ""} {
 		dir := t.TempDir()
-		check(restoreIn(t, dir, peers[i], backup))
+		check(m.restoreIn(dir, peers[i], backup))
 		if got := settingsIn(dir); got.Peer != peers[i] || got.OwnAddress != want {
 			t.Errorf("machine %d has peer = %q and own_address = %q", i+1, got.Peer, got.OwnAddress)
 		}
@@ -122,7 +122,32 @@ func TestARestoreDoesNotMakeAPeerALoneInbox(t *testing.T) {
 	backup := m.backUpAndStop()
 	check(Grow(m.ctx, m.config.Dir, peerAddresses(3)))
 	check(os.Remove(filepath.Join(m.config.Dir, ConfigFile)))
-	if err := restoreIn(t, m.config.Dir, "", backup); err == nil || !strings.Contains(err.Error(), "has had peers") {
+	if err := m.restoreIn(m.config.Dir, "", backup); err == nil || !strings.Contains(err.Error(), "has had peers") {
 		t.Error(err)
+	}
+}
+
+func TestABackupNeverDecidesThePeers(t *testing.T) {
+	t.Parallel()
+	m, peers := newMovingInbox(t, InitOptions{}), peerAddresses(3)
+	early := m.backUpAndStop()
+	check(Grow(m.ctx, m.config.Dir, peers))
+	m.runAll()
+	for _, backup := range [][]byte{early, m.backUpAndStop()} {
+		for _, c := range []Config{{}, {Alone: true, Peers: peers}} {
+			c.Dir = t.TempDir()
+			if err := Restore(m.ctx, c, bytes.NewReader(backup)); !errors.Is(err, errWhichMachines) || len(folderOf(c.Dir)) > 0 {
+				t.Errorf("with %v: %v", c.Peers, err)
+			}
+		}
+		for _, c := range []Config{{Alone: true}, {Peers: peers}, {Peers: peerAddresses(3)}} {
+			c.Dir = t.TempDir()
+			check(Restore(m.ctx, c, bytes.NewReader(backup)))
+			if got := settingsIn(c.Dir); !got.HasPeers(c.Peers) {
+				t.Errorf("the peers are %v, want %v", got.Peers, c.Peers)
+			} else {
+				check(must(Open(m.ctx, got)).Close())
+			}
+		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 func (m *movingInbox) restoreOn(backup []byte, machines ...*peerRig) {
 	var restoring sync.WaitGroup
 	for _, p := range machines {
-		restoring.Go(func() { must(Restore(m.ctx, p.config, bytes.NewReader(backup))) })
+		restoring.Go(func() { check(m.restore(p.config, bytes.NewReader(backup))) })
 	}
 	restoring.Wait()
 }

@@ -29,7 +29,7 @@ func TestASkipFromBeforeARestorePassesNoLaterMessage(t *testing.T) {
 				noted, place = must(m.ConsumerNow(m.ctx, "desk")), must(ParseRef(unread[0].Ref.String())).Place()
 				m.stopAll()
 				for _, p := range m.machines {
-					check(restoreIn(t, p.config.Dir, "", backup))
+					check(m.restoreIn(p.config.Dir, "", backup))
 				}
 			}
 		})

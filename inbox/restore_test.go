@@ -1,10 +1,14 @@
 package inbox
 
 import (
+	"bytes"
+	"context"
+	"crypto/rand"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
@@ -28,9 +32,23 @@ func newRestorableWith(t *testing.T, c Config) *restorable {
 func (r *restorable) snapshot() (restore func()) {
 	backup := r.disk.CrashClone(vfs.CrashCloneCfg{})
 	return func() {
-		r.disk = backup.CrashClone(vfs.CrashCloneCfg{})
+		r.disk = givenUp(backup)
 		r.restart()
 	}
+}
+
+// givenUp returns a copy of a disk in an era of its own, so that no later mark or horizon holds it.
+// Unlike a store that has been resumed it gives places again, as one does that has gone back without evidence.
+func givenUp(backup *vfs.MemFS) *vfs.MemFS {
+	const eraAt = 116
+	disk, ctx, header := backup.CrashClone(vfs.CrashCloneCfg{}), context.Background(), []byte("A")
+	db := must(onDisk(disk)())
+	if row := bytes.Clone(must(db.Get(ctx, header))[0]); row != nil && row[0] >= 7 {
+		rand.Read(row[eraAt:][:16])
+		check(store.BackupPage{Writes: []kv.Pair{{Key: header, Value: row}}}.Apply(ctx, db))
+	}
+	check(db.Close())
+	return disk
 }
 
 func (r *restorable) backUp() { r.restore = r.snapshot() }

@@ -30,7 +30,7 @@ func restorableDisks(count int) (databases []restorableDatabase) {
 			open: func() (kv.DB, error) { return onDisk(disk)() },
 			backUp: func() func() {
 				backup := disk.CrashClone(vfs.CrashCloneCfg{})
-				return func() { disk = backup.CrashClone(vfs.CrashCloneCfg{}) }
+				return func() { disk = givenUp(backup) }
 			},
 			wipe: func() { disk = vfs.NewCrashableMem() },
 		})

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -26,12 +25,12 @@ const revokedFile = "revoked.tokens"
 
 // revokedElsewhere returns where the user's settings have a copy of revokedFile, since the whole folder can go back too. Its name outlasts a change of key.
 func (in *Inbox) revokedElsewhere() string {
-	settings, err := os.UserConfigDir()
+	settings, err := secondFolder()
 	if err != nil || in.store.SealKey == [32]byte{} { // stores without a key must not share one file
 		return ""
 	}
 	name := crypt.Secret(in.store.SealKey).Derive("lanternpost revocations 1")
-	return filepath.Join(settings, "lanternpost-inbox", fmt.Sprintf("%x-%s", name[:8], revokedFile))
+	return filepath.Join(settings, fmt.Sprintf("%x-%s", name[:8], revokedFile))
 }
 
 // RevokeToken makes every process refuse a token's further calls. Each notes that in its folder and in its user's settings,

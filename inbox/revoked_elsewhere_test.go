@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// TestMain keeps the notes of revocations out of the user's own settings.
+// TestMain keeps the notes of revocations and the counts of syncs out of the user's own settings.
 func TestMain(m *testing.M) {
 	settings := must(os.MkdirTemp("", "settings"))
 	defer os.RemoveAll(settings)
@@ -14,8 +14,8 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// admitsAfterAnOldFolder revokes a token, and puts back a copy of the folder from before that.
-func admitsAfterAnOldFolder(t *testing.T, whileStopped func(*Inbox)) bool {
+func TestAnOldFolderRevivesNoToken(t *testing.T) {
+	t.Parallel()
 	m := newMovingInbox(t, InitOptions{})
 	stolen, kept := must(m.AddToken(m.ctx, "bob", true)), must(m.AddToken(m.ctx, "alice", true))
 	m.stopAll()
@@ -25,17 +25,10 @@ func admitsAfterAnOldFolder(t *testing.T, whileStopped func(*Inbox)) bool {
 	m.runAll()
 	check(m.RevokeToken(m.ctx, "bob"))
 	m.stopAll()
-	whileStopped(m.Inbox)
 	m.config.Dir = old
 	m.runAll()
+	check(m.resumeAs(Latest)) // which is wrong
 	must(m.admit(m.ctx, reportersRoutes[0], kept, ""))
 	_, err := m.admit(m.ctx, reportersRoutes[0], stolen, "")
-	return err == nil
-}
-
-func TestAnOldFolderRevivesNoToken(t *testing.T) {
-	t.Parallel()
-	if admitsAfterAnOldFolder(t, func(*Inbox) {}) {
-		t.Error("the revoked token is admitted again")
-	}
+	m.wantError(err, errUnauthorized)
 }

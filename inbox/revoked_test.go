@@ -53,7 +53,7 @@ func TestABackupBringsNoTokenIntoAFolderThatIsLost(t *testing.T) {
 	check(m.RevokeToken(m.ctx, "bob"))
 	m.stopAll()
 	m.config.Dir = t.TempDir()
-	must(Restore(m.ctx, Config{Dir: m.config.Dir}, &backup))
+	check(m.restore(Config{Dir: m.config.Dir, Alone: true}, &backup))
 	m.runAll()
 	_, err := m.admit(m.ctx, reportersRoutes[0], stolen, "")
 	m.wantError(err, errUnauthorized)

@@ -76,22 +76,46 @@ func (c Config) prepareStoreDir() error {
 	return err
 }
 
-// openEmbedded opens a lone inbox's shards.
+// ErrNoStore means that a lone inbox's store, or a shard of it, is missing. Only [Init] and [BeginEmpty] make one.
+var ErrNoStore = errors.New("the inbox has no store")
+
+// openEmbedded opens a lone inbox's shards. It writes nothing where one is missing, unless c.beginsEmpty.
 func (c Config) openEmbedded(ctx context.Context) (dbs []kv.DB, _ error) {
 	if err := c.prepareStoreDir(); err != nil {
 		return nil, err
-	} else if err := c.refuseLostShards(ctx); err != nil {
-		return nil, err
 	}
+	var missing []string
 	for shard := range c.embeddedStores() {
-		db, err := c.openShard(shard)
+		db, begun, err := c.findShard(ctx, shard)
+		if db != nil {
+			dbs = append(dbs, db)
+		}
 		if err != nil {
 			return nil, errors.Join(err, closeAll(dbs))
+		} else if !begun {
+			missing = append(missing, c.shardDir(shard))
 		}
-		dbs = append(dbs, db)
-		_ = os.Remove(filepath.Join(c.shardDir(shard), emptySign)) // there is seldom one
+	}
+	if !c.beginsEmpty && missing != nil {
+		return nil, errors.Join(fmt.Errorf("%w in %s: put it back, or use `lanternpost inbox restore`; to go on without it, use `lanternpost inbox resume --empty`, or inbox.BeginEmpty in Go",
+			ErrNoStore, strings.Join(missing, " and ")), closeAll(dbs))
 	}
 	return dbs, nil
+}
+
+// findShard may return a database with an error.
+func (c Config) findShard(ctx context.Context, shard int) (_ kv.DB, begun bool, _ error) {
+	names, err := embedded.FilesIn(vfs.Default, c.shardDir(shard))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, false, err
+	} else if len(names) == 0 && !c.beginsEmpty && !exists(c.shardDir(shard), embedded.ReplicaFolder) {
+		return nil, false, nil
+	}
+	db, err := c.openShard(shard)
+	if err == nil {
+		begun, err = store.HasBegun(ctx, db)
+	}
+	return db, begun, err
 }
 
 func (c Config) openShard(shard int) (kv.DB, error) {
@@ -99,44 +123,4 @@ func (c Config) openShard(shard int) (kv.DB, error) {
 		return nil, err
 	}
 	return embedded.Open(vfs.Default, c.shardDir(shard), c.budget().store/int64(c.embeddedStores()), c.Logger)
-}
-
-func (c Config) noteUse() {
-	if exists(c.Dir, usedFile) {
-		return
-	} else if err := config.WriteAtomic(filepath.Join(c.Dir, usedFile), nil, 0o600); err != nil {
-		c.Logger.Warn("could not write to the inbox's folder, so a later start would not refuse to go on without the store", "error", err)
-	}
-}
-
-// refuseLostShards fails if a shard is missing, and the folder or another shard shows that the inbox has run. It does not run until all have been made.
-func (c Config) refuseLostShards(ctx context.Context) error {
-	var found []int
-	var missing []string
-	for shard := range c.embeddedStores() {
-		switch names, err := embedded.FilesIn(vfs.Default, c.shardDir(shard)); {
-		case err != nil && !errors.Is(err, fs.ErrNotExist):
-			return err
-		case len(names) > 0 || exists(c.shardDir(shard), embedded.ReplicaFolder):
-			found = append(found, shard)
-		case !c.mayBeginEmpty(shard):
-			missing = append(missing, c.shardDir(shard))
-		}
-	}
-	used := exists(c.Dir, usedFile)
-	for i := 0; i < len(found) && missing != nil && !used; i++ {
-		db, err := c.openShard(found[i])
-		if err != nil {
-			return err
-		}
-		used, err = store.CheckOrdinal(ctx, db, found[i], c.Shards)
-		if err := errors.Join(err, db.Close()); err != nil {
-			return err
-		}
-	}
-	if used && missing != nil {
-		return fmt.Errorf("opening the store: it has lost what was in %s: put that back, or restore a backup; to give it up, make an empty file %s there",
-			strings.Join(missing, " and "), emptySign)
-	}
-	return nil
 }

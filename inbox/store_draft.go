@@ -1,7 +1,7 @@
 package inbox
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,33 +9,27 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/base/proof"
 )
 
 // draftDir is within the store's folder, which may be a disk of its own.
 const draftDir = "draft"
 
-// asideMark is in the name of each folder that holds an old store.
-const asideMark = "-store."
-
-// movingSuffix ends that name until the folder has the whole store.
-const movingSuffix = ".moving"
-
-// storeDraft is a store that is made to replace a stopped inbox's. Its Config has the draft's folder, which is laid out as an inbox's.
+// storeDraft is a store that is made for a stopped inbox that has none. Its Config has the draft's folder, which is laid out as an inbox's.
 type storeDraft struct {
 	Config
 	home, peer string // the inbox's folder, and the peer as it was given
 	locks      []io.Closer
 	carries    [store.MaxShards]store.Carry // so far
-	onceAside  func() error                 // if set, runs between the two moves of putInPlace
 }
 
 func (d *storeDraft) atHome() Config {
@@ -59,13 +53,8 @@ func (c Config) draftStore() (_ *storeDraft, err error) {
 	} else if err := checkShardsMove(dir); err != nil {
 		return nil, err
 	}
-	for _, name := range append([]string{"."}, shardsIn(dir)...) {
-		lock, err := pebble.LockDirectory(filepath.Join(dir, name), vfs.Default)
-		if err != nil {
-			d.unlock(0)
-			return nil, fmt.Errorf("stop the inbox first, since its store is in use: %w", err)
-		}
-		d.locks = append(d.locks, lock)
+	if err := d.lock(dir); err != nil {
+		return nil, err
 	}
 	d.Dir = filepath.Join(dir, draftDir)
 	if err := errors.Join(os.RemoveAll(d.Dir), config.MakeDir(filepath.Join(d.Dir, storeDir))); err != nil {
@@ -86,8 +75,20 @@ func checkShardsMove(dir string) error {
 		shard := filepath.Join(dir, name)
 		_, notLink := os.Readlink(shard)
 		if _, mounted := depthOnOwnDisk(shard, dir); mounted || notLink == nil {
-			return fmt.Errorf("%s is a link or a disk of its own, so it cannot be set aside: take it away first, and move the new shard there afterwards", shard)
+			return fmt.Errorf("%s is a link or a disk of its own, so no new shard can be put in its place: take it away first, and move the new shard there afterwards", shard)
 		}
+	}
+	return nil
+}
+
+func (d *storeDraft) lock(dir string) error {
+	for _, name := range append([]string{"."}, shardsIn(dir)...) {
+		lock, err := pebble.LockDirectory(filepath.Join(dir, name), vfs.Default)
+		if err != nil {
+			d.unlock(0)
+			return fmt.Errorf("stop the inbox first, since its store is in use: %w", err)
+		}
+		d.locks = append(d.locks, lock)
 	}
 	return nil
 }
@@ -135,7 +136,7 @@ func (d *storeDraft) fill(shard int, write func(kv.DB) error) error {
 // partsOfStore returns the names in a store's folder that hold its data.
 func partsOfStore(dir string) ([]string, error) {
 	names, err := embedded.FilesIn(vfs.Default, dir)
-	for _, name := range []string{embedded.ReplicaFolder, filepath.Base(restoredFile)} {
+	for _, name := range []string{embedded.ReplicaFolder, proof.AnchorName, filepath.Base(restoredFile)} {
 		if exists(dir, name) {
 			names = append(names, name)
 		}
@@ -152,83 +153,46 @@ func moveStore(from, to string) error {
 	return errors.Join(err, config.SyncDir(to), config.SyncDir(from))
 }
 
-// StoresAside returns the folders of the stores that a restore, an import or growing has set aside. They keep their texts until they are deleted.
-func (c Config) StoresAside() (folders []string) {
-	dir := filepath.Join(c.Dir, storeDir)
-	names, _ := fs.Glob(os.DirFS(dir), "*"+asideMark+"*") // the pattern is sound
-	for _, name := range names {
-		folders = append(folders, filepath.Join(dir, name))
-	}
-	return folders
-}
-
-// rankOfAside is greater for a store that was set aside later, and 0 if its name does not say.
-func rankOfAside(folder string) (rank int) {
-	if _, err := fmt.Sscanf(folder[strings.LastIndex(folder, asideMark):], asideMark+"%d-", &rank); err != nil {
-		return 0
-	}
-	return rank
-}
-
-// newestAside returns the StoresAside whose order is known, the newest first.
-func (c Config) newestAside() []string {
-	folders := slices.DeleteFunc(c.StoresAside(), func(folder string) bool { return rankOfAside(folder) == 0 })
-	slices.SortFunc(folders, func(a, b string) int { return rankOfAside(b) - rankOfAside(a) })
-	return folders
-}
-
-func (c Config) warnOfStoresAside() {
-	for _, aside := range c.StoresAside() {
-		c.Logger.Warn("a store that was set aside still holds its texts; delete it once the inbox has what you expect", "folder", filepath.Join(storeDir, filepath.Base(aside)))
-	}
-}
-
-// setOldAside returns where it has put the old store, if there was one.
-func (d *storeDraft) setOldAside() (aside string, _ error) {
+// refuseAStore keeps a draft from replacing anything that may still be read. A shard that has never begun is no store.
+func (d *storeDraft) refuseAStore(ctx context.Context) error {
 	dir := filepath.Join(d.home, storeDir)
-	d.unlock(1) // not every system moves a folder with an open file
-	old, err := partsOfStore(dir)
-	rank, moving := 1, ""
-	if earlier := d.atHome().newestAside(); len(earlier) > 0 {
-		if rank = rankOfAside(earlier[0]) + 1; strings.HasSuffix(earlier[0], movingSuffix) {
-			moving = earlier[0]
+	if exists(dir, embedded.RestoringName) {
+		return nil
+	}
+	d.unlock(0)
+	for _, name := range append([]string{"."}, shardsIn(dir)...) {
+		begun := false
+		err := replica.ReadStopped(vfs.Default, filepath.Join(dir, name), d.budget().store, d.Logger, func(rows kv.Reader) (err error) {
+			begun, err = store.HasBegun(ctx, rows)
+			return err
+		})
+		if begun || err != nil && !errors.Is(err, replica.ErrNoStore) {
+			return fmt.Errorf("%w: rename %s to store.old, or if it is a disk of its own, move all that it holds into a folder on that disk; "+
+				"to get back only what was deleted, restore into a spare folder and read it there", ErrHasStore, dir)
 		}
 	}
-	if err == nil && moving == "" && len(old) > 0 {
-		name := cmp.Or(strings.TrimLeft(filepath.Base(d.home), "."), "inbox") // a dot would hide it
-		moving, err = os.MkdirTemp(dir, fmt.Sprintf("%s%s%d-*%s", name, asideMark, rank, movingSuffix))
-	}
-	if err != nil || moving == "" {
-		return "", err
-	} else if err := moveStore(dir, moving); err != nil {
-		return "", err
-	}
-	aside = strings.TrimSuffix(moving, movingSuffix)
-	return aside, errors.Join(os.Rename(moving, aside), config.SyncDir(dir))
+	return d.lock(dir)
 }
 
-// putInPlace sets any old store aside, and returns where. If it is interrupted, the inbox does not start until it has been repeated.
-func (d *storeDraft) putInPlace() (aside string, _ error) {
+// ErrHasStore is the answer of [Restore] and [Import] in a folder that has a store.
+var ErrHasStore = errors.New("the folder has a store, which nothing overwrites")
+
+// putInPlace follows refuseAStore. If it is interrupted, the inbox does not start until it has been repeated.
+func (d *storeDraft) putInPlace() error {
 	dir := filepath.Join(d.home, storeDir)
-	sign := filepath.Join(dir, embedded.RestoringName)
-	err := config.WriteAtomic(sign, nil, 0o600)
+	sign, clear := filepath.Join(dir, embedded.RestoringName), d.removeBlank
+	if exists(sign) { // an earlier release may have left half of the old store
+		clear = d.setOldAside
+	}
+	err := clear()
+	if err == nil {
+		err = config.WriteAtomic(sign, nil, 0o600)
+	}
 	if err == nil {
 		err = d.atHome().forgetGrowing()
 	}
 	if err == nil {
-		aside, err = d.setOldAside()
-	}
-	if err == nil && d.onceAside != nil {
-		err = d.onceAside()
-	}
-	if err == nil {
-		err = config.WriteAtomic(filepath.Join(d.home, usedFile), nil, 0o600)
-	}
-	if err == nil {
 		err = moveStore(filepath.Join(d.Dir, storeDir), dir)
-	}
-	if replaced := d.atHome().replacedStore(); err == nil && replaced != "" {
-		err = config.WriteAtomic(filepath.Join(replaced, spentFile), nil, 0o600)
 	}
 	if err == nil && !d.isReplicated() {
 		err = os.RemoveAll(filepath.Join(d.home, peerFile))
@@ -239,9 +203,20 @@ func (d *storeDraft) putInPlace() (aside string, _ error) {
 		}
 	}
 	if err != nil {
-		return "", err
+		return err
 	}
-	return aside, errors.Join(os.Remove(sign), config.SyncDir(dir))
+	return errors.Join(os.Remove(sign), config.SyncDir(dir))
+}
+
+// removeBlank removes the files of shards that have never begun.
+func (d *storeDraft) removeBlank() error {
+	dir := filepath.Join(d.home, storeDir)
+	d.unlock(1)
+	names, err := partsOfStore(dir)
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+	}
+	return err
 }
 
 func (d *storeDraft) addIfMissing(name string) error {

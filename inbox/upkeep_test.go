@@ -42,7 +42,7 @@ func TestARestoreBringsBackTheStoresKeyAfterALaterRotation(t *testing.T) {
 	whole := fmt.Sprint(folderOf(dir))
 	for _, backup := range [][]byte{early.Bytes(), late} {
 		check(os.Remove(filepath.Join(dir, storeKeyFile)))
-		if err := restoreIn(t, dir, "", backup); err != nil || fmt.Sprint(folderOf(dir)) != whole {
+		if err := m.restoreIn(dir, "", backup); err != nil || fmt.Sprint(folderOf(dir)) != whole {
 			t.Fatalf("the folder is not whole: %v", err)
 		}
 	}

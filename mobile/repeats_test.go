@@ -9,6 +9,7 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/inboxtest"
 	"lanternpost/lab/resume"
 	"lanternpost/lanterntest"
 	"lanternpost/mobile"
@@ -50,6 +51,7 @@ func serveCopy(t *testing.T, folder, place string) (*inbox.Inbox, string) {
 	testkit.Must(0, os.CopyFS(dir, os.DirFS(folder)))
 	testkit.Must(0, filepath.WalkDir(dir, func(path string, _ os.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
 	in, port := testkit.Must(inbox.Open(t.Context(), inbox.Config{Dir: dir})), testkit.Must(net.Listen("tcp", place))
+	testkit.Must(0, inboxtest.GoOn(t.Context(), in))
 	testkit.StartServing(port, in.Serve)
 	return in, dir
 }

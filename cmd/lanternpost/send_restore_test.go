@@ -22,10 +22,10 @@ func TestCommandsAcrossRestores(t *testing.T) {
 		if next != "" {
 			p.check(os.CopyFS(store, os.DirFS(filepath.Join(p.dir, next))))
 		} else {
-			p.check(os.RemoveAll(store + ".used")) // as the manual says
+			p.run("begun empty", "inbox", "resume", "--empty")
 		}
 		kill = p.start("inbox", "run")
-		p.awaitBytes(0)
+		p.goOn()
 	}
 	swap("none", "")
 	p.run("Saved", "send", "--to", address, "one")

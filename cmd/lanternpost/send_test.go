@@ -13,6 +13,7 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/inboxtest"
 	"lanternpost/lanterntest"
 )
 
@@ -100,6 +101,14 @@ func (n newsroom) awaitBytes(least int64) {
 			n.Fatalf("the inbox has %d bytes, %v", status.Bytes, err)
 		}
 	}
+}
+
+// goOn waits for the inbox, and resumes it if its store is an old one.
+func (n newsroom) goOn() {
+	n.awaitBytes(0)
+	remote := testkit.Must(inbox.Connect(testkit.Must(inbox.LoadConfig(filepath.Join(n.dir, "tips", inbox.ConfigFile)))))
+	defer remote.Close()
+	n.check(inboxtest.GoOn(n.Context(), remote))
 }
 
 func TestNewsroom(t *testing.T) {
@@ -196,7 +205,7 @@ func TestEveryCommandReportsAFileThatTheInboxLost(t *testing.T) {
 	n.check(os.RemoveAll(tips))
 	n.check(os.Rename(backup, tips))
 	n.start("inbox", "run")
-	n.awaitBytes(0)
+	n.goOn()
 	path := filepath.Join(n.dir, "conversation.toml")
 	unaware := testkit.Must(os.ReadFile(path))
 	for _, args := range [][]string{{"replies"}, {"send", "second"}, {"send", "--file", "minutes.pdf"}} {

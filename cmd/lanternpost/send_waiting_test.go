@@ -38,7 +38,7 @@ func ownInbox(t *testing.T) (n newsroom, address string, restart func(meanwhile 
 		kill()
 		meanwhile()
 		kill = n.start("inbox", "run")
-		n.awaitBytes(0)
+		n.goOn()
 	}
 	restart(func() {})
 	return n, address, restart

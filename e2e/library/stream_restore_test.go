@@ -17,6 +17,7 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/inboxtest"
 	"lanternpost/lab/resume"
 )
 
@@ -39,6 +40,7 @@ func newDesk(t *testing.T) *desk {
 
 func (d *desk) start(dir string) {
 	in, listener := testkit.Must(inbox.Open(d.t.Context(), inbox.Config{Dir: dir, Quota: d.quota})), testkit.Must(net.Listen("tcp", d.place))
+	testkit.Must(0, inboxtest.GoOn(d.t.Context(), in))
 	testkit.StartServing(listener, in.Serve)
 	d.t.Cleanup(func() { in.Close() })
 	d.Inbox, d.dir = in, dir

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/inboxtest"
 	"lanternpost/lanterntest"
 )
 
@@ -48,6 +49,7 @@ func TestDoingALetterAgainChangesNothing(t *testing.T) {
 	testkit.Must(0, os.RemoveAll(filepath.Join(dir, "store")))
 	testkit.Must(0, os.CopyFS(filepath.Join(dir, "store"), os.DirFS(backup)))
 	testkit.Daemon(t, runInbox)
+	testkit.Eventually(t, "the inbox to resume", func() bool { return inboxtest.GoOn(t.Context(), remote) == nil })
 	testkit.Must(0, ann.write(testkit.Patience, letter{Peer: bob.address, Text: "last"}))
 	serveAll()
 	bob.expect(ann.address+" "+text, ann.address+" last")

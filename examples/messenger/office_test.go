@@ -15,6 +15,7 @@ import (
 	"lanternpost/internal/conversation/folder"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/inboxtest"
 	"lanternpost/lab/resume"
 	"lanternpost/lanterntest"
 )
@@ -47,7 +48,7 @@ func (o *office) start() {
 	testkit.Eventually(o, "the inbox", func() bool {
 		var err error
 		if o.remote, err = inbox.Connect(o.cfg); err == nil {
-			_, err = o.remote.Status(o.Context())
+			err = inboxtest.GoOn(o.Context(), o.remote)
 		}
 		return err == nil
 	})

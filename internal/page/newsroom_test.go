@@ -25,6 +25,7 @@ import (
 	"lanternpost/internal/reporter"
 	"lanternpost/internal/seal"
 	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/inboxtest"
 	"lanternpost/lanterntest"
 )
 
@@ -89,6 +90,7 @@ func (n *newsroom) restart() { n.stop(); n.start() }
 
 func (n *newsroom) startInbox(dir string) {
 	in, listener := testkit.Must(inbox.Open(n.Context(), inbox.Config{Dir: dir})), testkit.Must(net.Listen("tcp", n.place))
+	testkit.Must(0, inboxtest.GoOn(n.Context(), in))
 	testkit.StartServing(listener, in.Serve)
 	n.Cleanup(func() { _ = in.Close() })
 	n.inbox, n.dir = in, dir

@@ -146,7 +146,7 @@ func (n *streamNowCall) answer(c *codec) {
 func (n *streamNowCall) on(ctx context.Context, s *shard) (err error) {
 	id := n.stream
 	n.streamNow, err = transact(ctx, s.lane, operation{looks: true}, func(t *txn) (streamNow, error) {
-		return streamNow{t.pastOf(t.stream(id)), &knownPlace{t.Head}}, nil
+		return streamNow{t.pastOf(t.stream(id)), t.sealedPlace(t.Head)}, nil
 	})
 	return err
 }

@@ -62,6 +62,8 @@ func (p *BackupPage) fields(c *codec) {
 	}
 }
 
+func isLastPage(encoded []byte) bool { return encoded[0]&1 != 0 }
+
 // ParseBackupPage reads what Backup returned, and shares its memory.
 func ParseBackupPage(page []byte) (BackupPage, error) {
 	if len(page) == 0 {
@@ -102,6 +104,9 @@ func (b *backupCall) answer(c *codec)  { c.bytes(&b.page) }
 func (b *backupCall) on(ctx context.Context, s *shard) (err error) {
 	if err = b.takePage(ctx, s); err == nil {
 		b.page, err = s.nameLeftOut(ctx, b.page) // once the lane has its turn back
+	}
+	if err == nil && isLastPage(b.page) {
+		_ = s.noteBackup(ctx) // as on a full disk, and then only another backup does
 	}
 	return err
 }

@@ -56,10 +56,18 @@ type nextCall struct {
 	consumer consumer
 	step     Step
 	entriesResult
+	head *knownPlace // so that the service can show a store which has gone back that it has
+}
+
+func (n *nextCall) answer(c *codec) {
+	n.entriesResult.answer(c)
+	optional(c, &n.head, (*knownPlace).fields)
 }
 
 func (n *nextCall) on(ctx context.Context, s *shard) (err error) {
-	n.page, err = s.next(ctx, n.ticket, n.consumer, n.step)
+	if n.page, err = s.next(ctx, n.ticket, n.consumer, n.step); n.step.known != nil && len(n.page) > 0 {
+		n.head = s.horizon()
+	}
 	return err
 }
 

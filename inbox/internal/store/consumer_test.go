@@ -117,7 +117,7 @@ func TestAPageOfLargeMessagesIsCutShort(t *testing.T) {
 	})
 }
 
-func TestAPageCostsOneRowAndALookNone(t *testing.T) {
+func TestAPageCostsOneRowBesideTheTotalsAndALookNone(t *testing.T) {
 	t.Parallel()
 	db := newMemory()
 	p := start(t, db, roomy)
@@ -129,7 +129,7 @@ func TestAPageCostsOneRowAndALookNone(t *testing.T) {
 	page := p.step("desk", Step{Limit: 100})
 	stuck := page[40]
 	for pages := int64(0); len(page) > 1; pages++ {
-		if got := rows.Load(); got != pages {
+		if got := rows.Load(); got != 2*pages {
 			t.Fatalf("acknowledging %d pages wrote %d rows", pages, got)
 		}
 		page = p.step("desk", Step{Ack: slices.DeleteFunc(ackOf(page...), func(r Ref) bool { return r == stuck.Ref() }), Limit: 100})

@@ -12,13 +12,12 @@ import (
 // asFormat3 returns a copy of a database without what later formats record of keys, arrivals and marks.
 func asFormat3(db *memory) *memory {
 	old := &memory{rows: db.copy()}
+	old.changeHeader(func(h *header) { h.Version = 3 })
 	maps.DeleteFunc(old.rows, func(k string, _ []byte) bool {
 		return slices.Contains([]byte{tableArrivals, tableUntaken, tableFileReply, tableMark}, k[0])
 	})
 	for k, value := range old.rows {
 		switch k[0] {
-		case tableHeader:
-			old.rows[k] = append([]byte{3}, value[1:]...)
 		case tableKey:
 			old.rows[k] = value[:8]
 		case tableStream:

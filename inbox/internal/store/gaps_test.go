@@ -25,8 +25,8 @@ func (p process) restoredCopy(t *testing.T) (_ process, leftOut []string) {
 		testkit.Must(0, page.Apply(t.Context(), db))
 		leftOut = append(leftOut, page.LeftOut...)
 	}
-	testkit.Must(0, AskForLeap(t.Context(), db))
-	return start(t, db, roomy), leftOut
+	testkit.Must(0, HoldAtStart(t.Context(), db, Restored))
+	return start(t, db, roomy).resumed(), leftOut
 }
 
 // followAdvice skips as an error for damaged messages says.

@@ -17,14 +17,15 @@ import (
 // They are too frequent to read an AsOf first. So each drop and deletion takes a place, and such a call says how far its
 // caller knew the shard to have come. If that is not as far, it is refused and told more, and a caller that still waits repeats it.
 
-// Horizon says how far some shards are known to have come. Its text is a list of SHARD:PLACE, with commas.
+// Horizon says how far some shards are known to have come. Its text is a list of SHARD:NUMBER, with commas.
+// A shard's last number is its place, and any before that is the seal by which the shard knows that it has given that place out.
 type Horizon struct {
 	mu     sync.Mutex
-	places [MaxShards]Place
+	places [MaxShards]knownPlace
 	named  [MaxShards]bool
 }
 
-func (h *Horizon) set(shard int, place Place) {
+func (h *Horizon) set(shard int, place knownPlace) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.places[shard], h.named[shard] = place, true
@@ -32,6 +33,7 @@ func (h *Horizon) set(shard int, place Place) {
 
 // Take replaces what is known of the shards that a text names.
 func (h *Horizon) Take(text string) error {
+	var earlier [MaxShards]uint64
 	for item := range strings.SplitSeq(text, ",") {
 		first, second, _ := strings.Cut(strings.TrimSpace(item), ":")
 		shard, shardErr := strconv.Atoi(first)
@@ -39,7 +41,8 @@ func (h *Horizon) Take(text string) error {
 		if shardErr != nil || placeErr != nil || shard < 1 || shard > MaxShards {
 			return fmt.Errorf("%w: a horizon is a list of SHARD:PLACE, with commas", ErrInvalid)
 		}
-		h.set(shard-1, Place(place))
+		h.set(shard-1, knownPlace{Place(place), earlier[shard-1]})
+		earlier[shard-1] = place
 	}
 	return nil
 }
@@ -48,9 +51,12 @@ func (h *Horizon) String() string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var items []string
-	for shard, place := range h.places {
+	for shard, known := range h.places {
+		if known.seal != 0 {
+			items = append(items, fmt.Sprint(shard+1, ":", known.seal))
+		}
 		if h.named[shard] {
-			items = append(items, fmt.Sprint(shard+1, ":", place))
+			items = append(items, fmt.Sprint(shard+1, ":", known.place))
 		}
 	}
 	return strings.Join(items, ",")
@@ -70,14 +76,50 @@ func WithHorizons(ctx context.Context, h *Horizons) context.Context {
 }
 
 // knownPlace is one shard's part of a Horizon.
-type knownPlace struct{ place Place }
+type knownPlace struct {
+	place Place
+	seal  uint64 // or zero
+}
 
-func (k *knownPlace) fields(c *codec) { numbers(c, &k.place) }
+func (k *knownPlace) fields(c *codec) {
+	numbers(c, &k.place)
+	numbers(c, &k.seal)
+}
+
+// sealedPlace is as sealed is for a mark.
+func (t *txn) sealedPlace(place Place) *knownPlace { return sealPlace(t.seals, t.Era, place) }
+
+func sealPlace(seals *names, era [16]byte, place Place) *knownPlace {
+	seal := seals.sum(in(tableHold).id(era).number(uint64(place)))
+	return &knownPlace{place, binary.BigEndian.Uint64(seal[:]) >> (64 - 53)}
+}
+
+// horizon is that of the last commit.
+func (s *shard) horizon() *knownPlace {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return sealPlace(s.seals, s.era, s.seen.head)
+}
+
+// checkServes comes before a consumer's step.
+func (t *txn) checkServes(known *knownPlace) error {
+	if t.judgeHorizon(known); t.isHeld() {
+		return ErrHeld
+	}
+	return nil
+}
+
+// judgeHorizon holds a shard that has given out a later place than it has.
+func (t *txn) judgeHorizon(known *knownPlace) {
+	if known != nil && known.place > t.Head && *known == *t.sealedPlace(known.place) {
+		t.hold(WentBack)
+	}
+}
 
 // knownOf returns nil for a call from within the process.
 func knownOf(ctx context.Context, shard int) *knownPlace {
 	if h, given := ctx.Value(horizonsKey{}).(*Horizons); given {
-		return &knownPlace{h.Known.places[shard]}
+		return new(h.Known.places[shard])
 	}
 	return nil
 }
@@ -85,10 +127,16 @@ func knownOf(ctx context.Context, shard int) *knownPlace {
 // readPast also finds a shard's horizon.
 func (store *Store) readPast(ctx context.Context, shard int, call *streamNowCall) error {
 	err := store.do(ctx, shard, call)
-	if h, given := ctx.Value(horizonsKey{}).(*Horizons); given && err == nil && call.head != nil {
-		h.Found.set(shard, call.head.place)
+	if err == nil {
+		tellHorizon(ctx, shard, call.head)
 	}
 	return err
+}
+
+func tellHorizon(ctx context.Context, shard int, head *knownPlace) {
+	if h, given := ctx.Value(horizonsKey{}).(*Horizons); given && head != nil {
+		h.Found.set(shard, *head)
+	}
 }
 
 // FindHorizon sets the horizon for a request's answer. It asks the shard of a stream, or for the zero ID every shard.
@@ -113,7 +161,7 @@ func (t *txn) overtake(kind byte, owner [16]byte) {
 
 // checkNotOvertaken also refuses a horizon that a restore has left ahead, which would pass whatever came next.
 func (t *txn) checkNotOvertaken(kind byte, owner [16]byte, known *knownPlace) error {
-	if known == nil {
+	if t.judgeHorizon(known); known == nil {
 		return nil
 	} else if _, err := t.snapshot.get(verdictKey(kind, owner)); errors.Is(err, kv.ErrDamaged) { // which must not stop every stream
 		return nil

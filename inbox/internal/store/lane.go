@@ -33,6 +33,7 @@ type lane struct {
 	turn       chan struct{} // holds a token during a commit, which owns the rest
 	unbroken   bool          // the store cannot have been restored since the last commit
 	failed     bool
+	outside    Evidence  // until the first commit
 	lastWriter *snapshot // of the last commit that wrote, or nil if one has failed since
 	owed       []notice  // for commits that failed, and may yet have taken effect
 	backup     *backup   // or nil
@@ -282,7 +283,7 @@ func (l *lane) run(t *txn, replaced bool, group []*operation) (upgrading bool) {
 	l.readClock(t)
 	if !l.unbroken || replaced || t.headerBefore.Version == 0 {
 		l.restart(t, replaced)
-		t.leapIfRestored()
+		t.judgeAge(l.outside)
 	}
 	t.apply(group)
 	return false
@@ -312,7 +313,8 @@ func (l *lane) committed(t *txn, before, now sight) {
 	if now.head < before.head {
 		l.Logger.Error("the store has gone back in time, and has lost messages that were acknowledged")
 	}
-	l.unbroken = true
+	l.unbroken, l.outside = true, Evidence{}
+	l.noteHold(t)
 	l.hasIssued(t.Head)
 	l.unwritten = max(0, l.unwritten+t.unwritten) // those of an earlier process were never counted
 	l.names.Store(t.names)
@@ -329,6 +331,7 @@ func (l *lane) committed(t *txn, before, now sight) {
 	if now.replaces(before) || t.Head >= l.seen.head {
 		l.seen = sight{now.instance, t.Head}
 	}
+	l.era = t.Era
 	l.admission.recent += float64(t.admitted)
 	l.mu.Unlock()
 	for _, n := range l.owed {

@@ -16,18 +16,20 @@ import (
 // formatVersion covers every key in this file and every record. upgrade.go
 // reads versions 1 and 2. Later ones only add to version 3, whose rows stay in place.
 const (
-	formatVersion = 7
-	oldestInPlace = 3
+	formatVersion  = 7
+	oldestInPlace  = 3
+	firstWithMarks = 6
 )
 
 // A key is a table's byte and then the fields shown. A database cannot hide keys, and copies
 // them into files of its own, so none holds a time or a size, and only the roster names a stream.
 // Elsewhere a stream goes by its alias, and a body by a random ID that is deleted with it.
 const (
+	tableHold      = '0' // see hold.go; no earlier format has used this byte
 	tableHeader    = 'A' // → header
 	tableOldTerms  = 'B' // of earlier formats, which tidy deletes
 	tableOldCopy   = 'C' // likewise
-	tableAgeing    = 'D' // → ageing, after 'e' and 'u' the other watches, and see copyKey
+	tableAgeing    = 'D' // → ageing, after 'e' and 'u' the other watches, and see oldLeapKey
 	tableUntidy    = 'E' // → the key from which tidy goes on, until it has ended
 	tableVerdict   = 'F' // kind, the last byte of its owners → verdict
 	tableArchive   = 'G' // alias, kind, path or ID → as archive.go says of each kind
@@ -144,6 +146,17 @@ func (n *names) digest(table byte, stream message.StreamID, of [16]byte) [16]byt
 	mac.Reset()
 	mac.Write(keyBuilder(mac.buffer[:0]).byte(table).id(stream).id(of))
 	return [16]byte(mac.Sum(mac.buffer[:0]))
+}
+
+// sum returns a keyed digest of any parts.
+func (n *names) sum(parts ...[]byte) [32]byte {
+	mac := n.macs.Get().(*digester)
+	defer n.macs.Put(mac)
+	mac.Reset()
+	for _, part := range parts {
+		mac.Write(part)
+	}
+	return [32]byte(mac.Sum(mac.buffer[:0]))
 }
 
 // idempotency returns what stands for a reply's key, or zero for none.

@@ -9,9 +9,7 @@ import (
 func TestAllShardsFollowOneThatHasLeapt(t *testing.T) {
 	p := startOn(t, memories(2), roomy)
 	p.say(sourceIn(0, 0), "old")
-	restored := &memory{rows: p.backUpShard(0)}
-	testkit.Must(0, AskForLeap(t.Context(), restored))
-	p = startOnCopies(t, restored.copy(), p.backUpShard(1))
+	testkit.Must(0, p.shards[0].lane.change(t.Context(), operation{}, (*txn).leap))
 	p.say(sourceIn(0, 1), "first")
 	p.say(sourceIn(1, 0), "second")
 

@@ -44,7 +44,8 @@ func TestNothingThatABackupLeftOutCountsAsSavedOnceItIsRestored(t *testing.T) {
 		carry.AddLeftOut(page)
 		testkit.Must(0, page.Apply(t.Context(), db))
 	}
-	restored := start(t, db, roomy)
+	testkit.Must(0, HoldAtStart(t.Context(), db, Restored))
+	restored := start(t, db, roomy).resumed()
 	testkit.Must(0, restored.CarryOver(t.Context(), 0, testkit.Must(ParseCarry(carry.Encode()))))
 	if restored.send(whole).Refusal == 0 {
 		t.Error("the source of the whole file meets no loss")

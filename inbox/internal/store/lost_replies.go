@@ -44,6 +44,25 @@ func (t *txn) hasHadReply(s *stream, reply message.Position) bool {
 	return held != 0 || t.numberOf(s, reply) != 0
 }
 
+// IsNoEarlier compares two shards that do not run.
+func IsNoEarlier(ctx context.Context, later, earlier kv.Reader) (bool, error) {
+	var totals [2]laneRecord
+	for i, rows := range []kv.Reader{later, earlier} {
+		if begun, err := HasBegun(ctx, rows); !begun {
+			return false, err
+		}
+		begin, err := readStopped(ctx, rows)
+		if err != nil {
+			return false, err
+		}
+		t := begin()
+		if totals[i], _ = load[laneRecord](t, totalsKey()); t.err != nil {
+			return false, t.err
+		}
+	}
+	return cmp.Or(cmp.Compare(totals[0].Syncs, totals[1].Syncs), cmp.Compare(totals[0].Head, totals[1].Head)) >= 0, nil
+}
+
 // readStopped returns what begins a transaction that only reads, on a shard that does not run.
 func readStopped(ctx context.Context, from kv.Reader) (begin func() *txn, _ error) {
 	read := &snapshot{ctx: ctx, from: from}

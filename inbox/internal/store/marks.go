@@ -6,8 +6,8 @@ import (
 	"lanternpost/internal/message"
 )
 
-// A store cannot tell that it was restored. So each change that a source relies on comes with a new, random
-// mark, and the source shows its marks in every transaction. A copy of the store that has them has those changes.
+// Each change that a source relies on comes with a new mark that nobody can guess,
+// and the source shows its marks in every transaction. A copy of the store that has them has those changes.
 
 const (
 	// marksKept is how many of a stream's last marks are sure to be known.
@@ -70,7 +70,7 @@ func (t *txn) mark(s *stream) {
 	if m.fresh {
 		return
 	}
-	saves, next := t.lastSaves(s), s.newestMark().Next()
+	saves, next := t.lastSaves(s), t.sealed(s, s.newestMark().Next(), t.season())
 	if !m.any() && max(s.Messages.Count, s.LastFile.Number) > 0 { // from before there were marks
 		*saves = message.AllAt(next)
 	}

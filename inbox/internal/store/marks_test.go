@@ -202,6 +202,7 @@ func TestEveryKindOfBatchIsCheckedAndAnUnknownMarkChangesNothing(t *testing.T) {
 	p.attach(newSource(1), randomID(), []byte("which takes the lost mark's count"))
 	for _, backup := range []map[string][]byte{db.copy(), early, empty} {
 		db.restore(backup)
+		backup = db.copy()
 		for _, shown := range []message.MarkSet{s.marks, s.marks.With(known), known.With(message.SetOf(message.Mark{Random: [8]byte{9}}))} {
 			for what, batch := range map[string]Batch{
 				"a hello": {First: true}, "a message": s.batch([]byte("third")), "progress": {},

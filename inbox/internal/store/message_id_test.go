@@ -42,11 +42,9 @@ func TestEntriesOfFormat3GoByTheirPlaces(t *testing.T) {
 	p := start(t, db, roomy)
 	p.send(newSource(1), repeated(2, "yes")...)
 	testkit.Must(0, p.Close())
+	db.changeHeader(func(h *header) { h.Version = 3 })
 	for k, value := range db.rows {
-		switch k[0] {
-		case tableHeader:
-			value[0] = 3
-		case tableLog:
+		if k[0] == tableLog {
 			entry := testkit.Must(decode[entryRecord](value))
 			entry.ID = MessageID{}
 			db.rows[k] = encode(&entry)

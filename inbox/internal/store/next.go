@@ -76,6 +76,7 @@ func (store *Store) nextIn(ctx context.Context, shard int, c consumer, step Step
 	call.step.known = knownOf(ctx, shard)
 	err := store.do(ctx, shard, &call)
 	store.findHorizonAfter(ctx, shard, err)
+	tellHorizon(ctx, shard, call.head)
 	return call.page, err
 }
 
@@ -144,11 +145,13 @@ func (s *shard) next(ctx context.Context, k ticket, c consumer, step Step) ([]En
 
 // checkNotDropped comes before a step deletes anything.
 func (s *shard) checkNotDropped(ctx context.Context, c consumer, step Step) error {
-	if step.known == nil || len(step.Ack) == 0 {
+	if len(step.Ack) == 0 {
 		return nil
 	}
 	op := operation{looks: true}
-	_, err := transact(ctx, s.lane, op, func(t *txn) (any, error) { return nil, t.checkNotOvertaken(dropVerdicts, c.hash(), step.known) })
+	_, err := transact(ctx, s.lane, op, func(t *txn) (any, error) {
+		return nil, cmp.Or(t.checkServes(step.known), t.checkNotOvertaken(dropVerdicts, c.hash(), step.known))
+	})
 	return err
 }
 
@@ -159,7 +162,9 @@ func (s *shard) review(ctx context.Context, k ticket, c consumer, refs sortedRef
 	var walked *snapshot // the rest of a group may have this run again, and one walk is enough
 	var before runs[Place]
 	return transact(ctx, s.lane, op, func(t *txn) (*review, error) {
-		if !s.stillHolds(settled) {
+		if err := t.checkServes(step.known); err != nil {
+			return nil, err
+		} else if !s.stillHolds(settled) {
 			return nil, errReconnected
 		}
 		if acked := t.acked(c); t.snapshot != walked || !slices.Equal(acked, before) {

@@ -65,6 +65,12 @@ func (p ordinal) check(made ordinal) error {
 	return nil
 }
 
+// HasBegun reports whether a database has ever held a shard.
+func HasBegun(ctx context.Context, db kv.Reader) (bool, error) {
+	values, err := db.Get(ctx, in(tableHeader))
+	return err == nil && values[0] != nil, err
+}
+
 // CheckOrdinal fails if a database was not made as the one at index in a list of count. It changes
 // nothing, whereas Open gives an empty database its ordinal for good. numbered is false if it has none yet.
 func CheckOrdinal(ctx context.Context, db kv.Reader, index, count int) (numbered bool, _ error) {

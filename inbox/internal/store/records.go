@@ -13,7 +13,9 @@ type header struct {
 	Clock     clockRecord
 	Seeds     [2][16]byte // of the challenges in force, newest first
 	Upgrade   [16]byte    // drawn as the store came to format 6, or zero if it began with that
-	Gaps      string      // encoded, if there are any; earlier releases then call the header damaged
+	Era       [16]byte    // drawn as the store came to format 7, and whenever marks are given up
+	Hold      holdRecord
+	Gaps      string // encoded, if there are any; earlier releases then call the header damaged
 }
 
 func (h *header) wasUpgraded() bool { return h.Upgrade != [16]byte{} }
@@ -30,6 +32,10 @@ func (h *header) fields(c *codec) {
 	c.array(make([]byte, 16))
 	c.array(h.Seeds[0][:])
 	c.array(h.Seeds[1][:])
+	if h.Version >= 7 {
+		c.array(h.Era[:])
+		h.Hold.fields(c)
+	}
 	if h.Gaps != "" || c.reading && !c.ended() {
 		characters(&h.Gaps, c)
 	}
@@ -41,10 +47,11 @@ type laneRecord struct {
 	Bytes      int64
 	Remembered int64 // of those, what deleting does not free
 	LossClaims uint64
+	Syncs      uint64 // grows with each commit that writes, from format 7 on
 }
 
 func (r *laneRecord) plus(other laneRecord) laneRecord {
-	return laneRecord{max(r.Head, other.Head), r.Bytes + other.Bytes, r.Remembered + other.Remembered, r.LossClaims + other.LossClaims}
+	return laneRecord{max(r.Head, other.Head), r.Bytes + other.Bytes, r.Remembered + other.Remembered, r.LossClaims + other.LossClaims, 0}
 }
 
 func (r *laneRecord) fields(c *codec) {
@@ -54,7 +61,9 @@ func (r *laneRecord) fields(c *codec) {
 		r.Head = max(r.Head, floor)
 	}
 	numbers(c, &r.Bytes, &r.Remembered)
-	numbers(c, &r.LossClaims)
+	if numbers(c, &r.LossClaims); r.Syncs != 0 || c.reading && !c.ended() {
+		numbers(c, &r.Syncs)
+	}
 }
 
 // rosterRecord lists a stream, and stays for a while after the rest of it is forgotten.

@@ -100,6 +100,7 @@ func (t *txn) says(reply replyRecord, body []byte) bool {
 // addReply stores a draft's content, which has been charged for, and whose pieces, if it has any, are in place.
 func (t *txn) addReply(s *stream, d Draft, record replyRecord) Ref {
 	t.markUnmarked(s)
+	t.spareFromResume(s)
 	number := s.Replies.Count + 1
 	record.Tag, record.Key, record.Time, record.Erase = t.replyID(d), d.digest, t.stamp(), d.Erase
 	record.After = s.newestEntry().Place

@@ -221,6 +221,7 @@ func (t *txn) giveUp(s *stream, entry entryRecord) {
 		t.setOldPrint(s, entry.Number, message.Print{})
 	}
 	t.forgetMarks(s)
+	t.Era = randomID() // or the marks that it has just forgotten would show that the store has gone back
 	t.mark(s)
 	t.announce(noticeChange, s, 0)
 }

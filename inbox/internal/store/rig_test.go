@@ -87,11 +87,20 @@ func (m *memory) copy() map[string][]byte {
 	return maps.Clone(m.rows)
 }
 
-// restore puts a copy in place of the rows, and leaves that copy as it is.
+// restore puts a copy in place of the rows, and leaves that copy as it is. It begins a new era, as resuming does, so that later marks hold nothing.
 func (m *memory) restore(backup map[string][]byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.rows = maps.Clone(backup)
+	m.changeHeader(func(h *header) { h.Era = randomID() })
+}
+
+func (m *memory) changeHeader(change func(*header)) {
+	if row := m.rows[string(in(tableHeader))]; len(row) > 0 && row[0] >= oldestInPlace {
+		found := testkit.Must(decode[header](row))
+		change(&found)
+		m.rows[string(in(tableHeader))] = encode(&found)
+	}
 }
 
 // size returns the rows, and their bytes, in the given tables, or else in all.

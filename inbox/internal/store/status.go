@@ -10,6 +10,8 @@ import (
 // Status describes the whole store.
 type Status struct {
 	Shards int `json:"shards"`
+	// Held is nil unless the store is held.
+	Held *Hold `json:"held,omitzero"`
 	// Consumers are the names of those that have acknowledged something, in order.
 	Consumers []string `json:"consumers"`
 	Bytes     int64    `json:"bytes"` // all that is stored, which counts against the capacity
@@ -30,7 +32,11 @@ func (store *Store) Status(ctx context.Context) (Status, error) {
 	if err := together(store.count, func(i int) error { return store.do(ctx, i, &parts[i]) }); err != nil {
 		return Status{}, err
 	}
-	sum := Status{Shards: store.count, Consumers: []string{}}
+	held, err := store.Held(ctx)
+	if err != nil {
+		return Status{}, err
+	}
+	sum := Status{Shards: store.count, Held: held, Consumers: []string{}}
 	for _, part := range parts {
 		sum.Consumers, sum.WorkBits = append(sum.Consumers, part.Consumers...), max(sum.WorkBits, part.WorkBits)
 		sum.Bytes, sum.Remembered = sum.Bytes+part.Bytes, sum.Remembered+part.Remembered

@@ -104,7 +104,7 @@ func TestAnUpgradeRoundsOldTimesAndDeletesOldRows(t *testing.T) {
 	m.send(newSource(2), repeated(walkStep, "more than a page")...)
 	testkit.Must(0, m.Close())
 	db := m.db.(*memory)
-	db.rows[string(in(tableHeader))][0] = 5
+	db.changeHeader(func(h *header) { h.Version = 5 })
 	for _, k := range []key{in(tableOldTerms).number(uint64(at.UnixMicro())), in(tableOldCopy), in(tableOldTrims).number(uint64(at.UnixMicro()))} {
 		db.rows[string(k)] = []byte{1}
 	}

@@ -1,12 +1,9 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
-
-	"lanternpost/internal/base/kv"
 )
 
 // MaxTokens is the most named tokens. They share one row of the first shard.
@@ -55,12 +52,6 @@ func (store *Store) Revoked(ctx context.Context) ([][32]byte, error) {
 
 // Revocations returns a channel that is closed when a token may have been revoked, or brought back.
 func (store *Store) Revocations() <-chan struct{} { return store.revocations.next() }
-
-// WithoutTokens returns the page for a restore, since a backup cannot know which of its tokens have been revoked since.
-func (p BackupPage) WithoutTokens() BackupPage {
-	p.Writes = slices.DeleteFunc(slices.Clone(p.Writes), func(w kv.Pair) bool { return bytes.Equal(w.Key, in(tableTokens)) })
-	return p
-}
 
 // Tokens returns those that are valid now, whichever process has changed them.
 func (store *Store) Tokens(ctx context.Context) ([]Token, error) {
@@ -123,6 +114,8 @@ func (t *txn) tokens() tokensRecord {
 
 func (t *txn) addToken(token Token) error {
 	switch tokens := t.tokens(); {
+	case t.isHeld(): // resuming may delete it
+		return ErrHeld
 	case slices.Contains(tokens, token):
 	case slices.ContainsFunc(tokens, func(other Token) bool { return other.Name == token.Name }):
 		return fmt.Errorf("%w: a token has that name already, so revoke it first", ErrInvalid)

@@ -154,6 +154,9 @@ func (t *txn) finish() []kv.Pair {
 	if t.header != t.headerBefore {
 		t.save(in(tableHeader), &t.header)
 	}
+	if t.Era != [16]byte{} && (len(t.writes) > 0 || t.laneRecord != t.sumBefore) { // which leaves out the steps of an upgrade
+		t.Syncs++
+	}
 	if t.laneRecord != t.sumBefore {
 		t.save(totalsKey(), &t.laneRecord)
 	}

@@ -70,10 +70,11 @@ func (s *shard) tidying(pair kv.Pair) (task, error) {
 
 // beginUpgradeInPlace notes what is left to do for a store whose rows can stay. It shares a transaction with the new header.
 func (t *txn) beginUpgradeInPlace(from uint8) {
-	if from >= 6 { // whose streams have marks, and whose rows are tidy
+	if from >= firstWithMarks { // whose streams have marks, and whose rows are tidy
 		return
 	}
 	t.Upgrade = randomID()
+	t.put(unbackedKey(), []byte{1})
 	if from <= oldestInPlace {
 		t.put(in(tableUnlisted), []byte{1})
 	}

@@ -116,7 +116,7 @@ func (c *codec) standing(mark *message.Mark, tally *message.Tally) {
 // knownErrors keep their identity between machines, as does a message.Code. New ones go at the end.
 var knownErrors = []error{
 	ErrNotFound, ErrConflict, ErrClosed, ErrInvalid, ErrKeyExpired, errDamaged, errTooManyConsumers, errTooManyRuns,
-	kv.ErrFull, kv.ErrUnavailable, kv.ErrDamaged, context.DeadlineExceeded, ErrLargePage, kv.ErrNoSoundReplica, ErrOutdated,
+	kv.ErrFull, kv.ErrUnavailable, kv.ErrDamaged, context.DeadlineExceeded, ErrLargePage, kv.ErrNoSoundReplica, ErrOutdated, ErrHeld,
 }
 
 // leadersError is another machine's.

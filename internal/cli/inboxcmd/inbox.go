@@ -38,7 +38,8 @@ type inboxCommand struct {
 	Token  inboxTokenCommand  `cmd:"" help:"Add, list and revoke the reporters' tokens."`
 
 	Backup  inboxBackupCommand  `cmd:"" help:"Copy the running inbox's keys, settings and store to a file."`
-	Restore inboxRestoreCommand `cmd:"" help:"Replace the stopped inbox's store with a backup's."`
+	Restore inboxRestoreCommand `cmd:"" help:"Give a stopped inbox that has no store that of a backup."`
+	Resume  inboxResumeCommand  `cmd:"" help:"Let an inbox serve whose store is restored, copied, old or missing."`
 	Grow    inboxGrowCommand    `cmd:"" help:"Make a stopped, lone inbox one of three replicas."`
 	Import  inboxImportCommand  `cmd:"" help:"Copy an earlier release's PostgreSQL store into the stopped inbox's folder."`
 
@@ -212,6 +213,9 @@ func printContents(ctx context.Context, cfg inbox.Config) error {
 	text := fmt.Sprintf("holds      %s\nremembers  %s, to recognise streams and retries", console.Size(status.Bytes-status.Remembered), console.Size(status.Remembered))
 	if cfg.HasKey() || cfg.Capacity > 0 {
 		text += "\nroom for   " + console.Size(status.Room)
+	}
+	if status.Held != nil {
+		text = describeHold(status.Held) + "\n" + text
 	}
 	if status.Shards > 1 {
 		text += fmt.Sprintf("\nshards     %d", status.Shards)

@@ -50,31 +50,21 @@ func (c *inboxBackupCommand) Run(ctx context.Context, parent *inboxCommand) erro
 }
 
 type inboxRestoreCommand struct {
-	File string `arg:"" help:"The backup, or - for standard input."`
-	Peer string `placeholder:"HOST[:PORT]" help:"Which of the peers this machine is, if it cannot listen at that address."`
-	Yes  bool   `short:"y" help:"Do not ask."`
+	File  string   `arg:"" help:"The backup, or - for standard input."`
+	Alone bool     `xor:"machines" help:"In a folder without settings: the inbox has no peers."`
+	Peers []string `xor:"machines" placeholder:"HOST[:PORT]" help:"In a folder without settings: the inbox's machines, in their order."`
+	Peer  string   `placeholder:"HOST[:PORT]" help:"Which of the peers this machine is, if it cannot listen at that address."`
+	Yes   bool     `short:"y" hidden:"" help:"Does nothing, since a restore overwrites nothing."`
 }
 
-// sameMachinesQuestion is one that only the operator can answer.
-const sameMachinesQuestion = "This folder will take the backup's settings. If the inbox has grown since, that makes a second, separate inbox.\n" +
-	"Does the inbox have as many machines as it had at the backup?"
-
 func (c *inboxRestoreCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) (err error) {
-	cfg, backup := inbox.Config{Dir: parent.Dir}, os.Stdin
+	cfg, backup := inbox.Config{Dir: parent.Dir, Alone: c.Alone, Peers: c.Peers}, os.Stdin
 	if parent.hasInbox() {
 		if cfg, err = parent.load(); err != nil {
 			return err
+		} else if c.Alone && len(cfg.Peers) > 0 || c.Peers != nil && !cfg.HasPeers(c.Peers) {
+			return fmt.Errorf("the folder's %s names other machines: mend it, or leave out --alone and --peers", inbox.ConfigFile)
 		}
-	}
-	if _, noStore := os.Stat(filepath.Join(parent.Dir, "store")); !c.Yes && (parent.hasInbox() || noStore == nil) {
-		if c.File == "-" {
-			return errors.New("a restore from standard input cannot ask, so give --yes")
-		} else if console.Confirm(ctx, "The inbox will lose all that it has saved since the backup. Restore it?") != nil {
-			return errors.New("nothing was restored")
-		}
-	}
-	if !c.Yes && !parent.hasInbox() && console.IsTerminal(os.Stdin) && console.Confirm(ctx, sameMachinesQuestion) != nil {
-		return errors.New("nothing was restored: copy another machine's folder here without store/, and restore again")
 	}
 	if c.File != "-" {
 		if backup, err = os.Open(c.File); err != nil {
@@ -85,10 +75,10 @@ func (c *inboxRestoreCommand) Run(ctx context.Context, logger *slog.Logger, pare
 	cfg.Peer, cfg.Logger = cmp.Or(c.Peer, cfg.Peer), logger
 	if err := parent.becomeOwner(); err != nil {
 		return err
-	} else if _, err := inbox.Restore(ctx, cfg, backup); err != nil {
+	} else if err := inbox.Restore(ctx, cfg, backup); err != nil {
 		return err
 	}
-	return console.PrintLine("%s", strings.TrimSpace("Restored. Named tokens do not come back, so make any anew with `lanternpost inbox token add`. "+tellOfStoresAside(cfg)))
+	return console.PrintLine("%s", strings.TrimSpace("Restored. Start the inbox, which is held until `lanternpost inbox resume --went-back`. "+tellOfStoresAside(cfg)))
 }
 
 // tellOfStoresAside names them all, since a command that was interrupted has named none.

@@ -1,0 +1,216 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternpost/internal/base/kv"
+)
+
+// A shard that has evidence of being old is held: it serves no source, consumer or named token until Resume.
+// The hold is in the shard's header, so it outlasts a reboot and reaches every replica.
+
+// ErrHeld is the answer to a call that a held store does not serve.
+var ErrHeld = errors.New("the inbox is held, since its store may be old; its operator can see why with `lanternpost inbox status`")
+
+// Cause says why a store is held. A greater one says more.
+type Cause uint8
+
+// A store that is only copied or imported may be the latest. One that has a later cause is not.
+const (
+	Copied Cause = iota + 1
+	Imported
+	WentBack
+	Restored
+)
+
+var causeNames = []string{"", "copied", "imported", "went_back", "restored"}
+
+func (c Cause) String() string { return causeNames[min(c, Restored)] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (c Cause) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *Cause) UnmarshalText(text []byte) error {
+	i := slices.Index(causeNames, string(text))
+	if i < 0 {
+		return fmt.Errorf("%w: %q is no cause of a hold", ErrInvalid, text)
+	}
+	*c = Cause(i)
+	return nil
+}
+
+// holdRecord is zero in a shard that serves.
+type holdRecord struct {
+	Cause   Cause
+	ID      [16]byte // drawn as it began
+	Written int64    // when the shard had last been written by then, roughly
+}
+
+func (r *holdRecord) fields(c *codec) {
+	if c.byte((*uint8)(&r.Cause)); r.Cause != 0 {
+		c.array(r.ID[:])
+		numbers(c, &r.Written)
+	}
+}
+
+// Evidence is what a machine knows of a shard from outside it, as that is opened.
+type Evidence struct {
+	Syncs  uint64 // the most that it has been seen to have
+	Copied bool
+}
+
+// Hold describes why a store is held.
+type Hold struct {
+	Cause Cause `json:"cause"`
+	// LastWritten is when the store had last been written before the hold, to within ten minutes.
+	LastWritten time.Time `json:"last_written,omitzero"`
+	// AsOf names this hold, so that a Resume which comes late ends no other.
+	AsOf AsOf `json:"as_of"`
+}
+
+// The rows of tableHold.
+func signKey() key             { return in(tableHold).byte('s') }       // → the Cause for which the next start holds it
+func unbackedKey() key         { return in(tableHold).byte('b') }       // → 1, from an upgrade of a format before 6 until a backup
+func repliesAtKey(a alias) key { return in(tableHold).byte('r').id(a) } // → repliesAtHold
+
+// HoldAtStart holds a shard that has been filled from a backup or a database, from its first start on.
+// It writes the same bytes on every machine.
+func HoldAtStart(ctx context.Context, filled kv.DB, why Cause) error {
+	return BackupPage{Writes: []kv.Pair{{Key: signKey(), Value: []byte{byte(why)}}, {Key: unbackedKey()}}}.Apply(ctx, filled)
+}
+
+func (t *txn) isHeld() bool { return t.Hold.Cause != 0 }
+
+// hold keeps the greater cause, if the shard is held already.
+func (t *txn) hold(why Cause) {
+	if !t.isHeld() {
+		t.Hold = holdRecord{ID: randomID(), Written: t.headerBefore.Clock.Time}
+		t.notices = append(t.notices, notice{kind: noticeUnknown}) // so that connections and readers ask again
+	}
+	t.Hold.Cause = max(t.Hold.Cause, why)
+}
+
+// judgeAge is part of a shard's first transaction.
+func (t *txn) judgeAge(outside Evidence) {
+	if t.Era == [16]byte{} {
+		t.Era = randomID()
+	}
+	if t.headerBefore.Version == 0 && t.Upgrade == [16]byte{} { // so that a store which it replaces is behind it
+		t.Syncs = max(uint64(max(0, t.now.UnixMicro())), outside.Syncs)
+	}
+	sign := t.takeSign(signKey())
+	if len(sign) == 1 {
+		t.hold(Cause(sign[0]))
+	}
+	if t.takeSign(oldLeapKey()) != nil || sign != nil {
+		t.leap()
+	}
+	if outside.Syncs > t.Syncs {
+		t.hold(WentBack)
+	} else if outside.Copied {
+		t.hold(Copied)
+	}
+}
+
+// takeSign reads and deletes a row.
+func (t *txn) takeSign(k key) []byte {
+	sign, err := t.snapshot.get(k)
+	if t.note(unlessDamage(err)); sign != nil { // the rest of a damaged store must still serve
+		t.delete(k)
+	}
+	return sign
+}
+
+// noteHold follows each commit.
+func (s *shard) noteHold(t *txn) {
+	if wasHeld := s.held.Swap(t.isHeld()); t.isHeld() && !wasHeld && s.OnHold != nil {
+		s.OnHold()
+	} else if !t.isHeld() && len(t.writes) > 0 && s.OnSync != nil {
+		s.OnSync(int(s.ordinal.Index), t.Syncs)
+	}
+}
+
+// Hold holds every shard.
+func (store *Store) Hold(ctx context.Context, why Cause) error {
+	_, err := store.holds(ctx, why)
+	return err
+}
+
+// Held returns nil unless a shard is held.
+func (store *Store) Held(ctx context.Context) (*Hold, error) {
+	shards, err := store.holds(ctx, 0)
+	return describeHold(shards), err
+}
+
+func (store *Store) holds(ctx context.Context, why Cause) ([]holdCall, error) {
+	calls := slices.Repeat([]holdCall{{why: why}}, store.count)
+	return calls, together(store.count, func(i int) error { return store.do(ctx, i, &calls[i]) })
+}
+
+// describeHold goes by the first shard that is held, which Resume lets go last.
+func describeHold(shards []holdCall) (hold *Hold) {
+	for _, shard := range shards {
+		if shard.Cause == 0 {
+			continue
+		} else if hold == nil {
+			hold = &Hold{AsOf: AsOf(fmt.Sprintf("%x", shard.ID))}
+		}
+		hold.Cause = max(hold.Cause, shard.Cause)
+		if written := time.UnixMilli(shard.Written).UTC().Truncate(time.Minute); shard.Written != 0 && written.After(hold.LastWritten) {
+			hold.LastWritten = written
+		}
+	}
+	return hold
+}
+
+// CheckServesTokens returns ErrHeld if the shard that has the named tokens is held.
+func (store *Store) CheckServesTokens(ctx context.Context) error {
+	var call holdCall
+	if err := store.do(ctx, 0, &call); err != nil || call.Cause == 0 {
+		return err
+	}
+	return ErrHeld
+}
+
+func (t *txn) isUnbacked() bool {
+	row, err := t.snapshot.get(unbackedKey())
+	t.note(unlessDamage(err))
+	return row != nil
+}
+
+// noteBackup follows a backup's last page.
+func (s *shard) noteBackup(ctx context.Context) error {
+	return s.lane.change(ctx, operation{}, func(t *txn) { t.takeSign(unbackedKey()) })
+}
+
+// holdCall only reads, if it has no cause.
+type holdCall struct {
+	smallCall
+	why Cause
+	holdRecord
+	unbacked bool
+}
+
+func (h *holdCall) request(c *codec) { c.byte((*uint8)(&h.why)) }
+
+func (h *holdCall) answer(c *codec) {
+	h.holdRecord.fields(c)
+	c.flags(&h.unbacked)
+}
+
+func (h *holdCall) on(ctx context.Context, s *shard) error {
+	why := h.why
+	found, err := transact(ctx, s.lane, operation{looks: why == 0}, func(t *txn) (holdCall, error) {
+		if why != 0 {
+			t.hold(why)
+		}
+		return holdCall{holdRecord: t.Hold, unbacked: t.isHeld() && t.isUnbacked()}, nil
+	})
+	h.holdRecord, h.unbacked = found.holdRecord, found.unbacked
+	return err
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"lanternpost/internal/message"
+	"lanternpost/internal/testkit"
+)
+
+func (p process) resume(how Resumption) error {
+	return p.Resume(p.t.Context(), how, p.status().Held.AsOf)
+}
+
+func (p process) resumed() process {
+	testkit.Must(0, p.resume(WentBackSendReplies))
+	return p
+}
+
+func (p process) backUpAll() *memory {
+	db := newMemory()
+	for number, page := uint64(0), (BackupPage{}); !page.Last; number++ {
+		page = testkit.Must(ParseBackupPage(testkit.Must(p.Backup(p.t.Context(), 0, 7, number))))
+		testkit.Must(0, page.Apply(p.t.Context(), db))
+	}
+	testkit.Must(0, HoldAtStart(p.t.Context(), db, Restored))
+	return db
+}
+
+func TestNoMarkThatAStrangerCanShowHoldsASoundStore(t *testing.T) {
+	t.Parallel()
+	p, other := start(t, newMemory(), roomy), start(t, newMemory(), roomy)
+	own, neighbour, elsewhere := newSource(1), newSource(2), newSource(1)
+	var given []message.Mark
+	for range 20 {
+		p.send(own, []byte("a"))
+		p.send(neighbour, []byte("b"))
+		other.send(elsewhere, []byte("c"))
+		given = append(given, own.marks.At(0), neighbour.marks.At(0), elsewhere.marks.At(0))
+	}
+	show := func(mark message.Mark) {
+		t.Helper()
+		for _, id := range []message.StreamID{own.id, newSource(3).id} {
+			if p.hello(&source{id: id, marks: message.SetOf(mark)}); p.status().Held != nil {
+				t.Fatalf("%v holds the store", mark)
+			}
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, mark := range given {
+		show(mark)
+		show(message.Mark{Count: mark.Count + 1 + random.Uint64N(30), Random: mark.Random})
+		mark.Random[random.IntN(8)] ^= 1 << random.IntN(8)
+		show(mark)
+	}
+	p.trimAll()
+	for _, forgetting := range []int{2, 11} { // the stream, and then its ID
+		for range forgetting {
+			p.pass(message.Lifetime)
+		}
+		for _, mark := range given {
+			show(mark)
+		}
+	}
+}
+
+func TestALaterMarkHoldsTheStoreUntilItsHistoryIsGivenUp(t *testing.T) {
+	t.Parallel()
+	db, old, young := newMemory(), newSource(1), newSource(2)
+	p := start(t, db, roomy)
+	p.send(old, []byte("kept"))
+	earlier := db.copy()
+	p.send(old, []byte("lost"))
+	p.send(young, []byte("lost"))
+	for _, s := range []*source{old, young} {
+		p = start(t, &memory{rows: maps.Clone(earlier)}, roomy)
+		p.pass(markSeason)
+		testkit.Must(0, p.Hold(t.Context(), Copied))
+		asOf := p.status().Held.AsOf
+		p.want("a hello", p.hello(s).Refusal, message.ErrBusy)
+		if err := p.Resume(t.Context(), Latest, asOf); !errors.Is(err, errNotLatest) {
+			t.Errorf("calling it the latest gives %v", err)
+		}
+		if _, _, err := p.Pending(t.Context(), old.id, "", 0, 0, 1); !errors.Is(err, message.ErrBusy) {
+			t.Errorf("asking for replies gives %v", err)
+		}
+		p.want("a hello", p.resumed().hello(s).Refusal, message.ErrRecall)
+	}
+}
+
+func TestAStoreFromBeforeFormat6IsResumedOnlyOnceItIsBackedUp(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint8{5, 6} {
+		db := newMemory()
+		start(t, db, roomy).send(newSource(1), []byte("old"))
+		db = &memory{rows: db.copy()}
+		db.changeHeader(func(h *header) { h.Version = version })
+		if upgraded := start(t, &memory{rows: db.copy()}, roomy); upgraded.status().Held != nil {
+			t.Errorf("an upgrade from format %d holds the store", version)
+		}
+		testkit.Must(0, HoldAtStart(t.Context(), db, Restored))
+		p := start(t, db, roomy)
+		if version < firstWithMarks {
+			if err := p.resume(WentBackSendReplies); !errors.Is(err, errUnbacked) {
+				t.Errorf("without a new backup, resuming gives %v", err)
+			}
+			start(t, p.backUpAll(), roomy).resumed()
+		}
+		p.resumed()
+	}
+}
+
+func TestAResumptionThatStopsMidwayLeavesTheStoreHeld(t *testing.T) {
+	t.Parallel()
+	first := &countedReads{memory: newMemory()}
+	dbs := memories(3)
+	dbs[0] = first
+	p := startOn(t, dbs, roomy)
+	testkit.Must(0, p.AddToken(t.Context(), Token{Name: "bob", Digest: [32]byte{1}}))
+	testkit.Must(0, p.Hold(t.Context(), Restored))
+	asOf := p.status().Held.AsOf
+	if first.full.Store(true); p.Resume(t.Context(), WentBackSendReplies, asOf) == nil || !errors.Is(p.CheckServesTokens(t.Context()), ErrHeld) {
+		t.Fatal("it has resumed, and could not delete the tokens")
+	}
+	first.full.Store(false)
+	testkit.Must(0, p.Resume(t.Context(), WentBackSendReplies, asOf))
+	if tokens := testkit.Must(p.Tokens(t.Context())); len(tokens) > 0 || p.status().Held != nil {
+		t.Errorf("it has the tokens %v, and the hold %v", tokens, p.status().Held)
+	}
+}
