@@ -145,7 +145,7 @@ func (l Ledger) learn(had things, list List) {
 		if entry.Kind == ItemFile {
 			l.NewAfter = max(l.NewAfter, entry.Number)
 		}
-		known := had.find(entry)
+		known, news := had.find(entry), byte(recordListed)
 		switch {
 		case known != nil && known.news != recordOldFile && had.linksAll(known, entry):
 			continue
@@ -155,9 +155,11 @@ func (l Ledger) learn(had things, list List) {
 			continue
 		case entry.Kind == ItemFile:
 			entry.Number = l.numberFile(entry.Item)
+		case l.Earlier.hasTold(entry):
+			news = recordTold
 		}
-		had.apply(recordListed, entry)
-		l.add(recordListed, entry)
+		had.apply(news, entry)
+		l.add(news, entry)
 	}
 	l.Earlier.narrow(had, list)
 	l.KnownMessages, l.KnownFiles = max(l.KnownMessages, list.Tally.LastMessage), max(l.KnownFiles, list.Tally.Files)
@@ -169,22 +171,16 @@ func (l Ledger) Lacks(list List, met Verdict) (*Loss, error) {
 	if err != nil {
 		return nil, err
 	}
-	loss, _ := l.lacks(had, list, met)
-	return loss, nil
+	held := had.within(list)
+	earlier, isGone := l.Earlier.lacks(had, held, list, met), goneFrom(list, held)
+	return &Loss{had.numbers(ItemMessage, isGone).With(earlier.Messages), had.numbers(ItemFile, isGone).With(earlier.Files)}, nil
 }
 
-func (l Ledger) lacks(had things, list List, met Verdict) (_ *Loss, gone []*thing) {
-	held := had.within(list)
-	numbers := map[ItemKind][]uint64{}
-	for _, t := range had.all {
-		// An earlier format forgot old texts that it still had.
-		forgotten := t.Kind == ItemMessage && t.Was != Print{} && t.Number <= list.Forgotten
-		if t.isCounted() && !held[t] && !forgotten {
-			gone, numbers[t.Kind] = append(gone, t), append(numbers[t.Kind], t.Number)
-		}
+func goneFrom(list List, held map[*thing]bool) func(*thing) bool {
+	return func(t *thing) bool {
+		forgotten := t.Kind == ItemMessage && t.Was != Print{} && t.Number <= list.Forgotten // by an earlier format, which still had it
+		return (t.news == recordSaved || t.news == recordListed) && !held[t] && !forgotten
 	}
-	earlier := l.Earlier.lacks(had, held, list, met)
-	return &Loss{RunsOf(numbers[ItemMessage]...).With(earlier.Messages), RunsOf(numbers[ItemFile]...).With(earlier.Files)}, gone
 }
 
 // Pass moves the ledger on to that copy, once the source has been told what it lacks.
@@ -193,15 +189,25 @@ func (l Ledger) Pass(list List, met Verdict) error {
 	if err != nil {
 		return err
 	}
-	loss, gone := l.lacks(had, list, met)
-	for _, t := range gone {
-		t.news = recordTold
-		l.add(recordTold, t.Entry)
+	held := had.within(list)
+	earlier, isGone := l.Earlier.lacks(had, held, list, met), goneFrom(list, held)
+	for _, t := range had.all {
+		if isGone(t) || t.news == recordOldFile && earlier.Files.Has(t.Number) {
+			t.news = recordTold
+			l.add(recordTold, t.Entry)
+		}
 	}
-	l.Earlier.drop(loss)
+	l.Earlier.noteTold(&earlier)
 	l.KnownMessages, l.KnownFiles, l.NewAfter = 0, 0, anyNumber
 	l.learn(had, list)
 	return nil
+}
+
+// Told returns all that the source has been told is gone, and has had no receipt for since.
+func (l Ledger) Told() (Loss, error) {
+	had, err := l.read(ItemMessage, ItemFile)
+	isTold := func(t *thing) bool { return t.news == recordTold }
+	return Loss{had.numbers(ItemMessage, isTold), had.numbers(ItemFile, isTold)}, err
 }
 
 // thing is a text or a file, as all its records leave it.
@@ -209,8 +215,6 @@ type thing struct {
 	Entry
 	news byte // of its latest record that counts, or zero once it has turned out to be another thing
 }
-
-func (t *thing) isCounted() bool { return t.news == recordSaved || t.news == recordListed }
 
 type thingKey struct {
 	ItemKind
@@ -239,6 +243,16 @@ func (l Ledger) read(kinds ...ItemKind) (things, error) {
 		}
 	}
 	return had, err
+}
+
+func (h *things) numbers(kind ItemKind, wanted func(*thing) bool) Runs {
+	var numbers []uint64
+	for _, t := range h.all {
+		if t.Kind == kind && wanted(t) {
+			numbers = append(numbers, t.Number)
+		}
+	}
+	return RunsOf(numbers...)
 }
 
 func (h *things) find(entry Entry) *thing {

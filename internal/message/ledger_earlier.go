@@ -7,6 +7,8 @@ import "slices"
 type earlierPast struct {
 	Messages Runs `toml:"messages,omitempty"`
 	Files    Runs `toml:"files,omitempty"`
+	// Told has the messages that are known to be gone, which a later restore may bring back.
+	Told Runs `toml:"told,omitempty"`
 	// UnknownFiles counts the first files, which have no prints, and the same numbers at the source as at the inbox.
 	UnknownFiles uint64 `toml:"unknown_files,omitzero"`
 	// Unbroken says that it had met no loss, so a gap in a list is none that it has been told of.
@@ -53,35 +55,30 @@ func (l Ledger) CarryOn(state State, kept EarlierRecords) {
 		past.Messages = Runs{{0, min(base.tally.LastMessage, slices.Min(append(recent, state.Saved.Number)))}}.after(0)
 		past.Files = Runs{{0, kept.FileCount}}.after(0)
 	}
-	past.drop(&kept.Told)
+	past.noteTold(&kept.Told)
 	past.Messages = past.Messages.With(RunsOf(recent...))
+	past.Told = past.Told.Without(past.Messages)
 }
 
 // had does nothing with a nil past, and neither does what follows.
 func (p *earlierPast) had(message uint64) bool { return p != nil && p.Messages.Has(message) }
 
-func (p *earlierPast) drop(told *Loss) {
+func (p *earlierPast) hasTold(e Entry) bool {
+	return p != nil && e.Kind == ItemMessage && p.Told.Has(e.Number)
+}
+
+func (p *earlierPast) noteTold(told *Loss) {
 	if p != nil {
-		p.Messages, p.Files = p.Messages.Without(told.Messages), p.Files.Without(told.Files)
+		p.Messages, p.Files, p.Told = p.Messages.Without(told.Messages), p.Files.Without(told.Files), p.Told.With(told.Messages)
 	}
 }
 
 // narrow leaves what a list, which the ledger has taken in, cannot show.
 func (p *earlierPast) narrow(had things, list List) {
 	if p != nil {
-		p.drop(&Loss{p.Messages.after(list.Forgotten), had.fileNumbers(func(*thing) bool { return true })})
-		p.Listed = true
+		p.Messages = p.Messages.Without(p.Messages.after(list.Forgotten))
+		p.Files, p.Listed = p.Files.Without(had.numbers(ItemFile, func(*thing) bool { return true })), true
 	}
-}
-
-func (h *things) fileNumbers(wanted func(*thing) bool) Runs {
-	var numbers []uint64
-	for _, t := range h.all {
-		if t.Kind == ItemFile && wanted(t) {
-			numbers = append(numbers, t.Number)
-		}
-	}
-	return RunsOf(numbers...)
 }
 
 // lacks goes by the inbox's answer to the state's recent list. Beyond that, all is gone that follows the last which the store has.
@@ -109,8 +106,8 @@ func (p *earlierPast) lacks(had things, held map[*thing]bool, list List, met Ver
 	}
 	loss.Messages = loss.Messages.With(unlisted)
 
-	numbered := had.fileNumbers(func(*thing) bool { return true })
-	absent := had.fileNumbers(func(t *thing) bool {
+	numbered := had.numbers(ItemFile, func(*thing) bool { return true })
+	absent := had.numbers(ItemFile, func(t *thing) bool {
 		return t.news == recordOldFile && !held[t] && p.Files.Has(t.Number) && t.Number+WindowCount > p.Files.last()
 	})
 	loss.Files = p.Files.Without(numbered).after(list.Tally.Files).With(absent)
