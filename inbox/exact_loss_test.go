@@ -114,8 +114,9 @@ type storyCopy struct {
 	counted map[string]bool   // false once it has been told that a key is gone
 	numbers map[string]uint64 // zero for a file that it has had no receipt for
 	// old is set while it runs an earlier release, which has only the state and the numbers of its files.
-	old   bool
-	files []message.Item
+	old bool
+	// nameless has the texts of that release which no list has shown yet. The copy knows them only by their places.
+	nameless map[string]bool
 }
 
 var stories = flag.Int("stories", 24, "how many seeds TestEachLossIsExactAndNothingArrivesTwice tries")
@@ -135,7 +136,7 @@ func (s *lossStory) connect(c *storyCopy) *message.Stream {
 	var texts, files []uint64
 	fileCount := 0
 	for key, counted := range c.counted {
-		if !counted || s.held[key] != 0 {
+		if !counted || s.held[key] != 0 && (!c.nameless[key] || s.held[key] == c.numbers[key]) {
 			continue
 		} else if c.counted[key] = false; !isFile(key) {
 			texts = append(texts, c.numbers[key])
@@ -147,11 +148,12 @@ func (s *lossStory) connect(c *storyCopy) *message.Stream {
 		s.t.Fatalf("after %q, messages %v and %d files %v are gone, and the source was told %+v", s.log, texts, fileCount, files, told)
 	}
 	for key, number := range s.held {
-		if _, known := c.counted[key]; !known {
+		if _, known := c.counted[key]; !known || c.nameless[key] && number != c.numbers[key] {
 			if c.counted[key] = true; !isFile(key) {
 				c.numbers[key] = number
 			}
 		}
+		delete(c.nameless, key)
 	}
 	return source
 }
@@ -163,6 +165,7 @@ func (s *lossStory) send(c *storyCopy, key string) {
 		s.t.Fatalf("after %q, the repeat has number %d", s.log, number)
 	}
 	c.counted[key], c.numbers[key], s.held[key] = true, number, number
+	delete(c.nameless, key)
 	if got := len(s.all()); got != len(s.held) {
 		s.t.Fatalf("after %q, the inbox holds %d items for %v", s.log, got, s.held)
 	}
@@ -190,7 +193,7 @@ func (s *lossStory) step() {
 		s.backups[which]()
 	case choice < 10 && !c.old && len(s.copies) < 3:
 		s.note("fork %d", at)
-		s.copies = append(s.copies, &storyCopy{keeper: c.clone(), counted: maps.Clone(c.counted), numbers: maps.Clone(c.numbers)})
+		s.copies = append(s.copies, &storyCopy{keeper: c.clone(), counted: maps.Clone(c.counted), numbers: maps.Clone(c.numbers), nameless: maps.Clone(c.nameless)})
 	default:
 		s.note("connect %d", at)
 		check(s.connect(c).Close())
@@ -218,7 +221,8 @@ func (s *lossStory) upgradeSource() {
 		}
 	}
 	maps.DeleteFunc(c.counted, func(_ string, counted bool) bool { return !counted })
-	c.keeper, c.old = s.keeperOf(c.state), false
+	c.keeper, c.old, c.nameless = s.keeperOf(c.state), false, maps.Clone(c.counted)
+	maps.DeleteFunc(c.nameless, func(key string, _ bool) bool { return isFile(key) })
 	c.ledger.CarryOn(c.state, kept)
 }
 
