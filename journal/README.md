@@ -91,7 +91,8 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 
 ## Restores
 
-- [A store never judges whether it was restored](restores.md)
+- [Marks and consumers outlast a restore](restores.md)
+- [A store is held on evidence](holds.md)
 - [Going on after a restore](restores-by-series.md): the rules up to dadca897, since replaced
 - [Storing marks, and answering a recent list](storing-marks.md)
 - [A copy of a state trusts only its own marks](copies-of-a-state.md)

@@ -19,3 +19,6 @@ A disk that drops both writes leaves exactly an earlier store, which no store ca
 No fix is left to try. Each byte on that disk is as it was before the commit, when the store was right and had to start. A further witness on the same disk could be dropped too, and one on another disk is a replica.
 
 **The argument, checked** by a model that did not write it. It holds for the start. Later, a source's mark shows that something is gone, but just as it does after a deliberate restore of copied files.
+
+**The two histories.** In one the power fails just before a commit, and the inbox must start by itself. In the other the disk confirms that commit and drops it, and the inbox should be held. The disks are equal, and the count of syncs in memory has gone with the power.
+Since [holds](holds.md), the first source that shows a mark of the dropped commit holds the inbox, so the operator is told too. So does a restart without a reboot, or the lagging count if it is on another disk.

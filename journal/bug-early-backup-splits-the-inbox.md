@@ -1,6 +1,8 @@
 # A backup from before growing makes lone inboxes
 
-Status: partly fixed
+Status: fixed
+
+**Closed** by [holds](holds.md). In a folder without settings, `restore` needs `--alone` or `--peers`, so a backup never decides the peers (`TestABackupNeverDecidesThePeers`). The peers' notice stays, against a stale script. The rest of this page is from before.
 
 **Found by** the tester of backups, moves and upgrades, a model. Two machines of a grown inbox lost their folders, and restored the backup from before growing. Each ran as a lone inbox under the one key.
 

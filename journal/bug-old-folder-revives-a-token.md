@@ -1,6 +1,8 @@
 # A revoked token returned with old copies of the store and of every folder
 
-Status: partly fixed
+Status: fixed
+
+**Closed** by [holds](holds.md). A copied or old folder is held, and `resume --went-back` deletes the named tokens (`TestAnOldFolderOnANewMachineRevivesNoToken`). What no program can tell is in [every-copy-is-gone](bug-every-copy-is-gone.md). The rest of this page is from before.
 
 **Found by** the model that made [the fix for restores](bug-revoked-token-returns.md), as what that leaves.
 

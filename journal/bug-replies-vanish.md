@@ -1,6 +1,8 @@
 # A restore loses confirmed replies, and nobody was told
 
-Status: partly fixed
+Status: fixed
+
+**Closed** by [holds](holds.md). A restore overwrites nothing, and its store is held, so the loss is the operator's own act, and the replies can be posted again before any source is served (`TestARestoreUndoesNothingThatASourceOrServiceCouldSee`). What no program can tell is in [every-copy-is-gone](bug-every-copy-is-gone.md). The rest of this page is from before.
 
 A restore loses the replies that were confirmed since its backup, and nothing named them.
 

@@ -1,6 +1,8 @@
 # A restore undoes deletions, withdrawals and bans
 
-Status: partly fixed
+Status: fixed
+
+**Closed** by [holds](holds.md). A restore overwrites nothing, and its store is held until the operator has repeated the deletions and chosen what becomes of the untaken replies (`TestARestoreUndoesNothingThatASourceOrServiceCouldSee`). What no program can tell is in [every-copy-is-gone](bug-every-copy-is-gone.md). The rest of this page is from before.
 
 **Found by** the model that listed the known bugs, in the manual.
 

@@ -48,6 +48,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The store does not answer, so no message is saved.
+      - alert: LanternpostInboxHeld
+        expr: lanternpost_inbox_on_hold == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The inbox serves no source, since its store may be old. lanternpost inbox status says what to do.
       - alert: LanternpostInboxShardHasNoLeader
         expr: lanternpost_inbox_shard_has_leader == 0
         for: 30s

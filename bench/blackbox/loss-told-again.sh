@@ -18,6 +18,7 @@ stop_inbox TERM && tar -cf backup.tar tips/store && start_inbox
 for c in $all; do as $c "${files[@]}" &>up$c.log & done
 sleep 3; for c in $all; do as $c tip &>/dev/null || exit 2; done
 stop_inbox KILL; rm -r tips/store; tar -xf backup.tar; start_inbox
+until on inbox lanternpost inbox --dir tips resume --went-back --replies send >/dev/null 2>&1; do sleep 0.1; done
 for c in $all; do
 	(for _ in $(seq 300); do grep -q 'Saved\|error' up$c.log && break; sleep 0.3; done
 	for _ in $(seq 8); do as $c note &>>note$c.log && break; done) & jobs+=($!)

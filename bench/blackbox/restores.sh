@@ -7,6 +7,12 @@ wrong() { cat "$1.log" "$1.json"; fail "$1: ${*:2}"; }
 reporter() { on inbox lanternpost inbox --dir tips "$@"; }
 stop_inbox() { kill "-$1" "$(cat inbox.pid)" && tail --pid "$(cat inbox.pid)" -s 0.05 -f /dev/null; }
 start_inbox() { start inbox inbox lanternpost inbox --dir tips run; }
+# restore goes back to the copied files, which the inbox notices.
+restore() {
+	rm -r tips/store && tar -xf backup.tar && start_inbox || return
+	until reporter status 2>/dev/null | grep -q '^holds'; do sleep 0.05; done
+	reporter resume --went-back --replies send >/dev/null || fail "the restored inbox was not held"
+}
 # as SOURCE COMMAND ARGS... adds the command's last argument, which is a send's text, to each line of its output.
 as() {
 	on cl timeout 200 lanternpost "$2" --json --conversation "$1.toml" --state-dir "state-${1#*-}" "${@:3}" | sed -u "s/^{/{\"sent\":\"${!#}\",/" >>"$1.json"
@@ -78,7 +84,7 @@ for round in $(seq "${1:-3}"); do
 	each upload &
 	uploads=$!
 	while [ "$(cat "round$round"-*.json | grep -c '"attachment"')" -lt $((8 * round)) ] && kill -0 $uploads; do sleep 0.05; done
-	stop_inbox KILL && rm -r tips/store && tar -xf backup.tar && start_inbox
+	stop_inbox KILL && restore
 	wait $uploads || exit 1
 	each finish
 	for stream in $(reporter list | grep -oE '\b[0-9a-f]{16}\b'); do reporter read "$stream"; done >held.log

@@ -13,7 +13,7 @@ import (
 	"lanternpost/lanterntest"
 )
 
-// operator does what docs/database.md says.
+// operator does what docs/backups.md says.
 type operator struct {
 	newsroom
 	page, bin string
@@ -22,7 +22,7 @@ type operator struct {
 }
 
 func newOperator(t *testing.T) *operator {
-	o := &operator{newsroom: newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}, page: manualPages(t)["docs/database.md"], bin: t.TempDir()}
+	o := &operator{newsroom: newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}, page: manualPages(t)["docs/backups.md"], bin: t.TempDir()}
 	self := testkit.Must(os.Executable())
 	o.check(os.Symlink(self, filepath.Join(o.bin, "lanternpost")))
 	return o
@@ -113,21 +113,4 @@ func TestTheFilesThatRotateKeyNamesAreAllThatAnotherMachineNeeds(t *testing.T) {
 	o.startInbox()
 	o.send("two")
 	o.wantTexts("one two")
-}
-
-func TestTheManualsRestoreOfAnEmbeddedStoreKeepsTheNewKey(t *testing.T) {
-	t.Parallel()
-	o := newOperator(t)
-	o.makeInbox()
-	o.send("one")
-	o.stopInbox()
-	o.shell(o.says("tar -cf"))
-	o.rotateKey()
-	o.send("two")
-	o.stopInbox()
-	o.shell(o.says("tar -xf"))
-	o.startInbox()
-	o.run("error.*lost", "replies", "--timeout", "30s")
-	o.run("Saved", "send", "three")
-	o.wantTexts("one three")
 }

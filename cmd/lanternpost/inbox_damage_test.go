@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -25,7 +27,10 @@ func TestABackupHasAllButADamagedTextAndNamesThat(t *testing.T) {
 	t.Parallel()
 	r := withDamagedText(t)
 	r.fails(`Wrote all.tar.*all but what is damaged.*message \S+ cannot be read`, "inbox", "backup", "all.tar")
-	r.restart(func() { r.run("", "inbox", "restore", "all.tar", "--yes") })
+	r.restart(func() {
+		r.check(os.RemoveAll(filepath.Join(r.dir, "tips", "store")))
+		r.run("", "inbox", "restore", "all.tar")
+	})
 	r.fails(`Send again message 2\.`, "replies")
 	r.fails(`one.*afterwards.*before the store was backed up; message \S+ cannot be read`, "inbox", "read", r.stream)
 }

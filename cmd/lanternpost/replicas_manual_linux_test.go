@@ -3,7 +3,6 @@ package main
 import (
 	"net"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -82,29 +81,6 @@ func (o *operator) awaitStatus(texts ...string) {
 	}
 }
 
-func (o *operator) restoreLive() {
-	backups := testkit.Must(filepath.Glob(filepath.Join(o.dir, "tips-2*.tar")))
-	o.shell(strings.Replace(o.says("tips restore"), "BACKUP", "--yes "+backups[0], 1))
-}
-
-func TestTheManualsLiveBackupOfALoneInbox(t *testing.T) {
-	t.Parallel()
-	o := newOperator(t)
-	o.makeInbox()
-	o.send("one")
-	o.shell("umask 022", o.says("tips backup"), `test "$(stat -c %a tips-2*.tar)" = 600`)
-	o.shell("! lanternpost inbox backup tips-2*.tar && lanternpost inbox restore -y tips-2*.tar 2>&1 | grep 'stop the inbox'")
-	o.rotateKey()
-	o.send("two")
-	for _, lost := range []string{"nothing", "tips/store", "tips"} {
-		o.stopInbox()
-		o.shell("rm -rf " + lost)
-		o.restoreLive()
-		o.startInbox()
-		o.wantTexts("one")
-	}
-}
-
 func TestTheManualsStepsForReplicasLoseNothing(t *testing.T) {
 	t.Parallel()
 	f := newFleet(stoppedWith(t, "one"))
@@ -140,14 +116,15 @@ func TestTheManualsStepsForReplicasLoseNothing(t *testing.T) {
 	}
 	for place, o := range f.machines {
 		if place < 2 {
-			o.restoreLive()
+			o.restore()
 		}
 		f.start(place)
 	}
 	first.awaitStatus(f.peers[2] + " holds another store")
 	f.machines[2].stopInbox()
-	f.machines[2].restoreLive()
+	f.machines[2].restore()
 	f.start(2)
 	f.awaitCurrent()
+	f.machines[2].shell(first.says("resume --went-back"))
 	first.wantTexts("one two")
 }

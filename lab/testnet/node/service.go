@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/testkit/inboxtest"
 	"lanternpost/lab/history"
 	"lanternpost/lab/journal"
 	"lanternpost/lab/traffic"
@@ -37,6 +38,9 @@ func (n *node) runInbox(ctx context.Context) error {
 		return inbox.Run(ctx, cfg)
 	}
 	in, err := inbox.Open(ctx, cfg)
+	if err == nil && n.DisksLost > 0 { // any other hold is a fault
+		err = inboxtest.GoOn(ctx, in)
+	}
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -170,8 +170,6 @@ func (h *Host) loseStore(kind fault.Kind) error {
 	loss := journal.Event{Kind: journal.DiskLost}
 	if kind == restore {
 		loss.Backup = uint64(chosen) + 1
-	} else if err := os.RemoveAll(filepath.Join(h.folder, "store.used")); err != nil { // its operator gives the store up
-		return err
 	}
 	h.noteOfStore(loss)
 	if h.plan.Restores == 0 {
@@ -180,6 +178,30 @@ func (h *Host) loseStore(kind fault.Kind) error {
 	err := h.backUp(stopped)
 	h.Backup = h.backupPath(chosen)
 	return err
+}
+
+// beginIfEmpty gives up the second inbox's store if that is lost, as its operator would.
+func (h *Host) beginIfEmpty() {
+	if _, err := os.Stat(h.Disk); errors.Is(err, fs.ErrNotExist) {
+		_, _ = h.operate("resume", "--empty") // or else the start fails, which is recorded
+	}
+}
+
+// resumeIfRestored lets one life of the second inbox serve from a copy. A hold of the first stays, and so shows as a fault.
+func (h *Host) resumeIfRestored(life *fault.Process) {
+	for {
+		select {
+		case <-life.Gone():
+			return
+		case <-time.After(time.Second / 10):
+		}
+		status, _ := h.operate("status")
+		if strings.Contains(status, "HELD") {
+			_, _ = h.operate("resume", "--went-back", "--replies", "send") // or else the next round does
+		} else if strings.Contains(status, "\nholds ") {
+			return
+		}
+	}
 }
 
 // struck records a fault, and returns a function that records its end.

@@ -88,9 +88,17 @@ func (h *Host) spawn() (*fault.Process, error) {
 	if err := h.install(); err != nil {
 		return nil, err
 	}
-	return h.Launch(h.Command(), func(crash error) {
+	operated := h.plan.Replicas == 0 && h.restored()
+	if operated {
+		h.beginIfEmpty()
+	}
+	life, err := h.Launch(h.Command(), func(crash error) {
 		if crash != nil {
 			h.Log.Add(journal.Event{Kind: journal.Crashed, Text: fmt.Sprint("it ended by itself: ", crash)})
 		}
 	})
+	if operated && err == nil {
+		go h.resumeIfRestored(life)
+	}
+	return life, err
 }
