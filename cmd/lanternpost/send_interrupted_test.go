@@ -214,12 +214,12 @@ func testFileDown(p *tips) {
 		testkit.Must(p.inbox.ReplyFile(p.Context(), stream, inbox.Attachment{Name: name, Size: int64(len(content))}, bytes.NewReader(content), ""))
 	}
 	reply("../\x1b[2J form.pdf")
-	p.run(`file, 1.05 MB: \.\./\\x1b.*--all --into`, "replies")
+	p.run(`file, 1.05 MB: \.\./\\x1b.*replies --into`, "replies")
 	p.check(p.inbox.DeleteStream(p.Context(), stream)) // this spares a file that is not saved
 	if saved := testkit.Must(filepath.Glob(filepath.Join(p.dir, "*form*"))); saved != nil {
 		p.Errorf("saved without being asked to: %q", saved)
 	}
-	save := []string{"replies", "--all", "--into", "."}
+	save := []string{"replies", "--into", "."}
 	p.startStalled(save...)()
 	if saved := testkit.Must(filepath.Glob(filepath.Join(p.dir, "*form.pdf"))); saved != nil {
 		p.Errorf("an unfinished file has its name: %q", saved)

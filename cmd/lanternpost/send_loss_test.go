@@ -270,7 +270,7 @@ func testRepliesComeOnce(r *restorable) {
 
 	r.copyStore("rival", "tips/store")
 	post(1)
-	r.run(fmt.Sprintf(`Nothing that you sent is gone\.\nReply %d:\n  \| the rival\n\n$`, many+3), "replies")
+	r.run(`Nothing that you sent is gone\.\nReply \w{8}:\n  \| the rival\n\n$`, "replies")
 	r.expectAllTaken()
 
 	// Replies that are not shown ask nothing, so the same command is still a repeat.

@@ -16,15 +16,15 @@ import (
 
 // event is a line of --json.
 type event struct {
-	Event, ID, Path       string
-	Message, File, Number uint64
-	Body                  []byte
-	Text                  *string
-	Seen, Withdrawn       bool
-	Messages, Files       []conversation.Run
-	UnsureMessages        uint64 `json:"unsure_messages"`
-	UnsureFiles           uint64 `json:"unsure_files"`
-	Attachment            struct {
+	Event, ID, Path string
+	Message, File   uint64
+	Body            []byte
+	Text            *string
+	Seen, Withdrawn bool
+	Messages, Files []conversation.Run
+	UnsureMessages  uint64 `json:"unsure_messages"`
+	UnsureFiles     uint64 `json:"unsure_files"`
+	Attachment      struct {
 		Name      string
 		NameBytes []byte `json:"name_bytes"`
 		Size      int64
@@ -73,7 +73,7 @@ func testExactReplies(p *tips) {
 		p.Fatalf("replies printed %+v, and then %+v", got, again)
 	}
 	for i, e := range got {
-		if e.Event != "reply" || e.Number != uint64(i+1) || e.ID == "" || e.Seen || e.Withdrawn != (i == len(got)-1) || !again[i].Seen || again[i].ID != e.ID || again[i].Number != e.Number {
+		if e.Event != "reply" || e.ID == "" || e.Seen || e.Withdrawn != (i == len(got)-1) || !again[i].Seen || again[i].ID != e.ID {
 			p.Errorf("%+v, and then %+v", e, again[i])
 		} else if i < len(bodies) && (e.Body == nil || string(e.Body) != bodies[i] || (e.Text == nil) != (i == 0) || i > 0 && *e.Text != bodies[i]) {
 			p.Errorf("%q came as %+v", bodies[i], e)
