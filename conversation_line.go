@@ -97,6 +97,9 @@ func (s source) connect(ctx context.Context, letters ...*conversation.Sending) (
 			return c.Advance(began, reached)
 		})
 	}
+	if err == nil {
+		err = s.file.TellUncountedFiles(s.notice)
+	}
 	if err != nil {
 		l.close()
 		return nil, 0, err

@@ -3,6 +3,7 @@ package conversation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"lanternpost/internal/message"
@@ -18,6 +19,8 @@ type earlierReplies struct {
 	Forgotten bool `toml:"forgotten,omitempty"`
 	// Unnamed is set if version 5 has saved a sealed file, which only its opening can tell from a new one.
 	Unnamed bool `toml:"unnamed,omitempty"`
+	// Uncounted is set until the source has heard that version 1 kept no receipts for its files.
+	Uncounted bool `toml:"uncounted,omitempty"`
 }
 
 // MayKeepReplies reports whether a connection may tell the inbox that the source has all the replies which its state has passed.
@@ -53,7 +56,18 @@ func (c *Conversation) bookRecent() {
 		Unsorted:  c.State.Received() > 0,
 		Unchecked: c.State.Received() > 0 && c.State.Marks.Has(message.OldMark),
 		Forgotten: c.State.Received() > known,
+		Uncounted: c.State.Expiry != 0 && c.State.Marks.Has(message.OldMark),
 	}
+}
+
+// TellUncountedFiles follows a connection. Once, it says what the inbox has had of a conversation that version 1 began.
+func (f *File) TellUncountedFiles(notice func(sentences string)) error {
+	if !f.earlierReplies.Uncounted {
+		return nil
+	}
+	notice(fmt.Sprintf("The inbox's count of this conversation's files is %d. The first release kept no receipts for files to compare that with, "+
+		"so if you have sent more, ask the newsroom which are missing.", f.State.Covered().Files))
+	return f.Update(func(c *Conversation) { c.earlierReplies.Uncounted = false })
 }
 
 // bookNumbered converts what versions 5 and 6 kept under the replies' numbers.
@@ -111,7 +125,8 @@ func (r *reader) catchUp(ctx context.Context, state message.State) error {
 		}
 	}
 	err := r.File.Update(func(c *Conversation) {
-		c.earlierReplies = earlierReplies{Forgotten: c.earlierReplies.Forgotten && !learnt, Unnamed: earlier.Unnamed}
+		stored := &c.earlierReplies
+		stored.Unsorted, stored.Unchecked, stored.Forgotten = false, false, stored.Forgotten && !learnt
 	})
 	if err != nil {
 		return err

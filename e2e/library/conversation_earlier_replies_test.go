@@ -1,0 +1,127 @@
+package library_test
+
+import (
+	"archive/zip"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/internal/reporter"
+	"lanternpost/internal/testkit"
+)
+
+var releases = []string{"8b727a2", "faa8cd6", "fde07fa", "dadca897", "cc7f4c5d", "81d37841"}
+
+// upgraded is what testdata/replies/make.sh has had a release leave, with the inbox running on one of its two stores.
+type upgraded struct {
+	*answered
+	fixture string
+	notices string
+}
+
+func upgrade(t *testing.T, release, store, name, files string) *upgraded {
+	archive := testkit.Must(zip.OpenReader("testdata/replies/" + release + ".zip"))
+	defer archive.Close()
+	u := &upgraded{answered: &answered{post: newPost(t)}, fixture: t.TempDir()}
+	testkit.Must(0, os.CopyFS(u.fixture, archive))
+	testkit.Must(0, filepath.WalkDir(u.fixture, func(path string, _ os.DirEntry, err error) error { return errors.Join(err, os.Chmod(path, 0o700)) }))
+	u.restoreFrom(filepath.Join(u.fixture, store))
+	u.into = lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Into: filepath.Join(u.fixture, files)}
+	u.cfg = lanternpost.ConversationConfig{
+		Path: filepath.Join(u.fixture, name), Inbox: u.Key() + "@" + u.place, Moved: true,
+		OnLoss:   func(loss *lanternpost.Loss) error { u.losses = append(u.losses, loss); return nil },
+		OnNotice: func(notice string) { u.notices += notice },
+	}
+	return u
+}
+
+func TestTheRepliesOfEachReleaseCarryOn(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			u, isFirst := upgrade(t, release, "latest", "conversation.toml", "files"), release == releases[0]
+			u.expectGiven(false, "")
+			if isFirst { // whose replies were only texts, and could not be withdrawn
+				u.expectGiven(true, "read true;withdrawn true;")
+			} else {
+				u.expectSaved("listed")
+				u.expectTaken(true, true, true, false)
+				u.into.All = true
+				u.expectReplies(u.into, ": read", ": saved saved", ": listed listed", ": ")
+				if saved := testkit.Must(os.ReadDir(u.into.Into)); len(saved) != 2 {
+					t.Errorf("the folder has %v", saved)
+				}
+			}
+			if told := strings.Count(u.notices, "count of this conversation's files is 1."); isFirst != (told == 1) || u.losses != nil {
+				t.Errorf("it has said %q, and told of the losses %v", u.notices, u.losses)
+			}
+
+			// It now knows every earlier reply, so a restore casts no doubt on a new one.
+			restore := u.snapshot()
+			u.postText("later")
+			u.expectNew("later")
+			restore()
+			u.postText("last")
+			u.postText("later")
+			u.expectNew("last")
+		})
+	}
+}
+
+func TestAnUpgradeHidesNoReplyWhoseWithdrawalARestoreHasUndone(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases[1:] {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			u := upgrade(t, release, "backup", "conversation.toml", "files")
+			testkit.Must(0, u.open().Send(testkit.Context(t), letter("key", "a send comes first"), nil))
+			u.expectTaken(true, true, false, false)
+			if hasMarks := slices.Index(releases, release) >= 4; hasMarks {
+				u.expectNew("withdrawn")
+			} else if u.expectNew("listed?", "withdrawn?"); u.losses != nil {
+				t.Errorf("it claims the losses %v", u.losses)
+			}
+			u.expectNew()
+			u.expectTaken(true, true, true, true)
+		})
+	}
+}
+
+func TestASealedReplyOfAnEarlierReleaseIsKnownWhenItIsPostedAgain(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases[4:] {
+		for _, saves := range []bool{false, true} {
+			u, ctx := upgrade(t, release, "backup", "sealed.toml", "sealed-files"), testkit.Context(t)
+			thread := u.threadOf(testkit.Must(reporter.LoadKey(u.fixture)))
+			// The command numbers the keys of its files.
+			testkit.Must(0, errors.Join(thread.Reply(ctx, "key", []byte("thanks")), thread.ReplyFile(ctx, "key", "form", strings.NewReader("form"))))
+			testkit.Must(0, thread.ReplyFile(ctx, "other", "new", strings.NewReader(strings.Repeat("new", 100_000))))
+			if saves {
+				u.expectNew("new")
+			} else {
+				u.expectReplies(lanternpost.ReceiveOptions{}, ": unopened")
+			}
+			u.expectTaken(true, true, saves)
+		}
+	}
+}
+
+// The state lists only its last replies, and the restore comes before the conversation could learn the others.
+func TestAReplyThatAnEarlierStateHasForgottenIsDoubtful(t *testing.T) {
+	t.Parallel()
+	u := upgrade(t, "dadca897", "backup", "conversation.toml", "files")
+	restore := u.snapshot()
+	testkit.Must(0, u.open().Send(testkit.Context(t), letter("key", "lost"), nil))
+	restore()
+	asked := 0
+	u.into.Has = func(string) (bool, error) { asked++; return asked == 1, nil }
+	if u.expectNew("withdrawn"); asked != 2 || len(u.losses) != 1 {
+		t.Errorf("Has was asked %d times, after the losses %v", asked, u.losses)
+	}
+	u.expectTaken(true, true, true, true)
+}
