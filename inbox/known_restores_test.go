@@ -19,21 +19,6 @@ func TestKnownBugEveryCopyIsGone(t *testing.T) {
 	}
 }
 
-func TestKnownBugRepliesRepeat(t *testing.T) {
-	r := newRestorable(t)
-	state := r.asker()
-	r.postMany(state.ID(), 1, "first")
-	r.backUp()
-	r.postMany(state.ID(), message.MaxRecent, "lost")
-	source := r.resume(state)
-	r.takeAll(source)
-	r.restore()
-	source, _ = r.comeBack(stored(source))
-	if again := r.takeAll(source); again != nil {
-		t.Errorf("the app is given %q again", again)
-	}
-}
-
 func TestKnownBugOldCopyUntold(t *testing.T) {
 	r := newRestorable(t)
 	old := r.asker()

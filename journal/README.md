@@ -100,6 +100,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Named consumers in place of cursors](consumers.md)
 - [Calls must say what they may touch](required-preconditions.md)
 - [Naming replies, and knowing which were taken](naming-replies.md)
+- [Replies go by ID, and the app settles a doubt](replies-by-id.md)
 
 ## The inbox and its store
 

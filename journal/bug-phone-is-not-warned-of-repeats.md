@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It also passes on a loss that has `RepliesMayRepeat`. The page leaves out the same losses, and has no place for that warning, which is part of [replies-repeat](bug-replies-repeat.md).
 
-**Test.** `TestAPhoneIsWarnedThatRepliesMayRepeat` fails without the fix.
+**Since then,** [no reply repeats](replies-by-id.md), so the warning and its test have gone.
 
 **Cost.** A phone's `OnLoss` can be called although nothing is to be sent again.

@@ -1,38 +1,18 @@
-# After a restore, an app can get old replies again
+# A reply came again as new
 
-Status: open
+Status: partly fixed
 
-**Found by** the model that listed the known bugs. The tests and the black-box check accept the repeat if a warning came first.
+**What no program can tell.** A command notes that it is about to print a reply, and is killed. In one history the terminal has shown the reply, and in the other it has not.
+The conversation's file and the inbox are the same in both, and a terminal cannot be asked. The second history needs the reply, so the first gets it twice, as "perhaps shown before" (`TestKnownBugRepliesRepeatAtATerminal`).
+The same holds for the page, and for a reply whose ID an earlier release did not keep.
 
-**How it shows.** A restore takes more than a stream's list of 128 recent items reaches. The app is warned with `RepliesMayRepeat`, and then gets the older replies that the inbox still holds, under their IDs and new numbers.
+**Found by** the models that listed the known bugs and the promises, and by the tester of upgrades.
 
-**Cause.** The state can no longer show that this store is an ancestor of the one that it knew, and not a rival with other replies.
-
-**The argument, checked** by a model that did not write it. [It says](copies-of-a-state.md#which-replies-a-replay-leaves-out) that no bounded state can both skip nothing and repeat nothing, and that holds.
-A running hash of the replies would not do, since the state would need its value at the backup's end, which may be anywhere. Checkpoints at distances that double would only shorten the repeat. They have not been tried.
-
-**Test.** `TestKnownBugRepliesRepeat`.
-
-## In a conversation
-
-The model that listed the promises found these in the library's comments.
-
-| Case | Cause | Test |
+| How it showed | Cause | Test of [the fix](replies-by-id.md) |
 | --- | --- | --- |
-| After a kill a reply comes as new, under its number and with no warning. | The handler and the conversation's file are two commits, and the other order would lose the reply. | `TestKnownBugRepliesRepeatAfterAKill` |
-| Two calls at once are both given it so. | No lock is held across a handler, which would let a suspended program stop the others. | `TestKnownBugRepliesRepeatInTwoCallsAtOnce` |
-| One from before the last 16,384 gets a new number after a restore. By its code, the page drops the library's warning of that. | The file's record is bounded. | `TestKnownBugRepliesRepeatUnderANewNumber` |
+| After a restore, a reply from before a state's last 128 items, or a conversation's last 16,384 replies, came again. | The record was bounded, and [no bounded one](copies-of-a-state.md#which-replies-a-replay-leaves-out) can both skip nothing and repeat nothing. | `TestNoReplyRepeatsHoweverLongAgoItWasHandled` |
+| After a kill, an app got a reply again with no warning. | The handler and the conversation's file are two commits. | `TestHasSettlesAReplyThatAKillHasLeftInDoubt`, `TestTheManualsTenLinesSurviveAKill` |
+| Two calls at once both got a reply. | No lock was held across a handler. | `TestOneCallAtATimeHandsOverAReply` |
+| A sealed file that the fifth release had saved was new when it was posted again. | That release kept only a digest of the signer and the whole tag, and the file's name shows just the tag's start. | `TestASealedReplyOfAnEarlierReleaseIsKnownWhenItIsPostedAgain` |
 
-**Tried, and not kept.** A call that found another one receiving left the replies to that. The test of two calls then passed, but `replies` beside a waiting command said "No new replies" without having looked, and `TestCommandsThatOverlap` failed.
-A reply that a suspended program or an unattended page holds would be hidden so, which is worse than showing it twice.
-
-After a kill, the file shows that a handler may have had the reply, since [its number is still claimed](bug-reply-numbers-go-back.md). To call it `Seen` for that would lose it if the kill came just before the handler.
-
-**The argument, checked** by a model that did not write it. It holds for a kill in the handler, which leaves the same files whether or not the reply was stored. For two calls at once, it rejects only leaving at once. A short wait for the other call would narrow that case.
-
-## A sealed file that the fifth release saved
-
-The tester of upgrades, a model, saved a reporter's file with cc7f4c5d and upgraded. A restore took the reply, and the reporter posted it again. The source was told that no reply would repeat, and then had the file listed as new.
-That release kept only a digest of the signer and the whole tag, and the file's name shows just the tag's start. So the copy is known only once it is fetched, when its number is spent.
-
-The loss now warns of repeats (`TestALossWarnsOfRepeatsOnlyIfASealedFileWouldNotBeRecognised`, which failed before). The repeat stays, as `TestKnownBugRepliesRepeatASealedFileOfVersion5` shows. To fetch the start of each such file before it is numbered is left to try.
+**Tried, and not kept.** A call that found another one receiving left the replies to that one. `replies` beside a waiting command then said "No new replies" without having looked. So a call now waits for its turn, and says so.

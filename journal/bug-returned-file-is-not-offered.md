@@ -1,6 +1,6 @@
 # A conversation does not offer again a file that was gone and has come back
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the source's programs, a model.
 
@@ -9,6 +9,6 @@ Status: open
 
 **Cause.** The stream and the conversation both pass over a reply that was shown before, and nothing records that the source has since looked for its file in vain.
 
-**Left to try.** No attempt has been made. A run with `All` and `Into` could note the announced files that it did not get, as is done for spoilt ones. The conversation would first have to record which replies are files.
+**Fix.** [A file is owed until it is saved](replies-by-id.md#owed-files), and each `Receive` with a folder saves the owed files that the inbox has.
 
-**Test.** `TestKnownBugReturnedFileIsNotOffered`.
+**Tests.** `TestAFileIsOwedUntilItIsSaved` and `TestAFollowerSavesAnOwedFileAsItComesBack`.

@@ -83,7 +83,7 @@ func (p *post) runTenLines(key int, limit time.Duration) (_ time.Duration, kille
 
 func TestTheManualsTenLinesSurviveAKill(t *testing.T) {
 	t.Parallel()
-	manual := strings.Split(string(testkit.Must(os.ReadFile("docs/library.md"))), "```")[1][len("go"):]
+	manual := strings.Split(string(testkit.Must(os.ReadFile("../../docs/library.md"))), "```")[1][len("go"):]
 	if own := string(testkit.Must(os.ReadFile("conversation_kill_test.go"))); strings.Count(manual, "\n") != 11 || !strings.Contains(strings.ReplaceAll(own, "\n\t", "\n"), "{"+manual+"}") {
 		t.Errorf("the manual begins with other lines:%s", manual)
 	}

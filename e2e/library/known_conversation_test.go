@@ -35,3 +35,11 @@ func TestKnownBugStolenKeysOpenAQueuedLetter(t *testing.T) {
 		}
 	}
 }
+
+// A kill just after a terminal has printed a reply leaves the same file as one just before.
+func TestKnownBugRepliesRepeatAtATerminal(t *testing.T) {
+	a := answer(newPost(t))
+	a.postText("thanks")
+	a.dieInHandler()
+	a.expectNew()
+}

@@ -1,9 +1,12 @@
 package page
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
 )
 
@@ -81,4 +84,34 @@ func TestFetchingDoesNotWaitForALaterReplyToBeSeen(t *testing.T) {
 	}
 	n.acknowledge(3)
 	testkit.Eventually(t, "the file is received", isTaken)
+}
+
+func TestAFileThatAnEarlierReleaseSavedKeepsItsLabel(t *testing.T) {
+	t.Parallel()
+	n := begun(t)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	testkit.Must(n.inbox.ReplyFile(t.Context(), n.stream(), inbox.Attachment{Name: "form", Size: 5}, strings.NewReader("when?"), ""))
+	n.acknowledge(1)
+	n.request("POST /api/fetch", nil)
+	id := n.await("the file is saved", func(v view) bool { return !v.Fetching && v.reply(1) != nil && v.reply(1).Files[0].Path != "" }).reply(1).Reply
+	n.stop()
+	testkit.Must(0, os.Rename(filepath.Join(n.server.folder, ".label-"+id), filepath.Join(n.server.folder, ".label-1")))
+	testkit.Must(n.inbox.Reply(t.Context(), n.server.opened.State.ID(), []byte("later"), ""))
+	n.start()
+	if v := n.await("both are listed", func(v view) bool { return v.reply(2) != nil }); v.reply(1).Reply != id || v.reply(1).Files[0].Path == "" {
+		t.Errorf("the file is listed as %+v", v.reply(1))
+	}
+}
+
+func TestAReplyThatWasNeverOnScreenIsPlainlyNewInTheNextRun(t *testing.T) {
+	t.Parallel()
+	n := begun(t)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte("thanks"), ""))
+	for range 2 {
+		if reply := n.await("the reply", func(v view) bool { return v.reply(1) != nil }).reply(1); reply.Status != statusNew || reply.Doubtful {
+			t.Errorf("it is listed as %+v", reply)
+		}
+		n.restart()
+	}
 }

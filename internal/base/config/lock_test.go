@@ -67,3 +67,16 @@ func TestEraseLeavesOnlyOtherFiles(t *testing.T) {
 		t.Errorf("left: %v", files)
 	}
 }
+
+func TestSweepingRemovesOnlyTheLocksThatNobodyHolds(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	unlock, _ := Lock(t.Context(), path, "held")
+	defer unlock()
+	if err := os.WriteFile(lockPath(path, "dead"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	SweepLocks(path)
+	if left, _ := filepath.Glob(filepath.Join(filepath.Dir(path), ".*")); len(left) != 1 || left[0] != lockPath(path, "held") {
+		t.Errorf("left: %q", left)
+	}
+}
