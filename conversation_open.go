@@ -41,9 +41,11 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 		}
 	}
 	file, missing, err := c.openFile(&cfg, address)
-	if state := cfg.From.inner(); missing && !cfg.Moved && (cfg.Inbox != "" || state != message.State{}) {
+	if state := cfg.From.inner(); missing && (cfg.Inbox != "" && !cfg.Moved || state != message.State{}) {
 		if state == (message.State{}) {
 			state = message.NewState(address, c.now())
+		} else if cfg.Moved {
+			state.Inbox, state.Former = address, ""
 		} else if cfg.Inbox != "" && address != state.Inbox {
 			return nil, fmt.Errorf("the stream to carry on is %w, %s", ErrOtherInbox, inert.Line(state.Inbox.String()))
 		}

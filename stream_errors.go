@@ -48,11 +48,3 @@ var (
 	// ErrStreamClosed means that Close was called.
 	ErrStreamClosed = message.ErrClosed
 )
-
-// LossError is an [ErrInboxLost] that says what is lost. Its fields are FirstMessage and LastMessage (the numbers
-// of the lost messages, or zero), Files (how many of the last attachments) and four warnings. SomeMayRemain says that the
-// inbox has some messages of that range. EarlierMessages and EarlierFiles say that others may be gone too, as after a
-// loss of about a hundred, or if the inbox held something that this copy of the state has no receipt for. Neither is set if the
-// inbox shows that it has all of that kind. RepliesMayRepeat is set if the stream has ever had a reply.
-// The stream drops a repeat of any of its last hundred or so, and [Reply.ID] shows an older one.
-type LossError = message.LossError

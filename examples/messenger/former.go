@@ -2,7 +2,6 @@ package main
 
 import (
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"lanternpost"
@@ -24,11 +23,10 @@ func (u *user) queueFormer(conversation *lanternpost.Conversation) error {
 	return u.forgetFormer()
 }
 
-// forgetFormer also drops the letters whose files are yet to be downloaded, since the conversation brings those again.
 func (u *user) forgetFormer() error {
 	if u.State == "" {
 		return nil
 	}
-	u.State, u.Outbox, u.Received = "", nil, slices.DeleteFunc(u.Received, func(l letter) bool { return l.Due != nil })
+	u.State, u.Outbox = "", nil
 	return u.store()
 }

@@ -3,8 +3,6 @@ package main
 import (
 	"encoding/json"
 	"unicode/utf8"
-
-	"lanternpost"
 )
 
 // letter is a text or the path of a file, for Peer or from Peer.
@@ -13,9 +11,8 @@ type letter struct {
 	Key              string // tells a letter from an equal one
 	ID               string `json:",omitempty"` // of the reply that brought it
 
-	// Only an earlier release has set these.
-	Keyed bool              // it goes under its Key
-	Due   *lanternpost.File // yet to be downloaded
+	// Only an earlier release sets this.
+	Keyed bool // it goes under its Key
 }
 
 // storedLetter also has a letter's strings as bytes, if JSON would change them.

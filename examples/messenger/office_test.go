@@ -138,7 +138,7 @@ func TestWhatAnEarlierReleaseLeftIsFinished(t *testing.T) {
 		stream := testkit.Must(resume.Stream(o.network.NewClient(t), testkit.Must(conversation.Open(path, nil)).State))
 		reply, former := testkit.Must(stream.Receive(testkit.Context(t))), &user{dir: o.bob.dir}
 		testkit.Must(0, former.take(lanternpost.Received{ID: reply.ID, File: reply.File, Path: shown}))
-		former.State, former.Received[0].Due = resume.State(stream).Text(), reply.File
+		former.State = resume.State(stream).Text() // and the file is yet to be downloaded
 		former.Outbox = []letter{{Peer: o.ann.address, Text: "thanks", Key: "1", Keyed: true}, {Peer: o.ann.address, File: filepath.Join(o.ann.dir, "photo"), Key: "2", Keyed: true}}
 		if testkit.Must(0, stream.Close()); restored {
 			restore()
@@ -146,7 +146,7 @@ func TestWhatAnEarlierReleaseLeftIsFinished(t *testing.T) {
 		}
 		for range 2 { // as after a crash
 			testkit.Must(0, errors.Join(lanternpost.EraseConversation(path), former.store()))
-			o.bob.expectFile(o.ann.address+" photo", photo)
+			former.Received[0].File = o.bob.expectFile(o.ann.address+" photo", photo)
 		}
 		o.forwardAll()
 		o.ann.expect(o.bob.address+" thanks", o.bob.address+" photo")

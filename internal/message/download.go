@@ -33,7 +33,8 @@ func Chunks(size int64) int64 { return size/ChunkSize + min(size%ChunkSize, 1) }
 // has an empty one, so that there is something to keep.
 func DownloadLength(size int64) uint64 { return uint64(max(1, Chunks(size))) }
 
-// Destination is where a download goes, such as an *os.File.
+// Destination is where a download goes, such as an *os.File. It holds nothing but what downloads of the same file have written.
+// If it is an io.ReaderAt too, that is checked against the file's digest, since a power cut may have spoilt it.
 type Destination interface {
 	io.WriteSeeker
 	Sync() error
@@ -45,14 +46,9 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 	return s.download(ctx, download{file: file}, to, progress)
 }
 
-// Resume is Download to a destination that is known to hold nothing but the file's start, so that it needs no digest to go on.
-func (s *Stream) Resume(ctx context.Context, file File, to Destination, progress func(have int64)) error {
-	return s.download(ctx, download{file: file, ownStart: true}, to, progress)
-}
-
-// Fetch is Resume without its last word. Neither the inbox nor the state counts the file as taken before Confirm.
+// Fetch is Download without its last word. Neither the inbox nor the state counts the file as taken before Confirm.
 func (s *Stream) Fetch(ctx context.Context, file File, to Destination, progress func(have int64)) error {
-	return s.download(ctx, download{file: file, ownStart: true, unconfirmed: true}, to, progress)
+	return s.download(ctx, download{file: file, unconfirmed: true}, to, progress)
 }
 
 func (s *Stream) download(ctx context.Context, d download, to Destination, progress func(have int64)) error {
@@ -63,12 +59,7 @@ func (s *Stream) download(ctx context.Context, d download, to Destination, progr
 		return errors.New("the destination already holds more than the file")
 	}
 	if have > 0 {
-		var done func()
-		d.earlier, done = contentOf(to)
-		defer done()
-	}
-	if !d.ownStart && !d.file.canCheck(d.earlier) {
-		have = 0
+		d.earlier, _ = to.(io.ReaderAt)
 	}
 	// What followed the last sync comes again, since a power cut may have spoilt it.
 	err = s.downloadAfter(ctx, d, uint64(max(have-1, 0)/(syncChunks*ChunkSize)*syncChunks), to, progress)
@@ -87,7 +78,7 @@ func (s *Stream) downloadAfter(ctx context.Context, wanted download, skipped uin
 	if err != nil {
 		return err
 	}
-	d := download{job: j, file: file, unconfirmed: wanted.unconfirmed, ownStart: wanted.ownStart, earlier: wanted.earlier, asked: skipped, last: new(step)}
+	d := download{job: j, file: file, unconfirmed: wanted.unconfirmed, earlier: wanted.earlier, asked: skipped, last: new(step)}
 	err = d.copyChunks(to, progress)
 	// An inbox may delete a file the moment that it is taken. If word of that was lost or
 	// repeated, in this call or an earlier one, the answer is that the file is gone.
@@ -111,7 +102,6 @@ type download struct {
 	last    *step   // that has been waited for
 
 	unconfirmed bool        // it leaves the reply untaken
-	ownStart    bool        // see Resume
 	earlier     io.ReaderAt // what the destination held at first, or nil if that cannot be read
 }
 
@@ -272,7 +262,7 @@ func (d *download) copyChunks(to Destination, progress func(have int64)) error {
 			return fmt.Errorf("%w: the file is not of the size given", ErrProtocol)
 		}
 		if number == length && skipped > 0 {
-			if differs, unchecked := file.differsFrom(d.earlier, chunk); differs || unchecked != nil && !d.ownStart {
+			if differs, _ := file.differsFrom(d.earlier, chunk); differs {
 				return errWrongStart
 			}
 		}
