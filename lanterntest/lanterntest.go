@@ -41,7 +41,8 @@ type Options struct {
 	Middles int
 	// Mbit is the bandwidth of each entry and exit, and twice that of a middle. The default is 60.
 	Mbit int
-	// Epoch is the life of a consensus. The default is two seconds.
+	// Epoch is the life of a consensus. The default is an hour, as on a real network.
+	// With a few seconds, a short pause of the machine can make relays refuse a circuit.
 	Epoch time.Duration
 	// Logger gets every daemon's log. The default is silent.
 	Logger *slog.Logger
@@ -68,9 +69,15 @@ type Network struct {
 // New starts a network with the default options, and closes it when the test ends.
 func New(t testing.TB) *Network {
 	t.Helper()
+	return NewWith(t, Options{})
+}
+
+// NewWith is New with options.
+func NewWith(t testing.TB, options Options) *Network {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	n, err := Start(ctx, Options{})
+	n, err := Start(ctx, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -102,7 +109,7 @@ func Start(ctx context.Context, options Options) (*Network, error) {
 	n := &Network{dir: dir}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
-	options.Middles, options.Epoch = cmp.Or(options.Middles, 6), cmp.Or(options.Epoch, 2*time.Second)
+	options.Middles, options.Epoch = cmp.Or(options.Middles, 6), cmp.Or(options.Epoch, time.Hour)
 	options.Mbit, options.Logger = cmp.Or(options.Mbit, 60), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if err := n.start(ctx, options); err != nil {
 		return nil, fmt.Errorf("lanterntest: %w", errors.Join(err, n.Close()))

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
@@ -13,7 +14,7 @@ import (
 
 func TestVolunteer(t *testing.T) {
 	t.Parallel()
-	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
+	n := newsroom{t, t.TempDir(), lanterntest.NewWith(t, lanterntest.Options{Epoch: 2 * time.Second}).NetworkFile}
 	n.run("error.*relay init", "status")
 	n.run("error.*not a rate", "relay", "init", "--network", n.network, "--bandwidth", "20")
 	n.run("Back up state/identity.key", "relay", "init", "--network", n.network, "--bandwidth", "20Mbit/s", "--listen", testkit.ServerAddress(),

@@ -48,7 +48,11 @@ func TestMain(m *testing.M) {
 
 // newClient starts a client of the shared network, after change has had its say.
 func newClient(t *testing.T, change func(*lanternpost.Config)) *lanternpost.Client {
-	cfg := sharedNetwork(t).Config
+	return newClientOf(t, sharedNetwork(t), change)
+}
+
+func newClientOf(t *testing.T, network *lanterntest.Network, change func(*lanternpost.Config)) *lanternpost.Client {
+	cfg := network.Config
 	change(&cfg)
 	c := testkit.Must(lanternpost.New(cfg))
 	t.Cleanup(func() { _ = c.Close() })

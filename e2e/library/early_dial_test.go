@@ -33,7 +33,7 @@ func TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived(t *testing.T) {
 	t.Parallel()
 	var r radio
 	// On a consensus that has run out, a dial holds its bytes back, and rightly says that none has left.
-	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{Epoch: time.Hour}))
+	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{}))
 	t.Cleanup(func() { _ = network.Close() })
 	cfg := network.Config
 	r.attach(&cfg)

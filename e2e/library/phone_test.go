@@ -14,6 +14,7 @@ import (
 	"lanternpost/internal/rig"
 	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/udp"
+	"lanternpost/lanterntest"
 )
 
 // radio is a phone's network. Its UDP address can change, and UDP and TCP can each be blocked.
@@ -98,14 +99,18 @@ func TestBlockedUDP(t *testing.T) {
 	testkit.CheckEcho(t, conn, 100_000)
 }
 
+func hastyNetwork(t *testing.T) *lanterntest.Network {
+	return lanterntest.NewWith(t, lanterntest.Options{Epoch: 2 * time.Second})
+}
+
 func TestSleepAcrossEpochs(t *testing.T) {
 	t.Parallel()
 	for name, told := range map[string]bool{"told": true, "not told": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var r radio
-			network := sharedNetwork(t)
-			c, awake := newClient(t, r.attach), network.NewClient(t)
+			network := hastyNetwork(t)
+			c, awake := newClientOf(t, network, r.attach), network.NewClient(t)
 			stream := testkit.Must(c.OpenStream(network.InboxAddress))
 			defer stream.Close()
 			send := func() {
@@ -139,7 +144,8 @@ func TestSleepAcrossEpochs(t *testing.T) {
 
 func TestSleepStopsFetching(t *testing.T) {
 	t.Parallel()
-	c, awake := sharedNetwork(t).NewClient(t), sharedNetwork(t).NewClient(t)
+	network := hastyNetwork(t)
+	c, awake := network.NewClient(t), network.NewClient(t)
 	dialEcho(t, c)
 	c.Sleep()
 	before := c.Status().Epoch
@@ -152,10 +158,11 @@ func TestSleepStopsFetching(t *testing.T) {
 
 func TestClockWrongByADay(t *testing.T) {
 	t.Parallel()
+	network := hastyNetwork(t)
 	for _, wrong := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		var skew atomic.Int64
 		skew.Store(int64(wrong))
-		c := newClient(t, func(cfg *lanternpost.Config) {
+		c := newClientOf(t, network, func(cfg *lanternpost.Config) {
 			rig.Of(cfg).Clock = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
 		})
 		dialEcho(t, c)

@@ -135,7 +135,7 @@ func TestWakeUpsAnHour(t *testing.T) {
 	if *listenFor == 0 {
 		t.Skip("a measurement; run it with -listen 20m")
 	}
-	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{Epoch: time.Hour}))
+	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{}))
 	t.Cleanup(func() { _ = network.Close() })
 	for name, phone := range map[string]struct {
 		keepAlive   time.Duration
@@ -166,7 +166,7 @@ func TestRepliesToIdlePhonesBehindANAT(t *testing.T) {
 		t.Skip("a measurement; run it with -listen 5m")
 	}
 	t.Parallel()
-	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{Epoch: time.Hour}))
+	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{}))
 	t.Cleanup(func() { _ = network.Close() })
 	waits := make([]time.Duration, 10)
 	var phones sync.WaitGroup

@@ -43,7 +43,7 @@ func (p *proxy) sendEarly(address, early string) *net.TCPConn {
 // startDeafProxy returns a proxy that has a link and hears nothing more on it, and a destination.
 // Its consensus outlasts the test, since no early data leaves on a late one.
 func startDeafProxy(t *testing.T) (*proxy, string) {
-	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{Epoch: time.Hour}))
+	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{}))
 	t.Cleanup(func() { testkit.Must(0, network.Close()) })
 	var deaf atomic.Bool
 	hooks := rig.Of(&network.Config)

@@ -39,7 +39,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T) world {
-	w := world{networkFile: lanterntest.New(t).NetworkFile}
+	w := world{networkFile: lanterntest.NewWith(t, lanterntest.Options{Epoch: 2 * time.Second}).NetworkFile}
 	w.tracker = testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: testkit.Must(network.Load(w.networkFile))}))
 	go func() { _ = w.tracker.Run(t.Context()) }()
 	w.founders = testkit.Must(w.tracker.Wait(testkit.Context(t))).Relays
