@@ -146,7 +146,7 @@ func (n *Network) start(ctx context.Context, options Options) error {
 func (n *Network) nameEntries(ctx context.Context) error {
 	file, err := network.Read(n.NetworkFile)
 	if err == nil {
-		file, err = directory.NetworkFile(ctx, file.Authorities)
+		file, err = directory.Renew(ctx, network.File{Authorities: file.Authorities}, nil)
 	}
 	if err == nil {
 		err = file.Save(n.NetworkFile)

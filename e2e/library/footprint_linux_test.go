@@ -49,7 +49,7 @@ func startBigNetwork(t *testing.T) *bigNetwork {
 	authorities := []consensus.Authority{{ID: n.authority.ID(), Address: server.Listener.Addr().String()}}
 	n.tracker = testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: authorities}))
 	n.tracker.Routes(routes, n.authority)
-	testkit.Must(0, network.Save(n.file, authorities))
+	testkit.Must(0, network.File{Authorities: authorities}.Save(n.file))
 
 	dir := t.TempDir()
 	for i := range running {

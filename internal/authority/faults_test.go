@@ -236,7 +236,7 @@ func TestReplacingAnAuthority(t *testing.T) {
 	// This tracker still has the old network file.
 	n.until("the new charter", func(doc *consensus.Document) bool { return doc.Allows("moved.example:443") })
 	n.advance(2)
-	if status := testkit.Must(ReadStatus(testkit.Context(t), n.charter.Members[0])); !status.Voting() || !status.CharterInForce {
+	if status := testkit.Must(readStatus(testkit.Context(t), n.charter.Members[0], nil)); !status.Voting() || !status.CharterInForce {
 		t.Errorf("the successor is %s", status.Summary())
 	}
 	n.votes(successor)

@@ -15,7 +15,7 @@ func TestAFoundingMeasuresNobodyUntilItsLastRelayComesAndSaysSo(t *testing.T) {
 		n.publish(r)
 	}
 	status := func() Status {
-		s, _ := ReadStatus(testkit.Context(t), n.charter.Members[0]) // a failure reaches nobody
+		s, _ := readStatus(testkit.Context(t), n.charter.Members[0], nil) // a failure reaches nobody
 		return s
 	}
 	testkit.Eventually(t, "word of the missing relay", func() bool { return strings.Contains(status().Summary(), "for 1 more of the founding relays") })

@@ -17,7 +17,7 @@ import (
 )
 
 func (n *testNetwork) status(m *testMember) Status {
-	return testkit.Must(ReadStatus(testkit.Context(n.t), Member{Key: m.seat.Identity.ID(), Address: m.seat.Address}))
+	return testkit.Must(readStatus(testkit.Context(n.t), Member{Key: m.seat.Identity.ID(), Address: m.seat.Address}, nil))
 }
 
 func (n *testNetwork) says(m *testMember, text string) {

@@ -121,11 +121,7 @@ func writeJSON(w http.ResponseWriter, v any) {
 	_ = json.NewEncoder(w).Encode(v)
 }
 
-// ReadStatus asks a running authority. The answer is unsigned, and for people only.
-func ReadStatus(ctx context.Context, member Member) (Status, error) {
-	return readStatus(ctx, member, nil)
-}
-
+// readStatus asks a running authority. The answer is unsigned, and for people only.
 func readStatus(ctx context.Context, member Member, query url.Values) (status Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()

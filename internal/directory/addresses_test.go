@@ -93,7 +93,7 @@ func TestARenewedFileNamesNoAddressThatWasLeftBeforeTheFounding(t *testing.T) {
 	doc.Relays[0].Side, doc.Relays[0].EndWeight = consensus.Entry, 1000
 	doc.Handovers = []consensus.Handover{{Roster: roster}}
 	testkit.Must(0, serving.apply([]item{d.item(doc, 1)}, fetched))
-	if file, err := NetworkFile(testkit.Context(t), old); err != nil || !slices.Equal(file.Authorities, roster.Authorities()) {
+	if file, err := Renew(testkit.Context(t), network.File{Authorities: old}, nil); err != nil || !slices.Equal(file.Authorities, roster.Authorities()) {
 		t.Errorf("it names %v: %v", file.Authorities, err)
 	}
 }

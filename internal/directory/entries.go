@@ -95,11 +95,6 @@ func RestrictedSpares(doc *consensus.Document, draw func(fits func(*consensus.Re
 	return drawn
 }
 
-// NetworkFile asks the authorities for the consensus, and returns a network file that names entries from it.
-func NetworkFile(ctx context.Context, authorities []consensus.Authority) (network.File, error) {
-	return Renew(ctx, network.File{Authorities: authorities}, nil)
-}
-
 // Renew returns a network file with the authorities of the consensus in force, and with entries from it.
 // It asks the old file's entries if none of its authorities has a timely one, since they may all have moved.
 func Renew(ctx context.Context, old network.File, lastResort EntryDialer) (network.File, error) {

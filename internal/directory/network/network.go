@@ -211,8 +211,3 @@ func (f File) Save(path string) error {
 	}
 	return config.WriteAtomic(path, text, 0o644)
 }
-
-// Save writes a network file that names no entries.
-func Save(path string, authorities []consensus.Authority) error {
-	return File{Authorities: authorities}.Save(path)
-}

@@ -16,7 +16,7 @@ import (
 func TestNetworkFile(t *testing.T) {
 	path, id := filepath.Join(t.TempDir(), "network.toml"), keys.Generate().ID()
 	want := []consensus.Authority{{ID: id, Address: "one.test:9030"}, {ID: keys.Generate().ID(), Address: "[::1]:9030"}}
-	testkit.Must(0, Save(path, want))
+	testkit.Must(0, File{Authorities: want}.Save(path))
 	clean := string(testkit.Must(os.ReadFile(path)))
 	for _, test := range []struct{ from, to, problem string }{
 		{"\n", "\r\n", ""},

@@ -21,7 +21,7 @@ import (
 func initRelay(t *testing.T) (string, Config) {
 	cfg, path := Defaults(), filepath.Join(t.TempDir(), "relay.toml")
 	cfg.Network, cfg.Bandwidth, cfg.Quota.Monthly = filepath.Join(t.TempDir(), "theirs.toml"), 20e6, 1e12
-	if err := network.Save(cfg.Network, []consensus.Authority{{ID: keys.Generate().ID(), Address: "127.0.0.1:1"}}); err != nil {
+	if err := (network.File{Authorities: []consensus.Authority{{ID: keys.Generate().ID(), Address: "127.0.0.1:1"}}}).Save(cfg.Network); err != nil {
 		t.Fatal(err)
 	}
 	testkit.Must(Init(path, cfg))

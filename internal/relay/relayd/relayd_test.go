@@ -249,7 +249,7 @@ func testOutdatedNetworkFile(t *testing.T, w world) {
 	authorities := testkit.Must(network.Load(w.networkFile))
 	authorities[0].ID = keys.Generate().ID()
 	w.networkFile = filepath.Join(t.TempDir(), "network.toml")
-	testkit.Must(0, network.Save(w.networkFile, authorities))
+	testkit.Must(0, network.File{Authorities: authorities}.Save(w.networkFile))
 	v := w.join(t, nil)
 	v.explains("The relay is out of service: the network file is out of date")
 	v.checkSays("too few of its keys")
