@@ -39,6 +39,7 @@ type ImportOptions struct {
 
 // Import copies the PostgreSQL store of an earlier release's stopped inbox into its folder dir, with a shard for each database. Once it
 // has checked the copy, it changes the settings to use that. The databases stay as they were, and must not be used again.
+// The store is then held until [Inbox.Resume].
 func Import(ctx context.Context, dir string, options ImportOptions) error {
 	path, c := filepath.Join(dir, ConfigFile), Config{Dir: dir, Logger: options.Logger}
 	if err := config.Read(path, &c); err != nil {
@@ -153,7 +154,11 @@ func (m importer) checkRoll(ctx context.Context, db *postgres.DB) error {
 }
 
 func (m importer) copyRows(ctx context.Context, i int) error {
-	err := m.draft.fill(i, func(to kv.DB) error { return store.Import(ctx, m.dbs[i], to) })
+	cause := Imported
+	if m.WentBack {
+		cause = WentBack
+	}
+	err := m.draft.fill(i, func(to kv.DB) error { return store.Import(ctx, m.dbs[i], to, cause) })
 	if count := m.dbs[i].LeftOut(); err == nil && count > 0 {
 		m.draft.Logger.Warn("pieces of files or large messages are damaged on every server, and so in the copy; `lanternpost inbox backup` names them", "pieces", count)
 	}

@@ -98,13 +98,6 @@ func (p *postgresInbox) imported(options ImportOptions) Config {
 	return settingsIn(p.dir)
 }
 
-func openerOf(t *testing.T, c Config) func() (kv.DB, error) {
-	return func() (kv.DB, error) {
-		dbs, err := c.openEmbedded(t.Context())
-		return spread{must(dbs, err)[0], dbs}, nil
-	}
-}
-
 func TestAPostgresStoreWithoutSealsOpensWhole(t *testing.T) {
 	t.Parallel()
 	imported := func(format int) func() (kv.DB, error) {
@@ -141,6 +134,13 @@ func (p *postgresInbox) start(options ImportOptions) (r *rig, old notesOfFormat6
 	identity, _, err := c.identity()
 	r = &rig{t: p.t, ctx: testkit.Context(p.t), config: c, identity: must(identity, err)}
 	(&peerRig{rig: r}).run()
+	if options.WentBack {
+		r.wantHeld(WentBack)
+		check(r.resumeAs(WentBackSendReplies))
+	} else {
+		r.wantHeld(Imported)
+		check(r.resumeAs(Latest))
+	}
 	return r, old
 }
 
@@ -215,7 +215,7 @@ func TestImportRefusesWrongDatabasesAndKeys(t *testing.T) {
 	p.wantRefusal(anyway, "a row of table 'd' does not open")
 }
 
-func TestImportRefusesWhileAProcessRuns(t *testing.T) {
+func TestImportRefusesWhileAProcessRunsOrTheFolderHasAStore(t *testing.T) {
 	t.Parallel()
 	p := postgresOfFormat6(t, "cc7f4c5d", "latest")
 	process := must(pgx.Connect(t.Context(), pgtest.URL("tips1", p.server)))
@@ -223,6 +223,11 @@ func TestImportRefusesWhileAProcessRuns(t *testing.T) {
 	check(process.Close(t.Context()))
 	check(os.Remove(filepath.Join(p.dir, keyFile))) // as in the folder of a program that sets Config.Identity
 	p.imported(ImportOptions{})
+
+	check(os.Rename(filepath.Join(p.dir, PostgresConfigFile), filepath.Join(p.dir, ConfigFile)))
+	if err := Import(t.Context(), p.dir, ImportOptions{}); !errors.Is(err, ErrHasStore) {
+		t.Errorf("a second import gave %v", err)
+	}
 }
 
 func TestImportRefusesADatabaseThatLacksAFoldersLastCommit(t *testing.T) {

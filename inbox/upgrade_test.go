@@ -82,6 +82,19 @@ func (r *rig) wantSameJSON(what string, now, before any) {
 	}
 }
 
+// resumeImported does what the operator of an imported store does.
+func (r *rig) resumeImported() {
+	if hold := must(r.Status(r.ctx)).Held; hold == nil || hold.Cause != Imported {
+		return
+	}
+	for shard := range r.shards {
+		for number := uint64(0); !must(store.ParseBackupPage(must(r.store.Backup(r.ctx, shard, 1, number)))).Last; {
+			number++
+		}
+	}
+	check(r.resumeAs(Latest))
+}
+
 // unreadAfter takes the upgrade's step for a service that has read up to a cursor.
 func (r *rig) unreadAfter(cursor Place) []Message {
 	read := slices.DeleteFunc(r.all(), func(m Message) bool { return m.Ref.Place() > cursor })
@@ -179,6 +192,7 @@ func checkFormat1(t *testing.T, notes string, open func() (kv.DB, error)) {
 	must(fmt.Sscan(string(must(fs.ReadFile(oldStores(t, 1), notes))), &written, &cursor, &first, &last, &emptied))
 	interruptUpgrade(t, open, 2)
 	r := newRigAt(t, open, Config{}, time.Until(time.Unix(written, 0).Add(time.Hour)))
+	r.resumeImported()
 	resume := func(text string) *message.Stream { return r.resume(must(message.ParseState(text))) }
 	id := must(message.ParseState(last)).ID()
 
@@ -230,6 +244,7 @@ func checkNotesOfFormat2(t *testing.T, name string, open func() (kv.DB, error)) 
 	}
 	check(json.Unmarshal(must(fs.ReadFile(oldStores(t, 2), name)), &old))
 	r := newRigAt(t, open, Config{}, time.Until(old.Written))
+	r.resumeImported()
 	resume := func(name string) *message.Stream { return r.resume(must(message.ParseState(old.States[name]))) }
 	id := must(message.ParseState(old.States["last"])).ID()
 
@@ -322,6 +337,7 @@ func checkOldInbox(t *testing.T, c Config, beside fs.FS) {
 		dbs := must(must(c.complete()).openEmbedded(t.Context()))
 		return spread{dbs[0], dbs}, nil
 	}, c, time.Until(old.Written))
+	r.resumeImported()
 	resume := func(name string) *message.Stream { return r.resume(must(message.ParseState(old.States[name]))) }
 	id := must(message.ParseState(old.States["last"])).ID()
 

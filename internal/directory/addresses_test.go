@@ -13,6 +13,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
 	"lanternpost/internal/testkit"
 )
 

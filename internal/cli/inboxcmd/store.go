@@ -132,7 +132,11 @@ func (c *inboxImportCommand) Run(ctx context.Context, logger *slog.Logger, paren
 	} else if err := inbox.Import(ctx, parent.Dir, options); err != nil {
 		return err
 	}
-	cfg := inbox.Config{Dir: parent.Dir}
-	return console.PrintLine("Imported and checked. The store is now in this folder, and is not encrypted. The old settings are in %s.\n%s", inbox.PostgresConfigFile,
-		strings.TrimSpace("Start no process on PostgreSQL again, since what it saved would not come here.\n"+tellOfStoresAside(cfg)))
+	word := "--latest"
+	if c.WentBack {
+		word = "--went-back --replies send"
+	}
+	return console.PrintLine("Imported and checked. The store is now in this folder, and is not encrypted. The old settings are in %s.\n"+
+		"Start no process on PostgreSQL again, since what it saved would not come here.\n"+
+		"The inbox is held. Start it, back it up, and then run `lanternpost inbox resume %s`.", inbox.PostgresConfigFile, word)
 }
