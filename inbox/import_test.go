@@ -303,6 +303,35 @@ func TestImportRefusesAPrimaryThatIsBehindItsStandby(t *testing.T) {
 	p.imported(ImportOptions{Gone: []string{filepath.Dir(standby.Socket())}})
 }
 
+// A primary on an old disk can pass a standby's place in the log, and its transaction IDs, with other writes.
+func TestImportLooksForEachCommitThatAStandbyOrAnotherFolderHas(t *testing.T) {
+	t.Parallel()
+	p, other := postgresOfFormat6(t, "cc7f4c5d", "latest"), &postgresInbox{dir: t.TempDir()}
+	cluster, options := p.server.SQL("select system_identifier from pg_control_system()"), ImportOptions{Folders: map[string]string{"other.test:1": other.dir}}
+	note := func(transaction int) {
+		other.write("primary-1.json", fmt.Sprintf(`{%q: {"Confirmed": {"Started": 1, "Transaction": %d}}}`, cluster, transaction))
+	}
+	other.write(ConfigFile, "")
+	note(1_000_000)
+	p.wantRefusal(options, "a folder has noted a commit")
+	note(3) // which was given up when the dump was loaded
+
+	const stamp = `'\x007000000000000000'`
+	p.sql("tips1", "insert into lanternpost_data values ("+stamp+", xid8send(pg_current_xact_id()))")
+	p.name(p.names, p.server, p.pausedStandby())
+	p.sql("tips1", "delete from lanternpost_data where key = "+stamp)
+	p.wantRefusal(options, "is further on")
+	p.name(p.names, p.server)
+	p.imported(options)
+}
+
+func (p *postgresInbox) pausedStandby() *pgtest.Server {
+	standby := p.server.Standby()
+	standby.SQL("select pg_wal_replay_pause()")
+	testkit.Eventually(p.t, "a pause", func() bool { return standby.SQL("select pg_get_wal_replay_pause_state()") == "paused" })
+	return standby
+}
+
 func TestImportReadsThePrimaryThatWasPromotedLast(t *testing.T) {
 	t.Parallel()
 	p := postgresOfFormat6(t, "cc7f4c5d", "latest")
@@ -324,10 +353,7 @@ func TestImportTakesADamagedPieceFromAnotherHostOrLeavesItOut(t *testing.T) {
 	for _, withSoundHost := range []bool{true, false} {
 		p := postgresOfFormat6(t, "cc7f4c5d", "latest")
 		if withSoundHost {
-			standby := p.server.Standby()
-			standby.SQL("select pg_wal_replay_pause()")
-			testkit.Eventually(t, "a pause", func() bool { return standby.SQL("select pg_get_wal_replay_pause_state()") == "paused" })
-			p.name(p.names, p.server, standby)
+			p.name(p.names, p.server, p.pausedStandby())
 		}
 		p.sql("tips1", `update lanternpost_data set value = value || 'x' where key >= 'l' and key < 'm' and substring(key from 25) = '\x01'`)
 		r, old := p.start(ImportOptions{})

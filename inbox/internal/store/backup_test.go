@@ -23,7 +23,7 @@ func privateDB(t *testing.T) kv.DB {
 }
 
 func allRows(t *testing.T, db kv.Reader) (all []kv.Pair) {
-	testkit.Must(0, asOneLane(t.Context(), db, func(rows []kv.Pair) error { all = append(all, rows...); return nil }))
+	testkit.Must(0, withOneTally(t.Context(), db, func(rows []kv.Pair) error { all = append(all, rows...); return nil }))
 	return all
 }
 
@@ -89,7 +89,7 @@ func TestAnImportChecksItsCopy(t *testing.T) {
 	t.Parallel()
 	db := newMemory()
 	start(t, db, roomy).send(newSource(1), []byte("one"), []byte("two"))
-	if err := Import(t.Context(), db, forgetful{privateDB(t)}); !errors.Is(err, errImportDiffers) {
+	if err := Import(t.Context(), db, forgetful{privateDB(t)}, Imported); !errors.Is(err, errImportDiffers) {
 		t.Error(err)
 	}
 }

@@ -40,7 +40,7 @@ func (p process) addMarks(s *source, count int) {
 	})
 }
 
-// countedReads is a shared database that counts the reads which a transaction did not announce, and can be full.
+// countedReads is a database that counts the reads of pages of marks, and can be full.
 type countedReads struct {
 	*memory
 	pageReads atomic.Int64

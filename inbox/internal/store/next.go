@@ -104,7 +104,7 @@ func (s *shard) next(ctx context.Context, k ticket, c consumer, step Step) ([]En
 			return nil, err
 		}
 	}
-	// Visiting every lane is dear, and a consumer that is a whole page behind the last visit needs no other.
+	// Settling can take a transaction, and a consumer that is a whole page behind the last settlement needs no other.
 	settled := s.settled.Load()
 	if settled != nil && (step.Limit > 0 && !s.backlog.Load() || refs.within(settled.through+1, All)) {
 		settled = nil

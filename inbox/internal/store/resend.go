@@ -239,7 +239,7 @@ func (t *txn) changeClosed(s *stream, place Place, entry entryRecord, change fun
 	}
 }
 
-// canRead reports whether a text has all its pieces. It asks for each, so that a shared database takes one round trip.
+// canRead reports whether a text has all its pieces.
 func (t *txn) canRead(text content) bool {
 	whole := true
 	for index := range message.Chunks(text.Size) {
