@@ -6,6 +6,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/embedded"
 )
 
 func (m *movingInbox) backUpNow() []byte {
@@ -83,6 +87,18 @@ func TestABackupBesideARotationNeverHasTheNewKeyAlone(t *testing.T) {
 		return os.WriteFile(filepath.Join(copied.Dir, name), content, 0o600)
 	}))
 	if err := copied.checkLabel(label); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARestoreWaitsForAnInboxWhoseStoreWasMovedUnderIt(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{})
+	backup := m.backUpAndStop()
+	moveAside(m.config.Dir)
+	running := must(embedded.Open(vfs.Default, m.config.StoresAside()[0], 16<<20, m.config.Logger))
+	defer running.Close()
+	if err := Restore(m.ctx, m.config, bytes.NewReader(backup)); err == nil || !strings.Contains(err.Error(), "stop the inbox") {
 		t.Error(err)
 	}
 }

@@ -26,8 +26,12 @@ func (c Config) StoresAside() (folders []string) {
 	for _, pattern := range []string{storeDir + "?*", storeDir + "/*"} {
 		names, _ := fs.Glob(os.DirFS(c.Dir), pattern) // the pattern is sound
 		for _, name := range names {
-			folder, base := filepath.Join(c.Dir, name), filepath.Base(name)
-			if parts, _ := partsOfStore(folder); len(parts) > 0 && !slices.Contains(append(shardsIn(filepath.Dir(folder)), embedded.ReplicaFolder), base) {
+			folder := filepath.Join(c.Dir, name)
+			if info, err := os.Stat(folder); err != nil || !info.IsDir() { // to open a store's LOCK would unlock it
+				continue
+			}
+			own := append(shardsIn(filepath.Dir(folder)), embedded.ReplicaFolder)
+			if parts, _ := partsOfStore(folder); len(parts) > 0 && !slices.Contains(own, filepath.Base(name)) {
 				folders = append(folders, folder)
 			}
 		}

@@ -160,6 +160,12 @@ func (d *storeDraft) refuseAStore(ctx context.Context) error {
 		return nil
 	}
 	d.unlock(0)
+	for _, aside := range d.atHome().StoresAside() { // which an inbox may still run on, and then write here
+		if err := d.lock(aside); err != nil && !errors.As(err, new(*fs.PathError)) {
+			return err
+		}
+		d.unlock(0)
+	}
 	for _, name := range append([]string{"."}, shardsIn(dir)...) {
 		begun := false
 		err := replica.ReadStopped(vfs.Default, filepath.Join(dir, name), d.budget().store, d.Logger, func(rows kv.Reader) (err error) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
 )
 
@@ -128,7 +129,9 @@ func TestCopiedFilesAreHeldUntilTheOperatorSaysWhatTheyAre(t *testing.T) {
 	o.run("error.*--latest or --went-back or --empty", "inbox", "resume")
 	o.run("serves again", "inbox", "resume", "--latest")
 	o.run("error.*not held", "inbox", "resume", "--latest")
-	o.shell("lanternpost inbox token add alice")
+	remote := testkit.Must(inbox.Connect(testkit.Must(inbox.LoadConfig(filepath.Join(o.dir, "tips", inbox.ConfigFile)))))
+	defer remote.Close()
+	testkit.Must(remote.AddToken(t.Context(), "alice", false))
 	o.stopInbox()
 	o.shell("rm -r backup && cp -a tips/store backup")
 	o.startInbox()
@@ -147,7 +150,7 @@ func TestAnInboxMakesNoStoreInPlaceOfItsDisk(t *testing.T) {
 	t.Parallel()
 	o := stoppedWith(t, "one")
 	o.shell("mv tips/store disk && ln -s /proc tips/store")
-	o.run("error.*opening the store", "inbox", "run")
+	o.run("error.*has no store", "inbox", "run")
 	for _, beneath := range []string{"rm tips/store && mkdir tips/store", "rmdir tips/store && mv disk tips/store"} {
 		o.shell(beneath, "timeout 20 lanternpost inbox --dir tips run 2>&1 | grep 'not mounted'")
 	}
@@ -163,7 +166,7 @@ func TestAnInboxMakesNoStoreBeneathTheDiskOfItsFolder(t *testing.T) {
 	o.shell("mv tips/store older && ln -s ../disk/store tips/store && mkdir disk")
 	o.run("error.*not there; mount its disk", "inbox", "run")
 	o.shell("ln -sfn /proc/sys tips/store")
-	o.run("error.*opening the store", "inbox", "run")
+	o.run("error.*has no store", "inbox", "run")
 	refused := "timeout 20 lanternpost inbox --dir tips run 2>&1 | grep 'not mounted'"
 	o.shell("ln -sfn /proc/sys/kernel tips/store", refused) // which is not on the file system of the inbox's folder either
 	o.shell("ln -sfn ../disk/store tips/store && mv older disk/store", refused)

@@ -74,7 +74,7 @@ func TestALossDuringAWaitIsToldOnce(t *testing.T) {
 		store := filepath.Join(n.dir, "tips", "store")
 		n.check(os.RemoveAll(store))
 		n.check(os.Mkdir(store, 0o700))
-		n.check(os.WriteFile(filepath.Join(store, "MAY-BEGIN-EMPTY"), nil, 0o600))
+		n.run("begun empty", "inbox", "resume", "--empty")
 	})
 	if told := rest(); !strings.Contains(told, "has lost") || strings.Contains(told, "was saved") {
 		t.Errorf("it printed %s", told)

@@ -11,14 +11,16 @@ import (
 )
 
 type inboxResumeCommand struct {
-	Latest   bool    `xor:"store" required:"" help:"This store is the latest: no other copy of it has served since it did."`
-	WentBack bool    `xor:"store" required:"" help:"Give up all that the store lacks, and delete the named tokens."`
-	Empty    bool    `xor:"store" required:"" help:"Begin the shards that have no store: those of a stopped lone inbox, or of running replicas."`
+	Latest   bool    `xor:"store" help:"This store is the latest: no other copy of it has served since it did."`
+	WentBack bool    `xor:"store" help:"Give up all that the store lacks, and delete the named tokens."`
+	Empty    bool    `xor:"store" help:"Begin the shards that have no store: those of a stopped lone inbox, or of running replicas."`
 	Replies  *string `enum:"send,withdraw" placeholder:"send|withdraw" help:"With --went-back, what becomes of the untaken replies from before the hold."`
 }
 
 func (c *inboxResumeCommand) Validate() error {
-	if c.WentBack && c.Replies == nil {
+	if !c.Latest && !c.WentBack && !c.Empty {
+		return errors.New("say what the store is, with --latest or --went-back or --empty")
+	} else if c.WentBack && c.Replies == nil {
 		return errors.New("--went-back needs --replies=send or --replies=withdraw, since a reply that the store has yet to send may have been withdrawn in the time that it lacks")
 	} else if !c.WentBack && c.Replies != nil {
 		return errors.New("--replies goes only with --went-back")
