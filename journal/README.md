@@ -86,6 +86,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [A stream's state is exported only by an explicit call](exporting-a-state.md)
 - [The source's commands and the library's defaults](source-commands.md)
 - [A conversation that owns its storage](conversation.md)
+- [A stream is a conversation in memory](stream-in-memory.md)
 - [Tips that the operator cannot read](sealed-tips.md)
 - [A page in place of the terminal](source-page.md)
 
