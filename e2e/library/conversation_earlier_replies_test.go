@@ -3,6 +3,8 @@ package library_test
 import (
 	"archive/zip"
 	"errors"
+	"io"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"testing"
 
 	"lanternpost"
+	"lanternpost/inbox"
 	"lanternpost/internal/reporter"
 	"lanternpost/internal/testkit"
 )
@@ -30,6 +33,9 @@ func upgrade(t *testing.T, release, store, name, files string) *upgraded {
 	testkit.Must(0, os.CopyFS(u.fixture, archive))
 	testkit.Must(0, filepath.WalkDir(u.fixture, func(path string, _ os.DirEntry, err error) error { return errors.Join(err, os.Chmod(path, 0o700)) }))
 	u.restoreFrom(filepath.Join(u.fixture, store))
+	api := httptest.NewServer(u.Handler(strings.TrimSpace(string(testkit.Must(os.ReadFile(filepath.Join(u.dir, "api.token")))))))
+	defer api.Close()
+	testkit.Must(0, inbox.Backup(t.Context(), inbox.Config{Dir: u.dir, API: api.Listener.Addr().String()}, io.Discard)) // an upgrade's first step
 	u.into = lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Into: filepath.Join(u.fixture, files)}
 	u.cfg = lanternpost.ConversationConfig{
 		Path: filepath.Join(u.fixture, name), Inbox: u.Key() + "@" + u.place, Moved: true,
