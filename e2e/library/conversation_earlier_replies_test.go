@@ -19,6 +19,8 @@ import (
 
 var releases = []string{"8b727a2", "faa8cd6", "fde07fa", "dadca897", "cc7f4c5d", "81d37841"}
 
+func hasMarks(release string) bool { return slices.Index(releases, release) >= 4 }
+
 // upgraded is what testdata/replies/make.sh has had a release leave, with the inbox running on one of its two stores.
 type upgraded struct {
 	*answered
@@ -51,7 +53,13 @@ func TestTheRepliesOfEachReleaseCarryOn(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			u, isFirst := upgrade(t, release, "latest", "conversation.toml", "files"), release == releases[0]
-			u.expectGiven(false, "")
+			if first := u.receive(lanternpost.ReceiveOptions{Has: lanternpost.CannotTell}); isFirst || hasMarks(release) {
+				if first != nil {
+					t.Errorf("it was given %+v", first)
+				}
+			} else if len(first) != 1 || !first[0].Doubtful || first[0].File.Name != "listed" { // which it may have passed as deleted
+				t.Errorf("it was given %+v", first)
+			}
 			if isFirst { // whose replies were only texts, and could not be withdrawn
 				u.expectGiven(true, "read true;withdrawn true;")
 			} else {
@@ -87,7 +95,7 @@ func TestAnUpgradeHidesNoReplyWhoseWithdrawalARestoreHasUndone(t *testing.T) {
 			u := upgrade(t, release, "backup", "conversation.toml", "files")
 			testkit.Must(0, u.open().Send(testkit.Context(t), letter("key", "a send comes first"), nil))
 			u.expectTaken(true, true, false, false)
-			if hasMarks := slices.Index(releases, release) >= 4; hasMarks {
+			if hasMarks(release) {
 				u.expectNew("withdrawn")
 			} else if u.expectNew("listed?", "withdrawn?"); u.losses != nil {
 				t.Errorf("it claims the losses %v", u.losses)
@@ -124,10 +132,10 @@ func TestAReplyThatAnEarlierStateHasForgottenIsDoubtful(t *testing.T) {
 	restore := u.snapshot()
 	testkit.Must(0, u.open().Send(testkit.Context(t), letter("key", "lost"), nil))
 	restore()
-	asked := 0
-	u.into.Has = func(string) (bool, error) { asked++; return asked == 1, nil }
-	if u.expectNew("withdrawn"); asked != 2 || len(u.losses) != 1 {
-		t.Errorf("Has was asked %d times, after the losses %v", asked, u.losses)
+	unshown, asked := testkit.Must(u.Replies(t.Context(), u.id(), 3, 1))[0].ID.String(), false
+	u.into.Has = func(id string) (bool, error) { asked = asked || id == unshown; return id != unshown, nil }
+	if u.expectNew("withdrawn"); !asked || len(u.losses) != 1 {
+		t.Errorf("Has was asked: %t, after the losses %v", asked, u.losses)
 	}
 	u.expectTaken(true, true, true, true)
 }
