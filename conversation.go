@@ -30,8 +30,8 @@ var (
 	ErrUnreadable = conversation.ErrUnreadable
 	// ErrLetterCancelled means that another call has cancelled a letter for which Flush was waiting.
 	ErrLetterCancelled = conversation.ErrCancelled
-	// ErrReplyHandled comes with another error of Send if a reply was handled meanwhile, so that to call it again is no repeat.
-	ErrReplyHandled = errors.New("a reply was handled during the send")
+	// ErrNoKey means that a letter was given without a Key, so nothing was sent.
+	ErrNoKey = errors.New("a letter needs a Key: draw one with crypto/rand.Text, and store it until the letter is saved or queued")
 )
 
 // ConversationConfig describes a Conversation. Path and OnLoss are required, and a new one needs Invitation, Inbox or From.
@@ -67,7 +67,7 @@ type ConversationConfig struct {
 	OnProgress func(Progress)
 	// OnHoldup is told what [Stream.WatchHoldups] says of each of the conversation's connections, and of [AwaitsTurn].
 	OnHoldup func(Holdup)
-	// OnNotice is given English sentences for the user, such as that a repeated Send may deliver twice.
+	// OnNotice is given English sentences for the user, such as that the inbox already had a text.
 	OnNotice func(string)
 }
 
@@ -94,7 +94,6 @@ type Conversation struct {
 	life   context.Context // ends with Close
 	end    context.CancelFunc
 	idle   idleLine
-	saved  sync.Map // from each send that is saved and not finished, to the function that ends it
 
 	mu sync.Mutex
 	// file returns the hold from which each call gets its own. It is a function, so that no printing by reflection reaches the secret.
@@ -162,7 +161,6 @@ type source struct {
 	idle     *idleLine
 	file     *conversation.File
 	patience *conversation.Patience
-	told     map[Saved]bool // the receipts of a Send, which it gets again after each loss
 }
 
 func (c *Conversation) call(ctx context.Context, do func(context.Context, source) error) error {
@@ -200,18 +198,6 @@ func (cfg *ConversationConfig) notice(sentences string) {
 	if cfg.OnNotice != nil {
 		cfg.OnNotice(sentences)
 	}
-}
-
-func (s source) tellSaved(saved Saved) error {
-	if s.told[saved] {
-		return nil
-	} else if s.told != nil {
-		s.told[saved] = true
-	}
-	if s.cfg.OnSaved == nil {
-		return nil
-	}
-	return s.cfg.OnSaved(saved)
 }
 
 // reporter returns what takes a file's progress.

@@ -1,9 +1,7 @@
 package lanternpost
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -14,14 +12,13 @@ import (
 
 // Letter is a text, up to 1,000 files, or both. The service gets the text, and then the files in order.
 type Letter struct {
-	// Key, unless it is empty, makes it harmless to give the same letter again: the service knows its parts by the same IDs. Any other text or file under it is new.
+	// Key is required. However often a text or a file is given under one key, the service gets it once. Any other under that key is new.
 	// A file is known by its name and content, however and in whatever order it is given. Equal files within one letter all arrive.
 	// Use a random one, such as [crypto/rand.Text]. Whoever has an unlocked conversation and knows a key can test guesses at its letter.
 	Key   string
 	Text  []byte
 	Files []Enclosure
 	// For names the one reporter who can open the text, the files and their names. By default, all of a sealed conversation's reporters can.
-	// A sealed letter that comes again has new IDs at the inbox, and it is the reporter's program that shows it only once.
 	For string
 }
 
@@ -42,6 +39,8 @@ func (l Letter) parts() (text []byte, files []conversation.Enclosure, _ error) {
 		return nil, nil, ErrTooLarge
 	case len(l.Text)+len(l.Files) == 0 || len(l.Files) > conversation.MaxFiles:
 		return nil, nil, fmt.Errorf("a letter needs a text or a file, and takes at most %d files", conversation.MaxFiles)
+	case l.Key == "":
+		return nil, nil, ErrNoKey
 	case len(l.Text) > 0:
 		text = l.Text
 	}
@@ -56,8 +55,7 @@ func (l Letter) parts() (text []byte, files []conversation.Enclosure, _ error) {
 // Queue puts an encrypted copy of a letter in the outbox, and returns its ID once that is on disk. It needs no network.
 // The copy stays until Flush has had it saved, so the letter's files may then change or go.
 //
-// A letter with a Key is not queued again while it is in the outbox, nor while it is among the last 1,024 such letters
-// that were saved. Once the inbox has lost something, any saved one can be queued again, even from OnLoss.
+// A letter is not queued again while it is in the outbox. One that was saved is, and the inbox then takes only what it has lost of it.
 func (c *Conversation) Queue(letter Letter) (id string, _ error) {
 	text, files, err := letter.parts()
 	if err != nil {
@@ -66,7 +64,7 @@ func (c *Conversation) Queue(letter Letter) (id string, _ error) {
 	err = c.call(context.Background(), func(_ context.Context, s source) error {
 		sealer, err := s.sealerOf(letter)
 		if err == nil {
-			id, err = s.file.QueueSealed(sealer, letter.Key, text, files)
+			id, err = s.file.Queue(sealer, letter.Key, text, files)
 		}
 		return err
 	})
@@ -77,41 +75,7 @@ func (c *Conversation) Queue(letter Letter) (id string, _ error) {
 // behind it. After an error, the first in the Outbox is the one that has failed. Call Flush again, which goes on from where it stopped, or Cancel that letter.
 // ErrLetterCancelled alone names no letter in the Outbox: another call has cancelled one, and the others are saved.
 func (c *Conversation) Flush(ctx context.Context) error {
-	err := c.call(ctx, func(ctx context.Context, s source) error {
-		awaited, checkSaved := s.file.Queued(), s.file.WatchQueued()
-		if awaited == nil {
-			return s.file.Sweep()
-		}
-		done, err := s.takeTurn(ctx, conversation.OutboxJob)
-		if err != nil {
-			return err
-		}
-		defer done()
-		for queued := awaited; err == nil && queued != nil && slices.Contains(awaited, queued[0]); queued = s.file.Queued() {
-			err = s.throughLosses(ctx, func() error { return s.flushNext(ctx, awaited) })
-		}
-		return cmp.Or(err, checkSaved())
-	})
-	return conversation.Without(err, ErrRefused) // the letter stays in the outbox, and some of it may be saved
-}
-
-// flushNext sends the outbox's first letter if that is awaited, with those that can travel beside it.
-func (s source) flushNext(ctx context.Context, awaited []string) error {
-	if err := s.file.Reload(); err != nil || s.file.Queued() == nil || !slices.Contains(awaited, s.file.Queued()[0]) {
-		return err
-	}
-	letters, err := s.file.OpenNext()
-	if err != nil {
-		return err
-	}
-	for _, letter := range letters {
-		defer letter.Close()
-	}
-	err = s.sendLetters(ctx, letters, s.file.Retire)
-	if errors.Is(err, conversation.ErrFormerKey) { // it need not be the first letter's
-		return message.ErrOvertaken
-	}
-	return err
+	return c.call(ctx, func(ctx context.Context, s source) error { return s.courier().Flush(ctx) })
 }
 
 // QueuedLetter is a letter in the outbox. Some of it may be saved already.

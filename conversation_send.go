@@ -6,29 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"lanternpost/internal/base/steady"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
-)
-
-const (
-	toHaveItTwice = " To send the same anew, run this once more when it has succeeded."
-	besideItself  = "The same send is still running in another command. This one counts as new, so its text and files may arrive twice."
+	"lanternpost/internal/rig"
 )
 
 // Send delivers a letter without the outbox, as the command `send` does, so that nothing on disk shows what it holds. It returns nil once all is saved,
-// and itself sends again what a restore takes of the letter until then.
-// Until then a sealed letter takes its size beside the conversation, in a form that only its reporters can open.
-// If it fails or its process dies, call it again with the same text and paths. That delivers only what is missing, unless a reply
-// was handled in between, to which the same words may be the answer. A reply waits up to two seconds for such a repeat.
+// and itself sends again what a restore takes of the letter until then. If it fails or its process dies, call it again with the same Key.
+// A sealed letter's files take their size beside the conversation until it is saved, or for a week, in a form that only its reporters can open.
 //
-// last, unless it is nil, runs once all is saved, and the send counts as interrupted until it has returned nil.
-// A program whose caller knows only its exit status does all else that it has to do there, and exits as soon as Send returns.
+// last, unless it is nil, runs once all is saved, and Send returns its error.
 func (c *Conversation) Send(ctx context.Context, letter Letter, last func() error) error {
 	text, enclosures, err := letter.parts()
 	if err != nil {
@@ -52,29 +43,37 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 		}
 		files = append(files, file)
 	}
-	return c.call(ctx, func(ctx context.Context, s source) error {
-		if err := s.checkBeforeConverting(ctx); err != nil && !errors.Is(err, errMoved) {
+	err = c.call(ctx, func(ctx context.Context, s source) error {
+		if err := s.checkBeforeConverting(ctx); err != nil {
 			return err
 		}
 		sealer, err := s.sealerOf(letter)
 		if err != nil {
 			return err
 		}
-		sending, err := s.file.BeginSealed(ctx, sealer, letter.Key, text, files)
+		sending, err := s.file.Begin(ctx, sealer, letter.Key, text, files)
 		if err != nil {
 			return err
 		}
 		defer sending.Close()
-		if err := s.send(ctx, sending); err != nil && sending.Overtaken() {
-			return fmt.Errorf("%w%.0w", err, ErrReplyHandled)
-		} else if err != nil {
-			return err
-		}
-		for _, file := range files { // now, so that nothing slow is left for after the record is gone
-			_ = file.Data.(io.Closer).Close()
-		}
-		return c.finish(s, sending, last)
+		return s.courier().Send(ctx, sending)
 	})
+	if err != nil || last == nil {
+		return err
+	}
+	return last()
+}
+
+func init() {
+	rig.DrawKey = func(ctx context.Context, of any, request conversation.KeyRequest) (held conversation.HeldKey, _ error) {
+		err := of.(*Conversation).call(ctx, func(ctx context.Context, s source) (err error) {
+			if err = s.checkBeforeConverting(ctx); err == nil {
+				held, err = s.courier().DrawKey(ctx, request)
+			}
+			return err
+		})
+		return held, err
+	}
 }
 
 // attachmentOf reads the file through for its digest, since its size and times do not show every change.
@@ -83,7 +82,7 @@ func attachmentOf(ctx context.Context, file steady.File, name string) (_ convers
 	if err = file.Check(); err == nil {
 		_, err = io.Copy(conversation.UntilDone(ctx, content), io.NewSectionReader(file, 0, file.Size()))
 	}
-	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Check: file.Check, Path: conversation.PathUnder(name, file.Path()), Identity: file.Identity(), Content: string(content.Sum(nil))}, err
+	return conversation.Attachment{Name: name, Size: file.Size(), Data: file, Check: file.Check, Path: conversation.PathUnder(name, file.Path()), Content: string(content.Sum(nil))}, err
 }
 
 // checkBeforeConverting leaves an earlier release's file as it is until the inbox has shown that it serves this one.
@@ -96,58 +95,10 @@ func (s source) checkBeforeConverting(ctx context.Context) error {
 		return err
 	}
 	defer l.close()
-	if _, err = l.waiting(ctx); errors.Is(err, ErrInboxLost) { // the send meets it again
+	if _, err = l.waiting(ctx); errors.Is(err, ErrInboxLost) || errors.Is(err, errMoved) { // the send meets that again
 		return nil
 	}
 	return err
-}
-
-// send returns nil once all of a letter is saved, whatever losses come in between.
-func (s source) send(ctx context.Context, sending *conversation.Sending) error {
-	if sending.MayDouble {
-		s.notice("Another send of this conversation was once interrupted, or failed. If this one has the same text or file, that may arrive twice.")
-	} else if sending.Beside {
-		s.notice(besideItself)
-	}
-	warned := sending.MayDouble || sending.Beside
-	s.told = map[Saved]bool{}
-	err := s.throughLosses(ctx, func() error {
-		if err := s.file.Reload(); err != nil {
-			return err
-		}
-		maps.DeleteFunc(s.told, func(saved Saved, _ bool) bool { return sending.HasLost(saved.Message, saved.File) })
-		return s.sendLetters(ctx, []*conversation.Sending{sending}, func(_ []*conversation.Sending, losses uint32) error {
-			if err := s.file.Reload(); err != nil {
-				return err
-			}
-			return s.file.CheckLosses(losses)
-		})
-	})
-	if sending.Beside && !warned { // the other had no record yet as this one began
-		s.notice(besideItself)
-	}
-	if err == nil && sending.Repeats && sending.SpansLoss() {
-		s.notice("This carried on an earlier run of the same command, and delivered what the inbox lacked of it.")
-	} else if len(s.told) > 0 { // the letter as a whole was not refused
-		return conversation.Without(err, ErrRefused)
-	}
-	return err
-}
-
-// sendLetters delivers the first letter's text and then its files, or a row of texts. It records each part before it leaves, so a
-// second run sends what the inbox recognises. conclude is given the saved letters, whose receipts hold only under that count of losses.
-func (s source) sendLetters(ctx context.Context, letters []*conversation.Sending, conclude func(saved []*conversation.Sending, losses uint32) error) (err error) {
-	first, saved, losses := letters[0], 1, s.file.State.Losses
-	if first.Text != nil {
-		saved, err = s.sendTexts(ctx, letters...)
-	}
-	if err == nil && first.Files != nil {
-		err = s.sendFiles(ctx, first, losses)
-	}
-	if err != nil {
-		return err
-	}
-	return s.betweenLosses(func() error { return conclude(letters[:saved], losses) })
 }
 
 // betweenLosses first waits for any other call that is telling of a loss.
@@ -187,35 +138,6 @@ func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sendi
 	} else if err != nil && (permitted.Err() != nil || permit() != nil) { // a copy that was erased looks damaged
 		l.forbidden.Store(true)
 		return context.Cause(permitted)
-	}
-	return err
-}
-
-// finish ends a send as late as it can, since no reply waits for one that has ended.
-func (c *Conversation) finish(s source, sending *conversation.Sending, last func() error) error {
-	end := sync.OnceValue(func() error { return s.betweenLosses(sending.End) })
-	if last != nil {
-		c.saved.Store(sending, end)
-		err := last()
-		if c.saved.Delete(sending); err != nil {
-			_ = end() // which waits for a Receive that is ending it. If it fails, the record stays in the file.
-			return err
-		}
-	}
-	err := end()
-	if err == nil {
-		err = sending.Finish()
-	}
-	if err != nil && !errors.Is(err, ErrInboxLost) {
-		return fmt.Errorf("all was saved, but the record of this command is not erased: %w", err)
-	}
-	return err
-}
-
-// endSavedSends keeps replies from waiting for a send that is itself waiting for them.
-func (c *Conversation) endSavedSends() (err error) {
-	for _, end := range c.saved.Range {
-		err = errors.Join(err, end.(func() error)())
 	}
 	return err
 }

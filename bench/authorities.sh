@@ -146,7 +146,8 @@ rolling() {
 		[ "$(listed "$a")" = ${#relays[@]} ] || fail "only $(listed "$a") relays are listed"
 		for each in old program; do
 			"${!each}" authority status --dir a1 >/dev/null
-			"${!each}" send --network shipped.toml --state-dir "$each" --conversation "$each.toml" --to "$inbox" --timeout 60s "hello $a"
+			key=(--key "$a") && [ "$each" = program ] || key=() # an early release has no such flag
+			"${!each}" send "${key[@]}" --network shipped.toml --state-dir "$each" --conversation "$each.toml" --to "$inbox" --timeout 60s "hello $a"
 		done
 		echo "$a authorities and $((2 * a)) relays are upgraded by epoch $(epoch "$a")"
 	done
@@ -157,7 +158,7 @@ replace() {
 	inbox=$("$program" inbox --dir tips init --address 127.0.0.1:7400 --listen 127.0.0.1:7400)
 	"$program" inbox --dir tips run >>inbox.log 2>&1 &
 	"$program" network-file --out shipped.toml >/dev/null
-	send() { "$program" send --network shipped.toml --state-dir "$1" --conversation "$1.toml" --to "$inbox" --timeout 60s hello; }
+	send() { "$program" send --key "$SRANDOM" --network shipped.toml --state-dir "$1" --conversation "$1.toml" --to "$inbox" --timeout 60s hello; }
 	send returning
 	for old in 1 2 3 4; do
 		new=$((old + 4))

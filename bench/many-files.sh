@@ -10,7 +10,7 @@ lanternpost testnet up --allow "127.0.0.1:$port" "$@" >/dev/null 2>&1
 address=$(lanternpost inbox init --address "127.0.0.1:$port" --listen "127.0.0.1:$port" --api "127.0.0.1:$((port + 1))" 2>/dev/null)
 lanternpost inbox run 2>inbox.log &
 inbox=$!
-lanternpost send --state-dir state --to "$address" hello >/dev/null 2>&1
+lanternpost send --key hello --state-dir state --to "$address" hello >/dev/null 2>&1
 stream=$(lanternpost inbox list | awk 'NR == 2 { print $1 }')
 files=()
 for i in $(seq 200); do
@@ -19,7 +19,7 @@ for i in $(seq 200); do
 done
 for round in 1 2 3; do
 	echo -n 'send: '
-	time lanternpost send --state-dir state "${files[@]}" >sent.txt 2>&1
+	time lanternpost send --key "$SRANDOM" --state-dir state "${files[@]}" >sent.txt 2>&1
 	lanternpost inbox reply "$stream" "${files[@]}" >/dev/null 2>&1
 	mkdir "saved$round"
 	echo -n 'replies: '

@@ -20,7 +20,5 @@ In the second, the state has dropped that message from its list, and the inbox's
 **A warning of repeats.** A `Stream` that meets a loss sets `RepliesMayRepeat` if it has ever had a reply, even if its recent list has them all (`TestKnownBugNeedlessWarningsOfRepeats`). We tried to warn only if some reply is not listed, and that test passed. But the service can post a lost reply again after it has left the list, and it then came twice with no warning.
 `TestAReplyThatIsPostedAgainLateComesOnlyAfterAWarning` now holds that, and the rule was not kept. A state would have to keep the replies of each loss for good.
 
-**A file of an earlier release's outbox.** A tester of these fixes, a model, left a letter with one saved file in the outbox of cc7f4c5d, upgraded, and restored the inbox before the next flush. The loss asked for that file, and the outbox sent it again too.
-That release did not store the file's number. To take the last numbers for it would hide the loss of a file that a `send` has delivered since. The state names its last file, so that one could be matched by its resume key, which has not been tried. `TestKnownBugNeedlessWarningsOfAnOldOutboxFile` shows it.
-
-**An app's letter in the page.** The tester of the source's programs, a model, had an app flush a letter without a key while the page ran. The page called it unsure, since the file records only keyed letters as saved. To add the others would push keyed ones out of that list. Going by the list of cancelled letters is left to try. `TestKnownBugNeedlessWarningsOfAnAppsLetter` shows it.
+**Sending, fixed.** No send warns of a double any more, since [every letter has a key](keys-for-letters.md). The page calls a letter saved if it has left the outbox and was not cancelled (`TestALetterThatAnAppHasSentIsCalledSaved`).
+The fifth release did not store the numbers of a queued letter's saved files. They are now worked out if they are all of the conversation's files, and for the last one if the state names its upload (`TestTheOutboxOfVersion5KnowsItsSavedFiles`). Otherwise a loss before the first flush names them, which is true, and the outbox sends them again too.

@@ -1,8 +1,8 @@
 # A repeated `send` can deliver twice
 
-Status: open
+Status: fixed
 
-[What remains](#what-remains) has no fix without a key, and `TestKnownBugSendRepeats` shows it. Under `send --key`, a repeat keeps its `id`.
+Every letter now has a key, and the inbox saves each name once: see [keys for letters](keys-for-letters.md). The rest of this file is what came before. The rounds, notes and warnings that it describes are gone, with their tests.
 
 **Found by** the project's own measurement (K5), the manual (K6, the script sources/k6), and the script clients/load.
 

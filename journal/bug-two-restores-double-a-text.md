@@ -1,6 +1,6 @@
 # Two restores double the text of a queued letter
 
-Status: open
+Status: fixed
 
 **Found by** the tester who checked a record of clients' requests, a model.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A letter's record keeps one place for its text, and the resend replaces that. The second loss is judged by the new place alone.
 
-**Left to try.** No attempt has been made. The record could keep the text's earlier places and ask the inbox about each, or the inbox could recognise a held message by its `id`.
+**Fix.** The inbox saves each name once, and a letter records no place: see [keys for letters](keys-for-letters.md).
 
-**Test.** `TestKnownBugTwoRestoresDoubleAText`.
+**Test.** `TestTwoRestoresDoubleNoText`.

@@ -96,7 +96,7 @@ type Letter struct {
 	contents []Content // of each file that has no path
 }
 
-// NewLetter returns one without files. key and text may be empty.
+// NewLetter returns one without files. The key is required, and the text may be empty.
 func NewLetter(key string, text []byte) *Letter {
 	return &Letter{inner: lanternpost.Letter{Key: key, Text: bytes.Clone(text)}}
 }

@@ -40,7 +40,7 @@ func TestAnAppSealsWithAnInvitationAlone(t *testing.T) {
 	invited := testkit.Must(mobile.NewInvitation(testkit.Must(text, err)))
 	client := testkit.Must(mobile.Start(&mobile.Config{Invitation: invited, MemoryOnly: true}))
 	defer client.Close()
-	talk, letter := testkit.Must(mobile.NewConversation(client, &mobile.ConversationConfig{Path: t.TempDir() + "/talk", Invitation: invited}, app)), mobile.NewLetter("", []byte("hello"))
+	talk, letter := testkit.Must(mobile.NewConversation(client, &mobile.ConversationConfig{Path: t.TempDir() + "/talk", Invitation: invited}, app)), mobile.NewLetter(testkit.NewKey(), []byte("hello"))
 	letter.SealFor(invited.Reporters())
 	testkit.Must(talk.Queue(letter))
 	testkit.Must(0, talk.Flush(nil))

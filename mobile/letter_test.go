@@ -26,7 +26,7 @@ func TestContentIsQueuedOnlyIfItHasItsSize(t *testing.T) {
 	config := &mobile.ConversationConfig{Path: filepath.Join(t.TempDir(), "conversation.toml"), Inbox: network.InboxAddress}
 	talk := testkit.Must(mobile.NewConversation(client, config, struct{ mobile.ConversationListener }{}))
 	for _, size := range []tenBytes{-1, 0, 9, 10, 11} {
-		letter := mobile.NewLetter("", nil)
+		letter := mobile.NewLetter(testkit.NewKey(), nil)
 		letter.AddContent("video", size)
 		if _, err := talk.Queue(letter); (err == nil) != (size == 10) {
 			t.Errorf("ten bytes that claim to be %d: %v", size, err)

@@ -34,7 +34,7 @@ func TestAPhoneIsToldWhichFileIsLost(t *testing.T) {
 		in, dir := serveCopy(t, store, place)
 		defer in.Close()
 		config.Inbox = in.Key() + "@" + place
-		talk, letter := testkit.Must(mobile.NewConversation(client, config, listener)), mobile.NewLetter("", nil)
+		talk, letter := testkit.Must(mobile.NewConversation(client, config, listener)), mobile.NewLetter(testkit.NewKey(), nil)
 		defer talk.Close()
 		letter.AddContent("page", tenBytes(10))
 		testkit.Must(talk.Queue(letter))

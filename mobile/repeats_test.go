@@ -39,7 +39,7 @@ func TestAPhoneIsNotToldOfARestoreThatTookOnlyAReply(t *testing.T) {
 	config.SetFrom(resume.State(stream).Text())
 	talk := testkit.Must(mobile.NewConversation(client, config, listener))
 	defer talk.Close()
-	testkit.Must(talk.Queue(mobile.NewLetter("", []byte("more"))))
+	testkit.Must(talk.Queue(mobile.NewLetter(testkit.NewKey(), []byte("more"))))
 	if testkit.Must(0, talk.Flush(nil)); listener.words != "" {
 		t.Errorf("it was told %+v: %s", listener.loss, listener.words)
 	}

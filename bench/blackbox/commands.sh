@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../networks/lab.sh"
 fail() { echo "FAILED: $*"; exit 1; }
 reporter() { on inbox lanternpost inbox --dir tips "$@"; }
-say() { on cl timeout 120 lanternpost send --to "$TO" "$@" >>said.log 2>&1 || fail "send $*: $(tail -1 said.log)"; }
+say() { on cl timeout 120 lanternpost send --key "${!#}" --to "$TO" "$@" >>said.log 2>&1 || fail "send $*: $(tail -1 said.log)"; }
 stream() { reporter list | grep -oE '\b[0-9a-f]{16}\b'; }
 head -c 2M /dev/urandom >minutes.pdf
 
@@ -13,7 +13,7 @@ if [ $# = 1 ]; then
 fi
 prepare && launch # an old program complains of `authority witness`, and founds without
 if [ $# = 1 ]; then
-	say --file minutes.pdf text-old
+	on cl timeout 120 lanternpost send --to "$TO" --file minutes.pdf text-old >>said.log 2>&1 || fail "$(tail -1 said.log)"
 	reporter reply "$(stream)" reply-old >/dev/null
 	kill -9 $(cat ./*.pid) && sleep 1 && rm ./*.pid auth.log old/lanternpost && hash -r && NO_ENTRIES=
 	lanternpost authority witness --dir auth $(grep -ohP 'for relay \K\w+' inits.out) >/dev/null || fail 'the upgrade names no witnesses'
@@ -22,7 +22,7 @@ fi
 
 senders=()
 for i in $(seq 12); do
-	(timeout -s KILL "0.$((i % 10))5" ip netns exec cl lanternpost send --to "$TO" "text-$i" || say "text-$i") >>said.log 2>&1 &
+	(timeout -s KILL "0.$((i % 10))5" ip netns exec cl lanternpost send --key "text-$i" --to "$TO" "text-$i" || say "text-$i") >>said.log 2>&1 &
 	senders+=($!)
 done
 say --file minutes.pdf text-new

@@ -8,7 +8,7 @@ fi
 . "$(dirname "$0")/../networks/lab.sh"
 stop_inbox() { kill "-$1" "$(cat inbox.pid)" && tail --pid "$(cat inbox.pid)" -s 0.05 -f /dev/null; }
 start_inbox() { start inbox inbox lanternpost inbox --dir tips run; }
-as() { on cl timeout 150 lanternpost send --conversation "$1.toml" --state-dir "state-$1" --to "$TO" "${@:2}"; }
+as() { on cl timeout 150 lanternpost send --key "${!#}" --conversation "$1.toml" --state-dir "state-$1" --to "$TO" "${@:2}"; }
 prepare && launch
 tc -n cl qdisc add dev eth0 root tbf rate 3mbit burst 16k latency 200ms
 head -c 2M /dev/urandom >f0; files=(--file f0); for i in $(seq 300); do head -c 20k /dev/urandom >f$i; files+=(--file f$i); done

@@ -31,21 +31,21 @@ insist() {
 send_files() {
 	local i files=()
 	for i in $(seq 12); do head -c 20k /dev/urandom >"$1-file-$2$i"; files+=(--file "$1-file-$2$i"); done
-	insist "$1" send "${files[@]}" "$1-text-$2"
+	insist "$1" send --key "$2" "${files[@]}" "$1-text-$2"
 }
 each() { # COMMAND runs for all of the round's sources at once
 	local source job jobs=()
 	for source in "${sources[@]}"; do "$1" "$source" & jobs+=($!); done
 	for job in "${jobs[@]}"; do wait "$job" || exit 1; done
 }
-begin() { insist "$1" send --to "$TO" "$1-text-first"; }
+begin() { insist "$1" send --key first --to "$TO" "$1-text-first"; }
 # Every other source runs two commands at once.
 upload() {
 	send_files "$1" a &
 	[ $((${1#*-} % 2)) = 1 ] || send_files "$1" b
 	wait $!
 }
-finish() { insist "$1" replies; insist "$1" send "$1-text-last"; }
+finish() { insist "$1" replies; insist "$1" send --key last "$1-text-last"; }
 # settle compares what is gone with what the source was told, number by number.
 settle() {
 	local found

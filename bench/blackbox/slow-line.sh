@@ -10,7 +10,7 @@ reporter() { on inbox lanternpost inbox --dir tips "$@"; }
 as() { on "s$1" timeout 280 lanternpost "$2" --conversation "$1.toml" --state-dir "state-$1" "${@:3}"; }
 EPOCH=1h prepare && launch
 all=$(seq 6)
-for s in $all; do host "s$s" "7$s" && as "$s" send --to "$TO" hello &>/dev/null || exit 2; done
+for s in $all; do host "s$s" "7$s" && as "$s" send --key hello --to "$TO" hello &>/dev/null || exit 2; done
 for stream in $(reporter list | grep -oE '^[0-9a-f]{16}'); do head -c 1000000 /dev/zero | tr '\0' x | reporter reply "$stream" >/dev/null || exit 2; done
 for s in $all; do
 	tc qdisc add dev "s$s" root tbf rate 64kbit burst 4k limit 32k && tc -n "s$s" qdisc add dev eth0 root tbf rate 64kbit burst 4k limit 32k || exit 2

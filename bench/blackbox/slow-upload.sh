@@ -50,10 +50,10 @@ upload() { # NUMBER tls|outage|calm
 	[ "$2" != tls ] || must at_source nft add rule inet line in meta l4proto udp drop
 	mkdir "source$n"
 	export LANTERNPOST_CONVERSATION=source$n/conversation.toml LANTERNPOST_INVITATION=invitation.txt
-	must at_source timeout 60 lanternpost send hello
+	must at_source timeout 60 lanternpost send --key hello hello
 	slow
 	local began=$SECONDS
-	at_source timeout 280 lanternpost send -f file >"source$n/log" 2>&1 &
+	at_source timeout 280 lanternpost send --key "$SRANDOM" -f file >"source$n/log" 2>&1 &
 	if [ "$2" = outage ]; then
 		sleep 25
 		must nft "add table inet line$n; add chain inet line$n in { type filter hook input priority 0; }; add rule inet line$n in iifname v$n drop"

@@ -22,14 +22,14 @@ func TestTheAdviceAfterALossDeliversOnce(t *testing.T) {
 func testLostAfterAWait(r *restorable, later string) {
 	r.backUp()
 	r.write("a", []byte("a"))
-	kill, _ := r.startWaiting("send", "--wait", "two", "--file", "a")
+	kill, _ := r.startWaiting("send", "--key", "k", "--wait", "two", "--file", "a")
 	kill()
 	r.restore()
 	r.fails(`Send again the last message saved \(message 2\)`, "replies")
 	if later != "" {
 		r.run("Saved", "send", strings.TrimSpace(later))
 	}
-	if said := r.run(".*Saved: a.*", "send", "two", "--file", "a")[0]; strings.Contains(said, "not delivered") || strings.Contains(said, "once more") {
+	if said := r.run(".*Saved: a.*", "send", "--key", "k", "two", "--file", "a")[0]; strings.Contains(said, "not delivered") || strings.Contains(said, "once more") {
 		r.Errorf("it said: %s", said)
 	}
 	r.expectHeld("one " + later + "two a")
@@ -40,13 +40,13 @@ func testLostAfterAWait(r *restorable, later string) {
 func testLostFromAnUnfinishedSend(r *restorable) {
 	r.backUp()
 	r.run("Saved", "send", "two")
-	send := []string{"send", "three", "--file", "big"}
+	send := []string{"send", "--key", "k", "three", "--file", "big"}
 	r.startStalled(send...)()
 	r.restore()
 	untold := r.read("conversation.toml")
-	r.fails(`"messages":\[\[2,3\]\].*"unfinished_messages":\[\[3,3\]\]`, "replies", "--json")
+	r.fails(`"messages":\[\[2,3\]\]`, "replies", "--json")
 	r.write("conversation.toml", untold)
-	r.fails(`\nSend again message 2\.\nDo not send message 3 separately`, send...)
+	r.fails(`messages 2 to 3.*did not finish.*run that one again instead`, send...)
 	r.run("Saved", "send", "two")
 	r.run("Saved", send...)
 	r.expectHeld("one two three big")

@@ -17,7 +17,7 @@ func TestTheSameWordsAnswerAReplyThatWasShownAfterALongDownload(t *testing.T) {
 		t.Fatal(said)
 	}
 	r.run("Saved", "send", "another command comes first")
-	r.run("may arrive twice.*Saved: big", send...)
+	r.run("Saved: big", send...)
 	if held := r.run(".*", "inbox", "read", r.stream)[0]; strings.Count(held, "| yes") != 2 {
 		t.Error(held)
 	}

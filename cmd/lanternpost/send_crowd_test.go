@@ -64,7 +64,7 @@ func (c *crowd) note(text string, out []byte) {
 }
 
 func (c *crowd) send(name string, files int) {
-	args := []string{"send", "text-" + name}
+	args := []string{"send", "text-" + name, "--key", name}
 	for i := range files {
 		args = append(args, "--file", fmt.Sprint("file-", name, "-", i))
 		c.write(args[len(args)-1], []byte(name))

@@ -141,14 +141,16 @@ func TestSource(t *testing.T) {
 func testRepeat(p *tips) {
 	p.write("small", []byte("x"))
 	p.write("big", testkit.Random(1<<20))
-	first := []string{"send", "--to", p.address, "A", "--file", "small", "--file", "big"}
+	first := []string{"send", "--key", "k", "--to", p.address, "A", "--file", "small", "--file", "big"}
 	kill := p.startStalled(first...)
 	p.run("Saved", "send", "B") // it does not wait for the upload
 	kill()
 	p.run("Saved", "send", "C")
-	p.run("earlier run.*Saved: your message.*Saved: small.*Saved: big", first...)
+	p.run("already had.*Saved: your message.*Saved: small.*Saved: big", first...)
 	p.expect("A", "small", "B", "C", "big")
-	p.run("Saved", first...) // it was finished, so this is a new one
+	p.run("Saved", first...)
+	first[2] = "another key"
+	p.run("Saved", first...)
 	p.expect("A", "small", "big")
 }
 

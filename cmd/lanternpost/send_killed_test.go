@@ -14,7 +14,7 @@ import (
 	"lanternpost/lanterntest"
 )
 
-var kills = flag.Int("kills", 0, "how many sends TestKillsAroundTheEndOfASend measures")
+var kills = flag.Int("kills", 5, "how many sends TestKillsAroundTheEndOfASendDoubleNothing kills")
 
 // killAfter runs a command, and kills it a while after it has printed something. It reports whether that was in time.
 func (p *tips) killAfter(printed string, delay time.Duration, args ...string) (killed bool) {
@@ -32,20 +32,20 @@ func (p *tips) killAfter(printed string, delay time.Duration, args ...string) (k
 func TestASendThatIsKilledAfterItSaidSavedDeliversOnce(t *testing.T) {
 	p := newTips(t, lanterntest.New(t))
 	p.write("file", []byte("x"))
-	send := []string{"send", "--to", p.address, "yes", "--file", "file"}
+	send := []string{"send", "--key", "k", "--to", p.address, "yes", "--file", "file"}
 	waiting := slices.Concat(send, []string{"--wait"})
 	p.killAfter("Waiting for a reply", 0, waiting...)
 	p.run("Saved", "send", "between")
 	p.killAfter("Waiting for a reply", 0, waiting...)
-	p.run("earlier run", send...)
+	p.run("already had", send...)
 	stream := p.expect("yes", "file", "between")
 
-	// It has finished now, and a reply ends the next one that is stopped.
 	p.killAfter("Waiting for a reply", 0, waiting...)
 	testkit.Must(p.inbox.Reply(p.Context(), stream, []byte("Are you sure?"), ""))
 	p.run("sure", "replies")
 	p.killAfter("Waiting for a reply", 0, waiting...)
-	p.expect("yes", "file", "yes", "file")
+	p.run("Saved", "send", "yes", "--file", "file") // the answer
+	p.expect("yes", "file")
 
 	p.run("Erased", "forget")
 	if left := p.files(); len(left) != 1 {
@@ -53,24 +53,13 @@ func TestASendThatIsKilledAfterItSaidSavedDeliversOnce(t *testing.T) {
 	}
 }
 
-// No program can record its end and exit in one step, so this measures what is left of the gap.
-func TestKillsAroundTheEndOfASend(t *testing.T) {
-	if *kills == 0 {
-		t.Skip("a measurement: set -kills")
-	}
-	p, killed, twice := newTips(t, lanterntest.New(t)), 0, 0
+func TestKillsAroundTheEndOfASendDoubleNothing(t *testing.T) {
+	p := newTips(t, lanterntest.New(t))
 	for i := range *kills {
-		send := []string{"send", "--to", p.address, fmt.Sprint("text ", i)}
-		runs := 1
-		if p.killAfter("Saved", rand.N(20*time.Millisecond), send...) {
-			killed, runs = killed+1, 2
+		send := []string{"send", "--key", fmt.Sprint(i), "--to", p.address, "yes"}
+		if p.killAfter("Saved", rand.N(5*time.Millisecond), send...) {
 			p.run("Saved", send...)
 		}
-		texts, _ := p.arrived()
-		if len(texts) == 0 || len(texts) > runs {
-			t.Fatalf("%d runs of one send delivered %q", runs, texts)
-		}
-		twice += len(texts) - 1
+		p.expect("yes")
 	}
-	t.Logf("%d sends were killed after they said Saved, and %d of those were delivered twice", killed, twice)
 }

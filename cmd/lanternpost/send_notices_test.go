@@ -4,31 +4,27 @@ import (
 	"io"
 	"strings"
 	"testing"
-	"time"
 
-	"lanternpost/internal/conversation"
 	"lanternpost/internal/testkit"
 )
 
-func TestAFailedSendPromisesOnceOnlyIfNoReplyWasReadMeanwhile(t *testing.T) {
+func TestAFailedSendDeliversOnceThoughAReplyWasReadMeanwhile(t *testing.T) {
 	t.Parallel()
-	for _, replied := range []bool{false, true} {
-		r := newRestorable(t)
-		r.run("is saved", "inbox", "reply", r.stream, "thanks")
-		r.write("spoilt", make([]byte, 20<<20)) // more than is read ahead
-		said := r.across(r.command("send", "yes", "--file", "big", "--file", "spoilt"), func() {
-			r.stall.Store(true) // so that it cannot end before the reply
-			if replied {
-				r.run("thanks", "replies")
-			}
-			r.write("spoilt", []byte("changed"))
-			r.stall.Store(false)
-			r.restart(func() {})
-		})
-		if strings.Contains(said, "nothing will arrive twice") == replied || strings.Contains(said, "may arrive twice") != replied {
-			t.Errorf("a reply was read: %v, and it said: %s", replied, said)
-		}
+	r := newRestorable(t)
+	r.run("is saved", "inbox", "reply", r.stream, "thanks")
+	r.write("spoilt", make([]byte, 20<<20)) // more than is read ahead
+	send := []string{"send", "--key", "k", "yes", "--file", "big", "--file", "spoilt"}
+	if said := r.across(r.command(send...), func() {
+		r.stall.Store(true) // so that it cannot end before the reply
+		r.run("thanks", "replies")
+		r.write("spoilt", []byte("changed"))
+		r.stall.Store(false)
+		r.restart(func() {})
+	}); !strings.Contains(said, "nothing will arrive twice") {
+		t.Errorf("it said: %s", said)
 	}
+	r.run("Saved: spoilt", send...)
+	r.expectHeld("one yes big spoilt")
 }
 
 func TestARepeatedReplyIsNotSaidToWaitOnceItIsReceived(t *testing.T) {
@@ -51,10 +47,9 @@ func TestTheSameWordsAnswerAReplyWhosePrintingWasHeldUp(t *testing.T) {
 	r.check(replies.Start())
 	testkit.Must(pager.Read(make([]byte, 1)))
 	r.startStalled(send...)()
-	time.Sleep(conversation.ReplyWait)
 	testkit.Must(io.Copy(io.Discard, pager))
 	r.check(replies.Wait())
-	r.run("may arrive twice.*Saved: big", send...)
+	r.run("Saved: big", send...)
 	if held := r.run(".*", "inbox", "read", r.stream)[0]; strings.Count(held, "| yes") != 2 {
 		t.Error("the answer did not arrive")
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -81,16 +82,23 @@ func testSavedFileIsTaken(p *tips) {
 	p.run("has been deleted at the inbox.\n  Saved as .*"+second, "replies", "--all", "--into", "new/folder")
 }
 
+// failingCall gives every text one outcome.
+type failingCall struct {
+	conversation.SendCall
+	outcome error
+}
+
+func (c failingCall) OpenAtEnd() (conversation.SendLine, error)              { return nil, c.outcome }
+func (failingCall) ThroughLosses(_ context.Context, step func() error) error { return step() }
+
 // One exit can pass on early data and then fake a wrong key, so only a refusal lets the file go.
 func testUnknownOutcomeKeepsTheConversation(p *tips) {
 	address := testkit.Must(message.ParseAddress(p.address))
 	address.HostPort = "mistyped.test:1"
 	for _, outcome := range []error{message.ErrRefused, message.ErrUnknown} {
 		file := testkit.Must(conversation.Create(filepath.Join(p.dir, "conversation.toml"), message.NewState(address, testkit.Must(os.Stat(p.dir)).ModTime()), nil))
-		sending := testkit.Must(file.BeginUnder(p.Context(), "", []byte("minutes"), nil))
-		_, err := file.SendTexts([]*conversation.Sending{sending}, func([]conversation.Attempt) (int, error) {
-			return 0, fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox)
-		})
+		sending := testkit.Must(file.Begin(p.Context(), nil, "k", []byte("minutes"), nil))
+		err := (&conversation.Courier{SendCall: failingCall{outcome: fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox)}, File: file}).Send(p.Context(), sending)
 		sending.Close()
 		err = new(sourcecmd.SendCommand).WrongAddress(err, file.EraseIfUnused)
 		if kept := p.read("conversation.toml") != nil; kept != errors.Is(outcome, message.ErrUnknown) || kept != strings.Contains(err.Error(), "may have arrived") {
@@ -102,7 +110,7 @@ func testUnknownOutcomeKeepsTheConversation(p *tips) {
 }
 
 func testManyFiles(p *tips) {
-	send, want := []string{"send", "--to", p.address}, []string{}
+	send, want := []string{"send", "--key", "k", "--to", p.address}, []string{}
 	for i := range 129 {
 		want = append(want, fmt.Sprintf("page%03d", i))
 		p.write(want[i], testkit.Random(1+i))

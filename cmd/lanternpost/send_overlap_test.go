@@ -114,18 +114,15 @@ func TestCommandsThatOverlap(t *testing.T) {
 			r.run("error.*message 2", "replies")
 			r.run(`^Reply \w{8}:.*big`, "replies")
 		},
-		"an upload that a command has carried on is its own": func(r *restorable) {
+		"an upload whose end was not recorded arrives once": func(r *restorable) {
 			r.write("big", testkit.Random(4<<20))
-			r.startStalled("send", "--file", "big")()
-			send := []string{"send", "two", "--file", "big"}
+			r.startStalled("send", "--key", "k", "--file", "big")()
+			send := []string{"send", "--key", "k", "two", "--file", "big"}
 			kill := r.startStalled(send...)
 			path := filepath.Join(r.dir, "conversation.toml")
-			for ctx := testkit.Context(r); strings.Contains(string(r.read("conversation.toml")), "inherited"); time.Sleep(10 * time.Millisecond) {
-				r.check(ctx.Err())
-			}
 			unlock := testkit.Must(config.Lock(r.Context(), path, "update")) // so that it cannot record the file's end
 			if strings.Contains(r.run(".*", "inbox", "read", r.stream)[0], "big") {
-				r.Error("the upload became its own only at its end")
+				r.Error("the upload was not stalled")
 			}
 			r.restart(func() {})
 			for ctx := testkit.Context(r); !strings.Contains(r.run(".*", "inbox", "read", r.stream)[0], "big"); time.Sleep(50 * time.Millisecond) {

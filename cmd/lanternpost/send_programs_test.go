@@ -47,8 +47,8 @@ func TestCommandsServePrograms(t *testing.T) {
 	t.Parallel()
 	network := lanterntest.New(t)
 	for name, test := range map[string]func(*tips){
-		"replies come exactly":             testExactReplies,
-		"a repeat under a key has its ids": testKeyedSend,
+		"replies come exactly":            testExactReplies,
+		"a repeat under a key is dropped": testKeyedSend,
 	} {
 		t.Run(name, func(t *testing.T) { test(newTips(t, network)) })
 	}
@@ -93,6 +93,9 @@ func testKeyedSend(p *tips) {
 		p.run("Saved.*Saved: form", append([]string{"send", "--to", p.address, "--file", "form"}, args...)...)
 		known := len(ids)
 		for _, m := range p.next() {
+			if ids[m.ID] {
+				p.Errorf("%q delivered something twice", args)
+			}
 			ids[m.ID] = true
 		}
 		if len(ids)-known != news {

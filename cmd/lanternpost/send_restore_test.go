@@ -35,13 +35,13 @@ func TestCommandsAcrossRestores(t *testing.T) {
 	p.run("is saved", "inbox", "reply", stream, "unread")
 	swap("full", "full")
 
-	// A send that was stopped keeps its place, which is in the middle of what is then lost.
+	// A send that was stopped is in the middle of what is then lost.
 	unread := p.run(`(Reply \w{8}:).*unread`, "replies")[1]
-	p.killAfter("Waiting for a reply", 0, "send", "--wait", "two")
+	p.killAfter("Waiting for a reply", 0, "send", "--key", "k", "--wait", "two")
 	p.run("Saved", "send", "three")
 	swap("later", "")
-	p.run("error.*messages 1 to 3", "send", "two")
-	p.run("^Saved", "send", "two")
+	p.run("error.*messages 1 to 3", "send", "--key", "k", "two")
+	p.run("^Saved", "send", "--key", "k", "two")
 	p.run(`two`, "inbox", "read", stream)
 	p.run("is saved", "inbox", "reply", stream, "between")
 	p.run(`^Reply \w{8}:\n  \| between`, "replies", "--all")

@@ -37,7 +37,7 @@ func testSameAfterAReply(p *tips) {
 	p.startStalled(send...)()
 	testkit.Must(p.inbox.Reply(p.Context(), p.expect("yes", "small"), []byte("May we print it?"), ""))
 	p.run("print", "replies")
-	p.run("may arrive twice.*big: [1-9].*Saved: big", send...) // the upload goes on from where it stopped
+	p.run("Saved: big", send...) // under a new key
 	p.expect("yes", "small", "big")
 }
 
@@ -45,7 +45,7 @@ func testSameBesideAnother(p *tips) {
 	kill := p.startStalled("send", "--to", p.address, "see these", "--file", "small", "--file", "big")
 	p.run("^Saved", "send", "see these", "--file", "small")
 	kill()
-	p.run("may arrive twice", "send", "see these")
+	p.run("^Saved", "send", "see these")
 	p.expect("see these", "small", "see these", "small", "see these")
 }
 
@@ -60,12 +60,12 @@ func testSameFromAnOlderFile(p *tips) {
 
 // The older file is what a command leaves that dies just as the inbox has all of its upload.
 func testSameFileFinished(p *tips) {
-	send := []string{"send", "--to", p.address, "--file", "big"}
+	send := []string{"send", "--key", "k", "--to", p.address, "--file", "big"}
 	p.startStalled(send...)()
 	older := p.read("conversation.toml")
-	p.run("earlier run", send...)
+	p.run("big: [1-9].*Saved: big", send...) // it goes on from where it stopped
 	p.write("conversation.toml", older)
-	p.run("may arrive twice", "send", "--file", "big", "again")
+	p.run("Saved: big", "send", "--file", "big", "again")
 	p.expect("big", "again", "big")
 }
 

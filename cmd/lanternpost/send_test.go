@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +44,9 @@ func (n newsroom) check(err error) {
 func (n newsroom) command(args ...string) *exec.Cmd {
 	self, err := os.Executable()
 	n.check(err)
+	if len(args) > 0 && args[0] == "send" && !slices.Contains(args, "--key") { // so it is a new letter, as a script would have it
+		args = slices.Insert(slices.Clone(args), 1, "--key", testkit.NewKey())
+	}
 	command := exec.CommandContext(n.Context(), self, args...)
 	command.Dir = n.dir
 	command.Env = append(os.Environ(), newsroomChild+"=1", "LANTERNPOST_NETWORK="+n.network, "LANTERNPOST_INBOX=tips",
@@ -128,7 +132,7 @@ func TestNewsroom(t *testing.T) {
 	content := make([]byte, 12<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	n.check(os.WriteFile(filepath.Join(n.dir, name), content, 0o600))
-	send := []string{"send", "--to", address, "--file", "./" + name, text}
+	send := []string{"send", "--key", "leak", "--to", address, "--file", "./" + name, text}
 	killSource := n.start(send...)
 	n.awaitBytes(1 << 20)
 	killInbox()

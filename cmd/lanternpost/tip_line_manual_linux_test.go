@@ -63,11 +63,11 @@ func TestSealedNewsroom(t *testing.T) {
 
 	content := strings.Repeat("the board knew ", 2_000_000)
 	n.check(os.WriteFile(filepath.Join(n.dir, "minutes.pdf"), []byte(content), 0o600))
-	send := "send -i invitation.txt --for ALICE -f minutes.pdf hello --fingerprint " + strings.ToLower(fingerprint)
+	send := "send --key minutes -i invitation.txt --for ALICE -f minutes.pdf hello --fingerprint " + strings.ToLower(fingerprint)
 	kill := n.start(append(strings.Fields(send), "--wait")...)
 	n.awaitBytes(2 << 20)
 	kill()
-	do(`earlier run.*Saved: minutes.pdf \(30 MB\). It is file 1`, send)
+	do(`already had.*Saved: minutes.pdf \(30 MB\). It is file 1`, send)
 	do("error.*other keys.*--new-reporters", "send -i swapped.txt again")
 
 	do("Not listed: 1 stream", "reporter --dir b list")

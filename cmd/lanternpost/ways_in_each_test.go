@@ -131,13 +131,13 @@ func (t *trial) byConversation() preparation {
 	talk := testkit.Must(t.client().OpenConversation(lanternpost.ConversationConfig{
 		Path: t.dir + "/conversation.toml", Inbox: t.network.InboxAddress, OnLoss: func(loss *lanternpost.Loss) error { return loss },
 	}))
-	testkit.Must(0, talk.Send(t.Context(), lanternpost.Letter{Text: []byte("hello")}, nil))
+	testkit.Must(0, talk.Send(t.Context(), lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("hello")}, nil))
 	t.saved()
 	return func(l load) (func() error, func() [][]byte) {
 		if t.line.Way == "up" {
-			letter := lanternpost.Letter{Text: l.contents[0]}
+			letter := lanternpost.Letter{Key: testkit.NewKey(), Text: l.contents[0]}
 			for i := 0; i < l.pieces && !l.isText; i++ {
-				letter = lanternpost.Letter{Files: append(letter.Files, lanternpost.Enclosure{Path: l.paths[i]})}
+				letter = lanternpost.Letter{Key: testkit.NewKey(), Files: append(letter.Files, lanternpost.Enclosure{Path: l.paths[i]})}
 			}
 			letter.Key = rand.Text()
 			return func() error { _, err := talk.Queue(letter); return errors.Join(err, talk.Flush(t.Context())) }, t.saved

@@ -35,7 +35,7 @@ func TestAColleagueWhoActsAtTheSameTimeCausesNoFalseReport(t *testing.T) {
 	p, into := newSealedPost(t), t.TempDir()
 	file := lanternpost.Enclosure{Path: filepath.Join(t.TempDir(), "minutes")}
 	testkit.Must(0, os.WriteFile(file.Path, make([]byte, 9<<20), 0o600))
-	testkit.Must(0, p.open().Send(testkit.Context(t), lanternpost.Letter{Files: []lanternpost.Enclosure{file}}, nil))
+	testkit.Must(0, p.open().Send(testkit.Context(t), lanternpost.Letter{Key: testkit.NewKey(), Files: []lanternpost.Enclosure{file}}, nil))
 	ctx, id, ref := testkit.Context(t), p.id(), p.held()[0].Ref
 	colleagues := testkit.Must(p.threadOf(bob).Save(ctx, ref, t.TempDir()))
 	saveFirst := sync.OnceFunc(func() { testkit.Must(0, os.Rename(colleagues, filepath.Join(into, filepath.Base(colleagues)))) })

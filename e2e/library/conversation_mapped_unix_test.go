@@ -14,7 +14,7 @@ import (
 // A second write to a mapped page changes none of a file's times.
 func TestARepeatSendsAFileThatChangedThroughAMapping(t *testing.T) {
 	sealedAndNot(t, func(t *testing.T, p *post) {
-		for i, key := range []string{"", "key"} {
+		for i, key := range []string{"one", "another"} {
 			talk, tip := p.open(), p.onDisk("", 4)
 			tip.Key = key
 			file := testkit.Must(os.OpenFile(tip.Files[0].Path, os.O_RDWR, 0))

@@ -14,7 +14,7 @@ import (
 func TestAFileThatWasSpoiltIsFetchedOnceItIsMended(t *testing.T) {
 	t.Parallel()
 	p, ctx, content := newPost(t), testkit.Context(t), strings.Repeat("the plan ", 4000)
-	testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Text: []byte("hello")}, nil))
+	testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("hello")}, nil))
 	post := func() {
 		testkit.Must(p.ReplyFile(ctx, p.id(), inbox.Attachment{Name: "plan", Size: int64(len(content))}, strings.NewReader(content), "key"))
 	}

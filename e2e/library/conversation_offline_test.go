@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -28,24 +27,6 @@ func TestASendOfFilesThatWaitsStopsOnceItIsForgotten(t *testing.T) {
 	err := p.whileHeldUp(testkit.Context(t), p.onDisk("", 1), func() { testkit.Must(0, lanternpost.EraseConversation(p.cfg.Path)) })
 	if !errors.Is(err, lanternpost.ErrConversationGone) {
 		t.Error(err)
-	}
-}
-
-func TestASendOfFilesIsToldThatTheSameIsStillWaiting(t *testing.T) {
-	t.Parallel()
-	p, notices := newPost(t), ""
-	ctx, stop := context.WithCancel(testkit.Context(t))
-	defer stop()
-	p.cfg.OnNotice = func(notice string) {
-		if notices += notice; strings.Contains(notice, "twice") {
-			stop()
-		}
-	}
-	second, tip := p.open(), p.onDisk("", 1)
-	p.cfg.OnNotice = nil
-	_ = p.whileHeldUp(ctx, tip, func() { _ = second.Send(ctx, tip, nil) }) // both are stopped
-	if !strings.Contains(notices, "still running") {
-		t.Errorf("it was told %q", notices)
 	}
 }
 

@@ -54,15 +54,13 @@ func TestASendStopsOnceItsConversationIsForgotten(t *testing.T) {
 	})
 }
 
-func TestASendIsToldThatTheSameIsStillRunning(t *testing.T) {
+func TestASendIsToldThatTheInboxHadItsText(t *testing.T) {
 	t.Parallel()
 	p, notices := newPost(t), ""
-	first := p.open()
+	testkit.Must(0, p.open().Send(testkit.Context(t), letter("k", "tip"), nil))
 	p.cfg.OnNotice = func(notice string) { notices += notice }
-	testkit.Must(0, first.Send(testkit.Context(t), letter("", "tip"), func() error {
-		return p.open().Send(testkit.Context(t), letter("", "tip"), nil)
-	}))
-	if !strings.Contains(notices, "may arrive twice") {
+	testkit.Must(0, p.open().Send(testkit.Context(t), letter("k", "tip"), nil))
+	if p.flushAndExpect(p.open(), "tip"); !strings.Contains(notices, "not delivered again") {
 		t.Errorf("it was told %q", notices)
 	}
 }
@@ -82,14 +80,14 @@ func TestAPassphraseThatNobodyCouldTypeIsRefused(t *testing.T) {
 func TestTheOutboxKeepsALettersReporter(t *testing.T) {
 	t.Parallel()
 	talk := newSealedPost(t).open()
-	testkit.Must(talk.Queue(lanternpost.Letter{Text: []byte("tip"), For: "Alice"}))
+	testkit.Must(talk.Queue(lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("tip"), For: "Alice"}))
 	queue(talk, "for all")
 	if outbox := testkit.Must(talk.Outbox()); outbox[0].For != "alice" || outbox[1].For != "" {
 		t.Errorf("the outbox has %+v", outbox)
 	}
 }
 
-// The inbox recognises only a stream's last 1,024 files.
+// The inbox archives all but a stream's last 1,024 files.
 func TestASavedFileIsNotSentAgainBehindManyOthers(t *testing.T) {
 	t.Parallel()
 	p, ctx := newPost(t), testkit.Context(t)
@@ -99,7 +97,7 @@ func TestASavedFileIsNotSentAgainBehindManyOthers(t *testing.T) {
 	if !errors.Is(p.open().Send(ctx, sent, nil), errCrash) || !errors.Is(p.open().Flush(ctx), errCrash) {
 		t.Fatal("OnSaved did not end the calls")
 	}
-	for _, next := range []lanternpost.Letter{others, others, sent} {
+	for _, next := range []lanternpost.Letter{others, {Key: "again", Files: others.Files}, sent} {
 		testkit.Must(0, talk.Send(testkit.Context(t), next, nil))
 	}
 	testkit.Must(0, talk.Flush(testkit.Context(t)))

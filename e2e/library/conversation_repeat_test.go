@@ -1,6 +1,7 @@
 package library_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -65,7 +66,7 @@ func TestLettersBehindACancelledOneArriveOnceIfItArrivesLate(t *testing.T) {
 	t.Parallel()
 	p := newPost(t)
 	first, giveUp := context.WithCancel(testkit.Context(t))
-	p.delayFirstConnection(50_000, giveUp, 3) // the second only asks what the inbox has
+	p.delayFirstConnection(50_000, giveUp, 2)
 	talk := p.open()
 	ids := queue(talk, "1", "2", "3", string(make([]byte, 100_000)))
 	if talk.Flush(first) == nil {
@@ -82,7 +83,7 @@ func enclose(t *testing.T, key, name string) lanternpost.Letter {
 	file := testkit.Must(os.CreateTemp(t.TempDir(), ""))
 	testkit.Must(file.WriteString("minutes"))
 	testkit.Must(0, file.Close())
-	return lanternpost.Letter{Key: key, Files: []lanternpost.Enclosure{{Path: file.Name(), Name: name}}}
+	return lanternpost.Letter{Key: cmp.Or(key, testkit.NewKey()), Files: []lanternpost.Enclosure{{Path: file.Name(), Name: name}}}
 }
 
 func TestSendKnowsAFileByTheNameThatTheServiceSees(t *testing.T) {
@@ -92,12 +93,12 @@ func TestSendKnowsAFileByTheNameThatTheServiceSees(t *testing.T) {
 	for _, name := range []string{"a/x", "a/x", "b/x"} {
 		testkit.Must(0, talk.Send(ctx, enclose(t, "k", name), nil))
 	}
-	keyless := enclose(t, "", "ann")
-	if err := talk.Send(ctx, keyless, func() error { return errCrash }); !errors.Is(err, errCrash) {
+	tip := enclose(t, "another", "ann")
+	if err := talk.Send(ctx, tip, func() error { return errCrash }); !errors.Is(err, errCrash) {
 		t.Fatal(err)
 	}
-	for _, keyless.Files[0].Name = range []string{"bob", "ann"} {
-		testkit.Must(0, talk.Send(ctx, keyless, nil))
+	for _, tip.Files[0].Name = range []string{"bob", "ann"} {
+		testkit.Must(0, talk.Send(ctx, tip, nil))
 	}
 	p.flushAndExpect(talk, "a/x b/x ann bob")
 }
@@ -116,7 +117,7 @@ func TestAStreamIsCarriedOnOnlyWithItsOwnInboxAndFile(t *testing.T) {
 	}
 }
 
-func TestALetterHasTheSameIDsWhetherItIsSentOrQueued(t *testing.T) {
+func TestALetterArrivesOnceWhetherItIsSentOrQueued(t *testing.T) {
 	t.Parallel()
 	p := newPost(t)
 	talk, tip := p.open(), enclose(t, "k", "a/x")
@@ -124,7 +125,5 @@ func TestALetterHasTheSameIDsWhetherItIsSentOrQueued(t *testing.T) {
 	testkit.Must(0, talk.Send(testkit.Context(t), tip, nil))
 	testkit.Must(talk.Queue(tip))
 	testkit.Must(talk.Queue(letter("other", "", "twin", "twin")))
-	if p.flushAndExpect(talk, "tip a/x tip twin twin"); p.held()[0].ID != p.held()[2].ID {
-		t.Error("the service cannot tell that the text is a repeat")
-	}
+	p.flushAndExpect(talk, "tip a/x twin twin")
 }

@@ -13,7 +13,9 @@ import (
 func TestARepeatedReplyTellsWhatBecameOfTheFirstOnceItsStreamIsCleared(t *testing.T) {
 	t.Parallel()
 	p, ctx := newSealedPost(t), testkit.Context(t)
-	tip := func() { testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Text: []byte("a tip")}, nil)) }
+	tip := func() {
+		testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("a tip")}, nil))
+	}
 	received := func() error {
 		return errors.Join(p.threadOf(alice).Reply(ctx, "text", []byte("thanks")), p.threadOf(alice).ReplyFile(ctx, "file", "form", strings.NewReader("blank")))
 	}

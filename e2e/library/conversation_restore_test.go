@@ -51,14 +51,14 @@ func TestSendSucceedsOnlyWithAllOfItsLetter(t *testing.T) {
 	}
 }
 
-func TestSendFailsIfItsLetterIsLostBeforeItEnds(t *testing.T) {
+func TestALetterThatIsLostDuringLastIsToldAndCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	for _, text := range []string{"tip", ""} {
 		p, ctx := newPost(t), testkit.Context(t)
-		restore, tip := p.restorer(), p.onDisk(text, 1)
-		err := p.open().Send(ctx, tip, func() error { restore(); return meetLoss(ctx, p.open()) })
-		if !errors.Is(err, lanternpost.ErrInboxLost) {
-			t.Errorf("Send gave %v", err)
+		restore, tip, told := p.restorer(), p.onDisk(text, 1), false
+		p.cfg.OnLoss = func(loss *lanternpost.Loss) error { told = !loss.Harmless(); return nil }
+		if err := p.open().Send(ctx, tip, func() error { restore(); return meetLoss(ctx, p.open()) }); err != nil || !told {
+			t.Errorf("Send gave %v, and the loss was told: %v", err, told)
 		}
 		if err := p.open().Send(ctx, tip, nil); err != nil || strings.Join(p.names(), "") != text+"1" {
 			t.Errorf("%v, and the inbox has %q", err, p.names())

@@ -17,7 +17,7 @@ func BenchmarkSealing(b *testing.B) {
 	network := lanterntest.New(b)
 	client := network.NewClient(b)
 	for _, shape := range []struct{ files, size int }{{0, 0}, {50, 20_000}, {1, 100_000_000}} {
-		tip, dir := lanternpost.Letter{Text: make([]byte, 200)}, b.TempDir()
+		tip, dir := lanternpost.Letter{Key: testkit.NewKey(), Text: make([]byte, 200)}, b.TempDir()
 		for i := range shape.files {
 			tip.Files = append(tip.Files, lanternpost.Enclosure{Path: filepath.Join(dir, fmt.Sprint(i))})
 			testkit.Must(0, os.WriteFile(tip.Files[i].Path, make([]byte, shape.size), 0o600))

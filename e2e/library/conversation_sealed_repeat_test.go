@@ -1,10 +1,8 @@
 package library_test
 
 import (
-	"context"
 	"errors"
 	"os"
-	"strings"
 	"testing"
 
 	"lanternpost"
@@ -25,31 +23,27 @@ func (p *post) takeReporters(reporters ...*seal.Key) {
 
 func TestASendThatIsRepeatedForNewReportersIsShownOnceToEach(t *testing.T) {
 	t.Parallel()
-	for _, key := range []string{"", "key"} {
-		p, carol := newSealedPost(t), testkit.Must(seal.NewKey("carol"))
-		tip := p.letterWithFile(key, 80)
-		tip.Files = append(tip.Files, p.letterWithFile(key, 400_000).Files...)
-		p.sendAndDie(tip)
-		p.takeReporters(alice, carol)
-		testkit.Must(0, p.open().Send(testkit.Context(t), tip, nil))
-		p.expectTips(alice, "the minutes", "minutes 80", "minutes 400000")
-		p.expectTips(carol, "the minutes", "minutes 80", "minutes 400000")
-	}
+	const key = "key"
+	p, carol := newSealedPost(t), testkit.Must(seal.NewKey("carol"))
+	tip := p.letterWithFile(key, 80)
+	tip.Files = append(tip.Files, p.letterWithFile(key, 400_000).Files...)
+	p.sendAndDie(tip)
+	p.takeReporters(alice, carol)
+	testkit.Must(0, p.open().Send(testkit.Context(t), tip, nil))
+	p.expectTips(alice, "the minutes", "minutes 80", "minutes 400000")
+	p.expectTips(carol, "the minutes", "minutes 80", "minutes 400000")
 }
 
-func TestASendForAnotherReporterIsNewAndSaysThatItMayDouble(t *testing.T) {
+func TestASendForAnotherReporterIsNewOnlyToThatReporter(t *testing.T) {
 	t.Parallel()
-	p, notices := newSealedPost(t), ""
-	p.cfg.OnNotice = func(notice string) { notices += notice }
-	tip := lanternpost.Letter{Text: []byte("hello"), For: "alice"}
+	p := newSealedPost(t)
+	tip := lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("hello"), For: "alice"}
 	p.sendAndDie(tip)
 	for _, tip.For = range []string{"", "alice"} {
 		testkit.Must(0, p.open().Send(testkit.Context(t), tip, nil))
 	}
-	p.expectTips(alice, "hello", "hello")
-	if p.expectTips(bob, "hello"); !strings.Contains(notices, "may arrive twice") {
-		t.Errorf("the source was told %q", notices)
-	}
+	p.expectTips(alice, "hello")
+	p.expectTips(bob, "hello")
 }
 
 func TestNoQueuedLetterLeavesForAKeyThatWasGivenUp(t *testing.T) {
@@ -86,22 +80,14 @@ func TestNamesakesAreShownOnceWhetherSentOrQueued(t *testing.T) {
 func TestNoEnvelopeOutlastsItsSend(t *testing.T) {
 	t.Parallel()
 	p := newSealedPost(t)
-	tip := p.letterWithFile("", 80)
-	p.sendAndDie(tip)
+	tip := p.letterWithFile("key", 80)
+	p.cfg.OnSaved = func(lanternpost.Saved) error { return errStopped }
+	if err := p.open().Send(testkit.Context(t), tip, nil); !errors.Is(err, errStopped) || p.copies() == nil {
+		t.Fatalf("%v, with %q", err, p.copies())
+	}
+	p.cfg.OnSaved = nil
 	testkit.Must(0, os.WriteFile(tip.Files[0].Path, []byte("changed"), 0o600))
 	if testkit.Must(0, p.open().Send(testkit.Context(t), tip, nil)); p.copies() != nil {
 		t.Errorf("a finished send has left %q", p.copies())
-	}
-
-	testkit.Must(0, errors.Join(p.threadOf(bob).Reply(t.Context(), "", []byte("thanks")), p.Close()))
-	offline, giveUp := context.WithCancel(testkit.Context(t))
-	defer giveUp()
-	p.cfg.OnHoldup = func(lanternpost.Holdup) { giveUp() }
-	if tip.Text = nil; p.open().Send(offline, tip, nil) == nil {
-		t.Fatal("it was saved without an inbox")
-	}
-	p.start(p.dir)
-	if p.expectReplies(lanternpost.ReceiveOptions{}, "bob: thanks"); p.copies() != nil {
-		t.Errorf("a send that never began to deliver has left %q", p.copies())
 	}
 }

@@ -18,7 +18,7 @@ func TestARepeatedSealedReplyIsSavedOnlyIfTheInboxsCopyIsSound(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			p, ctx := newSealedPost(t), testkit.Context(t)
-			testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Text: []byte("hello")}, nil))
+			testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("hello")}, nil))
 			reply := func(key string) error {
 				if kind == "file" {
 					return p.threadOf(alice).ReplyFile(ctx, key, "form", strings.NewReader(content))

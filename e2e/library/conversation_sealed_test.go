@@ -2,6 +2,7 @@ package library_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,7 +124,7 @@ func TestAConversationKeepsItsReporters(t *testing.T) {
 	t.Parallel()
 	p, plain := newSealedPost(t), newPost(t)
 	p.open()
-	if err := plain.open().Send(t.Context(), lanternpost.Letter{Text: []byte("secret"), For: "alice"}, nil); !errors.Is(err, lanternpost.ErrNoReporter) {
+	if err := plain.open().Send(t.Context(), lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("secret"), For: "alice"}, nil); !errors.Is(err, lanternpost.ErrNoReporter) {
 		t.Errorf("without keys, a letter for a reporter gave %v", err)
 	}
 	reopen := func(p *post, reporters ...*seal.Key) error {
@@ -144,7 +145,7 @@ func TestAConversationKeepsItsReporters(t *testing.T) {
 func (p *post) letterWithFile(key string, size int) lanternpost.Letter {
 	path := filepath.Join(p.t.TempDir(), "minutes")
 	testkit.Must(0, os.WriteFile(path, bytes.Repeat([]byte("minutes "), size/8), 0o600))
-	return lanternpost.Letter{Key: key, Text: []byte("the minutes"), Files: []lanternpost.Enclosure{{Path: path}}}
+	return lanternpost.Letter{Key: cmp.Or(key, testkit.NewKey()), Text: []byte("the minutes"), Files: []lanternpost.Enclosure{{Path: path}}}
 }
 
 func TestAnInterruptedSealedSendGoesOnAndArrivesOnce(t *testing.T) {
@@ -163,7 +164,7 @@ func TestAnInterruptedSealedSendGoesOnAndArrivesOnce(t *testing.T) {
 			t.Error(notice)
 		}
 	}
-	if p.open().Send(first, tip, func() error { return errStopped }) == nil || len(p.copies()) != 2 {
+	if p.open().Send(first, tip, func() error { return errStopped }) == nil || len(p.copies()) != 1 {
 		t.Fatalf("it has left %q", p.copies())
 	}
 	p.expectNoTrace("minutes")
@@ -174,17 +175,6 @@ func TestAnInterruptedSealedSendGoesOnAndArrivesOnce(t *testing.T) {
 	testkit.Must(0, errors.Join(p.open().Send(t.Context(), letter("", "between"), nil), p.open().Send(t.Context(), tip, nil)))
 	if p.expectTips(alice, "the minutes", "minutes 33554432", "between"); len(p.held()) != 3 || p.copies() != nil {
 		t.Errorf("the inbox holds %d, and %q are left", len(p.held()), p.copies())
-	}
-}
-
-func TestEnvelopesGoOnceTheirSendCannotBeRepeated(t *testing.T) {
-	t.Parallel()
-	p := newSealedPost(t)
-	_ = p.open().Send(t.Context(), p.letterWithFile("", 8), func() error { return errStopped })
-	testkit.Must(0, p.threadOf(bob).Reply(t.Context(), "", []byte("thanks")))
-	left := len(p.copies())
-	if p.expectReplies(lanternpost.ReceiveOptions{}, "bob: thanks"); left < 2 || p.copies() != nil {
-		t.Errorf("of %d, %q are left", left, p.copies())
 	}
 }
 

@@ -2,6 +2,7 @@ package library_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func (p *post) flushAndExpect(talk *lanternpost.Conversation, want string) {
 	}
 }
 
-// flushInVain gives the letters their places while the inbox is down.
+// flushInVain tries while the inbox is down.
 func (p *post) flushInVain(talk *lanternpost.Conversation) {
 	testkit.Must(0, p.Close())
 	brief, cancel := context.WithTimeout(p.t.Context(), 100*time.Millisecond)
@@ -96,8 +97,9 @@ func (p *post) expectNoTrace(word string) {
 	}
 }
 
+// letter draws a key if that is empty.
 func letter(key, text string, files ...string) lanternpost.Letter {
-	l := lanternpost.Letter{Key: key, Text: []byte(text)}
+	l := lanternpost.Letter{Key: cmp.Or(key, testkit.NewKey()), Text: []byte(text)}
 	for _, name := range files {
 		l.Files = append(l.Files, lanternpost.Enclosure{Name: name, Content: strings.NewReader(name[1:])})
 	}
@@ -169,8 +171,8 @@ func testRepeatedRow(t *testing.T, p *post) {
 	talk := p.open()
 	testkit.Must(0, talk.Send(testkit.Context(t), letter("", "4"), nil))
 	queue(talk, "5")
-	if p.flushAndExpect(talk, "1 2 3 4 5"); fmt.Sprint(numbers) != "[4 1 2 3 5]" {
-		t.Errorf("the receipts are %v", numbers)
+	if p.flushAndExpect(talk, "1 2 3 4 5"); fmt.Sprint(numbers) != "[4 1 2 3 8]" {
+		t.Errorf("the receipts are %v, though each repeat takes a place", numbers)
 	}
 }
 
@@ -206,7 +208,7 @@ func testReplyBetween(t *testing.T, p *post) {
 	p.crashAtReceipt("yes")
 	testkit.Must(p.Reply(t.Context(), p.id(), []byte("Are you sure?"), ""))
 	talk := p.open()
-	if err := talk.Send(testkit.Context(t), letter("", "interrupted"), func() error { return errCrash }); !errors.Is(err, errCrash) { // whose record the reply closes
+	if err := talk.Send(testkit.Context(t), letter("", "interrupted"), func() error { return errCrash }); !errors.Is(err, errCrash) {
 		t.Fatal(err)
 	}
 	testkit.Must(0, talk.Receive(testkit.Context(t), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Wait: true}, func(lanternpost.Received) error { return nil }))
@@ -338,7 +340,7 @@ func testDamagedCopy(t *testing.T, p *post) {
 		content[len(content)/2]++
 		return os.WriteFile(path, content, 0o600)
 	}} {
-		testkit.Must(talk.Queue(lanternpost.Letter{Files: []lanternpost.Enclosure{{Content: bytes.NewReader(make([]byte, 500_000))}}}))
+		testkit.Must(talk.Queue(lanternpost.Letter{Key: testkit.NewKey(), Files: []lanternpost.Enclosure{{Content: bytes.NewReader(make([]byte, 500_000))}}}))
 		testkit.Must(0, damage(p.copies()[0]))
 		if err := talk.Flush(testkit.Context(t)); !errors.Is(err, lanternpost.ErrUnreadable) {
 			t.Fatal(err)
@@ -356,8 +358,8 @@ func testRefusals(t *testing.T, p *post) {
 	}
 	talk := p.open()
 	for i, l := range []lanternpost.Letter{
-		{}, {Text: make([]byte, lanternpost.MaxMessageSize+1)}, letter("", "", strings.Repeat("n", 256)), letter("", "", slices.Repeat([]string{"a"}, conversation.MaxFiles+1)...),
-		{Files: []lanternpost.Enclosure{{}}}, {Files: []lanternpost.Enclosure{{Path: p.home}}}, {Files: []lanternpost.Enclosure{{Content: iotest.ErrReader(errCrash)}}},
+		{Key: "k"}, {Text: []byte("no key")}, {Key: "k", Text: make([]byte, lanternpost.MaxMessageSize+1)}, letter("", "", strings.Repeat("n", 256)), letter("", "", slices.Repeat([]string{"a"}, conversation.MaxFiles+1)...),
+		{Key: "k", Files: []lanternpost.Enclosure{{}}}, {Key: "k", Files: []lanternpost.Enclosure{{Path: p.home}}}, {Key: "k", Files: []lanternpost.Enclosure{{Content: iotest.ErrReader(errCrash)}}},
 	} {
 		if _, err := talk.Queue(l); err == nil || talk.Send(t.Context(), l, nil) == nil || p.copies() != nil || len(testkit.Must(talk.Outbox())) > 0 {
 			t.Errorf("letter %d: %v, and %q is left", i, err, p.copies())

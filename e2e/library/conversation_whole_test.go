@@ -17,7 +17,7 @@ import (
 
 // onDisk returns a letter that Send takes, with files of these sizes that are named after them.
 func (p *post) onDisk(text string, sizes ...int) lanternpost.Letter {
-	l := lanternpost.Letter{Text: []byte(text)}
+	l := lanternpost.Letter{Key: testkit.NewKey(), Text: []byte(text)}
 	for _, size := range sizes {
 		path := filepath.Join(p.t.TempDir(), fmt.Sprint(size))
 		testkit.Must(0, os.WriteFile(path, testkit.Random(size), 0o600))
@@ -60,7 +60,7 @@ func TestAFileThatHoldsMoreThanItsSizeIsRefused(t *testing.T) {
 		t.Skip(err)
 	}
 	sealedAndNot(t, func(t *testing.T, p *post) {
-		if p.open().Send(testkit.Context(t), lanternpost.Letter{Files: []lanternpost.Enclosure{{Path: path}}}, nil) == nil {
+		if p.open().Send(testkit.Context(t), lanternpost.Letter{Key: testkit.NewKey(), Files: []lanternpost.Enclosure{{Path: path}}}, nil) == nil {
 			t.Error("it was saved as an empty file")
 		}
 	})

@@ -10,20 +10,6 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-// The reporter's program knows a repeat only while the inbox holds the first copy.
-func TestKnownBugSendRepeatsASealedLetter(t *testing.T) {
-	p, ctx := newSealedPost(t), testkit.Context(t)
-	testkit.Must(0, p.open().Send(ctx, letter("key", "tip"), nil))
-	first := p.held()[0]
-	testkit.Must(0, p.Delete(ctx, first.Ref))
-	testkit.Must(0, p.open().Send(ctx, letter("key", "tip"), nil))
-	for _, again := range p.held() {
-		if again.ID != first.ID && !testkit.Must(p.threadOf(alice).Open(ctx, again)).Repeat {
-			t.Error("a repeat under the same key has another id, and its reporter is shown it as new")
-		}
-	}
-}
-
 func TestKnownBugStolenKeysOpenAQueuedLetter(t *testing.T) {
 	p, seized := newSealedPost(t), t.TempDir()
 	queue(p.open(), "the tip")

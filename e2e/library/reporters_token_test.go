@@ -46,7 +46,7 @@ func TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter(t *testing.T) {
 	p.expectForbidden(textErr, fileErr, bobs.DeleteStream(ctx, p.id()), bobs.DeleteAllButMessages(ctx, p.id()), his.DeleteAllButMessages(ctx), bobs.WithdrawByKey(ctx, p.id(), "any"),
 		his.ForReply(ctx, 1).Withdraw(ctx, p.id(), replies[0].Ref), his.ForReply(ctx, 2).Withdraw(ctx, p.id(), replies[1].Ref))
 
-	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("for both")}, nil))
+	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("for both")}, nil))
 	own, others, err := his.Own(ctx)
 	if len(own) != 1 || others != 2 {
 		t.Fatalf("bob has %d tips beside %d others: %v", len(own), others, err)
@@ -119,10 +119,10 @@ func TestAReportersReplyStaysListedBesideAColleaguesTip(t *testing.T) {
 	t.Parallel()
 	p, ctx := newSealedPost(t), testkit.Context(t)
 	talk := p.open()
-	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("first"), For: "alice"}, nil))
+	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("first"), For: "alice"}, nil))
 	remote, thread := p.deskOf(alice)
 	testkit.Must(0, errors.Join(thread.Reply(ctx, "", []byte("thanks")), p.Delete(ctx, p.held()[0].Ref)))
-	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Text: []byte("second"), For: "bob"}, nil))
+	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("second"), For: "bob"}, nil))
 	if listed, _, err := reporter.StreamsFor(ctx, remote, alice); len(listed) != 1 {
 		t.Errorf("%d streams are listed: %v", len(listed), err)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -71,9 +72,9 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 // addressed starts the text, or the file's name, with the recipient.
 func (l letter) addressed() lanternpost.Letter {
 	if l.File != "" {
-		return lanternpost.Letter{Files: []lanternpost.Enclosure{{Path: l.File, Name: l.Peer + " " + filepath.Base(l.File)}}}
+		return lanternpost.Letter{Key: rand.Text(), Files: []lanternpost.Enclosure{{Path: l.File, Name: l.Peer + " " + filepath.Base(l.File)}}}
 	}
-	return lanternpost.Letter{Text: []byte(l.Peer + " " + l.Text)}
+	return lanternpost.Letter{Key: rand.Text(), Text: []byte(l.Peer + " " + l.Text)}
 }
 
 // take stores a reply, which the service may then delete.

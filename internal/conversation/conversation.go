@@ -1,5 +1,5 @@
-// Package conversation is the file that lets a source carry on one stream: its state, its outbox, and what interrupted
-// sends have left unfinished. A command, here, is any call of a lanternpost.Conversation, in whichever process.
+// Package conversation is the file that lets a source carry on one stream: its state and its outbox. It also has the logic
+// that sends and receives through that file. A command, here, is any call of a lanternpost.Conversation, in whichever process.
 package conversation
 
 import (
@@ -32,21 +32,21 @@ type Conversation struct {
 	unconfirmed []Confirmation
 	// These have digests of the addresses from which the inbox has handed over, and those keys, oldest first. Earlier releases stored digests of the keys too.
 	former, formerKeys []string
-	// sends has the records of the sends and the queued letters that have yet to save all their parts, oldest first.
-	sends []record
-	// letters has those with a key that have left the outbox as saved.
-	letters numbering
-	// cancels has the records' random IDs of those that have left it as cancelled.
+	// outbox has the queued letters, and keys those that commands have drawn for sends which are unfinished. Both are oldest first.
+	outbox []queued
+	keys   []drawnKey
+	// cancels has the records' random IDs of the letters that were cancelled.
 	cancels numbering
+	// tries counts the sends and the cancelled letters that may have arrived. It is stored only until the inbox has answered.
+	tries uint64
+	// These are what earlier releases have left: their unfinished sends, the parts of those that letters have taken over, and their saved letters.
+	earlierSends []earlierSend
+	round        lastRound
+	carried      []carried
+	letters      numbering
 	// latestLoss is nil until one has been told.
 	latestLoss *savedLoss
-	// round goes up when a reply is shown while a send is unfinished. A send is repeated only within its round.
-	round uint64
-	// unrepeatable is set once the record of an interrupted send is gone. It stays set, since nothing is left to show which later send is its repeat.
-	unrepeatable bool
-	// cancelled is set if a letter was cancelled, which may have arrived. It is stored only until the inbox has answered.
-	cancelled bool
-	earlier   bool
+	earlier    bool
 	// version is that of the file from which it was read.
 	version int
 }
@@ -66,27 +66,18 @@ func (c *Conversation) Answered() bool {
 
 // Used reports whether an inbox may have had, or is about to get, a text or a file of the conversation.
 func (c *Conversation) Used() bool {
-	return c.Answered() || len(c.sends) > 0 || c.cancelled || c.unrepeatable || c.State.Losses > 0 || c.beganInVersion1()
+	return c.Answered() || len(c.outbox) > 0 || c.tries > 0 || c.State.Losses > 0 || c.beganInVersion1()
 }
 
 // AdoptInto moves a state on to the inbox's last message, unless another command has saved one since. The inbox
 // has then not been asked for that one, and may have another in its place.
 func (c *Conversation) AdoptInto(reached *message.State, held message.Position) {
 	if held.Number > reached.Saved.Number && reached.Saved == c.State.Saved {
-		if held.Number > reached.Saved.Number+1 || !c.beganInVersion1() || !c.doubtTextsAfter(reached.Saved) {
-			c.passOver()
-		}
 		reached.Adopt(held) // even its own unfinished text, for which another copy of the file may have had a receipt
 	}
 }
 
 func (c *Conversation) beganInVersion1() bool { return c.State.Expiry != 0 }
-
-// passOver follows the news that the inbox has a message for which no command has had a receipt. An interrupted send of
-// version 1 may have left it, and no later send can tell if it repeats that.
-func (c *Conversation) passOver() {
-	c.unrepeatable = c.unrepeatable || c.beganInVersion1()
-}
 
 // Advance adds what one command has done, from began to reached, to what the others have. If one of them has stored a
 // loss meanwhile, their Losses differ afterwards. Only PassLoss stores one, so if reached has passed a loss, it fails with message.ErrOvertaken.

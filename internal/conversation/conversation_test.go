@@ -2,11 +2,11 @@ package conversation
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -26,9 +26,7 @@ func TestVersion1OpensWhole(t *testing.T) {
 	testkit.Must(0, os.WriteFile(path, testkit.Must(os.ReadFile("testdata/version1.toml")), 0o600))
 	for range 2 { // the second time, from what the first wrote
 		file := testkit.Must(Open(path, nil))
-		sending := testkit.Must(file.Begin(t.Context(), nil, at("/tmp/tip/minutes.pdf")))
-		key := testkit.Must(sending.BeginFiles("/tmp/tip/minutes.pdf"))[0].ResumeKey
-		sending.Close()
+		key := begin(t, file, "k", "", "/tmp/tip/minutes.pdf").Files[0].earlier.ResumeKey
 		state := file.State
 		got := fmt.Sprintf("%.16s %s %d %d %s", state.ID(), state.Inbox.HostPort, state.Saved.Number, state.Taken.Number, key)
 		first := message.NewChain(state.Secret, state.Attachment).Next(message.Position{}, []byte("first"))
@@ -44,13 +42,11 @@ func TestVersion4OpensWhole(t *testing.T) {
 	testkit.Must(0, os.CopyFS(dir, os.DirFS("testdata/version4")))
 	for range 2 { // the second time, from what the first wrote
 		file := testkit.Must(Open(filepath.Join(dir, "conversation.toml"), nil))
-		sending := testkit.Must(file.Begin(t.Context(), []byte("stopped"), at("/tip/stopped")))
-		var text Attempt
-		testkit.Must(0, sending.SendText(func(a Attempt) error { text = a; return nil }))
-		upload := testkit.Must(sending.BeginFiles("/tip/stopped"))[0]
-		sending.Close()
-		got := fmt.Sprintf("%t %d %q %x %v %d %d", sending.Repeats, text.From.Saved.Number, text.Key, text.Salt, upload, file.State.Received(), file.FilesSaved())
-		if got != `true 1 "" 22ce1480eab70a20a5e7858545ab1d19 {JPDUXGO542R6RTXGFCI34KS3F2 false} 3 2` {
+		sending := begin(t, file, "k", "stopped", "/tip/stopped")
+		salt := message.Salt(testkit.Must(hex.DecodeString("22ce1480eab70a20a5e7858545ab1d19")))
+		text := file.digestOfPrint(message.MessageItem(salt.Chain(file.State.Secret).Next(file.State.Saved, []byte("stopped"))).Print)
+		got := fmt.Sprintf("%t %s %d %d", slices.Contains(sending.earlierText.Prints, text), sending.Files[0].earlier.ResumeKey, file.State.Received(), file.FilesSaved())
+		if got != "true JPDUXGO542R6RTXGFCI34KS3F2 3 2" {
 			t.Errorf("it holds %s", got)
 		}
 	}
@@ -70,29 +66,6 @@ func TestACommandNeverWritesOverAnotherConversationOrLock(t *testing.T) {
 		if after, _ := os.ReadFile(path); !errors.Is(err, ErrGone) || !bytes.Equal(before, after) {
 			t.Errorf("%s: %v, and the file holds %s", name, err, after)
 		}
-	}
-}
-
-func TestTheFileStaysReadableHoweverManySendsAreAbandoned(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "conversation.toml")
-	file := testkit.Must(Create(path, newState(), NewKey("x")))
-	begin := func(send int) []Upload {
-		var paths []string
-		for i := range MaxFiles {
-			paths = append(paths, fmt.Sprint(send, "/", i))
-		}
-		sending := testkit.Must(file.Begin(t.Context(), nil, at(paths...)))
-		defer sending.Close()
-		return testkit.Must(sending.BeginFiles(paths...))
-	}
-	testkit.Must(0, file.Update(func(c *Conversation) { c.files = fullNumbering(maxFiles) }))
-	var latest []Upload
-	for send := range 10 {
-		latest = begin(send)
-	}
-	file = testkit.Must(Open(path, func() (string, error) { return "x", nil }))
-	if !slices.Equal(begin(9), latest) {
-		t.Error("a file of the latest send was forgotten")
 	}
 }
 
@@ -143,7 +116,7 @@ func TestALossIsPassedOnlyIfAllOfItWasTold(t *testing.T) {
 }
 
 func FuzzDocument(f *testing.F) {
-	seed := Conversation{State: newState(), round: 1, sends: []record{{ID: "ID", Command: "command", Round: 1, Parts: []part{{Name: "text"}, {Name: "file", ResumeKey: "key", Saved: true}}}}}
+	seed := Conversation{State: newState(), outbox: []queued{{ID: "A", Letter: "letter", Files: []uint64{1}}}, keys: []drawnKey{{"key", "letter"}}, carried: []carried{{Name: "part", Prints: []string{"print"}}}}
 	seed.addToBook(bookEntry{name: message.Print{1}, standing: whole})
 	f.Add(string(testkit.Must(seed.encode())))
 	f.Add(string(testkit.Must(os.ReadFile("testdata/version4/conversation.toml"))))
@@ -161,7 +134,7 @@ func FuzzDocument(f *testing.F) {
 			return
 		}
 		second, err := decode(string(testkit.Must(first.encode())))
-		if err != nil || first.State != second.State || !bytes.Equal(first.handled.fresh, second.handled.fresh) || first.earlierReplies != second.earlierReplies || !reflect.DeepEqual(first.sends, second.sends) && len(first.sends) > 0 {
+		if err != nil || first.State != second.State || !bytes.Equal(first.handled.fresh, second.handled.fresh) || first.earlierReplies != second.earlierReplies || fmt.Sprint(first.outbox, first.keys, first.earlierSends, first.carried) != fmt.Sprint(second.outbox, second.keys, second.earlierSends, second.carried) {
 			t.Errorf("%+v came back as %+v, %v", first, second, err)
 		}
 	})

@@ -67,22 +67,22 @@ func (e Enclosure) read(use func(io.Reader) error) (int64, error) {
 	return size, err
 }
 
-func (f *File) copyOf(r record) config.Note {
+func (f *File) copyOf(r queued) config.Note {
 	return config.Note{Name: copyPrefix + r.ID, Beside: f.path}
 }
 
 // holdCopy keeps a copy from being swept away while the file has no key for it.
-func (f *File) holdCopy(r record) (_ config.Note, release func(), _ error) {
+func (f *File) holdCopy(r queued) (_ config.Note, release func(), _ error) {
 	note := f.copyOf(r)
 	release, err := config.Lock(context.Background(), f.path, note.Name)
 	return note, release, err
 }
 
 func (f *File) holdsKeyOf(note config.Note) bool {
-	return f.record(strings.TrimPrefix(note.Name, copyPrefix)) != nil
+	return f.hasRecord(strings.TrimPrefix(note.Name, copyPrefix))
 }
 
-// notes lists those of sends that have ended, and the copies of letters.
+// notes lists those of an earlier release's sends that have ended, and the copies of letters.
 func (f *File) notes() (ended, copies []config.Note, _ error) {
 	all, err := config.Notes(f.path)
 	for _, note := range all {
@@ -97,12 +97,11 @@ func (f *File) notes() (ended, copies []config.Note, _ error) {
 
 // packer writes one letter's copy.
 type packer struct {
-	key      string
-	sum      io.Writer    // with a key, gets bytes that are the same only for the same letter
-	sealer   *seal.Source // or nil
-	file     *File
-	labelKey string
-	archive  *zip.Writer
+	key     string
+	sum     io.Writer    // gets bytes that are the same only for the same letter
+	sealer  *seal.Source // or nil
+	file    *File
+	archive *zip.Writer
 
 	met    twins
 	keyed  keyedLetter
@@ -115,11 +114,8 @@ func (p *packer) writeCopy(note config.Note, text []byte, files []Enclosure) (ke
 		return "", err
 	}
 	return identity.String(), note.Fill(func(disk io.Writer) error {
-		lenient := &lenientWriter{to: disk}
-		if p.key != "" { // the letter may turn out to need no copy
-			disk = lenient
-		}
-		err := encrypt(disk, identity, func(to io.Writer) error {
+		lenient := &lenientWriter{to: disk} // the letter may turn out to need no copy
+		err := encrypt(lenient, identity, func(to io.Writer) error {
 			p.archive = zip.NewWriter(to)
 			return cmp.Or(p.pack(text, files), p.archive.Close())
 		})
@@ -146,28 +142,28 @@ func (p *packer) pack(text []byte, files []Enclosure) (err error) {
 	if text == nil {
 		textSealer = nil
 	}
-	_, _, err = p.add(textEntry, Enclosure{Content: bytes.NewReader(text)}, textSealer, p.file.textLabel(p.labelKey))
+	_, _, err = p.add(textEntry, Enclosure{Content: bytes.NewReader(text)}, textSealer, p.file.textLabel(p.file.digestOfKey(p.key)))
 	for i := 0; i < len(files) && err == nil; i++ {
 		plain.Sizes[i], err = p.addFile(fmt.Sprint(i), files[i])
 	}
 	if err == nil && p.sealer != nil {
 		plain.Readers, plain.For, plain.Sealing = p.sealer.Reporters, p.sealer.For, rand.Text()
 		fmt.Fprint(p.sum, plain.Readers)
-		return p.addJSON(unsealedEntry, plain)
-	} else if err == nil && p.key != "" {
-		p.keyed.Key = []byte(p.key)
-		return p.addJSON(keyedEntry, p.keyed)
+		err = p.addJSON(unsealedEntry, plain)
 	}
-	return err
+	if p.keyed.Key = []byte(p.key); err != nil {
+		return err
+	}
+	return p.addJSON(keyedEntry, p.keyed)
 }
 
 func (p *packer) addFile(entry string, file Enclosure) (size int64, err error) {
 	name, digest := file.SentName(), []byte(nil)
 	add := func(file Enclosure, foreseen []byte) (err error) {
-		size, digest, err = p.add(entry, file, p.sealer, p.file.fileLabel(p.labelKey, name, p.met[name][string(foreseen)]))
+		size, digest, err = p.add(entry, file, p.sealer, p.file.fileLabel(p.file.digestOfKey(p.key), name, p.met[name][string(foreseen)], p.met.namesakes(name)))
 		return err
 	}
-	if p.sealer != nil && p.key != "" && p.met[name] != nil { // it may be a twin, and its label goes before its content
+	if p.sealer != nil && p.met[name] != nil { // it may be a twin, and its label goes before its content
 		err = p.file.digestFirst(file, add)
 	} else {
 		err = add(file, nil)
@@ -193,7 +189,7 @@ func (f *File) digestFirst(file Enclosure, use func(_ Enclosure, digest []byte) 
 	if err != nil {
 		return err
 	}
-	note, release, err := f.holdCopy(record{ID: rand.Text()})
+	note, release, err := f.holdCopy(queued{ID: rand.Text()})
 	if err != nil {
 		return err
 	}
@@ -221,7 +217,6 @@ func (p *packer) addJSON(name string, value any) error {
 	return json.NewEncoder(entry).Encode(value)
 }
 
-// add returns a digest of the content only if the letter has a key.
 func (p *packer) add(name string, file Enclosure, sealer *seal.Source, label seal.Label) (size int64, digest []byte, _ error) {
 	entry, err := p.archive.CreateHeader(&zip.FileHeader{Name: name, Comment: file.SentName()})
 	if err != nil {
@@ -229,30 +224,25 @@ func (p *packer) add(name string, file Enclosure, sealer *seal.Source, label sea
 	}
 	sum := sha256.New()
 	size, err = file.read(func(content io.Reader) error {
-		if p.key != "" {
-			content = io.TeeReader(content, sum)
-		}
-		if sealer != nil {
+		if content = io.TeeReader(content, sum); sealer != nil {
 			return sealer.Seal(entry, label, content)
 		}
 		_, err := io.Copy(entry, content)
 		return err
 	})
-	if p.key != "" {
-		digest = sum.Sum(nil)
-		fmt.Fprintf(p.sum, "%x %x ", digest, file.SentName())
-	}
+	digest = sum.Sum(nil)
+	fmt.Fprintf(p.sum, "%x %x ", digest, file.SentName())
 	return size, digest, err
 }
 
-// keyedLetter is the last entry of an unsealed letter that has a key. It gives the parts the IDs that a send without the outbox would.
+// keyedLetter is the last entry. It gives the parts the names that a send without the outbox would. Earlier releases left it out of a letter that was sealed, or had no key.
 type keyedLetter struct {
 	Key     []byte
 	Digests [][]byte
 	Twins   []int // how many came before each file
 }
 
-// unsealed is the last entry of a sealed letter's copy. It has what the outbox shows, and cannot get from the envelopes.
+// unsealed is an entry of a sealed letter's copy. It has what the outbox shows, and cannot get from the envelopes.
 type unsealed struct {
 	Text    []byte
 	Sizes   []int64
@@ -268,6 +258,7 @@ type letterCopy struct {
 	files       []Attachment
 	readers     seal.Cards
 	reporter    string
+	sealing     string
 }
 
 func decrypt(file *os.File, key *age.X25519Identity) (*io.SectionReader, error) {
@@ -322,7 +313,7 @@ func (l *letterCopy) take(entry *zip.File, data *io.SectionReader) (err error) {
 		if err = json.NewDecoder(data).Decode(&plain); err != nil || len(plain.Sizes) != len(l.files) {
 			return cmp.Or(err, zip.ErrFormat)
 		}
-		l.words, l.readers, l.reporter = plain.Text, plain.Readers, plain.For
+		l.words, l.readers, l.reporter, l.sealing = plain.Text, plain.Readers, plain.For, plain.Sealing
 		for i, file := range l.files {
 			l.files[i].Envelope, l.files[i].Size = io.NewSectionReader(file.Data, 0, file.Size), plain.Sizes[i]
 			l.files[i].Content = plain.Sealing

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 
 	"filippo.io/age"
 
@@ -17,32 +18,40 @@ import (
 	"lanternpost/internal/seal"
 )
 
-// Sealing never gives the same bytes twice, and the inbox knows a repeat only by its bytes. So a sealed send keeps each
-// envelope in a note for as long as it can be repeated. Only a reporter can open that. It is encrypted
-// once more under the conversation's reply key, or whoever found it could match it with what the inbox holds.
-const envelopePrefix = "envelope-"
+// Sealing never gives the same bytes twice, so a send keeps each file's envelope in a note, from which its next run can carry the upload on.
+// Only a reporter can open that. It is encrypted once more under the conversation's reply key, or whoever found it could match it with what the inbox holds.
+const (
+	envelopePrefix = "envelope-"
+	// envelopeLife is how long those of an unfinished send are kept.
+	envelopeLife = 7 * 24 * time.Hour
+	// envelopeStart is how much of one shows which sealing it is.
+	envelopeStart = 128
+)
 
-// sealParts puts envelopes in the place of the send's text and files. They are those of an earlier run, if it repeats one for the same keys.
+// sealParts puts envelopes in the place of the send's text and files.
 func (s *Sending) sealParts(ctx context.Context, sealer *seal.Source) error {
-	key := cmp.Or(s.key, s.head.ID)
-	s.readers = sealer.Reporters
-	readers := fmt.Sprint(s.readers)
 	if s.Text != nil {
-		envelope, err := s.envelope(ctx, sealer, s.file.textLabel(key), s.nameOf("\x0e"+readers+s.textName), bytes.NewReader(s.Text))
-		if err != nil {
-			return err
-		} else if s.Text, err = io.ReadAll(envelope); err != nil {
+		var envelope bytes.Buffer
+		if err := sealer.Seal(&envelope, s.file.textLabel(s.key), bytes.NewReader(s.Words)); err != nil {
 			return err
 		}
+		s.Text = envelope.Bytes()
 	}
-	for i, file := range s.Files {
-		label := s.file.fileLabel(key, file.Name, file.twinsBefore)
-		name := s.nameOf("\x0e" + readers + s.head.ID + label.Tag + file.Content + file.Name)
+	met := twins{}
+	for i := range s.Files {
+		file := &s.Files[i]
+		label := s.file.fileLabel(s.key, file.Name, file.twinsBefore, met.namesakes(file.Name))
+		met.add(file.Name, file.Content)
+		name := cmp.Or(file.earlier.Envelope, envelopePrefix+s.job+"-"+file.identity)
 		envelope, err := s.envelope(ctx, sealer, label, name, io.NewSectionReader(file.Data, 0, file.Size))
 		if err != nil {
 			return err
 		}
-		s.Files[i].Envelope, s.keyed[s.files[i].Name] = io.NewSectionReader(currentEnvelope{envelope, file}, 0, envelope.Size()), name
+		start := make([]byte, envelopeStart)
+		if _, err := envelope.ReadAt(start, 0); err != nil {
+			return err
+		}
+		file.Envelope, file.resumeKey = io.NewSectionReader(currentEnvelope{envelope, *file}, 0, envelope.Size()), s.digest("\x0e"+string(start))
 	}
 	return nil
 }
@@ -61,7 +70,7 @@ func (e currentEnvelope) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (s *Sending) envelope(ctx context.Context, sealer *seal.Source, label seal.Label, name string, content io.Reader) (*io.SectionReader, error) {
-	note := config.Note{Name: envelopePrefix + s.head.ID + "-" + name, Beside: s.file.path}
+	note := config.Note{Name: name, Beside: s.file.path}
 	kept, err := note.Open()
 	if errors.Is(err, fs.ErrNotExist) {
 		err = note.FillWhole(func(disk io.Writer) error {
@@ -124,7 +133,7 @@ func encrypt(disk io.Writer, key *age.X25519Identity, write func(io.Writer) erro
 	return cmp.Or(write(sealed), sealed.Close())
 }
 
-// dropEnvelopes follows a send that is saved. Should that be repeated after all, the reporter knows it by its labels.
+// dropEnvelopes follows a send that is saved.
 func (s *Sending) dropEnvelopes() error {
 	if s.envelopes == nil {
 		return nil
@@ -134,45 +143,43 @@ func (s *Sending) dropEnvelopes() error {
 		err = errors.Join(err, envelope.Close())
 	}
 	for _, note := range notes { // with those of an earlier run, whose files or reporters have changed
-		if strings.HasPrefix(note.Name, envelopePrefix+s.head.ID+"-") {
+		if strings.HasPrefix(note.Name, envelopePrefix+s.job+"-") {
 			err = errors.Join(err, note.Remove())
 		}
 	}
 	s.envelopes = nil
-	return err
+	return errors.Join(err, s.file.sweepSends())
 }
 
-// sweepUnrecorded removes the envelopes of a send that died before it began to deliver, and so has no record.
-func (f *File) sweepUnrecorded(ctx context.Context) error {
-	if f.Reporters == nil {
-		return nil
+// sweepSends removes what sends that have died no longer need: their locks, and envelopes that are old or belong to no record.
+func (f *File) sweepSends() error {
+	jobs, err := f.sendJobs()
+	for _, job := range jobs {
+		_, lockErr := f.hasDied(job)
+		err = cmp.Or(err, lockErr)
 	}
-	notes, err := config.Notes(f.path)
-	if !slices.ContainsFunc(notes, func(note config.Note) bool { return strings.HasPrefix(note.Name, envelopePrefix) }) {
+	if err != nil || f.Reporters == nil {
 		return err
 	}
-	return f.withDead(ctx, func(*Conversation, []string) error { return nil })
-}
-
-// sweepEnvelopes removes those that no command can use again. It needs the turn at the records, and the file's lock.
-func (f *File) sweepEnvelopes() error {
 	notes, err := config.Notes(f.path)
-	kept := map[string]bool{} // by the ID of their send
-	for _, note := range notes {
-		kept[note.Name] = true // its record may have moved there
-	}
-	for _, r := range f.sends {
-		kept[r.ID] = r.Command != ""
-	}
 	for _, note := range notes {
 		rest, isEnvelope := strings.CutPrefix(note.Name, envelopePrefix)
-		if id, _, _ := strings.Cut(rest, "-"); isEnvelope && !kept[id] && err == nil {
-			var died bool
-			if died, err = f.hasDied(id); died {
+		if job, _, _ := strings.Cut(rest, "-"); isEnvelope && err == nil && !f.needsEnvelope(job, note, notes) {
+			var unlock func()
+			if unlock, err = config.TryLock(f.path, job); unlock != nil {
 				err = note.Remove()
+				unlock()
 			}
-			kept[id] = !died
 		}
 	}
 	return err
+}
+
+func (f *File) needsEnvelope(job string, note config.Note, all []config.Note) bool {
+	if strings.HasPrefix(job, sendPrefix) {
+		return note.Age() < envelopeLife
+	}
+	return slices.ContainsFunc(f.earlierSends, func(r earlierSend) bool { return r.ID == job }) ||
+		slices.ContainsFunc(f.carried, func(part carried) bool { return part.Envelope == note.Name }) ||
+		slices.ContainsFunc(all, func(record config.Note) bool { return record.Name == job })
 }

@@ -215,7 +215,6 @@ func (f *File) rewrite(key *Key, change func(*Conversation) error) error {
 		if err := change(&f.Conversation); err != nil {
 			return err
 		}
-		f.prune()
 		if after, err := f.Conversation.encode(); err == nil && bytes.Equal(after, before) && key == f.key && !f.earlier {
 			if tidy, err := f.ledger.Confirm(); tidy || err != nil {
 				return err

@@ -27,11 +27,11 @@ func smallDisk(t *testing.T) string {
 func TestALetterIsKnownAgainAndCancelledWithoutRoom(t *testing.T) {
 	dir, text := smallDisk(t), make([]byte, 600_000)
 	file := testkit.Must(Create(filepath.Join(dir, "c"), newState(), nil))
-	id := testkit.Must(file.Queue("key", text, nil))
-	if again, err := file.Queue("key", text, nil); again != id || err != nil {
+	id := testkit.Must(file.Queue(nil, "key", text, nil))
+	if again, err := file.Queue(nil, "key", text, nil); again != id || err != nil {
 		t.Errorf("the same letter: %v", err)
 	}
-	if _, err := file.Queue("other", text, nil); !errors.Is(err, syscall.ENOSPC) || len(file.Queued()) != 1 {
+	if _, err := file.Queue(nil, "other", text, nil); !errors.Is(err, syscall.ENOSPC) || len(file.Queued()) != 1 {
 		t.Errorf("another letter: %v", err)
 	}
 	_ = os.WriteFile(filepath.Join(dir, "filler"), text, 0o600) // as much as fits

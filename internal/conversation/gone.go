@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"lanternpost/internal/message"
 )
 
 // ToSendAgain returns the Runs that are neither Queued nor Unfinished.
@@ -27,43 +25,16 @@ func (g Gone) ToSendAgain() (left []Run) {
 	return left
 }
 
-func (l *Loss) ofKind(p *part) *Gone {
-	if p.isText() {
-		return &l.GoneMessages
-	}
-	return &l.GoneFiles
-}
-
-// numberOf returns the number on a part's receipt, or that of a text which has arrived without one, or zero.
-func (c *Conversation) numberOf(p part) uint64 {
-	if p.Number == 0 && p.isText() {
-		for _, item := range itemsOf(c.State, message.ItemMessage) {
-			if item.Number == p.After.Number+1 && c.digestOfPrint(item.Print) == p.Content { // another copy's text may have its place
-				return item.Number
-			}
-		}
-	}
-	return p.Number
-}
-
-func (c *Conversation) digestOfPrint(p message.Print) string { return c.digest("\x12" + string(p[:])) }
-
-// attribute adds to a loss which of it belongs to the letters that are not finished.
+// attribute adds to a loss which of it belongs to the letters in the outbox.
 func (c *Conversation) attribute(loss *Loss) *Loss {
-	for _, r := range c.sends {
-		for _, p := range r.Parts {
-			gone := loss.ofKind(&p)
-			list := &gone.Unfinished
-			if r.isQueued() {
-				list = &gone.Queued
-			}
-			if number := c.numberOf(p); gone.has(number) {
-				*list = runs(append(*list, Run{number, number})).joined()
+	texts, files := c.comingAgain()
+	for gone, numbers := range map[*Gone][]uint64{&loss.GoneMessages: texts, &loss.GoneFiles: files} {
+		for _, number := range numbers {
+			if gone.has(number) {
+				gone.Queued = runs(append(gone.Queued, Run{number, number})).joined()
 			}
 		}
-	}
-	if c.unrepeatable || c.cancels.last > 0 { // a part may have had a number that the source never saw
-		loss.GoneMessages.Latest, loss.GoneFiles.Latest = false, false
+		gone.Latest = false // a part may have had a number that the source never saw
 	}
 	return loss
 }

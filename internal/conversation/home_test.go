@@ -29,7 +29,7 @@ func TestAVolumeThatIsOutGetsNothingInItsPlace(t *testing.T) {
 
 		_, openErr := Open(link, nil)
 		_, createErr := Create(link, freshState(), nil)
-		updateErr, forgetErr := f.Update(func(c *Conversation) { c.cancelled = true }), f.EraseOwn(f.path)
+		updateErr, forgetErr := f.Update(func(c *Conversation) { c.tries++ }), f.EraseOwn(f.path)
 		_, eraseErr := Erase(link)
 		for i, err := range []error{f.Reload(), openErr, createErr, updateErr, forgetErr, eraseErr} {
 			if err == nil || errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), "not there") {

@@ -29,7 +29,7 @@ func TestALetterWhoseQueueFailsLateIsNotInTheOutbox(t *testing.T) {
 	var before syscall.Rlimit
 	testkit.Must(0, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &before))
 	testkit.Must(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: limit, Max: before.Max}))
-	_, err := file.Queue("", []byte("tip"), nil)
+	_, err := file.Queue(nil, "key", []byte("tip"), nil)
 	testkit.Must(0, errors.Join(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &before), file.Reload()))
 	if left := testkit.Must(os.ReadDir(filepath.Dir(path))); !errors.Is(err, syscall.EFBIG) || file.Queued() != nil || len(left) != 1 {
 		t.Errorf("%v, with %d letters, and the folder has %v", err, len(file.Queued()), left)

@@ -11,7 +11,7 @@ import (
 func TestALettersKeyOutlivesItInNoUnfinishedUpdate(t *testing.T) {
 	dir := t.TempDir()
 	file := testkit.Must(Create(filepath.Join(dir, "c"), newState(), nil))
-	testkit.Must(file.Queue("", []byte("tip"), nil))
+	testkit.Must(file.Queue(nil, "key", []byte("tip"), nil))
 	testkit.Must(0, os.WriteFile(filepath.Join(dir, ".c.1.unfinished"), testkit.Must(os.ReadFile(file.path)), 0o600))
 	letters := testkit.Must(file.OpenNext())
 	letters[0].Close()
@@ -23,8 +23,8 @@ func TestALettersKeyOutlivesItInNoUnfinishedUpdate(t *testing.T) {
 
 func TestQueueFirstFreesTheRoomOfACopyThatWasCutShort(t *testing.T) {
 	file := testkit.Must(Create(filepath.Join(t.TempDir(), "c"), newState(), nil))
-	testkit.Must(0, file.copyOf(record{ID: "KILLED"}).Write([]byte("half")))
-	testkit.Must(file.Queue("", []byte("tip"), nil))
+	testkit.Must(0, file.copyOf(queued{ID: "KILLED"}).Write([]byte("half")))
+	testkit.Must(file.Queue(nil, "key", []byte("tip"), nil))
 	if _, copies, _ := file.notes(); len(copies) != 1 {
 		t.Errorf("the copies are %v", copies)
 	}

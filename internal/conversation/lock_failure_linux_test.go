@@ -16,7 +16,7 @@ func TestASendThatCannotMakeItsLockFails(t *testing.T) {
 		dir = filepath.Join(dir, strings.Repeat("d", 100))
 	}
 	file := testkit.Must(Create(filepath.Join(dir, strings.Repeat("n", length-len(dir)-1)), newState(), nil))
-	if _, err := file.Begin(t.Context(), []byte("tip"), nil); err == nil {
+	if _, err := file.Begin(t.Context(), nil, "k", []byte("tip"), nil); err == nil {
 		t.Error("it began without its lock")
 	}
 }

@@ -178,9 +178,6 @@ func (c *Conversation) PassLoss(loss *Loss, began, reached message.State) error 
 		return err
 	}
 	c.latestLoss = &savedLoss{c.State.Losses, loss.GoneMessages.save(), loss.GoneFiles.save()}
-	for p := range c.parts() {
-		p.Lost = p.Lost || loss.ofKind(p).has(p.Number) || p.isText() && loss.GoneMessages.has(p.After.Number+1)
-	}
 	return nil
 }
 

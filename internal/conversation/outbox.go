@@ -18,7 +18,7 @@ const (
 	MaxQueued = 500
 	// OutboxJob is the turn at taking letters out of the outbox.
 	OutboxJob = "outbox"
-	// maxLetters is how many saved letters are known again.
+	// maxLetters is how many cancelled letters, and how many saved ones of earlier releases, are known again.
 	maxLetters = 1024
 )
 
@@ -28,52 +28,60 @@ var ErrOutboxFull = fmt.Errorf("the outbox already has %d letters", MaxQueued)
 // ErrCancelled means that an awaited letter has left the outbox, and is not known to be saved.
 var ErrCancelled = errors.New("another call has cancelled a letter that was waiting to be sent")
 
-// Queue returns a letter's ID once a copy of it is in the outbox. With a key, it adds none that is there already, or is known to be saved.
-func (f *File) Queue(key string, text []byte, files []Enclosure) (id string, _ error) {
-	return f.QueueSealed(nil, key, text, files)
+// queued is the record of a letter in the outbox.
+type queued struct {
+	ID      string `toml:"id"` // random
+	Letter  string `toml:"letter"`
+	CopyKey string `toml:"copy_key"`
+	// These are the numbers on its receipts so far.
+	Text  uint64   `toml:"text,omitzero"`
+	Files []uint64 `toml:"files,omitempty"`
+	// Earlier is set if an earlier release has queued it, and Places has where that has sent its text.
+	Earlier bool          `toml:"earlier,omitempty"`
+	Places  []earlierPart `toml:"place,omitempty"`
 }
 
-// QueueSealed is Queue. Unless sealer is nil, the copy holds envelopes, so that every try sends the same bytes.
-func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files []Enclosure) (id string, _ error) {
+// Queue returns a letter's ID once a copy of it is in the outbox. It adds none that is there already.
+// Unless sealer is nil, the copy holds envelopes, so that every try sends the same bytes.
+func (f *File) Queue(sealer *seal.Source, key string, text []byte, files []Enclosure) (id string, _ error) {
+	return f.queue(sealer, key, text, files)
+}
+
+func (f *File) queue(sealer *seal.Source, key string, text []byte, files []Enclosure, places ...earlierPart) (id string, _ error) {
 	if err := f.Sweep(); err != nil { // a run that was killed may have left a copy in the room that this one needs
 		return "", err
 	}
-	r := record{ID: rand.Text()}
+	r := queued{ID: rand.Text(), Places: places}
 	note, unlock, err := f.holdCopy(r)
 	if err != nil {
 		return "", err
 	}
 	defer unlock()
 	sum := sha256.New()
-	p := packer{key: key, sum: sum, sealer: sealer, file: f, labelKey: r.ID, met: twins{}}
-	if key != "" {
-		p.labelKey = f.digestOfKey(key)
-	}
+	p := packer{key: key, sum: sum, sealer: sealer, file: f, met: twins{}}
 	var unwritten error
 	if r.CopyKey, unwritten = p.writeCopy(note, text, files); !p.summed {
 		return "", errors.Join(unwritten, note.Remove())
 	}
-	if r.Letter = r.ID; key != "" {
-		r.Letter = f.digest("\x0b" + string(sum.Sum(nil)) + key)
-	}
+	r.Letter = f.digest("\x0b" + string(sum.Sum(nil)) + key)
 	added, spoilt := false, f.keyOfSpoiltCopy(r.Letter)
 	err = f.Try(func(c *Conversation) error {
 		if sealer != nil && c.hasGivenUp(sealer.Reporters) {
 			return errSentFormerKey
-		} else if old := c.queued(r.Letter); old != nil && old.CopyKey == spoilt { // its parts stay, so that none arrives twice
+		} else if old := c.queuedAs(r.Letter); old != nil && old.CopyKey == spoilt {
 			if unwritten != nil {
 				return unwritten
 			}
 			old.CopyKey = r.CopyKey
 			return note.MoveTo(f.copyOf(*old))
-		} else if old != nil || c.HasSaved(r.Letter) {
+		} else if old != nil || c.savedEarlier(r.Letter) {
 			return nil
-		} else if len(c.Queued()) >= MaxQueued {
+		} else if len(c.outbox) >= MaxQueued {
 			return ErrOutboxFull
 		} else if unwritten != nil {
 			return unwritten
 		}
-		c.sends, added = append(c.sends, r), true
+		c.outbox, added = append(c.outbox, r), true
 		return nil
 	})
 	if added && err != nil {
@@ -88,8 +96,8 @@ func (f *File) QueueSealed(sealer *seal.Source, key string, text []byte, files [
 }
 
 // takeBack follows an update that has failed, and may yet have added a letter. It reports whether the letter is out of the outbox.
-func (f *File) takeBack(r record) bool {
-	if f.Reload() == nil && f.record(r.ID) == nil {
+func (f *File) takeBack(r queued) bool {
+	if f.Reload() == nil && !f.hasRecord(r.ID) {
 		return true
 	}
 	done, _ := config.TryLock(f.path, OutboxJob)
@@ -98,26 +106,40 @@ func (f *File) takeBack(r record) bool {
 	}
 	defer done()
 	_ = f.Update(func(c *Conversation) { // which may fail as late
-		c.sends = slices.DeleteFunc(c.sends, func(other record) bool { return other.ID == r.ID })
+		c.outbox = slices.DeleteFunc(c.outbox, func(other queued) bool { return other.ID == r.ID })
 		c.cancels.take(letterPrint(r.ID), maxLetters)
 	})
-	return f.Reload() == nil && f.record(r.ID) == nil
+	return f.Reload() == nil && !f.hasRecord(r.ID)
 }
 
 // keyOfSpoiltCopy returns the CopyKey of a queued letter whose copy cannot be read to its end, or else "".
 func (f *File) keyOfSpoiltCopy(id string) string {
-	if r := f.queued(id); r != nil && checkCopy(f.copyOf(*r), r.CopyKey) != nil {
+	if r := f.queuedAs(id); r != nil && checkCopy(f.copyOf(*r), r.CopyKey) != nil {
 		return r.CopyKey
 	}
 	return ""
 }
 
-// queued returns nil if the letter is not in the outbox.
-func (c *Conversation) queued(id string) *record {
-	if i := slices.IndexFunc(c.sends, func(r record) bool { return r.isQueued() && r.Letter == id }); i >= 0 {
-		return &c.sends[i]
+// queuedAs returns nil if the letter is not in the outbox.
+func (c *Conversation) queuedAs(letter string) *queued {
+	if i := slices.IndexFunc(c.outbox, func(r queued) bool { return r.Letter == letter }); i >= 0 {
+		return &c.outbox[i]
 	}
 	return nil
+}
+
+func (c *Conversation) hasRecord(id string) bool {
+	return slices.ContainsFunc(c.outbox, func(r queued) bool { return r.ID == id })
+}
+
+// comingAgain returns the numbers of the texts and the files that the outbox sends again if they are lost.
+func (c *Conversation) comingAgain() (texts, files []uint64) {
+	for _, r := range c.outbox {
+		if files = append(files, r.Files...); r.Text != 0 {
+			texts = append(texts, r.Text)
+		}
+	}
+	return texts, files
 }
 
 func letterPrint(id string) message.Print {
@@ -125,28 +147,23 @@ func letterPrint(id string) message.Print {
 	return message.Print(sum[:])
 }
 
-// HasSaved reports whether a letter with a key is known to be saved.
-func (c *Conversation) HasSaved(id string) bool {
+// savedEarlier reports whether a letter of an earlier release is known to be saved. The inbox need not know its names.
+func (c *Conversation) savedEarlier(id string) bool {
 	_, saved := c.letters.numberOf(letterPrint(id))
 	return saved
 }
 
 // Queued returns the IDs of the letters in the outbox, oldest first.
 func (c *Conversation) Queued() (ids []string) {
-	for _, r := range c.sends {
-		if r.isQueued() {
-			ids = append(ids, r.Letter)
-		}
+	for _, r := range c.outbox {
+		ids = append(ids, r.Letter)
 	}
 	return ids
 }
 
-// Letter returns the ID that Queue gave, or "" for a send that has no copy.
-func (s *Sending) Letter() string { return s.head.Letter }
-
 // OpenLetter begins a run of one that Queued has listed. Call Close in the end.
 func (f *File) OpenLetter(id string) (*Sending, error) {
-	r := *f.queued(id)
+	r := *f.queuedAs(id)
 	sealed, err := f.copyOf(r).Open()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
@@ -155,9 +172,19 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnreadable, err), sealed.Close())
 	}
-	s, _, _ := f.newSending(cmp.Or(letter.key, id), letter.text, letter.files)
-	s.head, s.unlock = record{ID: r.ID, Letter: id, CopyKey: r.CopyKey}, func() { _ = sealed.Close() } // it was only read
-	s.Words, s.For, s.readers = letter.words, letter.reporter, letter.readers
+	s := &Sending{Text: letter.text, Words: letter.words, For: letter.reporter, Files: letter.files, file: f, key: f.digestOfKey(cmp.Or(letter.key, id)), queued: r, readers: letter.readers}
+	s.unlock = func() { _ = sealed.Close() } // it was only read
+	if letter.key == "" {                    // an earlier release has queued it, and has named its envelopes
+		s.nameParts(nil)
+	} else {
+		s.nameParts(s.readers)
+	}
+	for i, file := range s.Files {
+		if file.identity != "" {
+			s.Files[i].resumeKey = s.digest("\x0e" + file.identity + letter.sealing)
+		}
+	}
+	s.earlierText = f.carryText(s.key, s.Text, r.Places...)
 	s.Problem = s.checkReaders(&f.Conversation)
 	return s, nil
 }
@@ -176,7 +203,7 @@ func (f *File) OpenNext() (letters []*Sending, _ error) {
 		} else if err != nil {
 			break
 		}
-		if size += len(letter.Text); i > 0 && (letters[0].Files != nil || letter.Files != nil || size > message.MaxSize) {
+		if size += len(letter.Text); i > 0 && (letters[0].Files != nil || letter.Files != nil || letter.queued.Places != nil || size > message.MaxSize) {
 			letter.Close()
 			break
 		}
@@ -201,7 +228,7 @@ func (f *File) Retire(letters []*Sending, losses uint32) error {
 			return err
 		}
 		for _, letter := range letters {
-			if c.dropLetter(letter.Letter()); letter.Letter() != letter.head.ID { // it has a key
+			if c.dropLetter(letter.Letter()); letter.queued.Earlier && letter.Letter() != letter.queued.ID { // it has a key
 				c.letters.take(letterPrint(letter.Letter()), maxLetters)
 			}
 		}
@@ -213,11 +240,11 @@ func (f *File) Retire(letters []*Sending, losses uint32) error {
 func (f *File) Cancel(id string) (found bool, _ error) {
 	var note config.Note
 	cancel := func(c *Conversation) error {
-		if r := c.queued(id); r != nil {
+		if r := c.queuedAs(id); r != nil {
 			found, note = true, f.copyOf(*r)
 			c.cancels.take(letterPrint(r.ID), maxLetters)
 			c.dropLetter(id)
-			c.cancelled = true
+			c.tries++
 		}
 		return nil
 	}
@@ -228,25 +255,50 @@ func (f *File) Cancel(id string) (found bool, _ error) {
 	return found, err
 }
 
+// Ticket follows a letter from some moment until it leaves the outbox.
+type Ticket struct {
+	record  string // is empty if it was not in the outbox then
+	cancels uint64
+	Losses  uint32 // the conversation's count then
+}
+
+// TicketOf returns one from now on.
+func (c *Conversation) TicketOf(letter string) Ticket {
+	t := Ticket{cancels: c.cancels.last, Losses: c.State.Losses}
+	if r := c.queuedAs(letter); r != nil {
+		t.record = r.ID
+	}
+	return t
+}
+
+// MayBeCancelled reports false for a letter that has left the outbox only if it was saved.
+func (c *Conversation) MayBeCancelled(t Ticket) bool {
+	_, cancelled := c.cancels.numberOf(letterPrint(t.record))
+	since := c.cancels.last - t.cancels
+	return cancelled || since > maxLetters || since > 0 && t.record == ""
+}
+
 // WatchQueued returns a check of the letters that are now in the outbox. It gives ErrCancelled if one of them has been cancelled, as the file was last read.
-func (f *File) WatchQueued() (check func() error) {
-	awaited, before := slices.Clone(f.sends), f.cancels.last
-	return func() error {
-		if f.cancels.last-before > maxLetters || slices.ContainsFunc(awaited, func(r record) bool {
-			_, cancelled := f.cancels.numberOf(letterPrint(r.ID))
-			return cancelled && !f.HasSaved(r.Letter) // it may have been queued again
-		}) {
-			return ErrCancelled
+func (f *File) WatchQueued() (check func(savedSince []string) error) {
+	tickets := map[string]Ticket{}
+	for _, letter := range f.Queued() {
+		tickets[letter] = f.TicketOf(letter)
+	}
+	return func(savedSince []string) error {
+		for letter, ticket := range tickets {
+			if f.MayBeCancelled(ticket) && !slices.Contains(savedSince, letter) { // it may have been queued again
+				return ErrCancelled
+			}
 		}
 		return nil
 	}
 }
 
 func (c *Conversation) dropLetter(id string) {
-	c.sends = slices.DeleteFunc(c.sends, func(r record) bool { return r.Letter == id })
+	c.outbox = slices.DeleteFunc(c.outbox, func(r queued) bool { return r.Letter == id })
 }
 
-// ForgetSavedLetters lets them be queued again, since the inbox may have lost any of them.
+// ForgetSavedLetters lets those of earlier releases be queued again, since the inbox may have lost any of them.
 func (c *Conversation) ForgetSavedLetters() { c.letters = numbering{} }
 
 func (f *File) unqueue(change func(*Conversation) error) error {

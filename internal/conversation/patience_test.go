@@ -37,27 +37,20 @@ func TestACommandWaitsForAnothersTurnWhileThatMoves(t *testing.T) {
 	})
 }
 
-func TestACommandGivesUpOnOneThatIsSuspendedAmongTheRecords(t *testing.T) {
-	state := message.NewState(message.Address{HostPort: "inbox.test:1"}, time.Now())
-	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), state, nil))
+func TestACommandGivesUpOnOneThatIsSuspendedWithItsEnvelopes(t *testing.T) {
+	file := newSealedFile(t)
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = time.Second
 		ctx, cancel := context.WithTimeout(t.Context(), 10*timeout)
 		defer cancel()
-		unfinished := testkit.Must(file.Begin(ctx, nil, []Attachment{{Path: "minutes"}}))
-		defer unfinished.Close()
-		testkit.Must(unfinished.BeginFiles("minutes"))
-		defer testkit.Must(file.TakeTurn(ctx, "records"))()
+		defer testkit.Must(file.Begin(ctx, file.Sealer(), "k", nil, at("minutes"))).Close()
 
 		other, patience := file.Another(), &Patience{Timeout: timeout}
 		other.AwaitTurn = func(ctx context.Context, job string) (func(), error) {
 			return patience.TakeTurn(ctx, other, job, func() {})
 		}
-		if _, err := other.Begin(ctx, []byte("text"), nil); !errors.Is(err, ErrBusy) {
+		if _, err := other.Begin(ctx, file.Sealer(), "k", nil, at("minutes")); !errors.Is(err, ErrBusy) {
 			t.Errorf("a send: %v", err)
-		}
-		if err := other.BeforeReply(ctx, 0); !errors.Is(err, ErrBusy) {
-			t.Errorf("a reply: %v", err)
 		}
 	})
 }

@@ -38,7 +38,7 @@ func (s *Sending) checkReaders(c *Conversation) error {
 	switch {
 	case !c.hasGivenUp(s.readers):
 		return nil
-	case s.head.isQueued():
+	case s.Letter() != "":
 		return errFormerKey
 	}
 	return errSentFormerKey
@@ -75,15 +75,8 @@ const RecallTime = 3 * time.Second
 func (f *File) AwaitRecalls() {
 	brief, cancel := context.WithTimeout(context.Background(), RecallTime)
 	defer cancel()
-	jobs := map[string]bool{}
-	for _, r := range f.sends {
-		if r.isQueued() {
-			jobs[OutboxJob] = true
-		} else {
-			jobs[r.ID] = true
-		}
-	}
-	for job := range jobs {
+	jobs, _ := f.sendJobs()
+	for _, job := range append(jobs, OutboxJob) {
 		_ = f.GiveWay(brief, job, RecallTime) // the key is dropped all the same
 	}
 }

@@ -1,85 +1,103 @@
 package conversation
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 )
 
-// ErrOthersUpload means that an inherited upload cannot count for this command.
-var ErrOthersUpload = errors.New("the upload is another command's")
+const (
+	// MaxFiles is the most files in one letter.
+	MaxFiles = 1000
+	// sendPrefix starts the name of the lock that a send holds for as long as it lives.
+	sendPrefix = "send_"
+)
 
-// Sending is one run of a send. It is a repeat only if a command with the same text and files has died
-// unfinished, and no reply has been shown since that began to deliver. Any other run is new, and so are all its parts.
+// Attachment is a file of a letter.
+type Attachment struct {
+	Name string
+	Size int64
+	Data io.ReaderAt
+	// Check, unless it is nil, fails once the file holds anything else than Data did at first.
+	Check func() error
+	// Path has the file's name for its last element. See PathUnder.
+	Path string
+	// Content is a digest of what it holds.
+	Content string
+	// Envelope, if the file is sealed, travels in its place.
+	Envelope *io.SectionReader
+
+	twinsBefore int
+	resumeKey   string // of its first upload
+	identity    string // which every sealing of it has
+	earlier     carried
+}
+
+// Unchanged fails if what is being sent is no longer all of the file.
+func (a Attachment) Unchanged() error {
+	if a.Check == nil {
+		return nil
+	}
+	return a.Check()
+}
+
+// PathUnder returns a file's Path.
+func PathUnder(name, path string) string {
+	if name == filepath.Base(path) {
+		return path
+	}
+	return path + "/" + strings.ReplaceAll(name, "/", "\x00")
+}
+
+// Sending is a letter that is ready to leave. Each part has a name that follows from the letter's key and the part's content, and the
+// inbox saves each name once. So nothing has to be recorded before a part leaves, and to send it again is always safe.
 type Sending struct {
 	Text  []byte // as it travels, or nil if there is none
-	Words []byte // a queued letter's text, as it was written
-	For   string // the one reporter for whom a queued letter was sealed, if any
+	Words []byte // as it was written
+	For   string // the one reporter for whom it is sealed, if any
 	Files []Attachment
-	// Repeats is set if it carries on a command that died.
-	Repeats bool
-	// MayDouble is set if a command that died, and that it does not carry on, may have delivered some of the same.
-	MayDouble bool
-	// Beside is set if the same command is still running, and so delivers the same too.
-	Beside bool
 	// Problem is why a queued letter must not leave.
 	Problem error
 
-	file      *File
-	head      record     // without its parts
-	key       string     // a digest of the one that the source gave, if any
-	reporter  string     // a digest of the name of the one who alone is to open it, if any
-	readers   seal.Cards // for whom it is sealed
-	envelopes []keptEnvelope
-	textName  string
-	files     []part            // with only their digests
-	keyed     map[string]string // the first resume key of each file under the source's key, by the name of its part
-	unlock    func()
+	file        *File
+	key         string     // a digest of the one that the source gave
+	queued      queued     // zero unless it is in the outbox
+	readers     seal.Cards // for whom it is sealed
+	textName    message.Salt
+	earlierText carried
+	job         string // the lock that it holds, unless it is queued
+	envelopes   []keptEnvelope
+	unlock      func()
 }
 
-// BeginUnder starts a send of text, which is nil if there is none, and of files. Call Close in the end. Whenever
-// the same text or file is sent under the same key, the service knows it by the same id. An empty key is none.
-func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []Attachment) (*Sending, error) {
-	return f.BeginSealed(ctx, nil, key, text, files)
-}
-
-// BeginSealed is BeginUnder, and seals the text and the files unless sealer is nil.
-// A send for another reporter is never a repeat, but one whose reporters have only changed is.
-func (f *File) BeginSealed(ctx context.Context, sealer *seal.Source, key string, text []byte, files []Attachment) (*Sending, error) {
+// Begin starts a send without the outbox, of text, which is nil if there is none, and of files. It seals them unless sealer is nil. Call Close in the end.
+func (f *File) Begin(ctx context.Context, sealer *seal.Source, key string, text []byte, files []Attachment) (_ *Sending, err error) {
 	met := twins{}
 	for i, file := range files {
 		files[i].twinsBefore = met.add(file.Name, file.Content)
 	}
-	s, names, bases := f.newSending(key, text, files)
-	if sealer != nil && sealer.For != "" {
-		s.reporter = f.digest("\x0f" + sealer.For)
-	}
-	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), "") + s.reporter), Anywhere: s.anywhere()}
+	s := &Sending{Text: text, Words: text, Files: files, file: f, key: f.digestOfKey(key), job: sendPrefix + rand.Text()}
 	if sealer != nil {
-		s.head.Readers = f.digest(fmt.Sprint("\x10", s.head.Command, sealer.Reporters))
-	}
-	err := f.withDead(ctx, func(c *Conversation, dead []string) error {
-		s.claim(c, dead, names, bases)
-		s.noteIdentities(c)
-		s.MayDouble = s.head.MayDouble || (c.unrepeatable || c.hasDoubts()) && s.key == ""
-		unlock, err := config.Lock(ctx, f.path, s.head.ID)
-		if err == nil {
-			s.unlock = unlock
+		if s.readers, s.For = sealer.Reporters, sealer.For; files != nil { // its next run must find the envelopes
+			s.job = sendPrefix + s.digest("\x15")
 		}
-		return err
-	})
-	if err == nil && f.record(s.head.ID) == nil { // a reply may be waiting for one that has a record
-		err = f.GiveWay(ctx, replyJob, 2*ReplyWait)
+	}
+	s.nameParts(s.readers)
+	if s.unlock, err = f.awaitTurn(ctx, s.job); err != nil {
+		return nil, err
+	}
+	if err = s.adoptEarlier(); err == nil {
+		err = f.sweepSends()
 	}
 	if err == nil && sealer != nil {
 		err = s.sealParts(ctx, sealer)
@@ -91,145 +109,7 @@ func (f *File) BeginSealed(ctx context.Context, sealer *seal.Source, key string,
 	return s, nil
 }
 
-// newSending also returns the Name of each part, and the Base of each file.
-func (f *File) newSending(key string, text []byte, files []Attachment) (_ *Sending, names, bases []string) {
-	s := &Sending{Text: text, Files: files, file: f, keyed: map[string]string{}, unlock: func() {}}
-	if key != "" {
-		s.key = f.digestOfKey(key)
-	}
-	if text != nil {
-		s.textName = s.nameOf("\x00" + string(text)) // no path holds a zero byte
-		names = append(names, s.textName)
-	}
-	for _, file := range files {
-		p := s.partOf(file)
-		s.keyed[p.Name] = s.firstResumeKey(p.Base, file)
-		s.files, names, bases = append(s.files, p), append(names, p.Name), append(bases, p.Base)
-	}
-	return s, names, bases
-}
-
-func (c *Conversation) digestOfKey(key string) string { return c.digest("\x07" + key) }
-
-// nameOf returns the digest by which records know a part. Sends under different keys have none in common.
-func (s *Sending) nameOf(what string) string {
-	if s.key != "" {
-		what = "\x08" + s.key + what
-	}
-	return s.file.digest(what)
-}
-
-func (c *Conversation) baseDigest(path string) string { return c.digest("\x02" + filepath.Base(path)) }
-
-// claim takes over the record of the dead command that this one repeats. Without one, it takes over unfinished uploads of its files.
-func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
-	if r := s.repeated(c, dead); r != nil {
-		s.head.ID, s.head.MayDouble, s.Repeats = r.ID, r.MayDouble, true
-		for _, p := range r.Parts {
-			if !p.isText() && !p.Inherited {
-				c.keepUpload(r.ID, p.ResumeKey)
-			}
-		}
-		return
-	} else if s.key != "" { // the key alone finds its uploads, and names what comes twice
-		return
-	}
-	s.noteSameCommand(c)
-	// Under another path, a file of the same name may be another, or may have moved.
-	moved := func(p part) bool { return slices.Contains(bases, p.Base) && !slices.Contains(names, p.Name) }
-	for _, id := range dead {
-		s.head.MayDouble = s.head.MayDouble || slices.ContainsFunc(c.record(id).Parts, moved)
-	}
-	for _, id := range dead {
-		for _, name := range names {
-			own, other := s.record(c), c.record(id)
-			found := other.part(name)
-			if found == nil {
-				continue
-			} else if taken := own.part(name); taken != nil {
-				if *taken == *found { // version 3 had it in both its note and the file for a moment
-					other.drop(name)
-				}
-				continue
-			}
-			p, nameless := *found, other.Command == "" && other.Round == c.round
-			if nameless || !p.isText() && !p.Saved {
-				if other.Command == "" || p.Inherited { // or else it may have delivered that, and its repeat needs the key
-					other.drop(name)
-				}
-				p.Inherited = p.Inherited || !nameless
-				own.set(p)
-			}
-			if text := other.part(anyText); text != nil && s.textName != "" {
-				own.set(part{Name: s.textName, After: text.After, Inherited: true})
-			}
-			other.drop(anyText)
-			s.Repeats, s.head.MayDouble = s.Repeats || nameless, s.head.MayDouble || !nameless
-			own.MayDouble = s.head.MayDouble
-		}
-	}
-	// Before version 4 a part had no Base, so any such file may be one of these that has found no upload.
-	unplaced := func(p part) bool { return !p.isText() && p.Base == "" }
-	if slices.ContainsFunc(dead, func(id string) bool { return slices.ContainsFunc(c.record(id).Parts, unplaced) }) &&
-		slices.ContainsFunc(s.files, func(p part) bool { return s.record(c).part(p.Name) == nil }) {
-		s.head.MayDouble, s.record(c).MayDouble = true, true
-	}
-}
-
-func (s *Sending) noteSameCommand(c *Conversation) {
-	if s.key == "" && !s.head.isQueued() && slices.ContainsFunc(c.sends, func(r record) bool { return r.Command == s.head.Command }) {
-		s.Beside = true
-	}
-}
-
-// Announce records a send of files that has no record yet, so that the same command finds it while it waits for the inbox.
-func (s *Sending) Announce() error {
-	if s.key != "" || s.file.record(s.head.ID) != nil {
-		return nil
-	}
-	_, err := s.BeginFiles(PathsOf(s.Files)...)
-	return err
-}
-
-// record returns the send's own, which the file holds only while it has parts.
-func (s *Sending) record(c *Conversation) *record {
-	if c.record(s.head.ID) == nil {
-		s.noteSameCommand(c)
-		s.head.Round, s.head.Losses = c.round, c.State.Losses
-		c.sends = append(c.sends, s.head)
-	}
-	return c.record(s.head.ID)
-}
-
-// SpansLoss reports whether a loss has been told since the send's first run began to deliver. The inbox may then lack what that has saved.
-func (s *Sending) SpansLoss() bool {
-	own := s.file.record(s.head.ID)
-	return own != nil && own.Losses != s.file.State.Losses
-}
-
-// Receipts returns the numbers of the send's first files, as far as an earlier run has had receipts for them that still hold.
-func (s *Sending) Receipts() (numbers []uint64) {
-	own := s.file.record(s.head.ID)
-	if own == nil || s.SpansLoss() {
-		return nil
-	}
-	for _, file := range s.files {
-		p := own.part(file.Name)
-		if p == nil || !p.Saved || p.Number == 0 {
-			break
-		}
-		numbers = append(numbers, p.Number)
-	}
-	return numbers
-}
-
-// HasLost reports whether a loss has named the text or the file that had that number on its receipt. The other number is zero.
-func (s *Sending) HasLost(text, file uint64) bool {
-	own := s.file.record(s.head.ID)
-	return own != nil && slices.ContainsFunc(own.Parts, func(p part) bool { return p.Lost && p.isText() == (text != 0) && p.Number == text+file })
-}
-
-// Close lets a later command repeat this one, unless it has finished.
+// Close leaves a send's envelopes for its next run, unless the conversation is gone.
 func (s *Sending) Close() {
 	if _, err := os.Stat(s.file.path); errors.Is(err, fs.ErrNotExist) { // it may have been erased before they were written
 		_ = s.dropEnvelopes() // the send has failed already
@@ -240,86 +120,102 @@ func (s *Sending) Close() {
 	s.unlock()
 }
 
-// Upload is how to send one file.
-type Upload struct {
-	ResumeKey string
-	// Inherited is set if another command began it. Should that have finished it too, it does not count for this one.
-	Inherited bool
-}
+// Letter returns the ID that Queue gave, or "" for a send that has no copy.
+func (s *Sending) Letter() string { return s.queued.Letter }
 
-// BeginFiles returns the uploads of the files at paths, once they are on disk.
-func (s *Sending) BeginFiles(paths ...string) ([]Upload, error) { return s.uploads(paths, false) }
+// Under one key, two files are the same if they have the same name and content, and as many twins before them in their letters.
+// Nothing else counts: not a path, the order, the letter's other files, or whether it was sent or queued.
 
-// Disinherit gives new uploads to those of the files at paths that have another command's.
-func (s *Sending) Disinherit(paths []string) error {
-	own := s.file.record(s.head.ID)
-	if own == nil {
-		return nil
+// twins counts the files of one letter, by their names and then by the digests of their content.
+type twins map[string]map[string]int
+
+// add returns how many of that name and content came before.
+func (t twins) add(name, content string) int {
+	if t[name] == nil {
+		t[name] = map[string]int{}
 	}
-	inherited := slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
-		p := own.part(s.nameOf(path))
-		return p == nil || !p.Inherited
-	})
-	if len(inherited) == 0 {
-		return nil
+	t[name][content]++
+	return t[name][content] - 1
+}
+
+// namesakes returns how many of that name have come.
+func (t twins) namesakes(name string) (count int) {
+	for _, equal := range t[name] {
+		count += equal
 	}
-	_, err := s.uploads(inherited, true)
-	return err
+	return count
 }
 
-// RestartFile returns a new upload of the file at path.
-func (s *Sending) RestartFile(path string) (Upload, error) {
-	uploads, err := s.uploads([]string{path}, true)
-	return uploads[0], err
-}
-
-func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
-	uploads := make([]Upload, len(paths))
-	return uploads, s.file.Update(func(c *Conversation) {
-		own := s.record(c)
-		for i, path := range paths {
-			name := s.nameOf(path)
-			if old := own.part(name); afresh || old == nil || s.key != "" {
-				file := s.fileNamed(name)
-				p := part{Name: name, Base: c.baseDigest(path), Identity: file.Identity, Content: file.Content, ResumeKey: s.resumeKey(name, old, afresh)}
-				if old != nil {
-					p.Number = old.Number
-				}
-				own.set(p)
-			}
-			uploads[i] = Upload{own.part(name).ResumeKey, own.part(name).Inherited}
+// nameParts gives the text and the files their names. Those of a sealed letter follow from its readers too, and not from its envelopes.
+func (s *Sending) nameParts(readers seal.Cards) {
+	if readers == nil {
+		s.textName = s.file.State.Secret.NameOf(s.key, s.Text)
+	} else {
+		s.textName = s.file.State.Secret.SealedNameOf(s.key, fmt.Sprint(readers), s.Words)
+	}
+	for i := range s.Files {
+		file := &s.Files[i]
+		what := "\x0a" + s.file.baseDigest(file.Path) + file.Content
+		if file.twinsBefore > 0 {
+			what += fmt.Sprint(file.twinsBefore)
 		}
-	})
-}
-
-// resumeKey returns the key of a file's first upload, or of the one that follows old. Under the source's
-// own key, every run tries the same ones in the same order, wherever the file is by then.
-func (s *Sending) resumeKey(name string, old *part, afresh bool) string {
-	switch {
-	case s.key == "":
-		return rand.Text()
-	case afresh && old != nil:
-		return s.nameOf("\x09" + old.ResumeKey)
-	}
-	return s.keyed[name]
-}
-
-// CarriesOn records that the inbox holds an inherited upload unfinished. From then on it is this command's own.
-// It returns ErrOthersUpload if another command has kept it first.
-func (s *Sending) CarriesOn(path string) error {
-	taken := ErrOthersUpload
-	err := s.file.Update(func(c *Conversation) {
-		if p := s.record(c).part(s.nameOf(path)); p != nil {
-			p.Inherited, taken = false, nil
-			c.keepUpload(s.head.ID, p.ResumeKey)
+		if file.resumeKey = s.digest(what); readers != nil {
+			file.identity = s.digest(fmt.Sprint("\x16", file.resumeKey, readers))
 		}
-	})
-	return cmp.Or(err, taken)
+	}
 }
 
-// FileSaved is the change which records that the inbox has had the file at path from this command.
-func (s *Sending) FileSaved(c *Conversation, path string, number uint64) {
-	if p := s.record(c).part(s.nameOf(path)); p != nil {
-		p.Saved, p.Inherited, p.Lost, p.Number = true, false, false, number
+func (c *Conversation) digestOfKey(key string) string { return c.digest("\x07" + key) }
+
+func (c *Conversation) baseDigest(path string) string { return c.digest("\x02" + filepath.Base(path)) }
+
+// digest returns one that no letter under another key has.
+func (s *Sending) digest(what string) string { return s.file.digestUnder(s.key, what) }
+
+// digestUnder takes "" for an earlier release's send that had no key.
+func (c *Conversation) digestUnder(key, what string) string {
+	if key != "" {
+		what = "\x08" + key + what
 	}
+	return c.digest(what)
+}
+
+func (c *Conversation) textLabel(key string) seal.Label {
+	return seal.Label{Tag: c.digest("\x0c" + key)}
+}
+
+// fileLabel leaves out the content, which a reporter compares itself.
+func (c *Conversation) fileLabel(key, name string, twinsBefore, namesakesBefore int) seal.Label {
+	tag := func(before int) string { return c.digest(fmt.Sprintf("\x0d%d %s", before+1, key)) }
+	label := seal.Label{Tag: tag(twinsBefore), IsFile: true, Name: []byte(name)}
+	if namesakesBefore != twinsBefore {
+		label.Was = tag(namesakesBefore)
+	}
+	return label
+}
+
+func (f *File) awaitTurn(ctx context.Context, job string) (done func(), _ error) {
+	if f.AwaitTurn != nil {
+		return f.AwaitTurn(ctx, job)
+	}
+	return f.TakeTurn(ctx, job)
+}
+
+func (f *File) hasDied(job string) (bool, error) {
+	unlock, err := config.TryLock(f.path, job)
+	if unlock != nil {
+		unlock()
+	}
+	return unlock != nil, err
+}
+
+// sendJobs lists the locks of the sends that are under way, or were killed.
+func (f *File) sendJobs() (jobs []string, _ error) {
+	all, err := config.Locks(f.path)
+	for _, job := range all {
+		if strings.HasPrefix(job, sendPrefix) {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs, err
 }

@@ -168,6 +168,10 @@ func (t *transfer) collect(c *connection, frames []Frame, draining bool) []Frame
 			next.refused = true
 			t.settle(next, ErrForked)
 			continue
+		case next.position.Number == next.upload.held.Number && next.upload.found.File != 0:
+			next.answer = next.upload.found
+			t.settle(next, nil)
+			continue
 		default:
 			if next.upload.name != (Salt{}) {
 				frames = append(frames, KeyFrame(next.upload.name))
@@ -230,6 +234,9 @@ func (t *transfer) onAnswer(c *connection, body []byte) error {
 	if u := t.sent[0].upload; u != nil && answer.Code == 0 {
 		if u.held = answer.Held; answer.File != 0 || u.held.Number > u.messages() {
 			u.held.Number = u.messages()
+		}
+		if t.sent[0].asks() {
+			u.found = answer
 		}
 	}
 	for range answer.Steps {

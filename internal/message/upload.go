@@ -25,10 +25,21 @@ type upload struct {
 	giveUp  context.CancelCauseFunc
 	calling *sync.Mutex // keeps the calls of Content and of Progress apart
 	held    Position    // what the inbox last said that it has; under the transfer's lock
+	found   Answer      // to its question; likewise
 }
 
 // isNamedBy reports whether what the inbox holds is a finished upload of the same identity.
 func (u *upload) isNamedBy(held Position) bool { return u.name != Salt{} && held.Hash == Hash(u.name) }
+
+func (s Secret) attachmentID(resumeKey string) AttachmentID {
+	digest := sha256.Sum256(slices.Concat(s[:], []byte(resumeKey)))
+	return AttachmentID(digest[:16])
+}
+
+// IsLastFile reports whether the last file that the state has a receipt for was the upload under a key.
+func (s State) IsLastFile(resumeKey string) bool {
+	return s.File.Hash == Hash(s.Secret.attachmentID(resumeKey))
+}
 
 // Attach is AttachAll for one file.
 func (s *Stream) Attach(ctx context.Context, a Attachment) error {
@@ -42,8 +53,7 @@ func (s *Stream) AttachAll(ctx context.Context, files []Attachment, onSaved func
 	uploads := make([]upload, len(files))
 	s.mu.Lock()
 	for i, a := range files {
-		digest := sha256.Sum256(slices.Concat(s.state.Secret[:], []byte(cmp.Or(a.ResumeKey, rand.Text()))))
-		uploads[i] = upload{Attachment: a, id: AttachmentID(digest[:16]), repeated: s.mayRepeat(a.ResumeKey) || s.mayRepeat(a.Identity)}
+		uploads[i] = upload{Attachment: a, id: s.state.Secret.attachmentID(cmp.Or(a.ResumeKey, rand.Text())), repeated: s.mayRepeat(a.ResumeKey) || s.mayRepeat(a.Identity)}
 		if a.Identity != "" {
 			uploads[i].name = s.state.Secret.name("lanternpost file name 1", nil, a.Identity)
 		}
@@ -134,11 +144,11 @@ type pipeline struct {
 	spare  chan []byte // the memory of chunks that are saved
 }
 
-// ask finds out what the inbox has of the large files that may have been begun. That mostly takes no longer than the handshake does.
+// ask finds out what the inbox has of the files that may have been begun, unless all of them together are small. That mostly takes no longer than the handshake does.
 func (p pipeline) ask(uploads []upload, again bool) {
 	var questions []*step
 	for i := range uploads {
-		if u := &uploads[i]; u.Size > SmallFile && (u.ResumeKey+u.Identity != "" || again) {
+		if u := &uploads[i]; p.size > SmallFile && (u.ResumeKey+u.Identity != "" || again) {
 			questions = append(questions, &step{upload: u})
 		}
 	}

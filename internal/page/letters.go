@@ -9,6 +9,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/conversation"
 )
 
 // A letter's status.
@@ -17,7 +18,7 @@ const (
 	statusSaved     = "saved"
 	statusCancelled = "cancelled"
 	statusLost      = "lost"
-	statusUnsure    = "unsure" // a restore may have taken it, or another program has taken it from the outbox
+	statusUnsure    = "unsure" // a restore may have taken it
 )
 
 const (
@@ -33,9 +34,11 @@ var (
 
 // queue returns the letter's entry. describe lists its files once they have been read.
 func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queued entry, _ error) {
-	if err := s.checkReporters(); err != nil {
+	now := s.opened.Another()
+	if err := s.checkReporters(now); err != nil {
 		return queued, err
 	}
+	ticket := now.TicketOf("") // in case it has left again before the next look
 	id, err := s.talk.Queue(letter)
 	if queued.Letter = id; err != nil {
 		return queued, err
@@ -43,11 +46,11 @@ func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queu
 	s.sending.wake()
 	err = s.lookAtOutbox(func(v *view) {
 		if v.find(id, "") == nil {
-			v.add(entry{Letter: id, Status: statusUnsure, Text: string(letter.Text), Files: describe()})
+			v.add(entry{Letter: id, Text: string(letter.Text), Files: describe()})
 		}
 		e := v.find(id, "")
-		if s.isSaved(v, id) { // so Queue has left it out
-			e.Status = statusSaved
+		if e.Status != statusQueued && e.Status != statusSaved {
+			e.Status = s.statusOnLeaving(v, ticket)
 		}
 		delete(v.Problems, s.sending.name) // it is being tried again
 		e.For, e.version = letter.For, v.Version
@@ -60,9 +63,16 @@ func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queu
 func (s *session) lookAtOutbox(then func(*view)) error {
 	s.looking.Lock()
 	defer s.looking.Unlock()
+	before, tickets := s.file.TicketOf(""), map[string]conversation.Ticket{}
 	outbox, err := s.talk.Outbox()
 	if err = cmp.Or(err, s.lookAtFile()); err != nil { // second, so that it knows what has become of a letter that has left
 		return err
+	}
+	for _, letter := range outbox {
+		tickets[letter.ID] = before
+	}
+	for _, letter := range s.file.Queued() {
+		tickets[letter] = s.file.TicketOf(letter)
 	}
 	s.board.set(func(v *view) {
 		waiting := map[string]bool{}
@@ -71,15 +81,11 @@ func (s *session) lookAtOutbox(then func(*view)) error {
 			if e := v.find(letter.ID, ""); e == nil || e.Status != statusQueued && e.Status != statusSaved {
 				s.sending.wake() // whoever has queued it may end first
 			}
-			v.takeQueued(letter)
+			v.takeQueued(letter, tickets[letter.ID])
 		}
 		for i := range v.Entries {
-			switch e := &v.Entries[i]; {
-			case e.Status != statusQueued || waiting[e.Letter]:
-			case s.isSaved(v, e.Letter): // another program has had its receipts
-				v.mark(e, statusSaved)
-			default:
-				v.mark(e, statusUnsure)
+			if e := &v.Entries[i]; e.Status == statusQueued && !waiting[e.Letter] {
+				v.mark(e, s.statusOnLeaving(v, e.ticket))
 			}
 		}
 		if !waiting[v.Upload.Letter] {
@@ -92,14 +98,20 @@ func (s *session) lookAtOutbox(then func(*view)) error {
 	return nil
 }
 
-// isSaved believes the conversation's file, unless that has yet to pass a loss. It is for use within lookAtOutbox.
-func (s *session) isSaved(v *view, letter string) bool {
-	latest := cmp.Or(v.Loss, s.board.acknowledged)
-	return s.file.HasSaved(letter) && (latest == nil || latest.earlier < s.file.State.Losses)
+// statusOnLeaving is for a letter whose receipts another program may have had. It is for use within lookAtOutbox.
+func (s *session) statusOnLeaving(v *view, ticket conversation.Ticket) string {
+	latest, losses := cmp.Or(v.Loss, s.board.acknowledged), s.file.State.Losses
+	switch {
+	case s.file.MayBeCancelled(ticket):
+		return statusCancelled
+	case ticket.Losses != losses || latest != nil && latest.earlier >= losses: // a restore may have come after its receipts
+		return statusUnsure
+	}
+	return statusSaved
 }
 
-func (v *view) takeQueued(letter lanternpost.QueuedLetter) {
-	queued := entry{Letter: letter.ID, Status: statusQueued, Text: string(letter.Text), For: letter.For, version: v.Version}
+func (v *view) takeQueued(letter lanternpost.QueuedLetter, ticket conversation.Ticket) {
+	queued := entry{Letter: letter.ID, Status: statusQueued, Text: string(letter.Text), For: letter.For, ticket: ticket, version: v.Version}
 	for _, f := range letter.Files {
 		queued.Files = append(queued.Files, file{Name: f.Name, Size: f.Size})
 	}
@@ -109,6 +121,8 @@ func (v *view) takeQueued(letter lanternpost.QueuedLetter) {
 	case e.Status == statusSaved: // it leaves the outbox just after its last receipt
 	case e.Status != statusQueued, e.isUnread(): // it is back
 		*e = queued
+	default:
+		e.ticket = ticket
 	}
 }
 
@@ -213,11 +227,7 @@ func (s *session) takeBack(ctx context.Context, id string) error {
 		return cmp.Or(err, errNotQueued)
 	}
 	s.receiving.wake() // what has arrived of it may be answered
-	return s.lookAtOutbox(func(v *view) {
-		if e := v.find(id, ""); e != nil && e.Status == statusUnsure {
-			v.mark(e, statusCancelled)
-		}
-	})
+	return s.lookAtOutbox(nil)
 }
 
 // awaitReceipt returns a letter's entry once it is no longer queued, or sending has met trouble, or ctx has ended.

@@ -78,9 +78,8 @@ func (s *session) blankPage(phase string) {
 	})
 }
 
-// checkReporters keeps a letter from being sealed for others than the user was shown.
-func (s *session) checkReporters() error {
-	now := s.opened.Another()
+// checkReporters reloads now, and keeps a letter from being sealed for others than the user was shown.
+func (s *session) checkReporters(now *conversation.File) error {
 	if err := now.Reload(); err != nil || slices.Equal(now.Reporters, s.opened.Reporters) {
 		return err
 	}
@@ -107,7 +106,8 @@ func (s *session) lookAtFile() error {
 			switch e.doubted = false; {
 			case slices.Contains(outbox, e.Letter): // its receipts may be from either side of the loss
 				v.requeue(e)
-			case e.Status != statusSaved || s.file.HasSaved(e.Letter):
+				e.ticket = s.file.TicketOf(e.Letter)
+			case e.Status != statusSaved:
 			case known:
 				v.mark(e, passed.statusOf(*e))
 			default:

@@ -72,7 +72,7 @@ func TestAReplyToACommandsLetterIsShown(t *testing.T) {
 	t.Parallel()
 	n := begun(t)
 	other := n.command()
-	testkit.Must(other.Queue(lanternpost.Letter{Text: []byte("hello")}))
+	testkit.Must(other.Queue(lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("hello")}))
 	testkit.Must(0, other.Flush(t.Context()))
 	testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte("thanks"), ""))
 	n.await("the reply", func(v view) bool { return v.reply(1) != nil })
@@ -138,7 +138,7 @@ func TestAReplyToAStoppedLetterWithNoReceiptIsShown(t *testing.T) {
 			elsewhere := *n // has the receipt instead
 			elsewhere.cfg.Conversation.Path = filepath.Join(t.TempDir(), "copy.toml")
 			testkit.Must(0, os.WriteFile(elsewhere.cfg.Conversation.Path, testkit.Must(os.ReadFile(path)), 0o600))
-			letter := lanternpost.Letter{Text: []byte("hello")}
+			letter := lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("hello")}
 			testkit.Must(0, elsewhere.command().Send(t.Context(), letter, nil))
 			testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte("thanks"), ""))
 			testkit.Must(other.Cancel(t.Context(), testkit.Must(other.Queue(letter))))

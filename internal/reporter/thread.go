@@ -64,12 +64,15 @@ func (t *Thread) Open(ctx context.Context, m inbox.Message) (item Item, _ error)
 			return err
 		}
 		label := opened.Tag + string(opened.Name)
-		if first, met := t.files[label]; item.File != nil && !met { // only a second with its label makes either worth fetching
-			t.files[label] = &m
+		met := t.readFirstOf(ctx, label)
+		if opened.Was != "" {
+			met = t.readFirstOf(ctx, opened.Was+string(opened.Name)) || met
+		}
+		if item.File != nil && !met {
+			t.files[label] = &m // only a second with its label makes either worth fetching
 			return nil
-		} else if first != nil {
+		} else if item.File != nil {
 			t.files[label] = nil
-			_ = t.with(ctx, *first, func(earlier *seal.Opened) error { _, err := t.firstOf(first.Ref, earlier.Label, earlier); return err }) // or else this one counts as new
 		}
 		item.First, err = t.firstOf(m.Ref, opened.Label, io.MultiReader(bytes.NewReader(item.Text), opened))
 		item.Repeat = item.First != inbox.Ref{}
@@ -81,16 +84,30 @@ func (t *Thread) Open(ctx context.Context, m inbox.Message) (item Item, _ error)
 	return item, nil
 }
 
+// readFirstOf reads the first file with a label, unless that is done, and reports whether there is one.
+func (t *Thread) readFirstOf(ctx context.Context, label string) bool {
+	first, met := t.files[label]
+	if first != nil {
+		t.files[label] = nil
+		_ = t.with(ctx, *first, func(earlier *seal.Opened) error { _, err := t.firstOf(first.Ref, earlier.Label, earlier); return err }) // or else a second counts as new
+	}
+	return met
+}
+
 // firstOf returns the ref of the tip that one repeats, if any. It leaves aside who else can open a tip, since the reporters may have changed between two runs of a send.
 func (t *Thread) firstOf(ref inbox.Ref, label seal.Label, content io.Reader) (inbox.Ref, error) {
 	sum := sha256.New()
-	fmt.Fprintf(sum, "%q %t %q ", label.Tag, label.IsFile, label.Name)
 	if _, err := io.Copy(sum, content); err != nil {
 		return inbox.Ref{}, err
 	}
-	digest := [sha256.Size]byte(sum.Sum(nil))
-	first := t.read[digest]
-	t.read[digest] = cmp.Or(first, ref)
+	under := func(tag string) [sha256.Size]byte {
+		return sha256.Sum256(fmt.Appendf(nil, "%q %t %q %x", tag, label.IsFile, label.Name, sum.Sum(nil)))
+	}
+	first := t.read[under(label.Tag)]
+	if label.Was != "" {
+		first = cmp.Or(first, t.read[under(label.Was)])
+	}
+	t.read[under(label.Tag)] = cmp.Or(first, ref)
 	return first, nil
 }
 

@@ -64,7 +64,9 @@ func (d direction) ofWhole() string { return "lanternpost " + string(d) + " 1" }
 // Label is what a writer says of one text or file.
 type Label struct {
 	// Tag stays the same if it is sealed again for a repeat.
-	Tag    string `json:"tag"`
+	Tag string `json:"tag"`
+	// Was is the Tag that the fifth release gave a file, if that was another. Either marks a repeat.
+	Was    string `json:"was,omitzero"`
 	IsFile bool   `json:"file,omitzero"`
 	Name   []byte `json:"name,omitzero"`
 }
@@ -164,7 +166,7 @@ func open(from io.Reader, d direction, identity *age.X25519Identity, stream mess
 	o.headerSize = o.carrier.read - int64(sealed.Buffered()) // age reads no further ahead in a bufio.Reader
 	if o.plain = bufio.NewReaderSize(plain, bufferSize); err != nil || !o.readHead() {
 		return nil, o.carrier.unlessFailed(ErrForged)
-	} else if o.Stream != stream || o.IsFile != isFile || max(len(o.Name), len(o.Tag)) > message.MaxNameSize || !slices.Contains(o.To, identity.Recipient().String()) {
+	} else if o.Stream != stream || o.IsFile != isFile || max(len(o.Name), len(o.Tag), len(o.Was)) > message.MaxNameSize || !slices.Contains(o.To, identity.Recipient().String()) {
 		return nil, ErrForged
 	} else if !proofForm.MatchString(o.Proof) { // it is a stranger's, and goes into a request's header
 		o.Proof = ""

@@ -82,3 +82,6 @@ func CheckEcho(t testing.TB, conn net.Conn, size int) {
 	}
 	<-written
 }
+
+// NewKey returns the key of a new letter.
+func NewKey() string { return rand.Text() }

@@ -59,6 +59,16 @@ func TryLock(path, name string) (unlock func(), err error) {
 	}
 }
 
+// Locks lists the names of the locks for path that are held, or whose holders were killed.
+func Locks(path string) (names []string, _ error) {
+	files, err := hiddenFiles(path, "."+lockSuffix)
+	for _, file := range files {
+		_, name := splitHidden(file, "."+lockSuffix)
+		names = append(names, name)
+	}
+	return names, err
+}
+
 func lockPath(target, name string) string {
 	return Hidden(target, name+"."+lockSuffix)
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 const noteSuffix = ".note"
@@ -62,6 +63,15 @@ func (n Note) Read() ([]byte, error) { return os.ReadFile(n.path()) }
 
 // Open opens the note for reading.
 func (n Note) Open() (*os.File, error) { return os.Open(n.path()) }
+
+// Age returns the time since it was written, or zero if that is not known.
+func (n Note) Age() time.Duration {
+	info, err := os.Stat(n.path())
+	if err != nil {
+		return 0
+	}
+	return time.Since(info.ModTime())
+}
 
 // Blank returns once zeros are on disk in place of the note.
 func (n Note) Blank() error { return blank(n.path()) }

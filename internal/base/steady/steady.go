@@ -48,14 +48,6 @@ func (f File) Name() string { return filepath.Base(f.Path()) }
 // Size returns the file's, as it was opened.
 func (f File) Size() int64 { return f.info.Size() }
 
-// Identity is the same only for this very file, unchanged, wherever its folder has moved on its disk. It is "" if the system cannot tell.
-func (f File) Identity() string {
-	if inode := inodeOf(f.info); inode != "" && f.touched != 0 { // a new file can get a deleted one's inode
-		return fmt.Sprintf("%s %d %d %d", inode, f.Size(), f.info.ModTime().UnixNano(), f.touched)
-	}
-	return ""
-}
-
 // Close releases the file.
 func (f File) Close() error { return f.file.Close() }
 

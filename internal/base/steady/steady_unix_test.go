@@ -36,27 +36,3 @@ func TestAFileIsReadOnlyWhileItIsAsItWasOpened(t *testing.T) {
 		_ = file.Close()
 	}
 }
-
-func TestAFileKeepsItsIdentityOnlyWhileItIsUnchanged(t *testing.T) {
-	long, root := time.Now().Add(-time.Hour), t.TempDir()
-	from, to := filepath.Join(root, "old", "minutes"), filepath.Join(root, "new", "minutes")
-	write := func(path, content string) error {
-		time.Sleep(50 * time.Millisecond) // the times of files move in steps
-		return errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600), os.Chtimes(path, long, long))
-	}
-	identity := func(path string, change error) string {
-		file, err := Open(path)
-		if err := errors.Join(change, err); err != nil {
-			t.Fatal(err)
-		}
-		defer file.Close()
-		return file.Identity()
-	}
-	first := identity(from, write(from, "first"))
-	if moved := identity(to, os.Rename(filepath.Dir(from), filepath.Dir(to))); moved != first || first == "" {
-		t.Errorf("%q became %q as its folder moved", first, moved)
-	}
-	if identity(from, write(from, "first")) == first || identity(to, write(to, "other")) == first || identity(to, errors.Join(os.Remove(to), write(to, "first"))) == first {
-		t.Error("a copy, a rewritten file or a new one has the identity of the first")
-	}
-}

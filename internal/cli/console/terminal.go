@@ -77,13 +77,50 @@ func Confirm(ctx context.Context, question string) error {
 	return errors.New("nothing was deleted")
 }
 
-// AskSecret reads a hidden line from the terminal itself, since standard input may hold a message.
-func AskSecret(ctx context.Context, prompt string) (string, error) {
+// openTerminal opens the terminal itself, since standard input may hold a message.
+func openTerminal() (*os.File, error) {
 	device := "/dev/tty"
 	if runtime.GOOS == "windows" {
 		device = "CONIN$"
 	}
-	terminal, err := os.OpenFile(device, os.O_RDWR, 0)
+	return os.OpenFile(device, os.O_RDWR, 0)
+}
+
+// HasTerminal reports whether there is one to ask on, wherever the input and the output go.
+func HasTerminal() bool {
+	terminal, err := openTerminal()
+	return err == nil && terminal.Close() == nil
+}
+
+// AskYesOrNo asks on the terminal until it has one of the two answers.
+func AskYesOrNo(ctx context.Context, question string) (bool, error) {
+	terminal, err := openTerminal()
+	if err != nil {
+		return false, err
+	}
+	defer terminal.Close()
+	screen, lines := terminal, bufio.NewReader(terminal)
+	if runtime.GOOS == "windows" { // where that is only the keyboard
+		screen = os.Stderr
+	}
+	for {
+		fmt.Fprintf(screen, "%s [yes/no] ", question)
+		answer, err := interruptible(ctx, func() (string, error) { return lines.ReadString('\n') })
+		if err != nil {
+			return false, ErrInterrupted
+		}
+		switch strings.ToLower(strings.TrimSpace(answer)) {
+		case "y", "yes":
+			return true, nil
+		case "n", "no":
+			return false, nil
+		}
+	}
+}
+
+// AskSecret reads a hidden line from the terminal.
+func AskSecret(ctx context.Context, prompt string) (string, error) {
+	terminal, err := openTerminal()
 	if err != nil {
 		return "", err
 	}

@@ -71,7 +71,7 @@ func (g given) adviceFor(err error, answered bool, again string) string {
 		"If the address and the " + g.file + " are as published, tell the newsroom: it needs a public address that the network's authorities have listed. "
 	switch {
 	case errors.As(err, new(*lanternpost.Loss)):
-		return "If you need what is gone to arrive, send it again in the way that is given above. The conversation itself goes on, but this command stopped short. " + then
+		return "If you need what is gone to arrive, send it again, with the same --key if you gave one. If it is part of a send that did not finish, run that one again instead. The conversation itself goes on, but this command stopped short. " + then
 	case errors.Is(err, message.ErrForgotten):
 		return "It can no longer be checked whether an earlier run has delivered this text. The same command would now send it as a new message"
 	case errors.Is(err, lanternpost.ErrInboxLost):

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	sendAgain      = "Run the same command again to carry on; until you read a reply, nothing will arrive twice"
-	sendAfterReply = "Run the same command again to carry on; since you have read a reply meanwhile, what it has delivered may arrive twice"
+	sendAgain         = "Run the same command again to carry on; nothing will arrive twice"
+	sendAgainAndSaySo = "Run the same command again, and answer yes when it asks; nothing will arrive twice"
 )
 
 type SendCommand struct {
@@ -24,13 +24,16 @@ type SendCommand struct {
 	For   *string  `placeholder:"NAME" help:"Seal it for this reporter alone. Default: for all whom the invitation names."`
 	Moved bool     `help:"The conversation's inbox has moved to the address in --to or in the invitation. Whoever holds that address can then write as you, and read your replies."`
 	File  []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
-	Key   string   `help:"Name this send, so that the inbox gives its text and files the same ids however often it is repeated."`
+	Key   *string  `help:"Name this send. However often it is repeated under one key, nothing arrives twice. Use a random one. Required without a terminal."`
 	Lock  bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
 	Wait  bool     `help:"Then wait for a reply."`
 	Text  *string  `arg:"" optional:"" type:"bytes" help:"The message, or - to read it from standard input (the default without --file)."`
 }
 
 func (c *SendCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if err := c.checkKey(); err != nil {
+		return err
+	}
 	files, err := compose.OpenFiles(c.File) // to refuse them before anything is asked
 	if err != nil {
 		return err
@@ -45,7 +48,7 @@ func (c *SendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer s.stop()
-	letter := lanternpost.Letter{Key: c.Key}
+	var letter lanternpost.Letter
 	if !isNew { // a wrong passphrase or address must show before the text is typed
 		if err := s.open(cfg); err != nil {
 			return err
@@ -109,31 +112,27 @@ func (c *SendCommand) chooseReporter(s *source) (name string, err error) {
 }
 
 func (c *SendCommand) send(ctx context.Context, s *source, letter lanternpost.Letter, isNew bool, checkLate func() error) error {
-	saved := false
-	err := s.conversation.Send(s.untilLoss, letter, func() error {
-		defer s.stop() // now, since a command that is killed after Send looks unfinished to its caller alone
-		if saved = true; !c.Wait || checkLate() != nil {
-			return nil
-		}
-		err := s.showReplies(lanternpost.ReceiveOptions{Wait: true})
-		if late := checkLate(); err != nil && late != nil {
-			return fmt.Errorf("%w; %w", s.advise(ctx, err, "Come back with `lanternpost replies`"), late)
-		} else if errors.As(err, new(*lanternpost.Loss)) {
-			return s.advise(ctx, err, "Come back with `lanternpost replies`")
-		} else if errors.Is(err, lanternpost.ErrInboxLost) {
-			return s.advise(ctx, err, sendAgain)
-		}
-		return s.advise(ctx, err, "Come back with `lanternpost replies`; all that you sent was saved")
-	})
-	switch {
-	case saved:
+	again, err := sendAgain, error(nil)
+	if c.Key != nil {
+		letter.Key = *c.Key
+		err = s.conversation.Send(s.untilLoss, letter, nil)
+	} else if again, err = s.sendUnderDrawnKey(letter); errors.Is(err, errKeyStays) {
 		return err
-	case isNew && isWrongAddress(err) && !s.conversation.Answered():
-		return c.WrongAddress(s.advise(ctx, err, sendAgain), s.conversation.ForgetIfUnused)
-	case errors.Is(err, lanternpost.ErrReplyHandled):
-		return s.advise(ctx, err, sendAfterReply)
 	}
-	return s.advise(ctx, err, sendAgain)
+	switch {
+	case err != nil && isNew && isWrongAddress(err) && !s.conversation.Answered():
+		return c.WrongAddress(s.advise(ctx, err, again), s.conversation.ForgetIfUnused)
+	case err != nil || !c.Wait || checkLate() != nil:
+		return s.advise(ctx, err, again)
+	}
+	const comeBack = "Come back with `lanternpost replies`"
+	err = s.showReplies(lanternpost.ReceiveOptions{Wait: true})
+	if late := checkLate(); err != nil && late != nil {
+		return fmt.Errorf("%w; %w", s.advise(ctx, err, comeBack), late)
+	} else if errors.As(err, new(*lanternpost.Loss)) || errors.Is(err, lanternpost.ErrInboxLost) {
+		return s.advise(ctx, err, comeBack)
+	}
+	return s.advise(ctx, err, comeBack+"; all that you sent was saved")
 }
 
 // WrongAddress erases a new conversation, which would only refuse the right address. But one

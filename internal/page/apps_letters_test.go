@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package page
 
 import (
@@ -10,11 +8,11 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-func TestKnownBugNeedlessWarningsOfAnAppsLetter(t *testing.T) {
+func TestALetterThatAnAppHasSentIsCalledSaved(t *testing.T) {
 	n := begun(t)
 	app := n.command()
 	testkit.Must(0, n.server.sending.suspend(func() error {
-		testkit.Must(app.Queue(lanternpost.Letter{Text: []byte("tip")}))
+		testkit.Must(app.Queue(lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("tip")}))
 		n.awaitStatuses(statusQueued)
 		return app.Flush(testkit.Context(t))
 	}))
@@ -23,11 +21,11 @@ func TestKnownBugNeedlessWarningsOfAnAppsLetter(t *testing.T) {
 	}
 }
 
-func TestKnownBugSendRepeatsBesideAnUntendedPage(t *testing.T) {
+func TestASendIsRepeatedBesideAnUntendedPage(t *testing.T) {
 	n := begun(t, alice)
 	n.call(200, "POST /api/letters", textLetter("hello"))
 	var last uint64
-	cfg, tip := n.cfg.Conversation, lanternpost.Letter{Text: []byte("tip")}
+	cfg, tip := n.cfg.Conversation, lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("tip")}
 	cfg.OnLoss = func(*lanternpost.Loss) error { return nil }
 	cfg.OnSaved = func(saved lanternpost.Saved) error { last = saved.Message; return nil }
 	command := testkit.Must(n.cfg.Client.OpenConversation(cfg))

@@ -12,8 +12,8 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-// A repeat asks for the conversation's end, and then connects again to send at its earlier place. A restore comes between the two.
-func TestARepeatThatMeetsAForkAtItsEarlierPlaceHidesNoLoss(t *testing.T) {
+// A restore comes between a repeat's start and its connection, and another copy then fills the place at which the repeat sends.
+func TestARepeatThatMeetsAForkHidesNoLoss(t *testing.T) {
 	t.Parallel()
 	n, address, restart := ownInbox(t)
 	r := &restorable{tips: &tips{newsroom: n}, restart: restart}
@@ -51,7 +51,7 @@ func TestARepeatThatMeetsAForkAtItsEarlierPlaceHidesNoLoss(t *testing.T) {
 	r.run("Saved", "send", "--to", key+"@"+gate, "one")
 	r.write("copy.toml", r.read("conversation.toml"))
 	var kill func()
-	heldAfter(0, func() { kill = r.start("send", "stuck") })
+	heldAfter(0, func() { kill = r.start("send", "--key", "k", "stuck") })
 	kill()
 	fromCopy("two") // in the place of the stuck one
 	r.backUp()
@@ -59,9 +59,9 @@ func TestARepeatThatMeetsAForkAtItsEarlierPlaceHidesNoLoss(t *testing.T) {
 	r.run("Saved", "send", "three")
 
 	var said bytes.Buffer
-	repeat := r.command("send", "stuck")
+	repeat := r.command("send", "--key", "k", "stuck")
 	repeat.Stdout, repeat.Stderr = &said, &said
-	second := heldAfter(1, func() { r.check(repeat.Start()) })
+	second := heldAfter(0, func() { r.check(repeat.Start()) })
 	r.restore()
 	fromCopy("another three")
 	fromCopy("four")

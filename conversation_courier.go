@@ -1,0 +1,105 @@
+package lanternpost
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
+)
+
+// sendCall gives a courier the client's connections and the user's callbacks.
+type sendCall struct{ source }
+
+func (s source) courier() *conversation.Courier {
+	return &conversation.Courier{SendCall: sendCall{s}, File: s.file}
+}
+
+func (s sendCall) OpenAtEnd() (conversation.SendLine, error) {
+	if l := s.idle.take(); l != nil && l.isAt(s.file.State) {
+		l.source = s.source
+		s.client.core.health.setAsleep(false)
+		return sendLine{l}, nil
+	} else if l != nil {
+		l.close()
+	}
+	l, err := s.open(s.file.State)
+	return sendLine{l}, err
+}
+
+func (s sendCall) ConnectFor(ctx context.Context, letters ...*conversation.Sending) (conversation.SendLine, error) {
+	l, _, err := s.connect(ctx, letters...)
+	return sendLine{l}, err
+}
+
+func (s sendCall) ThroughLosses(ctx context.Context, step func() error) error {
+	return s.throughLosses(ctx, step)
+}
+
+func (s sendCall) BetweenLosses(do func() error) error { return s.betweenLosses(do) }
+func (s sendCall) Notice(sentences string)             { s.notice(sentences) }
+
+func (s sendCall) TellSaved(saved conversation.Saved) error {
+	if s.cfg.OnSaved == nil {
+		return nil
+	}
+	return s.cfg.OnSaved(Saved(saved))
+}
+
+func (s sendCall) UploadProgress(letter, name string, size int64) func(done int64) {
+	return s.reporter(Progress{Letter: letter, Name: name, Size: size})
+}
+
+type sendLine struct{ line *line }
+
+func (l sendLine) Stream() *message.Stream { return l.line.inner }
+func (l sendLine) Keep()                   { l.line.idle.keep(l.line) }
+func (l sendLine) Close()                  { l.line.close() }
+
+func (l sendLine) WhilePermitted(ctx context.Context, letters []*conversation.Sending, send func(context.Context) error) error {
+	return l.line.whilePermitted(ctx, letters, send)
+}
+
+func (l sendLine) Store(change func(c *conversation.Conversation, began, now message.State) error) error {
+	return l.line.progress(change)
+}
+
+func (l *line) isAt(wanted message.State) bool {
+	status, _ := l.inner.Status()
+	own := l.state()
+	return !status.Ended && own.Saved == wanted.Saved && own.File == wanted.File && own.Losses == wanted.Losses && own.Inbox == wanted.Inbox
+}
+
+// idleTime is less than the default KeepAlive, so an idle line costs no test.
+const idleTime = 20 * time.Second
+
+// idleLine keeps the outbox's connection for a while, so that the next text needs no handshake.
+type idleLine struct {
+	mu     sync.Mutex
+	line   *line
+	expiry *time.Timer
+}
+
+func (i *idleLine) keep(l *line) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.line, i.expiry = l, time.AfterFunc(idleTime, l.close)
+}
+
+// take returns nil if there is none.
+func (i *idleLine) take() *line {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	l := i.line
+	if i.line = nil; l == nil || !i.expiry.Stop() {
+		return nil
+	}
+	return l
+}
+
+func (i *idleLine) drop() {
+	if l := i.take(); l != nil {
+		l.close()
+	}
+}

@@ -1,0 +1,57 @@
+package library_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/internal/testkit"
+)
+
+func TestTwoRestoresDoubleNoText(t *testing.T) {
+	t.Parallel()
+	p, ctx, interrupted := newPost(t), testkit.Context(t), errors.New("interrupted")
+	testkit.Must(0, p.open().Send(ctx, letter("", "hello"), nil))
+	restoreWithout := p.restorer()
+	talk := p.open()
+	testkit.Must(talk.Queue(letter("key", "tip")))
+	p.cfg.OnSaved = func(lanternpost.Saved) error { return interrupted }
+	saveButKeepQueued := func() {
+		if err := p.open().Flush(ctx); !errors.Is(err, interrupted) {
+			t.Fatal(err)
+		}
+	}
+	saveButKeepQueued()
+	restoreWith := p.restorer()
+	restoreWithout()
+	saveButKeepQueued()
+	restoreWith()
+	p.flushAndExpect(talk, "hello tip")
+}
+
+func TestAnOutboxFromABackupDoublesNothing(t *testing.T) {
+	t.Parallel()
+	p, backup := newPost(t), t.TempDir()
+	talk := p.open()
+	queue(talk, "tip")
+	testkit.Must(0, os.CopyFS(backup, os.DirFS(p.home)))
+	testkit.Must(0, talk.Send(testkit.Context(t), letter("", "other"), nil))
+	p.flushAndExpect(talk, "other tip")
+	p.cfg.Path = filepath.Join(backup, "conversation.toml")
+	p.flushAndExpect(p.open(), "other tip")
+}
+
+func TestALetterThatWasDeletedDoesNotComeAgain(t *testing.T) {
+	sealedAndNot(t, func(t *testing.T, p *post) {
+		tip, ctx := p.onDisk("tip", 10, 2<<20), testkit.Context(t)
+		testkit.Must(0, p.open().Send(ctx, tip, nil))
+		for _, first := range p.held() {
+			testkit.Must(0, p.Delete(ctx, first.Ref))
+		}
+		testkit.Must(0, p.open().Send(ctx, tip, nil))
+		testkit.Must(p.open().Queue(tip))
+		p.flushAndExpect(p.open(), "")
+	})
+}

@@ -1,0 +1,222 @@
+package conversation
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lanternpost/internal/message"
+)
+
+// earlierTexts is how many of a stream's last texts the inbox of an earlier release remembered.
+const earlierTexts = 1024
+
+// ErrEarlierText is told once. The letter's next try sends the text anew.
+var ErrEarlierText = fmt.Errorf("an earlier release was interrupted as it sent this text, and %w", message.ErrForgotten)
+
+// carried is how an earlier release has sent a part. It stays for good, since the letter may be repeated at any time.
+// Without the letter's key it confirms no guess at the part.
+type carried struct {
+	Name string `toml:"name"`
+	// Prints has digests of those under which the inbox may list it. Place is a text's number, if it has arrived.
+	Prints []string `toml:"prints,omitempty"`
+	Place  uint64   `toml:"place,omitzero"`
+	// Until a file has had its receipt, it goes under ResumeKey, and if it is sealed, as the note that Envelope names.
+	ResumeKey string `toml:"resume_key,omitempty"`
+	Envelope  string `toml:"envelope,omitempty"`
+}
+
+func (s *Sending) carriedText() string { return s.digest("\x13" + string(s.textName[:])) }
+
+func (s *Sending) carriedFile(file Attachment) string {
+	return s.digest("\x14" + cmp.Or(file.identity, file.resumeKey))
+}
+
+// carriedAs joins what several records had of one part.
+func (c *Conversation) carriedAs(name string) (found carried) {
+	for _, part := range c.carried {
+		if part.Name == name {
+			part.Prints, part.Place = slices.Concat(found.Prints, part.Prints), max(found.Place, part.Place)
+			found = part
+		}
+	}
+	return found
+}
+
+func (c *Conversation) digestOfPrint(p message.Print) string { return c.digest("\x12" + string(p[:])) }
+
+// carryText works out what the inbox has in each of a text's places, if the text has arrived there. body is nil if it is gone.
+func (c *Conversation) carryText(key string, body []byte, places ...earlierPart) (text carried) {
+	for _, p := range places {
+		after, salt, _ := p.place() // it has been checked
+		if text.Place = max(text.Place, after.Number+1); p.Content != "" {
+			text.Prints = append(text.Prints, p.Content)
+		}
+		if p.Keyed {
+			salt = c.State.Secret.NameOf(key, body)
+		}
+		if made := c.digestOfPrint(message.MessageItem(salt.Chain(c.State.Secret).Next(after, body)).Print); body != nil && made != p.Content {
+			text.Prints = append(text.Prints, made)
+		}
+	}
+	return text
+}
+
+// settleCarried follows a file's receipt.
+func (c *Conversation) settleCarried(name string, saved message.Print) {
+	for i, part := range c.carried {
+		if part.Name == name && part.ResumeKey != "" {
+			c.carried[i] = carried{Name: name, Prints: []string{c.digestOfPrint(saved)}}
+		}
+	}
+}
+
+func listOf(ctx context.Context, l SendLine, letters ...*Sending) (list message.List, _ error) {
+	err := l.WhilePermitted(ctx, letters, func(ctx context.Context) (err error) {
+		list, err = l.Stream().List(ctx, message.Tally{})
+		return err
+	})
+	return list, err
+}
+
+// findText returns a zero entry if the list lacks the text.
+func (c *Conversation) findText(list message.List, text carried) (found message.Entry, forgotten bool) {
+	for _, entry := range list.Entries {
+		if entry.Kind != message.ItemMessage || entry.Was == (message.Print{}) {
+			continue
+		} else if forgotten = forgotten || entry.Number >= text.Place+earlierTexts; slices.Contains(text.Prints, c.digestOfPrint(entry.Was)) && found.Print == (message.Print{}) {
+			found = entry
+		}
+	}
+	return found, forgotten && found.Number == 0
+}
+
+// findEarlierText returns the receipt of a letter's text, if an earlier release has delivered that.
+func (c *Courier) findEarlierText(ctx context.Context, letter *Sending) ([]textReceipt, error) {
+	if letter.earlierText.Prints == nil {
+		return nil, nil
+	}
+	l, err := c.ConnectFor(ctx, letter)
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+	list, err := listOf(ctx, l, letter)
+	if err != nil {
+		return nil, err
+	}
+	switch entry, forgotten := c.File.findText(list, letter.earlierText); {
+	case forgotten:
+		return nil, errors.Join(ErrEarlierText, c.File.Update(func(c *Conversation) {
+			c.carried = slices.DeleteFunc(c.carried, func(part carried) bool { return part.Name == letter.earlierText.Name })
+			if q := c.queuedAs(letter.Letter()); q != nil {
+				q.Places = nil
+			}
+		}))
+	case entry.Number != 0:
+		saved := []textReceipt{{entry, entry.Number}}
+		if err := c.recordTexts(l, []*Sending{letter}, saved); err != nil {
+			return nil, err
+		}
+		return saved, nil
+	}
+	return nil, nil
+}
+
+// findEarlierFiles returns, for each of a letter's files, what the inbox has had of it from an earlier release, or a zero item.
+func findEarlierFiles(ctx context.Context, l SendLine, letter *Sending) ([]message.Item, error) {
+	had := make([]message.Item, len(letter.Files))
+	if !slices.ContainsFunc(letter.Files, func(file Attachment) bool { return file.earlier.Prints != nil }) {
+		return had, nil
+	}
+	list, err := listOf(ctx, l, letter)
+	listed := map[string]message.Item{}
+	for _, entry := range list.Entries {
+		if entry.Kind == message.ItemFile {
+			listed[letter.file.digestOfPrint(entry.Print)] = entry.Item
+		}
+	}
+	for i, file := range letter.Files {
+		if file.earlier.Prints != nil {
+			had[i] = listed[file.earlier.Prints[0]]
+		}
+	}
+	return had, err
+}
+
+// The first release recorded nothing before it sent a text. So the inbox's next message may be that of an interrupted command, or of
+// one that succeeded with a later copy of the file. If it has the words of the first send since, only the user can tell which.
+
+// firstReleasesText returns the ID of the record that stands for such a text, if there is one, and whether the inbox has these words there.
+func (c *Courier) firstReleasesText(ctx context.Context, text []byte) (id string, same bool, _ error) {
+	at := slices.IndexFunc(c.File.earlierSends, earlierSend.isGuess)
+	if at < 0 {
+		return "", false, nil
+	}
+	r := c.File.earlierSends[at]
+	if text == nil {
+		return r.ID, false, nil
+	}
+	l, err := c.ConnectFor(ctx)
+	if err != nil {
+		return "", false, err
+	}
+	defer l.Close()
+	list, err := listOf(ctx, l)
+	entry, _ := c.File.findText(list, c.File.carryText("", text, r.Parts...))
+	return r.ID, entry.Number != 0, err
+}
+
+// offerFirstReleasesText makes it a dead command's, so that the user is asked.
+func (c *Courier) offerFirstReleasesText(ctx context.Context, text []byte) error {
+	var id string
+	var same bool
+	err := c.ThroughLosses(ctx, func() (err error) { id, same, err = c.firstReleasesText(ctx, text); return err })
+	if err != nil || !same {
+		return err
+	}
+	return c.File.Update(func(c *Conversation) {
+		c.dropKey(id)
+		c.keys = append(c.keys, drawnKey{Key: id})
+	})
+}
+
+// passFirstReleasesText precedes a letter that has not taken it over.
+func (c *Courier) passFirstReleasesText(ctx context.Context, letter *Sending) error {
+	var id string
+	var same bool
+	err := c.ThroughLosses(ctx, func() (err error) { id, same, err = c.firstReleasesText(ctx, letter.Words); return err })
+	if err != nil || id == "" {
+		return err
+	} else if same {
+		c.Notice("The inbox has the same text from the first release, which kept no record of it. This one counts as new.")
+	}
+	return HeldKey{Key: id, file: c.File}.Erase()
+}
+
+// Unsent is a message of a stream that an app has stored by itself, and for which it has had no receipt.
+type Unsent struct {
+	Key  string // or empty
+	Text []byte
+}
+
+// QueueUnsent puts the messages that follow such a stream's state in the outbox. None arrives twice, however often it is called.
+func (f *File) QueueUnsent(from message.State, texts []Unsent) error {
+	after := from.Saved
+	for _, unsent := range texts {
+		var name message.Salt
+		if unsent.Key != "" {
+			name = from.Secret.NameOf(unsent.Key, unsent.Text)
+		}
+		end := name.Chain(from.Secret).Next(after, unsent.Text)
+		place := earlierPart{After: hex.EncodeToString(message.Encode(nil, after)), Salt: hex.EncodeToString(name[:])}
+		if _, err := f.queue(nil, cmp.Or(unsent.Key, f.digest("\x19"+string(end.Hash[:]))), unsent.Text, nil, place); err != nil {
+			return err
+		}
+		after = end
+	}
+	return nil
+}

@@ -1,0 +1,268 @@
+package conversation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"lanternpost/internal/message"
+)
+
+// textJob is the turn at the stream's end.
+const textJob = "send"
+
+// SendLine is a connection on which letters leave.
+type SendLine interface {
+	Stream() *message.Stream
+	// WhilePermitted runs a wait that sends parts of letters. It ends the wait if the stream gets no further, or one of them must not leave.
+	WhilePermitted(ctx context.Context, letters []*Sending, send func(context.Context) error) error
+	// Store changes the file. began is the stream's state at the last such change, and now is its present one.
+	Store(change func(c *Conversation, began, now message.State) error) error
+	// Keep is Close that lets the next text go without a handshake.
+	Keep()
+	Close()
+}
+
+// SendCall is what one call of a conversation has to reach its inbox and its user.
+type SendCall interface {
+	// OpenAtEnd starts from the file's state, and does not wait. ConnectFor stores what the inbox says first.
+	OpenAtEnd() (SendLine, error)
+	ConnectFor(ctx context.Context, letters ...*Sending) (SendLine, error)
+	// ThroughLosses runs step again after each loss, once the user has been told. BetweenLosses first waits for a call that is telling of one.
+	ThroughLosses(ctx context.Context, step func() error) error
+	BetweenLosses(do func() error) error
+	TellSaved(Saved) error
+	// UploadProgress returns what is told how far a file has got.
+	UploadProgress(letter, name string, size int64) func(done int64)
+	Notice(sentences string)
+}
+
+// Saved is the receipt of a text or a file. lanternpost.Saved describes it.
+type Saved struct {
+	Letter        string
+	Message, File uint64
+	Name          string
+	Size          int64
+}
+
+// Courier is one call that delivers letters.
+type Courier struct {
+	SendCall
+	File *File
+
+	told     map[Saved]bool // under the present count of losses; nil unless it is a Send
+	retired  []string       // the letters that it has taken from the outbox
+	firstTry bool           // nothing of the conversation has ever left
+}
+
+// Send returns nil once all of a letter is saved, whatever losses come in between.
+func (c *Courier) Send(ctx context.Context, letter *Sending) error {
+	if err := c.passFirstReleasesText(ctx, letter); err != nil {
+		return err
+	}
+	counted := !c.File.Answered()
+	if counted {
+		if err := c.File.Update(func(stored *Conversation) { c.firstTry = !stored.Used(); stored.tries++ }); err != nil {
+			return err
+		}
+	}
+	c.told = map[Saved]bool{}
+	losses, partly := c.File.State.Losses, false
+	err := c.ThroughLosses(ctx, func() error {
+		if err := c.File.Reload(); err != nil {
+			return err
+		} else if now := c.File.State.Losses; now != losses {
+			losses, partly, c.told = now, partly || len(c.told) > 0, map[Saved]bool{}
+		}
+		return c.deliver(ctx, []*Sending{letter}, func(_ []*Sending, losses uint32) error {
+			return cmp.Or(c.File.Reload(), c.File.CheckLosses(losses))
+		})
+	})
+	switch {
+	case err == nil:
+		_ = letter.dropEnvelopes() // the letter is saved all the same, and a later sweep takes them
+	case partly || len(c.told) > 0: // the letter as a whole was not refused
+		return Without(err, message.ErrRefused)
+	case counted && (errors.Is(err, message.ErrRefused) || errors.As(err, new(unsentError))):
+		return errors.Join(err, c.File.Update(func(c *Conversation) { c.tries -= min(c.tries, 1) }))
+	}
+	return err
+}
+
+// unsentError is one that came before anything of a letter had left.
+type unsentError struct{ error }
+
+func (e unsentError) Unwrap() error { return e.error }
+
+// Flush returns nil once all that is now in the outbox is saved.
+func (c *Courier) Flush(ctx context.Context) error {
+	awaited, checkSaved := c.File.Queued(), c.File.WatchQueued()
+	if awaited == nil {
+		return c.File.Sweep()
+	}
+	done, err := c.File.awaitTurn(ctx, OutboxJob)
+	if err != nil {
+		return err
+	}
+	defer done()
+	isAwaited := func() bool { return len(c.File.outbox) > 0 && slices.Contains(awaited, c.File.outbox[0].Letter) }
+	for err == nil && isAwaited() {
+		err = c.ThroughLosses(ctx, func() error {
+			if err := c.File.Reload(); err != nil || !isAwaited() {
+				return err
+			}
+			return c.flushNext(ctx)
+		})
+	}
+	return Without(cmp.Or(err, checkSaved(c.retired)), message.ErrRefused) // the letter stays in the outbox, and some of it may be saved
+}
+
+// flushNext sends the outbox's first letter, with those that can travel beside it.
+func (c *Courier) flushNext(ctx context.Context) error {
+	letters, err := c.File.OpenNext()
+	if err != nil {
+		return err
+	}
+	for _, letter := range letters {
+		defer letter.Close()
+	}
+	err = c.deliver(ctx, letters, func(saved []*Sending, losses uint32) error {
+		err := c.File.Retire(saved, losses)
+		for i := 0; i < len(saved) && err == nil; i++ {
+			c.retired = append(c.retired, saved[i].Letter())
+		}
+		return err
+	})
+	if errors.Is(err, ErrFormerKey) { // it need not be the first letter's
+		return message.ErrOvertaken
+	}
+	return err
+}
+
+// deliver sends the first letter's text and then its files, or a row of texts.
+// conclude is given the saved letters, whose receipts hold only under that count of losses.
+func (c *Courier) deliver(ctx context.Context, letters []*Sending, conclude func(saved []*Sending, losses uint32) error) (err error) {
+	first, saved, losses := letters[0], 1, c.File.State.Losses
+	if first.Text != nil {
+		saved, err = c.sendTexts(ctx, letters)
+	}
+	if err == nil && first.Files != nil {
+		err = c.sendFiles(ctx, first, losses)
+	}
+	if err != nil {
+		return err
+	}
+	return c.BetweenLosses(func() error { return conclude(letters[:saved], losses) })
+}
+
+// textReceipt has the place in the stream at which a text has had its receipt. That is behind its entry's number if it was a repeat.
+type textReceipt struct {
+	entry message.Entry
+	place uint64
+}
+
+// sendTexts returns how many of the texts are saved, which is at least one unless it fails.
+func (c *Courier) sendTexts(ctx context.Context, letters []*Sending) (int, error) {
+	done, err := c.File.awaitTurn(ctx, textJob)
+	if err != nil {
+		return 0, err
+	}
+	var saved []textReceipt
+	for forked := true; forked; forked = len(saved) == 0 && errors.Is(err, message.ErrForked) && !errors.Is(err, ErrEarlierText) {
+		if saved, err = c.findEarlierText(ctx, letters[0]); saved == nil && err == nil {
+			saved, err = c.sendAtEnd(ctx, letters)
+		}
+	}
+	done()
+	for i := 0; i < len(saved) && err == nil; i++ {
+		if receipt := (Saved{Letter: letters[i].Letter(), Message: saved[i].entry.Number}); !c.told[receipt] {
+			if saved[i].place != receipt.Message && receipt.Letter == "" {
+				c.Notice("The inbox already had this text under this key, so it was not delivered again.")
+			}
+			err = c.tell(receipt)
+		}
+	}
+	return len(saved), err
+}
+
+// sendAtEnd returns the receipts of the first few texts, or the outcome of the first. After a fork, the file has the inbox's end.
+func (c *Courier) sendAtEnd(ctx context.Context, letters []*Sending) (saved []textReceipt, _ error) {
+	if err := c.File.Reload(); err != nil {
+		return nil, err
+	}
+	l, err := c.OpenAtEnd()
+	if err != nil {
+		return nil, err
+	}
+	c.noteFirstTry(l)
+	err = l.WhilePermitted(ctx, letters, func(ctx context.Context) (err error) {
+		saved, err = sendRow(ctx, l.Stream(), letters)
+		return err
+	})
+	whole := err == nil
+	if len(saved) > 0 || errors.Is(err, message.ErrForked) {
+		if unstored := c.recordTexts(l, letters, saved); unstored != nil {
+			saved, err, whole = nil, unstored, false
+		} else if len(saved) > 0 {
+			err = nil
+		}
+	}
+	if whole && letters[0].Letter() != "" {
+		l.Keep()
+	} else {
+		l.Close()
+	}
+	return saved, err
+}
+
+// noteFirstTry lets a line call refused what has never left it. Any later one cannot know what another run has sent under the same key.
+func (c *Courier) noteFirstTry(l SendLine) {
+	if c.firstTry {
+		l.Stream().FirstTry()
+	}
+	c.firstTry = false
+}
+
+// sendRow returns the receipts of the first few texts, and the outcome of the next.
+func sendRow(ctx context.Context, stream *message.Stream, letters []*Sending) (saved []textReceipt, unsent error) {
+	var deliveries []*message.Delivery
+	for _, letter := range letters {
+		var delivery *message.Delivery
+		if delivery, unsent = stream.SendNamed(ctx, letter.textName, letter.Text); unsent != nil {
+			break
+		}
+		deliveries = append(deliveries, delivery)
+	}
+	for _, delivery := range deliveries {
+		if err := delivery.Wait(ctx); err != nil {
+			return saved, err
+		}
+		saved = append(saved, textReceipt{delivery.Entry(), delivery.Number()})
+	}
+	return saved, unsent
+}
+
+func (c *Courier) recordTexts(l SendLine, letters []*Sending, saved []textReceipt) error {
+	return l.Store(func(c *Conversation, began, now message.State) error {
+		if now.Losses != began.Losses { // which is stored only once it is told
+			return message.ErrLost
+		}
+		for i, receipt := range saved {
+			// NOTETEXT
+			if q := c.queuedAs(letters[i].Letter()); q != nil {
+				q.Text = receipt.entry.Number
+			}
+		}
+		return c.Advance(began, now)
+	})
+}
+
+func (c *Courier) tell(saved Saved) error {
+	if c.told[saved] {
+		return nil
+	} else if c.told != nil {
+		c.told[saved] = true
+	}
+	return c.TellSaved(saved)
+}
