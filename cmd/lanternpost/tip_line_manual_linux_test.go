@@ -88,7 +88,7 @@ func TestSealedNewsroom(t *testing.T) {
 	if string(testkit.Must(os.ReadFile(saved))) != content {
 		t.Error("the reply's file has changed")
 	}
-	do("message 2", "send", "for both") // with the network file alone
+	do("message 3", "send", "for both") // with the network file alone
 	do(`\| for both`, "reporter --dir b read", stream)
 
 	thanks := do(`your reply 1, received +ref (\S+)`, "reporter --dir a read", stream)[1]
