@@ -58,7 +58,7 @@ type ConversationConfig struct {
 	// Timeout ends a call that has got no further for so long, with [context.DeadlineExceeded]. Zero is none. It never ends the wait for a reply that is yet to be written.
 	Timeout time.Duration
 
-	// OnLoss is told what a restored inbox lacks, and must tell the user or store that before it returns. The call that met the loss then goes on.
+	// OnLoss is told what a restored inbox lacks, if anything, and must tell the user or store that before it returns. The call that met the loss then goes on.
 	// If it fails, so does that call, and the next tells the loss again.
 	OnLoss func(*Loss) error
 	// OnSaved is told of each text and file that is on the inbox's disk, and again if an interrupted letter is repeated. An error ends the call.

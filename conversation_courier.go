@@ -10,10 +10,15 @@ import (
 )
 
 // sendCall gives a courier the client's connections and the user's callbacks.
-type sendCall struct{ source }
+type sendCall struct {
+	source
+	courier *conversation.Courier
+}
 
 func (s source) courier() *conversation.Courier {
-	return &conversation.Courier{SendCall: sendCall{s}, File: s.file}
+	courier := &conversation.Courier{File: s.file}
+	courier.SendCall = sendCall{s, courier}
+	return courier
 }
 
 func (s sendCall) OpenAtEnd() (conversation.SendLine, error) {
@@ -34,7 +39,7 @@ func (s sendCall) ConnectFor(ctx context.Context, letters ...*conversation.Sendi
 }
 
 func (s sendCall) ThroughLosses(ctx context.Context, step func() error) error {
-	return s.throughLosses(ctx, step)
+	return s.throughLossesOf(ctx, s.courier.Resent, step)
 }
 
 func (s sendCall) BetweenLosses(do func() error) error { return s.betweenLosses(do) }

@@ -92,13 +92,16 @@ func (s source) connect(ctx context.Context, letters ...*conversation.Sending) (
 	}
 	if waiting, err = l.waiting(ctx, letters...); err == nil {
 		welcome, _ := l.inner.Welcome(ctx) // it has come
-		err = l.progress(func(c *conversation.Conversation, began, reached message.State) error {
+		err = l.storeInTurn(func(c *conversation.Conversation, began, reached message.State) error {
 			c.AdoptInto(&reached, welcome.Held)
 			return c.Advance(began, reached)
 		})
 	}
 	if err == nil {
 		err = s.file.TellUncountedFiles(s.notice)
+	}
+	if err == nil {
+		err = l.learn(ctx)
 	}
 	if err != nil {
 		l.close()
@@ -214,8 +217,19 @@ func (l *line) lastStored() message.State {
 	return l.stored
 }
 
-// progress is store that first waits while another command settles a loss.
+// progress is storeInTurn, and then learns what it can in a short while. The next connection does the rest.
 func (l *line) progress(change func(c *conversation.Conversation, began, reached message.State) error) error {
+	err := l.storeInTurn(change)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), gatherTime)
+		defer cancel()
+		_ = l.learn(ctx)
+	}
+	return err
+}
+
+// storeInTurn is store that first waits while another command settles a loss.
+func (l *line) storeInTurn(change func(c *conversation.Conversation, began, reached message.State) error) error {
 	done, err := l.file.AskTurn(context.Background(), progressJob, settleTime) // an interrupted command stores too
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package lanternpost
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"lanternpost/internal/conversation"
@@ -18,22 +19,25 @@ const (
 	mostLosses = 8
 )
 
-// Loss is what a restored inbox lacks of a [Conversation]. GoneMessages and GoneFiles have the numbers that each [Saved] had. Its method Harmless reports
-// whether all that the user has sent is still there, and Error puts it in words. The conversation has no copy of what had left its outbox.
-type Loss = conversation.Loss
+// Loss is what an inbox has lost, as by a restore from a backup. It wraps [ErrInboxLost]. Messages and Files have the numbers that the
+// receipts had, and leave out what is being sent again anyway. It covers all that this copy of a [Conversation] has seen the inbox have,
+// whichever copy sent it. The inbox still has all the rest of that.
+type Loss = message.Loss
 
-// Gone is the lost messages or files. Runs has the first and the last number of each run that is surely gone, and Latest says that those are
-// the very last. Any up to the number in Unsure or in Others may be gone too: the first are too old to check, and this copy of the conversation had no receipt for the second.
-// Of the Runs, those in Queued are parts of letters in the outbox, which Flush sends again, and those in Unfinished are parts of a Send that is under way or is yet to be
-// repeated, which does so too. The method ToSendAgain returns the rest.
-type Gone = conversation.Gone
+// Runs are some numbers, in order, as the first and the last of each run. Its methods include Has, Count and Name.
+type Runs = message.Runs
 
 // throughLosses runs a step that starts from the conversation's file. It runs it again after each loss, once that is told.
-func (s source) throughLosses(ctx context.Context, step func() error) (err error) {
+func (s source) throughLosses(ctx context.Context, step func() error) error {
+	return s.throughLossesOf(ctx, func() (none Loss) { return none }, step)
+}
+
+// throughLossesOf is throughLosses for a step that sends some parts again by itself.
+func (s source) throughLossesOf(ctx context.Context, resent func() Loss, step func() error) (err error) {
 	for losses := 0; losses < mostLosses; losses++ {
 		began := time.Now()
 		if err = step(); errors.Is(err, message.ErrLost) {
-			if err := s.settleLoss(ctx); err != nil && !errors.Is(err, errMoved) {
+			if err := s.settleLoss(ctx, resent()); err != nil && !errors.Is(err, errMoved) {
 				return err
 			}
 		} else if !errors.Is(err, message.ErrOvertaken) {
@@ -49,36 +53,71 @@ func (s source) throughLosses(ctx context.Context, step func() error) (err error
 // settleLoss asks the inbox what it has lost of the conversation, since a command's own state lacks what the others
 // have done. They leave the file alone meanwhile. No later command will tell of the loss, so it is stored only
 // once OnLoss has had it.
-func (s source) settleLoss(ctx context.Context) error {
+func (s source) settleLoss(ctx context.Context, resent Loss) error {
 	done, err := s.file.AskTurn(ctx, progressJob, settleTime)
 	if err != nil {
 		return err
 	}
 	defer done()
-	l, err := s.openCurrent()
+	met, err := s.openCurrent()
+	if err != nil {
+		return err
+	}
+	_, err = met.waiting(ctx)
+	if met.close(); !errors.Is(err, message.ErrLost) {
+		return err
+	}
+	l, err := s.open(met.state())
 	if err != nil {
 		return err
 	}
 	defer l.close()
-	_, err = l.waiting(ctx)
-	told, lost := errors.AsType[*message.LossError](err)
-	if !lost {
+	found := conversation.Finding{Verdict: met.inner.Verdict(), Resent: resent}
+	if found.List, err = l.list(ctx, message.Tally{}); errors.Is(err, message.ErrLost) {
+		return nil // the step meets the next copy of the store
+	} else if err != nil {
+		return err
+	} else if err := s.file.Reload(); err != nil {
 		return err
 	}
-	loss := s.file.Explain(*told, l.state())
-	if !loss.Harmless() { // first, since OnLoss may queue them again
-		if err := s.file.Update((*conversation.Conversation).ForgetSavedLetters); err != nil {
-			return err
+	loss, err := s.file.Lost(found)
+	if err == nil && !loss.Harmless() {
+		if err = s.file.Update((*conversation.Conversation).ForgetSavedLetters); err == nil { // first, since OnLoss may queue them again
+			err = s.cfg.OnLoss(&Loss{Messages: slices.Clone(loss.Messages), Files: slices.Clone(loss.Files)})
 		}
 	}
-	if err := s.cfg.OnLoss(loss); err != nil {
+	if err != nil {
 		return err
 	}
 	err = l.store(func(c *conversation.Conversation, began, reached message.State) error {
-		if conversation.AsksForMore(c.Explain(*told, reached), loss) {
-			return nil // so it is told again
-		}
-		return c.PassLoss(loss, began, reached)
+		before := met.lastStored()
+		before.Inbox, before.Former = began.Inbox, began.Former
+		return c.PassLoss(found, loss, before, reached)
 	})
 	return errors.Join(context.Cause(ctx), err)
+}
+
+func (l *line) list(ctx context.Context, after message.Tally) (list message.List, _ error) {
+	err := l.await(ctx, func(ctx context.Context) (err error) {
+		list, err = l.inner.List(ctx, after)
+		return err
+	})
+	return list, err
+}
+
+// learn adds to the conversation what the inbox has had from its other copies, or saved without a receipt, so that a later loss can name that.
+func (l *line) learn(ctx context.Context) error {
+	known, behind := l.file.Unknown(l.inner.State())
+	if !behind || !l.inner.Quiet() {
+		return nil
+	}
+	list, err := l.list(ctx, known)
+	if err != nil {
+		return err
+	}
+	return l.betweenLosses(func() error {
+		return l.store(func(c *conversation.Conversation, began, reached message.State) error {
+			return c.TakeList(list, began, reached)
+		})
+	})
 }

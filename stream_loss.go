@@ -57,7 +57,7 @@ func (r *receipts) compare(ctx context.Context, run *message.Stream) (*message.L
 	loss, _ := r.ledger.Lacks(list, r.verdict)
 	_ = r.ledger.Pass(list, r.verdict)
 	if !r.learns { // an earlier list may have shown something that had no receipt
-		loss.Messages, loss.Files = loss.Messages.Without(loss.Messages.Without(r.texts)), loss.Files.Without(loss.Files.Without(r.files))
+		loss = loss.Within(message.Loss{Messages: r.texts, Files: r.files})
 	}
 	if loss.Harmless() {
 		return nil, nil

@@ -59,12 +59,7 @@ func NewConversation(client *Client, config *ConversationConfig, listener Conver
 		OnSaved:    func(s lanternpost.Saved) error { return listener.OnSaved(s.Letter, int64(s.Message), int64(s.File)) },
 		OnProgress: func(p lanternpost.Progress) { listener.OnProgress(p.Letter, p.Name, p.Done, p.Size) },
 		OnHoldup:   func(h lanternpost.Holdup) { listener.OnHoldup(string(h.Awaits), describe(h.Problem)) },
-		OnLoss: func(loss *lanternpost.Loss) error {
-			if loss.Harmless() {
-				return nil
-			}
-			return listener.OnLoss(LossOf(loss), loss.Error())
-		},
+		OnLoss:     func(loss *lanternpost.Loss) error { return listener.OnLoss(LossOf(loss), loss.Error()) },
 	}
 	if config.Invitation != nil {
 		cfg.Invitation, cfg.NewReporters = config.Invitation.inner, config.NewReporters

@@ -61,16 +61,7 @@ func (l *Loss) HasFile(number int64) bool { return l.inner != nil && l.inner.Fil
 
 // LossOf returns the Loss that an exception or an NSError tells of, or null.
 func LossOf(err error) *Loss {
-	loss, ok := errors.AsType[*message.Loss](err)
-	if old, is := errors.AsType[*lanternpost.Loss](err); is && !ok {
-		loss, ok = &message.Loss{}, true
-		for _, run := range old.GoneMessages.ToSendAgain() {
-			loss.Messages = append(loss.Messages, message.Run(run))
-		}
-		for _, run := range old.GoneFiles.ToSendAgain() {
-			loss.Files = append(loss.Files, message.Run(run))
-		}
-	}
+	loss, ok := errors.AsType[*lanternpost.Loss](err)
 	if !ok {
 		return nil
 	}

@@ -53,21 +53,20 @@ settle() {
 import collections, json, re, sys
 source, texts = sys.argv[1], int(sys.argv[2])
 held = collections.Counter(re.findall(rf"\b{source}-(?:text|file)-\w+", open("held.log").read()))
-saved, gone, unsure = collections.defaultdict(list), collections.Counter(), set()
+saved, gone = collections.defaultdict(list), collections.Counter()
 for line in map(json.loads, open(source + ".json")):
     for kind in "message", "file":
         if line["event"] == "saved" and kind in line:
             saved[kind, line[kind]].append(line["attachment"]["name"] if kind == "file" else line["sent"])
         elif line["event"] == "lost":
             gone.update((kind, n) for first, last in line[kind + "s"] for n in range(first, last + 1))
-            unsure.update((kind, n + 1) for n in range(line[f"unsure_{kind}s"]))
 savings = collections.Counter(sum(saved.values(), []))
 if len(savings) != texts + 12 * (texts - 2):
     print(f"only {len(savings)} texts and files were called saved.")
 for number, names in saved.items():  # a lost file's number may go to another
     if any(held[name] > 1 for name in names):
         print(f"the inbox has {names} twice.")
-    elif sum(not held[name] for name in set(names)) > gone[number] and number not in unsure:
+    elif sum(not held[name] for name in set(names)) > gone[number]:
         print(f"{number} is gone, and no command said so.")
     elif gone[number] and all(held[name] == savings[name] for name in names):
         print(f"{number} was called gone, and is there.")

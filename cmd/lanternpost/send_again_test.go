@@ -25,7 +25,7 @@ func testLostAfterAWait(r *restorable, later string) {
 	kill, _ := r.startWaiting("send", "--key", "k", "--wait", "two", "--file", "a")
 	kill()
 	r.restore()
-	r.fails(`Send again the last message saved \(message 2\)`, "replies")
+	r.fails(`Send again message 2\.`, "replies")
 	if later != "" {
 		r.run("Saved", "send", strings.TrimSpace(later))
 	}

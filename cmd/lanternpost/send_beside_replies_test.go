@@ -31,7 +31,7 @@ func TestALossIsToldOnceThoughAnotherCommandHasMovedOn(t *testing.T) {
 	_, rest := r.startWaiting("replies", "--wait")
 	r.run("Saved", "send", "three", "--file", "big")
 	r.restore()
-	if told := rest(); !strings.Contains(told, "messages 2 to 3, and the last file") {
+	if told := rest(); !strings.Contains(told, "messages 2 to 3, and file 1") {
 		t.Errorf("it printed %s", told)
 	}
 	r.run("^Saved", "send", "four")

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"lanternpost/internal/conversation"
 )
 
 // crowd runs commands of one conversation at once, and records what they print.
@@ -73,11 +71,8 @@ func (c *crowd) send(name string, files int) {
 }
 
 func (c *crowd) wasTold(part savedPart) bool {
-	covers := func(runs []conversation.Run, unsure, number uint64) bool {
-		return number != 0 && (number <= unsure || slices.ContainsFunc(runs, func(run conversation.Run) bool { return run[0] <= number && number <= run[1] }))
-	}
 	return slices.ContainsFunc(c.losses, func(e event) bool {
-		return covers(e.Messages, e.UnsureMessages, part.message) || covers(e.Files, e.UnsureFiles, part.file)
+		return e.Messages.Has(part.message) || e.Files.Has(part.file)
 	})
 }
 

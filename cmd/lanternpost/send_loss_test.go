@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
 )
@@ -48,7 +47,7 @@ func TestASourceAcrossARestore(t *testing.T) {
 		"it can tell what to send again":                           testWhatToSendAgain,
 		"a program can tell what to send again":                    testLossInJSON,
 		"a loss beyond the recent list is told":                    testLongLoss,
-		"another copy's files are not counted as its own":          testLongLossOfACopy,
+		"another copy's files have numbers of their own":           testLongLossOfACopy,
 		"another copy's part of a long loss is told":               testLongLossOfBothCopies,
 		"a long loss of files casts no doubt on messages":          testLongLossOfFilesAlone,
 		"a file that has come back is not called gone":             testLongLossAfterAnother,
@@ -81,13 +80,13 @@ func testWhatToSendAgain(r *restorable) {
 	r.run(`^Saved: your message\. It is message 2\.\nSaved: b \(1 B\)\. It is file 2\.\n$`, "send", "two", "--file", "b")
 	r.run(`It is message 3\.`, "send", "three")
 	r.restore()
-	r.fails(`Send again the last 2 messages saved \(messages 2 to 3\)\.\nSend again the last file saved \(file 2\)\.\n`, "send", "four")
+	r.fails(`Send again messages 2 to 3\.\nSend again file 2\.\nNothing else is gone that this copy of the conversation has seen saved\.\n`, "send", "four")
 
 	// No number comes twice, though the inbox gives this file the place of the lost one.
 	r.run(`It is message 4\..*It is file 3\.`, "send", "four", "--file", "c")
 	r.expectHeld("one a four c")
 	r.restore()
-	r.fails(`Send again the last message saved \(message 4\)\.\nSend again the last file saved \(file 3\)\.\n`, "replies")
+	r.fails(`Send again message 4\.\nSend again file 3\.\n`, "replies")
 }
 
 func testLossInJSON(r *restorable) {
@@ -95,7 +94,7 @@ func testLossInJSON(r *restorable) {
 	r.run("Saved", "send", "two", "--file", "big")
 	r.restore()
 	out, err := r.command("replies", "--json").Output()
-	if want := `{"event":"lost","files":[[1,1]],"messages":[[2,2]],"unsure_files":0,"unsure_messages":0}` + "\n"; err == nil || string(out) != want {
+	if want := `{"event":"lost","files":[[1,1]],"messages":[[2,2]]}` + "\n"; err == nil || string(out) != want {
 		r.Errorf("%v: %s", err, out)
 	}
 }
@@ -116,7 +115,7 @@ func testLongLoss(r *restorable) {
 	r.backUp()
 	r.runWithPages(0, manyPages, "send", "two")
 	r.restore()
-	r.fails(`the last message saved \(message 2\)\.\nIt cannot be checked whether the inbox has message 1\..*\nSend again the last 130 files saved \(files 1 to 130\)\.\nlanternpost`, "replies")
+	r.fails(`Send again message 2\.\nSend again files 1 to 130\.\nNothing else`, "replies")
 	r.run("^No new replies", "replies")
 }
 
@@ -147,7 +146,7 @@ func testLongLossOfACopy(r *restorable) {
 	r.sendFiles("lost")
 	r.fillRecentList()
 	r.restore()
-	r.fails(`: the last file [^\n]*\nSend again the last file saved \(file 2\)\.\nIt cannot be checked whether the inbox has file 1\.[^\n]*\n[^\n]*with another copy[^\n]*\nlanternpost`, "replies")
+	r.fails(`: files 2 to 3\.\nSend again files 2 to 3\.\nNothing else`, "replies")
 }
 
 func testLongLossOfBothCopies(r *restorable) {
@@ -159,7 +158,7 @@ func testLongLossOfBothCopies(r *restorable) {
 	r.runWithPages(0, manyPages/2, "send")
 	r.runWithPages(manyPages/2, manyPages, "send")
 	r.restore()
-	r.fails(`"files":\[\[1,130\]\],"messages":\[\[2,2\]\],.*"unsure_files":131,"unsure_messages":1}`, "replies", "--json")
+	r.fails(`"files":\[\[1,131\]\],"messages":\[\[2,2\]\]}`, "replies", "--json")
 }
 
 func testLongLossOfFilesAlone(r *restorable) {
@@ -169,7 +168,7 @@ func testLongLossOfFilesAlone(r *restorable) {
 	r.write("conversation.toml", own)
 	r.runWithPages(0, manyPages, "send")
 	r.restore()
-	r.fails(`"files":\[\[1,130\]\],"messages":\[\],.*"unsure_files":131,"unsure_messages":0}`, "replies", "--json")
+	r.fails(`"files":\[\[1,131\]\],"messages":\[\]}`, "replies", "--json")
 }
 
 func testLongLossAfterAnother(r *restorable) {
@@ -185,7 +184,7 @@ func testLongLossAfterAnother(r *restorable) {
 	r.fillRecentList()
 	r.restore()
 	r.expectHeld("one third")
-	r.fails(`^Warning: [^\n]*\nIt cannot be checked whether the inbox has files 1 to 3\.`, "replies")
+	r.run(`^No new replies`, "replies") // the first two have gone again, and were told once
 }
 
 func testHarmlessLoss(r *restorable) {
@@ -194,7 +193,7 @@ func testHarmlessLoss(r *restorable) {
 		r.run("is saved", "inbox", "reply", r.stream, "thanks")
 		r.run("thanks", "replies")
 		r.restore()
-		r.run(`^Warning: [^\n]*may have lost replies\.\nNothing that you sent is gone\.\n(No new replies|(big: [^\n]*\n)*Saved)`, args...)
+		r.run(`^(No new replies|(big: [^\n]*\n)*Saved)`, args...)
 	}
 	r.expectHeld("one big two")
 }
@@ -206,7 +205,7 @@ func testLossBesideAWait(r *restorable) {
 	_, rest := r.startWaiting("replies", "--wait")
 	r.run("Saved", "send", "the rest")
 	r.restore()
-	if said := rest(); strings.Contains(said, "Nothing that you sent is gone") || !strings.Contains(said, "Send again the last message saved (message 2)") {
+	if said := rest(); !strings.Contains(said, "Send again message 2.") {
 		r.Errorf("it said: %s", said)
 	}
 }
@@ -233,7 +232,7 @@ func testLostTextWithoutAReceipt(r *restorable) {
 	r.write("conversation.toml", older)
 	r.run("No new replies", "replies")
 	r.restore()
-	r.fails(`: message 2\.\nDo not send message 2 separately\. A send that has not finished`, "send", "three")
+	r.fails(`: message 2\.\nSend again message 2\.`, "send", "three")
 	r.run("It is message 3", "send", "three")
 	r.run("It is message 4", "send", "two")
 	r.expectHeld("one three two")
@@ -264,19 +263,19 @@ func testRepliesComeOnce(r *restorable) {
 	r.run(fmt.Sprintf(`^Reply \w{8}:\n  \| text %d\n`, many+1), "replies")
 	r.restore()
 	post(many+2, many+1)
-	r.run(fmt.Sprintf(`replies\.\nNothing[^\n]*\nReply \w{8}:\n  \| text %d\n\n$`, many+2), "replies")
+	r.run(fmt.Sprintf(`^Reply \w{8}:\n  \| text %d\n\n$`, many+2), "replies")
 	r.expectAllTaken()
 	r.run(fmt.Sprintf(`^Reply \w{8}:\n  \| text 1\n.*Reply \w{8}:\n  \| text %d\n\nReply \w{8}:\n  \| text %d\n\nNo new`, many+2, many+1), "replies", "--all")
 
 	r.copyStore("rival", "tips/store")
 	post(1)
-	r.run(`Nothing that you sent is gone\.\nReply \w{8}:\n  \| the rival\n\n$`, "replies")
+	r.run(`^Reply \w{8}:\n  \| the rival\n\n$`, "replies")
 	r.expectAllTaken()
 
 	// Replies that are not shown ask nothing, so the same command is still a repeat.
 	r.run("Saved", "send", "two")
 	r.restore()
-	r.fails("Send again the last message.*whether the inbox has message 1", "replies")
+	r.fails(`Send again message 2\.\nNothing else`, "replies")
 	send := []string{"send", "yes", "--file", "big"}
 	r.startStalled(send...)()
 	r.run("^No new replies", "replies")
@@ -302,7 +301,7 @@ func testFileSavedLongAgo(r *restorable) {
 	r.run("Saved as", "replies", "--into", "saved")
 	r.fillRecentList()
 	r.restore()
-	r.run("Nothing that you sent is gone.\nNo new replies", "replies")
+	r.run("^No new replies", "replies")
 	r.expectAllTaken()
 }
 
@@ -330,7 +329,7 @@ func testAdoptedText(r *restorable) {
 	r.write("conversation.toml", older)
 	r.run("No new replies", "replies")
 	r.restore()
-	r.fails(`Send again the last message saved \(message 2\)`, "replies")
+	r.fails(`Send again message 2\.`, "replies")
 }
 
 func testAnotherCopysFile(r *restorable) {
@@ -341,9 +340,9 @@ func testAnotherCopysFile(r *restorable) {
 	r.run("No new replies", "replies")
 	r.restore()
 	older = r.read("conversation.toml")
-	r.fails("what you sent with another copy", "replies")
+	r.fails(`Send again file 1\.`, "replies")
 	r.write("conversation.toml", older)
-	r.fails(`"unsure_files":1`, "replies", "--json")
+	r.fails(`"files":\[\[1,1\]\]`, "replies", "--json")
 }
 
 func testFileDeletedInMidDownload(r *restorable) {
@@ -355,20 +354,6 @@ func testFileDeletedInMidDownload(r *restorable) {
 	})
 	r.restore()
 	r.run(`Reply \w{8}:.*big`, "replies")
-}
-
-func TestAnOldRetryOfFilesIsWarnedOf(t *testing.T) {
-	t.Parallel()
-	r := newRestorable(t)
-	send := []string{"send", "--file", "big"}
-	r.startStalled(send...)()
-	file := testkit.Must(conversation.Open(filepath.Join(r.dir, "conversation.toml"), nil))
-	r.check(file.Update(func(c *conversation.Conversation) {
-		for range 1100 {
-			c.NumberFile(message.Print{})
-		}
-	}))
-	r.run("all that it delivered may arrive twice", send...)
 }
 
 func TestAnEarlierConversationIsNotConvertedBeforeItsInboxAnswers(t *testing.T) {

@@ -68,14 +68,14 @@ func TestCommandsThatOverlap(t *testing.T) {
 				r.stall.Store(true) // so that it cannot finish before the loss is told
 				r.run("Saved", "send", "--file", "small")
 				r.restore()
-				r.run("error.*the last file", "replies")
+				r.run("error.*: file \\d", "replies")
 				r.stall.Store(false)
 				r.restart(func() {})
 			}); !upload.ProcessState.Success() {
 				r.Fatal(said)
 			}
 			r.restore()
-			r.run("error.*the last file", "replies")
+			r.run("error.*: file \\d", "replies")
 		},
 		"a reply that a waiting command shows is not new again": func(r *restorable) {
 			r.backUp()
@@ -138,7 +138,7 @@ func TestCommandsThatOverlap(t *testing.T) {
 		"a lost download does not end the conversation": func(r *restorable) {
 			r.backUp()
 			r.run("is saved", "inbox", "reply", r.stream, "--file", "big")
-			if said := r.across(r.command("replies", "--into", "got"), r.restore); !strings.Contains(said, "Nothing that you sent is gone.\nNo new replies") {
+			if said := r.across(r.command("replies", "--into", "got"), r.restore); strings.Contains(said, "Warning") || !strings.Contains(said, "No new replies") {
 				r.Error(said)
 			}
 			r.run("^Saved", "send", "two")

@@ -8,8 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"lanternpost"
+
 	"lanternpost/inbox"
-	"lanternpost/internal/conversation"
 	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
@@ -21,9 +22,7 @@ type event struct {
 	Body            []byte
 	Text            *string
 	Seen, Withdrawn bool
-	Messages, Files []conversation.Run
-	UnsureMessages  uint64 `json:"unsure_messages"`
-	UnsureFiles     uint64 `json:"unsure_files"`
+	Messages, Files lanternpost.Runs
 	Attachment      struct {
 		Name      string
 		NameBytes []byte `json:"name_bytes"`

@@ -214,7 +214,7 @@ func TestEveryCommandReportsAFileThatTheInboxLost(t *testing.T) {
 	unaware := testkit.Must(os.ReadFile(path))
 	for _, args := range [][]string{{"replies"}, {"send", "second"}, {"send", "--file", "minutes.pdf"}} {
 		n.check(os.WriteFile(path, unaware, 0o600))
-		n.run("error.*has lost.*the last file.*send it again", args...)
+		n.run("error.*has lost.*file 1.*send it again", args...)
 		n.run("Saved|No new replies", args...)
 	}
 	n.run(`\n[0-9a-f]{16} +\S+ \S+ +3 `, "inbox", "list")

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"lanternpost"
-	"lanternpost/internal/conversation"
 	"lanternpost/internal/testkit"
 )
 
@@ -54,7 +53,7 @@ func TestALossDoesNotCountAFileThatChangedBeforeItsReceipt(t *testing.T) {
 	}
 	testkit.Must(0, p.open().Send(ctx, tip, nil))
 	restore()
-	if again := p.nextLoss().GoneFiles.ToSendAgain(); !slices.Equal(again, []conversation.Run{{saved, saved}}) {
+	if again := p.nextLoss().Files; !slices.Equal(again, lanternpost.Runs{{saved, saved}}) {
 		t.Errorf("file %d had a receipt, and %v are to be sent again", saved, again)
 	}
 }

@@ -66,7 +66,7 @@ func TestALetterThatIsLostDuringLastIsToldAndCanBeRepeated(t *testing.T) {
 	}
 }
 
-func TestALossSaysWhatTheOutboxSendsAgain(t *testing.T) {
+func TestALossLeavesOutWhatTheOutboxSendsAgain(t *testing.T) {
 	t.Parallel()
 	p := newPost(t)
 	restore, told := p.restorer(), ""
@@ -74,14 +74,14 @@ func TestALossSaysWhatTheOutboxSendsAgain(t *testing.T) {
 	p.crashAtReceipt("queued")
 	restore()
 	p.cfg.OnLoss = func(loss *lanternpost.Loss) error {
-		told = fmt.Sprint(loss.GoneMessages.Runs, loss.GoneMessages.Queued, loss.GoneMessages.ToSendAgain())
+		told = fmt.Sprint(loss.Messages)
 		return nil
 	}
-	if p.flushAndExpect(p.open(), "queued"); told != "[[1 2]] [[2 2]] [[1 1]]" {
+	if p.flushAndExpect(p.open(), "queued"); told != "[[1 1]]" {
 		t.Errorf("it was told %s", told)
 	}
-	if messages, _, known := testkit.Must(conversation.Open(p.cfg.Path, nil)).GoneSince(0); !known || fmt.Sprint(messages.Runs) != "[[1 2]]" {
-		t.Errorf("another program learns of %v", messages)
+	if gone := testkit.Must(testkit.Must(conversation.Open(p.cfg.Path, nil)).Gone()); fmt.Sprint(gone.Messages) != "[[1 1]]" {
+		t.Errorf("another program learns of %v", &gone)
 	}
 }
 
@@ -98,7 +98,7 @@ func TestALossDoesNotNameAgainWhatWasToldBefore(t *testing.T) {
 	toStart()
 	p.cfg.OnLoss = tellUser
 	loss, told := errors.AsType[*lanternpost.Loss](meetLoss(ctx, p.open()))
-	if !told || !loss.SomeMayRemain || !strings.Contains(loss.Error(), "messages 1, 3") {
+	if !told || !strings.Contains(loss.Error(), "messages 1, 3") {
 		t.Errorf("it was told: %v", loss)
 	}
 }

@@ -13,11 +13,12 @@ func TestALetterThatLeavesTheOutboxWhileItsLossIsToldIsNamedAgain(t *testing.T) 
 	t.Parallel()
 	p := newPost(t)
 	restore := p.restorer()
+	testkit.Must(0, p.open().Send(testkit.Context(t), letter("sent", "sent"), nil))
 	p.crashAtReceipt("tip")
 	restore()
 	var told []string
 	p.cfg.OnLoss = func(loss *lanternpost.Loss) error {
-		if told = append(told, fmt.Sprint(loss.GoneMessages.ToSendAgain())); len(told) > 1 {
+		if told = append(told, fmt.Sprint(loss.Messages)); len(told) > 1 {
 			return nil
 		}
 		flush := testkit.Must(conversation.Open(p.cfg.Path, nil)) // which had the receipt, and has tired of waiting for its turn
@@ -25,7 +26,7 @@ func TestALetterThatLeavesTheOutboxWhileItsLossIsToldIsNamedAgain(t *testing.T) 
 		defer letters[0].Close()
 		return flush.Retire(letters, 0)
 	}
-	if testkit.Must(0, meetLoss(testkit.Context(t), p.open())); fmt.Sprint(told) != "[[] [[1 1]]]" {
+	if testkit.Must(0, meetLoss(testkit.Context(t), p.open())); fmt.Sprint(told) != "[[[1 1]] [[1 2]]]" {
 		t.Errorf("it was told to send again %v", told)
 	}
 }

@@ -235,7 +235,7 @@ func testLossIsTold(t *testing.T, p *post) {
 	}
 	told := ""
 	p.cfg.OnLoss = func(loss *lanternpost.Loss) error {
-		told += fmt.Sprint(loss.GoneMessages.Runs, loss.GoneFiles.Runs)
+		told += fmt.Sprint(loss.Messages, loss.Files)
 		_, err := talk.Queue(letter("k", "tip", "file"))
 		return err
 	}
@@ -259,7 +259,7 @@ func testLostMidLetter(t *testing.T, p *post) {
 	p.cfg.OnSaved = func(lanternpost.Saved) error { return lose() }
 	talk := p.open()
 	testkit.Must(talk.Queue(letter("k", "tip")))
-	if p.flushAndExpect(talk, "tip"); losses != 1 {
+	if p.flushAndExpect(talk, "tip"); losses != 0 {
 		t.Errorf("%d losses were told", losses)
 	}
 }
@@ -275,7 +275,7 @@ func testFollowersLoss(t *testing.T, p *post) {
 		p.flushAndExpect(talk, "one two")
 		p.restoreFrom(backup)
 	}}, nil)
-	if loss, told := errors.AsType[*lanternpost.Loss](err); !told || loss.FirstMessage != 2 {
+	if loss, told := errors.AsType[*lanternpost.Loss](err); !told || fmt.Sprint(loss.Messages) != "[[2 2]]" {
 		t.Error(err)
 	}
 }

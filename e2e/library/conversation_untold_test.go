@@ -53,7 +53,7 @@ func TestALossThatComesBehindAFilesAnnouncementIsTold(t *testing.T) {
 	restore()
 	restored.Store(true)
 	close(cut)
-	if err := <-ended; err != nil || len(a.losses) != 1 || a.losses[0].GoneMessages.Count() != 1 {
+	if err := <-ended; err != nil || len(a.losses) != 1 || a.losses[0].Messages.Count() != 1 {
 		t.Errorf("%v, after the losses %v", err, a.losses)
 	}
 }
@@ -78,7 +78,7 @@ func TestAConversationTakesNoDownloadFromAnotherStreamOfItsClient(t *testing.T) 
 	a.expectNew("form")
 }
 
-func TestAFileThatGotNoNumberDoesNotMakeALossNameAnother(t *testing.T) {
+func TestAFileThatHadNoReceiptHasItsOwnNumberInALoss(t *testing.T) {
 	t.Parallel()
 	a, ctx := answer(newPost(t)), testkit.Context(t)
 	testkit.Must(0, a.open().Send(ctx, enclose(t, "", "kept"), nil))
@@ -91,7 +91,7 @@ func TestAFileThatGotNoNumberDoesNotMakeALossNameAnother(t *testing.T) {
 	}))
 	testkit.Must(0, a.open().Send(ctx, enclose(t, "", "lost"), nil))
 	restore()
-	if a.expectNew(); len(a.losses) != 1 || fmt.Sprint(a.losses[0].GoneFiles.Runs) != "[[2 2]]" {
+	if a.expectNew(); len(a.losses) != 1 || fmt.Sprint(a.losses[0].Files) != "[[2 3]]" {
 		t.Errorf("the losses are %v", a.losses)
 	}
 }

@@ -14,7 +14,7 @@ func TestOnlyPassLossStoresALoss(t *testing.T) {
 	if err := c.Advance(began, passed); !errors.Is(err, message.ErrOvertaken) || c.State != began {
 		t.Errorf("Advance gave %v, and stored %d losses", err, c.State.Losses)
 	}
-	if err := c.PassLoss(&Loss{}, began, passed); err != nil || c.State.Losses != 1 {
+	if err := c.PassLoss(Finding{}, new(message.Loss), began, passed); err != nil || c.State.Losses != 1 {
 		t.Errorf("PassLoss gave %v, and stored %d losses", err, c.State.Losses)
 	}
 }

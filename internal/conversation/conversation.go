@@ -26,8 +26,9 @@ type Conversation struct {
 	// items has the texts and files that the inbox is known to have had, and handled the replies that the source has had.
 	items, handled List
 	earlierReplies earlierReplies
-	// files numbers those that were saved.
-	files numbering
+	// savedHead and items are the ledger of what the inbox has had. left has the numbers of the letters that the outbox has delivered.
+	savedHead message.LedgerHead
+	left      List
 	// unconfirmed has the handled replies of which the inbox has yet to hear that the source has their content.
 	unconfirmed []Confirmation
 	// These have digests of the addresses from which the inbox has handed over, and those keys, oldest first. Earlier releases stored digests of the keys too.
@@ -44,9 +45,7 @@ type Conversation struct {
 	round        lastRound
 	carried      []carried
 	letters      numbering
-	// latestLoss is nil until one has been told.
-	latestLoss *savedLoss
-	earlier    bool
+	earlier      bool
 	// version is that of the file from which it was read.
 	version int
 }
@@ -61,7 +60,7 @@ func (c *Conversation) digest(of string) string {
 
 // Answered reports whether the inbox is known to have had anything of the conversation.
 func (c *Conversation) Answered() bool {
-	return c.State.Saved.Number > 0 || c.State.Received() > 0 || c.handled.Len() > 0 || c.files.last > 0
+	return c.State.Saved.Number > 0 || c.State.Received() > 0 || c.handled.Len() > 0 || c.FilesSaved() > 0
 }
 
 // Used reports whether an inbox may have had, or is about to get, a text or a file of the conversation.

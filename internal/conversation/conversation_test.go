@@ -110,7 +110,7 @@ func TestALossIsPassedOnlyIfAllOfItWasTold(t *testing.T) {
 	began.Saved.Number = 2
 	told, c := began, Conversation{State: began}
 	told.Losses, c.State.Saved.Number = 1, 4
-	if err := c.PassLoss(&Loss{}, began, told); err != nil || c.State.Losses != 0 {
+	if err := c.PassLoss(Finding{}, new(message.Loss), began, told); err != nil || c.State.Losses != 0 {
 		t.Errorf("%v, and messages 3 and 4 count as told", err)
 	}
 }

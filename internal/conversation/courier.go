@@ -249,13 +249,22 @@ func (c *Courier) recordTexts(l SendLine, letters []*Sending, saved []textReceip
 			return message.ErrLost
 		}
 		for i, receipt := range saved {
-			// NOTETEXT
+			c.saved().NoteText(receipt.entry, receipt.place)
 			if q := c.queuedAs(letters[i].Letter()); q != nil {
 				q.Text = receipt.entry.Number
 			}
 		}
 		return c.Advance(began, now)
 	})
+}
+
+// Resent returns the parts that a Send has had receipts for. It sends those again if they are lost.
+func (c *Courier) Resent() message.Loss {
+	var texts, files []uint64
+	for saved := range c.told {
+		texts, files = append(texts, saved.Message), append(files, saved.File)
+	}
+	return message.Loss{Messages: message.RunsOf(texts...), Files: message.RunsOf(files...)}
 }
 
 func (c *Courier) tell(saved Saved) error {

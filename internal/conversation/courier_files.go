@@ -94,10 +94,14 @@ func (c *Courier) recordFiles(l SendLine, letter *Sending, skipped int, saved []
 	if at := slices.IndexFunc(files, func(file Attachment) bool { changed = file.Unchanged(); return changed != nil }); at >= 0 {
 		files = files[:at]
 	}
-	numbers := make([]uint64, len(files))
-	err := l.Store(func(c *Conversation, began, now message.State) error {
+	var numbers []uint64
+	err := l.Store(func(c *Conversation, began, now message.State) (err error) {
+		if numbers, err = c.saved().NoteFiles(saved[:len(files)]); err != nil {
+			return err
+		} else if changed != nil {
+			c.saved().NoteVoid(saved[len(files)])
+		}
 		for i, file := range files {
-			numbers[i] = c.NumberFile(saved[i].Print)
 			c.settleCarried(file.earlier.Name, saved[i].Print)
 			if q := c.queuedAs(letter.Letter()); q != nil && !slices.Contains(q.Files, numbers[i]) {
 				q.Files = append(q.Files, numbers[i])

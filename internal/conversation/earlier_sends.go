@@ -177,7 +177,7 @@ func (c *Conversation) convertQueued(r earlierSend) queued {
 			unnumbered = append(unnumbered, p)
 		}
 	}
-	last := c.files.last
+	last := c.FilesSaved()
 	if count := uint64(len(unnumbered)); count == last {
 		for number := range count {
 			q.Files = append(q.Files, number+1)

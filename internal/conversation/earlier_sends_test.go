@@ -78,18 +78,11 @@ func TestTheOutboxOfVersion5KnowsItsSavedFiles(t *testing.T) {
 		last  message.Hash
 		want  []uint64
 	}{{1, message.Hash{}, []uint64{1}}, {5, message.Hash(digest[:]), []uint64{5}}, {5, message.Hash{1}, nil}} {
-		c.files.last, c.State.File.Hash = history.files, history.last
+		c.savedHead.Files, c.State.File.Hash = history.files, history.last
 		c.outbox = []queued{c.convertQueued(saved)}
 		if _, files := c.comingAgain(); !slices.Equal(files, history.want) {
 			t.Errorf("after %d files, the outbox has %v", history.files, files)
 		}
-	}
-}
-
-func TestALossWarnsOfTheFilesThatVersion1DidNotCount(t *testing.T) {
-	c := testkit.Must(Open("testdata/version1.toml", nil))
-	if gone := c.Explain(message.LossError{EarlierMessages: true, EarlierFiles: true}, c.State).GoneFiles; gone.Unsure == 0 || !gone.Unnumbered {
-		t.Errorf("got %+v", gone)
 	}
 }
 

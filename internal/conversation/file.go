@@ -64,7 +64,8 @@ func CreateFor(reporters seal.Cards, path string, state message.State, key *Key,
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Conversation: Conversation{State: state, files: unknownUpTo(state.File.Number)}, path: home.target, home: home, key: key, Timeout: timeout}
+	f := &File{Conversation: Conversation{State: state}, path: home.target, home: home, key: key, Timeout: timeout}
+	f.carryOnSaved(numbering{last: state.File.Number}, nil)
 	if f.bookRecent(); f.lacksOwnerSecret() {
 		rand.Read(f.ownerSecret[:])
 	}

@@ -13,27 +13,27 @@ const version = 7
 // document is the file's TOML. A locked one has only Version, Salt, Owner and Sealed,
 // which opens to an unlocked document.
 type document struct {
-	Version     int             `toml:"version"`
-	Salt        string          `toml:"salt,omitempty"`
-	Owner       string          `toml:"owner,omitempty"`
-	Sealed      string          `toml:"sealed,omitempty"`
-	Stream      string          `toml:"stream,omitempty"`
-	Former      []string        `toml:"former_addresses,omitempty"`
-	FormerKeys  []string        `toml:"former_keys,omitempty"`
-	Files       *savedNumbering `toml:"files,omitempty"`
-	Unconfirmed string          `toml:"unconfirmed,omitempty"`
-	LatestLoss  *savedLoss      `toml:"latest_loss,omitempty"`
-	Cancels     *savedNumbering `toml:"cancels,omitempty"`
-	Letters     *savedNumbering `toml:"letters,omitempty"`
-	Sealing     *savedSealing   `toml:"sealing,omitempty"`
-	Items       *savedList      `toml:"items,omitempty"`
-	Handled     *savedList      `toml:"handled,omitempty"`
-	Tries       uint64          `toml:"tries,omitzero"`
-	LastRound   lastRound       `toml:"last_round,omitempty"`
-	Outbox      []queued        `toml:"outbox,omitempty"`
-	Keys        []drawnKey      `toml:"drawn,omitempty"`
-	Sends       []earlierSend   `toml:"send,omitempty"`
-	Carried     []carried       `toml:"carried,omitempty"`
+	Version     int                `toml:"version"`
+	Salt        string             `toml:"salt,omitempty"`
+	Owner       string             `toml:"owner,omitempty"`
+	Sealed      string             `toml:"sealed,omitempty"`
+	Stream      string             `toml:"stream,omitempty"`
+	Former      []string           `toml:"former_addresses,omitempty"`
+	FormerKeys  []string           `toml:"former_keys,omitempty"`
+	Unconfirmed string             `toml:"unconfirmed,omitempty"`
+	Cancels     *savedNumbering    `toml:"cancels,omitempty"`
+	Letters     *savedNumbering    `toml:"letters,omitempty"`
+	Sealing     *savedSealing      `toml:"sealing,omitempty"`
+	Saved       message.LedgerHead `toml:"saved,omitempty"`
+	Left        *savedList         `toml:"left,omitempty"`
+	Items       *savedList         `toml:"items,omitempty"`
+	Handled     *savedList         `toml:"handled,omitempty"`
+	Tries       uint64             `toml:"tries,omitzero"`
+	LastRound   lastRound          `toml:"last_round,omitempty"`
+	Outbox      []queued           `toml:"outbox,omitempty"`
+	Keys        []drawnKey         `toml:"drawn,omitempty"`
+	Sends       []earlierSend      `toml:"send,omitempty"`
+	Carried     []carried          `toml:"carried,omitempty"`
 
 	Round        uint64            `toml:"round,omitzero"` // of versions 4 to 6, as are the next two
 	Unrepeatable bool              `toml:"unrepeatable,omitempty"`
@@ -41,6 +41,10 @@ type document struct {
 	Shown        string            `toml:"shown,omitempty"`      // version 4's series of replies, which nothing reads
 	Unfinished   []earlierPart     `toml:"unfinished,omitempty"` // of versions 2 and 3, which name no command
 	Uploads      map[string]string `toml:"uploads,omitempty"`    // version 1's resume keys, by name
+
+	// Up to version 6, these stood in place of the ledger.
+	Files      *savedNumbering `toml:"files,omitempty"`
+	LatestLoss *savedLoss      `toml:"latest_loss,omitempty"`
 
 	EarlierReplies earlierReplies `toml:"earlier_replies,omitempty"`
 	// Up to version 6, replies had numbers. Nothing reads the last two.
@@ -78,7 +82,7 @@ func (d document) conversation() (c Conversation, err error) {
 	}
 	if err = c.loadReplies(d); err != nil {
 		return c, err
-	} else if c.files, err = d.Files.load(); err != nil {
+	} else if c.left, err = d.Left.load(); err != nil {
 		return c, err
 	} else if c.cancels, err = d.Cancels.load(); err != nil {
 		return c, err
@@ -90,17 +94,24 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	}
 	c.former, c.formerKeys = d.Former, d.FormerKeys
-	c.latestLoss, c.version = d.LatestLoss, d.Version
-	err = c.loadSends(d) // last, since it notes how many replies have come
+	files, err := d.Files.load()
+	if err != nil {
+		return c, err
+	}
+	c.savedHead, c.version = d.Saved, d.Version
+	c.savedHead.Files = max(c.savedHead.Files, files.last)
+	if err = c.loadSends(d); c.version < 7 { // late, since it notes how many replies have come
+		c.carryOnSaved(files, d.LatestLoss)
+	}
 	return c, err
 }
 
 func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Sealing: c.saveSealing()}
-	d.Files, d.Letters = c.files.save(), c.letters.save()
+	d.Saved, d.Left, d.Letters = c.savedHead, c.left.save(), c.letters.save()
 	d.Unconfirmed, d.EarlierReplies = saveConfirmations(c.unconfirmed), c.earlierReplies
 	d.Items, d.Handled = c.items.save(), c.handled.save()
-	d.Cancels, d.LatestLoss = c.cancels.save(), c.latestLoss
+	d.Cancels = c.cancels.save()
 	c.saveSends(&d)
 	unlocked, err := config.Encode(d)
 	return c.withOwnerSecret(unlocked), err

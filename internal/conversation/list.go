@@ -32,7 +32,7 @@ type savedList struct {
 }
 
 // lists gives their order in the body.
-func (c *Conversation) lists() []*List { return []*List{&c.items, &c.handled} }
+func (c *Conversation) lists() []*List { return []*List{&c.items, &c.handled, &c.left} }
 
 // Add takes an entry of up to 255 bytes, within a change of the file. It does not look whether the list has it already.
 func (l *List) Add(entry string) {

@@ -1,191 +1,129 @@
 package conversation
 
 import (
-	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"lanternpost/internal/message"
 )
 
-// Loss is what the inbox has lost, under the numbers that the source was given.
-type Loss struct {
-	message.LossError
-	GoneMessages, GoneFiles Gone
+func (c *Conversation) saved() message.Ledger {
+	return message.Ledger{LedgerHead: &c.savedHead, Records: &c.items}
 }
 
-// Run is the first and the last of some numbers.
-type Run [2]uint64
-
-type runs []Run
-
-// joined returns the same numbers in as few runs as can be, in order.
-func (all runs) joined() (joined runs) {
-	for _, run := range slices.SortedFunc(slices.Values(all), func(a, b Run) int { return cmp.Compare(a[0], b[0]) }) {
-		if last := len(joined) - 1; last >= 0 && run[0] <= joined[last][1]+1 {
-			joined[last][1] = max(joined[last][1], run[1])
-		} else {
-			joined = append(joined, run)
-		}
-	}
-	return joined
+// savedLoss is the latest that an earlier release has told.
+type savedLoss struct {
+	Number   uint32    `toml:"number"`
+	Messages savedGone `toml:"messages"`
+	Files    savedGone `toml:"files"`
 }
 
-// highestBeside returns the highest number up to top that is not among them, or zero.
-func (all runs) highestBeside(top uint64) uint64 {
-	for _, run := range slices.Backward(all.joined()) {
-		if run[0] <= top && top <= run[1] {
-			top = run[0] - 1
-		}
-	}
-	return top
+type savedGone struct {
+	Runs   message.Runs `toml:"runs,omitempty"`
+	Unsure uint64       `toml:"unsure,omitzero"`
 }
 
-// Gone is the lost messages, or the lost files.
-type Gone struct {
-	Runs []Run // in order
-	// Of those, Queued are parts of letters in the outbox, and Unfinished of sends that have not ended. Each comes again with the rest of its letter.
-	Queued, Unfinished []Run
-	// Latest is set if they are surely the very last that the source was told are saved.
-	Latest bool
-	// Unsure, unless it is zero, is a number up to which others may be gone too.
-	Unsure uint64
-	// Unnumbered is set if so may any files that version 1 sent. Unsure is then at least 1.
-	Unnumbered bool
-	// Others, unless it is zero, is a number up to which some may be gone that this copy of the conversation has no receipt for.
-	Others uint64
+// carryOnSaved begins the ledger of a conversation that an earlier release or an app has kept so far.
+func (c *Conversation) carryOnSaved(files numbering, told *savedLoss) {
+	kept := message.EarlierRecords{FileCount: files.last}
+	for _, file := range files.known {
+		kept.Files = append(kept.Files, message.Item{Kind: message.ItemFile, Number: file.Number, Print: file.Print})
+	}
+	if told != nil {
+		kept.Told = message.Loss{Messages: told.Messages.Runs.With(nil), Files: told.Files.Runs.With(nil)}
+	}
+	c.saved().CarryOn(c.State, kept)
 }
 
-// Count returns how many are surely gone.
-func (g Gone) Count() (count uint64) {
-	for _, run := range g.Runs {
-		count += run[1] - run[0] + 1
-	}
-	return count
+// FilesSaved returns the highest number that a file has been given.
+func (c *Conversation) FilesSaved() uint64 { return c.savedHead.Files }
+
+// Unknown reports whether the inbox has shown a stream something that the conversation lacks. A list of that may leave out what is known.
+func (c *Conversation) Unknown(shown message.State) (known message.Tally, behind bool) {
+	return c.saved().Known(), shown.Losses == c.State.Losses && c.saved().Behind(shown)
 }
 
-func (g Gone) has(number uint64) bool { return runs(g.Runs).highestBeside(number) != number }
-
-// Harmless reports whether all that the source has sent is still there.
-func (l *Loss) Harmless() bool {
-	return l.GoneMessages.Runs == nil && l.GoneFiles.Runs == nil && !l.EarlierMessages && !l.EarlierFiles && !l.DoubtsOthers()
+// TakeList is Advance for a stream that has fetched such a list.
+func (c *Conversation) TakeList(list message.List, began, reached message.State) error {
+	if err := c.Advance(began, reached); err != nil || c.State.Losses != reached.Losses {
+		return err
+	}
+	return c.saved().Learn(list)
 }
 
-// DoubtsOthers reports whether something may be gone that this copy of the conversation has no receipt for.
-func (l *Loss) DoubtsOthers() bool { return l.GoneMessages.Others+l.GoneFiles.Others > 0 }
-
-func (l *Loss) Unwrap() error { return &l.LossError }
-
-func itemsOf(state message.State, kind message.ItemKind) []message.Item {
-	return slices.DeleteFunc(state.Recent(), func(item message.Item) bool { return item.Kind != kind })
+// Finding is what an inbox that lacks the conversation's marks has said.
+type Finding struct {
+	List    message.List
+	Verdict message.Verdict
+	// Resent are the parts that the call which has met the loss sends again by itself.
+	Resent message.Loss
 }
 
-// compare returns the numbers of one kind that the inbox has answered for, and those of them that it lacks.
-func (c *Conversation) compare(told message.LossError, after message.State, kind message.ItemKind) (listed, missing runs) {
-	left := itemsOf(after, kind)
-	for _, item := range itemsOf(c.State, kind) {
-		number := item.Number
-		if kind == message.ItemFile {
-			number, _ = c.files.numberOf(item.Print)
-		}
-		gone := !slices.ContainsFunc(left, func(held message.Item) bool { return held.Print == item.Print })
-		if number == 0 || gone && message.IsUnsure(told, item) {
-			continue
-		} else if listed = append(listed, Run{number, number}); gone {
-			missing = append(missing, Run{number, number})
-		}
+// Lost returns what the source must send again, if it is to arrive.
+func (c *Conversation) Lost(found Finding) (*message.Loss, error) {
+	loss, err := c.saved().Lacks(found.List, found.Verdict)
+	if err != nil {
+		return nil, err
 	}
-	return listed, missing
+	texts, files := c.comingAgain()
+	return loss.Without(found.Resent).Without(message.Loss{Messages: message.RunsOf(texts...), Files: message.RunsOf(files...)}), nil
 }
 
-// goneOf is given the number of the last that was saved, and whether any that are not listed may be gone.
-func goneOf(listed, missing runs, last uint64, unlisted bool) Gone {
-	gone := Gone{Runs: missing.joined()}
-	if gone.Latest = len(gone.Runs) == 1 && gone.Runs[0][1] == last; unlisted {
-		gone.Unsure = slices.Concat(listed, missing).highestBeside(last)
+// PassLoss takes the conversation past a loss that the source has been told of. It does not if it has moved on from
+// began, the state for which that was worked out, or if a letter that was to bring its own parts again has left since.
+func (c *Conversation) PassLoss(found Finding, told *message.Loss, began, reached message.State) error {
+	if now, err := c.Lost(found); err != nil || !now.Without(*told).Harmless() {
+		return err
 	}
-	return gone
-}
-
-// ownAmongLast returns how many of the last files that the source was given numbers for are surely among the stream's last count.
-// The stream also has those of other copies, and after a loss, its files need not be the source's latest.
-func (c *Conversation) ownAmongLast(count uint64) uint64 {
-	if c.State.Losses > 0 {
-		return 0
-	}
-	others := c.State.File.Number - min(c.State.File.Number, c.files.last)
-	return count - min(count, others)
-}
-
-// untoldAmongLost counts the listed files that are gone, and that the source was never told are saved.
-// Those of a stream that the conversation carries on have no known numbers either, but their places show them.
-func (c *Conversation) untoldAmongLost(after message.State) (count uint64) {
-	left, carriedOn := itemsOf(after, message.ItemFile), c.files.last-uint64(len(c.files.known))
-	for _, item := range itemsOf(c.State, message.ItemFile) {
-		_, told := c.files.numberOf(item.Print)
-		told = told || item.Number <= carriedOn && len(c.files.known) < maxFiles
-		if !told && !slices.ContainsFunc(left, func(held message.Item) bool { return held.Print == item.Print }) {
-			count++
-		}
-	}
-	return count
-}
-
-// Explain describes the loss that took the conversation's own state to after.
-func (c *Conversation) Explain(whole message.LossError, after message.State) *Loss {
-	told, _ := message.OwnLoss(whole)
-	loss := &Loss{LossError: told}
-	listed, missing := c.compare(told, after, message.ItemMessage)
-	if last := listed.highestBeside(told.LastMessage); told.EarlierMessages && !told.SomeMayRemain && told.FirstMessage != 0 && told.FirstMessage <= last {
-		missing = append(missing, Run{told.FirstMessage, last}) // it has lost more than the list has
-	}
-	loss.GoneMessages = goneOf(listed, missing, c.State.Saved.Number, told.EarlierMessages)
-
-	listed, missing = c.compare(told, after, message.ItemFile)
-	untold := c.untoldAmongLost(after)
-	own := told.Files - min(told.Files, untold)
-	if told.EarlierFiles {
-		own = c.ownAmongLast(told.Files)
-	}
-	loss.Files = min(told.Files, max(own, uint64(len(missing))))
-	if count := min(loss.Files, c.files.last); count > uint64(len(missing)) {
-		missing = append(missing, Run{c.files.last - count + 1, c.files.last})
-	}
-	loss.GoneFiles = goneOf(listed, missing, c.files.last, told.EarlierFiles)
-	if told.EarlierMessages && c.beganInVersion1() {
-		loss.GoneFiles.Unsure, loss.GoneFiles.Unnumbered = max(loss.GoneFiles.Unsure, 1), true
-	}
-	covered := c.State.Covered()
-	if whole.EarlierMessages && !told.EarlierMessages {
-		loss.GoneMessages.Others = covered.LastMessage
-	}
-	// The doubt about the source's own files reaches only as far as its numbers.
-	if untold > 0 || whole.EarlierFiles && (!told.EarlierFiles || covered.Files > c.files.last && !loss.GoneFiles.Unnumbered) {
-		loss.GoneFiles.Others = max(covered.Files, c.files.last)
-	}
-
-	loss.Files = min(loss.Files, c.files.last-runs(loss.GoneFiles.Runs).highestBeside(c.files.last)) // the stream's last need not be the source's
-	loss.EarlierMessages, loss.EarlierFiles = loss.GoneMessages.Unsure > 0, loss.GoneFiles.Unsure > 0 || loss.GoneFiles.Count() > loss.Files
-	loss.SomeMayRemain = loss.SomeMayRemain || len(loss.GoneMessages.Runs) > 1 // or an earlier loss has told of them
-	loss.RepliesMayRepeat = false                                              // the book has them all
-	return c.attribute(loss)
-}
-
-// PassLoss takes the conversation past a loss that the source has been told of, unless it has moved on from
-// began, the state for which that was worked out. An unfinished send will give a text that is gone a new place, and cannot end without its lost parts.
-func (c *Conversation) PassLoss(loss *Loss, began, reached message.State) error {
 	losses := c.State.Losses
 	if err := c.advance(began, reached); err != nil || c.State.Losses == losses {
 		return err
 	}
-	c.latestLoss = &savedLoss{c.State.Losses, loss.GoneMessages.save(), loss.GoneFiles.save()}
-	return nil
+	return c.saved().Pass(found.List, found.Verdict)
 }
 
-// AsksForMore reports whether a later account of a loss has the source send more again than the one that was told.
-// It does if a letter that was to bring its own lost parts has ended since.
-func AsksForMore(later, told *Loss) bool {
-	added := func(now, before Gone) []Run {
-		return Gone{Runs: now.ToSendAgain(), Queued: before.ToSendAgain()}.ToSendAgain()
+// Gone returns all that losses have taken, and that has had no receipt since.
+func (c *Conversation) Gone() (message.Loss, error) { return c.saved().Told() }
+
+// mostRuns keeps a letter's entry within what a List takes.
+const mostRuns = 20
+
+// noteLeaving keeps the numbers of a letter that leaves the outbox as saved. They go under its record's random ID, which confirms no guess at it.
+func (c *Conversation) noteLeaving(letter *queued) {
+	id, files := letterPrint(letter.ID), message.RunsOf(letter.Files...)
+	if len(files) > mostRuns {
+		files = message.Runs{{files[0][0], files[len(files)-1][1]}}
 	}
-	return added(later.GoneMessages, told.GoneMessages) != nil || added(later.GoneFiles, told.GoneFiles) != nil
+	entry := binary.AppendUvarint(id[:], letter.Text)
+	for _, run := range files {
+		entry = binary.AppendUvarint(binary.AppendUvarint(entry, run[0]), run[1]-run[0])
+	}
+	c.left.Add(string(entry))
+}
+
+// PartsOf returns what gives the numbers of a letter that has left the outbox as saved, whichever program sent it.
+func (c *Conversation) PartsOf() (func(Ticket) message.Loss, error) {
+	entries, err := c.left.All()
+	byID := map[message.Print]string{}
+	for _, entry := range entries {
+		var id message.Print
+		size := copy(id[:], entry)
+		byID[id] = entry[size:]
+	}
+	return func(t Ticket) (parts message.Loss) {
+		var numbers []uint64
+		for rest := []byte(byID[letterPrint(t.record)]); len(rest) > 0; {
+			number, size := binary.Uvarint(rest)
+			numbers, rest = append(numbers, number), rest[max(size, 1):]
+		}
+		if len(numbers)%2 == 0 {
+			return parts
+		} else if numbers[0] != 0 {
+			parts.Messages = message.RunsOf(numbers[0])
+		}
+		for run := range slices.Chunk(numbers[1:], 2) {
+			parts.Files = append(parts.Files, message.Run{run[0], run[0] + run[1]})
+		}
+		return parts
+	}, err
 }

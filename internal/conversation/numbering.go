@@ -9,9 +9,6 @@ import (
 	"lanternpost/internal/message"
 )
 
-// maxFiles covers every file that a loss can name, and every one that the inbox recognises in a repeat.
-const maxFiles = 1024 + message.MaxRecent
-
 var errDamagedNumbers = errors.New("its record of replies and files is damaged")
 
 // Numbered is a reply or a file, with the number under which the source knows it.
@@ -27,9 +24,6 @@ type numbering struct {
 	last    uint64
 	partial bool // some are not known: they are too old, or from an earlier version
 }
-
-// unknownUpTo returns the numbering of a stream that an app has kept by itself so far.
-func unknownUpTo(last uint64) numbering { return numbering{last: last, partial: last > 0} }
 
 func (n *numbering) numberOf(p message.Print) (_ uint64, known bool) {
 	if i := slices.IndexFunc(n.known, func(old Numbered) bool { return old.Print == p }); i >= 0 {
@@ -98,13 +92,4 @@ func (saved *savedNumbering) load() (n numbering, _ error) {
 	}
 	n.last, n.partial = saved.Last, saved.Partial
 	return n, nil
-}
-
-// FilesSaved returns how many files the source has been told are saved.
-func (c *Conversation) FilesSaved() uint64 { return c.files.last }
-
-// NumberFile returns the number of a file that has had its receipt.
-func (c *Conversation) NumberFile(saved message.Print) uint64 {
-	number, _ := c.files.take(saved, maxFiles)
-	return number
 }

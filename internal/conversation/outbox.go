@@ -228,6 +228,9 @@ func (f *File) Retire(letters []*Sending, losses uint32) error {
 			return err
 		}
 		for _, letter := range letters {
+			if q := c.queuedAs(letter.Letter()); q != nil {
+				c.noteLeaving(q)
+			}
 			if c.dropLetter(letter.Letter()); letter.queued.Earlier && letter.Letter() != letter.queued.ID { // it has a key
 				c.letters.take(letterPrint(letter.Letter()), maxLetters)
 			}

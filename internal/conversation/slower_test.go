@@ -14,7 +14,7 @@ func TestASlowerCommandsLossPassesNoMessageThatItNeverKnew(t *testing.T) {
 	own := message.Position{Number: 2, Hash: message.Hash{1}}
 	c.State.Losses, c.State.Saved = 1, own
 	reached.Losses, reached.Saved = 1, message.Position{Number: 7, Hash: message.Hash{2}}
-	if testkit.Must(0, c.PassLoss(&Loss{}, began, reached)); c.State.Saved != own {
+	if testkit.Must(0, c.PassLoss(Finding{}, new(message.Loss), began, reached)); c.State.Saved != own {
 		t.Errorf("the conversation has gone on to message %d", c.State.Saved.Number)
 	}
 }

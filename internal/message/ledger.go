@@ -14,6 +14,14 @@ type Loss struct{ Messages, Files Runs }
 // Harmless reports whether nothing is gone.
 func (l *Loss) Harmless() bool { return len(l.Messages)+len(l.Files) == 0 }
 
+// Without returns what another lacks.
+func (l *Loss) Without(other Loss) *Loss {
+	return &Loss{l.Messages.Without(other.Messages), l.Files.Without(other.Files)}
+}
+
+// Within returns what another has too.
+func (l *Loss) Within(other Loss) *Loss { return l.Without(*l.Without(other)) }
+
 func (l *Loss) Error() string {
 	var lost []string
 	if len(l.Messages) > 0 {
@@ -69,6 +77,7 @@ const (
 	recordSaved   = 's' // it has had a receipt
 	recordListed  = 'l' // a list has had it
 	recordTold    = 't' // the source has been told that it is gone, which holds until its next receipt
+	recordVoid    = 'v' // it is of no use, and has no number
 	recordOldFile = 'o' // an earlier release has numbered it, and may have told that it is gone
 )
 
@@ -99,7 +108,7 @@ func (l Ledger) NoteFiles(files []Item) (numbers []uint64, err error) {
 			l.KnownFiles++
 		}
 		entry := Entry{Item: file}
-		if known := had.find(entry); known != nil {
+		if known := had.find(entry); known != nil && known.news != recordVoid {
 			entry.Number = known.Number
 		} else {
 			entry.Number = l.numberFile(file)
@@ -109,6 +118,12 @@ func (l Ledger) NoteFiles(files []Item) (numbers []uint64, err error) {
 		numbers = append(numbers, entry.Number)
 	}
 	return numbers, nil
+}
+
+// NoteVoid adds a file that the source does not call saved although the inbox has it, so that no loss names it.
+func (l Ledger) NoteVoid(file Item) {
+	l.NewAfter = max(l.NewAfter, file.Number)
+	l.add(recordVoid, Entry{Item: Item{Kind: ItemFile, Print: file.Print}})
 }
 
 func (l Ledger) numberFile(file Item) uint64 {
@@ -271,7 +286,7 @@ func (h *things) apply(news byte, entry Entry) {
 	if t == nil {
 		t = &thing{entry, news}
 		h.all = append(h.all, t)
-	} else if news != recordListed || t.news == recordOldFile {
+	} else if news != recordVoid && (news != recordListed || t.news == recordOldFile) {
 		t.Number, t.news = entry.Number, news
 	}
 	t.Print, t.Was = cmp.Or(t.Print, entry.Print), cmp.Or(t.Was, entry.Was)

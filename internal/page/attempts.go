@@ -70,11 +70,15 @@ func (s *session) stopAttempt(ctx context.Context, a *attempt) (letter any, _ er
 		id := a.stop()
 		if id == "" {
 			return nil
-		} else if err := s.takeBack(ctx, id); err != nil && !errors.Is(err, errNotQueued) {
+		}
+		status := statusCancelled
+		if err := s.takeBack(ctx, id); errors.Is(err, errNotQueued) {
+			status = statusSaved
+		} else if err != nil {
 			return err
 		}
 		return s.lookAtOutbox(func(v *view) {
-			letter = entry{Letter: id, Status: statusUnsure}
+			letter = entry{Letter: id, Status: status}
 			if e := v.find(id, ""); e != nil {
 				letter = e.clone()
 			}

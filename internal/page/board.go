@@ -81,7 +81,7 @@ type entry struct {
 	Doubtful  bool      `json:"doubtful,omitzero"`
 	Order     uint64    `json:"order,omitzero"` // rises from each reply to the next, within one run
 
-	ticket   conversation.Ticket // of a queued letter
+	ticket   conversation.Ticket // from when the letter was queued
 	version  uint64              // of the view in which it last changed
 	doubted  bool                // it was saved, and has its status from a loss that the conversation has yet to pass
 	recalled bool                // from its file's label alone, which does not say whether it was seen

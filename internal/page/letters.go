@@ -18,7 +18,6 @@ const (
 	statusSaved     = "saved"
 	statusCancelled = "cancelled"
 	statusLost      = "lost"
-	statusUnsure    = "unsure" // a restore may have taken it
 )
 
 const (
@@ -50,7 +49,7 @@ func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queu
 		}
 		e := v.find(id, "")
 		if e.Status != statusQueued && e.Status != statusSaved {
-			e.Status = s.statusOnLeaving(v, ticket)
+			e.Status = s.statusOnLeaving(v, e, ticket)
 		}
 		delete(v.Problems, s.sending.name) // it is being tried again
 		e.For, e.version = letter.For, v.Version
@@ -85,7 +84,7 @@ func (s *session) lookAtOutbox(then func(*view)) error {
 		}
 		for i := range v.Entries {
 			if e := &v.Entries[i]; e.Status == statusQueued && !waiting[e.Letter] {
-				v.mark(e, s.statusOnLeaving(v, e.ticket))
+				v.mark(e, s.statusOnLeaving(v, e, e.ticket))
 			}
 		}
 		if !waiting[v.Upload.Letter] {
@@ -99,15 +98,22 @@ func (s *session) lookAtOutbox(then func(*view)) error {
 }
 
 // statusOnLeaving is for a letter whose receipts another program may have had. It is for use within lookAtOutbox.
-func (s *session) statusOnLeaving(v *view, ticket conversation.Ticket) string {
-	latest, losses := cmp.Or(v.Loss, s.board.acknowledged), s.file.State.Losses
-	switch {
-	case s.file.MayBeCancelled(ticket):
+func (s *session) statusOnLeaving(v *view, e *entry, ticket conversation.Ticket) string {
+	if e.ticket = ticket; s.file.MayBeCancelled(ticket) {
 		return statusCancelled
-	case ticket.Losses != losses || latest != nil && latest.earlier >= losses: // a restore may have come after its receipts
-		return statusUnsure
 	}
-	return statusSaved
+	var gone lanternpost.Loss
+	var err error
+	if shown := cmp.Or(v.Loss, s.board.acknowledged); shown != nil && shown.earlier == s.file.State.Losses {
+		gone, e.doubted = shown.parts(), true
+	} else if ticket.Losses != s.file.State.Losses { // which may have come after its receipts
+		gone, err = s.file.Gone()
+	}
+	statusOf, unread := s.judge(gone)
+	if err != nil || unread != nil { // the next look tries again
+		return statusQueued
+	}
+	return statusOf(e)
 }
 
 func (v *view) takeQueued(letter lanternpost.QueuedLetter, ticket conversation.Ticket) {

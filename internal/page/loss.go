@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"reflect"
-	"slices"
 	"sync"
 
 	"lanternpost"
+	"lanternpost/internal/message"
 )
 
 var (
@@ -25,53 +25,36 @@ type loss struct {
 }
 
 type gone struct {
-	Runs   [][2]uint64 `json:"gone"`
-	Unsure uint64      `json:"unsure"`
+	Runs message.Runs `json:"gone"`
 }
 
-func goneOf(told lanternpost.Gone) gone {
-	g := gone{Unsure: max(told.Unsure, told.Others)}
-	for _, run := range told.Runs {
-		g.Runs = append(g.Runs, run)
-	}
-	return g
-}
-
-// besideOutbox leaves out what the outbox sends again, since the user would deliver that twice.
-func besideOutbox(told lanternpost.Gone) gone {
-	told.Runs = lanternpost.Gone{Runs: told.Runs, Queued: told.Queued}.ToSendAgain()
-	return goneOf(told)
-}
-
-// statusOf returns what has become of a saved part. Its number is zero if an earlier run had the receipt.
-func (g gone) statusOf(number uint64) string {
-	switch {
-	case slices.ContainsFunc(g.Runs, func(run [2]uint64) bool { return run[0] <= number && number <= run[1] }):
-		return statusLost
-	case number <= g.Unsure:
-		return statusUnsure
-	}
-	return statusSaved
-}
-
-func (l *loss) statusOf(letter entry) string {
-	var parts []string
-	if letter.Text != "" {
-		parts = append(parts, l.Messages.statusOf(letter.Message))
-	}
-	for _, f := range letter.Files {
-		parts = append(parts, l.Files.statusOf(f.Number))
-	}
-	for _, worst := range []string{statusLost, statusUnsure} {
-		if slices.Contains(parts, worst) {
-			return worst
-		}
-	}
-	return statusSaved
+func (l *loss) parts() lanternpost.Loss {
+	return lanternpost.Loss{Messages: l.Messages.Runs, Files: l.Files.Runs}
 }
 
 func (l *loss) repeats(other *loss) bool {
 	return other != nil && reflect.DeepEqual(*other, loss{other.ID, l.Messages, l.Files, l.earlier})
+}
+
+// judge returns what gives the status of a letter that has been saved, if some parts are gone. It needs s.looking.
+func (s *session) judge(gone lanternpost.Loss) (statusOf func(*entry) string, _ error) {
+	if gone.Harmless() {
+		return func(*entry) string { return statusSaved }, nil
+	}
+	partsOf, err := s.file.PartsOf()
+	return func(e *entry) string {
+		parts := partsOf(e.ticket)
+		if parts.Harmless() { // it left the outbox unseen
+			parts.Messages = message.RunsOf(e.Message)
+			for _, f := range e.Files {
+				parts.Files = parts.Files.With(message.RunsOf(f.Number))
+			}
+		}
+		if parts.Within(gone).Harmless() {
+			return statusSaved
+		}
+		return statusLost
+	}, err
 }
 
 // tellLoss fails until a caller has acknowledged this very loss. So the conversation tells it again, even to the next process.
@@ -81,28 +64,27 @@ func (s *session) tellLoss(told *lanternpost.Loss) error {
 	if err := s.lookAtFile(); err != nil {
 		return err
 	}
-	return s.board.showLoss(told, s.file.State.Losses)
+	statusOf, err := s.judge(*told)
+	if err != nil {
+		return err
+	}
+	return s.board.showLoss(told, s.file.State.Losses, statusOf)
 }
 
-func (b *board) showLoss(told *lanternpost.Loss, earlier uint32) error {
-	if told.Harmless() {
-		return nil
-	}
+func (b *board) showLoss(told *lanternpost.Loss, earlier uint32, statusOf func(*entry) string) error {
 	err := errUnacknowledged
 	b.set(func(v *view) {
-		l := &loss{v.Version, besideOutbox(told.GoneMessages), besideOutbox(told.GoneFiles), earlier}
+		l := &loss{v.Version, gone{told.Messages}, gone{told.Files}, earlier}
 		for i := range v.Entries {
 			switch e := &v.Entries[i]; {
 			case e.Status == statusQueued:
 				v.requeue(e)
 			case e.Status == statusSaved || e.doubted:
 				e.doubted = true
-				v.mark(e, l.statusOf(*e))
+				v.mark(e, statusOf(e))
 			}
 		}
-		if l.repeats(&loss{earlier: earlier}) && (told.GoneMessages.Queued != nil || told.GoneFiles.Queued != nil) {
-			v.Loss, b.acknowledged, err = nil, nil, nil
-		} else if l.repeats(b.acknowledged) {
+		if l.repeats(b.acknowledged) {
 			b.acknowledged, err = nil, nil
 		} else if !l.repeats(v.Loss) {
 			v.Loss = l

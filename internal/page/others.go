@@ -86,32 +86,32 @@ func (s *session) checkReporters(now *conversation.File) error {
 	return errors.New("another program has given this conversation new reporters: copy your message, and start again with the new invitation")
 }
 
-// lookAtFile reloads s.file, and needs s.looking. It takes in the losses that any program has passed, of which the file describes the latest.
+// lookAtFile reloads s.file, and needs s.looking. It takes in the losses that any program has passed.
 func (s *session) lookAtFile() error {
 	if err := s.file.Reload(); err != nil || s.file.State.Losses <= s.losses {
 		return err
 	}
-	messages, files, known := s.file.GoneSince(s.losses)
-	passed, outbox := &loss{Messages: goneOf(messages), Files: goneOf(files)}, s.file.Queued()
+	gone, err := s.file.Gone()
+	if err != nil {
+		return err
+	}
+	statusOf, err := s.judge(gone)
+	if err != nil {
+		return err
+	}
+	outbox := s.file.Queued()
 	s.losses = s.file.State.Losses
 	s.board.set(func(v *view) {
-		if known { // and may be less than was shown
-			v.dropDoubts()
-		}
-		if known && passed.repeats(&loss{}) && v.Loss != nil && v.Loss.earlier+1 == s.losses {
+		if v.Loss != nil && new(v.Loss.parts()).Within(gone).Harmless() { // a newer backup has come first
 			v.Loss = nil
 		}
+		v.dropDoubts()
 		for i := range v.Entries {
-			e := &v.Entries[i]
-			switch e.doubted = false; {
-			case slices.Contains(outbox, e.Letter): // its receipts may be from either side of the loss
+			if e := &v.Entries[i]; slices.Contains(outbox, e.Letter) { // its receipts may be from either side of the loss
 				v.requeue(e)
 				e.ticket = s.file.TicketOf(e.Letter)
-			case e.Status != statusSaved:
-			case known:
-				v.mark(e, passed.statusOf(*e))
-			default:
-				v.mark(e, statusUnsure)
+			} else if e.Status == statusSaved {
+				v.mark(e, statusOf(e))
 			}
 		}
 	})

@@ -183,8 +183,7 @@ func (s *source) showSaved(saved lanternpost.Saved) error {
 }
 
 func (s *source) showLoss(loss *lanternpost.Loss) error {
-	if s.meter.clear(); !loss.Harmless() {
-		s.lost(loss)
-	}
+	s.meter.clear()
+	s.lost(loss)
 	return errors.Join(s.output.lost(loss), syncOutput())
 }

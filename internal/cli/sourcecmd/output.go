@@ -3,14 +3,12 @@ package sourcecmd
 import (
 	"fmt"
 	"os"
-	"slices"
 	"unicode/utf8"
 
 	"lanternpost"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/cli/compose"
 	"lanternpost/internal/cli/console"
-	"lanternpost/internal/conversation"
 )
 
 // output tells what a source's command has achieved. Progress, advice and errors go to standard error in words.
@@ -65,41 +63,15 @@ func (inWords) reply(reply lanternpost.Received) error {
 }
 
 func (inWords) lost(loss *lanternpost.Loss) error {
-	advice := "Nothing that you sent is gone.\n"
-	if !loss.Harmless() {
-		advice = toSendAgain(loss.GoneMessages, "message") + toSendAgain(loss.GoneFiles, "file")
+	var advice string
+	if loss.Messages != nil {
+		advice = fmt.Sprintf("Send again %s.\n", loss.Messages.Name("message"))
 	}
-	if loss.DoubtsOthers() {
-		advice += "It cannot be checked whether the inbox has what you sent with another copy of this conversation, or in a send that did not finish. Ask the newsroom, or send again what matters.\n"
+	if loss.Files != nil {
+		advice += fmt.Sprintf("Send again %s.\n", loss.Files.Name("file"))
 	}
-	_, err := fmt.Fprintf(os.Stderr, "Warning: %v.\n%s", loss, advice)
+	_, err := fmt.Fprintf(os.Stderr, "Warning: %v.\n%sNothing else is gone that this copy of the conversation has seen saved.\n", loss, advice)
 	return err
-}
-
-// toSendAgain counts from the end where it can, since a source may no longer have the numbers that it was shown.
-func toSendAgain(gone conversation.Gone, thing string) (advice string) {
-	again := gone.ToSendAgain()
-	which, latest := conversation.NameRuns(thing, again...), gone.Latest && slices.Equal(again, gone.Runs)
-	switch {
-	case latest && gone.Count() == 1:
-		advice = fmt.Sprintf("Send again the last %s saved (%s).\n", thing, which)
-	case latest:
-		advice = fmt.Sprintf("Send again the last %s saved (%s).\n", console.Count(gone.Count(), thing), which)
-	case again != nil:
-		advice = fmt.Sprintf("Send again %s.\n", which)
-	}
-	if gone.Unfinished != nil {
-		advice += fmt.Sprintf("Do not send %s separately. A send that has not finished brings that again, so repeat its very command, or let it finish if it is still running.\n", conversation.NameRuns(thing, gone.Unfinished...))
-	}
-	if gone.Queued != nil {
-		advice += fmt.Sprintf("Do not send %s separately. The outbox still has that, so run `lanternpost open` or your app, which sends it again.\n", conversation.NameRuns(thing, gone.Queued...))
-	}
-	if gone.Unnumbered {
-		advice += "It cannot be checked whether the inbox has the first files, if you sent any. Ask the newsroom, or send again what matters.\n"
-	} else if gone.Unsure > 0 {
-		advice += fmt.Sprintf("It cannot be checked whether the inbox has %s. Ask the newsroom, or send again what matters.\n", conversation.NameRuns(thing, conversation.Run{1, gone.Unsure}))
-	}
-	return advice
 }
 
 // inJSON is the output for programs: an object a line, with the names that the inbox's API uses.
@@ -160,19 +132,7 @@ func (inJSON) reply(reply lanternpost.Received) error {
 }
 
 func (inJSON) lost(loss *lanternpost.Loss) error {
-	f := fields{
-		"messages": append([]conversation.Run{}, loss.GoneMessages.Runs...), "unsure_messages": max(loss.GoneMessages.Unsure, loss.GoneMessages.Others),
-		"files": append([]conversation.Run{}, loss.GoneFiles.Runs...), "unsure_files": max(loss.GoneFiles.Unsure, loss.GoneFiles.Others),
-	}
-	for name, runs := range map[string][]conversation.Run{
-		"unfinished_messages": loss.GoneMessages.Unfinished, "unfinished_files": loss.GoneFiles.Unfinished,
-		"queued_messages": loss.GoneMessages.Queued, "queued_files": loss.GoneFiles.Queued,
-	} {
-		if runs != nil {
-			f[name] = runs
-		}
-	}
-	return f.print("lost")
+	return fields{"messages": append(lanternpost.Runs{}, loss.Messages...), "files": append(lanternpost.Runs{}, loss.Files...)}.print("lost")
 }
 
 // syncOutput returns once what was printed is on disk, if the output is a file.

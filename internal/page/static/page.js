@@ -32,7 +32,6 @@ const statuses = {
   saved: "Saved. The newsroom’s inbox has it.",
   cancelled: "Stopped. Some of it may have arrived already.",
   lost: "Lost. The newsroom no longer has all of this, so please send it again.",
-  unsure: "It cannot be checked whether the newsroom has this. Send it again if it matters.",
 };
 const failures = {
   sending: "Sending has not worked yet. Lanternpost will try again.",
@@ -60,7 +59,7 @@ function describeLoss({messages, files}) {
   const numbers = ({gone}) => gone.map(([first, last]) => first === last ? first : `${first} to ${last}`).join(", ");
   const lost = [[messages, "message"], [files, "file"]].filter(([kind]) => total(kind))
     .map(([kind, thing]) => `${count(total(kind), thing)} (number ${numbers(kind)})`).join(" and ");
-  return (lost && `It has lost ${lost}. `) + (messages.unsure || files.unsure ? "Some of what you sent earlier cannot be checked." : "");
+  return `It has lost ${lost}. Nothing else is gone that this copy of the conversation has seen saved.`;
 }
 
 // The API
