@@ -77,15 +77,13 @@ func (k *keeper) save(source *message.Stream, key string) (number uint64) {
 	}
 }
 
-// downgrade leaves a store with one stream, which has had that many texts, as format 6 would have.
+// downgrade leaves the store's one stream, which has had that many texts, as format 6 would have.
 func (r *restorable) downgrade(texts int) {
 	check(r.Close())
 	db := must(onDisk(r.disk)())
 	var changes []kv.Pair
-	for _, row := range must(db.Scan(r.ctx, []byte{'A'}, []byte{'d'}, 1000)) {
+	for _, row := range must(db.Scan(r.ctx, []byte{'G'}, []byte{'d'}, 1000)) {
 		switch {
-		case row.Key[0] == 'A':
-			changes = append(changes, kv.Pair{Key: row.Key, Value: append([]byte{6}, row.Value[1:]...)})
 		case row.Key[0] == 'G':
 			changes = append(changes, kv.Pair{Key: row.Key})
 		case row.Key[0] == 'c' && texts > 0:
