@@ -51,8 +51,11 @@ type ConversationConfig struct {
 	Inbox string
 	// Moved says that the inbox has moved to that address. Whoever holds it can then write as the user and read the replies.
 	Moved bool
-	// From is a stream that the app has stored by itself, for a new conversation to carry on. Send that stream's own outbox first.
-	From StreamState
+	// From is a stream that the app has stored with an earlier release, for a new conversation to carry on. Unsent is what that has no receipt for, in the order
+	// in which it was sent. It goes into the outbox, and arrives once, however often it is given. The app may erase both once OpenConversation has succeeded.
+	// It takes about 1,500. Only the first 1,024 messages can have left, so Queue any later ones.
+	From   StreamState
+	Unsent []Unsent
 	// Passphrase gives that of a locked file. For a new or an unlocked one it is asked with isNew, and any answer but "" locks it.
 	Passphrase func(isNew bool) (string, error)
 	// Timeout ends a call that has got no further for so long, with [context.DeadlineExceeded]. Zero is none. It never ends the wait for a reply that is yet to be written.

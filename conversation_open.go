@@ -32,6 +32,8 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 	}
 	if cfg.reporters() != nil && cfg.From.inner() != (message.State{}) {
 		return nil, errors.New("a stream that was begun without sealing cannot be carried on with it")
+	} else if len(cfg.Unsent) > 0 && cfg.From == (StreamState{}) {
+		return nil, errors.New("unsent messages need the stream's state in From")
 	}
 	var address message.Address
 	if cfg.Inbox != "" || cfg.Moved {
@@ -57,7 +59,10 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 		return nil, err
 	} else if from := cfg.From.inner(); from != (message.State{}) && from.ID() != file.State.ID() {
 		return nil, fmt.Errorf("%s holds another conversation than the stream to carry on: %w", cfg.Path, fs.ErrExist)
+	} else if err := cfg.queueUnsent(file); err != nil {
+		return nil, err
 	}
+	cfg.Unsent = nil
 	if !file.IsEarlier() { // see checkBeforeConverting
 		_ = file.MakeRecognisable() // a full disk must not stop the reading, and Forget says what it cannot erase
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"unique"
 
+	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
 
@@ -63,4 +64,24 @@ func (s StreamState) LogValue() slog.Value { return s.inner().Secret.LogValue() 
 func (s *StreamState) UnmarshalText(text []byte) (err error) {
 	*s, err = ParseStreamState(string(text))
 	return err
+}
+
+// Unsent is a message after a [StreamState]'s Saved, or a file whose upload had not finished.
+type Unsent struct {
+	Key  string // that of SendKeyed, or the file's ResumeKey, or empty if it had none
+	Text []byte
+	File *Enclosure // in place of Text
+}
+
+func (cfg *ConversationConfig) queueUnsent(file *conversation.File) error {
+	all := make([]conversation.Unsent, len(cfg.Unsent))
+	for i, unsent := range cfg.Unsent {
+		all[i] = conversation.Unsent{Key: unsent.Key, Text: unsent.Text, File: (*conversation.Enclosure)(unsent.File)}
+		if len(unsent.Text) > MaxMessageSize {
+			return ErrTooLarge
+		} else if unsent.File != nil && len(all[i].File.SentName()) > message.MaxNameSize {
+			return fmt.Errorf("the name of an unsent file is longer than %d bytes", message.MaxNameSize)
+		}
+	}
+	return file.QueueUnsent(cfg.From.inner(), all)
 }

@@ -9,6 +9,12 @@ import (
 	"lanternpost"
 )
 
+// SavedOf returns the number of the last message that is saved, by the Secret of a State that an earlier release gave.
+func SavedOf(secret string) (int64, error) {
+	state, err := lanternpost.ParseStreamState(secret)
+	return int64(state.Saved()), err
+}
+
 // ConversationConfig describes a Conversation. Path is required, and a new one needs Invitation, Inbox or SetFrom.
 type ConversationConfig struct {
 	// Path is the conversation's file, in a private folder that is not backed up. The outbox lies beside it.
@@ -24,10 +30,21 @@ type ConversationConfig struct {
 	TimeoutMillis int64
 
 	from, passphrase string // Java would print them if they were exported
+	unsent           []lanternpost.Unsent
 }
 
 // SetFrom takes the Secret of a State that the app has stored with an earlier release, for a new conversation to carry on.
 func (c *ConversationConfig) SetFrom(secret string) { c.from = secret }
+
+// AddUnsent appends a message after that State's Saved. key is that of SendKeyed, or empty.
+func (c *ConversationConfig) AddUnsent(key string, text []byte) {
+	c.unsent = append(c.unsent, lanternpost.Unsent{Key: key, Text: bytes.Clone(text)})
+}
+
+// AddUnsentFile appends a file whose upload had not finished.
+func (c *ConversationConfig) AddUnsentFile(resumeKey, name, path string) {
+	c.unsent = append(c.unsent, lanternpost.Unsent{Key: resumeKey, File: &lanternpost.Enclosure{Name: name, Path: path}})
+}
 
 // SetPassphrase sets what locks and opens the conversation and its outbox.
 func (c *ConversationConfig) SetPassphrase(passphrase string) { c.passphrase = passphrase }
@@ -54,7 +71,7 @@ func NewConversation(client *Client, config *ConversationConfig, listener Conver
 	}
 	passphrase := config.passphrase
 	cfg := lanternpost.ConversationConfig{
-		Path: config.Path, Inbox: config.Inbox, Moved: config.Moved, Timeout: duration(config.TimeoutMillis),
+		Path: config.Path, Inbox: config.Inbox, Moved: config.Moved, Unsent: config.unsent, Timeout: duration(config.TimeoutMillis),
 		Passphrase: func(bool) (string, error) { return passphrase, nil },
 		OnSaved:    func(s lanternpost.Saved) error { return listener.OnSaved(s.Letter, int64(s.Message), int64(s.File)) },
 		OnProgress: func(p lanternpost.Progress) { listener.OnProgress(p.Letter, p.Name, p.Done, p.Size) },

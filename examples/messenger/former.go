@@ -1,26 +1,28 @@
 package main
 
 import (
-	"path/filepath"
 	"strings"
 
 	"lanternpost"
 )
 
-// queueFormer gives the conversation what an earlier release has left to send in user.json.
-func (u *user) queueFormer(conversation *lanternpost.Conversation) error {
-	for _, l := range u.Outbox {
-		unsent := lanternpost.Letter{Key: l.Key, Text: []byte(l.Peer + " " + l.Text)}
-		if l.File != "" {
-			unsent.Text, unsent.Files = nil, []lanternpost.Enclosure{{Path: l.File, Name: l.Peer + " " + filepath.Base(l.File)}}
-		} else if !l.Keyed {
-			unsent.Text = []byte(strings.TrimSuffix(l.Peer+"/"+l.Key, "/") + " " + l.Text)
-		}
-		if _, err := conversation.Queue(unsent); err != nil {
-			return err
+// carryOnFormer gives a conversation the stream and the outbox that an earlier release has left in user.json.
+func (u *user) carryOnFormer(config *lanternpost.ConversationConfig) (err error) {
+	if u.State == "" {
+		return nil
+	}
+	for _, l := range u.Outbox { // each as it may have gone before
+		switch letter := l.addressed(); {
+		case l.File != "":
+			config.Unsent = append(config.Unsent, lanternpost.Unsent{Key: l.Key, File: &letter.Files[0]})
+		case l.Keyed:
+			config.Unsent = append(config.Unsent, lanternpost.Unsent{Key: l.Key, Text: letter.Text})
+		default:
+			config.Unsent = append(config.Unsent, lanternpost.Unsent{Text: []byte(strings.TrimSuffix(l.Peer+"/"+l.Key, "/") + " " + l.Text)})
 		}
 	}
-	return u.forgetFormer()
+	config.From, err = lanternpost.ParseStreamState(u.State)
+	return err
 }
 
 func (u *user) forgetFormer() error {

@@ -47,7 +47,7 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 		Path: filepath.Join(u.dir, "conversation.toml"), Inbox: inboxAddress,
 		OnLoss: func(loss *lanternpost.Loss) error { return warn(loss) },
 	}
-	if config.From, err = lanternpost.ParseStreamState(u.State); err != nil && u.State != "" {
+	if err := u.carryOnFormer(&config); err != nil {
 		return err
 	}
 	conversation, err := client.OpenConversation(config)
@@ -58,12 +58,14 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 		return err
 	}
 	u.Address = conversation.ID()
-	unfinished := u.queueFormer(conversation)
+	if err := u.forgetFormer(); err != nil {
+		return err
+	}
 	// It fetches first, so that a letter which cannot be sent keeps none from arriving.
 	if err = conversation.Receive(ctx, lanternpost.ReceiveOptions{Has: u.has, Into: filepath.Join(u.dir, "files")}, u.take); errors.Is(err, lanternpost.ErrDamaged) {
 		err = warn(err)
 	}
-	if err := errors.Join(unfinished, err); err != nil {
+	if err != nil {
 		return err
 	}
 	return conversation.Flush(ctx)

@@ -197,23 +197,30 @@ func (c *Courier) passFirstReleasesText(ctx context.Context, letter *Sending) er
 	return HeldKey{Key: id, file: c.File}.Erase()
 }
 
-// Unsent is a message of a stream that an app has stored by itself, and for which it has had no receipt.
+// Unsent is a message or a file of a stream that an app has stored by itself, and for which it has had no receipt.
 type Unsent struct {
 	Key  string // or empty
 	Text []byte
+	File *Enclosure // in place of Text
 }
 
-// QueueUnsent puts the messages that follow such a stream's state in the outbox. None arrives twice, however often it is called.
-func (f *File) QueueUnsent(from message.State, texts []Unsent) error {
+// QueueUnsent puts what follows such a stream's state in the outbox. Nothing arrives twice, however often it is called.
+func (f *File) QueueUnsent(from message.State, all []Unsent) error {
 	after := from.Saved
-	for _, unsent := range texts {
+	for i, unsent := range all {
+		if unsent.File != nil {
+			if _, err := f.queue(nil, cmp.Or(unsent.Key, f.digest(fmt.Sprint("\x19", from.Saved.Number, i))), nil, []Enclosure{*unsent.File}, queued{ResumeKey: unsent.Key}); err != nil {
+				return err
+			}
+			continue
+		}
 		var name message.Salt
 		if unsent.Key != "" {
 			name = from.Secret.NameOf(unsent.Key, unsent.Text)
 		}
 		end := name.Chain(from.Secret).Next(after, unsent.Text)
 		place := earlierPart{After: hex.EncodeToString(message.Encode(nil, after)), Salt: hex.EncodeToString(name[:])}
-		if _, err := f.queue(nil, cmp.Or(unsent.Key, f.digest("\x19"+string(end.Hash[:]))), unsent.Text, nil, place); err != nil {
+		if _, err := f.queue(nil, cmp.Or(unsent.Key, f.digest("\x19"+string(end.Hash[:]))), unsent.Text, nil, queued{Places: []earlierPart{place}}); err != nil {
 			return err
 		}
 		after = end

@@ -39,19 +39,29 @@ type queued struct {
 	// Earlier is set if an earlier release has queued it, and Places has where that has sent its text.
 	Earlier bool          `toml:"earlier,omitempty"`
 	Places  []earlierPart `toml:"place,omitempty"`
+	// ResumeKey is that under which an app's own stream has begun its only file.
+	ResumeKey string `toml:"resume_key,omitempty"`
+}
+
+// room leaves more for what a stream had on its way, since that can go into the outbox only all at once.
+func (q queued) room() int {
+	if q.Places != nil || q.ResumeKey != "" {
+		return MaxQueued + message.WindowCount
+	}
+	return MaxQueued
 }
 
 // Queue returns a letter's ID once a copy of it is in the outbox. It adds none that is there already.
 // Unless sealer is nil, the copy holds envelopes, so that every try sends the same bytes.
 func (f *File) Queue(sealer *seal.Source, key string, text []byte, files []Enclosure) (id string, _ error) {
-	return f.queue(sealer, key, text, files)
+	return f.queue(sealer, key, text, files, queued{})
 }
 
-func (f *File) queue(sealer *seal.Source, key string, text []byte, files []Enclosure, places ...earlierPart) (id string, _ error) {
+func (f *File) queue(sealer *seal.Source, key string, text []byte, files []Enclosure, r queued) (id string, _ error) {
 	if err := f.Sweep(); err != nil { // a run that was killed may have left a copy in the room that this one needs
 		return "", err
 	}
-	r := queued{ID: rand.Text(), Places: places}
+	r.ID = rand.Text()
 	note, unlock, err := f.holdCopy(r)
 	if err != nil {
 		return "", err
@@ -76,7 +86,7 @@ func (f *File) queue(sealer *seal.Source, key string, text []byte, files []Enclo
 			return note.MoveTo(f.copyOf(*old))
 		} else if old != nil || c.savedEarlier(r.Letter) {
 			return nil
-		} else if len(c.outbox) >= MaxQueued {
+		} else if len(c.outbox) >= r.room() {
 			return ErrOutboxFull
 		} else if unwritten != nil {
 			return unwritten
@@ -172,6 +182,9 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnreadable, err), sealed.Close())
 	}
+	if letter.text == nil && letter.files == nil { // only a stream's unsent message can be empty
+		letter.text, letter.words = []byte{}, []byte{}
+	}
 	s := &Sending{Text: letter.text, Words: letter.words, For: letter.reporter, Files: letter.files, file: f, key: f.digestOfKey(cmp.Or(letter.key, id)), queued: r, readers: letter.readers}
 	s.unlock = func() { _ = sealed.Close() } // it was only read
 	if letter.key == "" {                    // an earlier release has queued it, and has named its envelopes
@@ -183,6 +196,9 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 		if file.identity != "" {
 			s.Files[i].resumeKey = s.digest("\x0e" + file.identity + letter.sealing)
 		}
+	}
+	if r.ResumeKey != "" && len(s.Files) == 1 {
+		s.Files[0].earlier.ResumeKey = r.ResumeKey
 	}
 	s.earlierText = f.carryText(s.key, s.Text, r.Places...)
 	s.Problem = s.checkReaders(&f.Conversation)
