@@ -241,18 +241,17 @@ func (t *txn) changeClosed(s *stream, place Place, entry entryRecord, change fun
 
 // canRead reports whether a text has all its pieces.
 func (t *txn) canRead(text content) bool {
-	whole := true
 	for index := range message.Chunks(text.Size) {
 		k := pieceKey(text.Body, index)
 		if _, justSaved := t.written[string(k)]; !justSaved {
 			piece, err := t.snapshot.get(k)
 			t.note(unlessDamage(err))
-			if whole = whole && len(piece) > 0; !whole { // a failing disk may take long over each
-				break
+			if len(piece) == 0 {
+				return false
 			}
 		}
 	}
-	return whole
+	return true
 }
 
 // mendText stores the body of a reply that is repeated, if its own cannot be read.
