@@ -4,16 +4,18 @@ package lab
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternpost/inbox"
+	"lanternpost/internal/testkit/inboxtest"
 	"lanternpost/lab/fault"
 	"lanternpost/lab/journal"
 	"lanternpost/lab/scenario"
@@ -189,18 +191,17 @@ func (h *Host) beginIfEmpty() {
 
 // resumeIfRestored lets one life of the second inbox serve from a copy. A hold of the first stays, and so shows as a fault.
 func (h *Host) resumeIfRestored(life *fault.Process) {
-	for {
+	remote := inbox.NewRemote("http://"+h.SecondAddress(), h.plan.Token())
+	defer remote.Close()
+	for served := false; !served; {
 		select {
 		case <-life.Gone():
 			return
-		case <-time.After(time.Second / 10):
+		case <-time.After(time.Second / 20):
 		}
-		status, _ := h.operate("status")
-		if strings.Contains(status, "HELD") {
-			_, _ = h.operate("resume", "--went-back", "--replies", "send") // or else the next round does
-		} else if strings.Contains(status, "\nholds ") {
-			return
-		}
+		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		served = inboxtest.GoOn(ctx, remote) == nil
+		cancel()
 	}
 }
 
