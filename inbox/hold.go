@@ -49,11 +49,7 @@ func (in *Inbox) Resume(ctx context.Context, how Resumption, asOf AsOf) error {
 	if resumptions[how] == "" {
 		return fmt.Errorf("%w: how must be latest, went_back_send or went_back_withdraw", errBadRequest)
 	}
-	return in.do(ctx, func(ctx context.Context) error {
-		in.holding.Lock()
-		defer in.holding.Unlock()
-		return in.store.Resume(ctx, how, asOf)
-	})
+	return in.do(ctx, func(ctx context.Context) error { return in.store.Resume(ctx, how, asOf) })
 }
 
 // Resume is [Inbox.Resume].
@@ -101,7 +97,6 @@ func (in *Inbox) onHold() {
 	}
 }
 
-// spreadHolds holds every shard once one is held, since they go back together.
 func (in *Inbox) spreadHolds() {
 	for {
 		select {
@@ -115,14 +110,11 @@ func (in *Inbox) spreadHolds() {
 }
 
 func (in *Inbox) spreadHold() error {
-	in.holding.Lock()
-	defer in.holding.Unlock()
-	hold, err := in.store.Held(in.ctx)
-	if hold == nil {
-		return err
+	hold, err := in.store.SpreadHold(in.ctx)
+	if hold != nil {
+		in.warnedOfHold.Do(func() {
+			in.logger.Error("the inbox is held, and serves no source until `lanternpost inbox resume`; see `lanternpost inbox status`", "cause", hold.Cause)
+		})
 	}
-	in.warnedOfHold.Do(func() {
-		in.logger.Error("the inbox is held, and serves no source until `lanternpost inbox resume`; see `lanternpost inbox status`", "cause", hold.Cause)
-	})
-	return in.store.Hold(in.ctx, hold.Cause)
+	return err
 }

@@ -58,7 +58,6 @@ type Inbox struct {
 	entitled context.Context // ends, with the cause, if another process turns out to hold this one's place
 	growth   growthWatch
 
-	holding      sync.Mutex // for a change of every shard's hold
 	newHolds     chan struct{}
 	warnedOfHold rate.Sometimes
 

@@ -36,6 +36,8 @@ At most 20 unknown marks a second are checked in each shard, so guessing a seal 
 
 - A sound store never lacks a mark that it has given. In fact it drops a stream's marks to tell its source of a damaged body. Seven tests of damage hung, since that held the inbox. Such a loss now begins a new era.
 - The count in memory can follow a held store. Then the operator's work on an old disk outruns the latest one, which is held when it is put back.
+- A machine can simply hold every shard once it sees one held. That could come just after another machine had resumed them. A hold now spreads under its ID, which a shard remembers once it has ended.
+- Listing the old stores only reads. It opened the running store's `LOCK`, and closing any descriptor of a file ends the process's lock on it. The test of the manual's restore saw that.
 
 ## Cost
 

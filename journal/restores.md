@@ -1,4 +1,6 @@
-# A store never judges whether it was restored
+# Marks and consumers outlast a restore
+
+These rules need no knowledge that a store was restored. [Holds](holds.md) have since overturned the rule that a store never judges that.
 
 ## The problem
 

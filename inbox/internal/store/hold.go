@@ -44,18 +44,17 @@ func (c *Cause) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// holdRecord is zero in a shard that serves.
+// holdRecord has no cause in a shard that serves.
 type holdRecord struct {
 	Cause   Cause
-	ID      [16]byte // drawn as it began
+	ID      [16]byte // drawn where it began; without a cause, the one that Resume was last given
 	Written int64    // when the shard had last been written by then, roughly
 }
 
 func (r *holdRecord) fields(c *codec) {
-	if c.byte((*uint8)(&r.Cause)); r.Cause != 0 {
-		c.array(r.ID[:])
-		numbers(c, &r.Written)
-	}
+	c.byte((*uint8)(&r.Cause))
+	c.array(r.ID[:])
+	numbers(c, &r.Written)
 }
 
 // Evidence is what a machine knows of a shard from outside it, as that is opened.
@@ -86,10 +85,14 @@ func HoldAtStart(ctx context.Context, filled kv.DB, why Cause) error {
 
 func (t *txn) isHeld() bool { return t.Hold.Cause != 0 }
 
-// hold keeps the greater cause, if the shard is held already.
-func (t *txn) hold(why Cause) {
-	if !t.isHeld() {
-		t.Hold = holdRecord{ID: randomID(), Written: t.headerBefore.Clock.Time}
+func (t *txn) hold(why Cause) { t.joinHold(why, randomID()) }
+
+// joinHold keeps the greater cause, if the shard is held already. A hold that comes after its own end does nothing.
+func (t *txn) joinHold(why Cause, id [16]byte) {
+	if !t.isHeld() && t.Hold.ID == id {
+		return
+	} else if !t.isHeld() {
+		t.Hold = holdRecord{ID: id, Written: t.headerBefore.Clock.Time}
 		t.notices = append(t.notices, notice{kind: noticeUnknown}) // so that connections and readers ask again
 	}
 	t.Hold.Cause = max(t.Hold.Cause, why)
@@ -137,28 +140,42 @@ func (s *shard) noteHold(t *txn) {
 
 // Hold holds every shard.
 func (store *Store) Hold(ctx context.Context, why Cause) error {
-	_, err := store.holds(ctx, why)
+	_, err := store.holds(ctx, why, randomID())
 	return err
+}
+
+// SpreadHold is Held, and holds every shard if one is held, since they go back together.
+func (store *Store) SpreadHold(ctx context.Context) (*Hold, error) {
+	shards, err := store.holds(ctx, 0, [16]byte{})
+	hold := describeHold(shards)
+	if hold != nil && slices.ContainsFunc(shards, func(shard holdCall) bool { return shard.Cause == 0 }) {
+		_, err = store.holds(ctx, hold.Cause, firstHold(shards))
+	}
+	return hold, err
 }
 
 // Held returns nil unless a shard is held.
 func (store *Store) Held(ctx context.Context) (*Hold, error) {
-	shards, err := store.holds(ctx, 0)
+	shards, err := store.holds(ctx, 0, [16]byte{})
 	return describeHold(shards), err
 }
 
-func (store *Store) holds(ctx context.Context, why Cause) ([]holdCall, error) {
-	calls := slices.Repeat([]holdCall{{why: why}}, store.count)
+func (store *Store) holds(ctx context.Context, why Cause, id [16]byte) ([]holdCall, error) {
+	calls := slices.Repeat([]holdCall{{why: why, id: id}}, store.count)
 	return calls, together(store.count, func(i int) error { return store.do(ctx, i, &calls[i]) })
 }
 
-// describeHold goes by the first shard that is held, which Resume lets go last.
+// firstHold names the whole store's, since Resume lets that shard go last.
+func firstHold(shards []holdCall) [16]byte {
+	return shards[slices.IndexFunc(shards, func(shard holdCall) bool { return shard.Cause != 0 })].ID
+}
+
 func describeHold(shards []holdCall) (hold *Hold) {
 	for _, shard := range shards {
 		if shard.Cause == 0 {
 			continue
 		} else if hold == nil {
-			hold = &Hold{AsOf: AsOf(fmt.Sprintf("%x", shard.ID))}
+			hold = &Hold{AsOf: AsOf(fmt.Sprintf("%x", firstHold(shards)))}
 		}
 		hold.Cause = max(hold.Cause, shard.Cause)
 		if written := time.UnixMilli(shard.Written).UTC().Truncate(time.Minute); shard.Written != 0 && written.After(hold.LastWritten) {
@@ -192,11 +209,15 @@ func (s *shard) noteBackup(ctx context.Context) error {
 type holdCall struct {
 	smallCall
 	why Cause
+	id  [16]byte
 	holdRecord
 	unbacked bool
 }
 
-func (h *holdCall) request(c *codec) { c.byte((*uint8)(&h.why)) }
+func (h *holdCall) request(c *codec) {
+	c.byte((*uint8)(&h.why))
+	c.array(h.id[:])
+}
 
 func (h *holdCall) answer(c *codec) {
 	h.holdRecord.fields(c)
@@ -204,10 +225,10 @@ func (h *holdCall) answer(c *codec) {
 }
 
 func (h *holdCall) on(ctx context.Context, s *shard) error {
-	why := h.why
+	why, id := h.why, h.id
 	found, err := transact(ctx, s.lane, operation{looks: why == 0}, func(t *txn) (holdCall, error) {
 		if why != 0 {
-			t.hold(why)
+			t.joinHold(why, id)
 		}
 		return holdCall{holdRecord: t.Hold, unbacked: t.isHeld() && t.isUnbacked()}, nil
 	})

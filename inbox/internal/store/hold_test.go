@@ -125,8 +125,23 @@ func TestAResumptionThatStopsMidwayLeavesTheStoreHeld(t *testing.T) {
 		t.Fatal("it has resumed, and could not delete the tokens")
 	}
 	first.full.Store(false)
+	testkit.Must(p.SpreadHold(t.Context()))
+	p.want("a hello to a shard that has resumed", p.hello(sourceIn(2, 0)).Refusal, 0)
 	testkit.Must(0, p.Resume(t.Context(), WentBackSendReplies, asOf))
 	if tokens := testkit.Must(p.Tokens(t.Context())); len(tokens) > 0 || p.status().Held != nil {
 		t.Errorf("it has the tokens %v, and the hold %v", tokens, p.status().Held)
+	}
+}
+
+func TestAHoldThatSpreadsAfterItsEndHoldsNothing(t *testing.T) {
+	t.Parallel()
+	p := startOn(t, memories(3), roomy)
+	testkit.Must(0, p.shards[1].lane.change(t.Context(), operation{}, func(t *txn) { t.hold(Copied) }))
+	seenElsewhere := firstHold(testkit.Must(p.holds(t.Context(), 0, [16]byte{})))
+	testkit.Must(p.SpreadHold(t.Context()))
+	p.want("a hello to another shard", p.hello(sourceIn(0, 0)).Refusal, message.ErrBusy)
+	testkit.Must(0, p.resume(Latest))
+	if testkit.Must(p.holds(t.Context(), Copied, seenElsewhere)); p.status().Held != nil {
+		t.Error("the store is held again")
 	}
 }

@@ -27,7 +27,7 @@ var (
 
 // Resume ends the hold that asOf names. If it fails midway, the store stays held, and it can be repeated.
 func (store *Store) Resume(ctx context.Context, how Resumption, asOf AsOf) error {
-	shards, err := store.holds(ctx, 0)
+	shards, err := store.holds(ctx, 0, [16]byte{})
 	hold := describeHold(shards)
 	switch {
 	case err != nil:
@@ -44,13 +44,12 @@ func (store *Store) Resume(ctx context.Context, how Resumption, asOf AsOf) error
 			return errUnbacked
 		}
 	}
-	if how != Latest { // every shard has gone back with the one that shows it
-		if shards, err = store.holds(ctx, WentBack); err != nil {
-			return err
-		}
+	first := firstHold(shards)
+	if shards, err = store.holds(ctx, hold.Cause, first); err != nil {
+		return err
 	}
 	step := func(i int, release bool) error {
-		return store.do(ctx, i, &resumeCall{how: how, hold: shards[i].ID, release: release})
+		return store.do(ctx, i, &resumeCall{how: how, hold: shards[i].ID, first: first, release: release})
 	}
 	err = together(store.count, func(i int) error { return step(i, false) })
 	for i := store.count - 1; i >= 0 && err == nil; i-- {
@@ -63,13 +62,15 @@ func (store *Store) Resume(ctx context.Context, how Resumption, asOf AsOf) error
 type resumeCall struct {
 	plainCall
 	how     Resumption
-	hold    [16]byte
-	release bool // or else it only prepares for that
+	hold    [16]byte // the shard's own
+	first   [16]byte // the store's
+	release bool     // or else it only prepares for that
 }
 
 func (r *resumeCall) request(c *codec) {
 	c.byte((*uint8)(&r.how))
 	c.array(r.hold[:])
+	c.array(r.first[:])
 	c.flags(&r.release)
 }
 
@@ -88,7 +89,7 @@ func (r *resumeCall) on(ctx context.Context, s *shard) error {
 		} else if call.how != Latest {
 			t.giveUpLaterHistory()
 		}
-		t.Hold = holdRecord{}
+		t.Hold = holdRecord{ID: call.first}
 		t.notices = append(t.notices, notice{kind: noticeUnknown})
 		return nil, nil
 	})
@@ -146,7 +147,7 @@ func (s *shard) withdrawUntaken(ctx context.Context, hold [16]byte) error {
 	return s.each(ctx, in(tableReply), func(pair kv.Pair) (task, error) {
 		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
 			number := lastNumber(pair.Key)
-			if record, held := t.reply(stream, number); held && t.Hold.ID == hold && !record.taken(number, stream.Kept) && number <= t.repliesBeforeHold(stream) {
+			if record, held := t.reply(stream, number); held && t.isHeld() && t.Hold.ID == hold && !record.taken(number, stream.Kept) && number <= t.repliesBeforeHold(stream) {
 				t.deleteReply(stream, number, record)
 			}
 		}), nil
