@@ -22,7 +22,7 @@ func TestEveryShardKeepsToTheLargestLimitsOfAnyMachine(t *testing.T) {
 	awaitSpread(peers)
 	for shard := range peerShards {
 		source := peers[shard].sourceIn(shard)
-		peers[shard].send(source, "tip")
+		check(peers[shard].send(source, "tip"))
 		check(source.Close())
 	}
 	kept := func() (tips int) {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/raftlog"
-	"lanternpost/internal/base/kv"
 )
 
 // A replica's folder has a lock, and embedded.ReplicaFolder. That holds the log, and the state in this folder.
@@ -31,7 +29,7 @@ type folder struct {
 	dir   string // the inner one
 	lock  io.Closer
 	log   *raftlog.File
-	token *tokenFile
+	token tokenFile
 	state state
 
 	interrupt context.CancelFunc // ends all reclaiming
@@ -61,9 +59,9 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	f.state.erasing, f.interrupt = context.WithCancel(context.Background())
 	found.Log, found.State = f.log, &f.state
 	if found.Saved, err = f.readLog(outer); err == nil {
-		var kept savedToken
-		f.token, kept, err = openToken(c.TokenDir, group, id)
-		found.Token, found.Passes, found.Uptimes = kept.Token, kept.Passes, kept.Uptimes
+		f.token, err = openToken(c.TokenDir, group, id)
+		kept := f.token.saved
+		found.Token, found.Passes, found.Partner = kept.Token, kept.Passes, kept.Partner
 	}
 	if err == nil {
 		err = f.openState(c, logger)
@@ -71,19 +69,12 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	if err == nil && c.Name != nil && found.Saved.Origin == uint64(group) { // as in every store that an earlier release began empty
 		var row []byte
 		row, err = core.ReadCommitted(found.State, found.Saved, c.NameKey)
-		found.Name, found.NameIn = c.Name(row), c.nameIn
+		core.TakeName(&found.Saved.Head, c.Name(row))
 	}
 	if err != nil {
 		return nil, found, errors.Join(err, f.close())
 	}
 	return f, found, nil
-}
-
-func (c Config) nameIn(row kv.Pair) uint64 {
-	if !bytes.Equal(row.Key, c.NameKey) {
-		return 0
-	}
-	return c.Name(row.Value)
 }
 
 // readLog begins one in an empty folder. That comes before any state, so a state without a log has lost it.
@@ -136,7 +127,7 @@ func (f *folder) close() (err error) {
 	if f.interrupt(); f.state.Unsynced != nil {
 		err = f.state.Close()
 	}
-	return errors.Join(err, f.log.Close(), f.token.close(), f.lock.Close())
+	return errors.Join(err, f.log.Close(), f.token.file.Close(), f.lock.Close())
 }
 
 // state is a core.State.

@@ -278,8 +278,8 @@ func (w world) SavePasses(passes [2]core.Passes) error {
 	return w.opened.token.save(func(saved *savedToken) { saved.Passes = passes })
 }
 
-func (w world) SaveUptimes(uptimes [2]core.Uptimes) error {
-	return w.opened.token.save(func(saved *savedToken) { saved.Uptimes = uptimes })
+func (w world) SavePartner(partner core.ID) error {
+	return w.opened.token.save(func(saved *savedToken) { saved.Partner = partner })
 }
 
 func (w world) Show(next core.View) {

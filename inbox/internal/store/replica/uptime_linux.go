@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Uptime reads the clock that no time server steers.
+// Uptime also counts the time for which the machine was suspended.
 func (world) Uptime() time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now) // or else it is unknown
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // every Linux that Go runs on has it
 	return time.Duration(now.Nano())
 }

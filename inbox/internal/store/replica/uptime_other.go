@@ -4,4 +4,6 @@ package replica
 
 import "time"
 
-func (world) Uptime() time.Duration { return 0 }
+var started = time.Now()
+
+func (world) Uptime() time.Duration { return time.Since(started) }

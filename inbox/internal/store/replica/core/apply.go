@@ -90,9 +90,9 @@ func (m *Mark) pass(entry *pb.Entry) (writes []kv.Pair, err error) {
 	}
 	switch data := entry.Data; {
 	case len(data) == 0:
-	case data[0] == entryErase:
+	case data[0]&kindMask == entryErase:
 		m.Erase = m.Index
-	case data[0] == entryWrites:
+	case data[0]&kindMask == entryWrites:
 		writes, err = parseWrites(data[1:])
 	default:
 		err = errWrites

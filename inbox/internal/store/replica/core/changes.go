@@ -122,8 +122,12 @@ type savedChanges struct {
 	Length uint8
 }
 
-// notes returns what the peers have missed, to be saved with a cut.
-func (r *Replica) notes() (notes []byte) {
+// digestNote is the key of a first write, whose value is the digest of the last entry that was cut.
+const digestNote = 4
+
+// notes returns that digest and what the peers have missed, to be saved with a cut.
+func (r *Replica) notes() []byte {
+	notes := appendWrites(nil, []kv.Pair{{Key: []byte{digestNote}, Value: binary.BigEndian.AppendUint64(nil, r.log.cutDigest)}})
 	for _, p := range r.peers {
 		if p.missed == nil || p.missed.length == 0 {
 			continue
@@ -140,6 +144,10 @@ func (r *Replica) notes() (notes []byte) {
 // readNotes ignores what it cannot read, which only makes a snapshot whole.
 func (r *Replica) readNotes(notes []byte) {
 	pairs, _ := parseWrites(notes)
+	if len(pairs) > 0 && pairs[0].Key[0] == digestNote {
+		_, _ = binary.Decode(pairs[0].Value, binary.BigEndian, &r.log.cutDigest)
+		pairs = pairs[1:]
+	}
 	missed := everything()
 	for _, pair := range pairs {
 		var head savedChanges

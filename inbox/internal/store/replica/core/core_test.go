@@ -34,9 +34,15 @@ func (s *sim) expect(holds bool, otherwise string) {
 	}
 }
 
+// awaitPair lets two replicas find that they must do without the third.
+func (s *sim) awaitPair() {
+	s.expect(s.commits(3*time.Second), "no pair forms")
+	s.pass(10 * time.Millisecond)
+}
+
 func (s *sim) commits(limit time.Duration) bool { return s.commit(limit, s.randomWrites()...) }
 
-func TestFailoverTakesUnderOneAndAHalfSeconds(t *testing.T) {
+func TestOneDeathCostsUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*machine){
 		"kill":  (*machine).kill,
@@ -48,7 +54,14 @@ func TestFailoverTakesUnderOneAndAHalfSeconds(t *testing.T) {
 				s.load(10 * time.Millisecond)
 				s.pass(time.Second)
 				fault(leader)
-				s.expect(s.commits(1500*time.Millisecond), "nothing is committed")
+				s.expect(s.commits(2700*time.Millisecond), "nothing is committed without the leader")
+			})
+			inCalm(t, func(s *sim, leader, a, _ *machine) {
+				view := leader.shown
+				s.load(10 * time.Millisecond)
+				s.pass(time.Second)
+				fault(a)
+				s.expect(s.commits(2300*time.Millisecond) && leader.shown == view, "nothing is committed without a follower, or there was an election")
 			})
 		})
 	}
@@ -94,9 +107,9 @@ func TestADamagedReplicaLeadsOnlyIfNoSoundOneCan(t *testing.T) {
 func TestALeaderThatWakesUpConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, leader, _, _ *machine) {
-		leader.pausedUntil = s.now + 3*time.Second
+		leader.pausedUntil = s.now + 4*time.Second
 		leader.cutOff(time.Minute)
-		s.expect(s.commits(2*time.Second), "nothing is committed")
+		s.awaitPair()
 		s.pass(leader.pausedUntil - s.now)
 		var answers []error
 		answer, term := func(err error) { answers = append(answers, err) }, leader.shown.Term
@@ -126,8 +139,8 @@ func TestACommitCostsEachReplicaOneSyncAndAReadNone(t *testing.T) {
 func TestAnEmptyDiskWaitsForTheWholeCopy(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, leader, a, b *machine) {
-		b.cutOff(time.Second)
-		s.expect(s.commits(time.Second), "nothing is committed")
+		b.cutOff(3 * time.Second)
+		s.awaitPair()
 		leader.cutPower()
 		a.disk = newDisk()
 		a.start()
@@ -143,6 +156,7 @@ func TestOnlyATokenLetsAReplicaStartWhileAnotherIsDead(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, leader, a, b *machine) {
 		b.kill()
+		s.awaitPair()
 		leader.start()
 		a.start()
 		s.expect(s.commits(2*time.Second), "restarted processes wait")
@@ -168,14 +182,15 @@ func TestAFollowersReturnDisturbsNoLeader(t *testing.T) {
 	})
 }
 
-func TestALeaderThatOverratesAPeerIsBackAtOnce(t *testing.T) {
+func TestALeaderThatOverratesAPeerIsSoonReplaced(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, leader, a, _ *machine) {
+		s.pass(time.Second)
 		view := leader.shown
 		a.disk = newDisk()
 		a.start()
 		s.expect(s.await(time.Second, func() bool { return leader.shown != view }), "it goes on leading")
-		s.expect(s.commits(100*time.Millisecond), "nothing is committed")
+		s.expect(s.commits(700*time.Millisecond), "nothing is committed")
 	})
 }
 
@@ -207,13 +222,15 @@ func TestANewLeaderErasesWhatTheLastDeleted(t *testing.T) {
 	inCalm(t, func(s *sim, leader, _, _ *machine) {
 		s.commit(time.Second, kv.Pair{Key: secretKey})
 		leader.kill()
-		s.expect(s.await(5*time.Second, s.erased), "it is still there")
+		s.expect(s.await(6*time.Second, s.erased), "it is still there")
 	})
 }
 
 func TestStoppingFinishesErasing(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, leader, _, b *machine) {
+		b.replica.Leave()
+		s.await(time.Second, b.replica.Left)
 		b.kill()
 		s.commit(time.Second, kv.Pair{Key: secretKey})
 		leader.reclaim(func(error) {})

@@ -41,7 +41,7 @@ func (r *Replica) tidy() {
 	r.reclaim()
 	if through := r.cutPoint(r.durable); through > 0 {
 		r.noteMissed(through)
-		r.log.restart(r.log.at(through), r.log.entries[through-r.log.Cut.Index:])
+		r.log.restart(r.log.tipAt(through), r.log.entries[through-r.log.Cut.Index:])
 		r.rewrite()
 		r.noteOwed()
 	} else if r.file.Size() > int64(2*r.limits.MaxLog()+1<<16) { // with votes, and entries that were replaced

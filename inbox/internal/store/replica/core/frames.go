@@ -18,7 +18,7 @@ const (
 )
 
 // A frame is its kind, its link, the length of its fixed part in one byte, that part, and then any
-// entries, writes or later parts. A reader skips kinds that it does not know, and additions to a fixed part.
+// entries or writes. A reader skips kinds that it does not know, and additions to a fixed part.
 const (
 	kindDial = iota + 1
 	kindGreeting
@@ -26,6 +26,7 @@ const (
 	kindRaft
 	kindPiece
 	kindReceipt
+	kindHeard // has only its stamp
 
 	frameHeader = 1 + 16 + 1
 )
@@ -35,27 +36,22 @@ type frame struct {
 	link  linkID
 	stamp stamp
 
-	greeting   greeting
-	postscript postscript
-	sequel     sequel
-	report     report
-	timing     timing
-	exchange   exchange
-	gaveThird  uint64 // with a report, the last pass for the third replica
-	thirdsPass uint64 // and the last from it
-	message    *pb.Message
-	piece      piece
-	writes     []byte // the piece's
-	receipt    receipt
+	greeting greeting
+	report   report
+	message  *pb.Message
+	digest   uint64 // see fits
+	piece    piece
+	writes   []byte // the piece's
+	receipt  receipt
 }
 
 // raftFields are all that replicas need of a Raft message. Its ends are those of the link.
 type raftFields struct {
-	Type                                     uint8
-	Term, LogTerm, Index, Commit, RejectHint uint64
-	Reject                                   bool
-	ContextBytes                             uint8
-	Context                                  [maxContext]byte
+	Type                                             uint8
+	Term, LogTerm, Index, Commit, RejectHint, Digest uint64
+	Reject                                           bool
+	ContextBytes                                     uint8
+	Context                                          [maxContext]byte
 }
 
 var (
@@ -89,7 +85,7 @@ func (f frame) encode() []byte {
 	if m != nil {
 		fields = raftFields{
 			Type: uint8(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
-			Commit: m.GetCommit(), RejectHint: m.GetRejectHint(), Reject: m.GetReject(),
+			Commit: m.GetCommit(), RejectHint: m.GetRejectHint(), Reject: m.GetReject(), Digest: f.digest,
 		}
 		fields.ContextBytes = uint8(copy(fields.Context[:], m.Context))
 	}
@@ -101,15 +97,6 @@ func (f frame) encode() []byte {
 	b, _ = binary.Append(append(b, 0), binary.BigEndian, f.fixed(&fields)) // each has a fixed size
 	b, _ = binary.Append(b, binary.BigEndian, &f.stamp)
 	b[frameHeader-1] = byte(len(b) - frameHeader)
-	switch f.kind {
-	case kindGreeting:
-		b, _ = binary.Append(b, binary.BigEndian, &f.postscript)
-		b, _ = binary.Append(b, binary.BigEndian, &f.sequel)
-	case kindReport:
-		b, _ = binary.Append(b, binary.BigEndian, &f.timing)
-		b, _ = binary.Append(b, binary.BigEndian, &f.exchange)
-		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, f.gaveThird), f.thirdsPass)
-	}
 	return append(raftlog.AppendEntries(b, m.GetEntries()), f.writes...)
 }
 
@@ -124,25 +111,15 @@ func parseFrame(b []byte) (f frame, err error) {
 	if err != nil {
 		return f, errFrame
 	}
-	_, _ = binary.Decode(b[frameHeader+fixed:end], binary.BigEndian, &f.stamp) // an earlier release sends none
+	if _, err := binary.Decode(b[frameHeader+fixed:end], binary.BigEndian, &f.stamp); err != nil {
+		return f, errFrame
+	}
 	switch f.kind {
 	case kindRaft:
+		f.digest = fields.Digest
 		f.message, err = fields.message(b[end:])
 	case kindPiece:
 		f.writes = b[end:]
-	case kindGreeting:
-		if size, none := binary.Decode(b[end:], binary.BigEndian, &f.postscript); none != nil {
-			f.postscript.Bound = f.greeting.End.Index > 0
-		} else {
-			_, _ = binary.Decode(b[end+size:], binary.BigEndian, &f.sequel)
-		}
-	case kindReport:
-		for _, part := range []any{&f.timing, &f.exchange, &f.gaveThird, &f.thirdsPass} {
-			size, none := binary.Decode(b[end:], binary.BigEndian, part)
-			if end += size; none != nil { // an earlier release's ends sooner
-				break
-			}
-		}
 	}
 	return f, err
 }

@@ -18,8 +18,9 @@ func someFrames() (frames [][]byte) {
 	entry, _ := Encode(someWrites)
 	for _, f := range []frame{
 		{kind: kindDial, link: linkID{Dialer: 3}},
-		{kind: kindGreeting, greeting: greeting{Term: 2, End: raftlog.Position{Term: 2, Index: 9}}},
-		{kind: kindReport, report: report{Commit: 9, Phase: Current}, timing: timing{Clock: 7, Echo: 5, Lags: true}},
+		{kind: kindGreeting, greeting: greeting{Term: 2, End: tip{raftlog.Position{Term: 2, Index: 9}, 1}}},
+		{kind: kindReport, report: report{Commit: 9, Phase: Current, Timing: timing{Clock: 7, Echo: 5, Lags: true}}},
+		{kind: kindHeard, stamp: stamp{Uptime: time.Hour, Echo: 1, stance: stance{LeftOut: 3, Counts: true}}},
 		{kind: kindPiece, piece: piece{Term: 1, Copy: 1, Last: true, Mark: Mark{Position: raftlog.Position{Term: 1, Index: 9}}}, writes: entry[1:]},
 		{kind: kindReceipt, receipt: receipt{Copy: 1, Pieces: 2}},
 		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(uint64(1)), Commit: new(uint64(99))}},

@@ -20,7 +20,8 @@ import (
 //  5. Cease to lead on finding that a peer has less than it has acknowledged.
 //  6. Skip rules 2 to 4 if a token shows that the disk has every sync since the machine booted.
 //  7. Begin again at rule 2 on finding that a peer holds another process's pass, and join no such process: see passes.go.
-//  8. Begin again at rule 2 on finding that this machine's uptime has fallen behind a peer's: see uptime.go.
+//
+// A disk can also go back together with the memory, and then nothing starts. For that, see lease.go, pair.go and forks.go.
 
 // lostTicks is how long a replica stays below a floor, with no leader, before it asks for new greetings.
 const lostTicks = 3 * electionTicks
@@ -28,10 +29,13 @@ const lostTicks = 3 * electionTicks
 // start is rule 6.
 func (r *Replica) start(c Config) {
 	kept, found := c.Token, r.log.Token
+	r.out, r.savedPartner = true, c.Partner
 	r.log.Token = raftlog.Token{Process: r.rand.Uint64() | 1}
-	if r.identify(c.Name); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
+	if r.identify(); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
 		for i, p := range r.peers {
-			p.passes, p.uptimes = c.Passes[i], c.Uptimes[i]
+			if p.passes = c.Passes[i]; p.id == c.Partner {
+				r.leftOut, r.offeredAt, r.paired, r.out = r.other(p), r.uptime(), true, false
+			}
 		}
 		r.join()
 	} else {
@@ -40,17 +44,22 @@ func (r *Replica) start(c Config) {
 	r.rewrite()
 }
 
-// wait begins rules 2 and 3. The links must then be opened anew.
+// wait begins rules 2 and 3.
 func (r *Replica) wait() {
-	r.node, r.log.Vote = nil, r.id
+	r.node, r.log.Vote, r.proven, r.aside = nil, r.id, false, true
 	for _, p := range r.peers {
 		p.met, p.foreign = false, false
 	}
 	r.saveToken(raftlog.Token{})
-	for _, p := range r.peers {
-		r.keepUptimes(p, Uptimes{})
-	}
+	r.goOut()
 	r.review()
+}
+
+// startOver is for a replica that finds, as it runs, that its log may be old.
+func (r *Replica) startOver() {
+	r.Flush()
+	r.wait()
+	r.reopenBoth()
 }
 
 func (r *Replica) saveToken(token raftlog.Token) {
@@ -62,27 +71,21 @@ func (r *Replica) saveToken(token raftlog.Token) {
 // readGreeting is rules 2 to 5, and 7. It refuses the link to a replica of another store.
 func (r *Replica) readGreeting(p *peer, f frame) {
 	g := f.greeting
-	p.holds, p.heldOfThird = f.holding(), f.sequel.ThirdsPass
-	if p.foreign = p.staysExposed() || r.holding().excludes(p.holds); p.foreign {
-		p.met, p.floor = false, raftlog.Position{}
+	p.holds, p.heldOfThird = g.holding(), g.ThirdsPass
+	if p.foreign = r.holding().excludes(p.holds); p.foreign {
+		p.met, p.floor, p.end = false, tip{}, tip{}
 		r.joinIfMet()
 		return
-	} else if p.supplanted(f.postscript.Echo) || r.node != nil && r.torn() {
-		r.wait()
-		r.reopenBoth()
-		return
-	} else if r.mustShareOrigin(p) {
-		r.take(p.holds)
+	} else if p.supplanted(g.Echo) || r.node != nil && r.torn() {
+		r.startOver()
 		return
 	}
-	if r.learnFounders(); !f.postscript.Recovered { // it may be another machine, and its floors guard what this one may have lost
-		r.keepUptimes(p, Uptimes{})
-	}
-	deposed := r.overrates(p, g.End)
+	r.learnFounders()
+	deposed := r.overrates(p, g.End.Position)
 	if deposed {
 		r.join()
 	}
-	p.link, p.greeted, p.met, p.heardAt = f.link, true, p.met || !f.postscript.TakesPasses, r.now
+	p.link, p.greeted, p.heardAt, p.end, p.givenUp = f.link, true, r.now, g.End, false
 	if !r.recovered() {
 		p.floor = g.End
 	}
@@ -101,10 +104,10 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 	}
 }
 
-// joinIfMet ends the wait of rule 2. A peer with another store has nothing of this one, just as if its disk were empty.
+// joinIfMet ends the wait of rule 2.
 func (r *Replica) joinIfMet() bool {
 	a, b := r.peers[0], r.peers[1]
-	met := a.met && (b.met || b.foreign) || b.met && a.foreign
+	met := a.met && (b.met || b.isAbsent()) || b.met && a.isAbsent()
 	if !met || r.torn() || r.replaced(a) || r.replaced(b) || r.unvouched(a) || r.unvouched(b) || r.node != nil || r.halted != nil {
 		return false
 	} else if r.strays() {
@@ -135,29 +138,38 @@ func (r *Replica) overrates(p *peer, end raftlog.Position) bool {
 	return match > 0 && (end.Index < match || !r.log.holds(end) && end.Term != r.log.Term)
 }
 
-func (r *Replica) belowFloor(end raftlog.Position) bool {
-	return end.Before(r.peers[0].floor) || end.Before(r.peers[1].floor)
+// hasLost reports whether a peer's log has ceased to reach what it has acknowledged to this leader.
+func (r *Replica) hasLost(p *peer) bool {
+	match := r.progress(p).Match
+	acked := r.log.tipAt(match)
+	return p.end.Index < match || p.end.Before(acked.Position) || p.end.rivals(acked)
 }
 
-func (r *Replica) recovered() bool { return r.node != nil && !r.belowFloor(r.log.end()) }
+func (r *Replica) belowFloor(end tip) bool {
+	return r.fallsShort(end, r.peers[0].floor) || r.fallsShort(end, r.peers[1].floor)
+}
+
+func (r *Replica) recovered() bool { return r.node != nil && !r.belowFloor(r.log.tip()) }
 
 // forbids is rule 4, for messages in both directions. An entry that a snapshot has shown to be committed is a floor too.
-func (r *Replica) forbids(m *pb.Message) bool {
+func (r *Replica) forbids(m *pb.Message, digest uint64) bool {
 	asks := m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote
-	end := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-	return asks && (r.belowFloor(end) || end.Before(r.handed.Ahead) || r.isHeld() && end == r.log.end())
+	end := tip{raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}, digest}
+	again := m.GetType() == pb.MsgVote && m.GetTo() == r.id && m.GetTerm() == r.log.Term && m.GetFrom() == r.log.Vote // so it has gone back
+	return asks && (again || r.out || r.belowFloor(end) || end.Before(r.handed.Ahead) || end.rivals(r.log.tip()) && !r.loses(r.log.tip()))
 }
 
 // synced follows every sync, and comes before any message that rests on it.
 func (r *Replica) synced() {
 	for _, p := range r.peers {
-		if !r.log.end().Before(p.floor) {
-			p.floor = raftlog.Position{}
+		if end := r.log.tip(); !end.Before(p.floor.Position) && !end.rivals(p.floor) {
+			p.floor = tip{}
 		}
 	}
-	if r.recovered() {
+	if r.proven = r.proven || r.recovered(); r.proven {
 		r.saveToken(r.log.Token)
 	}
+	r.savePair()
 }
 
 // tickGuard is the end of rule 4. A floor may be an entry that nobody has any more.

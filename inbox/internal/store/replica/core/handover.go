@@ -37,7 +37,7 @@ type handOver struct {
 	beganAt int
 }
 
-// Leave makes the replica hand over if it leads, and stand no more. It still votes and keeps entries.
+// Leave makes the replica hand over if it leads, and stand no more. Once another leads, it steps aside.
 func (r *Replica) Leave() {
 	r.leaving = true
 	r.sendReports()
@@ -46,7 +46,9 @@ func (r *Replica) Leave() {
 
 // Left reports whether the replica can stop without causing a wait, or no peer could take over anyway.
 func (r *Replica) Left() bool {
-	return r.node == nil || r.view.Leader != 0 && r.view.Leader != r.id || !slices.ContainsFunc(r.peers[:], r.couldLead)
+	a, b := r.peers[0], r.peers[1]
+	spared := ID(a.stamp.LeftOut) == r.id && ID(b.stamp.LeftOut) == r.id || r.leftOut != nil
+	return r.node == nil || r.view.Leader != 0 && r.view.Leader != r.id && spared || !slices.ContainsFunc(r.peers[:], r.couldLead)
 }
 
 func (r *Replica) couldLead(p *peer) bool {

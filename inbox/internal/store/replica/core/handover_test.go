@@ -14,9 +14,9 @@ func TestAHandOverTakesAFewRoundTrips(t *testing.T) {
 			if s.load(5 * time.Millisecond); oneIsDead {
 				a.kill()
 			}
-			s.pass(time.Second)
+			s.pass(3 * time.Second)
 			leader.later(0, leader.replica.Leave)
-			s.expect(s.await(30*time.Millisecond, leader.replica.Left), "it has not left")
+			s.expect(s.await(50*time.Millisecond, leader.replica.Left), "it has not left")
 			if !oneIsDead {
 				leader.kill()
 			}
@@ -51,7 +51,7 @@ func TestAnHeirThatDiesIsPassedOver(t *testing.T) {
 		s.pass(time.Second)
 		leader.replica.Leave()
 		s.machines[leader.replica.handOver.heir.id-1].kill()
-		s.expect(s.commits(1200*time.Millisecond) && s.await(200*time.Millisecond, leader.replica.Left), "the group waits")
+		s.expect(s.commits(2700*time.Millisecond) && s.await(200*time.Millisecond, leader.replica.Left), "the group waits")
 	})
 }
 
@@ -78,8 +78,8 @@ func TestTheLeadStaysAwayFromAHomeThatIsPartlyCutOff(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, _, _, _ *machine) {
 		home := s.machines[homeID-1]
-		home.cutOff(2 * time.Second)
-		s.pass(2 * time.Second)
+		home.cutOff(3 * time.Second)
+		s.pass(3 * time.Second)
 		leader := s.leader()
 		view := leader.shown
 		s.isolate(home, s.machines[5-home.id-leader.id], time.Hour)

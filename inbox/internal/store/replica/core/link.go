@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"lanternpost/inbox/internal/store/replica/raftlog"
 )
 
 // This file is the guard's rule 1. Each pair of replicas has one link, and nothing that was made for an
@@ -18,23 +16,12 @@ type linkID struct{ Dialer, Acceptor uint64 }
 // greeting is what a replica has synced.
 type greeting struct {
 	Term     uint64
-	End      raftlog.Position
+	End      tip
 	Origin   uint64
 	Founders [3]uint64
-}
-
-// postscript follows a greeting, unless that is an earlier release's.
-type postscript struct {
-	TakesPasses bool
-	Bound       bool   // to its origin
-	Echo        uint64 // the recipient's last pass
-	Recovered   bool
-}
-
-// sequel follows a postscript, unless that is an earlier release's.
-type sequel struct {
-	KnowsNames, LacksStore bool
-	ThirdsPass             uint64 // the last that the sender holds from the third replica
+	// Echo is the last pass that the sender holds from the recipient, and ThirdsPass from the third replica.
+	Echo, ThirdsPass             uint64
+	Bound, Recovered, LacksStore bool
 }
 
 // report is what a replica says of itself several times a second. No vote or commit rests on it.
@@ -44,25 +31,26 @@ type report struct {
 	Phase           Phase
 	Willing         bool // to lead
 	HearsBoth       bool
+	Leader          uint8         // as far as it knows
+	Excuses         bool          // it leads, and asks the recipient to step aside
+	ThirdsSilence   time.Duration // the age of the third replica's last echo
+	Timing          timing
+	Exchange        exchange
+	// GaveThird is the last pass for the third replica, and ThirdsPass the last from it.
+	GaveThird, ThirdsPass uint64
 }
 
 type peer struct {
-	id      ID
-	link    linkID
-	greeted bool    // on this link
-	foreign bool    // its last greeting was of another store
-	holds   holding // by its last greeting
-	passes  Passes
-	uptimes Uptimes
-	// exposedIn is the term in which it sent a snapshot of another store, or 0.
-	exposedIn uint64
-	// lastUptime is from its last report on this link.
-	lastUptime time.Duration
-	// Since its last greeting it has held one pass from the third replica, and by its last report it has given that one another.
-	heldOfThird, gaveThird uint64
+	id          ID
+	link        linkID
+	greeted     bool    // on this link
+	foreign     bool    // its last greeting was of another store
+	holds       holding // by its last greeting
+	passes      Passes
+	heldOfThird uint64 // the pass that it has had from the third replica since its last greeting
 
-	met   bool             // it has greeted this process, and taken its pass
-	floor raftlog.Position // its end, until this log reaches it
+	met   bool // it has greeted this process, and taken its pass
+	floor tip  // its end, until this log reaches it
 
 	report   report
 	heardAt  int
@@ -70,6 +58,8 @@ type peer struct {
 	outgoing *outgoing
 	lastCopy uint64 // the number of the last snapshot that it began to send on this link
 	stopwatch
+	contact
+	assent
 }
 
 func (r *Replica) peer(id ID) *peer {
@@ -85,7 +75,9 @@ func (r *Replica) silent(p *peer) bool { return r.now-p.heardAt > silentTicks }
 
 // dropLink must follow a Flush, or what Raft has yet to send would go out on the next link.
 func (r *Replica) dropLink(p *peer) {
-	p.link, p.greeted, p.lastCopy, p.lastUptime, p.stopwatch = linkID{}, false, 0, 0, stopwatch{}
+	p.link, p.greeted, p.lastCopy, p.stamp, p.stopwatch = linkID{}, false, 0, stamp{}, stopwatch{}
+	r.leaseEnd = min(r.leaseEnd, r.uptime()+leastLease) // a new process knows of no longer promise
+	p.ack, p.vote, p.report.Excuses = nil, nil, false
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
 		r.incoming = nil
@@ -118,15 +110,16 @@ func (r *Replica) tickLink(p *peer) {
 }
 
 func (r *Replica) greet(p *peer, link linkID) {
-	mine := greeting{Term: r.log.Term, End: r.log.end(), Origin: r.log.Origin, Founders: r.log.Founders}
-	more := postscript{TakesPasses: true, Bound: r.holding().bound, Echo: p.passes.Held, Recovered: r.recovered()}
-	last := sequel{KnowsNames: true, LacksStore: r.lacksStore(), ThirdsPass: r.other(p).passes.Held}
-	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine, postscript: more, sequel: last}.encode())
+	mine := greeting{
+		Term: r.log.Term, End: r.log.tip(), Origin: r.log.Origin, Founders: r.log.Founders, Echo: p.passes.Held, ThirdsPass: r.other(p).passes.Held,
+		Bound: r.holding().bound, Recovered: r.recovered(), LacksStore: r.lacksStore(),
+	}
+	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine}.encode())
 }
 
 func (r *Replica) send(p *peer, class Class, f frame) {
 	if f.link = p.link; p.greeted && r.halted == nil {
-		f.stamp = stamp{Uptime: r.world.Uptime(), Echo: p.lastUptime}
+		f.stamp = r.stampFor(p)
 		r.world.Send(p.id, class, f.encode())
 	}
 }
@@ -139,15 +132,21 @@ func (r *Replica) sendReports() {
 }
 
 func (r *Replica) sendReport(p *peer) {
-	third := r.other(p).passes
-	r.send(p, Control, frame{kind: kindReport, report: r.report(), timing: r.timingFor(p), exchange: exchange{p.passes.Given, p.passes.Held}, gaveThird: third.Given, thirdsPass: third.Held})
-}
-
-func (r *Replica) report() report {
-	return report{
+	third := r.other(p)
+	r.send(p, Control, frame{kind: kindReport, report: report{
 		Commit: r.log.Commit, Applied: r.applied.Index, Free: r.free, Phase: r.phase(),
 		Willing: r.phase() == Current && !r.leaving && !r.stuck(), HearsBoth: !slices.ContainsFunc(r.peers[:], r.silent),
+		Leader: uint8(r.leader()), Excuses: r.excuses(p), ThirdsSilence: r.uptime() - third.stamp.Echo,
+		Timing: r.timingFor(p), Exchange: exchange{p.passes.Given, p.passes.Held}, GaveThird: third.passes.Given, ThirdsPass: third.passes.Held,
+	}})
+}
+
+// leader is known sooner than the view shows it.
+func (r *Replica) leader() ID {
+	if r.node == nil {
+		return 0
 	}
+	return r.node.BasicStatus().Lead
 }
 
 // Receive takes a frame from another replica, and keeps its memory. It ignores one that it cannot read.
@@ -170,28 +169,39 @@ func (r *Replica) Receive(from ID, encoded []byte) {
 		return
 	} else if f.link != p.link || !p.greeted {
 		return
-	} else if r.fellBehind(p, f.stamp) {
-		r.Flush()
-		r.wait()
-		r.reopenBoth()
+	} else if r.checkLease(); f.stamp.Echo > r.clock { // this machine has gone back
+		r.startOver()
 		return
 	}
-	p.heardAt = r.now
-	switch f.kind {
+	if f.kind == kindReport && f.stamp.Uptime > p.stamp.Uptime {
+		r.readReport(p, f.report, f.stamp)
+	}
+	if latest := r.readStamp(p, f.stamp); r.hasGoneBack(f.stamp.End) {
+		r.Flush()
+		r.join()
+	} else if latest && r.leads() && r.hasLost(p) {
+		r.Flush()
+		r.reopen(p)
+		return
+	}
+	switch r.noteHeard(p, f.stamp); f.kind {
 	case kindRaft:
-		if f.message.From, f.message.To = new(from), new(r.id); r.sharesStore(p, f.message) {
-			r.step(f.message)
+		m := f.message
+		if m.From, m.To = new(from), new(r.id); r.sharesStore(p, m) && !r.forbids(m, f.digest) && r.fits(m, f.digest) {
+			r.takeMessage(p, m, f.stamp)
 		}
 	case kindReport:
-		p.report, p.told, p.toldAt, p.gaveThird = f.report, f.timing, r.now, f.gaveThird
-		p.heldOfThird = cmp.Or(p.heldOfThird, f.thirdsPass) // a later one could always be ahead of what the third reports
-		r.readStamp(p, f.stamp)
-		r.readExchange(p, f.exchange)
+		r.readExchange(p, f.report.Exchange)
 	case kindPiece:
 		r.receivePiece(p, f.piece, f.writes)
 	case kindReceipt:
 		r.receiveReceipt(p, f.receipt)
 	}
+}
+
+func (r *Replica) readReport(p *peer, said report, s stamp) {
+	p.report, p.told, p.toldAt, p.sawThird = said, said.Timing, r.now, s.Echo-said.ThirdsSilence
+	p.heldOfThird = cmp.Or(p.heldOfThird, said.ThirdsPass) // a later one could always be ahead of what the third reports
 }
 
 // open takes a step of opening a link.

@@ -1,7 +1,7 @@
 package core
 
 import (
-	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -12,18 +12,17 @@ import (
 type mutant string
 
 const (
-	whole       mutant = ""
-	hearOldLink mutant = "1: frames of an earlier link are heard"
-	oneGreeting mutant = "2: one greeting is enough"
-	keepOwnTerm mutant = "3: the peers' terms are ignored"
-	noFloor     mutant = "4: there is no floor"
-	neverReopen mutant = "4: a floor is never asked for again"
-	keepLeading mutant = "5: a leader keeps its record of a peer"
-	tokenOnce   mutant = "6: the token is written once"
+	whole        mutant = ""
+	oneGreeting  mutant = "2: one greeting is enough"
+	noFloor      mutant = "4: there is no floor"
+	neverReopen  mutant = "4: a floor is never asked for again"
+	keepLeading  mutant = "5: a leader keeps its record of a peer"
+	tokenOnce    mutant = "6: the token is written once"
+	endlessLease mutant = "a lease never ends"
+	hearNobody   mutant = "a commit does not wait for the third"
+	oneVote      mutant = "one peer's vote is enough"
+	noDigests    mutant = "rivals look the same"
 )
-
-// nameless has one replica greet as a release that knows no names.
-func nameless(id ID) mutant { return mutant(fmt.Sprint("replica ", id, " is nameless")) }
 
 // garble changes a frame as it arrives.
 func (m mutant) garble(r *Replica, from ID, encoded []byte) []byte {
@@ -32,17 +31,15 @@ func (m mutant) garble(r *Replica, from ID, encoded []byte) []byte {
 	}
 	f, _ := parseFrame(encoded)
 	switch {
-	case m == hearOldLink && f.kind == kindRaft:
-		f.link = r.peer(from).link
-	case f.kind == kindGreeting && m == nameless(from):
-		f.sequel.KnowsNames = false
-	case m == keepOwnTerm:
-		f.greeting.Term = 0
+	case m == oneVote && f.kind == kindRaft:
+		r.other(r.peer(from)).vote = f.message
+	case m == noDigests:
+		f.digest, f.stamp.End.Digest, f.greeting.End.Digest = 0, 0, 0
 	case m == noFloor && !r.leads():
-		f.greeting.End = raftlog.Position{}
+		f.greeting.End, f.stamp.End = tip{}, tip{}
 	case m == keepLeading && f.kind == kindGreeting:
 		if r.Flush(); r.leads() {
-			f.greeting.End, f.greeting.Origin = r.log.end(), r.log.Origin
+			f.greeting.End, f.greeting.Origin = r.log.tip(), r.log.Origin
 		}
 	}
 	return f.encode()
@@ -55,17 +52,25 @@ func (m mutant) meddle(r *Replica) {
 		r.join()
 	case m == neverReopen:
 		r.lostFor = 0
+	case m == endlessLease:
+		r.leaseEnd = math.MaxInt64
+	case m == hearNobody:
+		r.peers[0].heard.Term, r.peers[1].heard.Term = math.MaxUint64, math.MaxUint64
 	}
 }
 
 func TestSimulationFindsTheFailureWithoutEachRule(t *testing.T) {
-	for _, m := range []mutant{hearOldLink, oneGreeting, keepOwnTerm, noFloor, keepLeading, tokenOnce} {
+	for _, m := range []mutant{oneGreeting, noFloor, keepLeading, tokenOnce, endlessLease, hearNobody, oneVote, noDigests} {
+		additions := []func(*storm){(*storm).withMemories}
+		if m[1] == ':' {
+			additions = nil
+		}
 		t.Run(string(m), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(500) {
-				if s := play(seed, m); s.failure != nil {
+			for seed := range uint64(1500) {
+				if s := play(seed, m, additions...); s.failure != nil {
 					t.Logf("seed %d: %v", seed, s.failure)
-					if err := play(seed, whole).failure; err != nil {
+					if err := play(seed, whole, additions...).failure; err != nil {
 						t.Errorf("it fails with the rule too: %v", err)
 					}
 					return
@@ -81,9 +86,9 @@ func TestFloorsThatNobodyReachesAreAskedForAgain(t *testing.T) {
 	t.Parallel()
 	for m, recovers := range map[mutant]bool{whole: true, neverReopen: false} {
 		s := newSim(1, false, m)
-		s.await(time.Second, func() bool { return s.allHave(0) })
+		s.await(time.Second, s.isWhole)
 		for _, machine := range s.machines {
-			machine.replica.peers[0].floor = raftlog.Position{Term: 1, Index: 9}
+			machine.replica.peers[0].floor = tip{Position: raftlog.Position{Term: 1, Index: 9}}
 		}
 		if s.settle(); (s.failure == nil) != recovers {
 			t.Errorf("%q: %v", m, s.failure)

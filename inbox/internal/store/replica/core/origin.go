@@ -14,7 +14,6 @@ import (
 //
 //   - The origin says what the store began from. It is drawn, unless that was a backup, whose digest all its machines know.
 //   - The founders tell two restores of one backup apart. They say which disk first held each place.
-//   - A store with neither, as an earlier release began, is told by its contents: see name.go.
 //
 // Until it is bound, a replica takes each leader's identity, and greets both peers anew before it takes anything else.
 // It takes no part while its peers are bound to different stores, since its vote would choose between them.
@@ -26,21 +25,18 @@ const filled = 2
 
 // holding says which store a replica has.
 type holding struct {
-	origin                 uint64
-	founders               [3]uint64
-	end                    raftlog.Position
-	bound, recovered       bool
-	unsettled              bool // an earlier release's empty replica takes an origin without greeting anew
-	knowsNames, lacksStore bool
+	origin                       uint64
+	founders                     [3]uint64
+	end                          raftlog.Position
+	bound, recovered, lacksStore bool
 }
 
 func (r *Replica) holding() holding {
 	return holding{origin: r.log.Origin, founders: r.log.Founders, bound: r.log.Commit > 0 || r.handed.Ahead.Index > 0}
 }
 
-func (f frame) holding() holding {
-	g, more := f.greeting, f.postscript
-	return holding{g.Origin, g.Founders, g.End, more.Bound, more.Recovered, !more.TakesPasses && !more.Bound, f.sequel.KnowsNames, f.sequel.LacksStore}
+func (g greeting) holding() holding {
+	return holding{g.Origin, g.Founders, g.End.Position, g.Bound, g.Recovered, g.LacksStore}
 }
 
 // foundersWith fills the gaps in what one replica knows from what another does.
@@ -52,7 +48,7 @@ func (h holding) foundersWith(other holding) [3]uint64 {
 }
 
 func (h holding) excludes(other holding) bool {
-	return h.bound && other.bound && (!h.sharesOrigin(other) || h.foundersWith(other) != other.foundersWith(h))
+	return h.bound && other.bound && (h.origin != other.origin || h.foundersWith(other) != other.foundersWith(h))
 }
 
 func (r *Replica) torn() bool {
@@ -60,11 +56,9 @@ func (r *Replica) torn() bool {
 }
 
 // identify is part of a start.
-func (r *Replica) identify(name uint64) {
+func (r *Replica) identify() {
 	if r.isEmpty() {
 		r.log.Origin, r.log.Founders = r.rand.Uint64(), [3]uint64{}
-	} else if name != 0 { // an earlier release may have learnt other founders
-		r.log.Founders = foundersNamed(name)
 	}
 	r.log.Founders[r.id-1] = cmp.Or(r.log.Founders[r.id-1], r.log.Founder)
 }
@@ -96,7 +90,7 @@ func (r *Replica) strays() bool {
 	commit := r.log.at(r.log.Commit)
 	lacks := func(p *peer) bool {
 		h := p.holds
-		return !p.foreign && h.bound && h.recovered && (h.end.Index < commit.Index || h.end.Term < commit.Term)
+		return !p.isAbsent() && h.bound && h.recovered && (h.end.Index < commit.Index || h.end.Term < commit.Term)
 	}
 	return lacks(r.peers[0]) && lacks(r.peers[1])
 }
@@ -105,16 +99,12 @@ func (r *Replica) strays() bool {
 func (r *Replica) sharesStore(p *peer, m *pb.Message) bool {
 	if !isLeaders(m) {
 		return true
-	} else if p.holds.unsettled {
-		r.Flush()
-		r.reopen(p)
-		return false
 	} else if !r.holding().bound {
 		r.Flush()
 	}
 	own, leaders := r.holding(), p.holds
 	if own.bound || r.node == nil || m.GetTerm() < r.log.Term {
-		return own.sharesOrigin(leaders)
+		return own.origin == leaders.origin
 	}
 	if third := r.other(p).holds; third.bound && third.origin == leaders.origin {
 		leaders.founders = leaders.foundersWith(third)
@@ -127,16 +117,6 @@ func (r *Replica) sharesStore(p *peer, m *pb.Message) bool {
 	}
 	r.take(leaders)
 	return false
-}
-
-// keepsOtherOrigin reports whether a peer is an earlier release's empty replica, which would take this one's only from a snapshot.
-func (r *Replica) keepsOtherOrigin(p *peer) bool {
-	return p.holds.unsettled && p.holds.origin != r.log.Origin
-}
-
-// mustShareOrigin reports whether a new store needs such a peer's origin, since it has no snapshot to send before its first commit.
-func (r *Replica) mustShareOrigin(p *peer) bool {
-	return r.keepsOtherOrigin(p) && r.isEmpty() && r.other(p).holds.end.Index == 0
 }
 
 func (r *Replica) isEmpty() bool { return r.log.last() == 0 && !r.holding().bound }

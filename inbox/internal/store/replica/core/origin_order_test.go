@@ -24,20 +24,13 @@ func TestASecondRestorePrevailsWhicheverPeerGreetsFirst(t *testing.T) {
 		once.start()
 		late.startOn(restoredDisk(33))
 		s.pass(3 * time.Second)
+		once.disk.state.marked = nil // it holds another store
 		twice.startOn(restoredDisk(13))
 		s.expect(s.commits(10*time.Second) && !late.has(secretKey) && once.disk.holds(secret), "the second restore is undone")
 		if s.failure != nil {
 			t.Error(s.failure)
 		}
 	}
-}
-
-func TestALeaderThatGreetedAsAnEarlierReleasesEmptyReplicaIsFollowed(t *testing.T) {
-	t.Parallel()
-	inCalm(t, func(s *sim, leader, a, _ *machine) {
-		a.replica.peer(leader.id).holds = frame{kind: kindGreeting}.holding()
-		s.settle()
-	})
 }
 
 // startOnTrialsTwin starts it on a disk of another store with the same origin, as an earlier release made them.
@@ -61,16 +54,4 @@ func TestAnotherStoreWithTheSameOriginDoesNotWin(t *testing.T) {
 		s.expect(s.commits(5*time.Second) && a.has(secretKey) && b.has(secretKey), "it has won")
 		s.expect(leader.disk.holds(trialText) && !leader.has(secretKey), "it has been overwritten")
 	})
-}
-
-func TestAStoreBeginsWithTheOriginOfAnEarlierReleasesEmptyReplica(t *testing.T) {
-	t.Parallel()
-	s := newSim(1, false, whole)
-	for _, m := range s.machines[:2] {
-		m.replica.readGreeting(m.replica.peer(3), frame{kind: kindGreeting, greeting: greeting{Origin: 5}})
-	}
-	s.machines[2].replica.leaving = true // so that another leads
-	if s.settle(); s.failure != nil || s.machines[0].replica.log.Origin != 5 {
-		t.Errorf("it has another origin, or failed: %v", s.failure)
-	}
 }

@@ -38,13 +38,13 @@ func (p *peer) supplanted(echo uint64) bool {
 // replaced reports whether a peer takes part although the third holds a later pass than it has given. That is how a replica
 // which has lost its own passes in a reboot knows. A peer that waits will meet the third itself.
 func (r *Replica) replaced(p *peer) bool {
-	return p.met && r.other(p).met && p.report.Phase != Waiting && p.gaveThird != 0 && p.gaveThird < r.other(p).heldOfThird
+	return p.met && r.other(p).met && p.report.Phase != Waiting && p.report.GaveThird != 0 && p.report.GaveThird < r.other(p).heldOfThird
 }
 
 // unvouched reports whether a peer takes part, and the third has rebooted too and not yet met any process in that one's place.
 func (r *Replica) unvouched(p *peer) bool {
 	third := r.other(p)
-	return p.report.Phase != Waiting && p.gaveThird != 0 && third.report.Phase == Waiting && third.heldOfThird == 0
+	return p.report.Phase != Waiting && p.report.GaveThird != 0 && third.report.Phase == Waiting && third.heldOfThird == 0
 }
 
 func (r *Replica) renewPasses() {
@@ -61,6 +61,10 @@ func (r *Replica) renewPasses() {
 
 // readExchange follows the report with which it came.
 func (r *Replica) readExchange(p *peer, e exchange) {
+	if e.Echo > p.passes.Given && p.supplanted(e.Echo) { // this process has gone back, and kept its link
+		r.startOver()
+		return
+	}
 	before, echoed := p.passes, e.Echo == p.passes.Given
 	if p.passes.Held = max(before.Held, e.Pass); echoed {
 		p.passes.Echoed = e.Echo

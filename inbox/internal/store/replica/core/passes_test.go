@@ -1,18 +1,15 @@
 package core
 
 import (
-	"encoding/binary"
 	"testing"
 	"time"
-
-	"lanternpost/inbox/internal/store/replica/raftlog"
 )
 
-// freeze returns what brings a machine back with its present disk and memory.
-func (m *machine) freeze() (thaw func()) {
-	d, token, passes := m.disk.image(m.sim.dice), m.token, m.passes
+// save returns what starts a process on the machine's present disk and tokens.
+func (m *machine) save() (bringBack func()) {
+	d, token, passes, partner := m.disk.image(m.sim.dice), m.token, m.passes, m.partner
 	return func() {
-		m.disk, m.token, m.passes = d, token, passes
+		m.disk, m.token, m.passes, m.partner = d, token, passes, partner
 		m.sim.badDisks++
 		m.start()
 	}
@@ -29,7 +26,7 @@ func TestAReplicaThatHasGoneBackWithItsMemoryWaits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inCalm(t, func(s *sim, whole, old, behind *machine) {
-				thaw := old.freeze()
+				thaw := old.save()
 				meanwhile(old)
 				s.pass(time.Second)
 				behind.kill()
@@ -59,16 +56,8 @@ func TestEndsThatAreOnDifferentLinksFindEachOtherAgain(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, leader, a, b *machine) {
 		b.kill()
+		s.awaitPair()
 		a.replica.peer(leader.id).link = linkID{3, 5} // as a second process under the leader's name leaves it
 		s.expect(s.commits(5*time.Second), "nothing is committed")
 	})
-}
-
-func TestAnEarlierReleasesGreetingIsBoundByItsEntries(t *testing.T) {
-	for index, bound := range []bool{false, true} {
-		encoded := frame{kind: kindGreeting, greeting: greeting{End: raftlog.Position{Index: uint64(index)}}}.encode()
-		if got, err := parseFrame(encoded[:len(encoded)-binary.Size(postscript{})-binary.Size(sequel{})]); err != nil || got.postscript != (postscript{Bound: bound}) {
-			t.Errorf("got %+v, %v", got.postscript, err)
-		}
-	}
 }

@@ -9,7 +9,7 @@ import (
 func TestAReplicaThatRebootsDoesNotJoinAProcessThatWasReplaced(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, knowing, replaced, rebooted *machine) {
-		bringBack := replaced.freeze()
+		bringBack := replaced.save()
 		replaced.startOn(newDisk())
 		s.settle()
 		s.pass(3 * time.Second)
@@ -29,11 +29,11 @@ func TestAReplicaThatRebootsDoesNotJoinAProcessThatWasReplaced(t *testing.T) {
 func TestTwoReplicasThatRebootTogetherDoNotJoinDifferentProcesses(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, right, replaced, misled *machine) {
-		earlier := replaced.freeze()
+		earlier := replaced.save()
 		replaced.startOn(newDisk())
 		s.settle()
 		s.pass(3 * time.Second)
-		later := replaced.freeze()
+		later := replaced.save()
 		right.cutPower()
 		misled.cutPower()
 		reachOnly := func(peer *machine, run func()) {

@@ -24,6 +24,11 @@ func TestSimulatedStormsOnABusyStore(t *testing.T) {
 	playSeeds(t, []string{"write", "snapshot", "leaving"}, []string{"snapshot of keys", "snapshot of prefixes", "snapshot of all"}, (*storm).busy)
 }
 
+func TestSimulatedStormsInWhichMachinesGoBackWithTheirMemory(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, []string{"write", "read", "going back", "pair"}, []string{"fork"}, (*storm).withMemories)
+}
+
 // playSeeds expects some things once a seed on average, and others once in four.
 func playSeeds(t *testing.T, common, rarer []string, additions ...func(*storm)) {
 	const lanes = 4

@@ -20,6 +20,7 @@ var (
 // request waits for an entry or a round of heartbeats, whose number is 0 until it has been submitted.
 type request struct {
 	number uint64
+	after  uint64 // a read whose round has been answered waits for this entry
 	done   func(error)
 }
 
@@ -84,8 +85,8 @@ func (r *Replica) Commit(term uint64, entry []byte, done func(error)) {
 	r.commit, r.entry = &request{done: done}, entry
 }
 
-// Confirm succeeds once a peer has shown that no later leader had committed anything by the time of the call.
-// So what was read in the view before the call was the latest.
+// Confirm succeeds once a peer has shown that no later leader had committed anything by the time of the call, and the
+// state has all that was in the log at that answer. A leader that has gone back could have confirmed that entry already.
 func (r *Replica) Confirm(term uint64, done func(error)) {
 	if r.admits(term, done) {
 		r.reads = append(r.reads, request{done: done})
@@ -117,6 +118,8 @@ func (r *Replica) submit() bool {
 		r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.rounds))
 	case r.handOver != nil:
 		return r.askHeir()
+	case r.log.Commit < r.log.last(): // see forks.go
+		return false
 	case r.entry != nil && !r.logIsFull():
 		r.commit.number = next
 		r.propose(r.entry)
@@ -130,6 +133,7 @@ func (r *Replica) submit() bool {
 }
 
 func (r *Replica) propose(entry []byte) {
+	entry[0] |= byte(r.id) << authorShift
 	if err := r.node.Propose(entry); err != nil { // a leader that hands over to nobody refuses nothing
 		r.halt(err)
 	}
@@ -157,11 +161,20 @@ func (r *Replica) committed() {
 		r.commit = nil
 		c.done(nil)
 	}
+	r.confirmed(nil)
 }
 
 func (r *Replica) confirmed(rounds []raft.ReadState) {
 	for _, round := range rounds {
-		r.reads = finish(r.reads, binary.BigEndian.Uint64(round.RequestCtx), nil)
+		for i, read := range r.reads {
+			if read.after == 0 && read.number != 0 && read.number <= binary.BigEndian.Uint64(round.RequestCtx) {
+				r.reads[i].after = r.log.last()
+			}
+		}
+	}
+	for len(r.reads) > 0 && r.reads[0].after != 0 && r.reads[0].after <= r.applied.Index {
+		r.reads[0].done(nil)
+		r.reads = r.reads[1:]
 	}
 }
 

@@ -18,11 +18,12 @@ type record struct {
 	latest   int   // the newest that any client has been told of
 	badDisks int
 	digests  map[uint64]uint64 // of the state, by index
+	tips     map[raftlog.Position]tip
 	leaders  map[uint64]*raft.RawNode
 }
 
 func newRecord() record {
-	return record{parents: []int{0}, digests: map[uint64]uint64{}, leaders: map[uint64]*raft.RawNode{}}
+	return record{parents: []int{0}, digests: map[uint64]uint64{}, tips: map[raftlog.Position]tip{}, leaders: map[uint64]*raft.RawNode{}}
 }
 
 var versionKey = []byte("m")
@@ -68,7 +69,16 @@ func (s *sim) compare(state *memory) {
 // inspect follows each step of a replica.
 func (s *sim) inspect(m *machine) {
 	r := m.replica
-	if r.halted != nil {
+	if end := r.log.tip(); end != m.end {
+		if m.end = end; end.rivals(s.tips[end.Position]) {
+			s.counts["fork"]++
+		}
+		s.tips[end.Position] = end
+	}
+	if r.paired && !m.paired {
+		s.counts["pair"]++
+	}
+	if m.paired = r.paired; r.halted != nil {
 		s.fail("replica %d halted: %v", m.id, r.halted)
 	} else if r.log.bytes() > small.MaxLog()+4*small.Append {
 		s.fail("replica %d's log has grown to %d bytes", m.id, r.log.bytes())
@@ -106,6 +116,9 @@ func (m *machine) transact(writes ...kv.Pair) {
 	done := func(err error) {
 		if len(writes) > 0 {
 			p.busy = false
+		} else if err == nil {
+			read = versionIn(p.shown.State.(*memory))
+			made = read
 		}
 		if err != nil {
 			return

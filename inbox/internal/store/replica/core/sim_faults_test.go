@@ -14,7 +14,11 @@ type storm struct {
 	over    bool
 	spared  bool // no disk goes bad
 	bad     [3]bool
+	lull    time.Duration // is added to the time between faults
 	backups [3][]*disk
+	// wentBack is the last that did so with its memory, before nextVersion was made.
+	wentBack    *machine
+	nextVersion int
 }
 
 func pick[T any](s *sim, choices ...T) T { return choices[s.dice.IntN(len(choices))] }
@@ -34,7 +38,7 @@ func play(seed uint64, m mutant, additions ...func(*storm)) *sim {
 		m.onCrash = func() { w.crash(m) }
 	}
 	s.load(pick(s, 20*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond))
-	w.strike(pick(s, 100*time.Millisecond, 400*time.Millisecond, time.Second))
+	w.strike(w.lull + pick(s, 100*time.Millisecond, 400*time.Millisecond, time.Second))
 	w.ambush(pick(s, 0, 0.1, 0.4))
 	s.pass(20 * time.Second)
 	w.calm()
@@ -42,6 +46,7 @@ func play(seed uint64, m mutant, additions ...func(*storm)) *sim {
 	s.gap = time.Second
 	s.pass(11 * time.Second) // for the last late frames
 	s.settle(kv.Pair{Key: secretKey, Value: secret})
+	s.expect(s.await(10*time.Second, s.isWhole), "a replica stays out")
 	s.checkErasing(time.Second)
 	for _, m := range s.machines {
 		if grown && s.failure == nil && m.replica.state.State.(*memory).rows["lone"] == nil {
@@ -54,7 +59,11 @@ func play(seed uint64, m mutant, additions ...func(*storm)) *sim {
 // busy adds keys that share prefixes, frequent erasing, and restarts with a hand-over. A bad disk needs
 // the whole state, so only runs without one have many snapshots of changes.
 func (w *storm) busy() {
-	w.manyKeys, w.spared = true, w.chance(0.5)
+	w.manyKeys, w.spared = w.chance(0.6), w.chance(0.5)
+	w.lull = pick(w.sim, 0, 2*time.Second)
+	for _, at := range []time.Duration{time.Second, 6 * time.Second, 11 * time.Second, 16 * time.Second} { // for long enough that a pair forms, and the third falls behind
+		w.after(at+w.upTo(time.Second), func() { pick(w.sim, w.machines[:]...).cutOff(2500*time.Millisecond + w.upTo(2*time.Second)) })
+	}
 	w.churn()
 }
 
@@ -200,7 +209,11 @@ func (w *storm) twoLeaders() {
 
 func (w *storm) noteRecoveries() {
 	for i, m := range w.machines {
-		w.bad[i] = w.bad[i] && !m.recovered()
+		if m != w.wentBack {
+			w.bad[i] = w.bad[i] && !m.recovered()
+		} else if w.latest >= w.nextVersion && w.isWhole() && w.allHave(w.latest) {
+			w.bad[i], w.wentBack = false, nil
+		}
 	}
 }
 

@@ -59,13 +59,16 @@ type sim struct {
 }
 
 type machine struct {
-	sim      *sim
-	id       ID
-	disk     *disk
-	token    raftlog.Token
-	passes   [2]Passes
-	uptimes  [2]Uptimes
-	bootedAt time.Duration // as its uptime has it
+	sim     *sim
+	id      ID
+	disk    *disk
+	token   raftlog.Token
+	passes  [2]Passes
+	partner ID
+	lives   int // how often it has gone back with its memory
+	// No network repeats what a machine has read before it went back. These are times of sending, by sender.
+	delivered, spent [3]time.Duration
+	bootedAt         time.Duration // as its uptime has it
 	*process
 	pausedUntil time.Duration
 	syncTime    time.Duration
@@ -87,6 +90,9 @@ type process struct {
 	thens   []func()
 	busy    bool // with a transaction
 	tokens  int
+	end     tip // as the last step left it
+	paired  bool
+	asides  int
 	syncs   int // the disk's, as the last step ended
 }
 
@@ -117,8 +123,20 @@ func convertedDisk(origin uint64) *disk {
 
 func (s *sim) fail(format string, args ...any) {
 	if s.failure == nil {
-		s.failure = fmt.Errorf("at %v: %s", s.now, fmt.Sprintf(format, args...))
+		s.failure = fmt.Errorf("at %v: %s%s", s.now, fmt.Sprintf(format, args...), s.describe())
 	}
+}
+
+func (s *sim) describe() (text string) {
+	for _, m := range s.machines {
+		if m.process == nil || m.replica == nil {
+			continue
+		}
+		r := m.replica
+		text += fmt.Sprintf("\n%d: %v, term %d, leader %d, commit %d, end %v, %+v, out %t, paired %t, floors %v %v",
+			m.id, r.phase(), r.log.Term, r.leader(), r.log.Commit, r.log.tip(), r.stance(), r.out, r.paired, r.peers[0].floor, r.peers[1].floor)
+	}
+	return text
 }
 
 func (s *sim) chance(p float64) bool { return s.dice.Float64() < p }
@@ -156,7 +174,7 @@ func (m *machine) start() {
 		err = log.Replace(saved)
 	}
 	if d.state.marked = s.compare; err == nil {
-		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Uptimes: m.uptimes, Name: nameOf(d.state, saved), NameIn: nameIn})
+		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner})
 	}
 	if err != nil {
 		s.fail("replica %d does not start: %v", m.id, err)
@@ -172,7 +190,7 @@ func (m *machine) kill() { m.process = nil }
 
 func (m *machine) cutPower() {
 	m.process, m.disk, m.token = nil, m.disk.image(m.sim.dice), raftlog.Token{}
-	m.bootedAt = m.sim.now
+	m.bootedAt = m.sim.now - time.Second
 }
 
 func (p *process) tick() {
@@ -187,8 +205,9 @@ func (p *process) tick() {
 // later does something in the process, unless it has ended. Some calls share a Flush.
 func (p *process) later(d time.Duration, do func()) {
 	m, s := p.machine, p.machine.sim
+	life := m.lives
 	s.after(d, func() {
-		if m.process != p {
+		if m.process != p || m.lives != life {
 			return
 		} else if s.now < m.pausedUntil {
 			p.later(m.pausedUntil-s.now, do)
@@ -238,9 +257,13 @@ func (p *process) Send(to ID, class Class, encoded []byte) {
 		if s.chance(s.weather.lose) || s.now < from.cutUntil[to-1] {
 			continue
 		}
-		s.after(p.blocked()+queueing+delay+from.lag+s.machines[to-1].lag, func() {
-			if q := s.machines[to-1].process; q != nil {
-				q.later(0, func() { q.replica.Receive(from.id, s.mutant.garble(q.replica, from.id, encoded)) })
+		m, sentAt := s.machines[to-1], s.now
+		s.after(p.blocked()+queueing+delay+from.lag+m.lag, func() {
+			if q := m.process; q != nil && sentAt >= m.spent[from.id-1] {
+				q.later(0, func() {
+					m.delivered[from.id-1] = max(m.delivered[from.id-1], sentAt+1)
+					q.replica.Receive(from.id, s.mutant.garble(q.replica, from.id, encoded))
+				})
 			}
 		})
 	}
@@ -278,7 +301,16 @@ func (p *process) nextJob() {
 	})
 }
 
-func (p *process) Aside(job Job) { p.later(p.jobTime(), func() { p.later(p.jobTime(), job()) }) }
+func (p *process) Aside(job Job) {
+	p.asides++
+	p.later(p.jobTime(), func() {
+		then := job()
+		p.later(p.jobTime(), func() {
+			p.asides--
+			then()
+		})
+	})
+}
 
 func (p *process) SaveToken(token raftlog.Token) error {
 	m := p.machine
@@ -296,9 +328,8 @@ func (p *process) SavePasses(passes [2]Passes) error {
 	return p.machine.disk.do(func() { p.machine.passes = passes })
 }
 
-func (p *process) SaveUptimes(uptimes [2]Uptimes) error {
-	p.machine.uptimes = uptimes
-	return nil
+func (p *process) SavePartner(partner ID) error {
+	return p.machine.disk.do(func() { p.machine.partner = partner })
 }
 
 func (p *process) Uptime() time.Duration { return p.machine.sim.now - p.machine.bootedAt }

@@ -31,15 +31,11 @@ type incoming struct {
 
 func (r *Replica) receivePiece(p *peer, head piece, encoded []byte) {
 	r.Flush()
-	if r.view.Leader != p.id || r.view.Term != head.Term || !r.holding().sharesOrigin(holding{origin: head.Origin, founders: head.Founders}) {
+	if r.view.Leader != p.id || r.view.Term != head.Term || r.log.Origin != head.Origin {
 		return
 	}
 	pairs, err := parseWrites(encoded)
 	if err != nil || uint64(head.Spans) > uint64(len(pairs)) {
-		return
-	} else if r.showsOtherName(pairs[head.Spans:]) {
-		p.exposedIn = head.Term
-		r.reopen(p)
 		return
 	}
 	if head.Number == 0 && head.Copy > p.lastCopy && r.jobs < maxJobs {
@@ -64,12 +60,16 @@ func (r *Replica) sendReceipt(in *incoming) {
 // beginIncoming refuses a snapshot unless the log has the entry that it builds on, and lacks the one that it brings.
 func (r *Replica) beginIncoming(p *peer, first piece) {
 	r.incoming = nil
+	if at := first.Mark.Index; at > r.log.Commit && r.log.tipAt(at).rivals(tip{first.Mark.Position, first.Digest}) {
+		r.dropFrom(at)
+		return
+	}
 	has := func(entry raftlog.Position) bool { return entry.Index <= r.log.Commit || r.log.holds(entry) }
 	committed := first.Since
 	if has(first.Mark.Position) {
 		committed = first.Mark.Position
-	} else if r.log.end().Term == first.Mark.Term { // one leader wrote both
-		committed = r.log.end()
+	} else if last := r.log.last(); r.log.end().Term == first.Mark.Term && last > max(r.log.Commit, committed.Index) { // one leader wrote both
+		committed = r.log.at(last - 1) // the last may have a rival
 	}
 	if committed.Index > 0 && has(committed) {
 		r.offer(p, first.Term, committed)
@@ -177,7 +177,7 @@ func (r *Replica) install() {
 		missed.merge(in.changed)
 	}
 	r.state.due = r.state.due || mark.Erase > r.applied.Erase
-	r.log.restart(mark.Position, nil)
+	r.log.restart(tip{mark.Position, in.latest.Digest}, nil)
 	r.incoming, r.handed, r.applied, r.durable = nil, mark, mark, mark.Index
 	r.rewrite()
 }

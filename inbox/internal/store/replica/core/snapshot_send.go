@@ -26,14 +26,14 @@ const (
 
 // piece heads some writes of a snapshot.
 type piece struct {
-	Term     uint64
-	Copy     uint64 // counts the sender's snapshots
-	Number   uint64 // from 0
-	Origin   uint64
-	Founders [3]uint64
+	Term   uint64
+	Copy   uint64 // counts the sender's snapshots
+	Number uint64 // from 0
+	Origin uint64
 	// Mark is the sender's, at a time when it had made no write that has not been sent. With the Last piece it is the copy's.
-	Mark Mark
-	Last bool
+	Mark   Mark
+	Digest uint64 // of the mark's entry
+	Last   bool
 	// The receiver must have the entry Since, and no write is of a later one than Newest.
 	Since, Newest raftlog.Position
 	// The first pairs are the ends of so many Spans, which hold nothing but the other pairs. Those are then in order.
@@ -56,6 +56,7 @@ type outgoing struct {
 	scanned    bool
 	later      *changes // what has been cut from the log since the walk ended
 	mark       Mark     // of the last piece
+	digest     uint64   // of that one's entry
 	failure    error    // of the walk
 
 	queue               []frame // the pieces that have no receipt
@@ -74,7 +75,12 @@ func (r *Replica) beginOutgoing(p *peer, term uint64) {
 		lacks = p.missed
 		r.noteEntries(lacks, r.applied.Index)
 	}
-	p.outgoing = &outgoing{term: term, copy: r.copies, since: lacks.since, prefix: lacks.length, spans: lacks.spans(), mark: r.applied, movedAt: r.now}
+	p.outgoing = &outgoing{term: term, copy: r.copies, since: lacks.since, prefix: lacks.length, spans: lacks.spans(), movedAt: r.now}
+	r.markOutgoing(p.outgoing)
+}
+
+func (r *Replica) markOutgoing(out *outgoing) {
+	out.mark, out.digest = r.applied, r.log.tipAt(r.applied.Index).Digest
 }
 
 // endOutgoing lets Raft go on with a peer, or ask for another snapshot.
@@ -142,7 +148,7 @@ func (r *Replica) walk(p *peer, out *outgoing) {
 		if out.scanned = len(out.spans) == 0; out.scanned {
 			out.later = r.newChanges(r.applied.Position)
 		}
-		out.mark = r.applied
+		r.markOutgoing(out)
 		r.enqueue(p, read.ends, read.rows)
 	})
 }
@@ -196,7 +202,7 @@ func (r *Replica) forward(p *peer, writes []kv.Pair) {
 			size += sizeOf(writes[count])
 		}
 		if count == len(writes) {
-			out.mark = r.applied
+			r.markOutgoing(out)
 		}
 		r.enqueue(p, nil, writes[:count])
 		writes = writes[count:]
@@ -207,7 +213,7 @@ func (r *Replica) enqueue(p *peer, ends, writes []kv.Pair) {
 	out := p.outgoing
 	f := frame{kind: kindPiece, writes: appendWrites(appendWrites(make([]byte, 0, sizeOf(ends...)+sizeOf(writes...)), ends), writes), piece: piece{
 		Term: out.term, Copy: out.copy, Number: out.receipts + uint64(len(out.queue)), Mark: out.mark, Last: out.scanned,
-		Origin: r.log.Origin, Founders: r.log.Founders,
+		Digest: out.digest, Origin: r.log.Origin,
 		Since: out.since, Newest: cmp.Or(r.applied.Ahead, r.applied.Position), Spans: uint32(len(ends)), Prefix: uint8(out.prefix),
 	}}
 	out.queue, out.queued = append(out.queue, f), out.queued+cost(f)

@@ -7,7 +7,7 @@ type Phase uint8
 const (
 	Unreachable Phase = iota // nothing has been heard from it for a while
 	Waiting                  // for both peers to greet it
-	Recovering               // its log is yet to reach what they had
+	Recovering               // it is out, or its log is yet to reach what they had
 	Copying                  // it is being sent a snapshot
 	Current
 	Foreign // it belongs to another store
@@ -27,7 +27,7 @@ type Member struct {
 	Phase   Phase
 	Applied uint64
 	Free    int64 // or UnknownFree
-	Awaited bool  // this replica waits for its greeting
+	Awaited bool  // this replica waits for its answer
 	// Replaced says that this replica waits because the third has heard from a later process in its place.
 	Replaced bool
 }
@@ -58,7 +58,7 @@ func (r *Replica) phase() Phase {
 		return Waiting
 	case r.incoming != nil:
 		return Copying
-	case !r.recovered():
+	case !r.counts():
 		return Recovering
 	case r.state.damage != nil:
 		return Damaged
@@ -74,6 +74,9 @@ func (r *Replica) Status() Status {
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
 		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}
+		if r.phase() == Recovering && r.out && !r.answers(p) && !p.foreign {
+			s.Members[r.id-1].Phase, m.Awaited = Waiting, true
+		}
 		m.Replaced = r.phase() == Waiting && r.replaced(p)
 		if p.foreign {
 			m.Phase = Foreign

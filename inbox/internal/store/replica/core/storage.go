@@ -15,8 +15,10 @@ const overhead = 128
 // storage is the synced log, in memory.
 type storage struct {
 	raftlog.Head
-	entries []*pb.Entry
-	sums    []int // the bytes up to and including each entry
+	entries   []*pb.Entry
+	sums      []int // the bytes up to and including each entry
+	digests   []uint64
+	cutDigest uint64
 }
 
 func voters() *pb.ConfState { return &pb.ConfState{Voters: []uint64{1, 2, 3}} }
@@ -41,6 +43,21 @@ func (s *storage) holds(p raftlog.Position) bool {
 	return s.Cut.Index <= p.Index && p.Index <= s.last() && s.at(p.Index) == p
 }
 
+func (s *storage) tip() tip { return s.tipAt(s.last()) }
+
+// tipAt returns the zero tip for an index that is not from the cut to the end.
+func (s *storage) tipAt(index uint64) tip {
+	switch {
+	case index < s.Cut.Index || index > s.last():
+		return tip{}
+	case index == s.Cut.Index:
+		return tip{s.Cut, s.cutDigest}
+	}
+	return tip{s.at(index), s.digests[index-s.Cut.Index-1]}
+}
+
+func (s *storage) holdsTip(t tip) bool { return s.holds(t.Position) && !s.tipAt(t.Index).rivals(t) }
+
 func (s *storage) bytesThrough(index uint64) int {
 	if index = min(index, s.last()); index <= s.Cut.Index {
 		return 0
@@ -55,18 +72,23 @@ func (s *storage) bytesAfter(index uint64) int { return s.bytes() - s.bytesThrou
 // add replaces any entries at the same or a later index.
 func (s *storage) add(entries []*pb.Entry) {
 	if len(entries) > 0 && entries[0].GetIndex() <= s.last() {
-		kept := entries[0].GetIndex() - s.Cut.Index - 1
-		s.entries, s.sums = slices.Clip(s.entries[:kept]), s.sums[:kept] // Raft may still hold the others
+		s.truncate(entries[0].GetIndex())
 	}
 	for _, entry := range entries {
 		s.sums = append(s.sums, s.bytes()+overhead+len(entry.Data))
-		s.entries = append(s.entries, entry)
+		s.entries, s.digests = append(s.entries, entry), append(s.digests, tipOf(entry).Digest)
 	}
 }
 
+// truncate drops the entries from an index on.
+func (s *storage) truncate(index uint64) {
+	kept := index - s.Cut.Index - 1
+	s.entries, s.sums, s.digests = slices.Clip(s.entries[:kept]), s.sums[:kept], s.digests[:kept] // Raft may still hold the others
+}
+
 // restart makes the log begin after a position.
-func (s *storage) restart(cut raftlog.Position, entries []*pb.Entry) {
-	s.Cut, s.entries, s.sums = cut, nil, nil
+func (s *storage) restart(cut tip, entries []*pb.Entry) {
+	s.Cut, s.cutDigest, s.entries, s.sums, s.digests = cut.Position, cut.Digest, nil, nil, nil
 	s.add(entries)
 }
 

@@ -13,10 +13,11 @@ import (
 // MaxCommit is the most bytes that one transaction may write, and MaxWrites the most keys.
 const MaxCommit, MaxWrites = 32 << 20, 1 << 20
 
-// An entry is empty if it begins a term. Otherwise its first byte is one of these.
+// An entry is empty if it begins a term. Otherwise its first byte is one of these, and above that its author.
 const (
 	entryWrites = 1
 	entryErase  = 2 // asks each replica to take all that has been deleted out of its files
+	kindMask    = 1<<authorShift - 1
 )
 
 var errWrites = errors.New("malformed writes")

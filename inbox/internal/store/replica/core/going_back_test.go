@@ -1,0 +1,194 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/kv"
+)
+
+// The one peer within reach has heard nothing since the machine was saved, so it holds no later pass.
+func TestAReplicaWhoseUptimeHasGoneBackWaits(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range map[string]func(*machine){"the peer restarts": (*machine).start, "the peer ran on": func(*machine) {}} {
+		t.Run(name, func(t *testing.T) {
+			inCalm(t, func(s *sim, whole, old, behind *machine) {
+				s.pass(time.Second)
+				behind.cutOff(time.Hour)
+				s.pass(time.Second)
+				thaw := old.freeze()
+				s.expect(s.commits(5*time.Second), "nothing is committed")
+				s.pass(3 * time.Second)
+				whole.kill()
+				thaw(true)
+				behind.cutOff(0)
+				comeBack(behind)
+				s.expect(!s.commits(20*time.Second), "they went on without the whole copy")
+				old.start()
+				s.expect(!s.commits(20*time.Second), "a restart has ended the wait")
+				whole.start()
+				s.settle()
+			})
+		})
+	}
+}
+
+// A process that goes on from its memory still has its links, and greets nobody.
+func TestASuspendedMachineHearsBothPeersBeforeItGoesOn(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, suspended, _, third *machine) {
+		s.pass(time.Second)
+		third.kill()
+		suspended.pausedUntil = s.now + 3*time.Second
+		suspended.bootedAt += 3 * time.Second
+		s.expect(!s.commits(20*time.Second), "it went on")
+		third.startOn(newDisk())
+		s.settle()
+	})
+}
+
+func TestAPairOutlastsOrdinaryFaults(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(m, third *machine){
+		"a paused process": func(m, _ *machine) {
+			m.pausedUntil = m.sim.now + time.Minute
+			m.sim.pass(time.Minute)
+		},
+		"a restart": func(m, _ *machine) { m.start() },
+		"a cut": func(m, _ *machine) {
+			m.cutOff(time.Minute)
+			m.sim.pass(time.Minute)
+		},
+		"late frames": func(m, _ *machine) {
+			m.sim.weather.late = 0.5
+			m.sim.pass(time.Minute)
+			m.sim.weather.late = 0
+		},
+		"a clock that drifts while the process is away": func(m, _ *machine) {
+			m.kill()
+			m.sim.pass(20 * time.Minute)
+			m.bootedAt += 3 * time.Second
+			m.start()
+		},
+		"a replacement that booted long ago": func(m, third *machine) {
+			third.start()
+			m.sim.await(time.Second, m.sim.isWhole)
+			m.startOn(newDisk())
+			m.bootedAt = -1000 * time.Hour
+			m.sim.expect(!m.sim.await(5*time.Second, func() bool { return !third.recovered() }), "a peer doubts itself")
+			third.kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCalm(t, func(s *sim, _, m, third *machine) {
+				s.pass(time.Second)
+				third.kill()
+				s.awaitPair()
+				fault(m, third)
+				s.expect(s.commits(20*time.Second), "two sound replicas serve nothing")
+			})
+		})
+	}
+}
+
+// The third has been away for any time, or not at all, and the machine's uptime runs on or goes back.
+func TestAMachineThatGoesBackWithItsMemoryLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{0, 400 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second, 10 * time.Minute} {
+		t.Run(away.String(), func(t *testing.T) {
+			inCalm(t, func(s *sim, leader, follower, behind *machine) {
+				whole, old := leader, follower
+				if s.chance(0.5) {
+					whole, old = follower, leader
+				}
+				behind.cutOff(away)
+				thaw, back := old.freeze(), s.now+away
+				s.expect(s.commit(3*time.Second, kv.Pair{Key: []byte("late"), Value: secret}), "nothing is committed")
+				whole.kill()
+				thaw(s.chance(0.5))
+				s.pass(max(0, back-s.now))
+				s.expect(s.commits(20*time.Second) == (away < leastLease), "they went on without the whole copy, or wait though one of them has all")
+				whole.start()
+				s.settle()
+				s.expect(old.has([]byte("late")) && behind.has([]byte("late")), "it is lost")
+			})
+		})
+	}
+}
+
+func TestALeaderThatGoesBackAndWritesARivalEntryIsFoundOut(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, first, second *machine) {
+		thaw := leader.freeze()
+		s.isolate(leader, second, 20*time.Millisecond)
+		leader.transact(kv.Pair{Key: []byte("first"), Value: secret})
+		s.pass(20 * time.Millisecond)
+		thaw(false)
+		s.isolate(leader, first, 20*time.Millisecond)
+		leader.transact(kv.Pair{Key: []byte("second"), Value: secret})
+		s.pass(20 * time.Millisecond)
+		s.expect(first.replica.log.tip().rivals(second.replica.log.tip()), "the log has not forked")
+		s.settle()
+		for _, m := range s.machines {
+			s.expect(!m.has([]byte("first")) && m.has([]byte("second")), "a replica has the entry that lost")
+		}
+	})
+}
+
+func TestTheOperatorLetsTwoSurvivorsGoOn(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(dead, a, b *machine){
+		"one reboots":          func(_, a, _ *machine) { a.startOn(a.disk) },
+		"both reboot":          func(_, a, b *machine) { a.startOn(a.disk); b.startOn(b.disk) },
+		"one restarts at once": func(_, a, _ *machine) { a.start() },
+		"the dead one was in a pair": func(dead, a, _ *machine) {
+			dead.start()
+			dead.sim.await(time.Second, dead.sim.isWhole)
+			a.cutOff(4 * time.Second)
+			dead.sim.awaitPair()
+			dead.kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCalm(t, func(s *sim, dead, a, b *machine) {
+				dead.kill()
+				fault(dead, a, b)
+				s.expect(!s.commits(20*time.Second), "they did not wait")
+				status := a.replica.Status()
+				s.expect(status.Members[a.id-1].Phase == Waiting && status.Members[dead.id-1].Awaited, "the status hides why")
+				a.replica.GoOnWithout(b.id) // which runs
+				s.expect(!s.commits(5*time.Second), "they went on without one that runs")
+				a.replica.GoOnWithout(dead.id)
+				b.replica.GoOnWithout(dead.id)
+				s.expect(s.commits(time.Second), "they still wait")
+				dead.start()
+				s.settle()
+			})
+		})
+	}
+}
+
+func TestABrokenLinkOrASlowMachineLeavesAPairThatServes(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(leader, a *machine){
+		"both ways":       func(leader, a *machine) { a.sim.isolate(leader, a, time.Minute) },
+		"from the leader": func(leader, a *machine) { leader.cutUntil[a.id-1] = a.sim.now + time.Minute },
+		"to the leader":   func(leader, a *machine) { a.cutUntil[leader.id-1] = a.sim.now + time.Minute },
+		"slow":            func(_, a *machine) { a.lag = 100 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCalm(t, func(s *sim, leader, a, _ *machine) {
+				s.load(100 * time.Millisecond)
+				fault(leader, a)
+				s.expect(s.commits(3*time.Second), "nothing is committed")
+				s.pass(5 * time.Second)
+				for range 20 {
+					s.expect(s.commits(50*time.Millisecond), "commits wait for the third")
+					s.pass(time.Second)
+				}
+				a.lag = 0
+				s.expect(s.await(time.Minute, s.isWhole), "it stays out")
+			})
+		})
+	}
+}

@@ -1,0 +1,187 @@
+package core
+
+import "time"
+
+// A machine can go back with its memory at any moment, and then knows nothing of that. So nothing may rest on one
+// replica's word. Either all three take part in each election and commit, or two have become a pair: see pair.go.
+//
+// This file is how the third knows that it may have been left out. With each echo of its clock, a peer promises not to
+// do without it for some time from then. A replica whose lease has run out is *out*. It then counts for nothing until
+// both peers have answered anew, and their ends are its floors.
+
+const (
+	// A promise is for leastLease, which is about what a death costs. It is longer between machines whose round trips
+	// have lately been long, since a lease that runs out just as the third dies stops the group.
+	leastLease, mostLease = 2 * time.Second, 6 * time.Second
+	// A long round trip is remembered for once or twice this time.
+	delayTicks = 10 * second
+	driftParts = 32
+	// lately is how old an echo from a peer that runs is at most, with room to spare.
+	lately = time.Second
+)
+
+// stamp ends a frame's fixed part.
+type stamp struct {
+	Uptime, Echo time.Duration // the sender's, and the last that it has had from the recipient on this link, or 0
+	Lease        time.Duration // what it promises from the echo on, unless it leaves the recipient out
+	End          tip           // of the sender's log, of which the last entries may be unsynced
+	stance
+}
+
+// stance is what peers answer at once if it changes.
+type stance struct {
+	LeftOut uint8 // the replica that the sender does without, or 0
+	Counts  bool  // the sender is in, and has reached its floors
+	Aside   bool  // it is out, and stays so until it says otherwise
+}
+
+// contact is what a replica knows of a peer's time. All but the stamp and its anchor outlast a link.
+type contact struct {
+	stamp    stamp            // the latest
+	anchor   time.Duration    // the peer's uptime when it first gave the stamp's echo
+	echo     time.Duration    // the latest, or else when this process started
+	lastSign time.Duration    // when any frame last came, or this process started
+	promised time.Duration    // until when this replica does not do without it
+	delays   [2]time.Duration // the greatest age of an echo as the next came, in the last period and in this
+	sawThird time.Duration    // the third replica was running at this time, by the peer's word
+	end      tip              // by its latest greeting or stamp
+	givenUp  bool             // the operator has let this replica do without its answer
+}
+
+// lease is a replica's own.
+type lease struct {
+	clock      time.Duration
+	out, aside bool
+	outAt      time.Duration // only later echoes let it in
+	leaseEnd   time.Duration
+	told       stance
+}
+
+// uptime never gives one time twice, so stamps show their order.
+func (r *Replica) uptime() time.Duration {
+	r.clock = max(r.clock+1, r.world.Uptime())
+	return r.clock
+}
+
+func (r *Replica) counts() bool { return !r.out && r.recovered() }
+
+func (r *Replica) stance() stance {
+	s := stance{Counts: r.counts(), Aside: r.aside}
+	if r.leftOut != nil {
+		s.LeftOut = uint8(r.leftOut.id)
+	}
+	return s
+}
+
+func (p *peer) lease() time.Duration {
+	return min(max(leastLease, 2*p.delays[0], 2*p.delays[1]), mostLease)
+}
+
+// answers reports whether a peer's last echo still gives a lease.
+func (r *Replica) answers(p *peer) bool { return r.reaches(p, p.stamp.Lease) }
+
+func (r *Replica) stampFor(p *peer) stamp {
+	s := stamp{Uptime: r.uptime(), Echo: p.stamp.Uptime, Lease: p.lease(), End: r.log.tip(), stance: r.stance()}
+	p.promised = max(p.promised, p.lastSign+s.Lease+s.Lease/driftParts)
+	if r.aside {
+		r.outAt = s.Uptime
+	}
+	return s
+}
+
+// reaches reports whether frames have gone both ways within some time.
+func (r *Replica) reaches(p *peer, within time.Duration) bool {
+	return p.stamp.Echo != 0 && r.clock-p.stamp.Echo < within
+}
+
+func (r *Replica) goOut() {
+	r.out, r.outAt = true, r.uptime()
+	r.leaveOut(nil)
+}
+
+func (r *Replica) checkLease() {
+	if r.uptime() > r.leaseEnd && !r.out && !r.paired {
+		r.Flush()
+		r.goOut()
+	}
+}
+
+func (r *Replica) tickLease() {
+	for _, p := range r.peers {
+		if r.now%delayTicks == 0 {
+			p.delays = [2]time.Duration{p.delays[1]}
+		}
+	}
+	r.checkLease()
+	r.reviewStance()
+}
+
+// readStamp comes before the rest of a frame is used. It reports whether the stamp is the latest so far.
+func (r *Replica) readStamp(p *peer, s stamp) bool {
+	last := p.stamp
+	if p.heardAt, p.lastSign = r.now, r.clock; s.Uptime <= last.Uptime {
+		return false
+	}
+	// The peer's clock cannot have run for longer since the anchor than this one has since its echo, unless this one stood still.
+	if last.Echo != 0 && s.Uptime-p.anchor > r.clock-last.Echo+lately && !r.paired {
+		r.Flush()
+		r.goOut()
+	}
+	if p.stamp, p.end = s, s.End; s.Echo > last.Echo {
+		if age := r.clock - last.Echo; last.Echo != 0 && 2*age < mostLease { // or else it was away, and not slow
+			p.delays[1] = max(p.delays[1], age)
+		}
+		p.anchor, p.echo = s.Uptime, s.Echo
+	}
+	if s.Echo != 0 && ID(s.LeftOut) != r.id {
+		r.leaseEnd = max(r.leaseEnd, s.Echo+s.Lease)
+	}
+	if r.reviewStance(); s.stance != last.stance || last.Echo == 0 {
+		r.sendReport(p)
+	}
+	return true
+}
+
+// isAdmittedBy reports whether a peer has freshly said that it does not do without this replica.
+func (r *Replica) isAdmittedBy(p *peer) bool {
+	return r.answers(p) && p.stamp.Echo > r.outAt && ID(p.stamp.LeftOut) != r.id
+}
+
+// comeIn ends being out, if it can.
+func (r *Replica) comeIn() {
+	a, b := r.peers[0], r.peers[1]
+	if !(r.isAdmittedBy(a) && (r.isAdmittedBy(b) || b.isAbsent()) || r.isAdmittedBy(b) && a.isAbsent()) {
+		return
+	}
+	r.Flush()
+	for _, p := range r.peers {
+		if p.floor = (tip{}); r.isAdmittedBy(p) && r.fallsShort(r.log.tip(), p.end) {
+			p.floor = p.end
+		}
+		p.givenUp = false
+	}
+	r.out = false
+	r.synced()
+	r.standSoon()
+}
+
+// isAbsent reports whether a peer has nothing of this store, just as if its disk were empty.
+func (p *peer) isAbsent() bool { return p.foreign || p.givenUp }
+
+// GoOnWithout is the operator's word that a silent peer has nothing which the other two lack. Both of those must be told.
+func (r *Replica) GoOnWithout(id ID) {
+	// If the word is wrong and the peer returns, its log must not win.
+	const termLeap = 1 << 10
+	r.Flush()
+	p := r.peer(id)
+	if p.id != id || !r.silent(p) || r.silent(r.other(p)) || r.view.Leader != 0 || r.halted != nil || r.stopping {
+		return
+	}
+	p.givenUp, p.met, p.floor, p.report.Phase = true, false, tip{}, Unreachable
+	r.log.Term, r.log.Vote = r.log.Term+termLeap, r.id
+	r.save(r.file.Append, nil)
+	if r.goOut(); r.node != nil {
+		r.join()
+	}
+	r.joinIfMet()
+}
