@@ -100,6 +100,8 @@ func (in *Inbox) Handler(token string) http.Handler {
 	})
 	route("POST /v1/backup", in.serveBackup)
 	route("POST /v1/resume", in.serveResume)
+	route("POST /v1/replicas/begin", in.serveBeginEmpty)
+	route("POST /v1/replicas/without", in.serveGoOnWithout)
 	route("GET /v1/tokens", in.serveTokens)
 	route("POST /v1/tokens/{name}", in.serveAddToken)
 	route("DELETE /v1/tokens/{name}", in.serveRevokeToken)

@@ -80,7 +80,7 @@ func (c Config) setOutgrownAside() error {
 	defer empty.discard()
 	if err := empty.setOldAside(); err != nil {
 		return err
-	} else if err := errors.Join(os.RemoveAll(filepath.Join(c.Dir, peerFile)), os.RemoveAll(filepath.Join(c.Dir, storeDir, emptySign)), os.RemoveAll(filepath.Join(c.Dir, storeDir, firstSign))); err != nil {
+	} else if err := os.RemoveAll(filepath.Join(c.Dir, peerFile)); err != nil {
 		return err
 	}
 	return c.keepLine(grownCopy, word)

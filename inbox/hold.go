@@ -80,6 +80,9 @@ func BeginEmpty(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
+	if c.isReplicated() {
+		return c.beginReplicas(ctx)
+	}
 	c.beginsEmpty = true
 	in, err := c.open(ctx)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,7 +20,9 @@ import (
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/proof"
 	"lanternpost/internal/message"
 )
 
@@ -158,14 +161,21 @@ func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ 
 	return 0, nil, fmt.Errorf("this machine can listen at no peer's address; if it is behind NAT, say which peer it is with --peer: %w", err)
 }
 
+// tokenDir returns a peer's folder in memory, by which a process that restarts knows that its disk is current. Only Linux has one.
+func (c Config) tokenDir(key *keys.Identity, place int) (string, error) {
+	if c.withoutTokens || runtime.GOOS != "linux" {
+		return "", nil
+	}
+	name := crypt.Secret(key.Ed25519().Seed()).Derive("lanternpost token folder 1")
+	return proof.MemoryDir(fmt.Sprintf("lanternpost-%x-%d", name[:8], place+1))
+}
+
 // startReplicas starts this machine's, and completes the settings that depend on which machine that is.
 func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	var none engine
 	key, err := c.peersKey()
 	if err != nil {
 		return none, fmt.Errorf("copy %s from another of the inbox's machines: %w", peersKeyFile, err)
-	} else if err := c.forgetBareStore(); err != nil {
-		return none, err
 	} else if err := c.setOutgrownAside(); err != nil {
 		return none, err
 	} else if err := c.prepareStoreDir(); err != nil {
@@ -181,7 +191,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	}
 	tokens, err := c.tokenDir(key, self)
 	if err == nil {
-		err = c.settleAs(self)
+		err = c.keepPeer(self)
 	}
 	var limits *agreedLimits
 	if err == nil {
@@ -200,8 +210,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
 	}
 	own.Name, own.NameKey = store.Name, store.NameKey()
-	own.IsBare, own.ClosedBare = store.IsBare, c.noteBare
-	own.Pasts, own.Begun, own.Restore, own.SharedKey = c.pasts(), c.onBegun(self), restore, c.peersKey
+	own.BeginsEmpty, own.Restore, own.SharedKey = c.beginsEmpty, restore, c.peersKey
 	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
 		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})
 	}

@@ -42,7 +42,7 @@ func copiesOfPeers(t *testing.T) (copies []Config) {
 		check(os.CopyFS(own, os.DirFS(dir)))
 		check(errors.Join(os.Chmod(filepath.Join(own, keyFile), 0o600), os.Chmod(filepath.Join(own, peersKeyFile), 0o600)))
 		c := must(LoadConfig(filepath.Join(own, ConfigFile)))
-		c.Memory, c.withoutTokens = leastMemory, true
+		c.Memory, c.withoutTokens, c.beginsEmpty = leastMemory, true, true
 		copies = append(copies, c)
 	}
 	return copies
@@ -77,7 +77,7 @@ func startPeers(t *testing.T) (peers []*peerRig) {
 
 func (p *peerRig) run() {
 	in, listener := must(Open(p.ctx, p.config)), must(net.Listen("tcp", "127.0.0.1:0"))
-	p.Inbox = in
+	p.Inbox, p.config.beginsEmpty = in, false
 	p.address.Store(listener.Addr().String())
 	go func() { _ = in.Serve(listener) }()
 	p.t.Cleanup(func() { check(in.Close()) })

@@ -19,18 +19,10 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-const (
-	emptySign = replica.EmptySign
-	// usedFile is in the folder of an inbox whose own store has served, so that it outlasts the loss of the whole store.
-	usedFile = "store.used"
-)
-
 func exists(path ...string) bool {
 	_, err := os.Stat(filepath.Join(path...))
 	return err == nil
 }
-
-func (c Config) mayBeginEmpty(shard int) bool { return exists(c.shardDir(shard), emptySign) }
 
 // shardDir returns the folder of a shard, from 0, be it a lone store or a replica.
 func (c Config) shardDir(shard int) string {

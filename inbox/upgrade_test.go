@@ -342,7 +342,7 @@ func checkOldInbox(t *testing.T, c Config, beside fs.FS) {
 	id := must(message.ParseState(old.States["last"])).ID()
 
 	for _, left := range must(os.ReadDir(c.Dir)) {
-		if !slices.Contains([]string{storeDir, storeKeyFile, keyFile, ConfigFile, PostgresConfigFile, usedFile, "database.count", "store.mounted"}, left.Name()) {
+		if !slices.Contains([]string{storeDir, storeKeyFile, keyFile, ConfigFile, PostgresConfigFile, "store.used", "database.count", "store.mounted"}, left.Name()) {
 			t.Errorf("the folder still has %s", left.Name())
 		}
 	}

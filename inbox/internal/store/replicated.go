@@ -66,7 +66,7 @@ func (store *Store) leadInTurn(ctx context.Context, index int, group route.Group
 			return
 		}
 		s := startShard(group.DB(), store.Options, ordinal{uint8(index), uint8(store.count)}, &store.common)
-		s.running.Go(func() { s.lead(term) })
+		s.running.Go(func() { s.lead(group, term) })
 		select {
 		case <-ended:
 		case <-ctx.Done():
@@ -76,8 +76,13 @@ func (store *Store) leadInTurn(ctx context.Context, index int, group route.Group
 	}
 }
 
-func (s *shard) lead(term uint64) {
-	for s.open(s.ctx) != nil { // its lane logs why
+func (s *shard) lead(group route.Group, term uint64) {
+	holdIfOld := func() error {
+		return group.HoldIfOld(s.ctx, func(wentBack bool) error {
+			return (&holdCall{why: map[bool]Cause{false: Copied, true: WentBack}[wentBack]}).on(s.ctx, s)
+		})
+	}
+	for s.open(s.ctx) != nil || holdIfOld() != nil { // its lane logs why
 		if !pause.For(s.ctx, reopenPause) {
 			return
 		}
@@ -92,6 +97,11 @@ func (s *shard) lead(term uint64) {
 			}
 		}
 	}
+	s.running.Go(func() {
+		for pause.For(s.ctx, time.Second) { // a replica that starts late may bring evidence
+			_ = holdIfOld() // or else the next round does
+		}
+	})
 	s.replicas.Router.Serve(s.ctx, int(s.ordinal.Index), term, s)
 }
 

@@ -14,6 +14,7 @@ type inboxResumeCommand struct {
 	Latest   bool    `xor:"store" help:"This store is the latest: no other copy of it has served since it did."`
 	WentBack bool    `xor:"store" help:"Give up all that the store lacks, and delete the named tokens."`
 	Empty    bool    `xor:"store" help:"Begin the shards that have no store: those of a stopped lone inbox, or of running replicas."`
+	Without  *string `xor:"store" placeholder:"PEER" help:"Let the shards that wait for this dead peer go on. They lose what only that peer had."`
 	Replies  *string `enum:"send,withdraw" placeholder:"send|withdraw" help:"With --went-back, what becomes of the untaken replies from before the hold."`
 }
 
@@ -35,6 +36,12 @@ func (c *inboxResumeCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	remote, err := parent.connect()
 	if err != nil {
 		return err
+	}
+	if c.Without != nil {
+		if err := remote.GoOnWithout(ctx, *c.Without); err != nil {
+			return err
+		}
+		return console.PrintLine("The shards serve again, with two replicas each. Replace that machine soon.")
 	}
 	status, err := remote.Status(ctx)
 	if err != nil {

@@ -64,12 +64,6 @@ func ReadOrigin(files vfs.FS, dir string) (uint64, error) {
 	return saved.Origin, err
 }
 
-// AwaitsFirstLeader reports whether an earlier release has started a group's empty replica in dir, which has heard of no term.
-func AwaitsFirstLeader(files vfs.FS, dir string, group int) bool {
-	saved, err := raftlog.Read(files, files.PathJoin(dir, embedded.ReplicaFolder))
-	return err == nil && saved.Token.Process != 0 && saved.Origin == uint64(group) && saved.Term == 0
-}
-
 // checkLone fails unless dir holds a store that opens.
 func checkLone(files vfs.FS, dir string, logger *slog.Logger) error {
 	if err := holdsStore(files, dir); err != nil {

@@ -49,7 +49,7 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 
 // openFolder also returns what the core needs of it.
 func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, core.Config, error) {
-	outer, found := c.Groups[group].Dir, core.Config{ID: id, Limits: c.limits, Reserve: c.Reserve, Past: c.Pasts[group]}
+	outer, found := c.Groups[group].Dir, core.Config{ID: id, Limits: c.limits, Reserve: c.Reserve}
 	lock, err := lockFolder(c.Files, outer)
 	if err != nil {
 		return nil, found, err
@@ -61,7 +61,10 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	if found.Saved, err = f.readLog(outer); err == nil {
 		f.token, err = openToken(c.TokenDir, group, id)
 		kept := f.token.saved
-		found.Token, found.Passes, found.Partner = kept.Token, kept.Passes, kept.Partner
+		found.Token, found.Passes, found.Partner, found.Reached = kept.Token, kept.Passes, kept.Partner, kept.Reached
+	}
+	if err == nil {
+		found.Doubt, err = f.readDoubt(found.Saved.Cut.Index == 0 && len(found.Saved.Entries) == 0)
 	}
 	if err == nil {
 		err = f.openState(c, logger)

@@ -48,13 +48,11 @@ type Group struct {
 
 	left, stop, stopped chan struct{}
 	stopFailure         error
-	stoppedBare         bool
 
 	// The rest belongs to the goroutine of run.
 	replica *core.Replica
 	folder  *folder // nil while it cannot be opened again
 	working int     // jobs whose end it has not seen
-	begun   sync.Once
 	triedAt time.Time
 	failure error // of the last try to start again
 	leaving bool  // and left is still open
@@ -99,6 +97,9 @@ func (g *Group) open() error {
 	replica, err := core.New(found)
 	if err != nil {
 		return errors.Join(explain(g.Dir, err), f.close())
+	}
+	if g.host.config.BeginsEmpty {
+		replica.Begin()
 	}
 	g.replica, g.folder, g.said = replica, f, false
 	return nil
@@ -205,10 +206,6 @@ func (g *Group) finish() error {
 		<-g.events.filled
 	}
 	g.publish()
-	if isBare := g.host.config.IsBare; isBare != nil && g.replica.Halted() == nil && isBare(g.folder.state.Unsynced) {
-		rows, err := withLog(g.folder.files, g.folder.dir, g.folder.state.Unsynced)
-		g.stoppedBare = err == nil && isBare(rows)
-	}
 	if err := g.replica.Unerased(); err != nil {
 		return errors.Join(fmt.Errorf("what was deleted may stay in shard %d's files until it runs again: %w", g.number+1, err), g.closeFolder())
 	}
@@ -270,8 +267,8 @@ func (w world) Aside(job core.Job) {
 	go w.do(job)
 }
 
-func (w world) SaveToken(token raftlog.Token) error {
-	return w.opened.token.save(func(saved *savedToken) { saved.Token = token })
+func (w world) SaveToken(token raftlog.Token, end raftlog.Position) error {
+	return w.opened.token.save(func(saved *savedToken) { saved.Token, saved.Reached = token, end })
 }
 
 func (w world) SavePasses(passes [2]core.Passes) error {
@@ -283,9 +280,6 @@ func (w world) SavePartner(partner core.ID) error {
 }
 
 func (w world) Show(next core.View) {
-	if begun := w.host.config.Begun; next.Leader != 0 && begun != nil {
-		w.begun.Do(func() { begun(w.number) })
-	}
 	last := w.view.Swap(&view{next, make(chan struct{})})
 	close(last.changed)
 	if next.State != nil {

@@ -22,7 +22,6 @@ import (
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/internal/base/keys"
-	"lanternpost/internal/base/kv"
 )
 
 // MaxGroups is the most groups on a list of machines.
@@ -78,16 +77,12 @@ type Config struct {
 	// TokenDir lets a process that restarts carry on while a peer is down, unless its machine has rebooted. It must
 	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.
 	TokenDir string
-	Pasts    map[int]core.Past // by group
-	// Begun, if set, is told of each group that has a leader, before this machine confirms anything of it.
-	Begun   func(group int)
-	Restore *Restore // or nil
+	// BeginsEmpty is a standing Host.BeginEmpty, for tests.
+	BeginsEmpty bool
+	Restore     *Restore // or nil
 	// Name gives the number by which a store's row at NameKey tells it from every other, or 0. It may be nil.
 	Name    func(row []byte) uint64
 	NameKey []byte
-	// ClosedBare is called by Close if IsBare holds for each of this machine's replicas, with all that its log has. Both may be nil.
-	IsBare     func(kv.Reader) bool
-	ClosedBare func()
 	// These three are as in mesh.Config.
 	Settings   mesh.Settings
 	OnSettings func(machine int, settings mesh.Settings)
@@ -162,11 +157,7 @@ func Start(c Config) (*Host, error) {
 	h.close = sync.OnceValue(func() error {
 		cancel()
 		watching.Wait()
-		err := errors.Join(<-meshEnded, h.stopGroups())
-		if groups := h.running(); len(groups) > 0 && !slices.ContainsFunc(groups, func(g *Group) bool { return !g.stoppedBare }) {
-			c.ClosedBare()
-		}
-		return err
+		return errors.Join(<-meshEnded, h.stopGroups())
 	})
 	return h, nil
 }
@@ -260,6 +251,9 @@ func (h *Host) Reaches(machine int) bool { return h.mesh.Trouble(machine) == nil
 
 // Self returns this machine's place in the list.
 func (h *Host) Self() int { return h.config.Self }
+
+// Machines returns the list, which must not be changed.
+func (h *Host) Machines() []Machine { return h.config.Machines }
 
 // Address returns that of a machine in the list.
 func (h *Host) Address(machine int) string { return h.config.Machines[machine].Address }

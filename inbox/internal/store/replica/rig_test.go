@@ -157,7 +157,7 @@ func proxy(near *net.TCPConn, from, to *machine) {
 func (m *machine) dir(group int) string { return fmt.Sprint(m.root, "/store-", group) }
 
 func (m *machine) config() Config {
-	c := Config{Self: m.place, Identity: m.identity, Files: m.files, Memory: m.memory, Reserve: m.reserve, Logger: quiet, TokenDir: m.tokens, limits: m.limits}
+	c := Config{Self: m.place, Identity: m.identity, Files: m.files, Memory: m.memory, Reserve: m.reserve, Logger: quiet, TokenDir: m.tokens, limits: m.limits, BeginsEmpty: true}
 	for i, peer := range m.cluster.machines {
 		c.Machines = append(c.Machines, Machine{Address: m.proxies[i], Key: peer.identity.ID()})
 	}

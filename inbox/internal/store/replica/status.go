@@ -14,9 +14,6 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-// EmptySign is a file in a shard's folder that lets the shard begin with an empty store.
-const EmptySign = "MAY-BEGIN-EMPTY"
-
 // staleAfter is the age at which a status shows that its replica is stuck in a write to the log.
 const staleAfter = 2 * time.Second
 
@@ -90,8 +87,8 @@ func (g *Group) Status() Status {
 		note("stop the machine whose store you do not want, such as one that a restore left out, move its store away and start it again",
 			"the replica on %s is empty, and waits since the other two hold different stores", own)
 	case seen.Lost:
-		note("put its folders back, or restore a backup; to give up what it held, make an empty file "+EmptySign+" in its folder on one machine, and restart that",
-			"it has had a store, but all three replicas are empty")
+		note("if the inbox is new, run `lanternpost inbox resume --empty`; otherwise put the shard's folders back, restore a backup, or give up what it held with that command",
+			"all three replicas are empty")
 	}
 	for i, m := range seen.Members {
 		machine := g.Machines[i]
@@ -106,7 +103,7 @@ func (g *Group) Status() Status {
 			s.Problems = append(s.Problems, g.host.foreignness(machine))
 		case m.Awaited:
 			remedy, cause := g.host.whyUnreachable(machine)
-			note(remedy, "the replica on %s cannot tell whether its disk is old until it hears from %s: %v", own, address, cause)
+			note(remedy+"; to go on without it, run `lanternpost inbox resume --without "+address+"`", "the replica on %s cannot tell whether the shard has gone on without it until it hears from %s: %v", own, address, cause)
 		case m.Phase == core.Unreachable:
 			s.Problems = append(s.Problems, g.host.silence(machine))
 		case m.Replaced:
@@ -116,7 +113,7 @@ func (g *Group) Status() Status {
 		case m.Phase == core.Damaged:
 			note(refill, "part of the replica on %s is damaged", address)
 		case m.Phase == core.Recovering || m.Phase == core.Copying:
-			note(touchNoDisk, "the replica on %s is catching up", address)
+			note(touchNoDisk, "the replica on %s is catching up, or is left out since it is slow", address)
 		}
 	}
 	if s.Leader < 0 && seen.Held && !halted {
@@ -135,7 +132,7 @@ func (h *Host) Slow() bool {
 func (h *Host) foreignness(machine int) Problem {
 	return Problem{
 		What:   fmt.Sprintf("the replica on %s holds another store", h.Address(machine)),
-		Remedy: "if the other two hold the store that you want, upgrade it if it runs an earlier release, or else stop its machine, move its store away and start it again; otherwise stop every machine, and restore one backup on each",
+		Remedy: "if the other two hold the store that you want, stop its machine, move its store away and start it again; otherwise stop every machine, and restore one backup on each",
 	}
 }
 

@@ -22,6 +22,7 @@ type survey struct {
 	Groups map[int]Status
 	Roll   []uint64 `json:",omitzero"`
 	Split  bool     `json:",omitzero"`
+	Order  *order   `json:",omitzero"`
 	Try    *trial   `json:",omitzero"`
 }
 
@@ -47,6 +48,8 @@ func (h *Host) receiveSurvey(from int, frame []byte) {
 	var s survey
 	if json.Unmarshal(frame, &s) != nil {
 		return
+	} else if s.Order != nil {
+		h.obey(*s.Order)
 	} else if s.Split {
 		h.noteSplit()
 	} else if s.Try != nil && h.Group(s.Try.Group) != nil {

@@ -22,6 +22,7 @@ type savedToken struct {
 	Token   raftlog.Token
 	Passes  [2]core.Passes
 	Partner core.ID
+	Reached raftlog.Position
 }
 
 var errLasting = errors.New("it is not on a tmpfs, so it could be restored together with an old disk")

@@ -47,6 +47,8 @@ type Group interface {
 	Lead(ctx context.Context) (term uint64, ended <-chan struct{}, err error)
 	// DB answers only while it does.
 	DB() kv.DB
+	// HoldIfOld calls hold if the replicas have evidence that all of them are old.
+	HoldIfOld(ctx context.Context, hold func(wentBack bool) error) error
 }
 
 // Replicas are one machine's part in a replicated store.

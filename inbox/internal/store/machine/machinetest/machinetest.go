@@ -42,7 +42,7 @@ type Cluster struct {
 
 // Start starts the machines. The first has no replica, so it forwards every call.
 func (cluster *Cluster) Start(t testing.TB, shards int, newFolder func(testing.TB) string) []Machine {
-	c := replica.Config{Identity: keys.Generate(), Memory: 16 << 20, Logger: slog.New(slog.DiscardHandler)}
+	c := replica.Config{Identity: keys.Generate(), Memory: 16 << 20, BeginsEmpty: true, Logger: slog.New(slog.DiscardHandler)}
 	machines, listeners := make([]Machine, len(cluster.disks)), []net.Listener{}
 	for i := range machines {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -5,14 +5,23 @@ import (
 	"time"
 )
 
-func TestOneMachineThatKnowsOfAStoreKeepsTheOthersFromBeginningAnew(t *testing.T) {
+// unbegun is three empty replicas that have no leave to begin.
+func unbegun() *sim {
+	s := newSim(1, false, whole)
+	s.waitsToBegin = true
+	for _, m := range s.machines {
+		m.start()
+	}
+	return s
+}
+
+func TestEmptyReplicasBeginAStoreOnlyAtTheOperatorsWord(t *testing.T) {
 	t.Parallel()
-	for knowing := range 3 {
-		s := newSim(1, false, whole)
-		s.machines[knowing].replica.past = HadStore
+	for told := range 3 {
+		s := unbegun()
 		s.expect(!s.commits(20*time.Second), "they serve an empty store")
-		s.expect(s.machines[(knowing+1)%3].replica.Status().Lost, "a peer's status hides why not")
-		s.machines[(knowing+1)%3].replica.past = GivenUp
+		s.expect(s.machines[told].replica.Status().Lost, "the status hides why not")
+		s.machines[told].replica.Begin()
 		if s.settle(); s.failure != nil {
 			t.Error(s.failure)
 		}

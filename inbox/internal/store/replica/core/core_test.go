@@ -77,7 +77,7 @@ func TestSlowDisksCommitAndFailOver(t *testing.T) {
 		s.pass(time.Minute)
 		s.expect(s.counts["write"] > 60 && s.leader() == leader, "commits are few, or the leader has changed")
 		leader.kill()
-		s.expect(s.commits(6*time.Second), "nothing is committed")
+		s.expect(s.commits(mostLease+3*time.Second), "nothing is committed")
 	})
 }
 

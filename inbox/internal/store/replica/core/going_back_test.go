@@ -107,7 +107,7 @@ func TestAMachineThatGoesBackWithItsMemoryLosesNothing(t *testing.T) {
 				whole.kill()
 				thaw(s.chance(0.5))
 				s.pass(max(0, back-s.now))
-				s.expect(s.commits(20*time.Second) == (away < leastLease), "they went on without the whole copy, or wait though one of them has all")
+				s.expect(!s.commits(20*time.Second) || away < leastLease && behind.has([]byte("late")), "they went on without the whole copy")
 				whole.start()
 				s.settle()
 				s.expect(old.has([]byte("late")) && behind.has([]byte("late")), "it is lost")

@@ -29,9 +29,10 @@ const lostTicks = 3 * electionTicks
 // start is rule 6.
 func (r *Replica) start(c Config) {
 	kept, found := c.Token, r.log.Token
+	r.weighDoubt(c)
 	r.out, r.savedPartner = true, c.Partner
 	r.log.Token = raftlog.Token{Process: r.rand.Uint64() | 1}
-	if r.identify(); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs {
+	if r.identify(); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs && r.doubt.Evidence == 0 {
 		for i, p := range r.peers {
 			if p.passes = c.Passes[i]; p.id == c.Partner {
 				r.leftOut, r.offeredAt, r.paired, r.out = r.other(p), r.uptime(), true, false
@@ -63,7 +64,7 @@ func (r *Replica) startOver() {
 }
 
 func (r *Replica) saveToken(token raftlog.Token) {
-	if err := r.world.SaveToken(token); err != nil {
+	if err := r.world.SaveToken(token, r.log.end()); err != nil {
 		r.halt(fmt.Errorf("keeping the replica's token: %w", err))
 	}
 }
@@ -114,6 +115,7 @@ func (r *Replica) joinIfMet() bool {
 		r.halt(errStray)
 		return false
 	}
+	r.judgeDoubt()
 	r.join()
 	r.learnFounders()
 	r.synced()

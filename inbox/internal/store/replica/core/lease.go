@@ -30,9 +30,10 @@ type stamp struct {
 
 // stance is what peers answer at once if it changes.
 type stance struct {
-	LeftOut uint8 // the replica that the sender does without, or 0
-	Counts  bool  // the sender is in, and has reached its floors
-	Aside   bool  // it is out, and stays so until it says otherwise
+	LeftOut uint8    // the replica that the sender does without, or 0
+	Counts  bool     // the sender is in, and has reached its floors
+	Old     Evidence // its disk is, and no peer has made up for that
+	Aside   bool     // it is out, and stays so until it says otherwise
 }
 
 // contact is what a replica knows of a peer's time. All but the stamp and its anchor outlast a link.
@@ -66,7 +67,7 @@ func (r *Replica) uptime() time.Duration {
 func (r *Replica) counts() bool { return !r.out && r.recovered() }
 
 func (r *Replica) stance() stance {
-	s := stance{Counts: r.counts(), Aside: r.aside}
+	s := stance{Counts: r.counts(), Aside: r.aside, Old: r.unmended()}
 	if r.leftOut != nil {
 		s.LeftOut = uint8(r.leftOut.id)
 	}
@@ -174,7 +175,7 @@ func (r *Replica) GoOnWithout(id ID) {
 	const termLeap = 1 << 10
 	r.Flush()
 	p := r.peer(id)
-	if p.id != id || !r.silent(p) || r.silent(r.other(p)) || r.view.Leader != 0 || r.halted != nil || r.stopping {
+	if p.id != id || !r.silent(p) || r.silent(r.other(p)) || p.givenUp || r.leftOut == p || r.view.Leader != 0 || r.halted != nil || r.stopping {
 		return
 	}
 	p.givenUp, p.met, p.floor, p.report.Phase = true, false, tip{}, Unreachable

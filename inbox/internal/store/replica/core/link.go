@@ -20,8 +20,8 @@ type greeting struct {
 	Origin   uint64
 	Founders [3]uint64
 	// Echo is the last pass that the sender holds from the recipient, and ThirdsPass from the third replica.
-	Echo, ThirdsPass             uint64
-	Bound, Recovered, LacksStore bool
+	Echo, ThirdsPass         uint64
+	Bound, Recovered, Doubts bool
 }
 
 // report is what a replica says of itself several times a second. No vote or commit rests on it.
@@ -32,6 +32,7 @@ type report struct {
 	Willing         bool // to lead
 	HearsBoth       bool
 	Leader          uint8         // as far as it knows
+	Held            bool          // it leads, and has held the store as a replica asked
 	Excuses         bool          // it leads, and asks the recipient to step aside
 	ThirdsSilence   time.Duration // the age of the third replica's last echo
 	Timing          timing
@@ -77,7 +78,7 @@ func (r *Replica) silent(p *peer) bool { return r.now-p.heardAt > silentTicks }
 func (r *Replica) dropLink(p *peer) {
 	p.link, p.greeted, p.lastCopy, p.stamp, p.stopwatch = linkID{}, false, 0, stamp{}, stopwatch{}
 	r.leaseEnd = min(r.leaseEnd, r.uptime()+leastLease) // a new process knows of no longer promise
-	p.ack, p.vote, p.report.Excuses = nil, nil, false
+	p.ack, p.vote, p.report.Excuses, p.report.Held = nil, nil, false, false
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
 		r.incoming = nil
@@ -112,7 +113,7 @@ func (r *Replica) tickLink(p *peer) {
 func (r *Replica) greet(p *peer, link linkID) {
 	mine := greeting{
 		Term: r.log.Term, End: r.log.tip(), Origin: r.log.Origin, Founders: r.log.Founders, Echo: p.passes.Held, ThirdsPass: r.other(p).passes.Held,
-		Bound: r.holding().bound, Recovered: r.recovered(), LacksStore: r.lacksStore(),
+		Bound: r.holding().bound, Recovered: r.recovered(), Doubts: r.doubt.Evidence != 0,
 	}
 	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine}.encode())
 }
@@ -136,7 +137,7 @@ func (r *Replica) sendReport(p *peer) {
 	r.send(p, Control, frame{kind: kindReport, report: report{
 		Commit: r.log.Commit, Applied: r.applied.Index, Free: r.free, Phase: r.phase(),
 		Willing: r.phase() == Current && !r.leaving && !r.stuck(), HearsBoth: !slices.ContainsFunc(r.peers[:], r.silent),
-		Leader: uint8(r.leader()), Excuses: r.excuses(p), ThirdsSilence: r.uptime() - third.stamp.Echo,
+		Leader: uint8(r.leader()), Held: r.reportsHeld(), Excuses: r.excuses(p), ThirdsSilence: r.uptime() - third.stamp.Echo,
 		Timing: r.timingFor(p), Exchange: exchange{p.passes.Given, p.passes.Held}, GaveThird: third.passes.Given, ThirdsPass: third.passes.Held,
 	}})
 }

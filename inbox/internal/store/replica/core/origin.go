@@ -25,10 +25,10 @@ const filled = 2
 
 // holding says which store a replica has.
 type holding struct {
-	origin                       uint64
-	founders                     [3]uint64
-	end                          raftlog.Position
-	bound, recovered, lacksStore bool
+	origin                   uint64
+	founders                 [3]uint64
+	end                      raftlog.Position
+	bound, recovered, doubts bool
 }
 
 func (r *Replica) holding() holding {
@@ -36,7 +36,7 @@ func (r *Replica) holding() holding {
 }
 
 func (g greeting) holding() holding {
-	return holding{g.Origin, g.Founders, g.End.Position, g.Bound, g.Recovered, g.LacksStore}
+	return holding{g.Origin, g.Founders, g.End.Position, g.Bound, g.Recovered, g.Doubts}
 }
 
 // foundersWith fills the gaps in what one replica knows from what another does.

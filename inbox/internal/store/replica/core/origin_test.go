@@ -111,10 +111,7 @@ func TestRestoredReplicasAgreeThoughOnlyOneMetTheThirdsFirstDisk(t *testing.T) {
 
 func TestEmptyReplicasOfAGroupThatHasBegunBeginNoOtherStore(t *testing.T) {
 	t.Parallel()
-	s := newSim(1, false, whole)
-	for _, m := range s.machines {
-		m.replica.past = HadStore
-	}
+	s := unbegun()
 	if s.commits(20*time.Second) || slices.ContainsFunc(s.machines[:], func(m *machine) bool { return !m.replica.Status().Lost }) {
 		t.Error("they serve, or the status hides why not")
 	}

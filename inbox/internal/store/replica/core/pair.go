@@ -133,15 +133,18 @@ func (r *Replica) stepsAside() bool {
 	case !r.out && !(r.reaches(a, lately) && r.reaches(b, lately) && a.stamp.Counts && b.stamp.Counts):
 		return false
 	}
-	othersLead := ID(a.report.Leader) == a.id || ID(b.report.Leader) == b.id
-	return a.report.Excuses || b.report.Excuses || othersLead && (r.leaving || r.slowFor > 0)
+	spares := func(p *peer) bool {
+		return r.answers(p) && ID(p.report.Leader) == p.id && (p.report.Excuses || r.leaving || r.slowFor > 0)
+	}
+	return spares(a) || spares(b)
 }
 
 // isCutFrom reports whether this replica is the one to give way because its link to a peer that runs is broken.
 func (r *Replica) isCutFrom(p *peer) bool {
 	third := r.other(p)
 	leader := ID(third.report.Leader)
-	return third.sawThird > p.echo+3*lately/2 && !r.answers(p) && r.reaches(third, lately) && (leader == p.id || leader == 0 && r.id > p.id)
+	runs := third.sawThird > max(p.echo+3*lately/2, r.clock-2*lately)
+	return runs && !r.answers(p) && r.reaches(third, lately) && (leader == p.id || leader == 0 && r.id > p.id)
 }
 
 // excuses reports whether a leader would rather not wait for a peer.

@@ -7,9 +7,9 @@ import (
 
 // save returns what starts a process on the machine's present disk and tokens.
 func (m *machine) save() (bringBack func()) {
-	d, token, passes, partner := m.disk.image(m.sim.dice), m.token, m.passes, m.partner
+	d, token, reached, passes, partner := m.disk.image(m.sim.dice), m.token, m.reached, m.passes, m.partner
 	return func() {
-		m.disk, m.token, m.passes, m.partner = d, token, passes, partner
+		m.disk, m.token, m.reached, m.passes, m.partner = d, token, reached, passes, partner
 		m.sim.badDisks++
 		m.start()
 	}

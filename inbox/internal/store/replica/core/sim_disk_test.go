@@ -23,6 +23,7 @@ type disk struct {
 	vfs.FS
 	names, syncedNames map[string]*file
 	state              *memory
+	doubt              Doubt
 	// fuse counts down the operations before a crash, if it is above 0. After that, all fail.
 	fuse  int
 	blown bool
@@ -54,7 +55,7 @@ func (d *disk) image(dice *rand.Rand) *disk {
 		content := names[name].torn(dice)
 		left.names[name] = &file{disk: left, content: content, synced: bytes.Clone(content)}
 	}
-	left.syncedNames = maps.Clone(left.names)
+	left.syncedNames, left.doubt = maps.Clone(left.names), d.doubt
 	if dice == nil {
 		return left
 	}

@@ -59,8 +59,8 @@ func play(seed uint64, m mutant, additions ...func(*storm)) *sim {
 // busy adds keys that share prefixes, frequent erasing, and restarts with a hand-over. A bad disk needs
 // the whole state, so only runs without one have many snapshots of changes.
 func (w *storm) busy() {
-	w.manyKeys, w.spared = w.chance(0.6), w.chance(0.5)
-	w.lull = pick(w.sim, 0, 2*time.Second)
+	w.manyKeys, w.spared = w.chance(0.5), w.chance(0.5)
+	w.lull = pick(w.sim, 0, 2*time.Second, 10*time.Second)
 	for _, at := range []time.Duration{time.Second, 6 * time.Second, 11 * time.Second, 16 * time.Second} { // for long enough that a pair forms, and the third falls behind
 		w.after(at+w.upTo(time.Second), func() { pick(w.sim, w.machines[:]...).cutOff(2500*time.Millisecond + w.upTo(2*time.Second)) })
 	}

@@ -42,18 +42,19 @@ type weather struct{ lose, repeat, late, slowJob float64 }
 
 // sim is three machines and a network, in virtual time. All its chance comes from one seed.
 type sim struct {
-	dice     *rand.Rand
-	now      time.Duration
-	agenda   agenda
-	events   int
-	machines [3]*machine
-	weather  weather
-	gap      time.Duration // between transactions
-	manyKeys bool          // which share prefixes
-	trace    hash.Hash64   // of every frame and its time
-	failure  error
-	mutant   mutant
-	onSend   func(from *machine, f frame)
+	dice         *rand.Rand
+	now          time.Duration
+	agenda       agenda
+	events       int
+	machines     [3]*machine
+	weather      weather
+	gap          time.Duration // between transactions
+	waitsToBegin bool          // or else each start has the operator's leave
+	manyKeys     bool          // which share prefixes
+	trace        hash.Hash64   // of every frame and its time
+	failure      error
+	mutant       mutant
+	onSend       func(from *machine, f frame)
 	record
 	counts map[string]int
 }
@@ -64,6 +65,7 @@ type machine struct {
 	disk    *disk
 	token   raftlog.Token
 	passes  [2]Passes
+	reached raftlog.Position
 	partner ID
 	lives   int // how often it has gone back with its memory
 	// No network repeats what a machine has read before it went back. These are times of sending, by sender.
@@ -174,7 +176,7 @@ func (m *machine) start() {
 		err = log.Replace(saved)
 	}
 	if d.state.marked = s.compare; err == nil {
-		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner})
+		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner, Reached: m.reached, Doubt: d.doubt})
 	}
 	if err != nil {
 		s.fail("replica %d does not start: %v", m.id, err)
@@ -182,6 +184,9 @@ func (m *machine) start() {
 	}
 	if m.process = p; p.replica.node != nil {
 		s.counts["trusted start"]++
+	}
+	if !s.waitsToBegin {
+		p.replica.Begin()
 	}
 	p.tick()
 }
@@ -312,11 +317,11 @@ func (p *process) Aside(job Job) {
 	})
 }
 
-func (p *process) SaveToken(token raftlog.Token) error {
+func (p *process) SaveToken(token raftlog.Token, end raftlog.Position) error {
 	m := p.machine
 	return m.disk.do(func() {
 		if m.sim.mutant != tokenOnce || p.tokens == 0 {
-			m.token = token
+			m.token, m.reached = token, end
 		}
 		if token.Process != 0 {
 			p.tokens++
@@ -330,6 +335,10 @@ func (p *process) SavePasses(passes [2]Passes) error {
 
 func (p *process) SavePartner(partner ID) error {
 	return p.machine.disk.do(func() { p.machine.partner = partner })
+}
+
+func (p *process) SaveDoubt(d Doubt) error {
+	return p.machine.disk.do(func() { p.machine.disk.doubt = d })
 }
 
 func (p *process) Uptime() time.Duration { return p.machine.sim.now - p.machine.bootedAt }

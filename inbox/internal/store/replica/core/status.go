@@ -44,7 +44,7 @@ type Status struct {
 	Empty    bool
 	Stuck    bool // the state does not answer
 	Torn     bool // it is empty, and its peers hold different stores
-	Lost     bool // all three are empty, though the group has had a store
+	Lost     bool // all three are empty, and may not begin a store
 	Slow     bool // both peers have said so for some seconds
 	// Failure is why it has halted, or else why it cannot erase or send a snapshot.
 	Failure error
@@ -69,7 +69,7 @@ func (r *Replica) phase() Phase {
 // Status returns what the replica knows now.
 func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
-	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && r.recovered() && r.view.Leader == 0
+	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && r.counts() && r.view.Leader == 0 && r.peers[0].end.Index+r.peers[1].end.Index == 0
 	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.isEmpty()
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {

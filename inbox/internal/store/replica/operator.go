@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternpost/inbox/internal/pause"
+	"lanternpost/inbox/internal/store/replica/core"
+)
+
+// An operator's order is repeated until the groups that it is for have leaders, since a machine may still be starting.
+const orderEvery, orderTime = 250 * time.Millisecond, 20 * time.Second
+
+// ErrNeedless refuses an order that no group needs.
+var ErrNeedless = errors.New("nothing has changed")
+
+// order goes to the replicas of some groups. They begin an empty store, unless they are to go on without a machine.
+type order struct {
+	Groups  []int
+	Without *int `json:",omitzero"`
+}
+
+func (h *Host) obey(o order) {
+	for _, number := range o.Groups {
+		if g := h.Group(number); g != nil && o.Without == nil {
+			g.events.add(func() { g.replica.Begin() })
+		} else if g != nil {
+			g.events.add(func() { g.replica.GoOnWithout(g.idOf(*o.Without)) })
+		}
+	}
+}
+
+// give has choose pick groups by what the machines say, and orders those until they have leaders.
+func (h *Host) give(ctx context.Context, o order, choose func(answers []survey) ([]int, error)) (failure error) {
+	ctx, cancel := context.WithTimeout(ctx, orderTime)
+	defer cancel()
+	for chosen := false; ctx.Err() == nil; pause.For(ctx, orderEvery) {
+		answers := h.askAll(ctx)
+		if ctx.Err() != nil {
+			break
+		} else if !chosen {
+			if o.Groups, failure = choose(answers); errors.Is(failure, ErrNeedless) {
+				return failure
+			} else if chosen = failure == nil; !chosen {
+				continue
+			}
+		}
+		if o.Groups = slices.DeleteFunc(o.Groups, func(group int) bool { return h.combine(group, answers).Leader >= 0 }); len(o.Groups) == 0 {
+			return nil
+		}
+		failure = fmt.Errorf("shard %d still has no leader: see the status", o.Groups[0]+1)
+		for machine := range h.config.Machines {
+			h.sendSurvey(machine, survey{Order: &o})
+		}
+	}
+	if failure == nil {
+		return context.Cause(ctx)
+	}
+	return failure
+}
+
+// BeginEmpty begins a store in each group whose three replicas are all empty. Every machine must answer.
+func (h *Host) BeginEmpty(ctx context.Context) error {
+	return h.give(ctx, order{}, func(answers []survey) (groups []int, _ error) {
+		for machine, answer := range answers {
+			if answer.Groups == nil {
+				remedy, cause := h.whyUnreachable(machine)
+				return nil, fmt.Errorf("%s does not answer, and may have a store (%w): %s", h.Address(machine), cause, remedy)
+			}
+		}
+		for group, placement := range h.config.Groups {
+			if !slices.ContainsFunc(placement.Machines[:], func(machine int) bool { return !answers[machine].Groups[group].Empty }) {
+				groups = append(groups, group)
+			}
+		}
+		if groups == nil {
+			return nil, fmt.Errorf("every shard has a store on some machine, so %w", ErrNeedless)
+		}
+		return groups, nil
+	})
+}
+
+// GoOnWithout lets the groups that wait for a dead machine serve. They lose what only that machine had.
+func (h *Host) GoOnWithout(ctx context.Context, dead int) error {
+	return h.give(ctx, order{Without: &dead}, func(answers []survey) (groups []int, _ error) {
+		if answers[dead].Groups != nil {
+			return nil, fmt.Errorf("%s answers, so %w", h.Address(dead), ErrNeedless)
+		}
+		for group, placement := range h.config.Groups {
+			sum := h.combine(group, answers)
+			if !slices.Contains(placement.Machines[:], dead) || sum.Leader >= 0 {
+				continue
+			}
+			for _, r := range sum.Replicas {
+				if r.Machine != dead && (r.Phase == core.Unreachable || r.Phase == core.Halted) {
+					return nil, fmt.Errorf("shard %d needs two replicas, and the one on %s is %v too", group+1, h.Address(r.Machine), r.Phase)
+				}
+			}
+			groups = append(groups, group)
+		}
+		if groups == nil {
+			return nil, fmt.Errorf("no shard waits for %s, so %w", h.Address(dead), ErrNeedless)
+		}
+		return groups, nil
+	})
+}
