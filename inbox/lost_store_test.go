@@ -77,8 +77,73 @@ func TestReplicasDoNotBeginALostShardAnew(t *testing.T) {
 		m.awaitProblem("all three replicas are empty")
 		m.stopAll()
 	}
-	check(os.WriteFile(filepath.Join(m.config.shardDir(1), "MAY-BEGIN-EMPTY"), nil, 0o600))
+	m.startAll()
+	check(m.BeginEmpty(m.ctx))
+	m.sendRound()
+	if err := m.BeginEmpty(m.ctx); err == nil {
+		t.Error("shards that have a store begin again")
+	}
+}
+
+func TestReplicasBeginAnewOnlyAtTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
+	m.sendRound()
+	inEach := func(change func(store string) error) {
+		m.stopAll()
+		for _, p := range m.machines {
+			check(change(filepath.Join(p.config.Dir, storeDir)))
+		}
+	}
+	inEach(func(store string) error { return errors.Join(os.Rename(store, store+".away"), os.Mkdir(store, 0o700)) })
+	m.startAll()
+	m.awaitProblem("all three replicas are empty")
+	inEach(func(store string) error { return errors.Join(os.RemoveAll(store), os.Rename(store+".away", store)) })
 	m.runAll()
+	m.answerRound()
+	for _, stream := range m.all() {
+		check(m.DeleteStream(m.ctx, stream.Stream))
+	}
+	inEach(os.RemoveAll)
+	m.startAll()
+	m.awaitProblem("all three replicas are empty")
+}
+
+func TestReplicasAreHeldOnlyIfEveryOneIsACopy(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
+	m.sendRound()
+	for _, moved := range [][]*peerRig{m.machines[1:], m.machines} {
+		m.stopAll()
+		for _, p := range moved {
+			store, old := filepath.Join(p.config.Dir, storeDir), filepath.Join(t.TempDir(), "old")
+			check(errors.Join(os.Rename(store, old), os.CopyFS(store, os.DirFS(old))))
+		}
+		m.runAsFound()
+		if hold := must(m.Status(m.ctx)).Held; (hold != nil) != (len(moved) == 3) {
+			t.Fatalf("with %d copies, the hold is %v", len(moved), hold)
+		} else if hold != nil {
+			check(m.Resume(m.ctx, Latest, hold.AsOf))
+		}
+		m.sendRound()
+	}
+}
+
+func TestTwoSurvivorsGoOnAtTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
+	m.sendRound()
+	dead := m.config.Peers[2]
+	if err := m.GoOnWithout(m.ctx, dead); err == nil {
+		t.Error("they do without a machine that runs")
+	}
+	m.stopAll()
+	for _, p := range m.machines[:2] {
+		p.run()
+	}
+	m.awaitProblem("until it hears from " + dead)
+	check(m.GoOnWithout(m.ctx, dead))
+	m.answerRound()
 }
 
 func TestReplicasDoNotBeginTheirOnlyShardAnew(t *testing.T) {

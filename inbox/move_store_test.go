@@ -19,6 +19,7 @@ import (
 
 // movingInbox has sources and a consumer that outlast its processes. The sources reach its first machine.
 type movingInbox struct {
+	founding bool // its replicas have yet to begin
 	*rig
 	machines []*peerRig
 	sources  []*message.Stream
@@ -45,7 +46,7 @@ func newMovingInbox(t *testing.T, options InitOptions) *movingInbox {
 	must(Init(dir, options))
 	identity, _, err := settingsIn(dir).identity()
 	m := &movingInbox{rig: &rig{t: t, ctx: testkit.Context(t), config: settingsIn(dir), identity: must(identity, err)}}
-	m.machines = []*peerRig{{rig: m.rig}}
+	m.machines, m.founding = []*peerRig{{rig: m.rig}}, m.config.isReplicated()
 	m.runAll()
 	for range 12 {
 		m.sources = append(m.sources, m.source())
@@ -91,6 +92,10 @@ func (m *movingInbox) runAsFound() {
 	for _, p := range m.machines {
 		p.config = settingsIn(p.config.Dir)
 		p.run()
+	}
+	if m.founding {
+		m.founding = false
+		check(m.BeginEmpty(m.ctx))
 	}
 	m.eventually("all to be current", func() bool { return len(must(m.Replicas(m.ctx)).Problems) == 0 })
 }

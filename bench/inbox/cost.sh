@@ -20,6 +20,7 @@ for i in $(seq "$peers"); do
 	processes+=($!)
 	[ "$peers" = 1 ] || await test -e "$scratch/$i/store/peer"
 done
+[ "$peers" = 1 ] || "$bin/lanternpost" inbox --dir "$scratch/1" resume --empty >/dev/null
 await "$bin/lanternpost" inbox --dir "$scratch/1" status
 "$bin/inbox" "$@" --dir "$scratch/1"
 for process in "${processes[@]}"; do cat /proc/"$process"/{io,status,stat}; done | awk -v ticks="$(getconf CLK_TCK)" '

@@ -38,6 +38,7 @@ func TestThreePeersOutliveAnyOne(t *testing.T) {
 		n.check(exec.Command("cp", "-a", filepath.Join(n.dir, "tips"), filepath.Join(n.dir, fmt.Sprint("tips", i))).Run())
 		p.start(n)
 	}
+	n.run("begun", "inbox", "resume", "--empty")
 	n.run("", up...)
 	defer n.run("", "testnet", "down")
 

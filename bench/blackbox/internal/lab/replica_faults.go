@@ -93,6 +93,9 @@ func (p *Plan) tryReplicas(start time.Time) error {
 	if len(trials) == 0 {
 		return errors.New("--only matches no fault")
 	}
+	if _, err := machines[0].operate("resume", "--empty"); err != nil {
+		return fmt.Errorf("founding the replicas: %w", err)
+	}
 	time.Sleep(time.Until(start))
 	for i := 0; machines[rng.IntN(len(machines))].awaitCurrent() && time.Since(start) < p.For; i = (i + 1) % len(trials) {
 		if i == 0 {

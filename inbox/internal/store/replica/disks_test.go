@@ -83,7 +83,7 @@ func TestAnOldDiskWaitsForTheWholeCopy(t *testing.T) {
 	bad.files = backup
 	bad.start()
 	behind.start()
-	bad.awaitProblem("cannot tell whether its disk is old", "start that machine")
+	bad.awaitProblem("cannot tell whether the shard has gone on", "start that machine")
 	behind.awaitProblem("has not heard from both others", "status on that machine")
 	if leader, _ := c.leading(0); leader != nil {
 		t.Fatal("they went on without it")
@@ -292,9 +292,10 @@ func TestStatusShowsLagAndWhatIsWrong(t *testing.T) {
 	}
 	away.awaitProblem("disk does not answer", "check the disk")
 	watcher.awaitProblem("its machine is connected", "status on that machine")
-	if got := watcher.group().Status().Replicas[2]; got.Phase != core.Unreachable || got.Lag < 5 {
-		t.Errorf("it shows %+v", got)
-	}
+	testkit.Eventually(t, "its lag to show", func() bool {
+		got := watcher.group().Status().Replicas[2]
+		return got.Phase == core.Unreachable && got.Lag >= 5
+	})
 	resume()
 	away.stop()
 	away.identity = keys.Generate()

@@ -336,24 +336,18 @@ func (c *cluster) settle() {
 	}
 }
 
-// lead makes a machine the leader, by cutting off the others in turn while they lead.
+// lead makes a machine the leader, by restarting the others.
 func (m *machine) lead() {
-	for c := m.cluster; c.leader() != m; {
-		c.settle()
+	c := m.cluster
+	for c.settle(); c.leader() != m; c.settle() {
 		old := c.leader()
-		a, b := old.others()
-		if a == m {
-			a = b
-		}
-		if old == m {
-			return
-		}
-		a.cut.Store(true) // so that only m has the next entry
-		c.put("ahead", []byte{})
-		old.cut.Store(true)
-		a.cut.Store(false)
-		testkit.Eventually(c.t, "another leader", func() bool { return c.leader() != old || m.group().view.Load().State != nil })
-		old.cut.Store(false)
+		third := c.machines[3-m.place-old.place]
+		third.stop()
+		old.host.Load().HandOver()
+		third.start()
+		testkit.Eventually(c.t, "the third to count", func() bool { return third.group().Status().Replicas[third.place].Phase == core.Current })
+		old.stop()
+		old.start()
 	}
 }
 

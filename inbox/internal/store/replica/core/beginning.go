@@ -4,7 +4,7 @@ package core
 
 // Begin is the operator's leave to begin an empty store, which gives up whatever the group had.
 func (r *Replica) Begin() {
-	if r.isEmpty() && !r.mayBegin {
+	if r.halted == nil && r.isEmpty() && !r.mayBegin {
 		r.mayBegin = true
 		r.keepDoubt(Doubt{})
 		r.standSoon()

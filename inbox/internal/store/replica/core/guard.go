@@ -81,6 +81,7 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 		r.startOver()
 		return
 	}
+	r.leaseEnd = min(r.leaseEnd, r.uptime()+leastLease) // a new process knows of no longer promise
 	r.learnFounders()
 	deposed := r.overrates(p, g.End.Position)
 	if deposed {

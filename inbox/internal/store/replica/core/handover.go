@@ -47,7 +47,7 @@ func (r *Replica) Leave() {
 // Left reports whether the replica can stop without causing a wait, or no peer could take over anyway.
 func (r *Replica) Left() bool {
 	a, b := r.peers[0], r.peers[1]
-	spared := ID(a.stamp.LeftOut) == r.id && ID(b.stamp.LeftOut) == r.id || r.leftOut != nil
+	spared := r.out && a.stamp.Paired && b.stamp.Paired || r.leftOut != nil
 	return r.node == nil || r.view.Leader != 0 && r.view.Leader != r.id && spared || !slices.ContainsFunc(r.peers[:], r.couldLead)
 }
 

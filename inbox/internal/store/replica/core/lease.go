@@ -31,6 +31,7 @@ type stamp struct {
 // stance is what peers answer at once if it changes.
 type stance struct {
 	LeftOut uint8    // the replica that the sender does without, or 0
+	Paired  bool     // and the other does too
 	Counts  bool     // the sender is in, and has reached its floors
 	Old     Evidence // its disk is, and no peer has made up for that
 	Aside   bool     // it is out, and stays so until it says otherwise
@@ -67,7 +68,7 @@ func (r *Replica) uptime() time.Duration {
 func (r *Replica) counts() bool { return !r.out && r.recovered() }
 
 func (r *Replica) stance() stance {
-	s := stance{Counts: r.counts(), Aside: r.aside, Old: r.unmended()}
+	s := stance{Paired: r.paired, Counts: r.counts(), Aside: r.aside, Old: r.unmended()}
 	if r.leftOut != nil {
 		s.LeftOut = uint8(r.leftOut.id)
 	}

@@ -77,7 +77,6 @@ func (r *Replica) silent(p *peer) bool { return r.now-p.heardAt > silentTicks }
 // dropLink must follow a Flush, or what Raft has yet to send would go out on the next link.
 func (r *Replica) dropLink(p *peer) {
 	p.link, p.greeted, p.lastCopy, p.stamp, p.stopwatch = linkID{}, false, 0, stamp{}, stopwatch{}
-	r.leaseEnd = min(r.leaseEnd, r.uptime()+leastLease) // a new process knows of no longer promise
 	p.ack, p.vote, p.report.Excuses, p.report.Held = nil, nil, false, false
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
@@ -133,6 +132,9 @@ func (r *Replica) sendReports() {
 }
 
 func (r *Replica) sendReport(p *peer) {
+	if r.halted != nil {
+		return
+	}
 	third := r.other(p)
 	r.send(p, Control, frame{kind: kindReport, report: report{
 		Commit: r.log.Commit, Applied: r.applied.Index, Free: r.free, Phase: r.phase(),

@@ -135,8 +135,8 @@ func (s *sim) describe() (text string) {
 			continue
 		}
 		r := m.replica
-		text += fmt.Sprintf("\n%d: %v, term %d, leader %d, commit %d, end %v, %+v, out %t, paired %t, floors %v %v",
-			m.id, r.phase(), r.log.Term, r.leader(), r.log.Commit, r.log.tip(), r.stance(), r.out, r.paired, r.peers[0].floor, r.peers[1].floor)
+		text += fmt.Sprintf("\n%d: %v, term %d, leader %d, commit %d, end %v, %+v, out %t, floors %v %v",
+			m.id, r.phase(), r.log.Term, r.leader(), r.log.Commit, r.log.tip(), r.stance(), r.out, r.peers[0].floor, r.peers[1].floor)
 	}
 	return text
 }
