@@ -19,7 +19,7 @@ type inboxResumeCommand struct {
 }
 
 func (c *inboxResumeCommand) Validate() error {
-	if !c.Latest && !c.WentBack && !c.Empty {
+	if !c.Latest && !c.WentBack && !c.Empty && c.Without == nil {
 		return errors.New("say what the store is, with --latest or --went-back or --empty")
 	} else if c.WentBack && c.Replies == nil {
 		return errors.New("--went-back needs --replies=send or --replies=withdraw, since a reply that the store has yet to send may have been withdrawn in the time that it lacks")
