@@ -1,6 +1,6 @@
 # One disk of an earlier store overwrote two sound replicas
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the replicated inbox, a model. An inbox had a trial, and was begun anew. One machine returned on a disk from the trial, won with its higher term, and copied that store over both others.
 
@@ -15,7 +15,7 @@ A replica also halts if its disk comes with a commit that two recovered peers bo
 
 **What failed.** Each such replica first drew a founder as it was upgraded. That [lost messages](bug-upgrade-makes-replicas-foreign.md), because two disks of one store then differed. Comparing logs alone missed a disk that came while a peer was starting.
 
-**What stays.** Until all three machines of a shard have been upgraded, a trial's disk is at first believed if it runs the earlier release, or if the peers that it meets run that and have not yet met an upgraded one.
+**What stayed at first.** Until all three machines of a shard have been upgraded, a trial's disk is at first believed if it runs the earlier release, or if the peers that it meets run that and have not yet met an upgraded one.
 That program says nothing of its contents, and an upgraded replica must accept it or there could be no upgrade of one machine at a time. So we see no fix for this part.
 
 **The argument, checked** by a model that did not write it. It holds for replicas that run the earlier release, and for entries that fit an upgraded replica's log.
@@ -23,7 +23,8 @@ But a snapshot has the first row, so that program does show its store's name in 
 On the real programs, with two machines upgraded and the third back on cc7f4c5d and a trial's disk, all three messages were lost before that change and none after it.
 It does not help a replica that is sent only entries or changes, as when the trial's log has not been cut beyond its own end. With only one machine upgraded, that one keeps its copy but is outvoted.
 
-**Test.** `TestADiskOfAnEarlierStoreNeitherWinsNorIsOverwritten`, `TestSimulatedStormsWithDisksOfAnotherStore`, `TestAnotherStoreWithTheSameOriginDoesNotWin`, `TestTwoStoresThatAnEarlierReleaseBeganAreToldApartByTheirContents` and those in `core/name_test.go`.
-`TestKnownBugEarlierStoreOverwritesANewOne` shows what stays.
+**The last fix.** Machines of earlier releases can no longer connect, so all are upgraded together. A store of the first replicated release takes its name as its origin when it is opened, and a trial's disk is foreign from its first greeting. All the allowances for earlier peers have gone.
 
-**Cost.** Thirteen bytes in a greeting. After the upgrade, a machine that goes back to both its disk and its program from before it is `foreign` until it is upgraded again.
+**Test.** `TestAMachineOfAnEarlierReleaseCannotConnect`, `TestTheFirstReleasesStoresAreToldApartAsTheyOpen`, `TestADiskOfAnEarlierStoreNeitherWinsNorIsOverwritten` and `TestSimulatedStormsWithDisksOfAnotherStore`.
+
+**Cost of the first fixes.** Thirteen bytes in a greeting. After the upgrade, a machine that goes back to both its disk and its program from before it is `foreign` until it is upgraded again.

@@ -1,6 +1,6 @@
 # An inbox that had lost its whole store began a new one
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the model that mended [a lost shard](bug-lost-shard-starts-empty.md). The inbox served with nothing, and at most logged a warning.
 
@@ -17,9 +17,11 @@ The tester of that fix, a model, found two new inboxes that it kept from beginni
 They now wait then too, unless there was nothing to lose. A machine notes in `store.used` if it stops with no message, reply, upload, token, consumer or ban in its replicas or their logs, and takes that back once it has a leader.
 Only such a machine takes a missing `store/` for a first start, and a shard needs three. So an operator who deletes a trial's streams and then its stores goes on as before. A replica that has yet to be filled makes no such note, or a restart would end the wait.
 
-**What stays.** Short replies whose stream has been deleted do not count, though they still wait for their source. The first form of the rule counted them. A tester's script then failed on the real programs: it ends a trial with 40 such replies, removes the three folders and expects a new store.
+**What stayed at first.** Short replies whose stream has been deleted do not count, though they still wait for their source. The first form of the rule counted them. A tester's script then failed on the real programs: it ends a trial with 40 such replies, removes the three folders and expects a new store.
 No rule can both serve that and refuse it. To refuse it, add `tableReply` to the tables of `IsBare`.
 
-**Test.** `TestFolder`, those in `inbox/first_start_test.go`, `TestAShardIsBareOnlyIfItHasBegunAndHoldsNothingToLose`, `TestOneMachineThatKnowsOfAStoreKeepsTheOthersFromBeginningAnew` and `TestAnInboxWhoseOnlyDatabaseIsEmptiedWaitsForARestore`. `TestKnownBugLostStoresBeginAnew` shows what stays.
+**The last fix.** Starting never begins a replicated store. Only `inbox resume --empty` does, for the shards whose three replicas all say that they are empty. So `store.used`, the signs of a first start and the test for a bare store have gone. Founding takes that one command more.
 
-**Cost.** To begin a store anew takes one more step.
+**Test.** `TestReplicasBeginAnewOnlyAtTheOperatorsWord` and `TestEmptyReplicasBeginAStoreOnlyAtTheOperatorsWord`.
+
+**Cost of the first fixes.** To begin a store anew takes one more step.

@@ -1,6 +1,6 @@
 # A replica that goes back with its memory can pass, if no peer within reach has heard it since
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the model that added [passes](bug-stale-token-passes-an-old-disk.md), as the case that they leave.
 
@@ -17,10 +17,12 @@ Every frame now has its sender's uptime, and each replica keeps its closest comp
 The comparison uses an echo, so a paused process or a late frame cannot make a gap. Greetings alone would not do, since a process that goes on from its memory still has its links.
 This has been tried only in the simulation, and not on virtual machines.
 
-**What stays.** A machine passes if its uptime runs on through the restore, or goes back by less than that allowance, which is 88 s if the peer has been away for a day. So does one whose peer was suspended for as long.
+**What stayed at first.** A machine passes if its uptime runs on through the restore, or goes back by less than that allowance, which is 88 s if the peer has been away for a day. So does one whose peer was suspended for as long.
 The two then have the bytes and the clocks that they would have if nothing had been saved meanwhile and the third had died, and then they must go on.
 
-**Test.** Those in `core/second_process_test.go` and `core/uptime_test.go`. `TestKnownBugMemoryGoesBackUnseen` shows what is left.
+**The last fix.** That argument held only while any two replicas could decide. Now all three take part, or two that have waited out the third's lease: see [gaps and pairs](gaps-and-pairs.md). The comparison of uptimes has gone.
 
-**Cost.** Sixteen bytes in every frame, eight more in a greeting and sixteen in a report, and a reading of the clock as each is sent and received.
+**Test.** `TestAMachineThatGoesBackWithItsMemoryLosesNothing`, `TestSimulatedStormsInWhichMachinesGoBackWithTheirMemory`, and those in `core/second_process_test.go`.
+
+**Cost of the first fixes.** Sixteen bytes in every frame, eight more in a greeting and sixteen in a report, and a reading of the clock as each is sent and received.
 A shard waits if one machine is suspended for over 2 s while another is dead, or if two reboot and one of those cannot reach the third. A leader that is suspended for so long always loses the lead.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"lanternpost/inbox/internal/store/replica/core"
@@ -15,7 +16,7 @@ func (c *cluster) beginAsEarlierRelease(value string) {
 	}
 	c.start().put("k", []byte(value))
 	c.settle()
-	for _, m := range c.machines {
+	for _, m := range slices.Backward(c.machines) { // so the first two are left as a pair
 		m.stop()
 		saved, log := testkit.Must(raftlog.Read(m.files, m.dir(0)+"/replica")), raftlog.New(m.files, m.dir(0)+"/replica")
 		saved.Origin = 0

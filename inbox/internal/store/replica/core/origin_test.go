@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"lanternpost/inbox/internal/store/replica/raftlog"
 	"lanternpost/internal/base/kv"
 )
@@ -118,5 +120,39 @@ func TestEmptyReplicasOfAGroupThatHasBegunBeginNoOtherStore(t *testing.T) {
 	s.machines[2].startOn(convertedDisk(7))
 	if s.settle(); s.failure != nil || !s.machines[0].has([]byte("lone")) {
 		t.Errorf("they do not take the store: %v", s.failure)
+	}
+}
+
+// ofTheFirstRelease returns a disk as it is opened, if its store had the origin that all once had, and some name.
+func (s *sim) ofTheFirstRelease(original *disk, name uint64) *disk {
+	d := original.image(s.dice)
+	saved, _ := raftlog.Read(d, "")
+	saved.Origin = 0
+	TakeName(&saved.Head, name)
+	s.expect(raftlog.New(d, "").Replace(saved) == nil, "the disk cannot be written")
+	return d
+}
+
+func TestTheFirstReleasesStoresAreToldApartAsTheyOpen(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, last, a, b *machine) {
+		own := s.ofTheFirstRelease(last.disk, 101)
+		last.startOn(s.ofTheFirstRelease(trialDisks(1)[last.id-1], 103))
+		a.startOn(s.ofTheFirstRelease(a.disk, 101))
+		b.startOn(s.ofTheFirstRelease(b.disk, 101))
+		s.expect(!s.await(10*time.Second, last.replica.leads) && s.commits(time.Second) && a.has(secretKey) && b.has(secretKey), "it has won")
+		s.expect(last.disk.holds(trialText) && !last.has(secretKey), "it has been overwritten")
+		last.startOn(own)
+		s.settle()
+	})
+}
+
+func TestANameIsFoundInTheLogOnceItIsCommitted(t *testing.T) {
+	entry, _ := Encode([]kv.Pair{{Key: secretKey, Value: secret}})
+	for commit, want := range [][]byte{nil, secret} {
+		saved := raftlog.Record{Head: raftlog.Head{Commit: uint64(commit)}, Entries: []*pb.Entry{{Index: new(uint64(1)), Data: entry}}}
+		if got, err := ReadCommitted(newDisk().state, saved, secretKey); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("with %d committed, it finds %q: %v", commit, got, err)
+		}
 	}
 }

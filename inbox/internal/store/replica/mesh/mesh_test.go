@@ -192,3 +192,24 @@ func FuzzMessages(f *testing.F) {
 		})
 	})
 }
+
+func TestAMachineOfAnEarlierReleaseCannotConnect(t *testing.T) {
+	t.Parallel()
+	for earlier := range 2 {
+		a, b, _ := pair()
+		configs := [2]Config{a, b}
+		old := configs[earlier]
+		old.Listener = testkit.Must(net.Listen("tcp", old.Machines[old.Self].Address))
+		former := testkit.Must(New(old))
+		secured := former.credentials.Load().tls
+		secured.NextProtos, secured.VerifyConnection = []string{formerProtocol}, nil
+		go func() { _ = former.Run(t.Context()) }()
+		upgraded, _ := run(t, configs[1-earlier])
+		testkit.Eventually(t, "a refusal that says why", func() bool {
+			if upgraded.Trouble(earlier) == nil {
+				t.Fatal("they are linked")
+			}
+			return errors.Is(upgraded.Trouble(earlier), ErrEarlier)
+		})
+	}
+}
