@@ -116,6 +116,8 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [PostgreSQL goes, and `inbox import` reads what it held](postgres-goes.md)
 - [Writing large bodies once, and one sync a commit](bodies.md)
 - [Replicating the store](replication.md)
+- [Gaps and pairs: replicas that go back with their memory](gaps-and-pairs.md)
+- [One value of each limit for the whole inbox](one-value-for-limits.md)
 - [Leads about which copy of a store serves](leads-stores.md)
 - [Leads about backups, restores and PostgreSQL](leads-recipes.md)
 - [A replicated inbox on many machines](replicas-on-machines.md)
