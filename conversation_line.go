@@ -56,7 +56,7 @@ func (s source) open(state message.State) (*line, error) {
 	l.following.Go(func() {
 		for known := state; l.inner.AwaitMove(context.Background(), known) == nil; {
 			known = l.state()
-			if err := l.follow(file, func() {}); err != nil {
+			if err := l.follow(file); err != nil {
 				s.notice(fmt.Sprintf("Warning: the inbox's new key or address is not stored: %v.", err))
 			}
 		}
@@ -189,12 +189,12 @@ func (l *line) store(change func(c *conversation.Conversation, began, reached me
 	return err
 }
 
-// follow stores only the stream's address, and what also does to the conversation.
-func (l *line) follow(file *conversation.File, also func()) error {
+// follow stores only the stream's address.
+func (l *line) follow(file *conversation.File) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	reached := l.state()
-	err := l.change(file, reached, func(c *conversation.Conversation) error { also(); return c.Follow(l.stored, reached) })
+	err := l.change(file, reached, func(c *conversation.Conversation) error { return c.Follow(l.stored, reached) })
 	if err == nil {
 		l.stored.Inbox, l.stored.Former = reached.Inbox, reached.Former
 	}

@@ -27,3 +27,13 @@ func TestAReplyThatAKilledCommandWasPrintingIsPerhapsShownBefore(t *testing.T) {
 	p.run(`^Reply \w{8} \(perhaps shown before\):\n  \| more`, "replies")
 	p.run("^No new replies", "replies")
 }
+
+func TestAWaitForAReplyEndsOnceTheConversationIsForgotten(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	_, rest := r.startWaiting("replies", "--wait")
+	_ = r.command("forget").Run() // which cannot erase the state folder of a command that is running
+	if said := rest(); !strings.Contains(said, "forgotten this conversation") {
+		t.Errorf("it has said %q", said)
+	}
+}

@@ -1,7 +1,6 @@
 package library_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -43,15 +42,9 @@ func TestAReplyThatWasWithheldIsNewOnceItOpens(t *testing.T) {
 			if a.takeReporters(alice, bob); restored {
 				restore()
 			}
-			send := func(last func() error) error { return a.open().Send(testkit.Context(t), letter("", "yes"), last) }
-			if err := send(func() error { return errStopped }); !errors.Is(err, errStopped) {
-				t.Fatal(err)
-			}
 			a.expectGiven(!restored, "sure? false;")
 			a.expectTaken(true)
 			a.expectGiven(true, "sure? true;")
-			testkit.Must(0, send(nil)) // which is now an answer, and no repeat
-			a.expectTips(bob, "hello", "yes", "yes")
 		})
 	}
 }

@@ -143,7 +143,7 @@ func (r *reader) recall(reply *arrival, p pass) {
 		return
 	case passed && reply.withdrawn: // the source has had either the reply or this word
 		r.book.set(bookEntry{name: wordOf(reply.name), standing: listed})
-	case passed && !(p.untaken && earlier.Unchecked):
+	case passed && (!p.untaken || !earlier.Unchecked):
 		entry.standing = listed
 	}
 	r.book.set(entry)

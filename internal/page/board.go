@@ -79,7 +79,7 @@ type entry struct {
 	Withdrawn bool      `json:"withdrawn,omitzero"`
 	Rejected  string    `json:"rejected,omitzero"`
 	Doubtful  bool      `json:"doubtful,omitzero"`
-	Order     uint64    `json:"order,omitzero"` // rises from each reply to the next, within one run
+	Order     uint64    `json:"order,omitzero"` // sorts the replies of one run
 
 	ticket   conversation.Ticket // from when the letter was queued
 	version  uint64              // of the view in which it last changed

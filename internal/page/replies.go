@@ -29,6 +29,7 @@ func (s *session) follow(ctx context.Context) error {
 		foundNoLoss()
 		s.report(s.receiving.name, nil)
 		s.showSavedFiles()
+		s.board.set((*view).placeRecalled)
 	}}
 	for {
 		if err := s.receive(ctx, options); !errors.Is(err, errGaveWay) {
@@ -135,12 +136,26 @@ func entryOf(reply lanternpost.Received) entry {
 	return e
 }
 
+// unplaced keeps a file that is known only by its label behind the replies that the inbox lists.
+const unplaced = 1 << 50
+
+// placeRecalled follows the end of that list, so that later replies come behind the files which it lacked.
+func (v *view) placeRecalled() {
+	for i := range v.Entries {
+		if e := &v.Entries[i]; e.Order > unplaced {
+			e.Order, e.version = v.Version, v.Version
+		}
+	}
+}
+
 // takeReply keeps a text or a saved file, whatever becomes of it at the inbox.
 func (v *view) takeReply(reply entry) {
 	switch e := v.find("", reply.Reply); {
 	case e == nil || e.recalled && !reply.recalled: // only the inbox shows its place among the others
 		v.Entries = slices.DeleteFunc(v.Entries, func(e entry) bool { return e.Reply == reply.Reply })
-		reply.Order = v.Version
+		if reply.Order = v.Version; reply.recalled {
+			reply.Order += unplaced
+		}
 		v.add(reply)
 	case e.Files == nil && e.Withdrawn || e.Rejected != "" && reply.From != "" || e.Files != nil && e.Files[0].Path == "":
 		reply.Order, reply.version = e.Order, v.Version
