@@ -1,0 +1,56 @@
+package inbox
+
+import (
+	"bytes"
+	"encoding/json"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/message"
+)
+
+// The sixth release made this inbox and its backup. Its consumer has one of two messages yet to read, and its source a reply to take.
+func TestAnInboxOfFormat6IsNotHeldByItsUpgradeAndItsBackupIsRestored(t *testing.T) {
+	t.Parallel()
+	made := unzipped(t, "lone-6")
+	var notes struct {
+		Written      time.Time
+		State, Token string
+	}
+	check(json.Unmarshal(must(fs.ReadFile(made, "notes.json")), &notes))
+	for _, restored := range []bool{false, true} {
+		dir := t.TempDir()
+		if restored {
+			check(Restore(t.Context(), Config{Dir: dir, Alone: true}, bytes.NewReader(must(fs.ReadFile(made, "backup.tar")))))
+		} else {
+			check(os.CopyFS(dir, must(fs.Sub(made, "folder"))))
+			check(os.Chmod(filepath.Join(dir, keyFile), 0o600))
+		}
+		first := &rig{Inbox: must(Open(t.Context(), settingsIn(dir))), t: t, ctx: t.Context()}
+		if restored {
+			first.wantHeld(Restored)
+			check(first.resumeAs(WentBackSendReplies))
+		} else {
+			first.wantHeld(0)
+			must(first.admit(first.ctx, reportersRoutes[0], notes.Token, ""))
+		}
+		check(first.Close())
+
+		open := func() (kv.DB, error) { return settingsIn(dir).openShard(0) }
+		r := newRigAt(t, open, Config{}, time.Until(notes.Written))
+		if page := must(r.Next(r.ctx, "desk", Step{})); len(page) != 1 || string(page[0].Body) != "unread" {
+			t.Errorf("the consumer is given %v", Refs(page))
+		}
+		source := r.resume(must(message.ParseState(notes.State)))
+		check(r.send(source, "later"))
+		if got := r.takeAll(source); !slices.Equal(got, []string{"untaken"}) {
+			t.Errorf("the source is given %q", got)
+		}
+		r.wantTexts("read", "unread", "later")
+	}
+}
