@@ -348,3 +348,58 @@ func TestStartingMakesNoStore(t *testing.T) {
 		m.wantHeld(WentBack)
 	}
 }
+
+func TestReplicasAreHeldOnlyIfNoneIsTheOriginal(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
+	for _, c := range []struct {
+		copies int
+		want   Cause
+	}{{1, 0}, {3, Copied}} {
+		m.sendRound()
+		m.stopAll()
+		for _, p := range m.machines[:c.copies] {
+			copied := filepath.Join(t.TempDir(), "copy")
+			check(os.CopyFS(copied, os.DirFS(p.config.Dir)))
+			p.config.Dir = copied
+		}
+		m.runAll()
+		if m.wantHeld(c.want); c.want != 0 {
+			check(m.resumeAs(Latest))
+		}
+		m.answerRound()
+	}
+	m.stopAll()
+	m.runAll()
+	m.wantHeld(0)
+}
+
+func TestASourcesMarkHoldsReplicasThatHaveAllGoneBack(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
+	m.stopSources()
+	m.stopAll()
+	var snapshots []func()
+	for _, p := range m.machines {
+		snapshots = append(snapshots, snapshotOf(t, p.config.Dir))
+	}
+	m.runAll()
+	state := m.asker()
+	m.stopAll()
+	for _, goBack := range snapshots {
+		goBack()
+	}
+	m.runAll()
+	m.wantHeld(0)
+	source := m.resume(state)
+	must(source.Send(m.ctx, []byte("next")))
+	for shard := 1; shard <= 2; shard++ {
+		m.eventually("every shard to be held", func() bool {
+			_, err := m.Next(m.ctx, "desk", Step{Shard: shard})
+			return errors.Is(err, ErrHeld)
+		})
+	}
+	check(m.resumeAs(WentBackSendReplies))
+	m.wantError(source.Flush(m.ctx), message.ErrLost)
+	m.wantHeld(0)
+}

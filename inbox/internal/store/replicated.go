@@ -79,7 +79,7 @@ func (store *Store) leadInTurn(ctx context.Context, index int, group route.Group
 func (s *shard) lead(group route.Group, term uint64) {
 	holdIfOld := func() error {
 		return group.HoldIfOld(s.ctx, func(wentBack bool) error {
-			return (&holdCall{why: map[bool]Cause{false: Copied, true: WentBack}[wentBack]}).on(s.ctx, s)
+			return (&holdCall{why: map[bool]Cause{false: Copied, true: WentBack}[wentBack], id: randomID()}).on(s.ctx, s)
 		})
 	}
 	for s.open(s.ctx) != nil || holdIfOld() != nil { // its lane logs why
