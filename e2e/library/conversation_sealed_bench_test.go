@@ -27,6 +27,7 @@ func BenchmarkSealing(b *testing.B) {
 				talk := testkit.Must(client.OpenConversation(lanternpost.ConversationConfig{Path: filepath.Join(b.TempDir(), "talk"), Invitation: invited, OnLoss: tellUser}))
 				defer talk.Close()
 				for b.Loop() {
+					tip.Key = testkit.NewKey()
 					testkit.Must(0, talk.Send(b.Context(), tip, nil))
 				}
 				var id inbox.StreamID
