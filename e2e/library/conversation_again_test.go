@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"lanternpost"
 	"lanternpost/internal/testkit"
@@ -54,4 +56,26 @@ func TestALetterThatWasDeletedDoesNotComeAgain(t *testing.T) {
 		testkit.Must(p.open().Queue(tip))
 		p.flushAndExpect(p.open(), "")
 	})
+}
+
+func TestARepeatOfASavedLetterIsNeverCalledRefused(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*post) error{
+		"banned": func(p *post) error { return p.Ban(p.t.Context(), p.id(), true) },
+		"full": func(p *post) error {
+			p.quota = 1000
+			p.restoreFrom(p.dir)
+			return nil
+		},
+		"down": func(p *post) error { p.cfg.Timeout = 50 * time.Millisecond; return p.Close() },
+	} {
+		for _, text := range []string{strings.Repeat("tip", 1000), ""} {
+			p := newPost(t)
+			tip := p.onDisk(text, 3000)
+			testkit.Must(0, errors.Join(p.open().Send(testkit.Context(t), tip, nil), meanwhile(p)))
+			if err := p.open().Send(testkit.Context(t), tip, nil); errors.Is(err, lanternpost.ErrRefused) || name == "full" && err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	}
 }
