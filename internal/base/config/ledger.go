@@ -88,11 +88,11 @@ func (l *Ledger) findHead(file *os.File, size, reach int64) error {
 }
 
 func (l *Ledger) parseHead(line []byte) bool {
-	fields := bytes.SplitN(bytes.TrimSpace(line), []byte(" "), 6)
-	if len(fields) != 6 || string(fields[1]) != checksum(bytes.Join(fields[2:], []byte(" "))) {
+	fields := bytes.Fields(line)
+	if len(fields) < 5 || string(fields[1]) != checksum(bytes.Join(fields[2:], []byte(" "))) {
 		return false
 	}
-	head, err := base64.StdEncoding.DecodeString(string(fields[5]))
+	head, err := base64.StdEncoding.DecodeString(string(bytes.Join(fields[5:], nil)))
 	_, scanErr := fmt.Sscanf(string(bytes.Join(fields[2:5], []byte(" "))), "%d %d %d", &l.first, &l.previous, &l.last)
 	l.Head, l.end = string(head), l.last+int64(len(line))+1
 	return err == nil && scanErr == nil && 0 < l.first && l.first <= l.previous && l.previous <= l.last
@@ -105,7 +105,7 @@ func checksum(of []byte) string {
 
 func headLine(head []byte, first, previous, at int64) []byte {
 	checked := base64.StdEncoding.AppendEncode(fmt.Appendf(nil, "%d %d %d ", first, previous, at), head)
-	return padLine(slices.Concat([]byte(headMark+checksum(checked)+" "), checked))
+	return padLine(slices.Concat([]byte(headMark+checksum(bytes.TrimSpace(checked))+" "), checked))
 }
 
 func padLine(line []byte) []byte {
