@@ -76,7 +76,7 @@ func (c *Conversation) settleCarried(name string, saved message.Print) {
 
 func listOf(ctx context.Context, l SendLine, letters ...*Sending) (list message.List, _ error) {
 	err := l.WhilePermitted(ctx, letters, func(ctx context.Context) (err error) {
-		list, err = l.Stream().List(ctx, message.Tally{})
+		list, err = l.Stream().ListWithPlaces(ctx)
 		return err
 	})
 	return list, err
@@ -84,14 +84,20 @@ func listOf(ctx context.Context, l SendLine, letters ...*Sending) (list message.
 
 // findText returns a zero entry if the list lacks the text.
 func (c *Conversation) findText(list message.List, text carried) (found message.Entry, forgotten bool) {
-	for _, entry := range list.Entries {
-		if entry.Kind != message.ItemMessage || entry.Was == (message.Print{}) {
+	texts, remembered := slices.DeleteFunc(slices.Clone(list.Entries), func(e message.Entry) bool { return e.Kind != message.ItemMessage }), false
+	for _, entry := range texts {
+		if entry.Was == (message.Print{}) {
 			continue
-		} else if forgotten = forgotten || entry.Number >= text.Place+earlierTexts; slices.Contains(text.Prints, c.digestOfPrint(entry.Was)) && found.Print == (message.Print{}) {
+		}
+		forgotten, remembered = forgotten || entry.Number >= text.Place+earlierTexts, remembered || entry.Number == text.Place
+		if slices.Contains(text.Prints, c.digestOfPrint(entry.Was)) {
 			found = entry
 		}
 	}
-	return found, forgotten && found.Number == 0
+	if at := slices.IndexFunc(texts, func(e message.Entry) bool { return e.Number == found.Number && e.Print != message.Print{} }); at >= 0 {
+		found = texts[at] // as every other list has it
+	}
+	return found, forgotten && !remembered && found.Number == 0
 }
 
 // findEarlierText returns the receipt of a letter's text, if an earlier release has delivered that.
@@ -220,7 +226,7 @@ func (f *File) QueueUnsent(from message.State, all []Unsent) error {
 		}
 		end := name.Chain(from.Secret).Next(after, unsent.Text)
 		place := earlierPart{After: hex.EncodeToString(message.Encode(nil, after)), Salt: hex.EncodeToString(name[:])}
-		if _, err := f.queue(nil, cmp.Or(unsent.Key, f.digest("\x19"+string(end.Hash[:]))), unsent.Text, nil, queued{Places: []earlierPart{place}}); err != nil {
+		if _, err := f.queue(nil, cmp.Or(unsent.Key, f.digest("\x19"+string(end.Hash[:]))), unsent.Text, nil, queued{Places: []earlierPart{place}, Named: unsent.Key != ""}); err != nil {
 			return err
 		}
 		after = end

@@ -41,6 +41,8 @@ type queued struct {
 	Places  []earlierPart `toml:"place,omitempty"`
 	// ResumeKey is that under which an app's own stream has begun its only file.
 	ResumeKey string `toml:"resume_key,omitempty"`
+	// Named says that such a stream has sent its text under the letter's key itself.
+	Named bool `toml:"named,omitempty"`
 }
 
 // room leaves more for what a stream had on its way, since that can go into the outbox only all at once.
@@ -199,6 +201,8 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 	}
 	if r.ResumeKey != "" && len(s.Files) == 1 {
 		s.Files[0].earlier.ResumeKey = r.ResumeKey
+	} else if r.Named {
+		s.textName = f.State.Secret.NameOf(letter.key, s.Text)
 	}
 	s.earlierText = f.carryText(s.key, s.Text, r.Places...)
 	s.Problem = s.checkReaders(&f.Conversation)

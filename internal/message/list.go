@@ -23,7 +23,11 @@ type Scope struct {
 }
 
 // ListRequest is the body of a KindList. It leaves out the texts and the files up to these numbers.
-type ListRequest struct{ AfterMessage, AfterFile uint64 }
+type ListRequest struct {
+	AfterMessage, AfterFile uint64
+	// Places asks for one more entry for each of the chain's last places, with only a Was. An earlier release's program knows no other print of a text.
+	Places bool
+}
 
 // Wants reports whether an entry belongs in the answer.
 func (r ListRequest) Wants(e Entry) bool {
@@ -39,12 +43,21 @@ type listCall struct {
 
 // List asks the inbox for all that it has had beyond a tally. The stream's marks then vouch for every entry. A loss that it meets stays untold.
 func (s *Stream) List(ctx context.Context, after Tally) (List, error) {
+	return s.list(ctx, ListRequest{AfterMessage: after.LastMessage, AfterFile: after.Files})
+}
+
+// ListWithPlaces is List for all, with the request's Places. The answer is not for a Ledger.
+func (s *Stream) ListWithPlaces(ctx context.Context) (List, error) {
+	return s.list(ctx, ListRequest{Places: true})
+}
+
+func (s *Stream) list(ctx context.Context, request ListRequest) (List, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.await(ctx, func() bool { return s.listing == nil }); err != nil {
 		return List{}, err
 	}
-	own := &listCall{ListRequest: ListRequest{after.LastMessage, after.Files}}
+	own := &listCall{ListRequest: request}
 	s.listing = own
 	s.announce() // for a stream that sleeps
 	s.wakeWriter()

@@ -121,6 +121,10 @@ func (s *shard) lookAtList(ctx context.Context, q ListQuery) (listState, error) 
 			return []message.Entry{{Item: message.Item{Kind: message.ItemFile, Number: closed.Number, Print: seals.filePrint(id, attachment, closed.Hash)}}}
 		}
 		state := listState{newest: t.newestStanding(stream), unlisted: stream.hasUnlistedTexts(), forgotten: old.Forgotten, first: old.entries()}
+		if q.Places {
+			places := t.lastPlaces(stream)
+			state.first = append(state.first, places.entries()...)
+		}
 		for _, had := range stream.Texts.Newest {
 			state.first = append(state.first, text(had.id, had.number))
 		}
@@ -167,6 +171,7 @@ func (l *listCall) request(c *codec) {
 	c.array(l.query.Stream[:])
 	characters(&l.query.Shown, c)
 	numbers(c, &l.query.AfterMessage, &l.query.AfterFile)
+	c.flags(&l.query.Places)
 	c.cursor(&l.query.From)
 }
 

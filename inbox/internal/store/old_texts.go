@@ -88,7 +88,8 @@ func (c *checker) listOldTexts(ctx context.Context) error {
 	}
 }
 
-func (t *txn) listOldPositions(s *stream) {
+// lastPlaces returns the prints of the places whose hashes a stream remembers.
+func (t *txn) lastPlaces(s *stream) oldTexts {
 	messages := t.messages(s)
 	old := oldTexts{Forgotten: messages.forgotten(), Gapped: s.Lost > 0 || s.Answers.Skipped > 0}
 	for first := old.Forgotten + 1; first <= messages.Count; first += trailPage {
@@ -101,8 +102,13 @@ func (t *txn) listOldPositions(s *stream) {
 			old.Prints = append(old.Prints, was[:]...)
 		}
 	}
+	return old
+}
+
+func (t *txn) listOldPositions(s *stream) {
+	old := t.lastPlaces(s)
 	row := encode(&old)
 	t.put(archiveKey(s, archivedOldTexts), row)
 	t.remember(archiveCost(archivedOldTexts, row))
-	s.Texts.Listed, s.Texts.Old = true, messages.Count
+	s.Texts.Listed, s.Texts.Old = true, s.Messages.Count
 }
