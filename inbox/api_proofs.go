@@ -53,7 +53,7 @@ func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 			return seal.IsEnvelope(start), err
 		case routeDeleteMessage:
 			stream, start, err := in.store.Start(ctx, r.message("ref"))
-			if errors.Is(err, kv.ErrDamaged) && !errors.Is(err, kv.ErrReadFailed) { // nobody can open it
+			if kv.IsLasting(err) { // nobody can open it
 				return seal.ProvesStream(r.proofs(), stream), nil
 			}
 			return seal.ProvesEnvelope(r.proofs(), stream, start), err

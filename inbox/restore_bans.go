@@ -46,7 +46,7 @@ func (in *Inbox) repeatBans(c Config) error {
 	}
 	for _, stream := range banned {
 		// A stream that has ended, or whose record is damaged, is not served anyway.
-		if err := in.store.Ban(in.ctx, stream, true); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, kv.ErrDamaged) {
+		if err := in.store.Ban(in.ctx, stream, true); err != nil && !errors.Is(err, ErrNotFound) && !kv.IsLasting(err) {
 			return err
 		}
 	}

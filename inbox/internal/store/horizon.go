@@ -163,7 +163,7 @@ func (t *txn) overtake(kind byte, owner [16]byte) {
 func (t *txn) checkNotOvertaken(kind byte, owner [16]byte, known *knownPlace) error {
 	if t.judgeHorizon(known); known == nil {
 		return nil
-	} else if _, err := t.snapshot.get(verdictKey(kind, owner)); errors.Is(err, kv.ErrDamaged) { // which must not stop every stream
+	} else if _, err := t.snapshot.get(verdictKey(kind, owner)); kv.IsLasting(err) { // which must not stop every stream
 		return nil
 	}
 	last := t.verdict(kind, owner) // an earlier release's is random, and so past the head

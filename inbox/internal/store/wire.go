@@ -117,6 +117,7 @@ func (c *codec) standing(mark *message.Mark, tally *message.Tally) {
 var knownErrors = []error{
 	ErrNotFound, ErrConflict, ErrClosed, ErrInvalid, ErrKeyExpired, errDamaged, errTooManyConsumers, errTooManyRuns,
 	kv.ErrFull, kv.ErrUnavailable, kv.ErrDamaged, context.DeadlineExceeded, ErrLargePage, kv.ErrNoSoundReplica, ErrOutdated, ErrHeld,
+	kv.ErrReadFailed,
 }
 
 // leadersError is another machine's.

@@ -1,8 +1,10 @@
 package embedded
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -22,7 +24,7 @@ const (
 	ballastPause  = 250 * time.Millisecond
 )
 
-// ballast is space that is allocated to empty files, so a backup does not grow by it.
+// ballast is space that files hold for nothing else.
 type ballast struct {
 	mu   sync.Mutex
 	held int
@@ -46,10 +48,24 @@ func (d *disk) holdBallast() {
 		if err != nil {
 			return
 		}
-		if err := errors.Join(file.Preallocate(0, ballastBytes), file.Close()); IsFull(err) {
+		if err := errors.Join(takeBallast(file), file.Close()); IsFull(err) {
 			return
 		}
 	}
+}
+
+// takeBallast leaves the file empty if it can, so that a copy of the folder does not grow by it. Pebble allocates
+// only on Linux, and not every file system does. Elsewhere it writes bytes that cannot be compressed.
+func takeBallast(file vfs.File) error {
+	if err := file.Preallocate(0, ballastBytes); runtime.GOOS == "linux" && (err == nil || IsFull(err)) {
+		return err
+	} else if info, err := file.Stat(); err != nil || info.Size() == ballastBytes {
+		return err
+	}
+	filler := make([]byte, ballastBytes)
+	rand.Read(filler)
+	_, err := file.WriteAt(filler, 0)
+	return err
 }
 
 func (d *disk) dropBallast() {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/big"
 	"strings"
@@ -13,33 +14,62 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store/reread"
 	"lanternpost/internal/base/kv"
 )
 
 // isDamage reports whether a read met a block that is wrong, or that the disk cannot return.
-func isDamage(err error) bool {
-	failure, ok := errors.AsType[*fs.PathError](err)
-	return pebble.IsCorruptionError(err) || ok && failure.Op == "read" && !errors.Is(err, fs.ErrClosed)
-}
+func isDamage(err error) bool { return pebble.IsCorruptionError(err) || reread.Refused(err) }
 
 // Open implements vfs.FS.
 func (d *disk) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.FS.Open(path, options...)
-	if err != nil || !isTable(path) {
+	if !isTable(path) {
 		return file, err
+	} else if err != nil {
+		d.pauseAfterFailure()
+		return nil, err
 	}
-	return readTable{file}, nil
+	return readTable{file, path}, nil
 }
 
-// readTable has Pebble take any read that fails, such as one past the end, for damage.
-type readTable struct{ vfs.File }
+// readTable has Pebble take any read that fails for damage, so that it names the table and steers round it.
+type readTable struct {
+	vfs.File
+	path string
+}
 
 func (f readTable) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	if err != nil {
-		err = fmt.Errorf("%w: %s", pebble.ErrCorruption, err.Error())
+	if errors.Is(err, io.EOF) {
+		return n, fmt.Errorf("%w: %s", pebble.ErrCorruption, err.Error())
+	} else if err != nil {
+		return n, &refusedRead{f.path, offset, len(p), err.Error()}
 	}
-	return n, err
+	return n, nil
+}
+
+// refusedRead is the failure of a read of a table that may be sound.
+type refusedRead struct {
+	path   string
+	offset int64
+	size   int
+	reason string
+}
+
+func (r *refusedRead) Error() string { return r.reason }
+
+func (*refusedRead) Unwrap() error { return pebble.ErrCorruption }
+
+// hasPassed reports whether the read would now succeed, or is no longer needed.
+func (r *refusedRead) hasPassed(files vfs.FS) bool {
+	file, err := files.Open(r.path)
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	defer file.Close()
+	_, err = file.ReadAt(make([]byte, r.size), r.offset)
+	return err == nil
 }
 
 // refusedByPebble returns the error of an opening. Pebble does not mark all that it finds wrong
@@ -48,6 +78,8 @@ func refusedByPebble(dir string, err error) error {
 	_, bySystem := errors.AsType[syscall.Errno](err)
 	if IsFull(err) || errors.Is(err, fs.ErrPermission) || bySystem && !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	} else if errors.Is(firstLine(err), kv.ErrReadFailed) {
+		return asDamage(err)
 	}
 	return damaged(dir, fmt.Sprintf("has a file that is wrong or missing (%v)", firstLine(err)))
 }
@@ -60,9 +92,12 @@ func asDamage(err error) error {
 	return err
 }
 
-// firstLine leaves out the line of its own bookkeeping that Pebble adds to an error.
+// firstLine leaves out the line of its own bookkeeping that Pebble adds to an error. It marks a read that the disk refused.
 func firstLine(err error) error {
 	line, _, _ := strings.Cut(err.Error(), "\n")
+	if errors.As(err, new(*refusedRead)) || reread.Refused(err) {
+		return fmt.Errorf("%s (%w)", line, kv.ErrReadFailed)
+	}
 	return errors.New(line)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store/embedded/slots"
+	"lanternpost/inbox/internal/store/reread"
 	"lanternpost/internal/base/kv"
 )
 
@@ -63,10 +64,12 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 }
 
 func open(files vfs.FS, dir string, memory int64, unsynced bool, logger *slog.Logger) (*database, error) {
+	files = reread.FS{FS: files}
 	d := &database{records: &recordCache{capacity: int(memory / recordPart)}}
 	d.disk = &disk{FS: files, dir: dir, unsynced: unsynced, logger: logger, witness: witness{files: files, dir: dir}, pieces: pieces{path: files.PathJoin(dir, piecesName)}}
 	d.disk.fullWarnings.Interval, d.disk.damageWarnings.Interval = logEvery, logEvery
 	d.reshaped.Store(true)
+	d.jam.closed = make(chan struct{})
 	d.watchForJam()
 	options := &pebble.Options{
 		FS:                          d.disk,
@@ -224,6 +227,7 @@ func (d *database) close() error {
 		return nil
 	}
 	d.closed = true
+	close(d.jam.closed)
 	return errors.Join(d.closePebble(), d.disk.pieces.close(), d.disk.witness.close(), d.options.Lock.Close())
 }
 

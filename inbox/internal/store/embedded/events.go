@@ -25,16 +25,25 @@ func (d *database) events(logger *slog.Logger) *pebble.EventListener {
 		FlushEnd:      d.flushEnded,
 		CompactionEnd: d.compactionEnded,
 		BackgroundError: func(err error) {
-			if !pebble.IsCorruptionError(err) {
-				failed.Do(func() { logger.Error("the store cannot rewrite its files, and keeps trying", "error", err.Error()) })
+			if pebble.IsCorruptionError(err) {
+				time.Sleep(retryPause) // only the gathering of statistics keeps meeting damage, and it holds no lock
+				return
 			}
-			time.Sleep(retryPause)
+			failed.Do(func() { logger.Error("the store cannot rewrite its files, and keeps trying", "error", err.Error()) })
+			d.disk.failed.Store(true)
 		},
 		// The default ends the process, and prints keys, which name streams.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			d.fences.surround(info.Bounds.Start, info.Bounds.End.Key)
 			d.disk.logDamage(info.Path)
 		},
+	}
+}
+
+// pauseAfterFailure slows the next try at a table. Pebble reports a failure under its main lock, for which every transaction would wait.
+func (d *disk) pauseAfterFailure() {
+	if d.failed.Swap(false) {
+		time.Sleep(retryPause)
 	}
 }
 

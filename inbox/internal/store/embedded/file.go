@@ -19,6 +19,7 @@ var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, w
 func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	d.countFiles()
 	if isTable(path) {
+		d.pauseAfterFailure()
 		file, err := d.FS.Create(path, category)
 		if err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package embedded
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -14,29 +15,65 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-// deepReclaims is the least time between reclaimings once a jam is maxSublevels deep. Each adds a table to it.
-const deepReclaims = time.Hour
+const (
+	// deepReclaims is the least time between reclaimings once a jam is maxSublevels deep. Each adds a table to it.
+	deepReclaims = time.Hour
+	// A read that the disk has refused is tried again after these times, and those between.
+	firstProbe, lastProbe = 100 * time.Millisecond, time.Minute
+)
 
 // jam is a damaged table in level 0. Pebble steers round damage only in the other levels. Here it
 // repeats the compaction for ever, ahead of Reclaim's, and holds all commits once enough tables
-// have piled up. So from then on this process opens it with no compactions of its own, and no limit.
+// have piled up. So while there is one, it is opened with no compactions of its own, and no limit.
 type jam struct {
-	met      context.Context // done once there is one
-	meet     context.CancelFunc
+	watch    atomic.Pointer[jamWatch]
+	closed   chan struct{} // with the database
 	avoiding sync.Mutex
 	avoided  atomic.Bool               // the database has been opened so
 	deepAt   atomic.Pointer[time.Time] // the last reclaiming of a deep one
 }
 
+type jamWatch struct {
+	met  context.Context
+	meet context.CancelCauseFunc
+}
+
+// met is done while there is a jam.
+func (j *jam) met() context.Context { return j.watch.Load().met }
+
 func (d *database) watchForJam() {
-	d.jam.met, d.jam.meet = context.WithCancel(context.Background())
-	context.AfterFunc(d.jam.met, func() { _ = d.avoidJam() }) // Reclaim tries again, and reports
+	met, meet := context.WithCancelCause(context.Background())
+	d.jam.watch.Store(&jamWatch{met, meet})
+	context.AfterFunc(met, func() {
+		_ = d.avoidJam() // Reclaim tries again, and reports
+		if read, refused := errors.AsType[*refusedRead](context.Cause(met)); refused {
+			d.liftJamAfter(read)
+		}
+	})
+}
+
+// liftJamAfter lets Pebble compact again once the read that made the jam succeeds.
+func (d *database) liftJamAfter(read *refusedRead) {
+	lift := sync.OnceFunc(d.watchForJam)
+	for wait, lifted := firstProbe, false; !lifted; wait = min(2*wait, lastProbe) {
+		select {
+		case <-d.jam.closed:
+			return
+		case <-time.After(wait):
+		}
+		if read.hasPassed(d.disk.FS) {
+			d.reclaiming.Lock() // or every call would wait behind this for a reclaiming's end
+			lift()
+			lifted = d.reopen() == nil
+			d.reclaiming.Unlock()
+		}
+	}
 }
 
 func (j *jam) notice(info pebble.CompactionInfo) {
 	below := func(input pebble.LevelInfo) bool { return input.Level > 0 && len(input.Tables) > 0 }
 	if isDamage(info.Err) && !slices.ContainsFunc(info.Input, below) {
-		j.meet()
+		j.watch.Load().meet(info.Err)
 	}
 }
 
@@ -72,10 +109,11 @@ func (d *database) openPebble() (*pebble.DB, error) {
 	if err := dropDamagedOptions(d.disk.FS, d.disk.dir, d.options); err != nil {
 		return nil, err
 	}
-	options, jammed := d.options.Clone(), d.jam.met.Err() != nil
+	options, jammed := d.options.Clone(), d.jam.met().Err() != nil
 	if jammed {
 		options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, math.MaxInt32
 	}
+	d.jam.avoided.Store(false) // a new jam may be met before this returns
 	for {
 		db, err := pebble.Open(d.disk.dir, options)
 		if err != nil {

@@ -23,6 +23,7 @@ const (
 // So the disk gets its space back, and no gap shows the size of what was deleted. Gaps that it cannot fill are blanked.
 func (d *database) erasePieces(ctx context.Context) (failure error) {
 	p := &d.disk.pieces
+	orphans := d.use(func(db *pebble.DB) error { return d.freeOrphans(ctx, db) })
 	for round := 0; failure == nil; round++ {
 		if d.disk.unsynced {
 			failure = cmp.Or(d.disk.need(logFloor), ctx.Err())
@@ -44,7 +45,7 @@ func (d *database) erasePieces(ctx context.Context) (failure error) {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return cmp.Or(d.use(func(*pebble.DB) error { return fatalUnlessFull(p.Erase()) }), failure, p.unsurveyed)
+	return cmp.Or(d.use(func(*pebble.DB) error { return fatalUnlessFull(p.Erase()) }), failure, orphans, p.unsurveyed)
 }
 
 // move is a piece, those of its slots that it leaves, and their copies.

@@ -23,6 +23,7 @@ type pieces struct {
 	*slots.File
 	path       string
 	unsurveyed error         // some owners cannot be read, so all slots that the file had count as held
+	noOrphans  atomic.Bool   // a search has left none
 	named      atomic.Uint64 // the writes to which rows may point
 
 	placing sync.Mutex   // held from reading pointers until their changes are committed
@@ -139,7 +140,7 @@ func (d *database) readPiece(pointer pieceRow) ([]byte, error) {
 	case errors.Is(err, io.EOF) || err == nil && crc32.Checksum(value, castagnoli) != pointer.sum:
 		return nil, fmt.Errorf("%w: a piece in %s is not what was saved", kv.ErrDamaged, d.disk.pieces.path)
 	case err != nil:
-		return nil, fmt.Errorf("%w (%w)", asDamage(err), kv.ErrReadFailed)
+		return nil, asDamage(err)
 	}
 	return append(value, pointer.rest...), nil
 }
@@ -163,6 +164,7 @@ func (d *database) writePiece(value []byte) (none pieceRow, _ error) {
 type placement struct {
 	rows         []kv.Pair
 	taken, ended []slots.Slot
+	orphans      bool // it may leave some
 }
 
 // commitWithPieces is commit, for writes of which some may be pieces.
@@ -196,7 +198,7 @@ func (d *database) commitWithPieces(db *pebble.DB, writes []kv.Pair, options *pe
 	})
 }
 
-// remove deletes whichever rows a piece has. Damage does not stop that, but it can keep the slots from being freed.
+// remove deletes whichever rows a piece has. Damage does not stop that, but it leaves an orphan.
 func (plan *placement) remove(db *pebble.DB, key []byte, pointers map[string]pieceRow) (err error) {
 	pointer, again := pointers[string(key)]
 	var own []byte
@@ -210,7 +212,7 @@ func (plan *placement) remove(db *pebble.DB, key []byte, pointers map[string]pie
 		plan.rows = append(plan.rows, kv.Pair{Key: pointerKey(key)})
 		plan.disown(pointer, pointer.slots)
 	case errors.Is(err, kv.ErrDamaged):
-		plan.rows = append(plan.rows, kv.Pair{Key: key}, kv.Pair{Key: pointerKey(key)})
+		plan.rows, plan.orphans = append(plan.rows, kv.Pair{Key: key}, kv.Pair{Key: pointerKey(key)}), true
 	case err != nil:
 		return err
 	case again || own != nil:
@@ -232,6 +234,9 @@ func (d *database) commitPlacement(db *pebble.DB, options *pebble.WriteOptions, 
 	err := workOut(&plan)
 	if err == nil {
 		err = d.commit(db, plan.rows, options)
+	}
+	if plan.orphans {
+		p.noOrphans.Store(false)
 	}
 	if err != nil {
 		p.Release(plan.taken)

@@ -47,13 +47,13 @@ func (d *database) Reclaim(ctx context.Context) error {
 func (d *database) eraseRows(ctx context.Context) error {
 	attempt, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if d.jam.met.Err() == nil {
-		defer context.AfterFunc(d.jam.met, cancel)()
+	if d.jam.met().Err() == nil {
+		defer context.AfterFunc(d.jam.met(), cancel)()
 		err := d.reclaim(attempt)
-		if errors.Is(err, kv.ErrDamaged) && d.jam.met.Err() == nil && d.prepareFenced() {
+		if errors.Is(err, kv.ErrDamaged) && d.jam.met().Err() == nil && d.prepareFenced() {
 			err = d.reclaim(attempt)
 		}
-		if d.jam.met.Err() == nil {
+		if d.jam.met().Err() == nil {
 			return err
 		}
 	}

@@ -40,6 +40,7 @@ type disk struct {
 	usage    usage
 	seen     atomic.Pointer[freeSpace]
 	opening  atomic.Bool
+	failed   atomic.Bool // a flush or a compaction has, since the last pause
 
 	fullWarnings, damageWarnings rate.Sometimes
 }

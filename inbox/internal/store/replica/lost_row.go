@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 
 	"lanternpost/internal/base/kv"
 )
@@ -34,7 +33,7 @@ func (g *Group) try(key []byte, answer func(damaged bool)) {
 	}
 	done := func(err error) {
 		g.trying.Store(false)
-		answer(errors.Is(err, kv.ErrDamaged) && !errors.Is(err, kv.ErrReadFailed))
+		answer(kv.IsLasting(err))
 	}
 	g.events.add(func() {
 		f := g.folder

@@ -14,6 +14,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/reread"
 )
 
 const (
@@ -50,7 +52,7 @@ func syncedLength(header []byte) (synced int64) {
 // Read returns the last head of the log in dir, and all its entries. It changes nothing.
 func Read(files vfs.FS, dir string) (Record, error) {
 	path := files.PathJoin(dir, Name)
-	file, err := files.Open(path)
+	file, err := reread.FS{FS: files}.Open(path)
 	if err != nil {
 		return Record{}, err
 	}
