@@ -39,7 +39,7 @@ const (
 var (
 	ErrRejected  = errors.New("rejected")
 	ErrUnsealed  = fmt.Errorf("it is neither sealed nor signed%.0w", ErrRejected)
-	ErrForOthers = fmt.Errorf("it is sealed for someone else%.0w", ErrRejected)
+	ErrForOthers = fmt.Errorf("it is sealed for someone else, or has been altered%.0w", ErrRejected)
 	ErrForged    = fmt.Errorf("it is altered, forged or from another conversation%.0w", ErrRejected)
 )
 

@@ -45,7 +45,10 @@ func ParseCard(text string) (Card, error) {
 		return Card{}, bad
 	}
 	name, nameErr := ParseName(parts[0])
-	_, recipientErr := age.ParseX25519Recipient(parts[1])
+	recipient, recipientErr := age.ParseX25519Recipient(parts[1])
+	if recipientErr == nil { // which has checked only the length
+		_, recipientErr = recipient.Wrap(make([]byte, 16))
+	}
 	signer, signerErr := keys.ParseID(parts[2])
 	if errors.Join(nameErr, recipientErr, signerErr) != nil {
 		return Card{}, bad

@@ -183,3 +183,23 @@ func FuzzKeys(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAlteredTipIsNeverCalledOnlySomeoneElses(t *testing.T) {
+	key := testkit.Must(NewKey("ann"))
+	source, stream := newSource(1, key)
+	tip := tipOf(source, "hello")
+	for at := range tip[:200] { // the header, in which age cannot tell the two apart
+		altered := bytes.Clone(tip)
+		altered[at] ^= 1
+		if _, err := readTip(key, bytes.NewReader(altered), stream); err == nil || errors.Is(err, ErrForOthers) && !strings.Contains(err.Error(), "altered") {
+			t.Fatalf("byte %d: %v", at, err)
+		}
+	}
+}
+
+func TestACardForWhichNothingCanBeSealedIsRefused(t *testing.T) {
+	const zero = "age1qqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqq5cu47z"
+	if _, err := ParseCard("bob:" + zero + ":" + testkit.Must(NewKey("bob")).Card().signer.String()); err == nil {
+		t.Error("it was accepted")
+	}
+}

@@ -33,7 +33,7 @@ func (o *outcome) note(err error) bool {
 
 func (o outcome) err() error { return cmp.Or(o.failure, o.damage) }
 
-// unlessDamage is for the tidying at a start. The database logs damage, and the rest of it must open.
+// unlessDamage is for work that decides nothing for good by what it cannot read. Other work takes kv.UnlessLasting.
 func unlessDamage(err error) error {
 	if errors.Is(err, kv.ErrDamaged) {
 		return nil

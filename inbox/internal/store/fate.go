@@ -1,5 +1,7 @@
 package store
 
+import "lanternpost/internal/base/kv"
+
 // Fate is what has become of a reply.
 type Fate string
 
@@ -47,7 +49,7 @@ func (t *txn) repliesReceived(s *stream) uint64 {
 func (t *txn) heldAndTaken(s *stream, last uint64) (count uint64) {
 	for from := uint64(1); from <= last && s.Received.Bytes > 0; {
 		rows, err := t.snapshot.from.Scan(t.snapshot.ctx, replyKey(s.alias, from), replyKey(s.alias, last+1), deleteStep)
-		if t.note(unlessDamage(err)); len(rows) == 0 {
+		if t.note(kv.UnlessLasting(err)); len(rows) == 0 {
 			break
 		}
 		for _, row := range rows {

@@ -123,7 +123,7 @@ func (t *txn) judgeAge(outside Evidence) {
 // takeSign reads and deletes a row.
 func (t *txn) takeSign(k key) []byte {
 	sign, err := t.snapshot.get(k)
-	if t.note(unlessDamage(err)); sign != nil { // the rest of a damaged store must still serve
+	if t.note(kv.UnlessLasting(err)); sign != nil { // the rest of a damaged store must still serve
 		t.delete(k)
 	}
 	return sign

@@ -15,7 +15,7 @@ func (s *shard) upgradeReplies(ctx context.Context) error {
 		return err
 	}
 	for _, list := range []func(context.Context) error{s.listUnfetched, s.listDeleted} {
-		if err := list(ctx); err != nil && !kv.IsLasting(err) {
+		if err := kv.UnlessLasting(list(ctx)); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
@@ -77,6 +78,6 @@ func (t *txn) readUnlessDamaged(k key) []byte {
 		return t.writes[at].Value
 	}
 	value, err := t.snapshot.get(k)
-	t.note(unlessDamage(err))
+	t.note(kv.UnlessLasting(err))
 	return value
 }

@@ -1,6 +1,10 @@
 package store
 
-import "lanternpost/internal/message"
+import (
+	"lanternpost/internal/message"
+
+	"lanternpost/internal/base/kv"
+)
 
 // oldSaves returns the last saves of a stream from before there were marks. Each upgrade of an old backup gives
 // it another first mark, so they are digests of what it holds, wherever the store can tell all of that.
@@ -33,6 +37,6 @@ func (t *txn) digestFiles(s *stream) (sum [16]byte, whole bool) {
 			count++
 		}
 	}
-	t.err = unlessDamage(t.err) // which must not keep the source out
+	t.err = kv.UnlessLasting(t.err) // which must not keep the source out
 	return sum, count == s.LastFile.Number
 }

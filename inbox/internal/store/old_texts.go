@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
@@ -62,7 +63,7 @@ func (r *streamRecord) hasUnlistedTexts() bool { return !r.Texts.Listed && r.Mes
 // listOldTexts takes as many commits as it needs, and may be repeated. An entry that cannot be read is listed by its position alone.
 func (c *checker) listOldTexts(ctx context.Context) error {
 	held, err := c.newestEntries(ctx, func(entry entryRecord) (wanted, last bool) { return entry.Number != 0, false })
-	if unlessDamage(err) != nil {
+	if kv.UnlessLasting(err) != nil {
 		return err
 	}
 	for slices.Reverse(held); ; {

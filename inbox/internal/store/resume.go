@@ -77,7 +77,7 @@ func (r *resumeCall) request(c *codec) {
 func (r *resumeCall) on(ctx context.Context, s *shard) error {
 	call := *r
 	if !call.release && call.how == WentBackWithdrawReplies {
-		return unlessDamage(s.withdrawUntaken(ctx, call.hold)) // a reply that cannot be read cannot be sent
+		return kv.UnlessLasting(s.withdrawUntaken(ctx, call.hold)) // a reply that cannot be read cannot be sent
 	} else if !call.release {
 		return nil
 	}

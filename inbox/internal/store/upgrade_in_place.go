@@ -26,7 +26,7 @@ func (s *shard) tidy(ctx context.Context) error {
 			return err
 		}
 		next, _, err := s.onePage(ctx, from, in(from[0]).end(), walkStep, s.tidying)
-		if err := unlessDamage(err); err != nil {
+		if err := kv.UnlessLasting(err); err != nil {
 			return err
 		}
 		if later := untidyTables[slices.Index(untidyTables, from[0])+1:]; next == nil && len(later) > 0 {
@@ -84,7 +84,7 @@ func (t *txn) beginUpgradeInPlace(from uint8) {
 // ChangeIDs gives each held message whose ID is among the keys the ID beside that. It needs every database.
 func (store *Store) ChangeIDs(ctx context.Context, ids map[MessageID]MessageID) error {
 	return store.inAll(func(_ int, s *shard) error {
-		return unlessDamage(s.each(ctx, in(tableLog), func(pair kv.Pair) (task, error) {
+		return kv.UnlessLasting(s.each(ctx, in(tableLog), func(pair kv.Pair) (task, error) {
 			found, err := decode[entryRecord](pair.Value)
 			id := ids[found.ID]
 			if err != nil || id == (MessageID{}) {

@@ -162,7 +162,9 @@ func (c *reporterSaveCommand) Run(ctx context.Context, parent *reporterCommand) 
 		if tip.File != nil && !tip.Repeat {
 			err = t.save(ctx, m.Ref, c.Into)
 		}
-		if err != nil && m.Attachment != nil && !errors.Is(err, seal.ErrForOthers) {
+		if m.Attachment != nil && errors.Is(err, seal.ErrForOthers) {
+			fmt.Fprintf(os.Stderr, "File %s was left out: %v.\n", m.Ref.Short(), err)
+		} else if err != nil && m.Attachment != nil {
 			unsaved = errors.Join(unsaved, fmt.Errorf("file %s was not saved: %w", m.Ref.Short(), err))
 		}
 	}

@@ -26,11 +26,11 @@ func (d *database) freeOrphans(ctx context.Context, db *pebble.DB) error {
 			owner.rest = bytes.Clone(owner.rest)
 			orphans = append(orphans, owner)
 		} else {
-			unread = cmp.Or(unread, unlessLasting(err))
+			unread = cmp.Or(unread, kv.UnlessLasting(err))
 		}
 		return ctx.Err() == nil
 	})
-	failure = cmp.Or(ctx.Err(), unlessLasting(failure), unread)
+	failure = cmp.Or(ctx.Err(), kv.UnlessLasting(failure), unread)
 	for some := range slices.Chunk(orphans, packStep) {
 		failure = cmp.Or(failure, d.commitPlacement(db, pebble.Sync, func(plan *placement) error { return plan.free(db, some) }))
 	}
@@ -58,12 +58,4 @@ func (plan *placement) free(db *pebble.DB, suspects []pieceRow) error {
 func isOrphan(db *pebble.DB, owner pieceRow) (bool, error) {
 	pointer, err := pointerOf(db, owner.rest)
 	return err == nil && !slices.Equal(pointer.slots, owner.slots), err
-}
-
-// unlessLasting drops the error of wrong bytes, past which no later search would see.
-func unlessLasting(err error) error {
-	if kv.IsLasting(err) {
-		return nil
-	}
-	return err
 }
