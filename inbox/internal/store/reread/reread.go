@@ -3,6 +3,7 @@ package reread
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"time"
 
@@ -21,34 +22,29 @@ func Refused(err error) bool {
 	return ok && failure.Op == "read" && !errors.Is(err, fs.ErrClosed)
 }
 
-// FS is a disk whose files do so.
+// FS is a disk whose Open returns files that do so.
 type FS struct{ vfs.FS }
 
 // Open implements vfs.FS.
 func (d FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	return wrap(d.FS.Open(path, options...))
-}
-
-// OpenReadWrite implements vfs.FS.
-func (d FS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return wrap(d.FS.OpenReadWrite(path, category, options...))
-}
-
-type file struct{ vfs.File }
-
-func wrap(f vfs.File, err error) (vfs.File, error) {
+	opened, err := d.FS.Open(path, options...)
 	if err != nil {
 		return nil, err
 	}
-	return file{f}, nil
+	return file{opened}, nil
 }
+
+type file struct{ vfs.File }
 
 func (f file) Read(p []byte) (int, error) {
 	return persist(func(done int) (int, error) { return f.File.Read(p[done:]) })
 }
 
-func (f file) ReadAt(p []byte, offset int64) (int, error) {
-	return persist(func(done int) (int, error) { return f.File.ReadAt(p[done:], offset+int64(done)) })
+func (f file) ReadAt(p []byte, offset int64) (int, error) { return At(f.File, p, offset) }
+
+// At is ReadAt, for any file.
+func At(f io.ReaderAt, p []byte, offset int64) (int, error) {
+	return persist(func(done int) (int, error) { return f.ReadAt(p[done:], offset+int64(done)) })
 }
 
 func persist(readRest func(done int) (int, error)) (done int, _ error) {

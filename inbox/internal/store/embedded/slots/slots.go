@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/reread"
 )
 
 const (
@@ -151,7 +153,7 @@ func (f *File) fill(slots []Slot, content []byte) ([]Slot, error) {
 // Read fills the start of a buffer.
 func (f *File) Read(slots []Slot, buffer []byte) error {
 	for offset, part := range runs(slots, buffer) {
-		if _, err := f.file.ReadAt(part, offset); err != nil {
+		if _, err := reread.At(f.file, part, offset); err != nil {
 			return err
 		}
 	}
