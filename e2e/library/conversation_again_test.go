@@ -2,9 +2,13 @@ package library_test
 
 import (
 	"errors"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,4 +82,26 @@ func TestARepeatOfASavedLetterIsNeverCalledRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Otherwise a letter of many files would never get through a line that keeps breaking.
+func TestARepeatDoesNotUploadItsSmallFilesAgain(t *testing.T) {
+	sealedAndNot(t, func(t *testing.T, p *post) {
+		var passed atomic.Int64
+		p.cfg.Inbox = p.Key() + "@" + testkit.Serve(t, func(source *net.TCPConn) {
+			if in, err := net.Dial("tcp", p.place); err == nil {
+				defer in.Close()
+				go func() { defer source.Close(); _, _ = io.Copy(source, in) }()
+				_, _ = io.Copy(writerFunc(func(piece []byte) (int, error) { passed.Add(int64(len(piece))); return in.Write(piece) }), source)
+			}
+		})
+		tip, receipts := p.onDisk("", slices.Repeat([]int{30_000}, 40)...), 0
+		testkit.Must(0, p.open().Send(testkit.Context(t), tip, nil))
+		first := passed.Load()
+		p.cfg.OnSaved = func(lanternpost.Saved) error { receipts++; return nil }
+		testkit.Must(0, p.open().Send(testkit.Context(t), tip, nil))
+		if again := passed.Load() - first; again > first/4 || receipts != 40 || len(p.held()) != 40 {
+			t.Errorf("after %d bytes, the repeat took %d for %d receipts", first, again, receipts)
+		}
+	})
 }

@@ -311,8 +311,9 @@ func (s *Sending) adopt(c *Conversation, r *earlierSend) error {
 	if p, found := take(func(p earlierPart) bool {
 		return s.Text != nil && (p.Name == textName || repeats && p.Name == anyText)
 	}); found {
-		body, err := s.Words, error(nil)
+		body := s.Words
 		if s.readers != nil {
+			var err error
 			if body, err = s.readEnvelope(envelope(textName)); errors.Is(err, fs.ErrNotExist) { // so it was saved, or sealed for others
 				body = nil
 			} else if err != nil {

@@ -46,8 +46,10 @@ func TestAnEarlierReleasesSendIsCarriedOnByItsCommandUntilAReply(t *testing.T) {
 				}
 				return text
 			}
-			if carries("k", c.path) == replied || carries("k", c.path) == replied || carries("another", c.path) {
-				t.Errorf("%s, after a reply: %v: a script's repeat is taken wrongly", c.fixture, replied)
+			for _, key := range []string{"k", "k", "another"} {
+				if carries(key, c.path) != (key == "k" && !replied) {
+					t.Errorf("%s, after a reply: %v: a script's letter under %q is taken wrongly", c.fixture, replied, key)
+				}
 			}
 			if testkit.Must(0, file.Reload()); replied && !slices.ContainsFunc(file.keys, func(k drawnKey) bool { return carries(k.Key, c.path) }) {
 				t.Errorf("%s: none of its stored keys carries it on", c.fixture)

@@ -111,8 +111,8 @@ func (c *SendCommand) chooseReporter(s *source) (name string, err error) {
 	return name, err
 }
 
-func (c *SendCommand) send(ctx context.Context, s *source, letter lanternpost.Letter, isNew bool, checkLate func() error) error {
-	again, err := sendAgain, error(nil)
+func (c *SendCommand) send(ctx context.Context, s *source, letter lanternpost.Letter, isNew bool, checkLate func() error) (err error) {
+	again := sendAgain
 	if c.Key != nil {
 		letter.Key = *c.Key
 		err = s.conversation.Send(s.untilLoss, letter, nil)
