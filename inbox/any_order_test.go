@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -49,6 +50,7 @@ func (h holding) clone() holding {
 
 // visitor is a source's app, with all that it has stored.
 type visitor struct {
+	keeper   *keeper // whose ledger goes with the state
 	state    message.State
 	items    int             // how many have entered its recent list
 	had      map[string]int  // replies, with the count of items when each came
@@ -180,20 +182,23 @@ func (s *restoreStory) visit(who int) {
 	v, held, crashes := &s.visitors[who], &s.held[who], s.random.IntN(4) == 0
 	source := s.resume(v.state)
 	defer func() { source.Close() }()
-	if _, err := source.Welcome(s.ctx); err != nil {
-		loss, ok := errors.AsType[*message.LossError](err)
-		if !ok || !v.restored {
-			s.fail("the source was told: %v", err)
-		} else if crashes {
-			return
-		}
-		s.acceptLoss(v, held, *loss)
+	_, err := source.Welcome(s.ctx)
+	if err != nil && (!errors.Is(err, message.ErrWentBack) || !v.restored) {
+		s.fail("the source was told: %v", err)
+	} else if err != nil && crashes {
+		return
+	}
+	_ = source.Close()
+	k := cmp.Or(v.keeper, s.keeperOf(v.state)).clone()
+	k.state = v.state
+	source, loss := k.connect()
+	if err != nil {
+		s.acceptLoss(v, held, loss)
+		v.keeper = k.clone()
 		if v.store(source, held); s.random.IntN(4) == 0 {
 			return
 		}
-		source = s.resume(v.state)
 	}
-	must(source.Welcome(s.ctx))
 	v.restored, held.known = false, true
 	for number := uint64(1); number <= v.state.Saved.Number; number++ {
 		if !held.messages[number] && !v.toldLost[number] {
@@ -221,7 +226,8 @@ func (s *restoreStory) visit(who int) {
 		v.items++
 		v.had[reply] = v.items
 	}
-	v.items += items
+	check(k.ledger.Learn(must(source.List(s.ctx, k.ledger.Known()))))
+	v.items, v.keeper = v.items+items, k
 	if v.store(source, held); s.random.IntN(2) == 0 {
 		source.Keep(v.state.Received())
 		check(source.Flush(s.ctx))
@@ -235,24 +241,20 @@ func (s *restoreStory) visit(who int) {
 
 func (h holding) lacksFile(name string) bool { return !slices.Contains(h.files, name) }
 
-func (s *restoreStory) acceptLoss(v *visitor, held *holding, loss message.LossError) {
-	loss, others := message.OwnLoss(loss)
-	if others && !v.unlisted || loss.EarlierMessages && v.items < message.MaxRecent || loss.RepliesMayRepeat && v.state.Received() == 0 {
-		s.fail("after %d items the source was told %+v", v.items, loss)
-	}
-	for number := uint64(1); number <= v.state.Saved.Number; number++ {
-		named := loss.FirstMessage <= number && number <= loss.LastMessage
-		if named && held.messages[number] && !loss.SomeMayRemain {
-			s.fail("message %d is called lost", number)
+func (s *restoreStory) acceptLoss(v *visitor, held *holding, loss message.Loss) {
+	for _, run := range loss.Messages {
+		for number := run[0]; number <= run[1]; number++ {
+			if held.messages[number] {
+				s.fail("message %d is called lost", number)
+			}
+			v.toldLost[number] = true
 		}
-		v.toldLost[number] = v.toldLost[number] || named || loss.EarlierMessages && !held.messages[number]
 	}
 	left := slices.DeleteFunc(slices.Clone(v.files), held.lacksFile)
-	gone := uint64(len(v.files) - len(left))
-	if exact := loss.Files == gone; loss.Files > gone || !exact && !loss.EarlierFiles || exact && loss.EarlierFiles && v.items < message.MaxRecent {
+	if loss.Files.Count() != uint64(len(v.files)-len(left)) {
 		s.fail("of the files %v the store has %v, and the source was told %+v", v.files, held.files, loss)
 	}
-	v.files, v.warned = left, v.warned || loss.RepliesMayRepeat
+	v.files, v.warned = left, true
 }
 
 // receive takes some of the replies that the app has not had, which must come in order. It returns those and any repeats.

@@ -14,16 +14,13 @@ func (m *movingInbox) readFile(ref Ref) ([]byte, error) {
 }
 
 // lossOf returns what the first source is told as it next connects, and resumes it.
-func (m *movingInbox) lossOf(t *testing.T) *message.LossError {
+func (m *movingInbox) lossOf(t *testing.T) (loss lossTold) {
 	t.Helper()
 	_ = m.sources[0].Close()
-	source := m.resumeVia(m.sources[0].State(), m.dial)
-	err := m.send(source, "anything")
-	loss, told := errors.AsType[*message.LossError](err)
-	if !told {
-		t.Fatalf("the source was told %v", err)
+	before := m.sources[0].State()
+	if m.sources[0], loss = m.comeBack(before); m.sources[0].State().Losses == before.Losses {
+		t.Fatal("the source has met no loss")
 	}
-	m.sources[0] = m.resumeVia(source.State(), m.dial)
 	return loss
 }
 

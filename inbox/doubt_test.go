@@ -43,8 +43,8 @@ func TestADownloadsLostMarkCastsNoDoubtOnMessages(t *testing.T) {
 
 	r.restore()
 	r.wantTexts("question", "during the download")
-	if _, loss := r.comeBack(stored(source)); loss.EarlierMessages {
-		t.Errorf("no message is gone, but the source is told: %v", &loss)
+	if _, loss := r.comeBack(stored(source)); loss != (lossTold{}) {
+		t.Errorf("no message is gone, but the source is told: %v", loss)
 	}
 }
 
@@ -56,18 +56,18 @@ func TestWhatAStoreStillHoldsIsNotDoubted(t *testing.T) {
 		save()
 		r.stream, _ = r.comeBack(old)
 	}
-	loseReplies := func(r *resender, count int) message.LossError {
+	loseReplies := func(r *resender, count int) lossTold {
 		r.backUp()
 		r.postMany(r.stream.State().ID(), count, "lost")
 		r.takeAll(r.stream)
-		return message.LossError{RepliesMayRepeat: true}
+		return lossTold{}
 	}
-	for name, history := range map[string]func(*resender) message.LossError{
-		"more replies than the list holds": func(r *resender) message.LossError {
+	for name, history := range map[string]func(*resender) lossTold{
+		"more replies than the list holds": func(r *resender) lossTold {
 			r.attach("kept")
 			return loseReplies(r, 2*message.MaxRecent)
 		},
-		"a leap at a fork": func(r *resender) message.LossError {
+		"a leap at a fork": func(r *resender) lossTold {
 			byAnotherCopy(r, func() { check(r.send(r.stream, "one", "two", "three")) })
 			want := loseReplies(r, 1)
 			r.stream = r.resume(stored(r.stream))
@@ -75,17 +75,17 @@ func TestWhatAStoreStillHoldsIsNotDoubted(t *testing.T) {
 			r.stream = r.resume(stored(r.stream))
 			return want
 		},
-		"a message without a receipt": func(r *resender) message.LossError {
+		"a message without a receipt": func(r *resender) lossTold {
 			byAnotherCopy(r, func() { check(r.send(r.stream, "kept")) })
 			r.backUp()
 			r.attach("lost")
-			return message.LossError{Files: 1}
+			return lossTold{Files: 1}
 		},
-		"a file without a receipt": func(r *resender) message.LossError {
+		"a file without a receipt": func(r *resender) lossTold {
 			byAnotherCopy(r, func() { r.attach("kept") })
 			r.backUp()
 			check(r.send(r.stream, "lost"))
-			return message.LossError{FirstMessage: 2, LastMessage: 2}
+			return lossTold{FirstMessage: 2, LastMessage: 2}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

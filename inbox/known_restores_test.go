@@ -4,8 +4,6 @@ package inbox
 
 import (
 	"testing"
-
-	"lanternpost/internal/message"
 )
 
 func TestKnownBugEveryCopyIsGone(t *testing.T) {
@@ -14,7 +12,7 @@ func TestKnownBugEveryCopyIsGone(t *testing.T) {
 	r.backUp()
 	r.postMany(state.ID(), 1, "Do not come.")
 	r.restore()
-	if source, loss := r.comeBack(state); r.takeAll(source) == nil && loss == (message.LossError{}) {
+	if source, loss := r.comeBack(state); r.takeAll(source) == nil && loss == (lossTold{}) {
 		t.Error("a confirmed reply is gone, and its source is told nothing")
 	}
 }
@@ -27,7 +25,7 @@ func TestKnownBugOldCopyUntold(t *testing.T) {
 	check(r.send(other, "the tip"))
 	check(other.Close())
 	r.restore()
-	if _, loss := r.comeBack(old); loss == (message.LossError{}) {
+	if _, loss := r.comeBack(old); loss == (lossTold{}) {
 		t.Error("a saved message is gone, and the copy that remains is told nothing")
 	}
 }

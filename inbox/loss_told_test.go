@@ -53,8 +53,8 @@ func TestAStatePassesALossOnlyOnceACallHasReturnedIt(t *testing.T) {
 		if r.awaitEnd(source); stored(source) != untold {
 			t.Fatal("the state has moved with no call")
 		}
-		if loss, _ := errors.AsType[*message.LossError](call(source)); loss == nil || *loss != (message.LossError{FirstMessage: 2, LastMessage: 2}) {
-			t.Fatalf("%s told of %v", name, loss)
+		if err := call(source); !errors.Is(err, message.ErrWentBack) || source.State().Losses != 1 {
+			t.Fatalf("%s told of %v", name, err)
 		}
 	}
 	check(r.send(r.resume(stored(source)), "three"))
@@ -101,7 +101,7 @@ func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
 		check(<-outcomes) // they began before the lost files, so the store knows their marks
 	}
 	_, loss := r.comeBack(stored(source))
-	if held := r.contents(); len(held) != 5 || loss != (message.LossError{EarlierFiles: true}) {
+	if held := r.contents(); len(held) != 5 || loss != (lossTold{Files: 2}) {
 		t.Errorf("the inbox holds %q, and the source was told %+v", held, loss)
 	}
 }
@@ -111,16 +111,16 @@ func TestEveryFileThatWasCalledSavedIsThereOrToldLost(t *testing.T) {
 	t.Parallel()
 	for seed := range *restoreSeeds {
 		random, r := rand.New(rand.NewPCG(seed, 5)), newRestorable(t)
-		source := r.source()
+		source, ledger := r.source(), message.NewLedger()
 		check(source.Attach(r.ctx, file("first", noise(10), "")))
 		r.backUp()
 		const count = 24
 		var uploads sync.WaitGroup
-		saved := make(chan string, count)
+		saved, items := make(chan string, count), make(chan []message.Item, count)
 		for i := range count {
 			upload := file(fmt.Sprint("file", i), noise(random.IntN(3*message.ChunkSize)), "")
 			uploads.Go(func() {
-				if source.Attach(r.ctx, upload) == nil {
+				if _, err := source.AttachAll(r.ctx, []message.Attachment{upload}, func(item []message.Item) { items <- item }); err == nil {
 					saved <- upload.Name
 				}
 			})
@@ -130,18 +130,19 @@ func TestEveryFileThatWasCalledSavedIsThereOrToldLost(t *testing.T) {
 		r.restore()
 		uploads.Wait()
 		close(saved)
-		err := source.Flush(r.ctx)
-		if err == nil {
-			_, err = r.resume(stored(source)).Welcome(r.ctx)
+		_ = source.Close()
+		for len(items) > 0 {
+			must(ledger.NoteFiles(<-items))
 		}
+		source, _ = r.comeBack(stored(source))
 		held, gone := r.contents(), uint64(0)
 		for name := range saved {
 			if !slices.Contains(held, name) {
 				gone++
 			}
 		}
-		if loss, _ := errors.AsType[*message.LossError](err); loss == nil || loss.Files < gone && !loss.EarlierFiles {
-			t.Errorf("seed %d: %d files are gone, and the source was told: %v", seed, gone, err)
+		if loss := must(ledger.Lacks(must(source.List(r.ctx, message.Tally{})), message.Verdict{})); loss.Files.Count() != gone {
+			t.Errorf("seed %d: %d files are gone, and the source was told: %v", seed, gone, loss)
 		}
 		check(r.Close())
 	}
@@ -172,10 +173,10 @@ func TestMergingStatesHidesNoLostFile(t *testing.T) {
 		check(errors.Join(second.Attach(r.ctx, file("b", noise(10), "")), second.Attach(r.ctx, file("c", noise(10), ""))))
 
 		source, loss := r.comeBack(applied(stored(first), start, stored(second)))
-		if told := loss != (message.LossError{}); told != restored {
+		if told := loss != (lossTold{}); told != restored {
 			t.Errorf("restored: %v, and the source was told %+v", restored, loss)
 		}
-		if _, loss := r.comeBack(stored(source)); loss != (message.LossError{}) {
+		if _, loss := r.comeBack(stored(source)); loss != (lossTold{}) {
 			t.Errorf("the source was told again: %+v", loss)
 		}
 	}
@@ -196,7 +197,7 @@ func TestMergingStatesWidensNoLoss(t *testing.T) {
 	_, err := slow.Welcome(r.ctx)
 	r.wantError(err, message.ErrLost)
 
-	for want, merged := range map[message.LossError]message.State{
+	for want, merged := range map[lossTold]message.State{
 		{FirstMessage: 2, LastMessage: 3, Files: 1}: applied(stored(source), older, stored(slow)),
 		{FirstMessage: 3, LastMessage: 3, Files: 1}: applied(stored(slow), older, stored(source)),
 	} {
@@ -212,12 +213,12 @@ func TestMessagesOfAnotherHistoryAreNotTakenForTheSourcesOwn(t *testing.T) {
 	const many = message.MaxRecent + 10
 	for _, test := range []struct {
 		theirs, own int
-		want        message.LossError
+		want        lossTold
 	}{
-		{1, 2, message.LossError{FirstMessage: 2, LastMessage: 3}},
-		{4, 2, message.LossError{FirstMessage: 2, LastMessage: 3}},
-		{many - 1, many, message.LossError{FirstMessage: 33, LastMessage: many + 1, EarlierMessages: true}},
-		{1, many, message.LossError{FirstMessage: 3, LastMessage: many + 1, EarlierMessages: true}},
+		{1, 2, lossTold{FirstMessage: 2, LastMessage: 3}},
+		{4, 2, lossTold{FirstMessage: 2, LastMessage: 3}},
+		{many - 1, many, lossTold{FirstMessage: 2, LastMessage: many + 1}},
+		{1, many, lossTold{FirstMessage: 2, LastMessage: many + 1}},
 	} {
 		r := newRestorable(t)
 		source := r.source()
@@ -228,9 +229,12 @@ func TestMessagesOfAnotherHistoryAreNotTakenForTheSourcesOwn(t *testing.T) {
 		goBack()
 		source = r.resume(early)
 		check(errors.Join(r.send(source, slices.Repeat([]string{"own"}, test.own)...), source.Close()))
+		k := r.keeperOf(stored(source))
+		source, _ = k.connect()
+		check(source.Close())
 		r.restore()
-		source, loss := r.comeBack(stored(source))
-		if r.sendAfterFork(source, "next"); loss != test.want {
+		source, loss := k.connect()
+		if r.sendAfterFork(source, "next"); summaryOf(loss) != test.want {
 			t.Errorf("with %d others in the place of %d, the source was told %+v", test.theirs, test.own, loss)
 		}
 	}
@@ -261,7 +265,7 @@ func TestATransferDoesNotTakeItsStreamsError(t *testing.T) {
 		t.Fatalf("a file that is still there gave %v", err)
 	}
 	must(got.ReadFrom(io.NewSectionReader(to, 0, answer.Size)))
-	if _, loss := r.comeBack(stored(source)); !bytes.Equal(got.Bytes(), content) || loss != (message.LossError{FirstMessage: 3, LastMessage: 3, Files: 1, RepliesMayRepeat: true}) {
+	if _, loss := r.comeBack(stored(source)); !bytes.Equal(got.Bytes(), content) || loss != (lossTold{FirstMessage: 3, LastMessage: 3, Files: 1}) {
 		t.Errorf("the download has %d bytes, and the source was then told %+v", got.Len(), loss)
 	}
 }
@@ -295,8 +299,8 @@ func TestASecondSmallLossIsExactToo(t *testing.T) {
 		r.backUp()
 		check(errors.Join(r.send(source, slices.Repeat([]string{"lost"}, counts[1])...), source.Close()))
 		r.restore()
-		var loss message.LossError
-		if source, loss = r.comeBack(stored(source)); loss.FirstMessage == 0 || loss.EarlierMessages {
+		var loss lossTold
+		if source, loss = r.comeBack(stored(source)); loss.FirstMessage == 0 || loss.Gaps {
 			t.Errorf("it was told %+v", loss)
 		}
 	}

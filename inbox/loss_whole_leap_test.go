@@ -20,7 +20,35 @@ func TestALossThatTakesAWholeLeapIsExact(t *testing.T) {
 	old := stored(r.stream)
 	check(r.send(r.stream, "two", "three"))
 	r.leapFrom(old)
-	if loss, want := r.after(r.restore), (message.LossError{FirstMessage: 2, LastMessage: 3}); loss.Error() != want.Error() {
-		t.Errorf("only messages 2 and 3 are gone, but the source is told: %v", &loss)
+	if loss, want := r.after(r.restore), (lossTold{FirstMessage: 2, LastMessage: 3}); loss != want {
+		t.Errorf("only messages 2 and 3 are gone, but the source is told: %v", loss)
+	}
+}
+
+func TestALossThatSparesALeapIsExact(t *testing.T) {
+	t.Parallel()
+	r := newResender(t)
+	old := stored(r.stream)
+	check(r.send(r.stream, "two", "three"))
+	r.stream = r.resume(old)
+	r.wantError(r.send(r.stream, "another"), message.ErrForked)
+	r.stream = r.resume(stored(r.stream))
+	r.backUp()
+	check(r.send(r.stream, "four"))
+	if loss := r.after(r.restore); loss != (lossTold{FirstMessage: 4, LastMessage: 4}) {
+		t.Errorf("only message 4 is gone, but the source is told: %v", loss)
+	}
+}
+
+func TestALossFromWithinALeapIsExact(t *testing.T) {
+	t.Parallel()
+	r := newResender(t)
+	old := stored(r.stream)
+	check(r.send(r.stream, "two"))
+	r.backUp()
+	check(r.send(r.stream, "three"))
+	r.leapFrom(old)
+	if loss := r.after(r.restore); loss != (lossTold{FirstMessage: 3, LastMessage: 3}) {
+		t.Errorf("only message 3 is gone, but the source is told: %v", loss)
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"lanternpost/internal/message"
 )
 
 // A search of a model of the rules found that each of these histories breaks a simpler rule.
@@ -98,7 +96,7 @@ func TestALateMarkHidesNoLaterFile(t *testing.T) {
 	own.Unlock()
 	check(errors.Join(source.Flush(r.ctx), source.Close()))
 	r.restore()
-	if _, loss := r.comeBack(stored(source)); loss != (message.LossError{Files: 1}) {
+	if _, loss := r.comeBack(stored(source)); loss != (lossTold{Files: 1}) {
 		t.Errorf("the source was told %+v", loss)
 	}
 }

@@ -37,7 +37,7 @@ func TestAnOldCopyIsToldOfAnotherCopysLostFile(t *testing.T) {
 	r.backUp()
 	r.attach("report")
 	r.stream, _ = r.comeBack(old)
-	if loss := r.after(r.restore); loss.Files == 0 && !loss.EarlierFiles {
+	if loss := r.after(r.restore); loss != (lossTold{Files: 1}) {
 		t.Errorf("a saved file is gone, and the old copy was told %#v", loss)
 	}
 }
@@ -50,7 +50,7 @@ func TestAnOldCopyThatOnlyLookedIsToldOfAnotherCopysLostMessage(t *testing.T) {
 	check(r.send(r.stream, "tip"))
 	r.stream, _ = r.comeBack(old)
 	loss := r.after(r.restore)
-	if own, others := message.OwnLoss(loss); !loss.EarlierMessages || !others || own != (message.LossError{}) {
+	if loss != (lossTold{FirstMessage: 2, LastMessage: 2}) {
 		t.Errorf("a saved message is gone, and the old copy was told %#v", loss)
 	}
 }
@@ -70,36 +70,36 @@ func TestShortRestoresRepeatNothingAndAreToldExactly(t *testing.T) {
 		r.attach(fmt.Sprint("lost", round))
 		last := r.stream.State().Saved.Number
 		loss := r.after(r.restore)
-		if again := r.takeAll(r.stream); again != nil || loss != (message.LossError{FirstMessage: last, LastMessage: last, Files: 1, RepliesMayRepeat: true}) {
+		if again := r.takeAll(r.stream); again != nil || loss != (lossTold{FirstMessage: last, LastMessage: last, Files: 1}) {
 			t.Fatalf("after restore %d the source was told %#v, and got %d repeats", round+1, loss, len(again))
 		}
 	}
 }
 
 // history is the truth about a copy of a store, or what a copy of a state has met of it.
-type history struct{ sent, replies map[string]bool }
+type history struct{ sent, replies, told map[string]bool }
 
-func (h history) clone() history { return history{maps.Clone(h.sent), maps.Clone(h.replies)} }
+func (h history) clone() history {
+	return history{maps.Clone(h.sent), maps.Clone(h.replies), maps.Clone(h.told)}
+}
 
 func lacking(has, wanted map[string]bool) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(wanted)), func(name string) bool { return has[name] })
 }
 
 type stateCopy struct {
-	message.State
+	*keeper
 	history
 }
 
 // visit connects a copy to a store that holds held, and has it take every reply.
 func (r *restorable) visit(c *stateCopy, held history) {
-	source, loss := r.comeBack(c.State)
-	for _, gone := range lacking(held.sent, c.sent) {
-		if told := map[byte]bool{'m': loss.FirstMessage != 0 || loss.EarlierMessages, 'f': loss.Files != 0 || loss.EarlierFiles}; !told[gone[0]] {
-			r.t.Fatalf("%s is gone, and a copy was told %#v", gone, loss)
-		}
+	source, loss := c.connect()
+	if gone := slices.DeleteFunc(lacking(held.sent, c.sent), func(name string) bool { return c.told[name] }); int(loss.Messages.Count()+loss.Files.Count()) != len(gone) {
+		r.t.Fatalf("%q are gone, and a copy was told %#v", gone, loss)
 	}
-	if loss.EarlierMessages && !slices.ContainsFunc(lacking(held.sent, c.sent), func(gone string) bool { return gone[0] == 'm' }) {
-		r.t.Fatalf("no message is gone, and a copy was told %#v", loss)
+	for _, name := range lacking(held.sent, c.sent) {
+		c.told[name] = true
 	}
 	for _, text := range r.takeAll(source) {
 		c.replies[text] = true
@@ -107,7 +107,7 @@ func (r *restorable) visit(c *stateCopy, held history) {
 	if skipped := lacking(c.replies, held.replies); len(skipped) > 0 {
 		r.t.Fatalf("a copy has passed %s", skipped[0])
 	}
-	c.State, c.sent = stored(source), maps.Clone(held.sent)
+	c.state, c.sent = stored(source), maps.Clone(held.sent)
 }
 
 func TestNoCopyOfAStateSkipsAReplyOrMissesALoss(t *testing.T) {
@@ -116,8 +116,9 @@ func TestNoCopyOfAStateSkipsAReplyOrMissesALoss(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, random := newRestorable(t), rand.New(rand.NewPCG(seed, 0))
-			held := history{map[string]bool{}, map[string]bool{}}
-			copies := []*stateCopy{{r.asker(), held.clone()}}
+			held := history{map[string]bool{}, map[string]bool{}, map[string]bool{}}
+			copies := []*stateCopy{{r.keeperOf(r.asker()), held.clone()}}
+			held.sent["question"] = true
 			backUp := func() func() {
 				restore, then := r.snapshot(), held.clone()
 				return func() { restore(); held = then.clone() }
@@ -134,7 +135,7 @@ func TestNoCopyOfAStateSkipsAReplyOrMissesALoss(t *testing.T) {
 				}
 				switch random.IntN(12) {
 				case 0:
-					copies = append(copies[max(0, len(copies)-2):], &stateCopy{c.State, c.clone()})
+					copies = append(copies[max(0, len(copies)-2):], &stateCopy{c.keeper.clone(), c.history.clone()})
 				case 1, 2:
 					backups = append(backups, backUp())
 				case 3, 4:
@@ -142,22 +143,23 @@ func TestNoCopyOfAStateSkipsAReplyOrMissesALoss(t *testing.T) {
 				case 5, 6:
 					var posts []Outgoing
 					for _, text := range add(held.replies, "reply") {
-						posts = append(posts, Outgoing{Stream: c.ID(), Body: []byte(text)})
+						posts = append(posts, Outgoing{Stream: c.state.ID(), Body: []byte(text)})
 					}
 					must(r.ReplyAll(r.ctx, posts))
 				case 7, 8:
 					r.visit(c, held)
-					source := r.resume(c.State)
+					source := r.resume(c.state)
 					if name := fmt.Sprint("file", random.IntN(6)); random.IntN(2) == 0 {
-						check(source.Attach(r.ctx, file(name, []byte(name), name)))
-						held.sent[name] = true
+						must(source.AttachAll(r.ctx, []message.Attachment{file(name, []byte(name), name)}, func(items []message.Item) { must(c.ledger.NoteFiles(items)) }))
+						held.sent[name], c.told[name] = true, false
 					} else if texts := add(held.sent, "message"); r.send(source, texts...) != nil {
 						r.wantError(source.Close(), message.ErrForked)
 						source = r.resume(stored(source))
 						check(r.send(source, texts...))
 					}
 					check(errors.Join(source.Flush(r.ctx), source.Close()))
-					c.State, c.sent = stored(source), maps.Clone(held.sent)
+					c.state = stored(source)
+					r.visit(c, held)
 				default:
 					r.visit(c, held)
 				}

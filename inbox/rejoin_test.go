@@ -2,24 +2,41 @@ package inbox
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"lanternpost/internal/message"
 )
 
 // comeBack resumes a stored state as an app does: it notes a loss, and resumes again.
-func (r *rig) comeBack(state message.State) (*message.Stream, message.LossError) {
-	source := r.resume(state)
-	_, err := source.Welcome(r.ctx)
-	loss, lost := errors.AsType[*message.LossError](err)
-	if !lost {
-		check(err)
-		return source, message.LossError{}
+func (r *rig) comeBack(state message.State) (*message.Stream, lossTold) {
+	k, kept := r.keeperOf(state), message.EarlierRecords{}
+	kept.Files = slices.DeleteFunc(state.Recent(), func(item message.Item) bool { return item.Kind != message.ItemFile })
+	kept.FileCount = uint64(len(kept.Files))
+	if len(state.Recent()) > message.MaxRecent/2 || state.Marks.Has(message.OldMark) {
+		kept.FileCount = max(kept.FileCount, state.File.Number)
 	}
-	r.wantError(err, message.ErrLost)
-	source = r.resume(stored(source))
+	for i := range kept.Files {
+		kept.Files[i].Number = kept.FileCount - uint64(len(kept.Files)-1-i)
+	}
+	k.ledger.CarryOn(state, kept)
+	source, loss := k.connect()
 	must(source.Welcome(r.ctx))
-	return source, *loss
+	return source, summaryOf(loss)
+}
+
+func summaryOf(loss message.Loss) lossTold {
+	told := lossTold{Files: loss.Files.Count(), Gaps: len(loss.Messages) > 1}
+	if runs := loss.Messages; runs != nil {
+		told.FirstMessage, told.LastMessage = runs[0][0], runs[len(runs)-1][1]
+	}
+	return told
+}
+
+// lossTold is what a source with nothing but a state is told, as is one that an earlier release has left.
+type lossTold struct {
+	FirstMessage, LastMessage, Files uint64
+	Gaps                             bool // some between those two messages remain
 }
 
 // sendAfterFork sends a text, and once more if the inbox has another in its place.
@@ -48,7 +65,7 @@ func TestAfterARestoreASourceGoesOnAndIsToldWhatIsLost(t *testing.T) {
 
 	must(r.Reply(r.ctx, id, []byte("after the restore"), ""))
 	source, loss := r.comeBack(stored(source))
-	if want := (message.LossError{FirstMessage: 2, LastMessage: 3, Files: 1, RepliesMayRepeat: true}); loss != want || source.State().ID() != id {
+	if want := (lossTold{FirstMessage: 2, LastMessage: 3, Files: 1}); loss != want || source.State().ID() != id {
 		t.Errorf("the source was told %+v, want %+v", loss, want)
 	}
 	if reply := must(source.Receive(r.ctx)); string(reply.Body) != "after the restore" || reply.Number != 2 {
@@ -62,7 +79,7 @@ func TestAfterARestoreASourceGoesOnAndIsToldWhatIsLost(t *testing.T) {
 
 	late, loss = r.comeBack(stored(late))
 	check(r.send(late, "again"))
-	if last := r.all()[4]; loss != (message.LossError{FirstMessage: 1, LastMessage: 1}) || last.Stream != late.State().ID() || last.Number != 2 {
+	if last := r.all()[4]; loss != (lossTold{FirstMessage: 1, LastMessage: 1}) || last.Stream != late.State().ID() || last.Number != 2 {
 		t.Errorf("the late source was told %+v, and wrote %+v", loss, last)
 	}
 }
@@ -123,7 +140,7 @@ func TestMessagesInThePlacesOfOthersAreCalledLost(t *testing.T) {
 		check(errors.Join(r.send(source, "two", "three"), source.Close()))
 		r.restore()
 		source, loss := r.comeBack(stored(source))
-		if r.sendAfterFork(source, "four"); loss != (message.LossError{FirstMessage: 2, LastMessage: 3}) {
+		if r.sendAfterFork(source, "four"); loss != (lossTold{FirstMessage: 2, LastMessage: 3}) {
 			t.Errorf("after %d unanswered messages the source was told %+v", len(unanswered), loss)
 		}
 	}

@@ -94,7 +94,7 @@ func TestADownloadThatHasLeftTheListIsOfferedAgain(t *testing.T) {
 	r.restore()
 	source, loss := r.comeBack(stored(source))
 	again := must(source.Receive(r.ctx)).File
-	if !loss.RepliesMayRepeat || *again != draft {
+	if loss.Files != 0 || *again != draft {
 		t.Fatalf("the source was told %+v, and offered %+v", loss, again)
 	}
 	if check(source.Download(r.ctx, *again, destination(t), nil)); !r.takenReplies(id)[0] {
@@ -120,12 +120,12 @@ func TestAfterARestoreOnlyTheRepliesThatASourceLacksCome(t *testing.T) {
 	r.takeAll(source)
 	toRival()
 	source, loss := r.comeBack(stored(source))
-	if got := r.takeAll(source); !slices.Equal(got, []string{"rival"}) || loss != (message.LossError{RepliesMayRepeat: true}) {
+	if got := r.takeAll(source); !slices.Equal(got, []string{"rival"}) || loss != (lossTold{}) {
 		t.Errorf("the source was told %+v, and got %q", loss, got)
 	}
 }
 
-func TestAReplyFromLongAgoComesAgainOnlyAfterAWarningAndUnderItsID(t *testing.T) {
+func TestAReplyFromLongAgoComesAgainUnderItsID(t *testing.T) {
 	t.Parallel()
 	r := newRestorable(t)
 	state := r.asker()
@@ -137,7 +137,7 @@ func TestAReplyFromLongAgoComesAgainOnlyAfterAWarningAndUnderItsID(t *testing.T)
 	r.takeAll(source)
 	r.restore()
 	source, loss := r.comeBack(stored(source))
-	if again := must(source.Receive(r.ctx)); !loss.RepliesMayRepeat || again.Hash != first.Hash || again.Number != message.MaxRecent+2 {
+	if again := must(source.Receive(r.ctx)); loss != (lossTold{}) || again.Hash != first.Hash || again.Number != message.MaxRecent+2 {
 		t.Errorf("the source was told %+v, and got %+v", loss, again)
 	}
 }
@@ -200,7 +200,7 @@ func TestAReplyWithAForgottenIDVouchesForNoneBeforeIt(t *testing.T) {
 			}
 
 			source, loss := r.comeBack(stored(source))
-			if told := loss != (message.LossError{}); told != (c.backedUp < 5) || slices.Contains(r.takenReplies(id)[c.backedUp:], true) {
+			if met := source.State().Losses > 0; met != (c.backedUp < 5) || slices.Contains(r.takenReplies(id)[c.backedUp:], true) {
 				t.Errorf("the source was told %+v, and the inbox says %+v", loss, r.summary(id))
 			}
 			if got := r.takeAll(source); !slices.Equal(got, slices.Repeat([]string{"new"}, held)) {
@@ -264,7 +264,7 @@ func TestAnOldCopyOfAStateGetsTheRepliesThatALaterOneTook(t *testing.T) {
 			r.takeAll(source)
 			check(r.send(r.resume(stored(source)), "more"))
 			source, loss := r.comeBack(old)
-			if check(source.Close()); loss.FirstMessage != 0 || !loss.EarlierMessages {
+			if check(source.Close()); loss != (lossTold{}) {
 				r.t.Errorf("with nothing lost, it was told %+v", loss)
 			}
 			return old

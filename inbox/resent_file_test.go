@@ -3,6 +3,7 @@ package inbox
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,7 +32,7 @@ func (r *resender) attach(names string) {
 }
 
 // after returns what the app is told once the inbox has been restored.
-func (r *resender) after(restore func()) (loss message.LossError) {
+func (r *resender) after(restore func()) (loss lossTold) {
 	check(r.stream.Close())
 	restore()
 	r.stream, loss = r.comeBack(stored(r.stream))
@@ -53,25 +54,25 @@ func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
 	for _, test := range []struct {
 		theirs, own   string
 		stateGoesBack bool // so that the source meets no loss at first
-		want          message.LossError
+		want          lossTold
 	}{
-		{"draft photo", "minutes photo", false, message.LossError{EarlierFiles: true}},
-		{"draft photo", "minutes photo", true, message.LossError{EarlierFiles: true}},
-		{"cover draft photo", "cover minutes photo", false, message.LossError{EarlierFiles: true}},
-		{"cover draft photo more", "cover minutes photo", false, message.LossError{EarlierFiles: true}},
-		{"cover draft photo", "cover minutes photo last", false, message.LossError{Files: 1, EarlierFiles: true}},
-		{"cover photo", "cover photo last", false, message.LossError{Files: 1}},
-		{"cover draft photo", "draft cover photo", false, message.LossError{}},
-		{"draft photo", "draft photo", false, message.LossError{}},
-		{"report#first", "report#edited", false, message.LossError{Files: 1}},
-		{"report#first", "report#edited", true, message.LossError{Files: 1}},
-		{"report#first photo", "report#edited photo", false, message.LossError{EarlierFiles: true}},
-		{"cover report#first", "report#edited", false, message.LossError{Files: 1}},
-		{"draft photo", "photo draft", false, message.LossError{}},
-		{"draft photo", "photo", false, message.LossError{}},
-		{"draft photo", "photo draft last", false, message.LossError{Files: 1}},
-		{"draft photo", "minutes photo draft", false, message.LossError{EarlierFiles: true}},
-		{"draft" + some, "minutes" + some, false, message.LossError{EarlierFiles: true}},
+		{"draft photo", "minutes photo", false, lossTold{Files: 1}},
+		{"draft photo", "minutes photo", true, lossTold{Files: 1}},
+		{"cover draft photo", "cover minutes photo", false, lossTold{Files: 1}},
+		{"cover draft photo more", "cover minutes photo", false, lossTold{Files: 1}},
+		{"cover draft photo", "cover minutes photo last", false, lossTold{Files: 2}},
+		{"cover photo", "cover photo last", false, lossTold{Files: 1}},
+		{"cover draft photo", "draft cover photo", false, lossTold{}},
+		{"draft photo", "draft photo", false, lossTold{}},
+		{"report#first", "report#edited", false, lossTold{Files: 1}},
+		{"report#first", "report#edited", true, lossTold{Files: 1}},
+		{"report#first photo", "report#edited photo", false, lossTold{Files: 1}},
+		{"cover report#first", "report#edited", false, lossTold{Files: 1}},
+		{"draft photo", "photo draft", false, lossTold{}},
+		{"draft photo", "photo", false, lossTold{}},
+		{"draft photo", "photo draft last", false, lossTold{Files: 1}},
+		{"draft photo", "minutes photo draft", false, lossTold{Files: 1}},
+		{"draft" + some, "minutes" + some, false, lossTold{Files: 1}},
 	} {
 		t.Run(fmt.Sprintf("%.25s for %.25s", test.theirs, test.own), func(t *testing.T) {
 			t.Parallel()
@@ -87,7 +88,7 @@ func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
 				t.Errorf("the source was told %+v", loss)
 			}
 			r.attach("later")
-			if loss := r.after(r.restart); loss != (message.LossError{}) {
+			if loss := r.after(r.restart); loss != (lossTold{}) {
 				t.Errorf("the source was told again: %+v", loss)
 			}
 		})
@@ -111,11 +112,11 @@ func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
 	for _, retry := range []string{"", "cover"} {
 		r := newResender(t)
 		backups := r.copies("cover minutes last", "cover photo last", "photo cover last")
-		if loss := r.after(backups[1]); loss != (message.LossError{}) {
+		if loss := r.after(backups[1]); loss != (lossTold{}) {
 			t.Errorf("the inbox has every file, and the source was told %+v", loss)
 		}
 		r.attach(retry)
-		if loss := r.after(backups[0]); loss != (message.LossError{EarlierFiles: true}) {
+		if loss := r.after(backups[0]); loss != (lossTold{Files: 1}) {
 			t.Errorf("the photo is gone, and the source was told %+v", loss)
 		}
 	}
@@ -132,14 +133,14 @@ func TestARetryOfAnUnnotedFileHidesNoLostOne(t *testing.T) {
 	r.attach("last")
 	r.after(backups[1])
 	r.attach("cover")
-	if loss := r.after(backups[0]); loss != (message.LossError{EarlierFiles: true}) {
+	if loss := r.after(backups[0]); loss != (lossTold{Files: 1}) {
 		t.Errorf("the photo is gone, and the source was told %+v", loss)
 	}
 }
 
 func TestAFileThatWasSentAgainToAnEmptyStoreIsFoundInTheBackup(t *testing.T) {
 	t.Parallel()
-	for name, want := range map[string]message.LossError{"report#first": {}, "report#edited": {Files: 1}} {
+	for name, want := range map[string]lossTold{"report#first": {}, "report#edited": {Files: 1}} {
 		r := newResender(t)
 		r.attach("report#first")
 		r.backUp()
@@ -165,10 +166,10 @@ func TestALossDoesNotNameTheLastFileIfReceiptsCameInAnotherOrder(t *testing.T) {
 	r.attach("second first")
 	afterBoth := r.snapshot()
 	r.attach("third")
-	if loss := r.after(afterBoth); loss != (message.LossError{Files: 1}) {
+	if loss := r.after(afterBoth); loss != (lossTold{Files: 1}) {
 		t.Errorf("only the third is lost, and the source is told %+v", loss)
 	}
-	if loss := r.after(betweenBoth); loss != (message.LossError{EarlierFiles: true}) {
+	if loss := r.after(betweenBoth); loss != (lossTold{Files: 1}) {
 		t.Errorf("the second is lost, though the first was confirmed later, and the source is told %+v", loss)
 	}
 }
@@ -188,8 +189,8 @@ func TestALostFileIsToldHoweverManyTheStreamHasHad(t *testing.T) {
 			monday := r.snapshot()
 			r.attach(numbered("tuesday", c.beforeTuesday))
 			tuesday := r.snapshot()
-			if _, loss := r.comeBack(oldCopy); loss != (message.LossError{}) {
-				t.Errorf("with no restore, an old copy of the state is told: %v", &loss)
+			if _, loss := r.comeBack(oldCopy); loss != (lossTold{}) {
+				t.Errorf("with no restore, an old copy of the state is told: %v", loss)
 			}
 
 			r.after(monday)
@@ -197,8 +198,8 @@ func TestALostFileIsToldHoweverManyTheStreamHasHad(t *testing.T) {
 			if loss := r.after(tuesday); loss.Files == 0 {
 				t.Error("the file that was saved after the first restore is lost untold")
 			}
-			if loss := r.after(r.restart); loss != (message.LossError{}) {
-				t.Errorf("the source is told again: %v", &loss)
+			if loss := r.after(r.restart); loss != (lossTold{}) {
+				t.Errorf("the source is told again: %v", loss)
 			}
 		})
 	}
@@ -247,12 +248,17 @@ func TestAKeyedMessageKeepsItsIDUnderAnotherNumber(t *testing.T) {
 func TestAFileThatIsSentAgainHidesNoLostOneBeyondTheList(t *testing.T) {
 	t.Parallel()
 	r, many := newResender(t), numbered("photo", message.MaxRecent)
-	loss := r.after(r.copies("draft"+many, "minutes"+many)[0])
-	if !loss.EarlierFiles || loss.Files != 0 || loss.EarlierMessages || loss.LastMessage != 0 || !strings.HasSuffix(loss.Error(), "one or more files may be gone") || loss.FirstMessage != 0 || loss.SomeMayRemain {
+	backups := r.copies("draft"+many, "minutes"+many)
+	k := r.keeperOf(stored(r.stream))
+	source, _ := k.connect()
+	check(errors.Join(source.Close(), r.stream.Close()))
+	backups[0]()
+	var loss message.Loss
+	if r.stream, loss = k.connect(); !slices.Equal(loss.Files, message.RunsOf(1)) || loss.Messages != nil {
 		t.Errorf("the source was told %#v", loss)
 	}
 	r.attach("later")
-	if loss := r.after(r.restart); loss != (message.LossError{}) {
+	if loss := r.after(r.restart); loss != (lossTold{}) {
 		t.Errorf("the source was told again: %+v", loss)
 	}
 }

@@ -80,7 +80,7 @@ func TestRepliesFromBeforeALostBacklogComeAgainOnlyUnderTheirIDs(t *testing.T) {
 					fresh = append(fresh, string(reply.Body))
 				}
 			}
-			if want := slices.Concat([]string{"second"}, slices.Repeat([]string{"new"}, c.afterwards), []string{"last"}); !slices.Equal(fresh, want) || !loss.RepliesMayRepeat {
+			if want := slices.Concat([]string{"second"}, slices.Repeat([]string{"new"}, c.afterwards), []string{"last"}); !slices.Equal(fresh, want) || loss != (lossTold{}) {
 				t.Errorf("the source was told %+v, and %d replies were new, from %q", loss, len(fresh), fresh[0])
 			}
 		})
@@ -124,7 +124,7 @@ func TestHeldFilesOfAnOldStateAreNotCalledLost(t *testing.T) {
 	tuesday := r.snapshot()
 	r.after(monday)
 	r.attach("photo draft")
-	if loss := r.after(tuesday); loss != (message.LossError{RepliesMayRepeat: true}) {
+	if loss := r.after(tuesday); loss != (lossTold{}) {
 		t.Errorf("the inbox has every file, and the source was told %+v", loss)
 	}
 }

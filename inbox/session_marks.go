@@ -16,15 +16,13 @@ type sessionMarks struct {
 	untold []untoldMark
 	// awaited says that untold answers the source, and does not wait for a frame that depends on it.
 	awaited bool
-	// These are the source's reckoning, from the tallies and receipts that it was sent.
+	// tally is the source's reckoning, from the tallies and receipts that it was sent.
 	tally message.Tally
-	saves message.LastSaves
 }
 
 type untoldMark struct {
 	message.Replacement
 	tally message.Tally
-	saves message.LastSaves
 }
 
 // show adds marks that the source has named.
@@ -41,9 +39,6 @@ func (m *sessionMarks) replace(checked message.MarkSet, now message.Standing) {
 		return
 	}
 	m.untold = slices.DeleteFunc(m.untold, func(earlier untoldMark) bool {
-		if earlier.Newest == mark {
-			now.Saves = now.Saves.Latest(earlier.saves)
-		}
 		covered := earlier.Newest == mark || message.SetOf(earlier.Newest).Without(checked) == ""
 		if covered {
 			checked = checked.With(earlier.Checked)
@@ -52,19 +47,16 @@ func (m *sessionMarks) replace(checked message.MarkSet, now message.Standing) {
 	})
 	strange := checked.Without(m.known).With(message.SetOf(mark))
 	change := message.Replacement{Newest: mark, Checked: checked.Without(strange)}
-	m.untold, m.awaited = append(m.untold, untoldMark{change, now.Tally, now.Saves}), m.awaited || answers
+	m.untold, m.awaited = append(m.untold, untoldMark{change, now.Tally}), m.awaited || answers
 }
 
 // tell returns the frames that must precede anything else that is sent now. saved is the message whose receipt follows them, or zero.
 func (m *sessionMarks) tell(saved uint64) (frames []message.Frame) {
-	for i, change := range m.untold {
-		if i == len(m.untold)-1 && saved > m.tally.LastMessage {
-			m.saves.Message = change.Newest // as the receipt would imply
+	for _, change := range m.untold {
+		if tally := m.tally.Max(change.tally); tally != m.tally.Through(saved) {
+			frames, m.tally = append(frames, tally.Frame()), tally
 		}
-		if tally := m.tally.Max(change.tally); tally != m.tally.Through(saved) || change.saves != m.saves {
-			frames, m.tally = append(frames, tally.Frame(change.saves)), tally
-		}
-		frames, m.saves = append(frames, change.Frame()), change.saves
+		frames = append(frames, change.Frame())
 		m.known = newest(m.known.Replace(change.Checked, change.Newest))
 	}
 	m.untold, m.awaited, m.tally = nil, false, m.tally.Through(saved)

@@ -35,9 +35,10 @@ func TestATransferThatMeetsALossFirstTellsAllOfItOnce(t *testing.T) {
 	check(errors.Join(r.send(source, "two"), source.Attach(r.ctx, file("lost.pdf", noise(10), "")), source.Close()))
 	r.restore()
 
-	source = r.resumeSlowly(stored(source))
+	before := stored(source)
+	source = r.resumeSlowly(before)
 	err := source.Attach(r.ctx, file("next.pdf", noise(20), ""))
-	if loss, _ := errors.AsType[*message.LossError](err); loss == nil || *loss != (message.LossError{FirstMessage: 2, LastMessage: 2, Files: 1}) {
+	if _, loss := r.comeBack(before); !errors.Is(err, message.ErrWentBack) || loss != (lossTold{FirstMessage: 2, LastMessage: 2, Files: 1}) {
 		t.Fatalf("the source was told: %v", err)
 	}
 	if err := r.resumeSlowly(stored(source)).Attach(r.ctx, file("next.pdf", noise(20), "")); err != nil {

@@ -51,6 +51,7 @@ func TestASourceAcrossARestore(t *testing.T) {
 		"another copy's part of a long loss is told":               testLongLossOfBothCopies,
 		"a long loss of files casts no doubt on messages":          testLongLossOfFilesAlone,
 		"a file that has come back is not called gone":             testLongLossAfterAnother,
+		"what comes back and goes again is told once":              testLossOfWhatCameBack,
 		"a loss of nothing that was sent stops nothing":            testHarmlessLoss,
 		"a waiting command tells of another's message":             testLossBesideAWait,
 		"a repeat delivers its lost text once":                     testLostTextOfARepeat,
@@ -185,6 +186,18 @@ func testLongLossAfterAnother(r *restorable) {
 	r.restore()
 	r.expectHeld("one third")
 	r.run(`^No new replies`, "replies") // the first two have gone again, and were told once
+}
+
+func testLossOfWhatCameBack(r *restorable) {
+	r.backUp()
+	r.run("Saved", "send", "two")
+	r.copyStore("tips/store", "later")
+	r.restore()
+	r.fails("message 2", "replies")
+	r.copyStore("later", "tips/store")
+	r.run("Saved", "send", "three")
+	r.restore()
+	r.fails(`: message 3\.\nSend again message 3\.\nNothing else`, "replies")
 }
 
 func testHarmlessLoss(r *restorable) {

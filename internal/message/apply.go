@@ -32,7 +32,7 @@ func (s *State) applyChange(before, after *State) {
 	old := SetOf(OldMark)
 	// The inbox has checked OldMark against before's numbers, which says nothing of later ones.
 	if before.Marks.Has(OldMark) && !after.Marks.Has(OldMark) && s.Saved == before.Saved && s.Taken == before.Taken && s.File == before.File {
-		s.replaceMarks(old, standing{after.recent.base.marks, after.recent.base.tally, after.saves})
+		s.replaceMarks(old, after.recent.base.marks, after.recent.base.tally)
 	}
 	news := *after
 	if s.Losses != before.Losses { // s has been told of what only before's marks cover

@@ -54,8 +54,9 @@ type connection struct {
 	exchange
 	written   int     // how many messages or pieces it has taken that have no answer
 	shown     MarkSet // the marks that the inbox holds for this connection, or will
-	heard     heardMark
-	marked    bool // a mark has arrived
+	mark      Mark    // the latest
+	tally     Tally   // of that mark, as its tallies and receipts say
+	marked    bool    // a mark has arrived
 	welcomed  bool
 	repeats   bool // it sends again what it sent as early data
 	retiring  bool // it ends at the next lull

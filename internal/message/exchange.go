@@ -140,8 +140,8 @@ func (s *Stream) onReceipt(c *connection, body []byte) error {
 	}
 	c.noteDelivery()
 	c.monitor.saved(count, time.Now())
-	c.heard.onReceipt(receipt.Number)
-	s.state.replaceMarks("", c.heard.standing())
+	c.tally = c.tally.Through(receipt.Number)
+	s.state.replaceMarks("", SetOf(c.mark), c.tally)
 	for _, entry := range c.saved {
 		s.queue[0].entry = entry
 		s.settle(nil)

@@ -80,8 +80,6 @@ const (
 	tagNames = 26
 	// These have their encoders in mark_frames.go.
 	tagShown, tagRecent, tagRemains, tagPrint, tagTally = 18, 19, 20, 21, 22
-	// These are explained in last_saves.go.
-	tagLastSaves, tagSaveSets, tagIntact = 23, 24, 25
 )
 
 // Additions are the optional fields of a frame or a prekey, as a fields.List.

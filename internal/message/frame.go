@@ -60,7 +60,7 @@ const (
 	KindMark
 	// KindKey comes from the source, and gives its next message or piece a name.
 	KindKey
-	// KindTally is the Tally and the LastSaves of the marks that follow it.
+	// KindTally is the Tally of the marks that follow it.
 	KindTally
 	// KindDamaged says that the inbox cannot read the next reply, for which the later ones wait.
 	KindDamaged

@@ -21,7 +21,7 @@ func (s State) helloFrame(secure net.Conn, recalling bool) Frame {
 		proof = proof.With(tagFinished, Encode(nil, s.File.Number))
 	}
 	if recalling {
-		proof = proof.WithRecent(*s.recall())
+		proof = proof.WithRecent(Recent{s.recent.base.marks, s.Recent()})
 	}
 	return Frame{Kind: KindHello, Fields: s.Hello, Payload: proof.WithShown(s.Marks, s.Reader)}
 }

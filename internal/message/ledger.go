@@ -187,7 +187,7 @@ func (l Ledger) Lacks(list List, met Verdict) (*Loss, error) {
 		return nil, err
 	}
 	held := had.within(list)
-	earlier, isGone := l.Earlier.lacks(had, held, list, met), goneFrom(list, held)
+	earlier, isGone := l.earlierLacks(had, held, list, met), goneFrom(list, held)
 	return &Loss{had.numbers(ItemMessage, isGone).With(earlier.Messages), had.numbers(ItemFile, isGone).With(earlier.Files)}, nil
 }
 
@@ -205,7 +205,7 @@ func (l Ledger) Pass(list List, met Verdict) error {
 		return err
 	}
 	held := had.within(list)
-	earlier, isGone := l.Earlier.lacks(had, held, list, met), goneFrom(list, held)
+	earlier, isGone := l.earlierLacks(had, held, list, met), goneFrom(list, held)
 	for _, t := range had.all {
 		if isGone(t) || t.news == recordOldFile && earlier.Files.Has(t.Number) {
 			t.news = recordTold
@@ -213,6 +213,7 @@ func (l Ledger) Pass(list List, met Verdict) error {
 		}
 	}
 	l.Earlier.noteTold(&earlier)
+	l.Files = max(l.Files, earlier.Files.last())
 	l.KnownMessages, l.KnownFiles, l.NewAfter = 0, 0, anyNumber
 	l.learn(had, list)
 	return nil

@@ -11,6 +11,8 @@ type earlierPast struct {
 	Told Runs `toml:"told,omitempty"`
 	// UnknownFiles counts the first files, which have no prints, and the same numbers at the source as at the inbox.
 	UnknownFiles uint64 `toml:"unknown_files,omitzero"`
+	// UnseenFiles counts those that the inbox had shown it, and that have no number yet.
+	UnseenFiles uint64 `toml:"unseen_files,omitzero"`
 	// Unbroken says that it had met no loss, so a gap in a list is none that it has been told of.
 	Unbroken bool `toml:"unbroken,omitempty"`
 	Listed   bool `toml:"listed,omitempty"`
@@ -55,6 +57,10 @@ func (l Ledger) CarryOn(state State, kept EarlierRecords) {
 		past.Messages = Runs{{0, min(base.tally.LastMessage, slices.Min(append(recent, state.Saved.Number)))}}.after(0)
 		past.Files = Runs{{0, kept.FileCount}}.after(0)
 	}
+	if past.Unbroken { // so its marks stand for every number, whether or not it had the receipt
+		past.Messages = Runs{{0, state.covered.LastMessage}}.after(0)
+		past.UnseenFiles = state.covered.Files - min(state.covered.Files, l.Files)
+	}
 	past.noteTold(&kept.Told)
 	past.Messages = past.Messages.With(RunsOf(recent...))
 	past.Told = past.Told.Without(past.Messages)
@@ -77,12 +83,13 @@ func (p *earlierPast) noteTold(told *Loss) {
 func (p *earlierPast) narrow(had things, list List) {
 	if p != nil {
 		p.Messages = p.Messages.Without(p.Messages.after(list.Forgotten))
-		p.Files, p.Listed = p.Files.Without(had.numbers(ItemFile, func(*thing) bool { return true })), true
+		p.Files, p.UnseenFiles, p.Listed = p.Files.Without(had.numbers(ItemFile, func(*thing) bool { return true })), 0, true
 	}
 }
 
-// lacks goes by the inbox's answer to the state's recent list. Beyond that, all is gone that follows the last which the store has.
-func (p *earlierPast) lacks(had things, held map[*thing]bool, list List, met Verdict) (loss Loss) {
+// earlierLacks goes by the inbox's answer to the state's recent list. Beyond that, all is gone that follows the last which the store has.
+func (l Ledger) earlierLacks(had things, held map[*thing]bool, list List, met Verdict) (loss Loss) {
+	p := l.Earlier
 	if p == nil {
 		return loss
 	}
@@ -92,12 +99,15 @@ func (p *earlierPast) lacks(had things, held map[*thing]bool, list List, met Ver
 			missing = append(missing, item.Number)
 		}
 	}
-	if loss.Messages = RunsOf(missing...); met.hasBase {
+	if loss.Messages = RunsOf(missing...); met.hasBase && !p.Unbroken {
 		return loss
 	}
+	unseen := p.UnseenFiles
 	for _, entry := range list.Entries {
 		if entry.Kind == ItemMessage {
 			listed = append(listed, entry.Number)
+		} else if unseen > 0 && entry.Number > p.UnknownFiles && had.find(entry) == nil {
+			unseen--
 		}
 	}
 	unlisted := p.Messages.after(list.Forgotten).Without(RunsOf(listed...))
@@ -110,6 +120,6 @@ func (p *earlierPast) lacks(had things, held map[*thing]bool, list List, met Ver
 	absent := had.numbers(ItemFile, func(t *thing) bool {
 		return t.news == recordOldFile && !held[t] && p.Files.Has(t.Number) && t.Number+WindowCount > p.Files.last()
 	})
-	loss.Files = p.Files.Without(numbered).after(list.Tally.Files).With(absent)
+	loss.Files = p.Files.Without(numbered).after(list.Tally.Files).With(absent).With(Runs{{0, l.Files + unseen}}.after(l.Files))
 	return loss
 }

@@ -2,6 +2,7 @@ package message
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -21,7 +22,6 @@ type storeCopy struct {
 	prints          map[Print]bool
 	messages, files uint64
 	tally           Tally
-	saves           LastSaves
 }
 
 func (c storeCopy) clone() storeCopy {
@@ -39,12 +39,10 @@ func (c *storeCopy) save(s *State, kind ItemKind, hash Hash) Item {
 	c.marks[c.newest] = true
 	if kind == ItemFile {
 		c.tally.Files++
-		c.saves.File = c.newest
 	} else {
-		c.saves.Message = c.newest
 		c.tally.LastMessage, c.tally.Messages = max(c.messages, s.Saved.Number)+1, c.tally.Messages+1
 	}
-	s.replaceMarks(s.Marks, standingAt(c.newest, c.tally, c.saves))
+	s.replaceMarks(s.Marks, SetOf(c.newest), c.tally)
 	item := Item{Kind: ItemFile, Number: c.files + 1, Print: Print(hash[:])}
 	if kind == ItemFile {
 		c.files++
@@ -60,19 +58,17 @@ func (c *storeCopy) save(s *State, kind ItemKind, hash Hash) Item {
 
 func (c *storeCopy) remains(s *State) Remains {
 	remains := Remains{Tally: c.tally, Extent: Extent{Mark: c.newest, Messages: c.messages, Files: c.files, HasBase: c.knows(s.recent.base.marks)}}
-	asked := s.recall().Saves
-	remains.Saves, remains.Intact = c.saves, Intact{Messages: c.knows(asked.Messages), Files: c.knows(asked.Files)}
 	for _, item := range s.Recent() {
 		remains.Has = append(remains.Has, c.prints[item.Print])
 	}
 	return remains
 }
 
-// Three commands share a stored state, and the store goes back and forth. Each loss must cover all that
-// had a receipt and is gone, and name nothing else unless it says so.
+// Three commands share a stored state, and the store goes back and forth. The marks must
+// show every loss of something that had a receipt, and none without a restore.
 func TestEveryLossIsToldWhateverSharesTheState(t *testing.T) {
 	t.Parallel()
-	losses, exact := 0, 0
+	losses := 0
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		store := storeCopy{marks: map[Mark]bool{}, prints: map[Print]bool{}}
@@ -101,14 +97,9 @@ func TestEveryLossIsToldWhateverSharesTheState(t *testing.T) {
 				}
 				believed = append(believed, c.saved...)
 				if !store.knows(stored.Marks) {
-					loss, found := stored.assess(store.remains(&stored))
-					*loss, _ = OwnLoss(*loss) // what a command has yet to store must excuse nothing
-					if losses++; !loss.EarlierMessages {
-						exact++
-					}
-					checkLoss(t, loss, believed, gone)
 					passed := stored
-					passed.pass(found)
+					passed.pass(stored.assess(store.remains(&stored)))
+					losses++
 					testkit.Must(0, stored.Apply(stored, passed))
 					if believed = slices.DeleteFunc(believed, gone); !restored {
 						t.Fatalf("seed %d: a loss without a restore", seed)
@@ -120,22 +111,8 @@ func TestEveryLossIsToldWhateverSharesTheState(t *testing.T) {
 			}
 		}
 	}
-	if losses < 100 || exact < losses/4 {
-		t.Errorf("of %d losses, %d were exact", losses, exact)
-	}
-}
-
-func checkLoss(t *testing.T, loss *LossError, believed []Item, gone func(Item) bool) {
-	t.Helper()
-	later := uint64(0) // files
-	for _, item := range slices.Backward(believed) {
-		named, perhaps := loss.FirstMessage <= item.Number && item.Number <= loss.LastMessage, loss.EarlierMessages
-		if item.Kind == ItemFile {
-			named, perhaps, later = later < loss.Files, loss.EarlierFiles, later+1
-		}
-		if !perhaps && (gone(item) && !named || !gone(item) && named && !loss.SomeMayRemain) {
-			t.Fatalf("%+v is wrong about %+v", *loss, item)
-		}
+	if losses < 100 {
+		t.Errorf("there were only %d losses", losses)
 	}
 }
 
@@ -145,8 +122,7 @@ func TestALossIsStoredOnlyIntoTheStateThatItWasWorkedOutFrom(t *testing.T) {
 	var began State
 	store.save(&began, ItemMessage, Hash{1})
 	told, moved := began, began
-	_, found := told.assess(empty.remains(&told))
-	told.pass(found)
+	told.pass(told.assess(empty.remains(&told)))
 	store.save(&moved, ItemMessage, Hash{2})
 	if stored := moved; !errors.Is(stored.Apply(began, told), ErrOvertaken) || stored != moved {
 		t.Error("message 2 counts as told")
@@ -165,16 +141,19 @@ func TestOldMarkGoesOnlyOnceItsOwnNumbersWereChecked(t *testing.T) {
 	before := stored
 	before.Saved.Number = 3
 	after := before
-	after.replaceMarks(old, standing{marks: first})
+	after.replaceMarks(old, first, Tally{})
 	if testkit.Must(0, stored.Apply(before, after)); !stored.Marks.Has(OldMark) || after.Marks != first || after.recent.base.marks != first {
 		t.Error("a check of message 3 has vouched for message 5, or has not become the base")
 	}
 	if stored.noteTransfer(Item{Kind: ItemFile, Number: 3, Print: Print{1}}, AttachmentID{1}); stored.File.Number != 2 {
 		t.Error("a new file has hidden the one that is yet to be checked")
 	}
-	loss, _ := stored.assess(Remains{Extent: Extent{Messages: 2, Files: 1}, Has: []bool{true}})
-	if *loss != (LossError{FirstMessage: 3, LastMessage: 5, EarlierMessages: true, EarlierFiles: true}) {
-		t.Errorf("the loss is %+v", *loss)
+	l := NewLedger()
+	stored.recent.base.tally.LastMessage = 5
+	l.CarryOn(stored, EarlierRecords{FileCount: 2})
+	list := List{Entries: []Entry{{Item: Item{ItemFile, 2, Print{1}}}}, Scope: Scope{Tally{LastMessage: 2, Files: 1}, 2}}
+	if loss := testkit.Must(l.Lacks(list, Verdict{})); fmt.Sprint(loss.Messages, loss.Files) != "[[3 5]] [[2 2]]" {
+		t.Errorf("the loss is %+v", loss)
 	}
 }
 
@@ -208,7 +187,7 @@ func TestALateLossIsAskedForAgain(t *testing.T) {
 			t.Error("the state has passed a loss that no call has returned")
 		}
 		_, err := stream.Waiting(t.Context())
-		if loss, _ := errors.AsType[*LossError](err); loss == nil || *loss != (LossError{FirstMessage: 1, LastMessage: 1, Files: 1}) {
+		if !errors.Is(err, ErrWentBack) || len(stream.Verdict().missing) != 2 {
 			t.Errorf("got %v", err)
 		}
 		if state := stream.State(); state.Marks != "" || len(state.Recent()) != 0 || state.Saved.Number != 1 {

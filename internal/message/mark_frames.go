@@ -52,7 +52,7 @@ func (a Additions) Shown() (_ MarkSet, reader Reader, _ error) {
 
 // WithRecent adds a hello's answer to ErrRecall.
 func (a Additions) WithRecent(recent Recent) Additions {
-	return a.With(tagRecent, Encode(appendCounted(nil, recent.Base), recent.Items)).withSaveSets(recent.Saves)
+	return a.With(tagRecent, Encode(appendCounted(nil, recent.Base), recent.Items))
 }
 
 // Recent reads what WithRecent has added, or returns nil.
@@ -69,9 +69,6 @@ func (a Additions) Recent() (*Recent, error) {
 		return nil, fmt.Errorf("%w: a recent list has %d bytes", ErrProtocol, size)
 	}
 	recent := &Recent{Base: base}
-	if recent.Saves, err = a.saveSets(); err != nil {
-		return nil, err
-	}
 	for entry := range slices.Chunk(items, itemSize) {
 		item, _, _ := Decode[Item](entry) // there are enough bytes
 		recent.Items = append(recent.Items, item)
@@ -79,10 +76,21 @@ func (a Additions) Recent() (*Recent, error) {
 	return recent, nil
 }
 
+// appendCounted appends a set after its count, and cutCounted reads that.
+func appendCounted(to []byte, set MarkSet) []byte { return append(append(to, byte(set.Len())), set...) }
+
+func cutCounted(value []byte) (_ MarkSet, rest []byte, _ error) {
+	if len(value) == 0 || len(value) < 1+int(value[0])*MarkSize {
+		return "", nil, fmt.Errorf("%w: a set of marks is cut short", ErrProtocol)
+	}
+	end := 1 + int(value[0])*MarkSize
+	set, err := ParseMarks(value[1:end])
+	return set, value[end:], err
+}
+
 // WithRemains adds ErrLost's answer to a Recent.
 func (a Additions) WithRemains(r Remains) Additions {
-	return a.With(tagRemains, Encode(Encode(nil, r.Extent), r.Has)).With(tagTally, Encode(nil, r.Tally)).
-		WithLastSaves(r.Saves).With(tagIntact, Encode(nil, r.Intact))
+	return a.With(tagRemains, Encode(Encode(nil, r.Extent), r.Has)).With(tagTally, Encode(nil, r.Tally))
 }
 
 // Remains reads what WithRemains has added, or returns nil. items is how many the hello's Recent had.
@@ -97,11 +105,7 @@ func (a Additions) Remains(items int) (*Remains, error) {
 	} else if len(has) != items {
 		return nil, fmt.Errorf("%w: an answer for %d recent items, not %d", ErrProtocol, len(has), items)
 	}
-	remains := &Remains{Extent: head, Tally: Tally{head.Messages, head.Messages, head.Files}, Saves: AllAt(head.Mark)}
-	if saves, told := a.LastSaves(); told {
-		remains.Saves = saves
-	}
-	remains.Intact, _, _ = Decode[Intact](a.Get(tagIntact))
+	remains := &Remains{Extent: head, Tally: Tally{head.Messages, head.Messages, head.Files}}
 	if tally, _, err := Decode[Tally](a.Get(tagTally)); err == nil {
 		remains.Tally = tally
 	}

@@ -20,7 +20,7 @@ func randomMarks(random *rand.Rand, count int) MarkSet {
 }
 
 func randomRecent(random *rand.Rand, marks, items int) (Recent, Remains) {
-	recent := Recent{Base: randomMarks(random, marks), Saves: &SaveSets{randomMarks(random, marks/2), randomMarks(random, marks/3)}}
+	recent := Recent{Base: randomMarks(random, marks)}
 	remains := Remains{Extent: Extent{Mark: Mark{}.Next(), Messages: random.Uint64(), Files: random.Uint64(), Replies: random.Uint64(), HasBase: marks%2 == 0}}
 	for range items {
 		recent.Items = append(recent.Items, Item{ItemKind(1 + random.IntN(4)), random.Uint64(), Print{byte(random.Uint32())}})
@@ -66,14 +66,13 @@ func TestMarksHaveTheSpecifiedLayout(t *testing.T) {
 	}
 	const tally = pad + "\x03" + pad + "\x02" + pad + "\x04"
 	file := Print([]byte("printing"))
-	remains := Remains{Extent{Mark: one, Messages: 3, Files: 4, Replies: 5, HasBase: true, Forgotten: Forgotten{8, 9}}, Tally{3, 2, 4}, []bool{false, true}, LastSaves{one, two}, Intact{Files: true}}
+	remains := Remains{Extent{Mark: one, Messages: 3, Files: 4, Replies: 5, HasBase: true, Forgotten: Forgotten{8, 9}}, Tally{3, 2, 4}, []bool{false, true}}
 	for want, got := range map[string][]byte{
-		"\x0e\x00\x00\x20" + second + first + "\x0f\x00\x00\x100123456789abcdef": frames.Bytes(),
-		"\x12\x2c" + pad + "\x07\x00\x00\x00\x08" + first + second:               Additions(nil).WithShown(SetOf(two, one), Reader{7, 8}),
-		"\x13\x22\x01" + first + "\x02" + pad + "\x09printing":                   Additions(nil).WithRecent(Recent{SetOf(one), []Item{{ItemFile, 9, file}}, nil}),
-		"\x14\x47" + first + pad + "\x03" + pad + "\x04" + pad + "\x05\x01" + pad + "\x00\x00\x00\x00\x00" + pad + "\x08" + pad + "\x09\x00\x01\x16\x18" + tally + "\x17\x20" + first + second + "\x19\x02\x00\x01": Additions(nil).WithRemains(remains),
-		"\x13\x01\x00\x18\x21\x01" + first + second: Additions(nil).WithRecent(Recent{Saves: &SaveSets{SetOf(one), SetOf(two)}}),
-		"\x15\x08printing":                          Additions(nil).WithPrint(file),
+		"\x0e\x00\x00\x20" + second + first + "\x0f\x00\x00\x100123456789abcdef":                                                                                 frames.Bytes(),
+		"\x12\x2c" + pad + "\x07\x00\x00\x00\x08" + first + second:                                                                                               Additions(nil).WithShown(SetOf(two, one), Reader{7, 8}),
+		"\x13\x22\x01" + first + "\x02" + pad + "\x09printing":                                                                                                   Additions(nil).WithRecent(Recent{SetOf(one), []Item{{ItemFile, 9, file}}}),
+		"\x14\x47" + first + pad + "\x03" + pad + "\x04" + pad + "\x05\x01" + pad + "\x00\x00\x00\x00\x00" + pad + "\x08" + pad + "\x09\x00\x01\x16\x18" + tally: Additions(nil).WithRemains(remains),
+		"\x15\x08printing": Additions(nil).WithPrint(file),
 	} {
 		if string(got) != want {
 			t.Errorf("got %q, want %q", got, want)
@@ -114,8 +113,6 @@ func TestMarksAndListsPastTheirLimitsAreRefused(t *testing.T) {
 		"half a replay":              hello(Additions(nil).With(tagShown, make([]byte, 4))),
 		"too large a base":           hello(shown.WithRecent(Recent{Base: tooMany})),
 		"a base that is cut short":   hello(shown.With(tagRecent, []byte{1, 0})),
-		"saves that are cut short":   hello(shown.WithRecent(Recent{}).With(tagSaveSets, []byte{1, 0})),
-		"too many saves":             hello(shown.WithRecent(Recent{Saves: &SaveSets{Files: tooMany}})),
 		"too many items":             hello(shown.WithRecent(long)),
 		"half an item":               hello(shown.With(tagRecent, make([]byte, 9))),
 		"too many replaced marks":    longFrame,

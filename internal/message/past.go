@@ -12,10 +12,6 @@ type Past struct {
 
 	// covered is the tally of Marks.
 	covered Tally
-	saves   savesTable
-	// mayDiverge says that covered may be too low. Marks from two connections met while something was unlisted, and
-	// no store has been seen to know them all. If none does, a listed item may have the number of an unlisted one.
-	mayDiverge bool
 	// received counts the replies that the application was given. After a loss, the inbox's numbers differ.
 	received uint64
 	// recent has the application's number in a reply's item.
@@ -72,14 +68,12 @@ func (s *State) isAt(other *State) bool {
 
 // replaceMarks follows the news that a store which knew some marks also has others. OldMark outlasts
 // any other mark that it meets, unless it was checked itself.
-func (s *State) replaceMarks(checked MarkSet, by standing) {
+func (s *State) replaceMarks(checked, by MarkSet, tally Tally) {
 	if checked.Has(OldMark) && s.Marks.Has(OldMark) {
-		s.recent.replaceOldMark(by.marks, by.tally)
+		s.recent.replaceOldMark(by, tally)
 		s.Rejoin = 0
 	}
-	before, marks := s.standing(), s.Marks.Without(checked).With(by.marks)
-	s.Marks, s.covered, s.mayDiverge = fitted(marks, MaxMarks), s.covered.Max(by.tally), s.mayDiverge && marks.Len() > 1
-	s.saves = savesFor(s.Marks, before, by)
+	s.Marks, s.covered = fitted(s.Marks.Without(checked).With(by), MaxMarks), s.covered.Max(tally)
 }
 
 // noteTransfer adds a saved file or a finished download, once the state has its mark.

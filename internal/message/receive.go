@@ -43,7 +43,7 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 	}
 	switch kind {
 	case KindTally:
-		err = c.heard.onTally(body)
+		c.tally, _, err = Decode[Tally](body)
 	case KindMark:
 		err = c.onMark(body)
 	case KindWelcome:
@@ -75,41 +75,13 @@ func (ch *channel) endOnOldInbox() error {
 
 func outOfPlace(kind Kind) error { return fmt.Errorf("%w: frame of kind %d", ErrProtocol, kind) }
 
-// heardMark is a connection's latest mark, with what its tallies and receipts say of that.
-type heardMark struct {
-	Standing
-	bare bool // the inbox's tallies have no LastSaves
-}
-
-func (h *heardMark) onTally(body []byte) error {
-	tally, additions, err := DecodeWithAdditions[Tally](body)
-	saves, told := additions.LastSaves()
-	h.Tally, h.Saves, h.bare = tally, saves, !told
-	return err
-}
-
-// onReceipt takes a message that no tally has counted for saved with the latest mark.
-func (h *heardMark) onReceipt(number uint64) {
-	if number > h.Tally.LastMessage {
-		h.Tally, h.Saves.Message = h.Tally.Through(number), h.Mark
-	}
-}
-
-func (h *heardMark) standing() standing {
-	if h.bare {
-		return standingAt(h.Mark, h.Tally, AllAt(h.Mark))
-	}
-	return standingAt(h.Mark, h.Tally, h.Saves)
-}
-
 func (c *connection) onMark(body []byte) error {
 	mark, err := ParseReplacement(body)
 	if err != nil {
 		return err
 	}
-	c.marked, c.shown = true, fitted(c.shown.Replace(mark.Checked, mark.Newest), 2*MaxMarks)
-	c.heard.Mark = mark.Newest
-	c.channel.state.replaceMarks(mark.Checked, c.heard.standing())
+	c.mark, c.marked, c.shown = mark.Newest, true, fitted(c.shown.Replace(mark.Checked, mark.Newest), 2*MaxMarks)
+	c.channel.state.replaceMarks(mark.Checked, SetOf(mark.Newest), c.tally)
 	return nil
 }
 

@@ -40,18 +40,15 @@ func ReplyItem(kind ItemKind, reply Position) Item {
 
 // Recent is what a source tells an inbox that has refused it with ErrRecall.
 type Recent struct {
-	Base  MarkSet   // a store that knows these holds all that is older than Items
-	Items []Item    // oldest first
-	Saves *SaveSets // nil if the source does not ask
+	Base  MarkSet // a store that knows these holds all that is older than Items
+	Items []Item  // oldest first
 }
 
 // Remains is an inbox's answer to a Recent, when it lacks one of the source's marks.
 type Remains struct {
 	Extent
-	Tally  Tally     // of the Mark
-	Has    []bool    // for each of the Items
-	Saves  LastSaves // of the Mark
-	Intact Intact
+	Tally Tally  // of the Mark
+	Has   []bool // for each of the Items
 }
 
 // Extent is how far a stream goes in one copy of a store.

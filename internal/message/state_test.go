@@ -56,7 +56,7 @@ func fullState() State {
 		return set
 	}
 	tally := Tally{1 << 40, 1 << 39, 1 << 38}
-	state.covered, state.mayDiverge = tally, true
+	state.covered = tally
 	for number := range uint64(2 * MaxRecent) {
 		state.recent.add(Item{ItemKind(1 + number%4), 1<<40 + number, Print(testkit.Random(8))}, checkpoint{marks(maxGroupMarks), 1 << 40, tally})
 	}
@@ -88,10 +88,10 @@ func FuzzStateContent(f *testing.F) {
 		if err != nil {
 			return
 		}
-		loss, found := state.assess(Remains{Has: make([]bool, len(state.Recent()))})
+		found := state.assess(Remains{Has: make([]bool, len(state.Recent()))})
 		passed := state
-		if passed.pass(found); passed.Received() != state.Received() || loss.FirstMessage > loss.LastMessage {
-			t.Errorf("reply %d became %d, with the loss %+v", state.Received(), passed.Received(), *loss)
+		if passed.pass(found); passed.Received() != state.Received() {
+			t.Errorf("reply %d became %d", state.Received(), passed.Received())
 		}
 		for _, state := range []State{state, passed} {
 			if again, err := ParseState(state.Text()); err != nil || again != state {
@@ -103,8 +103,8 @@ func FuzzStateContent(f *testing.F) {
 
 func TestAStateOfVersion1MayHaveSentFiles(t *testing.T) {
 	s, _, err := decodeOldState("lanternpost-stream-v1", Encode(nil, storedStateV1{Expiry: 1}))
-	if loss, _ := s.assess(Remains{}); err != nil || !s.Marks.Has(OldMark) || !loss.EarlierFiles {
-		t.Errorf("it has the marks %x, and is told %+v: %v", s.Marks, *loss, err)
+	if err != nil || !s.Marks.Has(OldMark) {
+		t.Errorf("it has the marks %x: %v", s.Marks, err)
 	}
 }
 
@@ -131,24 +131,12 @@ func TestAStateOfVersion7OpensWhole(t *testing.T) {
 	}
 }
 
-func TestAStateOfVersion8CountsAllAsSavedWithItsMarks(t *testing.T) {
+func TestAStateOfVersion8OpensWhole(t *testing.T) {
 	s := testkit.Must(ParseState(string(testkit.Must(os.ReadFile("testdata/state-v8.txt")))))
-	if s.covered != (Tally{LastMessage: 2, Messages: 2, Files: 1}) || len(s.Recent()) != 3 || !s.mayDiverge || s.Inbox.HostPort != "inbox.test:1" {
+	if s.covered != (Tally{LastMessage: 2, Messages: 2, Files: 1}) || len(s.Recent()) != 3 || s.Inbox.HostPort != "inbox.test:1" {
 		t.Errorf("it has %+v and %v", s.covered, s.Recent())
 	}
-	if s.Marks.Len() != 1 || s.saveSets() != (SaveSets{Messages: s.Marks, Files: s.Marks}) || testkit.Must(ParseState(s.Text())) != s {
-		t.Error("it would ask about other marks, or changed as it was stored again")
-	}
-}
-
-func TestAStateStaysSmallWithTheSavesOfAnyNumberOfMarks(t *testing.T) {
-	state := fullState()
-	all := state.Marks
-	state.Marks = ""
-	for mark := range all.All() {
-		state.replaceMarks("", standingAt(mark, Tally{}, LastSaves{Message: mark.Next(), File: mark.Next()}))
-		if text := state.Text(); len(text) >= 4000 || testkit.Must(ParseState(text)) != state {
-			t.Errorf("with %d marks, a state of %d bytes did not come back, or is too long", state.Marks.Len(), len(text))
-		}
+	if s.Marks.Len() != 1 || testkit.Must(ParseState(s.Text())) != s {
+		t.Error("it has other marks, or changed as it was stored again")
 	}
 }

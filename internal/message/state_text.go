@@ -14,13 +14,13 @@ import (
 
 const statePrefix = "lanternpost-stream-v9:"
 
-// markedVersions are those that have marks. Version 8 lacks their saves. Version 7 also has
+// markedVersions are those that have marks. Version 8 lacks the unused byte for each. Version 7 also has
 // nothing but marks in its checkpoints, and gives each mark's whole count.
 var markedVersions = map[string]int{"lanternpost-stream-v7:": 7, "lanternpost-stream-v8:": 8, statePrefix: 9}
 
 var errDamagedState = errors.New("not a stream state of version 1 to 9, or damaged")
 
-// storedState starts a state's text. The marks, their tally and their saves follow it, then the base, each group's checkpoint and items, the inbox's
+// storedState starts a state's text. The marks and their tally follow it, then an unused byte and one for each mark, then the base, each group's checkpoint and items, the inbox's
 // HOST:PORT, and a space and the former one if there is any. A CRC-32 ends it.
 type storedState struct {
 	Secret                   Secret
@@ -40,8 +40,8 @@ func (s State) Text() string {
 		s.Secret, s.Name, s.Inbox.Key, s.Expiry, s.Expires, s.Saved, s.Taken, s.File,
 		s.Rejoin, s.Replay, s.received, s.Reader, s.handovers, s.moves, s.recent.beforeLoss,
 	})
-	raw = Encode(appendCheckpoint(raw, checkpoint{marks: s.Marks, tally: s.covered}), s.mayDiverge)
-	raw = appendCheckpoint(s.appendSaves(raw), s.recent.base)
+	raw = appendCheckpoint(raw, checkpoint{marks: s.Marks, tally: s.covered})
+	raw = appendCheckpoint(append(raw, make([]byte, 1+s.Marks.Len())...), s.recent.base)
 	last := map[ItemKind]uint64{} // an item has its number's distance from the last of its kind, which keeps the text under 4 kB
 	for _, group := range s.recent.groups {
 		items := group.items()
@@ -107,10 +107,13 @@ func decodeState(raw []byte, version int) (_ State, addresses string, _ error) {
 	if r.v7 {
 		s.Skip = 0 // it rested on the store's word
 	} else {
-		s.mayDiverge = r.count(1) == 1
+		r.count(1)
 	}
-	if version >= 9 {
-		s.saves = r.saves(now.marks)
+	for i := 0; version >= 9 && i < now.marks.Len(); i++ {
+		for range 2 * r.count(1) { // marks that nothing reads
+			r.number()
+			r.eight()
+		}
 	}
 	s.Marks, s.covered, s.recent.base, s.recent.beforeLoss = now.marks, now.tally, r.checkpoint(), stored.BeforeLoss
 	last := map[ItemKind]uint64{}

@@ -61,10 +61,10 @@ type Stream struct {
 	// Losses.
 	verdict     Verdict
 	listing     *listCall
-	askingAgain bool       // a transfer has met a loss, and no new connection has been welcomed since
-	recalling   bool       // the inbox has asked for the recent list
-	loss        *LossError // that ended the stream
-	untold      *finding   // of that loss, until a call has returned it
+	askingAgain bool     // a transfer has met a loss, and no new connection has been welcomed since
+	recalling   bool     // the inbox has asked for the recent list
+	loss        error    // that ended the stream
+	untold      *finding // of that loss, until a call has returned it
 
 	// Files.
 	transfers   []*transfer   // that are running

@@ -100,7 +100,7 @@ func (s *Stream) openTransfer(w way) *transfer {
 	state, route := s.state, s.route
 	// Only the stream's own hello has what OldMark is checked against.
 	state.Hello, state.Past = Hello{Version: Version, Attachment: ManyFiles, Work: state.Work}, Past{Marks: state.Marks.Without(SetOf(OldMark))}
-	state.recent.base.tally, state.saves = s.state.covered, s.state.saves
+	state.recent.base.tally = s.state.covered
 	route.Sleep = nil // a transfer goes on to its end
 	t := &transfer{way: w, inherited: state.Marks, finished: s.state.File.Number}
 	if route.SecondExit != nil {

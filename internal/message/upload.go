@@ -48,7 +48,7 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 }
 
 // AttachAll sends files in order, beside the stream's own circuit, and returns how many are saved. An error is the outcome of the next,
-// and its cause is that file's own, unless it is ErrClosed or the stream's LossError. onSaved, if set, is told of the files that the state has just gained.
+// and its cause is that file's own, unless it is ErrClosed or ErrWentBack. onSaved, if set, is told of the files that the state has just gained.
 func (s *Stream) AttachAll(ctx context.Context, files []Attachment, onSaved func([]Item)) (saved int, err error) {
 	uploads := make([]upload, len(files))
 	s.mu.Lock()

@@ -79,14 +79,8 @@ func (*appendAllCall) shape() route.Shape { return route.Shape{Class: route.File
 
 func (a *appendAllCall) request(c *codec) {
 	many(c, &a.batches, (*Batch).fields)
-	for i := range a.batches {
-		a.batches[i].savesFields(c)
-	}
 }
 
 func (a *appendAllCall) answer(c *codec) {
 	many(c, &a.outcomes, (*Outcome).fields)
-	for i := range a.outcomes {
-		a.outcomes[i].savesFields(c)
-	}
 }

@@ -69,7 +69,6 @@ func (a *appendCall) shape() route.Shape {
 
 func (a *appendCall) request(c *codec) {
 	a.batch.fields(c)
-	a.batch.savesFields(c)
 }
 
 func (b *Batch) fields(c *codec) {
@@ -104,7 +103,6 @@ func (i *Incoming) fields(c *codec) {
 
 func (a *appendCall) answer(c *codec) {
 	a.outcome.fields(c)
-	a.outcome.savesFields(c)
 }
 
 func (o *Outcome) fields(c *codec) {
@@ -177,7 +175,6 @@ func (p *pendingCall) request(c *codec) {
 func (p *pendingCall) answer(c *codec) {
 	many(c, &p.replies, (*Reply).fields)
 	c.standing(&p.newest.Mark, &p.newest.Tally)
-	c.savesOf(p.newest.Mark, &p.newest.Saves)
 }
 
 func (r *Reply) fields(c *codec) {

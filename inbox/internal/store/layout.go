@@ -56,7 +56,7 @@ const (
 	tableTokens    = 't' // → tokensRecord, in the first shard
 	tableUntaken   = 'u' // alias, page → the arrivals of 1,024 replies, after the first page
 	tableFileReply = 'v' // keyed digest of a stream and a held, keyed file reply's ID → numberRecord
-	tableSaves     = 'w' // alias → savesRecord, unless the stream's record has always implied it
+	tableOldSaves  = 'w' // alias → three marks that format 6 kept, until the stream's marks go
 	tableConsumer  = 'x' // a consumer's runs of acknowledged places
 	tableTicket    = 'y' // machine, run, serial → ticketRecord, until that machine's next sweep
 	// Earlier versions may have left one row in table 'z'.

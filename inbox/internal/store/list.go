@@ -120,7 +120,7 @@ func (s *shard) lookAtList(ctx context.Context, q ListQuery) (listState, error) 
 			}
 			return []message.Entry{{Item: message.Item{Kind: message.ItemFile, Number: closed.Number, Print: seals.filePrint(id, attachment, closed.Hash)}}}
 		}
-		state := listState{newest: t.newestStanding(stream), unlisted: stream.hasUnlistedTexts(), forgotten: old.Forgotten, first: old.entries()}
+		state := listState{newest: stream.standing(), unlisted: stream.hasUnlistedTexts(), forgotten: old.Forgotten, first: old.entries()}
 		if q.Places {
 			places := t.lastPlaces(stream)
 			state.first = append(state.first, places.entries()...)
@@ -181,7 +181,6 @@ func (l *listCall) answer(c *codec) {
 	c.cursor(&p.Next)
 	numbers(c, &p.Tally.LastMessage, &p.Tally.Messages, &p.Tally.Files, &p.Forgotten)
 	c.standing(&p.Newest.Mark, &p.Newest.Tally)
-	c.marks(&p.Newest.Saves.Message, &p.Newest.Saves.File)
 }
 
 // cursor handles a key, or nil.

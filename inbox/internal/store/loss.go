@@ -76,15 +76,11 @@ func (s *stream) countLost(batch Batch) {
 
 // remains says what the store has of a source's recent list.
 func (t *txn) remains(s *stream, batch Batch) message.Remains {
-	items, saves := batch.Recent.Items, *t.lastSaves(s)
-	remains := message.Remains{Has: make([]bool, len(items)), Tally: s.tally(), Saves: saves, Extent: message.Extent{
+	items := batch.Recent.Items
+	remains := message.Remains{Has: make([]bool, len(items)), Tally: s.tally(), Extent: message.Extent{
 		Mark: s.newestMark(), Messages: s.Messages.Count, Files: s.LastFile.Number, Replies: s.Replies.Count,
 		HasBase: t.accepts(s, batch, batch.Recent.Base),
 	}}
-	if asked := batch.Recent.Saves; asked != nil {
-		own := message.SetOf(saves.Message, saves.File) // which outlast their pages
-		remains.Intact = message.Intact{Messages: t.knows(s, asked.Messages.Without(own)), Files: t.knows(s, asked.Files.Without(own))}
-	}
 	if !t.surelyLacks(s, batch) { // after a restore, what cannot be checked is better sent again
 		remains.Forgotten = message.Forgotten{Messages: s.Messages.forgotten(), Files: s.Files.forgotten()}
 	}

@@ -64,16 +64,17 @@ func (s *stream) tally() message.Tally {
 	return message.Tally{LastMessage: s.Messages.Count, Messages: s.Messages.Count - s.Answers.Skipped, Files: s.LastFile.Number}
 }
 
+func (s *stream) standing() message.Standing {
+	return message.Standing{Mark: s.newestMark(), Tally: s.tally()}
+}
+
 // mark gives a stream a new mark, for a change that its source will rely on. One serves a whole transaction.
 func (t *txn) mark(s *stream) {
 	m := &s.Marks
 	if m.fresh {
 		return
 	}
-	saves, next := t.lastSaves(s), t.sealed(s, s.newestMark().Next(), t.season())
-	if !m.any() && max(s.Messages.Count, s.LastFile.Number) > 0 { // from before there were marks
-		*saves = message.AllAt(next)
-	}
+	next := t.sealed(s, s.newestMark().Next(), t.season())
 	if len(m.Tail) == markPage*markRandom {
 		t.put(markPageKey(s.alias, pageOf(m.Count)), m.Tail)
 		m.Tail = nil
@@ -89,7 +90,6 @@ func (t *txn) markUnmarked(s *stream) {
 		if t.mark(s); t.wasUpgraded() {
 			first := t.seals.digest(tableMark, s.id, t.Upgrade)
 			m.Tail, m.fresh = first[:markRandom], false
-			*t.lastSaves(s) = t.oldSaves(s)
 		}
 	}
 }
@@ -180,5 +180,5 @@ func (t *txn) forgetMarks(s *stream) {
 	t.dropMarkPages(s, pageOf(m.Count))
 	t.remember(-int64(len(m.Tail)/markRandom)*markCost - int64(len(m.Spared)))
 	*m = streamMarks{}
-	t.forgetSaves(s)
+	t.delete(in(tableOldSaves).id(s.alias))
 }

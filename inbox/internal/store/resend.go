@@ -120,7 +120,7 @@ func (c *checker) mendPiece(ctx context.Context, held heldEntry, piece Incoming)
 				entry.GivenUp, s.Answers.Skipped = false, s.Answers.Skipped-1
 				t.noteUnlessHad(s, entry.ID, entry.Number)
 				t.setOldPrint(s, entry.Number, message.MessageItem(piece.Position).Print)
-				t.markMessage(s)
+				t.mark(s)
 			}
 			t.save(logKey(held.place), &entry)
 			t.notices = append(t.notices, notice{kind: noticeLog})

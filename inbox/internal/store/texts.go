@@ -124,7 +124,7 @@ func (t *txn) takeText(s *stream, incoming Incoming, checked bool) (first uint64
 		if incoming.Size != 0 {
 			t.discard(s, incoming.Of)
 		}
-		t.markMessage(s)
+		t.mark(s)
 	}
 	return first, 0
 }

@@ -72,7 +72,6 @@ type txn struct {
 type stream struct {
 	streamRecord
 	stored []byte
-	saves  streamSaves
 	id     message.StreamID
 	alias  alias
 	ending bool // it is being forgotten, so it archives nothing
@@ -144,7 +143,6 @@ func (t *txn) apply(group []*operation) {
 // finish returns what the transaction has to write.
 func (t *txn) finish() []kv.Pair {
 	for _, s := range t.opened {
-		t.writeSaves(s)
 		if !s.exists() && s.stored != nil {
 			t.delete(streamKey(s.alias))
 		} else if value := encode(&s.streamRecord); s.exists() && !bytes.Equal(value, s.stored) {

@@ -1,0 +1,30 @@
+#!/bin/bash
+# make.sh PROGRAM OUT.zip has an earlier release make the fixture of upgrade_losses_test.go.
+set -euo pipefail
+program=$1 port=${PORT:-7400} out=$(realpath "$2") && cd "$(mktemp -d)"
+export LANTERNPOST_NETWORK=$PWD/.testnet/network.toml LANTERNPOST_INBOX=$PWD/tips XDG_CACHE_HOME=$PWD/cache XDG_STATE_HOME=$PWD/cache XDG_CONFIG_HOME=$PWD/cache
+run() { "$program" "$@"; }
+start() { "$program" inbox run & inbox=$!; until run inbox status &>/dev/null; do sleep 0.2; done; }
+stop() { kill $inbox; wait $inbox || true; }
+keep() { stop; cp -r tips "$1"; start; }
+send() { if run send --help | grep -c -- --key >/dev/null; then run send --key "$@"; else run send "${@:2}"; fi; }
+run testnet up --allow 127.0.0.1:$port
+trap 'kill $inbox; run testnet down' EXIT
+address=$(run inbox init --address 127.0.0.1:$port --api 127.0.0.1:$((port + 1)) | grep -om1 "[0-9a-f]*@127.0.0.1:$port")
+echo -n minutes >minutes
+start
+keep with-none
+send k1 one --to "$address"
+keep with-one
+send k2 two
+send k3 --file minutes
+keep with-two
+cp conversation.toml untold.toml
+
+stop; rm -r tips; cp -r with-one tips; start
+run replies || true # which tells of the loss
+cp conversation.toml told.toml
+send k4 three || true # the first two releases cannot go on
+cp conversation.toml gone-on.toml
+keep with-three
+python3 -m zipfile -c "$out" with-* untold.toml told.toml gone-on.toml

@@ -1,0 +1,102 @@
+package library_test
+
+import (
+	"archive/zip"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/internal/testkit"
+)
+
+// upgradedSource is one of the conversations that testdata/losses/make.sh has had a release leave, with its inbox's backups.
+type upgradedSource struct {
+	*post
+	backups *zip.ReadCloser
+}
+
+func upgradeSource(t *testing.T, release, name string) *upgradedSource {
+	u := &upgradedSource{newPost(t), testkit.Must(zip.OpenReader("testdata/losses/" + release + ".zip"))}
+	t.Cleanup(func() { u.backups.Close() })
+	u.cfg.Path = filepath.Join(u.goBack("with-none"), name)
+	u.cfg.Inbox, u.cfg.Moved = u.Key()+"@"+u.place, true
+	return u
+}
+
+// goBack starts the inbox on a backup, and returns the folder that has a fresh copy of the whole fixture.
+func (u *upgradedSource) goBack(backup string) string {
+	dir := u.t.TempDir()
+	testkit.Must(0, os.CopyFS(dir, u.backups))
+	testkit.Must(0, filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error { return errors.Join(err, os.Chmod(path, 0o700)) }))
+	u.restoreFrom(filepath.Join(dir, backup))
+	return dir
+}
+
+func (u *upgradedSource) expectLoss(backup, want string) {
+	u.t.Helper()
+	u.goBack(backup)
+	if loss := u.nextLoss(); fmt.Sprint(loss.Messages, loss.Files) != want {
+		u.t.Errorf("%s, the source was told of messages %v and files %v, not %s", backup, loss.Messages, loss.Files, want)
+	}
+}
+
+const nothing = "[] []"
+
+func TestAConversationOfEachReleaseIsToldExactlyWhatIsLost(t *testing.T) {
+	t.Parallel()
+	for i, release := range releases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			u, file := upgradeSource(t, release, "untold.toml"), "[[1 1]]"
+			u.expectLoss("with-two", nothing)
+			u.expectLoss("with-one", "[[2 2]] "+file)
+			u.expectLoss("with-two", nothing)
+			u.expectLoss("with-none", "[[1 1]] []")
+
+			if u = upgradeSource(t, release, "untold.toml"); i == 0 { // which kept no receipt for a file
+				file = "[]"
+			}
+			u.expectLoss("with-one", "[[2 2]] "+file) // at its very first connection
+			u.expectLoss("with-two", nothing)
+			u.expectLoss("with-one", map[bool]string{true: "[] [[1 1]]", false: nothing}[i == 0])
+		})
+	}
+}
+
+func TestALossThatAnEarlierReleaseHasToldIsNotToldAgain(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases[2:] { // the first two could not go on after a loss
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			upgradeSource(t, release, "told.toml").expectLoss("with-one", nothing)
+			upgradeSource(t, release, "told.toml").expectLoss("with-none", "[[1 1]] []")
+			upgradeSource(t, release, "gone-on.toml").expectLoss("with-one", "[[3 3]] []")
+			u := upgradeSource(t, release, "gone-on.toml")
+			u.expectLoss("with-three", nothing)
+			u.expectLoss("with-none", "[[1 1] [3 3]] []")
+		})
+	}
+}
+
+func TestATextOfAnEarlierReleaseIsTheSameAsItsRepeat(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases[4:] { // which had keys
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			u, ctx := upgradeSource(t, release, "untold.toml"), testkit.Context(t)
+			u.expectLoss("with-one", "[[2 2]] [[1 1]]")
+			testkit.Must(0, u.open().Send(ctx, letter("k2", "two"), nil))
+			u.expectLoss("with-two", nothing)
+			var saved lanternpost.Saved
+			u.cfg.OnSaved = func(receipt lanternpost.Saved) error { saved = receipt; return nil }
+			testkit.Must(0, u.open().Send(ctx, letter("k2", "two"), nil))
+			if held := strings.Join(u.names(), " "); held != "one two minutes" || saved.Message != 2 {
+				t.Errorf("the repeat is message %d, and the inbox has %q", saved.Message, held)
+			}
+		})
+	}
+}
