@@ -31,6 +31,7 @@ type load struct {
 	Rate      int           `default:"100000" help:"Messages a second, offered whatever the inbox does."`
 	For       time.Duration `default:"30s"`
 	Skew      float64       `default:"2" help:"How uneven the streams are: 1 is even, and at 2 a tenth of them send a third."`
+	Keyed     bool          `help:"Send each message under a key, as a conversation does."`
 	Uploads   int           `help:"Sources that meanwhile send attachments as fast as they can."`
 	Large     int           `help:"Sources that first send one large message each, all at once."`
 	LargeSize int           `default:"4000000" help:"Its bytes."`
@@ -184,7 +185,11 @@ func (l load) offer(ctx context.Context, sources []*source) error {
 				time.Sleep(time.Until(due))
 				s := sources[int(math.Pow(rand.Float64(), l.Skew)*float64(len(sources)/senders))*senders+sender]
 				s.sent++
-				delivery, err := s.Send(ctx, body(s.id, s.sent))
+				var key string
+				if l.Keyed {
+					key = "key" // the body tells them apart
+				}
+				delivery, err := s.SendKeyed(ctx, key, body(s.id, s.sent))
 				if err != nil {
 					return err
 				}

@@ -61,19 +61,27 @@ func TestAConversationOfEachReleaseIsToldExactlyWhatIsLost(t *testing.T) {
 				file = "[]"
 			}
 			u.expectLoss("with-one", "[[2 2]] "+file) // at its very first connection
-			u.expectLoss("with-two", nothing)
-			u.expectLoss("with-one", map[bool]string{true: "[] [[1 1]]", false: nothing}[i == 0])
+			var saved lanternpost.Saved
+			u.cfg.OnSaved = func(receipt lanternpost.Saved) error { saved = receipt; return nil }
+			if testkit.Must(0, u.open().Send(testkit.Context(t), u.onDisk("", 1), nil)); saved.File != min(uint64(i), 1)+1 {
+				t.Errorf("the next file has number %d", saved.File)
+			}
+			u.expectLoss("with-two", fmt.Sprintf("[] [[%d %[1]d]]", saved.File))
 		})
 	}
 }
 
 func TestALossThatAnEarlierReleaseHasToldIsNotToldAgain(t *testing.T) {
 	t.Parallel()
-	for _, release := range releases[2:] { // the first two could not go on after a loss
+	for i, release := range releases[2:] { // the first two could not go on after a loss
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			upgradeSource(t, release, "told.toml").expectLoss("with-one", nothing)
 			upgradeSource(t, release, "told.toml").expectLoss("with-none", "[[1 1]] []")
+			if i < 2 { // these kept no trace of a gap once they had sent the next message
+				upgradeSource(t, release, "gone-on.toml").expectLoss("with-one", "[[2 3]] []")
+				return
+			}
 			upgradeSource(t, release, "gone-on.toml").expectLoss("with-one", "[[3 3]] []")
 			u := upgradeSource(t, release, "gone-on.toml")
 			u.expectLoss("with-three", nothing)

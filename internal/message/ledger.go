@@ -212,7 +212,9 @@ func (l Ledger) Pass(list List, met Verdict) error {
 			l.add(recordTold, t.Entry)
 		}
 	}
-	l.Earlier.noteTold(&earlier)
+	if l.Earlier.noteTold(&earlier); l.Earlier != nil { // the inbox gives the later numbers to other files
+		l.Earlier.UnknownFiles = min(l.Earlier.UnknownFiles, list.Tally.Files)
+	}
 	l.Files = max(l.Files, earlier.Files.last())
 	l.KnownMessages, l.KnownFiles, l.NewAfter = 0, 0, anyNumber
 	l.learn(had, list)
