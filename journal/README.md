@@ -130,6 +130,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Who may seal an earlier release's database](unsealed-stores.md)
 - [Stored times, and whose word the retention takes](stored-times.md)
 - [What deleting leaves](what-deleting-leaves.md)
+- [The inbox saves each name once, and a loss is the difference of two lists](names-and-lists.md)
 
 ## Testing
 

@@ -1,6 +1,6 @@
 # A source that is told of a real loss can be warned of messages that remain
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the black-box runs with seeds 65002 and 66002. The checker allows both warnings, in `lostWhatItLeapt` and `lostWhatAFileOvertook`.
 
@@ -18,8 +18,8 @@ But a restore to after the leap, which is exact today, then cast doubt instead (
 **Fix.** The base still moves, but it is not needed if the store shows that it holds the state's own message under each of its numbers. All the others are then past its last, and are named as gone.
 That applies only to a state with one mark and no earlier loss, in which no number can have two messages. A conversation worked this out already, so only a `Stream` gains. It costs no change of format.
 
-**What stays.** A state leaps to message 3, and the store goes back to 2. The state has only the hash of 3, and no text from which to work out that of 2. So the store's 2 may be a rival's, and a second base would not decide it.
-Only a fork's refusal that listed the messages leapt over would, for as many as fit in the recent list. That is left to try, and `lostWhatItLeapt` stays until then.
-Under `lostWhatAFileOvertook`, a message without a receipt really is gone. It may be another copy's, whose source was told "Saved", so the warning is due. Only its words, which speak of earlier ones, are too wide.
+**What stayed.** A state leaps to message 3, and the store goes back to 2. The state had only the hash of 3, so the store's 2 might have been a rival's.
 
-**Tests.** `TestALossThatTakesAWholeLeapIsExact` has the history of the former expected failure. `TestKnownBugALossCastsDoubtOnTheRest` now has a backup from within the leap.
+**Second fix.** The source learns what it leaps over from the inbox's list, and [a loss is the difference of two lists](names-and-lists.md).
+
+**Tests.** `TestALossThatTakesAWholeLeapIsExact`, `TestALossFromWithinALeapIsExact` and `TestEachLossIsExactAndNothingArrivesTwice`.

@@ -10,4 +10,7 @@ Status: open, no fix is possible
 
 **The argument, checked** by a model that did not write it. It holds. The old copy and the restored store have the same bytes as if the message had never been sent. A store that knew of its restore could only warn every source, whether or not it has lost anything.
 
+**The two histories.** In one, copy B sends a tip, the store goes back to before that, and copy A connects. In the other, B sends nothing, and the same restore happens. Once B and the replaced store are gone, every remaining byte is the same, and only the first calls for a warning.
+Copy A never called that tip saved. So each account of a loss says that it covers what this copy has seen.
+
 **Test.** `TestKnownBugOldCopyUntold`.

@@ -1,5 +1,7 @@
 # A mark names the last message and file that it covers
 
+[The inbox's list](names-and-lists.md) has replaced this. Commit 81d37841 has the code.
+
 ## The problem
 
 A black-box run with `--postgres --hang-ups` (seed 66008) told 64 losses. In one, the source was warned that earlier messages might be gone, although the store held all 39.
