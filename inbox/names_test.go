@@ -71,6 +71,18 @@ func TestRepeatsInOneBurstHaveTheirFirstNumbers(t *testing.T) {
 	r.wantTexts(slices.Repeat([]string{"text"}, 20)...)
 }
 
+func TestAnEarlierProgramsRepeatIsNoLostMessage(t *testing.T) {
+	t.Parallel()
+	r := newResender(t)
+	r.sendKeyed(r.stream, "key", "tip")
+	r.sendKeyed(r.stream, "key", "tip")
+	r.backUp()
+	check(r.send(r.stream, "lost"))
+	if loss := r.after(r.restore); loss != (lossTold{FirstMessage: 4, LastMessage: 4}) {
+		t.Errorf("the source was told %+v", loss)
+	}
+}
+
 func TestARepeatNeedsNoRoom(t *testing.T) {
 	t.Parallel()
 	r, text := newRig(t, onDisk(vfs.NewMem()), Config{Quota: 4 * message.ChunkSize}), string(noise(3*message.ChunkSize))

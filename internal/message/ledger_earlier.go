@@ -111,7 +111,9 @@ func (l Ledger) earlierLacks(had things, held map[*thing]bool, list List, met Ve
 		}
 	}
 	unlisted := p.Messages.after(list.Forgotten).Without(RunsOf(listed...))
-	if !p.Unbroken {
+	if list.Tally.Messages == list.Tally.LastMessage { // it has no gap, so a place that it does not list is a repeat's
+		unlisted = unlisted.after(list.Tally.LastMessage)
+	} else if !p.Unbroken {
 		unlisted = unlisted.after(p.Messages.Without(unlisted.With(loss.Messages)).last())
 	}
 	loss.Messages = loss.Messages.With(unlisted)
