@@ -57,7 +57,7 @@ public class App {
         letter.addFile("photo.jpg", photo.toString());
         Conversation first = new Conversation(client, config, listener);
         String id = first.queue(letter);
-        check(first.cancel(scope, first.queue(new Letter("", "never".getBytes(UTF_8)))), "a letter is cancelled");
+        check(first.cancel(scope, first.queue(new Letter("another key", "never".getBytes(UTF_8)))), "a letter is cancelled");
         first.close();
 
         Conversation talk = new Conversation(client, config, listener);
