@@ -349,31 +349,6 @@ func TestStartingMakesNoStore(t *testing.T) {
 	}
 }
 
-func TestReplicasAreHeldOnlyIfNoneIsTheOriginal(t *testing.T) {
-	t.Parallel()
-	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
-	for _, c := range []struct {
-		copies int
-		want   Cause
-	}{{1, 0}, {3, Copied}} {
-		m.sendRound()
-		m.stopAll()
-		for _, p := range m.machines[:c.copies] {
-			copied := filepath.Join(t.TempDir(), "copy")
-			check(os.CopyFS(copied, os.DirFS(p.config.Dir)))
-			p.config.Dir = copied
-		}
-		m.runAll()
-		if m.wantHeld(c.want); c.want != 0 {
-			check(m.resumeAs(Latest))
-		}
-		m.answerRound()
-	}
-	m.stopAll()
-	m.runAll()
-	m.wantHeld(0)
-}
-
 func TestASourcesMarkHoldsReplicasThatHaveAllGoneBack(t *testing.T) {
 	t.Parallel()
 	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/message"
 )
 
 // A shard that has evidence of being old is held: it serves no source, consumer or named token until Resume.
@@ -100,8 +101,8 @@ func (t *txn) joinHold(why Cause, id [16]byte) {
 
 // judgeAge is part of a shard's first transaction.
 func (t *txn) judgeAge(outside Evidence) {
-	if t.Era == [16]byte{} {
-		t.Era = randomID()
+	if t.Era == [16]byte{} { // the same for each upgrade of a store of format 6, so that one's marks are evidence against another
+		t.Era = t.names.digest(tableHold, message.StreamID{}, t.Upgrade)
 	}
 	if t.headerBefore.Version == 0 && t.Upgrade == [16]byte{} { // so that a store which it replaces is behind it
 		t.Syncs = max(uint64(max(0, t.now.UnixMicro())), outside.Syncs)
@@ -220,7 +221,7 @@ func (h *holdCall) request(c *codec) {
 }
 
 func (h *holdCall) answer(c *codec) {
-	h.holdRecord.fields(c)
+	h.fields(c)
 	c.flags(&h.unbacked)
 }
 

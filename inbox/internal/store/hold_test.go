@@ -145,3 +145,15 @@ func TestAHoldThatSpreadsAfterItsEndHoldsNothing(t *testing.T) {
 		t.Error("the store is held again")
 	}
 }
+
+func TestALaterMarkHoldsACopyFromBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	db, s := newMemory(), newSource(1)
+	start(t, db, roomy).send(s, []byte("kept"))
+	db = &memory{rows: db.copy()}
+	db.changeHeader(func(h *header) { h.Version = 6 })
+	earlier := db.copy()
+	start(t, db, roomy).send(s, []byte("lost"))
+	p := start(t, &memory{rows: earlier}, roomy)
+	p.want("a hello", p.hello(s).Refusal, message.ErrBusy)
+}

@@ -13,7 +13,7 @@ type header struct {
 	Clock     clockRecord
 	Seeds     [2][16]byte // of the challenges in force, newest first
 	Upgrade   [16]byte    // drawn as the store came to format 6, or zero if it began with that
-	Era       [16]byte    // drawn as the store came to format 7, and whenever marks are given up
+	Era       [16]byte    // set as the store came to format 7, and drawn anew whenever marks are given up
 	Hold      holdRecord
 	Gaps      string // encoded, if there are any; earlier releases then call the header damaged
 }
