@@ -101,11 +101,10 @@ func (t *txn) joinHold(why Cause, id [16]byte) {
 
 // judgeAge is part of a shard's first transaction.
 func (t *txn) judgeAge(outside Evidence) {
-	if t.Era == [16]byte{} { // the same for each upgrade of a store of format 6, so that one's marks are evidence against another
+	if t.headerBefore.Version == 0 { // a store that this new one replaces must be behind it
+		t.Era, t.Syncs = randomID(), max(uint64(max(0, t.now.UnixMicro())), outside.Syncs)
+	} else if t.Era == [16]byte{} { // the same for each upgrade of a store of format 6, so that one's marks are evidence against another
 		t.Era = t.names.digest(tableHold, message.StreamID{}, t.Upgrade)
-	}
-	if t.headerBefore.Version == 0 && t.Upgrade == [16]byte{} { // so that a store which it replaces is behind it
-		t.Syncs = max(uint64(max(0, t.now.UnixMicro())), outside.Syncs)
 	}
 	sign := t.takeSign(signKey())
 	if len(sign) == 1 {
