@@ -14,7 +14,7 @@ fi
 "$bin/lanternpost" inbox --dir "$scratch/tips" init "${where[@]}" >/dev/null 2>&1
 await() { until "$@" >/dev/null 2>&1; do kill -0 "${processes[-1]}" && sleep 0.1 || exit; done; }
 for i in $(seq "$peers"); do
-	cp -a "$scratch/tips" "$scratch/$i"
+	if [ "$peers" = 1 ]; then mv "$scratch/tips" "$scratch/1"; else cp -a "$scratch/tips" "$scratch/$i"; fi # a copied store is held
 	sed -i "s/^listen = .*/listen = \"127.0.0.$i:7400\"/; s/^api = .*/api = \"127.0.0.$i:7401\"/" "$scratch/$i/inbox.toml"
 	"$bin/lanternpost" inbox --dir "$scratch/$i" run 2>"$scratch/$i.log" &
 	processes+=($!)
