@@ -1,6 +1,6 @@
 # A quorum that is cut off with some relays unlists the others
 
-Status: partly fixed
+Status: open, only for what no program can tell
 
 **Found by** the work on [outage-unlists-everyone](bug-outage-unlists-everyone.md), as a lead. The tester of the fixes to the operator's tools showed it on real processes (the script break-operator/05).
 Three of four authorities heard each other and one relay for 50 s, and signed four epochs that listed 1 of 7 running relays.
@@ -13,17 +13,12 @@ In the script, all seven relays now stay listed, at their weights.
 **Wrong guess.** At first the wait held only while some authority was silent too. But authorities that share a provider can hear each other and a relay there, and no other, and they then unlisted the rest at once.
 Dropping that condition made the code shorter. It would also have kept a dead relay that holds most of a small network's capacity, so a relay that alone is silent is not waited for.
 
-**Tests.** `TestACutOffQuorumKeepsTheOthersListedForAWhile`, `TestADeadRelayIsNotWaitedForWhileMostAnswer`, `TestARelayThatAloneIsSilentIsNotWaitedForHoweverLarge`.
+**Tests.** `TestADeadRelayIsNotWaitedForWhileMostAnswer`, `TestARelayThatAloneIsSilentIsNotWaitedForHoweverLarge`.
 
 **Cost.** If most of the capacity really dies at once, it stays listed for those two hours, and clients must draw past it. One dead relay stays listed until half of the others have been tried, which takes about as long as the usual wait.
 
-**Still open.** Where the second fix, below, does not apply, the others are still unlisted if the cut lasts longer, or if the quorum hears half of the capacity. They are listed again at the first vote after the cut. So host no quorum of the authorities with one provider.
-They are unlisted too unless more than f of the quorum have this fix: a second tester saw all seven stay with one authority of fde07fa among the three, and six go with two.
-No fix for all cuts is possible. In one history the relays have died, and in the other they are beyond a cut. The quorum hears the same in both, and in the first it must unlist them in the end, or clients would keep drawing dead relays.
-`TestKnownBugCutOffQuorumUnlists` shows a cut that outlasts the wait.
-
-**An attempt in code.** We blamed no relay, however long, while any other listed one had not answered since it fell silent. That covers both open cases, and the test above then passed.
-But relays that died together stayed listed for good, since each excused the others. `TestRelaysThatAreReallyGoneAreUnlistedUntilTheyReturn` failed, and so did both cases of `TestACutOffQuorumKeepsTheOthersListedForAWhile`. It was undone.
+**An attempt in code.** We blamed no relay, however long, while any other listed one had not answered since it fell silent. That covers cuts of any size and length, and the expected failure then passed.
+But relays that died together stayed listed for good, since each excused the others. `TestRelaysThatAreReallyGoneAreUnlistedUntilTheyReturn` failed, and so did both cases of the test of the wait. It was undone.
 
 **Not built.** Waiting without a limit only while an authority is silent too would pass the test as well. It does nothing where all the authorities are on one side, and one authority that is down or lies could then keep most of a dead network listed.
 
@@ -34,8 +29,23 @@ Once two witnesses with a fifth of the witnesses' capacity answer only so, it ke
 On real processes, four authorities lost their routes to six of seven relays, and in another run to three. All seven stayed listed, and a message was saved. Epochs lasted 5 s, so the three lost a quarter of their capacity before the cut was known.
 The tests are `TestRelaysBeyondFailedRoutesKeepTheirPlaces` and `TestOnlyARelayThatRunsAnswersAHail`.
 
-**Why not every relay that answers a hail.** Listed but silent in drills, it would fall to the least capacity, and its users would leave it for good, which is worse than being unlisted.
-If it kept its capacity instead, a cheat could prove one line under many identities in turn, and hide each. So only witnesses can show a failure, and then all capacities stand still.
-
 **Its cost.** During such a cut no newcomer is measured, and no capacity follows its line. A relay beyond it gets each consensus late, [from entries](bug-bridge-keeps-an-old-consensus.md).
-A small cut, a cut that nothing crosses, and a quorum that hears no entry are as before.
+
+**Third fix.** The wait for a silent majority has no limit, and ends only with `authority forget-silent`. Every listed relay that answers a hail stays listed.
+The tests are `TestACutOffQuorumKeepsTheOthersListedUntilItsOperatorsGiveThemUp` and `TestRelaysBeyondFailedRoutesKeepTheirPlaces`. More than f of a quorum need this release for it.
+
+The plan was to freeze the weight of each such relay. The simulator refuted that. In `TestIdentitiesThatHideInTurnsCountOnce`, half of a line's identities prove it while the other half hide.
+
+| A relay that answers only a hail | Turns of 1 epoch: mean and best gain | Of 4 | Of 12 |
+| --- | --- | --- | --- |
+| keeps its capacity | 1.79, 2.04 | 1.78, 2.06 | 1.64, 2.07 |
+| keeps it only if it is a witness, and otherwise misses its drills | 0.28, 0.47 | 0.30, 0.59 | 0.43, 1.33 |
+
+So the second is the rule. It gives a cheat nothing new, since one could always answer handshakes and ignore drills.
+
+**The third fix's cost.** If most relays really die, clients draw past them until the operators act. `authority status` says so.
+A relay that is no witness, beyond a small cut, falls to the least capacity after five drills. If it is an entry, it also fails its service probes, and its users leave it for good, where unlisting had only sent them to stand-ins.
+A newcomer's weight can still grow towards what it had proved before the cut, since stopping that needs new rules for weights.
+
+**The two histories.** In one, relays with at most half of the capacity have died. In the other they run beyond a cut that nothing crosses.
+The authorities and every entry that they reach hear the same in both, and dead relays must be unlisted without an operator. `TestKnownBugCutOffQuorumUnlists` shows it.

@@ -1,6 +1,6 @@
 # Authorities that all lose their disks can sign a second history
 
-Status: partly fixed
+Status: open, only for what no program can tell
 
 **Found by** the model that listed the known bugs, in the threat model.
 
@@ -19,7 +19,21 @@ Status: partly fixed
 **Copies of that file.** A folder that was backed up between `init` and the founding could found a network again for ever. The file now holds its date, and counts only for an authority that starts within three days of it. One that keeps running may wait for the others for any time.
 `TestAnOldCopyFromBeforeTheFoundingFoundsNothing` fails without that. A later founding needs `--trust-disk`, as the authority says. A shorter life would make that flag a habit.
 
-**Still open.** If whole folders go back to a copy, and no relay that answers remembers anything later, everything that the authorities can see is as it was when the copy was made.
-They had to vote then, so they vote again. Only the clock differs, as it does after an honest outage. `TestKnownBugSecondHistory` shows it with copies that are under three days old.
+**Second fix.** Three things still let old folders sign again, and each now has a rule.
 
-**The argument, checked** by a model that did not write it. It holds for copies from after the founding, which must go on after any outage. For copies from before it, it was a choice, which the expiry has narrowed to three days.
+| What went unseen | Rule | Test |
+| --- | --- | --- |
+| Relays that had lost their state vouched for any disk. | A relay vouches only with a header that is at most two epochs and a minute behind the disk's. | `TestOnlyRelaysThatFollowedTheConsensusVouchForADisk`, `TestOldFoldersSignNoSecondHistory` |
+| The relays' folders went back too. | The authority notes its epoch in memory and in the user's settings, as [an inbox does](holds.md). A note that is ahead stops it, like a newer header. | `TestOldFoldersSignNoSecondHistory` |
+| A fresh copy from before the founding. | `init` anchors its folder, and a copy founds nothing. | `TestFreshCopiesFromBeforeTheFoundingSignNoSecondHistory` |
+
+`authority resume` replaces `--trust-disk`, which could be left in a unit file. It is an order to the running process, so no file holds it.
+
+**Options that lost.** Voting only with a note in memory would need operators after every power cut that takes a quorum.
+Letting a note that matches the disk vouch for it looked free, but a key that has run on another machine meanwhile leaves just such a note.
+
+**Its cost.** `resume` is needed for a founding from a copied folder, and if all authorities restart while most relays have no consensus, as in the seconds before the relays fetch the first.
+
+**The two histories.** In one, the power fails everywhere just after snapshots of the authorities' and the relays' whole machines, and the network must come back by itself.
+In the other, more epochs are signed, and then all those machines go back to the snapshots. Every byte is the same, and memory is empty. Only the clock differs, as it does after any outage.
+Snapshots from before the founding count for three days. `TestKnownBugSecondHistory` shows it with those.

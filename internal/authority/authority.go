@@ -41,6 +41,10 @@ type Hooks struct {
 	Reload <-chan Config
 	// Reloaded is told of each reload, with the reason if it was ignored.
 	Reloaded func(error)
+	// Operated is called just before Ready, with the means to give the authority its operator's word.
+	Operated func(Operator)
+	// NotePaths returns the files outside its folder in which the authority notes its epoch. A test network needs none.
+	NotePaths func(keys.ID) []string
 	// WrapSocket wraps each UDP socket that probes go through.
 	WrapSocket func(udp.Socket) udp.Socket
 	// WrapListener wraps the HTTP listener.
@@ -69,10 +73,9 @@ type authority struct {
 	logger   *slog.Logger
 	client   *http.Client
 	started  time.Time
-	// trustsDisk is Config.TrustDisk.
-	trustsDisk bool
 	// unusedKey is the path of unusedKeyFile.
 	unusedKey string
+	notes     epochNotes
 
 	log      *engine.Log
 	tracker  *directory.Tracker
@@ -96,6 +99,8 @@ type authority struct {
 	witnessed atomic.Pointer[consensus.Header]
 	// confirmed is set once others have shown that the disk was not an old one, or it has caught up.
 	confirmed atomic.Bool
+	// resumed is set once the operator has vouched for the disk.
+	resumed atomic.Bool
 	// unpublished is why the newest documents could not be archived or served.
 	unpublished watched[error]
 
@@ -149,7 +154,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 
 	a := &authority{
 		identity: identity, charter: charter, logger: hooks.Logger, client: fetch.NewClient(hooks.Dial), started: time.Now(),
-		archive: cfg.archive(), pending: cfg.pendingFile(), registry: newRegistry(time.Duration(charter.Epoch)), trustsDisk: cfg.TrustDisk,
+		archive: cfg.archive(), pending: cfg.pendingFile(), registry: newRegistry(time.Duration(charter.Epoch)),
 		unusedKey: cfg.unusedKeyPath(),
 	}
 	a.destinations.set(charter.Destinations)
@@ -158,6 +163,10 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	a.warnOfServing.Interval, a.warnOfCharter.Interval, a.warnOfRoutes.Interval = warnEvery, warnEvery, warnEvery
 	if err := a.known.load(cfg.StateDir); err != nil {
 		return err
+	}
+	if hooks.NotePaths != nil {
+		a.notes.open(hooks.NotePaths(identity.ID()), a.logger)
+		defer a.notes.close()
 	}
 	if err := a.openLog(cfg, hooks); err != nil {
 		return err
@@ -181,6 +190,9 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	a.logger.Info("authority started", "key", identity.ID(), "network", charter.Name, "listen", cfg.Listen,
 		"epoch_length", charter.Epoch, "epoch", a.agreed.value().Weights.Epoch)
 
+	if hooks.Operated != nil {
+		hooks.Operated(Operator{a})
+	}
 	if hooks.Ready != nil {
 		hooks.Ready()
 	}
@@ -309,5 +321,6 @@ func (a *authority) adopt(state *ledger.State) {
 	a.registry.learn(state.Relays, time.Now())
 	a.noteTerms(before.State, state)
 	a.agreed.set(now)
+	a.notes.raise(state.Weights.Epoch)
 	a.noteKeyUsed()
 }

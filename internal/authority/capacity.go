@@ -124,9 +124,11 @@ func (s *surveyor) hold(ctx context.Context, d *survey.Drill, start time.Time, d
 
 // recordDrill leaves out a whole drill while the routes have failed. If it only excused the silent, a line could count twice.
 func (s *surveyor) recordDrill(d *survey.Drill, counts []survey.Count) {
-	if !s.registry.routesFailed.Load() {
-		s.with(func(plan *survey.Survey) { plan.RecordDrill(d, counts) })
+	if s.registry.routesFailed.Load() {
+		return
 	}
+	d.NoteDetours(func(id keys.ID) bool { return s.registry.onlyByDetour(id, time.Now()) })
+	s.with(func(plan *survey.Survey) { plan.RecordDrill(d, counts) })
 }
 
 func (s *surveyor) logDrill(d *survey.Drill, counts []survey.Count, doc *consensus.Document) {

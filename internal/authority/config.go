@@ -42,9 +42,6 @@ type Config struct {
 	// Bandwidth is the most that calls to relays may use at once, each way.
 	Bandwidth config.Rate `toml:"bandwidth"`
 
-	// TrustDisk is an operator's word, for one run, that the disk is current although most listed relays do not answer, or although it is empty.
-	TrustDisk bool `toml:"-"`
-
 	dir string // of the file that it was loaded from
 }
 

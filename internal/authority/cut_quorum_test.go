@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -29,21 +28,28 @@ func cutQuorum(t *testing.T, hearsTheFourth bool) (n *testNetwork, inside []*tes
 	return n, inside, cutAt
 }
 
-func TestACutOffQuorumKeepsTheOthersListedForAWhile(t *testing.T) {
+func TestACutOffQuorumKeepsTheOthersListedUntilItsOperatorsGiveThemUp(t *testing.T) {
 	t.Parallel()
 	for name, hearsTheFourth := range map[string]bool{"one authority is beyond the cut": false, "no authority is": true} {
 		t.Run(name, func(t *testing.T) {
 			n, inside, cutAt := cutQuorum(t, hearsTheFourth)
-			gaveUp := func(m *testMember) bool { return m.running.Load().status().Reachable < testRelays }
-			testkit.Eventually(t, "a relay to be given up", func() bool {
-				return slices.ContainsFunc(inside, gaveUp) || len(n.tracker.Current().Relays) < testRelays
-			})
-			if waited := time.Since(cutAt); waited < cutAbsences*testAbsence {
-				t.Fatalf("a relay was given up after %v", waited)
+			for time.Since(cutAt) < 48*testAbsence {
+				n.advance(1)
 			}
-			testkit.Eventually(t, "each authority to give one up", func() bool {
-				return !slices.ContainsFunc(inside, func(m *testMember) bool { return !gaveUp(m) })
-			})
+			for epoch, doc := range n.seen {
+				if len(doc.Relays) != testRelays {
+					t.Fatalf("epoch %d lists %d of %d relays", epoch, len(doc.Relays), testRelays)
+				}
+			}
+			for _, m := range inside {
+				if reachable := m.running.Load().status().Reachable; reachable != testRelays {
+					t.Fatalf("it would vote for %d relays", reachable)
+				}
+				n.says(m, "forget-silent")
+			}
+			for _, m := range inside {
+				testkit.Must(m.operator().ForgetSilent())
+			}
 			n.until("the silent relays to go", func(doc *consensus.Document) bool { return len(doc.Relays) == 1 })
 		})
 	}

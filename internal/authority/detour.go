@@ -13,7 +13,8 @@ import (
 )
 
 // A relay that is silent may be dead, or this authority's routes may have failed. A detour, through an entry that
-// still answers, tells them apart. Any relay can hide from the authorities, so only witnesses can show that the routes are at fault.
+// still answers, tells them apart. A relay that answers so stays listed. But any relay can hide from the authorities, and a cheat could
+// prove one line under many identities in turn. So only witnesses are excused from drills, or can show that the routes are at fault.
 
 const (
 	// A silent relay is hailed this often in an absence, each time through another random entry.
@@ -81,26 +82,24 @@ func (g *registry) detoured(held *registered, now time.Time) bool {
 	return !held.failingSince.IsZero() && held.hailedAt.After(held.failingSince) && now.Sub(held.hailedAt) < detourAbsences*g.absence
 }
 
-// excused reports whether a silent relay is known to run beyond failed routes. It needs mu.
-func (g *registry) excused(held *registered, now time.Time) bool {
-	return g.routesFailed.Load() && g.detoured(held, now)
-}
-
-func (g *registry) beyondFailedRoutes(id keys.ID, now time.Time) bool {
+func (g *registry) onlyByDetour(id keys.ID, now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.relays[id] != nil && g.excused(g.relays[id], now)
+	return g.relays[id] != nil && g.detoured(g.relays[id], now)
+}
+
+// trusted reports whether a relay is a witness. A network that names none trusts all its hosts.
+func trusted(witnesses []keys.ID, id keys.ID) bool {
+	return len(witnesses) == 0 || slices.Contains(witnesses, id)
 }
 
 // judgeRoutes sets routesFailed, and returns the listed entries that answer, and the relays to hail through them.
-// A network that names no witnesses trusts all its hosts.
 func (g *registry) judgeRoutes(doc *consensus.Document, witnesses []keys.ID, now time.Time) (entries, silent []consensus.Relay) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	trusted := func(id keys.ID) bool { return len(witnesses) == 0 || slices.Contains(witnesses, id) }
 	var detoured, detouredKbit, allKbit uint64
 	for _, line := range doc.Relays {
-		if held := g.relays[line.ID]; held != nil && trusted(line.ID) {
+		if held := g.relays[line.ID]; held != nil && trusted(witnesses, line.ID) {
 			one := uint64(count(g.detoured(held, now)))
 			detoured, detouredKbit, allKbit = detoured+one, detouredKbit+one*uint64(line.CapacityKbit), allKbit+uint64(line.CapacityKbit)
 		}
@@ -113,13 +112,13 @@ func (g *registry) judgeRoutes(doc *consensus.Document, witnesses []keys.ID, now
 			if held.answered && line.Side == consensus.Entry {
 				entries = append(entries, line)
 			}
-			if detoured > 0 && now.Sub(held.answeredAt) > g.absence/hailsPerAbsence && !g.routesFailed.Load() && trusted(line.ID) {
+			if detoured > 0 && now.Sub(held.answeredAt) > g.absence/hailsPerAbsence && !g.routesFailed.Load() && trusted(witnesses, line.ID) {
 				held.checkAt = now // it may be beyond the same cut, and its turn may come only after the first has been given up
 				g.nudge()
 			}
-		case g.routesFailed.Load() || trusted(line.ID):
+		default:
 			silent = append(silent, line)
-			if !held.reachable && g.excused(held, now) {
+			if !held.reachable && g.detoured(held, now) {
 				held.reachable = true
 				g.changes.set(struct{}{})
 			}

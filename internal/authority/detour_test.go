@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -16,14 +17,14 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-// routes has a letter for each relay: it answers (a), answers only by a detour (d), or is dead (x).
+// routes has a letter for each relay: it answers (a), answers only by a detour (d), is cut off altogether (c), or is dead (x).
 type routes struct {
 	Prober
 	fates string
 }
 
 func (r routes) Hail(_ context.Context, entry, relay consensus.Relay) error {
-	if r.fates[entry.ID[0]] != 'a' || r.fates[relay.ID[0]] == 'x' {
+	if r.fates[entry.ID[0]] != 'a' || r.fates[relay.ID[0]] != 'd' {
 		return errors.New("silent")
 	}
 	return nil
@@ -57,6 +58,9 @@ func voteAfterACut(t *testing.T, fates string, witnesses int) string {
 	a.agreed.set(agreed{State: state})
 	s := newSurveyor(a, Hooks{Prober: routes{fates: fates}})
 	drill := survey.Plan(members, [32]byte{})
+	for i := cmp.Or(witnesses, len(fates)); i < len(fates); i++ {
+		drill.Calls[i].Relay.Role = survey.Tested
+	}
 	s.with(func(plan *survey.Survey) { plan.RecordDrill(drill, drill.FullCounts()) })
 	go s.takeDetours(t.Context())
 	for second := 1; second <= 6*3600; second++ {
@@ -101,10 +105,10 @@ func TestRelaysBeyondFailedRoutesKeepTheirPlaces(t *testing.T) {
 		"one relay is heard":        {"addddddddd", "++++++++++", 0},
 		"most are heard":            {"aaaaaaaddd", "++++++++++", 0},
 		"some have died too":        {"aadxdaaddx", "+++-+++++-", 5},
-		"one blocks the authority":  {"aaad", "+++-", 0},
-		"cheats hide from drills":   {"aaaaaddddd", "+++++-----", 5},
-		"as witnesses die":          {"aaaxxddddd", "+++-------", 5},
-		"few witnesses are cut off": {"aaaaaaaaaadd", "++++++++++--", 0},
+		"one blocks the authority":  {"aaad", "++++", 0},
+		"cheats hide from drills":   {"aaaaaddddd", "+++++?????", 5},
+		"as witnesses die":          {"aaaxxddddd", "+++--?????", 5},
+		"few witnesses are cut off": {"aaaaaaaaaadd", "++++++++++++", 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			if got := voteAfterACut(t, test.fates, test.witnesses); got != test.want {

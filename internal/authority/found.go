@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
@@ -66,7 +65,7 @@ func Init(seat Seat) (Member, error) {
 	if seat.Identity != nil || errors.Is(err, fs.ErrNotExist) {
 		identity = cmp.Or(seat.Identity, keys.Generate())
 		if err = identity.Save(filepath.Join(seat.Dir, keyFile)); err == nil {
-			err = config.WriteAtomic(filepath.Join(seat.Dir, unusedKeyFile), unusedKeyNote(identity.ID(), time.Now()), 0o644)
+			err = noteUnusedKey(seat.Dir, identity.ID())
 		}
 	}
 	if err != nil {

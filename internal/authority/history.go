@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,7 +10,7 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-// No authority can tell from its own disk that the disk is old, and nor can a quorum of such
+// An authority cannot always tell that its disk is old, and nor can a quorum of such
 // authorities. Relays can: each shows the newest signed header that it holds. A header cannot
 // be forged, so one relay is enough to keep the authorities from signing a second history.
 
@@ -43,27 +44,39 @@ func (a *authority) lacks(header consensus.Header) bool {
 	return header.Epoch > state.Weights.Epoch && (state.Latest() == nil || header.Start.After(state.Latest().Start))
 }
 
-// checkHistory returns why this authority may not hold the newest consensus, if it may not.
-func (a *authority) checkHistory() error {
+// checkNewest returns the evidence that this authority's disk is old, if there is any.
+func (a *authority) checkNewest() error {
+	signed := a.notes.epoch.Load() // first, since it follows the state
 	if newest := a.witnessed.Load(); newest != nil && a.lacks(*newest) {
-		return fmt.Errorf("epoch %d was signed, but its disk ends at epoch %d; start an authority whose disk is newer",
-			newest.Epoch, a.agreed.value().Weights.Epoch)
+		signed = max(signed, newest.Epoch)
 	}
-	if err := a.checkFounder(); err != nil {
-		return err
-	}
-	state := a.agreed.value()
-	if allTried, most := a.registry.vouchers(state.Latest(), state.Weights.Epoch); !allTried || !most && !a.trustsDisk {
-		return fmt.Errorf("%w, until most relays have answered it over UDP", engine.ErrUnconfirmed)
+	if held := a.agreed.value().Weights.Epoch; signed > held {
+		return fmt.Errorf("epoch %d was signed, but its disk ends at epoch %d; start an authority whose disk is newer", signed, held)
 	}
 	return nil
 }
 
-// knownBehind reports whether others have, or may well have, a newer state.
-func (a *authority) knownBehind() bool {
-	newest := a.witnessed.Load()
-	return !closed(a.log.Checked()) || newest != nil && a.lacks(*newest)
+// checkHistory returns why this authority may not hold the newest consensus, if it may not.
+func (a *authority) checkHistory() error {
+	state := a.agreed.value()
+	// A relay's header is witnessed before the relay counts as tried, so this comes before checkNewest.
+	allTried, most := a.registry.vouchers(state.Latest(), state.Weights.Epoch)
+	if err := cmp.Or(a.checkNewest(), a.checkFounder()); err != nil {
+		return err
+	}
+	switch {
+	case allTried && (most || a.resumed.Load()):
+		return nil
+	case allTried && state.Step() > 0:
+		return fmt.Errorf("%w, until most relays show it their consensus over UDP; if they are gone or have lost that, and you know that the disk is current, "+
+			"run `lanternpost authority resume`", engine.ErrUnconfirmed)
+	default:
+		return fmt.Errorf("%w, until most relays have answered it over UDP", engine.ErrUnconfirmed)
+	}
 }
+
+// knownBehind reports whether others have, or may well have, a newer state.
+func (a *authority) knownBehind() bool { return !closed(a.log.Checked()) || a.checkNewest() != nil }
 
 // upToDate reports whether this authority may hand out its consensus as the newest.
 func (a *authority) upToDate() bool {

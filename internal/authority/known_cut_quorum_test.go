@@ -3,19 +3,16 @@
 package authority
 
 import (
+	"strings"
 	"testing"
-	"time"
+	"testing/synctest"
 )
 
-// Three authorities hear each other and one relay, for longer than they wait. All the other relays run.
+// Three relays of ten run beyond a cut that nothing crosses.
 func TestKnownBugCutOffQuorumUnlists(t *testing.T) {
-	n, _, cutAt := cutQuorum(t, false)
-	for time.Since(cutAt) < 2*cutAbsences*testAbsence {
-		n.advance(1)
-	}
-	for epoch, doc := range n.seen {
-		if len(doc.Relays) != testRelays {
-			t.Fatalf("epoch %d lists %d of %d relays", epoch, len(doc.Relays), testRelays)
+	synctest.Test(t, func(t *testing.T) {
+		if vote := voteAfterACut(t, "aaaaaaaccc", 0); strings.Contains(vote, "-") {
+			t.Errorf("it votes %s", vote)
 		}
-	}
+	})
 }

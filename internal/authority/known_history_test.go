@@ -7,23 +7,28 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"lanternpost/internal/testkit"
 )
 
-// Every folder goes back to a copy from before the founding, within three days of init.
+// Every machine, with the relays', goes back to a snapshot from before the founding, within three days of init.
 func TestKnownBugSecondHistory(t *testing.T) {
-	n, copies := newNetwork(t, 4), t.TempDir()
+	n, notes := newNetwork(t, 4), map[string][]byte{}
 	for _, m := range n.members {
-		check(t, os.CopyFS(filepath.Join(copies, m.seat.Address), os.DirFS(m.seat.Dir)))
+		path := filepath.Join(m.seat.Dir, unusedKeyFile)
+		notes[path] = testkit.Must(os.ReadFile(path))
 	}
 	n.start(n.members...)
 	n.found()
 	stopAll(n.members...)
 	n.audit()
-	for _, m := range n.members {
-		m.seat.Dir = filepath.Join(copies, m.seat.Address)
-		check(t, os.Chmod(filepath.Join(m.seat.Dir, keyFile), 0o600))
+	for path, note := range notes {
+		check(t, os.WriteFile(path, note, 0o600))
 	}
-	n.followed.Store(nil) // no relay shows a consensus
+	for _, m := range n.members {
+		check(t, os.RemoveAll(m.stateDir()))
+	}
+	n.followed.Store(nil)
 	n.start(n.members...)
 	n.publishFounders()
 	for limit := time.Now().Add(20 * time.Second); n.members[0].epoch() < 2 && time.Now().Before(limit); {

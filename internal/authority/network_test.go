@@ -48,13 +48,13 @@ type testNetwork struct {
 }
 
 type testMember struct {
-	seat       Seat
-	running    atomic.Pointer[authority]
-	stop       func()
-	trustsDisk bool
-	prober     Prober        // nil for the network's
-	skew       atomic.Int64  // of its clock
-	frozen     watched[bool] // while true, nothing that it sends or is sent moves
+	seat    Seat
+	running atomic.Pointer[authority]
+	stop    func()
+	notes   []string      // outside its folder; none, as after the loss of its whole machine
+	prober  Prober        // nil for the network's
+	skew    atomic.Int64  // of its clock
+	frozen  watched[bool] // while true, nothing that it sends or is sent moves
 }
 
 type testRelay struct {
@@ -156,10 +156,10 @@ func (n *testNetwork) background(run func(context.Context) error) (stop func()) 
 func (n *testNetwork) start(members ...*testMember) {
 	for _, m := range members {
 		cfg, opened := testkit.Must(Load(filepath.Join(m.seat.Dir, ConfigFile))), make(chan struct{})
-		cfg.TrustDisk = m.trustsDisk
 		hooks := Hooks{
 			Logger: slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", m.seat.Address),
 			Prober: cmp.Or(m.prober, Prober(n)), Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return n.dial(ctx, m, address) },
+			NotePaths:    func(keys.ID) []string { return m.notes },
 			WrapListener: func(l net.Listener) net.Listener { return frozenListener{l, m} },
 			clock:        func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
 			opened: func(a *authority) {
@@ -175,6 +175,8 @@ func (n *testNetwork) start(members ...*testMember) {
 		}
 	}
 }
+
+func (m *testMember) operator() Operator { return Operator{m.running.Load()} }
 
 func (m *testMember) stateDir() string { return filepath.Join(m.seat.Dir, "state") }
 

@@ -104,6 +104,12 @@ func TestRelaysThatAreReallyGoneAreUnlistedUntilTheyReturn(t *testing.T) {
 	for _, m := range n.members {
 		m.hurry()
 	}
+	for _, m := range n.members {
+		for _, r := range gone {
+			n.failedFor(m, r)
+		}
+		testkit.Must(m.operator().ForgetSilent())
+	}
 	n.until("most relays to go", func(doc *consensus.Document) bool { return len(doc.Relays) == testRelays-len(gone) })
 	for _, r := range gone {
 		r.capacity.Store(r.descriptor.Bandwidth)

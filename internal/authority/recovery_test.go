@@ -2,6 +2,8 @@ package authority
 
 import (
 	"context"
+	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/authority/engine"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
@@ -100,7 +103,10 @@ func TestOnlyAGenuineNewerHeaderStopsAnAuthority(t *testing.T) {
 	show := func(start time.Time, by *keys.Identity) error {
 		header := consensus.Header{Epoch: 1000, Start: start, Length: testEpoch}
 		a.witness(testkit.Must(consensus.Assemble(header, []consensus.Authority{{ID: by.ID()}}, map[keys.ID][]byte{by.ID(): header.Sign(by)})).Encode())
-		return a.checkHistory()
+		if err := a.checkHistory(); !errors.Is(err, engine.ErrUnconfirmed) { // it last greeted the relays before they had a consensus
+			return err
+		}
+		return nil
 	}
 	later := time.Now().Add(time.Hour)
 	if forged, givenUp, newer := show(later, keys.Generate()), show(time.Now().Add(-time.Hour), signer), show(later, signer); forged != nil || givenUp != nil || newer == nil {
@@ -185,6 +191,17 @@ func TestChangesToACharterAtOnceAreAllKept(t *testing.T) {
 	}
 }
 
+// remembering has every relay show one header.
+type remembering struct {
+	*testNetwork
+	header []byte
+}
+
+func (r remembering) Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) ([]byte, error) {
+	_, err := r.testNetwork.Reach(ctx, id, addr)
+	return r.header, err
+}
+
 // The first release wrote this folder, and was killed once after a vote and once after the signatures.
 func TestAFolderOfTheFirstReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
@@ -206,6 +223,7 @@ func TestAFolderOfTheFirstReleaseOpensWhole(t *testing.T) {
 				n.byID[listed.ID].capacity.Store(int64(listed.CapacityKbit) * 1000)
 			}
 			m.skew.Store(int64(time.Until(last.Start)))
+			m.prober = remembering{n, testkit.Must(Load(path)).archive().newestHeader()}
 			n.start(m)
 			testkit.Eventually(t, "two more epochs", func() bool { return m.epoch() >= last.Epoch+2 })
 			m.stop()

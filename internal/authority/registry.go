@@ -22,8 +22,8 @@ const (
 	forgetAfter = 2 * time.Hour
 	// A relay counts as unreachable only after this many handshakes in a row were unanswered. The first may have begun in an outage.
 	leastUnanswered = 2
-	// cutAbsences is how many absences a relay gets if it may be beyond a cut. With hourly epochs that is two hours.
-	cutAbsences = 24
+	// A relay that follows the consensus is at most lagEpochs and lagTime behind it.
+	lagEpochs, lagTime = 2, time.Minute
 )
 
 var errRegistryFull = errors.New("this authority holds as many descriptors as it can")
@@ -69,6 +69,7 @@ type registered struct {
 	ledger.Relay
 	reachable    bool
 	checking     bool
+	forgotten    bool  // the operator has said that its present silence is no cut
 	answered     bool  // since this authority started
 	shown        shown // at its last answer
 	unanswered   int   // handshakes in a row
@@ -205,23 +206,47 @@ func (g *registry) atStake(id keys.ID, now time.Time) bool {
 	return held.reachable && !held.failingSince.IsZero() && now.Sub(held.failingSince) >= g.absence/2
 }
 
-// mayBeBeyondACut reports whether a relay's silence is shared, by another relay and by most of the capacity that doc lists, and is not yet long.
+// mayBeBeyondACut reports whether a relay's silence is shared, by another relay and by most of the capacity that doc lists.
 func (g *registry) mayBeBeyondACut(id keys.ID, doc *consensus.Document, now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	silent := g.relays[id]
-	if silent == nil || doc == nil || now.Sub(silent.failingSince) >= cutAbsences*g.absence {
+	if silent == nil || doc == nil || silent.forgotten {
 		return false
 	}
 	var heard, all uint64
 	shared := false
 	for i := range doc.Relays {
 		if held, capacity := g.relays[doc.Relays[i].ID], uint64(doc.Relays[i].CapacityKbit); held != nil && held.available() {
-			answered := held.answeredAt.After(silent.failingSince) || held != silent && g.excused(held, now)
+			answered := held.answeredAt.After(silent.failingSince) || held != silent && g.detoured(held, now)
 			all, heard, shared = all+capacity, heard+capacity*uint64(count(answered)), shared || !answered && held != silent
 		}
 	}
 	return shared && 2*heard < all
+}
+
+// forgetSilent ends the wait for the relays that are silent now, and returns how many those are.
+func (g *registry) forgetSilent(now time.Time) (silent int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, held := range g.relays {
+		if held.available() && !held.failingSince.IsZero() && !g.detoured(held, now) {
+			held.forgotten, silent = true, silent+1
+			g.retry(held, now)
+		}
+	}
+	return silent
+}
+
+// overdue returns how many relays are kept although they have long been silent, since they may be beyond a cut.
+func (g *registry) overdue(now time.Time) (relays int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, held := range g.relays {
+		long := !held.failingSince.IsZero() && now.Sub(held.failingSince) > 2*(g.absence+g.checkEvery)
+		relays += count(long && held.available() && !held.forgotten && !g.detoured(held, now))
+	}
+	return relays
 }
 
 func (g *registry) afar(addr netip.AddrPort) bool {
@@ -258,7 +283,7 @@ func (g *registry) checked(tried weights.Candidate, result outcome, now time.Tim
 	was, wait := held.reachable, g.checkEvery
 	if result == answered {
 		held.reachable, held.answered, held.failingSince, held.unanswered = true, true, time.Time{}, 0
-		held.answeredAt = now
+		held.answeredAt, held.forgotten = now, false
 		if g.heard = (hearing{tried, now}); g.afar(tried.Addr) {
 			g.heardAfar = g.heard
 		}
@@ -266,7 +291,7 @@ func (g *registry) checked(tried weights.Candidate, result outcome, now time.Tim
 		if held.failingSince.IsZero() {
 			held.failingSince = now
 		}
-		held.unanswered = count(result == unanswered && !g.excused(held, now)) * (held.unanswered + 1)
+		held.unanswered = count(result == unanswered && !g.detoured(held, now)) * (held.unanswered + 1)
 		failing := now.Sub(held.failingSince)
 		held.reachable = was && (failing < g.absence || held.unanswered < leastUnanswered)
 		if wait = min(wait, 200*time.Millisecond+failing/4); held.reachable {
@@ -322,13 +347,17 @@ func (g *registry) reachable() (relays []weights.Candidate) {
 }
 
 // vouchers returns what the relays that doc lists have said since the start: whether all have been tried, and
-// whether most of their capacity has answered with nothing after epoch. If doc is nil or lists none, those that call in stand for them.
+// whether most of their capacity has shown epoch or one just before it, and nothing later. If doc is nil or lists none, those that call in stand for them.
 func (g *registry) vouchers(doc *consensus.Document, epoch uint64) (allTried, most bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var vouched, all uint64
+	oldest := min(1, epoch) // a relay that remembers nothing vouches only for a founding
+	if doc != nil {
+		oldest = max(oldest, epoch-min(epoch, lagEpochs+uint64(lagTime/doc.Length)))
+	}
 	weigh := func(held *registered, capacity uint64) {
-		if all += capacity; held != nil && held.answered && (!held.shown.lacked || held.shown.epoch <= epoch) {
+		if all += capacity; held != nil && held.answered && held.shown.epoch >= oldest && (!held.shown.lacked || held.shown.epoch <= epoch) {
 			vouched += capacity
 		}
 	}

@@ -31,7 +31,7 @@ func (a *authority) followReloads(ctx context.Context, running Config, hooks Hoo
 
 // reload takes up the charter's destinations, unless anything else has changed too.
 func (a *authority) reload(running, next Config) error {
-	if next.TrustDisk = running.TrustDisk; next != running {
+	if next != running {
 		return errors.New("the authority's own settings have changed, which needs a restart")
 	}
 	charter, err := LoadCharter(next.Charter)

@@ -49,6 +49,10 @@ func (s *surveyor) tryCircuit(ctx context.Context, attempt survey.ServiceProbe, 
 	if err != nil || ctx.Err() != nil || s.registry.routesFailed.Load() {
 		return
 	}
+	// An entry that this authority cannot reach fails the probe. That counts only against itself, and only if it may be hiding.
+	if entry := attempt.Path.Entry.ID; s.registry.onlyByDetour(entry, time.Now()) && (entry != attempt.Target || trusted(s.agreed.value().Terms.Witnesses, entry)) {
+		return
+	}
 	s.with(func(plan *survey.Survey) {
 		failures[destination]++
 		if carried {

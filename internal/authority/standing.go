@@ -41,8 +41,8 @@ func (a *authority) standing(id keys.ID) directory.Standing {
 		}
 	}
 	switch {
-	case agreed.Listed && a.registry.beyondFailedRoutes(id, time.Now()):
-		standing.HeldBy = "the authorities' routes, which reach it only through other relays"
+	case agreed.Listed && a.registry.onlyByDetour(id, time.Now()):
+		standing.HeldBy = "its firewall or the authorities' routes: they reach " + held.Addr.String() + " only through other relays, and cannot measure it"
 		standing.EpochsToFull, standing.FullAt = 0, time.Time{}
 	case agreed.Listed && !held.failingSince.IsZero():
 		standing.HeldBy = "its silence at " + held.Addr.String() + "; if that lasts, it will be left out"

@@ -65,6 +65,8 @@ type Status struct {
 	// Late is how long that epoch has run over, once it is plain that the next was not agreed in time.
 	Late                        time.Duration
 	Listed, Reachable, Measured int
+	// Overdue is how many relays it still votes for although they have long been silent, since it cannot rule out a cut.
+	Overdue int
 	// Awaited is how many more relays it must reach before it measures the founders, and AwaitedFor how much longer it waits for them.
 	Awaited    int
 	AwaitedFor time.Duration
@@ -81,7 +83,7 @@ func (a *authority) status() Status {
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
 		NoPath: state.noPath, Trouble: text(a.log.Trouble()), Stalled: a.stall(), Unpublished: text(a.unpublished.value()),
 		Unwitnessed: a.surveyor.unwitnessed(), Addresses: a.wantedAddresses(state.State), Moves: a.wantedMoves(state.State),
-		SignedTwice: a.log.SignedTwice(), Charter: a.unrevokedTerms(state.State).Digest(),
+		Overdue: a.registry.overdue(time.Now()), SignedTwice: a.log.SignedTwice(), Charter: a.unrevokedTerms(state.State).Digest(),
 	}
 	if doc := state.Latest(); doc != nil {
 		status.Epoch, status.Start, status.Listed = doc.Epoch, doc.Start, len(doc.Relays)
@@ -168,6 +170,8 @@ func (s Status) Summary() string {
 		return fmt.Sprintf("waiting up to %v for %d more of the founding relays", s.AwaitedFor.Round(time.Second), s.Awaited)
 	case s.Epoch == 0:
 		return "measuring the founding relays"
+	case s.Overdue > 0:
+		return fmt.Sprintf("voting, but %d silent relays stay listed, as they may be beyond a cut; if they are gone, run `lanternpost authority forget-silent`", s.Overdue)
 	case s.Withheld != "":
 		return "voting, but the changed charter waits: " + inert.Line(s.Withheld)
 	case !s.CharterInForce:

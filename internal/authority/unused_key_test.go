@@ -57,9 +57,7 @@ func TestARestoredKeyFoundsANetworkOnlyOnItsOperatorsWord(t *testing.T) {
 			if err := m.running.Load().checkHistory(); !errors.Is(err, errMayHaveSigned) {
 				t.Fatalf("with an empty disk: %v", err)
 			}
-			m.stop()
-			m.trustsDisk = true
-			n.start(m)
+			testkit.Must(m.operator().Resume())
 			n.found()
 		})
 	}

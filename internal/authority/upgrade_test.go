@@ -54,14 +54,14 @@ func (n *testNetwork) prepareRelays() uint64 {
 	first := n.members[0]
 	first.prober = new(testNetwork) // which knows no relay
 	n.start(first)
-	last := first.running.Load().agreed.value().Latest()
+	last, header := first.running.Load().agreed.value().Latest(), first.running.Load().archive.newestHeader()
 	first.stop()
-	first.prober = nil
 	for _, listed := range last.Relays {
 		n.byID[listed.ID] = &testRelay{}
 		n.byID[listed.ID].capacity.Store(int64(listed.CapacityKbit) * 1000)
 	}
 	for _, m := range n.members {
+		m.prober = remembering{n, header}
 		m.skew.Store(int64(time.Until(last.Start.Add(last.Length))))
 	}
 	return last.Epoch

@@ -4,35 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
 	"net"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"sync"
 	"syscall"
-	"time"
 
 	"lanternpost/internal/cli/console"
 )
 
-// A connection to reloadSocket asks for a reload. The answer is reloadTaken, or why it was refused.
-// Nothing is read from it, so a daemon takes changes only from its own files.
-const (
-	ReloadSocket  = "reload.sock"
-	reloadTaken   = "Reloaded."
-	reloadTimeout = time.Minute
-)
-
-var errReloadUnknown = errors.New("did not say whether it has reloaded")
+// The answer on ReloadSocket is reloadTaken, or why the reload was refused. A daemon takes changes only from its own files.
+const ReloadSocket, reloadTaken = "reload.sock", "Reloaded."
 
 func NothingChanged(cause error) error { return fmt.Errorf("nothing was changed: %w", cause) }
 
 // ReloadDaemon is the reload command of a role, such as "relay".
 func ReloadDaemon(ctx context.Context, role, stateDir string) error {
-	if err := AskToReload(ctx, role, stateDir); errors.Is(err, errReloadUnknown) {
+	if err := AskToReload(ctx, role, stateDir); errors.Is(err, errNoAnswer) {
 		return err
 	} else if err != nil {
 		return NothingChanged(err)
@@ -42,22 +31,11 @@ func ReloadDaemon(ctx context.Context, role, stateDir string) error {
 
 // AskToReload returns nil once the daemon that runs from stateDir has read its files again, and accepted them.
 func AskToReload(ctx context.Context, role, stateDir string) error {
-	conn, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(stateDir, ReloadSocket))
-	if errors.Is(err, fs.ErrPermission) {
-		return fmt.Errorf("run this as the %s's own user: %w", role, err)
-	} else if err != nil {
-		return fmt.Errorf("no %s answers in %s; start it, or restart it if `state_dir` or the program has changed: %w", role, stateDir, err)
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	_ = conn.SetDeadline(time.Now().Add(reloadTimeout))
-	answer, err := io.ReadAll(conn)
-	if err != nil || len(answer) == 0 {
-		return errors.Join(fmt.Errorf("the %s %w", role, errReloadUnknown), err)
-	} else if string(answer) != reloadTaken {
+	answer, err := GiveOrder(ctx, role, stateDir, ReloadSocket)
+	if err == nil && answer != reloadTaken {
 		return fmt.Errorf("the %s refuses: %s", role, answer)
 	}
-	return nil
+	return err
 }
 
 // Reloader hands a running daemon its configuration, and tells whoever asked what came of it.
@@ -107,7 +85,14 @@ func (r *Reloader[Config]) reload() error {
 
 // Ready opens the socket, and then tells systemd. The caller holds the state folder's lock.
 func (r *Reloader[Config]) Ready(stateDir string) {
-	if err := r.listen(filepath.Join(stateDir, ReloadSocket)); err != nil {
+	var err error
+	r.listener, err = TakeOrders(stateDir, ReloadSocket, func() string {
+		if err := r.reload(); err != nil {
+			return err.Error()
+		}
+		return reloadTaken
+	})
+	if err != nil {
 		r.logger.Warn("commands cannot have this process reload, so use SIGHUP", "error", err)
 	}
 	r.manager.Ready()
@@ -117,35 +102,4 @@ func (r *Reloader[Config]) Close() {
 	if r.listener != nil {
 		r.listener.Close()
 	}
-}
-
-func (r *Reloader[Config]) listen(path string) error {
-	_ = os.Remove(path) // left by the last run
-	listener, err := net.Listen("unix", path)
-	if err != nil {
-		return err
-	}
-	if err := os.Chmod(path, 0o600); err != nil { // whatever the umask and the folder allow
-		return errors.Join(err, listener.Close())
-	}
-	listener.(*net.UnixListener).SetUnlinkOnClose(false) // by then the path may be the next process's
-	r.listener = listener
-	go func() {
-		for {
-			conn, err := listener.Accept()
-			if errors.Is(err, net.ErrClosed) {
-				return
-			} else if err != nil { // out of files, for now
-				time.Sleep(time.Second)
-				continue
-			}
-			answer := reloadTaken
-			if err := r.reload(); err != nil {
-				answer = err.Error()
-			}
-			_, _ = io.WriteString(conn, answer)
-			conn.Close()
-		}
-	}()
-	return nil
 }

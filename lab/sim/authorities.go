@@ -91,6 +91,7 @@ func (a *authorities) watch(t *traffic) {
 	if start, due := a.surveys[0].Schedule(a.doc, time.Duration(a.world.spec.Measurement.Interval), 0); due && !start.Before(from) {
 		d = survey.Plan(survey.Muster(a.state, a.members, a.named()), a.doc.Hash())
 		counts = a.drill(d, t)
+		d.NoteDetours(func(id keys.ID) bool { return a.world.hides(a.world.relays[indexOf(id)]) })
 	}
 	for _, s := range a.surveys {
 		if d != nil {

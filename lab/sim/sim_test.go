@@ -140,6 +140,20 @@ func TestNewcomersThatServeOnlyProbesAreSoonStopped(t *testing.T) {
 	}
 }
 
+// Each half of a line's identities proves all of it, and then answers only through entries while the other half does.
+func TestIdentitiesThatHideInTurnsCountOnce(t *testing.T) {
+	t.Parallel()
+	for _, turn := range []int{1, 4, 12} {
+		s := seeded(t, small(spec.Lanternpost))
+		s.Epochs, s.Demand.Circuits, s.Population.WillEnter, s.Population.WillExit = 60, 2000, 0.8, 0.8
+		s.Attackers = []spec.Attacker{{Kind: spec.Turns, Silent: true, Epochs: turn, Links: 4, Identities: 4, Capacity: 50e6, Joins: 2}}
+		won := simulate(t, s)[0].Attackers[0]
+		if t.Logf("turns of %d epochs gain %.2f, and %.2f at best", turn, won.WeightGain, won.PeakGain); won.WeightGain > 1.2 || won.PeakGain > 1.5 || won.PeakGain == 0 {
+			t.Fail()
+		}
+	}
+}
+
 func TestAFastLinkCountsOnce(t *testing.T) {
 	t.Parallel()
 	s := seeded(t, small(spec.Lanternpost, spec.Unnamed))

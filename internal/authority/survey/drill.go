@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay/drill"
 )
@@ -39,6 +40,7 @@ type Call struct {
 	Relay    Member
 	SizeKbit uint32 // what it is to prove
 	Pairs    []Pair // by ascending Peer
+	excused  bool   // its silence says nothing of its line
 }
 
 // Pair is two relays that send to each other at one rate.
@@ -49,6 +51,15 @@ type Pair struct {
 
 // Count is a relay's answer to its call.
 type Count = drill.Count
+
+// NoteDetours takes which relays this authority reaches only through others, and so could not call. It excuses the witnesses among them.
+// Excusing the rest would let a cheat prove one line under many identities in turn, and hide each. See journal/bug-cut-off-quorum-unlists.md.
+func (d *Drill) NoteDetours(onlyByDetour func(keys.ID) bool) {
+	for i := range d.Calls {
+		call := &d.Calls[i]
+		call.excused = call.Relay.Role != Tested && onlyByDetour(call.Relay.ID)
+	}
+}
 
 // FullCounts returns the answers of relays that received all of their padding.
 func (d *Drill) FullCounts() []Count {

@@ -184,6 +184,9 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 			r.readings, r.peaked = steadyAt(float64(line.CapacityKbit)), true // this authority has restarted
 		}
 		r.readings.away = max(0, r.readings.away-1)
+		if f.silent && call.excused {
+			continue
+		}
 		if r.note(f, false); f.proved > 0 {
 			r.readings.heed(&call.Relay.Candidate)
 			r.holdSize(call.SizeKbit, s.config.ProbeLength)

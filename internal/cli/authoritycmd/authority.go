@@ -26,16 +26,18 @@ import (
 )
 
 type authorityCommand struct {
-	Serve    authorityRunCommand      `cmd:"" name:"run" default:"withargs" help:"Run a directory authority (the default). SIGHUP reloads."`
-	Init     authorityInitCommand     `cmd:"" help:"Write a new authority's key, configuration and member file."`
-	Found    authorityFoundCommand    `cmd:"" help:"Write a new network's charter and network file from its members' files."`
-	Witness  authorityWitnessCommand  `cmd:"" help:"Name in a charter the relays that are trusted to measure the others."`
-	Replace  authorityReplaceCommand  `cmd:"" help:"Put a new member in another's place in a charter, and renew the network file."`
-	Allow    authorityAllowCommand    `cmd:"" help:"Have the running authority vote to let exits reach an inbox or another destination."`
-	Disallow authorityDisallowCommand `cmd:"" help:"Have the running authority vote to take a destination off the list."`
-	Reload   authorityReloadCommand   `cmd:"" help:"Have the running authority read its charter's destinations again, and fail if it refuses."`
-	Check    authorityCheckCommand    `cmd:"" help:"Check a configuration and its charter, and print the effective values."`
-	Status   authorityStatusCommand   `cmd:"" help:"Ask each of a charter's authorities how far it is."`
+	Serve        authorityRunCommand          `cmd:"" name:"run" default:"withargs" help:"Run a directory authority (the default). SIGHUP reloads."`
+	Init         authorityInitCommand         `cmd:"" help:"Write a new authority's key, configuration and member file."`
+	Found        authorityFoundCommand        `cmd:"" help:"Write a new network's charter and network file from its members' files."`
+	Witness      authorityWitnessCommand      `cmd:"" help:"Name in a charter the relays that are trusted to measure the others."`
+	Replace      authorityReplaceCommand      `cmd:"" help:"Put a new member in another's place in a charter, and renew the network file."`
+	Allow        authorityAllowCommand        `cmd:"" help:"Have the running authority vote to let exits reach an inbox or another destination."`
+	Disallow     authorityDisallowCommand     `cmd:"" help:"Have the running authority vote to take a destination off the list."`
+	Reload       authorityReloadCommand       `cmd:"" help:"Have the running authority read its charter's destinations again, and fail if it refuses."`
+	Resume       authorityResumeCommand       `cmd:"" help:"Vouch for the running authority's disk, if nobody else can. On an old or lost disk this can sign a second history."`
+	ForgetSilent authorityForgetSilentCommand `cmd:"" help:"Tell the running authority that the relays which are silent now are gone, although they are most of the network."`
+	Check        authorityCheckCommand        `cmd:"" help:"Check a configuration and its charter, and print the effective values."`
+	Status       authorityStatusCommand       `cmd:"" help:"Ask each of a charter's authorities how far it is."`
 }
 
 type authorityConfigFlag struct {
@@ -53,10 +55,13 @@ func (f authorityConfigFlag) load() (authority.Config, error) {
 type authorityRunCommand struct {
 	cli.Daemon
 	authorityConfigFlag
-	TrustDisk bool `help:"Vote although most listed relays are gone for good, or found a network with a restored key. On an old or lost disk this can sign a second history."`
+	TrustDisk bool `hidden:""`
 }
 
 func (c *authorityRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if c.TrustDisk {
+		return errors.New("--trust-disk has gone; start without it, and run `lanternpost authority resume` if `authority status` asks for that")
+	}
 	r := cli.NewReloader(c.load, logger)
 	defer r.Close()
 	cfg, err := c.load()
@@ -66,8 +71,11 @@ func (c *authorityRunCommand) Run(ctx context.Context, logger *slog.Logger) erro
 	if err := config.SyncFound(c.Config); err != nil {
 		return err
 	}
-	cfg.TrustDisk = c.TrustDisk
-	return authority.Run(ctx, cfg, authority.Hooks{Logger: logger, Reload: r.Configs, Reloaded: r.Reloaded, Ready: func() { r.Ready(cfg.StateDir) }})
+	return authority.Run(ctx, cfg, authority.Hooks{
+		Logger: logger, Reload: r.Configs, Reloaded: r.Reloaded, NotePaths: cfg.NotePaths,
+		Operated: func(operator authority.Operator) { takeOrders(ctx, operator, cfg.StateDir, logger) },
+		Ready:    func() { r.Ready(cfg.StateDir) },
+	})
 }
 
 type authorityInitCommand struct {
@@ -87,7 +95,7 @@ func (c *authorityInitCommand) Run() error {
 		return err
 	}
 	if absent == nil {
-		fmt.Println("Kept the key that was in the folder. It may have signed before, so it founds a network only with --trust-disk.")
+		fmt.Println("Kept the key that was in the folder. It may have signed before, so it founds a network only after `lanternpost authority resume`.")
 	}
 	fmt.Printf("Wrote authority %s to %s.\nHand %s to whoever writes the charter, and put their %s beside it.\n",
 		member.Key, c.Dir, filepath.Join(c.Dir, authority.MemberFile), authority.CharterFile)
