@@ -43,7 +43,7 @@ func testNoTextLeft(p *tips) {
 			}
 		}
 	}
-	send := []string{"send", "--to", p.address, "--file", file, text}
+	send := []string{"send", "--key", "k", "--to", p.address, "--file", file, text}
 	p.startStalled(send...)()
 	search()
 	p.run("Saved.*Saved", send...)
@@ -57,8 +57,8 @@ func testNoTextLeft(p *tips) {
 	if guess := message.NewChain(state.Secret, message.AttachmentID{}).Next(message.Position{}, []byte(text)); guess == state.Saved {
 		p.Error("the file confirms a guess of the text")
 	}
-	if !regexp.MustCompile(`^version = 7\nstream = \S+\n\n\[files\]\nlast = 1\nknown = "[\w-]{12}"\n$`).Match(p.read("conversation.toml")) {
-		p.Errorf("the file holds more than its version, the stream and the numbers of its files:\n%s", p.read("conversation.toml"))
+	if !regexp.MustCompile(`^version = 7\nstream = \S+\n\n\[saved\]\n(\w+ = \d\n)+\n\[items\]\ncount = \d\nfresh = "[\w-]{32,48}"\n$`).Match(p.read("conversation.toml")) {
+		p.Errorf("the file holds more than its version, the stream, and its items' numbers and prints:\n%s", p.read("conversation.toml"))
 	}
 }
 

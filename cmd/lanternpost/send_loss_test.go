@@ -285,11 +285,10 @@ func testRepliesComeOnce(r *restorable) {
 	r.run(`^Reply \w{8}:\n  \| the rival\n\n$`, "replies")
 	r.expectAllTaken()
 
-	// Replies that are not shown ask nothing, so the same command is still a repeat.
 	r.run("Saved", "send", "two")
 	r.restore()
 	r.fails(`Send again message 2\.\nNothing else`, "replies")
-	send := []string{"send", "yes", "--file", "big"}
+	send := []string{"send", "--key", "k", "yes", "--file", "big"}
 	r.startStalled(send...)()
 	r.run("^No new replies", "replies")
 	r.run("Saved: big", send...)

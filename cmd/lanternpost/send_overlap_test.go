@@ -92,12 +92,14 @@ func TestCommandsThatOverlap(t *testing.T) {
 		"a reply that was read during an upload is not new again": func(r *restorable) {
 			r.run("is saved", "inbox", "reply", r.stream, "thanks")
 			r.backUp()
-			if said := r.across(r.command("send", "two", "--file", "big"), func() {
+			send := r.command("send", "two", "--file", "big")
+			if said := r.across(send, func() {
 				r.run("thanks", "replies")
 				r.restore()
-			}); !strings.Contains(said, "message 2") {
+			}); !send.ProcessState.Success() {
 				r.Error(said)
 			}
+			r.expectHeld("one two big") // it has sent its lost text again
 			r.run("^No new replies", "replies")
 		},
 		"a loss passes no reply that could not be shown": func(r *restorable) {
