@@ -19,3 +19,7 @@
 
 **Cost.** A stream keeps about 40 bytes for each message and each reply, and one more goroutine. An app that needs to outlive its process must move to a `Conversation`.
 The lab's sources still resume from a stored state, through `lab/resume`, since thousands of them cannot each pay for a conversation's syncs.
+
+**Speed.** `BenchmarkBurst` sends 30,000 messages. On four cores, in turns, it took 1.30, 1.23 and 1.24 s before, and 1.32, 1.35 and 1.36 s afterwards, with the inbox's new list. A phone's peak memory went from 21.6 to 21.9 MB, of 25.
+
+**What failed.** `ConversationConfig.Unsent` at first doubled a text that the old program had sent to an inbox that was already upgraded, which is the usual order. The inbox's list had an earlier release's prints only for texts from before its own upgrade. A source can now ask for those of the chain's last places.
