@@ -307,7 +307,7 @@ func (d deadlines) streams(ctx context.Context) func(kv.Pair) (task, error) {
 				}), nil
 			})
 		}
-		if record.Keys.forgotten()+record.Files.forgotten()+record.Texts.Old > 0 || record.Texts.Archived {
+		if record.Keys.forgotten()+record.Files.forgotten()+record.Texts.Old > 0 || record.Texts.Archived != nil {
 			err = cmp.Or(err, d.dropArchive(ctx, alias(pair.Key[1:]), over))
 		}
 		work := d.streamTask(pair.Key, func(t *txn, s *stream) {

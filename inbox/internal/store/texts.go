@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -14,14 +15,43 @@ const (
 	// textsInRecord is how many a stream's own record holds. Most streams have no more, so their texts cost no read and no row.
 	textsInRecord = 8
 	textCost      = 48
+	// filterSize spares nine reads in ten until a stream has had 200 texts, and half of them at 500.
+	filterSize = 128
 )
 
 // streamTexts is what a stream's record keeps of them.
 type streamTexts struct {
 	Listed   bool   // unset while the texts that an earlier release saved have yet to be listed
-	Archived bool   // some have rows of their own
 	Old      uint64 // how many messages the stream had before format 7
 	Newest   []hadText
+	Archived textFilter // of the others, which have rows of their own
+}
+
+// textFilter is a Bloom filter of enciphered IDs, or nil if there are none.
+type textFilter []byte
+
+func filterBits(id [16]byte) (bits [3]uint16) {
+	for i := range bits {
+		bits[i] = binary.BigEndian.Uint16(id[2*i:]) % (8 * filterSize)
+	}
+	return bits
+}
+
+func (f textFilter) mayHave(id [16]byte) bool {
+	bits := filterBits(id)
+	return f != nil && !slices.ContainsFunc(bits[:], func(bit uint16) bool { return f[bit/8]>>(bit%8)&1 == 0 })
+}
+
+// with returns a copy, since a record shares its bytes with the database.
+func (f textFilter) with(texts []hadText) textFilter {
+	grown := make(textFilter, filterSize)
+	copy(grown, f)
+	for _, text := range texts {
+		for _, bit := range filterBits(text.id) {
+			grown[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	return grown
 }
 
 // hadText has its ID enciphered, since the service knows that.
@@ -30,12 +60,15 @@ type hadText struct {
 	number uint64
 }
 
-func (r *streamTexts) any() bool { return r.Listed || r.Archived || len(r.Newest) > 0 }
+func (r *streamTexts) any() bool { return r.Listed || r.Archived != nil || len(r.Newest) > 0 }
 
 func (r *streamTexts) fields(c *codec) {
-	hasOld := r.Old > 0
-	if c.flags(&r.Listed, &r.Archived, &hasOld); hasOld {
+	archived, hasOld := r.Archived != nil, r.Old > 0
+	if c.flags(&r.Listed, &archived, &hasOld); hasOld {
 		numbers(c, &r.Old)
+	}
+	if archived {
+		c.slice((*[]byte)(&r.Archived), filterSize)
 	}
 	list(c, &r.Newest, func(text *hadText) {
 		c.array(text.id[:])
@@ -50,7 +83,7 @@ func (t *txn) firstNumber(s *stream, id MessageID) uint64 {
 	hidden := t.names.encipher(id)
 	if at := slices.IndexFunc(s.Texts.Newest, func(text hadText) bool { return text.id == hidden }); at >= 0 {
 		return s.Texts.Newest[at].number
-	} else if !s.Texts.Archived {
+	} else if !s.Texts.Archived.mayHave(hidden) {
 		return 0
 	}
 	row, _ := load[numberRecord](t, textKey(s, hidden))
@@ -64,7 +97,8 @@ func (t *txn) noteText(s *stream, id MessageID, number uint64) {
 		for _, text := range texts.Newest {
 			t.save(textKey(s, text.id), &numberRecord{text.number})
 		}
-		texts.Newest, texts.Archived = texts.Newest[:0], true
+		texts.Archived = texts.Archived.with(texts.Newest)
+		texts.Newest = texts.Newest[:0]
 	}
 	texts.Newest = append(texts.Newest, hadText{t.names.encipher(id), number})
 	t.remember(textCost)
