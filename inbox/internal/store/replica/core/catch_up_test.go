@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/inbox/internal/store/replica/raftlog"
 	"lanternpost/internal/base/kv"
 )
 
@@ -169,7 +168,7 @@ func TestChangesCoverEveryKeyWithinTheirLimit(t *testing.T) {
 	for seed := range uint64(200) {
 		dice := rand.New(rand.NewPCG(seed, 0))
 		r := &Replica{limits: Limits{Changes: 1 + dice.IntN(60)}}
-		sets := []*changes{r.newChanges(raftlog.Position{}), r.newChanges(raftlog.Position{})}
+		sets := []*changes{r.newChanges(tip{}), r.newChanges(tip{})}
 		var keys [][]byte
 		for range dice.IntN(100) {
 			key := []byte{byte(253 + dice.IntN(2))}

@@ -20,13 +20,13 @@ const (
 // changes covers every key that was written or deleted after an entry. It keeps the keys' first bytes, and fewer of
 // those whenever there are too many, so it covers more and more of the state and never grows past its limit.
 type changes struct {
-	since    raftlog.Position
+	since    tip
 	most     int
 	length   int // a member of this length is a prefix, and a shorter one a whole key
 	prefixes map[string]struct{}
 }
 
-func (r *Replica) newChanges(since raftlog.Position) *changes {
+func (r *Replica) newChanges(since tip) *changes {
 	return &changes{since, r.limits.Changes, longestPrefix, map[string]struct{}{}}
 }
 
@@ -111,12 +111,12 @@ func (r *Replica) noteMissed(through uint64) {
 // missedBy returns what a peer has missed. If that is nothing yet, it begins no later than at an index.
 func (r *Replica) missedBy(p *peer, latest uint64) *changes {
 	if p.missed == nil {
-		p.missed = r.newChanges(r.log.at(max(r.log.Cut.Index, min(r.has(p), latest))))
+		p.missed = r.newChanges(r.log.tipAt(max(r.log.Cut.Index, min(r.has(p), latest))))
 	}
 	return p.missed
 }
 
-// savedChanges is the value of a write whose key is a peer's ID. That peer's prefixes follow, as deletions.
+// savedChanges is the value of a write whose key is a peer's ID, and is followed by the digest of Since. That peer's prefixes come next, as deletions.
 type savedChanges struct {
 	Since  raftlog.Position
 	Length uint8
@@ -132,7 +132,8 @@ func (r *Replica) notes() []byte {
 		if p.missed == nil || p.missed.length == 0 {
 			continue
 		}
-		head, _ := binary.Append(nil, binary.BigEndian, savedChanges{p.missed.since, uint8(min(p.missed.length, finePrefix))}) // its size is fixed
+		head, _ := binary.Append(nil, binary.BigEndian, savedChanges{p.missed.since.Position, uint8(min(p.missed.length, finePrefix))}) // its size is fixed
+		head = binary.BigEndian.AppendUint64(head, p.missed.since.Digest)
 		notes = appendWrites(notes, []kv.Pair{{Key: []byte{byte(p.id)}, Value: head}})
 		for prefix := range p.missed.prefixes {
 			notes = appendWrites(notes, []kv.Pair{{Key: []byte(prefix[:min(len(prefix), finePrefix)])}})
@@ -151,11 +152,13 @@ func (r *Replica) readNotes(notes []byte) {
 	missed := everything()
 	for _, pair := range pairs {
 		var head savedChanges
-		if _, err := binary.Decode(pair.Value, binary.BigEndian, &head); err != nil {
+		size, err := binary.Decode(pair.Value, binary.BigEndian, &head)
+		if err != nil {
 			missed.add(pair.Key)
 			continue
 		}
-		missed = r.newChanges(head.Since)
+		missed = r.newChanges(tip{Position: head.Since})
+		_, _ = binary.Decode(pair.Value[size:], binary.BigEndian, &missed.since.Digest) // earlier releases saved none
 		missed.shorten(int(head.Length))
 		p := r.peer(ID(pair.Key[0]))
 		p.missed, p.report.Commit = missed, head.Since.Index

@@ -76,7 +76,7 @@ func (r *Replica) stance() stance {
 }
 
 func (p *peer) lease() time.Duration {
-	return min(max(leastLease, 2*p.delays[0], 2*p.delays[1]), mostLease)
+	return min(max(leastLease, p.delays[0]+lately, p.delays[1]+lately), mostLease)
 }
 
 // answers reports whether a peer's last echo still gives a lease.
@@ -130,7 +130,7 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 		r.goOut()
 	}
 	if p.stamp, p.end = s, s.End; s.Echo > last.Echo {
-		if age := r.clock - last.Echo; last.Echo != 0 && 2*age < mostLease { // or else it was away, and not slow
+		if age := r.clock - last.Echo; last.Echo != 0 && age < p.lease() { // or else it was away, and not slow
 			p.delays[1] = max(p.delays[1], age)
 		}
 		p.anchor, p.echo = s.Uptime, s.Echo

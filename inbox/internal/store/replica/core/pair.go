@@ -151,6 +151,9 @@ func (r *Replica) isCutFrom(p *peer) bool {
 func (r *Replica) excuses(p *peer) bool {
 	ack := r.other(p).ack
 	waits, behind := ack != nil && ack.GetTerm() == r.log.Term, p.end.Index < r.commits[1]
+	if !r.other(p).stamp.Counts { // one of the two must stay
+		return false
+	}
 	return (waits && r.now-r.stalledAt >= stallTicks || behind && (waits || r.leftOut == p)) && r.leads()
 }
 

@@ -238,7 +238,7 @@ func (w *storm) restart(m *machine) {
 // restore brings a machine back with an old or empty disk, with or without a reboot.
 func (w *storm) restore(m *machine, backup *disk) {
 	a, b := m.others()
-	if w.noteRecoveries(); w.spared || w.bad[a.id-1] || w.bad[b.id-1] {
+	if w.noteRecoveries(); w.spared || w.wentBack != nil || w.bad[a.id-1] || w.bad[b.id-1] {
 		return
 	}
 	if m.kill(); w.chance(0.5) {

@@ -60,12 +60,14 @@ func (r *Replica) sendReceipt(in *incoming) {
 // beginIncoming refuses a snapshot unless the log has the entry that it builds on, and lacks the one that it brings.
 func (r *Replica) beginIncoming(p *peer, first piece) {
 	r.incoming = nil
-	if at := first.Mark.Index; at > r.log.Commit && r.log.tipAt(at).rivals(tip{first.Mark.Position, first.Digest}) {
-		r.dropFrom(at)
-		return
+	for _, won := range []tip{first.Since, {first.Mark.Position, first.Digest}} {
+		if won.Index > r.log.Commit && r.log.tipAt(won.Index).rivals(won) {
+			r.dropFrom(won.Index)
+			return
+		}
 	}
 	has := func(entry raftlog.Position) bool { return entry.Index <= r.log.Commit || r.log.holds(entry) }
-	committed := first.Since
+	committed := first.Since.Position
 	if has(first.Mark.Position) {
 		committed = first.Mark.Position
 	} else if last := r.log.last(); r.log.end().Term == first.Mark.Term && last > max(r.log.Commit, committed.Index) { // one leader wrote both
@@ -74,7 +76,7 @@ func (r *Replica) beginIncoming(p *peer, first piece) {
 	if committed.Index > 0 && has(committed) {
 		r.offer(p, first.Term, committed)
 	}
-	if needless, tooNew := has(first.Mark.Position), !has(first.Since); needless || tooNew {
+	if needless, tooNew := has(first.Mark.Position), !has(first.Since.Position); needless || tooNew {
 		r.send(p, Control, frame{kind: kindReceipt, receipt: receipt{Copy: first.Copy, Needless: needless, TooNew: tooNew}})
 		return
 	}

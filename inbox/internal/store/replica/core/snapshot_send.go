@@ -35,7 +35,8 @@ type piece struct {
 	Digest uint64 // of the mark's entry
 	Last   bool
 	// The receiver must have the entry Since, and no write is of a later one than Newest.
-	Since, Newest raftlog.Position
+	Since  tip
+	Newest raftlog.Position
 	// The first pairs are the ends of so many Spans, which hold nothing but the other pairs. Those are then in order.
 	Spans  uint32
 	Prefix uint8 // the length of what the keys of a span have in common
@@ -49,7 +50,7 @@ type receipt struct {
 
 type outgoing struct {
 	term, copy uint64
-	since      raftlog.Position
+	since      tip
 	prefix     int
 	spans      []span // what the walk has yet to read
 	scanning   bool
@@ -146,7 +147,7 @@ func (r *Replica) walk(p *peer, out *outgoing) {
 			out.spans[0].from = read.next
 		}
 		if out.scanned = len(out.spans) == 0; out.scanned {
-			out.later = r.newChanges(r.applied.Position)
+			out.later = r.newChanges(r.log.tipAt(r.applied.Index))
 		}
 		r.markOutgoing(out)
 		r.enqueue(p, read.ends, read.rows)
