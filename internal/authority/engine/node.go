@@ -26,6 +26,8 @@ type node struct {
 	members   []Peer // whom it admits and dials
 	transport *p2p.MultiplexTransport
 	peers     *p2p.Switch
+	reactor   *reactor
+	prevotes  prevoteWait
 	events    *types.EventBus
 	cancel    context.CancelFunc
 	inner     string         // the loopback address behind the gate
@@ -80,10 +82,10 @@ func (l *Log) startNode() (*node, error) {
 	wal.install(machine)
 	machine.SetLogger(logger)
 	machine.SetPrivValidator(signer)
-	reactor := reactor{cmtconsensus.NewReactor(machine, false), machine}
-	reactor.SetLogger(logger)
-	reactor.SetEventBus(n.events)
-	n.peers.AddReactor("consensus", reactor)
+	n.reactor = &reactor{Reactor: cmtconsensus.NewReactor(machine, false), machine: machine}
+	n.reactor.SetLogger(logger)
+	n.reactor.SetEventBus(n.events)
+	n.peers.AddReactor("consensus", n.reactor)
 	settling := l.settling()
 	l.mu.Lock()
 	if l.proposal != nil || settling { // before the start, or it could be told twice and make an empty block

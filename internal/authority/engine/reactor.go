@@ -14,10 +14,11 @@ var errReplay = errors.New("the agreement engine failed while it replayed its wr
 type reactor struct {
 	*cmtconsensus.Reactor
 	machine *cmtconsensus.State
+	ticker  cmtconsensus.TimeoutTicker // the machine's
 }
 
 // Start implements p2p.Reactor.
-func (r reactor) Start() error {
+func (r *reactor) Start() error {
 	failure := r.attempt(r.Reactor.Start)
 	if !errors.Is(failure, errReplay) {
 		return failure
@@ -34,12 +35,12 @@ func (r reactor) Start() error {
 }
 
 // attempt turns a panic in start into errReplay. Each start needs a ticker of its own.
-func (r reactor) attempt(start func() error) (err error) {
-	ticker := cmtconsensus.NewTimeoutTicker()
-	r.machine.SetTimeoutTicker(ticker)
+func (r *reactor) attempt(start func() error) (err error) {
+	r.ticker = cmtconsensus.NewTimeoutTicker()
+	r.machine.SetTimeoutTicker(r.ticker)
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = errors.Join(fmt.Errorf("%w: %.300v", errReplay, cause), ticker.Stop())
+			err = errors.Join(fmt.Errorf("%w: %.300v", errReplay, cause), r.ticker.Stop())
 		}
 	}()
 	return start()

@@ -110,6 +110,9 @@ func (r *runner) takePart(seen survey, wanted bool) error {
 	if !wanted || seen.height > r.Height()+keptBlocks || r.node != nil && !slices.Equal(r.node.members, r.peers()) {
 		r.stop()
 	}
+	if r.node != nil && seen.quorate {
+		r.node.endStuckPrevotes(r.cfg.Timeout)
+	}
 	// A liar may be alone in holding the next block, so that one is no reason to stay out.
 	if r.node != nil || !wanted || !seen.quorate || seen.height > r.Height()+1 {
 		return nil
