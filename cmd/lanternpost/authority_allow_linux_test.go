@@ -74,6 +74,24 @@ func TestASourceReachesANewInboxOnceAQuorumAllowsItAndNothingRestarts(t *testing
 	})
 }
 
+func TestACopiedFolderFoundsANetworkOnlyOnceItIsResumed(t *testing.T) {
+	t.Parallel()
+	original, n := newsroom{T: t, dir: t.TempDir()}, newsroom{T: t, dir: t.TempDir()}
+	original.foundAuthority()
+	n.check(os.CopyFS(n.dir, os.DirFS(original.dir)))
+	n.check(os.Chmod(filepath.Join(n.dir, "identity.key"), 0o600))
+	n.fails("--trust-disk has gone.*authority resume", "authority", "--trust-disk")
+	n.fails("no authority answers", "authority", "resume")
+	n.start("authority")
+	n.awaitOutput(1, "run `lanternpost authority resume`", "authority", "status")
+	n.run("votes once a quorum answers", "authority", "resume")
+	n.run("no longer waits for: 0", "authority", "forget-silent")
+	testkit.Eventually(t, "it to stop asking", func() bool {
+		output, _ := n.command("authority", "status").CombinedOutput()
+		return !bytes.Contains(output, []byte("authority resume"))
+	})
+}
+
 func TestAllowingChangesOnlyTheListOrElseNothing(t *testing.T) {
 	t.Parallel()
 	n := newsroom{T: t, dir: t.TempDir()}

@@ -26,7 +26,10 @@ func (a *authority) standing(id keys.ID) directory.Standing {
 	standing := directory.Standing{
 		Answered: 1, Epoch: state.Weights.Epoch, Listed: agreed.Listed, Side: agreed.Side,
 		MeasuredKbit: agreed.MeasuredKbit, CapacityKbit: agreed.CapacityKbit, Weight: agreed.Weight, FullWeight: agreed.FullWeight,
-		HeldBy: agreed.HeldBy, EpochsToFull: agreed.EpochsToFull, MiddleOnly: agreed.MiddleOnly,
+		HeldBy: agreed.HeldBy, EpochsToFull: agreed.EpochsToFull, MiddleOnly: agreed.MiddleOnly, EndOnly: agreed.EndOnly,
+	}
+	if doc := state.Latest(); doc != nil && agreed.Listed && doc.Lookup(id) != nil {
+		standing.Address = doc.Lookup(id).Addr
 	}
 	if doc := state.Latest(); doc != nil && agreed.Listed && agreed.EpochsToFull > 0 {
 		standing.FullAt = doc.Start.Add(time.Duration(agreed.EpochsToFull) * doc.Length)

@@ -29,6 +29,11 @@ func NewRevision() uint64 { return uint64(max(1, time.Now().UnixMilli())) }
 // Publish hands d to every authority, and keeps trying until a quorum has it. Call it when d changes, and
 // then now and again with the same revision. Without one, d gets a new revision. dial may be nil.
 func Publish(ctx context.Context, authorities []consensus.Authority, identity *keys.Identity, d Descriptor, dial fetch.Dial) error {
+	return Republish(ctx, authorities, identity, d, dial, func(Descriptor) {})
+}
+
+// Republish is Publish, and also tells of each newer descriptor of the same key that d takes the place of. Calls to superseded overlap.
+func Republish(ctx context.Context, authorities []consensus.Authority, identity *keys.Identity, d Descriptor, dial fetch.Dial, superseded func(Descriptor)) error {
 	d.ID, d.Features, d.Revision = identity.ID(), consensus.Supported, cmp.Or(d.Revision, NewRevision())
 	if _, err := OpenDescriptor(d.Sign(identity)); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
@@ -37,7 +42,7 @@ func Publish(ctx context.Context, authorities []consensus.Authority, identity *k
 	defer cancel()
 	client, results := fetch.NewClient(dial), make(chan error)
 	for _, authority := range authorities {
-		go func() { results <- deliver(ctx, client, authority, identity, d) }()
+		go func() { results <- deliver(ctx, client, authority, identity, d, superseded) }()
 	}
 	var failures []error
 	accepted, quorum := 0, consensus.Quorum(len(authorities))
@@ -60,7 +65,7 @@ func Publish(ctx context.Context, authorities []consensus.Authority, identity *k
 	return fmt.Errorf("%d of %d authorities took the descriptor: %w", accepted, len(authorities), failures[0])
 }
 
-func deliver(ctx context.Context, client *http.Client, to consensus.Authority, identity *keys.Identity, d Descriptor) error {
+func deliver(ctx context.Context, client *http.Client, to consensus.Authority, identity *keys.Identity, d Descriptor, superseded func(Descriptor)) error {
 	var last error
 	for began := time.Now(); ; {
 		attempt, cancel := context.WithTimeout(ctx, requestLimit)
@@ -72,8 +77,11 @@ func deliver(ctx context.Context, client *http.Client, to consensus.Authority, i
 			return nil
 		case errors.As(err, &refusal) && refusal.Status == http.StatusBadRequest:
 			return fmt.Errorf("%w: %s says %w", ErrRefused, to.Address, err)
-		case refusal != nil && refusal.Status == http.StatusConflict: // this clock was once ahead; the answer is the proof
+		case refusal != nil && refusal.Status == http.StatusConflict: // this clock was once ahead, or the key runs twice; the answer is the proof
 			if held, err := OpenDescriptor(refusal.Body); err == nil && held.ID == d.ID {
+				if held.Revision > d.Revision {
+					superseded(held)
+				}
 				if d.Revision = max(d.Revision, held.Revision); d != held { // else an earlier call has raised it
 					d.Revision++
 				}

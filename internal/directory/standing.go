@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -30,6 +31,8 @@ type Standing struct {
 	Epoch        uint64
 	Listed       bool
 	Side         consensus.Side
+	Address      netip.AddrPort `json:",omitzero"` // at which it is listed
+	EndOnly      bool           // it has weight on its side, and none as a middle
 	MeasuredKbit uint32
 	CapacityKbit uint32
 	Weight       uint32

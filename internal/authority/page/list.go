@@ -29,7 +29,7 @@ type filter struct {
 
 func (f filter) matches(r *row, text string) bool {
 	switch {
-	case f.Position != "" && f.Position != r.Side.String(), f.Tier != 0 && f.Tier != r.TierNumber(), f.Family != 0 && f.Family != r.Family:
+	case f.Position != "" && f.Position != r.Position().String(), f.Tier != 0 && f.Tier != r.TierNumber(), f.Family != 0 && f.Family != r.Family:
 		return false
 	case strings.HasPrefix(strings.ToLower(r.Name), text):
 		return true
@@ -80,7 +80,8 @@ func (p *Page) list(s *present, r *http.Request) view {
 	if len(f.Text)+len(f.Position) > maxSearch {
 		return notice(http.StatusBadRequest, "That search is too long", fmt.Sprintf("A search has at most %d bytes. Give a relay's key or address, or the start of one.", maxSearch))
 	}
-	if id, err := keys.ParseID(f.Text); err == nil {
+	key, _, _ := strings.Cut(f.Text, "@") // as in KEY@HOST:PORT
+	if id, err := keys.ParseID(key); err == nil {
 		return view{redirect: "/relay/" + id.String()}
 	}
 	family, _ := strconv.ParseUint(query.Get("family"), 10, 32) // here and below, what is no number is as good as absent

@@ -83,6 +83,32 @@ func TestARelayIsFollowedThroughItsChanges(t *testing.T) {
 	n.expect(t, "/relay/abc", http.StatusBadRequest, "64 hexadecimal digits")
 }
 
+func TestARelayWithoutWeightOnItsSideIsAMiddleOnly(t *testing.T) {
+	n := newNetwork(12, func(_ *network, cfg *Config) {
+		cfg.Explain = func(keys.ID) directory.Standing {
+			return directory.Standing{Answered: 1, Known: 1, Listed: true, MiddleOnly: "it is slow"}
+		}
+	})
+	n.relays[2].EndWeight = 0
+	n.publish()
+	slow := n.relays[2].ID.String()
+	n.expect(t, "/relay/"+slow, http.StatusOK, "Side middle only because it is slow Side for life exit", "NOT Weight as exit")
+	n.expect(t, "/relay/"+n.relays[5].ID.String(), http.StatusOK, "Side exit", "NOT because", "NOT for life")
+	n.expect(t, "/", http.StatusOK, "3 as exits")
+	n.expect(t, "/relays?side=exit", http.StatusOK, "1–3 of 3", "NOT "+slow[:12])
+	n.expect(t, "/relays?side=middle", http.StatusOK, "1–5 of 5", slow[:12]+" 198.18.0.2:9001 middle only")
+}
+
+func TestASearchByHostNameLeadsSomewhere(t *testing.T) {
+	n := newNetwork(12, nil)
+	n.publish()
+	n.expect(t, "/relays?q=relay.example.org", http.StatusOK, "search for its IP address")
+	key := n.relays[0].ID.String()
+	if got := n.visit("/relays?q=" + key + "@relay.example.org:8443").Header().Get("Location"); got != "/relay/"+key {
+		t.Errorf("a whole address leads to %q", got)
+	}
+}
+
 func TestAnAuthorityExplainsARelayThatWasNeverListed(t *testing.T) {
 	n := newNetwork(12, func(_ *network, cfg *Config) {
 		cfg.Explain = func(keys.ID) directory.Standing {

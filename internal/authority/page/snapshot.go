@@ -39,6 +39,14 @@ type row struct {
 // Total is the relay's weight in all positions.
 func (r *row) Total() uint32 { return r.EndWeight + r.MiddleWeight }
 
+// Position is the relay's side, or MiddleOnly if it has no weight there.
+func (r *row) Position() consensus.Side {
+	if r.EndWeight == 0 {
+		return consensus.MiddleOnly
+	}
+	return r.Side
+}
+
 // Label is the shortest thing to call the relay.
 func (r *row) Label() string { return label(r.Name, r.Key) }
 

@@ -63,6 +63,25 @@ func TestAMiddleOnlyIsToldWhy(t *testing.T) {
 	}
 }
 
+func TestAFailingExitIsNotToldThatItIsSlow(t *testing.T) {
+	n := newNetwork()
+	for range 3 {
+		n.add(50, true, false)
+		n.add(50, false, false)
+		n.add(20, false, true)
+	}
+	failing := n.add(3, false, true)
+	n.run(t, 1)
+	if s := n.state.Explain(failing.ID); s.MiddleOnly != "" || !s.EndOnly {
+		t.Errorf("while it works, it is a scarce exit and no middle: %+v", s)
+	}
+	failing.failed = 1000
+	n.run(t, 12)
+	if s := n.state.Explain(failing.ID); s.MiddleOnly != MiddleOnlyByService || s.EndOnly {
+		t.Errorf("got %+v", s)
+	}
+}
+
 func TestAStateOfVersion3StillOpens(t *testing.T) {
 	var s State
 	if err := s.UnmarshalBinary(testkit.Must(os.ReadFile("testdata/state-v3"))); err != nil {

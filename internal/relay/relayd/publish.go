@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/base/keys"
@@ -20,6 +21,8 @@ const (
 	leastRepeatGap, mostRepeatGap = 10 * time.Second, 10 * time.Minute
 	// urgentRepeatGap is the most while the relay is not listed, or the authorities may be waiting for it.
 	urgentRepeatGap = time.Minute
+	// A twin is reported for this many repeats, since two of them can fall between two of the twin's.
+	twinRepeats = 2
 	// A new descriptor gets publishLimit to reach a quorum, and a repeat gets repeatLimit.
 	publishLimit, repeatLimit = time.Minute, 5 * time.Second
 )
@@ -55,6 +58,9 @@ type publisher struct {
 	mu      sync.Mutex
 	address netip.AddrPort // as last published, or tried
 	problem error
+	// twin is the address of another process with this identity, which has published between two of this one's repeats.
+	twin        netip.AddrPort
+	twinRepeats int // for which that still counts
 }
 
 func newPublisher(identity *keys.Identity, tracker *directory.Tracker, dial fetch.Dial, log *slog.Logger) *publisher {
@@ -89,13 +95,13 @@ func (p *publisher) run(ctx context.Context) {
 		case err != nil:
 		case address != published.Addr:
 			published, sentAt = p.describe(current, address), time.Now()
-			if err = p.publish(ctx, published, publishLimit); err != nil {
+			if err = p.publish(ctx, published, publishLimit, func(directory.Descriptor) {}); err != nil {
 				published = directory.Descriptor{}
 			}
 		case p.repeatDue(current, time.Since(sentAt)):
 			sentAt = time.Now()
 			// A quorum took it once, so only a refusal is this relay's problem.
-			if failure := p.publish(ctx, published, repeatLimit); errors.Is(failure, directory.ErrRefused) {
+			if failure := p.repeat(ctx, published); errors.Is(failure, directory.ErrRefused) {
 				published, err = directory.Descriptor{}, failure
 			}
 		}
@@ -139,13 +145,48 @@ func (p *publisher) describe(a announcement, address netip.AddrPort) directory.D
 	return descriptor
 }
 
-func (p *publisher) publish(ctx context.Context, d directory.Descriptor, limit time.Duration) error {
+func (p *publisher) publish(ctx context.Context, d directory.Descriptor, limit time.Duration, superseded func(directory.Descriptor)) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var checking sync.WaitGroup
 	defer checking.Wait()
 	checking.Go(func() { p.tracker.CheckAddresses(ctx) }) // for the next time, so that this one does not wait
-	return directory.Publish(ctx, p.tracker.Authorities(), p.identity, d, p.dial)
+	return directory.Republish(ctx, p.tracker.Authorities(), p.identity, d, p.dial, superseded)
+}
+
+// repeat publishes d again, and notes whether another process has published under the same identity meanwhile.
+func (p *publisher) repeat(ctx context.Context, d directory.Descriptor) error {
+	var twin atomic.Pointer[netip.AddrPort]
+	err := p.publish(ctx, d, repeatLimit, func(held directory.Descriptor) {
+		if held.Addr != d.Addr || held.OnionKey != d.OnionKey {
+			twin.Store(&held.Addr)
+		}
+	})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if twin.Load() == nil {
+		p.twinRepeats = max(0, p.twinRepeats-1)
+		return err
+	}
+	if p.twin = *twin.Load(); p.twinRepeats == 0 {
+		p.log.Warn(twinProblem(p.twin))
+	}
+	p.twinRepeats = twinRepeats
+	return err
+}
+
+func twinProblem(at netip.AddrPort) string {
+	return "another process, at " + at.String() + ", has lately published under this relay's identity; the consensus can name only one of them, so stop the other"
+}
+
+// twinProblems returns a sentence if the relay seems to run twice.
+func (p *publisher) twinProblems() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.twinRepeats == 0 {
+		return nil
+	}
+	return []string{twinProblem(p.twin)}
 }
 
 func (p *publisher) record(address netip.AddrPort, err error) {

@@ -46,3 +46,37 @@ func TestARelayRepeatsItsDescriptorListedOrNot(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayTellsOfAnotherProcessWithItsIdentityUntilThatStops(t *testing.T) {
+	identity := keys.Generate()
+	var mu sync.Mutex
+	var held []byte
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		offered, _ := io.ReadAll(r.Body)
+		if old, err := directory.OpenDescriptor(held); err == nil && old.Revision > testkit.Must(directory.OpenDescriptor(offered)).Revision {
+			w.WriteHeader(http.StatusConflict)
+			_, _ = w.Write(held)
+		} else {
+			held = offered
+		}
+	}))
+	defer server.Close()
+	tracker := testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: []consensus.Authority{{Address: server.Listener.Addr().String()}}}))
+	p := newPublisher(identity, tracker, nil, slog.New(slog.DiscardHandler))
+	own := p.describe(announcement{bandwidth: 1e6}, netip.MustParseAddrPort("127.0.0.1:1"))
+	twin := own
+	twin.Addr, twin.Revision = netip.MustParseAddrPort("127.0.0.1:2"), own.Revision+1
+	repeatFinds := func(want int) {
+		t.Helper()
+		if err := p.repeat(t.Context(), own); err != nil || len(p.twinProblems()) != want {
+			t.Fatalf("got %v, and the problems %q", err, p.twinProblems())
+		}
+	}
+	repeatFinds(0)
+	testkit.Must(0, directory.Publish(t.Context(), tracker.Authorities(), identity, twin, nil))
+	repeatFinds(1)
+	repeatFinds(1)
+	repeatFinds(0)
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -156,6 +157,12 @@ type findings struct {
 	localErr, standingErr error
 }
 
+// listedElsewhere reports whether the consensus names another address than the one that this process publishes.
+func (f findings) listedElsewhere() bool {
+	listed, own := f.standing.Address, f.local.Address
+	return listed.IsValid() && own.IsValid() && listed != netip.AddrPortFrom(own.Addr().Unmap().WithZone(""), own.Port())
+}
+
 // problems are what makes the relay less useful than it could be, each with what to do.
 func (f findings) problems() []string {
 	problems := slices.Concat(f.network, f.standing.Faults, f.local.Problems)
@@ -210,7 +217,8 @@ func (f findings) describeStanding(r *report) {
 		r.line("listed", "no")
 		return
 	}
-	r.line("listed", "yes, in epoch %d, as %s", s.Epoch, choose(s.Side == consensus.MiddleOnly || s.MiddleOnly != "", "middle", s.Side.String()+" and middle"))
+	positions := choose(s.Side == consensus.MiddleOnly || s.MiddleOnly != "", "middle", s.Side.String()+choose(s.EndOnly, "", " and middle"))
+	r.line("listed", "%s, in epoch %d, as %s", choose(f.listedElsewhere(), "only at "+s.Address.String(), "yes"), s.Epoch, positions)
 	if s.MiddleOnly != "" {
 		r.line("middle only", "%s", s.MiddleOnly)
 	}
@@ -257,6 +265,9 @@ func (f findings) verdict() (text string, serving bool) {
 	case !s.Listed:
 		return "The relay is not listed" + choose(s.HeldBy != "", ": "+s.HeldBy, "") +
 			". Listing comes an epoch or two after most authorities have reached and measured it.", false
+	case f.listedElsewhere():
+		return "The consensus lists this relay at " + s.Address.String() + ", so this process gets no traffic. " +
+			"If the relay has just moved, the next epoch mends that. If it still runs there, stop one of the two.", false
 	case f.localErr == nil && f.local.Epoch == 0:
 		return "The relay is listed, but cannot serve until it has a consensus: " + cmp.Or(f.local.DirectoryProblem, "it is still asking") + ".", false
 	case len(f.problems()) > 0:

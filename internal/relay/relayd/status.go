@@ -76,7 +76,7 @@ func (d *daemon) status() Status {
 	for _, trouble := range d.troubles.count(s, time.Now()) {
 		d.log.Warn(trouble)
 	}
-	s.Address, s.Problems = address, slices.Concat(sentences(d.exit.problems()), d.troubles.recent(time.Now()), d.warnings)
+	s.Address, s.Problems = address, slices.Concat(d.publisher.twinProblems(), sentences(d.exit.problems()), d.troubles.recent(time.Now()), d.warnings)
 	if rate := d.carries.Load(); rate > 0 {
 		s.Problems = append(s.Problems, claimProblem(rate))
 	}
