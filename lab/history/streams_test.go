@@ -103,3 +103,12 @@ func TestRunsAgreeWithLists(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamGoesOnPastALostDiskOnlyIfItWasToldOfEachMessage(t *testing.T) {
+	for named, want := range []int{1, 1, 0} {
+		client := &ClientView{Sent: Runs{{1, 3}}, Saved: Runs{{1, 3}}, InboxLost: true, ToldOfLoss: named > 0, NamedLost: named}
+		if found := checkStream(1, client, &ServiceView{Stored: Runs{{3, 3}}}); len(found) != want {
+			t.Errorf("with %d of 2 named: %v", named, found)
+		}
+	}
+}
