@@ -7,10 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"lanternpost"
 	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/inboxtest"
 )
 
 // upgradedSource is one of the conversations that testdata/losses/make.sh has had a release leave, with its inbox's backups.
@@ -39,6 +42,20 @@ func (u *upgradedSource) goBack(backup string) string {
 func (u *upgradedSource) expectLoss(backup, want string) {
 	u.t.Helper()
 	u.goBack(backup)
+	// An upgrade holds nothing, so the store is held only once the source has shown a later mark.
+	told, operator := make(chan struct{}), new(sync.WaitGroup)
+	defer operator.Wait()
+	defer close(told)
+	operator.Go(func() {
+		for {
+			select {
+			case <-told:
+				return
+			case <-time.After(20 * time.Millisecond):
+				_ = inboxtest.GoOn(u.t.Context(), u.Inbox) // or the next round does
+			}
+		}
+	})
 	if loss := u.nextLoss(); fmt.Sprint(loss.Messages, loss.Files) != want {
 		u.t.Errorf("%s, the source was told of messages %v and files %v, not %s", backup, loss.Messages, loss.Files, want)
 	}
