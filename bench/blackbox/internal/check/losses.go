@@ -46,7 +46,7 @@ func (c conversations) goOn(s *stream, f *fate, e journal.Event) {
 	if s.wentOnIn < s.store.losses() && s.store.keptSince(f.sentAgain) {
 		s.wentOnIn = s.store.losses()
 		for number, earlier := range s.untold {
-			if number < e.Number && !s.store.now().mayHave(earlier.saving()) {
+			if number < e.Number && !s.store.now().mayHave(earlier.saving()) && !s.mayHaveTwin(earlier) {
 				c.broke(SilentLoss, e, "message %d is gone, and its source went on to %d without being told", number, e.Number)
 				break
 			}
@@ -105,6 +105,9 @@ func (c conversations) checkNamed(s *stream, e journal.Event, in view) {
 // receipt since that its source remembers. A restore can bring back a gap that is older than such a receipt, before the source can be told.
 func (s *stream) mayLeap(to *fate, next uint64) bool {
 	for n := s.previous + 1; n < next; n++ {
+		if slices.ContainsFunc(s.at[place{number: n}], s.mayHaveTwin) {
+			continue
+		}
 		f, owed := s.owed[n]
 		if owed && to.firstKept.Add(clockError).Before(f.receipt.Time) {
 			owed = s.store.keptSince(f.firstSent)
@@ -121,7 +124,7 @@ func (s *stream) mayLeap(to *fate, next uint64) bool {
 // the inbox's last disk, without being told of any loss in between.
 func (s *stream) hides(f *fate) bool {
 	told := len(s.told) > 0 && !s.told[len(s.told)-1].Time.Before(f.receipt.Time)
-	return !told && s.source.keptSince(f.firstSent) && s.store.keptSince(s.savedSent)
+	return !told && !s.mayHaveTwin(f) && s.source.keptSince(f.firstSent) && s.store.keptSince(s.savedSent)
 }
 
 // settleFiles checks that a source which has gone on with its inbox's last disk was told of as many lost files as are gone.

@@ -38,7 +38,8 @@ type fate struct {
 	firstKept           time.Time // its first receipt or reading
 	settled             time.Time // its first receipt since it was last sent, after which nothing saves it anew
 	sends, refusals     int
-	held, deleted       []span // within each of which the store had it, or may have had it deleted unread
+	twins               []*fate // the same message under other numbers, as a keyed one is after a fork
+	held, deleted       []span  // within each of which the store had it, or may have had it deleted unread
 	receipt, reading    *journal.Event
 	shown               *journal.Event // by its stream's page
 }
@@ -62,13 +63,26 @@ type stream struct {
 	resumed       time.Time // its latest opening
 	fates         map[version]*fate
 	at            map[place][]*fate
-	highest       uint64    // of the numbers that it has sent
-	saved         uint64    // the number of its latest receipt
-	savedSent     time.Time // when that with its latest receipt was first sent
+	texts         map[string][]*fate // by digest
+	highest       uint64             // of the numbers that it has sent
+	saved         uint64             // the number of its latest receipt
+	savedSent     time.Time          // when that with its latest receipt was first sent
 	finished      bool
 	progress
 	losses
 	replies
+}
+
+func (s *stream) pair(f *fate, digest string) {
+	for _, twin := range s.texts[digest] {
+		twin.twins, f.twins = append(twin.twins, f), append(f.twins, twin)
+	}
+	s.texts[digest] = append(s.texts[digest], f)
+}
+
+// mayHaveTwin reports whether the store may have a message under another number. It is then not lost.
+func (s *stream) mayHaveTwin(f *fate) bool {
+	return slices.ContainsFunc(f.twins, func(twin *fate) bool { return twin.refusals < twin.sends && s.store.now().mayHave(twin.saving()) })
 }
 
 // intact reports whether the stream's database has kept its disk since the stream began.
@@ -112,7 +126,7 @@ func (c conversations) declare(e journal.Event) {
 	switch s := c.streams[e.Stream]; {
 	case e.Kind == journal.Opened && s == nil:
 		c.streams[e.Stream] = &stream{
-			store: c.stores.of(e.Peer, 0), source: c.stores.of(e.Host, 0), opened: e.Time, fates: map[version]*fate{}, at: map[place][]*fate{},
+			store: c.stores.of(e.Peer, 0), source: c.stores.of(e.Host, 0), opened: e.Time, fates: map[version]*fate{}, at: map[place][]*fate{}, texts: map[string][]*fate{},
 			progress: progress{readings: map[place][]*reading{}, passed: map[place]bool{}},
 			losses:   losses{owed: map[uint64]*fate{}, untold: map[uint64]*fate{}},
 			replies:  replies{offered: map[string]bool{}, posted: map[uint64]string{}, numbered: map[string]uint64{}, ids: map[string]string{}, had: map[string]time.Time{}},
@@ -124,6 +138,9 @@ func (c conversations) declare(e journal.Event) {
 		if s.fates[content] == nil {
 			s.fates[content] = &fate{firstSent: e.Time}
 			s.at[content.place] = append(s.at[content.place], s.fates[content])
+			if content.name == "" {
+				s.pair(s.fates[content], content.digest)
+			}
 		}
 		s.fates[content].sends++
 		s.fates[content].lastSent = e.Time

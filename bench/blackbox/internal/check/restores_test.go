@@ -81,6 +81,8 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		// Every loss is told, and none without a cause.
 		"a loss told":                        {join(story{backUp(1)}, delivered(2, 3), story{restore(1), told(2, 3)}, delivered(4, 4)), ""},
 		"a loss of what was read untold":     {join(story{backUp(1)}, delivered(2, 3), story{restore(1)}, delivered(4, 4)), SilentLoss},
+		"a lost repeat of what is held":      {join(story{backUp(1), keyed(Sent, 2, digest(1), ""), keyed(Saved, 2, digest(1), ""), keyed(Read, 2, digest(1), "id1"), restore(1)}, delivered(3, 3)), ""},
+		"a lost repeat of what is lost":      {join(story{backUp(1)}, delivered(2, 2), story{keyed(Sent, 3, digest(2), ""), keyed(Saved, 3, digest(2), ""), keyed(Read, 3, digest(2), "id2"), restore(1), told(2, 2)}, delivered(4, 4)), SilentLoss},
 		"a loss half told":                   {join(story{backUp(1)}, delivered(2, 3), story{restore(1), told(3, 3)}, delivered(4, 4)), SilentLoss},
 		"a loss in a restore forwards":       {join(story{backUp(1), backUp(2), restore(1)}, delivered(2, 2), story{restore(2)}, delivered(3, 3)), SilentLoss},
 		"a receipt that its state lacks":     {join(story{backUp(1)}, delivered(2, 2), story{restore(1), opened(1)}, delivered(3, 3), story{finished}), ""},
