@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,7 +9,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/proof"
 )
@@ -24,7 +24,8 @@ type epochNotes struct {
 // a snapshot, and in the user's settings, which outlast a reboot. It leaves out one that this machine lacks.
 func (c Config) NotePaths(key keys.ID) (paths []string) {
 	dir, _ := filepath.Abs(c.StateDir) // which fails only if the state cannot be opened either
-	name := fmt.Sprintf("lanternpost-%.8x", crypt.Secret(key).Derive("lanternpost agreed epoch 1 "+dir))
+	digest := sha256.Sum256(append(key[:], dir...))
+	name := fmt.Sprintf("lanternpost-%x", digest[:8])
 	if memory, err := proof.MemoryDir(name); err == nil {
 		paths = append(paths, filepath.Join(memory, "epoch"))
 	}
