@@ -47,6 +47,7 @@ type contact struct {
 	delays   [2]time.Duration // the greatest age of an echo as the next came, in the last period and in this
 	sawThird time.Duration    // the third replica was running at this time, by the peer's word
 	end      tip              // by its latest greeting or stamp
+	backAt   time.Duration    // when its echoes last began again
 	givenUp  bool             // the operator has let this replica do without its answer
 }
 
@@ -130,7 +131,9 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 		r.goOut()
 	}
 	if p.stamp, p.end = s, s.End; s.Echo > last.Echo {
-		if age := r.clock - last.Echo; last.Echo != 0 && age < p.lease() { // or else it was away, and not slow
+		if age := r.clock - last.Echo; last.Echo == 0 || age >= p.lease() {
+			p.backAt = r.clock
+		} else if r.clock-p.backAt > lately { // or else it has been away, and these are frames that waited
 			p.delays[1] = max(p.delays[1], age)
 		}
 		p.anchor, p.echo = s.Uptime, s.Echo

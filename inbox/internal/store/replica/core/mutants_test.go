@@ -2,6 +2,7 @@ package core
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,18 +60,19 @@ func (m mutant) meddle(r *Replica) {
 	}
 }
 
+// Each search begins at a seed that has failed before, to be quick.
 func TestSimulationFindsTheFailureWithoutEachRule(t *testing.T) {
-	for _, m := range []mutant{oneGreeting, noFloor, keepLeading, tokenOnce, endlessLease, hearNobody, oneVote, noDigests} {
-		additions := []func(*storm){(*storm).withMemories}
-		if m[1] == ':' {
-			additions = nil
-		}
+	memories := []func(*storm){(*storm).withMemories}
+	for m, c := range map[mutant]struct {
+		first     uint64
+		additions []func(*storm)
+	}{oneGreeting: {first: 284}, noFloor: {}, keepLeading: {}, tokenOnce: {first: 634}, hearNobody: {0, memories}, noDigests: {0, memories}} {
 		t.Run(string(m), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(1500) {
-				if s := play(seed, m, additions...); s.failure != nil {
+			for seed := c.first; seed < c.first+3000; seed++ {
+				if s := play(seed, m, c.additions...); s.failure != nil {
 					t.Logf("seed %d: %v", seed, s.failure)
-					if err := play(seed, whole, additions...).failure; err != nil {
+					if err := play(seed, whole, c.additions...).failure; err != nil {
 						t.Errorf("it fails with the rule too: %v", err)
 					}
 					return
@@ -78,6 +80,54 @@ func TestSimulationFindsTheFailureWithoutEachRule(t *testing.T) {
 			}
 			t.Error("no seed fails")
 		})
+	}
+}
+
+// Storms find these only in about one seed of a thousand.
+func TestAHistoryLosesAWriteWithoutALeaseOrWithoutTheThirdsVote(t *testing.T) {
+	t.Parallel()
+	for m, history := range map[mutant]func(s *sim, leader, a, b *machine){
+		endlessLease: func(s *sim, leader, a, b *machine) {
+			b.cutOff(4 * time.Second)
+			thaw := a.freeze()
+			s.awaitPair()
+			leader.kill()
+			thaw(false)
+			s.commits(10 * time.Second)
+			leader.start()
+			s.settle()
+		},
+		oneVote: func(s *sim, leader, a, b *machine) {
+			thaws := map[*machine]func(bool){a: a.freeze(), b: b.freeze()}
+			leader.pausedUntil = s.now + 700*time.Millisecond
+			leader.cutOff(700 * time.Millisecond)
+			s.pass(Tick)
+			a.replica.quiet, b.replica.quiet = leaseTicks-1, leaseTicks-1 // so that all fits into one lease
+			s.pass(640 * time.Millisecond)
+			if b.replica.leads() {
+				a, b = b, a
+			}
+			a.kill() // with the only entry of its term
+			thaws[b](false)
+			s.commits(5 * time.Second)
+			s.commits(time.Second)
+			for _, m := range s.machines {
+				m.startOn(m.disk)
+			}
+			s.settle()
+		},
+	} {
+		inCalm(t, history)
+		if !slices.ContainsFunc([]uint64{0, 1, 2, 3, 4, 5}, func(seed uint64) bool {
+			s := newSim(seed, false, m)
+			s.settle()
+			s.pass(time.Second)
+			a, b := s.leader().others()
+			history(s, s.leader(), a, b)
+			return s.failure != nil
+		}) {
+			t.Errorf("nothing fails if %s", m)
+		}
 	}
 }
 
