@@ -91,3 +91,14 @@ func TestNoEnvelopeOutlastsItsSend(t *testing.T) {
 		t.Errorf("a finished send has left %q", p.copies())
 	}
 }
+
+// The second of two twins has the tag that the fifth release gave any second file of one name.
+func TestAReporterKnowsANamesakeByItsTagOfTheFifthRelease(t *testing.T) {
+	t.Parallel()
+	p, ctx := newSealedPost(t), testkit.Context(t)
+	file := func(size int) lanternpost.Enclosure { return p.letterWithFile("", size).Files[0] }
+	testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Key: "key", For: "alice", Files: []lanternpost.Enclosure{file(16), file(16)}}, nil))
+	testkit.Must(0, p.Delete(ctx, p.held()[0].Ref))
+	testkit.Must(0, p.open().Send(ctx, lanternpost.Letter{Key: "key", Files: []lanternpost.Enclosure{file(8), file(16)}}, nil))
+	p.expectTips(alice, "minutes 16", "minutes 8")
+}
