@@ -103,7 +103,7 @@ func Defaults() Config {
 func Load(path string) (Config, error) {
 	cfg := Defaults()
 	cfg.dir = config.Resolve(path, ".")
-	if err := config.Read(path, &cfg); err != nil {
+	if err := config.ReadSettings(path, &cfg, "probe_listen", "circuit_listen"); err != nil {
 		return cfg, err
 	}
 	for _, name := range []*string{&cfg.Key, &cfg.Charter, &cfg.StateDir} {

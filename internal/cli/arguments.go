@@ -61,7 +61,7 @@ func onlyUTF8(text string) (string, error) {
 // absolutePath names the file that the system would open. That takes following links
 // before each "..", which filepath.Abs would only strike out with the name before it.
 func absolutePath(path string) (string, error) {
-	if path == "" || path == "-" {
+	if path == "-" {
 		return path, nil
 	}
 	parts := strings.Split(filepath.ToSlash(path), "/")

@@ -40,6 +40,7 @@ func (p Program) Parser() *kong.Kong { return p.parser(new(grammar)) }
 func (p Program) parser(into *grammar) *kong.Kong {
 	into.Plugins = p.Roles
 	return kong.Must(into, append(exactArguments,
+		kong.PostBuild(refuseEmptyValues),
 		kong.Name(p.Name),
 		kong.Description(p.Description),
 		kong.Vars{"version": version()},

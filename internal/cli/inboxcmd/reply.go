@@ -19,7 +19,7 @@ import (
 
 type inboxReplyCommand struct {
 	Stream string   `arg:"" help:"The start of the stream's ID."`
-	Text   *string  `arg:"" optional:"" type:"bytes" help:"The reply, or - to read it from standard input (the default without --file)."`
+	Text   *string  `arg:"" optional:"" type:"bytes" mayBeEmpty:"" help:"The reply, or - to read it from standard input (the default without --file)."`
 	File   []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to send, as a reply of its own. May be repeated."`
 	Key    string   `help:"Names the reply, so that repeating the command adds nothing."`
 }

@@ -27,7 +27,7 @@ type SendCommand struct {
 	Key   *string  `help:"Name this send. However often it is repeated under one key, nothing arrives twice. Use a random one. Required without a terminal."`
 	Lock  bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
 	Wait  bool     `help:"Then wait for a reply."`
-	Text  *string  `arg:"" optional:"" type:"bytes" help:"The message, or - to read it from standard input (the default without --file)."`
+	Text  *string  `arg:"" optional:"" type:"bytes" mayBeEmpty:"" help:"The message, or - to read it from standard input (the default without --file)."`
 }
 
 func (c *SendCommand) Run(ctx context.Context, logger *slog.Logger) error {

@@ -60,7 +60,7 @@ func Defaults() Config {
 // Load reads and validates a configuration file, whose paths count from its folder.
 func Load(path string) (Config, error) {
 	cfg := Defaults()
-	if err := config.Read(path, &cfg); err != nil {
+	if err := config.ReadSettings(path, &cfg, "metrics"); err != nil {
 		return Config{}, err
 	}
 	if err := cfg.validate(); err != nil {
