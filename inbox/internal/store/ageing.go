@@ -131,12 +131,6 @@ func (a ageing) unwatched(boot Boot, now time.Time) time.Duration {
 	return min(max(0, time.UnixMilli(a.Wall).Add(boot.Up-a.Boot.Up).Sub(now)), clockTolerance)
 }
 
-func (s *shard) watch(reading ageing) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.watched = reading
-}
-
 // doubted returns how far the clock has moved in time that may not have passed.
 func (a ageing) doubted() (doubted time.Duration) {
 	for _, j := range a.Jumps {

@@ -30,7 +30,7 @@ type ahead struct {
 // transaction and the lane's turn, and gives both up after ended is closed.
 func (l *lane) runAhead(earlier *txn) *ahead {
 	db, can := l.db.(kv.Peeker)
-	if !can || !l.unbroken || len(earlier.writes) < aheadRows || earlier.room < aheadRoom {
+	if !can || !l.unbroken || len(earlier.writes) < aheadRows || earlier.room < aheadRoom || earlier.reading != nil {
 		return nil
 	}
 	a := &ahead{follows: earlier.snapshot, ended: make(chan struct{}), ready: make(chan struct{})}

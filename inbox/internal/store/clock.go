@@ -45,32 +45,41 @@ type clockRecord struct {
 	Disagreement time.Duration
 }
 
-// steadyClock follows the machine's clock, but never jumps. It cannot tell a wrong
-// clock from time spent stopped, so it makes up both gradually.
+// steadyClock follows the machine's clock gradually, since it cannot tell a wrong clock from time spent stopped.
+// It jumps only back, to undo such following when a fast clock is put right.
 type steadyClock struct {
 	now          time.Time
+	unhurried    time.Time // where it would be if it had never been drawn ahead
 	uptime       time.Duration
 	disagreement time.Duration // for how long
 	lag          time.Duration // behind the machine's
 }
 
-// read moves the clock on, and returns it and the machine's, in order. It starts from saved.
-func (c *steadyClock) read(saved clockRecord, wall time.Time, uptime time.Duration) (earlier, later time.Time) {
+// read moves the clock on, and returns it and the machine's, in order. It starts from saved,
+// of which doubted is time that may not have passed.
+func (c *steadyClock) read(saved clockRecord, doubted time.Duration, wall time.Time, uptime time.Duration) (earlier, later time.Time) {
 	wall = wall.Round(0)
 	if c.now.IsZero() {
 		*c = steadyClock{now: wall, uptime: uptime, disagreement: saved.Disagreement}
 		if saved.Time != 0 {
 			c.now = time.UnixMilli(saved.Time)
 		}
+		c.unhurried = c.now.Add(-doubted)
 	}
 	elapsed := uptime - c.uptime
-	c.now, c.uptime = c.now.Add(elapsed), uptime
+	c.now, c.unhurried, c.uptime = c.now.Add(elapsed), c.unhurried.Add(elapsed), uptime
+	if c.unhurried.Sub(wall) < clockTolerance {
+		c.now = c.now.Add(-max(0, min(c.now.Sub(wall), c.now.Sub(c.unhurried))))
+	}
 	most := (maxSlew - 1) * elapsed
 	c.now = c.now.Add(max(-most, min(most, wall.Sub(c.now))))
 
 	c.disagreement += elapsed
 	if c.disagreement > maxDisagreement {
 		c.now = wall
+	}
+	if c.now.Before(c.unhurried) {
+		c.unhurried = c.now
 	}
 	if wall.Sub(c.now).Abs() < clockTolerance {
 		c.disagreement = 0

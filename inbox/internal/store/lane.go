@@ -264,11 +264,26 @@ func (l *lane) begin(read *snapshot, room int64, rows int) *txn {
 	return t
 }
 
+// readClock also takes a reading if the clock has fallen back since the last, so that what it dates may follow at once.
 func (s *shard) readClock(t *txn) {
+	var doubted time.Duration
+	if s.clockIsUnread() {
+		doubted = t.savedAgeing(streamsWatchKey()).doubted()
+	}
+	s.mu.Lock()
+	t.earliest, t.now = s.clock.read(t.Clock, doubted, s.Now(), s.Uptime())
+	s.mu.Unlock()
+	t.unwatched = s.lastReading(t).retention.unwatched(s.boot(s.origin), t.now)
+	if t.unwatched >= leastJump && t.Clock.Time != 0 && t.hasRoom(0) {
+		s.readClocks(t)
+		t.unwatched = 0
+	}
+}
+
+func (s *shard) clockIsUnread() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t.earliest, t.now = s.clock.read(t.Clock, s.Now(), s.Uptime())
-	t.unwatched = s.watched.unwatched(s.boot(s.origin), t.now)
+	return s.clock.now.IsZero()
 }
 
 // run applies the group, or else a step of an upgrade.
@@ -315,6 +330,7 @@ func (l *lane) committed(t *txn, before, now sight) {
 	}
 	l.unbroken, l.outside = true, Evidence{}
 	l.noteHold(t)
+	l.keepReading(t)
 	l.hasIssued(t.Head)
 	l.unwritten = max(0, l.unwritten+t.unwritten) // those of an earlier process were never counted
 	l.names.Store(t.names)

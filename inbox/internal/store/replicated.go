@@ -88,8 +88,9 @@ func (s *shard) lead(group route.Group, term uint64) {
 		}
 	}
 	if known := s.replicas.watches[s.ordinal.Index].Load(); known != nil {
+		s.mu.Lock()
 		s.sweeper.clocks.watches = *known
-		s.watch(known.retention)
+		s.mu.Unlock()
 	} else {
 		for isInterruption(s.readClocksAfterStop(s.ctx)) { // a full or damaged shard must still serve
 			if !pause.For(s.ctx, reopenPause) {

@@ -42,7 +42,7 @@ const (
 type sweeper struct {
 	resumeAt    map[byte]key  // where the walk of each table goes on
 	nextReclaim time.Duration // by Uptime
-	clocks      clockReading  // the last
+	clocks      clockReading  // the last, under the shard's lock
 	waiting     dated         // the last of the log's first entries that have one stamp, and were not due
 	crowded     atomic.Bool   // a commit has since refused something while space was short
 }
@@ -81,24 +81,40 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 
 // moveWatches commits a reading of the clocks, and makes it the one to go on from.
 func (s *shard) moveWatches(ctx context.Context) (clockReading, error) {
-	last := s.sweeper.clocks
-	now, err := transact(ctx, s.lane, operation{}, func(t *txn) (clockReading, error) { return s.readClocks(t, last), nil })
-	if err != nil {
-		return now, err
+	return transact(ctx, s.lane, operation{}, func(t *txn) (clockReading, error) { return s.readClocks(t), nil })
+}
+
+// lastReading returns the transaction's own, or else the last that was committed.
+func (s *shard) lastReading(t *txn) clockReading {
+	if t != nil && t.reading != nil {
+		return *t.reading
 	}
-	s.sweeper.clocks = now
-	if s.watch(now.retention); s.replicas != nil {
-		s.shareWatches(now.watches)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sweeper.clocks
+}
+
+// keepReading follows each commit.
+func (s *shard) keepReading(t *txn) {
+	if t.reading == nil {
+		return
 	}
-	return now, nil
+	s.mu.Lock()
+	s.sweeper.clocks = *t.reading
+	s.mu.Unlock()
+	if s.replicas != nil {
+		s.shareWatches(t.reading.watches)
+	}
 }
 
 // readClocks moves the watches on, and retires old challenges, so that work cannot be done far in advance.
 //
 // The store's files keep the order of writes, so a write in every sweep would date the messages between them.
 // It writes only as a step begins, or a challenge's life does if that is shorter, or when the clock has jumped.
-func (s *shard) readClocks(t *txn, last clockReading) clockReading {
+func (s *shard) readClocks(t *txn) clockReading {
+	last := s.lastReading(t)
 	now := clockReading{s.readWatches(t, last.watches), t.earliest, t.now, last.savedIn, last.savedBoot, last.seeded, t.Bytes}
+	t.reading = &now
 	period := t.now.Truncate(min(s.inForce().TimeStep, seedLifetime))
 	steady := now.sameJumps(last.watches) && now.retention.bootDate().Sub(last.savedBoot).Abs() < maxUnsavedStep
 	if !t.hasRoom(0) || period.Equal(last.savedIn) && steady {
@@ -371,7 +387,7 @@ func isUnerased(err error) bool { return err != nil && !errors.Is(err, kv.ErrEra
 
 // workIn returns how much of a reclaiming's time can have been work. In a small store it is spent waiting for syncs and for peers.
 func (s *shard) workIn(took time.Duration) time.Duration {
-	return min(took, time.Duration(s.sweeper.clocks.held/(reclaimSpeed/1000))*time.Millisecond)
+	return min(took, time.Duration(s.lastReading(nil).held/(reclaimSpeed/1000))*time.Millisecond)
 }
 
 // reclaimLast leaves nothing that was deleted in the files of a database that is about to be closed.
