@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/base/metrics"
 )
@@ -16,6 +17,19 @@ type Replication struct {
 	// Problems are none if every shard has a leader and three current replicas. Only then may a machine be stopped.
 	Problems []Problem `json:"problems"`
 	Limits   Limits    `json:"limits,omitzero"`
+	// Machines are the peers that have answered.
+	Machines []MachineStatus `json:"machines,omitzero"`
+}
+
+// MachineStatus is what one peer says of itself.
+type MachineStatus struct {
+	Peer string `json:"peer"`
+	// Self marks the peer that was asked.
+	Self bool `json:"self,omitzero"`
+	// OwnAddress is where exits reach it.
+	OwnAddress string `json:"own_address"`
+	// ClockAheadSeconds compares its clock with the middle one of all, and is negative if it is behind.
+	ClockAheadSeconds int64 `json:"clock_ahead_seconds"`
 }
 
 // ShardStatus is one shard's part of a [Replication].
@@ -52,6 +66,8 @@ func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 		if in.limits != nil {
 			all.Limits = in.limits.describe()
 		}
+		accounts := make(chan []replica.Account, 1)
+		go func() { accounts <- in.replicas.Accounts(ctx) }()
 		for i, group := range in.replicas.Survey(ctx) {
 			var shard ShardStatus
 			if group.Leader >= 0 {
@@ -68,6 +84,9 @@ func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 				all.Problems[at].Shards = append(all.Problems[at].Shards, i+1)
 			}
 			all.Shards = append(all.Shards, shard)
+		}
+		for _, a := range <-accounts {
+			all.Machines = append(all.Machines, MachineStatus{in.replicas.Address(a.Machine), a.Machine == in.replicas.Self(), a.Place, int64(a.Ahead.Seconds())})
 		}
 		return all, context.Cause(ctx)
 	})

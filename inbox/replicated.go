@@ -203,6 +203,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	c.OwnAddress = cmp.Or(c.OwnAddress, c.addressOfPeer(self))
 
 	own := replica.Config{Self: self, Identity: key, Listener: listener, Claimed: c.Peer != "", Files: vfs.Default, Logger: c.Logger, TokenDir: tokens}
+	own.Place = c.OwnAddress
 	own.Memory, own.Reserve = c.budget().store/int64(c.embeddedStores()), int64(c.Reserve)
 	own.Settings, own.OnSettings = c.settings(), limits.hear
 	own.LogMemory = c.budget().logs / int64(c.embeddedStores())

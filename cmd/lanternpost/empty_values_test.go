@@ -50,8 +50,8 @@ func TestNoOptionArgumentOrVariableMayBeEmpty(t *testing.T) {
 				t.Errorf("%q takes an empty %s", line, argument.Name)
 			}
 			sample := strings.Repeat("a", 64) // which is a key too
-			if argument.Tag.Type == "existingfile" {
-				sample = "main.go"
+			if strings.HasPrefix(argument.Tag.Type, "existing") {
+				sample = map[string]string{"existingfile": "main.go", "existingdir": "."}[argument.Tag.Type]
 			}
 			if line = slices.Concat(line, []string{sample}); argument.IsCumulative() {
 				refused(argument.Name, slices.Concat(line, []string{""})...)

@@ -87,3 +87,28 @@ func TestThreePeersOutliveAnyOne(t *testing.T) {
 	processes[1].start(n)
 	after("a restart beside a dead peer", nil)
 }
+
+func TestStatusChecksEveryPeersAddress(t *testing.T) {
+	t.Parallel()
+	n := newsroom{T: t, dir: t.TempDir()}
+	n.network = filepath.Join(n.dir, ".testnet", "network.toml")
+	memory := testkit.Must(os.MkdirTemp("/dev/shm", "lanternpost-test-")) //nolint:usetesting // it must be a tmpfs
+	t.Cleanup(func() { os.RemoveAll(memory) })
+	peers := []string{testkit.ServerAddress(), testkit.ServerAddress(), testkit.ServerAddress()}
+	places, api := []string{testkit.ServerAddress(), testkit.ServerAddress(), testkit.ServerAddress()}, testkit.ServerAddress()
+	n.run(`\S+@\S+`, "inbox", "init", "--peers", strings.Join(peers, ","), "--address", places[0], "--listen", places[0], "--api", api)
+	for i, place := range places {
+		folder := fmt.Sprint("tips", i)
+		n.check(exec.Command("cp", "-a", filepath.Join(n.dir, "tips"), filepath.Join(n.dir, folder)).Run())
+		(&inboxProcess{place: place, api: api, env: []string{"RUNTIME_DIRECTORY=" + memory, "LANTERNPOST_INBOX=" + folder}}).start(n)
+		api = testkit.ServerAddress()
+	}
+	n.run("begun", "inbox", "resume", "--empty")
+	n.run("", "testnet", "up", "--allow", places[0], "--allow", places[1])
+	defer n.run("", "testnet", "down")
+	testkit.Eventually(t, "a complaint about the third machine", func() bool {
+		output, err := n.command("inbox", "status").CombinedOutput()
+		text := string(output)
+		return err != nil && strings.Count(text, "not allow exits") == 1 && strings.Contains(text, "not allow exits to connect to "+places[2])
+	})
+}

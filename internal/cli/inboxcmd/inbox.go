@@ -149,12 +149,15 @@ func (c *inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *
 		cfg.Listen = net.JoinHostPort(host, port)
 	}
 	cfg.OwnAddress, cfg.Listen, cfg.API = cmp.Or(c.OwnAddress, cfg.OwnAddress), cmp.Or(c.Listen, cfg.Listen), cmp.Or(c.API, cfg.API)
-	cfg.Logger, cfg.Ready = logger, cli.ServiceManager{Logger: logger}.Ready
+	cfg.Logger = logger
 	cfg.PlainAPI = cfg.PlainAPI || c.PlainAPI
 	cfg.Peer, cfg.OwnsProcess = cmp.Or(c.Peer, cfg.Peer), true
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go c.watchListing(ctx, cfg, logger)
+	cfg.Ready = func() {
+		cli.ServiceManager{Logger: logger}.Ready()
+		go c.watchListing(ctx, cfg, logger)
+	}
 	return inbox.Run(ctx, cfg)
 }
 

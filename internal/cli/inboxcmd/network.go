@@ -48,14 +48,19 @@ func (o obstacle) advice(name string) string {
 		"ask the authorities' operators to add it with `lanternpost authority allow`, or correct `%s`", name, o.setting)
 }
 
-func obstacles(cfg inbox.Config, doc *consensus.Document) (found []obstacle) {
+func obstacles(cfg inbox.Config, machines []inbox.MachineStatus, doc *consensus.Document) (found []obstacle) {
 	privateNetwork := slices.ContainsFunc(doc.Relays, func(r consensus.Relay) bool { return !network.Public(r.Addr.Addr()) })
-	for _, o := range []obstacle{
+	all := []obstacle{
 		{setting: "address", address: cmp.Or(cfg.Address, cfg.Listen)},
 		{setting: "own_address", address: cfg.OwnAddress},
 		{setting: "move_to", address: cfg.MoveTo},
-	} {
-		if _, _, err := network.SplitAddress(o.address); err != nil || o.address[0] == ':' {
+	}
+	for _, m := range machines {
+		all = append(all, obstacle{setting: "own_address", address: m.OwnAddress})
+	}
+	for i, o := range all {
+		repeated := slices.ContainsFunc(all[:i], func(earlier obstacle) bool { return earlier.address == o.address })
+		if _, _, err := network.SplitAddress(o.address); err != nil || o.address[0] == ':' || repeated {
 			continue
 		}
 		if o.private = doc.Allows(o.address); !o.private || network.IsPrivate(o.address) && !privateNetwork {
@@ -67,6 +72,10 @@ func obstacles(cfg inbox.Config, doc *consensus.Document) (found []obstacle) {
 
 // printListing says whether exits may reach the inbox, and returns an error if they may not.
 func (f listingFlags) printListing(ctx context.Context, cfg inbox.Config) error {
+	machines, err := askMachines(ctx, cfg)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	from, err := f.trackerConfig()
@@ -77,7 +86,7 @@ func (f listingFlags) printListing(ctx context.Context, cfg inbox.Config) error 
 	if err != nil {
 		return console.PrintLine("network    not checked: no consensus could be had")
 	}
-	found := obstacles(cfg, doc)
+	found := obstacles(cfg, machines, doc)
 	if len(found) == 0 {
 		return console.PrintLine("network    allows exits to connect to it")
 	}
@@ -110,13 +119,18 @@ func (f listingFlags) watchListing(ctx context.Context, cfg inbox.Config, logger
 		logger.Warn("cannot check that the network allows the inbox's address", "reason", err)
 		return
 	}
+	machines, err := askMachines(ctx, cfg)
+	if err != nil && ctx.Err() == nil {
+		logger.Warn("cannot check that the network allows this machine's own address", "reason", err)
+	}
+	machines = slices.DeleteFunc(machines, func(m inbox.MachineStatus) bool { return !m.Self })
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { _ = tracker.Run(ctx) })
 	for known := []obstacle(nil); ctx.Err() == nil; {
 		changed := tracker.Changed()
-		if doc := tracker.Current(); doc != nil && !slices.Equal(obstacles(cfg, doc), known) {
-			known = obstacles(cfg, doc)
+		if doc := tracker.Current(); doc != nil && !slices.Equal(obstacles(cfg, machines, doc), known) {
+			known = obstacles(cfg, machines, doc)
 			for _, o := range known {
 				logger.Warn(o.advice("this inbox's `" + o.setting + "`"))
 			}

@@ -13,6 +13,37 @@ import (
 	"lanternpost/internal/cli/console"
 )
 
+// leastClockError is the difference between machines that is worth a line.
+const leastClockError = 10 * time.Second
+
+func clockLines(machines []inbox.MachineStatus) (lines []string) {
+	for _, m := range machines {
+		ahead, side := time.Duration(m.ClockAheadSeconds)*time.Second, "ahead of"
+		if ahead < 0 {
+			side = "behind"
+		}
+		if ahead.Abs() >= leastClockError {
+			lines = append(lines, fmt.Sprintf("clock      %s is about %v %s the others; check every machine's clock, since each dates the messages of the shards that it leads",
+				m.Peer, ahead.Abs().Round(leastClockError), side))
+		}
+	}
+	return lines
+}
+
+// askMachines returns where the running peers are reached, which the settings alone do not say.
+func askMachines(ctx context.Context, cfg inbox.Config) ([]inbox.MachineStatus, error) {
+	if len(cfg.Peers) == 0 {
+		return nil, nil
+	}
+	remote, err := inbox.Connect(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer remote.Close()
+	all, err := remote.Replicas(ctx)
+	return all.Machines, err
+}
+
 // printReplicas fails if a shard cannot serve.
 func printReplicas(ctx context.Context, remote *inbox.Remote) error {
 	all, err := remote.Replicas(ctx)
@@ -29,6 +60,7 @@ func printReplicas(ctx context.Context, remote *inbox.Remote) error {
 	} else {
 		lines = append(lines, "replicas   all current")
 	}
+	lines = append(lines, clockLines(all.Machines)...)
 	for i, shard := range all.Shards {
 		var replicas []string
 		for _, r := range shard.Replicas {

@@ -15,10 +15,7 @@ import (
 var errKeyStays = errors.New("all was saved, but its key is not erased, so the next send will ask about it")
 
 func (c *SendCommand) checkKey() error {
-	switch {
-	case c.Key != nil && *c.Key == "":
-		return errors.New("--key is empty, so nothing was sent")
-	case c.Key == nil && !console.HasTerminal():
+	if c.Key == nil && !console.HasTerminal() {
 		return errors.New("without a terminal, send needs --key: draw a random key for each letter, and give the same one if you run the command again")
 	}
 	return nil

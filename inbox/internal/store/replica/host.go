@@ -68,6 +68,7 @@ type Config struct {
 	Identity *keys.Identity
 	Listener net.Listener // for the other machines; the host closes it
 	Claimed  bool         // as in mesh.Config
+	Place    string       // where sources reach this machine, for Host.Accounts
 	Files    vfs.FS       // vfs.Default for the real disk
 	Memory   int64        // for each state, as in embedded.Open
 	Reserve  int64        // a leader whose disk nears it hands over to one with room

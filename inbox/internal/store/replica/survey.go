@@ -20,10 +20,12 @@ var surveyChannel = mesh.Channel{Number: FreeChannels - 1}
 type survey struct {
 	Number uint64
 	Groups map[int]Status
-	Roll   []uint64 `json:",omitzero"`
-	Split  bool     `json:",omitzero"`
-	Order  *order   `json:",omitzero"`
-	Try    *trial   `json:",omitzero"`
+	Roll   []uint64  `json:",omitzero"`
+	Split  bool      `json:",omitzero"`
+	Order  *order    `json:",omitzero"`
+	Try    *trial    `json:",omitzero"`
+	Place  string    `json:",omitzero"`
+	Clock  time.Time `json:",omitzero"`
 }
 
 // Statuses returns those of the groups that this machine holds, by their numbers.
@@ -57,7 +59,7 @@ func (h *Host) receiveSurvey(from int, frame []byte) {
 			h.sendSurvey(from, survey{Number: s.Number, Groups: map[int]Status{s.Try.Group: {RowDamaged: damaged}}})
 		})
 	} else if s.Groups == nil {
-		h.sendSurvey(from, survey{Number: s.Number, Groups: h.Statuses(), Roll: h.roll()}) // in this order, so no group is newer than the roll
+		h.sendSurvey(from, survey{Number: s.Number, Groups: h.Statuses(), Roll: h.roll(), Place: h.config.Place, Clock: time.Now()}) // in this order, so no group is newer than the roll
 	} else if answer, asked := h.surveys.LoadAndDelete(s.Number); asked {
 		answer.(chan survey) <- s
 	}
