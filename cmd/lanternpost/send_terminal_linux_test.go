@@ -79,7 +79,7 @@ func TestASendWithoutAKey(t *testing.T) {
 			if said, err := p.withoutKey("--to", p.address, "tip").CombinedOutput(); err == nil || !bytes.Contains(said, []byte("needs --key")) {
 				p.Errorf("%v: %s", err, said)
 			}
-			p.run("error.*--key is empty", "send", "--key", "", "--to", p.address, "tip")
+			p.run("error.*--key: it is empty", "send", "--key", "", "--to", p.address, "tip")
 			p.run("error.*no conversation", "replies")
 		},
 		"is new once the one before has finished, and leaves no key": func(p *tips) {

@@ -58,7 +58,7 @@ func TestSealedNewsroom(t *testing.T) {
 	do("error.*does not have that fingerprint", "send -i swapped.txt hello --fingerprint", fingerprint)
 	do("error.*no reporter to seal for", "send --for alice hello --to", address)
 	do(`error.*no reporter "carol", only alice, bob`, "send -i invitation.txt --for carol hello")
-	do(`error.*no reporter "", only`, "send -i invitation.txt hello --for", "")
+	do(`error.*--for: it is empty`, "send -i invitation.txt hello --for", "")
 	do("error.*no conversation", "replies -i invitation.txt")
 
 	content := strings.Repeat("the board knew ", 2_000_000)
