@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -49,7 +50,7 @@ func (n newsroom) command(args ...string) *exec.Cmd {
 	}
 	command := exec.CommandContext(n.Context(), self, args...)
 	command.Dir = n.dir
-	command.Env = append(os.Environ(), newsroomChild+"=1", "LANTERNPOST_NETWORK="+n.network, "LANTERNPOST_INBOX=tips",
+	command.Env = append(os.Environ(), newsroomChild+"=1", "LANTERNPOST_NETWORK="+cmp.Or(n.network, "none.toml"), "LANTERNPOST_INBOX=tips",
 		"HOME="+n.dir, "XDG_CONFIG_HOME="+n.dir)
 	return command
 }
