@@ -123,7 +123,7 @@ func (a ageing) now() time.Time {
 func (a ageing) bootDate() time.Time { return time.UnixMilli(a.Wall).Add(-a.Boot.Up) }
 
 // unwatched returns how far the clock has fallen back since this reading. No stamp follows it there
-// before the next, since the clock could be put right first, and no reading would then show the jump.
+// without the next, since the clock could be put right first, and no reading would then show the jump.
 func (a ageing) unwatched(boot Boot, now time.Time) time.Duration {
 	if a.Wall == 0 || boot.ID != a.Boot.ID {
 		return 0

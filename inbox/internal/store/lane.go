@@ -264,7 +264,6 @@ func (l *lane) begin(read *snapshot, room int64, rows int) *txn {
 	return t
 }
 
-// readClock also takes a reading if the clock has fallen back since the last, so that what it dates may follow at once.
 func (s *shard) readClock(t *txn) {
 	var doubted time.Duration
 	if s.clockIsUnread() {
@@ -274,10 +273,6 @@ func (s *shard) readClock(t *txn) {
 	t.earliest, t.now = s.clock.read(t.Clock, doubted, s.Now(), s.Uptime())
 	s.mu.Unlock()
 	t.unwatched = s.lastReading(t).retention.unwatched(s.boot(s.origin), t.now)
-	if t.unwatched >= leastJump && t.Clock.Time != 0 && t.hasRoom(0) {
-		s.readClocks(t)
-		t.unwatched = 0
-	}
 }
 
 func (s *shard) clockIsUnread() bool {
@@ -300,7 +295,9 @@ func (l *lane) run(t *txn, replaced bool, group []*operation) (upgrading bool) {
 		l.restart(t, replaced)
 		t.judgeAge(l.outside)
 	}
-	t.apply(group)
+	if t.apply(group); t.owesReading {
+		l.readClocks(t)
+	}
 	return false
 }
 

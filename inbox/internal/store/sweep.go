@@ -114,7 +114,7 @@ func (s *shard) keepReading(t *txn) {
 func (s *shard) readClocks(t *txn) clockReading {
 	last := s.lastReading(t)
 	now := clockReading{s.readWatches(t, last.watches), t.earliest, t.now, last.savedIn, last.savedBoot, last.seeded, t.Bytes}
-	t.reading = &now
+	t.reading, t.unwatched, t.owesReading = &now, 0, false
 	period := t.now.Truncate(min(s.inForce().TimeStep, seedLifetime))
 	steady := now.sameJumps(last.watches) && now.retention.bootDate().Sub(last.savedBoot).Abs() < maxUnsavedStep
 	if !t.hasRoom(0) || period.Equal(last.savedIn) && steady {

@@ -15,8 +15,13 @@ func stampOf(at time.Time, step time.Duration) int64 {
 	return int64(step.Seconds())<<stampTimeBits | max(1, at.Truncate(step).UnixMilli())
 }
 
-// stamp returns the time to store with a message, a file or a reply.
-func (t *txn) stamp() int64 { return stampOf(t.now.Add(t.unwatched), t.limits.TimeStep) }
+// stamp returns the time to store with a message, a file or a reply. It follows a jump back only by having the transaction record that.
+func (t *txn) stamp() int64 {
+	if t.unwatched >= leastJump {
+		t.unwatched, t.owesReading = 0, true
+	}
+	return stampOf(t.now.Add(t.unwatched), t.limits.TimeStep)
+}
 
 // stepStart and stepEnd are the Unix milliseconds between which a stamp was given.
 func stepStart(stamp int64) int64 { return stamp & (1<<stampTimeBits - 1) }

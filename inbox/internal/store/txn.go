@@ -45,6 +45,7 @@ type txn struct {
 	// deleted or refused for its age is judged by the earlier.
 	now, earliest time.Time
 	unwatched     time.Duration // see ageing.unwatched
+	owesReading   bool          // see stamp
 	reading       *clockReading // if it has taken one
 	room          int64         // bytes that the disk can still take, beside what open spools are yet to write
 
