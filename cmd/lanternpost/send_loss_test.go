@@ -81,7 +81,7 @@ func testWhatToSendAgain(r *restorable) {
 	r.run(`^Saved: your message\. It is message 2\.\nSaved: b \(1 B\)\. It is file 2\.\n$`, "send", "two", "--file", "b")
 	r.run(`It is message 3\.`, "send", "three")
 	r.restore()
-	r.fails(`Send again messages 2 to 3\.\nSend again file 2\.\nNothing else is gone that this copy of the conversation has seen saved\.\n`, "send", "four")
+	r.fails(`Send again messages 2 to 3\.\nSend again file 2\.\nNothing else is gone that this copy of the conversation has seen saved, unless`, "send", "four")
 
 	// No number comes twice, though the inbox gives this file the place of the lost one.
 	r.run(`It is message 4\..*It is file 3\.`, "send", "four", "--file", "c")

@@ -42,9 +42,10 @@ func (l Ledger) CarryOn(state State, kept EarlierRecords) {
 	}
 	var recent []uint64
 	for _, item := range state.Recent() {
-		if item.Kind == ItemMessage {
+		switch item.Kind {
+		case ItemMessage:
 			recent = append(recent, item.Number)
-		} else if item.Kind == ItemFile {
+		case ItemFile:
 			if number, known := numbers[item.Print]; known {
 				item.Number = number
 			} else {

@@ -21,6 +21,25 @@ func TestALetterThatAnAppHasSentIsCalledSaved(t *testing.T) {
 	}
 }
 
+func TestOnlyTheLettersOfAnAppThatAreGoneAreCalledLost(t *testing.T) {
+	t.Parallel()
+	n := begun(t)
+	app := n.command()
+	send := func(before ...string) {
+		testkit.Must(0, n.server.sending.suspend(func() error {
+			testkit.Must(app.Queue(lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("tip")}))
+			n.awaitStatuses(append(before, statusQueued)...)
+			return app.Flush(testkit.Context(t))
+		}))
+		n.awaitStatuses(append(before, statusSaved)...)
+	}
+	send()
+	restore := n.backUp()
+	send(statusSaved)
+	restore()
+	n.awaitStatuses(statusSaved, statusLost)
+}
+
 func TestASendIsRepeatedBesideAnUntendedPage(t *testing.T) {
 	n := begun(t, alice)
 	n.call(200, "POST /api/letters", textLetter("hello"))

@@ -70,7 +70,7 @@ func (inWords) lost(loss *lanternpost.Loss) error {
 	if loss.Files != nil {
 		advice += fmt.Sprintf("Send again %s.\n", loss.Files.Name("file"))
 	}
-	_, err := fmt.Fprintf(os.Stderr, "Warning: %v.\n%sNothing else is gone that this copy of the conversation has seen saved.\n", loss, advice)
+	_, err := fmt.Fprintf(os.Stderr, "Warning: %v.\n%sNothing else is gone that this copy of the conversation has seen saved, unless it is part of a letter that is not finished.\n", loss, advice)
 	return err
 }
 
