@@ -35,7 +35,11 @@ func TestTheHeapGrowsIntoAdvisedMemoryThatIsNotResidentUntilThen(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("this kernel has no huge pages")
 	}
+	kept = append(kept, make([]byte, 100))
 	Use(1 << 30)
+	if _, flags := mapping(t, uintptr(unsafe.Pointer(&kept[0][0]))); !strings.Contains(flags, " hg") {
+		t.Errorf("the heap that was in use already has %s", flags)
+	}
 	for range 32 {
 		kept = append(kept, make([]byte, 1<<20))
 	}

@@ -29,13 +29,39 @@ func TestABusyReaderLetsOtherSocketsBeServed(t *testing.T) {
 			served.Add(1)
 		}
 	}()
-	const requests, readsEach = 30, 4 // left to itself, the runtime takes 10 to 20 naps
-	reads, batch := 0, make([]Datagram, 32)
-	for request := range int64(requests) {
+	checkServed(t, socket, &served, func() {
 		if _, err := far.Write([]byte{0}); err != nil {
 			t.Fatal(err)
 		}
-		for ; served.Load() <= request; reads++ {
+	})
+}
+
+func TestABusyReaderWithoutStreamsLetsASecondPortBeServed(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	socket := dedicated(t)
+	second, err := Listen(loopback)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer second.Close()
+	var served atomic.Int64
+	go func() {
+		for _, err := second.Read([]Datagram{{}}); err == nil; _, err = second.Read([]Datagram{{}}) {
+			served.Add(1)
+		}
+	}()
+	for plainReaders.Load() == 0 {
+		runtime.Gosched()
+	}
+	checkServed(t, socket, &served, func() { socket.Write([]Datagram{{Addr: second.LocalAddr()}}) })
+}
+
+// checkServed keeps a socket's reader busy while it makes requests of another goroutine.
+func checkServed(t *testing.T, socket Socket, served *atomic.Int64, ask func()) {
+	const requests, readsEach = 30, 4 // left to itself, the runtime takes 10 to 20 naps
+	reads, batch := 0, make([]Datagram, 32)
+	for request := range int64(requests) {
+		for ask(); served.Load() <= request; reads++ {
 			socket.Write([]Datagram{{Addr: socket.LocalAddr()}}) // so that the reader never waits
 			_, _ = socket.Read(batch)
 		}
@@ -50,11 +76,12 @@ func TestAReaderWithoutStreamsDoesTheSame(t *testing.T) {
 	t.Run("idleness", TestAReaderStopsPollingWhenNothingComes)
 }
 
-func TestADeepNapOutlastsDatagramsAndEndsWithItsSocket(t *testing.T) {
+func TestAnIdleNapOutlastsDatagramsAndEndsWithItsSocket(t *testing.T) {
 	d, batch := dedicated(t).(*dozing), []Datagram{{}}
 	d.Write([]Datagram{{Addr: d.LocalAddr()}})
 	read(t, d, 1, 10) // for which it listens
 	d.beat, d.wokeAt = beat{gap: CalmNap}, time.Now().Add(time.Hour)
+	d.lookedAt = d.wokeAt
 	var looks atomic.Int64
 	d.steps.isUp = func(fd uintptr) bool { looks.Add(1); return d.isUp(fd) }
 	d.polling.Store(true)
