@@ -14,6 +14,12 @@ const (
 	shortBeat = 10 * time.Millisecond
 	lateNap   = time.Millisecond
 
+	// For fullFor after the machine's CPUs were busier than fullMachine, the beat is fullBeat, and only a full page stops it.
+	// Hurrying would take the CPU that a slow service lacks.
+	fullMachine = 0.88
+	fullFor     = 3 * time.Second
+	fullBeat    = 4 * shortBeat
+
 	// The inbox is busy when streams take turns at the store this often in a window. With fewer, most
 	// beats would have one message, and would delay it for nothing.
 	busyTurns  = 40
@@ -25,8 +31,9 @@ const (
 	lockstepBeats = 8
 	hurryFor      = time.Second
 
-	// An inbox is strained if strainedBeats commits in a row each begin lateBeat after the last, with a crowd
-	// waiting. It then keeps all its threads for strainedFor, since on a full machine its CPU time would not show the need.
+	// An inbox is strained if strainedBeats commits in a row each begin lateBeat after the last, or as much overdue
+	// on a full machine, with a crowd waiting. It then keeps all its threads for strainedFor,
+	// since on a full machine its CPU time would not show the need.
 	strainedBeats = 3
 	lateBeat      = 4 * shortBeat
 	strainedFor   = 3 * time.Second
@@ -40,10 +47,12 @@ type rhythm struct {
 	arrivals      [2]int // the messages in this window, and in the last
 	busyUntil     time.Time
 	hurryUntil    time.Time
-	backlog       bool // a connection has a full batch
-	calls         int  // the service's single writes in this beat
-	before        int  // and in the last
-	lockstep      int  // beats in a row with as many
+	behindUntil   time.Time // the service has read a full page
+	fullUntil     time.Time // the machine is
+	backlog       bool      // a connection has a full batch
+	calls         int       // the service's single writes in this beat
+	before        int       // and in the last
+	lockstep      int       // beats in a row with as many
 	beatAt        time.Time
 	napsAreLate   time.Duration // smoothed
 	batches       int           // in this beat
@@ -66,6 +75,9 @@ func (r *rhythm) noteBatch(stream StreamID, messages int, now time.Time) {
 // notePage judges a service by the length of a page that it is handed, since stored times are too coarse to show its age.
 func (r *rhythm) notePage(length int, full bool, now time.Time) {
 	stale := now.Before(r.busyUntil) && 2*length > max(r.arrivals[0], r.arrivals[1])
+	if full {
+		r.behindUntil = now.Add(catchUpFor)
+	}
 	if until := now.Add(catchUpFor); (full || stale) && until.After(r.hurryUntil) {
 		r.hurryUntil = until
 	}
@@ -78,13 +90,16 @@ func (r *rhythm) next(now time.Time) time.Time {
 	} else if r.lockstep++; r.lockstep == lockstepBeats {
 		r.lockstep, r.hurryUntil = 0, now.Add(hurryFor)
 	}
-	if now.Sub(r.beatAt) < lateBeat || r.batches < busyTurns {
+	due := r.beatAt.Add(shortBeat)
+	if now.Before(r.fullUntil) {
+		due, r.hurryUntil = r.beatAt.Add(fullBeat), r.behindUntil
+	}
+	if now.Sub(due) < lateBeat-shortBeat || r.batches < busyTurns {
 		r.lateBeats = 0
 	} else if r.lateBeats++; r.lateBeats >= strainedBeats {
 		r.strainedUntil = now.Add(strainedFor)
 	}
-	due := r.beatAt.Add(shortBeat)
-	if r.napsAreLate > lateNap {
+	if r.napsAreLate > lateNap && !now.Before(r.fullUntil) {
 		due = due.Add(shortBeat)
 	}
 	if r.backlog || now.After(r.busyUntil) || now.Before(r.hurryUntil) || now.After(due) {

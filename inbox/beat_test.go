@@ -30,20 +30,30 @@ func play(streams int, gap time.Duration, each func(*rhythm)) (commits int, long
 func TestOnlyACrowdThatKeepsUpWaitsForTheBeat(t *testing.T) {
 	const ms = time.Millisecond
 	nothing := func(*rhythm) {}
+	full := func(each func(*rhythm)) func(*rhythm) {
+		return func(r *rhythm) {
+			r.fullUntil = r.windowAt.Add(fullFor)
+			each(r)
+		}
+	}
 	for name, test := range map[string]struct {
 		streams int
 		gap     time.Duration
 		each    func(*rhythm)
 		beat    time.Duration
 	}{
-		"a crowd":                   {100, ms, nothing, shortBeat},
-		"a crowd, and short of CPU": {100, ms, func(r *rhythm) { r.napsAreLate = 2 * lateNap }, 2 * shortBeat},
-		"a few messages":            {100, 8 * ms, nothing, 0},
-		"one fast source":           {1, ms, nothing, 0},
-		"an upload in a crowd":      {100, ms, func(r *rhythm) { r.backlog = true }, 0},
-		"pages of 20 ms":            {100, ms, func(r *rhythm) { r.notePage(20, false, r.beatAt) }, shortBeat},
-		"pages of 150 ms":           {100, ms, func(r *rhythm) { r.notePage(150, false, r.beatAt) }, 0},
-		"one reply after another":   {100, ms, func(r *rhythm) { r.calls = 1 }, 0},
+		"a crowd":                                     {100, ms, nothing, shortBeat},
+		"a crowd, and short of CPU":                   {100, ms, func(r *rhythm) { r.napsAreLate = 2 * lateNap }, 2 * shortBeat},
+		"a few messages":                              {100, 8 * ms, nothing, 0},
+		"one fast source":                             {1, ms, nothing, 0},
+		"an upload in a crowd":                        {100, ms, func(r *rhythm) { r.backlog = true }, 0},
+		"pages of 20 ms":                              {100, ms, func(r *rhythm) { r.notePage(20, false, r.beatAt) }, shortBeat},
+		"pages of 150 ms":                             {100, ms, func(r *rhythm) { r.notePage(150, false, r.beatAt) }, 0},
+		"a full machine, and a few messages":          {100, 8 * ms, full(nothing), 0},
+		"a full machine, and one reply after another": {100, ms, full(func(r *rhythm) { r.calls = 1 }), fullBeat},
+		"a full machine, and pages of 150 ms":         {100, ms, full(func(r *rhythm) { r.notePage(150, false, r.beatAt) }), fullBeat},
+		"a full machine, and full pages":              {100, ms, full(func(r *rhythm) { r.notePage(150, true, r.beatAt) }), 0},
+		"one reply after another":                     {100, ms, func(r *rhythm) { r.calls = 1 }, 0},
 	} {
 		commits, longest := play(test.streams, test.gap, test.each)
 		if longest > test.beat || test.beat > 0 && commits > int(time.Second/2/test.beat)+1 {

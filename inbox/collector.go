@@ -77,8 +77,12 @@ func (in *Inbox) limitProcess(c Config) {
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var rest restWatch
 	var kept garbage
+	var machine threads.Machine
 	for last := 0; in.ctx.Err() == nil; pause.For(in.ctx, limitInterval) {
 		now := time.Now()
+		if machine.Busy(now) > fullMachine {
+			in.beat.update(func(r *rhythm) { r.fullUntil = now.Add(fullFor) })
+		}
 		if in.replicas == nil && in.peers.othersHeard() == 0 && !in.beat.isStrained(now) {
 			threads.Follow(now)
 		} else { // any other processes would all wait while a commit waits to run

@@ -1,4 +1,4 @@
-package udp
+package threads
 
 import (
 	"bytes"
@@ -17,17 +17,21 @@ const (
 	statBytes = 16 << 10
 )
 
-// cpuUse follows how busy the CPUs are that this process may run on. A reader's own wait for one
+// Machine follows how busy the CPUs are that this process may run on. A reader's own wait for one
 // would not tell: the kernel serves a process that has slept at once, and starves the busiest.
-type cpuUse struct {
+type Machine struct {
 	text              [statBytes]byte
 	readAt            time.Time
 	idle, stolen, all uint64 // ticks
 	share             float64
+	full              bool
 }
 
-// busy returns the share of the last period that the CPUs were at work. It is zero if the system does not say.
-func (u *cpuUse) busy(now time.Time) float64 {
+// Full reports whether the CPUs had little time to spare when Busy last looked.
+func (u *Machine) Full() bool { return u.full }
+
+// Busy returns the share of the last period that the CPUs were at work. It is zero if the system does not say.
+func (u *Machine) Busy(now time.Time) float64 {
 	if now.Sub(u.readAt) < cpuPeriod {
 		return u.share
 	}
@@ -40,7 +44,7 @@ func (u *cpuUse) busy(now time.Time) float64 {
 	_ = unix.SchedGetaffinity(0, &ours) // fails only for another process
 	if idle, stolen, all := cpuTicks(u.text[:n], ours.IsSet); all > u.all && idle >= u.idle {
 		given := float64(all-u.all) - (float64(stolen) - float64(u.stolen)) // what a host takes is a pause, and no work
-		machineFull.Store(float64(idle-u.idle) < (1-fullUse)*given)
+		u.full = float64(idle-u.idle) < (1-fullUse)*given
 		u.share, u.idle, u.stolen, u.all = 1-float64(idle-u.idle)/float64(all-u.all), idle, stolen, all
 	}
 	return u.share
