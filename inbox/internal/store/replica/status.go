@@ -103,13 +103,16 @@ func (g *Group) Status() Status {
 			s.Problems = append(s.Problems, g.host.foreignness(machine))
 		case m.Awaited:
 			remedy, cause := g.host.whyUnreachable(machine)
-			note(remedy+"; to go on without it, run `lanternpost inbox resume --without "+address+"`", "the replica on %s cannot tell whether the shard has gone on without it until it hears from %s: %v", own, address, cause)
+			if other := seen.Members[3-i-int(g.id-1)]; !other.Awaited {
+				remedy += "; to go on without it, run `lanternpost inbox resume --without " + address + "`"
+			}
+			note(remedy, "the replica on %s cannot tell whether the shard has gone on without it until it hears from %s: %v", own, address, cause)
 		case m.Phase == core.Unreachable:
 			s.Problems = append(s.Problems, g.host.silence(machine))
 		case m.Replaced:
 			note("stop the machine that was replaced, and give every machine the same peers", "the replica on %s waits, since it reaches an earlier process as %s than the third does", own, address)
 		case m.Phase == core.Waiting && core.ID(i+1) != g.id:
-			note("see the status on that machine", "the replica on %s has started, and has not heard from both others", address)
+			note("see the status on that machine", "the replica on %s has started or been away, and has not heard from both others", address)
 		case m.Phase == core.Damaged:
 			note(refill, "part of the replica on %s is damaged", address)
 		case m.Phase == core.Recovering || m.Phase == core.Copying:

@@ -155,7 +155,7 @@ func (r *Replica) isAdmittedBy(p *peer) bool {
 // comeIn ends being out, if it can.
 func (r *Replica) comeIn() {
 	a, b := r.peers[0], r.peers[1]
-	if !(r.isAdmittedBy(a) && (r.isAdmittedBy(b) || b.isAbsent()) || r.isAdmittedBy(b) && a.isAbsent()) {
+	if admitted := r.isAdmittedBy(a) && (r.isAdmittedBy(b) || b.isAbsent()) || r.isAdmittedBy(b) && a.isAbsent(); !admitted {
 		return
 	}
 	r.Flush()

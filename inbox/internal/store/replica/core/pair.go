@@ -121,16 +121,17 @@ func (r *Replica) standSoon() {
 func (r *Replica) stepsAside() bool {
 	a, b := r.peers[0], r.peers[1]
 	answers := func(p *peer) bool { return r.answers(p) || p.isAbsent() }
+	serves := func(p *peer) bool { return r.reaches(p, lately) && p.stamp.Counts }
 	switch {
 	case r.node == nil || r.isHeld():
 		return true
-	case r.out && !(answers(a) && answers(b)): // a leader may only have been held up
+	case r.out && (!answers(a) || !answers(b)): // a leader may only have been held up
 		return !r.leads() || r.clock-r.outAt > lately
 	case r.leads() || r.paired:
 		return false
 	case r.isCutFrom(a) || r.isCutFrom(b):
 		return true
-	case !r.out && !(r.reaches(a, lately) && r.reaches(b, lately) && a.stamp.Counts && b.stamp.Counts):
+	case !r.out && (!serves(a) || !serves(b)):
 		return false
 	}
 	spares := func(p *peer) bool {
@@ -202,7 +203,8 @@ func (r *Replica) takeMessage(p *peer, m *pb.Message, s stamp) {
 		return
 	case (kind == pb.MsgVoteResp || kind == pb.MsgPreVoteResp) && !m.GetReject():
 		third := r.other(p)
-		if p.vote = m; r.out || !(r.partner() == p.id && ID(s.LeftOut) == third.id || third.vote.GetType() == kind && third.vote.GetTerm() == m.GetTerm()) {
+		inPair, agreed := r.partner() == p.id && ID(s.LeftOut) == third.id, third.vote.GetType() == kind && third.vote.GetTerm() == m.GetTerm()
+		if p.vote = m; r.out || !inPair && !agreed {
 			return
 		}
 		p.vote, third.vote = nil, nil

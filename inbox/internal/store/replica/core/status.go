@@ -82,6 +82,8 @@ func (r *Replica) Status() Status {
 			m.Phase = Foreign
 		} else if r.silent(p) || r.halted != nil {
 			m.Phase = Unreachable
+		} else if m.Phase == Recovering && p.stamp.Aside && !p.report.HearsBoth {
+			m.Phase = Waiting
 		}
 		if p.outgoing != nil && p.outgoing.failure != nil {
 			s.Failure = p.outgoing.failure
