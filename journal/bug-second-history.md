@@ -32,7 +32,8 @@ Status: open, only for what no program can tell
 **Options that lost.** Voting only with a note in memory would need operators after every power cut that takes a quorum.
 Letting a note that matches the disk vouch for it looked free, but a key that has run on another machine meanwhile leaves just such a note.
 
-**Its cost.** `resume` is needed for a founding from a copied folder, and if all authorities restart while most relays have no consensus, as in the seconds before the relays fetch the first.
+**Its cost.** `resume` is needed for a founding from a copied folder, and if all authorities restart while most relays have no consensus.
+That would include a restart just after the founding, before the relays have fetched one. So in those first epochs, relays that remember nothing do vouch for an authority that has its notes.
 
 **The two histories.** In one, the power fails everywhere just after snapshots of the authorities' and the relays' whole machines, and the network must come back by itself.
 In the other, more epochs are signed, and then all those machines go back to the snapshots. Every byte is the same, and memory is empty. Only the clock differs, as it does after any outage.

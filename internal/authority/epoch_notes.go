@@ -14,10 +14,11 @@ import (
 )
 
 // epochNotes keep the newest epoch that this authority has agreed to, outside its folder. A disk that ends before it has gone back.
-// Notes that match the disk vouch for nothing, since the key may have run on another machine meanwhile.
+// Notes that match the disk are no proof, since the key may have run on another machine meanwhile.
 type epochNotes struct {
 	files []*proof.File
 	epoch atomic.Uint64
+	found bool // at the start, one named an epoch
 }
 
 // NotePaths returns where an authority notes its epoch: in memory, which outlasts a disk's return to
@@ -47,6 +48,7 @@ func (n *epochNotes) open(paths []string, logger *slog.Logger) {
 			n.epoch.Store(max(noted, n.epoch.Load()))
 		}
 	}
+	n.found = n.epoch.Load() > 0
 }
 
 // raise follows the sync of the checkpoint that holds epoch.
