@@ -17,6 +17,7 @@ import (
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/base/proof"
 )
 
 func exists(path ...string) bool {
@@ -102,6 +103,8 @@ func (c Config) findShard(ctx context.Context, shard int) (_ kv.DB, begun bool, 
 		return nil, false, err
 	} else if len(names) == 0 && !c.beginsEmpty && !exists(c.shardDir(shard), embedded.ReplicaFolder) {
 		return nil, false, nil
+	} else if err := proof.NoteEarlierCopy(c.shardDir(shard)); err != nil {
+		return nil, false, err
 	}
 	db, err := c.openShard(shard)
 	if err == nil {

@@ -46,3 +46,5 @@ To check the row of the 256 again would have let the deletions of other streams 
 
 **Cost.** A commit with a change from a service at another machine takes one more round trip, for which that shard's receipts wait too. If that machine hangs just then, they wait up to 2 s.
 A machine of an earlier release is not asked. Outside Linux, the reporters' port sees a close only once the server has read the alert.
+
+**The two histories, checked** by the tester of the operator's side, a model. It holds: the inbox could ask the caller once more, but a caller can give up just after any answer, so some last step always looks the same in both.

@@ -49,3 +49,5 @@ A newcomer's weight can still grow towards what it had proved before the cut, si
 
 **The two histories.** In one, relays with at most half of the capacity have died. In the other they run beyond a cut that nothing crosses.
 The authorities and every entry that they reach hear the same in both, and dead relays must be unlisted without an operator. `TestKnownBugCutOffQuorumUnlists` shows it.
+
+**The two histories, checked** by the tester of the operator's side, a model. It holds: no packet from the far side arrives in either history, a dead relay must be unlisted, and a live one should stay.

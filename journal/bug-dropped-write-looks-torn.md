@@ -22,3 +22,5 @@ No fix is left to try. Each byte on that disk is as it was before the commit, wh
 
 **The two histories.** In one the power fails just before a commit, and the inbox must start by itself. In the other the disk confirms that commit and drops it, and the inbox should be held. The disks are equal, and the count of syncs in memory has gone with the power.
 Since [holds](holds.md), the first source that shows a mark of the dropped commit holds the inbox, so the operator is told too. So does a restart without a reboot, or the lagging count if it is on another disk.
+
+**The two histories, checked** by the tester of the operator's side, a model. It holds at the start, since the count in the user's settings lags by up to 10 s and is not synced, so it need not have the dropped commit even on another disk.

@@ -14,3 +14,5 @@ Status: open, no fix is possible
 Copy A never called that tip saved. So each account of a loss says that it covers what this copy has seen.
 
 **Test.** `TestKnownBugOldCopyUntold`.
+
+**The two histories, checked** by the tester of the operator's side, a model. It holds once the replaced store is gone. While that can be read, `restore` could see the tip, but copy A has never called it saved, so nothing that A says is false.

@@ -34,3 +34,5 @@ A deleted neighbour with the same name, size and readable pieces looks just like
 `TestOnlyTheOldFilesThatMayBeDamagedAreTakenAgain` and `TestADamagedOldFileIsToldFromItsDeletedNeighbours` test this.
 
 **Cost.** The commit of such a repeat reads the stream's entries and both files, and its shard's receipts wait for that.
+
+**The two histories, checked** by the tester of the operator's side, a model. It holds once the store that gave the first `id` is gone, since the place depended on other sources' messages, of which neither the backup nor this source has a trace.

@@ -16,3 +16,5 @@ The same holds for the page, and for a reply whose ID an earlier release did not
 | A sealed file that the fifth release had saved was new when it was posted again. | That release kept only a digest of the signer and the whole tag, and the file's name shows just the tag's start. | `TestASealedReplyOfAnEarlierReleaseIsKnownWhenItIsPostedAgain` |
 
 **Tried, and not kept.** A call that found another one receiving left the replies to that one. `replies` beside a waiting command then said "No new replies" without having looked. So a call now waits for its turn, and says so.
+
+**The two histories, checked** by the tester of the operator's side, a model. It holds: the note and the showing are two steps in either order, and neither a terminal nor a page that has gone blank can say afterwards what it showed.

@@ -38,3 +38,5 @@ That would include a restart just after the founding, before the relays have fet
 **The two histories.** In one, the power fails everywhere just after snapshots of the authorities' and the relays' whole machines, and the network must come back by itself.
 In the other, more epochs are signed, and then all those machines go back to the snapshots. Every byte is the same, and memory is empty. Only the clock differs, as it does after any outage.
 Snapshots from before the founding count for three days. `TestKnownBugSecondHistory` shows it with those.
+
+**The two histories, checked** by the tester of the operator's side, a model. It holds: a client may have a later consensus, but none need connect before the authorities must sign, and the first history's network would never come back if they waited for one.

@@ -54,3 +54,5 @@ Only the app knows which history it is in. It can put a random key in each entry
 **Another process gave the whole log again.** The tester of the core, a model, found this on real processes with one PostgreSQL database. The service read through one process, both were stopped and a dump was restored, and the other process answered with `resume` 0.
 Its folder knew the term only as far as its last sweep, up to 10 s before. Only with several databases did a stop bring that up to date, and now every stop does. `TestAnOrdinaryRestoreRepeatsNothingThroughAnotherProcess` fails without that. A stop can take a second longer if the database is down.
 A process that is killed, or that stops before the others, still lacks the last cursors (`TestKnownBugAKilledProcessRepeatsWhatAnotherGave`). To take a cursor past its record for the same term would skip if the cursor is from an empty start, and only the clock tells the two apart. So it repeats.
+
+**The two histories, checked** by the tester of the operator's side, a model. It holds for a crash, and for a restore whose old store is gone. If the old store can be read, `restore` could see the acknowledgement, and gives the message again by choice, since the reply to that message may be lost too.

@@ -12,3 +12,5 @@ A converted state now keeps no reply at the inbox until it has [asked for those 
 `TestAnUpgradeHidesNoReplyWhoseWithdrawalARestoreHasUndone` runs on what each release wrote.
 
 **Tried, and not kept.** We had the store refuse an old state that has kept a reply which it holds untaken. But a state whose last confirmation never arrived shows the very same, and was told of a restore that never was.
+
+**The two histories, checked** by the tester of the operator's side, a model. It holds: the first release's conversation file has only the stream's state and the keys of unfinished uploads, so a finished file leaves nothing there.

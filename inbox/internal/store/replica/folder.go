@@ -15,6 +15,7 @@ import (
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/proof"
 )
 
 // A replica's folder has a lock, and embedded.ReplicaFolder. That holds the log, and the state in this folder.
@@ -58,7 +59,13 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	f.log, f.state.logRoom = raftlog.New(f.files, f.dir), int64(c.limits.MaxLog())
 	f.state.erasing, f.interrupt = context.WithCancel(context.Background())
 	found.Log, found.State = f.log, &f.state
-	if found.Saved, err = f.readLog(outer); err == nil {
+	if f.files == vfs.Default {
+		err = proof.NoteEarlierCopy(f.dir)
+	}
+	if err == nil {
+		found.Saved, err = f.readLog(outer)
+	}
+	if err == nil {
 		f.token, err = openToken(c.TokenDir, group, id)
 		kept := f.token.saved
 		found.Token, found.Passes, found.Partner, found.Reached = kept.Token, kept.Passes, kept.Partner, kept.Reached
