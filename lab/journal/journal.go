@@ -31,6 +31,7 @@ const (
 	Burdened Kind = "burdened"  // a fault that excuses no broken connection
 	DiskLost Kind = "disk-lost" // Number is how many so far, if known. Backup is what takes its place, or 0 for nothing
 	BackedUp Kind = "backed-up" // Backup, from 1, is a copy of the disk at some time since Began
+	Started  Kind = "started"   // an inbox has answered a call since Began, and Text is the cause of any hold
 	Crashed  Kind = "crashed"
 	Rebooted Kind = "rebooted" // its machine is back from a power cut
 	Left     Kind = "left"     // its machine has played its whole part

@@ -27,13 +27,13 @@ const horizonHeader = "Lanternpost-Horizon"
 // caller has what each request carries.
 type caller struct {
 	token   string
-	horizon *sync.Map // the last place that each shard has told of
+	horizon *sync.Map // each shard's items, as that last told them
 }
 
 func (c caller) sign(header http.Header) {
 	places := []string{"1:0"} // a later item for a shard replaces this one
-	c.horizon.Range(func(shard, place any) bool {
-		places = append(places, fmt.Sprint(shard, ":", place))
+	c.horizon.Range(func(_, items any) bool {
+		places = append(places, items.([]string)...)
 		return true
 	})
 	header.Set("Authorization", "Bearer "+c.token)
@@ -41,10 +41,14 @@ func (c caller) sign(header http.Header) {
 }
 
 func (c caller) learn(header http.Header) {
+	told := map[string][]string{}
 	for item := range strings.SplitSeq(header.Get(horizonHeader), ",") {
-		if shard, place, found := strings.Cut(item, ":"); found {
-			c.horizon.Store(shard, place)
+		if shard, _, found := strings.Cut(item, ":"); found {
+			told[shard] = append(told[shard], item)
 		}
+	}
+	for shard, items := range told {
+		c.horizon.Store(shard, items)
 	}
 }
 

@@ -26,6 +26,7 @@ const (
 	FalseRefusal Rule = "false refusal"
 	SilentLoss   Rule = "silent loss"
 	FalseAlarm   Rule = "false alarm"
+	Hold         Rule = "hold"
 	Failed       Rule = "failed"
 	Reply        Rule = "reply"
 	FalseTaken   Rule = "false taken"
@@ -86,6 +87,7 @@ func Record(events []journal.Event) Verdict {
 	}
 	v.messages(events)
 	v.ids(events)
+	v.holds(events)
 	v.replicas(events)
 	v.connections(events)
 	v.directory(events)

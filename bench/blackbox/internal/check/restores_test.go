@@ -45,6 +45,7 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 	opened := func(saved uint64) Event {
 		return Event{Kind: Opened, Host: "source", Stream: "s", Peer: "inbox", Size: saved}
 	}
+	started := func(hold string) Event { return Event{Kind: Started, Host: "inbox", Text: hold} }
 	finished := message(Finished, 0, "")
 	toldFiles := func(n uint32) Event { return Event{Kind: ToldLost, Stream: "s", Files: n} }
 	restarted := story{{Kind: Opened, Host: "source", Stream: "s", Peer: "inbox", Number: 1, Size: 100}, finished}
@@ -77,6 +78,12 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		"an undeleted message passed":          {join(story{sent(2), saved(2), backUp(1), deleted(2), restore(1)}, delivered(3, 3), story{backUp(2), restore(0)}), Skipped},
 		"a new message under a used ID":        {story{sent(2), keyed(Read, 2, digest(2), "id1")}, Skipped},
 		"a message that nobody sent on a page": {story{held(2)}, Invented},
+
+		// An old disk is held, and no other.
+		"an old disk held twice": {story{backUp(1), restore(1), started("copied"), started("copied"), started("")}, ""},
+		"an old disk not held":   {story{backUp(1), restore(1), started("")}, Hold},
+		"a hold after a resume":  {story{backUp(1), restore(1), started("copied"), started(""), started("went_back")}, Hold},
+		"a kept disk held":       {story{started("went_back")}, Hold},
 
 		// Every loss is told, and none without a cause.
 		"a loss told":                        {join(story{backUp(1)}, delivered(2, 3), story{restore(1), told(2, 3)}, delivered(4, 4)), ""},

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/testkit/inboxtest"
 	"lanternpost/lab/fault"
 	"lanternpost/lab/journal"
 	"lanternpost/lab/scenario"
@@ -200,7 +199,15 @@ func (h *Host) resumeIfRestored(life *fault.Process) {
 		case <-time.After(time.Second / 20):
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-		served = inboxtest.GoOn(ctx, remote) == nil
+		started := journal.Event{Kind: journal.Started, Began: time.Now()}
+		status, err := remote.Status(ctx)
+		if served = err == nil && status.Held == nil; served {
+			h.Log.Add(started)
+		} else if err == nil {
+			started.Text = status.Held.Cause.String()
+			h.Log.Add(started)
+			_ = remote.Resume(ctx, inbox.WentBackSendReplies, status.Held.AsOf) // or else the next round does
+		}
 		cancel()
 	}
 }
