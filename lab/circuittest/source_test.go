@@ -35,6 +35,7 @@ func (n *Network) hostInboxThat(answers func() bool) message.Address {
 	config := testkit.Must(message.ServerTLS(identity))
 	return message.Address{Key: identity.ID(), HostPort: n.Host(func(raw net.Conn) {
 		conn, mark := tls.Server(raw, config), message.Replacement{}.Frame()
+		var untold []byte // a receipt comes with an entry for each message that it covers
 		for last := (message.Position{}); ; {
 			kind, body, err := message.ReadFrame(conn, func(int) error { return nil })
 			if err != nil {
@@ -47,11 +48,15 @@ func (n *Network) hostInboxThat(answers func() bool) message.Address {
 				last, answer = hello.Saved, []message.Frame{mark, {Kind: message.KindWelcome, Fields: message.Welcome{}, Payload: message.Additions(nil).WithNames()}}
 			case message.KindMessage:
 				last = message.Position{Number: last.Number + 1, Hash: message.Hash(body)}
-				saved := message.Frame{Kind: message.KindSaved, Payload: message.Entry{Item: message.MessageItem(last)}.AppendTo(nil)}
-				answer = []message.Frame{mark, saved, {Kind: message.KindReceipt, Fields: last}}
+				untold = message.Entry{Item: message.MessageItem(last)}.AppendTo(untold)
+				answer = []message.Frame{mark, {Kind: message.KindSaved, Payload: untold}, {Kind: message.KindReceipt, Fields: last}}
 			}
-			if answers() && message.WriteFrames(conn, answer...) != nil {
+			if !answers() {
+				continue
+			} else if message.WriteFrames(conn, answer...) != nil {
 				return
+			} else if kind == message.KindMessage {
+				untold = nil
 			}
 		}
 	})}
