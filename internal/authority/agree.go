@@ -152,30 +152,12 @@ func (a *authority) cast(state agreed) []byte {
 		a.warnOfCharter.Do(func() { a.logger.Warn("the changed charter waits", "cause", withheld) })
 	}
 	vote := ledger.Vote{Start: a.log.Now(), Terms: terms, Quota: uint32(a.quota()), Reports: a.surveyor.reports()}
-	vote.Prekeys, vote.Authorities, vote.Abilities = a.prekeys.value(), a.wantedAddresses(state.State), a.abilitiesFor(state.State, terms)
+	vote.Prekeys, vote.Authorities, vote.Abilities = a.prekeys.value(), a.wantedAddresses(state.State), ledger.OwnAbilities()
 	vote.Descriptors, vote.DeadAddr6 = a.registry.newerThan(state.Relays), a.registry.deadAddr6()
 	if parent := state.Latest(); parent != nil {
 		vote.Start = later(a.earliestStart(state), vote.Start.Add(directory.Lead(parent.Length)/2))
 	}
 	return state.Vote(a.identity, vote)
-}
-
-// wish is the destinations that this authority last voted for, and the first step in which it did.
-type wish struct {
-	destinations []string
-	since        uint64
-}
-
-// abilitiesFor asks for the rules that change single destinations only once a vote has gone by without the change.
-// Most changes have a quorum for the whole charter, and an earlier release can take part in those.
-func (a *authority) abilitiesFor(state *ledger.State, wanted ledger.Terms) ledger.Abilities {
-	if !slices.Equal(wanted.Destinations, a.wish.destinations) {
-		a.wish = wish{wanted.Destinations, state.Step()}
-	}
-	if a.wish.since == state.Step() {
-		wanted = state.Terms
-	}
-	return state.AbilitiesFor(wanted)
 }
 
 // gather fetches the others' ballots for the length of a round. It proposes them

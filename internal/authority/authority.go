@@ -90,7 +90,6 @@ type authority struct {
 
 	agreed  watched[agreed]
 	ballot  watched[ownBallot]
-	wish    wish // for agree alone
 	stalled watched[stall]
 	prekeys watched[[][]byte]
 	// live is set once entries arrive as they are agreed, rather than from a checkpoint at start-up.

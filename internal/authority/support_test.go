@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/authority/ledger"
-	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/testkit"
 )
@@ -38,19 +36,4 @@ func TestTheLastDestinationGoesBeforeItsSuccessorIsAgreed(t *testing.T) {
 		m.running.Load().destinations.set(successors[0])
 	}
 	n.until("the successor", func(doc *consensus.Document) bool { return slices.Equal(doc.Destinations, successors[0]) })
-}
-
-// An earlier release refuses a bundle in which a quorum names later rules than its own.
-func TestTheFirstVoteForOtherDestinationsNamesTheEarlierRules(t *testing.T) {
-	a, state := new(authority), &ledger.State{Published: []directory.Signed{{Document: new(consensus.Document)}}}
-	for i, vote := range []struct {
-		epoch  uint64
-		wanted string
-		newest bool
-	}{{1, "a:1", false}, {1, "a:1", false}, {2, "a:1", true}, {2, "a:1", true}, {3, "b:1", false}, {4, "b:1", true}} {
-		state.Weights.Epoch = vote.epoch
-		if got := a.abilitiesFor(state, ledger.Terms{Destinations: []string{vote.wanted}}).Rules; (got == ledger.OwnAbilities().Rules) != vote.newest {
-			t.Errorf("vote %d names rules %d", i, got)
-		}
-	}
 }

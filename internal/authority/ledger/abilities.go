@@ -13,7 +13,7 @@ import (
 
 // rules numbers the way in which this program makes a document of votes. A program that changes
 // that way takes the next number, and keeps to the old way until a quorum of votes names the new.
-const rules = 6
+const rules = 7
 
 // hastyRules give a network a first seed before every secret is in. Stored and older votes may name the rules before them.
 const hastyRules = 4
@@ -23,6 +23,9 @@ const headroomRules = 5
 
 // destinationRules allow or disallow each destination on which a quorum agrees, even if none agrees on all the terms.
 const destinationRules = 6
+
+// accountRules give no relay more weight over time than it has proved. Once they have opened accounts, they stay in force.
+const accountRules = 7
 
 // ErrLaterRules means that the other authorities make documents in a way that this program does not know.
 var ErrLaterRules = errors.New("a quorum of the authorities runs a later release with new rules; upgrade this one")

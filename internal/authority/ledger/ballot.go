@@ -69,6 +69,7 @@ func (s *State) Vote(author *keys.Identity, v Vote) []byte {
 	addList(&b, v.Descriptors)
 	addList(&b, v.Prekeys)
 	addBytes(&b, consensus.RosterOf(0, v.Authorities).Encode())
+	v.addProofs()
 	addAbilities(&b, v.Abilities)
 	part := s.seedPart(author, v.Start.UnixMilli())
 	b.AddBytes(part.hash[:])
@@ -211,6 +212,7 @@ func decodeVote(s cryptobyte.String) (v Vote, terms []byte, err error) {
 			v.DeadAddr6 = append(v.DeadAddr6, r.ID)
 		}
 	}
+	v.readProofs()
 	return v, terms, nil
 }
 

@@ -7,17 +7,6 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-// AbilitiesFor returns those to vote for some terms with. They name destinationRules only while the author
-// wants other destinations, so an authority that lacks those rules misses no other vote.
-func (s *State) AbilitiesFor(wanted Terms) Abilities {
-	abilities := OwnAbilities()
-	amends := s.Latest() != nil && !Terms{Destinations: wanted.Destinations}.Equal(Terms{Destinations: s.Terms.Destinations})
-	if abilities.Rules == destinationRules && !amends {
-		abilities.Rules--
-	}
-	return abilities
-}
-
 // amendedTerms returns the terms in force with agreedDestinations, and their encoding, which keeps what a later program has added.
 func (s *State) amendedTerms(ballots []ballot) (Terms, []byte) {
 	terms, parts := s.Terms, map[string]json.RawMessage{}

@@ -20,7 +20,7 @@ func (c *council) voteOn(s *State, mostRules uint32, lists ...string) *State {
 		if vote.Terms.Destinations = strings.Fields(list); i < 2 {
 			vote.Terms.Witnesses = []keys.ID{c.relays[0].ID()}
 		}
-		vote.Rules = min(s.AbilitiesFor(vote.Terms).Rules, mostRules)
+		vote.Rules = mostRules
 		ballots = append(ballots, s.Vote(c.members[i], vote))
 	}
 	return c.step(testkit.Must(s.Next(Bundle(ballots))))
@@ -49,15 +49,6 @@ func TestEachDestinationChangesByItsOwnQuorum(t *testing.T) {
 		}
 		if earlier := c.voteOn(state, destinationRules-1, test.lists...); !bytes.Equal(earlier.terms, state.terms) {
 			t.Errorf("%s: votes under the earlier rules gave %s", name, earlier.terms)
-		}
-	}
-}
-
-func TestAVoteThatChangesNoDestinationNamesTheEarlierRules(t *testing.T) {
-	c := newCouncil(4, 9)
-	for _, state := range []*State{c.genesis, c.epoch(c.genesis)} {
-		if got := state.AbilitiesFor(c.honest.Terms).Rules; got != headroomRules {
-			t.Errorf("in step %d it names rules %d", state.Step(), got)
 		}
 	}
 }

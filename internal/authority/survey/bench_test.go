@@ -201,6 +201,15 @@ func (b *bench) counts(ids ...keys.ID) float64 {
 	return voted / carried
 }
 
+// weight returns what some relays have together. An entry's two weights can overlap, so none counts for over its capacity.
+func (b *bench) weight(ids ...keys.ID) (kbit float64) {
+	for _, id := range ids {
+		s := b.state.Explain(id)
+		kbit += float64(min(s.Weight, s.CapacityKbit))
+	}
+	return kbit
+}
+
 // checkNear checks the first relays' votes against their links.
 func (b *bench) checkNear(relays int, margin float64) {
 	b.t.Helper()

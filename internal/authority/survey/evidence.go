@@ -174,8 +174,10 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 	s.heldChatIn = s.doc.Epoch * uint64(d.usual(findings, func(i int) float64 { return count[float64](counts[i].HeldChat) }))
 	// Under 1/mostMargin it is the witnesses who have no room.
 	usual := max(d.usual(findings, func(i int) float64 { return findings[i].typical / float64(d.Calls[i].SizeKbit) }), 1/mostMargin)
+	s.drilledIn = s.doc.Epoch
 	for _, r := range s.subjects {
 		r.readings.away++
+		r.provedKbit = tookNoPart
 	}
 	for i, f := range findings {
 		r, call := s.subject(d.Calls[i].Relay.ID), d.Calls[i]
@@ -184,6 +186,9 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 			r.readings, r.peaked = steadyAt(float64(line.CapacityKbit)), true // this authority has restarted
 		}
 		r.readings.away = max(0, r.readings.away-1)
+		if !f.silent || call.excused {
+			r.provedKbit = uint32(f.proved + 0.5)
+		}
 		if f.silent && call.excused {
 			continue
 		}

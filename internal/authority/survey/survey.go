@@ -31,16 +31,21 @@ type Survey struct {
 	subjects map[keys.ID]*subject // with those lately out of reach
 	current  []*subject           // the reachable ones, by ascending ID
 	founding
+	drilledIn  uint64     // the last drill's epoch
 	heldChatIn uint64     // the last drill's epoch, if most witnesses held their chat back for it
 	due        []*subject // for a service probe by dueBy, soonest first
 	dueBy      time.Time
 }
 
+// tookNoPart is what a relay proves in a drill that did not call it, or in which it was silent.
+const tookNoPart = 1
+
 // subject is what this authority knows of one relay.
 type subject struct {
 	weights.Candidate
-	reachable bool
-	line      int32 // its index in the document, or -1
+	reachable  bool
+	line       int32  // its index in the document, or -1
+	provedKbit uint32 // in the last drill, as a Report has it
 	capacity
 	founder
 	service
@@ -81,7 +86,7 @@ func (s *Survey) Update(reachable []weights.Candidate, doc *consensus.Document) 
 
 func (s *Survey) subject(id keys.ID) *subject {
 	if s.subjects[id] == nil {
-		s.subjects[id] = &subject{Candidate: weights.Candidate{ID: id}, line: -1}
+		s.subjects[id] = &subject{Candidate: weights.Candidate{ID: id}, line: -1, provedKbit: tookNoPart}
 	}
 	return s.subjects[id]
 }
@@ -90,11 +95,14 @@ func (s *Survey) subject(id keys.ID) *subject {
 func (s *Survey) Reports() []weights.Report {
 	reports := make([]weights.Report, len(s.current))
 	for i, r := range s.current {
-		reports[i] = weights.Report{ID: r.ID}
+		reports[i] = weights.Report{ID: r.ID, ProvedKbit: r.provedKbit, ProvedEpoch: s.drilledIn}
 		reports[i].Served, reports[i].ServedEpoch = r.served()
 		switch {
 		case s.config.BelieveClaims:
 			reports[i].CapacityKbit = weights.Kbit(r.Bandwidth)
+			if s.doc != nil {
+				reports[i].ProvedKbit, reports[i].ProvedEpoch = reports[i].CapacityKbit, s.doc.Epoch
+			}
 		case len(r.readings.kbit) == 0, s.doc == nil && !r.founded, r.line < 0 && r.readings.gone():
 		default:
 			reports[i].CapacityKbit, reports[i].EarnedKbit = uint32(max(1, r.vote()+0.5)), uint32(max(1, r.earned))

@@ -49,7 +49,7 @@ func (w *window) addSilence() {
 func (w *window) gone() bool { return !slices.Contains(latest(w.answered, goneAfter-w.away), true) }
 
 // level is the mean, with no reading counted above the median, times the part of the drills that were answered or forgiven. So identities
-// cannot raise it by taking turns on a link. That part counts twice during a silence, in case the identity never returns.
+// cannot raise it by taking turns on a link. Their accounts bound those that never return.
 func (w *window) level() (kbit float64) {
 	if w.gone() {
 		return 0
@@ -62,7 +62,7 @@ func (w *window) level() (kbit float64) {
 	for _, answered := range w.answered {
 		answers += count[float64](answered)
 	}
-	return kbit * math.Pow(min(1, answers/float64(len(w.answered)-len(w.answered)/forgivenEvery)), 2-count[float64](w.answered[len(w.answered)-1]))
+	return kbit * min(1, answers/float64(len(w.answered)-len(w.answered)/forgivenEvery))
 }
 
 // shift returns the first reading since the link's capacity clearly changed, or 0.

@@ -49,24 +49,22 @@ func TestAShortRecordOutlivesFaults(t *testing.T) {
 // Each identity proves the whole link for some drills, and is then silent. It comes back, or a new one follows it.
 func TestTakingTurnsInRunsGainsLittle(t *testing.T) {
 	for answers := 1; answers <= 24; answers++ {
-		var w window
-		gain := func() (gain float64) {
-			for drill := range answers + goneAfter {
-				if drill < answers {
-					w.add(1000)
-				} else {
-					w.addSilence()
-				}
-				gain += w.level() / 1000 / float64(answers)
+		b := newBench(t).addHonest(50).nameFastest().found().run(1)
+		id, drill := b.add(1, 4)[0], 0
+		b.candidates[50].WillEnter, b.candidates[50].WillExit = false, false
+		b.tamper = func(d *Drill, counts []Count) {
+			if drill >= answers {
+				counts[slices.IndexFunc(d.Calls, func(c Call) bool { return c.Relay.ID == id })].Kbit = nil
 			}
-			return gain
 		}
-		first, later := gain(), 0.0
-		for range windowDrills {
-			later = gain()
-		}
-		if first > 1.55 || later > 1.2 {
-			t.Errorf("runs of %d gain %.2f for a new identity, and %.2f later", answers, first, later)
+		var had float64
+		for runs := 1; runs <= 4; runs++ {
+			for drill = 0; drill < answers+goneAfter; drill++ {
+				had += b.run(1).weight(id)
+			}
+			if gain := had / 4000 / float64(runs*answers); gain > 1.13 || gain == 0 {
+				t.Errorf("%d runs of %d gain %.2f", runs, answers, gain)
+			}
 		}
 	}
 }

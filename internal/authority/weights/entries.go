@@ -45,5 +45,5 @@ func followClients(params Params, parent *consensus.Document, members []member) 
 // keepsClients reports whether the member is an entry that must have some weight as
 // one. Its clients would otherwise leave it, so a flood could move them.
 func (m *member) keepsClients() bool {
-	return m.Side == consensus.Entry && m.candidate.WillEnter && m.EndWeight > 0
+	return m.Side == consensus.Entry && m.candidate.WillEnter && m.EndWeight > 0 && !m.Account.spent()
 }

@@ -27,6 +27,14 @@ func startingWeight(full uint32) uint32 {
 	return max(full/100*startingPercent, min(full, StarterWeight))
 }
 
+// scaled returns a part of a weight, or 0 if that is too little to grow.
+func scaled(weight, part, whole uint32) uint32 {
+	if kept := uint32(uint64(weight) * uint64(part) / uint64(max(whole, 1))); kept >= min(weight, leastWeight) {
+		return kept
+	}
+	return 0
+}
+
 // approach returns the next weight on the way to full. Old is the parent's, and
 // last is what a returning relay had when it left.
 func approach(full, old, last uint32) uint32 {

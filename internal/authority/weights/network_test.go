@@ -59,7 +59,10 @@ func (n *testNetwork) input() Input {
 		}
 		in.Candidates = append(in.Candidates, r.Candidate)
 		for i := range in.Votes {
-			in.Votes[i].Reports = append(in.Votes[i].Reports, Report{ID: r.ID, CapacityKbit: r.kbit, Served: 1000 - r.failed, ServedEpoch: n.state.Epoch})
+			in.Votes[i].Reports = append(in.Votes[i].Reports, Report{
+				ID: r.ID, CapacityKbit: r.kbit, Served: 1000 - r.failed, ServedEpoch: n.state.Epoch,
+				ProvedKbit: r.kbit, ProvedEpoch: n.state.Epoch,
+			})
 		}
 	}
 	for i := range in.Votes {

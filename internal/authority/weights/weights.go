@@ -18,6 +18,8 @@ type Params struct {
 	SubnetRule   bool // no two relays of a path share a /16
 	// Witnesses take the weight that small exits leave as headroom, and the clients that entries shed. With none, neither happens.
 	Witnesses []keys.ID
+	// BeforeAccounts keeps to the rules of releases that had no accounts. It has no effect on a state that has some.
+	BeforeAccounts bool
 
 	// EntryLifetime is how long a client keeps its entry, on average. 0 means 60 days.
 	EntryLifetime time.Duration
@@ -50,6 +52,8 @@ type Report struct {
 	Served       uint16 // per mille of the last round of service probes
 	ServedEpoch  uint64 // the epoch in which that round began; 0 if there was none
 	EarnedKbit   uint32 // what the next drill may ask of it; 0 if no drill has shown that
+	ProvedKbit   uint32 // in the last drill: 1 if it took no part, and 0 if that drill says nothing of it
+	ProvedEpoch  uint64 // of that drill, which is the same in all of a vote's reports
 }
 
 // Input is what the authorities agreed on for one epoch. Order does not matter.
