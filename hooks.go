@@ -18,7 +18,9 @@ func init() {
 			s.memory, s.receipts = earlier.memory, earlier.receipts
 		} else {
 			s.receipts.ledger.CarryOn(from.State, message.EarlierRecords{FileCount: from.State.File.Number})
-			s.receipts.learns = from.OnLoss != nil
+			if s.receipts.learns = from.OnLoss != nil; s.receipts.needsList(from.State) {
+				s.receipts.origin = &from.State
+			}
 		}
 		s.onLoss, s.resumed, s.endsAtRefusal = from.OnLoss, !from.IsNew, from.EndsAtRefusal
 		return s.begin(from.State)

@@ -93,8 +93,10 @@ func (s *Stream) supervise(r *streamRun, compares bool) {
 	defer func() { <-s.turn }()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.takeReceipts(); lost {
-		s.receipts.lost, s.receipts.verdict = true, r.inner.Verdict()
+	s.takeReceipts()
+	next := r.inner.State()
+	if lost {
+		next = s.receipts.meetLoss(r.inner)
 	}
 	refusesMessages := len(s.pending) > 0 && (errors.Is(cause, ErrQuota) || errors.Is(cause, ErrInboxFull) || errors.Is(cause, ErrForked))
 	if !lost {
@@ -103,7 +105,7 @@ func (s *Stream) supervise(r *streamRun, compares bool) {
 	if !lost && s.endsAtRefusal {
 		s.end()
 	} else if lost || refusesMessages {
-		if s.start(r.inner.State()) == nil {
+		if s.start(next) == nil {
 			return
 		}
 		cause = ErrStreamClosed

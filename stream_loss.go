@@ -17,7 +17,8 @@ type receipts struct {
 
 	lost    bool // a loss has come since the last comparison
 	verdict message.Verdict
-	learns  bool // it speaks for earlier copies of its state too, as only the lab's do
+	origin  *message.State // of a lab's stream, until its first list: only that can get a verdict on all its past
+	learns  bool           // it speaks for earlier copies of its state too, as only the lab's do
 }
 
 func (r *receipts) noteText(saved *message.Delivery) (number uint64) {
@@ -41,6 +42,16 @@ func withNumber(all message.Runs, number uint64) message.Runs {
 	return all.With(message.RunsOf(number))
 }
 
+// meetLoss takes a run that a loss has ended, and returns the state from which the next one starts.
+func (r *receipts) meetLoss(run *message.Stream) message.State {
+	if r.lost && r.origin != nil {
+		r.lost = false
+		return *r.origin
+	}
+	r.lost, r.verdict = true, run.Verdict()
+	return run.State()
+}
+
 // needsList reports whether a run from state must begin with compare.
 func (r *receipts) needsList(state message.State) bool {
 	return r.lost || r.learns && r.ledger.Behind(state)
@@ -51,7 +62,7 @@ func (r *receipts) compare(ctx context.Context, run *message.Stream) (*message.L
 	list, err := run.List(ctx, message.Tally{})
 	if err != nil {
 		return nil, err
-	} else if !r.lost {
+	} else if r.origin = nil; !r.lost {
 		return nil, r.ledger.Learn(list)
 	}
 	loss, _ := r.ledger.Lacks(list, r.verdict)

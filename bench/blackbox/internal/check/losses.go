@@ -27,10 +27,12 @@ type losses struct {
 	items    []time.Time      // of its receipts and replies
 	heard    time.Time        // no answer that it has yet to get is older
 	wentOnIn int              // how many losses the store had had at its latest receipt
+	inAGap   bool             // it has been opened from an old copy of its state, whose next message it had been told is lost
 }
 
 // resume takes the message number of the state that a stream is opened from.
 func (l *losses) resume(saved uint64) {
+	l.inAGap = slices.ContainsFunc(l.told, func(told loss) bool { return told.covers(saved + 1) })
 	maps.DeleteFunc(l.untold, func(number uint64, _ *fate) bool { return number > saved })
 }
 

@@ -213,7 +213,7 @@ func (c conversations) end(s *stream, e journal.Event) {
 	case e.Name != "" && c.powerless[e.Host]: // its disk fails a moment before its program has stopped
 	case e.Name != "": // which is set for an error that neither a lost disk nor a limit explains
 		c.broke(Failed, e, "%s", e.Name)
-	case e.Text == expired, slices.Contains(oldState, e.Text) && s.source.losses() == 0:
+	case e.Text == expired, slices.Contains(oldState, e.Text) && s.source.losses() == 0 && !s.inAGap:
 		c.broke(Failed, e, "%s", e.Text)
 	}
 }

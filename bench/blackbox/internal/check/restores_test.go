@@ -46,6 +46,7 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		return Event{Kind: Opened, Host: "source", Stream: "s", Peer: "inbox", Size: saved}
 	}
 	started := func(hold string) Event { return Event{Kind: Started, Host: "inbox", Text: hold} }
+	fork := Event{Kind: Ended, Stream: "s", Text: forked}
 	finished := message(Finished, 0, "")
 	toldFiles := func(n uint32) Event { return Event{Kind: ToldLost, Stream: "s", Files: n} }
 	restarted := story{{Kind: Opened, Host: "source", Stream: "s", Peer: "inbox", Number: 1, Size: 100}, finished}
@@ -92,6 +93,8 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		"a lost repeat of what is lost":      {join(story{backUp(1)}, delivered(2, 2), story{keyed(Sent, 3, digest(2), ""), keyed(Saved, 3, digest(2), ""), keyed(Read, 3, digest(2), "id2"), restore(1), told(2, 2)}, delivered(4, 4)), SilentLoss},
 		"a loss half told":                   {join(story{backUp(1)}, delivered(2, 3), story{restore(1), told(3, 3)}, delivered(4, 4)), SilentLoss},
 		"a loss in a restore forwards":       {join(story{backUp(1), backUp(2), restore(1)}, delivered(2, 2), story{restore(2)}, delivered(3, 3)), SilentLoss},
+		"a fork at a lost number":            {join(story{backUp(1)}, delivered(2, 2), story{restore(1), told(2, 2)}, delivered(3, 3), story{opened(1), fork, finished}), ""},
+		"a fork beyond a lost number":        {join(story{backUp(1)}, delivered(2, 2), story{restore(1), told(2, 2)}, delivered(3, 3), story{opened(2), fork, finished}), Failed},
 		"a receipt that its state lacks":     {join(story{backUp(1)}, delivered(2, 2), story{restore(1), opened(1)}, delivered(3, 3), story{finished}), ""},
 		"a loss of what it leapt over":       {join(story{backUp(1), sent(2), saved(2), {Kind: DiskLost, Host: "source"}, opened(1), opened(2), sent(3), saved(3), restore(1), told(3, 3)}, delivered(4, 4), story{finished}), SilentLoss},
 		"a long loss":                        {join(story{backUp(1)}, delivered(2, 200), story{restore(1), told(2, 200)}, delivered(201, 201)), ""},
