@@ -36,6 +36,19 @@ func TestImportsStaySmall(t *testing.T) {
 	}
 }
 
+func TestTheSmallProgramsLinkNoStoreEngineOrLab(t *testing.T) {
+	output, err := exec.Command("go", "list", "-deps", "./cmd/lanternpost-source", "./cmd/lanternpost-relay").Output()
+	if err != nil || len(output) == 0 {
+		t.Fatal(err)
+	}
+	banned := []string{"lanternpost/inbox", "lanternpost/lab", "lanternpost/internal/authority", "github.com/cockroachdb", "github.com/cometbft", "go.etcd.io"}
+	for _, pkg := range strings.Fields(string(output)) {
+		if slices.ContainsFunc(banned, func(prefix string) bool { return strings.HasPrefix(pkg, prefix) }) {
+			t.Errorf("a small program imports %s", pkg)
+		}
+	}
+}
+
 // layers lists the folders from the bottom up. A package may import its own layer and those below it.
 var layers = [][]string{
 	{"internal/base"}, {"internal/transport"}, {"internal/directory"}, {"internal/circuit"}, {"internal/message", "internal/seal", "internal/invitation", "internal/conversation", "internal/rig"},

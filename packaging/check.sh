@@ -20,6 +20,10 @@ cd "$DIST"/lanternpost-check-*/
 ./lanternpost version
 
 faults=$(
+	for small in lanternpost-source lanternpost-relay; do
+		"$root/usr/bin/$small" version | grep -q "^$small check " || echo "the package's $small does not run"
+		[ "$(wc -c <$small)" -lt 16000000 ] || echo "$small has 16 MB or more"
+	done
 	go version -m lanternpost | awk '$1 == "dep" { print $2, $3 }' | while read -r module; do
 		grep -qF "======== $module: " THIRD-PARTY-NOTICES.txt || echo "no licence notice for $module"
 	done

@@ -19,7 +19,7 @@ esac
 doc=$root/usr/share/doc/lanternpost
 mkdir -p "$doc" "$root/DEBIAN" "$root/usr/bin" "$root/usr/share/lanternpost" "$root/lib/systemd/system"
 cp -R "$1/." "$doc"
-mv "$doc/lanternpost" "$root/usr/bin"
+mv "$doc/lanternpost" "$doc/lanternpost-source" "$doc/lanternpost-relay" "$root/usr/bin"
 mv "$doc"/*.service "$root/lib/systemd/system"
 mv "$doc/alerts.yml" "$root/usr/share/lanternpost"
 install -D -m 644 "$sources/sysusers.conf" "$root/usr/lib/sysusers.d/lanternpost.conf"

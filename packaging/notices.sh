@@ -30,7 +30,7 @@ tab=$(printf '\t')
 packages=$(CGO_ENABLED=0 go list -deps \
 	-f "{{with .Module}}{{if not .Main}}{{.Path}} {{.Version}}$tab{{.Dir}}$tab{{\$.Dir}}{{end}}{{end}}" ./cmd/lanternpost)
 
-echo "The lanternpost program includes the following software, unchanged, under these terms."
+echo "The lanternpost program includes the following software, unchanged, under these terms. The two smaller programs include part of it."
 echo "The source of each is the Go module of that name and version: go mod download NAME@VERSION."
 show "Go $(go env GOVERSION)" "$(go env GOROOT)"
 printf '%s\n' "$packages" | LC_ALL=C sort |

@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"lanternpost/internal/base/logqueue"
+	"lanternpost/internal/base/program"
 )
 
 // Program is one executable.
@@ -50,6 +51,7 @@ func (p Program) parser(into *grammar) *kong.Kong {
 
 // Main runs the command that the process's arguments name, and exits if it fails.
 func (p Program) Main() {
+	program.Name = p.Name
 	arguments := os.Args[1:]
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}

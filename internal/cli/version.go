@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+
+	"lanternpost/internal/base/program"
 )
 
 // release is set by packaging/release.sh. Other builds report their module version.
@@ -21,5 +23,5 @@ func version() string {
 	if info, ok := debug.ReadBuildInfo(); ok && name == "" {
 		name = info.Main.Version
 	}
-	return fmt.Sprintf("lanternpost %s %s/%s %s", name, runtime.GOOS, runtime.GOARCH, runtime.Version())
+	return fmt.Sprintf("%s %s %s/%s %s", program.Name, name, runtime.GOOS, runtime.GOARCH, runtime.Version())
 }

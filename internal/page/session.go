@@ -14,6 +14,7 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/conversation"
 )
 
@@ -262,7 +263,7 @@ func (s *session) eraseOwn() (left string, _ error) {
 	case s.erased || errors.Is(whose, conversation.ErrReplaced):
 		return "", nil
 	case errors.Is(whose, conversation.ErrGone) || s.closed && s.talk == nil:
-		return "", errors.New("another program may have locked or replaced the conversation's file: to erase that too, run \"lanternpost forget\"")
+		return "", errors.New("another program may have locked or replaced the conversation's file: to erase that too, run \"" + program.Name + " forget\"")
 	}
 	_, left, err := Erase(s.Conversation.Path)
 	return left, err

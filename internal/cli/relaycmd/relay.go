@@ -9,6 +9,7 @@ import (
 	"net/netip"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/cli"
 	"lanternpost/internal/relay/relayd"
 )
@@ -18,7 +19,7 @@ type relayCommand struct {
 	Check  relayCheckCommand  `cmd:"" help:"Explain what is wrong with a configuration, or print its effective values."`
 	Run    relayRunCommand    `cmd:"" default:"withargs" help:"Run in the foreground. SIGHUP reloads, SIGTERM drains, and a second SIGTERM stops at once."`
 	Reload relayReloadCommand `cmd:"" help:"Have the running relay read its configuration again, and fail if it refuses."`
-	Status statusCommand      `cmd:"" help:"The same as lanternpost status."`
+	Status statusCommand      `cmd:"" help:"The same as the command status."`
 	Family relayFamilyCommand `cmd:"" help:"Write a key for all of one operator's relays to share."`
 }
 
@@ -29,7 +30,7 @@ type relayConfigFlag struct {
 func (f relayConfigFlag) load() (relayd.Config, error) {
 	cfg, err := relayd.Load(f.Config)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w; name the file with --config, or write one with `lanternpost relay init`", err)
+		err = fmt.Errorf("%w; name the file with --config, or write one with "+program.Command("relay init"), err)
 	}
 	return cfg, err
 }
@@ -55,8 +56,8 @@ func (c *relayInitCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s for relay %v.\nBack up %s, open %s for UDP and TCP, and start it:\n  lanternpost relay run --config %[1]s\n",
-		c.Config, id, config.Resolve(c.Config, relayd.IdentityPath(cfg)), cfg.Listen)
+	fmt.Printf("Wrote %s for relay %v.\nBack up %s, open %s for UDP and TCP, and start it:\n  %s relay run --config %[1]s\n",
+		c.Config, id, config.Resolve(c.Config, relayd.IdentityPath(cfg)), cfg.Listen, program.Name)
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/inert"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/base/steady"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
@@ -66,7 +67,7 @@ func givenBy(invitation *lanternpost.Invitation) given {
 // adviceFor says what to do about err. answered is whether the conversation has ever reached its inbox.
 func (g given) adviceFor(err error, answered bool, again string) string {
 	then := "Then " + strings.ToLower(again[:1]) + again[1:]
-	follow := "has published a new " + g.news + ", use `lanternpost send " + g.flag + " --moved`. "
+	follow := "has published a new " + g.news + ", use " + program.Command("send "+g.flag+" --moved") + ". "
 	notAllowed := "This network does not let its relays connect to that address, whether or not an inbox is there. " +
 		"If the address and the " + g.file + " are as published, tell the newsroom: it needs a public address that the network's authorities have listed. "
 	switch {

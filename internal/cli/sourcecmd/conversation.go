@@ -13,6 +13,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/cli/compose"
 	"lanternpost/internal/cli/console"
 	"lanternpost/internal/conversation"
@@ -44,7 +45,7 @@ type sourceFlags struct {
 
 func (f conversationFlag) checkExists() error {
 	if _, err := os.Stat(f.Conversation); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("there is no conversation in %s: start one with `lanternpost send --invitation FILE`, or with --to ADDRESS", f.Conversation)
+		return fmt.Errorf("there is no conversation in %s: start one with "+program.Command("send --invitation FILE")+", or with --to ADDRESS", f.Conversation)
 	}
 	return nil
 }
@@ -162,7 +163,7 @@ func adviseOnOpening(err error, invitation *lanternpost.Invitation) error {
 	case errors.Is(err, lanternpost.ErrOtherReporters):
 		return fmt.Errorf("%w. Its fingerprint is %s. Only if the reporters themselves have published that, add --new-reporters", err, invitation.Fingerprint())
 	case errors.Is(err, lanternpost.ErrOtherInbox) && invitation != nil:
-		return fmt.Errorf("%w. To start one for this invitation, name a new file with --conversation. If the same newsroom has moved, use `lanternpost send --moved`", err)
+		return fmt.Errorf("%w. To start one for this invitation, name a new file with --conversation. If the same newsroom has moved, use "+program.Command("send --moved"), err)
 	case errors.Is(err, lanternpost.ErrOtherInbox):
 		return fmt.Errorf("%w. To go on with it, leave out --to. "+
 			"To start another, name a new file with --conversation. If the same newsroom has published a new address, add --moved", err)

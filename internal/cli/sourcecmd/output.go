@@ -7,6 +7,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/inert"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/cli/compose"
 	"lanternpost/internal/cli/console"
 )
@@ -54,9 +55,9 @@ func (inWords) reply(reply lanternpost.Received) error {
 	if reply.Path != "" {
 		text += "  Saved as " + inert.Line(reply.Path) + "\n"
 	} else if reply.File != nil && !reply.Withdrawn && reply.Seen {
-		text += "  To save it, run `lanternpost replies --all --into FOLDER`.\n"
+		text += "  To save it, run " + program.Command("replies --all --into FOLDER") + ".\n"
 	} else if reply.File != nil && !reply.Withdrawn {
-		text += "  To save it, run `lanternpost replies --into FOLDER`.\n"
+		text += "  To save it, run " + program.Command("replies --into FOLDER") + ".\n"
 	}
 	_, err := fmt.Println(text)
 	return err

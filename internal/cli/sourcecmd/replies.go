@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"lanternpost"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/cli/compose"
 )
 
@@ -35,7 +36,9 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 func (s *source) showReplies(options lanternpost.ReceiveOptions) error {
 	options.Has, options.Commit = lanternpost.CannotTell, syncOutput
-	options.OnWait = func() { s.notice("Waiting for a reply. It is safe to stop, and come back with `lanternpost replies`.") }
+	options.OnWait = func() {
+		s.notice("Waiting for a reply. It is safe to stop, and come back with " + program.Command("replies") + ".")
+	}
 	anyNew := false
 	err := s.conversation.Receive(s.untilLoss, options, func(reply lanternpost.Received) error {
 		anyNew = anyNew || !reply.Seen || !options.All

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lanternpost"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/cli/compose"
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
@@ -125,7 +126,7 @@ func (c *SendCommand) send(ctx context.Context, s *source, letter lanternpost.Le
 	case err != nil || !c.Wait || checkLate() != nil:
 		return s.advise(ctx, err, again)
 	}
-	const comeBack = "Come back with `lanternpost replies`"
+	comeBack := "Come back with " + program.Command("replies")
 	err = s.showReplies(lanternpost.ReceiveOptions{Wait: true})
 	if late := checkLate(); err != nil && late != nil {
 		return fmt.Errorf("%w; %w", s.advise(ctx, err, comeBack), late)
@@ -142,5 +143,5 @@ func (c *SendCommand) WrongAddress(cause error, forgetIfUnused func() (bool, err
 		return errors.Join(cause, err)
 	}
 	return fmt.Errorf("%w. The message may have arrived all the same, so %s is kept. If the address is right, run the same command again. "+
-		"If its key is wrong, run `lanternpost forget --keep-entry` first", cause, c.Conversation)
+		"If its key is wrong, run "+program.Command("forget --keep-entry")+" first", cause, c.Conversation)
 }

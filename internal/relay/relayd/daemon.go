@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/relay/quota"
 	"lanternpost/internal/transport/tcp"
@@ -95,7 +96,7 @@ func (d *daemon) step(stopping bool) error {
 		d.warn("cannot save a new onion key", err)
 	}
 	if err := d.saveMetricsAddress(); err != nil {
-		d.warn("cannot tell `lanternpost status` where to ask", err)
+		d.warn("cannot tell "+program.Command("status")+" where to ask", err)
 	}
 
 	var err error

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay"
 )
@@ -155,7 +156,7 @@ func (d *daemon) watchExit(ctx context.Context, allowed []netip.Prefix) {
 		}
 		for _, cause := range d.exit.set(slices.Concat(static, connections.problems(totals))) {
 			if ctx.Err() == nil {
-				d.log.Warn(cause + "; `lanternpost status` says what to do")
+				d.log.Warn(cause + "; " + program.Command("status") + " says what to do")
 			}
 		}
 		select {

@@ -13,6 +13,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/directory/network"
 )
 
@@ -64,7 +65,7 @@ func render(cfg Config) ([]byte, error) {
 		text, err := v.MarshalText()
 		return strconv.Quote(string(text)), err
 	}
-	parsed := template.Must(template.New("").Funcs(template.FuncMap{"quote": quote}).Parse(configTemplate))
+	parsed := template.Must(template.New("").Funcs(template.FuncMap{"quote": quote, "command": program.Command}).Parse(configTemplate))
 	var text bytes.Buffer
 	err := parsed.Execute(&text, cfg)
 	return text.Bytes(), err

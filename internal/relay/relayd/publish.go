@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/fetch"
 )
@@ -194,7 +195,7 @@ func (p *publisher) record(address netip.AddrPort, err error) {
 	defer p.mu.Unlock()
 	switch {
 	case err != nil && p.problem == nil:
-		p.log.Warn("cannot publish the descriptor; still trying, and `lanternpost status` says what to do", "error", err)
+		p.log.Warn("cannot publish the descriptor; still trying, and "+program.Command("status")+" says what to do", "error", err)
 	case err == nil && (address != p.address || p.problem != nil):
 		p.log.Info("published the descriptor", "address", address)
 	}

@@ -18,6 +18,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/relay"
@@ -59,7 +60,7 @@ type setup struct {
 }
 
 func missingIdentity(cfg Config) error {
-	return fmt.Errorf("%s is missing; mount its volume, restore it from a backup, or make a new relay with `lanternpost relay init`", IdentityPath(cfg))
+	return fmt.Errorf("%s is missing; mount its volume, restore it from a backup, or make a new relay with "+program.Command("relay init"), IdentityPath(cfg))
 }
 
 // prepare reads all that cfg names, changes nothing, and reports every problem.

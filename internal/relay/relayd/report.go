@@ -14,6 +14,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/program"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay/quota"
@@ -234,7 +235,7 @@ func (f findings) verdict() (text string, serving bool) {
 	s := f.standing
 	switch {
 	case errors.Is(f.localErr, ErrNotRunning):
-		return "Start the relay with `lanternpost relay run`.", false
+		return "Start the relay with " + program.Command("relay run") + ".", false
 	case errors.Is(f.localErr, errNoAnswer):
 		return `If the relay's log says "too many open files", raise that limit, for the relay or the whole machine. Otherwise it is starting, paused or hung.`, false
 	case f.localErr == nil && f.local.QuotaPhase == quota.Unrecorded.String():
