@@ -30,6 +30,9 @@ var (
 	ErrUnreadable = conversation.ErrUnreadable
 	// ErrLetterCancelled means that another call has cancelled a letter for which Flush was waiting.
 	ErrLetterCancelled = conversation.ErrCancelled
+	// ErrEarlierSend means that a letter may repeat one that an earlier release left unfinished, so it is not sent, however often it is tried under that Key.
+	// To finish the earlier one, use the Key that the error names, if any. Under any other Key the letter is new. Cancel it first if it is queued.
+	ErrEarlierSend = conversation.ErrEarlierSend
 	// ErrNoKey means that a letter was given without a Key, so nothing was sent.
 	ErrNoKey = errors.New("a letter needs a Key: draw one with crypto/rand.Text, and store it until the letter is saved or queued")
 )

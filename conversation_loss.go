@@ -3,7 +3,6 @@ package lanternpost
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"lanternpost/internal/conversation"
@@ -21,7 +20,8 @@ const (
 
 // Loss is what an inbox has lost, as by a restore from a backup. It wraps [ErrInboxLost]. Messages and Files have the numbers that the
 // receipts had, and leave out what is being sent again anyway. It covers all that this copy of a [Conversation] has seen the inbox have,
-// whichever copy sent it. The inbox still has all the rest of that.
+// whichever copy sent it. UncheckedMessages and UncheckedFiles have what may need sending again too, where an earlier release has kept too little to tell.
+// The inbox still has all the rest.
 type Loss = message.Loss
 
 // Runs are some numbers, in order, as the first and the last of each run. Its methods include Has, Count and Name.
@@ -83,7 +83,7 @@ func (s source) settleLoss(ctx context.Context, resent Loss) error {
 	loss, err := s.file.Lost(found)
 	if err == nil && !loss.Harmless() {
 		if err = s.file.Update((*conversation.Conversation).ForgetSavedLetters); err == nil { // first, since OnLoss may queue them again
-			err = s.cfg.OnLoss(&Loss{Messages: slices.Clone(loss.Messages), Files: slices.Clone(loss.Files)})
+			err = s.cfg.OnLoss(loss.Without(Loss{})) // a copy
 		}
 	}
 	if err != nil {

@@ -131,18 +131,23 @@ func (s *lossStory) texts() int {
 
 func (s *lossStory) connect(c *storyCopy) *message.Stream {
 	source, told := c.connect()
-	var texts, files []uint64
+	var texts, files, absent []uint64
 	fileCount := 0
 	for key, counted := range c.counted {
 		if !counted || s.held[key] != 0 && (!c.nameless[key] || s.held[key] == c.numbers[key]) {
 			continue
 		} else if c.counted[key] = false; !isFile(key) {
-			texts = append(texts, c.numbers[key])
+			if texts = append(texts, c.numbers[key]); s.held[key] == 0 {
+				absent = append(absent, c.numbers[key])
+			}
 		} else if fileCount++; c.numbers[key] != 0 {
 			files = append(files, c.numbers[key])
 		}
 	}
-	if !slices.Equal(told.Messages, message.RunsOf(texts...)) || told.Files.Count() != uint64(fileCount) || message.RunsOf(files...).Without(told.Files) != nil {
+	if told.Messages.Without(message.RunsOf(absent...)) != nil || told.UncheckedFiles != nil || told.UncheckedMessages != nil && c.ledger.Earlier == nil {
+		s.t.Fatalf("after %q, the inbox lacks messages %v, and the source was told %+v", s.log, absent, told)
+	}
+	if !slices.Equal(told.Messages.With(told.UncheckedMessages), message.RunsOf(texts...)) || told.Files.Count() != uint64(fileCount) || message.RunsOf(files...).Without(told.Files) != nil {
 		s.t.Fatalf("after %q, messages %v and %d files %v are gone, and the source was told %+v", s.log, texts, fileCount, files, told)
 	}
 	for key, number := range s.held {

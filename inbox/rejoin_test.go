@@ -8,8 +8,8 @@ import (
 	"lanternpost/internal/message"
 )
 
-// comeBack resumes a stored state as an app does: it notes a loss, and resumes again.
-func (r *rig) comeBack(state message.State) (*message.Stream, lossTold) {
+// convert takes over a state that has no ledger.
+func (r *rig) convert(state message.State) *keeper {
 	k, kept := r.keeperOf(state), message.EarlierRecords{}
 	kept.Files = slices.DeleteFunc(state.Recent(), func(item message.Item) bool { return item.Kind != message.ItemFile })
 	kept.FileCount = uint64(len(kept.Files))
@@ -20,7 +20,12 @@ func (r *rig) comeBack(state message.State) (*message.Stream, lossTold) {
 		kept.Files[i].Number = kept.FileCount - uint64(len(kept.Files)-1-i)
 	}
 	k.ledger.CarryOn(state, kept)
-	source, loss := k.connect()
+	return k
+}
+
+// comeBack resumes a stored state as an app does: it notes a loss, and resumes again.
+func (r *rig) comeBack(state message.State) (*message.Stream, lossTold) {
+	source, loss := r.convert(state).connect()
 	must(source.Welcome(r.ctx))
 	return source, summaryOf(loss)
 }
@@ -126,7 +131,7 @@ func TestALostMessageThatComesAgainIsNotCalledSaved(t *testing.T) {
 }
 
 // The store that comes back has saved messages whose receipts never arrived, and the source has since sent others in their places.
-func TestMessagesInThePlacesOfOthersAreCalledLost(t *testing.T) {
+func TestMessagesInThePlacesOfOthersAreTold(t *testing.T) {
 	t.Parallel()
 	for _, unanswered := range [][]string{{"x"}, {"x", "x", "x"}} {
 		r := newRestorable(t)
@@ -139,8 +144,8 @@ func TestMessagesInThePlacesOfOthersAreCalledLost(t *testing.T) {
 		source, _ = r.comeBack(state)
 		check(errors.Join(r.send(source, "two", "three"), source.Close()))
 		r.restore()
-		source, loss := r.comeBack(stored(source))
-		if r.sendAfterFork(source, "four"); loss != (lossTold{FirstMessage: 2, LastMessage: 3}) {
+		source, loss := r.convert(stored(source)).connect()
+		if r.sendAfterFork(source, "four"); loss.Messages != nil || !slices.Equal(loss.UncheckedMessages, message.RunsOf(2, 3)) { // either may be an "x"
 			t.Errorf("after %d unanswered messages the source was told %+v", len(unanswered), loss)
 		}
 	}

@@ -28,6 +28,7 @@ const (
 	CauseOutboxFull      = "outbox_full"
 	CauseUnreadable      = "unreadable"
 	CauseLetterCancelled = "letter_cancelled"
+	CauseEarlierSend     = "earlier_send"
 	CauseTimeout         = "timeout"
 	CauseCancelled       = "cancelled"
 	CauseClosed          = "closed"
@@ -61,6 +62,7 @@ var causes = []struct {
 	{lanternpost.ErrOutboxFull, CauseOutboxFull},
 	{lanternpost.ErrUnreadable, CauseUnreadable},
 	{lanternpost.ErrLetterCancelled, CauseLetterCancelled},
+	{lanternpost.ErrEarlierSend, CauseEarlierSend},
 	{lanternpost.ErrConversationBusy, CauseTimeout},
 	{lanternpost.ErrConversationGone, CauseClosed},
 	{lanternpost.ErrStreamClosed, CauseClosed},

@@ -47,6 +47,8 @@ func (s *Stream) WatchHoldups(scope *Scope, listener HoldupListener) {
 type Loss struct {
 	// Each is JSON with the first and the last number of each run, such as [[2,2],[4,6]].
 	Messages, Files string
+	// These may need sending again too. An earlier release has kept too little to tell.
+	UncheckedMessages, UncheckedFiles string
 
 	inner *message.Loss
 }
@@ -65,7 +67,7 @@ func LossOf(err error) *Loss {
 	if !ok {
 		return nil
 	}
-	return &Loss{inJSON(loss.Messages), inJSON(loss.Files), loss}
+	return &Loss{inJSON(loss.Messages), inJSON(loss.Files), inJSON(loss.UncheckedMessages), inJSON(loss.UncheckedFiles), loss}
 }
 
 func inJSON(runs message.Runs) string {

@@ -3,8 +3,10 @@ package library_test
 import (
 	"archive/zip"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -71,8 +73,9 @@ func TestWhatEachReleaseLeftUnfinishedArrivesOnce(t *testing.T) {
 							t.Errorf("%s: it asked: %v", path, asked)
 						}
 					default:
-						if unrecorded && store == "arrived" { // the key says that it is new, and nothing says otherwise
-							want = append(want, string(long))
+						if unrecorded && store == "arrived" {
+							testkit.Must(0, p.open().Send(testkit.Context(t), letter("other", "other"), nil))
+							want, tip.Key = append(want, "other"), p.stoppedFor(tip)
 						}
 						for range 2 {
 							testkit.Must(0, p.open().Send(testkit.Context(t), tip, nil))
@@ -92,5 +95,70 @@ func TestWhatEachReleaseLeftUnfinishedArrivesOnce(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// stoppedFor demands that every try of a letter is stopped, and returns the key that the error names.
+func (p *post) stoppedFor(tip lanternpost.Letter) (key string) {
+	p.t.Helper()
+	for range 2 {
+		err := p.open().Send(testkit.Context(p.t), tip, nil)
+		if !errors.Is(err, lanternpost.ErrEarlierSend) {
+			p.t.Fatalf("the repeat gets %v", err)
+		} else if named := regexp.MustCompile(`use the key (\w+)`).FindStringSubmatch(err.Error()); named != nil {
+			key = named[1]
+		}
+	}
+	return key
+}
+
+func TestAScriptRepeatsNoEarlierSendWithoutItsCallersWord(t *testing.T) {
+	t.Parallel()
+	filesIn := func(dir string) []lanternpost.Enclosure {
+		return []lanternpost.Enclosure{{Path: dir + "/testdata/sends/small"}, {Path: dir + "/testdata/sends/large"}}
+	}
+	for _, release := range releases {
+		for _, how := range []string{"after a reply", "from another folder", "as a new letter"} {
+			t.Run(release+" "+how, func(t *testing.T) {
+				t.Parallel()
+				p, _ := leftUnfinished(t, release, "arrived")
+				p.cfg.Path = filepath.Join(p.home, "files.toml")
+				tip, want := lanternpost.Letter{Key: "key", Text: []byte("tip"), Files: filesIn(testkit.Must(os.Getwd()))}, []string{"hello", "tip", "small", "large"}
+				if how == "after a reply" {
+					tip.Files = filesIn("/proc/self/cwd")
+					testkit.Must(p.Reply(t.Context(), p.id(), []byte("again?"), ""))
+					p.expectReplies(lanternpost.ReceiveOptions{}, ": again?")
+				}
+				if tip.Key, tip.Files = p.stoppedFor(tip), filesIn("/proc/self/cwd"); how == "as a new letter" {
+					tip.Key, want = "another", append(want, want[1:]...)
+				}
+				for range 2 {
+					testkit.Must(0, p.open().Send(testkit.Context(t), tip, nil))
+				}
+				if !slices.Equal(p.names(), want) {
+					t.Errorf("the inbox has %q", p.names())
+				}
+			})
+		}
+	}
+}
+
+func TestAnEarlierTextWhosePlaceIsForgottenLeavesOnlyUnderANewKey(t *testing.T) {
+	t.Parallel()
+	p, _ := leftUnfinished(t, releases[5], "held")
+	p.cfg.Path = filepath.Join(p.home, "text.toml")
+	tip, ctx := lanternpost.Letter{Key: "key", Text: testkit.Must(os.ReadFile("testdata/sends/large"))}, testkit.Context(t)
+	const later = 1100
+	stream, advance, err := rig.Connect(ctx, p.open())
+	testkit.Must(0, err)
+	for i := range later {
+		testkit.Must(stream.SendKeyed(ctx, fmt.Sprint(i), []byte("later")))
+	}
+	testkit.Must(0, errors.Join(stream.Flush(ctx), advance(), stream.Close()))
+	p.stoppedFor(tip)
+	var saved lanternpost.Saved
+	tip.Key, p.cfg.OnSaved = "another", func(receipt lanternpost.Saved) error { saved = receipt; return nil }
+	if testkit.Must(0, p.open().Send(ctx, tip, nil)); saved.Message != 1+later+1 {
+		t.Errorf("it is message %d", saved.Message)
 	}
 }

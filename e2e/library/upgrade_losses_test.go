@@ -56,8 +56,13 @@ func (u *upgradedSource) expectLoss(backup, want string) {
 			}
 		}
 	})
-	if loss := u.nextLoss(); fmt.Sprint(loss.Messages, loss.Files) != want {
-		u.t.Errorf("%s, the source was told of messages %v and files %v, not %s", backup, loss.Messages, loss.Files, want)
+	loss := u.nextLoss()
+	got := fmt.Sprint(loss.Messages, loss.Files)
+	if loss.UncheckedMessages != nil || loss.UncheckedFiles != nil {
+		got += fmt.Sprint(" unchecked ", loss.UncheckedMessages, loss.UncheckedFiles)
+	}
+	if got != want {
+		u.t.Errorf("%s, the source was told of messages and files %s, not %s", backup, got, want)
 	}
 }
 
@@ -76,6 +81,9 @@ func TestAConversationOfEachReleaseIsToldExactlyWhatIsLost(t *testing.T) {
 
 			if u = upgradeSource(t, release, "untold.toml"); i == 0 { // which kept no receipt for a file
 				file = "[]"
+			}
+			if i < 4 { // which kept the print of only their last text
+				file += " unchecked [[1 1]] []"
 			}
 			u.expectLoss("with-one", "[[2 2]] "+file) // at its very first connection
 			var saved lanternpost.Saved
@@ -96,7 +104,7 @@ func TestALossThatAnEarlierReleaseHasToldIsNotToldAgain(t *testing.T) {
 			upgradeSource(t, release, "told.toml").expectLoss("with-one", nothing)
 			upgradeSource(t, release, "told.toml").expectLoss("with-none", "[[1 1]] []")
 			if i < 2 { // these kept no trace of a gap once they had sent the next message
-				upgradeSource(t, release, "gone-on.toml").expectLoss("with-one", "[[2 3]] []")
+				upgradeSource(t, release, "gone-on.toml").expectLoss("with-one", "[[3 3]] [] unchecked [[1 2]] []")
 				return
 			}
 			upgradeSource(t, release, "gone-on.toml").expectLoss("with-one", "[[3 3]] []")
@@ -123,5 +131,22 @@ func TestATextOfAnEarlierReleaseIsTheSameAsItsRepeat(t *testing.T) {
 				t.Errorf("the repeat is message %d, and the inbox has %q", saved.Message, held)
 			}
 		})
+	}
+}
+
+// The service had deleted both texts before the upgrade, or they are sealed. So the first copy does not have its repeat's name.
+func TestARepeatOfANamelessTextIsNotCalledLost(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases[4:] {
+		for _, kind := range []string{"deleted", "sealed"} {
+			t.Run(release+" "+kind, func(t *testing.T) {
+				t.Parallel()
+				u := upgradeSource(t, release+"-"+kind, "untold.toml")
+				u.expectLoss("with-one", "[[2 2]] [[1 1]]")
+				testkit.Must(0, u.open().Send(testkit.Context(t), letter("k2", "two"), nil))
+				u.expectLoss("with-two", "[] [] unchecked [[3 3]] []")
+				u.expectLoss("with-two", nothing)
+			})
+		}
 	}
 }

@@ -14,8 +14,10 @@ import (
 // earlierTexts is how many of a stream's last texts the inbox of an earlier release remembered.
 const earlierTexts = 1024
 
-// ErrEarlierText is told once. The letter's next try sends the text anew.
-var ErrEarlierText = fmt.Errorf("an earlier release was interrupted as it sent this text, and %w", message.ErrForgotten)
+// ErrEarlierSend holds for every try of a letter under one key. Only another key, which is its caller's word, sends it.
+var ErrEarlierSend = errors.New("this may repeat a send that an earlier release left unfinished")
+
+var errEarlierText = fmt.Errorf("%w, and the inbox no longer knows whether its text arrived. To deliver it as new, give it a new key", ErrEarlierSend)
 
 // carried is how an earlier release has sent a part. It stays for good, since the letter may be repeated at any time.
 // Without the letter's key it confirms no guess at the part.
@@ -116,12 +118,7 @@ func (c *Courier) findEarlierText(ctx context.Context, letter *Sending) ([]textR
 	}
 	switch entry, forgotten := c.File.findText(list, letter.earlierText); {
 	case forgotten:
-		return nil, errors.Join(ErrEarlierText, c.File.Update(func(c *Conversation) {
-			c.carried = slices.DeleteFunc(c.carried, func(part carried) bool { return part.Name == letter.earlierText.Name })
-			if q := c.queuedAs(letter.Letter()); q != nil {
-				q.Places = nil
-			}
-		}))
+		return nil, errEarlierText
 	case entry.Number != 0:
 		saved := []textReceipt{{entry, entry.Number}}
 		if err := c.recordTexts(l, []*Sending{letter}, saved); err != nil {
@@ -156,32 +153,46 @@ func findEarlierFiles(ctx context.Context, l SendLine, letter *Sending) ([]messa
 // The first release recorded nothing before it sent a text. So the inbox's next message may be that of an interrupted command, or of
 // one that succeeded with a later copy of the file. If it has the words of the first send since, only the user can tell which.
 
-// firstReleasesText returns the ID of the record that stands for such a text, if there is one, and whether the inbox has these words there.
-func (c *Courier) firstReleasesText(ctx context.Context, text []byte) (id string, same bool, _ error) {
-	at := slices.IndexFunc(c.File.earlierSends, earlierSend.isGuess)
+// firstReleasesText returns the ID of the record that stands for such a text, if the inbox has these words in its place. It drops the guess if that place has none.
+func (c *Courier) firstReleasesText(ctx context.Context, text []byte) (id string, _ error) {
+	at := slices.IndexFunc(c.File.earlierSends, func(r earlierSend) bool { return r.has(anyText) })
 	if at < 0 {
-		return "", false, nil
+		return "", nil
 	}
 	r := c.File.earlierSends[at]
-	if text == nil {
-		return r.ID, false, nil
+	sought := c.File.carryText("", text, r.Parts[slices.IndexFunc(r.Parts, earlierPart.isText)])
+	var list message.List
+	if err := c.ThroughLosses(ctx, func() error {
+		l, err := c.ConnectFor(ctx)
+		if err != nil {
+			return err
+		}
+		defer l.Close()
+		return l.WhilePermitted(ctx, nil, func(ctx context.Context) (err error) {
+			list, err = l.Stream().List(ctx, message.Tally{})
+			return err
+		})
+	}); err != nil {
+		return "", err
+	} else if entry, _ := c.File.findText(list, sought); entry.Number != 0 {
+		return r.ID, nil
+	} else if slices.ContainsFunc(list.Entries, func(e message.Entry) bool {
+		return e.Kind == message.ItemMessage && e.Number == sought.Place && e.Was != message.Print{}
+	}) {
+		return "", nil
 	}
-	l, err := c.ConnectFor(ctx)
-	if err != nil {
-		return "", false, err
-	}
-	defer l.Close()
-	list, err := listOf(ctx, l)
-	entry, _ := c.File.findText(list, c.File.carryText("", text, r.Parts...))
-	return r.ID, entry.Number != 0, err
+	return "", c.File.Update(func(c *Conversation) {
+		for i, other := range c.earlierSends {
+			c.earlierSends[i].Parts = slices.DeleteFunc(other.Parts, func(p earlierPart) bool { return p.Name == anyText })
+		}
+		c.earlierSends = slices.DeleteFunc(c.earlierSends, func(r earlierSend) bool { return len(r.Parts) == 0 })
+	})
 }
 
 // offerFirstReleasesText makes it a dead command's, so that the user is asked.
 func (c *Courier) offerFirstReleasesText(ctx context.Context, text []byte) error {
-	var id string
-	var same bool
-	err := c.ThroughLosses(ctx, func() (err error) { id, same, err = c.firstReleasesText(ctx, text); return err })
-	if err != nil || !same {
+	id, err := c.firstReleasesText(ctx, text)
+	if id == "" || slices.ContainsFunc(c.File.earlierSends, func(r earlierSend) bool { return r.ID == id && r.Stopped == userSaidNo }) {
 		return err
 	}
 	return c.File.Update(func(c *Conversation) {
@@ -192,15 +203,11 @@ func (c *Courier) offerFirstReleasesText(ctx context.Context, text []byte) error
 
 // passFirstReleasesText precedes a letter that has not taken it over.
 func (c *Courier) passFirstReleasesText(ctx context.Context, letter *Sending) error {
-	var id string
-	var same bool
-	err := c.ThroughLosses(ctx, func() (err error) { id, same, err = c.firstReleasesText(ctx, letter.Words); return err })
-	if err != nil || id == "" {
+	id, err := c.firstReleasesText(ctx, letter.Words)
+	if id == "" {
 		return err
-	} else if same {
-		c.Notice("The inbox has the same text from the first release, which kept no record of it. This one counts as new.")
 	}
-	return HeldKey{Key: id, file: c.File}.Erase()
+	return letter.stopIfLike(func(r earlierSend) bool { return r.ID == id })
 }
 
 // Unsent is a message or a file of a stream that an app has stored by itself, and for which it has had no receipt.

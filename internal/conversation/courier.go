@@ -169,7 +169,7 @@ func (c *Courier) sendTexts(ctx context.Context, letters []*Sending) (int, error
 		return 0, err
 	}
 	var saved []textReceipt
-	for forked := true; forked; forked = len(saved) == 0 && errors.Is(err, message.ErrForked) && !errors.Is(err, ErrEarlierText) {
+	for forked := true; forked; forked = len(saved) == 0 && errors.Is(err, message.ErrForked) {
 		if saved, err = c.findEarlierText(ctx, letters[0]); saved == nil && err == nil {
 			saved, err = c.sendAtEnd(ctx, letters)
 		}

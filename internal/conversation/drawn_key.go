@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -93,8 +94,10 @@ func (c *Courier) DrawKey(ctx context.Context, request KeyRequest) (held HeldKey
 		for _, other := range dead {
 			c.dropKey(other.Key)
 		}
-		for i := range c.earlierSends { // the user has said that it is none of those
-			c.earlierSends[i].Heard = 0
+		for i, r := range c.earlierSends { // the user has said that it is none of those
+			if c.earlierSends[i].Heard = 0; slices.ContainsFunc(dead, func(k HeldKey) bool { return k.Key == r.ID }) {
+				c.earlierSends[i].Stopped = cmp.Or(r.Stopped, userSaidNo)
+			}
 		}
 		c.keys = append(c.keys, drawnKey{drawn.Key, letterUnder(drawn.Key)})
 	})

@@ -24,6 +24,9 @@ import (
 // anyText names the text, if there was one, that the first release sent last. It recorded nothing of that.
 const anyText = "any text"
 
+// userSaidNo stands in a record's Stopped once its user has said that a letter is not that send.
+const userSaidNo = "no"
+
 var errDamagedRecord = errors.New("its record of an unfinished send is damaged")
 
 // earlierSend is such a record. Its ID is also its key, if it had none.
@@ -34,8 +37,10 @@ type earlierSend struct {
 	// Readers is a digest of that and of the keys for which it has sealed, from version 6.
 	Readers string `toml:"readers,omitempty"`
 	// Heard is the lastRound's, or zero. Until heard gives another, the same command is its repeat, as those releases promised.
-	Heard uint64        `toml:"heard,omitzero"`
-	Parts []earlierPart `toml:"part"`
+	Heard uint64 `toml:"heard,omitzero"`
+	// Stopped is the digest of the key whose letter was stopped for being like it. Any other key is then the caller's word that its letter is new.
+	Stopped string        `toml:"stopped,omitempty"`
+	Parts   []earlierPart `toml:"part"`
 
 	// These are only read.
 	Round     uint64 `toml:"round,omitzero"`
@@ -151,9 +156,8 @@ func (c *Conversation) saveSends(d *document) {
 func (c *Conversation) convertSend(r earlierSend) {
 	if len(r.Parts) == 0 {
 		return
-	} else if c.tries++; r.Command == "" && r.Round != c.round.Number { // a reply has closed it, and its release has called any repeat new
-		return
 	}
+	c.tries++
 	converted := earlierSend{ID: r.ID, Command: r.Command, Readers: r.Readers, Parts: r.Parts}
 	if !r.isGuess() {
 		if c.keys = append(c.keys, drawnKey{Key: r.ID}); r.Round == c.round.Number {
@@ -184,6 +188,9 @@ func (c *Conversation) convertQueued(r earlierSend) queued {
 		}
 	} else if slices.ContainsFunc(unnumbered, func(p earlierPart) bool { return c.State.IsLastFile(p.ResumeKey) }) {
 		q.Files = append(q.Files, last)
+	}
+	if len(q.Files) < len(unnumbered) {
+		q.FilesAmong = last
 	}
 	return q
 }
@@ -260,10 +267,47 @@ func (s *Sending) adoptEarlier() error {
 		})
 	}
 	s.earlierText = f.carriedAs(s.carriedText())
+	adopted := s.earlierText.Name != ""
 	for i, file := range s.Files {
 		s.Files[i].earlier = f.carriedAs(s.carriedFile(file))
+		adopted = adopted || s.Files[i].earlier.Name != ""
 	}
-	return err
+	if err != nil || adopted {
+		return err
+	}
+	return s.stopIfLike(s.isLike)
+}
+
+// isLike reports whether the letter has a record's text or, if neither has a text, may have one of its files.
+func (s *Sending) isLike(r earlierSend) bool {
+	c := &s.file.Conversation
+	if c.digestOfKey(r.ID) == s.key {
+		return false
+	} else if s.Text != nil && !r.has(anyText) {
+		return r.has(c.digest("\x00" + string(s.Words)))
+	}
+	hasText := slices.ContainsFunc(r.Parts, func(p earlierPart) bool { return p.isText() && p.Name != anyText })
+	return (!hasText || r.Command == "") && slices.ContainsFunc(r.Parts, func(p earlierPart) bool {
+		return !p.isText() && slices.ContainsFunc(s.Files, func(file Attachment) bool { return p.Base == "" || p.Base == c.baseDigest(file.Path) })
+	})
+}
+
+// stopIfLike returns ErrEarlierSend to the first letter that is like a record, and to its every repeat.
+func (s *Sending) stopIfLike(isLike func(earlierSend) bool) error {
+	stops := func(r earlierSend) bool { return (r.Stopped == "" || r.Stopped == s.key) && isLike(r) }
+	if !slices.ContainsFunc(s.file.earlierSends, stops) {
+		return nil
+	}
+	var stopped error
+	err := s.file.Update(func(c *Conversation) {
+		for i, r := range c.earlierSends {
+			if stops(r) {
+				c.earlierSends[i].Stopped, c.earlierSends[i].Heard = s.key, 0
+				stopped = fmt.Errorf("%w. To finish that send, give its files their old paths, and use the key %s. To deliver this as new, use a new key", ErrEarlierSend, r.ID)
+			}
+		}
+	})
+	return cmp.Or(err, stopped)
 }
 
 // repeats reports whether the letter is what a record's command, which had no key, would send.
@@ -281,7 +325,9 @@ func (s *Sending) repeats(c *Conversation, r earlierSend) bool {
 		names = append(names, c.digest(file.Path))
 	}
 	if r.Command == "" {
-		return slices.ContainsFunc(names, r.has)
+		mayHaveMoved := s.Files != nil && slices.ContainsFunc(r.Parts, func(p earlierPart) bool { return !p.isText() }) &&
+			!slices.ContainsFunc(names[len(names)-len(s.Files):], r.has)
+		return slices.ContainsFunc(names, r.has) && !mayHaveMoved
 	}
 	command := "\x01" + strings.Join(slices.Sorted(slices.Values(names)), "")
 	if s.For != "" {

@@ -2,6 +2,7 @@ package conversation
 
 import (
 	"crypto/sha256"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,7 +48,9 @@ func TestAnEarlierReleasesSendIsCarriedOnByItsCommandUntilAReply(t *testing.T) {
 				return text
 			}
 			for _, key := range []string{"k", "k", "another"} {
-				if carries(key, c.path) != (key == "k" && !replied) {
+				if key == "k" && replied {
+					expectStopped(t, file, key, c.text, c.path)
+				} else if carries(key, c.path) != (key == "k") {
 					t.Errorf("%s, after a reply: %v: a script's letter under %q is taken wrongly", c.fixture, replied, key)
 				}
 			}
@@ -58,8 +61,17 @@ func TestAnEarlierReleasesSendIsCarriedOnByItsCommandUntilAReply(t *testing.T) {
 	}
 }
 
+func expectStopped(t *testing.T, file *File, key, text, path string) {
+	t.Helper()
+	if _, err := testkit.Must(Open(file.path, nil)).Begin(t.Context(), nil, key, []byte(text), at(path)); !errors.Is(err, ErrEarlierSend) {
+		t.Errorf("the letter under %q gets %v", key, err)
+	}
+}
+
 func TestATextOfVersion1GoesOnlyWithItsOwnFiles(t *testing.T) {
-	if sending := begin(t, openFixture(t, "version1.toml"), "k", "tip", "/tmp/tip/other.pdf"); sending.earlierText.Prints != nil {
+	file := openFixture(t, "version1.toml")
+	expectStopped(t, file, "first", "tip", "/tmp/tip/other.pdf") // its folder may have moved
+	if sending := begin(t, file, "k", "tip", "/tmp/tip/other.pdf"); sending.earlierText.Prints != nil {
 		t.Errorf("another letter has %+v", sending.earlierText)
 	}
 }
@@ -84,6 +96,14 @@ func TestTheOutboxOfVersion5KnowsItsSavedFiles(t *testing.T) {
 		c.outbox = []queued{c.convertQueued(saved)}
 		if _, files := c.comingAgain(); !slices.Equal(files, history.want) {
 			t.Errorf("after %d files, the outbox has %v", history.files, files)
+		}
+		c.savedHead = message.LedgerHead{}
+		c.carryOnSaved(numbering{last: history.files}, nil, false)
+		c.savedHead.Earlier.Files = message.Runs{{1, history.files}}
+		if loss := testkit.Must(c.Lost(Finding{})); history.want == nil && (loss.Files != nil || loss.UncheckedFiles.Count() != history.files) {
+			t.Errorf("any of them may come again, and the source is told %+v", *loss)
+		} else if history.want != nil && (loss.UncheckedFiles != nil || loss.Files.Count() != history.files-1) {
+			t.Errorf("the last comes again, and the source is told %+v", *loss)
 		}
 	}
 }

@@ -65,7 +65,7 @@ func CreateFor(reporters seal.Cards, path string, state message.State, key *Key,
 		return nil, err
 	}
 	f := &File{Conversation: Conversation{State: state}, path: home.target, home: home, key: key, Timeout: timeout}
-	f.carryOnSaved(numbering{last: state.File.Number}, nil)
+	f.carryOnSaved(numbering{last: state.File.Number}, nil, state.Marks.Has(message.OldMark)) // which does not show whether it has had one
 	if f.bookRecent(); f.lacksOwnerSecret() {
 		rand.Read(f.ownerSecret[:])
 	}

@@ -101,7 +101,7 @@ func (d document) conversation() (c Conversation, err error) {
 	c.savedHead, c.version = d.Saved, d.Version
 	c.savedHead.Files = max(c.savedHead.Files, files.last)
 	if err = c.loadSends(d); c.version < 7 { // late, since it notes how many replies have come
-		c.carryOnSaved(files, d.LatestLoss)
+		c.carryOnSaved(files, d.LatestLoss, message.UncountedLosses(d.Stream) > 0)
 	}
 	return c, err
 }

@@ -24,8 +24,8 @@ type savedGone struct {
 }
 
 // carryOnSaved begins the ledger of a conversation that an earlier release or an app has kept so far.
-func (c *Conversation) carryOnSaved(files numbering, told *savedLoss) {
-	kept := message.EarlierRecords{FileCount: files.last}
+func (c *Conversation) carryOnSaved(files numbering, told *savedLoss, hadLoss bool) {
+	kept := message.EarlierRecords{FileCount: files.last, HadLoss: hadLoss, Sealed: c.Reporters != nil}
 	for _, file := range files.known {
 		kept.Files = append(kept.Files, message.Item{Kind: message.ItemFile, Number: file.Number, Print: file.Print})
 	}
@@ -66,6 +66,9 @@ func (c *Conversation) Lost(found Finding) (*message.Loss, error) {
 		return nil, err
 	}
 	texts, files := c.comingAgain()
+	for _, letter := range c.outbox {
+		loss = loss.Doubting(message.Loss{Files: message.Runs{{0, letter.FilesAmong}}})
+	}
 	return loss.Without(found.Resent).Without(message.Loss{Messages: message.RunsOf(texts...), Files: message.RunsOf(files...)}), nil
 }
 

@@ -36,6 +36,8 @@ type queued struct {
 	// These are the numbers on its receipts so far.
 	Text  uint64   `toml:"text,omitzero"`
 	Files []uint64 `toml:"files,omitempty"`
+	// FilesAmong is the last number that a saved file of it may have, if version 5 has left that open.
+	FilesAmong uint64 `toml:"files_among,omitzero"`
 	// Earlier is set if an earlier release has queued it, and Places has where that has sent its text.
 	Earlier bool          `toml:"earlier,omitempty"`
 	Places  []earlierPart `toml:"place,omitempty"`

@@ -9,28 +9,52 @@ import (
 )
 
 // Loss is what an inbox has lost of all that one copy of a source has seen it have. It wraps ErrLost.
-type Loss struct{ Messages, Files Runs }
-
-// Harmless reports whether nothing is gone.
-func (l *Loss) Harmless() bool { return len(l.Messages)+len(l.Files) == 0 }
-
-// Without returns what another lacks.
-func (l *Loss) Without(other Loss) *Loss {
-	return &Loss{l.Messages.Without(other.Messages), l.Files.Without(other.Files)}
+type Loss struct {
+	Messages, Files Runs
+	// These may need sending again too. An earlier release has kept too little to tell, so they are empty unless one began the stream.
+	UncheckedMessages, UncheckedFiles Runs
 }
 
-// Within returns what another has too.
+// Harmless reports whether nothing is gone or unchecked.
+func (l *Loss) Harmless() bool {
+	return len(l.Messages)+len(l.Files)+len(l.UncheckedMessages)+len(l.UncheckedFiles) == 0
+}
+
+// Without returns what another does not name.
+func (l *Loss) Without(other Loss) *Loss {
+	messages, files := other.Messages.With(other.UncheckedMessages), other.Files.With(other.UncheckedFiles)
+	return &Loss{l.Messages.Without(messages), l.Files.Without(files), l.UncheckedMessages.Without(messages), l.UncheckedFiles.Without(files)}
+}
+
+// Within returns what another names too.
 func (l *Loss) Within(other Loss) *Loss { return l.Without(*l.Without(other)) }
 
+// Doubting returns the loss, with what another names of it as unchecked.
+func (l *Loss) Doubting(other Loss) *Loss {
+	doubted := l.Within(other)
+	return &Loss{l.Messages.Without(doubted.Messages), l.Files.Without(doubted.Files), l.UncheckedMessages.With(doubted.Messages), l.UncheckedFiles.With(doubted.Files)}
+}
+
 func (l *Loss) Error() string {
-	var lost []string
-	if len(l.Messages) > 0 {
-		lost = append(lost, l.Messages.Name("message"))
+	lost, unchecked := nameParts(l.Messages, l.Files), nameParts(l.UncheckedMessages, l.UncheckedFiles)
+	text := fmt.Sprintf("%v: %s", ErrLost, cmp.Or(lost, "none that this copy has seen"))
+	if unchecked == "" {
+		return text
+	} else if lost == "" {
+		text = ErrWentBack.Error()
 	}
-	if len(l.Files) > 0 {
-		lost = append(lost, l.Files.Name("file"))
+	return text + "; an earlier release kept too little to check " + unchecked
+}
+
+func nameParts(messages, files Runs) string {
+	var names []string
+	if len(messages) > 0 {
+		names = append(names, messages.Name("message"))
 	}
-	return fmt.Sprintf("%v: %s", ErrLost, cmp.Or(strings.Join(lost, ", and "), "none that this copy has seen"))
+	if len(files) > 0 {
+		names = append(names, files.Name("file"))
+	}
+	return strings.Join(names, ", and ")
 }
 
 // Unwrap returns ErrLost.
@@ -77,7 +101,8 @@ const (
 	recordSaved   = 's' // it has had a receipt
 	recordListed  = 'l' // a list has had it
 	recordTold    = 't' // the source has been told that it is gone, which holds until its next receipt
-	recordVoid    = 'v' // it is of no use, and has no number
+	recordDoubted = 'd' // likewise, but as unchecked
+	recordVoid    = 'v' // it is of no use, or may be only a skipped place
 	recordOldFile = 'o' // an earlier release has numbered it, and may have told that it is gone
 )
 
@@ -166,8 +191,10 @@ func (l Ledger) learn(had things, list List) {
 			continue
 		case known != nil:
 			entry.Number = known.Number
-		case entry.Kind == ItemFile && entry.Print == Print{}, entry.Unsure && !l.Earlier.had(entry.Number):
+		case entry.Kind == ItemFile && entry.Print == Print{}:
 			continue
+		case entry.Unsure && !l.Earlier.had(entry.Number):
+			news = recordVoid
 		case entry.Kind == ItemFile:
 			entry.Number = l.numberFile(entry.Item)
 		case l.Earlier.hasTold(entry):
@@ -188,14 +215,12 @@ func (l Ledger) Lacks(list List, met Verdict) (*Loss, error) {
 	}
 	held := had.within(list)
 	earlier, isGone := l.earlierLacks(had, held, list, met), goneFrom(list, held)
-	return &Loss{had.numbers(ItemMessage, isGone).With(earlier.Messages), had.numbers(ItemFile, isGone).With(earlier.Files)}, nil
+	loss := &Loss{Messages: had.numbers(ItemMessage, isGone).With(earlier.Messages), Files: had.numbers(ItemFile, isGone).With(earlier.Files)}
+	return l.withDoubts(loss, had, held, list, met), nil
 }
 
 func goneFrom(list List, held map[*thing]bool) func(*thing) bool {
-	return func(t *thing) bool {
-		forgotten := t.Kind == ItemMessage && t.Was != Print{} && t.Number <= list.Forgotten // by an earlier format, which still had it
-		return (t.news == recordSaved || t.news == recordListed) && !held[t] && !forgotten
-	}
+	return func(t *thing) bool { return t.counts() && !held[t] && !list.hasForgotten(t.Entry) }
 }
 
 // Pass moves the ledger on to that copy, once the source has been told what it lacks.
@@ -206,10 +231,13 @@ func (l Ledger) Pass(list List, met Verdict) error {
 	}
 	held := had.within(list)
 	earlier, isGone := l.earlierLacks(had, held, list, met), goneFrom(list, held)
+	mistakable := l.past().mistakable(had, list, met)
 	for _, t := range had.all {
 		if isGone(t) || t.news == recordOldFile && earlier.Files.Has(t.Number) {
-			t.news = recordTold
-			l.add(recordTold, t.Entry)
+			if t.news = recordTold; t.Kind == ItemMessage && mistakable.Messages.Has(t.Number) || t.Kind == ItemFile && mistakable.Files.Has(t.Number) {
+				t.news = recordDoubted
+			}
+			l.add(t.news, t.Entry)
 		}
 	}
 	if l.Earlier.noteTold(&earlier); l.Earlier != nil { // the inbox gives the later numbers to other files
@@ -221,11 +249,11 @@ func (l Ledger) Pass(list List, met Verdict) error {
 	return nil
 }
 
-// Told returns all that the source has been told is gone, and has had no receipt for since.
+// Told returns all that the source has been told is gone or unchecked, and has had no receipt for since.
 func (l Ledger) Told() (Loss, error) {
 	had, err := l.read(ItemMessage, ItemFile)
-	isTold := func(t *thing) bool { return t.news == recordTold }
-	return Loss{had.numbers(ItemMessage, isTold), had.numbers(ItemFile, isTold)}, err
+	isTold, isDoubted := func(t *thing) bool { return t.news == recordTold }, func(t *thing) bool { return t.news == recordDoubted }
+	return Loss{had.numbers(ItemMessage, isTold), had.numbers(ItemFile, isTold), had.numbers(ItemMessage, isDoubted), had.numbers(ItemFile, isDoubted)}, err
 }
 
 // thing is a text or a file, as all its records leave it.
@@ -233,6 +261,9 @@ type thing struct {
 	Entry
 	news byte // of its latest record that counts, or zero once it has turned out to be another thing
 }
+
+// counts reports whether the source relies on the inbox to have it.
+func (t *thing) counts() bool { return t.news == recordSaved || t.news == recordListed }
 
 type thingKey struct {
 	ItemKind

@@ -16,6 +16,12 @@ type earlierPast struct {
 	// Unbroken says that it had met no loss, so a gap in a list is none that it has been told of.
 	Unbroken bool `toml:"unbroken,omitempty"`
 	Listed   bool `toml:"listed,omitempty"`
+	// MayBeTold says that it had passed a loss without keeping what that took.
+	MayBeTold bool `toml:"may_be_told,omitempty"`
+	// Sealed says that its parts up to these last numbers had their names from their envelopes, which no repeat has.
+	Sealed      bool   `toml:"sealed,omitempty"`
+	LastMessage uint64 `toml:"last_message,omitzero"`
+	LastFile    uint64 `toml:"last_file,omitzero"`
 }
 
 // EarlierRecords is what a conversation of an earlier release has kept beside its state.
@@ -23,6 +29,8 @@ type EarlierRecords struct {
 	Files     []Item // the last, under the source's numbers
 	FileCount uint64
 	Told      Loss // the latest
+	HadLoss   bool // which the state does not count
+	Sealed    bool
 }
 
 // CarryOn begins an empty ledger with the past of a state that had none.
@@ -62,6 +70,8 @@ func (l Ledger) CarryOn(state State, kept EarlierRecords) {
 		past.Messages = Runs{{0, state.covered.LastMessage}}.after(0)
 		past.UnseenFiles = state.covered.Files - min(state.covered.Files, l.Files)
 	}
+	past.MayBeTold = kept.HadLoss || state.Losses > 1 || state.Losses == 1 && kept.Told.Harmless()
+	past.Sealed, past.LastMessage, past.LastFile = kept.Sealed, max(state.Saved.Number, state.covered.LastMessage), l.Files
 	past.noteTold(&kept.Told)
 	past.Messages = past.Messages.With(RunsOf(recent...))
 	past.Told = past.Told.Without(past.Messages)
@@ -103,14 +113,12 @@ func (l Ledger) earlierLacks(had things, held map[*thing]bool, list List, met Ve
 	if loss.Messages = RunsOf(missing...); met.hasBase && !p.Unbroken {
 		return loss
 	}
-	unseen := p.UnseenFiles
 	for _, entry := range list.Entries {
 		if entry.Kind == ItemMessage {
 			listed = append(listed, entry.Number)
-		} else if unseen > 0 && entry.Number > p.UnknownFiles && had.find(entry) == nil {
-			unseen--
 		}
 	}
+	unseen := p.UnseenFiles - min(p.UnseenFiles, p.unknownFiles(had, list, 0))
 	unlisted := p.Messages.after(list.Forgotten).Without(RunsOf(listed...))
 	if list.Tally.Messages == list.Tally.LastMessage { // it has no gap, so a place that it does not list is a repeat's
 		unlisted = unlisted.after(list.Tally.LastMessage)
@@ -125,4 +133,14 @@ func (l Ledger) earlierLacks(had things, held map[*thing]bool, list List, met Ve
 	})
 	loss.Files = p.Files.Without(numbered).after(list.Tally.Files).With(absent).With(Runs{{0, l.Files + unseen}}.after(l.Files))
 	return loss
+}
+
+// unknownFiles counts those in a list, beyond a number of the inbox's, for which the source has no number.
+func (p *earlierPast) unknownFiles(had things, list List, after uint64) (count uint64) {
+	for _, entry := range list.Entries {
+		if entry.Kind == ItemFile && entry.Number > max(after, p.UnknownFiles) && had.find(entry) == nil {
+			count++
+		}
+	}
+	return count
 }

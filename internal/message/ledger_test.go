@@ -33,7 +33,7 @@ func TestALossIsPutInWords(t *testing.T) {
 	for want, loss := range map[string]*Loss{
 		"file 4":                             {Files: RunsOf(4)},
 		"messages 2, 4 to 6":                 {Messages: RunsOf(2, 4, 5, 6)},
-		"messages 1 to 2, and files 1, 3000": {RunsOf(1, 2), RunsOf(1, 3000)},
+		"messages 1 to 2, and files 1, 3000": {Messages: RunsOf(1, 2), Files: RunsOf(1, 3000)},
 	} {
 		if loss.Error() != ErrLost.Error()+": "+want {
 			t.Errorf("%q, want %q", loss, want)

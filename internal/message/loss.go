@@ -13,6 +13,8 @@ var ErrWentBack = fmt.Errorf("the inbox has gone back to an older copy of its st
 type Verdict struct {
 	missing []Item
 	hasBase bool
+	proven  Tally // the store has shown that it has all up to these numbers
+	last    Print // of the state's last place
 }
 
 // Verdict returns that of the loss which has ended the stream.
@@ -27,6 +29,7 @@ type finding struct {
 	Remains
 	shown   MarkSet
 	missing []Item // the messages and files of the recent list that are gone
+	proven  Tally
 }
 
 // onLost is called with the lock held. It returns the cause of the stream's end, or ErrBusy if the inbox must be asked again.
@@ -44,15 +47,20 @@ func (s *Stream) onLost(c *connection, additions Additions) error {
 		return ErrBusy
 	}
 	s.loss, s.untold = fmt.Errorf("%w", ErrWentBack), s.state.assess(*remains) // an error of its own, which Tell knows again
-	s.verdict = Verdict{s.untold.missing, s.untold.HasBase}
+	s.verdict = Verdict{s.untold.missing, s.untold.HasBase, s.untold.proven, MessageItem(s.state.Saved).Print}
 	return s.loss
 }
 
 // assess takes in the answer to the state's recent list.
 func (s *State) assess(remains Remains) *finding {
 	found := &finding{Remains: remains, shown: s.Marks}
+	if remains.HasBase {
+		found.proven = s.recent.base.tally
+	}
 	for i, item := range s.Recent() {
-		if !remains.Has[i] && (item.Kind == ItemMessage || item.Kind == ItemFile) {
+		if remains.Has[i] && item.Kind == ItemMessage {
+			found.proven.LastMessage = max(found.proven.LastMessage, item.Number)
+		} else if !remains.Has[i] && (item.Kind == ItemMessage || item.Kind == ItemFile) {
 			found.missing, found.HasBase = append(found.missing, item), found.HasBase && !remains.Forgotten.Covers(item)
 		}
 	}

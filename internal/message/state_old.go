@@ -19,7 +19,7 @@ type storedStateV2 struct {
 type storedStateV3 struct {
 	V2            storedStateV2
 	Name          StreamID
-	_             uint32 // its losses
+	Losses        uint32
 	Rejoin, Shift uint64 // Shift is how far the application's numbers for replies are ahead of the inbox's
 	_             uint64
 	ListSizes     [3]uint16
@@ -42,7 +42,7 @@ type storedStateV6 struct {
 	_  [16]byte
 }
 
-func decodeOldState(version string, raw []byte) (_ State, addresses string, err error) {
+func decodeOldState(version string, raw []byte) (_ State, addresses string, losses uint32, err error) {
 	var v6 storedStateV6
 	v4 := &v6.V5.V4
 	v3, v2 := &v4.V3, &v4.V3.V2
@@ -69,7 +69,7 @@ func decodeOldState(version string, raw []byte) (_ State, addresses string, err 
 		lists += int(size)
 	}
 	if err != nil || lists > len(raw) {
-		return State{}, "", errDamagedState
+		return State{}, "", 0, errDamagedState
 	}
 	s := State{
 		Hello:  Hello{Saved: v2.Saved, Had: Had{Taken: v2.Taken, File: v2.File}, Rejoin: v3.Rejoin},
@@ -85,5 +85,5 @@ func decodeOldState(version string, raw []byte) (_ State, addresses string, err 
 		s.Marks = SetOf(OldMark)
 		s.recent.base = checkpoint{s.Marks, s.Taken.Number, Tally{held, held, s.File.Number}}
 	}
-	return s, string(raw[lists:]), nil
+	return s, string(raw[lists:]), v3.Losses, nil
 }

@@ -102,7 +102,7 @@ func FuzzStateContent(f *testing.F) {
 }
 
 func TestAStateOfVersion1MayHaveSentFiles(t *testing.T) {
-	s, _, err := decodeOldState("lanternpost-stream-v1", Encode(nil, storedStateV1{Expiry: 1}))
+	s, _, _, err := decodeOldState("lanternpost-stream-v1", Encode(nil, storedStateV1{Expiry: 1}))
 	if err != nil || !s.Marks.Has(OldMark) {
 		t.Errorf("it has the marks %x: %v", s.Marks, err)
 	}

@@ -70,28 +70,39 @@ func appendCheckpoint(raw []byte, c checkpoint) []byte {
 // ParseState reads what Text wrote, now or in an earlier version. An application that stored
 // the state has kept the replies that it had taken by then.
 func ParseState(text string) (State, error) {
+	state, _, err := parseState(text)
+	return state, err
+}
+
+// UncountedLosses returns how many a stored state from before there were marks had passed. Its Losses begin anew.
+func UncountedLosses(text string) uint32 {
+	_, losses, _ := parseState(text) // a damaged one has none
+	return losses
+}
+
+func parseState(text string) (_ State, uncountedLosses uint32, _ error) {
 	version, encoded, _ := strings.Cut(strings.Trim(text, "\ufeff \t\r\n"), ":")
 	raw, err := base64.RawURLEncoding.DecodeString(encoded)
 	end := len(raw) - crc32.Size
 	if err != nil || end < 0 || crc32.ChecksumIEEE(raw[:end]) != binary.BigEndian.Uint32(raw[end:]) {
-		return State{}, errDamagedState
+		return State{}, 0, errDamagedState
 	}
 	var state State
 	var addresses string
 	if number := markedVersions[version+":"]; number != 0 {
 		state, addresses, err = decodeState(raw[:end], number)
 	} else {
-		state, addresses, err = decodeOldState(version, raw[:end])
+		state, addresses, uncountedLosses, err = decodeOldState(version, raw[:end])
 	}
 	if err != nil {
-		return State{}, errDamagedState
+		return State{}, 0, errDamagedState
 	}
 	address, former, _ := strings.Cut(addresses, " ")
 	if state.Inbox, err = parseAddress(address, checkStoredHostPort); err != nil {
-		return State{}, err
+		return State{}, 0, err
 	}
 	state.Version, state.Kept, state.Former = Version, state.Taken.Number, strings.TrimSpace(former)
-	return state, nil
+	return state, uncountedLosses, nil
 }
 
 func decodeState(raw []byte, version int) (_ State, addresses string, _ error) {

@@ -18,6 +18,7 @@ const (
 	statusSaved     = "saved"
 	statusCancelled = "cancelled"
 	statusLost      = "lost"
+	statusUnchecked = "unchecked"
 )
 
 const (

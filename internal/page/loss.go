@@ -25,11 +25,12 @@ type loss struct {
 }
 
 type gone struct {
-	Runs message.Runs `json:"gone"`
+	Runs      message.Runs `json:"gone"`
+	Unchecked message.Runs `json:"unchecked,omitempty"`
 }
 
 func (l *loss) parts() lanternpost.Loss {
-	return lanternpost.Loss{Messages: l.Messages.Runs, Files: l.Files.Runs}
+	return lanternpost.Loss{Messages: l.Messages.Runs, Files: l.Files.Runs, UncheckedMessages: l.Messages.Unchecked, UncheckedFiles: l.Files.Unchecked}
 }
 
 func (l *loss) repeats(other *loss) bool {
@@ -50,8 +51,10 @@ func (s *session) judge(gone lanternpost.Loss) (statusOf func(*entry) string, _ 
 				parts.Files = parts.Files.With(message.RunsOf(f.Number))
 			}
 		}
-		if parts.Within(gone).Harmless() {
+		if named := gone.Within(parts); named.Harmless() {
 			return statusSaved
+		} else if named.Messages == nil && named.Files == nil {
+			return statusUnchecked
 		}
 		return statusLost
 	}, err
@@ -74,7 +77,7 @@ func (s *session) tellLoss(told *lanternpost.Loss) error {
 func (b *board) showLoss(told *lanternpost.Loss, earlier uint32, statusOf func(*entry) string) error {
 	err := errUnacknowledged
 	b.set(func(v *view) {
-		l := &loss{v.Version, gone{told.Messages}, gone{told.Files}, earlier}
+		l := &loss{v.Version, gone{told.Messages, told.UncheckedMessages}, gone{told.Files, told.UncheckedFiles}, earlier}
 		for i := range v.Entries {
 			switch e := &v.Entries[i]; {
 			case e.Status == statusQueued:

@@ -71,6 +71,9 @@ func (inWords) lost(loss *lanternpost.Loss) error {
 	if loss.Files != nil {
 		advice += fmt.Sprintf("Send again %s.\n", loss.Files.Name("file"))
 	}
+	if loss.UncheckedMessages != nil || loss.UncheckedFiles != nil {
+		advice += "Ask the newsroom whether it has what cannot be checked, or send that again too.\n"
+	}
 	_, err := fmt.Fprintf(os.Stderr, "Warning: %v.\n%sNothing else is gone that this copy of the conversation has seen saved, unless it is part of a letter that is not finished.\n", loss, advice)
 	return err
 }
@@ -133,7 +136,14 @@ func (inJSON) reply(reply lanternpost.Received) error {
 }
 
 func (inJSON) lost(loss *lanternpost.Loss) error {
-	return fields{"messages": append(lanternpost.Runs{}, loss.Messages...), "files": append(lanternpost.Runs{}, loss.Files...)}.print("lost")
+	f := fields{"messages": append(lanternpost.Runs{}, loss.Messages...), "files": append(lanternpost.Runs{}, loss.Files...)}
+	if loss.UncheckedMessages != nil {
+		f["unchecked_messages"] = loss.UncheckedMessages
+	}
+	if loss.UncheckedFiles != nil {
+		f["unchecked_files"] = loss.UncheckedFiles
+	}
+	return f.print("lost")
 }
 
 // syncOutput returns once what was printed is on disk, if the output is a file.

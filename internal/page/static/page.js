@@ -32,6 +32,7 @@ const statuses = {
   saved: "Saved. The newsroom’s inbox has it.",
   cancelled: "Stopped. Some of it may have arrived already.",
   lost: "Lost. The newsroom no longer has all of this, so please send it again.",
+  unchecked: "This cannot be checked. Ask the newsroom whether it has all of this, or send it again.",
 };
 const failures = {
   sending: "Sending has not worked yet. Lanternpost will try again.",
@@ -55,11 +56,13 @@ function showSize(bytes) {
 }
 
 function describeLoss({messages, files}) {
-  const total = ({gone}) => gone.reduce((sum, [first, last]) => sum + last - first + 1, 0);
-  const numbers = ({gone}) => gone.map(([first, last]) => first === last ? first : `${first} to ${last}`).join(", ");
-  const lost = [[messages, "message"], [files, "file"]].filter(([kind]) => total(kind))
-    .map(([kind, thing]) => `${count(total(kind), thing)} (number ${numbers(kind)})`).join(" and ");
-  return `It has lost ${lost}. Nothing else is gone that this copy of the conversation has seen saved.`;
+  const total = runs => runs.reduce((sum, [first, last]) => sum + last - first + 1, 0);
+  const numbers = runs => runs.map(([first, last]) => first === last ? first : `${first} to ${last}`).join(", ");
+  const name = which => [[messages[which], "message"], [files[which], "file"]].filter(([runs]) => runs?.length)
+    .map(([runs, thing]) => `${count(total(runs), thing)} (number ${numbers(runs)})`).join(" and ");
+  const lost = name("gone"), unchecked = name("unchecked");
+  return (lost && `It has lost ${lost}. `) + (unchecked && `An earlier release kept too little to check ${unchecked}. `) +
+    "Nothing else is gone that this copy of the conversation has seen saved.";
 }
 
 // The API
