@@ -141,6 +141,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Leads from reading the code against its libraries](leads-libraries.md)
 - [Leads about how a source receives replies](leads-replies.md)
 - [Every letter has a key, and a send costs the same in an old conversation](keys-for-letters.md)
+- [What an earlier release cannot match is unchecked, and is never sent again unasked](unchecked-after-an-upgrade.md)
 - [Leads about how a source sends and hears of losses](leads-sending.md)
 - [Leads about circuits, exits and charters](leads-circuits.md)
 - [Tests that failed by chance](chance-failures.md)

@@ -5,6 +5,9 @@ Status: partly fixed
 **What no program can tell.** In one history a source of the first release sends a file, and a restore takes it. In the other the source sends no file.
 That release's state has no trace of a file, so the state and the store have the same bytes in both (`TestKnownBugUpgradeHidesLossOfAFile`). The conversation therefore says, once, how many files the inbox has had, and that it has nothing to compare that with.
 
+Nor can a state tell what a store has in its early places, until it has had a list. It kept the prints of its last 128 items, or before the fifth release of one text. In one history the store's only text is the first of the source's 140. In the other, the store is a rival copy, and that text is the 140th.
+The state and the answers look the same, so message 1 is [unchecked](unchecked-after-an-upgrade.md), and message 140 is called lost in both (`TestKnownBugUpgradeHidesLossOfAPlace`). To call all 140 unchecked would be true, but would hide from every ordinary restore what it has taken.
+
 **Found by** the model that designed [marks](restores.md).
 
 **What is mended.** A state from before there were marks does not say whether a reply came whole or as withdrawn. So it passed a reply whose withdrawal a restore had undone.

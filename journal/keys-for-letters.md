@@ -43,11 +43,7 @@ A record without a key belongs to the user's "yes", to `--key` with its ID, or t
 
 A wrong guess: the list at first had such prints only for texts that the inbox had saved before its own upgrade. An old program can also send to an upgraded inbox, so the list now gives the last 1,024 places on request.
 
-These limits stay.
-
-- The first release recorded nothing of a text without files. At a terminal, the first `send` asks if the inbox has its very words there. A script's new key makes it a new letter, with a notice.
-- A script that repeats an old send from a moved folder, or after a reply, sends a new letter.
-- A letter that an earlier release had finished can arrive again under its key, if it was sealed, or if its text was deleted before the upgrade. That is what those releases said.
+Any other letter that is like such a record [waits for its caller's word](unchecked-after-an-upgrade.md#the-rule-for-sends). A letter that an earlier release had finished [can be saved once more](bug-old-letter-arrives-again.md).
 
 ## The file's lists
 

@@ -52,12 +52,7 @@ An old text is listed by its position, and also by its name if the store still h
 
 We first meant to seed a converted ledger with the positions in the recent list. But inboxes upgrade first, and a new inbox lists an old program's texts by name alone. So a converted conversation goes by the inbox's answer to its recent list until it has had one list.
 
-Earlier releases stored too little for these cases:
-
-- A text that the service had deleted before the inbox's upgrade has no name, and an old sealed text has another. If it is lost, sent again, and a second restore brings back the first copy, the repeat is called lost.
-- Before its first list, a conversation knows its texts only by their places. So it names one as gone although the inbox has it under another number.
-- Beyond its recent list it goes by numbers until then, so it cannot see that a rival copy of the store has other texts under them.
-- The third and fourth releases kept no trace of a loss once they had gone on, so a later loss names those messages again.
+Where earlier releases stored too little, a loss calls those parts [unchecked](unchecked-after-an-upgrade.md).
 
 ## Tests
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lanternpost"
+	"lanternpost/internal/reporter"
 	"lanternpost/internal/testkit"
 	"lanternpost/internal/testkit/inboxtest"
 )
@@ -148,5 +149,39 @@ func TestARepeatOfANamelessTextIsNotCalledLost(t *testing.T) {
 				u.expectLoss("with-two", nothing)
 			})
 		}
+	}
+}
+
+// Of the source's 140 texts, the store has the first, and two others in the next places.
+func TestARivalStoreHidesNoLossFromAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases[3:] {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			u := upgradeSource(t, release+"-rival", "untold.toml")
+			u.expectLoss("with-others", "[[4 140]] [] unchecked [[1 3]] []")
+			u.expectLoss("with-others", nothing)
+		})
+	}
+}
+
+func TestAFinishedLetterOfAnEarlierReleaseIsKnownToItsReaders(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases[4:] {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			u := upgradeSource(t, release+"-deleted", "untold.toml")
+			u.goBack("with-one")
+			first := u.held()[0]
+			u.goBack("with-two")
+			if testkit.Must(0, u.open().Send(testkit.Context(t), letter("k1", "one"), nil)); u.held()[0].ID != first.ID {
+				t.Errorf("the repeat of %v is %v", first.ID, u.held()[0].ID)
+			}
+
+			u = upgradeSource(t, release+"-sealed", "untold.toml")
+			key := testkit.Must(reporter.LoadKey(u.goBack("with-two")))
+			testkit.Must(0, u.open().Send(testkit.Context(t), letter("k1", "one"), nil))
+			u.expectTips(key, "one", "two", "minutes 7")
+		})
 	}
 }

@@ -74,7 +74,7 @@ func TestALossIsShownUntilItIsAcknowledged(t *testing.T) {
 	n.restart()
 	n.call(202, "POST /api/letters", lost)
 	told := n.await("the loss", func(v view) bool { return v.Loss != nil }).Loss
-	if got := fmt.Sprint(told.Messages, told.Files); got != "{[[2 2]]} {[[1 1]]}" {
+	if got := fmt.Sprint(told.Messages, told.Files); got != "{[[2 2]] []} {[[1 1]] []}" {
 		t.Errorf("the loss is %s", got)
 	}
 	n.call(404, fmt.Sprintf("POST /api/losses/%d/seen", told.ID+1), "")
