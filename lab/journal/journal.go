@@ -136,6 +136,9 @@ type Event struct {
 
 	// In ToldLost:
 	Files uint32 `json:"files,omitzero"`
+	// A source that has come back without its ledger may be unable to check these messages, and so many files.
+	Unchecked      []uint64 `json:"unchecked,omitempty"`
+	UncheckedFiles uint32   `json:"unchecked_files,omitzero"`
 }
 
 // Tag is what a message or a reply says of itself in its content. It is the run's own

@@ -161,7 +161,7 @@ func (c *Ledger) applyToView(e journal.Event) {
 	case journal.Corrupt:
 		view.Corrupt++
 	case journal.ToldLost:
-		view.ToldOfLoss, view.NamedLost = true, view.NamedLost+len(e.Numbers)
+		view.ToldOfLoss, view.NamedLost = true, view.NamedLost+len(e.Numbers)+len(e.Unchecked)
 	}
 }
 

@@ -392,11 +392,14 @@ func (s *sender) conclude(cause error) {
 }
 
 func toldLost(loss *message.Loss) journal.Event {
-	told := journal.Event{Kind: journal.ToldLost, Files: uint32(loss.Files.Count())}
-	for _, run := range loss.Messages {
-		for number := run[0]; number <= run[1]; number++ {
-			told.Numbers = append(told.Numbers, number)
+	each := func(runs message.Runs) (numbers []uint64) {
+		for _, run := range runs {
+			for number := run[0]; number <= run[1]; number++ {
+				numbers = append(numbers, number)
+			}
 		}
+		return numbers
 	}
-	return told
+	return journal.Event{Kind: journal.ToldLost, Numbers: each(loss.Messages), Files: uint32(loss.Files.Count()),
+		Unchecked: each(loss.UncheckedMessages), UncheckedFiles: uint32(loss.UncheckedFiles.Count())}
 }

@@ -17,7 +17,9 @@ type loss struct {
 	asked time.Time
 }
 
-func (l loss) covers(number uint64) bool { return slices.Contains(l.Numbers, number) }
+func (l loss) covers(number uint64) bool {
+	return slices.Contains(l.Numbers, number) || slices.Contains(l.Unchecked, number)
+}
 
 // losses is what a source has been promised and told.
 type losses struct {
@@ -147,7 +149,7 @@ func (c conversations) settleFiles(s *stream) {
 		var told int
 		for _, l := range s.told {
 			if !l.Time.Before(receipt.Time) {
-				told += int(l.Files)
+				told += int(l.Files + l.UncheckedFiles)
 			}
 		}
 		if told < len(gone)-i {
