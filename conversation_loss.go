@@ -79,6 +79,8 @@ func (s source) settleLoss(ctx context.Context, resent Loss) error {
 		return err
 	} else if err := s.file.Reload(); err != nil {
 		return err
+	} else if err := s.file.TellReturned(found.List, s.notice); err != nil {
+		return err
 	}
 	loss, err := s.file.Lost(found)
 	if err == nil && !loss.Harmless() {
@@ -116,6 +118,13 @@ func (l *line) learn(ctx context.Context) error {
 		return err
 	}
 	return l.betweenLosses(func() error {
+		if err := l.file.Reload(); err != nil {
+			return err
+		} else if l.file.State.Losses == l.state().Losses { // or else the list is outdated
+			if err := l.file.TellReturned(list, l.notice); err != nil {
+				return err
+			}
+		}
 		return l.store(func(c *conversation.Conversation, began, reached message.State) error {
 			return c.TakeList(list, began, reached)
 		})

@@ -14,6 +14,9 @@ The state and the answers look the same, so message 1 is [unchecked](unchecked-a
 A converted state now keeps no reply at the inbox until it has [asked for those that it has passed and the inbox holds untaken](replies-by-id.md#earlier-releases). They come as doubtful.
 `TestAnUpgradeHidesNoReplyWhoseWithdrawalARestoreHasUndone` runs on what each release wrote.
 
+The sixth release kept the IDs of its saved letters, without their numbers. `Queue` took such a letter as saved, so the page answered "saved" for one that a restore had taken.
+It now goes into the outbox, and leaves unsent only once the inbox has accepted the conversation's marks (`TestOnlyTheInboxCallsAnEarlierReleasesLetterSavedAgain`). After any later loss the page calls it unchecked, since any number may be its own.
+
 **Tried, and not kept.** We had the store refuse an old state that has kept a reply which it holds untaken. But a state whose last confirmation never arrived shows the very same, and was told of a restore that never was.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds: the first release's conversation file has only the stream's state and the keys of unfinished uploads, so a finished file leaves nothing there.

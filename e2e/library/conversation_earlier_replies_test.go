@@ -106,6 +106,18 @@ func TestAnUpgradeHidesNoReplyWhoseWithdrawalARestoreHasUndone(t *testing.T) {
 	}
 }
 
+func TestAReplyThatAnEarlierReleaseHasGoneBackOnIsNotNew(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases[2:4] {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			u := upgrade(t, release, "backup", "gone-back.toml", "files")
+			u.postText("later")
+			u.expectNew("read?", "saved?", "listed?", "withdrawn?", "later")
+		})
+	}
+}
+
 func TestASealedReplyOfAnEarlierReleaseIsKnownWhenItIsPostedAgain(t *testing.T) {
 	t.Parallel()
 	for _, release := range releases[4:] {

@@ -162,3 +162,50 @@ func TestAnEarlierTextWhosePlaceIsForgottenLeavesOnlyUnderANewKey(t *testing.T) 
 		t.Errorf("it is message %d", saved.Message)
 	}
 }
+
+func TestOnlyTheInboxCallsAnEarlierReleasesLetterSavedAgain(t *testing.T) {
+	t.Parallel()
+	p, _ := leftUnfinished(t, "81d37841", "held")
+	p.cfg.Path = filepath.Join(p.home, "keyed-outbox.toml")
+	restore := p.restorer()
+	talk := p.open()
+	testkit.Must(0, talk.Flush(testkit.Context(t)))
+	restore()
+	testkit.Must(talk.Queue(letter("key", "next")))
+	testkit.Must(0, talk.Flush(testkit.Context(t)))
+	if held := p.names(); !slices.Equal(held, []string{"hello", "tip", "next"}) {
+		t.Errorf("it is called saved, and the inbox has %q", held)
+	}
+}
+
+func TestASourceHearsOfWhatALaterBackupBringsBack(t *testing.T) {
+	t.Parallel()
+	for name, sentAgain := range map[string]bool{"before it is sent again": false, "in place of its copy": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, ctx, notices := newPost(t), testkit.Context(t), ""
+			p.cfg.OnNotice = func(notice string) { notices += notice }
+			testkit.Must(0, p.open().Send(ctx, letter("first", "hello"), nil))
+			without, withoutAgain := p.restorer(), p.restorer()
+			tip := p.onDisk("tip", 1)
+			testkit.Must(0, p.open().Send(ctx, tip, nil))
+			with := p.restorer()
+			without()
+			lost := p.nextLoss()
+			if sentAgain {
+				p.sendAtATerminal(tip)
+			}
+			with()
+			if _, err := rig.DrawKey(ctx, p.open(), conversation.KeyRequest{Text: tip.Text}); !errors.Is(err, conversation.ErrReturned) {
+				t.Errorf("a send at a terminal goes on with %v", err)
+			}
+			if p.nextLoss(); strings.Count(notices, "got back") != 1 || !strings.Contains(notices, "message 2, and file 1.") {
+				t.Errorf("it has said %q", notices)
+			}
+			withoutAgain()
+			if again := p.nextLoss(); again.Error() != lost.Error() {
+				t.Errorf("it was first told %q, and then %q", lost.Error(), again.Error())
+			}
+		})
+	}
+}

@@ -78,7 +78,7 @@ func TestAConversationOfEachReleaseIsToldExactlyWhatIsLost(t *testing.T) {
 			u.expectLoss("with-two", nothing)
 			u.expectLoss("with-one", "[[2 2]] "+file)
 			u.expectLoss("with-two", nothing)
-			u.expectLoss("with-none", "[[1 1]] []")
+			u.expectLoss("with-none", "[[1 2]] "+file) // it has been told that those were back
 
 			if u = upgradeSource(t, release, "untold.toml"); i == 0 { // which kept no receipt for a file
 				file = "[]"

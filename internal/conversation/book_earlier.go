@@ -17,6 +17,8 @@ type earlierReplies struct {
 	Unchecked bool `toml:"unchecked,omitempty"`
 	// Forgotten is set while some of their IDs are unknown.
 	Forgotten bool `toml:"forgotten,omitempty"`
+	// Undone is set if version 3 or 4 has gone back in the replies after a restore. It bounds the inbox's numbers for those that a later backup may bring back.
+	Undone uint64 `toml:"undone,omitzero"`
 	// Unnamed is set if version 5 has saved a sealed file, which only its opening can tell from a new one.
 	Unnamed bool `toml:"unnamed,omitempty"`
 	// Uncounted is set until the source has heard that version 1 kept no receipts for its files.
@@ -57,6 +59,9 @@ func (c *Conversation) bookRecent() {
 		Unchecked: c.State.Received() > 0 && c.State.Marks.Has(message.OldMark),
 		Forgotten: c.State.Received() > known,
 		Uncounted: c.State.Expiry != 0 && c.State.Marks.Has(message.OldMark),
+	}
+	if c.earlierReplies.Unchecked && c.State.Received() > c.State.Taken.Number {
+		c.earlierReplies.Undone = c.State.Received()
 	}
 }
 
@@ -126,7 +131,7 @@ func (r *reader) catchUp(ctx context.Context, state message.State) error {
 	}
 	err := r.File.Update(func(c *Conversation) {
 		stored := &c.earlierReplies
-		stored.Unsorted, stored.Unchecked, stored.Forgotten = false, false, stored.Forgotten && !learnt
+		stored.Unsorted, stored.Unchecked, stored.Forgotten = false, false, stored.Forgotten && (!learnt || stored.Undone > 0)
 	})
 	if err != nil {
 		return err
@@ -139,7 +144,7 @@ func (r *reader) recall(reply *arrival, p pass) {
 	earlier, entry := r.File.earlierReplies, reply.entry(listed|doubtful)
 	passed := p.again && p.losses == 0
 	switch {
-	case !earlier.Forgotten || r.book.standings[reply.name] != unseen || !passed && p.losses == 0:
+	case !earlier.Forgotten || r.book.standings[reply.name] != unseen || !passed && p.losses == 0 && reply.held.Reply.Number > earlier.Undone:
 		return
 	case passed && reply.withdrawn: // the source has had either the reply or this word
 		r.book.set(bookEntry{name: wordOf(reply.name), standing: listed})

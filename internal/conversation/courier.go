@@ -127,7 +127,11 @@ func (c *Courier) flushNext(ctx context.Context) error {
 	for _, letter := range letters {
 		defer letter.Close()
 	}
-	err = c.deliver(ctx, letters, func(saved []*Sending, losses uint32) error {
+	deliver := c.deliver
+	if c.File.savedEarlier(letters[0].Letter()) {
+		deliver = c.confirmEarlier
+	}
+	err = deliver(ctx, letters, func(saved []*Sending, losses uint32) error {
 		err := c.File.Retire(saved, losses)
 		for i := 0; i < len(saved) && err == nil; i++ {
 			c.retired = append(c.retired, saved[i].Letter())
@@ -154,6 +158,30 @@ func (c *Courier) deliver(ctx context.Context, letters []*Sending, conclude func
 		return err
 	}
 	return c.BetweenLosses(func() error { return conclude(letters[:saved], losses) })
+}
+
+// confirmEarlier is deliver for a first letter that an earlier release has had saved. The inbox need not know its names, so it leaves only if a restore has taken something.
+func (c *Courier) confirmEarlier(ctx context.Context, letters []*Sending, conclude func(saved []*Sending, losses uint32) error) error {
+	if err := c.checkInbox(ctx); err != nil {
+		return err
+	}
+	return c.BetweenLosses(func() error {
+		if err := c.File.Reload(); err != nil {
+			return err
+		} else if !c.File.savedEarlier(letters[0].Letter()) {
+			return message.ErrOvertaken
+		}
+		return conclude(letters[:1], c.File.State.Losses)
+	})
+}
+
+// checkInbox returns nil once the inbox has shown that it has all which the conversation counts on.
+func (c *Courier) checkInbox(ctx context.Context) error {
+	l, err := c.ConnectFor(ctx)
+	if err == nil {
+		l.Close()
+	}
+	return err
 }
 
 // textReceipt has the place in the stream at which a text has had its receipt. That is behind its entry's number if it was a repeat.

@@ -60,6 +60,8 @@ func (c *Courier) DrawKey(ctx context.Context, request KeyRequest) (held HeldKey
 		return held, err
 	} else if err := c.offerFirstReleasesText(ctx, request.Text); err != nil {
 		return held, err
+	} else if err := c.checkNothingReturned(ctx); err != nil {
+		return held, err
 	}
 	dead, err := f.holdDeadKeys()
 	defer func() {
@@ -106,6 +108,18 @@ func (c *Courier) DrawKey(ctx context.Context, request KeyRequest) (held HeldKey
 		return held, err
 	}
 	return drawn, nil
+}
+
+// checkNothingReturned asks the inbox before the letter leaves, since a new key keeps it from knowing a copy of what was lost.
+func (c *Courier) checkNothingReturned(ctx context.Context) error {
+	if c.File.State.Losses == 0 {
+		return nil
+	}
+	err := c.ThroughLosses(ctx, func() error { return c.checkInbox(ctx) })
+	if err == nil && c.File.toldReturned {
+		return ErrReturned
+	}
+	return err
 }
 
 // holdDeadKeys returns the stored keys that no command holds, newest first.

@@ -41,12 +41,13 @@ type File struct {
 	// Timeout, if set, limits the wait for another command's write.
 	Timeout time.Duration
 
-	gaveUp bool // on the last such wait
-	path   string
-	home   Home
-	key    *Key          // nil unless the file is locked
-	ledger config.Ledger // as it was last read
-	shelf  *shelf
+	gaveUp       bool // on the last such wait
+	toldReturned bool
+	path         string
+	home         Home
+	key          *Key          // nil unless the file is locked
+	ledger       config.Ledger // as it was last read
+	shelf        *shelf
 }
 
 // Create makes the file of a stream, locked if key is set. It fails with

@@ -2,6 +2,8 @@ package conversation
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 
 	"lanternpost/internal/message"
@@ -48,8 +50,34 @@ func (c *Conversation) TakeList(list message.List, began, reached message.State)
 	if err := c.Advance(began, reached); err != nil || c.State.Losses != reached.Losses {
 		return err
 	}
-	return c.saved().Learn(list)
+	return errors.Join(c.saved().Learn(list), c.noteReturned(list))
 }
+
+// ErrReturned stops a letter under a new key, which may be a copy of something that has just been found again.
+var ErrReturned = errors.New("nothing was sent, since the inbox has got back some of what it had lost")
+
+// TellReturned precedes TakeList and PassLoss. It says what a list has of all that the source has been told to send again.
+func (f *File) TellReturned(list message.List, notice func(sentences string)) error {
+	if f.State.Losses == 0 {
+		return nil
+	}
+	back, err := f.saved().Returned(list)
+	if err == nil && !back.Harmless() {
+		f.toldReturned = true
+		notice(fmt.Sprintf("The inbox has got back what it had lost: %s. You need not send that again, nor any other copy of it.", message.NameParts(back.Messages, back.Files)))
+	}
+	return err
+}
+
+func (c *Conversation) noteReturned(list message.List) error {
+	if c.State.Losses == 0 {
+		return nil
+	}
+	return c.saved().NoteReturned(list)
+}
+
+// Records counts what the conversation has noted of its texts and files. Gone changes only when that grows.
+func (c *Conversation) Records() int { return c.items.Len() }
 
 // Finding is what an inbox that lacks the conversation's marks has said.
 type Finding struct {
@@ -82,10 +110,10 @@ func (c *Conversation) PassLoss(found Finding, told *message.Loss, began, reache
 	if err := c.advance(began, reached); err != nil || c.State.Losses == losses {
 		return err
 	}
-	return c.saved().Pass(found.List, found.Verdict)
+	return errors.Join(c.saved().Pass(found.List, found.Verdict), c.noteReturned(found.List))
 }
 
-// Gone returns all that losses have taken, and that has had no receipt since.
+// Gone returns all that losses have taken, and that has neither had a receipt nor come back since.
 func (c *Conversation) Gone() (message.Loss, error) { return c.saved().Told() }
 
 // mostRuns keeps a letter's entry within what a List takes.

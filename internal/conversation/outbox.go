@@ -88,7 +88,7 @@ func (f *File) queue(sealer *seal.Source, key string, text []byte, files []Enclo
 			}
 			old.CopyKey = r.CopyKey
 			return note.MoveTo(f.copyOf(*old))
-		} else if old != nil || c.savedEarlier(r.Letter) {
+		} else if old != nil {
 			return nil
 		} else if len(c.outbox) >= r.room() {
 			return ErrOutboxFull
@@ -225,7 +225,7 @@ func (f *File) OpenNext() (letters []*Sending, _ error) {
 		} else if err != nil {
 			break
 		}
-		if size += len(letter.Text); i > 0 && (letters[0].Files != nil || letter.Files != nil || letter.queued.Places != nil || size > message.MaxSize) {
+		if size += len(letter.Text); i > 0 && (letters[0].Files != nil || letter.Files != nil || letter.queued.Places != nil || f.savedEarlier(id) || size > message.MaxSize) {
 			letter.Close()
 			break
 		}
@@ -323,7 +323,7 @@ func (c *Conversation) dropLetter(id string) {
 	c.outbox = slices.DeleteFunc(c.outbox, func(r queued) bool { return r.Letter == id })
 }
 
-// ForgetSavedLetters lets those of earlier releases be queued again, since the inbox may have lost any of them.
+// ForgetSavedLetters lets those of earlier releases leave again, since the inbox may have lost any of them.
 func (c *Conversation) ForgetSavedLetters() { c.letters = numbering{} }
 
 func (f *File) unqueue(change func(*Conversation) error) error {

@@ -36,7 +36,7 @@ func (l *Loss) Doubting(other Loss) *Loss {
 }
 
 func (l *Loss) Error() string {
-	lost, unchecked := nameParts(l.Messages, l.Files), nameParts(l.UncheckedMessages, l.UncheckedFiles)
+	lost, unchecked := NameParts(l.Messages, l.Files), NameParts(l.UncheckedMessages, l.UncheckedFiles)
 	text := fmt.Sprintf("%v: %s", ErrLost, cmp.Or(lost, "none that this copy has seen"))
 	if unchecked == "" {
 		return text
@@ -46,7 +46,8 @@ func (l *Loss) Error() string {
 	return text + "; an earlier release kept too little to check " + unchecked
 }
 
-func nameParts(messages, files Runs) string {
+// NameParts puts some messages and files in words.
+func NameParts(messages, files Runs) string {
 	var names []string
 	if len(messages) > 0 {
 		names = append(names, messages.Name("message"))
@@ -247,6 +248,31 @@ func (l Ledger) Pass(list List, met Verdict) error {
 	l.KnownMessages, l.KnownFiles, l.NewAfter = 0, 0, anyNumber
 	l.learn(had, list)
 	return nil
+}
+
+// Returned returns what a list has of all that the source has been told is gone, as after the restore of a later backup.
+func (l Ledger) Returned(list List) (Loss, error) {
+	had, err := l.read(ItemMessage, ItemFile)
+	for _, entry := range list.Entries {
+		if had.find(entry) == nil && !entry.Unsure && l.Earlier.hasTold(entry) {
+			had.apply(recordTold, entry)
+		}
+	}
+	held := had.within(list)
+	isBack := func(t *thing) bool { return t.news == recordTold && held[t] }
+	return Loss{Messages: had.numbers(ItemMessage, isBack), Files: had.numbers(ItemFile, isBack)}, err
+}
+
+// NoteReturned follows Learn or Pass, once the source has been told of those. It counts on them again, as after a receipt.
+func (l Ledger) NoteReturned(list List) error {
+	had, err := l.read(ItemMessage, ItemFile)
+	held := had.within(list)
+	for _, t := range had.all {
+		if t.news == recordTold && held[t] {
+			l.add(recordSaved, t.Entry)
+		}
+	}
+	return err
 }
 
 // Told returns all that the source has been told is gone or unchecked, and has had no receipt for since.

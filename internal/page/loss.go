@@ -51,7 +51,9 @@ func (s *session) judge(gone lanternpost.Loss) (statusOf func(*entry) string, _ 
 				parts.Files = parts.Files.With(message.RunsOf(f.Number))
 			}
 		}
-		if named := gone.Within(parts); named.Harmless() {
+		if parts.Harmless() { // an earlier release has kept no numbers, so any of them may be its own
+			return statusUnchecked
+		} else if named := gone.Within(parts); named.Harmless() {
 			return statusSaved
 		} else if named.Messages == nil && named.Files == nil {
 			return statusUnchecked

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -25,6 +26,24 @@ func TestALossThatANewerBackupUndoesIsTakenBack(t *testing.T) {
 	if v := n.awaitStatuses("saved", "saved", "saved"); v.Loss != nil {
 		t.Errorf("it still shows %v", v.Loss)
 	}
+}
+
+func TestALostLetterThatALaterBackupBringsBackIsSaved(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	n.call(200, "POST /api/letters", textLetter("one"))
+	toOne := n.backUp()
+	n.call(200, "POST /api/letters", textLetter("two"))
+	toTwo := n.backUp()
+	toOne()
+	told := n.await("the loss", func(v view) bool { return v.Loss != nil }).Loss
+	n.call(200, fmt.Sprintf("POST /api/losses/%d/seen", told.ID), "")
+	n.call(200, "POST /api/letters", textLetter("three"))
+	n.awaitStatuses("saved", "lost", "saved")
+	toTwo()
+	told = n.await("the next loss", func(v view) bool { return v.Loss != nil }).Loss
+	n.call(200, fmt.Sprintf("POST /api/losses/%d/seen", told.ID), "")
+	n.awaitStatuses("saved", "saved", "lost")
 }
 
 func TestSavingAFileThatARestoreHasTakenSaysSo(t *testing.T) {

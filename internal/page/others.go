@@ -88,8 +88,44 @@ func (s *session) checkReporters(now *conversation.File) error {
 
 // lookAtFile reloads s.file, and needs s.looking. It takes in the losses that any program has passed.
 func (s *session) lookAtFile() error {
-	if err := s.file.Reload(); err != nil || s.file.State.Losses <= s.losses {
+	if err := s.file.Reload(); err != nil {
 		return err
+	} else if err := s.takeLosses(); err != nil {
+		return err
+	}
+	return s.takeReturned()
+}
+
+// takeReturned calls saved again the lost letters that a later backup has brought back.
+func (s *session) takeReturned() error {
+	isLost := func(e entry) bool { return e.Status == statusLost && !e.doubted }
+	anyLost := false
+	s.board.read(func(v *view) bool { anyLost = slices.ContainsFunc(v.Entries, isLost); return true })
+	if !anyLost || s.records == s.file.Records() {
+		return nil
+	}
+	gone, err := s.file.Gone()
+	if err != nil {
+		return err
+	}
+	statusOf, err := s.judge(gone)
+	if err != nil {
+		return err
+	}
+	s.records = s.file.Records()
+	s.board.set(func(v *view) {
+		for i := range v.Entries {
+			if e := &v.Entries[i]; isLost(*e) && v.Loss == nil && statusOf(e) == statusSaved {
+				v.mark(e, statusSaved)
+			}
+		}
+	})
+	return nil
+}
+
+func (s *session) takeLosses() error {
+	if s.file.State.Losses <= s.losses {
+		return nil
 	}
 	gone, err := s.file.Gone()
 	if err != nil {

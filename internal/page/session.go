@@ -56,6 +56,7 @@ type session struct {
 	looking sync.Mutex         // puts looks at the outbox and the file in order
 	file    *conversation.File // is only read
 	losses  uint32             // how many of the file's the board has taken in
+	records int                // likewise, while a letter is lost
 
 	mu      sync.RWMutex // is read for as long as a request uses talk
 	talk    *lanternpost.Conversation

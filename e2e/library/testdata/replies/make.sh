@@ -1,5 +1,5 @@
 #!/bin/bash
-# make.sh PROGRAM OUT.zip has an earlier release make the fixture of TestTheRepliesOfEachReleaseCarryOn.
+# make.sh PROGRAM OUT.zip has an earlier release make the fixture of TestTheRepliesOfEachReleaseCarryOn. Only the third's and the fourth's have gone-back.toml so far.
 set -euo pipefail
 program=$1 out=$(realpath "$2") && cd "$(mktemp -d)"
 export LANTERNPOST_NETWORK=$PWD/.testnet/network.toml LANTERNPOST_INBOX=$PWD/tips XDG_CACHE_HOME=$PWD/cache XDG_STATE_HOME=$PWD/cache XDG_CONFIG_HOME=$PWD/cache
@@ -19,6 +19,7 @@ start
 
 run send --to "$address" tip --file minutes
 stream=$(streams)
+keep unanswered
 run inbox reply $stream read
 if has --into replies; then
 	run inbox reply $stream --file saved
@@ -43,5 +44,8 @@ if [ ${#reporters[@]} != 0 ]; then
 	cp alice/reporter.key .
 fi
 keep latest
+stop; rm -r tips; cp -r unanswered tips; start
+cp conversation.toml gone-back.toml
+run replies --conversation gone-back.toml || true
 shopt -s nullglob
-python3 -m zipfile -c "$out" backup latest files conversation.toml sealed[.]toml sealed-files reporter[.]key
+python3 -m zipfile -c "$out" backup latest files conversation.toml gone-back.toml sealed[.]toml sealed-files reporter[.]key

@@ -1,0 +1,16 @@
+# What is sent again under another key is a new letter
+
+Status: partly fixed
+
+**Found by** the tester of the source's side, a model.
+
+**What no program can tell.** A restore takes a text that was sent at a terminal. In one history the source then sends it again, and in the other the source writes the same words as a new message.
+The first key was erased, so that the conversation's file confirms no guess at the text. The file and the store are then the same in both histories, and only the first calls for the old `id` (`TestKnownBugNewKeyIsANewLetter`).
+
+**What is mended.** A source was told to send message 2 again. A later backup then brought that message back, and nothing said so. The source doubled it, and was even told to send its copy again, and the page still called it lost.
+A conversation now says what has come back, and counts on it again, so a further loss names it. After any loss, `send` at a terminal asks the inbox before its letter leaves, and stops if something has come back.
+`TestASourceHearsOfWhatALaterBackupBringsBack` and `TestALostLetterThatALaterBackupBringsBackIsSaved` test this.
+
+**Cost.** Such a `send` makes one more connection.
+
+**Rejected.** Keeping the drawn keys would let whoever has the file test guesses at every letter.
