@@ -13,4 +13,5 @@ A conversation now says what has come back, and counts on it again, so a further
 
 **Cost.** Such a `send` makes one more connection.
 
-**Rejected.** Keeping the drawn keys would let whoever has the file test guesses at every letter.
+**Rejected.** What came back and went again used to be told only once. A source that has heard that it is back would then count on something that is gone.
+Keeping the drawn keys would let whoever has the file test guesses at every letter.

@@ -51,7 +51,7 @@ func TestASourceAcrossARestore(t *testing.T) {
 		"another copy's part of a long loss is told":               testLongLossOfBothCopies,
 		"a long loss of files casts no doubt on messages":          testLongLossOfFilesAlone,
 		"a file that has come back is not called gone":             testLongLossAfterAnother,
-		"what comes back and goes again is told once":              testLossOfWhatCameBack,
+		"what comes back and goes again is told again":             testLossOfWhatCameBack,
 		"a loss of nothing that was sent stops nothing":            testHarmlessLoss,
 		"a waiting command tells of another's message":             testLossBesideAWait,
 		"a repeat delivers its lost text once":                     testLostTextOfARepeat,
@@ -181,11 +181,12 @@ func testLongLossAfterAnother(r *restorable) {
 	r.sendFiles("third")
 	r.backUp()
 	r.copyStore("rival", "tips/store")
-	r.fails(`file 3`, "replies")
+	r.fails(`got back what it had lost: files 1 to 2\..*Send again file 3\.\nNothing else`, "replies")
 	r.fillRecentList()
 	r.restore()
 	r.expectHeld("one third")
-	r.run(`^No new replies`, "replies") // the first two have gone again, and were told once
+	r.fails(`got back what it had lost: file 3\..*: files 1 to 2\.\nSend again files 1 to 2\.\nNothing else`, "replies")
+	r.run(`^No new replies`, "replies")
 }
 
 func testLossOfWhatCameBack(r *restorable) {
@@ -195,9 +196,10 @@ func testLossOfWhatCameBack(r *restorable) {
 	r.restore()
 	r.fails("message 2", "replies")
 	r.copyStore("later", "tips/store")
-	r.run("Saved", "send", "three")
+	r.run(`got back what it had lost: message 2\..*Saved`, "send", "three")
 	r.restore()
-	r.fails(`: message 3\.\nSend again message 3\.\nNothing else`, "replies")
+	r.fails(`: messages 2 to 3\.\nSend again messages 2 to 3\.\nNothing else`, "replies")
+	r.run(`^No new replies`, "replies")
 }
 
 func testHarmlessLoss(r *restorable) {
