@@ -38,12 +38,13 @@ func TestKnownBugLoadUneven(t *testing.T) {
 	}
 }
 
-func TestKnownBugAWeekOfFloodsDrawsUsers(t *testing.T) {
+// No relay cheats. The entries that are watched only stay while others are replaced.
+func TestKnownBugOldEntriesFillUp(t *testing.T) {
 	t.Parallel()
 	s := seeded(t, small(spec.Lanternpost))
-	s.Epochs, s.Demand.Circuits = 168, 5000
-	s.Attackers = []spec.Attacker{{Kind: spec.Overload, Links: 8, Capacity: 50e6, Entries: true, Waits: 2, Epochs: 4}}
-	if gain := simulate(t, s)[0].Attackers[0].PeakPositionGains.Entry; gain > 2 {
-		t.Errorf("the flooder's entries reached %.2f times their share of new users", gain)
+	s.Epochs, s.Demand.Circuits, s.Churn.ReplacedPerDay = 480, 2000, spec.Default().Churn.ReplacedPerDay
+	s.Attackers = []spec.Attacker{{Kind: spec.Boast, Factor: 1, Links: 12, Capacity: 50e6}}
+	if gain := simulate(t, s)[0].Attackers[0].ClientsGain; gain > 1.25 {
+		t.Errorf("entries that stayed for 20 days hold %.2f times their share of users", gain)
 	}
 }

@@ -60,9 +60,9 @@ func (a Account) spent() bool { return a.cover(leastFullWeight) == 0 }
 // its capacity, unless it has proved nothing, and grow holds it to its account.
 func (m *member) coveredKbit() uint32 {
 	if m.ListedEpoch == 0 && !m.Account.spent() {
-		return m.usableKbit()
+		return m.servingKbit()
 	}
-	return m.Account.cover(m.usableKbit())
+	return m.Account.cover(m.servingKbit())
 }
 
 // charge notes a weight for the next drill to settle. An entry's two weights can overlap, so they count for no more than they were made from.
