@@ -33,7 +33,7 @@ func (h *Host) obey(o order) {
 	}
 }
 
-// give has choose pick groups by what the machines say, and orders those until they have leaders.
+// give has choose pick groups by what the machines say, and orders those until it has been carried out.
 func (h *Host) give(ctx context.Context, o order, choose func(answers []survey) ([]int, error)) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTime)
 	defer cancel()
@@ -48,7 +48,7 @@ func (h *Host) give(ctx context.Context, o order, choose func(answers []survey) 
 				continue
 			}
 		}
-		if o.Groups = slices.DeleteFunc(o.Groups, func(group int) bool { return h.combine(group, answers).Leader >= 0 }); len(o.Groups) == 0 {
+		if o.Groups = slices.DeleteFunc(o.Groups, func(group int) bool { return h.carriedOut(o, group, answers) }); len(o.Groups) == 0 {
 			return nil
 		}
 		failure = fmt.Errorf("shard %d still has no leader: see the status", o.Groups[0]+1)
@@ -60,6 +60,16 @@ func (h *Host) give(ctx context.Context, o order, choose func(answers []survey) 
 		return context.Cause(ctx)
 	}
 	return failure
+}
+
+// carriedOut reports whether a group has a leader. After a death both survivors must also do without the dead
+// machine, since for some seconds a leader that depends on that machine still leads.
+func (h *Host) carriedOut(o order, group int, answers []survey) bool {
+	places := h.config.Groups[group].Machines
+	return h.combine(group, answers).Leader >= 0 && (o.Without == nil || !slices.ContainsFunc(places[:], func(machine int) bool {
+		partner := answers[machine].Groups[group].Partner
+		return machine != *o.Without && (partner == 0 || partner == core.ID(slices.Index(places[:], *o.Without)+1))
+	}))
 }
 
 // BeginEmpty begins a store in each group whose three replicas are all empty. Every machine must answer.
@@ -85,16 +95,16 @@ func (h *Host) BeginEmpty(ctx context.Context) error {
 
 // GoOnWithout lets the groups that wait for a dead machine serve. They lose what only that machine had.
 func (h *Host) GoOnWithout(ctx context.Context, dead int) error {
-	return h.give(ctx, order{Without: &dead}, func(answers []survey) (groups []int, _ error) {
+	o := order{Without: &dead}
+	return h.give(ctx, o, func(answers []survey) (groups []int, _ error) {
 		if answers[dead].Groups != nil {
 			return nil, fmt.Errorf("%s answers, so %w", h.Address(dead), ErrNeedless)
 		}
 		for group, placement := range h.config.Groups {
-			sum := h.combine(group, answers)
-			if !slices.Contains(placement.Machines[:], dead) || sum.Leader >= 0 {
+			if !slices.Contains(placement.Machines[:], dead) || h.carriedOut(o, group, answers) {
 				continue
 			}
-			for _, r := range sum.Replicas {
+			for _, r := range h.combine(group, answers).Replicas {
 				if r.Machine != dead && (r.Phase == core.Unreachable || r.Phase == core.Halted) {
 					return nil, fmt.Errorf("shard %d needs two replicas, and the one on %s is %v too", group+1, h.Address(r.Machine), r.Phase)
 				}

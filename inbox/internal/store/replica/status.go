@@ -31,8 +31,9 @@ type Status struct {
 	Term     uint64
 	Replicas [3]Replica
 	Origin   uint64
-	Unused   uint64 `json:",omitzero"` // as in core.Status
-	Empty    bool   `json:",omitzero"`
+	Unused   uint64  `json:",omitzero"` // as in core.Status
+	Empty    bool    `json:",omitzero"`
+	Partner  core.ID `json:",omitzero"` // as in core.Status
 	LogBytes int
 	Torn     bool // this replica is empty, and the other two hold different stores
 	// RowDamaged is all that the answer to a trial says.
@@ -67,7 +68,7 @@ func (g *Group) publish() {
 func (g *Group) Status() Status {
 	seen := g.status.Load()
 	v := g.view.Load()
-	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, Origin: seen.Origin, Unused: seen.Unused, Empty: seen.Empty, LogBytes: seen.LogBytes, Torn: seen.Torn}
+	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, Origin: seen.Origin, Unused: seen.Unused, Empty: seen.Empty, Partner: seen.Partner, LogBytes: seen.LogBytes, Torn: seen.Torn}
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}

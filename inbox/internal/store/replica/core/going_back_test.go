@@ -168,6 +168,38 @@ func TestTheOperatorLetsTwoSurvivorsGoOn(t *testing.T) {
 	}
 }
 
+func TestALeaderGivesWayOnceNoPeerCanCommitWithIt(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(dead, other *machine){
+		"the other was away": func(dead, other *machine) {
+			other.cutOff(4 * time.Second)
+			other.sim.pass(4 * time.Second)
+			dead.kill()
+		},
+		"the other was slow": func(dead, other *machine) {
+			other.lag = 100 * time.Millisecond
+			other.sim.load(100 * time.Millisecond)
+			other.sim.pass(10 * time.Second)
+			dead.kill()
+			other.lag = 0
+		},
+		"the other restarts at once": func(dead, other *machine) { dead.kill(); other.start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCalm(t, func(s *sim, leader, dead, other *machine) {
+				fault(dead, other)
+				s.pass(7 * time.Second)
+				s.expect(leader.replica.view.Leader == 0 && other.replica.view.Leader == 0, "a group that can commit nothing has a leader")
+				leader.replica.GoOnWithout(dead.id)
+				other.replica.GoOnWithout(dead.id)
+				s.expect(s.commits(2*time.Second), "they still wait")
+				dead.start()
+				s.settle()
+			})
+		})
+	}
+}
+
 func TestABrokenLinkOrASlowMachineLeavesAPairThatServes(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(leader, a *machine){

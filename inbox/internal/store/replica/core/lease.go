@@ -138,6 +138,9 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 		}
 		p.anchor, p.echo = s.Uptime, s.Echo
 	}
+	if !s.Aside {
+		r.backedAt = r.now
+	}
 	if s.Echo != 0 && ID(s.LeftOut) != r.id {
 		r.leaseEnd = max(r.leaseEnd, s.Echo+s.Lease)
 	}

@@ -28,6 +28,7 @@ type pairing struct {
 	savedPartner ID
 	lastAsked    raftlog.Position // an answer to a later round of heartbeats is from before the leader went back
 	stalledAt    int              // since when the leader has held an acknowledgement back
+	backedAt     int              // when it last heard a peer that was not aside
 }
 
 // assent is what a peer has said, of which Raft may not have been told.
@@ -139,6 +140,9 @@ func (r *Replica) stepsAside() bool {
 	}
 	return spares(a) || spares(b)
 }
+
+// isAlone reports whether each peer has for some time been silent or aside. Raft cannot tell, since one that is aside answers heartbeats.
+func (r *Replica) isAlone() bool { return r.now-r.backedAt > silentTicks }
 
 // isCutFrom reports whether this replica is the one to give way because its link to a peer that runs is broken.
 func (r *Replica) isCutFrom(p *peer) bool {

@@ -40,6 +40,7 @@ type Status struct {
 	Origin   uint64
 	LogBytes int
 	Unused   uint64 // its founder, if it was made from a store and has taken no entry since
+	Partner  ID     // the other of the two, if it does without a third
 	Held     bool   // it is unused, and may not begin
 	Empty    bool
 	Stuck    bool // the state does not answer
@@ -71,6 +72,7 @@ func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
 	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && r.counts() && r.view.Leader == 0 && r.peers[0].end.Index+r.peers[1].end.Index == 0
 	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.isEmpty()
+	s.Partner = r.partner()
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
 		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}
