@@ -206,3 +206,23 @@ func TestPeersDoNotBeginAnEmptyStoreInPlaceOfTheGrownOne(t *testing.T) {
 	m.startAll()
 	m.awaitProblem("all three replicas are empty")
 }
+
+func TestGoingOnFromAnEmptyDiskAndOneThatMayBeBehindHoldsTheInbox(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
+	m.sendRound()
+	m.stopAll()
+	check(os.RemoveAll(filepath.Join(m.machines[1].config.Dir, storeDir)))
+	for _, p := range m.machines[:2] {
+		p.run()
+	}
+	dead := m.config.Peers[2]
+	m.awaitProblem("until it hears from " + dead)
+	check(m.GoOnWithout(m.ctx, dead))
+	hold := must(m.Status(m.ctx)).Held
+	if hold == nil || m.Resume(m.ctx, Latest, hold.AsOf) == nil {
+		t.Fatalf("the hold is %v, or gave way to --latest", hold)
+	}
+	check(m.Resume(m.ctx, WentBackSendReplies, hold.AsOf))
+	m.answerRound()
+}

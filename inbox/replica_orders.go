@@ -28,7 +28,7 @@ func (in *Inbox) BeginEmpty(ctx context.Context) error {
 }
 
 // GoOnWithout lets the shards that wait for a dead peer serve again. If one of their other two machines has
-// gone back to an earlier state, they lose what only the dead one had.
+// gone back to an earlier state, they lose what only the dead one had. If one is empty and the other not current, the inbox is held.
 func (in *Inbox) GoOnWithout(ctx context.Context, peer string) error {
 	if in.replicas == nil {
 		return errNoPeers

@@ -58,6 +58,11 @@ The simulation now freezes a machine with its running process, and thaws it at a
 - A leader excused both followers at once, and a pair ended before it had committed what it was formed for.
 - With syncs of 500 ms, a fixed lease ran out on a survivor as the leader died. A lease is now a second longer than recent round trips, from 2 to 6 s. Twice the round trip was a wrong guess: an outage then counted as slowness, and the next death cost 5 s.
 
+A tester's real processes then found two more:
+
+- A leader whose partner had died kept the lead, since the replica that stood aside answered its heartbeats. The status said that the shard served, and `inbox resume --without` passed it over for good. A leader now gives way after 2 s without a peer that is in. Dropping those answers instead would have kept that replica from catching up.
+- `inbox resume --without` let an empty replica and one that had been left out serve without 219 saved messages. That now ends in a hold. The command judges by one survey before its order, since the order itself changes which replica counts. The cost is a needless hold if the other survivor had only rebooted.
+
 The guard's rules 1 and 3 remain, but no storm fails without either of them any more, since the third replica now knows what they protected.
 
 **What is not borne.** A machine that goes back twice, or also loses its disk, before all three are current again is two faults. If that leaves two rivals with one holder each, the shard waits until one of those replicas is emptied. None of this has been tried on virtual machines.

@@ -38,10 +38,7 @@ func (c *inboxResumeCommand) Run(ctx context.Context, parent *inboxCommand) erro
 		return err
 	}
 	if c.Without != nil {
-		if err := remote.GoOnWithout(ctx, *c.Without); err != nil {
-			return err
-		}
-		return console.PrintLine("The shards serve again, with two replicas each. Replace that machine soon.")
+		return goOnWithout(ctx, remote, *c.Without)
 	}
 	status, err := remote.Status(ctx)
 	if err != nil {
@@ -64,6 +61,19 @@ func (c *inboxResumeCommand) Run(ctx context.Context, parent *inboxCommand) erro
 		names = append(names, token.Name)
 	}
 	return console.PrintLine("The inbox serves again. These tokens are deleted: %s. Make those that you need anew with `lanternpost inbox token add`.", strings.Join(names, ", "))
+}
+
+func goOnWithout(ctx context.Context, remote *inbox.Remote, peer string) error {
+	if err := remote.GoOnWithout(ctx, peer); err != nil {
+		return err
+	}
+	status, err := remote.Status(ctx)
+	if err != nil {
+		return fmt.Errorf("the shards go on without that machine, but the inbox does not say whether it serves: %w", err)
+	} else if status.Held != nil {
+		return console.PrintLine("The shards go on with two replicas each, but the inbox is held. `lanternpost inbox status` says why, and what to do.")
+	}
+	return console.PrintLine("The shards serve again, with two replicas each. Replace that machine soon.")
 }
 
 func beginEmpty(ctx context.Context, parent *inboxCommand) error {

@@ -21,6 +21,8 @@ var ErrNeedless = errors.New("nothing has changed")
 type order struct {
 	Groups  []int
 	Without *int `json:",omitzero"`
+	// Against has the groups whose two survivors may lack what that machine had.
+	Against map[int]core.Evidence `json:",omitzero"`
 }
 
 func (h *Host) obey(o order) {
@@ -28,7 +30,7 @@ func (h *Host) obey(o order) {
 		if g := h.Group(number); g != nil && o.Without == nil {
 			g.events.add(func() { g.replica.Begin() })
 		} else if g != nil {
-			g.events.add(func() { g.replica.GoOnWithout(g.idOf(*o.Without)) })
+			g.events.add(func() { g.replica.GoOnWithout(g.idOf(*o.Without), o.Against[number]) })
 		}
 	}
 }
@@ -95,7 +97,7 @@ func (h *Host) BeginEmpty(ctx context.Context) error {
 
 // GoOnWithout lets the groups that wait for a dead machine serve. They lose what only that machine had.
 func (h *Host) GoOnWithout(ctx context.Context, dead int) error {
-	o := order{Without: &dead}
+	o := order{Without: &dead, Against: map[int]core.Evidence{}}
 	return h.give(ctx, o, func(answers []survey) (groups []int, _ error) {
 		if answers[dead].Groups != nil {
 			return nil, fmt.Errorf("%s answers, so %w", h.Address(dead), ErrNeedless)
@@ -109,11 +111,25 @@ func (h *Host) GoOnWithout(ctx context.Context, dead int) error {
 					return nil, fmt.Errorf("shard %d needs two replicas, and the one on %s is %v too", group+1, h.Address(r.Machine), r.Phase)
 				}
 			}
-			groups = append(groups, group)
+			groups, o.Against[group] = append(groups, group), evidenceOfLoss(group, placement.Machines, answers)
 		}
 		if groups == nil {
 			return nil, fmt.Errorf("no shard waits for %s, so %w", h.Address(dead), ErrNeedless)
 		}
 		return groups, nil
 	})
+}
+
+// evidenceOfLoss finds some if one survivor has lost its disk, and the other may have been left out of commits.
+func evidenceOfLoss(group int, places [3]int, answers []survey) core.Evidence {
+	empty, unsure := false, false
+	for i, machine := range places {
+		own, answered := answers[machine].Groups[group]
+		empty = empty || own.Empty
+		unsure = unsure || answered && !own.Empty && own.Unused == 0 && own.Replicas[i].Phase != core.Current
+	}
+	if empty && unsure {
+		return core.WentBack
+	}
+	return 0
 }
