@@ -10,6 +10,8 @@ import (
 const (
 	failover = 3 * time.Second // until a shard gives receipts again
 	moving   = 2 * failover    // until every source gets them again
+	// A shard with a crowd of sources has some that need not move, unless the victim had most of all sources.
+	crowd = 12
 
 	// Erasing is twice the manual's "about 10 s".
 	Erasing = 20 * time.Second
@@ -22,7 +24,7 @@ type episode struct {
 	journal.Event
 	victims map[string]bool
 	current time.Time                // when all replicas were that again
-	silence time.Duration            // the longest of any shard
+	silence time.Duration            // the longest of any shard with a crowd
 	waits   map[string]time.Duration // each stream's longest
 }
 
@@ -76,6 +78,7 @@ func (v Verdict) replicas(events []journal.Event) {
 		}
 	}
 	v.waits(events, all)
+	v.stalls(events, all)
 	v.pages(events)
 	v.erasure(events, all)
 }
@@ -96,6 +99,10 @@ func (v Verdict) waits(events []journal.Event, all episodes) {
 			shards[e.Stream] = e.Shard
 		}
 	}
+	sizes := map[int]int{}
+	for _, shard := range shards {
+		sizes[shard]++
+	}
 	for _, e := range events {
 		m, shard := message{e.Stream, e.Number}, shards[e.Stream]
 		began, waiting := sent[m]
@@ -111,7 +118,7 @@ func (v Verdict) waits(events []journal.Event, all episodes) {
 		if heard[shard].After(began) {
 			began = heard[shard]
 		}
-		if fault := all.blame(span{began, e.Time}); fault != nil {
+		if fault := all.blame(span{began, e.Time}); fault != nil && sizes[shard] >= crowd {
 			fault.silence = max(fault.silence, e.Time.Sub(began))
 		}
 		heard[shard] = e.Time
@@ -139,7 +146,6 @@ func (v Verdict) judgeWaits(fault *episode, sources int) {
 		return
 	}
 	v.most("longest ms of a source's wait: "+fault.Text, longest)
-	v.most("longest ms of a shard's silence: "+fault.Text, fault.silence)
 	if fault.silence > failover && 2*connected <= sources {
 		v.broke(SlowFailover, fault.Event, "%s: a shard gave no receipt for %.1f s", fault.Text, fault.silence.Seconds())
 	} else if moved > connected {
@@ -147,6 +153,26 @@ func (v Verdict) judgeWaits(fault *episode, sources int) {
 	}
 	if late > 0 {
 		v.broke(SlowMove, fault.Event, "%s: %d sources waited for up to %.1f s, and the machine had %d", fault.Text, late, longest.Seconds(), connected)
+	}
+}
+
+// stalls demands that every shard soon takes writes again, at each machine that was not struck.
+func (v Verdict) stalls(events []journal.Event, all episodes) {
+	for _, e := range events {
+		if e.Kind != journal.Probed {
+			continue
+		}
+		v.Counts["writes to every shard"]++
+		fault := all.blame(span{e.Began, e.Time})
+		if fault == nil || fault.Time.IsZero() || slices.ContainsFunc(all, func(f *episode) bool {
+			return f.victims[e.Host] && f.Time.Before(e.Time) && e.Began.Before(f.current)
+		}) {
+			continue
+		}
+		stall := e.Time.Sub(e.Began)
+		if v.most("longest ms of a write at another machine: "+fault.Text, stall); stall > failover {
+			v.broke(SlowFailover, fault.Event, "%s: a write at %s took %.1f s", fault.Text, e.Host, stall.Seconds())
+		}
 	}
 }
 

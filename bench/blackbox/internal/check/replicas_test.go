@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -27,6 +28,13 @@ func TestEachPlantedFaultOfAReplicaIsFound(t *testing.T) {
 	healthy := slices.Concat(at(0, Event{Kind: AllCurrent}), send("a", 1, 1, 2), at(3, Event{Kind: Read, Stream: "a", Number: 1}),
 		at(3, Event{Kind: Read, Stream: "b", Number: 1}), at(5, Event{Kind: Acknowledged, Text: AndDeleted}), send("a", 2, 6, 7))
 	otherGoesOn := slices.Concat(send("b", 2, 10, 12), send("b", 3, 14, 15))
+	probe := func(host string, began, ended int) []Event {
+		return at(ended, Event{Kind: Probed, Host: host, Began: second(began)})
+	}
+	var manySources []Event
+	for i := range crowd {
+		manySources = append(manySources, at(3, Event{Kind: Read, Stream: fmt.Sprint(i), Number: 1})...)
+	}
 	for name, c := range map[string]struct {
 		events [][]Event
 		broken []Rule
@@ -34,7 +42,10 @@ func TestEachPlantedFaultOfAReplicaIsFound(t *testing.T) {
 		"a source moves in time":             {[][]Event{strike("x", 1), otherGoesOn, send("a", 3, 10, 15)}, nil},
 		"a source moves late":                {[][]Event{strike("x", 1), otherGoesOn, send("a", 3, 10, 17)}, []Rule{SlowMove}},
 		"another machine's source waits":     {[][]Event{strike("x", 0), otherGoesOn, send("a", 3, 10, 15)}, []Rule{SlowFailover}},
-		"a shard is silent":                  {[][]Event{strike("x", 1), send("a", 3, 10, 14)}, []Rule{SlowFailover}},
+		"a shard is silent":                  {[][]Event{strike("x", 1), manySources, send("a", 3, 10, 14)}, []Rule{SlowFailover}},
+		"a shard's few sources all move":     {[][]Event{strike("x", 1), probe("y", 10, 12), probe("x", 10, 30), send("a", 3, 10, 14)}, nil},
+		"their shard takes no write":         {[][]Event{strike("x", 1), probe("y", 10, 14), send("a", 3, 10, 14)}, []Rule{SlowFailover}},
+		"nor where the victim had them all":  {[][]Event{strike("x", 2), probe("y", 10, 14)}, []Rule{SlowFailover}},
 		"two machines are out":               {[][]Event{strike("x", 1), strike("y", 1), send("a", 3, 10, 30)}, nil},
 		"a list is fresh":                    {[][]Event{list(8, 2)}, nil},
 		"a list overlaps the changes":        {[][]Event{list(4, 1)}, nil},
