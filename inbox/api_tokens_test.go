@@ -126,3 +126,19 @@ func TestARevokedTokenThatComesBackDoesNotKeepItsName(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestEveryPeerKnowsATokenAtOnce(t *testing.T) {
+	t.Parallel()
+	peers := startPeers(t)
+	for _, one := range peers {
+		secret := must(one.AddToken(one.ctx, "alice", false))
+		for _, other := range peers {
+			must(other.admit(other.ctx, reportersRoutes[0], secret, ""))
+		}
+		check(one.RevokeToken(one.ctx, "alice"))
+		for _, other := range peers {
+			_, err := other.admit(other.ctx, reportersRoutes[0], secret, "")
+			other.wantError(err, errUnauthorized)
+		}
+	}
+}

@@ -56,6 +56,12 @@ func TestAStatePassesALossOnlyOnceACallHasReturnedIt(t *testing.T) {
 		if err := call(source); !errors.Is(err, message.ErrWentBack) || source.State().Losses != 1 {
 			t.Fatalf("%s told of %v", name, err)
 		}
+		k := r.keeperOf(untold)
+		k.ledger.CarryOn(untold, message.EarlierRecords{})
+		loss := must(k.ledger.Lacks(must(r.resume(stored(source)).List(r.ctx, message.Tally{})), source.Verdict()))
+		if summaryOf(*loss) != (lossTold{FirstMessage: 2, LastMessage: 2}) {
+			t.Fatalf("%s told of %v", name, loss)
+		}
 	}
 	check(r.send(r.resume(stored(source)), "three"))
 	r.wantTexts("one", "three")

@@ -139,9 +139,11 @@ func TestARestoreInAListOfFilesIsTold(t *testing.T) {
 	r.backUp()
 	files, open := []message.Attachment{file("lost", noise(10), "1"), file("next", noise(10), "2")}, make(chan struct{})
 	files[1].Content = gated{files[1].Content, open}
-	saved, err := source.AttachAll(r.ctx, files, func([]message.Item) { r.restore(); close(open) })
-	if saved != 1 || !errors.Is(err, message.ErrWentBack) || slices.ContainsFunc(r.list(r.resume(stored(source)), message.Tally{}), func(e message.Entry) bool { return e.Kind == message.ItemFile }) || len(r.all()) != 1 {
-		t.Errorf("%d were called saved, the inbox holds %q, and the source was told: %v", saved, r.contents(), err)
+	ledger := message.NewLedger()
+	saved, err := source.AttachAll(r.ctx, files, func(items []message.Item) { must(ledger.NoteFiles(items)); r.restore(); close(open) })
+	loss := must(ledger.Lacks(must(r.resume(stored(source)).List(r.ctx, message.Tally{})), source.Verdict()))
+	if saved != 1 || !errors.Is(err, message.ErrWentBack) || summaryOf(*loss) != (lossTold{Files: 1}) || len(r.all()) != 1 {
+		t.Errorf("%d were called saved, the inbox holds %q, and the source was told: %v, %v", saved, r.contents(), err, loss)
 	}
 }
 

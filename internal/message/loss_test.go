@@ -20,6 +20,7 @@ type storeCopy struct {
 	newest          Mark
 	marks           map[Mark]bool
 	prints          map[Print]bool
+	entries         []Entry
 	messages, files uint64
 	tally           Tally
 }
@@ -52,7 +53,7 @@ func (c *storeCopy) save(s *State, kind ItemKind, hash Hash) Item {
 		s.Adopt(Position{c.messages, hash})
 		item = MessageItem(s.Saved)
 	}
-	c.prints[item.Print] = true
+	c.prints[item.Print], c.entries = true, append(slices.Clip(c.entries), Entry{Item: item})
 	return item
 }
 
@@ -64,8 +65,50 @@ func (c *storeCopy) remains(s *State) Remains {
 	return remains
 }
 
+// books are a ledger, and what it should count on.
+type books struct {
+	Ledger
+	seen map[Print]Item // under the source's numbers. A file that was only listed has none.
+	told map[Print]bool
+}
+
+func (b books) note(saved []Item) {
+	for _, item := range saved {
+		if item.Kind == ItemFile {
+			item.Number = testkit.Must(b.NoteFiles([]Item{item}))[0]
+		} else {
+			b.NoteText(Entry{Item: item}, item.Number)
+		}
+		b.seen[item.Print], b.told[item.Print] = item, false
+	}
+}
+
+func (b books) checkLoss(t *testing.T, store storeCopy) {
+	t.Helper()
+	gone, list := map[ItemKind][]uint64{}, List{Entries: store.entries, Scope: Scope{Tally: store.tally}}
+	for key, item := range b.seen {
+		if !store.prints[key] && !b.told[key] {
+			gone[item.Kind], b.told[key] = append(gone[item.Kind], item.Number), true
+		}
+	}
+	loss := testkit.Must(b.Lacks(list, Verdict{}))
+	if !slices.Equal(loss.Messages, RunsOf(gone[ItemMessage]...)) || loss.Files.Count() != uint64(len(gone[ItemFile])) ||
+		RunsOf(slices.DeleteFunc(gone[ItemFile], func(n uint64) bool { return n == 0 })...).Without(loss.Files) != nil {
+		t.Fatalf("%v are gone, and it is told: %v", gone, loss)
+	}
+	testkit.Must(0, b.Pass(list, Verdict{}))
+	for _, entry := range store.entries {
+		if _, seen := b.seen[entry.Print]; !seen {
+			if entry.Kind == ItemFile {
+				entry.Number = 0
+			}
+			b.seen[entry.Print] = entry.Item
+		}
+	}
+}
+
 // Three commands share a stored state, and the store goes back and forth. The marks must
-// show every loss of something that had a receipt, and none without a restore.
+// show every loss of something that had a receipt, and none without a restore. The ledger must name just what is gone.
 func TestEveryLossIsToldWhateverSharesTheState(t *testing.T) {
 	t.Parallel()
 	losses := 0
@@ -75,6 +118,7 @@ func TestEveryLossIsToldWhateverSharesTheState(t *testing.T) {
 		backups, restored := []storeCopy{store.clone()}, false
 		var stored State
 		var believed []Item // in the order in which they were stored
+		books := books{NewLedger(), map[Print]Item{}, map[Print]bool{}}
 		var commands [3]struct {
 			before, now State
 			saved       []Item
@@ -96,7 +140,8 @@ func TestEveryLossIsToldWhateverSharesTheState(t *testing.T) {
 					t.Fatalf("seed %d: Apply gave %v", seed, err)
 				}
 				believed = append(believed, c.saved...)
-				if !store.knows(stored.Marks) {
+				if books.note(c.saved); !store.knows(stored.Marks) {
+					books.checkLoss(t, store)
 					passed := stored
 					passed.pass(stored.assess(store.remains(&stored)))
 					losses++

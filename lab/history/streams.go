@@ -67,8 +67,8 @@ type ClientView struct {
 	InboxLost bool `json:"inbox_lost,omitempty"`
 	// ToldOfLoss says that the inbox owned up to lacking something that it had acknowledged.
 	ToldOfLoss bool `json:"told_of_loss,omitempty"`
-	// NamedLost counts the messages that those losses named.
-	NamedLost int `json:"named_lost,omitempty"`
+	// NamedLost has the acknowledged messages that those losses named.
+	NamedLost Runs `json:"named_lost,omitempty"`
 }
 
 // ServiceView is what the service read of a stream from the inbox's present disk.
@@ -145,9 +145,7 @@ func checkStream(id StreamID, c *ClientView, s *ServiceView) (found []Violation)
 	lost := c.Saved.Without(s.Stored)
 	if c.InboxLost {
 		// Nothing brings back the tail that the disk held, but the stream goes on only once it has been told of that.
-		if lost = lost.below(s.Stored); lost.Len() <= c.NamedLost {
-			lost = nil
-		}
+		lost = lost.below(s.Stored).Without(c.NamedLost)
 	}
 	forbid(Lost, lost)
 	if c.ToldOfLoss && !c.InboxLost && len(lost) == 0 {

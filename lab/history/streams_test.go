@@ -105,10 +105,13 @@ func TestRunsAgreeWithLists(t *testing.T) {
 }
 
 func TestAStreamGoesOnPastALostDiskOnlyIfItWasToldOfEachMessage(t *testing.T) {
-	for named, want := range []int{1, 1, 0} {
-		client := &ClientView{Sent: Runs{{1, 3}}, Saved: Runs{{1, 3}}, InboxLost: true, ToldOfLoss: named > 0, NamedLost: named}
-		if found := checkStream(1, client, &ServiceView{Stored: Runs{{3, 3}}}); len(found) != want {
-			t.Errorf("with %d of 2 named: %v", named, found)
+	for _, c := range []struct {
+		named Runs
+		want  int
+	}{{nil, 1}, {Runs{{1, 1}}, 1}, {Runs{{2, 3}}, 1}, {Runs{{1, 1}, {1, 1}}, 1}, {Runs{{1, 2}}, 0}} {
+		client := &ClientView{Sent: Runs{{1, 3}}, Saved: Runs{{1, 3}}, InboxLost: true, ToldOfLoss: c.named != nil, NamedLost: c.named}
+		if found := checkStream(1, client, &ServiceView{Stored: Runs{{3, 3}}}); len(found) != c.want {
+			t.Errorf("with 1 and 2 gone, and %v named: %v", c.named, found)
 		}
 	}
 }

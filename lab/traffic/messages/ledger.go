@@ -2,6 +2,7 @@ package messages
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"lanternpost/internal/base/reason"
@@ -69,7 +70,14 @@ type Ledger struct {
 	// Zero is time zero, for what Circuits counts only from then.
 	Zero time.Time
 
-	replies map[history.StreamID]*replyLog
+	replies  map[history.StreamID]*replyLog
+	receipts map[receipt]uint32 // with the test's number for each
+}
+
+// receipt is a message as its stream numbers it, and so as a loss names it.
+type receipt struct {
+	stream history.StreamID
+	number uint64
 }
 
 // replyLog tells the replies that a resumed stream receives again, as promised, from repeats.
@@ -82,7 +90,7 @@ type replyLog struct {
 func NewLedger(streams []Stream) *Ledger {
 	c := &Ledger{
 		Streams: streams, Views: map[history.StreamID]*history.ClientView{}, Directory: history.NewDirectory(),
-		Circuits: NewCircuits(), replies: map[history.StreamID]*replyLog{},
+		Circuits: NewCircuits(), replies: map[history.StreamID]*replyLog{}, receipts: map[receipt]uint32{},
 	}
 	for _, s := range streams {
 		c.Fates = append(c.Fates, make([]Fate, len(s.Messages)))
@@ -142,6 +150,7 @@ func (c *Ledger) applyToView(e journal.Event) {
 		}
 	case journal.Saved:
 		view.Saved.Append(number)
+		c.receipts[receipt{id, e.Number}] = number
 	case journal.Refused:
 		view.Refused.Append(number)
 	case journal.Opened:
@@ -161,7 +170,12 @@ func (c *Ledger) applyToView(e journal.Event) {
 	case journal.Corrupt:
 		view.Corrupt++
 	case journal.ToldLost:
-		view.ToldOfLoss, view.NamedLost = true, view.NamedLost+len(e.Numbers)+len(e.Unchecked)
+		view.ToldOfLoss = true
+		for _, lost := range slices.Concat(e.Numbers, e.Unchecked) {
+			if number, saved := c.receipts[receipt{id, lost}]; saved {
+				view.NamedLost.Append(number)
+			}
+		}
 	}
 }
 

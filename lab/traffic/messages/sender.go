@@ -110,6 +110,7 @@ func (s *sender) open() error {
 	if err != nil {
 		return err
 	}
+	remembers := s.stream != nil && s.mark.ID != 0
 	from := rig.Resumption{IsNew: s.mark.ID == 0, Earlier: s.stream, OnLoss: s.tell, EndsAtRefusal: true}
 	if s.mark.ID == 0 {
 		to, err := message.ParseAddress(address)
@@ -128,7 +129,11 @@ func (s *sender) open() error {
 		return err
 	}
 	s.received, s.numbered, s.reply = s.mark.State.Received(), s.mark.State.Saved.Number, lanternpost.Reply{}
-	s.note(journal.Event{Kind: journal.Opened, Name: s.schedule.Name, Peer: inbox, Number: s.received, Size: s.numbered})
+	opened := journal.Event{Kind: journal.Opened, Name: s.schedule.Name, Peer: inbox, Number: s.received, Size: s.numbered}
+	if remembers {
+		opened.Text = journal.WithItsMemory
+	}
+	s.note(opened)
 	s.abandonForgotten()
 	return s.save()
 }

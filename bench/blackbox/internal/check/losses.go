@@ -109,15 +109,13 @@ func (c conversations) checkNamed(s *stream, e journal.Event, in view) {
 // receipt since that its source remembers. A restore can bring back a gap that is older than such a receipt, before the source can be told.
 func (s *stream) mayLeap(to *fate, next uint64) bool {
 	for n := s.previous + 1; n < next; n++ {
-		if slices.ContainsFunc(s.at[place{number: n}], s.mayHaveTwin) {
-			continue
-		}
 		f, owed := s.owed[n]
 		if owed && to.firstKept.Add(clockError).Before(f.receipt.Time) {
 			owed = s.store.keptSince(f.firstSent)
 		}
 		told := slices.ContainsFunc(s.told, func(l loss) bool { return l.covers(n) })
-		if owed && s.source.keptSince(f.receipt.Time) || !told && !s.passed[place{number: n}] {
+		repeat := slices.ContainsFunc(s.at[place{number: n}], s.mayHaveTwin)
+		if owed && s.source.keptSince(f.receipt.Time) && !s.mayHaveTwin(f) || !told && !repeat && !s.passed[place{number: n}] {
 			return false
 		}
 	}
@@ -128,7 +126,7 @@ func (s *stream) mayLeap(to *fate, next uint64) bool {
 // the inbox's last disk, without being told of any loss in between.
 func (s *stream) hides(f *fate) bool {
 	told := len(s.told) > 0 && !s.told[len(s.told)-1].Time.Before(f.receipt.Time)
-	return !told && !s.mayHaveTwin(f) && s.source.keptSince(f.firstSent) && s.store.keptSince(s.savedSent)
+	return !told && !s.endsWithTwin(f) && s.source.keptSince(f.firstSent) && s.store.keptSince(s.savedSent)
 }
 
 // settleFiles checks that a source which has gone on with its inbox's last disk was told of as many lost files as are gone.

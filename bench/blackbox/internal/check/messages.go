@@ -80,9 +80,16 @@ func (s *stream) pair(f *fate, digest string) {
 	s.texts[digest] = append(s.texts[digest], f)
 }
 
-// mayHaveTwin reports whether the store may have a message under another number. It is then not lost.
-func (s *stream) mayHaveTwin(f *fate) bool {
-	return slices.ContainsFunc(f.twins, func(twin *fate) bool { return twin.refusals < twin.sends && s.store.now().mayHave(twin.saving()) })
+// mayHaveTwin reports whether the store may by now have a message under another number. It is then not lost.
+func (s *stream) mayHaveTwin(f *fate) bool { return slices.ContainsFunc(f.twins, s.mayHold) }
+
+func (s *stream) mayHold(f *fate) bool {
+	return !f.sentAgain.IsZero() && f.refusals < f.sends && s.store.now().mayHave(f.saving())
+}
+
+// endsWithTwin is mayHaveTwin for the end of a run, when the service has seen all that the store has.
+func (s *stream) endsWithTwin(f *fate) bool {
+	return slices.ContainsFunc(f.twins, func(twin *fate) bool { return s.mayHold(twin) && len(twin.held)+len(twin.deleted) > 0 })
 }
 
 // intact reports whether the stream's database has kept its disk since the stream began.

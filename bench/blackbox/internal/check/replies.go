@@ -31,7 +31,9 @@ type showing struct {
 func (c conversations) applyToReplies(s *stream, e journal.Event) {
 	switch e.Kind {
 	case journal.Opened:
-		s.taken, s.reopened = e.Number, e.Time
+		if s.taken = e.Number; e.Text != journal.WithItsMemory {
+			s.reopened = e.Time
+		}
 		s.shown = slices.DeleteFunc(s.shown, func(r showing) bool { return r.Number > e.Number })
 	case journal.Offered:
 		s.offered[e.Digest] = true

@@ -113,10 +113,11 @@ func (m *machine) transact(writes ...kv.Pair) {
 	}
 	term, read := p.shown.Term, versionIn(p.shown.State.(*memory))
 	made, latest, badDisks := read, s.latest, s.badDisks
+	readsLast := p.busy // as Get does. An Update that writes nothing reads first, but never beside another.
 	done := func(err error) {
 		if len(writes) > 0 {
 			p.busy = false
-		} else if err == nil {
+		} else if err == nil && readsLast {
 			read = versionIn(p.shown.State.(*memory))
 			made = read
 		}
