@@ -26,6 +26,7 @@ type storeCopy struct {
 }
 
 func (c storeCopy) clone() storeCopy {
+	c.entries = slices.Clone(c.entries)
 	c.marks, c.prints = maps.Clone(c.marks), maps.Clone(c.prints)
 	return c
 }
@@ -53,7 +54,7 @@ func (c *storeCopy) save(s *State, kind ItemKind, hash Hash) Item {
 		s.Adopt(Position{c.messages, hash})
 		item = MessageItem(s.Saved)
 	}
-	c.prints[item.Print], c.entries = true, append(slices.Clip(c.entries), Entry{Item: item})
+	c.prints[item.Print], c.entries = true, append(c.entries, Entry{Item: item})
 	return item
 }
 
@@ -73,9 +74,10 @@ type books struct {
 }
 
 func (b books) note(saved []Item) {
+	numbers := testkit.Must(b.NoteFiles(slices.DeleteFunc(slices.Clone(saved), func(item Item) bool { return item.Kind != ItemFile })))
 	for _, item := range saved {
 		if item.Kind == ItemFile {
-			item.Number = testkit.Must(b.NoteFiles([]Item{item}))[0]
+			item.Number, numbers = numbers[0], numbers[1:]
 		} else {
 			b.NoteText(Entry{Item: item}, item.Number)
 		}
