@@ -42,6 +42,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Lines that chat nearly fills](full-of-chat.md)
 - [Overload of the CPU, and by chat](overload.md)
 - [When a node's CPU is short](short-cpu.md)
+- [Thrift behind a node that sheds](thrift.md)
 - [Overload that fed itself](whole-trains.md)
 - [A sudden surge](surge.md): six times the calm load
 - [Which mechanisms earn their place](mechanisms.md)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"lanternpost/internal/base/keys"
 )
@@ -31,6 +32,8 @@ type Circuit interface {
 	Ask()
 	// Converse says whether the writes that follow are of small messages.
 	Converse(small bool)
+	// WriteGap is how long a conversation should leave between such writes, which is zero unless the path lacks CPU.
+	WriteGap() time.Duration
 	// Worked says that the inbox has answered through the circuit.
 	Worked()
 	// Failed says that it has not, or wrongly. That decides the successor's entry and exit.
@@ -61,6 +64,7 @@ func (direct) ExitIsFull() bool                               { return false }
 func (direct) OnDeserted(func())                              {}
 func (direct) Ask()                                           {}
 func (direct) Converse(bool)                                  {}
+func (direct) WriteGap() time.Duration                        { return 0 }
 func (direct) Worked()                                        {}
 func (direct) Failed()                                        {}
 func (direct) Succession(ctx context.Context) context.Context { return ctx }

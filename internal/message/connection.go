@@ -172,11 +172,13 @@ func (c *connection) write(hello []Frame) (*connection, error) {
 		dialed    chan *connection
 		successor *connection
 		answered  bool
+		wroteAt   time.Time
 	)
 	for frames := hello; ; frames = nil {
 		frames, inFlight, small := c.collect(frames, answered)
 		if len(frames) > 0 {
 			c.describe(small)
+			wroteAt = time.Now()
 			if err := c.writeFrames(frames); err != nil {
 				return successor, err
 			}
@@ -190,6 +192,7 @@ func (c *connection) write(hello []Frame) (*connection, error) {
 		}
 		select {
 		case <-c.channel.wake:
+			c.gather(wroteAt)
 		case successor = <-dialed:
 			answered = true
 		case <-c.ctx.Done():

@@ -209,6 +209,11 @@ func (x *exitCircuit) detach(slot int, why reason.Code) {
 	}
 }
 
+// Sheds reports whether this relay or one of the circuit's middles holds bulk back for want of CPU.
+func (x *exitCircuit) Sheds() bool {
+	return slices.ContainsFunc(x.legs[:], func(leg *exitLeg) bool { return leg != nil && leg.Link.Sheds() })
+}
+
 // ShortOfCPU reports whether this relay or one of the circuit's middles is.
 func (x *exitCircuit) ShortOfCPU() bool {
 	return slices.ContainsFunc(x.legs[:], func(leg *exitLeg) bool { return leg != nil && leg.Link.ShortOfCPU() })

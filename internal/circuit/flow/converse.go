@@ -21,6 +21,7 @@ func (s *Stream) waitsForCPU() bool { return s.send.peer.short || s.firstHopIsSh
 // admits reports whether the window has room for the first unsent cell.
 func (s *Stream) admits(now clock.Time) bool {
 	snd := &s.send
+	s.startThriftily(now)
 	return snd.window.admits(now, snd.inNetwork()) ||
 		snd.inNetwork() < talkWindow && !snd.segments.At(snd.sent).bulk && s.waitsForCPU()
 }

@@ -11,6 +11,8 @@ type hop bool
 
 func (short hop) ShortOfCPU() bool { return bool(short) }
 
+func (hop) Sheds() bool { return false }
+
 func TestAConversationCatchesUpAsChatButCannotFlood(t *testing.T) {
 	p := newPath()
 	p.from.Converses, p.from.FirstHop = true, hop(true)

@@ -34,7 +34,7 @@ func (s *Stream) flushAt(now clock.Time) (at clock.Time) {
 		at = snd.wroteAt + busyFlush
 	}
 	wait := min((s.legs.queue-calmQueue)/2, longestFlush)
-	if snd.peer.crowded || now < s.memory.CrowdedUntil {
+	if snd.peer.crowded && !snd.peer.sheds() || now < s.memory.CrowdedUntil {
 		wait = max(wait, crowdedFlush)
 	}
 	if wait > 0 && snd.sent > 0 && snd.openedAt-snd.segments.At(snd.sent-1).sentAt < loneAfter {

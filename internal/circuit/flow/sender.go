@@ -39,10 +39,11 @@ type sender struct {
 	segments    deque.Deque[segment] // from first on: sent ones, then unsent ones
 	first       uint32
 	sent        int
-	lost        int    // segments marked for resending
-	unasked     int    // cells sent since askIfSpent last asked
-	limit       uint32 // the end of the peer's credit
-	peer        ack    // the newest
+	lost        int        // segments marked for resending
+	unasked     int        // cells sent since askIfSpent last asked
+	limit       uint32     // the end of the peer's credit
+	peer        ack        // the newest
+	peerAt      clock.Time // when that came
 	window      window
 	chat, light pace.Bucket
 	talk        pace.Bucket
@@ -233,6 +234,7 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	if n > 0 || snd.segments.Len() == 0 {
 		snd.progressAt, snd.timeouts = now, 0
 	}
+	snd.peerAt = now
 	arrived := n + int(a.held) - int(snd.peer.held)
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
 	snd.window.adjust(now, min(arrived, maxWindow), snd.sent+max(n, arrived), snd.window.standing(now, s.legs.windowQueue(), s.legs.inLines), s.legs.roundTrip-s.legs.queue+s.legs.bulkQueue)

@@ -38,7 +38,10 @@ type Stream struct {
 	// Converses is set while the writes are of small messages, however long delay makes them.
 	Converses bool
 	// FirstHop, if set, is what carries the stream's cells to the next relays.
-	FirstHop interface{ ShortOfCPU() bool }
+	FirstHop interface {
+		ShortOfCPU() bool
+		Sheds() bool
+	}
 	// TakesSignals is set if the reader looks for signals. Otherwise they are skipped.
 	TakesSignals bool
 	// MayRestart, if set before the first write, keeps what was written for a Restart. The peer's first cell clears it.

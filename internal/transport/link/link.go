@@ -251,6 +251,8 @@ func (l *Link) control(c *cell.Cell) {
 		l.PathChanged() // the ping's answer shows what the old address swallowed
 	case c.Kind == cell.Ping && c.Len() > 0 && l.Whole && l.endpoint.key != nil:
 		l.tunnelled = c.Body()[0]&tunnelledFlag != 0
+	case c.Kind == cell.Shedding:
+		l.in.peerShedsUntil = l.endpoint.now + shedWordLife
 	case c.Kind == cell.Bye:
 		l.end(reason.Reset)
 	}
