@@ -7,11 +7,10 @@ import "time"
 // journal/stalls.md has the reasons.
 type caution float64
 
-// update takes a period in which chat has lain unread for so long. A node that sheds is often a
-// little late whatever it grants, and lasting caution would leave its CPU idle. So there only a long stall counts.
-func (c *caution) update(elapsed, lateness time.Duration, sheds bool) {
+// update takes a period in which chat has lain unread for so long.
+func (c *caution) update(elapsed, lateness time.Duration) {
 	const stall, proof, longestStep, memory = 60 * time.Millisecond, 200 * time.Millisecond, 50 * time.Millisecond, 10 * time.Second
-	if lateness > 3*stall || lateness > stall && !sheds {
+	if lateness > stall {
 		*c = min(*c+caution(min(elapsed, longestStep))/caution(proof), 1)
 	} else {
 		*c = max(*c-caution(elapsed)/caution(memory), 0)

@@ -54,11 +54,3 @@ func TestTheWordOfSheddingNeverMakesAPacketLarge(t *testing.T) {
 		within(t, "the bytes added", float64(len(l.appendShedding(nil, room))), float64(added), float64(added))
 	}
 }
-
-func TestOnlyALongStallKeepsANodeThatShedsCautious(t *testing.T) {
-	for lateness, caution := range map[time.Duration]float64{100 * ms: 0, 300 * ms: 1} {
-		n := newLateReader(1e6, 4e6)
-		n.read(15*time.Second, lateness)
-		within(t, "the caution", float64(n.access.cpu.caution), caution, caution)
-	}
-}
