@@ -126,6 +126,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Backing up and moving a store](live-backups.md)
 - [Routing calls to a shard's leader](routing.md)
 - [Leaving a silent machine](silent-machines.md)
+- [Telling a silent shard from sources that move](silent-shards.md)
 - [One slow machine among many](slow-machines.md)
 - [A primary is used only once every standby has been compared with it](standbys-compared.md)
 - [Who may seal an earlier release's database](unsealed-stores.md)

@@ -10,3 +10,5 @@ With 30 sources in six shards, about one such fault in seven leaves some shard w
 | **Write to every shard through each machine, four times a second** | Chosen. A write at a machine that was not struck must end within 3 s, even if the victim had most sources. |
 
 The rule about receipts stays for shards with twelve sources or more. In ten pauses and cuts on a busy machine, the slowest write of each kind of fault took 2.2 to 2.8 s, and the slowest source 2.4 to 5.3 s.
+
+The first form of the rule also timed writes while all replicas were current. On four cores that also ran five other networks, one such write took 3.2 s. That is no failover, so only writes during one machine's fault are timed.

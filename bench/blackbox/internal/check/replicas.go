@@ -156,7 +156,7 @@ func (v Verdict) judgeWaits(fault *episode, sources int) {
 	}
 }
 
-// stalls demands that every shard soon takes writes again, at each machine that was not struck.
+// stalls demands that during one machine's fault every shard soon takes writes again, at each of the others.
 func (v Verdict) stalls(events []journal.Event, all episodes) {
 	for _, e := range events {
 		if e.Kind != journal.Probed {
@@ -164,7 +164,7 @@ func (v Verdict) stalls(events []journal.Event, all episodes) {
 		}
 		v.Counts["writes to every shard"]++
 		fault := all.blame(span{e.Began, e.Time})
-		if fault == nil || fault.Time.IsZero() || slices.ContainsFunc(all, func(f *episode) bool {
+		if fault == nil || e.Began.After(fault.current) || slices.ContainsFunc(all, func(f *episode) bool {
 			return f.victims[e.Host] && f.Time.Before(e.Time) && e.Began.Before(f.current)
 		}) {
 			continue
