@@ -77,3 +77,19 @@ func TestAConvertedStateDoesNotCallLostATextUnderAnotherNumber(t *testing.T) {
 	k.expectLoss("[] [] unchecked [[2 2]] []")
 	r.wantTexts("tip")
 }
+
+// The state has passed a loss, and its marks have since come to cover another copy's text and file.
+func TestAConvertedStateIsToldOfWhatOnlyItsMarksCover(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	r.backUp()
+	state := r.sendAll(r.newState(), "lost")
+	r.restore()
+	state = r.sendAll(state, "kept")
+	r.backUp()
+	r.sendAll(state, "another copy's", "file")
+	k := r.convert(state)
+	k.expectLoss(nothingLost)
+	r.restore()
+	r.convert(k.state).expectLoss("[] [] unchecked [[3 3]] [[1 1]]")
+}

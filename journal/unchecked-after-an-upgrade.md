@@ -15,6 +15,7 @@ An old part counts as saved only if the store proves that, and as lost only if t
 | Only the number is known, and the store has something under it. | Unchecked |
 | The store lacks it, but has a stranger, and one of the two has no lasting name. A stranger is an entry that the source has never seen, or was told is gone. | Unchecked |
 | Only the number is known, and the earlier release had passed a loss without keeping what that took. | Unchecked |
+| The state had passed a loss, and its marks cover more than it has receipts for. | Unchecked |
 | It may be a file that the fifth release's outbox sends again. | Unchecked |
 | The store lacks it otherwise. | Lost |
 
@@ -43,4 +44,5 @@ A letter that an earlier release had finished [leaves no hint](bug-old-letter-ar
 
 The releases' own programs made the fixtures of `TestARivalStoreHidesNoLossFromAnEarlierRelease`, `TestARepeatOfANamelessTextIsNotCalledLost` and `TestAScriptRepeatsNoEarlierSendWithoutItsCallersWord`.
 The last one's first run showed that the second and third releases' records took a moved letter's text for a repeat, and its files for new.
+The black box, whose sources come back without a ledger, then found a silent loss in what only a state's marks covered (`TestAConvertedStateIsToldOfWhatOnlyItsMarksCover`).
 `TestEachLossIsExactAndNothingArrivesTwice` now also demands that no text which the inbox holds is called lost.

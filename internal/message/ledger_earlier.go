@@ -16,6 +16,9 @@ type earlierPast struct {
 	// Unbroken says that it had met no loss, so a gap in a list is none that it has been told of.
 	Unbroken bool `toml:"unbroken,omitempty"`
 	Listed   bool `toml:"listed,omitempty"`
+	// After a loss, its marks may cover what it has had no receipt for: some of these messages, and so many files.
+	StrayMessages Runs   `toml:"stray_messages,omitempty"`
+	StrayFiles    uint64 `toml:"stray_files,omitzero"`
 	// MayBeTold says that it had passed a loss without keeping what that took.
 	MayBeTold bool `toml:"may_be_told,omitempty"`
 	// Sealed says that its parts up to these last numbers had their names from their envelopes, which no repeat has.
@@ -74,7 +77,9 @@ func (l Ledger) CarryOn(state State, kept EarlierRecords) {
 	past.Sealed, past.LastMessage, past.LastFile = kept.Sealed, max(state.Saved.Number, state.covered.LastMessage), l.Files
 	past.noteTold(&kept.Told)
 	past.Messages = past.Messages.With(RunsOf(recent...))
-	past.Told = past.Told.Without(past.Messages)
+	if past.Told = past.Told.Without(past.Messages); !past.Unbroken {
+		past.noteStrays(state)
+	}
 }
 
 // had does nothing with a nil past, and neither does what follows.
@@ -95,6 +100,7 @@ func (p *earlierPast) narrow(had things, list List) {
 	if p != nil {
 		p.Messages = p.Messages.Without(p.Messages.after(list.Forgotten))
 		p.Files, p.UnseenFiles, p.Listed = p.Files.Without(had.numbers(ItemFile, func(*thing) bool { return true })), 0, true
+		p.StrayMessages, p.StrayFiles = nil, 0
 	}
 }
 

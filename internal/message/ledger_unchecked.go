@@ -24,6 +24,8 @@ func (l Ledger) withDoubts(lacked *Loss, had things, held map[*thing]bool, list 
 		}
 		loss = loss.Doubting(Loss{Messages: p.Messages.Without(RunsOf(sure...)), Files: had.numbers(ItemFile, isOldFile)})
 	}
+	loss.UncheckedMessages = loss.UncheckedMessages.With(p.StrayMessages.after(met.proven.LastMessage).Without(loss.Messages))
+	loss.UncheckedFiles = loss.UncheckedFiles.With(Runs{{0, l.Files + p.StrayFiles}}.after(l.Files))
 	if met.hasBase && !p.Unbroken {
 		return loss
 	}
@@ -34,6 +36,21 @@ func (l Ledger) withDoubts(lacked *Loss, had things, held map[*thing]bool, list 
 
 // past is empty if an earlier release had no receipts. The inbox may have a text of its all the same.
 func (l Ledger) past() *earlierPast { return cmp.Or(l.Earlier, new(earlierPast)) }
+
+// noteStrays compares what a state's marks cover with its recent list.
+func (p *earlierPast) noteStrays(state State) {
+	messages, files := uint64(0), state.recent.base.tally.Files
+	for _, item := range state.Recent() {
+		if item.Kind == ItemMessage {
+			messages++
+		} else if item.Kind == ItemFile && item.Number > state.recent.base.tally.Files {
+			files++
+		}
+	}
+	if p.StrayFiles = state.covered.Files - min(state.covered.Files, files); state.covered.Messages > messages {
+		p.StrayMessages = Runs{{1, state.covered.LastMessage}}.Without(p.Messages.With(p.Told))
+	}
+}
 
 func isOldFile(t *thing) bool { return t.news == recordOldFile }
 
