@@ -25,11 +25,12 @@ stop() { for name; do kill -9 "${pid[$name]}"; wait "${pid[$name]}" 2>/dev/null 
 epoch() { { ls "a$1/state/epochs" 2>/dev/null | grep -x '[0-9]*' || echo 0; } | sort -n | tail -1; }
 listed() { grep -o 'consensus published.* relays=[0-9]*' "a$1.log" | tail -1 | sed 's/.*=//'; }
 
-# await_epoch N waits until every authority holds epoch N.
+# await_epoch N [OLD] waits until every authority holds epoch N. Authority OLD may instead say that a quorum has new rules.
 await_epoch() {
 	local a deadline=$((SECONDS + 90))
 	for a in "${authorities[@]}"; do
 		until [ "$(epoch "$a")" -ge "$1" ]; do
+			[ "$a" = "${2:-}" ] && grep -q 'later release with new rules' "a$a.log" && break
 			[ $SECONDS -lt $deadline ] || fail "authority $a is at epoch $(epoch "$a"), not $1"
 			sleep 0.2
 		done
@@ -142,7 +143,7 @@ rolling() {
 			stop "r$r"
 			start_relay "$r"
 		done
-		await_epoch $(($(epoch "$a") + 3))
+		await_epoch $(($(epoch 1) + 3)) $((a == 3 ? 4 : 0))
 		[ "$(listed "$a")" = ${#relays[@]} ] || fail "only $(listed "$a") relays are listed"
 		for each in old program; do
 			"${!each}" authority status --dir a1 >/dev/null
