@@ -76,6 +76,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Entries that keep clients they cannot serve](crowded-entries.md)
 - [Ends that are full while others idle](balance.md)
 - [A ration for the clients that entries shed](shedding.md)
+- [An account for each relay, and a ration for cuts](accounts.md)
 - [Files that wait at a full exit](second-exit.md)
 
 ## Messages and sources

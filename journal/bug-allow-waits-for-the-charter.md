@@ -19,4 +19,4 @@ A destination that only two had allowed held up every other change in the same w
 On real processes, one of cc7f4c5d beside three others logged that it should be upgraded at each such vote, caught up, and later made a quorum with two of them.
 If another authority fails during that very vote, the epochs wait until it returns, or until the old one is upgraded.
 
-**A wrong step.** At first every vote for other destinations named the new rules. The tester of these fixes, a model, showed that an ordinary `allow` and one fault then stopped the epochs beside an authority of cc7f4c5d. The test is `TestTheFirstVoteForOtherDestinationsNamesTheEarlierRules`.
+**A wrong step.** At first every vote for other destinations named the new rules. The tester of these fixes, a model, showed that an ordinary `allow` and one fault then stopped the epochs beside an authority of cc7f4c5d. Votes then named them only when needed, until [accounts](accounts.md) made every vote name later rules.
