@@ -38,6 +38,8 @@ func TestKnownBugLoadUneven(t *testing.T) {
 	}
 }
 
+func TestKnownBugAWeekOfFloodsDrawsUsers(t *testing.T) { checkWeekOfFloods(t, 1.2) }
+
 // No relay cheats. The entries that are watched only stay while others are replaced.
 func TestKnownBugOldEntriesFillUp(t *testing.T) {
 	t.Parallel()

@@ -6,13 +6,15 @@ import (
 	"lanternpost/lab/sim/spec"
 )
 
-func TestAWeekOfFloodsDrawsFewMoreUsers(t *testing.T) {
+func TestAWeekOfFloodsDrawsFewMoreUsers(t *testing.T) { checkWeekOfFloods(t, 2) }
+
+func checkWeekOfFloods(t *testing.T, most float64) {
 	t.Parallel()
 	s := seeded(t, small(spec.Lanternpost))
 	s.Epochs, s.Demand.Circuits = 168, 5000
 	s.Attackers = []spec.Attacker{{Kind: spec.Overload, Links: 8, Capacity: 50e6, Entries: true, Waits: 2, Epochs: 4}}
 	gain := simulate(t, s)[0].Attackers[0].PeakPositionGains.Entry
-	if t.Logf("the flooder's entries reached %.2f times their share of new users", gain); gain > 2 {
+	if t.Logf("the flooder's entries reached %.2f times their share of new users", gain); gain > most {
 		t.Fail()
 	}
 }
