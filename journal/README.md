@@ -154,6 +154,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [The tests that changed with the fixes after 34ab2e24](tests-replaced-with-later-fixes.md)
 - [The tests that changed with the fixes after 7e486282](tests-replaced-after-7e486282.md)
 - [The tests that changed with the fixes after eb41486d](tests-replaced-with-the-last-fixes.md)
+- [The tests that changed after 81d37841](tests-replaced-after-81d37841.md)
 - [Tests that excused something, and what became of each](loose-tests-settled.md)
 - [Promises that contradicted each other or had been weakened](promises-settled.md)
 

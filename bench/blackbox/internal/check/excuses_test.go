@@ -9,7 +9,7 @@ import (
 	. "lanternpost/lab/journal"
 )
 
-// A twin excuses a lost number, and a restart a repeated reply. Neither may excuse more.
+// A twin excuses a lost number, and a restart a repeated reply or an unchecked loss. Neither may excuse more.
 func TestAnExcuseHidesNoOtherFault(t *testing.T) {
 	saved := func(n uint64, text string) story { return story{keyed(Sent, n, text, ""), keyed(Saved, n, text, "")} }
 	delivered := func(n uint64, text string) story { return append(saved(n, text), keyed(Read, n, text, "id of "+text)) }
@@ -31,6 +31,7 @@ func TestAnExcuseHidesNoOtherFault(t *testing.T) {
 		"a twin that never arrives":      {join(backUp, saved(2, "b"), restore, story{keyed(Sent, 3, "b", "")}, saved(4, "c"), story{keyed(Deleted, 4, "c", "")}), SilentLoss},
 		"the twin of another version": {join(backUp, story{keyed(Sent, 2, "a", "")}, lostSource, saved(2, "b"), restore,
 			story{keyed(Sent, 3, "c", ""), keyed(Read, 3, "c", "id of c")}), SilentLoss},
+		"unchecked by a stream that remembers":     {join(backUp, delivered(2, "b"), restore, story{{Kind: ToldLost, Stream: "s", Unchecked: []uint64{1, 2}}}), FalseAlarm},
 		"a reply again to a stream that remembers": {join(replied, backUp, restore, story{remembering, keyed(Received, 2, "r", "R")}), Reply},
 	} {
 		events := join(story{opened}, delivered(1, "a"), test.then, story{message(Finished, 0, "")})

@@ -75,6 +75,8 @@ func (c conversations) tell(s *stream, e journal.Event) {
 		c.broke(FalseAlarm, e, "the inbox claims a loss, though it kept its disk")
 	case s.store.keptSince(agreed.from) && !forgot:
 		c.broke(FalseAlarm, e, "it is told of one loss twice")
+	case (e.Unchecked != nil || e.UncheckedFiles > 0) && s.reopened.Equal(s.opened):
+		c.broke(FalseAlarm, e, "it cannot check what is gone, though it has kept its memory")
 	default:
 		c.checkNamed(s, e, in)
 	}

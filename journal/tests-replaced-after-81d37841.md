@@ -1,0 +1,64 @@
+# The tests that changed after 81d37841
+
+A fault test may be replaced only by one as strict. After 81d37841, PostgreSQL, replies' numbers and the guesses about losses went, and with them a few hundred tests.
+A reader who had written none of those changes compared the old and the new bodies of the most dangerous ones. The restored tests found no fault in the product.
+
+## Checked less, and now restored
+
+| What had changed | What could pass | Now |
+| --- | --- | --- |
+| The black box excused a lost number if the store might hold its content under another. | A twin that was sent only later, one that never arrived, and the twin of another text at the same number each hid a silent loss. | A twin counts only once it is sent, only for its own text if that has a receipt, and at the end only if the service has seen it. `TestAnExcuseHidesNoOtherFault` plants these and the next two. |
+| A reply could come again after any reopening of its stream, where it had needed a warning. | The lab also reopens a stream after a fork or a refusal, with all its memory. | Only a source that has restarted is excused. |
+| A loss could call anything *unchecked*. | A source that never names what is gone. | That is a false alarm unless the source has restarted. |
+| The testnet excused a gap after a lost disk if losses had named as many messages. | The wrong messages, or one message twice. | Each missing message must be named. |
+| `TestEachLetterArrivesOnceInAnyHistory` replaced three tests with a fake inbox. | Letters out of order, and doubles from late copies. | `TestLateCopiesNeitherDoubleNorReorderLetters` holds back real connections, and lets them arrive in part or whole, between cancellations and sends. It tries 6 histories of 20 steps, where the fake inbox had more and shorter ones. |
+| `TestARestoreInAListOfFilesIsTold`, `TestAStatePassesALossOnlyOnceACallHasReturnedIt` and `TestEveryLossIsToldWhateverSharesTheState` checked only that a loss was met. | Wrong numbers. | Each demands the exact loss. The third has lost its old excuse of "perhaps". |
+| The replicas' simulator took every read after its confirmation. | A stale answer from an `Update` that writes nothing, which reads first. | It reads first whenever such an `Update` could. The same seeds pass. |
+| The mutants of the guard's rules 1 and 3 went, since no storm caught them any more. | Frames of an earlier link, and an empty disk that ignores its peers' terms. | `TestNothingThatWasMadeForAnEarlierLinkIsHeard` and `TestAnEmptyDiskTakesItsPeersTermAndCannotVoteInIt` check the rules themselves. |
+| Two histories of replicas waited for each machine before the next fault. | A loss, or a copy of the whole state, after faults that overlap. | `TestNothingIsLostIfTheLeaderDiesAsAFollowerReturns` and `TestARollingRestartThatWaitsForNobodyCopiesNoWholeState` have the old order of faults. |
+| Three tests went with PostgreSQL, although their promises hold for peers. | A revoked token at another peer, an idle stream that never learns of a peer, and a peer that closes without handing over. | `TestEveryPeerKnowsATokenAtOnce`, `TestAnIdleStreamLearnsOfAnAddedPeerAndFindsItAfterACrash` and `TestAPeerThatClosesHandsItsIdleStreamsToAnAddedOne`. |
+
+## Weaker by a decision
+
+- **One death costs replicas up to 2.7 s in the simulator, and had cost 1.5 s.** The other raised limits follow from the same lease. [That buys safety](gaps-and-pairs.md) against a machine that goes back with its memory.
+- **If the leader dies as a follower returns, the other two may wait for it.** They had committed within 1.7 s. The tests now demand only that nothing is lost, and a commit within 3 s of its return.
+- **A relay that answers only by a detour stays listed.** Four rows of `TestRelaysBeyondFailedRoutesKeepTheirPlaces` follow that rule.
+- **Test networks have epochs of an hour, not two seconds.** Most tests no longer cross an epoch by accident, and none that we found had asserted anything of that. Those that are about epochs ask for short ones.
+  Streams under faults still cross epochs in `TestPromisesHoldUnderRandomFaults` and `TestThreePeersOutliveAnyOne`. A conversation's commands no longer do in most of their tests.
+
+## As strict, or gone with the feature
+
+- The black box's "unsure" cases went with the warnings that they bounded. It now checks every number that a loss names, where it had skipped the middle of a range and all beyond 1,024 messages. `restores.sh` has lost the same excuse.
+- Its excuse for a fork at a number that was told lost is narrow, and has a planted case on each side.
+- The losses in `any_order_test.go`, `doubt_test.go`, `loss_told_test.go`, `restore_histories_test.go` and `transfer_loss_test.go` are exact where they had flags. The first lets an old reply come again after any loss, in the layer under the one that drops repeats.
+- `TestPartOfASnapshotNeverBecomesAStore` and `TestACutOffQuorumKeepsTheOthersListedUntilItsOperatorsGiveThemUp` demand more than before.
+- The replicas' tests of earlier releases' greetings went with those peers, which can no longer connect.
+
+## Mutations of the product
+
+| Mutation | Caught by |
+| --- | --- |
+| The inbox gives a receipt for message 7 and drops it. | The black box and the testnet: lost. |
+| It forgets a tenth of a consumer's acknowledgements. | The black box and the testnet: duplicate. |
+| A loss leaves out its first number. | The black box: silent loss. `TestEveryLossIsToldWhateverSharesTheState`. |
+| A loss names a message that is held. | The black box: false alarm. |
+| The inbox saves a name twice. A flush sends its row backwards. | `TestLateCopiesNeitherDoubleNorReorderLetters`, each. |
+| A replica hears an earlier link. It ignores a greeting's term. | The test of that rule. |
+
+A wrong guess: the third mutation at first seemed to survive. `go test -overlay` had not reached the code under `internal/message`'s tests, so mutate that package in place.
+
+## Still loose
+
+- A source that has restarted may call anything unchecked in the black box, since the lab stores no ledger. `TestEachLossIsExactAndNothingArrivesTwice` and `restores.sh` have sources that do.
+- Nothing tests any more that an added process takes over its share of many real streams, or that idle ones get replies beside a hung process. `TestOneAddressManyProcesses` did both.
+- The busy storm has lulls, and many keys in only half of its runs.
+
+## Not read
+
+These were not compared, beyond their names and their authors' lists:
+
+- The deleted tests of PostgreSQL, apart from the three above, and those of `import` that took some of their cases.
+- The tests of holds, of the manual's backups, of skips and fates, and of the replicas' first start.
+- The tests of replies' numbers, of downloads, of `Stream`'s exported state, of `mobile` and of the page.
+- The commands' tests of `send`, and the tests of sends that earlier releases left.
+- The black box's faults, and any test that changed after this record was first committed.
