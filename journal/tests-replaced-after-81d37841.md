@@ -31,6 +31,9 @@ A reader who had written none of those changes compared the old and the new bodi
 - The black box's "unsure" cases went with the warnings that they bounded. It now checks every number that a loss names, where it had skipped the middle of a range and all beyond 1,024 messages. `restores.sh` has lost the same excuse.
 - Its excuse for a fork at a number that was told lost is narrow, and has a planted case on each side.
 - The losses in `any_order_test.go`, `doubt_test.go`, `loss_told_test.go`, `restore_histories_test.go` and `transfer_loss_test.go` are exact where they had flags. The first lets an old reply come again after any loss, in the layer under the one that drops repeats.
+- The commands' tests in `send_loss_test.go`, `send_killed_test.go`, `send_overlap_test.go` and `send_restore_test.go` name exact numbers where they had doubts. Repeats that must not double now carry a key, as the new rule asks.
+- `TestASourceAcrossARestore` and `TestAConversationOfEachReleaseIsToldExactlyWhatIsLost` now demand that what a source has heard is back is named again if it goes again. That is more than before.
+  The second also expects *unchecked* for some texts of the first four releases, which is [the rule](unchecked-after-an-upgrade.md), and still compares exact lists.
 - `TestPartOfASnapshotNeverBecomesAStore` and `TestACutOffQuorumKeepsTheOthersListedUntilItsOperatorsGiveThemUp` demand more than before.
 - The replicas' tests of earlier releases' greetings went with those peers, which can no longer connect.
 
@@ -44,6 +47,7 @@ A reader who had written none of those changes compared the old and the new bodi
 | A loss names a message that is held. | The black box: false alarm. |
 | The inbox saves a name twice. A flush sends its row backwards. | `TestLateCopiesNeitherDoubleNorReorderLetters`, each. |
 | A replica hears an earlier link. It ignores a greeting's term. | The test of that rule. |
+| A peer names no others to its sources. It closes without handing over. | The test of an idle stream, each. |
 
 A wrong guess: the third mutation at first seemed to survive. `go test -overlay` had not reached the code under `internal/message`'s tests, so mutate that package in place.
 
@@ -60,5 +64,5 @@ These were not compared, beyond their names and their authors' lists:
 - The deleted tests of PostgreSQL, apart from the three above, and those of `import` that took some of their cases.
 - The tests of holds, of the manual's backups, of skips and fates, and of the replicas' first start.
 - The tests of replies' numbers, of downloads, of `Stream`'s exported state, of `mobile` and of the page.
-- The commands' tests of `send`, and the tests of sends that earlier releases left.
+- The commands' other tests of `send`, and the tests of sends that earlier releases left.
 - The black box's faults, and any test that changed after this record was first committed.
