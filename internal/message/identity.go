@@ -1,6 +1,6 @@
 // Package message is the end-to-end layer: the wire format that a source and an
 // inbox speak inside TLS, and the source's side of a stream. docs/messages.md
-// specifies it.
+// gives its rules, and FORMAT.md its encoding.
 package message
 
 import (

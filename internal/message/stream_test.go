@@ -352,7 +352,7 @@ func TestFullQueuePushesBack(t *testing.T) {
 	})
 }
 
-// The vector in docs/messages.md.
+// The vector in FORMAT.md.
 func TestVector(t *testing.T) {
 	var secret Secret
 	got := fmt.Sprintf("%s %s %x", IDOfKey(secret.SigningKey().ID()), IDOf(secret, 21000), NewChain(secret, AttachmentID{}).Next(Position{}, []byte("hello")).Hash)

@@ -1,5 +1,5 @@
 // Package seal keeps tips and replies from an inbox's operator. Each text or file is signed
-// with Ed25519, together with who it is from and for, and then encrypted with age. docs/messages.md has the format.
+// with Ed25519, together with who it is from and for, and then encrypted with age. internal/message/FORMAT.md has the format.
 package seal
 
 import (

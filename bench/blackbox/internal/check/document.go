@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// The formats here are those of docs/directory.md.
+// The formats here are those of internal/directory/FORMAT.md.
 const (
 	headerSize    = 85
 	sharedFields  = 53 // the start of both the header and the document
