@@ -2,13 +2,12 @@
 
 Status: partly fixed
 
-**Found by** a reading of the project's own journal, which admits it. One case is fixed: see [standbys-never-witness](bug-standbys-never-witness.md). These remain.
+**Found by** a reading of the project's own journal, which admits it. Two cases are fixed: see [standbys-never-witness](bug-standbys-never-witness.md) and [dead exits](dead-exits.md). These remain.
 
 | Case | Why it stays |
 | --- | --- |
 | A reply to an idle stream waits for the next heartbeat if the exit dies, and up to a minute after an inbox's restart. | An idle stream sends nothing, to spare the radio, and a crowd of them must come back one by one. A shorter `KeepAlive` shortens the first. |
 | A user whose entry is dead, and whose first beacon's whole host is silent, moves after 11 s. | That looks just like entries that are seconds behind, where each further beacon adds to their work. |
-| After three middles have crashed in one term, a dead exit costs 56 s. | The entry could have forced their replacements, so those are no witnesses. |
 
 **Narrowed.** A beacon whose process has ended differs from one that is behind, since its host refuses the tunnel that the client tries after a second. The client then asks the second beacon at once.
 A network can feign the refusal, and gains only a beacon that it would have seen after 10 s. `TestABeaconWhoseHostRefusesIsNotWaitedFor` takes 11.3 s without that, and under 4 s with it.
@@ -16,7 +15,6 @@ A network can feign the refusal, and gains only a beacon that it would have seen
 Each other remedy that we weighed breaks a rule that a test holds, so none was built.
 
 - To ask a second beacon within 4 s fails `TestEntriesThatAreSecondsBehindAreAskedForOneBeacon`. For its first 7 s that history is the same, packet for packet. A beacon that is no entry would spare the entries, but its answer would then move all their users to stand-ins that are just as far behind.
-- To count standbys as witnesses would let an entry fail middles until two accomplices could desert any exit.
 - Nobody sends anything on an idle stream's path, so nobody notices its exit's death. Only more heartbeats would.
 
 **Test.** `TestKnownBugSlowFailover` shows the second.
@@ -28,5 +26,3 @@ So the client now draws again as soon as all the beacons that it has asked have 
 `TestTwoRefusedBeaconsAreReplacedAtOnce` takes 32 s without that, and under 6 s with it.
 A network can feign refusals, and a firewall that rejects everything gives them all day, so a user has four quick draws and gains one every 150 s. `TestANetworkThatFeignsRefusalsGetsFewQuickDraws` holds that.
 Beacons are drawn without regard to the second entry, so the network learns nothing of it. The cost is that up to eight more entries see the user's address in such an outage. A user whose first ten beacons are all dead still waits 30 s.
-
-**An idle stream after three middles.** `TestKnownBugSlowFailoverOfAnIdleStream` shows the first and third cases together. It takes 74 to 76 s on twelve seeds, where `KeepAlive` promises about 28.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Test.** `TestADeadExitCostsLittleAfterEveryMiddleHasBeenRestarted` took 56 s without the fix.
 
-**Cost.** None. Middles that crash are still replaced on the entry's word: see [slow-failover](bug-slow-failover.md).
+**Cost.** None. Middles that crash are still replaced on the entry's word: see [dead exits](dead-exits.md).

@@ -62,6 +62,25 @@ func TestADeadBeaconDelaysAMoveByTenSeconds(t *testing.T) {
 	})
 }
 
+func TestTwoSilentBeaconsDelayAMoveByUnderTwentySeconds(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(20), func(t *testing.T, n *Network) {
+		socket, _ := n.Socket(100)
+		conn := dial(t, n.Session(n.Client(socket)), n.Host(echoStream))
+		echo(t, conn, 300, nil)
+		dead := []netip.AddrPort{conn.Path().Entry.Addr}
+		n.watch(socket.LocalAddr()).meddle(func(relay netip.AddrPort, _ bool, _ int) bool {
+			if len(dead) < 3 && !slices.Contains(dead, relay) {
+				dead = append(dead, relay)
+			}
+			return !slices.Contains(dead, relay)
+		})
+		if took := chatTrips(t, conn, 1)[0]; took > 20*time.Second {
+			t.Errorf("the move took %v", took)
+		}
+	})
+}
+
 // refusedClient returns a client whose every tunnel meets a closed port. It dials only a relay that is silent.
 func (n *Network) refusedClient() (udp.Socket, *client.Client) {
 	socket, _ := n.Socket(100)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/consensus"
 )
 
@@ -19,29 +18,6 @@ func TestKnownBugAFullExitKeepsAStream(t *testing.T) {
 		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
 		if s.chat(t, 25*time.Minute, 10*time.Second, time.Minute, func() {}); s.keptFirstCircuit() {
 			t.Error("one path has served for 25 minutes")
-		}
-	})
-}
-
-// The replacements of crashed middles are no witnesses of the exit's death.
-func TestKnownBugSlowFailoverOfAnIdleStream(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
-		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
-		s.send(t, time.Minute)
-		first := s.circuits()[0].Path()
-		for _, leg := range first.Legs[:3] {
-			n.Node(leg.Middle.ID).Cut()
-			s.chat(t, 30*time.Second, time.Second, time.Minute, func() {})
-		}
-		time.Sleep(5 * time.Second)
-		n.Node(first.Exit.ID).Cut()
-		died := time.Now()
-		for time.Since(died) < 5*time.Minute && (s.exitsShown() < 2 || !s.connected()) {
-			time.Sleep(time.Second)
-		}
-		if took := time.Since(died); took > client.DefaultKeepAlive+5*time.Second {
-			t.Errorf("the stream took %v to get over its exit's death", took)
 		}
 	})
 }

@@ -22,10 +22,11 @@ const (
 	beaconPatience = 10 * time.Second
 	// Others are drawn if none has answered in this time.
 	beaconLife = 3 * beaconPatience
-	// Beacons that all refuse are replaced at once. A network can feign that, so it holds only for this many draws in a term.
-	quickDraws = 4
-	// A draw leaves out this many beacons that have lately refused.
-	refusalsKept = 16
+	// Beacons are replaced sooner if all refuse, or if they have had beaconPatience and the last to be asked has had beaconAnswer.
+	// A network can feign either, so that holds only for this many draws in a term.
+	quickDraws, beaconAnswer = 4, 1500 * time.Millisecond
+	// A draw leaves out this many beacons that have lately failed.
+	failuresKept = 16
 	// The user is told when no entry has answered for this long. Its circuits wait.
 	offlineAfter = 3500 * time.Millisecond
 	// An entry that has said that it is leaving is avoided for this long.
@@ -212,7 +213,7 @@ func (u *User) askOthers(silent *guard, now clock.Time) {
 	unanswered := now-max(since, u.beaconsAt) > beaconLife // they may all be dead
 	useless := unanswered || len(u.beacons) > 0 && slices.Contains(u.silentEntries(), u.beacons[0].ID)
 	if u.beaconsAt == 0 || now-u.beaconsAt > path.TermLife || useless ||
-		u.beaconsRefuse() && u.quickDraws.Allow(now, quickDraws/path.TermLife.Seconds(), quickDraws, 1) {
+		u.beaconsFail(since, now) && u.quickDraws.Allow(now, quickDraws/path.TermLife.Seconds(), quickDraws, 1) {
 		u.drawBeacons(now)
 	}
 	for i, g := range u.beacons {
@@ -222,12 +223,13 @@ func (u *User) askOthers(silent *guard, now clock.Time) {
 	}
 }
 
-// beaconsRefuse reports whether the first two beacons have refused, and any other that is being asked.
-func (u *User) beaconsRefuse() bool {
+// beaconsFail reports whether the first two beacons have failed in a silence, and any other that is being asked.
+func (u *User) beaconsFail(since, now clock.Time) bool {
+	outwaited := now-since > beaconPatience+beaconAnswer && now-u.beaconsAt > beaconPatience
 	for i, g := range u.beacons {
 		if g.link == nil && i >= 2 {
 			continue
-		} else if g.link == nil || !g.refused() { // one that is yet to be asked may be back
+		} else if g.link == nil || !g.refused() && !outwaited { // one that is yet to be asked may be back
 			return false
 		}
 	}
@@ -252,24 +254,24 @@ func (u *User) silentEntries() (ids []keys.ID) {
 
 // drawBeacons draws two by weight, and more for networks that have only IPv6 or only port 443.
 // It pays no regard to the second entry, or a network could find that as the one entry that never comes up.
-// Beacons that have lately refused come up again only if no other entry is left.
+// Beacons that have lately failed come up again only if no other entry is left.
 func (u *User) drawBeacons(now clock.Time) {
-	refused := u.refusedBeacons
+	failed := u.failedBeacons
 	if u.beaconsAt == 0 || now-u.beaconsAt > 2*beaconLife { // those were of another visit, or another silence
-		refused = nil
+		failed = nil
 	}
 	for _, g := range u.beacons {
-		if g.refused() {
-			refused = append(without(refused, g.ID), g.ID)
+		if g.refused() || g.opening() {
+			failed = append(without(failed, g.ID), g.ID)
 		}
 	}
-	u.refusedBeacons = refused[max(len(refused)-refusalsKept, 0):]
+	u.failedBeacons = failed[max(len(failed)-failuresKept, 0):]
 	u.closeBeacons(false)
 	doc, seed := u.client.directory.Current(), path.NewSeed(crypt.NewSecret())
 	u.beacons, u.beaconsAt = nil, now
 	silent := u.silentEntries()
 	draw := func(fits func(*consensus.Relay) bool) (consensus.Relay, error) {
-		if r, err := seed.EntryThat(doc, fits, slices.Concat(silent, refused)...); err == nil {
+		if r, err := seed.EntryThat(doc, fits, slices.Concat(silent, failed)...); err == nil {
 			return r, nil
 		}
 		return seed.EntryThat(doc, fits, silent...)

@@ -22,7 +22,7 @@ func (c *Conn) problem() *reason.Error {
 	switch {
 	case c.guard.strandsCircuits():
 		return &reason.Error{Code: c.guard.problem()}
-	case c.monitor.witnessed(c.quorum()):
+	case c.monitor.accused(c.quorum()):
 		return &reason.Error{Code: reason.ExitLost}
 	case !c.built() && (c.refusal.Code != reason.None || c.monitor.condition >= late):
 		return c.whyUnbuilt()

@@ -186,9 +186,7 @@ func (g *guard) failOver() {
 		if c.session == nil {
 			continue
 		}
-		if c.mayEnter(next) {
-			c.moveTo(next)
-		} else if other := g.user.entryFor(c, doc); other != nil {
+		if other := g.user.entryFor(c, doc, next); other != nil {
 			c.moveTo(other)
 		} else {
 			c.desert()

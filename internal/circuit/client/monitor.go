@@ -19,7 +19,7 @@ const (
 	late
 	// doubted has waited so long that the same exit is tried through the user's other entry.
 	doubted
-	// deserted has waited longer than the exit has lately taken, and two middles say that it is gone.
+	// deserted has waited longer than the exit has lately taken, and two witnesses say that it is gone, or all its middles do.
 	deserted
 	// lapsed has waited for the whole lease, so the exit has forgotten the circuit.
 	lapsed
@@ -68,6 +68,8 @@ type monitor struct {
 	proof     proof      // which the circuit makes
 	// cutOff is set by the circuit while its entry is silent. The user's own network may be why, so no test is made.
 	cutOff bool
+	// unanimous is set by the circuit while its testimony is so, and another circuit could take its place.
+	unanimous bool
 	// punctual is set by the circuit to the longest that this wait may take with nothing amiss.
 	punctual time.Duration
 	// The circuit sets these to when new data last came from the exit, and when the exit last said that it had heard the client.
@@ -140,11 +142,11 @@ func (m *monitor) next(now clock.Time, quorum int) step {
 	switch {
 	case !m.waiting || m.condition == lapsed:
 		return rest
-	case m.condition != deserted && m.witnessed(quorum) && now >= m.desertAt:
+	case m.condition != deserted && m.accused(quorum) && now >= m.desertAt:
 		m.condition = deserted
 		m.testAt = max(m.testAt, now+testBackoff*m.doubtAfter())
 		return seekOtherExit
-	case m.witnesses != 0 && !m.asked && !m.witnessed(quorum):
+	case m.witnesses|m.severed != 0 && !m.asked && !m.accused(quorum):
 		m.asked = true
 		return askMiddles
 	case now < m.lateAt():
@@ -168,7 +170,7 @@ func (m *monitor) due(quorum int) clock.Time {
 	switch {
 	case !m.waiting || m.condition == lapsed:
 		return clock.Never
-	case m.condition != deserted && m.witnessed(quorum): // which is no later than the path is late
+	case m.condition != deserted && m.accused(quorum): // which is no later than the path is late
 		return m.desertAt
 	case m.condition == working:
 		return m.lateAt()
@@ -184,6 +186,8 @@ func (m *monitor) lapsesAt() clock.Time {
 }
 
 func (m *monitor) witnessed(quorum int) bool { return bits.OnesCount8(m.witnesses) >= quorum }
+
+func (m *monitor) accused(quorum int) bool { return m.unanimous || m.witnessed(quorum) }
 
 func (m *monitor) lateAt() clock.Time {
 	return m.since + max(lateAfter(m.expected), min(m.punctual, leastDoubt))

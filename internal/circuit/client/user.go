@@ -40,8 +40,8 @@ type User struct {
 	saveDue     bool
 	closed      bool
 
-	refusedBeacons []keys.ID // oldest first
-	quickDraws     pace.Bucket
+	failedBeacons []keys.ID // oldest first
+	quickDraws    pace.Bucket
 
 	firstSave  sync.Once
 	firstSaved chan struct{}

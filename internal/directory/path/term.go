@@ -27,7 +27,7 @@ const (
 	BothEntries Evidence = iota
 	// Destination means that the exit has said under its seal that it cannot reach the destination.
 	Destination
-	// Witnessed means that the exit is gone, by its own word or that of two middles that are no standbys.
+	// Witnessed means that the exit is gone, by its own word or that of two middles: see Term.Judge.
 	Witnessed
 )
 
@@ -42,6 +42,7 @@ type Term struct {
 	left           []keys.ID // middles that have said that they are leaving
 	gone           []keys.ID // those of the exits that had witnesses
 	suspect        suspicion // of the present exit, which has failed through one entry
+	accused        suspicion // of the present exit, which all middles have called silent through one entry
 	failing        *failure  // of the present exit, until a redraw is allowed
 	home           keys.ID   // the first exit that could not reach the destination
 	movedAt        time.Time
@@ -51,6 +52,17 @@ type Term struct {
 }
 
 type suspicion struct{ exit, entry keys.ID }
+
+// confirmedBy reports whether the same exit has now fared no better through another entry, or again through the only one.
+func (s suspicion) confirmedBy(exit, entry keys.ID, onlyEntry bool) bool {
+	return s.exit == exit && (s.entry != entry || onlyEntry)
+}
+
+func (s *suspicion) clear(exit keys.ID) {
+	if s.exit == exit {
+		*s = suspicion{}
+	}
+}
 
 type failure struct {
 	exit     keys.ID
@@ -170,7 +182,7 @@ func (t *Term) mayMove(now time.Time, redraws *Budget) bool {
 
 // GiveUp leaves an exit, as soon as a redraw is allowed.
 func (t *Term) GiveUp(exit keys.ID, evidence Evidence) {
-	t.suspect = suspicion{}
+	t.suspect, t.accused = suspicion{}, suspicion{}
 	if last := len(t.exits) - 1; last < 0 || t.exits[last] != exit {
 		t.failing = &failure{exit, evidence}
 	}
@@ -180,7 +192,7 @@ func (t *Term) GiveUp(exit keys.ID, evidence Evidence) {
 // may be the entry's doing, so the exit is given up only when it has failed through another too.
 // A user for whom the network has no other entry passes onlyEntry, and then a second failure counts.
 func (t *Term) FailedThrough(exit, entry keys.ID, onlyEntry bool) {
-	if t.suspect.exit == exit && (t.suspect.entry != entry || onlyEntry) {
+	if t.suspect.confirmedBy(exit, entry, onlyEntry) {
 		t.GiveUp(exit, BothEntries)
 	} else {
 		t.suspect = suspicion{exit, entry}
@@ -189,9 +201,8 @@ func (t *Term) FailedThrough(exit, entry keys.ID, onlyEntry bool) {
 
 // Worked notes that the destination has answered through an exit, which clears it of all suspicion.
 func (t *Term) Worked(exit keys.ID) {
-	if t.suspect.exit == exit {
-		t.suspect = suspicion{}
-	}
+	t.suspect.clear(exit)
+	t.accused.clear(exit)
 	if t.failing != nil && t.failing.exit == exit {
 		t.failing = nil
 	}
@@ -202,6 +213,7 @@ func (t *Term) Worked(exit keys.ID) {
 
 // Heard notes that an exit which seemed gone has answered. Going back to it is no new draw.
 func (t *Term) Heard(exit keys.ID) {
+	t.accused.clear(exit)
 	if t.failing != nil && *t.failing == (failure{exit, Witnessed}) {
 		t.failing = nil
 	}

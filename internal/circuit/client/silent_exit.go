@@ -1,0 +1,70 @@
+package client
+
+import (
+	"math/bits"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory/path"
+)
+
+// These gather what middles say of a silent exit, for path.Term.Judge, and carry out its ruling.
+
+func (c *Conn) quorum() int { return path.Quorum(len(c.path.Legs)) }
+
+// noteAccusation takes a middle's sealed word that the exit is gone.
+func (c *Conn) noteAccusation(slot int) {
+	now := c.client.endpoint.Now()
+	c.ask(now) // a middle speaks once, perhaps of a cell that needs no answer
+	if c.monitor.waiting {
+		c.monitor.severed |= 1 << slot
+	}
+	if !c.path.Legs[slot].Standby { // an entry can fail legs until its accomplices are the standbys
+		c.monitor.testify(now, slot)
+	}
+	c.reviewBy(now)
+}
+
+// testimony is that of the present wait. A middle that is full, or has yet to be asked through this entry, is unheard.
+func (c *Conn) testimony() path.Testimony {
+	w := path.Testimony{Legs: len(c.path.Legs), Witnesses: bits.OnesCount8(c.monitor.witnesses)}
+	for slot := range c.path.Legs {
+		if l := &c.legs[slot]; c.monitor.severed&(1<<slot) != 0 {
+			w.Accusers++
+		} else if unreached := l.state < created && l.failures > 0 && l.why == reason.Silent; !unreached {
+			w.Unheard++
+		}
+	}
+	return w
+}
+
+// unanimous holds only of a circuit that somebody waits for, and that another could replace.
+func (c *Conn) unanimous() bool {
+	if c.monitor.severed == 0 || c.term == nil || c.spare() || c.aborted {
+		return false
+	}
+	return (c.reusable || !c.built() && !c.committed()) && c.testimony().Unanimous()
+}
+
+// leaveSilentExit follows the word of middles that the exit is gone. It may only have paused, so a committed dial waits for it.
+func (c *Conn) leaveSilentExit(now clock.Time) {
+	if c.term != nil {
+		c.blamed = true
+		if c.term.Judge(c.path.Exit.ID, c.guard.ID, c.monitor.unanimous && c.hasOnlyEntry(), c.testimony()) {
+			c.term.onTrial = true
+			c.passOver(c.guard)
+		}
+	}
+	switch dialling := !c.built() && !c.reusable; {
+	case dialling && c.session == nil:
+		c.fail(reason.ExitLost)
+	case !c.hasOtherExit():
+	case dialling && !c.committed():
+		(*carrier)(c).Carry(c.Stream.Farewell(now, reason.Reset)) // in case it has connected
+		c.refused(now, onion.Verdict{Code: reason.ExitLost})
+		c.answered(now)
+	default:
+		c.desert()
+	}
+}

@@ -1,0 +1,1 @@
+# Leaving a dead exit when the middles are standbys
