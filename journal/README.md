@@ -24,6 +24,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Which legs a small message takes, and how many middles](chat-legs.md)
 - [Failing over without being steered](failover.md): the second release's rules, since replaced
 - [Silence starts a successor, and no relay can force a draw](successors.md)
+- [Leaving a dead exit when the middles are standbys](dead-exits.md)
 - [One monitor for a stream's connection](monitor.md)
 - [A path that dies between a receipt and its reply](lost-replies.md)
 - [A circuit outlives its connection](spares.md)

@@ -20,7 +20,7 @@ The tests marked †, and those of the bugs so marked, came with this review, an
 | A reply comes twice only after a warning, and keeps its number. | **Listed** under [replies-repeat](bug-replies-repeat.md): `TestKnownBugRepliesRepeatAfterAKill`†, `TestKnownBugRepliesRepeatInTwoCallsAtOnce`† and `TestKnownBugRepliesRepeatUnderANewNumber`†. |
 | The page forgets without a passphrase. | **True** of a locked conversation (`TestALockedConversationShowsNothingAndCanBeForgotten`). It was [made true](bug-page-cannot-forget.md) of one that is locked anew under a running page. |
 | The number of peers can change. | **True:** `TestABackupChangesTheNumberOfMachines`. The three sentences that called it fixed are corrected. |
-| An idle stream gets over a relay's death in about 28 s. | **True** of an entry and then an exit (`TestAnIdleStreamGetsOverADeathByItself`). After three middles it takes 75 s, which is **listed** under [slow-failover](bug-slow-failover.md) (`TestKnownBugSlowFailoverOfAnIdleStream`†). |
+| An idle stream gets over a relay's death in about 28 s. | **True** of an entry and then an exit (`TestAnIdleStreamGetsOverADeathByItself`). After three middles it took 75 s, which is [mended](dead-exits.md). |
 | The commands keep no text on a source's device. | **True** of `send` and `replies` (`TestLeavesNoTextOnDiskOrInLogs`, `TestSource`). The outbox that `open` uses is **listed** under [stolen-keys](bug-stolen-keys.md) (`TestKnownBugStolenKeysOpenAQueuedLetter`†). Replies' files are saved only when the user asks, for other programs to open. |
 | The phone's bindings do what the library does. | A warning of repeats was dropped, which is [mended](bug-phone-is-not-warned-of-repeats.md) (`TestAPhoneIsWarnedThatRepliesMayRepeat`†). The rest is **design**: a loss that is left out has taken nothing that the user sent, and repeats nothing. |
 | A path serves for 12 minutes, and no exit can keep a stream. | **Listed** under [steering-remains](bug-steering-remains.md): `TestKnownBugATrickleKeepsAStream`† and `TestKnownBugAFullExitKeepsAStream`†. |
