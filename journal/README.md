@@ -150,6 +150,7 @@ The files named `bug-*.md`, which are not listed here, give the causes of bugs.
 - [Leads about circuits, exits and charters](leads-circuits.md)
 - [Tests that failed by chance](chance-failures.md)
 - [The black-box check under restores](black-box-restores.md)
+- [The black box follows a repeat to the number on its receipt](black-box-repeats.md)
 - [The tests that went with the old rules for restores](tests-replaced-with-restores.md)
 - [The tests that changed with the fixes after cc7f4c5d](tests-replaced-with-fixes.md)
 - [The tests that changed with the fixes after 34ab2e24](tests-replaced-with-later-fixes.md)

@@ -116,12 +116,17 @@ func (s *stream) mayLeap(to *fate, next uint64) bool {
 			owed = s.store.keptSince(f.firstSent)
 		}
 		told := slices.ContainsFunc(s.told, func(l loss) bool { return l.covers(n) })
-		repeat := slices.ContainsFunc(s.at[place{number: n}], s.mayHaveTwin)
+		repeat := slices.ContainsFunc(s.at[place{number: n}], func(f *fate) bool { return s.mayHaveTwin(f) || s.toldAsRepeat(f) })
 		if owed && s.source.keptSince(f.receipt.Time) && !s.mayHaveTwin(f) || !told && !repeat && !s.passed[place{number: n}] {
 			return false
 		}
 	}
 	return true
+}
+
+// toldAsRepeat reports whether a repeat has been told lost since its receipt, by the number on that receipt.
+func (s *stream) toldAsRepeat(f *fate) bool {
+	return f.asRepeat != nil && slices.ContainsFunc(s.told, func(l loss) bool { return l.covers(f.asRepeat.Number) && !l.Time.Before(f.asRepeat.Time) })
 }
 
 // hides reports whether a source that remembers a lost message's receipt has had another from

@@ -42,6 +42,7 @@ type fate struct {
 	held, deleted       []span  // within each of which the store had it, or may have had it deleted unread
 	receipt, reading    *journal.Event
 	shown               *journal.Event // by its stream's page
+	asRepeat            *journal.Event // its latest receipt that bore a twin's number
 }
 
 // saving is when any store that has the message must have saved it.
@@ -50,6 +51,23 @@ func (f *fate) saving() span {
 		return span{f.firstSent, never}
 	}
 	return span{f.firstSent, f.settled}
+}
+
+// takeReceipt ends the latest sending of the message, under whichever number that was. A repeat's receipt has the first one's number.
+func (f *fate) takeReceipt(e journal.Event) {
+	f.receipt, f.held = &e, append(f.held, span{f.sentAgain, e.Time})
+	f.settle(e.Time)
+	latest := slices.MaxFunc(append([]*fate{f}, f.twins...), func(a, b *fate) int { return a.sentAgain.Compare(b.sentAgain) })
+	if latest != f {
+		latest.asRepeat = &e
+		latest.settle(e.Time)
+	}
+}
+
+func (f *fate) settle(answered time.Time) {
+	if f.settled.IsZero() && !answered.Before(f.lastSent) {
+		f.settled = answered
+	}
 }
 
 // isDue reports whether a store surely holds the message, and the service has never been given it.
@@ -191,10 +209,8 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 			c.broke(FalseReceipt, e, "%v was never sent", versionOf(e))
 			return
 		}
-		f.receipt, f.held, s.savedSent = &e, append(f.held, span{f.sentAgain, e.Time}), f.firstSent
-		if f.settled.IsZero() && !e.Time.Before(f.lastSent) {
-			f.settled = e.Time
-		}
+		f.takeReceipt(e)
+		s.savedSent = f.firstSent
 		c.goOn(s, f, e)
 	case journal.Refused:
 		if f != nil {

@@ -60,6 +60,8 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 	announced, fetched, fileGone := keyed(Announced, 1, "r", "R"), message(Fetched, 0, "r"), message(FileGone, 0, "r")
 	longAgo := slices.Concat(posted, story{got}, delivered(2, 100), story{backUp(1), restore(1)})
 	join := slices.Concat[story]
+	repeat := func(place, first uint64) story { return story{keyed(Sent, place, digest(first), ""), saved(first)} }
+	repeated := join(story{backUp(1)}, delivered(2, 3), repeat(4, 2), repeat(5, 3))
 	healthy := join(story{opened(0)}, delivered(1, 1), story{finished})
 
 	for name, test := range map[string]struct {
@@ -109,6 +111,19 @@ func TestEachPlantedFaultOfARestoreIsFound(t *testing.T) {
 		"only lost messages told":            {join(twoFiles, story{restore(1), toldFiles(0)}, delivered(2, 2)), SilentLoss},
 		"a lost file that was read untold":   {join(twoFiles, story{file(Read, "x"), restore(1), toldFiles(1)}, delivered(2, 2)), SilentLoss},
 		"more files called gone than can be": {join(twoFiles, story{restore(1), toldFiles(3)}), FalseAlarm},
+
+		// A repeat takes a place, but its receipt and its loss have the first one's number.
+		"repeats' places passed":         {join(repeated, delivered(6, 6)), ""},
+		"lost repeats told":              {join(repeated, story{restore(1), told(2, 3)}, delivered(6, 6)), ""},
+		"lost repeats untold":            {join(repeated, story{restore(1)}, delivered(6, 6)), SilentLoss},
+		"lost repeats untold and unread": {join(repeated, story{restore(1), sent(6), saved(6), deleted(6)}), SilentLoss},
+		"lost repeats half told":         {join(repeated, story{restore(1), told(2, 2)}, delivered(6, 6)), SilentLoss},
+		"a loss beside repeats untold":   {join(repeated, story{sent(6), saved(6), restore(1), told(2, 3)}, delivered(7, 7)), SilentLoss},
+		"a gap beside repeats untold":    {join(repeated, story{sent(6), restore(1), told(2, 3)}, delivered(7, 7)), SilentLoss},
+		"an unanswered repeat passed":    {join(story{backUp(1)}, delivered(2, 2), repeat(3, 2)[:1], story{restore(1), told(2, 2)}, delivered(4, 4)), SilentLoss},
+		"a repeat of what was told lost": {join(story{backUp(1)}, delivered(2, 2), story{restore(1), told(2, 2)}, repeat(3, 2), delivered(4, 4)), SilentLoss},
+		"a repeat lost again and told":   {join(story{backUp(1)}, delivered(2, 2), story{backUp(2), restore(1), told(2, 2), restore(2)}, repeat(3, 2), story{restore(1), told(2, 2)}, delivered(4, 4)), ""},
+		"a repeat lost again and untold": {join(story{backUp(1)}, delivered(2, 2), story{backUp(2), restore(1), told(2, 2), restore(2)}, repeat(3, 2), story{restore(1)}, delivered(4, 4)), SilentLoss},
 
 		// Taken is true, and every other reply comes.
 		"a reply taken":                   {join(posted, story{got, taken}), ""},
