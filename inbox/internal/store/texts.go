@@ -13,7 +13,6 @@ import (
 
 const (
 	// textsInRecord is how many a stream's own record holds. Most streams have no more, so their texts cost no read and no row.
-	// A stream with more keeps none there, since every commit would write them again, and each gets a row in the end.
 	textsInRecord = 8
 	textCost      = 48
 	// filterSize spares nine reads in ten until a stream has had 200 texts, and half of them at 500.
@@ -94,14 +93,14 @@ func (t *txn) firstNumber(s *stream, id MessageID) uint64 {
 // noteText adds one that the stream lacks.
 func (t *txn) noteText(s *stream, id MessageID, number uint64) {
 	texts := &s.Texts
-	texts.Newest = append(texts.Newest, hadText{t.names.encipher(id), number})
-	if len(texts.Newest) > textsInRecord || texts.Archived != nil {
+	if len(texts.Newest) == textsInRecord {
 		for _, text := range texts.Newest {
 			t.save(textKey(s, text.id), &numberRecord{text.number})
 		}
 		texts.Archived = texts.Archived.with(texts.Newest)
 		texts.Newest = texts.Newest[:0]
 	}
+	texts.Newest = append(texts.Newest, hadText{t.names.encipher(id), number})
 	t.remember(textCost)
 }
 
