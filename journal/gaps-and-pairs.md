@@ -37,7 +37,7 @@ The middle column is the commit just before these rules. The command is `PEERS=3
 | p99 at 15,000 a second | 126, 113, 139 | 246, 261, 199 | 295, 384, 236 |
 | p99 at 50,000 a second, which none carried | 1,694, 3,079, 1,500 | not run | 3,688, 4,720, 2,997 |
 
-So the rules added 20%, 47% and 18% to p99, and **miss the bar of a fifth** in this setting. They stay, since a right answer comes first. Most of the rise since 81d37841 came before them, with a quarter more bytes written, and its cause has not been found.
+So the rules added 20%, 47% and 18% to p99, and **miss the bar of a fifth** in this setting. They stay, since a right answer comes first. Most of the rise since 81d37841 came before them, with a quarter more bytes written. [Those bytes are the names](cost-of-the-fixes.md#holds-names-and-preconditions).
 They have not been measured with spare cores. A replica says that it has heard an entry from its own goroutine, so only after its previous sync. Saying so from the connection's goroutine is the next thing to try.
 
 | A leader's fault, worst ms until the next commit (`BenchmarkFailover`) | 81d37841 | With the rules |
