@@ -54,4 +54,5 @@ Each cell has seeds 6601 to 6603, and the first row has the first two. "None" me
 **The goals are missed.** They were to keep 85% of the best rate at 1.5 times that load and 70% at twice, and to answer everything at three times. We keep 57 to 62% and 51 to 68%, and three times still collapses.
 
 **The price.** Near the limit, chat's p99 is 0.2 to 0.4 s longer. So the load that is carried with a p99 under 1 s may not have risen. The calm run with 0.66 s had 0.46 s of distance, and its slowest messages waited one gap more, so a node there probably shed for a while.
+That misses the goal that calm waits pay nothing. We guessed that one stall passed for proof, since it sets a limit for a second. But counting the limit only for 125 ms after the node was late left that seed at 0.70 s.
 A relay that dies behind a node that sheds should be found later. That, the stairs and the full size were not measured.
