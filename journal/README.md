@@ -1,7 +1,7 @@
 # Design decisions
 
 Each entry gives a problem, the options that were tried, and why one was chosen. It tells of its own time, and [the manual](../docs) of the present.
-The files named `bug-*.md`, which are not listed here, give the causes of bugs.
+The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 
 ## Links and cells
 

@@ -13,7 +13,7 @@ All that a line's identities prove has crossed that line, so over time they have
 
 - It lives in the agreed state, so a restart does not reopen it. Votes carry the last drill's readings as an addition. The credit is the highest that more than f votes report, so liars can neither raise it nor put off a charge.
 - It limits the weight, and not the published capacity. So an empty account makes no entry shed its users, and a newcomer still starts at 21%.
-- A relay with an empty account stays listed without weight, because one that answers through an entry [must stay listed](bug-cut-off-quorum-unlists.md).
+- A relay with an empty account stays listed without weight, because one that answers through an entry [must stay listed](bugs/cut-off-quorum-unlists.md).
 
 **The ration** lets service probes take at most a twentieth of a side from relays that have served that weight before. A relay loses that protection once its failed rounds outnumber its passed ones by 20.
 
@@ -61,4 +61,4 @@ In `missing`, variation went from 8.5% to 9.9% on that seed, and from 8.7% to 8.
 - Accounts go by drills. Where drills are rarer than epochs, a newcomer needs more epochs for its weight.
 - Once a quorum has upgraded, an older authority stops voting. A network of four then has no slack until the last is upgraded.
 - Spent identities still fill lines of the consensus, until it is full.
-- [Users collect at entries that stay](bug-old-entries-fill-up.md), and [floods still gain](bug-cheats-gain.md).
+- [Users collect at entries that stay](bugs/old-entries-fill-up.md), and [floods still gain](bugs/cheats-gain.md).

@@ -28,7 +28,7 @@ Its service had also read everything before each backup could come back, so ther
 | Extended | 4456f34 | PostgreSQL | 4, 100 s, 16 | 133 | 30,749 and 276 | held |
 | Extended | 4456f34 | embedded | 6, 120 s, 40, with `--gap 2s --bulk 5` | 140 | 38,187 and 399 | held |
 
-The manual of fde07fa admits that one cursor is not enough after such restores, so its skips are the limit that [has since been removed](bug-cursor-skips.md).
+The manual of fde07fa admits that one cursor is not enough after such restores, so its skips are the limit that [has since been removed](bugs/cursor-skips.md).
 
 `restores.sh` failed in the first round of 4 runs of 4 on fde07fa. Three times a source was told of too few lost files (0 of 1, 2 of 13 and 6 of 9), and once a file arrived twice.
 On the mended code it held in 3 runs of 3, in which 52 of 54 sources lost files. `commands.sh` held in 2 runs of 2, and in 5 of 6 with an upgrade from fde07fa.
@@ -37,8 +37,8 @@ On the mended code it held in 3 runs of 3, in which 52 of 54 sources lost files.
 
 - The 859 replies were all posted as the run ended its sources, or later. The service was 40 s behind, and the drain did not count a message that had first been sent before the last restore. It now waits until the services have caught up.
 - One run stopped because the inbox was struck before it had made a new store, and there was nothing to back up. That backup is now left out.
-- In the one failure of `commands.sh`, a text arrived twice, and its log was not kept. A loop of the same steps gave 6 repeats in 647 kills. Each of those commands had printed "Saved", and its repeat gave no warning. That is [send-repeats](bug-send-repeats.md).
-- The first `restores.sh` gave a command three tries, and so met [a new bug](bug-loss-told-again-during-an-upload.md) in 2 runs of 2. It gave 30 until that bug was fixed, which has a script of its own.
+- In the one failure of `commands.sh`, a text arrived twice, and its log was not kept. A loop of the same steps gave 6 repeats in 647 kills. Each of those commands had printed "Saved", and its repeat gave no warning. That is [send-repeats](bugs/send-repeats.md).
+- The first `restores.sh` gave a command three tries, and so met [a new bug](bugs/loss-told-again-during-an-upload.md) in 2 runs of 2. It gave 30 until that bug was fixed, which has a script of its own.
 - It also demanded at first that some file stay lost, and failed twice for want of one. A repeated command delivers its lost files again, so it now demands that some source was told of one.
 
 **Not shown.** No run on fde07fa was seen to break the rule that counts lost files in the library. Only `restores.sh` showed those losses.

@@ -21,10 +21,10 @@ the gaps and cuts off the end, which writes at most as much as was deleted. A cr
 
 ## One sync
 
-This has been [taken back](bug-dropped-write-looks-torn.md): every commit syncs `WITNESS` again.
+This has been [taken back](bugs/dropped-write-looks-torn.md): every commit syncs `WITNESS` again.
 
 A log is now written over filler that was synced ahead of it. A power cut leaves each sector new or as it was, so a torn record shows filler and a damaged one does not. `WITNESS` has the filler's end,
-which shows a log that was cut short. It is still written after each commit, but only about one in fifty waits for its sync. A timer syncs it within 100 ms of the others, since a write that the disk has confirmed and dropped shows filler too. Leaving it unsynced without filler [had lost messages](bug-damage-opens-silently.md).
+which shows a log that was cut short. It is still written after each commit, but only about one in fifty waits for its sync. A timer syncs it within 100 ms of the others, since a write that the disk has confirmed and dropped shows filler too. Leaving it unsynced without filler [had lost messages](bugs/damage-opens-silently.md).
 
 A test of every alignment found a record with one byte in its first sector, which a wrong bit turned into filler. So a write with fewer than four bytes in its first or last sector syncs the witness too.
 

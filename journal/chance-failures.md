@@ -84,7 +84,7 @@ These were not mended.
 ## Five more
 
 - `TestNobodyOnTheOtherMachinesNoticesAFailover` ran out of its minute in four runs of many packages, with every source at a like count. It needs about 110 echoes in turn, each of several synced commits, and other packages' tests filled the disk's queue. Alone it took 17 s, on cc7f4c5d and since, and 11 s in memory. Beside other tests its folders are now in memory. A second reader found that less strict, since syncs are then free, so CI also runs it alone on the disk, unchanged. Our first guess was a stall behind the compiler's writes.
-- `TestPeakMemoryWith6000Relays` once read 26.2 MB on 12 cores. The peak grows with the machine's cores. The medians of nine runs with 2, 12 and 32 were 21.9, 22.8 and 24.2 MB, and cc7f4c5d's 21.3, 22.6 and 23.9. So the fixes have added about half a megabyte. The 3 MB that the upload added in the failed run were [its window](bug-stalled-upload-takes-memory.md).
+- `TestPeakMemoryWith6000Relays` once read 26.2 MB on 12 cores. The peak grows with the machine's cores. The medians of nine runs with 2, 12 and 32 were 21.9, 22.8 and 24.2 MB, and cc7f4c5d's 21.3, 22.6 and 23.9. So the fixes have added about half a megabyte. The 3 MB that the upload added in the failed run were [its window](bugs/stalled-upload-takes-memory.md).
 - `TestThreadsFollowTheReadersLoad` needed three quarters of a core, and failed beside three busy loops on one. It now counts two seconds of the reader's work as one period's, and passes there.
 - `TestADamagedReadingOfTheClockDelaysTheRetentionOnce` once found no table with its random boot ID. Compression had probably joined one end to its neighbour, so it now looks for the middle. 270 runs did not show the failure again, so that cause is a guess.
 - `TestSource/forget_leaves_nothing` expected a stalled `send` to outlast its conversation, but that now ends by itself once it is forgotten. The test also stalls a `send` of another conversation.
@@ -92,21 +92,21 @@ These were not mended.
 ## On a host that takes half of the CPU
 
 Two runs of CI failed while the host stole 40 to 50% of the cores' time. In both, transfers of 1 to 32 MB in the library's tests ran out of their minute, and in the first, which shared the machine, so did eight other tests and scripts.
-That fits [relays that shed files on a full and paused machine](bug-waits-under-overload.md), though we did not trace it. The library's tests passed twice on their own in between.
+That fits [relays that shed files on a full and paused machine](bugs/waits-under-overload.md), though we did not trace it. The library's tests passed twice on their own in between.
 CI had put 14 packages on 12 cores, beside all its other steps. It now gives 10 packages 26 cores, before those steps. No test's limit changed, and the tests can still fail on such a machine if it is also full.
 In a third run `TestABackupChangesTheNumberOfMachines` ran out of its minute, while over a hundred threads waited for the disk. So CI's tests now keep their files in memory, apart from the step `alone`. That makes their syncs free, which is less strict, and nobody else has checked it.
 Under the race detector that test and the failover's ran out of time once more, beside 25 others or nine packages. The first takes 15 s alone. The inbox's tests now have that step to themselves, six at a time.
 
-`TestWhatIsForgottenCountsAsLacking` demanded that an old file be forgotten, which [is mended](bug-old-key-doubles.md). The tests of former state folders gave a dial 100 ms to draw its entry, and now dial until it has. `TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived` failed again, so its consensus was not the only cause. It was told, truly, that bytes written to a dead line had not arrived. It now sees them arrive first. Nobody else has checked those three changes.
+`TestWhatIsForgottenCountsAsLacking` demanded that an old file be forgotten, which [is mended](bugs/old-key-doubles.md). The tests of former state folders gave a dial 100 ms to draw its entry, and now dial until it has. `TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived` failed again, so its consensus was not the only cause. It was told, truly, that bytes written to a dead line had not arrived. It now sees them arrive first. Nobody else has checked those three changes.
 
 ## Still open
 
 Seeds 401 to 420 passed in `lab/replay` and `internal/transport/link` at `48363fa`. These are left.
 
-- Two tests in `lab/circuittest` [have since been traced](bug-tests-fail-by-chance.md).
+- Two tests in `lab/circuittest` [have since been traced](bugs/tests-fail-by-chance.md).
 - `ThreeTimes…/carrier-deep-downloads` carried just under its 0.85 on one seed of 64. Its queue overflowed again 50 s into the run.
 - With `-every-bottleneck`, and each case played alone, all 63 bottlenecks pass on seed 1, but 8 of the 126 runs on seeds 2 and 3 fail. At `bf47de4` it was 11 of all 189. The worst is `trunk-deep-uploads`, at 0.61.
-- `policed-uplink.sh` kept TLS in one of 105 runs, on a busy machine. [The rule has since been found](bug-tests-fail-by-chance.md).
+- `policed-uplink.sh` kept TLS in one of 105 runs, on a busy machine. [The rule has since been found](bugs/tests-fail-by-chance.md).
 
 ## Wrong guesses
 

@@ -76,7 +76,7 @@ A page needs `Queue` for readers, `Outbox`, `Cancel`, the callbacks for progress
 Three apps, `send` and the inbox were killed and paused for a minute, and random runs mixed cancels, late bytes, lost receipts and restores.
 
 - **A place past the inbox's end is not dead.** The row that had it may still arrive, with its cancelled first text. Giving such places up delivered "1 2 3 2 3".
-  A text now keeps them, and returns to one once the inbox has filled it. It [takes at most three](bug-cancels-double-a-text.md), since without a limit there could be 125,000 records.
+  A text now keeps them, and returns to one once the inbox has filled it. It [takes at most three](bugs/cancels-double-a-text.md), since without a limit there could be 125,000 records.
 - **A killed update left its temporary file for good,** once with the keys of 206 letters that were since saved. Each update now erases those.
 - **A repeat needed room for a second copy.** `Queue` now goes on hashing after the disk has failed, and fails only if the letter is new.
 - **`Send` and `Queue` gave one keyed letter different IDs.** An unsealed copy now holds the key and its files' digests.

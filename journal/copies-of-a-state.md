@@ -45,7 +45,7 @@ Any loss now sends up to 128 replies that the source drops. A loss that reaches 
 A state from an earlier release has an empty list, so its first losses can do that too. A send that was saved without a receipt, and never repeated, makes losses unsure for the next hundred or so items.
 
 A copy has no trace of what another sent after its own last connection. Nor does deleting a taken reply make a mark, which would alarm every source whose replies are erased.
-So a copy that is told of that deletion must [ask for a mark](bug-old-copy-misses-restored-reply.md).
+So a copy that is told of that deletion must [ask for a mark](bugs/old-copy-misses-restored-reply.md).
 
 ## A warning that the black-box check called false
 

@@ -14,7 +14,7 @@ We timed cc7f4c5d and 978a86f3 alternately, three times each, alone on 32 cores 
 
 The first two rows ran `lanternpost send` against `testnet up` and a lone inbox. The next two are `go test -bench WarmMessage -benchtime 150x`, and the rest `bench/inbox/forwarding.sh --rate 5000 --for 8s`.
 
-Only the warm message's median is clearly worse, by about 0.1 ms. That fits [the added sync](bug-dropped-write-looks-torn.md), and will be more on a disk whose syncs are slow.
+Only the warm message's median is clearly worse, by about 0.1 ms. That fits [the added sync](bugs/dropped-write-looks-torn.md), and will be more on a disk whose syncs are slow.
 
 Not timed: replicas and PostgreSQL, where a service's forwarded change takes one more round trip; files, which `send` now reads through first; and a full exit.
 

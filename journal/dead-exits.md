@@ -38,7 +38,7 @@ An entry with one lying middle can have a second circuit built to the same exit.
 
 **What is missed.** The goals were a p99 under 5 s, and no wait over 20 s.
 
-- About one sender in nine loses both its entry and its first beacon, and waits 11 s. [slow-failover](bug-slow-failover.md) says why that stays. One whose first four beacons are all silent waits over 20 s, which this small network cannot show.
+- About one sender in nine loses both its entry and its first beacon, and waits 11 s. [slow-failover](bugs/slow-failover.md) says why that stays. One whose first four beacons are all silent waits over 20 s, which this small network cannot show.
 - The wait of 85 s was at a living exit. All four middles were dead standbys, and the term replaced no more, likely since four crashes had spent its budget. Further replacements would let an entry seek its accomplices.
 - A few senders wait 17 to 22 s on a circuit that works again. The exits' resends have backed off to 8 s by then, which is the likely cause.
 - An exit that answers its middles and holds the messages still costs 56 s or more.

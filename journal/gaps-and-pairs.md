@@ -1,6 +1,6 @@
 # Gaps and pairs: replicas that go back with their memory
 
-**Problem.** A virtual machine can be put back with its memory, and then nothing starts and no token is old. With one peer behind and the other dead, the two that ran [went on without saved messages](bug-memory-goes-back-unseen.md). Passes and a comparison of uptimes narrowed that, and could not close it while any two replicas could decide.
+**Problem.** A virtual machine can be put back with its memory, and then nothing starts and no token is old. With one peer behind and the other dead, the two that ran [went on without saved messages](bugs/memory-goes-back-unseen.md). Passes and a comparison of uptimes narrowed that, and could not close it while any two replicas could decide.
 
 ## The rules
 

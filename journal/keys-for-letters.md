@@ -3,7 +3,7 @@
 ## The problem
 
 Without a key, a `send yes` that is killed as it exits and is run again looks exactly like two deliberate sends. Six releases guessed, with rounds, a wait of two seconds before each reply, end notes, recorded places, inherited uploads and files' identities.
-[Each patch](bug-send-repeats.md) left a case that doubled, and added [a needless warning](bug-needless-warnings.md).
+[Each patch](bugs/send-repeats.md) left a case that doubled, and added [a needless warning](bugs/needless-warnings.md).
 
 ## The rule
 
@@ -43,7 +43,7 @@ A record without a key belongs to the user's "yes", to `--key` with its ID, or t
 
 A wrong guess: the list at first had such prints only for texts that the inbox had saved before its own upgrade. An old program can also send to an upgraded inbox, so the list now gives the last 1,024 places on request.
 
-Any other letter that is like such a record [waits for its caller's word](unchecked-after-an-upgrade.md#the-rule-for-sends). A letter that an earlier release had finished [can be saved once more](bug-old-letter-arrives-again.md).
+Any other letter that is like such a record [waits for its caller's word](unchecked-after-an-upgrade.md#the-rule-for-sends). A letter that an earlier release had finished [can be saved once more](bugs/old-letter-arrives-again.md).
 
 ## The file's lists
 

@@ -15,7 +15,7 @@ We suspected the marks and the wide windows. What had widened the gap was [the i
 | Hold the receipt until the reply | Not built. The inbox cannot know that there will be one. |
 | Have middles warn circuits that were lately in use | Not built. It does nothing for a dead entry. |
 
-With the path's test alone, the three cases' slowest senders took 2.9, 3.5 and 3.9 s. With the beat mended too, they took 2.3, 2.9 and 3.7 s. A path that dies later than a second after the receipt is still [found by the heartbeat](bug-slow-failover.md).
+With the path's test alone, the three cases' slowest senders took 2.9, 3.5 and 3.9 s. With the beat mended too, they took 2.3, 2.9 and 3.7 s. A path that dies later than a second after the receipt is still [found by the heartbeat](bugs/slow-failover.md).
 
 **The price** is in the packets that relays send for a message. Each figure is one run of the replay, whose sources always wait for replies. The presets ran for 10 s on 20 relays, at load 0.4.
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Three known issues had one cause. The inbox forgot a text's name, so [two restores doubled a text](bug-two-restores-double-a-text.md). A source could ask only about its last 128 items,
-so it [doubted the rest](bug-loss-casts-doubt-on-the-rest.md) and [warned needlessly](bug-needless-warnings.md). [Last saves](last-saves.md) and tallies had each narrowed that doubt, and neither could end it.
+Three known issues had one cause. The inbox forgot a text's name, so [two restores doubled a text](bugs/two-restores-double-a-text.md). A source could ask only about its last 128 items,
+so it [doubted the rest](bugs/loss-casts-doubt-on-the-rest.md) and [warned needlessly](bugs/needless-warnings.md). [Last saves](last-saves.md) and tallies had each narrowed that doubt, and neither could end it.
 
 ## The rules
 

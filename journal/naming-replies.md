@@ -25,7 +25,7 @@ Only a keyed file can come back under another number while a source still has to
 
 ## Keys
 
-No bounded store can recognise every old key, since a key is any text and has no order. Keeping all cost about 40 GB a day for a busy service, and a filter of fixed size fills up and then drops new replies. A serial gives keys an order, so one number stands for all that are forgotten. Keys without one are [now kept](bug-old-key-doubles.md), in a quarter of that room.
+No bounded store can recognise every old key, since a key is any text and has no order. Keeping all cost about 40 GB a day for a busy service, and a filter of fixed size fills up and then drops new replies. A serial gives keys an order, so one number stands for all that are forgotten. Keys without one are [now kept](bugs/old-key-doubles.md), in a quarter of that room.
 
 A key from before format 4 has no digest of its request. Formats 4 and 5 read every such reply at the upgrade, kept an outline of it once it was deleted, and guessed "repeat" where nothing was left. The guess dropped replies. Such a key now gets `key_expired` as soon as its reply is gone, which loses nothing, and the outlines are deleted code.
 

@@ -1,6 +1,6 @@
 # PostgreSQL goes, and `inbox import` reads what it held
 
-**Problem.** Two known wrong answers, [old-primary-is-served](bug-old-primary-is-served.md) and [damage-keeps-the-old-key](bug-damage-keeps-the-old-key.md), survived three rounds of patches.
+**Problem.** Two known wrong answers, [old-primary-is-served](bugs/old-primary-is-served.md) and [damage-keeps-the-old-key](bugs/damage-keeps-the-old-key.md), survived three rounds of patches.
 Each patch guessed at a server's history from outside it. Every other rule of the store also needed a case for a database that several processes share.
 
 | Option | Messages a second | Cost |

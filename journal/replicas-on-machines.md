@@ -88,7 +88,7 @@ The commands are those above, with `--arrivals 230` and the default `memory`. Th
 | Receipt p99 of the median users' machine, for each 10 s | 129 to 218 ms | 3.1 s |
 | The same of the worst users' machine | 137 to 751 ms | 3.1 s |
 
-The shard had a new leader after 1.4 s, and the longest wait for a receipt was 3.3 s. The dead machine's idle users got their replies [up to 33 s late](bug-silent-machine-holds-replies.md).
+The shard had a new leader after 1.4 s, and the longest wait for a receipt was 3.3 s. The dead machine's idle users got their replies [up to 33 s late](bugs/silent-machine-holds-replies.md).
 Three machines were found slow at times, and one gave up its shard three times.
 
 **Run G** climbed stairs of 15 s on a new store, without a fault. All 13,872,415 messages were right.

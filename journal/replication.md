@@ -54,7 +54,7 @@ We changed three things in building it. None is in the model, and the simulation
 - **Stores have an origin.** A converted store begins at term 1 and index 1, and so does every other group's log. Raft would take them for the same. Replicas of different origins refuse each other.
 
 The guard allows one bad disk at a time. A machine that reboots while another is dead waits until that is replaced. It cannot see a virtual machine that is restored with its memory,
-or two processes that run under one identity. [Passes](bug-stale-token-passes-an-old-disk.md) have since been added for those.
+or two processes that run under one identity. [Passes](bugs/stale-token-passes-an-old-disk.md) have since been added for those.
 
 ## The log
 

@@ -1,6 +1,6 @@
 # Replies go by ID, and the app settles a doubt
 
-**The problem.** Four known issues came from numbering replies and guessing at repeats: [numbers went back](bug-reply-numbers-go-back.md), [replies repeated](bug-replies-repeat.md), [a returned file was not offered](bug-returned-file-is-not-offered.md), and [an upgrade hid a reply](bug-upgrade-hides-loss.md).
+**The problem.** Four known issues came from numbering replies and guessing at repeats: [numbers went back](bugs/reply-numbers-go-back.md), [replies repeated](bugs/replies-repeat.md), [a returned file was not offered](bugs/returned-file-is-not-offered.md), and [an upgrade hid a reply](bugs/upgrade-hides-loss.md).
 Each patch had added a case: claims, tokens, series and guessed numbers.
 
 ## The rule
@@ -17,7 +17,7 @@ A call takes a turn, notes the standing as doubtful, runs the handler, and notes
 | The stream gives the conversation every repeat. | Its own short list dropped a returned file before a follower could save it. |
 | A sealed text is named by its signer and tag, and a sealed file by the part of the tag in its name. A rejected envelope keeps the inbox's ID. | A reply that is sealed again keeps its ID, and a forgery cannot take a reporter's. |
 | A saved file's name has 16 digits of the ID, though people see 8. | Without a number, 10,000 files of one name would share 8 digits about once in a hundred folders, and one would pass for the other. |
-| `HasFile` stays, against the design. | Without it, a file that a killed page had saved [is never received](bug-saved-file-is-never-received.md), since the page saves files only when it is asked to. |
+| `HasFile` stays, against the design. | Without it, a file that a killed page had saved [is never received](bugs/saved-file-is-never-received.md), since the page saves files only when it is asked to. |
 
 ## Owed files
 

@@ -1,7 +1,7 @@
 # Calls must say what they may touch
 
 **Problem.** `as_of`, the horizon and a reply's key were optional, so that earlier services kept working. A request without them has the same bytes whether it is late or not.
-So a late deletion [took a newer message](bug-closed-call-takes-effect.md), and a skip to a noted place [passed one](bug-skip-passes-a-new-message.md). Expected failures showed both.
+So a late deletion [took a newer message](bugs/closed-call-takes-effect.md), and a skip to a noted place [passed one](bugs/skip-passes-a-new-message.md). Expected failures showed both.
 
 **Decision.** The API refuses such a request with 428, and says how to comply. A request that is also malformed gets its 400 first.
 

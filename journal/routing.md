@@ -34,7 +34,7 @@ The tests run the suites under leaders whose every write takes effect, is report
 - A piece of a large body that is stored already is skipped, and a new leader keeps open spools. So a file that is being posted outlasts its leader.
 - A repeated batch is never refused for a ban, an expiry or a stale hello, which do not look for its messages. Its source would take a saved message for refused. We found that by reading, not by the suites.
 
-A ticket does not help against a first attempt that comes late, so a leader also [asks whether the caller still waits](bug-closed-call-takes-effect.md).
+A ticket does not help against a first attempt that comes late, so a leader also [asks whether the caller still waits](bugs/closed-call-takes-effect.md).
 
 A claim of a loss may still be counted twice, and a new leader grants a new burst of free streams, as a restarted process does.
 

@@ -32,4 +32,4 @@ An entry rightly sends a busy circuit's chat as bulk. The commit "Seal a forward
 On `peak` alone, restoring both looked free. A run has only 150 first messages, so we took their loss on `chat` for noise, and played 15 pairs over nine seeds.
 Their p99 was worse in 12 and better in two, and 77 of them took over a second, against 52. We suppose that the restored chat crowds a full exit's line.
 
-So middles restore only the precedence. The three runs of `chat` then have the same figures as without marks, and `peak` moves both ways. The price is that an entry keeps a tag of one bit in chat: see [the known issue](bug-ends-can-signal.md).
+So middles restore only the precedence. The three runs of `chat` then have the same figures as without marks, and `peak` moves both ways. The price is that an entry keeps a tag of one bit in chat: see [the known issue](bugs/ends-can-signal.md).

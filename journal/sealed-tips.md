@@ -42,7 +42,7 @@ A fingerprint of only the keys would last from month to month. But the operator 
 | --- | --- |
 | A file in the inbox's folder | A token that is revoked on one machine still works on the others. |
 | A row of the store | A restore brings a revoked token back. |
-| **A row, and a file of revocations on each machine** | Each call asks the first shard. `inbox restore` has to [leave all tokens out](bug-revoked-token-returns.md). |
+| **A row, and a file of revocations on each machine** | Each call asks the first shard. `inbox restore` has to [leave all tokens out](bugs/revoked-token-returns.md). |
 
 ## What fault tests found
 

@@ -31,7 +31,7 @@ These are one run before and two after of `bench/blackbox/replicas.sh 2 --for 60
 | Hears nobody | 8.3 | 3.2, 3.4 |
 | Reaches nobody | 10.8 | 3.5, 4.4 |
 
-A pause cost 3.3 s. The slowest of twelve `send` commands beside a paused machine took 4.1 s, where five had taken 30 s. [An idle source's replies can still wait](bug-silent-machine-holds-replies.md).
+A pause cost 3.3 s. The slowest of twelve `send` commands beside a paused machine took 4.1 s, where five had taken 30 s. [An idle source's replies can still wait](bugs/silent-machine-holds-replies.md).
 
 ## Downloads and long replies
 

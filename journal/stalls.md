@@ -99,10 +99,10 @@ The cut is one line of `strength.update`. Builds with and without it alternated 
 | The short surge on five, 446 | 56, 122, 119 | 186, 147, 153 | 1.71, 1.13, 1.12 | 1.13, 1.29, 1.26 |
 | The short surge on four, 446 | 46, 52, 58 | 60, 66, 56 | 5.24, 2.10, 1.55 | 2.40, **2.63, 2.43** |
 
-The first run with the cut was also the guest's first, and its host was busier then. In the other two, removing the cut raised a surge's p99, and lowered the 32-core goodput by 7%. So the cut stays, [but only for want of CPU](bug-pauses-shed-all-bulk.md).
+The first run with the cut was also the guest's first, and its host was busier then. In the other two, removing the cut raised a surge's p99, and lowered the 32-core goodput by 7%. So the cut stays, [but only for want of CPU](bugs/pauses-shed-all-bulk.md).
 
 Even without it, the paused case carried under a third of its load with 70% of the CPU idle, so the older rules also take a pause for a lack of CPU.
-Two of them [now also wait for a lack of CPU](bug-pauses-shed-all-bulk.md).
+Two of them [now also wait for a lack of CPU](bugs/pauses-shed-all-bulk.md).
 
 ## What is left
 

@@ -15,7 +15,7 @@ A standby asks for the log from the start of its segment, so PostgreSQL lets it 
 
 ## The rules
 
-- A standby agrees if it is not ahead, and is seen to replay the primary's log. Not being ahead proves nothing alone, since the primary may have overtaken it. One that is paused or delayed on purpose cannot show more. It lets the primary be used, but [confirms nothing](bug-slotless-standby-confirms.md).
+- A standby agrees if it is not ahead, and is seen to replay the primary's log. Not being ahead proves nothing alone, since the primary may have overtaken it. One that is paused or delayed on purpose cannot show more. It lets the primary be used, but [confirms nothing](bugs/slotless-standby-confirms.md).
 - The verdict names the primary's host, and reaches the standbys. So one that has just been promoted knows which host to excuse, and the manual's steps need no command. Excusing any one absent host could have excused the standby with the last commits.
 - A primary shows no addresses to a plain role, so the URL is checked by counting names, slots and connections.
 - The folder notes the last confirmed commit before its receipt, and a refusal at once. A refusal alone is too little: the standbys may overwrite their log and restart before any process has looked.
@@ -50,4 +50,4 @@ A primary that restarts while a standby is down serves nothing until that return
 If one is silent, that takes half a second, or five for a run's first comparison.
 
 PostgreSQL cannot keep standbys from overwriting their log, so the manual recovers by a dump. If every standby with the later commits has been named as gone, been put back too, or overwritten its log, only a folder's note shows an old disk.
-So the inbox then [waits for the processes that the disk lists](bug-old-primary-is-served.md).
+So the inbox then [waits for the processes that the disk lists](bugs/old-primary-is-served.md).

@@ -31,10 +31,10 @@ PostgreSQL's processes need each other's readings, and its log has exact times a
 | Second witness | Why it does not serve |
 | --- | --- |
 | The hardware clock | Linux sets it from the time server every 11 minutes, and an inbox often starts after that server has answered. |
-| PostgreSQL's clock | It may have the same server, or [be the same clock](bug-retention-late.md). |
+| PostgreSQL's clock | It may have the same server, or [be the same clock](bugs/retention-late.md). |
 | The consensus, or the sources | An inbox has no network file, and anyone can pose as a source. |
 
-So time between boots is never believed, and the code that asked the kernel, with its fork, is gone. The retention is [later](bug-retention-late.md) on a machine that is often off, which can be mended by hand, whereas a deletion cannot.
+So time between boots is never believed, and the code that asked the kernel, with its fork, is gone. The retention is [later](bugs/retention-late.md) on a machine that is often off, which can be mended by hand, whereas a deletion cannot.
 
 Reading the rest for the same fault found three more ways to delete early:
 

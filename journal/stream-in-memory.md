@@ -1,6 +1,6 @@
 # A stream is a conversation in memory
 
-**Problem.** An app could store a `Stream`'s state by hand, and download into a destination of its own. To be right through a crash took four steps and three rules, and [two](bug-upload-finished-without-its-state.md) [bugs](bug-download-leaves-copy-unchecked.md) remained that the library could not see.
+**Problem.** An app could store a `Stream`'s state by hand, and download into a destination of its own. To be right through a crash took four steps and three rules, and [two](bugs/upload-finished-without-its-state.md) [bugs](bugs/download-leaves-copy-unchecked.md) remained that the library could not see.
 
 **Options.**
 

@@ -46,10 +46,10 @@ It is gentler in two ways. Fewer tests run at once, and `test` and `race` keep t
 
 No row of the manual's list of promises was weakened. These sentences elsewhere were, each as a fix's recorded cost.
 
-- On [a slow line](bug-slow-upload-stalls.md), a middle that swallows a leg keeps it, and a dead tunnel, port or bridge is replaced up to 20 or 30 s later.
-- Whoever has an unlocked copy of a conversation can [recognise the locked one](bug-page-cannot-forget.md).
-- A handler that stores a reply and then fails can [get another under that number](bug-reply-numbers-go-back.md) after a restore.
-- `retention` can be [five seconds later](bug-retention-late.md), and a promotion can [take 20 s longer](bug-old-primary-is-served.md).
+- On [a slow line](bugs/slow-upload-stalls.md), a middle that swallows a leg keeps it, and a dead tunnel, port or bridge is replaced up to 20 or 30 s later.
+- Whoever has an unlocked copy of a conversation can [recognise the locked one](bugs/page-cannot-forget.md).
+- A handler that stores a reply and then fails can [get another under that number](bugs/reply-numbers-go-back.md) after a restore.
+- `retention` can be [five seconds later](bugs/retention-late.md), and a promotion can [take 20 s longer](bugs/old-primary-is-served.md).
 
 ## Failures by chance
 

@@ -37,7 +37,7 @@ It found no limit, timing, workload or seed eased. The verdicts come from readin
 | The expected failures of slow-bridge-is-kept, needless-doubt, reply-wakes-nobody, page-outlives-forget and paused-download-is-reset | Each is now an ordinary test, with the same steps and limits. |
 
 The other changes add cases, or pass a new argument.
-One test that came after cc7f4c5d went again with the fix that it tested, `TestStoresThatAnEarlierReleaseBeganAreToldApart`. What is left of [its bug](bug-earlier-store-overwrites-a-new-one.md) has an expected failure.
+One test that came after cc7f4c5d went again with the fix that it tested, `TestStoresThatAnEarlierReleaseBeganAreToldApart`. What is left of [its bug](bugs/earlier-store-overwrites-a-new-one.md) has an expected failure.
 
 ## The first reader's own changes, and the last ones
 
@@ -52,7 +52,7 @@ A second model read these, and planted no fault either. It found one test eased,
 | `TestAConnectionLeavesABridgeThatTrickles` | The same fault, data and limit. It only runs apart from other tests. |
 | `TestAColleagueWhoActs…`, `TestASavedFileIsNotSentAgain…` | They have more time in all, but it only guards against a hang. Their steps and assertions are the same. |
 | `TestAWriteThatTheDiskDropped…`, `TestAResetDuringAnOutage…` | Their steps moved to helpers unchanged. |
-| `TestOneMachineThatIsRestoredAgainIsNoSplit` | It and `TestARefillOnAMachineThatWasRestoredAgainIsNoSplit` have since gone with [the count that they checked](bug-partial-restore-splits.md). Their cases are in `TestARestoreBeginsInEveryGroupOrInNone` and `TestOneMachineThatIsRestoredAgainAndPartlyRefilledStopsNothing`. |
+| `TestOneMachineThatIsRestoredAgainIsNoSplit` | It and `TestARefillOnAMachineThatWasRestoredAgainIsNoSplit` have since gone with [the count that they checked](bugs/partial-restore-splits.md). Their cases are in `TestARestoreBeginsInEveryGroupOrInNone` and `TestOneMachineThatIsRestoredAgainAndPartlyRefilledStopsNothing`. |
 | Two expected failures with more seeds | Each range includes the old seeds. |
 | `TestFolder`, `TestALossDuringAWaitIsToldOnce`, `TestTheManualsBackupOfAnEmptyStore…` | The verdict above holds. |
 | `TestAPeerThatNeverBegins…` | It holds the same 64 acknowledged cells. Cells in flight are now kept too, up to the send allowance, and the test has none of those. |

@@ -37,12 +37,12 @@ Each old case is an ordinary test.
 
 | Test | Verdict |
 | --- | --- |
-| `TestPausedDownloadsBorrowFromCircuitsThatHaveNotCome` | Its order changed after it failed. The old order still fails, with none of 683 places left, because it opens downloads at an exit that would admit none, and an opening now takes 5 KiB. The new order holds the loans to the same limits. That an opening is free is no longer true, which [is recorded](bug-paused-download-is-reset.md). |
+| `TestPausedDownloadsBorrowFromCircuitsThatHaveNotCome` | Its order changed after it failed. The old order still fails, with none of 683 places left, because it opens downloads at an exit that would admit none, and an opening now takes 5 KiB. The new order holds the loans to the same limits. That an opening is free is no longer true, which [is recorded](bugs/paused-download-is-reset.md). |
 | `TestAClosedClientEndsCleanlyOnlyWhatItsAppHasEnded`, `TestARestoreBringsBackWhicheverFilesAreLost`, `TestATokenNamesEveryPeerThatReportersCanReach`, `TestAStreamsFirstKeyAndFileAreRecognisedAfterAnyNumberOfOthers` | They or their forerunners demanded a bug, and now demand the new answer as exactly. |
 | `TestALateCopyOfAFileIsNotSavedAgain`, `TestAnOldRetryIsWarnedOf`, `TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked` | Each has another exact answer, and still allows no second copy or false success. The refusal of an unknown late file has moved to the store's tests. |
 | The two tests of `countServed` | They went with that count. Their cases are in `TestARestoreBeginsInEveryGroupOrInNone`, and the refill also runs on whole inboxes. |
 | `TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived` | The same faults and checks, on a consensus that lasts. Its author inferred the cause of its one failure, whose output was not kept. |
-| `TestPeakMemoryWith6000Relays` | Stricter, with eight threads for two. [A stall can still take it past its limit](bug-stalled-upload-takes-memory.md). |
+| `TestPeakMemoryWith6000Relays` | Stricter, with eight threads for two. [A stall can still take it past its limit](bugs/stalled-upload-takes-memory.md). |
 | `TestAnEndDuringALongOutageIsNotCalledASilentExit` | It demanded that an exit forget a reset within 40 s. Its exit now restarts, and the check is the same. The old case is in `TestAResetDuringALongOutageStillReadsAsAReset`, with the truer answer. |
 | `testForget` | The same steps and checks. A second `send` now keeps the state folder in use, since the first may end as its conversation is erased. |
 | `TestAStandbyThatTurnsFsyncOffConfirmsNothing` | Stricter, since it no longer prompts the check. |
@@ -54,10 +54,10 @@ The other changes add checks, move code, or follow a new signature.
 
 ## Promises that are weaker
 
-- A stream without files left at most about 800 kB. It now leaves 40 bytes more for each old key without a `serial`, [so that no reply doubles](bug-old-key-doubles.md).
-- `Client.Close` ended open connections cleanly. It now resets them, [so that no part looks whole](bug-cut-copy-looks-whole.md).
-- While both of a client's links are crowded, [an entry that stalls a circuit keeps it for 100 s or more](bug-bottleneck-ends-circuits.md).
-- On PostgreSQL, [a process that reaches no standby gives no receipts](bug-standby-without-fsync.md), and [one that is down can hold up a start](bug-old-primary-is-served.md).
+- A stream without files left at most about 800 kB. It now leaves 40 bytes more for each old key without a `serial`, [so that no reply doubles](bugs/old-key-doubles.md).
+- `Client.Close` ended open connections cleanly. It now resets them, [so that no part looks whole](bugs/cut-copy-looks-whole.md).
+- While both of a client's links are crowded, [an entry that stalls a circuit keeps it for 100 s or more](bugs/bottleneck-ends-circuits.md).
+- On PostgreSQL, [a process that reaches no standby gives no receipts](bugs/standby-without-fsync.md), and [one that is down can hold up a start](bugs/old-primary-is-served.md).
 
 Each is a fix's recorded cost. No row of the manual's list of promises was weakened.
 
@@ -65,8 +65,8 @@ Each is a fix's recorded cost. No row of the manual's list of promises was weake
 
 Every bug whose status is open or partly fixed has its line. These are called fixed, though their own files say that a part remains.
 
-- [invitation-works-once](bug-invitation-works-once.md): an invitation is still refused if an earlier release has passed its key.
-- [paused-download-is-reset](bug-paused-download-is-reset.md): a download that needs a second step at a spent exit could still be reset, which has since been fixed.
+- [invitation-works-once](bugs/invitation-works-once.md): an invitation is still refused if an earlier release has passed its key.
+- [paused-download-is-reset](bugs/paused-download-is-reset.md): a download that needs a second step at a spent exit could still be reset, which has since been fixed.
 
 Neither had a line before. Two more were found: token-too-wide has its line again, and the rest of records-lock-outlasts-timeout was mended.
 

@@ -23,7 +23,7 @@ The expected failures of invitation-works-once, loss-casts-doubt-on-the-rest, lo
 **An invitation without a proof** makes a source trust nobody new. Where only `MayHavePassed` admits it, no address is learnt or moved to, and its reporters are those that the file has.
 A new inbox at the same place, with the same reporters, can pass for the old one as the file opens. Letters still go only to the old key.
 
-**The checker's two excuses** apply only where a message without a receipt is gone, and only to a warning of earlier ones, so they hide no loss. They do excuse [an open bug](bug-loss-casts-doubt-on-the-rest.md), for which a fix is left to try.
+**The checker's two excuses** apply only where a message without a receipt is gone, and only to a warning of earlier ones, so they hide no loss. They do excuse [an open bug](bugs/loss-casts-doubt-on-the-rest.md), for which a fix is left to try.
 `lostWhatItLeapt` also still excuses the case that was fixed, which `TestALossThatTakesAWholeLeapIsExact` guards.
 
 ## What got weaker

@@ -23,7 +23,7 @@ An old part counts as saved only if the store proves that, and as lost only if t
 | --- | --- |
 | Call all that is doubtful lost. | One deep restore would then call a whole conversation lost, and much of it would arrive twice. |
 | Let every stranger cast doubt. | A file that is lost beside an old one of another print would be unchecked, although an unsealed file keeps its print. |
-| Count every unproven place as a stranger. | An ordinary restore could then name nothing as lost to a state of the first four releases. [One wrong answer stays](bug-upgrade-hides-loss.md) for that. |
+| Count every unproven place as a stranger. | An ordinary restore could then name nothing as lost to a state of the first four releases. [One wrong answer stays](bugs/upgrade-hides-loss.md) for that. |
 
 A wrong guess: we took the third and fourth releases to have kept no trace of a loss. Their states count losses, and the conversion had skipped that field. It cannot go into the state, which has no place to store it, so the ledger keeps it.
 
@@ -38,7 +38,7 @@ The error first went away after one try, as for a text whose place the inbox had
 To stop every such letter until the record is settled would instead refuse each later "yes".
 
 **Cost.** A script whose new letter has an abandoned send's words is stopped once. While the inbox has an unexplained text of the first release, each `Send` fetches the list.
-A letter that an earlier release had finished [leaves no hint](bug-old-letter-arrives-again.md).
+A letter that an earlier release had finished [leaves no hint](bugs/old-letter-arrives-again.md).
 
 ## Tests
 

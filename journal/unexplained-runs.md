@@ -30,7 +30,7 @@ For 110 s we stopped one client host for 55% of the time, and kept it on a core 
 | With the rule of aa13cc74 taken out | 50 and 38 s | 604 | 73 s |
 | Unchanged | At most 1 s | 0 | 5.1 s |
 
-So real programs show both the fault and its mend. With either build, some of that host's attachments waited for as long as it was starved, which is [a known issue](bug-waits-under-overload.md). All 44,852 messages were answered about 11 s after it got its CPU back.
+So real programs show both the fault and its mend. With either build, some of that host's attachments waited for as long as it was starved, which is [a known issue](bugs/waits-under-overload.md). All 44,852 messages were answered about 11 s after it got its CPU back.
 A run of 150 s with three busy loops and `--outage 20s --outage-at 70s` answered all 84,845.
 
 The full size was not tried. The other 1,100 or so unanswered messages of that run, and the first full run's 30,150, still have no proven cause. Both runs ended 30 s after their highest stair.
@@ -55,7 +55,7 @@ In the first run, users with intact ends had a p99 of 3.9 s for 10 s after the r
 
 | Earlier run, and what it left | Command | Messages | The last answer came after the last send by | The drain's longest time without an answer |
 | --- | --- | --- | --- | --- |
-| [A surge](bug-backlog-starves-chat.md), 948 | The scenario `sudden-surge --users 4000 --seed 24701`, with `--epoch 1h --warm-up 15s --drain 900s` | 572,522 | 90 s | 3.2 s |
+| [A surge](bugs/backlog-starves-chat.md), 948 | The scenario `sudden-surge --users 4000 --seed 24701`, with `--epoch 1h --warm-up 15s --drain 900s` | 572,522 | 90 s | 3.2 s |
 | [Stairs of chat](lagging-readers.md), 7 | The scenario `chat-stairs --users 3000 --seed 9104`, with `--epoch 1h --drain 600s` | 363,983 | 17 s | 0.2 s |
 | [A small cost run](lagging-readers.md), 4 | That of `bench/cost.sh` on seed 9111, with half its relays, users, clients and inboxes, and `--believe-founders --drain 300s` | 32,742 | 6.8 s | 5.3 s |
 | [Two with bundles](bundles.md), one each | `bench/bundles.sh` on seeds 1 and 2, with a drain of 25 s | 6,772 and 6,847 | 3.1 and 0.9 s | 1.3 s |

@@ -1,6 +1,6 @@
 # The work that was not released
 
-Commit 08c8de6a is in the history, but not in the tree. It is one commit on cc7f4c5d, and CI refused it for [a test that failed by chance](bug-others-files-called-own.md#the-test-that-failed-by-chance).
+Commit 08c8de6a is in the history, but not in the tree. It is one commit on cc7f4c5d, and CI refused it for [a test that failed by chance](bugs/others-files-called-own.md#the-test-that-failed-by-chance).
 Its bug fixes are brought over one at a time. Its speed work, new programs, moves and shorter manual stay out.
 Its own journal has the reasons and figures, as in `git show 08c8de6a:journal/pauses.md`.
 
@@ -8,16 +8,16 @@ Its own journal has the reasons and figures, as in `git show 08c8de6a:journal/pa
 
 | Part | Fixes |
 | --- | --- |
-| Losses | [Needless doubt](bug-needless-doubt.md), stored in another way so that replicas upgrade one at a time. [Another copy's files](bug-others-files-called-own.md). |
-| Replicas | [A false "Saved"](bug-replicas-lose-a-file-untold.md), [downloads from a silent machine](bug-silent-machine-holds-replies.md), and [two wrong reports at a start](bug-replicas-misreport-at-start.md). |
-| Sources | [Invitations and bridge lists as people save them](bug-saved-texts-refused.md), [advice](bug-advice-names-what-a-source-lacks.md), [a page that showed on the network](bug-page-shows-on-the-network.md), and [a sealed file's size](bug-sealed-size-is-wrong.md). |
-| Network | [A trickling bridge](bug-slow-bridge-is-kept.md), [a trickling consensus](bug-trickling-consensus.md), and [mistyped destinations](bug-mistyped-destination-allowed.md). |
+| Losses | [Needless doubt](bugs/needless-doubt.md), stored in another way so that replicas upgrade one at a time. [Another copy's files](bugs/others-files-called-own.md). |
+| Replicas | [A false "Saved"](bugs/replicas-lose-a-file-untold.md), [downloads from a silent machine](bugs/silent-machine-holds-replies.md), and [two wrong reports at a start](bugs/replicas-misreport-at-start.md). |
+| Sources | [Invitations and bridge lists as people save them](bugs/saved-texts-refused.md), [advice](bugs/advice-names-what-a-source-lacks.md), [a page that showed on the network](bugs/page-shows-on-the-network.md), and [a sealed file's size](bugs/sealed-size-is-wrong.md). |
+| Network | [A trickling bridge](bugs/slow-bridge-is-kept.md), [a trickling consensus](bugs/trickling-consensus.md), and [mistyped destinations](bugs/mistyped-destination-allowed.md). |
 
-It also mended the repeats of files under one key, [a page that outlived `forget`](bug-page-outlives-forget.md) and [a reply that woke nobody](bug-reply-wakes-nobody.md). Their own entries say how they are mended here.
+It also mended the repeats of files under one key, [a page that outlived `forget`](bugs/page-outlives-forget.md) and [a reply that woke nobody](bugs/reply-wakes-nobody.md). Their own entries say how they are mended here.
 
 ## Bugs that it recorded
 
-These have tests that are expected to fail: [a slow download](bug-slow-download-repeats-a-chunk.md), [a flood of a week](bug-cheats-gain.md), [slower newcomers](bug-load-uneven.md), and [a paused machine and a starved gateway](bug-waits-under-overload.md).
+These have tests that are expected to fail: [a slow download](bugs/slow-download-repeats-a-chunk.md), [a flood of a week](bugs/cheats-gain.md), [slower newcomers](bugs/load-uneven.md), and [a paused machine and a starved gateway](bugs/waits-under-overload.md).
 
 Three more were only seen, and have no test.
 

@@ -29,7 +29,7 @@ faults=$(
 	done
 	[ ! -e journal ] || echo "the archive holds the journal"
 	grep -qx '## Known issues' README.md || echo "the archive's README has no known issues"
-	grep -o '(journal/bug-[^)]*' "$source/README.md" | sed 's/.*bug-//; s/\.md.*//' | while read -r issue; do
+	grep -o '(journal/bugs/[^)]*' "$source/README.md" | sed 's|.*/||; s/\.md.*//' | while read -r issue; do
 		grep -qF -- "$issue" README.md || echo "the archive's README lacks the known issue $issue"
 	done
 	for role in relay inbox authority bridge; do

@@ -16,7 +16,7 @@ func TestTheJournalsIndexListsEveryDecision(t *testing.T) {
 	}
 	for name := range pages {
 		folder, file := path.Split(name)
-		if folder == "journal/" && name != index && !strings.HasPrefix(file, "bug-") && !strings.Contains(pages[index], "]("+file+")") {
+		if folder == "journal/" && name != index && !strings.Contains(pages[index], "]("+file+")") {
 			t.Errorf("%s needs a line for %s, under its subject", index, file)
 		}
 	}

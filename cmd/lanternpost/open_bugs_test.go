@@ -28,21 +28,22 @@ func openBugs() map[string][]string {
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	pages, open := readTree(t, ".md"), openBugs()
 	for bug := range open {
-		if pages["journal/bug-"+bug+".md"] == "" {
+		if pages["journal/bugs/"+bug+".md"] == "" {
 			t.Errorf("%s has %s, which has no file in the journal", openList, bug)
 		}
 	}
+	listed := pages["README.md"] + strings.ReplaceAll(pages["docs/known-issues.md"], "](../", "](")
 	status := regexp.MustCompile(`(?m)^Status: (?:(open|partly fixed)|fixed|no promise)`)
 	for name, text := range pages {
-		bug, isBug := strings.CutPrefix(strings.TrimSuffix(name, ".md"), "journal/bug-")
+		bug, isBug := strings.CutPrefix(strings.TrimSuffix(name, ".md"), "journal/bugs/")
 		if !isBug {
 			continue
 		}
-		match, inReadme, inList := status.FindStringSubmatch(text), strings.Contains(pages["README.md"], "\n- ["+bug+"]("+name+"): "), open[bug] != nil
+		match, isListed, inList := status.FindStringSubmatch(text), strings.Contains(listed, "\n- ["+bug+"]("+name+"): "), open[bug] != nil
 		if match == nil {
 			t.Errorf("%s needs a status that starts with open, partly fixed, fixed or no promise", name)
-		} else if isOpen := match[1] != ""; inReadme != isOpen || inList != isOpen {
-			t.Errorf("%s says %q, but it is among the README's known issues: %t, and in %s: %t", name, match[0], inReadme, openList, inList)
+		} else if isOpen := match[1] != ""; isListed != isOpen || inList != isOpen {
+			t.Errorf("%s says %q, but it is among the known issues: %t, and in %s: %t", name, match[0], isListed, openList, inList)
 		}
 	}
 }

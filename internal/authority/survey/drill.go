@@ -53,7 +53,7 @@ type Pair struct {
 type Count = drill.Count
 
 // NoteDetours takes which relays this authority reaches only through others, and so could not call. It excuses the witnesses among them.
-// Excusing the rest would let a cheat prove one line under many identities in turn, and hide each. See journal/bug-cut-off-quorum-unlists.md.
+// Excusing the rest would let a cheat prove one line under many identities in turn, and hide each. See journal/bugs/cut-off-quorum-unlists.md.
 func (d *Drill) NoteDetours(onlyByDetour func(keys.ID) bool) {
 	for i := range d.Calls {
 		call := &d.Calls[i]

@@ -1,30 +1,0 @@
-# A backup from before growing makes lone inboxes
-
-Status: fixed
-
-**Closed** by [holds](holds.md). In a folder without settings, `restore` needs `--alone` or `--peers`, so a backup never decides the peers (`TestABackupNeverDecidesThePeers`). The peers' notice stays, against a stale script. The rest of this page is from before.
-
-**Found by** the tester of backups, moves and upgrades, a model. Two machines of a grown inbox lost their folders, and restored the backup from before growing. Each ran as a lone inbox under the one key.
-
-**Cause.** A lost folder gets the backup's settings, and those name no peers.
-
-**Fixed so far.** `restore` refuses such settings on a machine with any sign of peers. Elsewhere it says that they are a lone inbox's. `grow` and the manual ask for a new backup, and the manual has a lost folder copied from another machine first.
-A peer that has no link to another connects to its port for sources, checks that it has the inbox's key or an earlier one, and sends 32 bytes that are derived from the store's key in place of a hello. A lone inbox whose settings came from a backup then stops, and does not start again.
-At its first start it keeps sources waiting for 3 s, so that a peer which runs is heard before any receipt. At first only a grown inbox of three told, and only under the same key, as the tester of that fix, a model, found on five machines.
-Any other ignores that, or a retired machine could stop an inbox that has gone back to one. Refusing every restore away from the inbox's address would have stopped sound ones behind NAT.
-
-**What is left.** An empty machine with that backup has just what it would have if the inbox had never grown, and then it must serve. So it does while no peer runs and reaches it. Nothing that the machine has or hears tells the two cases apart, so we see no fix.
-
-**The argument, checked** by a model that did not write it. It holds for the machine: a source's later marks look just like those after any restore. Only the operator knows better.
-
-**Tried, and not kept.** `restore` refused to take a lone inbox's settings from a backup, as it would until told that the inbox never grew. Both of the testers' scripts that restore a lone inbox's lost folder by the manual then failed, on the real programs.
-So it would stop every such recovery script on the day that it is needed. A script that had gained the option would still have it after the inbox had grown.
-
-**The argument, checked** by a model that did not write it. That shows a high cost, but not that no fix is possible. The refusal would still stop an operator who restores by hand. So `restore` now asks at a terminal whether the inbox has grown, before it takes a backup's settings, and the manual's command no longer has `--yes`. A script is not asked.
-
-**Not built: joining in place of stopping.** The tester's script expects the two machines to become peers again, and so fails at their refusal. They would need the list of peers and `peers.key` over the port for sources.
-All that either side can show there is in the early backup. So whoever had that file could make a restored lone inbox join false peers, or be given the key that `grow` makes to shut earlier holders out.
-
-**Test.** `TestARestoreByHandAsksBeforeItTakesTheBackupsSettings`, `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`, `TestOneOfFivePeersWithALaterKeyStopsALoneInbox`, `TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
-
-**Cost.** A peer tries one connection a second to each peer that it misses. A lone inbox whose whole folder was restored answers its first sources 3 s later.

@@ -1,22 +1,0 @@
-# A store that has gone back with all that knew better serves
-
-Status: open
-
-This is what [holds](holds.md) leave of [restore-undoes-deletions](bug-restore-undoes-deletions.md), [replies-vanish](bug-replies-vanish.md) and [old-folder-revives-a-token](bug-old-folder-revives-a-token.md).
-
-**The two histories.** In one, the power fails just after a snapshot of the whole machine, and the inbox must come back by itself.
-In the other, a reply is posted, a tip is deleted and a token is revoked after that snapshot, and then the machine goes back to it. The inbox should be held.
-Every byte on the machine is the same in both, the anchors are the same files, and memory is empty. With replicas, the same holds if all machines go back.
-
-**An earlier release's store has no anchor,** and we had said that an old copy of one looks just like an upgrade. That was wrong. `tar`, `cp -a` and `rsync -a` keep each file's last write and give it a later birth, which no original has.
-On Linux such a store is now held as a copy (`TestAnUpgradeHoldsOnlyACopyOfAnEarlierReleasesStore`). With each of the six releases' programs, `tar` and `cp -a` are held, and an upgrade in place is not.
-A copy without its times, as by `cp -r`, still serves. Its births are later than the times inside the store, so a program could often suspect it. That is not built, since a start that commits nothing also makes new files, and a wrong hold would stop an upgrade.
-
-**When they part.** A source that was given a mark after the snapshot, shows that as it connects, and the inbox is then held. So does a service that has read a horizon since, until new messages have passed that place.
-A reply whose source was away leaves no trace anywhere.
-
-**The alternative** is to hold every store whose proof in memory is missing. That needs an operator after each power cut.
-
-**Test.** `TestKnownBugEveryCopyIsGone`.
-
-**The two histories, checked** by the tester of the operator's side, a model. It holds for snapshots and disk images, which keep the births too. It did not hold for an earlier release's copied files, and for a copy without its times it is a choice rather than a proof.

@@ -1,0 +1,22 @@
+# What a device has buffered of a letter leaves for a dropped key
+
+Status: partly fixed
+
+**Found by** the work on [a letter that was written offline](offline-letter-leaves.md).
+
+**How it shows.** A letter is sent over a broken line, and the source then drops a reporter's key. If the system has kept the packets, they leave when the line returns, and that key opens the letter.
+By reading, there are two more ways. A program that is suspended during the drop can send what its circuit holds as it resumes, before it looks at the keys. And a link keeps the cells of an attempt that its circuit had given up before the call failed.
+
+**Cause.** The [recall](offline-letter-leaves.md) reaches only the circuits and their present links, and only once the call has failed.
+
+**What is mended.** A waiting call looks at the keys once a second, so a line that returned just after the drop carried what the circuit held. The call that drops a key now returns only once the sends under way have ended, or after three seconds (`TestDroppingAKeyWaitsForAFlushToRecallItsLetter`).
+The tester of the page, a model, then had a letter leave over TLS after the conversation was forgotten and the program had ended. A client's TCP connections now end with a reset, even after a kill, so the system sends nothing more.
+A call that recalls a letter also closes its tunnels, if the letter must not leave or the device is offline (`TestATunnelKeepsNothingOfALetterForADroppedKey`).
+
+**Cost.** The client's other circuits then wait for a new tunnel. An observer sees resets where it saw clean ends, on a bridge's connection too.
+
+**Why it stays.** A datagram that the system has taken cannot be called back. Nor can what a proxy or a transport's program has taken. A call that is cancelled before its line is seen to be down leaves its tunnel open. The other ways need links that ask before each repeat of a cell. That was not tried.
+
+**The argument, checked** by a model that did not write it. It holds for what has left the program, since a recall travels behind the letter. It does not cover a suspended program or a cancelled call's tunnel, whose fixes are left to try.
+
+**Test.** `TestKnownBugBufferedLetterLeaves` shows the first way.

@@ -1,0 +1,15 @@
+# A reboot stops a shard while another of its machines is dead
+
+Status: open
+
+**Found by** the model that wrote the replicas' guard against old disks. The manual admits it.
+
+**How it shows.** One machine is dead, and a second reboots, or restarts on another system than Linux. Their shards wait until the first is back or replaced, or until the operator runs `inbox resume --without`. So do those of a machine that dies while another is [out](../gaps-and-pairs.md).
+
+**Why it is left.** The dead machine and the rebooted one may have confirmed a write that the third never got. If the rebooted one has come back on a disk from before that write, the two that run hold just what they would hold had there been no such write.
+So going on would lose saved messages to one old disk and one crash. Only a counter that is written with each sync, and kept off both that disk and the peers, could tell, and an ordinary machine has none. Waiting loses nothing.
+
+**The argument, checked** by a model that did not write it. It holds while any two machines may confirm a write. But two that have long missed the third could commit that it no longer counts. The one that keeps running would then have every write, and could refill the other after its reboot.
+That moves the wait to the case in which this one dies and the third returns, and has not been tried. The argument does not cover a restart outside Linux, which only lacks a place in memory for its token.
+
+**Test.** `TestKnownBugReplicasWait`.

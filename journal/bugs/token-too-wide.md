@@ -1,0 +1,32 @@
+# A reporter's token reached other reporters' tips
+
+Status: partly fixed
+
+**Found by** the review of what the project had admitted.
+
+**How it showed.** Any named token read unsealed streams, and could fill any stream's room for replies. With `--may-delete` it deleted tips that were sealed for others, even unread, and `reporter delete STREAM` did so without being asked.
+
+**Cause.** An envelope does not name its reporters, so the inbox could not tell whose a tip was.
+
+**Fix.** A new token reads only envelopes, and changes something only with [a proof](../../docs/messages.md#sealed-tips) that comes from opening one.
+To answer in a stream, a reporter shows the source's public key, of which the stream's ID is a digest. That is inside every tip, so it works for those that are stored. To delete a tip, it shows a secret from inside, whose digest is a stanza of the envelope's header.
+A token's secret says whether it is narrow. A flag in the store alone would be dropped by an earlier release that rewrites the row, which would widen the token.
+
+**Found by the tester of that fix,** a model. `reporter delete STREAM` said "Deleted" when it had been refused in a stream with only replies. One damaged file stopped all of it, and a damaged reply could not be withdrawn.
+The command now tells of a refusal, and deletes all that it can open. The stream's proof serves for any reply, and for a file whose start is damaged (`TestWhatCannotBeReadKeepsAReporterFromDeletingNothingElse`).
+Only the operator can delete a damaged text, or an earlier release's reply in a stream with no tip left.
+
+**Not taken.** To tie a token to a card, envelopes would have to name their reporters to whoever seizes the store. To go by the token's name would trust a label that the operator chooses freely.
+
+**Earlier releases' tokens** at first stayed as wide as ever, and `token list` marked them. They now open nothing, and their error says to replace them (`TestATokenThatAnEarlierReleaseMadeTooWideSaysToReplaceIt`).
+The sixth release stored a token with `--all-streams` in the same bytes, so those stop too. A new one has a flag for that.
+
+**Tests.** `TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter`, `TestAReportersTokenReadsNothingUnsealed` and `TestOnlyAnEarlierReleasesEnvelopeTakesItsStreamsProof`.
+
+**Cost.** An envelope grows by about 100 bytes. A reporter of an earlier release cannot answer or delete with a new token, and an inbox process of one does not narrow it. `reporter delete --message` searches the streams for its tip.
+
+**What stays** (`TestKnownBugTokenTooWide`). A token fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can end its unfinished uploads, withdraw its replies, and delete the tips that an earlier release sealed there.
+
+**The argument, checked** by a model that did not write it. It holds for an envelope's start, which is all that a key must be tried on. The rest of a long one could need a proof, which has not been tried.
+
+**An attempt that was taken out.** 5d77deb0 let a new token delete only its own reporter's sealed replies, and no upload. `TestSealedNewsroom` then failed: a reporter who may not delete relies on a colleague who may, to take a reply back. It also left unfinished uploads in a stream that its only reporter had deleted.

@@ -1,0 +1,22 @@
+# A restore can go unnoticed by a state that an early release wrote
+
+Status: partly fixed
+
+**What no program can tell.** In one history a source of the first release sends a file, and a restore takes it. In the other the source sends no file.
+That release's state has no trace of a file, so the state and the store have the same bytes in both (`TestKnownBugUpgradeHidesLossOfAFile`). The conversation therefore says, once, how many files the inbox has had, and that it has nothing to compare that with.
+
+Nor can a state tell what a store has in its early places, until it has had a list. It kept the prints of its last 128 items, or before the fifth release of one text. In one history the store's only text is the first of the source's 140. In the other, the store is a rival copy, and that text is the 140th.
+The state and the answers look the same, so message 1 is [unchecked](../unchecked-after-an-upgrade.md), and message 140 is called lost in both (`TestKnownBugUpgradeHidesLossOfAPlace`). To call all 140 unchecked would be true, but would hide from every ordinary restore what it has taken.
+
+**Found by** the model that designed [marks](../restores.md).
+
+**What is mended.** A state from before there were marks does not say whether a reply came whole or as withdrawn. So it passed a reply whose withdrawal a restore had undone.
+A converted state now keeps no reply at the inbox until it has [asked for those that it has passed and the inbox holds untaken](../replies-by-id.md#earlier-releases). They come as doubtful.
+`TestAnUpgradeHidesNoReplyWhoseWithdrawalARestoreHasUndone` runs on what each release wrote.
+
+The sixth release kept the IDs of its saved letters, without their numbers. `Queue` took such a letter as saved, so the page answered "saved" for one that a restore had taken.
+It now goes into the outbox, and leaves unsent only once the inbox has accepted the conversation's marks (`TestOnlyTheInboxCallsAnEarlierReleasesLetterSavedAgain`). After any later loss the page calls it unchecked, since any number may be its own.
+
+**Tried, and not kept.** We had the store refuse an old state that has kept a reply which it holds untaken. But a state whose last confirmation never arrived shows the very same, and was told of a restore that never was.
+
+**The two histories, checked** by the tester of the operator's side, a model. It holds: the first release's conversation file has only the stream's state and the keys of unfinished uploads, so a finished file leaves nothing there.
