@@ -88,3 +88,15 @@ func TestARelayThatAloneIsSilentIsNotWaitedForHoweverLarge(t *testing.T) {
 		t.Error("it is waited for, though all others have answered")
 	}
 }
+
+func TestOnlyListedRelaysAreSaidToStayListed(t *testing.T) {
+	g, doc, start := newRegistry(time.Hour), &consensus.Document{}, time.Now()
+	for i := range 3 {
+		relay := &registered{reachable: true, failingSince: start}
+		relay.ID[0] = byte(i)
+		g.relays[relay.ID], doc.Relays = relay, []consensus.Relay{{ID: relay.ID}}
+	}
+	if overdue := g.overdue(doc, start.Add(time.Hour)); overdue != 1 {
+		t.Errorf("%d silent relays stay listed, of 1", overdue)
+	}
+}

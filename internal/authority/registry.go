@@ -238,13 +238,13 @@ func (g *registry) forgetSilent(now time.Time) (silent int) {
 	return silent
 }
 
-// overdue returns how many relays are kept although they have long been silent, since they may be beyond a cut.
-func (g *registry) overdue(now time.Time) (relays int) {
+// overdue returns how many of doc's relays are kept although they have long been silent, since they may be beyond a cut.
+func (g *registry) overdue(doc *consensus.Document, now time.Time) (relays int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, held := range g.relays {
+	for id, held := range g.relays {
 		long := !held.failingSince.IsZero() && now.Sub(held.failingSince) > 2*(g.absence+g.checkEvery)
-		relays += count(long && held.available() && !held.forgotten && !g.detoured(held, now))
+		relays += count(long && held.available() && !held.forgotten && !g.detoured(held, now) && doc.Lookup(id) != nil)
 	}
 	return relays
 }

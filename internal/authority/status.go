@@ -65,7 +65,7 @@ type Status struct {
 	// Late is how long that epoch has run over, once it is plain that the next was not agreed in time.
 	Late                        time.Duration
 	Listed, Reachable, Measured int
-	// Overdue is how many relays it still votes for although they have long been silent, since it cannot rule out a cut.
+	// Overdue is how many listed relays it still votes for although they have long been silent, since it cannot rule out a cut.
 	Overdue int
 	// Awaited is how many more relays it must reach before it measures the founders, and AwaitedFor how much longer it waits for them.
 	Awaited    int
@@ -83,11 +83,12 @@ func (a *authority) status() Status {
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
 		NoPath: state.noPath, Trouble: text(a.log.Trouble()), Stalled: a.stall(), Unpublished: text(a.unpublished.value()),
 		Unwitnessed: a.surveyor.unwitnessed(), Addresses: a.wantedAddresses(state.State), Moves: a.wantedMoves(state.State),
-		Overdue: a.registry.overdue(time.Now()), SignedTwice: a.log.SignedTwice(), Charter: a.unrevokedTerms(state.State).Digest(),
+		SignedTwice: a.log.SignedTwice(), Charter: a.unrevokedTerms(state.State).Digest(),
 	}
 	if doc := state.Latest(); doc != nil {
 		status.Epoch, status.Start, status.Listed = doc.Epoch, doc.Start, len(doc.Relays)
 		status.Late = directory.Late(doc, a.log.Now())
+		status.Overdue = a.registry.overdue(doc, time.Now())
 	} else if missing := a.quota() - len(reports); missing > 0 {
 		status.Awaited, status.AwaitedFor = missing, a.charter.foundingLimit()-time.Since(a.started)
 	}
@@ -317,6 +318,9 @@ func (r RollCall) Problem() error {
 	}
 	if s, yes := vouched(func(s Status) bool { return s.NoPath != "" }); yes {
 		return fmt.Errorf("clients have no path: %s", inert.Line(s.NoPath))
+	}
+	if _, yes := vouched(func(s Status) bool { return s.Listed > 0 && s.Overdue >= s.Listed }); yes {
+		return errors.New("no listed relay answers the authorities; start the relays, or check the authorities' outgoing UDP")
 	}
 	return nil
 }

@@ -112,3 +112,17 @@ func TestAKeyThatSignedTwiceIsNamedAndOneAccuserIsNotEnough(t *testing.T) {
 		}
 	}
 }
+
+func TestANetworkWhoseRelaysAreAllSilentDoesNotWork(t *testing.T) {
+	members := []keys.ID{{0xa0}, {0xa1}, {0xa2}, {0xa3}}
+	for silent, broken := range map[[4]int]bool{{}: false, {8}: false, {7, 7, 7, 7}: false, {8, 8}: true} {
+		var roll RollCall
+		for i, id := range members {
+			status := Status{Key: id, CaughtUp: true, Members: members, Epoch: 9, Listed: 8, Overdue: silent[i]}
+			roll = append(roll, Answer{Member: Member{Key: id}, Status: status})
+		}
+		if problem := roll.Problem(); (problem != nil) != broken {
+			t.Errorf("with %v of 8 relays silent, the problem is %v", silent, problem)
+		}
+	}
+}
