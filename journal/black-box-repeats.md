@@ -27,5 +27,6 @@ A receipt ends the message's latest sending, in whichever place that was. The se
 ## Tests
 
 `TestEachPlantedFaultOfARestoreIsFound` keeps its cases and has eleven more, of which eight are faults. The old rule raised two false alarms on them, and missed "lost repeats untold and unread".
-The failing run's backups were not kept in its record, so the new rule was tried on that history only as the case "lost repeats told".
+Only the stream's own events were kept from the failing run, so its restores were put back by hand. The old rule then reported the first leap and the new one none. With 229 struck from the telling, the new rule reported that message.
 Seven kept records that had passed still pass, and three from before the mends of real silent losses still fail.
+Fresh runs of seeds 7312 (twice), 8421 and 9157 pass. A seed does not fix the timing, and the three of them that were searched had no receipt under a first number, so they show only that the stricter rule raises no new alarm.
