@@ -57,12 +57,46 @@ A wrong guess: the third mutation at first seemed to survive. `go test -overlay`
 - Nothing tests any more that an added process takes over its share of many real streams, or that idle ones get replies beside a hung process. `TestOneAddressManyProcesses` did both.
 - The busy storm has lulls, and many keys in only half of its runs.
 
+## A second reading
+
+Another reader, who had also written none of the changes, took the most dangerous of what the first had left. The restored tests again found no fault in the product.
+
+| Checked less | What could pass | Now |
+| --- | --- | --- |
+| The black box times [probing writes](silent-shards.md) in place of a small shard's receipts, and records only those that succeed. | If every probe failed, as after a change of the API, no shard was timed. With 30 sources in six shards, hardly any has the twelve that the old rule needs. | A replicated run without one finished probe fails. |
+| `TestTheManualsBackupFollowsLinks` went with the recipe for `tar`. | A backup that lacks a linked folder, store or key. | It runs `inbox backup`, loses the whole disk, and demands the text and the key. |
+| A download's destination is now a hidden part, and its tests of a wrong start went. | A part that was spoilt between two calls of `DownloadFile`. | `TestADownloadThatGoesOnFromASpoiltPartFetchesItAgain` has the three old cases. |
+| `TestNoOtherContentPassesForADownloadOrIsOverwritten` used only fresh paths. | Other content at the path of a finished download. | It has that case again. |
+
+**Weaker by a decision**
+
+- Relays that are really gone, if they are most, are unlisted only after `forget-silent`, which `TestRelaysThatAreReallyGoneAreUnlistedUntilTheyReturn` now gives.
+- Every vote names the newest rules, so an authority of the sixth release stops once a quorum has upgraded. Two tests of the earlier rules went with that, and the changelog has the step.
+- A refused call of an old kind points to the changelog, or names its wrong argument. It had named its own step, and still changes nothing.
+
+**As strict, or gone with the feature**
+
+- *Unchecked losses.* The tests of the releases' own files compare all four lists exactly. `TestMessagesInThePlacesOfOthersAreTold` names the same two numbers. The tests of `ErrEarlierSend` demand an error where a text had doubled.
+- *Authorities.* `TestFreshCopiesFromBeforeTheFoundingSignNoSecondHistory` demands that each refuses to vote, and why, where it had watched for 20 s. `Resume` stands for `--trust-disk` with the same refusals before it.
+  `TestOnlyAGenuineNewerHeaderStopsAnAuthority` ignores `ErrUnconfirmed`, which hides nothing, since the header is judged first. The tests of old folders have relays that remember a header, and the same assertions. `TestTakingTurnsInRunsGainsLittle` bounds the weight itself, and more tightly, in 4 runs for 97.
+- *Holds and backups.* The three known bugs' tests of a restore, an old token and an early backup keep their cases and demand more. The recipes' other promises are in `TestTheManualsLiveBackupOfALoneInbox`, `TestABadBackupChangesNothing` and the test of an interrupted restore. A backup replaces no file, so an empty one spoils none.
+- *Skips and fates.* A skip to a place is refused, and a skip by `as_of` has the old histories and more. The fate of an old deletion is tested in two formats, where it was in one.
+- *The replicas' first start.* `TestReplicasBeginAnewOnlyAtTheOperatorsWord` has the whole history of the empty disks. The other cases tested when replicas may begin by themselves, which they no longer do.
+- *Replies.* The tests that lost their numbers keep their histories and compare texts or IDs. Those that allowed a repeat after a warning gave way to one that allows none among 300. A copy of a sealed reply is still never shown as the reporter's a second time.
+- *Downloads.* `ErrUnchecked` and the unreadable destinations went with the app's own destination.
+
+**Still loose**
+
+- A probe that never ends is not recorded, and none is timed once all replicas are current again. There, a small shard may be silent for 6 s, if the victim had as many sources.
+- `TestEachLossIsExactAndNothingArrivesTwice` lets an upgraded source call any lost text unchecked. Only the tests with fixed histories tell the two apart.
+- A spoilt part of a file that has no digest cannot be noticed, and no test says so.
+
 ## Not read
 
 These were not compared, beyond their names and their authors' lists:
 
 - The deleted tests of PostgreSQL, apart from the three above, and those of `import` that took some of their cases.
-- The tests of holds, of the manual's backups, of skips and fates, and of the replicas' first start.
-- The tests of replies' numbers, of downloads, of `Stream`'s exported state, of `mobile` and of the page.
-- The commands' other tests of `send`, and the tests of sends that earlier releases left.
-- The black box's faults, and any test that changed after this record was first committed.
+- The replicas' tests whose second fault now waits for a pair, apart from the two above, and the rigs that draw a new era at a restore.
+- The tests of `Stream`'s exported state, of the page, and of `mobile` apart from its warning of repeats. Those of replies' numbers in `internal/conversation`, and `download_unread_test.go`.
+- The commands' other tests of `send`, and those of `internal/conversation` for rounds, notices and moved folders.
+- The black box's faults, `bench/authorities.sh`, the simulator's tests of floods, and any test that changed after the second reading.

@@ -46,6 +46,9 @@ func (c checkCommand) Run() error {
 	if verdict.Counts["messages saved and read"] == 0 || verdict.Counts["connections clean"]+verdict.Counts[check.Searches] == 0 {
 		return errors.New("nothing got through, so the record proves nothing")
 	}
+	if verdict.Counts[check.Searches] > 0 && verdict.Counts[check.Probes] == 0 {
+		return errors.New("no write to every shard succeeded, so the record times no failover")
+	}
 	fmt.Println("Every promise held.")
 	return nil
 }

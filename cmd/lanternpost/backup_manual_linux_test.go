@@ -60,6 +60,24 @@ func TestTheManualsLiveBackupOfALoneInbox(t *testing.T) {
 	}
 }
 
+func TestTheManualsBackupFollowsLinks(t *testing.T) {
+	t.Parallel()
+	for _, linked := range []string{"tips", "tips/store", "tips/identity.key"} {
+		t.Run(linked, func(t *testing.T) {
+			t.Parallel()
+			o := stoppedWith(t, "one")
+			o.shell(`mkdir disk && mv ` + linked + ` disk/there && ln -s "$PWD/disk/there" ` + linked)
+			o.startInbox()
+			o.shell(o.says("tips backup"))
+			o.stopInbox()
+			o.shell("rm -r tips disk", o.restoring("tips restore")+" --alone")
+			o.startRestored()
+			o.send("two") // to the same key
+			o.wantTexts("one two")
+		})
+	}
+}
+
 func TestTheManualsRestoreKeepsTheNewKey(t *testing.T) {
 	t.Parallel()
 	o := backedUpWith(t, "one")

@@ -87,9 +87,41 @@ func TestNoOtherContentPassesForADownloadOrIsOverwritten(t *testing.T) {
 		}
 	}
 	refuses()
-	testkit.Must(0, stream.DownloadFile(ctx, file, filepath.Join(t.TempDir(), "a.pdf"), nil))
+	finished := filepath.Join(t.TempDir(), "a.pdf")
+	testkit.Must(0, stream.DownloadFile(ctx, file, finished, nil))
 	withdrawFirst(t, stream)
 	refuses()
+	testkit.Must(0, os.WriteFile(finished, make([]byte, file.Size), 0o600))
+	if err := stream.DownloadFile(ctx, file, finished, nil); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("zeros in place of the finished download gave %v", err)
+	}
+}
+
+func TestADownloadThatGoesOnFromASpoiltPartFetchesItAgain(t *testing.T) {
+	t.Parallel()
+	content := testkit.Random(2_500_000)
+	for name, has := range map[string][]byte{
+		"another file":    bytes.Repeat([]byte("other"), 300_000),
+		"room set aside":  make([]byte, len(content)),
+		"a damaged start": append([]byte{^content[0]}, content[1:2_200_000]...),
+	} {
+		stream, file := offer(t, content)
+		path := filepath.Join(t.TempDir(), "a.pdf")
+		ctx, interrupt := context.WithCancel(testkit.Context(t))
+		err := stream.DownloadFile(ctx, file, path, func(int64) { interrupt() })
+		interrupt()
+		parts := testkit.Must(filepath.Glob(filepath.Join(filepath.Dir(path), ".*.part")))
+		if !errors.Is(err, context.Canceled) || len(parts) != 1 {
+			t.Fatalf("the download gave %v, and left %q", err, parts)
+		}
+		testkit.Must(0, os.WriteFile(parts[0], has, 0o600))
+		if err := stream.DownloadFile(testkit.Context(t), file, path, nil); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		if !bytes.Equal(testkit.Must(os.ReadFile(path)), content) {
+			t.Errorf("%s: a wrong file was confirmed", name)
+		}
+	}
 }
 
 func TestAnInterruptedDownloadHasNoNameAndGoesOnOnlyFromItsOwnPart(t *testing.T) {

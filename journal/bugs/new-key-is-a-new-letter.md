@@ -15,3 +15,6 @@ A conversation now says what has come back, and counts on it again, so a further
 
 **Rejected.** What came back and went again used to be told only once. A source that has heard that it is back would then count on something that is gone.
 Keeping the drawn keys would let whoever has the file test guesses at every letter.
+
+**The two histories, checked** by the second reader of the replaced tests, a model. They hold, and would even if the first key were kept: the source types the same words in both, and only what it means differs.
+A later loss that names one copy follows from the same pair, since in the second history that copy is a message of its own.

@@ -16,3 +16,7 @@ A send of "yes" under A must then deliver nothing in the first history, and must
 Each send of a converted conversation would also fetch them, and hash its text 1,024 times. The service knows such a repeat by its `id` already.
 
 **Rejected.** We could stop every letter until its caller says that it is new. But a key already says so, and nothing hints at a repeat.
+
+**The two histories, checked** by the second reader of the replaced tests, a model. They hold for a sealed letter, whose envelope the source cannot open, and for an unsealed text that 1,024 others have followed.
+They do not hold for an unsealed text among the last 1,024, which is the test's case "deleted". The hash of its place covers its name, and so its key. The store therefore differs between A and B, and the source has all that it needs to tell which.
+"Not built" gives a cost, and no likeness. So the README lists that part under "Lost data and wrong answers".

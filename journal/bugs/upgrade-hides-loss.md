@@ -20,3 +20,6 @@ It now goes into the outbox, and leaves unsent only once the inbox has accepted 
 **Tried, and not kept.** We had the store refuse an old state that has kept a reply which it holds untaken. But a state whose last confirmation never arrived shows the very same, and was told of a restore that never was.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds: the first release's conversation file has only the stream's state and the keys of unfinished uploads, so a finished file leaves nothing there.
+
+**Both pairs, checked** by the second reader of the replaced tests, a model. They hold. To try the store's text as message 140, a source needs the hash of place 139, and its state has only a print of that, or nothing.
+Marks do not help either: a rival copy that has the 140th text looks like a rival that has any other.

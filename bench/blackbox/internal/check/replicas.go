@@ -17,6 +17,8 @@ const (
 	Erasing = 20 * time.Second
 	// Searches names the count that only a replicated inbox's record has.
 	Searches = "searches that found text just deleted"
+	// Probes names the count without which small shards are not timed.
+	Probes = "writes to every shard"
 )
 
 // episode lasts from a fault that struck current replicas until the next such fault.
@@ -162,7 +164,7 @@ func (v Verdict) stalls(events []journal.Event, all episodes) {
 		if e.Kind != journal.Probed {
 			continue
 		}
-		v.Counts["writes to every shard"]++
+		v.Counts[Probes]++
 		fault := all.blame(span{e.Began, e.Time})
 		if fault == nil || e.Began.After(fault.current) || slices.ContainsFunc(all, func(f *episode) bool {
 			return f.victims[e.Host] && f.Time.Before(e.Time) && e.Began.Before(f.current)
