@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -134,6 +135,22 @@ func (c Config) keepPeer(place int) error {
 	return c.keepLine(peerFile, fmt.Sprintf(peerFileText, place+1, len(c.Peers), c.Shards))
 }
 
+// listenAddressOfPeer returns where this machine listens if it is that peer. Many hosts files give a machine's own name
+// a loopback address, which peers on other machines cannot reach, so the machine then listens on every interface.
+func (c Config) listenAddressOfPeer(ctx context.Context, place int, lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)) string {
+	isElsewhere := func(peer string) bool {
+		host, _, _ := net.SplitHostPort(peer)
+		found, _ := lookUp(ctx, "ip", host) // a name that fails is not in the hosts file
+		return !slices.ContainsFunc(found, netip.Addr.IsLoopback)
+	}
+	host, port, _ := net.SplitHostPort(c.Peers[place])
+	isName := host != "localhost" && net.ParseIP(host) == nil
+	if c.Peer != "" || isName && !isElsewhere(c.Peers[place]) && slices.ContainsFunc(c.Peers, isElsewhere) {
+		return ":" + port
+	}
+	return c.Peers[place]
+}
+
 // listenAsPeer finds out which peer this process is: the first at whose address it can listen.
 func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ error) {
 	places, err := c.possiblePeers()
@@ -141,11 +158,7 @@ func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ 
 		return 0, nil, err
 	}
 	for _, place := range places {
-		address := c.Peers[place]
-		if _, port, _ := net.SplitHostPort(address); c.Peer != "" {
-			address = ":" + port
-		}
-		listener, failure := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		listener, failure := new(net.ListenConfig).Listen(ctx, "tcp", c.listenAddressOfPeer(ctx, place, net.DefaultResolver.LookupNetIP))
 		if err = errors.Join(err, failure); failure == nil {
 			return place, listener, nil
 		}
