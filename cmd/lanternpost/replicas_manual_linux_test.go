@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"strings"
@@ -127,4 +128,31 @@ func TestTheManualsStepsForReplicasLoseNothing(t *testing.T) {
 	f.awaitCurrent()
 	f.machines[2].shell(first.says("resume --went-back"))
 	first.wantTexts("one two")
+}
+
+func TestTheManualsSpareInboxShowsWhatOneDiskHas(t *testing.T) {
+	t.Parallel()
+	f := newFleet(stoppedWith(t, "early"))
+	f.grow()
+	f.machines[1].stopInbox()
+	f.machines[0].send("late")
+	o := f.machines[2]
+	o.stopInbox()
+
+	swaps := []string{"--shards 6", "--shards 1"}
+	for kind := range 3 {
+		var free []string
+		for n := range 3 {
+			free = append(free, testkit.ServerAddress())
+			swaps = append(swaps, fmt.Sprintf("127.0.0.1:75%d%d", kind, n+1), free[n])
+		}
+		swaps = append(swaps, fmt.Sprintf("127.0.0.1:75%d$n", kind), "$(echo "+strings.Join(free, " ")+" | cut -d' ' -f$n)")
+	}
+	read := `until lanternpost inbox --dir spare1 status >shown && grep HELD shown && lanternpost inbox --dir spare1 list >streams &&
+		awk 'NR > 1 {print $1}' streams | xargs -n 1 lanternpost inbox --dir spare1 read; do sleep 0.2; done`
+	shown := o.shell("export RUNTIME_DIRECTORY="+f.tokens, o.says("tips kept"), strings.NewReplacer(swaps...).Replace(o.says("blank init")),
+		here("timeout 120 sh", read), "jobs -p >spares; kill $(cat spares); wait")
+	if !strings.Contains(shown, "| early") || !strings.Contains(shown, "| late") {
+		t.Errorf("the spare inbox lacks a message:\n%s", shown)
+	}
 }

@@ -63,3 +63,17 @@ func TestARepeatedRestoreOfOneMachineIsNotUndoneUnseen(t *testing.T) {
 		})
 	}
 }
+
+func TestADiskThatMayHoldTheOnlyCopyIsToBeCopiedFirst(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	restore(t, 7, c.machines...)
+	c.settle()
+	restore(t, 8, c.machines[1:]...)
+	first := "first stop its machine, and copy and read its store"
+	c.machines[1].awaitProblem("may have the only copy of saved messages", first)
+
+	g := c.machines[2].group()
+	g.events.add(func() { g.failure = core.ErrStray })
+	c.machines[2].awaitProblem("may hold the only copy of saved messages", first)
+}

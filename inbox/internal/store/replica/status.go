@@ -19,6 +19,7 @@ const staleAfter = 2 * time.Second
 
 const (
 	refill      = "once both other replicas are current, stop its machine, move its folder away and start it again, and they will fill it"
+	keepFirst   = "first stop its machine, and copy and read its store as docs/operating-replicas.md says under \"A disk that has what the others lack\""
 	shareKey    = "give every machine the same peers.key: all need a copy of one folder, without store/, and no init of their own"
 	ownPeer     = "set peer and own_address in each machine's inbox.toml to its own, since a copied folder has another's"
 	touchNoDisk = "leave the other two running, and their disks alone"
@@ -78,6 +79,8 @@ func (g *Group) Status() Status {
 		note("start it again", "the replica on %s has stopped", own)
 	case embedded.IsFull(seen.Failure):
 		note("free some space, and it will carry on by itself", "on %s, the disk is full: %v", own, seen.Failure)
+	case errors.Is(seen.Failure, core.ErrStray):
+		note(keepFirst, "the replica on %s has halted: %v", own, seen.Failure)
 	case halted:
 		note("check its disk and start it again; if it halts again, then "+refill, "the replica on %s has halted: %v", own, seen.Failure)
 	case seen.Failure != nil:
@@ -135,8 +138,8 @@ func (h *Host) Slow() bool {
 
 func (h *Host) foreignness(machine int) Problem {
 	return Problem{
-		What:   fmt.Sprintf("the replica on %s holds another store", h.Address(machine)),
-		Remedy: "if the other two hold the store that you want, stop its machine, move its store away and start it again; otherwise stop every machine, and restore one backup on each",
+		What:   fmt.Sprintf("the replica on %s holds another store, which may have the only copy of saved messages", h.Address(machine)),
+		Remedy: keepFirst + "; then, if the other two hold the store that you want, move its store away and start it again; otherwise stop every machine, and restore one backup on each",
 	}
 }
 

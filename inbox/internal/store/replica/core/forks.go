@@ -98,7 +98,7 @@ func (r *Replica) fitsEntry(m *pb.Message, theirs tip) bool {
 	switch differs := own.rivals(theirs) || own.Index > 0 && own.Term != theirs.Term; {
 	case differs && own.Index <= r.log.Commit:
 		if own.Term < m.GetTerm() {
-			r.halt(errStray)
+			r.halt(ErrStray)
 		}
 		return false
 	case won && own.rivals(theirs):

@@ -113,7 +113,7 @@ func (r *Replica) joinIfMet() bool {
 	if !met || r.torn() || r.replaced(a) || r.replaced(b) || r.unvouched(a) || r.unvouched(b) || r.node != nil || r.halted != nil {
 		return false
 	} else if r.strays() {
-		r.halt(errStray)
+		r.halt(ErrStray)
 		return false
 	}
 	r.judgeDoubt()

@@ -18,7 +18,8 @@ import (
 // Until it is bound, a replica takes each leader's identity, and greets both peers anew before it takes anything else.
 // It takes no part while its peers are bound to different stores, since its vote would choose between them.
 
-var errStray = errors.New("its disk has commits that neither peer has had, so it holds another store")
+// ErrStray halts a replica that its peers have gone on without, and leaves its disk as it is.
+var ErrStray = errors.New("its disk has commits that its peers lack, so it may hold the only copy of saved messages, and must not be emptied until it has been copied")
 
 // filled is the founder of a place that an empty disk took. A drawn one is odd.
 const filled = 2

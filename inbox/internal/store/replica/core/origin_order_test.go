@@ -42,7 +42,7 @@ func (m *machine) startOnTrialsTwin() {
 		panic(err)
 	}
 	m.startOn(d)
-	if m.sim.pass(5 * time.Second); errors.Is(m.replica.halted, errStray) {
+	if m.sim.pass(5 * time.Second); errors.Is(m.replica.halted, ErrStray) {
 		m.sim.failure, m.pausedUntil = nil, time.Hour // the simulation takes any halt for a failure
 	}
 }
