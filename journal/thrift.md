@@ -55,4 +55,29 @@ Each cell has seeds 6601 to 6603, and the first row has the first two. "None" me
 
 **The price.** Near the limit, chat's p99 is 0.2 to 0.4 s longer. So the load that is carried with a p99 under 1 s may not have risen. The calm run with 0.66 s had 0.46 s of distance, and its slowest messages waited one gap more, so a node there probably shed for a while.
 That misses the goal that calm waits pay nothing. We guessed that one stall passed for proof, since it sets a limit for a second. But counting the limit only for 125 ms after the node was late left that seed at 0.70 s.
-A relay that dies behind a node that sheds should be found later. That, the stairs and the full size were not measured.
+A relay that dies behind a node that sheds should be found later. That and the full size were not measured.
+
+## On a machine of its own
+
+81d37841 and 3801d8cc, which has this release's other changes too, ran alternately on a 32-core AMD EPYC guest that ran nothing else. Each cell has seeds 6701 to 6703.
+The host took 5 to 13% of the cores' time in the stairs, but 44% in 81d37841's first run, which therefore says little.
+
+    lanternpost testnet run peak --duration 20s --drain 10s --seed N
+    lanternpost testnet run peak --relays 240 --median 40Mbit/s --users 16000 --clients 20 --inboxes 20 --authorities 1 --lanes 25 \
+        --probe-rate 4000Mbit/s --probe-interval 24h --believe-founders --epoch 1m --turnover 10m \
+        --load 0.24 --steady 15s --surge 0.42 --stairs 3 --duration 60s --drain 10s --seed N
+
+| | 81d37841 | 3801d8cc |
+| --- | --- | --- |
+| `peak`: small messages' p99, ms | 644, 698, 503 | 715, 703, 615 |
+| Over the p99 of the distance of that run's paths | 1.06, 1.13, 1.30 | 1.27, 1.13, 1.10 |
+| Attachments' p99, s | 4.8, 5.1, 5.4 | 9.9, 6.1, 5.2 |
+| Offered 1.6 Gbit/s: goodput; warm p99, s | 0.03, 1.35, 0.92; none, 0.83, 0.98 | 0.87, 1.43, 1.23; 8.7, 0.76, 1.16 |
+| Offered 2.5 | 0.02, 0.47, 0.29; none, 40.5, 32.5 | 0.22, 1.48, 1.05; 19.0, 1.58, 1.68 |
+| Offered 3.4 | 0.01, 0.15, 0.24; none | 0.29, 0.42, 0.30; none, 28.5, none |
+| Offered 4.3 | 0.02, 0.22, 0.29; none | 0.29, 0.28, 0.21; none |
+
+In two runs of three, the cliff has moved by one stair. It is still there, and every run of the stairs left small messages unanswered. No run broke a promise or a circuit.
+On `peak` the p99 was higher in each pair. The runs draw different paths, and their ratios to distance overlap, so three pairs neither show nor rule out a cost.
+
+**What stands in the way.** At twice the best load, chat alone fills the cores, and nothing refuses it where it enters. A node also still sheds by its lateness, while CPU is idle.

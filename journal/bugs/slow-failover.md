@@ -8,6 +8,7 @@ Status: partly fixed
 | --- | --- |
 | A reply to an idle stream waits for the next heartbeat if the exit dies, and up to a minute after an inbox's restart. | An idle stream sends nothing, to spare the radio, and a crowd of them must come back one by one. A shorter `KeepAlive` shortens the first. |
 | A user whose entry is dead, and whose first beacon's whole host is silent, moves after 11 s. | That looks just like entries that are seconds behind, where each further beacon adds to their work. |
+| After four rounds of crashes and then a site's loss, 3 of 300 senders on real processes stood still, for 84 to 109 s in one run and for the whole cut of 180 s in another. | The cause is not confirmed, and no test holds the case. Their budget of draws may have been spent. After one crash the longest wait was 23 s, where 81d37841 had 86 senders over 20 s. |
 
 **Narrowed.** A beacon whose process has ended differs from one that is behind, since its host refuses the tunnel that the client tries after a second. The client then asks the second beacon at once.
 A network can feign the refusal, and gains only a beacon that it would have seen after 10 s. `TestABeaconWhoseHostRefusesIsNotWaitedFor` takes 11.3 s without that, and under 4 s with it.

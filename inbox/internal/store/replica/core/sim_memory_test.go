@@ -50,7 +50,11 @@ func (s *still) walk(v reflect.Value) {
 	case reflect.Slice:
 		held, was := v.Slice(0, v.Len()), reflect.MakeSlice(v.Type(), v.Len(), v.Len())
 		reflect.Copy(was, held)
-		s.undo = append(s.undo, func() { reflect.Copy(held, was) })
+		s.undo = append(s.undo, func() {
+			if v.Type().Elem().Kind() != reflect.Uint8 || string(held.Bytes()) != string(was.Bytes()) { // constant bytes are shared with other tests
+				reflect.Copy(held, was)
+			}
+		})
 		fallthrough
 	case reflect.Array:
 		for i := 0; i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
