@@ -67,6 +67,12 @@ The guard's rules 1 and 3 remain, but no storm fails without either of them any 
 
 **What is not borne.** A machine that goes back twice, or also loses its disk, before all three are current again is two faults. If that leaves two rivals with one holder each, the shard waits until one of those replicas is emptied. None of this has been tried on virtual machines.
 
+## A clean stop keeps the pair
+
+Two survivors that were stopped with SIGTERM and started again needed `inbox resume --without`, although a kill did not cost that. A stopping replica has no Raft node, so it did not count as recovered, and the sync of its last erasing cleared its saved partner.
+That clearing is for a replica below a floor, which the next process would not know of. A stop adds no floor. From then on the replica sends nothing, takes nothing and only cuts applied entries, so its term, vote and log's end stay as a kill would have left them.
+A stop now leaves the saved partner alone, and the next start still needs a token that fits the disk. `TestAPairOutlastsACleanStop` checks this. No storm had called `Stop`, so `TestSimulatedStormsWithCleanStops` does. Three real hosts in one process also waited without the fix, and served with it. It has not been tried with SIGTERM.
+
 ## Holds between peers
 
 A replica's token has its log's end. A start that finds a shorter log, or a folder that is a copy, syncs a *doubt* to its disk. Two sound peers end the doubt. So does one sound peer for a copy, or any peer whose log reaches that end.

@@ -12,7 +12,4 @@ So going on would lose saved messages to one old disk and one crash. Only a coun
 **The argument, checked** by a model that did not write it. It holds while any two machines may confirm a write. But two that have long missed the third could commit that it no longer counts. The one that keeps running would then have every write, and could refill the other after its reboot.
 That moves the wait to the case in which this one dies and the third returns, and has not been tried. The argument does not cover a restart outside Linux, which only lacks a place in memory for its token.
 
-**A clean stop ends a pair.** Two survivors that were stopped with SIGTERM and started again needed a second `resume --without`. The argument above does not cover this, since both disks and tokens are sound.
-In the simulation a pair outlasts the killing of both processes, but a clean stop clears the saved partner. `Stop` drops the Raft node, so the replica no longer counts as recovered, and `savePair` then saves none. The fix to try is to leave the saved partner alone while stopping.
-
-**Tests.** `TestKnownBugReplicasWait` and `TestKnownBugReplicasWaitAfterACleanStop`.
+**Test.** `TestKnownBugReplicasWait`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.

@@ -172,7 +172,9 @@ func (r *Replica) synced() {
 	if r.proven = r.proven || r.recovered(); r.proven {
 		r.saveToken(r.log.Token)
 	}
-	r.savePair()
+	if !r.stopping { // it then only erases, so the next process finds the pair as a kill would have left it
+		r.savePair()
+	}
 }
 
 // tickGuard is the end of rule 4. A floor may be an entry that nobody has any more.
