@@ -1,17 +1,24 @@
 # A returning disk is overwritten after the other two went on from less
 
-Status: open
+Status: partly fixed
 
 **Found by** a tester of replicas, with real processes, in two runs of two.
 
-**How it shows.** One machine is dead, one is empty and one is behind. The operator runs `inbox resume --without` and `inbox resume --went-back`, and the two save more messages and are restarted.
-When the dead machine returns, it becomes `current`, and the saved messages that only it had are overwritten. If it returns while the inbox is still held, it halts and keeps them.
-[The manual](../../docs/operating-replicas.md#a-disk-that-has-what-the-others-lack) says to copy its folder first.
+**How it showed.** One machine is dead, one is empty and one is behind. The operator runs `inbox resume --without` and `inbox resume --went-back`, and the two save more messages and are restarted.
+When the dead machine returned, it became `current`, and the saved messages that only it had were overwritten.
 
-In the simulation, 300 writes are enough, with no restart. With one write, the returning replica took a snapshot and its state then differed from its peers' at the same entry. That has not been seen with real processes.
+In the simulation, 300 writes were enough. With one write and a cut of the log, the returning replica took a snapshot of changes, and its state then silently differed from its peers'.
 
-**Cause,** from reading the code. `strays` halts a replica only if both peers' logs end before its commit, and theirs soon grow past it. `fitsEntry` halts it on an entry that differs from a committed one, but a leader that has cut its log sends a snapshot, which is not compared so.
+**Cause.** A replica compared each entry with its own commits, but no snapshot. It took any entry for one that it had if the index was no later than its commit.
 
-**The fix to try.** When two go on without a third, commit the position from which they went on, keep it in the state, and send it in greetings. A replica whose commit is past that position, in a term from before the leap, halts with `ErrStray` before it takes any entry or snapshot.
+**Fix.** Terms leap when two go on without a third, so the log shows from which entry they did. Each replica keeps those *leaps* when it cuts its log, and a snapshot's first piece carries them (`leaps.go`).
+A replica whose commit does not fit a leap halts with `ErrStray` before it takes anything. A leap with evidence of a loss is far longer than others, and drawn, since the third may have leapt too. The latest 1,024 leaps are kept.
 
-**Test.** `TestKnownBugReturningDiskIsOverwritten`.
+**Tests.** `TestAReturningDiskKeepsWhatItsPeersGaveUp` and `TestAReturningDiskCatchesUpIfNothingWasGivenUp`, each after 0, 1, 2 and 300 writes, with cuts and refills. The fix has not been tried with real processes.
+
+**What stays.** That an entry was committed is synced only after the receipt, as with the next entry. If the machine crashes in between, and that entry is all that the others gave up, it looks like a write that nobody was told of, and is replaced. The states do not diverge.
+`TestKnownBugReturningDiskLosesItsLastWrite` shows it, and [the manual](../../docs/operating-replicas.md#a-disk-that-has-what-the-others-lack) says to copy the folder first.
+The fix to try is to mark a leap that ended in a hold, and to halt on any entry past such a leap. That would also halt some replicas that have nothing saved to keep.
+
+If both sides leapt with evidence of a loss, the third may have the later term. A start without a reboot skips `strays`, so the third can then be elected. Its peers acknowledge indexes that they have committed with other entries, and the states diverge.
+`TestKnownBugReturningDiskWinsAfterTwoLosses` shows it. The fix to try is to compare leaps in every vote.

@@ -122,12 +122,12 @@ type savedChanges struct {
 	Length uint8
 }
 
-// digestNote is the key of a first write, whose value is the digest of the last entry that was cut.
+// digestNote is the key of a first write, whose value is the digest of the last entry that was cut, and the leaps before it.
 const digestNote = 4
 
-// notes returns that digest and what the peers have missed, to be saved with a cut.
+// notes returns that write and what the peers have missed, to be saved with a cut.
 func (r *Replica) notes() []byte {
-	notes := appendWrites(nil, []kv.Pair{{Key: []byte{digestNote}, Value: binary.BigEndian.AppendUint64(nil, r.log.cutDigest)}})
+	notes := appendWrites(nil, []kv.Pair{{Key: []byte{digestNote}, Value: appendLeaps(binary.BigEndian.AppendUint64(nil, r.log.cutDigest), r.log.cutLeaps)}})
 	for _, p := range r.peers {
 		if p.missed == nil || p.missed.length == 0 {
 			continue
@@ -146,7 +146,8 @@ func (r *Replica) notes() []byte {
 func (r *Replica) readNotes(notes []byte) {
 	pairs, _ := parseWrites(notes)
 	if len(pairs) > 0 && pairs[0].Key[0] == digestNote {
-		_, _ = binary.Decode(pairs[0].Value, binary.BigEndian, &r.log.cutDigest)
+		size, _ := binary.Decode(pairs[0].Value, binary.BigEndian, &r.log.cutDigest)
+		r.log.cutLeaps, _, _ = parseLeaps(pairs[0].Value[size:])
 		pairs = pairs[1:]
 	}
 	missed := everything()

@@ -41,6 +41,7 @@ func (r *Replica) tidy() {
 	r.reclaim()
 	if through := r.cutPoint(r.durable); through > 0 {
 		r.noteMissed(through)
+		r.log.cutLeaps = leapsThrough(r.log.leaps(), r.log.at(through))
 		r.log.restart(r.log.tipAt(through), r.log.entries[through-r.log.Cut.Index:])
 		r.rewrite()
 		r.noteOwed()

@@ -18,7 +18,7 @@ const (
 )
 
 // A frame is its kind, its link, the length of its fixed part in one byte, that part, and then any
-// entries or writes. A reader skips kinds that it does not know, and additions to a fixed part.
+// entries, or leaps and writes. A reader skips kinds that it does not know, and additions to a fixed part.
 const (
 	kindDial = iota + 1
 	kindGreeting
@@ -41,6 +41,7 @@ type frame struct {
 	message  *pb.Message
 	digest   uint64 // see fits
 	piece    piece
+	leaps    []leap // the sender's, with a first piece
 	writes   []byte // the piece's
 	receipt  receipt
 }
@@ -97,6 +98,9 @@ func (f frame) encode() []byte {
 	b, _ = binary.Append(append(b, 0), binary.BigEndian, f.fixed(&fields)) // each has a fixed size
 	b, _ = binary.Append(b, binary.BigEndian, &f.stamp)
 	b[frameHeader-1] = byte(len(b) - frameHeader)
+	if f.kind == kindPiece {
+		b = appendLeaps(b, f.leaps)
+	}
 	return append(raftlog.AppendEntries(b, m.GetEntries()), f.writes...)
 }
 
@@ -119,7 +123,7 @@ func parseFrame(b []byte) (f frame, err error) {
 		f.digest = fields.Digest
 		f.message, err = fields.message(b[end:])
 	case kindPiece:
-		f.writes = b[end:]
+		f.leaps, f.writes, err = parseLeaps(b[end:])
 	}
 	return f, err
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func someFrames() (frames [][]byte) {
 		{kind: kindGreeting, greeting: greeting{Term: 2, End: tip{raftlog.Position{Term: 2, Index: 9}, 1}}},
 		{kind: kindReport, report: report{Commit: 9, Phase: Current, Timing: timing{Clock: 7, Echo: 5, Lags: true}}},
 		{kind: kindHeard, stamp: stamp{Uptime: time.Hour, Echo: 1, stance: stance{LeftOut: 3, Counts: true}}},
-		{kind: kindPiece, piece: piece{Term: 1, Copy: 1, Last: true, Mark: Mark{Position: raftlog.Position{Term: 1, Index: 9}}}, writes: entry[1:]},
+		{kind: kindPiece, piece: piece{Term: 1, Copy: 1, Last: true, Mark: Mark{Position: raftlog.Position{Term: 1, Index: 9}}}, leaps: []leap{{Term: termLeap}}, writes: entry[1:]},
 		{kind: kindReceipt, receipt: receipt{Copy: 1, Pieces: 2}},
 		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(uint64(1)), Commit: new(uint64(99))}},
 		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), Term: new(uint64(1)), Context: []byte{1}}},
@@ -106,8 +107,9 @@ func TestWritesPastALimitAreRefused(t *testing.T) {
 }
 
 func TestAdditionsToAFrameAreSkipped(t *testing.T) {
-	want := frame{kind: kindPiece, piece: piece{Term: 3}, writes: []byte("rest")}
-	later := frame{kind: kindPiece, piece: want.piece, writes: []byte("newrest")}.encode()
+	want := frame{kind: kindPiece, piece: piece{Term: 3}, leaps: []leap{{Term: 2}}, writes: []byte("rest")}
+	later := want.encode()
+	later = slices.Insert(later, frameHeader+int(later[frameHeader-1]), []byte("new")...)
 	later[frameHeader-1] += byte(len("new"))
 	if got, err := parseFrame(later); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)

@@ -179,8 +179,6 @@ func (p *peer) isAbsent() bool { return p.foreign || p.givenUp }
 // GoOnWithout is the operator's word that a silent peer has nothing which the other two lack. Both of those must be told.
 // With evidence against that word, the store is held before it serves.
 func (r *Replica) GoOnWithout(id ID, against Evidence) {
-	// If the word is wrong and the peer returns, its log must not win.
-	const termLeap = 1 << 10
 	r.Flush()
 	p := r.peer(id)
 	if p.id != id || !r.silent(p) || r.silent(r.other(p)) || p.givenUp || r.leftOut == p || r.view.Leader != 0 || r.halted != nil || r.stopping {
@@ -190,7 +188,7 @@ func (r *Replica) GoOnWithout(id ID, against Evidence) {
 		r.keepDoubt(Doubt{max(against, r.doubt.Evidence), r.doubt.Reached, true})
 	}
 	p.givenUp, p.met, p.floor, p.report.Phase = true, false, tip{}, Unreachable
-	r.log.Term, r.log.Vote = r.log.Term+termLeap, r.id
+	r.log.Term, r.log.Vote = r.log.Term+r.drawLeap(against), r.id
 	r.save(r.file.Append, nil)
 	if r.goOut(); r.node != nil {
 		r.join()

@@ -196,7 +196,7 @@ func (r *Replica) Receive(from ID, encoded []byte) {
 	case kindReport:
 		r.readExchange(p, f.report.Exchange)
 	case kindPiece:
-		r.receivePiece(p, f.piece, f.writes)
+		r.receivePiece(p, f.piece, f.leaps, f.writes)
 	case kindReceipt:
 		r.receiveReceipt(p, f.receipt)
 	}

@@ -25,11 +25,12 @@ type incoming struct {
 	taken, written uint64 // pieces
 	unwritten      int    // bytes
 	changed        *changes
+	leaps          []leap
 	movedAt        int
 	offered        bool // entries since the last piece, as a leader does that has given it up
 }
 
-func (r *Replica) receivePiece(p *peer, head piece, encoded []byte) {
+func (r *Replica) receivePiece(p *peer, head piece, leaps []leap, encoded []byte) {
 	r.Flush()
 	if r.view.Leader != p.id || r.view.Term != head.Term || r.log.Origin != head.Origin {
 		return
@@ -39,7 +40,7 @@ func (r *Replica) receivePiece(p *peer, head piece, encoded []byte) {
 		return
 	}
 	if head.Number == 0 && head.Copy > p.lastCopy && r.jobs < maxJobs {
-		r.beginIncoming(p, head)
+		r.beginIncoming(p, head, leaps)
 	}
 	in := r.incoming
 	if in == nil || in.from != p || in.latest.Copy != head.Copy {
@@ -58,8 +59,11 @@ func (r *Replica) sendReceipt(in *incoming) {
 }
 
 // beginIncoming refuses a snapshot unless the log has the entry that it builds on, and lacks the one that it brings.
-func (r *Replica) beginIncoming(p *peer, first piece) {
-	r.incoming = nil
+func (r *Replica) beginIncoming(p *peer, first piece, leaps []leap) {
+	if r.incoming = nil; r.straysFrom(leaps) {
+		r.halt(ErrStray)
+		return
+	}
 	for _, won := range []tip{first.Since, {first.Mark.Position, first.Digest}} {
 		if won.Index > r.log.Commit && r.log.tipAt(won.Index).rivals(won) {
 			r.dropFrom(won.Index)
@@ -84,7 +88,7 @@ func (r *Replica) beginIncoming(p *peer, first piece) {
 		r.endOutgoing(other, false)
 	}
 	if r.halted == nil {
-		p.lastCopy, r.incoming = first.Copy, &incoming{from: p, latest: first, changed: r.newChanges(first.Since), movedAt: r.now}
+		p.lastCopy, r.incoming = first.Copy, &incoming{from: p, latest: first, leaps: leaps, changed: r.newChanges(first.Since), movedAt: r.now}
 		r.incoming.changed.shorten(int(first.Prefix))
 	}
 }
@@ -179,6 +183,7 @@ func (r *Replica) install() {
 		missed.merge(in.changed)
 	}
 	r.state.due = r.state.due || mark.Erase > r.applied.Erase
+	r.log.cutLeaps = leapsThrough(in.leaps, mark.Position)
 	r.log.restart(tip{mark.Position, in.latest.Digest}, nil)
 	r.incoming, r.handed, r.applied, r.durable = nil, mark, mark, mark.Index
 	r.rewrite()

@@ -217,6 +217,9 @@ func (r *Replica) enqueue(p *peer, ends, writes []kv.Pair) {
 		Digest: out.digest, Origin: r.log.Origin,
 		Since: out.since, Newest: cmp.Or(r.applied.Ahead, r.applied.Position), Spans: uint32(len(ends)), Prefix: uint8(out.prefix),
 	}}
+	if f.piece.Number == 0 {
+		f.leaps = r.log.leaps()
+	}
 	out.queue, out.queued = append(out.queue, f), out.queued+cost(f)
 	r.pump(p)
 }

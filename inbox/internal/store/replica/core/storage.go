@@ -19,6 +19,7 @@ type storage struct {
 	sums      []int // the bytes up to and including each entry
 	digests   []uint64
 	cutDigest uint64
+	cutLeaps  []leap
 }
 
 func voters() *pb.ConfState { return &pb.ConfState{Voters: []uint64{1, 2, 3}} }
