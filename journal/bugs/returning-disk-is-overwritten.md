@@ -13,6 +13,7 @@ In the simulation, 300 writes were enough. With one write and a cut of the log, 
 
 **Fix.** Terms leap when two go on without a third, so the log shows from which entry they did. Each replica keeps those *leaps* when it cuts its log, and a snapshot's first piece carries them (`leaps.go`).
 A replica whose commit does not fit a leap halts with `ErrStray` before it takes anything. A leap with evidence of a loss is far longer than others, and drawn, since the third may have leapt too. The latest 1,024 leaps are kept.
+A halt counts as a death. If it comes while a peer is greeting the others anew, the shard waits until the halted replica is refilled, as it did in one simulated return.
 
 **Tests.** `TestAReturningDiskKeepsWhatItsPeersGaveUp` and `TestAReturningDiskCatchesUpIfNothingWasGivenUp`, each after 0, 1, 2 and 300 writes, with cuts and refills. The fix has not been tried with real processes.
 
@@ -20,5 +21,5 @@ A replica whose commit does not fit a leap halts with `ErrStray` before it takes
 `TestKnownBugReturningDiskLosesItsLastWrite` shows it, and [the manual](../../docs/operating-replicas.md#a-disk-that-has-what-the-others-lack) says to copy the folder first.
 The fix to try is to mark a leap that ended in a hold, and to halt on any entry past such a leap. That would also halt some replicas that have nothing saved to keep.
 
-If both sides leapt with evidence of a loss, the third may have the later term. A start without a reboot skips `strays`, so the third can then be elected. Its peers acknowledge indexes that they have committed with other entries, and the states diverge.
+If both sides leapt with evidence of a loss, the third may have the later term. A start without a reboot skips `strays`, so the third can then be elected. Its peers then halt in its place, with their disks whole: at an entry that differs, or on finding that the leader's log ends before their commit.
 `TestKnownBugReturningDiskWinsAfterTwoLosses` shows it. The fix to try is to compare leaps in every vote.

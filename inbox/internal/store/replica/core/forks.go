@@ -67,11 +67,14 @@ func (r *Replica) hasGoneBack(peers tip) bool {
 
 // fits compares a leader's message with the log, and reports whether Raft may have it. The digest is that of the entry
 // before those of an append, or of the one that a heartbeat commits.
-func (r *Replica) fits(m *pb.Message, digest uint64) bool {
+func (r *Replica) fits(m *pb.Message, digest uint64, leadersEnd tip) bool {
 	if !isLeaders(m) {
 		return true
 	} else if r.Flush(); r.node == nil || m.GetTerm() < r.log.Term {
 		return true
+	} else if commit := r.log.at(r.log.Commit); commit.Term < m.GetTerm() && commit.Index > leadersEnd.Index {
+		r.halt(ErrStray) // Raft would acknowledge that leader's next entries unseen
+		return false
 	}
 	first := tip{raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}, digest}
 	if m.GetType() == pb.MsgHeartbeat {

@@ -16,4 +16,6 @@ func TestKnownBugReturningDiskLosesItsLastWrite(t *testing.T) {
 }
 
 // Both orders ended in a hold, so either side may have the later term. The third returns without a reboot.
-func TestKnownBugReturningDiskWinsAfterTwoLosses(t *testing.T) { leapOnBothSides(t, WentBack) }
+func TestKnownBugReturningDiskWinsAfterTwoLosses(t *testing.T) {
+	leapOnBothSides(t, WentBack, (*sim).expectStray)
+}

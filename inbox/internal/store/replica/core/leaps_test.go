@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,7 +83,7 @@ func afterEachSequel(t *testing.T, history func(s *sim, away, a, b *machine, seq
 	}
 }
 
-// expectStray waits for a replica that has returned to halt.
+// expectStray waits for a replica that has returned to halt, and then refills it as the manual says.
 func (s *sim) expectStray(away *machine) {
 	s.await(20*time.Second, func() bool { return away.replica.halted != nil })
 	stray := errors.Is(away.replica.halted, ErrStray)
@@ -91,7 +92,7 @@ func (s *sim) expectStray(away *machine) {
 	}
 	s.expect(away.has(onlyCopy) || away.disk.holds(onlyCopy), "the only copy of a confirmed write was overwritten")
 	s.expect(stray, "it has not halted")
-	away.kill()
+	away.startOn(newDisk())
 	s.settle()
 }
 
@@ -135,11 +136,24 @@ func TestAReturningDiskCatchesUpIfNothingWasGivenUp(t *testing.T) {
 
 func TestAReturningDiskThatHadLeaptTooDoesNotWin(t *testing.T) {
 	t.Parallel()
-	leapOnBothSides(t, 0)
+	leapOnBothSides(t, 0, (*sim).expectStray)
+}
+
+func TestHistoriesThatBothGaveUpWritesAreNotMixed(t *testing.T) {
+	t.Parallel()
+	leapOnBothSides(t, WentBack, func(s *sim, away *machine) {
+		s.pass(20 * time.Second)
+		if slices.ContainsFunc(s.machines[:], func(m *machine) bool { return errors.Is(m.replica.halted, ErrStray) }) {
+			s.failure = nil // the first failure ends the simulation, so it was this halt
+		} else {
+			s.fail("nobody has halted")
+		}
+		s.expect(away.has(onlyCopy), "the only copy of a confirmed write was overwritten")
+	})
 }
 
 // leapOnBothSides goes on without one machine, and then from that machine's disk without another.
-func leapOnBothSides(t *testing.T, first Evidence) {
+func leapOnBothSides(t *testing.T, first Evidence, check func(s *sim, away *machine)) {
 	inCalm(t, func(s *sim, away, emptied, behind *machine) {
 		s.pass(time.Second)
 		shared := s.latest
@@ -159,7 +173,7 @@ func leapOnBothSides(t *testing.T, first Evidence) {
 		if s.failure == nil {
 			s.missErasing(3)
 			away.start()
-			s.expectStray(away)
+			check(s, away)
 		}
 	})
 }

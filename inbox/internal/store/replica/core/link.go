@@ -190,7 +190,7 @@ func (r *Replica) Receive(from ID, encoded []byte) {
 	switch r.noteHeard(p, f.stamp); f.kind {
 	case kindRaft:
 		m := f.message
-		if m.From, m.To = new(from), new(r.id); r.sharesStore(p, m) && !r.forbids(m, f.digest) && r.fits(m, f.digest) {
+		if m.From, m.To = new(from), new(r.id); r.sharesStore(p, m) && !r.forbids(m, f.digest) && r.fits(m, f.digest, f.stamp.End) {
 			r.takeMessage(p, m, f.stamp)
 		}
 	case kindReport:
