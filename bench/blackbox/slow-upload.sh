@@ -24,7 +24,7 @@ network() {
 	must lanternpost authority init --dir auth --address $host:9030 --peer-address $host:9031
 	must lanternpost authority found auth/member.toml --destination $host:8040 --relays 7 --private-network --shared-subnets --epoch 1h
 	sed '/^probe_interval/d; 1i probe_interval = "24h"' -i charter.toml && cp charter.toml auth/
-	for port in 9101 9102; do relay $port; done
+	for port in 9101 9102; do relay $port --no-exit; done
 	for port in 9201 9202 9203 9204; do relay $port --no-entry; done
 	relay 9301 --no-entry --exit --allow-private $host/32
 	lanternpost authority --config auth/authority.toml >auth.log 2>&1 &

@@ -39,7 +39,7 @@ func TestASourceReachesANewInboxOnceAQuorumAllowsItAndNothingRestarts(t *testing
 	}
 	for i := range 6 {
 		file := fmt.Sprintf("relay%d/relay.toml", i)
-		role := [][]string{nil, {"--no-entry"}, {"--no-entry", "--exit", "--allow-private", "127.0.0.1/32"}}[i%3]
+		role := [][]string{{"--no-exit"}, {"--no-entry"}, {"--no-entry", "--exit", "--allow-private", "127.0.0.1/32"}}[i%3]
 		n.run("Wrote", append([]string{"relay", "init", "-c", file, "--network", n.network, "--bandwidth", "10Mbit/s", "--listen", testkit.ServerAddress()}, role...)...)
 		n.start("relay", "-c", file)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/relay/relayd"
 	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
@@ -41,4 +42,23 @@ func TestVolunteer(t *testing.T) {
 	shows("capped at 5 Mbit/s")
 	n.check(relay.Process.Signal(syscall.SIGTERM))
 	n.check(relay.Wait())
+}
+
+func TestANewRelayOffersToBeAnExitUnlessItDeclines(t *testing.T) {
+	t.Parallel()
+	network := lanterntest.New(t).NetworkFile
+	for options, want := range map[string][2]bool{
+		"": {true, true}, "--no-exit": {true, false}, "--no-entry": {false, false}, "--no-entry --exit": {false, true},
+	} {
+		n := newsroom{t, t.TempDir(), network}
+		output := n.run("(?s)Wrote.*", append([]string{"relay", "init", "--network", network, "--bandwidth", "20Mbit/s"}, strings.Fields(options)...)...)[0]
+		file := filepath.Join(n.dir, "relay.toml")
+		if cfg := testkit.Must(relayd.Load(file)); [2]bool{cfg.Entry, cfg.Exit} != want || strings.Contains(output, "set exit = false") != cfg.Exit {
+			t.Errorf("%q gave entry %v and exit %v, and said:\n%s", options, cfg.Entry, cfg.Exit, output)
+		}
+		n.check(os.WriteFile(file, []byte(`bandwidth = "20 Mbit/s"`), 0o600))
+		if testkit.Must(relayd.Load(file)).Exit {
+			t.Error("a file that does not name the setting made an exit")
+		}
+	}
 }

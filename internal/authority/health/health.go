@@ -26,7 +26,7 @@ func NoPath(doc *consensus.Document) string {
 	case len(doc.Destinations) == 0:
 		return "the network allows no destination; have a quorum of the authorities allow the same one"
 	case len(serving[consensus.Entry]) == 0:
-		return "no relay serves as an entry; add one made without --no-entry or --exit"
+		return "no relay serves as an entry; add one made with relay init --no-exit"
 	case len(serving[consensus.Exit]) == 0:
 		return "no relay serves as an exit; add one made with relay init --exit"
 	case len(serving[consensus.MiddleOnly]) == 0:

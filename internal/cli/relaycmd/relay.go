@@ -1,6 +1,7 @@
 package relaycmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ type relayInitCommand struct {
 	Address   string      `placeholder:"HOST:PORT" help:"The address to publish, if the relay is behind NAT."`
 	Quota     config.Size `placeholder:"SIZE" help:"The monthly allowance, both directions added, such as 1TB."`
 	Entry     bool        `default:"true" negatable:"" help:"Offer to be an entry."`
-	Exit      bool        `help:"Offer to be an exit."`
+	Exit      *bool       `negatable:"" help:"Offer to be an exit, which reaches only the inboxes that the network lists. This is the default, except with --no-entry."`
 
 	AllowPrivate []netip.Prefix `placeholder:"PREFIX" help:"Private addresses that this exit may reach, such as 127.0.0.1/32."`
 }
@@ -51,13 +52,17 @@ type relayInitCommand struct {
 func (c *relayInitCommand) Run() error {
 	cfg := relayd.Defaults()
 	cfg.Network, cfg.Bandwidth, cfg.Listen, cfg.Address = c.Network, c.Bandwidth, c.Listen, c.Address
-	cfg.Quota.Monthly, cfg.Entry, cfg.Exit, cfg.AllowPrivate = c.Quota, c.Entry, c.Exit, c.AllowPrivate
+	cfg.Quota.Monthly, cfg.Entry, cfg.Exit, cfg.AllowPrivate = c.Quota, c.Entry, *cmp.Or(c.Exit, &c.Entry), c.AllowPrivate
 	id, err := relayd.Init(c.Config, cfg)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s for relay %v.\nBack up %s, open %s for UDP and TCP, and start it:\n  %s relay run --config %[1]s\n",
 		c.Config, id, config.Resolve(c.Config, relayd.IdentityPath(cfg)), cfg.Listen, program.Name)
+	if cfg.Exit {
+		fmt.Printf("It offers to be an exit. An exit connects only to the inboxes that the authorities list, and those see its address.\n"+
+			"To decline, set exit = false in %s before you start it, since a relay keeps its first side for life.\n", c.Config)
+	}
 	return nil
 }
 

@@ -48,7 +48,7 @@ const (
 	maxDrain = config.Duration(10 * time.Minute)
 )
 
-// Defaults lacks only Bandwidth.
+// Defaults lacks only Bandwidth. A file must say that its relay is an exit, though `relay init` writes that by default.
 func Defaults() Config {
 	return Config{
 		Network: "network.toml", StateDir: "state", Listen: ":8443", Entry: true,
