@@ -1,0 +1,172 @@
+package plan
+
+import "slices"
+
+// Reason is why a seat moves. The earlier ones come first.
+type Reason int
+
+// The reasons. All but healing are planned, and pause while a machine that holds a seat is silent.
+const (
+	Healing Reason = iota
+	Zoning
+	Draining
+	Balancing
+	noReason
+)
+
+// leadWeight is how much more an uneven share of leaders counts than one of seats. Above 1, a
+// leader moves even if a follower must then move back.
+const leadWeight = 2
+
+// Move gives one of a shard's seats to another machine.
+type Move struct {
+	Shard, Seat, From, To int
+	Reason                Reason
+}
+
+// Next returns the map that the view calls for, which is m itself if nothing is to change, and the moves that it wishes.
+// It works from the rosters each time, so a wish that no longer makes sense is withdrawn.
+func Next(m Map, v View) (Map, []Move) {
+	p := newPlanner(m, v)
+	p.advanceStates()
+	var moves []Move
+	for move, found := p.best(); found; move, found = p.best() {
+		p.make(move)
+		moves = append(moves, move)
+	}
+	if slices.Equal(p.Machines, m.Machines) && slices.Equal(p.Seats, m.Seats) {
+		return m, moves
+	}
+	return p.Map, moves
+}
+
+type planner struct {
+	Map     // the next one
+	view    View
+	wished  []Seats   // by the last map
+	current [][3]bool // none in a shard that cannot move now
+	loads   []load    // by machine
+
+	zoned, paused, draining, unknown bool
+}
+
+type load struct {
+	seats, leads int
+	filling      bool // it answers, and one of its replicas is catching up
+	gone         bool
+}
+
+func newPlanner(m Map, v View) *planner {
+	p := &planner{Map: m.successor(), view: v, wished: m.Seats, zoned: m.IsZoned()}
+	p.current, p.loads = make([][3]bool, len(m.Seats)), make([]load, len(m.Machines))
+	for shard := range p.Seats {
+		known := shard < len(v.Shards) && m.canSeat(v.Shards[shard].Seats)
+		if known {
+			p.Seats[shard] = v.Shards[shard].Seats
+		}
+		p.unknown = p.unknown || !known
+		for seat, number := range p.Seats[shard] {
+			p.count(number, seat, 1)
+			if known && v.hears(number) {
+				p.current[shard][seat] = v.Shards[shard].Current[seat]
+				p.loads[number].filling = p.loads[number].filling || !p.current[shard][seat]
+			}
+		}
+	}
+	p.paused = p.unknown
+	for number, machine := range m.Machines {
+		silent := !v.hears(number)
+		p.loads[number].gone = v.IsGone(number) || machine.State == Removed || machine.State == Leaving && silent
+		p.paused = p.paused || silent && p.loads[number].seats > 0
+	}
+	return p
+}
+
+func (p *planner) count(number, seat, change int) {
+	if p.loads[number].seats += change; seat == 0 {
+		p.loads[number].leads += change
+	}
+}
+
+// advanceStates calls a machine removed only once the copies that replace its own are whole, since it may then be switched off.
+func (p *planner) advanceStates() {
+	whole := !p.unknown && !slices.ContainsFunc(p.loads, func(l load) bool { return l.filling })
+	for number := range p.Machines {
+		wished := slices.ContainsFunc(p.wished, func(s Seats) bool { return slices.Contains(s[:], number) })
+		switch state := &p.Machines[number].State; {
+		case *state == Joining && p.view.hears(number):
+			*state = Active
+		case *state == Leaving && whole && !wished && p.loads[number].seats == 0:
+			*state = Removed
+		case *state == Leaving:
+			p.draining = true
+		}
+	}
+}
+
+// best returns the most urgent move. Among equals it keeps a wish that may be under way, and then evens out the load the most.
+func (p *planner) best() (best Move, found bool) {
+	var bestRank [3]int
+	for shard, seats := range p.Seats {
+		for seat, from := range seats {
+			stayers := []int{seats[(seat+1)%3], seats[(seat+2)%3]}
+			reason := p.reason(shard, seat, stayers)
+			for to := 0; reason != noReason && to < len(p.Machines); to++ {
+				gain := p.gain(seat, from, to)
+				if reason == Balancing && gain <= 0 || to == from || !p.canJoin(to, stayers) {
+					continue
+				}
+				rank := [3]int{int(reason), 1, -gain}
+				if p.wished[shard][seat] == to {
+					rank[1] = 0
+				}
+				if !found || slices.Compare(rank[:], bestRank[:]) < 0 {
+					best, bestRank, found = Move{shard, seat, from, to, reason}, rank, true
+				}
+			}
+		}
+	}
+	return best, found
+}
+
+func (p *planner) reason(shard, seat int, stayers []int) Reason {
+	from, current := p.Seats[shard][seat], p.current[shard]
+	switch {
+	case !current[(seat+1)%3] || !current[(seat+2)%3]:
+		return noReason
+	case p.loads[from].gone:
+		return Healing
+	case p.paused:
+		return noReason
+	case p.zoned && p.sharesZone(from, stayers):
+		return Zoning
+	case p.Machines[from].State == Leaving:
+		return Draining
+	case current[seat] && !p.draining:
+		return Balancing
+	}
+	return noReason
+}
+
+// canJoin never puts two copies in a zone, even to heal: the loss of that zone would then stop the shard.
+func (p *planner) canJoin(to int, stayers []int) bool {
+	report, answered := p.view.Reports[to]
+	return answered && !report.Full && !p.loads[to].filling && p.Machines[to].State == Active &&
+		!slices.Contains(stayers, to) && (!p.zoned || !p.sharesZone(to, stayers))
+}
+
+// gain is half of what a move takes from the sum of the squares of the loads, so balancing ends.
+func (p *planner) gain(seat, from, to int) int {
+	gain := p.loads[from].seats - p.loads[to].seats - 1
+	if seat == 0 {
+		gain += leadWeight * (p.loads[from].leads - p.loads[to].leads - 1)
+	}
+	return gain
+}
+
+func (p *planner) make(m Move) {
+	p.Seats[m.Shard][m.Seat], p.current[m.Shard] = m.To, [3]bool{}
+	p.count(m.From, m.Seat, -1)
+	p.count(m.To, m.Seat, 1)
+	p.loads[m.To].filling = true
+}

@@ -1,0 +1,55 @@
+package plan
+
+import (
+	"slices"
+	"time"
+)
+
+// View is what the planner has just learned.
+type View struct {
+	// Reports are by the numbers of the machines that answered. The others are silent.
+	Reports map[int]Report
+	// Shards are in order.
+	Shards []Shard
+	// HealAfter is the silence after which a machine is gone.
+	HealAfter time.Duration
+}
+
+// Report is what one machine says.
+type Report struct {
+	// Unheard is, by number, how long it has run without hearing each machine.
+	Unheard []time.Duration
+	// Full means that its disk has no room for another copy.
+	Full bool
+}
+
+// Shard is a shard's roster and health, as its leader gives them. It is zero if no leader answered.
+type Shard struct {
+	Seats   Seats
+	Current [3]bool
+}
+
+// Silence returns how long most of those that answered have not heard a machine.
+func (v View) Silence(number int) time.Duration {
+	if v.hears(number) || len(v.Reports) == 0 {
+		return 0
+	}
+	var all []time.Duration
+	for _, report := range v.Reports {
+		if number < len(report.Unheard) {
+			all = append(all, report.Unheard[number])
+		} else {
+			all = append(all, 0)
+		}
+	}
+	slices.Sort(all)
+	return all[(len(all)-1)/2]
+}
+
+func (v View) hears(number int) bool {
+	_, answered := v.Reports[number]
+	return answered
+}
+
+// IsGone reports whether a machine has been silent for so long that its seats move.
+func (v View) IsGone(number int) bool { return !v.hears(number) && v.Silence(number) >= v.HealAfter }
