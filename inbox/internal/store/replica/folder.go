@@ -50,7 +50,10 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 
 // openFolder also returns what the core needs of it.
 func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, core.Config, error) {
-	outer, found := c.Groups[group].Dir, core.Config{ID: id, Limits: c.limits, Reserve: c.Reserve}
+	outer, found := c.Groups[group].Dir, core.Config{Self: core.Machine(c.Self), Limits: c.limits, Reserve: c.Reserve}
+	for seat, machine := range c.Groups[group].Machines {
+		found.Roster[seat].Machine = core.Machine(machine)
+	}
 	lock, err := lockFolder(c.Files, outer)
 	if err != nil {
 		return nil, found, err

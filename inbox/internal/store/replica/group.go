@@ -113,7 +113,7 @@ func (g *Group) receive(from core.ID, frame []byte) {
 	unread.Add(cost)
 	g.events.add(func() {
 		unread.Add(-cost)
-		g.replica.Receive(from, frame)
+		g.replica.Receive(core.Machine(g.machineOf(from)), frame)
 	})
 }
 
@@ -249,12 +249,12 @@ type world struct {
 	opened *folder
 }
 
-func (w world) Send(to core.ID, class core.Class, frame []byte) {
-	w.host.mesh.Send(w.machineOf(to), channelOf(w.number, class), frame)
+func (w world) Send(to core.Machine, class core.Class, frame []byte) {
+	w.host.mesh.Send(int(to), channelOf(w.number, class), frame)
 }
 
-func (w world) IsSending(to core.ID, class core.Class) bool {
-	return w.host.mesh.IsSending(w.machineOf(to), channelOf(w.number, class))
+func (w world) IsSending(to core.Machine, class core.Class) bool {
+	return w.host.mesh.IsSending(int(to), channelOf(w.number, class))
 }
 
 func (w world) InOrder(job core.Job) {

@@ -276,7 +276,7 @@ func TestAStateThatDoesNotFitTheLogIsRefused(t *testing.T) {
 		d := convertedDisk(1)
 		saved, _ := raftlog.Read(d, "")
 		write(d.state.rows, []kv.Pair{Mark{Position: at}.Write()})
-		if _, err := New(Config{ID: 1, Saved: saved, State: d.state}); !errors.Is(err, ErrMismatch) {
+		if _, err := New(Config{Self: 1, Roster: raftlog.FirstRoster(1, 2, 3), Saved: saved, State: d.state}); !errors.Is(err, ErrMismatch) {
 			t.Errorf("a state at %v: %v", at, err)
 		}
 	}

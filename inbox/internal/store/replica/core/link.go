@@ -103,7 +103,7 @@ func (r *Replica) tickLink(p *peer) {
 	switch {
 	case p.greeted || r.halted != nil:
 	case r.dials(p):
-		r.world.Send(p.id, Control, frame{kind: kindDial, link: p.link}.encode())
+		r.world.Send(r.machineOf(p), Control, frame{kind: kindDial, link: p.link}.encode())
 	default:
 		r.greet(p, p.link)
 	}
@@ -114,13 +114,13 @@ func (r *Replica) greet(p *peer, link linkID) {
 		Term: r.log.Term, End: r.log.tip(), Origin: r.log.Origin, Founders: r.log.Founders, Echo: p.passes.Held, ThirdsPass: r.other(p).passes.Held,
 		Bound: r.holding().bound, Recovered: r.recovered(), Doubts: r.doubt.Evidence != 0,
 	}
-	r.world.Send(p.id, Control, frame{kind: kindGreeting, link: link, greeting: mine}.encode())
+	r.world.Send(r.machineOf(p), Control, frame{kind: kindGreeting, link: link, greeting: mine}.encode())
 }
 
 func (r *Replica) send(p *peer, class Class, f frame) {
 	if f.link = p.link; p.greeted && r.halted == nil {
 		f.stamp = r.stampFor(p)
-		r.world.Send(p.id, class, f.encode())
+		r.world.Send(r.machineOf(p), class, f.encode())
 	}
 }
 
@@ -153,9 +153,10 @@ func (r *Replica) leader() ID {
 }
 
 // Receive takes a frame from another replica, and keeps its memory. It ignores one that it cannot read.
-func (r *Replica) Receive(from ID, encoded []byte) {
+func (r *Replica) Receive(sender Machine, encoded []byte) {
 	defer r.haltOnPanic()
 	f, err := parseFrame(encoded)
+	from := r.log.Roster.SeatOf(sender)
 	p := r.peer(from)
 	if err != nil || p.id != from || r.halted != nil || r.stopping {
 		return

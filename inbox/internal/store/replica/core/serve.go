@@ -41,10 +41,10 @@ type service struct {
 
 // review announces any change of view, and ends the requests of a leader that has been deposed.
 func (r *Replica) review() {
-	var view View
+	view := View{Roster: r.log.Roster, Retired: r.log.Retired}
 	if r.node != nil {
 		status := r.node.BasicStatus()
-		view = View{Leader: status.Lead, Term: status.GetTerm()}
+		view.Leader, view.Term = status.Lead, status.GetTerm()
 	}
 	if view.Leader == r.id && r.applied.Term == view.Term {
 		view.State = r.state.State

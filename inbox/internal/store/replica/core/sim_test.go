@@ -176,7 +176,7 @@ func (m *machine) start() {
 		err = log.Replace(saved)
 	}
 	if d.state.marked = s.compare; err == nil {
-		p.replica, err = New(Config{ID: m.id, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner, Reached: m.reached, Doubt: d.doubt})
+		p.replica, err = New(Config{Self: m.id, Roster: raftlog.FirstRoster(1, 2, 3), Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner, Reached: m.reached, Doubt: d.doubt})
 	}
 	if err != nil {
 		s.fail("replica %d does not start: %v", m.id, err)

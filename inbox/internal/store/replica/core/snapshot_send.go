@@ -103,7 +103,7 @@ func (r *Replica) tickOutgoing(p *peer) {
 	case !p.greeted || r.log.Term != out.term || r.progress(p).State != tracker.StateSnapshot || r.now-out.movedAt > abandonTicks:
 		r.endOutgoing(p, false)
 	default:
-		if r.world.IsSending(p.id, Bulk) { // a line that has stopped loses its frames
+		if r.world.IsSending(r.machineOf(p), Bulk) { // a line that has stopped loses its frames
 			out.movedAt = r.now
 		} else if r.now-max(out.movedAt, out.lastSentAt) > resendTicks {
 			out.sent, out.inFlight = 0, 0

@@ -13,10 +13,11 @@ const (
 	Foreign // it belongs to another store
 	Halted
 	Damaged // a part of its state cannot be read
+	Retired // it has lost its seat
 )
 
 func (p Phase) String() string {
-	if names := []string{"unreachable", "waiting", "recovering", "copying", "current", "foreign", "halted", "damaged"}; int(p) < len(names) {
+	if names := []string{"unreachable", "waiting", "recovering", "copying", "current", "foreign", "halted", "damaged", "retired"}; int(p) < len(names) {
 		return names[p]
 	}
 	return "unknown"
@@ -35,8 +36,11 @@ type Member struct {
 // Status is a replica's knowledge of its group.
 type Status struct {
 	Members  [3]Member // by ID, from 1
-	Commit   uint64    // the last entry that any is known to have committed
-	Earlier  uint64    // the last that this replica had committed a second or two ago
+	Roster   Roster
+	Erasable bool   // it has retired, and its successors have all that it has
+	Moving   ID     // the seat whose move has begun, and is not yet in the roster
+	Commit   uint64 // the last entry that any is known to have committed
+	Earlier  uint64 // the last that this replica had committed a second or two ago
 	Origin   uint64
 	LogBytes int
 	Unused   uint64 // its founder, if it was made from a store and has taken no entry since
@@ -72,7 +76,7 @@ func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
 	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && r.counts() && r.view.Leader == 0 && r.peers[0].end.Index+r.peers[1].end.Index == 0
 	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.isEmpty()
-	s.Partner = r.partner()
+	s.Partner, s.Roster = r.partner(), r.log.Roster
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
 		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}

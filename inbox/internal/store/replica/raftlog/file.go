@@ -23,7 +23,7 @@ const (
 	Name      = "log"
 	draftName = Name + ".new"
 
-	magic = "LPRAFT01"
+	magic, earlierMagic = "LPRAFT02", "LPRAFT01"
 	// The synced length goes to two slots in turn, so that a torn write spoils only one.
 	slotBytes   = 512
 	headerBytes = 4096
@@ -33,20 +33,25 @@ const (
 // ErrDamaged means that the log lacks something that it had synced.
 var ErrDamaged = errors.New("the replica's log is damaged")
 
-func appendSlot(b []byte, synced int64) []byte {
-	slot := binary.BigEndian.AppendUint64([]byte(magic), uint64(synced))
+func appendSlot(b []byte, synced int64) []byte { return appendSlotOf(b, magic, synced) }
+
+func appendSlotOf(b []byte, format string, synced int64) []byte {
+	slot := binary.BigEndian.AppendUint64([]byte(format), uint64(synced))
 	return binary.BigEndian.AppendUint32(append(b, slot...), crc32.Checksum(slot, castagnoli))
 }
 
-// syncedLength returns what a header says, or 0 if neither slot is whole.
-func syncedLength(header []byte) (synced int64) {
-	for _, slot := range [][]byte{header, header[slotBytes:]} {
-		length := int64(binary.BigEndian.Uint64(slot[len(magic):]))
-		if want := appendSlot(nil, length); string(slot[:len(want)]) == string(want) {
-			synced = max(synced, length)
+// readHeader returns the synced length and the size of a head, which are 0 if neither slot is whole.
+func readHeader(content []byte) (synced int64, headSize int) {
+	if len(content) < headerBytes {
+		return 0, 0
+	}
+	for _, slot := range [][]byte{content, content[slotBytes:]} {
+		format, length := string(slot[:len(magic)]), int64(binary.BigEndian.Uint64(slot[len(magic):]))
+		if want := appendSlotOf(nil, format, length); string(slot[:len(want)]) == string(want) && headBytes[format] > 0 {
+			synced, headSize = max(synced, length), headBytes[format]
 		}
 	}
-	return synced
+	return synced, headSize
 }
 
 // Read returns the last head of the log in dir, and all its entries. It changes nothing.
@@ -69,12 +74,13 @@ func Read(files vfs.FS, dir string) (Record, error) {
 }
 
 func parse(content []byte) (log Record, _ error) {
-	if len(content) < headerBytes || syncedLength(content) <= headerBytes {
+	synced, headSize := readHeader(content)
+	if synced <= headerBytes {
 		return log, errors.New("has no header that this release can read")
 	}
 	whole := headerBytes
 	for {
-		next, size := parseRecord(content[whole:])
+		next, size := parseRecord(content[whole:], headSize)
 		if size == 0 || whole > headerBytes && next.Token != (Token{log.Token.Process, log.Token.Syncs + 1}) {
 			break
 		} else if whole > headerBytes && next.Cut != log.Cut {
@@ -91,7 +97,7 @@ func parse(content []byte) (log Record, _ error) {
 		}
 		log.Head, whole = next.Head, whole+size
 	}
-	if synced := syncedLength(content); int64(whole) < synced {
+	if int64(whole) < synced {
 		return log, fmt.Errorf("is whole only for %d of its %d bytes", whole, synced)
 	}
 	return log, nil

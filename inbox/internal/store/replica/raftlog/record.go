@@ -32,6 +32,10 @@ type Head struct {
 	Founders [3]uint64
 	// Token has the Process of the record before it in the file, and one more sync.
 	Token Token
+	// Roster is the latest that the replica knows, or none in a log of an earlier release.
+	Roster Roster
+	// Retired says that the replica has lost its seat, even if its machine has been given one again.
+	Retired bool
 }
 
 // Record is what one sync saves. Its entries replace any at the same or a later index.
@@ -44,6 +48,9 @@ type Record struct {
 
 // A record is its length, a checksum of that and of the rest, its head, its notes after their length, and its entries.
 const prefixBytes = 8
+
+// headBytes is the size of a head by the file's magic. That of earlier releases ends before the roster.
+var headBytes = map[string]int{magic: binary.Size(Head{}), earlierMagic: binary.Size(Head{}) - binary.Size(Roster{}) - 1}
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -65,16 +72,17 @@ func appendRecord(b []byte, r Record) []byte {
 }
 
 // parseRecord returns the record that b begins with and its size, which is 0 unless it is whole.
-func parseRecord(b []byte) (r Record, size int) {
+func parseRecord(b []byte, headSize int) (r Record, size int) {
 	if len(b) < prefixBytes {
 		return r, 0
 	}
 	size = int(binary.BigEndian.Uint32(b))
-	if size < prefixBytes || size > len(b) || binary.BigEndian.Uint32(b[4:]) != checksum(b[:size]) {
+	if size < prefixBytes+headSize || size > len(b) || binary.BigEndian.Uint32(b[4:]) != checksum(b[:size]) {
 		return r, 0
 	}
-	n, err := binary.Decode(b[prefixBytes:size], binary.BigEndian, &r.Head)
-	rest := b[prefixBytes+n : size]
+	head, rest := make([]byte, headBytes[magic]), b[prefixBytes+headSize:size]
+	copy(head, b[prefixBytes:prefixBytes+headSize])
+	_, err := binary.Decode(head, binary.BigEndian, &r.Head)
 	noted, n := binary.Uvarint(rest)
 	if err != nil || n <= 0 || noted > uint64(len(rest)-n) {
 		return r, 0
