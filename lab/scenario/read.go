@@ -88,12 +88,17 @@ func (p *parser) readNetwork(dir string) error {
 func parseHost(r *table.Row) Host {
 	h := Host{
 		Name:        r.Text("name"),
-		Kind:        Kind(r.OneOf("kind", "authority", "relay", "client", "destination")),
+		Kind:        Kind(r.OneOf("kind", "authority", "relay", "client", "destination", "service")),
 		Mbit:        r.Number("mbit", minMbit, MaxMbit),
 		Region:      r.Folded("region"),
 		LossPercent: r.Number("loss_percent", 0, 100),
 		Entry:       r.Yes("entry"),
 		Exit:        r.Yes("exit"),
+	}
+	if given(r, "zone") {
+		if h.Zone = r.Folded("zone"); h.Kind != Destination {
+			r.Failf("only a destination has a zone")
+		}
 	}
 	if !hostName.MatchString(h.Name) {
 		r.Failf("host name %q must match %s", h.Name, hostName)

@@ -15,6 +15,7 @@ const (
 	Relay       Kind = "relay"
 	Client      Kind = "client"
 	Destination Kind = "destination"
+	Service     Kind = "service" // reads and answers the replicated inbox, which only the testnet has
 )
 
 // Action is what a fault does to a host.
@@ -72,6 +73,8 @@ type Host struct {
 	Region      string
 	LossPercent float64
 	Entry, Exit bool
+	// Zone makes a destination one of the peers, which are the machines of one replicated inbox.
+	Zone string
 }
 
 // Trunk puts a host behind a line that it shares with others, as at one hosting
@@ -150,6 +153,11 @@ func (s *Scenario) OfKind(kind Kind) []int {
 		}
 	}
 	return indexes
+}
+
+// Peers returns the indexes of the replicated inbox's machines. The first has the inbox's address.
+func (s *Scenario) Peers() []int {
+	return slices.DeleteFunc(s.OfKind(Destination), func(host int) bool { return s.Hosts[host].Zone == "" })
 }
 
 // TrunkOf returns the trunk that a host is behind, if any.

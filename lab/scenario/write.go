@@ -16,7 +16,7 @@ func (s *Scenario) Write(dir string) error {
 		return err
 	}
 	return errors.Join(
-		writeTable(filepath.Join(dir, "hosts.csv"), hostColumns, s.Hosts, formatHost),
+		writeTable(filepath.Join(dir, "hosts.csv"), hostColumns+",zone?", s.Hosts, func(h Host) []string { return append(formatHost(h), h.Zone) }),
 		writeTable(filepath.Join(dir, "delays.csv"), "from,to,one_way_ms", s.Delays, func(d Delay) []string {
 			return []string{d.From, d.To, formatMillis(d.OneWay)}
 		}),

@@ -29,6 +29,9 @@ type Recipe struct {
 	Users              int             `group:"Presets" help:"Number of users. Each client host then draws its own traffic."`
 	Clients            int             `group:"Presets" help:"Number of client hosts (default: one for 75 users)."`
 	Inboxes            int             `group:"Presets" help:"Number of inboxes (default: 4)."`
+	Peers              int             `group:"Presets" help:"Add an inbox that is replicated on this many machines in three zones. It takes the cold users' chat."`
+	PeersChat          float64         `group:"Presets" help:"The share of the other users' chat that it takes."`
+	PeersFiles         float64         `group:"Presets" help:"The share of the attachments that it takes."`
 	Authorities        int             `group:"Presets" help:"Number of authorities (default: 4)."`
 	SmallPerAttachment int             `group:"Presets" help:"Small messages for each attachment (default: 32)."`
 	Median             config.Rate     `group:"Presets" help:"The median relay's link (default: 9Mbit/s)."`
@@ -48,7 +51,7 @@ type Recipe struct {
 	Faults     int             `group:"Faults" help:"Add this many random faults."`
 	FaultKinds []string        `group:"Faults" default:"relay,client,destination,authority" enum:"relay,client,destination,authority" help:"Kinds of host that random faults strike."`
 	InboxDisks bool            `group:"Faults" help:"Let random faults take an inbox's disk."`
-	Outage     config.Duration `group:"Faults" help:"In mid-run, pause a quarter of the middles and cut off some machines for this long, and kill an authority."`
+	Outage     config.Duration `group:"Faults" help:"In mid-run, pause a quarter of the middles and cut off some machines and a zone of the replicated inbox for this long, and kill an authority."`
 	OutageAt   config.Duration `group:"Faults" help:"Begin the outage at this time instead."`
 	OutageCuts float64         `group:"Faults" help:"The share of the machines that the outage cuts off (default: 0.1)."`
 
@@ -170,6 +173,7 @@ func (r Recipe) params() generate.Params {
 		Destinations: r.Inboxes, Authorities: r.Authorities, SmallPerAttachment: r.SmallPerAttachment,
 		MedianMbit: float64(r.Median) / 1e6, Joiners: r.Join, Halve: r.Halve, Surge: r.Surge, Stairs: r.Stairs, Steady: time.Duration(r.Steady),
 		ChatFirst: time.Duration(r.ChatFirst), ChatLoad: r.ChatLoad, SurgeFor: time.Duration(r.SurgeFor), SurgeChat: r.SurgeChat,
+		Peers: r.Peers, PeersChat: r.PeersChat, PeersFiles: r.PeersFiles,
 		Ramp: time.Duration(r.Ramp), JoinAt: time.Duration(r.JoinAt), SurgeAt: time.Duration(r.SurgeAt),
 	}
 }

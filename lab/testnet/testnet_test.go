@@ -67,6 +67,22 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestAReplicatedInboxOutlivesAZone(t *testing.T) {
+	t.Parallel()
+	p := small(t, 1, func(r *Recipe) {
+		r.Duration, r.Drain, r.Outage, r.OutageAt = seconds(10), seconds(120), seconds(4), seconds(3)
+		r.Users, r.Inboxes, r.Peers, r.PeersChat, r.PeersFiles = 100, 1, 3, 0.8, 0.5
+	})
+	r, err := Run(t.Context(), machine.Config{Plan: p, Dir: t.TempDir(), Logger: logTo(t)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	outage := r.Phases[1]
+	if r.Err() != nil || outage.Name != plan.Outage || outage.Replicated.Receipts.Count == 0 || r.ToIdleSource.Count == 0 || r.Struck.Count < outage.Replicated.Receipts.Count {
+		t.Error(r.Text())
+	}
+}
+
 // playApart plays two machines, and returns their records.
 func playApart(t *testing.T, p *plan.Plan, planDir string, start Start, addresses ...netip.Addr) (r *report.Report, paths []string) {
 	first, release, err := reservePorts(p.Ports(), 0)

@@ -31,6 +31,12 @@ type Params struct {
 	SmallPerAttachment int     `json:"small_per_attachment,omitempty"`
 	MedianMbit         float64 `json:"median_mbit,omitempty"` // of the relays
 
+	// Peers, if set, adds an inbox that is replicated on so many machines in three zones. It takes the cold
+	// users' chat, PeersChat of the other users' chat, and PeersFiles of the attachments.
+	Peers      int     `json:"peers,omitempty"`
+	PeersChat  float64 `json:"peers_chat,omitempty"`
+	PeersFiles float64 `json:"peers_files,omitempty"`
+
 	Joiners int     `json:"joiners,omitempty"` // idle gigabit relays that join after a quarter of the run
 	Halve   bool    `json:"halve,omitempty"`   // a tenth of the capacity is halved for the third quarter
 	Surge   float64 `json:"surge,omitempty"`   // load that is added in the last quarter
@@ -134,6 +140,9 @@ func Network(p Params) (*scenario.Scenario, error) {
 	}
 	if !(p.MedianMbit > 0) || p.Joiners < 0 || !(p.Surge >= 0) {
 		return nil, errors.New("a scenario's median rate, joining relays and surge cannot be negative")
+	}
+	if p.Peers != 0 && p.Peers < len(zones) || !(min(p.PeersChat, p.PeersFiles) >= 0 && max(p.PeersChat, p.PeersFiles) <= 1) || p.Peers == 0 && p.PeersChat+p.PeersFiles > 0 {
+		return nil, errors.New("a replicated inbox needs three machines or more, and takes shares of the traffic from 0 to 1")
 	}
 	if p.Stairs < 0 || p.Stairs > maxStairs {
 		return nil, fmt.Errorf("a surge has at most %d stairs", maxStairs)

@@ -18,6 +18,12 @@ const (
 
 var regions = []string{"europe", "us-east", "us-west", "asia"}
 
+// zones are the replicated inbox's sites, all in the first region.
+var zones = []string{"east", "west", "north"}
+
+// peersPerService is how many of the replicated inbox's machines one process of its service keeps up with.
+const peersPerService = 3
+
 // oneWayMillis[i][j] is the delay between regions[i] and regions[j], for j <= i.
 var oneWayMillis = [][]int{{10}, {42, 8}, {72, 33, 8}, {100, 95, 60, 20}}
 
@@ -62,6 +68,12 @@ func addHosts(s *scenario.Scenario, rng *rand.Rand, p Params) {
 	}
 	for i := range p.Destinations {
 		add(scenario.Destination, i, scenario.Host{Mbit: 10000, Region: regions[i%2]})
+	}
+	for i := range p.Peers {
+		add(scenario.Destination, p.Destinations+i, scenario.Host{Mbit: 10000, Region: regions[0], Zone: zones[i%len(zones)]})
+	}
+	for i := range p.Peers / peersPerService {
+		add(scenario.Service, i, scenario.Host{Mbit: 10000, Region: regions[0]})
 	}
 	for i := range p.Authorities {
 		add(scenario.Authority, i, scenario.Host{Mbit: 1000, Region: regions[i%2]})

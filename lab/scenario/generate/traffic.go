@@ -21,6 +21,7 @@ const (
 	smallFetchShare    = 0.3 // of small messages, those whose content is in the reply
 	requestBytes       = 100
 	noStream           = -1
+	idleEvery          = 10 // of the replicated inbox's warm users, one in so many also has an idle stream
 )
 
 type user struct {
@@ -32,16 +33,18 @@ type user struct {
 
 type trafficMaker struct {
 	*scenario.Scenario
-	rng                  *rand.Rand
-	from, duration       time.Duration // sends are drawn between these
-	destinations         []int
-	users                []user
-	activity             []float64 // running total over users
-	payload, attachments int
+	rng                   *rand.Rand
+	from, duration        time.Duration // sends are drawn between these
+	destinations, peers   []int         // the lone inboxes, and the replicated one's machines
+	peersChat, peersFiles float64
+	users                 []user
+	activity              []float64 // running total over users
+	payload, attachments  int
 }
 
 func addTraffic(s *scenario.Scenario, rng *rand.Rand, clients []int, p Params) {
-	t := &trafficMaker{Scenario: s, rng: rng, duration: p.Duration, destinations: s.OfKind(scenario.Destination)}
+	t := &trafficMaker{Scenario: s, rng: rng, duration: p.Duration, peers: s.Peers(), peersChat: p.PeersChat, peersFiles: p.PeersFiles}
+	t.destinations = slices.DeleteFunc(s.OfKind(scenario.Destination), func(host int) bool { return slices.Contains(t.peers, host) })
 	t.addUsers(p.Users, clients)
 	perSecond := func(load float64) float64 { return load * s.BottleneckMbit() * 1e6 / 8 }
 	rises := p.RampTimes()
@@ -85,24 +88,35 @@ func (t *trafficMaker) addUsers(count int, clients []int) {
 		if (rank+rank/10)%10 == 9 {
 			u.joinsAt = between(t.rng, t.duration/10, t.duration*8/10)
 		}
-		u.chat = t.addStream(&u, "chat")
 		if u.joinsAt > 0 {
+			u.chat = t.addStream(&u, "chat", 1)
 			t.addSmall(u.joinsAt, u.chat)
+		} else {
+			u.chat = t.addStream(&u, "chat", t.peersChat)
+			t.addIdle(&u)
 		}
 		total += math.Pow(float64(rank+1+zipfOffset), -zipfExponent)
 		t.users, t.activity = append(t.users, u), append(t.activity, total)
 	}
 }
 
-func (t *trafficMaker) addStream(u *user, purpose string) int {
-	t.Streams = append(t.Streams, scenario.Stream{
-		Name:        u.name + "-" + purpose,
-		User:        u.name,
-		Client:      u.client,
-		Destination: t.destinations[t.rng.IntN(len(t.destinations))],
-		OpensAt:     u.joinsAt,
-	})
+// addStream leads to the replicated inbox, if there is one, with the chance toPeers.
+func (t *trafficMaker) addStream(u *user, purpose string, toPeers float64) int {
+	destination := t.destinations[t.rng.IntN(len(t.destinations))]
+	if len(t.peers) > 0 && t.rng.Float64() < toPeers {
+		destination = t.peers[0]
+	}
+	t.Streams = append(t.Streams, scenario.Stream{Name: u.name + "-" + purpose, User: u.name, Client: u.client, Destination: destination, OpensAt: u.joinsAt})
 	return len(t.Streams) - 1
+}
+
+// addIdle may give a user of the replicated inbox a stream that writes once, early on, and is answered at any later time.
+func (t *trafficMaker) addIdle(u *user) {
+	if !slices.Contains(t.peers, t.Streams[u.chat].Destination) || t.rng.IntN(idleEvery) != 0 {
+		return
+	}
+	at, answered := between(t.rng, 0, t.duration/10), between(t.rng, t.duration/10, t.duration)
+	t.Sends = append(t.Sends, scenario.Send{At: at, Stream: t.addStream(u, "idle", 1), Bytes: requestBytes, ReplyBytes: requestBytes, ReplyAfter: answered - at})
 }
 
 // pick draws a time, and by activity a user who has joined by then.
@@ -119,7 +133,7 @@ func (t *trafficMaker) pick() (time.Duration, *user) {
 func (t *trafficMaker) addAttachment() {
 	at, u := t.pick()
 	if u.files == noStream {
-		u.files = t.addStream(u, "files")
+		u.files = t.addStream(u, "files", t.peersFiles)
 	}
 	t.addSend(at, u.files, logUniform(t.rng, 50e3, 2e6), t.rng.IntN(2) == 0)
 }

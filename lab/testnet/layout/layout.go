@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost/inbox"
 	"lanternpost/internal/authority"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
@@ -35,15 +34,17 @@ const (
 type Node struct {
 	scenario.Host
 	Addr netip.AddrPort
+	// Machine is the address by which peers and their service reach it, apart from any emulated line.
+	Machine netip.Addr
 }
 
 // Ports is how many consecutive ports a host of this kind takes.
 func Ports(kind scenario.Kind) int {
-	return map[scenario.Kind]int{scenario.Authority: 3, scenario.Relay: 1, scenario.Destination: 2}[kind]
+	return map[scenario.Kind]int{scenario.Authority: 3, scenario.Relay: 1, scenario.Destination: 3}[kind]
 }
 
 // Port returns the node's address with its nth port. An authority has HTTP, the
-// port that its peers dial, and the one behind it; an inbox has streams and its API.
+// port that its peers dial, and the one behind it; an inbox has streams, its API and its peers.
 func (n Node) Port(nth uint16) netip.AddrPort {
 	return netip.AddrPortFrom(n.Addr.Addr(), n.Addr.Port()+nth)
 }
@@ -143,7 +144,7 @@ func (n *Network) Write(dir string, node Node) error {
 		return errors.Join(n.writeAuthority(dir, node), charter.Save(dir))
 	case scenario.Relay:
 		err = n.writeRelay(dir, node)
-	case scenario.Destination:
+	case scenario.Destination, scenario.Service:
 		return n.writeInbox(dir, node)
 	}
 	file := network.File{Authorities: charter.Authorities()}
@@ -198,16 +199,3 @@ func (n *Network) writeRelay(dir string, node Node) error {
 }
 
 func rate(node Node) config.Rate { return config.Rate(node.Mbit * 1e6) }
-
-func (n *Network) writeInbox(dir string, node Node) error {
-	if err := n.Identity(node).Save(filepath.Join(dir, "identity.key")); err != nil {
-		return err
-	}
-	_, err := inbox.Init(dir, inbox.InitOptions{Listen: Listen(node.Addr).String(), Address: node.Addr.String(), API: Loopback(node.Port(1)).String()})
-	return err
-}
-
-// InboxAddress returns the address that a destination's sources send to.
-func (n *Network) InboxAddress(node Node) string {
-	return fmt.Sprintf("%v@%v", n.Identity(node).ID(), node.Addr)
-}

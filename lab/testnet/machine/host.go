@@ -93,11 +93,19 @@ func (h *host) spawn() (*fault.Process, error) {
 	if m.Profile {
 		spec.Profiles = h.path("")
 	}
-	p, err := startProcess(spec, h.path("log"), []string{fmt.Sprint("GOMAXPROCS=", h.threads())}, h.hear, h.ended)
+	environment := []string{fmt.Sprint("GOMAXPROCS=", h.threads())}
+	if h.node.Zone != "" { // a peer keeps nothing in memory from one life to the next, as after a reboot
+		memory, err := os.MkdirTemp(h.path(""), "memory")
+		if err != nil {
+			return nil, err
+		}
+		environment = append(environment, "RUNTIME_DIRECTORY="+memory)
+	}
+	p, err := startProcess(spec, h.path("log"), environment, h.hear, h.ended)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", h.node.Name, err)
 	}
-	if h.machine.usersPerClient() > crowdUsers && (h.node.Kind == scenario.Client || h.node.Kind == scenario.Destination) {
+	if h.machine.usersPerClient() > crowdUsers && h.node.Kind != scenario.Relay && h.node.Kind != scenario.Authority {
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.PID, crowdNiceness) // only root may
 	}
 	h.latest.Store(p)
@@ -117,6 +125,9 @@ func (h *host) threads() int {
 	const forServers = 4
 	if h.node.Kind == scenario.Client { // one, as the proxy has, unless it has a crowd to serve
 		return min(1+h.machine.usersPerClient()/crowdUsers, runtime.NumCPU())
+	}
+	if h.node.Zone != "" {
+		return min(2*forServers, runtime.NumCPU())
 	}
 	return min(forServers, runtime.NumCPU())
 }

@@ -100,7 +100,7 @@ func Start(cfg Config) (_ *Machine, err error) {
 		}
 	}()
 	for i, n := range m.Network.Nodes {
-		if m.Plan.Placement[i] != m.Index || n.Kind == scenario.Client && m.PlanDir == "" && m.Rig == nil {
+		if m.Plan.Placement[i] != m.Index || (n.Kind == scenario.Client || n.Kind == scenario.Service) && m.PlanDir == "" && m.Rig == nil {
 			continue
 		}
 		h := newHost(m, i)
@@ -116,7 +116,7 @@ func Start(cfg Config) (_ *Machine, err error) {
 	if err := m.startSwitch(); err != nil {
 		return nil, err
 	}
-	for _, kind := range []scenario.Kind{scenario.Authority, scenario.Destination, scenario.Relay} {
+	for _, kind := range []scenario.Kind{scenario.Authority, scenario.Destination, scenario.Service, scenario.Relay} {
 		if err := m.launch(kind); err != nil {
 			return nil, err
 		}
@@ -204,8 +204,8 @@ func (m *Machine) Disk(host int) string {
 	return filepath.Join(root, "hosts", h.Name, "disk")
 }
 
-func (m *Machine) ofKind(kind scenario.Kind) []*host {
-	return slices.DeleteFunc(slices.Clone(m.hosts), func(h *host) bool { return h.node.Kind != kind })
+func (m *Machine) ofKind(kinds ...scenario.Kind) []*host {
+	return slices.DeleteFunc(slices.Clone(m.hosts), func(h *host) bool { return !slices.Contains(kinds, h.node.Kind) })
 }
 
 func (m *Machine) launch(kind scenario.Kind) error {

@@ -168,7 +168,7 @@ func (m *Machine) conclude(ctx context.Context) {
 		traffic.Sleep(ctx, time.Until(m.zero.Add(m.Plan.Length()+time.Duration(m.Plan.Drain)+lastWords+clockMargin)))
 	}
 
-	inboxes := m.ofKind(scenario.Destination)
+	inboxes := m.ofKind(scenario.Destination, scenario.Service)
 	for _, h := range inboxes {
 		if err := errors.Join(h.apply(scenario.Fault{Action: scenario.Resume}), h.Start()); err != nil {
 			m.problem(err)
@@ -186,7 +186,7 @@ func (m *Machine) conclude(ctx context.Context) {
 func (m *Machine) fold() error {
 	var folding errgroup.Group
 	folding.SetLimit(runtime.NumCPU())
-	for _, h := range append(m.ofKind(scenario.Client), m.ofKind(scenario.Destination)...) {
+	for _, h := range m.ofKind(scenario.Client, scenario.Destination, scenario.Service) {
 		folding.Go(func() (err error) {
 			part := report.NewRecord(m.record.Plan, m.Index)
 			if part.Zero = m.zero; h.node.Kind == scenario.Client {

@@ -16,18 +16,20 @@ import (
 
 // Atlas says where every host is. It is small enough for each of thousands of processes to hold.
 type Atlas struct {
-	Hosts   map[netip.AddrPort]uint16 // by listening address
-	Regions []uint16                  // by host
-	Delays  [][]time.Duration         // by region and region
-	Inboxes map[int]string            // by host
-	Trunks  map[int]scenario.Trunk    // by host
-	Switch  netip.AddrPort            // this machine's, if it has one
-	Direct  bool                      // see netem.Geography
+	Hosts           map[netip.AddrPort]uint16 // by listening address
+	Regions         []uint16                  // by host
+	Delays          [][]time.Duration         // by region and region
+	Inboxes         map[int]string            // by host
+	Peers, Services []int                     // hosts
+	Trunks          map[int]scenario.Trunk    // by host
+	Switch          netip.AddrPort            // this machine's, if it has one
+	Direct          bool                      // see netem.Geography
 }
 
 // NewAtlas describes a network.
 func NewAtlas(s *scenario.Scenario, network *layout.Network) *Atlas {
 	a := &Atlas{Delays: s.DelayTable(), Hosts: map[netip.AddrPort]uint16{}, Inboxes: map[int]string{}, Trunks: map[int]scenario.Trunk{}}
+	a.Peers, a.Services = s.Peers(), s.OfKind(scenario.Service)
 	for _, t := range s.Trunks {
 		a.Trunks[t.Host] = t
 	}
@@ -75,9 +77,13 @@ func (a *Atlas) Geography(host int, kind scenario.Kind) netem.Geography {
 	}}
 }
 
-// destination returns the inbox that a simulated user's circuit leads to.
+// destination returns the inbox that a simulated user's circuit leads to. The first peer stands for all.
 func (a *Atlas) destination(c *client.Conn) int {
-	return int(a.Hosts[netip.MustParseAddrPort(c.Destination())])
+	host := int(a.Hosts[netip.MustParseAddrPort(c.Destination())])
+	if slices.Contains(a.Peers, host) {
+		return a.Peers[0]
+	}
+	return host
 }
 
 // route is a path as the emulated network sees it.

@@ -78,6 +78,7 @@ func Main(ctx context.Context) error {
 
 	run := map[scenario.Kind]func(context.Context) error{
 		scenario.Authority: n.runAuthority, scenario.Relay: n.runRelay, scenario.Destination: n.runInbox, scenario.Client: n.runUsers,
+		scenario.Service: n.runService,
 	}[n.Host.Kind]
 	ended := make(chan error, 2)
 	go func() { ended <- run(ctx) }()

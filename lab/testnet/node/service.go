@@ -24,7 +24,7 @@ import (
 const (
 	maxReplying    = 8192
 	deleteInterval = 10 * time.Second
-	consumer       = "service"
+	loneConsumer   = "service"
 )
 
 func (n *node) runInbox(ctx context.Context) error {
@@ -47,17 +47,29 @@ func (n *node) runInbox(ctx context.Context) error {
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return err
+	} else if listener = n.link.WrapListener(listener); n.Host.Zone != "" {
+		return n.servePeer(ctx, in, cfg.API, listener)
 	}
-	s := &service{node: n, inbox: in, before: messages.NewReadings(), replying: map[inbox.StreamID]chan struct{}{}}
-	if err := s.recall(ctx); err != nil {
+	s := n.newService(in, loneConsumer, 0)
+	if err := s.recall(ctx, in); err != nil {
 		return err
 	}
 	s.tasks, ctx = errgroup.WithContext(ctx)
-	s.tasks.SetLimit(maxReplying)
 	context.AfterFunc(ctx, func() { _ = in.Close() })
-	s.tasks.Go(func() error { return in.Serve(n.link.WrapListener(listener)) })
-	s.tasks.Go(func() error { return s.run(ctx) })
+	s.tasks.SetLimit(maxReplying)
+	s.tasks.Go(func() error { return in.Serve(listener) })
+	s.tasks.Go(func() error {
+		err := s.run(ctx)
+		n.notify(Notice{Done: err == nil})
+		return err
+	})
 	return s.tasks.Wait()
+}
+
+// served is what a service needs of its inbox.
+type served interface {
+	Next(context.Context, string, inbox.Step) ([]inbox.Message, error)
+	Post(context.Context, inbox.Outgoing) (inbox.Ref, error)
 }
 
 // service reads an inbox as a messaging service would: as a consumer, which skips what its journal
@@ -65,10 +77,12 @@ func (n *node) runInbox(ctx context.Context) error {
 // It answers the messages that ask for a reply.
 type service struct {
 	*node
-	inbox   *inbox.Inbox
-	journal journal.Log
-	before  *messages.Readings // what earlier lives did
-	tasks   *errgroup.Group
+	inbox    served
+	consumer string
+	shard    int // 0 for all
+	journal  journal.Log
+	before   *messages.Readings // what earlier lives did
+	tasks    *errgroup.Group
 
 	// The reading goroutine's.
 	replying map[inbox.StreamID]chan struct{} // closed when the stream's latest reply is saved
@@ -82,7 +96,11 @@ type round struct {
 	replies sync.WaitGroup
 }
 
-func (s *service) recall(ctx context.Context) (err error) {
+func (n *node) newService(in served, consumer string, shard int) *service {
+	return &service{node: n, inbox: in, consumer: consumer, shard: shard, before: messages.NewReadings(), replying: map[inbox.StreamID]chan struct{}{}}
+}
+
+func (s *service) recall(ctx context.Context, in *inbox.Inbox) (err error) {
 	if s.journal, err = journal.Mend(s.Journal); err != nil {
 		return err
 	}
@@ -92,22 +110,22 @@ func (s *service) recall(ctx context.Context) (err error) {
 	if s.DisksLost > s.before.DisksLost {
 		s.before = messages.NewReadings()
 		s.journal.Add(journal.Event{Kind: journal.DiskLost, Number: s.DisksLost})
-	} else if err := s.findLastRead(ctx); err != nil {
+	} else if err := s.findLastRead(ctx, in); err != nil {
 		return fmt.Errorf("the inbox kept its disk, but not what the service had read: %w", err)
 	}
-	return s.inbox.DropConsumer(ctx, consumer)
+	return in.DropConsumer(ctx, s.consumer)
 }
 
 // findLastRead looks for the last message that the journal has, which is never deleted.
-func (s *service) findLastRead(ctx context.Context) error {
+func (s *service) findLastRead(ctx context.Context, in *inbox.Inbox) error {
 	last := inbox.Place(s.before.Place)
 	if last == 0 {
 		return nil
-	} else if err := s.inbox.DropConsumer(ctx, consumer); err != nil {
+	} else if err := in.DropConsumer(ctx, s.consumer); err != nil {
 		return err
 	}
 	for step := (inbox.Step{}); ; {
-		page, err := s.inbox.Next(ctx, consumer, step)
+		page, err := s.inbox.Next(ctx, s.consumer, step)
 		if err != nil || slices.ContainsFunc(page, func(m inbox.Message) bool { return m.Ref.Place() == last }) {
 			return err
 		} else if len(page) == 0 {
@@ -123,10 +141,9 @@ func (s *service) run(ctx context.Context) error {
 	defer context.AfterFunc(s.finish, stop)()
 	s.round = &round{began: time.Now()}
 	for read := []inbox.Ref(nil); ; {
-		page, err := s.inbox.Next(waiting, consumer, inbox.Step{Ack: read, Wait: deleteInterval})
+		page, err := s.inbox.Next(waiting, s.consumer, inbox.Step{Shard: s.shard, Ack: read, Wait: deleteInterval})
 		if s.finish.Err() != nil {
-			if page, err = s.inbox.Next(ctx, consumer, inbox.Step{Ack: read}); err == nil && len(page) == 0 {
-				s.notify(Notice{Done: true})
+			if page, err = s.inbox.Next(ctx, s.consumer, inbox.Step{Shard: s.shard, Ack: read}); err == nil && len(page) == 0 {
 				return nil
 			}
 		}
@@ -136,9 +153,7 @@ func (s *service) run(ctx context.Context) error {
 		for _, m := range page {
 			s.take(ctx, m)
 		}
-		if read = inbox.Refs(page); s.KeepAll {
-			continue
-		} else if s.round.read = append(s.round.read, read...); len(page) > 0 && time.Since(s.round.began) > deleteInterval {
+		if read = inbox.Refs(page); len(page) > 0 && len(s.round.read) > 0 && time.Since(s.round.began) > deleteInterval {
 			s.deleteRound(ctx)
 		}
 	}
@@ -152,6 +167,9 @@ func (s *service) take(ctx context.Context, m inbox.Message) {
 		}
 		s.journal.Add(journal.Event{Kind: journal.Read, Tag: f.Tag, Place: m.Ref.Number})
 	}
+	if !s.KeepAll && f.ReplyAt == 0 { // one whose reply is held back would keep its whole round on the disk
+		s.round.read = append(s.round.read, m.Ref)
+	}
 	earlier := s.before.Views[f.Stream]
 	answered := earlier != nil && len(history.Runs{{f.Reply, f.Reply}}.Without(earlier.Replied)) == 0
 	if intact && f.ReplyBytes > 0 && !answered {
@@ -161,11 +179,13 @@ func (s *service) take(ctx context.Context, m inbox.Message) {
 
 // reply saves replies side by side, but one stream's in order.
 func (s *service) reply(ctx context.Context, to inbox.StreamID, f messages.Frame) {
-	previous, done, round := s.replying[to], make(chan struct{}), s.round
-	s.replying[to] = done
-	round.replies.Add(1)
+	previous, done, replies := s.replying[to], make(chan struct{}), &s.round.replies
+	if s.replying[to] = done; f.ReplyAt > 0 {
+		replies = new(sync.WaitGroup)
+	}
+	replies.Add(1)
 	s.tasks.Go(func() error {
-		defer round.replies.Done()
+		defer replies.Done()
 		defer close(done)
 		if previous != nil {
 			<-previous
@@ -197,7 +217,7 @@ func (s *service) deleteRound(ctx context.Context) {
 			return err
 		}
 		for refs := range slices.Chunk(ended.read[:last], inbox.MaxPage) {
-			if _, err := s.inbox.Next(ctx, consumer, inbox.Step{Ack: refs, Delete: true, Limit: 1}); err != nil {
+			if _, err := s.inbox.Next(ctx, s.consumer, inbox.Step{Shard: s.shard, Ack: refs, Delete: true, Limit: 1}); err != nil {
 				return err
 			}
 		}

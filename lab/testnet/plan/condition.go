@@ -83,7 +83,7 @@ type Troubles map[int][]span
 // Anyone stands in Troubles for all hosts but the authorities, which carry no messages.
 const Anyone = -1
 
-// Troubles works out the plan's troubles.
+// Troubles works out the plan's troubles. The first peer also has those of the others.
 func (p *Plan) Troubles() Troubles {
 	troubles, conditions, ailing := Troubles{}, map[int]Condition{}, map[int]bool{}
 	extend := func(who int, at time.Duration, lasting bool) {
@@ -97,6 +97,7 @@ func (p *Plan) Troubles() Troubles {
 		}
 		troubles[who] = spans
 	}
+	peers := p.Peers()
 	for _, f := range p.FaultsByHost() {
 		if p.Hosts[f.Host].Kind == scenario.Authority || f.Action == scenario.Join {
 			continue
@@ -111,6 +112,9 @@ func (p *Plan) Troubles() Troubles {
 			delete(ailing, f.Host)
 		}
 		extend(f.Host, f.At, ailing[f.Host])
+		if slices.Contains(peers, f.Host) {
+			extend(peers[0], f.At, slices.ContainsFunc(peers, func(peer int) bool { return ailing[peer] }))
+		}
 		extend(Anyone, f.At, len(ailing) > 0)
 	}
 	return troubles

@@ -39,7 +39,7 @@ type Storm struct {
 }
 
 // AddStorm draws faults from the plan's seed. Each ends by the last send, and a host
-// has one at a time. Relays get half of them.
+// has one at a time. Relays get half of them, and the replicated inbox none.
 func (p *Plan) AddStorm(storm Storm) error {
 	var decks [][]int
 	for _, kind := range storm.Kinds {
@@ -56,7 +56,7 @@ func (p *Plan) AddStorm(storm Storm) error {
 			return time.Duration(float64(shortestEpisode) * math.Pow(float64(longestEpisode)/float64(shortestEpisode), rng.Float64()))
 		},
 		Allow: func(e fault.Episode) bool {
-			return !p.Joins(e.Host) && (storm.InboxDisks || !e.LosesDisk() || p.Hosts[e.Host].Kind != scenario.Destination)
+			return !p.Joins(e.Host) && p.Hosts[e.Host].Zone == "" && (storm.InboxDisks || !e.LosesDisk() || p.Hosts[e.Host].Kind != scenario.Destination)
 		},
 	}.Draw(rng, func(e fault.Episode) { p.addEpisode(rng, e) })
 	slices.SortStableFunc(p.Faults, byTime)
@@ -81,22 +81,25 @@ func (p *Plan) addEpisode(rng *rand.Rand, e fault.Episode) {
 }
 
 // AddOutage pauses a quarter of the middle-only relays and cuts off a share of the
-// machines, both for length, and kills an authority for good.
-// The machines that it cuts off hold no authority.
+// machines, both for length, and kills an authority for good. The machines that it cuts off hold no authority and no peer.
+// For as long, the zone that has the replicated inbox's address falls silent, and then it starts anew.
 func (p *Plan) AddOutage(at, length time.Duration, share float64) {
 	rng := rand.New(rand.NewPCG(p.Seed, 5))
 	strike := func(host int, begin, end scenario.Action) {
 		p.addEpisode(rng, fault.Episode{Kind: fault.Kind{Begin: begin, End: end}, Host: host, From: at, To: at + length})
 	}
-	authorities := p.OfKind(scenario.Authority)
+	authorities, peers := p.OfKind(scenario.Authority), p.Peers()
 	machines := slices.DeleteFunc(rng.Perm(p.Machines), func(machine int) bool {
-		return slices.ContainsFunc(authorities, func(host int) bool { return p.Placement[host] == machine })
+		return slices.ContainsFunc(slices.Concat(authorities, peers), func(host int) bool { return p.Placement[host] == machine })
 	})
 	machines = machines[:min(len(machines), int(share*float64(p.Machines)+1e-9))]
 	middles := 0
 	for host, h := range p.Hosts {
 		if slices.Contains(machines, p.Placement[host]) {
 			strike(host, scenario.Cut, scenario.Heal)
+		}
+		if h.Zone != "" && h.Zone == p.Hosts[peers[0]].Zone {
+			strike(host, scenario.Pause, scenario.Restart)
 		}
 		if h.Kind == scenario.Relay && !h.Entry && !h.Exit && !p.Joins(host) {
 			middles++

@@ -21,7 +21,7 @@ const PortLimit = 16384
 // lines most even for each core. A drill fills every line at once, and an uplink that it overfills spoils the measuring.
 // Hosts behind one trunk stay together, since they emulate it in
 // shared memory. Where there is room, the authorities get one of the last machines each, or else share
-// the last eighth, since a busy one would spoil their measurements. Relays that stand alone get the first ones.
+// the last eighth, since a busy one would spoil their measurements. Relays and peers that stand alone get the first ones.
 func (p *Plan) place() ([]int, error) {
 	placement, costs := make([]int, len(p.Hosts)), p.costs()
 	first, end := 0, p.Machines // of the machines that are shared
@@ -60,7 +60,7 @@ func (p *Plan) place() ([]int, error) {
 		}
 	}
 	if first >= end {
-		return nil, fmt.Errorf("%d relays would each get a machine, which leaves none of %d for the other hosts", first, end)
+		return nil, fmt.Errorf("%d hosts would each get a machine, which leaves none of %d for the other hosts", first, end)
 	}
 	slices.SortStableFunc(groups, func(a, b *group) int { return cmp.Compare(b.cost, a.cost) })
 	work, lines := make([]float64, end), make([]float64, end)
@@ -81,9 +81,9 @@ func (p *Plan) place() ([]int, error) {
 	return placement, nil
 }
 
-// standsAlone counts an exit's rate twice, since each byte takes it about twice the work.
+// standsAlone counts an exit's rate twice, since each byte takes it about twice the work. If any host may stand alone, the peers do.
 func (p *Plan) standsAlone(h scenario.Host) bool {
-	return h.Kind == scenario.Relay && p.AloneMbit > 0 && (h.Mbit >= p.AloneMbit || h.Exit && 2*h.Mbit >= p.AloneMbit)
+	return p.AloneMbit > 0 && (h.Zone != "" || h.Kind == scenario.Relay && (h.Mbit >= p.AloneMbit || h.Exit && 2*h.Mbit >= p.AloneMbit))
 }
 
 func (p *Plan) cores(machine int) float64 {
@@ -100,7 +100,7 @@ func (p *Plan) costs() []float64 {
 		kind scenario.Kind
 		exit bool
 	}
-	shares := map[role]float64{{scenario.Client, false}: 1.25, {scenario.Relay, false}: 1.9, {scenario.Relay, true}: 1.5, {scenario.Destination, false}: 1.5}
+	shares := map[role]float64{{scenario.Client, false}: 1.25, {scenario.Relay, false}: 1.9, {scenario.Relay, true}: 1.5, {scenario.Destination, false}: 1.5, {scenario.Service, false}: 0.1}
 	size := func(h scenario.Host) float64 { return math.Pow(h.Mbit, 0.8) }
 	const idleShare, joinersUse = 0.3, 0.2 // a newcomer's weight grows slowly
 	capacity := map[role]float64{}
@@ -162,12 +162,12 @@ func (p *Plan) Nodes(machines []netip.Addr, firstPort int) ([]layout.Node, error
 		if firstPort <= p.switchPorts() || firstPort+used[system] > PortLimit {
 			return nil, fmt.Errorf("the ports from %d to %d are too few for the nodes at %v", firstPort, PortLimit-1, addr)
 		}
-		if h.Kind == scenario.Client {
+		if h.Kind == scenario.Client || h.Kind == scenario.Service {
 			port = 0
 		} else if h.Kind == scenario.Destination && p.BundleTCP {
 			addr = bundle.TCPAddr(p.Placement[i])
 		}
-		nodes[i] = layout.Node{Host: h, Addr: netip.AddrPortFrom(addr, uint16(port))}
+		nodes[i] = layout.Node{Host: h, Addr: netip.AddrPortFrom(addr, uint16(port)), Machine: machines[p.Placement[i]]}
 	}
 	return nodes, nil
 }

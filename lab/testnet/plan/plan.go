@@ -157,6 +157,8 @@ func (p *Plan) check() error {
 		return errors.New("a network needs three relays or more, with an entry and an exit among them")
 	case len(p.OfKind(scenario.Destination)) == 0:
 		return errors.New("a network needs a destination")
+	case len(p.Peers()) > 0 != (len(p.OfKind(scenario.Service)) > 0):
+		return errors.New("destinations with zones need a service, and a service needs them")
 	case len(p.Hosts) > maxHosts:
 		return fmt.Errorf("a network has at most %d hosts", maxHosts)
 	case p.BundleTCP && !p.Bundles:

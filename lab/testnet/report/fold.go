@@ -87,6 +87,9 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 	} else if fate.Abandoned && m.Small {
 		f.Abandoned++
 	}
+	if f.plan.Hosts[s.Destination].Zone != "" {
+		f.addReplicated(s, m, fate)
+	}
 	if !m.Small {
 		f.Waits.of(Attachments).AddWait(wait)
 		f.Rates.Add(rate)

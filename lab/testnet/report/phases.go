@@ -40,6 +40,7 @@ type Phase struct {
 	Attachments    figures.Waits  `json:"attachments"`
 	BulkAnswered   float64        `json:"share_of_attachment_bytes_answered"`
 	Windows        []Window       `json:"by_10_s"`
+	Replicated     Replicated     `json:"replicated_inbox,omitzero"`
 
 	Broken       int            `json:"circuits_broken"`
 	BrokenIntact map[string]int `json:"broken_with_ends_intact"`
@@ -108,15 +109,16 @@ type Break struct {
 
 // phaseTraffic is a record's part of a Phase.
 type phaseTraffic struct {
-	Waits              Histograms[Class]
-	Warm, Intact       Histograms[int] // by window
-	Floors             figures.Histogram
-	Offered, Carried   float64
-	Bulk, BulkAnswered float64
-	Broken             int
-	BrokenIntact       map[string]int
-	Slow               map[int]int // by host
-	Spent              spending
+	Waits                 Histograms[Class]
+	Warm, Intact          Histograms[int] // by window
+	Floors                figures.Histogram
+	Offered, Carried      float64
+	Bulk, BulkAnswered    float64
+	PeersSmall, PeersBulk float64 `json:",omitempty"` // answered by the replicated inbox
+	Broken                int
+	BrokenIntact          map[string]int
+	Slow                  map[int]int // by host
+	Spent                 spending
 }
 
 // phasesTraffic makes each phase's on first use.
@@ -139,6 +141,7 @@ func (t *phaseTraffic) merge(other *phaseTraffic) {
 	t.Floors.Merge(other.Floors)
 	t.Offered, t.Carried = t.Offered+other.Offered, t.Carried+other.Carried
 	t.Bulk, t.BulkAnswered, t.Broken = t.Bulk+other.Bulk, t.BulkAnswered+other.BulkAnswered, t.Broken+other.Broken
+	t.PeersSmall, t.PeersBulk = t.PeersSmall+other.PeersSmall, t.PeersBulk+other.PeersBulk
 	addCounts(t.BrokenIntact, other.BrokenIntact)
 	addCounts(t.Slow, other.Slow)
 	t.Spent.merge(other.Spent)
@@ -222,7 +225,7 @@ func (t *phaseTraffic) sum(p *plan.Plan, phase plan.Phase, length time.Duration)
 		Warm: t.Warm.all().Waits(), Settled: t.Waits[Settled].Waits(), ColdFirst: t.Waits[ColdFirst].Waits(), Intact: t.Intact.all().Waits(),
 		PathFloor:   figures.Spread{P50: t.Floors.Quantile(0.5), P99: t.Floors.Quantile(0.99)},
 		Attachments: t.Waits[Attachments].Waits(), BulkAnswered: figures.Ratio(t.BulkAnswered, t.Bulk),
-		Broken: t.Broken, BrokenIntact: t.BrokenIntact,
+		Broken: t.Broken, BrokenIntact: t.BrokenIntact, Replicated: t.replicated(length),
 	}
 	for i := 0; time.Duration(i)*window < length; i++ {
 		s.Windows = append(s.Windows, Window{s.FromSecond + float64(i)*window.Seconds(), t.Warm[i].Waits().P99, t.Intact[i].Waits().P99})
@@ -262,6 +265,12 @@ func (r *Report) phaseTable(b *figures.Page) {
 	row("ends intact, p99", "v", func(p Phase) any { return p.Intact.P99 })
 	row("in the worst 10 s", "v", func(p Phase) any { return p.worstWindow().Intact })
 	row("ends intact, p99.9", "v", func(p Phase) any { return p.Intact.P999 })
+	if slices.ContainsFunc(r.Phases, func(p Phase) bool { return p.Replicated.Receipts.Count > 0 }) {
+		row("replicated inbox: small", ".0f", func(p Phase) any { return p.Replicated.SmallPerSecond })
+		row("its attachments (Mbit/s)", ".0f", func(p Phase) any { return p.Replicated.BulkMbit })
+		row("its receipts' p99", "v", func(p Phase) any { return p.Replicated.Receipts.P99 })
+		row("its idle replies' p99", "v", func(p Phase) any { return p.Replicated.IdleReplies.P99 })
+	}
 	row("circuits broken", "d", func(p Phase) any { return p.Broken })
 	row("with their ends intact", "d", func(p Phase) any { return total(p.BrokenIntact) })
 	row("reorder memory (MB)", ".0f", func(p Phase) any { return float64(p.Reorder) / 1e6 })

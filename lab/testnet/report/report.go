@@ -169,7 +169,7 @@ func merge(p *plan.Plan, records []*Record) (*Record, error) {
 	// Without a client's or an inbox's side, the other side's history would prove nothing.
 	for host, h := range p.Hosts {
 		machine := p.Placement[host]
-		if !seen[machine] && (h.Kind == scenario.Client || h.Kind == scenario.Destination) {
+		if !seen[machine] && h.Kind != scenario.Relay && h.Kind != scenario.Authority {
 			all.Problems = append(all.Problems, fmt.Sprintf("machine %d, which ran %s, has no record, so the check is incomplete", machine, h.Name))
 		}
 	}

@@ -48,7 +48,7 @@ func (r *Report) Text() string {
 	b.Line("streams ended: %s", list(r.Circuits.StreamsEnded))
 	c := r.Cost
 	b.Line("per Gbit/s: %.1f cores (relays %.1f, clients %.1f, inboxes %.1f), %.0f datagrams a second",
-		c.Cores, c.CoresByKind[scenario.Relay], c.CoresByKind[scenario.Client], c.CoresByKind[scenario.Destination], c.Datagrams)
+		c.Cores, c.CoresByKind[scenario.Relay], c.CoresByKind[scenario.Client], c.CoresByKind[scenario.Destination]+c.CoresByKind[scenario.Service], c.Datagrams)
 	b.Line("the rig's cores per Gbit/s: switches %.2f, supervisors %.2f; hosts, rig and all else on the machines %.1f, of which %.1f were stolen", c.Switches, c.Supervisors, c.AllCores, c.Stolen)
 	r.memoryLine(&b)
 	r.machineLines(&b)

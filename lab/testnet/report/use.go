@@ -94,7 +94,7 @@ func (r *Report) addUse(p *plan.Plan, all *Record) {
 		r.Memory[kind] = Memory{figures.Quantile(sizes, 0.5), figures.Quantile(sizes, 1)}
 	}
 	cores := r.Cost.CoresByKind
-	r.Cost.Cores = cores[scenario.Relay] + cores[scenario.Client] + cores[scenario.Destination]
+	r.Cost.Cores = cores[scenario.Relay] + cores[scenario.Client] + cores[scenario.Destination] + cores[scenario.Service]
 	r.Relays, r.WirePerPayload, r.ResentShare = figures.SummariseRelays(relays), figures.Ratio(wire, all.Traffic.Answered), relayed.resentShare()
 	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
 		if length, sum := all.Periods[epoch], sums[epoch]; length >= time.Second/2 { // a sliver says nothing
