@@ -18,8 +18,8 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/machine"
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica"
-	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
@@ -35,7 +35,8 @@ const (
 	peerFileText = "peer %d of %d, with %d shards"
 
 	defaultPeerPort = "7402"
-	shardsPerPeer   = 2
+	// Init writes newShards. Settings that name no number keep the shardsPerPeer that they have always meant.
+	newShards, shardsPerPeer = 24, 2
 	// replicaDescriptors covers the logs, and the connections that have yet to show that they are a peer's.
 	replicaDescriptors = 512
 )
@@ -53,27 +54,60 @@ func withPeerPort(peer string) string {
 	return net.JoinHostPort(strings.Trim(peer, "[]"), defaultPeerPort)
 }
 
+// parsePeer reads HOST[:PORT][=ZONE].
+func parsePeer(peer string) plan.Machine {
+	address, zone, _ := strings.Cut(peer, "=")
+	return plan.Machine{Address: withPeerPort(address), Zone: strings.ToLower(strings.TrimSpace(zone))}
+}
+
+func formatPeer(m plan.Machine) string { return strings.TrimSuffix(m.Address+"="+m.Zone, "=") }
+
 // completePeers is the part of complete that is about replicas and shards.
 func (c *Config) completePeers() error {
-	c.Peers, c.Peer = slices.Clone(c.Peers), withPeerPort(c.Peer)
+	c.Peers, c.Peer = slices.Clone(c.Peers), parsePeer(c.Peer).Address
+	var addresses []string
+	zoned := 0
 	for i, peer := range c.Peers {
-		if c.Peers[i] = withPeerPort(peer); message.CheckHostPort(c.Peers[i]) != nil {
-			return fmt.Errorf("peers has %q: want HOST or HOST:PORT", peer)
-		} else if slices.Contains(c.Peers[:i], c.Peers[i]) {
+		m := parsePeer(peer)
+		if message.CheckHostPort(m.Address) != nil {
+			return fmt.Errorf("peers has %q: want HOST or HOST:PORT, and perhaps =ZONE", peer)
+		} else if slices.Contains(addresses, m.Address) {
 			return fmt.Errorf("peers has %q twice", peer)
-		} else if c.Peers[i] == c.addressOfPeer(i) {
+		} else if m.Address == c.placeOf(m.Address) {
 			return fmt.Errorf("peers has %q, whose port is the one for sources: leave it out, or give another", peer)
+		} else if m.Zone != "" {
+			zoned++
 		}
+		c.Peers[i], addresses = formatPeer(m), append(addresses, m.Address)
 	}
 	switch c.Shards = cmp.Or(c.Shards, min(shardsPerPeer*len(c.Peers), store.MaxShards)); {
-	case c.isReplicated() && (len(c.Peers) < 3 || len(c.Peers) > mesh.MaxMachines):
-		return fmt.Errorf("peers takes from 3 to %d machines, since two must outvote a third", mesh.MaxMachines)
+	case c.isReplicated() && (len(c.Peers) < 3 || len(c.Peers) > plan.MaxMachines):
+		return fmt.Errorf("peers takes from 3 to %d machines, since two must outvote a third", plan.MaxMachines)
 	case c.Shards < 0 || c.Shards > store.MaxShards:
 		return fmt.Errorf("shards = %d: want 1 to %d", c.Shards, store.MaxShards)
-	case c.Peer != "" && !slices.Contains(c.Peers, c.Peer):
+	case zoned > 0 && zoned < len(c.Peers):
+		return errors.New("peers gives only some machines a zone: give each one, or none")
+	case c.Peer != "" && !slices.Contains(addresses, c.Peer):
 		return fmt.Errorf("peer = %q: want one of peers", c.Peer)
+	case c.isReplicated():
+		if _, err := plan.First(c.founders(), c.Shards); err != nil {
+			return fmt.Errorf("peers: %w", err)
+		}
 	}
 	return nil
+}
+
+func (c Config) founders() (machines []plan.Machine) {
+	for _, peer := range c.Peers {
+		machines = append(machines, parsePeer(peer))
+	}
+	return machines
+}
+
+// firstMap is the map that completed settings give.
+func (c Config) firstMap() plan.Map {
+	first, _ := plan.First(c.founders(), c.Shards) // completePeers has checked it
+	return first
 }
 
 func (c Config) isReplicated() bool { return len(c.Peers) > 0 }
@@ -81,12 +115,14 @@ func (c Config) isReplicated() bool { return len(c.Peers) > 0 }
 // isAlone reports whether no other process can serve the inbox.
 func (c Config) isAlone() bool { return !c.isReplicated() }
 
-// addressOfPeer returns where exits reach a peer, unless it is told otherwise.
-func (c Config) addressOfPeer(place int) string {
-	host, _, _ := net.SplitHostPort(c.Peers[place])
+// placeOf returns where exits reach the machine that has an address among the peers, unless it is told otherwise.
+func (c Config) placeOf(peer string) string {
+	host, _, _ := net.SplitHostPort(peer)
 	_, port, _ := net.SplitHostPort(c.Listen)
 	return net.JoinHostPort(host, port)
 }
+
+func (c Config) addressOfPeer(place int) string { return c.placeOf(parsePeer(c.Peers[place]).Address) }
 
 const peersTemplate = `
 # The machines that hold the replicas, as they reach each other. An address may
@@ -121,7 +157,7 @@ func (c Config) possiblePeers() (places []int, _ error) {
 		return nil, fmt.Errorf("the store was made for %d peers and %d shards, and those numbers cannot change: mend %s", peers, shards, ConfigFile)
 	}
 	for place, peer := range c.Peers {
-		if (own == 0 || own == place+1) && (c.Peer == "" || c.Peer == peer) {
+		if (own == 0 || own == place+1) && (c.Peer == "" || c.Peer == parsePeer(peer).Address) {
 			places = append(places, place)
 		}
 	}
@@ -139,16 +175,17 @@ func (c Config) keepPeer(place int) error {
 // a loopback address, which peers on other machines cannot reach, so the machine then listens on every interface.
 func (c Config) listenAddressOfPeer(ctx context.Context, place int, lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)) string {
 	isElsewhere := func(peer string) bool {
-		host, _, _ := net.SplitHostPort(peer)
+		host, _, _ := net.SplitHostPort(parsePeer(peer).Address)
 		found, _ := lookUp(ctx, "ip", host) // a name that fails is not in the hosts file
 		return !slices.ContainsFunc(found, netip.Addr.IsLoopback)
 	}
-	host, port, _ := net.SplitHostPort(c.Peers[place])
+	address := parsePeer(c.Peers[place]).Address
+	host, port, _ := net.SplitHostPort(address)
 	isName := host != "localhost" && net.ParseIP(host) == nil
 	if c.Peer != "" || isName && !isElsewhere(c.Peers[place]) && slices.ContainsFunc(c.Peers, isElsewhere) {
 		return ":" + port
 	}
-	return c.Peers[place]
+	return address
 }
 
 // listenAsPeer finds out which peer this process is: the first at whose address it can listen.
@@ -221,11 +258,11 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	own.Settings, own.OnSettings = c.settings(), limits.hear
 	own.LogMemory = c.budget().logs / int64(c.embeddedStores())
 	for _, peer := range c.Peers {
-		own.Machines = append(own.Machines, replica.Machine{Address: peer, Key: key.ID()})
+		own.Machines = append(own.Machines, replica.Machine{Address: parsePeer(peer).Address, Key: key.ID()})
 	}
 	own.Name, own.NameKey = store.Name, store.NameKey()
 	own.BeginsEmpty, own.Restore, own.SharedKey = c.beginsEmpty, restore, c.peersKey
-	for shard, places := range replica.Place(len(c.Peers), c.Shards) {
+	for shard, places := range c.firstMap().Seats {
 		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})
 	}
 	c.Logger.Info("this machine is one of the inbox's peers", "peer", self+1, "of", len(c.Peers))

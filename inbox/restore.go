@@ -126,7 +126,7 @@ func (d *storeDraft) heldShards(ctx context.Context) ([]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	for shard, places := range replica.Place(len(d.Peers), d.Shards) {
+	for shard, places := range d.firstMap().Seats {
 		holds[shard] = slices.Contains(places[:], self)
 	}
 	return holds, d.keepPeer(self)

@@ -14,7 +14,6 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
-	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/base/proof"
@@ -39,7 +38,7 @@ func (c Config) embeddedStores() int {
 		return max(1, c.Shards)
 	}
 	held := make([]int, len(c.Peers))
-	for _, places := range replica.Place(len(c.Peers), c.Shards) {
+	for _, places := range c.firstMap().Seats {
 		for _, place := range places {
 			held[place]++
 		}

@@ -76,8 +76,8 @@ type inboxInitCommand struct {
 	API       string   `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default: 127.0.0.1:7401)."`
 	PlainAPI  bool     `name:"plain-api" help:"Allow an API address outside loopback, although the API has no TLS."`
 	Reporters string   `placeholder:"[HOST]:PORT" help:"Where to listen for reporters on their own machines (default: nowhere)."`
-	Peers     []string `placeholder:"HOST[:PORT]" help:"Replicate the store on these three or more machines (default port: 7402). Copy the folder to each."`
-	Shards    int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: two for each peer)."`
+	Peers     []string `placeholder:"HOST[:PORT][=ZONE]" help:"Replicate the store on these three or more machines (default port: 7402). Copy the folder to each."`
+	Shards    int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: 24 with peers)."`
 }
 
 func (c *inboxInitCommand) Validate() error {
