@@ -12,7 +12,7 @@
 | Two replicas do without the third once its lease has ended or it has stepped aside, and both offers have stood at one time. | `pair.go` | One death stops the group. |
 | A leader has one uncommitted entry at most, and every reference to an entry carries its digest. | `forks.go` | Two entries with one term and index pass for the same. |
 | A read waits for the entry that is in the log as its round is answered. | `serve.go` | A leader that went back in mid-commit hides a write that it had confirmed. |
-| A snapshot carries the entries from which two went on without a third, and a replica whose commit does not fit them halts. | `leaps.go` | [A returning disk is overwritten](bugs/returning-disk-is-overwritten.md), or its state diverges. |
+| Greetings, probes and snapshots carry the entries from which two went on without a third. A replica whose history does not fit them has no link, and halts. | `leaps.go` | [A returning disk is overwritten](bugs/returning-disk-is-overwritten.md), or its state diverges. |
 
 A replica steps aside when it stops, is slow, is far behind, or has lost its link to the leader. So a restart costs no wait. One that is out takes only committed entries.
 A fork is noticed, and not prevented. Only one of two rivals can be committed, since no replica hears of both. The three logs' ends show which one lost, and a replica drops that one.

@@ -15,6 +15,10 @@ A copy without its times, as by `cp -r`, still serves. Its births are later than
 **When they part.** A source that was given a mark after the snapshot, shows that as it connects, and the inbox is then held. So does a service that has read a horizon since, until new messages have passed that place.
 A reply whose source was away leaves no trace anywhere.
 
+**One copy may be left, and not know.** A leader crashes for good just after it has written an entry, the third replica is behind, and the operator runs `inbox resume --without`.
+In one history the second replica never had the entry, and the leader must catch up by itself if it ever returns. In the other it had, a receipt left, and its machine then went back to a snapshot. The leader should [halt and keep the entry](returning-disk-is-overwritten.md).
+All three disks are the same in both, since a commit is synced only with the next entry. The source of that message is told of its loss (`TestKnownBugEveryCopyIsGoneButAnUnsureOne`).
+
 **The alternative** is to hold every store whose proof in memory is missing. That needs an operator after each power cut.
 
 **Test.** `TestKnownBugEveryCopyIsGone`.

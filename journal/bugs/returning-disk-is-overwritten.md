@@ -1,6 +1,6 @@
 # A returning disk is overwritten after the other two went on from less
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a tester of replicas, with real processes, in two runs of two.
 
@@ -11,15 +11,28 @@ In the simulation, 300 writes were enough. With one write and a cut of the log, 
 
 **Cause.** A replica compared each entry with its own commits, but no snapshot. It took any entry for one that it had if the index was no later than its commit.
 
-**Fix.** Terms leap when two go on without a third, so the log shows from which entry they did. Each replica keeps those *leaps* when it cuts its log, and a snapshot's first piece carries them (`leaps.go`).
-A replica whose commit does not fit a leap halts with `ErrStray` before it takes anything. A leap with evidence of a loss is far longer than others, and drawn, since the third may have leapt too. The latest 1,024 leaps are kept.
-A halt counts as a death. If it comes while a peer is greeting the others anew, the shard waits until the halted replica is refilled, as it did in one simulated return.
+**Fix.** Terms leap when two go on without a third, so the log shows from which entry they did. Each replica keeps the latest 1,024 of those *leaps* when it cuts its log (`leaps.go`).
+One test says whether a history strays from some leaps, and it is made wherever two histories meet: at a greeting, at a leader's probe and at a snapshot's first piece. No link outlasts the commit of a leap.
 
-**Tests.** `TestAReturningDiskKeepsWhatItsPeersGaveUp` and `TestAReturningDiskCatchesUpIfNothingWasGivenUp`, each after 0, 1, 2 and 300 writes, with cuts and refills. The fix has not been tried with real processes.
+- A history strays if its commit does not fit a leap, or lies past the leap's place without having that leap. The second half does not depend on which side has the later term.
+- A leap with evidence of a loss is far longer than others. After such a leap the log's last entry counts too, unless a later leader had already done without it.
+- Replicas of which one strays from the other have no link, just like those of different stores. The stray one halts with `ErrStray`. If each strays from the other, the one halts that the third has disowned too.
 
-**What stays.** That an entry was committed is synced only after the receipt, as with the next entry. If the machine crashes in between, and that entry is all that the others gave up, it looks like a write that nobody was told of, and is replaced. The states do not diverge.
-`TestKnownBugReturningDiskLosesItsLastWrite` shows it, and [the manual](../../docs/operating-replicas.md#a-disk-that-has-what-the-others-lack) says to copy the folder first.
-The fix to try is to mark a leap that ended in a hold, and to halt on any entry past such a leap. That would also halt some replicas that have nothing saved to keep.
+**The first fix** compared only commits, and only with a leader's snapshot. It left two cases.
 
-If both sides leapt with evidence of a loss, the third may have the later term. A start without a reboot skips `strays`, so the third can then be elected. Its peers then halt in its place, with their disks whole: at an entry that differs, or on finding that the leader's log ends before their commit.
-`TestKnownBugReturningDiskWinsAfterTwoLosses` shows it. The fix to try is to compare leaps in every vote.
+- That an entry was committed is synced only with the next entry. So a machine that crashed just after its last receipt took that write for one that nobody was told of, and let it be replaced.
+- If both sides had leapt, the third could have the later term and be elected. Its peers then halted in its place.
+
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| Compare leaps in every vote | Not built. The third's term would still depose the leader, and its log's end would become the others' floor, so nobody would ask for a vote. A refused link keeps both out, and the two now serve on while the third halts. |
+| Sync the commit before the receipt | Not built. Every receipt would wait for a second sync. |
+| Count the last entry after every leap | Not built. After a plain power cut under load, a leader often has an entry that no follower has, and each such machine would need a refill. [What that leaves](every-copy-is-gone.md) needs a survivor that went back without a trace. |
+| Draw every leap | Tried, so that two sides' leaps differ. The survivors then have different terms, and `TestTheOperatorLetsTwoSurvivorsGoOn` waited for one more election. A short leap now depends on which replica is left out. |
+
+**Cost.** After a hold, a returning leader halts for a last write that it may never have confirmed. A greeting has 26 more bytes, and each of Raft's messages 2.
+
+**Tests.** All are in `leaps_test.go`. They try 0, 1, 2 and 300 later writes with cuts and refills, each mix of evidence on the two sides with three ways to return, and a return in mid-leap.
+`TestAReturningDiskCatchesUpIfNothingWasGivenUp` and `TestAWriteThatALaterLeaderHadReplacedHaltsNobody` show who does not halt.

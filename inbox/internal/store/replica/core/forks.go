@@ -67,16 +67,19 @@ func (r *Replica) hasGoneBack(peers tip) bool {
 
 // fits compares a leader's message with the log, and reports whether Raft may have it. The digest is that of the entry
 // before those of an append, or of the one that a heartbeat commits.
-func (r *Replica) fits(m *pb.Message, digest uint64, leadersEnd tip) bool {
+func (r *Replica) fits(m *pb.Message, f frame) bool {
 	if !isLeaders(m) {
 		return true
 	} else if r.Flush(); r.node == nil || m.GetTerm() < r.log.Term {
 		return true
-	} else if commit := r.log.at(r.log.Commit); commit.Term < m.GetTerm() && commit.Index > leadersEnd.Index {
+	} else if commit := r.log.at(r.log.Commit); commit.Term < m.GetTerm() && commit.Index > f.stamp.End.Index {
 		r.halt(ErrStray) // Raft would acknowledge that leader's next entries unseen
 		return false
+	} else if len(f.leaps) > 0 && r.log.history().straysFrom(f.leaps) {
+		r.halt(ErrStray)
+		return false
 	}
-	first := tip{raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}, digest}
+	first := tip{raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}, f.digest}
 	if m.GetType() == pb.MsgHeartbeat {
 		if first.Index = m.GetCommit(); !r.log.holdsTip(first) {
 			m.Commit = nil

@@ -18,7 +18,7 @@ const (
 )
 
 // A frame is its kind, its link, the length of its fixed part in one byte, that part, and then any
-// entries, or leaps and writes. A reader skips kinds that it does not know, and additions to a fixed part.
+// leaps, and entries or writes. A reader skips kinds that it does not know, and additions to a fixed part.
 const (
 	kindDial = iota + 1
 	kindGreeting
@@ -41,7 +41,7 @@ type frame struct {
 	message  *pb.Message
 	digest   uint64 // see fits
 	piece    piece
-	leaps    []leap // the sender's, with a first piece
+	leaps    []leap // the sender's, with a greeting, a leader's probe or a first piece
 	writes   []byte // the piece's
 	receipt  receipt
 }
@@ -80,6 +80,10 @@ func (f *frame) fixed(fields *raftFields) any {
 	return &struct{}{}
 }
 
+func (f *frame) hasLeaps() bool {
+	return f.kind == kindGreeting || f.kind == kindRaft || f.kind == kindPiece
+}
+
 func (f frame) encode() []byte {
 	var fields raftFields
 	m, size := f.message, 2*overhead+len(f.writes)
@@ -98,7 +102,7 @@ func (f frame) encode() []byte {
 	b, _ = binary.Append(append(b, 0), binary.BigEndian, f.fixed(&fields)) // each has a fixed size
 	b, _ = binary.Append(b, binary.BigEndian, &f.stamp)
 	b[frameHeader-1] = byte(len(b) - frameHeader)
-	if f.kind == kindPiece {
+	if f.hasLeaps() {
 		b = appendLeaps(b, f.leaps)
 	}
 	return append(raftlog.AppendEntries(b, m.GetEntries()), f.writes...)
@@ -118,12 +122,17 @@ func parseFrame(b []byte) (f frame, err error) {
 	if _, err := binary.Decode(b[frameHeader+fixed:end], binary.BigEndian, &f.stamp); err != nil {
 		return f, errFrame
 	}
+	if b = b[end:]; f.hasLeaps() {
+		if f.leaps, b, err = parseLeaps(b); err != nil {
+			return f, err
+		}
+	}
 	switch f.kind {
 	case kindRaft:
 		f.digest = fields.Digest
-		f.message, err = fields.message(b[end:])
+		f.message, err = fields.message(b)
 	case kindPiece:
-		f.leaps, f.writes, err = parseLeaps(b[end:])
+		f.writes = b
 	}
 	return f, err
 }

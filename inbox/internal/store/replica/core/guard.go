@@ -69,11 +69,11 @@ func (r *Replica) saveToken(token raftlog.Token) {
 	}
 }
 
-// readGreeting is rules 2 to 5, and 7. It refuses the link to a replica of another store.
+// readGreeting is rules 2 to 5, and 7. It refuses the link to a replica of another store, or of another history.
 func (r *Replica) readGreeting(p *peer, f frame) {
 	g := f.greeting
-	p.holds, p.heldOfThird = g.holding(), g.ThirdsPass
-	if p.foreign = r.holding().excludes(p.holds); p.foreign {
+	p.holds, p.heldOfThird = g.holding(f.leaps), g.ThirdsPass
+	if p.foreign = r.holding().excludes(p.holds) || r.hasParted(p); p.foreign {
 		p.met, p.floor, p.end = false, tip{}, tip{}
 		r.joinIfMet()
 		return

@@ -3,27 +3,29 @@ package core
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"lanternpost/inbox/internal/store/replica/raftlog"
 )
 
 // Two replicas that go on without a third may give up commits that only the third has. Their terms then leap, so their log
-// shows where that was. Each leap outlasts the log's cuts, and is passed on with every snapshot. So a replica can compare
-// its commit with a leader's history before it takes a snapshot, just as it does before it takes an entry.
+// shows where that was. Each leap outlasts the log's cuts. Greetings carry the leaps, and so does all with which a leader
+// begins to change a log. Replicas of which one has given up what the other keeps have no link, and the odd one halts.
 
 const (
 	termLeap = 1 << 10
+	// heldLeap is the least with evidence of a loss.
+	heldLeap = termLeap * termLeap
 	// maxLeaps are remembered, the latest.
 	maxLeaps = 1 << 10
 )
 
-// drawLeap returns how far a term leaps, so that the third's log does not win if it returns. With evidence of a loss,
-// the third may itself have leapt unseen, so this leap is far longer, and unlike any other.
-func (r *Replica) drawLeap(against Evidence) uint64 {
+// drawLeap returns how far a term leaps. The third may have leapt unseen, without another, and that leap must differ.
+func (r *Replica) drawLeap(without ID, against Evidence) uint64 {
 	if against == 0 {
-		return termLeap
+		return termLeap * without
 	}
-	return termLeap*termLeap + r.rand.Uint64N(termLeap*termLeap)
+	return heldLeap + r.rand.Uint64N(heldLeap)
 }
 
 // leap says that the entry after From is of a much later Term.
@@ -43,10 +45,14 @@ func (l leap) excludes(entry tip) bool {
 // leaps returns those of the whole history, in order.
 func (s *storage) leaps() []leap {
 	all := slices.Clone(s.cutLeaps)
-	for index := s.Cut.Index; index < s.last(); index++ {
-		if next := s.at(index + 1); next.Term >= s.at(index).Term+termLeap {
-			all = append(all, leap{s.tipAt(index), next.Term})
+	for from := s.Cut; from.Index < s.last(); {
+		next := s.Cut.Index + 1 + uint64(sort.Search(len(s.entries), func(i int) bool { return s.entries[i].GetTerm() > from.Term }))
+		if next > s.last() {
+			break
+		} else if s.at(next).Term >= from.Term+termLeap {
+			all = append(all, leap{s.tipAt(next - 1), s.at(next).Term})
 		}
+		from = s.at(next)
 	}
 	return all[max(0, len(all)-maxLeaps):]
 }
@@ -56,10 +62,52 @@ func leapsThrough(all []leap, entry raftlog.Position) []leap {
 	return slices.DeleteFunc(all, func(l leap) bool { return l.From.Index >= entry.Index })
 }
 
-// straysFrom reports whether this replica has a commit that a leader with some leaps has given up.
-func (r *Replica) straysFrom(leaders []leap) bool {
-	commit := r.log.tipAt(r.log.Commit)
-	return slices.ContainsFunc(leaders, func(l leap) bool { return l.excludes(commit) })
+// history is what replicas of one store compare. Its leaps are committed.
+type history struct {
+	commit, end tip
+	leaps       []leap
+}
+
+func (s *storage) history() history {
+	return history{s.tipAt(s.Commit), s.tip(), leapsThrough(s.leaps(), s.at(s.Commit))}
+}
+
+// straysFrom reports whether a history keeps an entry that another's leaps have given up. That an entry is committed
+// is synced only with the next. So after evidence of a loss, one that may have been committed is kept too.
+func (h history) straysFrom(others []leap) bool {
+	return h.commit.Index > 0 && slices.ContainsFunc(others, func(l leap) bool {
+		held := l.Term >= l.From.Term+heldLeap
+		return l.excludes(h.commit) || h.bypasses(l) || held && l.excludes(h.end) && !h.end.Before(l.From.Position)
+	})
+}
+
+// bypasses reports whether a history has gone on from a leap's place without that leap.
+func (h history) bypasses(l leap) bool {
+	forgotten := len(h.leaps) > maxLeaps/2 && l.From.Index < h.leaps[0].From.Index
+	return h.commit.Index > l.From.Index && !forgotten &&
+		!slices.ContainsFunc(h.leaps, func(own leap) bool { return own.Term == l.Term && own.From.Position == l.From.Position })
+}
+
+// disowns reports whether one replica has given up what another of its store keeps.
+func (h holding) disowns(other holding) bool {
+	return h.origin == other.origin && !h.excludes(other) && other.history.straysFrom(h.history.leaps)
+}
+
+// hasParted compares a peer's greeting with this replica's history, and halts the one whose entries were given up.
+// If each has given up the other's, the third decides.
+func (r *Replica) hasParted(p *peer) bool {
+	own := r.holding()
+	own.history = r.log.history()
+	disowned, disowns := p.holds.disowns(own), own.disowns(p.holds)
+	if disowned && (!disowns || r.other(p).holds.disowns(own)) {
+		r.halt(ErrStray)
+	}
+	return disowned || disowns
+}
+
+// hasLeaptSince reports whether a link's greetings may lack a leap.
+func (r *Replica) hasLeaptSince(p *peer) bool {
+	return r.log.at(r.log.Commit).Term >= p.linkedIn+termLeap
 }
 
 func appendLeaps(b []byte, leaps []leap) []byte {

@@ -3,7 +3,6 @@ package core
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,12 +11,17 @@ import (
 
 var onlyCopy = []byte("only copy")
 
-// goOnWithout is the operator's order to the other two, and the hold that follows.
-func (s *sim) goOnWithout(away *machine, against Evidence) {
+// order is the operator's to the other two.
+func (s *sim) order(away *machine, against Evidence) {
 	a, b := away.others()
 	s.pass(7 * time.Second)
 	a.replica.GoOnWithout(away.id, against)
 	b.replica.GoOnWithout(away.id, against)
+}
+
+// goOnWithout is that order, and the hold that follows.
+func (s *sim) goOnWithout(away *machine, against Evidence) {
+	s.order(away, against)
 	if !s.await(10*time.Second, func() bool { return s.leader() != nil }) {
 		s.fail("nobody leads")
 		return
@@ -25,8 +29,8 @@ func (s *sim) goOnWithout(away *machine, against Evidence) {
 	s.leader().replica.NoteHeld(s.leader().shown.Term)
 }
 
-// giveUp has two replicas commit some writes. The first dies, the second loses its disk, and the operator goes on.
-func (s *sim) giveUp(writes int, away, emptied, behind *machine, die func()) {
+// loseTwo has two replicas commit some writes. The first dies, and the second loses its disk.
+func (s *sim) loseTwo(writes int, away, emptied, behind *machine, die func()) {
 	s.pass(time.Second)
 	shared := s.latest
 	behind.cutOff(time.Hour)
@@ -39,6 +43,10 @@ func (s *sim) giveUp(writes int, away, emptied, behind *machine, die func()) {
 	clear(s.digests)
 	emptied.startOn(newDisk())
 	s.isolate(behind, emptied, 0)
+}
+
+func (s *sim) giveUp(writes int, away, emptied, behind *machine, die func()) {
+	s.loseTwo(writes, away, emptied, behind, die)
 	s.goOnWithout(away, WentBack)
 }
 
@@ -85,13 +93,11 @@ func afterEachSequel(t *testing.T, history func(s *sim, away, a, b *machine, seq
 
 // expectStray waits for a replica that has returned to halt, and then refills it as the manual says.
 func (s *sim) expectStray(away *machine) {
-	s.await(20*time.Second, func() bool { return away.replica.halted != nil })
-	stray := errors.Is(away.replica.halted, ErrStray)
-	if stray {
-		s.failure = nil // the simulation takes any halt for a failure
-	}
+	away.disk.strays = true
+	stray := s.await(20*time.Second, func() bool { return errors.Is(away.replica.halted, ErrStray) })
 	s.expect(away.has(onlyCopy) || away.disk.holds(onlyCopy), "the only copy of a confirmed write was overwritten")
 	s.expect(stray, "it has not halted")
+	s.expect(s.commits(10*time.Second), "the other two do not serve")
 	away.startOn(newDisk())
 	s.settle()
 }
@@ -134,46 +140,122 @@ func TestAReturningDiskCatchesUpIfNothingWasGivenUp(t *testing.T) {
 	})
 }
 
-func TestAReturningDiskThatHadLeaptTooDoesNotWin(t *testing.T) {
+// The leader's power fails just after it has confirmed a write, before its disk says that the write was committed.
+func TestAReturningDiskKeepsItsVeryLastWrite(t *testing.T) {
 	t.Parallel()
-	leapOnBothSides(t, 0, (*sim).expectStray)
-}
-
-func TestHistoriesThatBothGaveUpWritesAreNotMixed(t *testing.T) {
-	t.Parallel()
-	leapOnBothSides(t, WentBack, func(s *sim, away *machine) {
-		s.pass(20 * time.Second)
-		if slices.ContainsFunc(s.machines[:], func(m *machine) bool { return errors.Is(m.replica.halted, ErrStray) }) {
-			s.failure = nil // the first failure ends the simulation, so it was this halt
-		} else {
-			s.fail("nobody has halted")
+	afterEachSequel(t, func(s *sim, away, emptied, behind *machine, sequel func()) {
+		s.giveUp(1, away, emptied, behind, away.cutPower)
+		if sequel(); s.failure == nil {
+			away.cutOff(0)
+			away.start()
+			s.expectStray(away)
 		}
-		s.expect(away.has(onlyCopy), "the only copy of a confirmed write was overwritten")
 	})
 }
 
-// leapOnBothSides goes on without one machine, and then from that machine's disk without another.
-func leapOnBothSides(t *testing.T, first Evidence, check func(s *sim, away *machine)) {
-	inCalm(t, func(s *sim, away, emptied, behind *machine) {
+// The order comes with no evidence, but one of the two has its own.
+func TestAReturningDiskKeepsALastWriteThatAnOldDiskLost(t *testing.T) {
+	t.Parallel()
+	loseALastWrite(t, func(m *machine, old *disk) { m.kill(); m.disk = old; m.start() })
+}
+
+func loseALastWrite(t *testing.T, goBack func(*machine, *disk)) {
+	inCalm(t, func(s *sim, away, a, behind *machine) {
 		s.pass(time.Second)
-		shared := s.latest
-		behind.kill()
-		s.waitsToBegin = true
-		away.startOn(away.disk.image(s.dice))
-		emptied.startOn(emptied.disk.image(s.dice))
-		s.goOnWithout(behind, first)
+		behind.cutOff(time.Hour)
+		s.expect(s.commits(5*time.Second), "the two do not serve")
+		s.pass(time.Second)
+		shared, old := s.latest, a.disk.image(s.dice)
 		s.expect(s.commit(time.Second, kv.Pair{Key: onlyCopy, Value: secret}), "nothing is committed")
-		s.pass(time.Second)
-		away.kill()
-		s.latest = shared
+		away.cutPower()
+		s.waitsToBegin, s.latest = true, shared
 		clear(s.digests)
-		emptied.startOn(newDisk())
-		behind.startOn(behind.disk.image(s.dice))
-		s.goOnWithout(away, WentBack)
-		if s.failure == nil {
-			s.missErasing(3)
-			away.start()
-			check(s, away)
+		goBack(a, old)
+		s.isolate(behind, a, 0)
+		s.goOnWithout(away, 0)
+		away.cutOff(0)
+		away.start()
+		s.expectStray(away)
+	})
+}
+
+// The third greets the two after their order, and before they have committed their leap.
+func TestADiskThatReturnsDuringALeapKeepsItsLastWrite(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, away, emptied, behind *machine) {
+		s.loseTwo(1, away, emptied, behind, away.cutPower)
+		s.order(away, WentBack)
+		s.expect(s.await(10*time.Second, func() bool { return len(behind.replica.log.leaps()) > 0 }), "nobody leaps")
+		behind.cutPower()
+		emptied.cutPower()
+		for _, m := range s.machines {
+			m.cutOff(0)
+			m.start()
 		}
+		s.expectStray(away)
+	})
+}
+
+func TestAReturningDiskThatHadLeaptTooDoesNotWin(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range map[string]func(away, a, b *machine){
+		"it restarts": func(away, _, _ *machine) { away.start() },
+		"it reboots":  func(away, _, _ *machine) { away.startOn(away.disk) },
+		"all reboot": func(away, a, b *machine) {
+			a.startOn(a.disk)
+			b.startOn(b.disk)
+			away.startOn(away.disk)
+		},
+	} {
+		for _, orders := range [][2]Evidence{{0, 0}, {0, WentBack}, {WentBack, 0}, {WentBack, WentBack}} {
+			t.Run(fmt.Sprint(name, orders), func(t *testing.T) {
+				t.Parallel()
+				inCalm(t, func(s *sim, away, a, b *machine) {
+					if s.leapOnBothSides(orders, away, a, b); s.failure == nil {
+						s.missErasing(3)
+						comeBack(away, a, b)
+						s.expectStray(away)
+					}
+				})
+			})
+		}
+	}
+}
+
+// leapOnBothSides goes on without one machine, and then from that machine's disk without another.
+func (s *sim) leapOnBothSides(orders [2]Evidence, away, emptied, behind *machine) {
+	s.pass(time.Second)
+	shared := s.latest
+	behind.kill()
+	s.waitsToBegin = true
+	away.startOn(away.disk.image(s.dice))
+	emptied.startOn(emptied.disk.image(s.dice))
+	s.goOnWithout(behind, orders[0])
+	s.expect(s.commit(time.Second, kv.Pair{Key: onlyCopy, Value: secret}), "nothing is committed")
+	s.pass(time.Second)
+	away.kill()
+	s.latest = shared
+	clear(s.digests)
+	emptied.startOn(newDisk())
+	behind.startOn(behind.disk.image(s.dice))
+	s.goOnWithout(away, orders[1])
+}
+
+// Only the last write of the latest term can have been confirmed. Any other is replaced, as Raft has it.
+func TestAWriteThatALaterLeaderHadReplacedHaltsNobody(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, away, a, b *machine) {
+		away.cutOff(time.Hour)
+		away.transact(kv.Pair{Key: onlyCopy, Value: secret})
+		s.pass(time.Second)
+		away.cutPower()
+		s.expect(s.commits(10*time.Second), "the two do not serve")
+		s.waitsToBegin = true
+		a.startOn(a.disk)
+		b.startOn(b.disk)
+		s.goOnWithout(away, WentBack)
+		away.cutOff(0)
+		away.start()
+		s.settle()
 	})
 }

@@ -188,7 +188,7 @@ func (r *Replica) GoOnWithout(id ID, against Evidence) {
 		r.keepDoubt(Doubt{max(against, r.doubt.Evidence), r.doubt.Reached, true})
 	}
 	p.givenUp, p.met, p.floor, p.report.Phase = true, false, tip{}, Unreachable
-	r.log.Term, r.log.Vote = r.log.Term+r.drawLeap(against), r.id
+	r.log.Term, r.log.Vote = r.log.Term+r.drawLeap(id, r.doubt.Evidence), r.id
 	r.save(r.file.Append, nil)
 	if r.goOut(); r.node != nil {
 		r.join()

@@ -15,10 +15,10 @@ type linkID struct{ Dialer, Acceptor uint64 }
 
 // greeting is what a replica has synced.
 type greeting struct {
-	Term     uint64
-	End      tip
-	Origin   uint64
-	Founders [3]uint64
+	Term        uint64
+	End, Commit tip
+	Origin      uint64
+	Founders    [3]uint64
 	// Echo is the last pass that the sender holds from the recipient, and ThirdsPass from the third replica.
 	Echo, ThirdsPass         uint64
 	Bound, Recovered, Doubts bool
@@ -44,6 +44,7 @@ type report struct {
 type peer struct {
 	id          ID
 	link        linkID
+	linkedIn    uint64  // the term of this replica's commit when the link began
 	greeted     bool    // on this link
 	foreign     bool    // its last greeting was of another store
 	holds       holding // by its last greeting
@@ -77,6 +78,7 @@ func (r *Replica) silent(p *peer) bool { return r.now-p.heardAt > silentTicks }
 // dropLink must follow a Flush, or what Raft has yet to send would go out on the next link.
 func (r *Replica) dropLink(p *peer) {
 	p.link, p.greeted, p.lastCopy, p.stamp, p.stopwatch = linkID{}, false, 0, stamp{}, stopwatch{}
+	p.linkedIn = r.log.at(r.log.Commit).Term
 	p.ack, p.vote, p.report.Excuses, p.report.Held = nil, nil, false, false
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
@@ -110,11 +112,12 @@ func (r *Replica) tickLink(p *peer) {
 }
 
 func (r *Replica) greet(p *peer, link linkID) {
+	past := r.log.history()
 	mine := greeting{
-		Term: r.log.Term, End: r.log.tip(), Origin: r.log.Origin, Founders: r.log.Founders, Echo: p.passes.Held, ThirdsPass: r.other(p).passes.Held,
+		Term: r.log.Term, End: past.end, Commit: past.commit, Origin: r.log.Origin, Founders: r.log.Founders, Echo: p.passes.Held, ThirdsPass: r.other(p).passes.Held,
 		Bound: r.holding().bound, Recovered: r.recovered(), Doubts: r.doubt.Evidence != 0,
 	}
-	r.world.Send(r.machineOf(p), Control, frame{kind: kindGreeting, link: link, greeting: mine}.encode())
+	r.world.Send(r.machineOf(p), Control, frame{kind: kindGreeting, link: link, greeting: mine, leaps: past.leaps}.encode())
 }
 
 func (r *Replica) send(p *peer, class Class, f frame) {
@@ -162,7 +165,7 @@ func (r *Replica) Receive(sender Machine, encoded []byte) {
 		return
 	}
 	// Its ends may be on different links after a second process has spoken for one, and a replica may be bound after its greeting.
-	if p.greeted && (f.link != p.link && r.silent(p) || r.holding().excludes(p.holds)) {
+	if p.greeted && (f.link != p.link && r.silent(p) || r.holding().excludes(p.holds) || r.hasLeaptSince(p)) {
 		r.Flush()
 		r.reopen(p)
 	}
@@ -191,7 +194,7 @@ func (r *Replica) Receive(sender Machine, encoded []byte) {
 	switch r.noteHeard(p, f.stamp); f.kind {
 	case kindRaft:
 		m := f.message
-		if m.From, m.To = new(from), new(r.id); r.sharesStore(p, m) && !r.forbids(m, f.digest) && r.fits(m, f.digest, f.stamp.End) {
+		if m.From, m.To = new(from), new(r.id); r.sharesStore(p, m) && !r.forbids(m, f.digest) && r.fits(m, f) {
 			r.takeMessage(p, m, f.stamp)
 		}
 	case kindReport:

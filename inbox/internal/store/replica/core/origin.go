@@ -30,14 +30,15 @@ type holding struct {
 	founders                 [3]uint64
 	end                      raftlog.Position
 	bound, recovered, doubts bool
+	history                  history // a peer's
 }
 
 func (r *Replica) holding() holding {
 	return holding{origin: r.log.Origin, founders: r.log.Founders, bound: r.log.Commit > 0 || r.handed.Ahead.Index > 0}
 }
 
-func (g greeting) holding() holding {
-	return holding{g.Origin, g.Founders, g.End.Position, g.Bound, g.Recovered, g.Doubts}
+func (g greeting) holding(leaps []leap) holding {
+	return holding{g.Origin, g.Founders, g.End.Position, g.Bound, g.Recovered, g.Doubts, history{g.Commit, g.End, leaps}}
 }
 
 // foundersWith fills the gaps in what one replica knows from what another does.
@@ -53,7 +54,8 @@ func (h holding) excludes(other holding) bool {
 }
 
 func (r *Replica) torn() bool {
-	return !r.holding().bound && r.peers[0].holds.excludes(r.peers[1].holds)
+	a, b := r.peers[0].holds, r.peers[1].holds
+	return !r.holding().bound && (a.excludes(b) || a.disowns(b) && b.disowns(a))
 }
 
 // identify is part of a start.

@@ -3,6 +3,7 @@ package core
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -78,7 +79,7 @@ func (s *sim) inspect(m *machine) {
 	if r.paired && !m.paired {
 		s.counts["pair"]++
 	}
-	if m.paired = r.paired; r.halted != nil {
+	if m.paired = r.paired; r.halted != nil && (!m.disk.strays || !errors.Is(r.halted, ErrStray)) {
 		s.fail("replica %d halted: %v", m.id, r.halted)
 	} else if r.log.bytes() > small.MaxLog()+4*small.Append {
 		s.fail("replica %d's log has grown to %d bytes", m.id, r.log.bytes())

@@ -24,6 +24,7 @@ type disk struct {
 	names, syncedNames map[string]*file
 	state              *memory
 	doubt              Doubt
+	strays             bool // so its replica may halt
 	// fuse counts down the operations before a crash, if it is above 0. After that, all fail.
 	fuse  int
 	blown bool

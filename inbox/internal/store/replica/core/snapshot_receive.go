@@ -60,7 +60,7 @@ func (r *Replica) sendReceipt(in *incoming) {
 
 // beginIncoming refuses a snapshot unless the log has the entry that it builds on, and lacks the one that it brings.
 func (r *Replica) beginIncoming(p *peer, first piece, leaps []leap) {
-	if r.incoming = nil; r.straysFrom(leaps) {
+	if r.incoming = nil; r.log.history().straysFrom(leaps) {
 		r.halt(ErrStray)
 		return
 	}
