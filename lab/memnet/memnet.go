@@ -64,6 +64,13 @@ func (n *Network) Inject(p Packet) {
 	}
 }
 
+// Deliver hands a datagram to its receiver at once, past all lines.
+func (n *Network) Deliver(p Packet) {
+	n.lock()
+	defer n.unlock()
+	n.datagram(p).deliver()
+}
+
 // NewAddr returns the address of a host that has not been seen before.
 func (n *Network) NewAddr() netip.AddrPort {
 	n.mu.Lock()

@@ -78,6 +78,10 @@ func newWorld(t testing.TB, config Config) *world {
 func (w *world) boot(destination program) {
 	w.destination = destination
 	w.council = newCouncil(w)
+	booted := time.Now().Add(bootTime)
+	if w.config.Prekeys {
+		w.council.collectPrekeys()
+	}
 	w.council.found()
 	for _, c := range w.changes {
 		if !c.timed {
@@ -88,7 +92,7 @@ func (w *world) boot(destination program) {
 		h.start()
 	}
 	w.running.Go(w.council.run)
-	time.Sleep(bootTime)
+	time.Sleep(time.Until(booted))
 }
 
 // startChanges plays the faults and the timed changes from now on.

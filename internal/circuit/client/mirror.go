@@ -27,6 +27,11 @@ func (u *User) KeptEntries() (ids []keys.ID) {
 	return ids
 }
 
+// DrawEntries draws the user's entries from the consensus that is held, and contacts none.
+func (u *User) DrawEntries() {
+	u.client.locked(func() { u.offered(u.client.directory.Current(), keys.ID{}) })
+}
+
 func (u *User) firstKept() *guard {
 	if i := slices.IndexFunc(u.guards, func(g *guard) bool { return !g.Until.IsZero() && !g.Left }); i >= 0 {
 		return u.guards[i]
