@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/store"
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/internal/base/config"
 )
@@ -40,8 +41,9 @@ type agreedLimits struct {
 	config  Config
 	inForce atomic.Pointer[mesh.Settings]
 
-	mu   sync.Mutex
-	told map[int]mesh.Settings // by place
+	mu       sync.Mutex
+	machines plan.Map
+	told     map[int]mesh.Settings // by number
 }
 
 func (c Config) settings() mesh.Settings {
@@ -49,7 +51,7 @@ func (c Config) settings() mesh.Settings {
 	return mesh.Settings{int64(own.Retention), int64(own.TimeStep), own.Quota, own.Capacity}
 }
 
-func (c Config) loadAgreedLimits(self int) (*agreedLimits, error) {
+func (c Config) loadAgreedLimits(m plan.Map, self int) (*agreedLimits, error) {
 	a, path := &agreedLimits{config: c, told: map[int]mesh.Settings{}}, filepath.Join(c.Dir, limitsFile)
 	text, err := os.ReadFile(path)
 	if err == nil {
@@ -58,19 +60,31 @@ func (c Config) loadAgreedLimits(self int) (*agreedLimits, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) || a.told == nil {
 		return nil, errors.Join(fmt.Errorf("%s cannot be read: delete it while the other machines run, and they will fill it", path), err)
 	}
-	maps.DeleteFunc(a.told, func(place int, _ mesh.Settings) bool { return place < 0 || place >= len(c.Peers) })
-	a.take(self, c.settings())
+	maps.DeleteFunc(a.told, func(number int, _ mesh.Settings) bool { return number < 0 || number >= len(m.Machines) })
+	a.told[self] = c.settings()
+	a.follow(m)
 	return a, nil
 }
 
-func (a *agreedLimits) take(machine int, settings mesh.Settings) {
-	a.told[machine] = settings
+// follow forgets the settings of the machines that have been removed.
+func (a *agreedLimits) follow(m plan.Map) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.machines = m
+	maps.DeleteFunc(a.told, func(number int, _ mesh.Settings) bool {
+		return number < len(m.Machines) && m.Machines[number].State == plan.Removed
+	})
+	a.agree()
+}
+
+func (a *agreedLimits) agree() {
+	largest := a.config.settings()
 	for _, other := range a.told {
-		for i := range settings {
-			settings[i] = max(settings[i], other[i])
+		for i := range largest {
+			largest[i] = max(largest[i], other[i])
 		}
 	}
-	a.inForce.Store(&settings)
+	a.inForce.Store(&largest)
 }
 
 // hear is told a machine's settings before anything else from it.
@@ -79,7 +93,9 @@ func (a *agreedLimits) hear(machine int, settings mesh.Settings) {
 	defer a.mu.Unlock()
 	if known, heard := a.told[machine]; heard && known == settings {
 		return
-	} else if a.take(machine, settings); settings != a.config.settings() {
+	}
+	a.told[machine] = settings
+	if a.agree(); settings != a.config.settings() {
 		a.config.Logger.Warn("a machine has another retention, time_step, quota or capacity, so the largest of each is in force", "peer", machine+1)
 	}
 	text, _ := json.Marshal(a.told) // it has only numbers
@@ -107,10 +123,10 @@ func (a *agreedLimits) describe() Limits {
 		all.Capacity = inForce.Capacity
 	}
 	smaller := map[string][]string{}
-	for place, peer := range a.config.Peers {
+	for place, peer := range a.machines.Machines {
 		for i, name := range limitNames {
 			if told, heard := a.told[place]; heard && told[i] < a.inForce.Load()[i] {
-				smaller[name] = append(smaller[name], peer)
+				smaller[name] = append(smaller[name], peer.Address)
 				all.Smaller = smaller
 			}
 		}

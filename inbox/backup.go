@@ -54,8 +54,9 @@ func (c Config) backupLabel() (backupLabel, error) {
 	key, err := c.storeKey(identity)
 	name := crypt.Secret(key).Derive("lanternpost backup label 1")
 	label := backupLabel{Format: backupFormat, Inbox: fmt.Sprintf("%x", name[:16]), Shards: max(1, c.Shards)}
-	if places, _ := c.possiblePeers(); len(places) == 1 { // or else it is not known
-		label.Peer = c.Peers[places[0]]
+	m := c.machines()
+	if numbers, _ := c.possiblePeers(m); len(numbers) == 1 { // or else it is not known
+		label.Peer = m.Machines[numbers[0]].Address
 	}
 	return label, err
 }

@@ -78,7 +78,10 @@ func (c Config) setOutgrownAside() error {
 		return err
 	}
 	defer empty.discard()
-	if err := empty.setOldAside(); err != nil {
+	if old, _ := partsOfStore(filepath.Join(c.Dir, storeDir)); len(old) > 0 { // or else the map has come with the folder
+		err = c.forgetChart()
+	}
+	if err := errors.Join(err, empty.setOldAside()); err != nil {
 		return err
 	} else if err := os.RemoveAll(filepath.Join(c.Dir, peerFile)); err != nil {
 		return err

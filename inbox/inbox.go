@@ -23,6 +23,7 @@ import (
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica"
+	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
@@ -40,7 +41,9 @@ type Inbox struct {
 	server   *message.Server
 	store    *store.Store
 	replicas *replica.Host // or nil
+	router   *route.Router // likewise
 	limits   *agreedLimits // likewise
+	barred   func() bool   // likewise
 	logger   *slog.Logger
 	transit  transit
 	seats    *seats
@@ -103,20 +106,42 @@ func (c Config) open(ctx context.Context) (*Inbox, error) {
 	}
 	c.sealKey = crypt.Secret(storeKey).Derive("lanternpost file seals 1")
 	c.beginsEmpty = c.beginsEmpty || made
+	if c.embeddedStores() > 1 {
+		c.tables = embedded.NewTables(c.tableDescriptors())
+	}
 	opened, err := c.openEngine(ctx)
+	var in *Inbox
+	if err == nil {
+		in, err = start(ctx, c, identity, opened, store.SystemClocks())
+	}
 	if err != nil {
+		c.tables.Close()
 		return nil, err
 	}
-	return start(ctx, c, identity, opened, store.SystemClocks())
+	closeStore := in.close
+	in.close = sync.OnceValue(func() error {
+		defer c.tables.Close()
+		return closeStore()
+	})
+	return in, nil
+}
+
+// tableDescriptors returns the budget that all the shards share.
+func (c Config) tableDescriptors() int {
+	const part = 8
+	return min(c.embeddedStores()*embedded.OpenFiles, max(embedded.OpenFiles/2, accept.Descriptors()/part))
 }
 
 // shareDescriptors returns how many connections leave the store its files, without
 // which it ends the process.
 func (c Config) shareDescriptors() (sources, service int) {
 	const spare, least = 64, 16
-	free := accept.Descriptors() - c.embeddedStores()*embedded.OpenFiles - spare
+	free := accept.Descriptors() - embedded.OpenFiles - spare
+	if stores := c.embeddedStores(); stores > 1 {
+		free = accept.Descriptors() - c.tableDescriptors() - stores*embedded.OwnFiles - spare
+	}
 	if c.isReplicated() {
-		free -= replicaDescriptors + 2*len(c.Peers)
+		free -= replicaDescriptors
 	}
 	if service = max(least, free/32); c.Reporters != "" { // whose port takes as many
 		free -= service
@@ -140,7 +165,9 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	in := &Inbox{
 		key:      identity.ID(),
 		replicas: on.host,
+		router:   on.replicas.Router,
 		limits:   on.limits,
+		barred:   c.Barred,
 		logger:   c.Logger,
 		transit:  newTransit(c.budget().transit),
 		seats:    newSeats(c.allowedConnections()),
@@ -172,7 +199,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 			return nil, errors.Join(err, on.close())
 		}
 	}
-	options.OnMissed, options.Burst = in.rechecks.add, in.seats.max/2*max(1, len(c.Peers))
+	options.OnMissed, options.Burst = in.rechecks.add, in.seats.max/2*max(1, len(c.machines().Machines))
 	if on.limits != nil {
 		options.Raise = on.limits.raise
 	}
@@ -261,7 +288,7 @@ func (in *Inbox) do(ctx context.Context, call func(context.Context) error) error
 }
 
 // Serve takes exits' connections from listener, which it closes. It returns nil
-// once the inbox is closed, and an error if another process turns out to be the peer that this one was told to be.
+// once the inbox is closed, and an error if this machine is removed, or another process turns out to be the peer that this one was told to be.
 func (in *Inbox) Serve(listener net.Listener) error {
 	defer listener.Close()
 	return in.do(context.Background(), func(ctx context.Context) error {

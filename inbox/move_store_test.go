@@ -219,7 +219,7 @@ func TestSourcesAndConsumersCarryOnAcrossABackupThatLacksNothing(t *testing.T) {
 				m.stopAll()
 				for _, p := range m.machines {
 					check(m.restore(p.config, bytes.NewReader(backup.Bytes())))
-					if held := shardsIn(filepath.Join(p.config.Dir, storeDir)); len(held) != p.config.embeddedStores() {
+					if held := shardsIn(filepath.Join(p.config.Dir, storeDir)); len(held) != 3*4/max(3, peers) {
 						t.Errorf("a machine has %v", held)
 					}
 				}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/pause"
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/message"
 )
@@ -57,11 +58,7 @@ func (in *Inbox) watchGrowth(c Config) {
 	in.entitled, in.growth = context.Background(), growthWatch{notice: c.growthNotice(), heard: func() {}}
 	if in.replicas != nil {
 		in.entitled = in.replicas.Linked()
-		for place := range c.Peers {
-			if c.addressOfPeer(place) != c.addressOfPeer(in.replicas.Self()) {
-				in.working.Go(func() { in.tellWhileMissed(c, place) })
-			}
-		}
+		in.working.Go(func() { in.followMap(c) })
 	} else if word, _ := c.readWord(presumedFile); word != "" { // checkPresumption has read it
 		entitled, end := context.WithCancelCause(context.Background())
 		var writing sync.Mutex
@@ -102,10 +99,13 @@ func (in *Inbox) hearsOfGrowth(record []byte) bool {
 	return in.entitled.Err() != nil
 }
 
-func (in *Inbox) tellWhileMissed(c Config, place int) {
+func (in *Inbox) tellWhileMissed(c Config, number int) {
 	for again := true; again; again = pause.For(in.ctx, tellEvery) {
-		if !in.replicas.Reaches(place) {
-			in.tellOfGrowth(c, c.addressOfPeer(place))
+		all := in.replicas.Map().Machines
+		if place := c.placeOf(all[number].Address); all[number].State == plan.Removed {
+			return
+		} else if !in.replicas.Reaches(number) && place != c.placeOf(all[in.replicas.Self()].Address) {
+			in.tellOfGrowth(c, place)
 		}
 	}
 }

@@ -27,7 +27,8 @@ func TestAPeerWhoseOwnNameIsLoopbackListensWhereTheOthersReachIt(t *testing.T) {
 		"b:1 debian:1 c:1":           "b:1",
 		"unknown:1 debian:1 c:1":     "unknown:1",
 	} {
-		if got := (Config{Peers: strings.Fields(peers)}).listenAddressOfPeer(t.Context(), 0, lookUp); got != want {
+		c := Config{Peers: strings.Fields(peers), Shards: 1}
+		if got := c.listenAddressOfPeer(t.Context(), c.firstMap(), 0, lookUp); got != want {
 			t.Errorf("the first of %s listens at %q, want %q", peers, got, want)
 		}
 	}

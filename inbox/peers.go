@@ -178,7 +178,7 @@ func (p *peers) count() int {
 
 func (in *Inbox) presence() presence {
 	own := presence{name: in.peers.name, place: in.peers.place, load: in.seats.taken(), room: in.seats.max}
-	if in.peers.draining.Load() || in.peers.listeners.Load() == 0 {
+	if in.peers.draining.Load() || in.peers.listeners.Load() == 0 || in.isLeaving() || in.barred != nil && in.barred() {
 		own.room = 0
 	} else if in.isSlow() {
 		own.room = max(1, own.room/slowPart)
@@ -206,7 +206,9 @@ func (in *Inbox) keepInTouch() {
 		case <-in.ctx.Done():
 			return
 		}
-		if in.isSlow() {
+		if in.isLeaving() {
+			in.drain()
+		} else if in.isSlow() {
 			slowWarnings.Do(func() {
 				in.logger.Warn("this machine is much slower than its peers, and leaves work to them; check its load, disk and network")
 			})

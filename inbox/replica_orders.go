@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"lanternpost/inbox/internal/pause"
-	"lanternpost/inbox/internal/store/replica"
 )
 
 // startTime is how long an order waits for a process that may only just have been started.
@@ -33,8 +31,8 @@ func (in *Inbox) GoOnWithout(ctx context.Context, peer string) error {
 	if in.replicas == nil {
 		return errNoPeers
 	}
-	place := slices.IndexFunc(in.replicas.Machines(), func(m replica.Machine) bool { return m.Address == withPeerPort(peer) })
-	if place < 0 {
+	place, found := in.replicas.Map().Find(withPeerPort(peer))
+	if !found {
 		return fmt.Errorf("%w: %q is not one of peers", errBadRequest, peer)
 	}
 	return in.order(ctx, func(ctx context.Context) error { return in.replicas.GoOnWithout(ctx, place) })

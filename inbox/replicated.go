@@ -20,7 +20,6 @@ import (
 	"lanternpost/inbox/internal/store/machine"
 	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica"
-	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/proof"
@@ -33,11 +32,13 @@ const (
 	// peerFile is beside the replicas, and says whose they are.
 	peerFile     = storeDir + "/peer"
 	peerFileText = "peer %d of %d, with %d shards"
+	// rostersFile has the latest roster that this machine knows of each shard whose seats have moved.
+	rostersFile = storeDir + "/rosters"
 
 	defaultPeerPort = "7402"
 	// Init writes newShards. Settings that name no number keep the shardsPerPeer that they have always meant.
 	newShards, shardsPerPeer = 24, 2
-	// replicaDescriptors covers the logs, and the connections that have yet to show that they are a peer's.
+	// replicaDescriptors covers the links, and the connections that have yet to show that they are a peer's.
 	replicaDescriptors = 512
 )
 
@@ -87,8 +88,6 @@ func (c *Config) completePeers() error {
 		return fmt.Errorf("shards = %d: want 1 to %d", c.Shards, store.MaxShards)
 	case zoned > 0 && zoned < len(c.Peers):
 		return errors.New("peers gives only some machines a zone: give each one, or none")
-	case c.Peer != "" && !slices.Contains(addresses, c.Peer):
-		return fmt.Errorf("peer = %q: want one of peers", c.Peer)
 	case c.isReplicated():
 		if _, err := plan.First(c.founders(), c.Shards); err != nil {
 			return fmt.Errorf("peers: %w", err)
@@ -125,8 +124,8 @@ func (c Config) placeOf(peer string) string {
 func (c Config) addressOfPeer(place int) string { return c.placeOf(parsePeer(c.Peers[place]).Address) }
 
 const peersTemplate = `
-# The machines that hold the replicas, as they reach each other. An address may
-# change, but not their number or order, nor the number of shards.
+# The machines with which the store began, as they reach each other. Change them
+# only with ` + "`lanternpost inbox peer`" + `. The number of shards cannot change.
 peers = %s
 shards = %d
 `
@@ -144,72 +143,97 @@ func (c Config) peersKey() (*keys.Identity, error) {
 	return keys.Load(filepath.Join(c.Dir, peersKeyFile))
 }
 
-// possiblePeers returns the places in the list that this process may have, by its settings and its disk.
-func (c Config) possiblePeers() (places []int, _ error) {
-	path := filepath.Join(c.Dir, peerFile)
+// peerLine is the text of peerFile.
+func (c Config) peerLine(number int) string {
+	line := fmt.Sprintf(peerFileText, number+1, len(c.Peers), c.Shards)
+	for _, m := range c.founders() {
+		line = strings.TrimSuffix(line+" "+m.Zone, " ")
+	}
+	return line
+}
+
+func (c Config) keepPeer(number int) error { return c.keepLine(peerFile, c.peerLine(number)) }
+
+// possiblePeers returns the numbers in a map that this process may have, by its settings and its disk.
+func (c Config) possiblePeers(m plan.Map) (numbers []int, _ error) {
+	text, err := c.readWord(peerFile)
 	var own, peers, shards int
-	if text, err := config.ReadText(path); errors.Is(err, fs.ErrNotExist) {
-		peers, shards = len(c.Peers), c.Shards
-	} else if _, unread := fmt.Sscanf(text, peerFileText, &own, &peers, &shards); err != nil || unread != nil {
-		return nil, cmp.Or(err, fmt.Errorf("%s is damaged", path))
+	_, unread := fmt.Sscanf(text, peerFileText, &own, &peers, &shards)
+	switch isFirst := m.Version == 1; {
+	case err != nil:
+		return nil, err
+	case !exists(c.Dir, peerFile):
+	case unread != nil || own < 1:
+		return nil, fmt.Errorf("%s is damaged", filepath.Join(c.Dir, peerFile))
+	case shards != c.Shards || isFirst && peers != len(c.Peers):
+		return nil, fmt.Errorf("the store was made for %d peers and %d shards: mend %s, and use `lanternpost inbox peer` to add or remove a machine", peers, shards, ConfigFile)
+	case isFirst && text != c.peerLine(own-1):
+		return nil, fmt.Errorf("the store was made with other zones: mend peers in %s, and use `lanternpost inbox peer zone` to change one", ConfigFile)
+	case own > len(m.Machines):
+		return nil, fmt.Errorf("this machine joined the inbox later, so it needs a copy of %s from another", mapFile)
 	}
-	if peers != len(c.Peers) || shards != c.Shards {
-		return nil, fmt.Errorf("the store was made for %d peers and %d shards, and those numbers cannot change: mend %s", peers, shards, ConfigFile)
-	}
-	for place, peer := range c.Peers {
-		if (own == 0 || own == place+1) && (c.Peer == "" || c.Peer == parsePeer(peer).Address) {
-			places = append(places, place)
+	for number, machine := range m.Machines {
+		if (own == number+1 || own == 0 && machine.State != plan.Removed) && (c.Peer == "" || c.Peer == machine.Address) {
+			numbers = append(numbers, number)
 		}
 	}
-	if places == nil {
+	if _, found := m.Find(c.Peer); numbers == nil && !found {
+		return nil, fmt.Errorf("peer = %q: want one of peers", c.Peer)
+	} else if numbers == nil {
 		return nil, fmt.Errorf("the store holds the replicas of peer %d, which is not %s", own, c.Peer)
 	}
-	return places, nil
+	return numbers, nil
 }
 
-func (c Config) keepPeer(place int) error {
-	return c.keepLine(peerFile, fmt.Sprintf(peerFileText, place+1, len(c.Peers), c.Shards))
-}
-
-// listenAddressOfPeer returns where this machine listens if it is that peer. Many hosts files give a machine's own name
+// listenAddressOfPeer returns where this machine listens if it is that one. Many hosts files give a machine's own name
 // a loopback address, which peers on other machines cannot reach, so the machine then listens on every interface.
-func (c Config) listenAddressOfPeer(ctx context.Context, place int, lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)) string {
-	isElsewhere := func(peer string) bool {
-		host, _, _ := net.SplitHostPort(parsePeer(peer).Address)
+func (c Config) listenAddressOfPeer(ctx context.Context, m plan.Map, number int, lookUp lookUpFunc) string {
+	isElsewhere := func(peer plan.Machine) bool {
+		host, _, _ := net.SplitHostPort(peer.Address)
 		found, _ := lookUp(ctx, "ip", host) // a name that fails is not in the hosts file
 		return !slices.ContainsFunc(found, netip.Addr.IsLoopback)
 	}
-	address := parsePeer(c.Peers[place]).Address
-	host, port, _ := net.SplitHostPort(address)
+	own := m.Machines[number]
+	host, port, _ := net.SplitHostPort(own.Address)
 	isName := host != "localhost" && net.ParseIP(host) == nil
-	if c.Peer != "" || isName && !isElsewhere(c.Peers[place]) && slices.ContainsFunc(c.Peers, isElsewhere) {
+	if c.Peer != "" || isName && !isElsewhere(own) && slices.ContainsFunc(m.Machines, isElsewhere) {
 		return ":" + port
 	}
-	return address
+	return own.Address
 }
 
-// listenAsPeer finds out which peer this process is: the first at whose address it can listen.
-func (c Config) listenAsPeer(ctx context.Context) (place int, _ net.Listener, _ error) {
-	places, err := c.possiblePeers()
+// listenAsPeer finds out which machine this process is: the first at whose address it can listen.
+func (c Config) listenAsPeer(ctx context.Context, m plan.Map) (number int, _ net.Listener, _ error) {
+	numbers, err := c.possiblePeers(m)
 	if err != nil {
 		return 0, nil, err
 	}
-	for _, place := range places {
-		listener, failure := new(net.ListenConfig).Listen(ctx, "tcp", c.listenAddressOfPeer(ctx, place, net.DefaultResolver.LookupNetIP))
+	for _, number := range numbers {
+		listener, failure := new(net.ListenConfig).Listen(ctx, "tcp", c.listenAddressOfPeer(ctx, m, number, net.DefaultResolver.LookupNetIP))
 		if err = errors.Join(err, failure); failure == nil {
-			return place, listener, nil
+			return number, listener, nil
 		}
 	}
-	switch {
+	switch own := m.Machines[numbers[0]]; {
+	case own.State == plan.Removed:
+		return 0, nil, replica.ErrRemoved
 	case c.Peer != "":
 		return 0, nil, fmt.Errorf("the peer %s cannot listen at its port, so see whether it runs already or another program has that: %w", c.Peer, err)
-	case len(places) == 1:
-		return 0, nil, fmt.Errorf("this folder's store belongs to the peer %s, which runs already or is another machine; to make another peer, copy the folder without %s/: %w", c.Peers[places[0]], storeDir, err)
+	case errors.As(err, new(*net.DNSError)) && !errors.Is(err, syscall.EADDRINUSE):
+		return 0, nil, fmt.Errorf("%w; if it is behind NAT, say which peer it is with --peer: %w", errNoName, err)
+	case len(numbers) == 1 && m.Version > 1 && !errors.Is(err, syscall.EADDRINUSE):
+		return 0, nil, fmt.Errorf("this folder's store belongs to the peer %s, which is not this machine's address; if that has changed, "+
+			"run `lanternpost inbox peer address` on another machine, and copy that one's %s here: %w", own.Address, mapFile, err)
+	case len(numbers) == 1:
+		return 0, nil, fmt.Errorf("this folder's store belongs to the peer %s, which runs already or is another machine; to make another peer, copy the folder without %s/: %w", own.Address, storeDir, err)
 	case errors.Is(err, syscall.EADDRINUSE):
 		return 0, nil, fmt.Errorf("this machine's port for peers is taken, by a peer that runs already or by another program: %w", err)
 	}
 	return 0, nil, fmt.Errorf("this machine can listen at no peer's address; if it is behind NAT, say which peer it is with --peer: %w", err)
 }
+
+// errNoName is one that Run waits out, since a name may resolve only some time after a boot.
+var errNoName = errors.New("this machine cannot listen for its peers until its name resolves")
 
 // tokenDir returns a peer's folder in memory, by which a process that restarts knows that its disk is current. Only Linux has one.
 func (c Config) tokenDir(key *keys.Identity, place int) (string, error) {
@@ -235,37 +259,44 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	if err != nil {
 		return none, err
 	}
-	self, listener, err := c.listenAsPeer(ctx)
+	chart, err := c.chart()
 	if err != nil {
 		return none, err
 	}
+	self, first, err := c.listenAsPeer(ctx, chart.Map)
+	if err != nil {
+		return none, err
+	}
+	listener := newPeerListener(first)
 	tokens, err := c.tokenDir(key, self)
 	if err == nil {
 		err = c.keepPeer(self)
 	}
 	var limits *agreedLimits
 	if err == nil {
-		limits, err = c.loadAgreedLimits(self)
+		limits, err = c.loadAgreedLimits(chart.Map, self)
 	}
 	if err != nil {
 		return none, errors.Join(err, listener.Close())
 	}
-	c.OwnAddress = cmp.Or(c.OwnAddress, c.addressOfPeer(self))
+	c.OwnAddress = cmp.Or(c.OwnAddress, c.placeOf(chart.Machines[self].Address))
 
-	own := replica.Config{Self: self, Identity: key, Listener: listener, Claimed: c.Peer != "", Files: vfs.Default, Logger: c.Logger, TokenDir: tokens}
-	own.Place = c.OwnAddress
-	own.Memory, own.Reserve = c.budget().store/int64(c.embeddedStores()), int64(c.Reserve)
+	own := replica.Config{Self: self, Identity: key, Listener: listener, Deafness: listener.trouble, Claimed: c.Peer != "", Files: vfs.Default, Logger: c.Logger}
+	own.Chart, own.KeepChart, own.Contacts, own.Place = chart, c.keepChart, c.contacts(chart.Map), c.OwnAddress
+	own.Dir, own.Rosters, own.TokenDir = c.shardDir, filepath.Join(c.Dir, rostersFile), tokens
+	own.Memory, own.LogMemory, own.Tables, own.Reserve = c.budget().store, c.budget().logs, c.tables, int64(c.Reserve)
 	own.Settings, own.OnSettings = c.settings(), limits.hear
-	own.LogMemory = c.budget().logs / int64(c.embeddedStores())
-	for _, peer := range c.Peers {
-		own.Machines = append(own.Machines, replica.Machine{Address: parsePeer(peer).Address, Key: key.ID()})
-	}
 	own.Name, own.NameKey = store.Name, store.NameKey()
 	own.BeginsEmpty, own.Restore, own.SharedKey = c.beginsEmpty, restore, c.peersKey
-	for shard, places := range c.firstMap().Seats {
-		own.Groups = append(own.Groups, replica.Placement{Machines: places, Dir: c.shardDir(shard)})
+	c.Logger.Info("this machine is one of the inbox's peers", "peer", self+1, "of", len(chart.Members()))
+	if own.Contacts != nil {
+		c.Logger.Warn("peers has an address that is not one of the inbox's machines, which only `lanternpost inbox peer` changes")
 	}
-	c.Logger.Info("this machine is one of the inbox's peers", "peer", self+1, "of", len(c.Peers))
 	host, replicas, err := machine.Start(own)
+	if settled := *c; err == nil {
+		go listener.follow(func(ctx context.Context) string {
+			return settled.listenAddressOfPeer(ctx, host.Map(), self, net.DefaultResolver.LookupNetIP)
+		})
+	}
 	return engine{host: host, replicas: replicas, limits: limits}, err
 }

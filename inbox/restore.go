@@ -79,6 +79,8 @@ func Restore(ctx context.Context, c Config, from io.Reader) error {
 	defer draft.discard()
 	if err := draft.refuseAStore(ctx); err != nil {
 		return err
+	} else if err := draft.atHome().checkPeersArePresent(); err != nil {
+		return err
 	} else if err := draft.takeFolder(ctx, label, files); err != nil {
 		return err
 	} else if err := draft.restore(ctx, label, b); err != nil {
@@ -153,7 +155,9 @@ func (d *storeDraft) restoreShard(ctx context.Context, shard int, keep bool, b *
 		case b.name != fmt.Sprintf(pageEntry, shard+1, 0):
 			err = errBadBackup
 		case keep:
-			err = d.fill(shard, func(db kv.DB) error { return cmp.Or(readPages(db), store.HoldAtStart(ctx, db, Restored)) })
+			err = d.fill(shard, func(db kv.DB) error {
+				return cmp.Or(readPages(db), store.ForgetChart(ctx, db), store.HoldAtStart(ctx, db, Restored))
+			})
 		default:
 			err = readPages(nil)
 		}

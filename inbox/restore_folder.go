@@ -111,11 +111,11 @@ func (d *storeDraft) fitSettings(ctx context.Context, label backupLabel) error {
 	if err != nil {
 		return err
 	}
-	var line []byte
+	address, line := parsePeer(d.Peers[place]).Address, []byte(nil)
 	if saved.Peer != "" || d.peer != "" {
-		d.Peer, line = d.Peers[place], fmt.Appendf(nil, "\npeer = %s\n", quote(d.Peers[place]))
+		d.Peer, line = address, fmt.Appendf(nil, "\npeer = %s\n", quote(address))
 	}
-	if saved.OwnAddress == "" || d.Peers[place] == cmp.Or(label.Peer, saved.Peer) {
+	if saved.OwnAddress == "" || address == cmp.Or(label.Peer, saved.Peer) {
 		return d.replaceSettings(line, "peer")
 	}
 	d.Logger.Warn("the settings come from the backup, without its own_address, which may be another machine's; set this machine's in " + ConfigFile)
@@ -124,24 +124,27 @@ func (d *storeDraft) fitSettings(ctx context.Context, label backupLabel) error {
 
 // HasPeers reports whether the settings name just these peers, in this order.
 func (c Config) HasPeers(peers []string) bool {
-	return slices.EqualFunc(c.Peers, peers, func(own, given string) bool { return withPeerPort(own) == withPeerPort(given) })
+	return slices.EqualFunc(c.Peers, peers, func(own, given string) bool { return parsePeer(own) == parsePeer(given) })
 }
 
-// findPlace returns which peer a stopped machine is.
+// findPlace returns which of the settings' peers a stopped machine is.
 func (c Config) findPlace(ctx context.Context) (int, error) {
-	if places, _ := c.possiblePeers(); len(places) == 1 { // a failure comes again below
+	first, last := c.firstMap(), c.machines()
+	if places, _ := c.possiblePeers(first); len(places) == 1 { // a failure comes again below
 		return places[0], nil
 	}
 	for _, aside := range c.StoresAside() { // several peers may share a host
 		var own, peers, shards int
 		text, _ := config.ReadText(filepath.Join(aside, filepath.Base(peerFile)))
-		if _, err := fmt.Sscanf(text, peerFileText, &own, &peers, &shards); err == nil && peers == len(c.Peers) && 0 < own && own <= peers {
-			if listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Peers[own-1]); err == nil {
-				return own - 1, listener.Close()
-			}
+		if _, err := fmt.Sscanf(text, peerFileText, &own, &peers, &shards); err != nil || own < 1 || own > len(last.Machines) || last.Version == 1 && peers != len(c.Peers) {
+			continue
+		} else if place, found := first.Find(last.Machines[own-1].Address); !found {
+			continue
+		} else if listener, err := new(net.ListenConfig).Listen(ctx, "tcp", first.Machines[place].Address); err == nil {
+			return place, listener.Close()
 		}
 	}
-	place, listener, err := c.listenAsPeer(ctx)
+	place, listener, err := c.listenAsPeer(ctx, first)
 	if err != nil {
 		return 0, err
 	}

@@ -3,9 +3,11 @@ package inbox
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
@@ -34,6 +36,25 @@ func (c Config) lastRestore() (*replica.Restore, error) {
 		return c.keepLine(restoredFile, fmt.Sprint(last.Origin, " ", strings.Trim(fmt.Sprint(roll), "[]")))
 	}
 	return &last, nil
+}
+
+// checkPeersArePresent refuses settings that still list the first machines, if those have changed since. A restore is for the machines of the settings.
+func (c Config) checkPeersArePresent() error {
+	kept, err := c.chart()
+	if err != nil || kept.IsFirst() || !c.isReplicated() { // a map that cannot be read shows nothing, and the restore removes it
+		return nil
+	}
+	var present []string
+	for _, m := range kept.Machines {
+		if m.State == plan.Active {
+			present = append(present, formatPeer(m))
+		}
+	}
+	sameAddress := func(a, b plan.Machine) bool { return a.Address == b.Address }
+	if slices.Equal(c.Peers, present) || !slices.EqualFunc(c.founders(), kept.Machines[:kept.Founders], sameAddress) {
+		return nil
+	}
+	return fmt.Errorf("the inbox's machines have changed since it began: write peers = %s in %s on every machine, or to restore it onto its first machines, delete %s", quote(present), ConfigFile, mapFile)
 }
 
 // agreeOnPeersKey makes one for a lone inbox's backup, which has none. Every machine that restores that backup makes the same.

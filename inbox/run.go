@@ -27,12 +27,12 @@ const (
 	smallHeader = 16 << 10
 )
 
-// openPatiently is Open, but waits for a disk that is full. It returns nothing if ctx ends first.
+// openPatiently is Open, but waits for a disk that is full, or a name that does not resolve. It returns nothing if ctx ends first.
 func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
 	warnings := rate.Sometimes{Interval: warnInterval}
 	for {
 		in, err := Open(ctx, c)
-		if !errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrFull) && !errors.Is(err, syscall.ENOSPC) {
+		if !errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrFull) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, errNoName) {
 			return in, err
 		}
 		warnings.Do(func() { c.Logger.Warn("waiting for the store", "error", err) })

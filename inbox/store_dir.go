@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,19 +31,8 @@ func (c Config) shardDir(shard int) string {
 	return filepath.Join(c.Dir, storeDir, fmt.Sprint("shard-", shard+1))
 }
 
-// embeddedStores returns the most that any of the inbox's processes has open.
-func (c Config) embeddedStores() int {
-	if !c.isReplicated() {
-		return max(1, c.Shards)
-	}
-	held := make([]int, len(c.Peers))
-	for _, places := range c.firstMap().Seats {
-		for _, place := range places {
-			held[place]++
-		}
-	}
-	return slices.Max(held)
-}
+// embeddedStores returns the most that a process has open. Any machine may come to hold every shard.
+func (c Config) embeddedStores() int { return max(1, c.Shards) }
 
 // prepareStoreDir refuses settings under which an empty store would be begun beside the real one.
 func (c Config) prepareStoreDir() error {
@@ -116,5 +104,5 @@ func (c Config) openShard(shard int) (kv.DB, error) {
 	if err := config.MakeDir(c.shardDir(shard)); err != nil {
 		return nil, err
 	}
-	return embedded.Open(vfs.Default, c.shardDir(shard), c.budget().store/int64(c.embeddedStores()), c.Logger)
+	return c.tables.Open(vfs.Default, c.shardDir(shard), c.budget().store/int64(c.embeddedStores()), c.Logger)
 }

@@ -136,7 +136,7 @@ func (d *storeDraft) fill(shard int, write func(kv.DB) error) error {
 // partsOfStore returns the names in a store's folder that hold its data.
 func partsOfStore(dir string) ([]string, error) {
 	names, err := embedded.FilesIn(vfs.Default, dir)
-	for _, name := range []string{embedded.ReplicaFolder, proof.AnchorName, filepath.Base(restoredFile)} {
+	for _, name := range []string{embedded.ReplicaFolder, proof.AnchorName, filepath.Base(restoredFile), filepath.Base(rostersFile)} {
 		if exists(dir, name) {
 			names = append(names, name)
 		}
@@ -195,7 +195,7 @@ func (d *storeDraft) putInPlace() error {
 		err = config.WriteAtomic(sign, nil, 0o600)
 	}
 	if err == nil {
-		err = d.atHome().forgetGrowing()
+		err = errors.Join(d.atHome().forgetGrowing(), d.atHome().forgetChart())
 	}
 	if err == nil {
 		err = moveStore(filepath.Join(d.Dir, storeDir), dir)

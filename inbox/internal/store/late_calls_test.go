@@ -183,7 +183,7 @@ func (f *slowFailure) on(context.Context, *shard) error {
 
 func TestACallThatHasWaitedLongAtOneLeaderTriesTheNext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, router := newStore(1, Options{Logger: slog.New(slog.DiscardHandler)}), route.New(0, 1, 1)
+		store, router := newStore(1, Options{Logger: slog.New(slog.DiscardHandler)}), route.New(0, 1)
 		store.replicas = &replicas{Replicas: route.Replicas{Router: router}}
 		router.Start(nil, func(int, []byte) {})
 		lead := func(term uint64) {

@@ -26,6 +26,7 @@ const (
 // Elsewhere a stream goes by its alias, and a body by a random ID that is deleted with it.
 const (
 	tableHold      = '0' // see hold.go; no earlier format has used this byte
+	tableChart     = '1' // → the map of machines, in the first shard, once it has changed
 	tableHeader    = 'A' // → header
 	tableOldTerms  = 'B' // of earlier formats, which tidy deletes
 	tableOldCopy   = 'C' // likewise

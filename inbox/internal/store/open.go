@@ -18,7 +18,6 @@ func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	}
 	store := newStore(len(dbs), options)
 	store.shards = make([]*shard, len(dbs))
-	store.sharers = len(dbs)
 	for i, db := range dbs {
 		store.shards[i] = startShard(db, options, ordinal{uint8(i), uint8(len(dbs))}, &store.common)
 	}

@@ -28,20 +28,15 @@ func OpenReplicated(own route.Replicas, options Options) *Store {
 	store := newStore(len(own.Groups), options)
 	r := &replicas{Replicas: own, tickets: make([]ticketBook, store.count), watches: make([]atomic.Pointer[watches], store.count)}
 	r.started = store.boot(store.origin)
-	store.replicas, store.sharers = r, 0
-	for i, group := range own.Groups {
+	store.replicas = r
+	for i := range own.Groups {
 		r.tickets[i].last, r.tickets[i].open = ticket{machine: uint8(own.Router.Self()), run: rand.Uint64()}, map[uint64]bool{}
-		if group != nil {
-			store.sharers++
-		}
 	}
 	own.Router.Start(own.Send, store.heardLeader)
 	ctx, stop := context.WithCancel(context.Background())
 	var leading sync.WaitGroup
 	for i, group := range own.Groups {
-		if group != nil {
-			leading.Go(func() { store.leadInTurn(ctx, i, group) })
-		}
+		leading.Go(func() { store.leadInTurn(ctx, i, group) })
 	}
 	r.close = sync.OnceValue(func() error {
 		err := own.Close() // the shards serve until others have taken over

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/store/machine/machinetest"
+	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
@@ -170,7 +171,7 @@ func TestAMessageThatALostLeaderSavedIsNeverRefused(t *testing.T) {
 
 func TestShardsOnOtherMachinesDoNotShrinkACommit(t *testing.T) {
 	among := func(shards uint8) int {
-		s := shard{ordinal: ordinal{Count: shards}, common: &common{replicas: new(replicas), sharers: 3}}
+		s := shard{ordinal: ordinal{Count: shards}, common: &common{replicas: &replicas{Replicas: route.Replicas{Held: func() int { return 3 }}}}}
 		return s.part(groupBytes)
 	}
 	if among(MaxShards) != among(3) {

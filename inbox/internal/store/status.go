@@ -57,7 +57,7 @@ type totals struct {
 
 func (s *shard) totals(ctx context.Context) (totals, error) {
 	own, err := transact(ctx, s.lane, operation{looks: true}, func(t *txn) (totals, error) {
-		room := min(t.free(), max(0, t.room/int64(s.sharers)))
+		room := min(t.free(), max(0, t.room/int64(s.sharers())))
 		return totals{Bytes: t.Bytes, Remembered: t.Remembered, Room: room, LossClaims: t.LossClaims, WorkBits: s.price(t)}, nil
 	})
 	if err != nil {
@@ -68,7 +68,7 @@ func (s *shard) totals(ctx context.Context) (totals, error) {
 		if err != nil {
 			return totals{}, err
 		}
-		own.Room = min(own.Room, max(0, (known-s.Reserve)/int64(s.sharers)))
+		own.Room = min(own.Room, max(0, (known-s.Reserve)/int64(s.sharers())))
 	}
 	consumers, err := consumersIn(ctx, s.db)
 	for _, record := range consumers {

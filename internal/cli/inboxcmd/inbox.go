@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/authority"
@@ -154,9 +155,12 @@ func (c *inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *
 	cfg.Peer, cfg.OwnsProcess = cmp.Or(c.Peer, cfg.Peer), true
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var barred atomic.Bool
+	barred.Store(len(cfg.Peers) > 0) // until the consensus has been asked
+	cfg.Barred = barred.Load
 	cfg.Ready = func() {
 		cli.ServiceManager{Logger: logger}.Ready()
-		go c.watchListing(ctx, cfg, logger)
+		go c.watchListing(ctx, cfg, &barred, logger)
 	}
 	return inbox.Run(ctx, cfg)
 }

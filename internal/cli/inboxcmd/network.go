@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/inbox"
@@ -101,10 +102,13 @@ func (f listingFlags) printListing(ctx context.Context, cfg inbox.Config) error 
 	return nil
 }
 
-// watchListing logs whenever a consensus changes whether exits may reach the inbox. It returns when ctx ends.
-func (f listingFlags) watchListing(ctx context.Context, cfg inbox.Config, logger *slog.Logger) {
+// watchListing logs whenever a consensus changes whether exits may reach the inbox. It keeps barred true while they
+// may not reach this machine, and returns when ctx ends.
+func (f listingFlags) watchListing(ctx context.Context, cfg inbox.Config, barred *atomic.Bool, logger *slog.Logger) {
+	inDoubt := time.AfterFunc(5*time.Second, func() { barred.Store(false) })
 	from, err := f.trackerConfig()
 	if err != nil {
+		barred.Store(false)
 		logger.Info("cannot check yet that the network allows the inbox's address", "reason", err)
 	}
 	for ; err != nil; from, err = f.trackerConfig() { // an inbox is often made before its network
@@ -128,8 +132,12 @@ func (f listingFlags) watchListing(ctx context.Context, cfg inbox.Config, logger
 	defer following.Wait()
 	following.Go(func() { _ = tracker.Run(ctx) })
 	for known := []obstacle(nil); ctx.Err() == nil; {
-		changed := tracker.Changed()
-		if doc := tracker.Current(); doc != nil && !slices.Equal(obstacles(cfg, machines, doc), known) {
+		changed, doc := tracker.Changed(), tracker.Current()
+		if doc != nil && len(machines) > 0 {
+			inDoubt.Stop()
+			barred.Store(slices.ContainsFunc(obstacles(cfg, machines, doc), func(o obstacle) bool { return o.address == machines[0].OwnAddress }))
+		}
+		if doc != nil && !slices.Equal(obstacles(cfg, machines, doc), known) {
 			known = obstacles(cfg, machines, doc)
 			for _, o := range known {
 				logger.Warn(o.advice("this inbox's `" + o.setting + "`"))

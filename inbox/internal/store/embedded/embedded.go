@@ -30,7 +30,7 @@ const (
 	maxSublevels = 64
 	// tableBytes bounds a compaction. By default it doubles with each level.
 	tableBytes = 8 << 20
-	// OpenFiles is the most descriptors that a database holds.
+	// OpenFiles is the most descriptors that a database holds, unless it shares Tables.
 	OpenFiles = 500
 )
 
@@ -56,14 +56,19 @@ type database struct {
 // Open opens or creates the database in the folder dir, on files (vfs.Default for the real disk).
 // Its cache and memtables take about memory bytes.
 func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, error) {
-	d, err := open(files, dir, memory, false, logger)
+	return (*Tables)(nil).Open(files, dir, memory, logger)
+}
+
+// Open is like the function.
+func (t *Tables) Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, error) {
+	d, err := t.open(files, dir, memory, false, logger)
 	if err != nil {
 		return nil, err
 	}
 	return d, nil
 }
 
-func open(files vfs.FS, dir string, memory int64, unsynced bool, logger *slog.Logger) (*database, error) {
+func (t *Tables) open(files vfs.FS, dir string, memory int64, unsynced bool, logger *slog.Logger) (*database, error) {
 	files = reread.FS{FS: files}
 	d := &database{records: &recordCache{capacity: int(memory / recordPart)}}
 	d.disk = &disk{FS: files, dir: dir, unsynced: unsynced, logger: logger, witness: witness{files: files, dir: dir}, pieces: pieces{path: files.PathJoin(dir, piecesName)}}
@@ -84,6 +89,9 @@ func open(files vfs.FS, dir string, memory int64, unsynced bool, logger *slog.Lo
 		MemTableStopWritesThreshold: maxMemTables,
 		L0StopWritesThreshold:       maxSublevels,
 		L0CompactionFileThreshold:   64, // Free counts level 0 twice, and by default 1 GB rests there
+	}
+	if t != nil {
+		options.FileCache = t.cache
 	}
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(2<<20)<<level, tableBytes)

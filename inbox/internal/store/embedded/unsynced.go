@@ -32,7 +32,12 @@ type Unsynced struct {
 
 // OpenUnsynced is as Open.
 func OpenUnsynced(files vfs.FS, dir string, memory int64, logger *slog.Logger) (*Unsynced, error) {
-	db, err := open(files, dir, memory, true, logger)
+	return (*Tables)(nil).OpenUnsynced(files, dir, memory, logger)
+}
+
+// OpenUnsynced is like the function.
+func (t *Tables) OpenUnsynced(files vfs.FS, dir string, memory int64, logger *slog.Logger) (*Unsynced, error) {
+	db, err := t.open(files, dir, memory, true, logger)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,12 @@ import (
 
 // Start starts the replicas, and makes a router that shares their links.
 func Start(c replica.Config) (*replica.Host, route.Replicas, error) {
-	router := route.New(c.Self, len(c.Machines), len(c.Groups))
+	router, onChart := route.New(c.Self, len(c.Chart.First)), c.OnChart
+	c.OnChart = func(chart replica.Chart) {
+		if router.List(chart.Members()); onChart != nil {
+			onChart(chart)
+		}
+	}
 	c.Receive = func(from int, channel mesh.Channel, frame []byte) {
 		if class := channel.Number - replica.FreeChannels; class < uint16(route.Classes) {
 			router.Receive(from, route.Class(class), frame)
@@ -19,14 +24,12 @@ func Start(c replica.Config) (*replica.Host, route.Replicas, error) {
 	if err != nil {
 		return nil, route.Replicas{}, err
 	}
-	own := route.Replicas{Groups: make([]route.Group, len(c.Groups)), Router: router, Close: host.Close, BootDir: c.TokenDir}
+	own := route.Replicas{Groups: make([]route.Group, len(c.Chart.First)), Held: host.Held, Router: router, Close: host.Close, BootDir: c.TokenDir}
 	own.Send = func(to int, class route.Class, frame []byte) {
 		host.Send(to, mesh.Channel{Number: replica.FreeChannels + uint16(class), Bulk: class == route.Files}, frame)
 	}
 	for shard := range own.Groups {
-		if group := host.Group(shard); group != nil {
-			own.Groups[shard] = group
-		}
+		own.Groups[shard] = host.Seat(shard)
 	}
 	return host, own, nil
 }

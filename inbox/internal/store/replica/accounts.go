@@ -18,7 +18,6 @@ type Account struct {
 func (h *Host) Accounts(ctx context.Context) []Account {
 	asked := time.Now()
 	answers := h.askAll(ctx)
-	answers[h.config.Self] = survey{Place: h.config.Place, Clock: asked.Round(0)}
 	return accountsOf(answers, time.Since(asked))
 }
 
@@ -34,7 +33,7 @@ func accountsOf(answers []survey, within time.Duration) (all []Account) {
 	for machine, said := range answers {
 		if !said.Clock.IsZero() {
 			apart := said.Clock.Sub(clocks[(len(clocks)-1)/2])
-			all = append(all, Account{machine, said.Place, apart - max(-within, min(within, apart))})
+			all = append(all, Account{machine, said.Report.Place, apart - max(-within, min(within, apart))})
 		}
 	}
 	return all

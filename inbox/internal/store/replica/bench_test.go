@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/testkit"
@@ -232,7 +233,7 @@ func BenchmarkReturn(b *testing.B) {
 func BenchmarkRest(b *testing.B) {
 	for _, groups := range []int{1, 8, 32} {
 		b.Run(fmt.Sprint(groups), func(b *testing.B) {
-			benchCluster(b, Place(3, groups)...)
+			benchCluster(b, plan.Place(3, groups)...)
 			time.Sleep(2 * time.Second)
 			runtime.GC()
 			heap, cpu := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, cpuTime()

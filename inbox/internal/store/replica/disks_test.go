@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/raftlog"
 	"lanternpost/internal/base/keys"
@@ -187,7 +188,7 @@ func TestADamagedReplicaDoesNotStart(t *testing.T) {
 
 func TestADamagedReplicaLeavesItsMachinesOthersRunning(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, Place(3, 3)...)
+	c := startCluster(t, plan.Place(3, 3)...)
 	c.settle()
 	m := c.machines[0]
 	m.stop()
@@ -203,7 +204,7 @@ func TestADamagedReplicaLeavesItsMachinesOthersRunning(t *testing.T) {
 	c.onLeader(1, func(ctx context.Context, db kv.DB) error {
 		return write(ctx, db, kv.Pair{Key: []byte("k"), Value: []byte("v")})
 	})
-	if got := m.host.Load().Survey(t.Context())[1]; got.Replicas[m.host.Load().Group(1).id-1].Phase != core.Halted || !strings.Contains(fmt.Sprint(got.Problems), m.dir(1)) {
+	if got := m.host.Load().Survey(t.Context())[1]; got.Replicas[m.host.Load().Group(1).seat()-1].Phase != core.Halted || !strings.Contains(fmt.Sprint(got.Problems), m.dir(1)) {
 		t.Errorf("the status is %v", got)
 	}
 	c.machines[1].stop()
@@ -306,9 +307,9 @@ func TestStatusShowsLagAndWhatIsWrong(t *testing.T) {
 func TestBadPlacementsAreRefused(t *testing.T) {
 	t.Parallel()
 	m := newCluster(t).machines[0]
-	for _, group := range []Placement{{[3]int{0, 1, 1}, "/a"}, {[3]int{0, 1, 3}, "/a"}, {[3]int{-1, 0, 1}, "/a"}, {[3]int{0, 1, 2}, ""}} {
+	for _, group := range []plan.Seats{{0, 1, 1}, {0, 1, 3}, {-1, 0, 1}} {
 		config := m.config()
-		config.Groups = []Placement{group}
+		config.Chart.First = []plan.Seats{group}
 		if _, err := Start(config); err == nil {
 			t.Fatalf("%v is taken", group)
 		}

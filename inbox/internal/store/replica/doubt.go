@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"io"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,13 +18,11 @@ const doubtName = "doubt"
 
 // readDoubt also finds out whether the folder is a copy. The doubt then takes the place of that evidence.
 func (f *folder) readDoubt(empty bool) (d core.Doubt, _ error) {
-	file, err := f.files.Open(f.files.PathJoin(f.dir, doubtName))
+	content, err := readFile(f.files, f.files.PathJoin(f.dir, doubtName))
 	if err == nil {
-		content, unread := io.ReadAll(file)
 		if _, damaged := binary.Decode(content, binary.BigEndian, &d); damaged != nil {
 			d.Evidence = core.Copied
 		}
-		err = errors.Join(unread, file.Close())
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
@@ -48,13 +45,8 @@ func (f *folder) saveDoubt(d core.Doubt) error {
 	if d == (core.Doubt{}) {
 		return errors.Join(f.files.RemoveAll(path), raftlog.SyncFolder(f.files, f.dir))
 	}
-	draft, err := f.files.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	} else if err := errors.Join(binary.Write(draft, binary.BigEndian, d), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return errors.Join(f.files.Rename(path+".new", path), raftlog.SyncFolder(f.files, f.dir))
+	content, _ := binary.Append(nil, binary.BigEndian, d) // its size is fixed
+	return replaceFile(f.files, path, content)
 }
 
 func (w world) SaveDoubt(d core.Doubt) error { return w.opened.saveDoubt(d) }

@@ -48,18 +48,17 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 	return lock, nil
 }
 
-// openFolder also returns what the core needs of it.
-func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, core.Config, error) {
-	outer, found := c.Groups[group].Dir, core.Config{Self: core.Machine(c.Self), Limits: c.limits, Reserve: c.Reserve}
-	for seat, machine := range c.Groups[group].Machines {
-		found.Roster[seat].Machine = core.Machine(machine)
-	}
+// openFolder also returns what the core needs of it. An empty replica takes the known roster.
+func (h *Host) openFolder(group int, known core.Roster, logger *slog.Logger) (*folder, core.Config, error) {
+	c, chart := h.config, h.Chart()
+	outer, found := c.Dir(group), core.Config{Self: h.self(), Roster: known, Reserve: c.Reserve}
+	c.Memory, found.Limits = c.share(chart, h.Held())
 	lock, err := lockFolder(c.Files, outer)
 	if err != nil {
 		return nil, found, err
 	}
 	f := &folder{files: c.Files, dir: c.Files.PathJoin(outer, embedded.ReplicaFolder), lock: lock}
-	f.log, f.state.logRoom = raftlog.New(f.files, f.dir), int64(c.limits.MaxLog())
+	f.log, f.state.logRoom = raftlog.New(f.files, f.dir), int64(found.Limits.MaxLog())
 	f.state.erasing, f.interrupt = context.WithCancel(context.Background())
 	found.Log, found.State = f.log, &f.state
 	if f.files == vfs.Default {
@@ -68,13 +67,24 @@ func openFolder(c Config, group int, id core.ID, logger *slog.Logger) (*folder, 
 	if err == nil {
 		found.Saved, err = f.readLog(outer)
 	}
-	if err == nil {
-		f.token, err = openToken(c.TokenDir, group, id)
+	empty := found.Saved.Cut.Index == 0 && len(found.Saved.Entries) == 0
+	if !empty { // a log without a roster is older than any move
+		found.Roster = chart.firstRoster(group)
+	}
+	roster, retired := core.RosterOf(found.Saved, found.Roster)
+	switch id := roster.SeatOf(found.Self); {
+	case err != nil || retired:
+	case id == 0 && empty:
+		err = errEmptyNoSeat
+	case id == 0:
+		err = errNoSeat
+	default:
+		f.token, err = openToken(c.TokenDir, group, id, roster[id-1].Since)
 		kept := f.token.saved
 		found.Token, found.Passes, found.Partner, found.Reached = kept.Token, kept.Passes, kept.Partner, kept.Reached
 	}
 	if err == nil {
-		found.Doubt, err = f.readDoubt(found.Saved.Cut.Index == 0 && len(found.Saved.Entries) == 0)
+		found.Doubt, err = f.readDoubt(empty)
 	}
 	if err == nil {
 		err = f.openState(c, logger)
@@ -126,11 +136,33 @@ func makeFolder(files vfs.FS, dir string) error {
 	return nil
 }
 
+func readFile(files vfs.FS, path string) ([]byte, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
+}
+
+// replaceFile leaves either the old content or the new, and syncs that.
+func replaceFile(files vfs.FS, path string, content []byte) error {
+	draft, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(content)
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return errors.Join(files.Rename(path+".new", path), raftlog.SyncFolder(files, files.PathDir(path)))
+}
+
 // openState makes the state if there is none.
 func (f *folder) openState(c Config, logger *slog.Logger) (err error) {
 	dir := f.files.PathJoin(f.dir, stateName)
 	if err = makeFolder(f.files, dir); err == nil {
-		f.state.Unsynced, err = embedded.OpenUnsynced(f.files, dir, c.Memory, logger)
+		f.state.Unsynced, err = c.Tables.OpenUnsynced(f.files, dir, c.Memory, logger)
 	}
 	return err
 }

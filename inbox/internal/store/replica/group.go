@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/inbox/internal/store/replica/raftlog"
 )
 
@@ -29,16 +29,14 @@ const (
 
 // Group is this machine's replica of one group. It is safe for concurrent use.
 type Group struct {
-	host *Host
-	Placement
+	host   *Host
 	number int
-	id     core.ID
 	logger *slog.Logger
 
 	ticks  chan struct{}
 	events *queue[func()]
 	jobs   *queue[core.Job]
-	unread [3]atomic.Int64 // by ID
+	unread [mesh.MaxMachines]atomic.Int64 // by machine
 	view   atomic.Pointer[view]
 	status atomic.Pointer[sighting]
 	trying atomic.Bool
@@ -46,17 +44,20 @@ type Group struct {
 	turn     chan struct{} // holds a token from the start of a transaction until its fate is known
 	lastTerm uint64        // of the last transaction that succeeded; the token guards it
 
+	spent               chan struct{} // closed once it may be erased
 	left, stop, stopped chan struct{}
 	stopFailure         error
 
 	// The rest belongs to the goroutine of run.
-	replica *core.Replica
-	folder  *folder // nil while it cannot be opened again
-	working int     // jobs whose end it has not seen
-	triedAt time.Time
-	failure error // of the last try to start again
-	leaving bool  // and left is still open
-	said    bool  // that it has halted
+	replica     *core.Replica
+	folder      *folder // nil while it cannot be opened again
+	working     int     // jobs whose end it has not seen
+	triedAt     time.Time
+	failure     error       // of the last try to start again
+	leaving     bool        // and left is still open
+	said        bool        // that it has halted
+	given       core.Roster // as it was last opened
+	heard, told core.Notice
 }
 
 // view is a core.View until changed is closed.
@@ -67,14 +68,13 @@ type view struct {
 
 func startGroup(h *Host, number int) (*Group, error) {
 	g := &Group{
-		host: h, Placement: h.config.Groups[number], number: number, logger: h.config.Logger.With("shard", number+1),
+		host: h, number: number, logger: h.config.Logger.With("shard", number+1),
 		events: newQueue[func()](), jobs: newQueue[core.Job](), turn: make(chan struct{}, 1),
-		ticks: make(chan struct{}, 1), left: make(chan struct{}), stop: make(chan struct{}), stopped: make(chan struct{}),
+		ticks: make(chan struct{}, 1), spent: make(chan struct{}), left: make(chan struct{}), stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	g.id = g.idOf(h.config.Self)
 	g.view.Store(&view{changed: make(chan struct{})})
-	if err := g.open(); isDamage(err) {
-		g.replica, g.said = core.Unopened(g.id, err), true
+	if err := g.open(); isDamage(err) || errors.Is(err, errNoSeat) && !errors.Is(err, errEmptyNoSeat) {
+		g.replica, g.said = core.Unopened(max(1, g.given.SeatOf(h.self())), err), true
 		g.logger.Error("this replica cannot start", "error", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", number+1, err)
@@ -84,36 +84,39 @@ func startGroup(h *Host, number int) (*Group, error) {
 	return g, nil
 }
 
-func (g *Group) idOf(machine int) core.ID { return core.ID(slices.Index(g.Machines[:], machine) + 1) }
+// seat returns 0 once the replica has none.
+func (g *Group) seat() core.ID { return g.status.Load().Roster.SeatOf(g.host.self()) }
 
 func (g *Group) open() error {
-	f, found, err := openFolder(g.host.config, g.number, g.id, g.logger)
+	g.given = g.host.known.Load().roster(g.number)
+	f, found, err := g.host.openFolder(g.number, g.given, g.logger)
 	if err != nil {
-		return explain(g.Dir, err)
+		return explain(g.host.config.Dir(g.number), err)
 	}
 	var seed [32]byte
 	crand.Read(seed[:])
 	found.Rand, found.World, found.Held = rand.New(rand.NewChaCha8(seed)), world{g, f}, g.host.awaitsRoll()
 	replica, err := core.New(found)
 	if err != nil {
-		return errors.Join(explain(g.Dir, err), f.close())
+		return errors.Join(explain(g.host.config.Dir(g.number), err), f.close())
 	}
-	if g.host.config.BeginsEmpty {
+	if g.host.config.BeginsEmpty && g.given.Version() == 0 {
 		replica.Begin()
 	}
-	g.replica, g.folder, g.said = replica, f, false
+	g.replica, g.folder, g.said, g.heard = replica, f, false, core.Notice{}
+	g.hearNotice()
 	return nil
 }
 
-func (g *Group) receive(from core.ID, frame []byte) {
-	unread, cost := &g.unread[from-1], int64(frameOverhead+len(frame))
+func (g *Group) receive(from int, frame []byte) {
+	unread, cost := &g.unread[from], int64(frameOverhead+len(frame))
 	if unread.Load() >= unreadBytes {
 		return
 	}
 	unread.Add(cost)
 	g.events.add(func() {
 		unread.Add(-cost)
-		g.replica.Receive(core.Machine(g.machineOf(from)), frame)
+		g.replica.Receive(core.Machine(from), frame)
 	})
 }
 
@@ -135,7 +138,9 @@ func (g *Group) run() {
 			g.replica.Tick()
 			g.replica.Flush()
 			g.tendHalted()
+			g.hearNotice()
 			g.publish()
+			g.tellNotice()
 		case <-g.stop:
 			g.stopFailure = g.finish()
 			return
@@ -198,7 +203,9 @@ func (g *Group) closeFolder() error {
 
 // finish lets the replica do its last erasing, and closes its files.
 func (g *Group) finish() error {
-	if g.folder != nil {
+	if g.isSpent() && g.folder != nil {
+		g.folder.interrupt()
+	} else if g.folder != nil {
 		defer time.AfterFunc(lastErasing, g.folder.interrupt).Stop()
 	}
 	g.replica.Stop()
@@ -206,32 +213,35 @@ func (g *Group) finish() error {
 		<-g.events.filled
 	}
 	g.publish()
-	if err := g.replica.Unerased(); err != nil {
+	if err := g.replica.Unerased(); err != nil && !g.isSpent() {
 		return errors.Join(fmt.Errorf("what was deleted may stay in shard %d's files until it runs again: %w", g.number+1, err), g.closeFolder())
 	}
 	return g.closeFolder()
 }
 
-// Leader returns the place of the machine that leads, or -1 if this replica knows of none, and a channel
+// Leader returns the machine that leads, or -1 if this replica knows of none, and a channel
 // that is closed when that may have changed. It names this machine only once that can serve.
 func (g *Group) Leader() (machine int, changed <-chan struct{}) {
 	v := g.view.Load()
-	return g.machineOf(v.Leader), v.changed
+	return v.leader(), v.changed
 }
 
-func (g *Group) machineOf(id core.ID) int {
-	if id == 0 {
+func (v *view) leader() int {
+	if v.Leader == 0 {
 		return -1
 	}
-	return g.Machines[id-1]
+	return int(v.Roster[v.Leader-1].Machine)
 }
 
-// Lead waits until this machine leads. It returns the term, and a channel that is closed when it no longer does.
+// rosterShift puts a roster's version above any term.
+const rosterShift = 44
+
+// Lead waits until this machine leads. It returns a number that grows with the roster and then the term, and a channel that is closed when it no longer does.
 func (g *Group) Lead(ctx context.Context) (term uint64, ended <-chan struct{}, _ error) {
 	for {
 		v := g.view.Load()
 		if v.State != nil {
-			return v.Term, v.changed, nil
+			return v.Roster.Version()<<rosterShift + v.Term, v.changed, nil
 		}
 		select {
 		case <-v.changed:

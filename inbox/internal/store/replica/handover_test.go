@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/internal/testkit"
 )
 
@@ -12,7 +13,7 @@ func TestPlaceSpreadsLeadersAndReplicas(t *testing.T) {
 	for machines := 3; machines <= 12; machines++ {
 		for groups := 1; groups <= 64; groups++ {
 			leads, holds := make([]int, machines), make([]int, machines)
-			for _, places := range Place(machines, groups) {
+			for _, places := range plan.Place(machines, groups) {
 				leads[places[0]]++
 				for _, place := range places {
 					holds[place]++
@@ -27,7 +28,7 @@ func TestPlaceSpreadsLeadersAndReplicas(t *testing.T) {
 
 func TestAStoppingMachineHandsOverAndGetsItsGroupsBack(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, Place(3, 6)...)
+	c := startCluster(t, plan.Place(3, 6)...)
 	allAtHome := func() bool {
 		for group, places := range c.groups {
 			if leader, g := c.leading(group); leader != c.machines[places[0]] || g.Status().Problems != nil {

@@ -1,12 +1,12 @@
 // Package replica gives a kv.DB that outlives any one machine. Each group is three replicas of one embedded
-// store, on any three of a fixed list of machines, and only its leader serves. A Host runs all that one machine holds.
+// store, on any three machines of a map, and only its leader serves. A Host runs all that one machine holds.
 //
 // The decisions are in package core, the log in raftlog, and the links in mesh.
 package replica
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,14 +17,16 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/internal/base/keys"
 )
 
-// MaxGroups is the most groups on a list of machines.
+// MaxGroups is the most groups on a map.
 const MaxGroups = 1024
 
 // FreeChannels is the first number of a channel that no group uses.
@@ -33,47 +35,35 @@ const FreeChannels = 0x8000
 // MaxLogMemory is what a replica keeps for an absent peer under core.DefaultLimits.
 const MaxLogMemory = 96 << 20
 
-const handOverTime = 2 * time.Second
-
-// Machine is one of the list. Its address and key may change, as when it is replaced, but not its place.
-type Machine = mesh.Machine
-
-// Placement says where a group is.
-type Placement struct {
-	// Machines are places in the list, and the same in the same order everywhere. The first leads whenever all three are well.
-	Machines [3]int
-	// Dir is the replica's folder, if this machine has one. It is empty for a new group, or for one that the peers are to fill.
-	Dir string
-}
-
-// Place spreads groups over at least three machines. Each leads as many as any other, or one fewer, and
-// its groups go to different machines when it stops.
-func Place(machines, groups int) [][3]int {
-	places := make([][3]int, groups)
-	for i := range places {
-		first, turn := i%machines, i/machines
-		if last := groups % machines; turn == groups/machines { // too few for all, so they keep their distance
-			first = first * machines / last
-		}
-		places[i] = [3]int{first, (first + 1 + turn%2) % machines, (first + 2 - turn%2) % machines}
-	}
-	return places
-}
+const (
+	handOverTime = 2 * time.Second
+	openedAtOnce = 8
+)
 
 // Config is one machine's.
 type Config struct {
-	Machines []Machine
-	Groups   []Placement
-	Self     int // this machine's place in the list
+	Chart Chart // the latest that it has kept, or else the first
+	// KeepChart makes a later one outlast a power cut. OnChart, if set, hears of each before it is used, and must not block.
+	KeepChart func(Chart) error
+	OnChart   func(Chart)
+	// Dir returns the folder of a group's replica. That is empty for a new group, or for one that the peers are to fill.
+	Dir func(group int) string
+	// Rosters is the path of the file that keeps the groups' latest rosters.
+	Rosters  string
+	Self     int      // this machine's number
+	Contacts []string // as in mesh.Config
 	Identity *keys.Identity
 	Listener net.Listener // for the other machines; the host closes it
-	Claimed  bool         // as in mesh.Config
-	Place    string       // where sources reach this machine, for Host.Accounts
-	Files    vfs.FS       // vfs.Default for the real disk
-	Memory   int64        // for each state, as in embedded.Open
-	Reserve  int64        // a leader whose disk nears it hands over to one with room
+	// Deafness, if set, returns why the Listener does not listen at this machine's address.
+	Deafness func() error
+	Claimed  bool             // as in mesh.Config
+	Place    string           // where sources reach this machine, for Host.Accounts
+	Files    vfs.FS           // vfs.Default for the real disk
+	Memory   int64            // for all the states, as in embedded.Open
+	Tables   *embedded.Tables // or nil
+	Reserve  int64            // a leader whose disk nears it hands over to one with room
 	Logger   *slog.Logger
-	// LogMemory is for each replica's log, and its notes of what a peer has missed. Zero is MaxLogMemory.
+	// LogMemory is for all the replicas' logs, and their notes of what peers have missed. Zero is MaxLogMemory for each.
 	LogMemory int64
 	// TokenDir lets a process that restarts carry on while a peer is down, unless its machine has rebooted. It must
 	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.
@@ -98,10 +88,18 @@ type Config struct {
 type Host struct {
 	config Config
 	mesh   *mesh.Mesh
-	groups []*Group // nil for those that are elsewhere
+	seats  []seat // by group
 	close  func() error
 	linked context.Context
 
+	learning sync.Mutex // held to replace known
+	known    atomic.Pointer[knowledge]
+	saving   sync.Mutex
+	saved    *knowledge
+	places   [mesh.MaxMachines]atomic.Pointer[string]
+	usage    atomic.Pointer[vfs.DiskUsage]
+
+	leaving    atomic.Bool
 	handedOver sync.Once
 	keptRoll   atomic.Pointer[[]uint64]
 	rollFailed sync.Once
@@ -111,28 +109,16 @@ type Host struct {
 
 // Start opens this machine's replicas, and returns without waiting for any peer. A damaged one stays halted, unless all are.
 func Start(c Config) (*Host, error) {
-	if c.limits == (core.Limits{}) {
-		c.limits = c.sharedLimits()
+	known, err := c.recall()
+	if err != nil {
+		return nil, errors.Join(err, c.Listener.Close())
 	}
-	h := &Host{config: c, groups: make([]*Group, len(c.Groups))}
-	terms, err := c.terms()
-	if err == nil {
-		warnings := rate.Sometimes{Interval: time.Minute}
-		h.mesh, err = mesh.New(mesh.Config{
-			Machines: c.Machines, Self: c.Self, Identity: c.Identity, Listener: c.Listener, Claimed: c.Claimed, SharedKey: c.SharedKey,
-			Terms: terms, Settings: c.Settings, OnSettings: c.OnSettings, Needs: func(int) bool { return true }, Receive: h.receive,
-			OnWrongKey: func() {
-				warnings.Do(func() { c.Logger.Warn("a machine on the peers' port has another peers.key", "remedy", shareKey) })
-			},
-		})
-	}
-	for i := 0; i < len(c.Groups) && err == nil; i++ {
-		if slices.Contains(c.Groups[i].Machines[:], c.Self) {
-			h.groups[i], err = startGroup(h, i)
-		}
-	}
-	if err == nil {
-		err = h.checkAnyOpened()
+	h := &Host{config: c, seats: make([]seat, len(known.First)), saved: known}
+	h.known.Store(known)
+	h.places[c.Self].Store(&c.Place)
+	if err = h.makeMesh(); err == nil {
+		h.announce(known.Chart)
+		err = h.occupyAll()
 	}
 	if err != nil {
 		return nil, errors.Join(err, h.stopGroups(), c.Listener.Close())
@@ -151,16 +137,52 @@ func Start(c Config) (*Host, error) {
 		meshEnded <- err
 	}()
 	go h.tick(ctx)
+	go h.measureDisk(ctx)
 	var watching sync.WaitGroup
+	watching.Go(func() { h.spread(ctx) })
+	watching.Go(func() { h.keepSaved(ctx) })
+	watching.Go(func() {
+		if h.awaitRemoval(ctx) {
+			unlink(ErrRemoved)
+		}
+	})
+	for group := range h.seats {
+		watching.Go(func() { h.tendSeat(ctx, group) })
+	}
 	if h.awaitsRoll() {
 		watching.Go(func() { h.callRoll(ctx) })
 	}
 	h.close = sync.OnceValue(func() error {
 		cancel()
 		watching.Wait()
-		return errors.Join(<-meshEnded, h.stopGroups())
+		return errors.Join(<-meshEnded, h.stopGroups(), h.save())
 	})
 	return h, nil
+}
+
+func (h *Host) makeMesh() (err error) {
+	c, warnings := h.config, rate.Sometimes{Interval: time.Minute}
+	h.mesh, err = mesh.New(mesh.Config{
+		Self: c.Self, Identity: c.Identity, Listener: c.Listener, Contacts: c.Contacts, Claimed: c.Claimed, SharedKey: c.SharedKey,
+		Terms: c.Chart.terms(), Introduce: h.introduce, Meet: h.hear, Settings: c.Settings, OnSettings: c.OnSettings, Receive: h.receive,
+		OnLink: func(machine int) { h.mesh.Send(machine, gossipChannel, h.introduce()) }, // it may have learned more since
+		OnWrongKey: func() {
+			warnings.Do(func() { c.Logger.Warn("a machine on the peers' port has another peers.key", "remedy", shareKey) })
+		},
+	})
+	return err
+}
+
+func (h *Host) occupyAll() error {
+	var opening errgroup.Group
+	opening.SetLimit(openedAtOnce)
+	for group := range h.seats {
+		opening.Go(func() error { return h.occupy(group) })
+	}
+	if err := opening.Wait(); err != nil {
+		return err
+	}
+	return h.checkAnyOpened()
 }
 
 // checkAnyOpened returns the damage of a machine that has no sound replica.
@@ -177,7 +199,7 @@ func (h *Host) checkAnyOpened() (damage error) {
 
 // tick wakes all groups at once, so that their heartbeats share packets.
 func (h *Host) tick(ctx context.Context) {
-	ticks, groups := time.NewTicker(core.Tick), h.running()
+	ticks := time.NewTicker(core.Tick)
 	defer ticks.Stop()
 	for {
 		select {
@@ -185,7 +207,7 @@ func (h *Host) tick(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for _, g := range groups {
+		for _, g := range h.opened() {
 			select {
 			case g.ticks <- struct{}{}:
 			default:
@@ -194,36 +216,21 @@ func (h *Host) tick(ctx context.Context) {
 	}
 }
 
-// sharedLimits shortens the logs of a machine that has many, or little memory, since they are in memory too.
-func (c Config) sharedLimits() core.Limits {
+// share returns the memory of a replica's state, and its limits. A replica keeps those while it runs,
+// so the machine leaves room for as many again as it has or should have.
+func (c Config) share(chart Chart, held int) (memory int64, limits core.Limits) {
 	const whole, mostParts = 4, 4
-	held := len(slices.DeleteFunc(slices.Clone(c.Groups), func(p Placement) bool { return !slices.Contains(p.Machines[:], c.Self) }))
-	limits, parts := core.DefaultLimits, min(max(1, held/whole), mostParts)
+	groups, machines := len(chart.First), len(chart.Members())
+	held = max(held, (3*groups+machines-1)/machines)
+	sharers := int64(min(groups, 2*held))
+	limits, parts := core.DefaultLimits, min(max(1, held/whole), mostParts) // many logs are shorter, since they are in memory too
 	limits.Cut, limits.Keep = limits.Cut/parts, limits.Keep/parts
-	if c.LogMemory > 0 && c.LogMemory < MaxLogMemory {
-		share := func(limit int) int { return int(int64(limit) * c.LogMemory / MaxLogMemory) }
-		limits.Cut, limits.Keep = min(limits.Cut, share(core.DefaultLimits.Cut)), min(limits.Keep, share(core.DefaultLimits.Keep))
-		limits.Changes = share(limits.Changes)
+	if each := c.LogMemory / sharers; each > 0 && each < MaxLogMemory {
+		part := func(limit int) int { return int(int64(limit) * each / MaxLogMemory) }
+		limits.Cut, limits.Keep = min(limits.Cut, part(core.DefaultLimits.Cut)), min(limits.Keep, part(core.DefaultLimits.Keep))
+		limits.Changes = part(limits.Changes)
 	}
-	return limits
-}
-
-// terms checks the placements, and returns a digest of what all machines must agree on.
-func (c Config) terms() (digest [32]byte, _ error) {
-	if len(c.Groups) > MaxGroups {
-		return digest, fmt.Errorf("there are %d groups, and the most is %d", len(c.Groups), MaxGroups)
-	}
-	text := fmt.Append(nil, len(c.Machines))
-	for i, group := range c.Groups {
-		places := slices.Compact(slices.Sorted(slices.Values(group.Machines[:])))
-		if len(places) != 3 || places[0] < 0 || places[2] >= len(c.Machines) {
-			return digest, fmt.Errorf("group %d must be on three different machines of the list", i)
-		} else if group.Dir == "" && slices.Contains(places, c.Self) {
-			return digest, fmt.Errorf("group %d has no folder", i)
-		}
-		text = fmt.Append(text, group.Machines)
-	}
-	return sha256.Sum256(text), nil
+	return min(c.Memory/sharers, embedded.MaxMemory), cmp.Or(c.limits, limits)
 }
 
 func channelOf(group int, class core.Class) mesh.Channel {
@@ -232,8 +239,10 @@ func channelOf(group int, class core.Class) mesh.Channel {
 
 // receive skips a channel that it does not know.
 func (h *Host) receive(from int, channel mesh.Channel, frame []byte) {
-	if g := h.Group(int(channel.Number) / core.Classes); g != nil && g.idOf(from) != 0 {
-		g.receive(g.idOf(from), frame)
+	if g := h.Group(int(channel.Number) / core.Classes); g != nil {
+		g.receive(from, frame)
+	} else if channel == gossipChannel {
+		h.hear(frame)
 	} else if channel == surveyChannel {
 		h.receiveSurvey(from, frame)
 	} else if channel.Number >= FreeChannels && h.config.Receive != nil {
@@ -244,27 +253,33 @@ func (h *Host) receive(from int, channel mesh.Channel, frame []byte) {
 // Send is as in mesh.Mesh, for channels from FreeChannels on.
 func (h *Host) Send(to int, channel mesh.Channel, frame []byte) { h.mesh.Send(to, channel, frame) }
 
-// Linked returns a context that ends, with the cause, if this machine finds that its place is another process's.
+// Linked returns a context that ends, with the cause, if this machine finds that its number is another process's, or that it has been removed.
 func (h *Host) Linked() context.Context { return h.linked }
 
 // Reaches reports whether this machine has a link to another.
-func (h *Host) Reaches(machine int) bool { return h.mesh.Trouble(machine) == nil }
+func (h *Host) Reaches(machine int) bool {
+	return 0 <= machine && machine < mesh.MaxMachines && h.mesh.Trouble(machine) == nil
+}
 
-// Self returns this machine's place in the list.
+// Self returns this machine's number.
 func (h *Host) Self() int { return h.config.Self }
 
-// Machines returns the list, which must not be changed.
-func (h *Host) Machines() []Machine { return h.config.Machines }
+func (h *Host) self() core.Machine { return core.Machine(h.config.Self) }
 
-// Address returns that of a machine in the list.
-func (h *Host) Address(machine int) string { return h.config.Machines[machine].Address }
+// Address returns that of a machine.
+func (h *Host) Address(machine int) string {
+	if all := h.Map().Machines; machine < len(all) {
+		return all[machine].Address
+	}
+	return fmt.Sprint("machine ", machine+1) // a roster has come before the map
+}
 
 // Group returns this machine's replica of a group, or nil if it has none.
 func (h *Host) Group(number int) *Group {
-	if number < 0 || number >= len(h.groups) {
+	if number < 0 || number >= len(h.seats) {
 		return nil
 	}
-	return h.groups[number]
+	return h.seats[number].group.Load()
 }
 
 // HandOver gives up every group that this machine leads, for good, and returns once others lead them or after
@@ -274,15 +289,18 @@ func (h *Host) HandOver() { h.handedOver.Do(h.handOver) }
 func (h *Host) handOver() {
 	patience, cancel := context.WithTimeout(context.Background(), handOverTime)
 	defer cancel()
-	for _, g := range h.running() {
+	h.leaving.Store(true)
+	running := h.running()
+	for _, g := range running {
 		g.events.add(func() {
 			g.leaving = true
 			g.replica.Leave()
 		})
 	}
-	for _, g := range h.running() {
+	for _, g := range running {
 		select {
 		case <-g.left:
+		case <-g.stopped:
 		case <-patience.Done():
 		}
 	}
@@ -294,16 +312,36 @@ func (h *Host) Close() error {
 	return h.close()
 }
 
-func (h *Host) running() []*Group {
-	return slices.DeleteFunc(slices.Clone(h.groups), func(g *Group) bool { return g == nil })
+func (h *Host) opened() (groups []*Group) {
+	for i := range h.seats {
+		if g := h.seats[i].group.Load(); g != nil {
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+// running leaves out the replicas that have lost their seats.
+func (h *Host) running() []*Group { return slices.DeleteFunc(h.opened(), (*Group).isFormer) }
+
+// Held returns how many replicas this machine has.
+func (h *Host) Held() (count int) {
+	for i := range h.seats {
+		if h.seats[i].group.Load() != nil {
+			count++
+		}
+	}
+	return count
 }
 
 func (h *Host) stopGroups() (err error) {
-	running := h.running()
-	for _, g := range running {
-		close(g.stop)
+	opened := h.opened()
+	for _, g := range opened {
+		if !g.isStopped() {
+			close(g.stop)
+		}
 	}
-	for _, g := range running {
+	for _, g := range opened {
 		<-g.stopped
 		err = errors.Join(err, g.stopFailure)
 	}

@@ -17,8 +17,8 @@ func (d database) IsLost(ctx context.Context, key []byte) bool {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	g := d.group
-	for _, machine := range g.Machines {
-		if !g.host.ask(ctx, machine, survey{Try: &trial{g.number, key}}).Groups[g.number].RowDamaged {
+	for _, seat := range g.status.Load().Roster {
+		if !g.host.ask(ctx, int(seat.Machine), survey{Try: &trial{g.number, key}}).Groups[g.number].RowDamaged {
 			return false
 		}
 	}

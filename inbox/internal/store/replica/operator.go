@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/pause"
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/core"
 )
 
@@ -30,7 +31,11 @@ func (h *Host) obey(o order) {
 		if g := h.Group(number); g != nil && o.Without == nil {
 			g.events.add(func() { g.replica.Begin() })
 		} else if g != nil {
-			g.events.add(func() { g.replica.GoOnWithout(g.idOf(*o.Without), o.Against[number]) })
+			g.events.add(func() {
+				if dead := g.replica.Status().Roster.SeatOf(core.Machine(*o.Without)); dead != 0 {
+					g.replica.GoOnWithout(dead, o.Against[number])
+				}
+			})
 		}
 	}
 }
@@ -54,7 +59,7 @@ func (h *Host) give(ctx context.Context, o order, choose func(answers []survey) 
 			return nil
 		}
 		failure = fmt.Errorf("shard %d still has no leader: see the status", o.Groups[0]+1)
-		for machine := range h.config.Machines {
+		for _, machine := range h.Chart().Members() {
 			h.sendSurvey(machine, survey{Order: &o})
 		}
 	}
@@ -67,7 +72,7 @@ func (h *Host) give(ctx context.Context, o order, choose func(answers []survey) 
 // carriedOut reports whether a group has a leader. After a death both survivors must also do without the dead
 // machine, since for some seconds a leader that depends on that machine still leads.
 func (h *Host) carriedOut(o order, group int, answers []survey) bool {
-	places := h.config.Groups[group].Machines
+	places := machinesOf(h.latestRoster(group, answers))
 	return h.combine(group, answers).Leader >= 0 && (o.Without == nil || !slices.ContainsFunc(places[:], func(machine int) bool {
 		partner := answers[machine].Groups[group].Partner
 		return machine != *o.Without && (partner == 0 || partner == core.ID(slices.Index(places[:], *o.Without)+1))
@@ -77,14 +82,15 @@ func (h *Host) carriedOut(o order, group int, answers []survey) bool {
 // BeginEmpty begins a store in each group whose three replicas are all empty. Every machine must answer.
 func (h *Host) BeginEmpty(ctx context.Context) error {
 	return h.give(ctx, order{}, func(answers []survey) (groups []int, _ error) {
-		for machine, answer := range answers {
-			if answer.Groups == nil {
+		for _, machine := range h.Chart().Members() {
+			if answers[machine].Groups == nil && h.Map().Machines[machine].State != plan.Joining {
 				remedy, cause := h.whyUnreachable(machine)
 				return nil, fmt.Errorf("%s does not answer, and may have a store (%w): %s", h.Address(machine), cause, remedy)
 			}
 		}
-		for group, placement := range h.config.Groups {
-			if !slices.ContainsFunc(placement.Machines[:], func(machine int) bool { return !answers[machine].Groups[group].Empty }) {
+		for group := range h.seats {
+			places := machinesOf(h.latestRoster(group, answers))
+			if !slices.ContainsFunc(places[:], func(machine int) bool { return !answers[machine].Groups[group].Empty }) {
 				groups = append(groups, group)
 			}
 		}
@@ -102,8 +108,9 @@ func (h *Host) GoOnWithout(ctx context.Context, dead int) error {
 		if answers[dead].Groups != nil {
 			return nil, fmt.Errorf("%s answers, so %w", h.Address(dead), ErrNeedless)
 		}
-		for group, placement := range h.config.Groups {
-			if !slices.Contains(placement.Machines[:], dead) || h.carriedOut(o, group, answers) {
+		for group := range h.seats {
+			places := machinesOf(h.latestRoster(group, answers))
+			if !slices.Contains(places[:], dead) || h.carriedOut(o, group, answers) {
 				continue
 			}
 			for _, r := range h.combine(group, answers).Replicas {
@@ -111,7 +118,7 @@ func (h *Host) GoOnWithout(ctx context.Context, dead int) error {
 					return nil, fmt.Errorf("shard %d needs two replicas, and the one on %s is %v too", group+1, h.Address(r.Machine), r.Phase)
 				}
 			}
-			groups, o.Against[group] = append(groups, group), evidenceOfLoss(group, placement.Machines, answers)
+			groups, o.Against[group] = append(groups, group), evidenceOfLoss(group, places, answers)
 		}
 		if groups == nil {
 			return nil, fmt.Errorf("no shard waits for %s, so %w", h.Address(dead), ErrNeedless)

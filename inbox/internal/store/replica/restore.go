@@ -47,13 +47,16 @@ func (h *Host) roll() []uint64 {
 
 func (h *Host) awaitsRoll() bool { return h.config.Restore != nil && h.roll() == nil }
 
+func (h *Host) isHeld() bool {
+	return slices.ContainsFunc(h.running(), func(g *Group) bool { return g.status.Load().Held })
+}
+
 // callRoll ends once this machine has a roll, or all its replicas have joined stores that others began.
 func (h *Host) callRoll(ctx context.Context) {
-	isHeld := func(g *Group) bool { return g.status.Load().Held }
-	for slices.ContainsFunc(h.running(), isHeld) && pause.For(ctx, rollCallEvery) {
+	for h.isHeld() && pause.For(ctx, rollCallEvery) {
 		roll, split := h.config.judgeRestore(h.askAll(ctx))
 		if split { // what the other groups confirmed would be lost as the restore is finished
-			for machine := range h.config.Machines {
+			for _, machine := range h.Chart().Members() {
 				h.sendSurvey(machine, survey{Split: true})
 			}
 		} else if roll != nil && h.release(roll) {
@@ -88,9 +91,9 @@ func (c Config) judgeRestore(answers []survey) (roll []uint64, split bool) {
 		listed = append(listed, answer.Roll...)
 	}
 	whole, waits, outvoted := true, false, false
-	for group, placement := range c.Groups {
+	for group, machines := range c.Chart.First {
 		var restored, unlisted, empty, others int
-		for _, machine := range placement.Machines {
+		for _, machine := range machines {
 			switch s, answered := answers[machine].Groups[group]; {
 			case s.Unused != 0 && s.Origin == c.Restore.Origin+uint64(group):
 				if restored, roll = restored+1, append(roll, s.Unused); !slices.Contains(listed, s.Unused) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
@@ -88,11 +89,11 @@ func newCluster(t testing.TB, groups ...[3]int) *cluster {
 	if groups == nil {
 		groups = [][3]int{{0, 1, 2}}
 	}
-	c := &cluster{t: t, groups: groups}
+	c, key := &cluster{t: t, groups: groups}, keys.Generate()
 	for _, group := range groups {
 		for len(c.machines) <= max(group[0], group[1], group[2]) {
 			c.machines = append(c.machines, &machine{
-				cluster: c, place: len(c.machines), identity: keys.Generate(), address: testkit.ServerAddress(), files: emptyDisk(), root: "/inbox", limits: small, memory: testMemory,
+				cluster: c, place: len(c.machines), identity: key, address: testkit.ServerAddress(), files: emptyDisk(), root: "/inbox", limits: small, memory: testMemory,
 			})
 		}
 	}
@@ -157,13 +158,13 @@ func proxy(near *net.TCPConn, from, to *machine) {
 func (m *machine) dir(group int) string { return fmt.Sprint(m.root, "/store-", group) }
 
 func (m *machine) config() Config {
-	c := Config{Self: m.place, Identity: m.identity, Files: m.files, Memory: m.memory, Reserve: m.reserve, Logger: quiet, TokenDir: m.tokens, limits: m.limits, BeginsEmpty: true}
-	for i, peer := range m.cluster.machines {
-		c.Machines = append(c.Machines, Machine{Address: m.proxies[i], Key: peer.identity.ID()})
+	c := Config{Self: m.place, Identity: m.identity, Files: m.files, Reserve: m.reserve, Logger: quiet, TokenDir: m.tokens, limits: m.limits, BeginsEmpty: true}
+	c.Dir, c.Rosters, c.Memory = m.dir, m.root+"/rosters", m.memory*int64(len(m.cluster.groups))
+	first := plan.Map{Version: 1, Seats: m.cluster.groups}
+	for _, proxy := range m.proxies {
+		first.Machines = append(first.Machines, plan.Machine{Address: proxy, State: plan.Active})
 	}
-	for i, group := range m.cluster.groups {
-		c.Groups = append(c.Groups, Placement{Machines: group, Dir: m.dir(i)})
-	}
+	c.Chart = FirstChart(first)
 	c.Listener = testkit.Must(net.Listen("tcp", m.address))
 	return c
 }
@@ -330,7 +331,7 @@ func (c *cluster) settle() {
 	commit := leader.status.Load().Commit
 	for _, m := range c.machines {
 		testkit.Eventually(c.t, "a replica to catch up", func() bool {
-			own := m.group().status.Load().Members[m.group().id-1]
+			own := m.group().status.Load().Members[m.group().seat()-1]
 			return own.Phase == core.Current && own.Applied >= commit
 		})
 	}

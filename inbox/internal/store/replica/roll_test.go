@@ -25,7 +25,7 @@ func answersOf(words string) (answers []survey) {
 }
 
 func TestARestoreBeginsInEveryGroupOrInNone(t *testing.T) {
-	c := Config{Restore: &Restore{Origin: backupsOrigin}, Groups: []Placement{{Machines: [3]int{0, 1, 2}}, {Machines: [3]int{2, 3, 4}}, {Machines: [3]int{0, 1, 2}}}}
+	c := Config{Restore: &Restore{Origin: backupsOrigin}, Chart: Chart{First: [][3]int{{0, 1, 2}, {2, 3, 4}, {0, 1, 2}}}}
 	for name, want := range map[string]struct {
 		machines      string
 		fourthsRoll   []uint64

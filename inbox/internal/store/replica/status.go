@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -22,15 +23,19 @@ const (
 	keepFirst   = "first stop its machine, and copy and read its store as docs/operating-replicas.md says under \"A disk that has what the others lack\""
 	shareKey    = "give every machine the same peers.key: all need a copy of one folder, without store/, and no init of their own"
 	ownPeer     = "set peer and own_address in each machine's inbox.toml to its own, since a copied folder has another's"
+	copyFolder  = "stop the machine that a restore has left out, move its store away, and give it a copy of another's folder without store/, in which there may be no peers.map"
 	touchNoDisk = "leave the other two running, and their disks alone"
 )
 
 // Status is a group as one of its replicas sees it.
 type Status struct {
-	// Leader is the place of the machine that serves, or -1 if this replica knows of none.
+	// Leader is the machine that serves, or -1 if this replica knows of none.
 	Leader   int
 	Term     uint64
-	Replicas [3]Replica
+	Replicas [3]Replica // by seat
+	Roster   core.Roster
+	// Settled says, in a survey, that no replica of an earlier roster is needed.
+	Settled  bool `json:",omitzero"`
 	Origin   uint64
 	Unused   uint64  `json:",omitzero"` // as in core.Status
 	Empty    bool    `json:",omitzero"`
@@ -61,19 +66,24 @@ type sighting struct {
 
 func (g *Group) publish() {
 	s := &sighting{g.replica.Status(), time.Now()}
-	s.Failure = cmp.Or(g.failure, s.Failure)
+	if s.Failure = cmp.Or(g.failure, s.Failure); !s.Roster.IsValid() { // it has not opened
+		s.Roster = g.given
+	}
 	g.status.Store(s)
 }
 
 // Status answers at once, even if the replica's disk does not.
 func (g *Group) Status() Status {
 	seen := g.status.Load()
-	v := g.view.Load()
-	s := Status{Leader: g.machineOf(v.Leader), Term: v.Term, Origin: seen.Origin, Unused: seen.Unused, Empty: seen.Empty, Partner: seen.Partner, LogBytes: seen.LogBytes, Torn: seen.Torn}
+	v, id := g.view.Load(), seen.Roster.SeatOf(g.host.self())
+	if id == 0 {
+		return Status{Leader: -1, Roster: seen.Roster}
+	}
+	s := Status{Leader: v.leader(), Roster: seen.Roster, Term: v.Term, Origin: seen.Origin, Unused: seen.Unused, Empty: seen.Empty, Partner: seen.Partner, LogBytes: seen.LogBytes, Torn: seen.Torn}
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
-	own, halted := g.host.Address(g.host.config.Self), seen.Members[g.id-1].Phase == core.Halted
+	own, halted := g.host.Address(g.host.config.Self), seen.Members[id-1].Phase == core.Halted
 	switch {
 	case halted && seen.Failure == nil:
 		note("start it again", "the replica on %s has stopped", own)
@@ -95,7 +105,7 @@ func (g *Group) Status() Status {
 			"all three replicas are empty")
 	}
 	for i, m := range seen.Members {
-		machine := g.Machines[i]
+		machine := int(seen.Roster[i].Machine)
 		if m.Phase == core.Current && m.Applied < seen.Earlier {
 			m.Phase = core.Recovering
 		}
@@ -107,7 +117,7 @@ func (g *Group) Status() Status {
 			s.Problems = append(s.Problems, g.host.foreignness(machine))
 		case m.Awaited:
 			remedy, cause := g.host.whyUnreachable(machine)
-			if other := seen.Members[3-i-int(g.id-1)]; !other.Awaited {
+			if other := seen.Members[3-i-int(id-1)]; !other.Awaited {
 				remedy += "; to go on without it, run `lanternpost inbox resume --without " + address + "`"
 			}
 			note(remedy, "the replica on %s cannot tell whether the shard has gone on without it until it hears from %s: %v", own, address, cause)
@@ -115,7 +125,7 @@ func (g *Group) Status() Status {
 			s.Problems = append(s.Problems, g.host.silence(machine))
 		case m.Replaced:
 			note("stop the machine that was replaced, and give every machine the same peers", "the replica on %s waits, since it reaches an earlier process as %s than the third does", own, address)
-		case m.Phase == core.Waiting && core.ID(i+1) != g.id:
+		case m.Phase == core.Waiting && core.ID(i+1) != id:
 			note("see the status on that machine", "the replica on %s has started or been away, and has not heard from both others", address)
 		case m.Phase == core.Damaged:
 			note(refill, "part of the replica on %s is damaged", address)
@@ -161,9 +171,27 @@ func (h *Host) whyUnreachable(machine int) (remedy string, cause error) {
 	case errors.Is(cause, mesh.ErrMisplaced):
 		return ownPeer + ", and list the peers in the same order", cause
 	case errors.Is(cause, mesh.ErrDiffers):
-		return "give every machine the same lists of machines, keys and groups", cause
+		return "give every machine the same peers and shards; a further machine needs `lanternpost inbox peer add`, and no edit of peers", cause
+	case errors.Is(cause, mesh.ErrRefused):
+		return copyFolder, cause
+	case errors.Is(cause, mesh.ErrOneWay):
+		return "let that machine reach this one at " + h.Address(h.config.Self) + ": check what that name resolves to there, and any firewall", cause
+	case errors.As(cause, new(*net.DNSError)):
+		return "make that machine's name resolve here; this machine keeps trying", cause
 	}
 	return "start that machine, mend the network, or give it the same key as its peers; if it is gone for good and the other two disks are current, start an empty one in its place", cause
+}
+
+func (h *Host) deafness() (_ Problem, deaf bool) {
+	if h.config.Deafness == nil {
+		return Problem{}, false
+	}
+	cause := h.config.Deafness()
+	return Problem{
+		What:   "this machine cannot listen at its address, " + h.Address(h.config.Self) + ", so its peers cannot call it",
+		Remedy: "make its name resolve to an address that it has, or give the new one with `lanternpost inbox peer address`; it keeps trying",
+		Cause:  fmt.Sprint(cause),
+	}, cause != nil
 }
 
 func isDamage(err error) bool {

@@ -19,6 +19,7 @@ type tokenFile struct {
 
 type savedToken struct {
 	ID      core.ID
+	Since   uint64 // as in its raftlog.Seat
 	Token   raftlog.Token
 	Passes  [2]core.Passes
 	Partner core.ID
@@ -27,8 +28,8 @@ type savedToken struct {
 
 var errLasting = errors.New("it is not on a tmpfs, so it could be restored together with an old disk")
 
-// openToken finds the zero token unless the file has one of this ID. Without a folder it keeps nothing.
-func openToken(dir string, group int, id core.ID) (t tokenFile, err error) {
+// openToken finds the zero token unless the file has one of this seat, from this time on it. Without a folder it keeps nothing.
+func openToken(dir string, group int, id core.ID, since uint64) (t tokenFile, err error) {
 	if dir == "" {
 		return t, nil
 	} else if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -36,8 +37,8 @@ func openToken(dir string, group int, id core.ID) (t tokenFile, err error) {
 	} else if err := checkVolatile(dir); err != nil {
 		return t, fmt.Errorf("the folder for tokens, %s: %w", dir, err)
 	}
-	if t.file, err = proof.Open(filepath.Join(dir, fmt.Sprint("replica-", group))); !t.file.Load(&t.saved) || t.saved.ID != id {
-		t.saved = savedToken{ID: id}
+	if t.file, err = proof.Open(filepath.Join(dir, fmt.Sprint("replica-", group))); !t.file.Load(&t.saved) || t.saved.ID != id || t.saved.Since != since {
+		t.saved = savedToken{ID: id, Since: since}
 	}
 	return t, err
 }

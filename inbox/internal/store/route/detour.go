@@ -1,5 +1,7 @@
 package route
 
+import "slices"
+
 // When only the link between two machines is down, neither loses a shard, so their frames go by way of a third.
 
 // Receive takes over a frame that another machine has sent. It never blocks.
@@ -7,11 +9,12 @@ func (r *Router) Receive(from int, class Class, frame []byte) {
 	if class >= Classes || len(frame) < headerBytes {
 		return
 	}
-	switch sender, recipient := endsOf(frame); {
-	case max(sender, recipient) >= len(r.peers) || sender == r.self:
+	sender, recipient := endsOf(frame)
+	switch last, first := r.peers[from].Load(), r.peers[sender].Load(); {
+	case last == nil || first == nil:
 	case recipient == r.self:
-		r.peers[from].unheard.Store(0)
-		r.peers[sender].receive(class, frame)
+		last.unheard.Store(0)
+		first.receive(class, frame)
 	case sender == from && r.started.Load():
 		r.send(recipient, class, frame)
 	}
@@ -43,9 +46,11 @@ func (p *peer) tendLink() {
 
 // wayAfter returns the next machine whose link works, which may be the peer itself. If there is none, it returns the peer.
 func (p *peer) wayAfter(way int) int {
-	for range p.peers {
-		if way = (way + 1) % len(p.peers); way != p.self && p.peers[way].isLinked() {
-			return way
+	others := *p.others.Load()
+	after, _ := slices.BinarySearchFunc(others, way+1, func(other *peer, number int) int { return other.place - number })
+	for i := range others {
+		if next := others[(after+i)%len(others)]; next.isLinked() {
+			return next.place
 		}
 	}
 	return p.place

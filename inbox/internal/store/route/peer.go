@@ -26,7 +26,8 @@ type peer struct {
 	*Router
 	place          int
 	arrived, ready chan struct{} // there are frames to read, or to send
-	unheard        atomic.Int32  // ticks since a frame came straight from it
+	stop           chan struct{}
+	unheard        atomic.Int32 // ticks since a frame came straight from it
 
 	// These belong to the goroutine of run.
 	detour  int             // the machine that passes frames on while the link is silent
@@ -49,7 +50,7 @@ type arrival struct {
 func newPeer(r *Router, place int) *peer {
 	drained := make(chan struct{})
 	close(drained)
-	return &peer{Router: r, place: place, detour: place, arrived: make(chan struct{}, 1), ready: make(chan struct{}, 1), drained: drained}
+	return &peer{Router: r, place: place, detour: place, arrived: make(chan struct{}, 1), ready: make(chan struct{}, 1), stop: make(chan struct{}), drained: drained}
 }
 
 func draw() uint64 { return rand.Uint64() | 1 }

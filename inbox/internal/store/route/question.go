@@ -87,7 +87,7 @@ func (s *session) sendAside(way int, i item) {
 // readAside takes in an answer, or answers a question by the way that it came.
 func (s *session) readAside(way uint64, items []byte) {
 	switch i, _, _ := cutItem(items); {
-	case i.kind == kindQuestion && len(i.body)%8 == 0 && way < uint64(len(s.peers)):
+	case i.kind == kindQuestion && len(i.body)%8 == 0 && way < MaxMachines:
 		var wanted []byte
 		for number := range slices.Chunk(i.body, 8) {
 			if wanted = append(wanted, 0); s.wants(binary.BigEndian.Uint64(number)) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ const (
 )
 
 const (
+	// MaxMachines bounds their numbers, which frames carry in one byte.
+	MaxMachines = 256
 	// Patience is how long a call waits for a leader. A failover takes less than half of it.
 	Patience = 5 * time.Second
 	// lonePatience replaces it on a machine that hears no other, whose sources are better off elsewhere.
@@ -41,9 +44,9 @@ var (
 	errAlone    = fmt.Errorf("%w: this machine reaches none of its peers", kv.ErrUnavailable)
 )
 
-// Group is this machine's replica of a shard.
+// Group is whichever replica of a shard this machine has, if any.
 type Group interface {
-	// Lead waits until this machine leads. Terms grow with each leader, and are never 0.
+	// Lead waits until this machine leads. Terms grow with each roster and leader, and are never 0.
 	Lead(ctx context.Context) (term uint64, ended <-chan struct{}, err error)
 	// DB answers only while it does.
 	DB() kv.DB
@@ -53,8 +56,9 @@ type Group interface {
 
 // Replicas are one machine's part in a replicated store.
 type Replicas struct {
-	Groups []Group // for each shard, or nil where this machine has no replica
-	Router *Router // yet to be started
+	Groups []Group    // for each shard
+	Held   func() int // how many replicas this machine has now
+	Router *Router    // yet to be started
 	Send   func(to int, class Class, frame []byte)
 	Close  func() error // stops the groups
 	// BootDir is a folder in memory that outlasts the process, or "".
@@ -70,7 +74,8 @@ type Server interface {
 // Router is one machine's. It is safe for concurrent use.
 type Router struct {
 	self    int
-	peers   []*peer // nil for this machine
+	peers   [MaxMachines]atomic.Pointer[peer] // nil for this machine, and for those that take no part
+	others  atomic.Pointer[[]*peer]           // the same, in order
 	tenures []atomic.Pointer[tenure]
 	leads   []atomic.Pointer[Lead]
 	writes  *rate.Limiter
@@ -80,7 +85,8 @@ type Router struct {
 	heard   func(shard int, news []byte)
 	started atomic.Bool
 
-	stop    chan struct{}
+	listing sync.Mutex // held to change the peers, to start and to close
+	closed  bool
 	running sync.WaitGroup
 
 	mu      sync.Mutex
@@ -120,53 +126,85 @@ func (l *Lead) Run(ctx context.Context, call func(context.Context) error) error 
 	return err
 }
 
-// New returns the router of the machine with a place in the list. It can receive before it is started.
-func New(self, machines, shards int) *Router {
+// New returns the router of a machine, which knows no other until List. It can receive before it is started.
+func New(self, shards int) *Router {
 	r := &Router{
-		self: self, peers: make([]*peer, machines), tenures: make([]atomic.Pointer[tenure], shards), leads: make([]atomic.Pointer[Lead], shards),
-		stop: make(chan struct{}), claims: map[*session][]uint64{}, aloneAt: time.Now().Add(Patience),
+		self: self, tenures: make([]atomic.Pointer[tenure], shards), leads: make([]atomic.Pointer[Lead], shards),
+		writes: rate.NewLimiter(machineWrites, 1), claims: map[*session][]uint64{}, aloneAt: time.Now().Add(Patience),
 	}
-	r.writes = rate.NewLimiter(rate.Every(r.Pace()/time.Duration(machines)), machines)
-	for place := range r.peers {
-		if place != self {
-			r.peers[place] = newPeer(r, place)
-		}
-	}
+	r.others.Store(new([]*peer))
 	for shard := range r.leads {
 		r.leads[shard].Store(r.begin(Lead{shard: shard}))
 	}
 	return r
 }
 
+// List gives the numbers of the machines that take part. The sessions with any others end.
+func (r *Router) List(machines []int) {
+	r.listing.Lock()
+	defer r.listing.Unlock()
+	if !r.closed {
+		r.list(machines)
+	}
+}
+
+func (r *Router) list(machines []int) {
+	var others []*peer
+	for number := range r.peers {
+		p, wanted := r.peers[number].Load(), number != r.self && slices.Contains(machines, number)
+		if p != nil && !wanted {
+			close(r.peers[number].Swap(nil).stop)
+		} else if p == nil && wanted {
+			p = newPeer(r, number)
+		}
+		if wanted {
+			others = append(others, p)
+		}
+	}
+	r.others.Store(&others) // before a new peer has a session, which must miss no news
+	for _, p := range others {
+		if r.peers[p.place].CompareAndSwap(nil, p) && r.started.Load() {
+			r.running.Go(p.run)
+		}
+	}
+	r.writes.SetLimit(rate.Every(r.Pace() / time.Duration(r.machines())))
+	r.writes.SetBurst(r.machines())
+}
+
+func (r *Router) machines() int { return 1 + len(*r.others.Load()) }
+
 func (r *Router) begin(l Lead) *Lead {
-	l.places = semaphore.NewWeighted(int64(queuedCalls / len(r.peers)))
+	l.places = semaphore.NewWeighted(int64(queuedCalls / r.machines()))
 	l.ctx, l.end = context.WithCancel(context.Background())
 	return &l
 }
 
 // Pace returns about how often a busy machine writes to each of the others.
 func (r *Router) Pace() time.Duration {
-	return min(time.Duration(len(r.peers))*time.Second/machineWrites, slowestPace)
+	return min(time.Duration(r.machines())*time.Second/machineWrites, slowestPace)
 }
 
-// Self returns this machine's place.
+// Self returns this machine's number.
 func (r *Router) Self() int { return r.self }
 
 // Start comes before all but Receive. send must not block. heard is given other machines' news, and
 // nil whenever a shard can be reached after some of its news may have been missed.
 func (r *Router) Start(send func(to int, class Class, frame []byte), heard func(shard int, news []byte)) {
+	r.listing.Lock()
+	defer r.listing.Unlock()
 	r.send, r.heard = send, heard
 	r.started.Store(true)
-	for _, p := range r.peers {
-		if p != nil {
-			r.running.Go(p.run)
-		}
+	for _, p := range *r.others.Load() {
+		r.running.Go(p.run)
 	}
 }
 
 // Close follows the end of every Serve, and waits for the calls of other machines to return.
 func (r *Router) Close() {
-	close(r.stop)
+	r.listing.Lock()
+	r.list(nil)
+	r.closed = true
+	r.listing.Unlock()
 	r.running.Wait()
 }
 
@@ -192,14 +230,12 @@ func (r *Router) Publish(shard int, news []byte) {
 
 // eachSession calls visit with the peer's lock held.
 func (r *Router) eachSession(visit func(*session)) {
-	for _, p := range r.peers {
-		if p != nil {
-			p.mu.Lock()
-			if p.session != nil {
-				visit(p.session)
-			}
-			p.mu.Unlock()
+	for _, p := range *r.others.Load() {
+		p.mu.Lock()
+		if p.session != nil {
+			visit(p.session)
 		}
+		p.mu.Unlock()
 	}
 }
 
@@ -247,6 +283,16 @@ func (r *Router) isAlone() bool {
 
 // Lead returns where a shard is served now, which may be nowhere.
 func (r *Router) Lead(shard int) *Lead { return r.leads[shard].Load() }
+
+// Leader returns the machine that serves a shard, or -1.
+func (r *Router) Leader(shard int) int {
+	if lead := r.Lead(shard); lead.session != nil {
+		return lead.session.place
+	} else if lead.Local != nil {
+		return r.self
+	}
+	return -1
+}
 
 // Await returns where a shard is served. If that is nowhere, it waits until a deadline.
 func (r *Router) Await(ctx context.Context, shard int, deadline time.Time) (*Lead, error) {

@@ -26,11 +26,21 @@ type network struct {
 	heard [3][]string
 }
 
+// among returns the router of one of the first so many machines.
+func among(machines, self int) *Router {
+	r, all := New(self, 1), make([]int, machines)
+	for number := range all {
+		all[number] = number
+	}
+	r.List(all)
+	return r
+}
+
 func inNetwork(t *testing.T, test func(*network)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{t: t}
 		for place := range n.routers {
-			n.routers[place].Store(New(place, len(n.routers), 1))
+			n.routers[place].Store(among(len(n.routers), place))
 		}
 		for place := range n.routers {
 			n.start(place)
@@ -288,7 +298,7 @@ func TestAMachineWithManyPeersGathersItsWrites(t *testing.T) {
 		var frames, heard atomic.Int64
 		routers := make([]*Router, 28)
 		for place := range routers {
-			routers[place] = New(place, len(routers), 1)
+			routers[place] = among(len(routers), place)
 		}
 		for from, r := range routers {
 			r.Start(func(to int, class Class, frame []byte) {
@@ -318,10 +328,10 @@ func FuzzItems(f *testing.F) {
 	}
 	f.Add(all)
 	f.Fuzz(func(t *testing.T, items []byte) {
-		r := New(1, 2, 1)
+		r := among(2, 1)
 		r.send, r.heard = func(int, Class, []byte) {}, func(int, []byte) {}
 		r.offer(0, &tenure{t.Context(), 1, &each{echo}})
-		p := r.peers[0]
+		p := r.peers[0].Load()
 		p.read(Chat, header{name: name{first: 1}}, nil)
 		p.read(Chat, header{name: p.session.name}, items)
 		r.Receive(0, Chat, items)

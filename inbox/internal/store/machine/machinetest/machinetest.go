@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store/machine"
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/keys"
@@ -42,25 +43,27 @@ type Cluster struct {
 
 // Start starts the machines. The first has no replica, so it forwards every call.
 func (cluster *Cluster) Start(t testing.TB, shards int, newFolder func(testing.TB) string) []Machine {
-	c := replica.Config{Identity: keys.Generate(), Memory: 16 << 20, BeginsEmpty: true, Logger: slog.New(slog.DiscardHandler)}
+	c := replica.Config{Identity: keys.Generate(), Memory: int64(shards) * 16 << 20, BeginsEmpty: true, Logger: slog.New(slog.DiscardHandler)}
 	machines, listeners := make([]Machine, len(cluster.disks)), []net.Listener{}
+	first := plan.Map{Version: 1}
+	for _, on := range plan.Place(3, shards) {
+		first.Seats = append(first.Seats, plan.Seats{on[0] + 1, on[1] + 1, on[2] + 1})
+	}
 	for i := range machines {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
 		listeners = append(listeners, listener)
-		c.Machines = append(c.Machines, replica.Machine{Address: listeners[i].Addr().String(), Key: c.Identity.ID()})
+		first.Machines = append(first.Machines, plan.Machine{Address: listeners[i].Addr().String(), State: plan.Active})
 	}
 	for i := range machines {
 		// vfs.MemFS grows a file byte by byte, so under the race detector one large commit would outlast a leader's lease.
 		if cluster.disks[i] == "" {
 			cluster.disks[i] = newFolder(t)
 		}
-		c.Self, c.Listener, c.Files, c.Groups = i, listeners[i], roomyDisk{vfs.Default}, nil
-		for shard, on := range replica.Place(3, shards) {
-			c.Groups = append(c.Groups, replica.Placement{Machines: [3]int{on[0] + 1, on[1] + 1, on[2] + 1}, Dir: filepath.Join(cluster.disks[i], fmt.Sprint(shard))})
-		}
+		c.Self, c.Listener, c.Files, c.Chart = i, listeners[i], roomyDisk{vfs.Default}, replica.FirstChart(first)
+		c.Dir, c.Rosters = func(shard int) string { return filepath.Join(cluster.disks[i], fmt.Sprint(shard)) }, filepath.Join(cluster.disks[i], "rosters")
 		host, replicas, err := machine.Start(c)
 		if err != nil {
 			t.Fatal(err)
@@ -68,7 +71,7 @@ func (cluster *Cluster) Start(t testing.TB, shards int, newFolder func(testing.T
 		machines[i] = Machine{host, replicas}
 		t.Cleanup(func() { _ = host.Close() })
 		for shard, group := range replicas.Groups {
-			if group != nil && strings.Contains(t.Name(), "/"+Fickle+"/") {
+			if strings.Contains(t.Name(), "/"+Fickle+"/") {
 				replicas.Groups[shard] = &fickleGroup{Group: group, calm: &cluster.Calm}
 			}
 		}

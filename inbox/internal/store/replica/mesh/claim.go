@@ -16,8 +16,10 @@ var ErrTaken = errors.New("another process answers at this peer's address")
 
 // checkClaim calls this machine's own address. Whoever answers there is the one that the others reach, and this process does not answer itself.
 func (m *Mesh) checkClaim(ctx context.Context) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
 	self := uint16(m.Self)
-	if m.call(ctx, hello{From: self, To: self, Terms: m.ownCall}, func(connection) {}) == nil {
+	if _, _, theirs, _, err := m.dial(ctx, m.addressOf(m.Self), hello{From: self, To: self, Terms: m.ownCall}); err == nil && theirs.From == self && theirs.Terms == m.Terms {
 		return ErrTaken
 	}
 	return nil

@@ -9,9 +9,8 @@ import (
 )
 
 // runElsewhere runs a second process with a machine's settings, at another address.
-func runElsewhere(t *testing.T, c Config) (*Mesh, <-chan error) {
-	c.Listener = testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	m, ended, ctx := testkit.Must(New(c)), make(chan error, 1), testkit.Context(t)
+func runElsewhere(t *testing.T, c machine) (*Mesh, <-chan error) {
+	m, ended, ctx := c.listenAt("127.0.0.1:0"), make(chan error, 1), testkit.Context(t)
 	go func() { ended <- m.Run(ctx) }()
 	return m, ended
 }
@@ -43,7 +42,10 @@ func TestASecondCallerDoesNotTakeALiveLink(t *testing.T) {
 	p.mu.Lock()
 	p.link, p.trouble = newLink(near, near), nil
 	p.mu.Unlock()
-	if second := testkit.Must(New(a)); second.call(t.Context(), second.helloTo(1), func(connection) {}) == nil {
+	a.OnLink = func(int) { t.Fatal("it has the link") }
+	second := a.listenAt("127.0.0.1:0")
+	defer second.Listener.Close()
+	if second.call(t.Context(), a.addresses[1], second.helloTo(1)) == nil {
 		t.Error("it is answered")
 	}
 }

@@ -1,13 +1,11 @@
-// Package mesh carries messages among a fixed list of machines, over one mutual-TLS connection for each
-// pair, which the earlier in the list dials. Messages of one channel arrive in order, or not at all:
+// Package mesh carries messages among numbered machines that share a key, over one mutual-TLS connection for each
+// pair, which the lower number dials. Messages of one channel arrive in order, or not at all:
 // a machine that is out of reach or too slow loses them, and no sender ever waits.
 package mesh
 
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -17,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/keys"
 )
@@ -24,15 +23,13 @@ import (
 const (
 	// MaxMessage is the most bytes in a message.
 	MaxMessage = 40 << 20
-	// MaxMachines is the longest list.
+	// MaxMachines bounds their numbers.
 	MaxMachines = 256
 
-	protocol = "lanternpost-replicas/2"
-	// formerProtocol is offered only so that a refusal can say why.
-	formerProtocol = "lanternpost-replicas/1"
-
-	openTimeout   = 2 * time.Second
-	redialPause   = 100 * time.Millisecond
+	redialPause = 100 * time.Millisecond
+	// knockPause is how often a machine calls one that should have called it. Such a call makes no link,
+	// but each end hears the other's introduction, and the caller learns what is wrong.
+	knockPause    = time.Second
 	strangerSeats = 256
 	// A machine with another key calls again well within strangerMemory.
 	strangerMemory = 2 * openTimeout
@@ -41,19 +38,16 @@ const (
 // Why there is no link to a machine, other than the network's own errors.
 var (
 	ErrNoCall   = errors.New("it has not connected")
-	ErrWrongKey = errors.New("it does not hold the key that is listed for it")
+	ErrOneWay   = fmt.Errorf("%w, although it answers", ErrNoCall)
+	ErrWrongKey = errors.New("it does not hold the key of this machine")
 	// ErrStranger is only a hint, since a handshake that fails does not show who called.
 	ErrStranger  = fmt.Errorf("%w, and a caller with another key has tried", ErrNoCall)
-	ErrDiffers   = errors.New("its list of machines or of groups is not the same")
+	ErrDiffers   = errors.New("it began with another list of peers, or another number of shards")
 	ErrEarlier   = errors.New("a machine runs an earlier release")
 	ErrMisplaced = errors.New("the process at its address runs as another peer")
+	ErrRefused   = errors.New("one of the two refuses the other's map of machines")
+	ErrUnlisted  = errors.New("one of the two does not count the other among the machines")
 )
-
-// Machine is one of the list. Several may have the same key.
-type Machine struct {
-	Address string
-	Key     keys.ID
-}
 
 // Channel is a line of messages. None holds up another, and those for Bulk give way to the rest.
 type Channel struct {
@@ -66,39 +60,37 @@ type Settings [4]int64
 
 // Config is one machine's part in a mesh.
 type Config struct {
-	Machines []Machine
 	Self     int
 	Identity *keys.Identity
 	Listener net.Listener
-	// SharedKey, if set, reads the key that all the machines have. When that changes, new connections use it.
+	// Contacts are further addresses, which it calls for their introductions while it has no link at all.
+	Contacts []string
+	// SharedKey, if set, reads the Identity again. When that changes, new connections use it.
 	SharedKey func() (*keys.Identity, error)
 	// Claimed says that the listener does not show which machine this is, as behind NAT. Run then fails with ErrTaken if it is another.
 	Claimed bool
 	// Terms must be the same on two machines for them to talk.
 	Terms [32]byte
+	// Introduce returns what to say to a machine on the same terms, listed or not. Meet is given what that says, and may call List or refuse it.
+	Introduce func() []byte
+	Meet      func(introduction []byte) (welcome bool)
 	// OnSettings, if set, is given another machine's Settings before any of its messages.
 	Settings   Settings
 	OnSettings func(machine int, settings Settings)
-	// Needs reports whether this machine has anything to do with another.
-	Needs func(machine int) bool
+	// OnLink is called once Send reaches a machine.
+	OnLink func(machine int)
 	// Receive is given each message to keep, and must not block.
 	Receive func(from int, channel Channel, message []byte)
 	// OnWrongKey is called for each handshake that fails because its ends hold different keys.
 	OnWrongKey func()
 }
 
-// hello is the first that each end sends.
-type hello struct {
-	From, To uint16
-	Terms    [32]byte
-	Settings Settings
-}
-
 // Mesh is safe for concurrent use.
 type Mesh struct {
 	Config
 	credentials atomic.Pointer[credentials]
-	peers       []peer
+	peers       [MaxMachines]peer
+	relisted    chan struct{}
 	ownCall     [32]byte                // random terms, by which it knows a call from itself
 	stranger    atomic.Pointer[refusal] // the last caller that failed its handshake
 }
@@ -110,29 +102,52 @@ type refusal struct {
 
 type peer struct {
 	mu      sync.Mutex
+	address string // "" unless it is listed
 	link    *link
 	trouble error
+	lostAt  time.Time // when its last link ended, or it was listed
 }
 
-// New checks a configuration.
+// New returns a mesh that lists no machine yet.
 func New(c Config) (*Mesh, error) {
-	if len(c.Machines) > MaxMachines || c.Self < 0 || c.Self >= len(c.Machines) {
-		return nil, fmt.Errorf("a machine must be in its own list, of at most %d", MaxMachines)
-	} else if c.Machines[c.Self].Key != c.Identity.ID() {
-		return nil, errors.New("this machine's key is not the one that is listed for it")
-	}
-	m, listed := &Mesh{Config: c, peers: make([]peer, len(c.Machines))}, make([]keys.ID, len(c.Machines))
+	m := &Mesh{Config: c, relisted: make(chan struct{}, 1)}
 	rand.Read(m.ownCall[:])
 	for i := range m.peers {
-		m.peers[i].trouble, listed[i] = ErrNoCall, c.Machines[i].Key
+		m.peers[i].trouble = ErrNoCall
 	}
-	return m, m.useKeys(c.Identity, listed)
+	return m, m.useKey(c.Identity)
+}
+
+// List gives the machines' addresses by their numbers. One whose address is "" takes no part.
+func (m *Mesh) List(addresses []string) {
+	for machine, address := range addresses {
+		p := &m.peers[machine]
+		p.mu.Lock()
+		if p.link != nil && (address == "" || addresses[m.Self] == "") {
+			_ = p.link.raw.Close()
+		} else if p.address == "" {
+			p.lostAt = time.Now()
+		}
+		p.address = address
+		p.mu.Unlock()
+	}
+	select {
+	case m.relisted <- struct{}{}:
+	default:
+	}
+}
+
+func (m *Mesh) addressOf(machine int) string {
+	p := &m.peers[machine]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.address
 }
 
 // Run keeps the links up until ctx ends, and then closes the listener.
 func (m *Mesh) Run(ctx context.Context) error {
 	running, ctx := errgroup.WithContext(ctx)
-	seats := accept.Seats{Max: 2*len(m.Machines) + strangerSeats, OnFull: func() {}}
+	seats := accept.Seats{Max: 2*MaxMachines + strangerSeats, OnFull: func() {}}
 	running.Go(func() error { return seats.Serve(ctx, m.Listener, m.answer) })
 	if m.SharedKey != nil {
 		running.Go(func() error { return m.followSharedKey(ctx) })
@@ -144,130 +159,90 @@ func (m *Mesh) Run(ctx context.Context) error {
 			}
 			running.Go(func() error { return m.watchClaim(ctx) })
 		}
-		for to := m.Self + 1; to < len(m.Machines); to++ {
-			if m.Needs(to) {
-				running.Go(func() error { m.keepDialing(ctx, to); return nil })
+		for _, address := range m.Contacts {
+			running.Go(func() error { m.keepAsking(ctx, address); return nil })
+		}
+		for dialed := map[int]bool{m.Self: true}; ; {
+			for to := range m.peers {
+				if !dialed[to] && m.addressOf(to) != "" {
+					dialed[to] = true
+					running.Go(func() error { m.keepDialing(ctx, to); return nil })
+				}
+			}
+			select {
+			case <-m.relisted:
+			case <-ctx.Done():
+				return nil
 			}
 		}
-		return nil
 	})
 	return running.Wait()
 }
 
+// keepDialing ends once a machine is no longer listed, since its number is not used again.
 func (m *Mesh) keepDialing(ctx context.Context, to int) {
-	for {
-		if err := m.call(ctx, m.helloTo(to), func(c connection) { m.carry(to, c) }); err != nil {
+	for wait := time.Duration(0); m.addressOf(to) != ""; wait = redialPause {
+		if to < m.Self || m.addressOf(m.Self) == "" {
+			wait = knockPause
+		}
+		if !pause.For(ctx, wait) {
+			return
+		} else if m.linkTo(to) != nil {
+			continue
+		}
+		if err := m.call(ctx, m.addressOf(to), m.helloTo(to)); err != nil {
 			if m.peers[to].fail(nil, err); errors.Is(err, ErrWrongKey) {
 				m.OnWrongKey()
 			}
 		}
-		select {
-		case <-time.After(redialPause):
-		case <-ctx.Done():
-			return
+	}
+}
+
+func (m *Mesh) keepAsking(ctx context.Context, address string) {
+	for pause.For(ctx, knockPause) {
+		alone := true
+		for machine := range m.peers {
+			alone = alone && m.linkTo(machine) == nil
+		}
+		if alone {
+			_ = m.call(ctx, address, m.helloTo(anyone)) // it may have gone for good
 		}
 	}
-}
-
-type connection struct {
-	raw, secured net.Conn
-	settings     Settings
-}
-
-// call dials the machine that a hello is for, and uses the connection if that machine answers.
-func (m *Mesh) call(ctx context.Context, mine hello, use func(connection)) error {
-	to := int(mine.To)
-	raw, err := (&net.Dialer{Timeout: openTimeout}).DialContext(ctx, "tcp", m.Machines[to].Address)
-	if err != nil {
-		return err
-	}
-	defer raw.Close()
-	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	_ = raw.SetDeadline(time.Now().Add(openTimeout))
-	conn := tls.Client(raw, m.credentials.Load().tls)
-	var theirs hello
-	if err := binary.Write(conn, binary.BigEndian, mine); err != nil {
-		return err
-	} else if err := binary.Read(conn, binary.BigEndian, &theirs); err != nil {
-		return err
-	} else if err := m.check(to, theirs, conn.ConnectionState()); err != nil {
-		return err
-	}
-	use(connection{raw, conn, theirs.Settings})
-	return nil
-}
-
-func (m *Mesh) answer(raw net.Conn) {
-	_ = raw.SetDeadline(time.Now().Add(openTimeout))
-	conn := accept.TLS(raw, m.credentials.Load().tls)
-	var theirs hello
-	if err := binary.Read(conn, binary.BigEndian, &theirs); err != nil {
-		if errors.Is(err, ErrEarlier) {
-			m.stranger.Store(&refusal{time.Now(), ErrEarlier})
-		} else if errors.Is(err, ErrWrongKey) || refusesOurKey(err) {
-			m.stranger.Store(&refusal{time.Now(), ErrStranger})
-			m.OnWrongKey()
-		}
-		return
-	}
-	from := int(theirs.From)
-	// A second process must not take a link from the first. One that is dead ends within maxQuiet.
-	if theirs.Terms == m.ownCall || from < m.Self && m.Trouble(from) == nil {
-		return
-	} else if binary.Write(conn, binary.BigEndian, m.helloTo(from)) != nil || from >= m.Self {
-		return
-	} else if err := m.check(from, theirs, conn.ConnectionState()); err != nil {
-		m.peers[from].fail(nil, err)
-		return
-	}
-	m.carry(from, connection{raw, conn, theirs.Settings})
-}
-
-// refusesOurKey compares texts, since crypto/tls does not export the type of an alert that it has received.
-func refusesOurKey(err error) bool {
-	const badCertificate = tls.AlertError(42)
-	remote, ok := errors.AsType[*net.OpError](err)
-	return ok && remote.Err.Error() == badCertificate.Error()
-}
-
-func (m *Mesh) helloTo(machine int) hello {
-	return hello{uint16(m.Self), uint16(machine), m.Terms, m.Settings}
-}
-
-func (m *Mesh) check(machine int, theirs hello, state tls.ConnectionState) error {
-	if keyOf(state) != m.credentials.Load().listed[machine] {
-		return ErrWrongKey
-	} else if theirs.Terms != m.Terms || int(theirs.To) != m.Self {
-		return ErrDiffers
-	} else if int(theirs.From) != machine {
-		return ErrMisplaced
-	}
-	return nil
 }
 
 // carry makes a connection the link to a machine, in the place of any other, until it fails.
-func (m *Mesh) carry(machine int, c connection) {
+func (m *Mesh) carry(machine int, raw, secured net.Conn, settings Settings) {
 	if m.OnSettings != nil {
-		m.OnSettings(machine, c.settings)
+		m.OnSettings(machine, settings)
 	}
-	_ = c.raw.SetDeadline(time.Time{})
-	keepUnsentShort(c.raw)
-	l, p := newLink(c.raw, c.secured), &m.peers[machine]
+	_ = raw.SetDeadline(time.Time{})
+	keepUnsentShort(raw)
+	l, p := newLink(raw, secured), &m.peers[machine]
 	p.mu.Lock()
 	if p.link != nil {
 		_ = p.link.raw.Close()
 	}
 	p.link, p.trouble = l, nil
 	p.mu.Unlock()
+	if !m.lists(machine) { // List has just missed this link
+		_ = raw.Close()
+	}
+	m.OnLink(machine)
 	p.fail(l, l.run(func(channel Channel, message []byte) { m.Receive(machine, channel, message) }))
+}
+
+func (m *Mesh) lists(machine int) bool {
+	return m.addressOf(machine) != "" && m.addressOf(m.Self) != ""
 }
 
 // fail notes why a link ended, or with nil why none was made, unless there is a newer one.
 func (p *peer) fail(l *link, cause error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.link == l {
-		p.link, p.trouble = nil, cause
+	if p.link != l {
+		return
+	} else if p.link, p.trouble = nil, cause; l != nil {
+		p.lostAt = time.Now()
 	}
 }
 
@@ -285,10 +260,24 @@ func (m *Mesh) IsSending(to int, channel Channel) bool {
 }
 
 func (m *Mesh) linkTo(machine int) *link {
+	if machine < 0 || machine >= MaxMachines {
+		return nil
+	}
 	p := &m.peers[machine]
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.link
+}
+
+// Silence returns how long this mesh has listed another machine without a link to it.
+func (m *Mesh) Silence(machine int) time.Duration {
+	p := &m.peers[machine]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link != nil || p.address == "" || machine == m.Self {
+		return 0
+	}
+	return time.Since(p.lostAt)
 }
 
 // Trouble returns why there is no link to a machine, or nil if there is one.

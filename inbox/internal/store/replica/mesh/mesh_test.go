@@ -6,29 +6,40 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/testkit"
 )
 
-// pair returns the configurations of two machines, and what the second receives.
-func pair() (a, b Config, received chan []byte) {
+// machine is a Config with its list.
+type machine struct {
+	Config
+	addresses []string
+}
+
+// pair returns two machines, and what the second receives.
+func pair() (a, b machine, received chan []byte) {
 	received = make(chan []byte, 100)
-	a.Identity, b.Identity, b.Self = keys.Generate(), keys.Generate(), 1
-	for _, c := range []*Config{&a, &b} {
-		a.Machines = append(a.Machines, Machine{testkit.ServerAddress(), c.Identity.ID()})
-		c.Needs, c.OnWrongKey = func(int) bool { return true }, func() {}
-	}
-	b.Machines = append(b.Machines, a.Machines...)
-	b.Receive = func(_ int, _ Channel, message []byte) { received <- message }
+	a.Config = Config{Identity: keys.Generate(), Introduce: func() []byte { return nil }, Meet: func([]byte) bool { return true }, OnLink: func(int) {}, OnWrongKey: func() {}}
+	a.addresses = []string{testkit.ServerAddress(), testkit.ServerAddress()}
+	b = machine{a.Config, slices.Clone(a.addresses)}
+	b.Self, b.Receive = 1, func(_ int, _ Channel, message []byte) { received <- message }
 	return a, b, received
 }
 
-func run(t *testing.T, c Config) (m *Mesh, stop func()) {
-	c.Listener = testkit.Must(net.Listen("tcp", c.Machines[c.Self].Address))
-	m = testkit.Must(New(c))
+func (c machine) listenAt(address string) *Mesh {
+	c.Listener = testkit.Must(net.Listen("tcp", address))
+	m := testkit.Must(New(c.Config))
+	m.List(c.addresses)
+	return m
+}
+
+func run(t *testing.T, c machine) (m *Mesh, stop func()) {
+	m = c.listenAt(c.addresses[c.Self])
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan struct{})
 	go func() {
@@ -69,45 +80,69 @@ func TestMessagesArriveInOrderAndAgainAfterARestart(t *testing.T) {
 	}
 }
 
-func TestOnlyListedMachinesOnTheSameTermsAreLinked(t *testing.T) {
+func TestBothEndsLearnWhyTheyAreNotLinked(t *testing.T) {
 	t.Parallel()
-	stranger := keys.Generate()
 	for name, test := range map[string]struct {
-		change func(a, b *Config)
-		want   error // what the dialer learns; a stranger is told nothing
+		change           func(a, b *machine)
+		dialer, acceptor error
 	}{
-		"a stranger dials":   {func(a, _ *Config) { a.Identity, a.Machines[0].Key = stranger, stranger.ID() }, nil},
-		"a stranger answers": {func(_, b *Config) { b.Identity, b.Machines[1].Key = stranger, stranger.ID() }, ErrWrongKey},
-		"another's key":      {func(a, b *Config) { b.Identity, b.Machines[1].Key = a.Identity, a.Identity.ID() }, ErrWrongKey},
-		"other terms":        {func(a, _ *Config) { a.Terms[0]++ }, ErrDiffers},
+		"other keys":           {func(a, _ *machine) { a.Identity = keys.Generate() }, ErrWrongKey, ErrStranger},
+		"other terms":          {func(a, _ *machine) { a.Terms[0]++ }, ErrDiffers, ErrDiffers},
+		"the dialer refuses":   {func(a, _ *machine) { a.Meet = func([]byte) bool { return false } }, ErrRefused, ErrRefused},
+		"the acceptor refuses": {func(_, b *machine) { b.Meet = func([]byte) bool { return false } }, ErrRefused, ErrRefused},
+		"the dialer is gone":   {func(_, b *machine) { b.addresses[0] = "" }, ErrUnlisted, ErrNoCall},
+		"calls go one way":     {func(a, _ *machine) { a.addresses[1] = testkit.ServerAddress() }, syscall.ECONNREFUSED, ErrOneWay},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a, b, _ := pair()
+			var told [2]atomic.Bool
+			a.OnWrongKey, b.OnWrongKey = func() { told[0].Store(true) }, func() { told[1].Store(true) }
+			a.OnLink = func(int) { t.Error("they are linked") }
+			b.OnLink = a.OnLink
 			test.change(&a, &b)
 			acceptor, _ := run(t, b)
 			dialer, _ := run(t, a)
-			testkit.Eventually(t, "a refusal", func() bool {
-				err := dialer.Trouble(1)
-				if err == nil || test.want == nil && acceptor.Trouble(0) == nil {
-					t.Fatal("they are linked")
-				}
-				return errors.Is(err, test.want) || test.want == nil && !errors.Is(err, ErrNoCall)
+			testkit.Eventually(t, "both to know", func() bool {
+				return errors.Is(dialer.Trouble(1), test.dialer) && errors.Is(acceptor.Trouble(0), test.acceptor) && (name != "other keys" || told[0].Load() && told[1].Load())
 			})
 		})
 	}
 }
 
-func TestBothEndsLearnThatTheirKeysDiffer(t *testing.T) {
+func TestMachinesComeAndGo(t *testing.T) {
 	t.Parallel()
 	a, b, _ := pair()
-	a.Machines[1].Key, b.Machines[0].Key = a.Identity.ID(), b.Identity.ID()
-	var told [2]atomic.Bool
-	a.OnWrongKey, b.OnWrongKey = func() { told[0].Store(true) }, func() { told[1].Store(true) }
-	acceptor, _ := run(t, b)
-	dialer, _ := run(t, a)
-	testkit.Eventually(t, "both to know", func() bool {
-		return errors.Is(dialer.Trouble(1), ErrWrongKey) && errors.Is(acceptor.Trouble(0), ErrStranger) && told[0].Load() && told[1].Load()
+	all := a.addresses
+	var first atomic.Pointer[Mesh]
+	a.addresses, b.Introduce = all[:1], func() []byte { return []byte("the new list") }
+	a.Meet = func(said []byte) bool {
+		if m := first.Swap(nil); m != nil && string(said) == "the new list" {
+			m.List(all)
+		}
+		return true
+	}
+	old, _ := run(t, a)
+	first.Store(old)
+	b.addresses, b.Contacts = []string{"", all[1]}, all[:1]
+	newcomer, _ := run(t, b)
+	testkit.Eventually(t, "its contact to hear of it", func() bool { return errors.Is(old.Trouble(1), ErrUnlisted) && old.Silence(1) > 0 })
+	newcomer.List(all)
+	testkit.Eventually(t, "a link", func() bool { return old.Trouble(1) == nil && old.Silence(1) == 0 })
+	old.List([]string{all[0], ""})
+	testkit.Eventually(t, "a refusal", func() bool { return errors.Is(newcomer.Trouble(0), ErrUnlisted) })
+}
+
+func FuzzHellos(f *testing.F) {
+	m := Mesh{Config: Config{Introduce: func() []byte { return []byte("map") }}}
+	f.Add(appendVerdict(m.introduce(m.helloTo(1)), ErrRefused))
+	f.Fuzz(func(t *testing.T, sent []byte) {
+		from := bytes.NewReader(sent)
+		if theirs, _, err := readHello(from); err == nil && theirs.From >= MaxMachines {
+			t.Error("it names no machine")
+		} else if more := from.Len() > 0; readVerdict(from) == nil && !more {
+			t.Error("silence is taken for a welcome")
+		}
 	})
 }
 
@@ -197,10 +232,8 @@ func TestAMachineOfAnEarlierReleaseCannotConnect(t *testing.T) {
 	t.Parallel()
 	for earlier := range 2 {
 		a, b, _ := pair()
-		configs := [2]Config{a, b}
-		old := configs[earlier]
-		old.Listener = testkit.Must(net.Listen("tcp", old.Machines[old.Self].Address))
-		former := testkit.Must(New(old))
+		configs := [2]machine{a, b}
+		former := configs[earlier].listenAt(a.addresses[earlier])
 		secured := former.credentials.Load().tls
 		secured.NextProtos, secured.VerifyConnection = []string{formerProtocol}, nil
 		go func() { _ = former.Run(t.Context()) }()

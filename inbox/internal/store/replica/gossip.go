@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/inbox/internal/store/replica/mesh"
+	"lanternpost/inbox/internal/store/replica/raftlog"
+)
+
+// Each machine tells each other one all that it knows of the map and the rosters as they meet, and after that whatever it learns.
+
+// retellEvery makes up for any gossip that a full link has lost, and for a disk that has refused it.
+const retellEvery = 10 * time.Second
+
+var gossipChannel = mesh.Channel{Number: FreeChannels - 2}
+
+// knowledge is never changed. Once there is later knowledge, changed is closed.
+type knowledge struct {
+	Chart
+	notices map[int]core.Notice // of the groups whose seats have moved
+	changed chan struct{}
+}
+
+func (k *knowledge) roster(group int) core.Roster {
+	if notice, moved := k.notices[group]; moved {
+		return notice.Roster
+	}
+	return k.firstRoster(group)
+}
+
+type gossip struct {
+	From    int
+	Place   string              `json:",omitzero"`
+	Chart   json.RawMessage     `json:",omitzero"` // unless it is the first
+	Notices map[int]core.Notice `json:",omitzero"`
+}
+
+// Changed returns a channel that is closed when the map or a roster changes.
+func (h *Host) Changed() <-chan struct{} { return h.known.Load().changed }
+
+// Place returns where sources reach a machine, or "" if it has not said.
+func (h *Host) Place(machine int) string {
+	if place := h.places[machine].Load(); place != nil {
+		return *place
+	}
+	return ""
+}
+
+// Take keeps a chart if it is later than this machine's, and passes it on.
+func (h *Host) Take(c Chart) error {
+	if !h.learn(&c, nil) {
+		return errors.New("this machine has the map of another store: " + copyFolder)
+	}
+	_ = h.save() // or else keepSaved says why
+	return nil
+}
+
+// learn takes what is news, unless it comes with a chart that is another store's. Rosters are compared by their versions
+// alone, since a shard that begins anew goes on from its last. The replicas themselves ignore those of other stores.
+func (h *Host) learn(chart *Chart, notices map[int]core.Notice) (belongs bool) {
+	h.learning.Lock()
+	defer h.learning.Unlock()
+	if chart != nil && !h.belongs(*chart) {
+		return false
+	}
+	last := h.known.Load()
+	next := knowledge{last.Chart, maps.Clone(last.notices), make(chan struct{})}
+	if chart != nil && chart.Version > last.Version {
+		next.Chart = *chart
+	}
+	for group, told := range notices {
+		old := last.notices[group]
+		if isNews := told.Roster.Version() > old.Roster.Version() || told.Roster == old.Roster && told.Settled && !old.Settled; isNews && next.fits(group, told.Roster) {
+			next.notices[group] = told
+		}
+	}
+	if next.Version == last.Version && maps.Equal(next.notices, last.notices) {
+		return true
+	} else if h.known.Store(&next); next.Version != last.Version {
+		h.announce(next.Chart)
+	}
+	close(last.changed)
+	return true
+}
+
+func (k *knowledge) fits(group int, r core.Roster) bool {
+	return 0 <= group && group < len(k.First) && r.IsValid() && !slices.ContainsFunc(r[:], func(s raftlog.Seat) bool { return s.Machine >= mesh.MaxMachines })
+}
+
+func (h *Host) announce(c Chart) {
+	if h.mesh.List(c.addresses()); h.config.OnChart != nil {
+		h.config.OnChart(c)
+	}
+}
+
+// gossipSince returns what is known now and was not in earlier notices.
+func (h *Host) gossipSince(k *knowledge, earlier map[int]core.Notice) []byte {
+	told := gossip{From: h.config.Self, Place: h.config.Place, Notices: maps.Clone(k.notices)}
+	maps.DeleteFunc(told.Notices, func(group int, notice core.Notice) bool { return notice == earlier[group] })
+	if !k.IsFirst() {
+		told.Chart = k.Encode()
+	}
+	encoded, _ := json.Marshal(told) // it has only numbers and text
+	return encoded
+}
+
+func (h *Host) introduce() []byte { return h.gossipSince(h.known.Load(), nil) }
+
+// hear reports whether gossip is about this machine's store.
+func (h *Host) hear(encoded []byte) bool {
+	var told gossip
+	if json.Unmarshal(encoded, &told) != nil || told.From < 0 || told.From >= mesh.MaxMachines {
+		return false
+	}
+	var chart *Chart
+	if told.Chart != nil {
+		parsed, err := ParseChart(told.Chart)
+		if chart = &parsed; err != nil {
+			return false
+		}
+	}
+	if !h.learn(chart, told.Notices) {
+		return false
+	} else if told.From != h.config.Self {
+		h.places[told.From].Store(&told.Place)
+	}
+	return true
+}
+
+// spread passes on what this machine learns. It waits for no disk.
+func (h *Host) spread(ctx context.Context) {
+	retell := time.Tick(retellEvery)
+	for k := h.known.Load(); ; {
+		var earlier map[int]core.Notice
+		select {
+		case <-k.changed:
+			earlier = k.notices
+		case <-retell:
+		case <-ctx.Done():
+			return
+		}
+		k = h.known.Load()
+		told := h.gossipSince(k, earlier)
+		for _, machine := range k.Members() {
+			h.mesh.Send(machine, gossipChannel, told)
+		}
+	}
+}
+
+func (h *Host) keepSaved(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	for {
+		changed := h.Changed()
+		if err := h.save(); err != nil {
+			warnings.Do(func() { h.config.Logger.Warn("could not keep the map of machines", "error", err) })
+		}
+		select {
+		case <-changed:
+		case <-time.After(retellEvery):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// save syncs all that this machine has learned so far.
+func (h *Host) save() error {
+	h.saving.Lock()
+	defer h.saving.Unlock()
+	k, c := h.known.Load(), h.config
+	if k.Version != h.saved.Version {
+		if err := c.KeepChart(k.Chart); err != nil {
+			return err
+		}
+	}
+	if !maps.Equal(k.notices, h.saved.notices) {
+		encoded, _ := json.Marshal(k.notices) // it has only numbers
+		if err := replaceFile(c.Files, c.Rosters, encoded); err != nil {
+			return err
+		}
+	}
+	h.saved = k
+	return nil
+}
+
+// recall returns what a machine knows as it starts.
+func (c Config) recall() (*knowledge, error) {
+	k := &knowledge{c.Chart, map[int]core.Notice{}, make(chan struct{})}
+	if err := c.Chart.check(); err != nil {
+		return nil, err
+	} else if c.Self < 0 || c.Self >= len(c.Chart.Machines) {
+		return nil, errors.New("this machine is not in the map")
+	}
+	encoded, err := readFile(c.Files, c.Rosters)
+	if errors.Is(err, fs.ErrNotExist) {
+		return k, nil
+	} else if err == nil {
+		err = json.Unmarshal(encoded, &k.notices)
+	}
+	if err != nil || k.notices == nil {
+		return nil, errors.Join(fmt.Errorf("%s cannot be read: delete it while the other machines run, and they will fill it", c.Rosters), err)
+	}
+	maps.DeleteFunc(k.notices, func(group int, notice core.Notice) bool { return !k.fits(group, notice.Roster) })
+	return k, nil
+}

@@ -1,0 +1,106 @@
+package inbox
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"lanternpost/inbox/internal/pause"
+)
+
+// relistenEvery is how often a machine looks up its own address.
+const relistenEvery = 3 * time.Second
+
+type lookUpFunc = func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
+// peerListener moves with its machine's address.
+type peerListener struct {
+	ctx  context.Context
+	stop context.CancelFunc
+
+	mu       sync.Mutex
+	current  net.Listener
+	deafness error
+}
+
+func newPeerListener(first net.Listener) *peerListener {
+	ctx, stop := context.WithCancel(context.Background())
+	return &peerListener{ctx: ctx, stop: stop, current: first}
+}
+
+func (l *peerListener) listener() net.Listener {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.current
+}
+
+func (l *peerListener) Accept() (net.Conn, error) {
+	for {
+		current := l.listener()
+		if conn, err := current.Accept(); err == nil || current == l.listener() {
+			return conn, err
+		}
+	}
+}
+
+func (l *peerListener) Addr() net.Addr { return l.listener().Addr() }
+
+func (l *peerListener) Close() error {
+	l.stop()
+	return l.listener().Close()
+}
+
+// trouble returns why it does not listen where it should.
+func (l *peerListener) trouble() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.deafness
+}
+
+// follow runs until the listener is closed.
+func (l *peerListener) follow(address func(context.Context) string) {
+	for pause.For(l.ctx, relistenEvery) {
+		l.moveTo(address(l.ctx), net.DefaultResolver.LookupNetIP)
+	}
+}
+
+func (l *peerListener) moveTo(address string, lookUp lookUpFunc) {
+	next, err := l.successor(address, lookUp)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.deafness = err; next != nil && l.ctx.Err() == nil {
+		l.current, next = next, l.current
+	}
+	if next != nil {
+		_ = next.Close()
+	}
+}
+
+// successor returns none if the listener is at the address already, or if that does not resolve just now.
+func (l *peerListener) successor(address string, lookUp lookUpFunc) (next net.Listener, err error) {
+	host, port, _ := net.SplitHostPort(address)
+	own, wanted := l.Addr().(*net.TCPAddr).AddrPort(), []netip.Addr{netip.IPv6Unspecified(), netip.IPv4Unspecified()}
+	if host != "" {
+		wanted, _ = lookUp(l.ctx, "ip", host)
+	}
+	samePort := port == strconv.Itoa(int(own.Port()))
+	if samePort && (own.Addr().IsUnspecified() || slices.ContainsFunc(wanted, func(a netip.Addr) bool { return a.Unmap() == own.Addr().Unmap() })) {
+		trial, err := net.Listen("tcp", netip.AddrPortFrom(own.Addr(), 0).String()) // which fails if the machine has lost that address
+		if err != nil {
+			return nil, err
+		}
+		return nil, trial.Close()
+	}
+	for _, a := range wanted {
+		listener, failure := net.Listen("tcp", net.JoinHostPort(a.Unmap().String(), port))
+		if err = errors.Join(err, failure); failure == nil {
+			return listener, nil
+		}
+	}
+	return nil, err
+}

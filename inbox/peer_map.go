@@ -1,0 +1,136 @@
+package inbox
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"lanternpost/inbox/internal/store/plan"
+	"lanternpost/inbox/internal/store/replica"
+	"lanternpost/internal/base/config"
+)
+
+// mapFile is this machine's copy of the map of machines, once that has changed. It is outside the store, so that an emptied machine finds the others.
+const mapFile = "peers.map"
+
+// chart returns the folder's map, or else the first.
+func (c Config) chart() (replica.Chart, error) {
+	path := filepath.Join(c.Dir, mapFile)
+	text, err := config.ReadText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return replica.FirstChart(c.firstMap()), nil
+	} else if err != nil {
+		return replica.Chart{}, err
+	}
+	kept, err := replica.ParseChart([]byte(text))
+	if err != nil {
+		return kept, fmt.Errorf("%s: %w; copy that file from another of the inbox's machines", path, err)
+	} else if len(kept.Seats) != c.Shards {
+		return kept, fmt.Errorf("%s has %d shards, and that number cannot change: mend %s", path, len(kept.Seats), ConfigFile)
+	}
+	return kept, nil
+}
+
+// machines is the chart's map, for callers that can do with the first if the folder's cannot be read.
+func (c Config) machines() plan.Map {
+	if kept, err := c.chart(); err == nil {
+		return kept.Map
+	}
+	return c.firstMap()
+}
+
+func (c Config) keepChart(chart replica.Chart) error {
+	return config.WriteAtomic(filepath.Join(c.Dir, mapFile), chart.Encode(), 0o600)
+}
+
+// forgetChart goes with a store that replaces the folder's, whose machines are those of the settings.
+func (c Config) forgetChart() error {
+	return errors.Join(os.RemoveAll(filepath.Join(c.Dir, mapFile)), config.SyncDir(c.Dir))
+}
+
+// contacts returns the peers that a map has never had.
+func (c Config) contacts(m plan.Map) (addresses []string) {
+	for _, peer := range c.founders() {
+		if !slices.ContainsFunc(m.Machines, func(known plan.Machine) bool { return known.Address == peer.Address }) {
+			addresses = append(addresses, peer.Address)
+		}
+	}
+	return addresses
+}
+
+func (in *Inbox) leadsFirstShard() bool { return in.router.Lead(0).Local != nil }
+
+// isLeaving reports whether this machine has been asked to leave the inbox.
+func (in *Inbox) isLeaving() bool {
+	if in.replicas == nil {
+		return false
+	}
+	state := in.replicas.Map().Machines[in.replicas.Self()].State
+	return state == plan.Leaving || state == plan.Removed
+}
+
+// readMap returns the first shard's row, once this machine has taken the map in it. The machine's own may be later, if that shard has gone back.
+func (in *Inbox) readMap(ctx context.Context) (row []byte, err error) {
+	if row, err = in.store.SwapChart(ctx, nil, nil); err != nil {
+		return nil, err
+	} else if written, unread := replica.ParseChart(row); unread == nil {
+		err = in.replicas.Take(written)
+	}
+	return row, err
+}
+
+// changeMap makes a change to the latest map, and makes it again if another comes first. A map of the same version means no change.
+func (in *Inbox) changeMap(ctx context.Context, change func(plan.Map) (plan.Map, error)) (plan.Map, error) {
+	for {
+		row, err := in.readMap(ctx)
+		old := in.replicas.Chart()
+		if err != nil {
+			return old.Map, err
+		}
+		changed, err := change(old.Map)
+		if err != nil || changed.Version == old.Version {
+			return old.Map, err
+		}
+		next, err := in.replicas.Successor(ctx, old, changed)
+		if err == nil {
+			row, err = in.store.SwapChart(ctx, row, next.Encode())
+		}
+		if err != nil {
+			return old.Map, err
+		} else if bytes.Equal(row, next.Encode()) {
+			return changed, in.replicas.Take(next)
+		}
+	}
+}
+
+// followMap passes on a map whose writer has died first, and keeps up with the machines.
+func (in *Inbox) followMap(c Config) {
+	watched := map[int]bool{in.replicas.Self(): true}
+	for ticks := time.Tick(round); ; {
+		changed, chart := in.replicas.Changed(), in.replicas.Chart()
+		if in.limits != nil {
+			in.limits.follow(chart.Map)
+		}
+		for _, machine := range chart.Members() {
+			if !watched[machine] {
+				watched[machine] = true
+				in.working.Go(func() { in.tellWhileMissed(c, machine) })
+			}
+		}
+		select {
+		case <-changed:
+		case <-ticks:
+			if in.leadsFirstShard() {
+				_, _ = in.readMap(in.ctx) // or else the next round does
+			}
+		case <-in.ctx.Done():
+			return
+		}
+	}
+}
