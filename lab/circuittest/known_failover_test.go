@@ -3,8 +3,8 @@
 package circuittest
 
 import (
-	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,26 +41,6 @@ func TestKnownBugDeadExitHangsMinutes(t *testing.T) {
 	})
 }
 
-// The entry dies, and the first beacon's whole host is silent too.
-func TestKnownBugSlowFailover(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withEntries(20), func(t *testing.T, n *Network) {
-		socket, _ := n.Socket(100)
-		conn := dial(t, n.Session(n.Client(socket)), n.Host(echoStream))
-		echo(t, conn, 300, nil)
-		dead := []netip.AddrPort{conn.Path().Entry.Addr}
-		n.watch(socket.LocalAddr()).meddle(func(relay netip.AddrPort, _ bool, _ int) bool {
-			if len(dead) == 1 && relay != dead[0] {
-				dead = append(dead, relay)
-			}
-			return !slices.Contains(dead, relay)
-		})
-		if took := chatTrips(t, conn, 1)[0]; took > 4*time.Second {
-			t.Errorf("the move took %v", took)
-		}
-	})
-}
-
 // Entries are middles too. Eight of twelve die in turn, and the stand-ins that are left are the circuit's own middles.
 func TestKnownBugEntriesRunOutSoonerInASmallNetwork(t *testing.T) {
 	t.Parallel()
@@ -78,6 +58,19 @@ func TestKnownBugEntriesRunOutSoonerInASmallNetwork(t *testing.T) {
 			n.Node(conn.Path().Entry.ID).Cut()
 			echo(t, conn, 300, nil)
 			time.Sleep(9 * time.Second)
+		}
+	})
+}
+
+func TestKnownBugSlowFailover(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		s.send(t, time.Minute)
+		time.Sleep(5 * time.Second)
+		n.Node(s.circuits()[0].Path().Exit.ID).Cut()
+		if time.Sleep(7 * time.Second); s.exitsShown() < 2 {
+			t.Error("an idle stream is still at its dead exit")
 		}
 	})
 }

@@ -86,7 +86,7 @@ func (n *Network) portal(t *testing.T, address, file string, worksFirst bool) []
 // What two such networks both see is the one entry that any working network sees too.
 func TestAnOutageShowsOnlyOneOfAUsersEntries(t *testing.T) {
 	t.Parallel()
-	// Beacons are drawn by weight from all entries. The users' second is so light that chance never picks it.
+	// Stand-ins are drawn by weight from all entries. The users' second is so light that chance never picks it.
 	specs := append(Standard(100, 1), slices.Repeat([]Spec{{Side: consensus.Entry, Mbit: 100_000}}, 58)...)
 	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
 		address, second := n.Host(echoStream), n.Nodes[0].Listed.ID
@@ -108,24 +108,15 @@ func TestAnOutageShowsOnlyOneOfAUsersEntries(t *testing.T) {
 	})
 }
 
-// These users draw their entries during the outage, or just before it. So a beacon is the second entry by chance, for about one in fifty.
+// These users draw their entries during the outage, or just before it. The second may be on the first one's list by chance.
 func TestAnOutageInAUsersFirstRunShowsOnlyOneOfItsEntries(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withEntries(120), func(t *testing.T, n *Network) {
-		const users = 48
-		address, shown := n.Host(echoStream), [2]int{}
-		for user := range users {
+		address := n.Host(echoStream)
+		for user := range 48 {
 			file := filepath.Join(t.TempDir(), "entry")
 			seen := n.portal(t, address, file, user%2 == 0)
-			for place, id := range entriesIn(file) {
-				if slices.Contains(seen, n.Node(id).Listed.Addr) {
-					shown[place]++
-				}
-			}
-		}
-		t.Logf("of %d users, %d showed their first entry and %d their second", users, shown[0], shown[1])
-		if shown[0] != users || shown[1] > users/8 {
-			t.Fail()
+			n.checkShared(t, entriesIn(file)[0], seen)
 		}
 	})
 }

@@ -99,3 +99,29 @@ func TestASleepingClientReplacesItsMiddles(t *testing.T) {
 		}
 	})
 }
+
+// The budget of draws is spent after two rounds. In the small network the middles that crashed come back, and no others are left.
+func TestASenderOutlivesAnyNumberOfItsMiddles(t *testing.T) {
+	t.Parallel()
+	for perTier, comeBack := range map[int]bool{8: false, 2: true} {
+		Simulate(t, spread(append(Standard(20, perTier), Spec{Side: consensus.Entry, Mbit: 20})), func(t *testing.T, n *Network) {
+			s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+			s.send(t, time.Minute)
+			for round := range 6 {
+				legs := s.lastCircuit.Load().Path().Legs
+				for _, leg := range legs {
+					n.Node(leg.Middle.ID).Cut()
+				}
+				if !s.send(t, 20*time.Second) {
+					t.Fatalf("with %d middles in a tier, a message has waited 20 s in round %d", perTier, round)
+				}
+				for _, leg := range legs {
+					if comeBack {
+						n.Node(leg.Middle.ID).Restart()
+					}
+				}
+				time.Sleep(10 * time.Second)
+			}
+		})
+	}
+}

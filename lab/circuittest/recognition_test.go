@@ -69,10 +69,24 @@ func (w *watcher) forget() []netip.AddrPort {
 func (n *Network) standInsOf(first keys.ID) (shared []netip.AddrPort) {
 	doc := n.Directory.Current()
 	list := path.StandInsOf(doc, doc.Lookup(first))
-	for _, r := range slices.Concat(list.From(0, path.StandInPlaces), directory.RestrictedSpares(doc, list.Spare, nil)) {
+	relays := directory.RestrictedSpares(doc, list.Spare, nil)
+	for place := range path.StandInPlaces { // where two places draw one entry, the order decides which of them draws again
+		relays = append(relays, list.From(place, path.StandInPlaces)...)
+	}
+	for _, r := range relays {
 		shared = append(shared, r.Addr)
 	}
 	return shared
+}
+
+// checkShared checks that a user has tried its first entry and others, and that all of them follow from the first.
+func (n *Network) checkShared(t *testing.T, first keys.ID, tried []netip.AddrPort) {
+	t.Helper()
+	shared := append(n.standInsOf(first), n.Node(first).Listed.Addr)
+	telling := slices.ContainsFunc(tried, func(a netip.AddrPort) bool { return !slices.Contains(shared, a) })
+	if telling || len(tried) < 2 || !slices.Contains(tried, n.Node(first).Listed.Addr) {
+		t.Errorf("the user tried %v, and all users of its entry share %v", tried, shared)
+	}
 }
 
 // blockings are ways for a network to fail the first entry. Each says whether a packet passes.

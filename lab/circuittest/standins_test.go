@@ -11,7 +11,6 @@ import (
 
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/directory/path"
 	"lanternpost/internal/testkit"
 )
 
@@ -117,11 +116,12 @@ func TestACircuitThatIsOpenAsTheDeviceMovesShowsNoSecondEntry(t *testing.T) {
 	})
 }
 
-// A network could otherwise find the second entry as the only one that it is never shown.
-func TestANetworkThatFeignsMovesIsShownEveryEntryAsABeacon(t *testing.T) {
+// Neither whom the user tries nor whom it leaves out may depend on its second entry.
+func TestANetworkThatFeignsMovesIsShownTheSameWhateverTheSecondEntry(t *testing.T) {
 	t.Parallel()
 	const entries = 24
 	Simulate(t, withEntries(entries), func(t *testing.T, n *Network) {
+		var earlier []netip.AddrPort
 		for _, second := range n.Nodes[6:10] {
 			v := n.newTraveller(t, n.Nodes[0], second)
 			v.start(t)
@@ -129,9 +129,12 @@ func TestANetworkThatFeignsMovesIsShownEveryEntryAsABeacon(t *testing.T) {
 				v.move(t)
 			}
 			v.client.Close()
-			if tried := v.forget(); len(tried) != entries {
-				t.Fatalf("the user tried %d entries of %d", len(tried), entries)
+			tried := v.forget()
+			slices.SortFunc(tried, netip.AddrPort.Compare)
+			if n.checkShared(t, n.Nodes[0].Listed.ID, tried); earlier != nil && !slices.Equal(tried, earlier) {
+				t.Fatalf("one user tried %v, and another %v", earlier, tried)
 			}
+			earlier = tried
 		}
 	})
 }
@@ -145,11 +148,6 @@ func TestANetworkThatBlocksEveryStandInGetsNoFurtherEntry(t *testing.T) {
 		echo(t, conn, 100, nil)
 		first := conn.Path().Entry
 		blocked := append(n.standInsOf(first.ID), first.Addr)
-		for place := range path.StandInPlaces { // where two places draw one entry, the order decides which of them draws again
-			for _, r := range path.StandInsOf(n.Directory.Current(), &first).From(place, path.StandInPlaces) {
-				blocked = append(blocked, r.Addr)
-			}
-		}
 		n.watch(socket.LocalAddr()).meddle(func(relay netip.AddrPort, _ bool, _ int) bool { return !slices.Contains(blocked, relay) })
 		_, _ = conn.Write([]byte("hello"))
 		if time.Sleep(4 * time.Minute); !slices.Contains(blocked, conn.Path().Entry.Addr) {

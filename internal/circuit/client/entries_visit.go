@@ -19,8 +19,6 @@ type visit struct {
 	epoch      uint64
 	beside     keys.ID
 	restricted bool // they include those for networks with only IPv6 or only port 443
-	// narrow says that an absence was found while the first beacon did not answer either.
-	narrow bool
 	// second says that the second entry may be shown, since the first has failed or shrunk in a way that no network can bring about.
 	second bool
 }
@@ -77,8 +75,7 @@ func (u *User) guardFor(r consensus.Relay) *guard {
 
 // endVisit takes the user's circuits back from the stand-ins, and drops all that the last network may have brought about.
 func (u *User) endVisit() {
-	u.closeBeacons(true)
-	u.visit, u.beaconsAt = visit{}, 0
+	u.visit = visit{}
 	if u.Unproved {
 		u.setStalls(stalls{})
 	}
@@ -91,6 +88,7 @@ func (u *User) endVisit() {
 			g.link.Abandon()
 		}
 	}
+	u.settleBeacons()
 	u.guards = slices.DeleteFunc(u.guards, func(g *guard) bool {
 		return slices.Contains(standIns, g) && g.Until.IsZero() && g.unused()
 	})

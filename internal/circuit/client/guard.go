@@ -80,6 +80,9 @@ func (g *guard) nextID() uint32 {
 
 // connect opens the link if there is none, or if an idle one still calls an address that the entry has left.
 func (g *guard) connect() error {
+	if g.beacon {
+		g.enlist()
+	}
 	if g.link != nil && (g.link.Open() || len(g.circuits)+len(g.tests) > 0) {
 		return nil
 	}
@@ -94,10 +97,8 @@ func (g *guard) connect() error {
 		return nil
 	}
 	key, err := g.ID.LinkKey()
-	policy := entryPolicy
-	policy.Whole = !g.beacon // which backs off further, since nobody waits for it alone
 	if err == nil {
-		g.link, err = c.endpoint.Dial(g.relay.Addr, key, policy)
+		g.link, err = c.endpoint.Dial(g.relay.Addr, key, entryPolicy)
 	}
 	if err != nil {
 		return &reason.Error{Code: reason.EntryLost}
@@ -141,7 +142,7 @@ func (g *guard) wakeBy(due clock.Time) {
 // moves the circuits of an entry that is absent.
 func (g *guard) Wake(now clock.Time) {
 	u := g.user
-	if !slices.Contains(u.guards, g) { // a beacon or a mirror
+	if g.beacon || !slices.Contains(u.guards, g) { // or a mirror
 		return
 	}
 	g.checkAbsence(now)

@@ -44,6 +44,8 @@ const (
 	longestTestGap, testBackoff = time.Minute, 3
 	// A slow answer raises the next limits for this long, and counts as slowestAnswer at most.
 	slowMemory, slowestAnswer = 30 * time.Second, 10 * time.Second
+	// Once one middle has accused the exit, the others have this long to show that they live.
+	leastHearing = time.Second
 	// An untimed path is expected to answer in this time.
 	untimedRoundTrip = 500 * time.Millisecond
 )
@@ -60,11 +62,13 @@ type monitor struct {
 	desertAt  clock.Time
 	witnesses uint8      // a bit for each slot whose middle has said in this wait that the exit is gone
 	severed   uint8      // the same, with the standbys
+	accusedAt clock.Time // when the first of those spoke through the present entry
 	routedAt  clock.Time // when one of those was last to be replaced
+	stranded  bool       // the entry cannot reach a middle, and the term will not replace it
 	asked     bool       // the other middles
 	moved     bool       // to another entry, in this wait
 	excused   bool       // for its entry's silence, in this wait
-	transfer  bool       // the wait is a transfer's
+	transfer  bool       // the wait is a transfer's, or a node on the path sheds
 	proof     proof      // which the circuit makes
 	// cutOff is set by the circuit while its entry is silent. The user's own network may be why, so no test is made.
 	cutOff bool
@@ -124,7 +128,7 @@ func (m *monitor) heldUp(now clock.Time, silence time.Duration) {
 
 // move gives the legs at another entry time to answer.
 func (m *monitor) move(now clock.Time) {
-	m.moved, m.testAt = m.waiting, max(m.testAt, now+m.doubtAfter())
+	m.moved, m.testAt, m.accusedAt = m.waiting, max(m.testAt, now+m.doubtAfter()), 0
 }
 
 // testify takes the sealed word of one of the middles first drawn that the exit is gone.
@@ -183,6 +187,14 @@ func (m *monitor) due(quorum int) clock.Time {
 // lapsesAt counts from the exit's last new data too. An exit that sends it has not forgotten the circuit, but one that hears nothing will.
 func (m *monitor) lapsesAt() clock.Time {
 	return min(max(m.since, m.fedAt)+onion.Lease, max(m.since, m.reachedAt)+onion.Hold)
+}
+
+// hearingEnds returns when the middles that have brought nothing since one accused the exit count as out of reach.
+func (m *monitor) hearingEnds() clock.Time {
+	if m.accusedAt == 0 {
+		return clock.Never
+	}
+	return m.accusedAt + m.patience() - m.doubtAfter() + max(leastHearing, 2*m.expected)
 }
 
 func (m *monitor) witnessed(quorum int) bool { return bits.OnesCount8(m.witnesses) >= quorum }

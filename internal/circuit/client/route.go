@@ -20,7 +20,6 @@ type Routes interface {
 	Introduce(addr, addr6 netip.AddrPort)
 	Report(addr netip.AddrPort, report tunnel.Report) (route int)
 	Tunnels(addr netip.AddrPort) bool
-	Refused(addr netip.AddrPort) bool
 	Resume()
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math/bits"
 
 	"lanternpost/internal/base/clock"
@@ -19,6 +20,7 @@ func (c *Conn) noteAccusation(slot int) {
 	c.ask(now) // a middle speaks once, perhaps of a cell that needs no answer
 	if c.monitor.waiting {
 		c.monitor.severed |= 1 << slot
+		c.monitor.accusedAt = cmp.Or(c.monitor.accusedAt, now)
 	}
 	if !c.path.Legs[slot].Standby { // an entry can fail legs until its accomplices are the standbys
 		c.monitor.testify(now, slot)
@@ -26,17 +28,42 @@ func (c *Conn) noteAccusation(slot int) {
 	c.reviewBy(now)
 }
 
-// testimony is that of the present wait. A middle that is full, or has yet to be asked through this entry, is unheard.
+// testimony is that of the present wait.
 func (c *Conn) testimony() path.Testimony {
 	w := path.Testimony{Legs: len(c.path.Legs), Witnesses: bits.OnesCount8(c.monitor.witnesses)}
 	for slot := range c.path.Legs {
-		if l := &c.legs[slot]; c.monitor.severed&(1<<slot) != 0 {
+		if c.monitor.severed&(1<<slot) != 0 {
 			w.Accusers++
-		} else if unreached := l.state < created && l.failures > 0 && l.why == reason.Silent; !unreached {
+		} else if c.client.endpoint.Now() < c.outOfReachAt(slot) {
 			w.Unheard++
 		}
 	}
 	return w
+}
+
+// outOfReachAt returns from when nobody waits for a middle's word. One that has answered its entry, if only to say that it is full, is within reach.
+func (c *Conn) outOfReachAt(slot int) clock.Time {
+	switch l, m := &c.legs[slot], &c.monitor; {
+	case l.state < created && l.failures > 0 && l.why == reason.Silent:
+		return 0
+	case m.accusedAt == 0:
+	case l.state == asked && l.failures == 0:
+		return m.hearingEnds() + max(l.since-m.accusedAt, 0)
+	case l.state == joined && c.Stream.HeardAt() < m.accusedAt:
+		return m.hearingEnds()
+	}
+	return clock.Never
+}
+
+// testimonyDue returns when the testimony next changes without further news.
+func (c *Conn) testimonyDue(now clock.Time) clock.Time {
+	due := clock.Never
+	for slot := range c.path.Legs {
+		if at := c.outOfReachAt(slot); at > now {
+			due = min(due, at)
+		}
+	}
+	return due
 }
 
 // unanimous holds only of a circuit that somebody waits for, and that another could replace.

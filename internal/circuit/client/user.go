@@ -7,13 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/transport/cell"
-	"lanternpost/internal/transport/pace"
 )
 
 // User is one person's place in the network: two entries that are kept for months,
@@ -30,8 +28,6 @@ type User struct {
 	spareDraws  path.Budget
 	visit       visit
 	triedFirst  bool // the last term began at the first entry
-	beacons     []*guard
-	beaconsAt   clock.Time
 	entriesLeft int
 	circuits    int     // of its sessions
 	waiting     []*Conn // refused circuits, until they start again
@@ -39,9 +35,6 @@ type User struct {
 	lingering   int
 	saveDue     bool
 	closed      bool
-
-	failedBeacons []keys.ID // oldest first
-	quickDraws    pace.Bucket
 
 	firstSave  sync.Once
 	firstSaved chan struct{}
@@ -125,7 +118,7 @@ func (u *User) close() {
 	for _, conn := range slices.Clone(u.waiting) {
 		conn.fail(reason.Closed)
 	}
-	for _, g := range slices.Concat(u.guards, u.beacons) {
+	for _, g := range slices.Clone(u.guards) {
 		g.close()
 	}
 }

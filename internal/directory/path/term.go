@@ -16,6 +16,8 @@ const (
 	DestinationGap = 4 * time.Second
 	// An exit that was gone is tried again at most this often.
 	absenceGap = 15 * time.Second
+	// A slot gets a middle outside the budget at most this often, if its circuit is down to its last leg.
+	rescueGap  = 8 * time.Second
 	maxAvoided = 16
 )
 
@@ -49,17 +51,19 @@ type Term struct {
 
 	exitStandbyUsed, deliveryStandbyUsed bool
 	middleStandbyUsed                    [MaxLegs]bool
+	unreached                            [MaxLegs]suspicion // middles that one entry's word could not replace
+	rescuedAt                            [MaxLegs]time.Time
 }
 
-type suspicion struct{ exit, entry keys.ID }
+type suspicion struct{ relay, entry keys.ID }
 
-// confirmedBy reports whether the same exit has now fared no better through another entry, or again through the only one.
-func (s suspicion) confirmedBy(exit, entry keys.ID, onlyEntry bool) bool {
-	return s.exit == exit && (s.entry != entry || onlyEntry)
+// confirmedBy reports whether the same relay has now fared no better through another entry, or again through the only one.
+func (s suspicion) confirmedBy(relay, entry keys.ID, onlyEntry bool) bool {
+	return s.relay == relay && (s.entry != entry || onlyEntry)
 }
 
 func (s *suspicion) clear(exit keys.ID) {
-	if s.exit == exit {
+	if s.relay == exit {
 		*s = suspicion{}
 	}
 }
@@ -254,12 +258,23 @@ func (f LegFault) Forced() bool { return f != Ineligible && f != Leaving }
 // It is unrelated to the user's entries and to the former ones of p and the term, and serves all the circuits that had that middle.
 func (t *Term) ReplaceMiddle(doc *consensus.Document, p Path, entries []consensus.Relay, slot int, fault LegFault, now time.Time, redraws *Budget) (consensus.Relay, bool) {
 	old := p.Legs[slot].Middle.ID
-	d := t.drawing(doc, entries, slices.Concat(t.exits, t.middles, t.left))
-	d.ranking.exit, d.former = p.Exit.ID, slices.Concat(p.FormerEntries, t.entries).seats(doc)
-	next, err := d.replacement(doc, p, slot)
+	replacement := func(failed []keys.ID) (consensus.Relay, error) {
+		d := t.drawing(doc, entries, slices.Concat(t.exits, failed, t.left))
+		d.ranking.exit, d.former = p.Exit.ID, slices.Concat(p.FormerEntries, t.entries).seats(doc)
+		return d.replacement(doc, p, slot)
+	}
+	next, err := replacement(t.middles)
+	// In a small network every candidate may have failed. Those that did so first are tried again, which is no new draw.
+	again := err != nil && fault == Stranding && t.mayRescue(slot, now)
+	for failed := t.middles; again && err != nil && len(failed) > 0; {
+		failed = failed[1:]
+		next, err = replacement(failed)
+	}
 	switch undelivered := fault == Undelivering || fault == Severed; {
 	case err != nil:
 		return next, false
+	case again || fault == Stranding && t.unreachedBefore(old, p.Entry.ID) && t.mayRescue(slot, now):
+		t.rescuedAt[slot], t.middles = now, without(t.middles, next.ID)
 	case fault == Ineligible || slices.Contains(t.middles, old):
 		return next, true
 	case fault == Leaving:
@@ -270,10 +285,22 @@ func (t *Term) ReplaceMiddle(doc *consensus.Document, p Path, entries []consensu
 	case !undelivered && !t.middleStandbyUsed[slot]:
 		t.middleStandbyUsed[slot] = true
 	case fault != Stranding && fault != Severed || !redraws.Spend(now):
+		if !undelivered {
+			t.unreached[slot] = suspicion{old, p.Entry.ID}
+		}
 		return next, false
 	}
 	t.middles = avoiding(t.middles, old)
 	return next, true
+}
+
+// unreachedBefore reports whether another entry has failed to reach a middle too.
+func (t *Term) unreachedBefore(middle, entry keys.ID) bool {
+	return slices.ContainsFunc(t.unreached[:], func(s suspicion) bool { return s.confirmedBy(middle, entry, false) })
+}
+
+func (t *Term) mayRescue(slot int, now time.Time) bool {
+	return now.Sub(t.rescuedAt[slot]).Abs() >= rescueGap
 }
 
 // avoiding makes id the newest of a bounded list.

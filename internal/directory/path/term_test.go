@@ -222,3 +222,26 @@ func TestTermGoesBackToAnExitThatWasGoneWhenItsStandbyIsFull(t *testing.T) {
 		t.Error("going back caused a draw")
 	}
 }
+
+func TestOnlyTwoEntriesTogetherGetMiddlesPastTheBudget(t *testing.T) {
+	var middles []consensus.Relay
+	for i := range 200 {
+		middles = append(middles, middle(uint8(i%4), 1))
+	}
+	const seconds = 64
+	for entries, want := range map[int]int{1: 1 + RedrawBurst, 2: RedrawBurst + seconds/int(rescueGap/time.Second) + 1} {
+		doc, now, redraws := network(middles...), time.Unix(1e9, 0), Budget{}
+		term, replaced := NewTerm(Seed{}, now), 0
+		p, _ := term.Path(doc, doc.Relays[0], nil, now, &redraws)
+		for try := range 10 * seconds {
+			p.Entry.ID, now = keys.ID{0xff, byte(try % entries)}, now.Add(100*time.Millisecond)
+			if next, ok := term.ReplaceMiddle(doc, p, nil, 0, Stranding, now, &redraws); ok {
+				p.Legs[0].Middle = next
+				replaced++
+			}
+		}
+		if replaced != want {
+			t.Errorf("%d entries had %d middles replaced, want %d", entries, replaced, want)
+		}
+	}
+}

@@ -114,6 +114,3 @@ func (*Socket) Introduce(_, _ netip.AddrPort) {}
 
 // Tunnels reports that a byte stream carries every link.
 func (*Socket) Tunnels(netip.AddrPort) bool { return true }
-
-// Refused reports that no entry's port is known to be closed.
-func (*Socket) Refused(netip.AddrPort) bool { return false }

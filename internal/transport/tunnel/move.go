@@ -39,7 +39,7 @@ func (s *Socket) leaveNetwork() {
 	}
 	for _, p := range s.peers {
 		p.close()
-		p.route, p.unsure, p.crowded, p.refused = route{udp: p.name, switches: p.switches + 1}, nil, false, false
+		p.route, p.unsure, p.crowded = route{udp: p.name, switches: p.switches + 1}, nil, false
 		p.muted = s.config.Moved != nil
 		s.index(p)
 	}

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"syscall"
 	"time"
 
 	"lanternpost/internal/transport/frame"
@@ -30,7 +29,6 @@ type peer struct {
 	tunnel    *clientTunnel
 	stopDial  context.CancelFunc // nil unless one is being opened
 	crowded   bool               // the last one was refused with ErrCrowded
-	refused   bool               // the last one met a closed port
 	unsure    []byte             // the last datagram that may have gone nowhere
 	writtenAt time.Time
 }
@@ -81,7 +79,7 @@ func (s *Socket) dial(p *peer, now time.Time) {
 		cancel()
 		s.mu.Lock()
 		if visit == s.visit {
-			p.stopDial, p.crowded, p.refused = nil, errors.Is(err, ErrCrowded), errors.Is(err, syscall.ECONNREFUSED)
+			p.stopDial, p.crowded = nil, errors.Is(err, ErrCrowded)
 		}
 		if err == nil {
 			s.adopt(p, conn, visit, now)

@@ -141,7 +141,7 @@ func (s *Socket) Report(addr netip.AddrPort, report Report) (route int) {
 	s.followNetwork(now, sourceLife)
 	p := s.peer(addr, now)
 	if report.Silence == 0 && !p.tunnelled {
-		s.visit.udpAt, p.crowded, p.refused = now, false, false
+		s.visit.udpAt, p.crowded = now, false
 	}
 	wasTunnelled := p.tunnelled
 	if p.report(now, report) {
@@ -357,13 +357,6 @@ func (s *Socket) Tunnels(addr netip.AddrPort) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.peers[addr] != nil && s.peers[addr].tunnelled
-}
-
-// Refused reports whether the entry at addr is silent, and its TCP port closed. Any router on the way can feign that.
-func (s *Socket) Refused(addr netip.AddrPort) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.peers[addr] != nil && s.peers[addr].refused
 }
 
 func (s *Socket) anyInUse(matches func(*peer) bool) bool {
