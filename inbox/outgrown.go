@@ -102,9 +102,9 @@ func (in *Inbox) hearsOfGrowth(record []byte) bool {
 func (in *Inbox) tellWhileMissed(c Config, number int) {
 	for again := true; again; again = pause.For(in.ctx, tellEvery) {
 		all := in.replicas.Map().Machines
-		if place := c.placeOf(all[number].Address); all[number].State == plan.Removed {
+		if number >= len(all) || all[number].State == plan.Removed {
 			return
-		} else if !in.replicas.Reaches(number) && place != c.placeOf(all[in.replicas.Self()].Address) {
+		} else if place := c.placeOf(all[number].Address); !in.replicas.Reaches(number) && place != c.placeOf(all[in.replicas.Self()].Address) {
 			in.tellOfGrowth(c, place)
 		}
 	}
