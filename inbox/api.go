@@ -98,6 +98,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("GET /v1/replicas", func(r *request) (any, error) {
 		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Replicas(ctx) })
 	})
+	route(routeMachines, in.serveMachines)
 	route("POST /v1/backup", in.serveBackup)
 	route("POST /v1/resume", in.serveResume)
 	route("POST /v1/replicas/begin", in.serveBeginEmpty)

@@ -45,7 +45,7 @@ const (
 var (
 	reportersRoutes = []string{
 		routeListStreams, routeReadStream, routeOpenAttachment, routeListReplies,
-		routePostReply, routePostFile, routeHorizon,
+		routePostReply, routePostFile, routeHorizon, routeMachines,
 	}
 	deletersRoutes = []string{routeStreamNow, routeDeleteMessage, routeDeleteStream, routeDeleteReply, routeWithdrawByKey}
 )

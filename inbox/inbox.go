@@ -23,6 +23,7 @@ import (
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica"
+	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/crypt"
@@ -146,6 +147,9 @@ func (c Config) shareDescriptors() (sources, service int) {
 	if service = max(least, free/32); c.Reporters != "" { // whose port takes as many
 		free -= service
 	}
+	if c.isReplicated() { // for services on other machines
+		free -= min(service, mesh.MaxGuests)
+	}
 	return max(least, free-service), service
 }
 
@@ -178,6 +182,9 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		revoked:  filepath.Join(c.Dir, revokedFile),
 		newHolds: make(chan struct{}, 1),
 		sessions: map[StreamID][]*session{},
+	}
+	if on.host != nil {
+		in.peers.own = c.doors(on.host.Address(on.host.Self()))
 	}
 	in.listeners.queues, in.rechecks.due = map[chan Event]bool{}, make(chan struct{}, 1)
 	for code := range in.warned {

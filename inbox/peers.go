@@ -39,11 +39,13 @@ const (
 // peers is what a process knows of the inbox's other processes.
 type peers struct {
 	name, place string
+	own         doors
 	listeners   atomic.Int32 // running calls of Serve
 	draining    atomic.Bool
 	echoedAt    []atomic.Pointer[time.Time] // when its own announcement last came back from each database
 	edition     atomic.Uint32               // changes with the set of others
-	news        chan struct{}               // asks for an announcement before the next round
+	rounds      atomic.Uint32
+	news        chan struct{} // asks for an announcement before the next round
 
 	mu     sync.Mutex
 	others map[string]*peer // by name; only those that take streams at a place of their own
@@ -51,9 +53,15 @@ type peers struct {
 
 type peer struct {
 	presence
-	heardAt  time.Time
-	inVain   int // streams sent to it while it had none
-	pausedAt time.Time
+	led     uint64 // the shards that it led when it was heard before
+	heardAt time.Time
+
+	// These belong to keepInTouch.
+	inVain    int // streams sent to it while it had none
+	pausedAt  time.Time
+	sent      map[StreamID]bool // since it is their home
+	sentSince time.Time
+	homing    bool // one was, in the last round
 }
 
 func newPeers(place string, databases int) *peers {
@@ -99,7 +107,7 @@ func (in *Inbox) onAnnounce(database int, text string) {
 		p.edition.Add(1)
 		p.announceSoon()
 	} else if wanted {
-		known.presence, known.heardAt = heard, time.Now()
+		known.presence, known.led, known.heardAt = heard, known.leads, time.Now()
 	}
 }
 
@@ -137,15 +145,32 @@ func (p *peers) spares(most int) message.Additions {
 	return placesAddition(strings.Join(places, " "))
 }
 
+// doors returns those of the processes that take streams, and this one's.
+func (p *peers) doors() []doors {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all := []doors{p.own}
+	for _, other := range p.living() {
+		all = append(all, other.doors)
+	}
+	return all
+}
+
 func placesAddition(places string) message.Additions {
 	return message.Additions(nil).With(message.TagPlaces, []byte(places))
 }
 
-// plan returns a place for each stream that is to leave in this round, and one that seems out of reach, if any.
-func (p *peers) plan(own presence) (moves []string, unreached string) {
+// plan returns the round's departures. Only keepInTouch may call it and use them.
+func (p *peers) plan(own presence) *departures {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	d := new(departures)
 	others := slices.DeleteFunc(p.living(), func(other *peer) bool {
+		if other.load > 0 {
+			other.inVain = 0
+		} else if other.inVain >= unreachedAfter {
+			other.inVain, other.pausedAt, d.unreached = 0, time.Now(), other.place
+		}
 		return time.Since(other.heardAt) > overdue || other.load >= other.room || other.load == 0 && time.Since(other.pausedAt) < unreachedPause
 	})
 	presences := make([]presence, len(others))
@@ -153,15 +178,10 @@ func (p *peers) plan(own presence) (moves []string, unreached string) {
 		presences[i] = other.presence
 	}
 	for i, count := range gifts(own, presences) {
-		other := others[i]
-		moves = append(moves, slices.Repeat([]string{other.place}, count)...)
-		if other.inVain += count; other.load > 0 {
-			other.inVain = 0
-		} else if other.inVain >= unreachedAfter {
-			other.inVain, other.pausedAt, unreached = 0, time.Now(), other.place
-		}
+		d.gifts = append(d.gifts, slices.Repeat([]gift{{others[i], others[i].place}}, count)...)
 	}
-	return moves, unreached
+	d.findHomes(own, others, append(presences, own))
+	return d
 }
 
 func (p *peers) othersHeard() int {
@@ -177,7 +197,10 @@ func (p *peers) count() int {
 }
 
 func (in *Inbox) presence() presence {
-	own := presence{name: in.peers.name, place: in.peers.place, load: in.seats.taken(), room: in.seats.max}
+	own := presence{name: in.peers.name, place: in.peers.place, load: in.seats.taken(), room: in.seats.max, doors: in.peers.own}
+	for shard := range in.shards {
+		own.leads |= uint64(oneIf(in.leadsShard(shard))) << shard
+	}
 	if in.peers.draining.Load() || in.peers.listeners.Load() == 0 || in.isLeaving() || in.barred != nil && in.barred() {
 		own.room = 0
 	} else if in.isSlow() {
@@ -194,7 +217,7 @@ func (in *Inbox) announce() {
 	_ = in.store.Announce(ctx, in.presence().String()) // a failure shows as an echo that does not come
 }
 
-// keepInTouch announces this process, and sends idle streams to those that have fewer.
+// keepInTouch announces this process, and sends idle streams home, or to those that have fewer.
 func (in *Inbox) keepInTouch() {
 	warnings, slowWarnings := rate.Sometimes{Interval: time.Hour}, rate.Sometimes{Interval: time.Minute}
 	for ticks := time.Tick(round); ; {
@@ -214,29 +237,14 @@ func (in *Inbox) keepInTouch() {
 			})
 		}
 		if own := in.presence(); own.room > 0 {
-			moves, unreached := in.peers.plan(own)
-			in.spread(moves)
-			if unreached != "" {
+			leaving := in.peers.plan(own)
+			if in.spread(leaving); leaving.unreached != "" {
 				warnings.Do(func() {
-					in.logger.Warn("sources do not arrive at another process; check that the consensus allows its own_address, and that exits can reach it", "own_address", unreached)
+					in.logger.Warn("sources do not arrive at another process; check that the consensus allows its own_address, and that exits can reach it", "own_address", leaving.unreached)
 				})
 			}
 		}
 	}
-}
-
-// spread sends one idle stream to each of the places.
-func (in *Inbox) spread(places []string) {
-	if len(places) == 0 {
-		return
-	}
-	in.eachSession(func(s *session) bool {
-		if !s.side && !s.ended && !s.saving && !s.out.running && s.out.welcomed {
-			s.refuse(message.Refusal{Code: message.ErrMoved}, placesAddition(places[0]))
-			places = places[1:]
-		}
-		return len(places) > 0
-	})
 }
 
 // drain hands every connection to the other processes, a batch at a time so that they can take them.

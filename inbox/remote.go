@@ -18,6 +18,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
 )
@@ -26,24 +27,16 @@ import (
 type Remote struct {
 	base, token string
 	transport   *http.Transport
-	pin         *pin // or nil
+	pin         *pin    // or nil
+	finder      *finder // nil if it has only one place
 	proofs      string
 	horizon     *store.Horizon
-}
-
-// Connect returns a Remote for the inbox that Run serves with c. It sends nothing yet.
-func Connect(c Config) (*Remote, error) {
-	token, err := c.token()
-	if err = cmp.Or(err, c.checkAPI()); err != nil {
-		return nil, err
-	}
-	return NewRemote("http://"+cmp.Or(c.API, defaultAPI), token), nil
 }
 
 // NewRemote returns a Remote for the API at a base URL.
 func NewRemote(base, token string) *Remote {
 	// No proxy setting or redirect can carry the token elsewhere, or turn a DELETE into a GET.
-	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{DialContext: dialAPI, MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil, "", new(store.Horizon)}
+	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{DialContext: dialAPI, MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil, nil, "", new(store.Horizon)}
 }
 
 // dialAPI makes a connection that sends nothing more once it is closed. The system would
@@ -58,6 +51,9 @@ func dialAPI(ctx context.Context, _, place string) (net.Conn, error) {
 
 // Close frees idle connections.
 func (r *Remote) Close() error {
+	if r.finder != nil {
+		r.finder.close()
+	}
 	r.transport.CloseIdleConnections()
 	return nil
 }
@@ -114,8 +110,8 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	if r.proofs != "" {
 		request.Header.Set(proofHeader, r.proofs)
 	}
-	response, err := r.pin.roundTrip(request, func(request *http.Request) (*http.Response, error) { return r.watchedTrip(transport, request) })
-	if errors.Is(err, errBadRequest) {
+	response, err := r.roundTrip(transport, request)
+	if r.tellOfNewAddress(); errors.Is(err, errBadRequest) {
 		return nil, err
 	} else if err != nil && errors.Is(ctx.Err(), context.Canceled) {
 		return nil, fmt.Errorf("interrupted before the inbox had answered: %w", err)
@@ -151,25 +147,30 @@ func errorOf(code, text string) error {
 	return fmt.Errorf("the inbox answered %s", text)
 }
 
+// fetch makes a call again if its answer breaks off, and that is safe.
 func fetch[T any](ctx context.Context, r *Remote, method, path string, body io.Reader) (result T, _ error) {
-	answer, err := r.open(ctx, method, path, body)
-	if err != nil {
+	held, inMemory := body.(*bytes.Reader)
+	for tries := 1; ; tries++ {
+		if inMemory {
+			body = io.Reader(new(*held)) // from its start
+		}
+		answer, err := r.open(ctx, method, path, body)
+		if err != nil {
+			return result, err
+		}
+		text, err := io.ReadAll(answer.Body)
+		_ = answer.Body.Close() // reading has said all
+		if broken, _ := errors.AsType[message.BrokenOff](err); tries < broken.Places && mayRepeat(answer.Request, answer, err) {
+			continue
+		} else if err == nil && answer.StatusCode != http.StatusNoContent {
+			err = json.Unmarshal(text, &result)
+		}
 		return result, err
 	}
-	defer answer.Body.Close()
-	text, err := io.ReadAll(answer.Body)
-	if err == nil && answer.StatusCode != http.StatusNoContent {
-		err = json.Unmarshal(text, &result)
-	}
-	return result, err
 }
 
-func get[T any](ctx context.Context, r *Remote, format string, args ...any) (result T, _ error) {
-	err := message.AtEachPlace(func() (err error) {
-		result, err = fetch[T](ctx, r, http.MethodGet, fmt.Sprintf(format, args...), nil)
-		return err
-	})
-	return result, err
+func get[T any](ctx context.Context, r *Remote, format string, args ...any) (T, error) {
+	return fetch[T](ctx, r, http.MethodGet, fmt.Sprintf(format, args...), nil)
 }
 
 func (r *Remote) delete(ctx context.Context, format string, args ...any) error {
@@ -192,7 +193,7 @@ func (r *Remote) Next(ctx context.Context, name string, step Step) ([]Message, e
 	for left := max(step.Wait, 0); ; left, body.Ack, body.Delete = left-longestCall, nil, false {
 		body.Wait = min(left, longestCall).Seconds()
 		messages, err := whileOutdated(func() ([]Message, error) {
-			return postJSON[[]Message](ctx, r, "consumers/"+pathWord(name)+"/next", body)
+			return postJSON[[]Message](withTarget(ctx, step.Shard), r, "consumers/"+pathWord(name)+"/next", body)
 		})
 		if len(messages) > 0 || err != nil || left <= longestCall {
 			return messages, err
@@ -232,19 +233,6 @@ func (r *Remote) ReadStream(ctx context.Context, stream StreamID, after Ref, lim
 	return get[[]Message](ctx, r, "streams/%s/messages?limit=%d%s", stream, page(limit), from)
 }
 
-// OpenAttachment is [Inbox.OpenAttachment].
-func (r *Remote) OpenAttachment(ctx context.Context, ref Ref) (*File, error) {
-	answer, err := r.open(ctx, http.MethodGet, fmt.Sprintf("messages/%s/attachment", ref), nil)
-	if err != nil {
-		return nil, err
-	}
-	name, err := url.PathUnescape(answer.Header.Get(nameHeader))
-	if err != nil || answer.ContentLength < 0 {
-		return nil, errors.Join(fmt.Errorf("the server at %s gave no name or no size for the file", r.base), answer.Body.Close())
-	}
-	return &File{Attachment{name, answer.ContentLength}, answer.Body}, nil
-}
-
 // Post is [Inbox.Post]. Every reply of a Remote needs a Key, by which its caller can repeat or withdraw it if no answer comes.
 func (r *Remote) Post(ctx context.Context, reply Outgoing) (Ref, error) {
 	if reply.lacksKey() {
@@ -259,37 +247,6 @@ func (r *Remote) Post(ctx context.Context, reply Outgoing) (Ref, error) {
 		return Ref{}, ErrTooLarge
 	}
 	return whileOutdated(func() (Ref, error) { return r.post(ctx, reply, "replies", url.Values{}, bytes.NewReader(reply.Body)) })
-}
-
-// PostFile is [Inbox.PostFile].
-func (r *Remote) PostFile(ctx context.Context, reply Outgoing, file Attachment, content io.Reader) (Ref, error) {
-	body, query := &sizedBody{content: content, size: file.Size}, url.Values{"name": {file.Name}}
-	switch {
-	case reply.lacksKey():
-		return Ref{}, errNoKey
-	case len(reply.Body) > 0 || reply.File != nil:
-		return Ref{}, errTwoContents
-	case file.Size < 0:
-		return Ref{}, fmt.Errorf("%w: a file needs a size", errBadRequest)
-	case file.Size == 0:
-		if _, err := io.Copy(io.Discard, body); err != nil {
-			return Ref{}, err
-		}
-		return whileOutdated(func() (Ref, error) { return r.post(ctx, reply, "files", query, nil) })
-	}
-	if r.pin == nil { // a refusal would bring the horizon too, but without TLS a proxy may have taken the content by then
-		if _, err := get[any](ctx, r, "horizon?stream=%s", reply.Stream); err != nil {
-			return Ref{}, err
-		}
-	}
-	return whileOutdated(func() (Ref, error) {
-		lent := lend(body)
-		ref, err := r.post(ctx, reply, "files", query, lent)
-		if unread := lent.takeBack(ctx); errors.Is(err, store.ErrOutdated) && !unread {
-			err = errors.New("a deletion or a withdrawal came while the file was on its way, so it was not saved: post it again if you still want it sent")
-		}
-		return ref, err
-	})
 }
 
 func (r *Remote) post(ctx context.Context, reply Outgoing, kind string, query url.Values, body io.Reader) (Ref, error) {
@@ -345,6 +302,12 @@ func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 }
 
 func (r *Remote) postBatch(ctx context.Context, replies []Outgoing) ([]Sent, error) {
+	if shards := r.shards(); len(replies) > 0 {
+		shard := ShardOf(replies[0].Stream, shards)
+		if !slices.ContainsFunc(replies, func(reply Outgoing) bool { return ShardOf(reply.Stream, shards) != shard }) {
+			ctx = withTarget(ctx, shard)
+		}
+	}
 	answers, err := postJSON[[]sentBody](ctx, r, "replies", replies)
 	if err != nil {
 		return nil, err
@@ -384,23 +347,34 @@ func (r *Remote) Ban(ctx context.Context, stream StreamID, banned bool) error {
 	return r.changeAsOfNow(ctx, method, "streams/"+stream.String(), "/ban", url.Values{})
 }
 
-// Events is [Inbox.Events]. It also ends if the connection does.
+// Events is [Inbox.Events]. If its machine fails, it goes on at another with a Missed event, or else ends.
 func (r *Remote) Events(ctx context.Context) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		answer, err := r.open(ctx, http.MethodGet, "events", nil)
-		if err != nil {
-			yield(Event{}, err)
-			return
+		err := r.passEvents(ctx, yield)
+		for err != nil && r.finder != nil && errors.Is(err, errEventsStopped) && pause.For(ctx, askStep) {
+			err = r.passEvents(ctx, yield)
 		}
-		defer answer.Body.Close()
-		for decoder := json.NewDecoder(answer.Body); ; {
-			var event Event
-			if err := decoder.Decode(&event); err != nil {
-				yield(Event{}, cmp.Or(context.Cause(ctx), fmt.Errorf("the inbox's events have stopped: %w", err)))
-				return
-			} else if !yield(event, nil) {
-				return
-			}
+		if err != nil {
+			yield(Event{}, cmp.Or(context.Cause(ctx), err))
+		}
+	}
+}
+
+var errEventsStopped = errors.New("the inbox's events have stopped")
+
+// passEvents returns nil once yield wants no more.
+func (r *Remote) passEvents(ctx context.Context, yield func(Event, error) bool) error {
+	answer, err := r.open(ctx, http.MethodGet, "events", nil)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	for decoder := json.NewDecoder(answer.Body); ; {
+		var event Event
+		if err := decoder.Decode(&event); err != nil {
+			return fmt.Errorf("%w: %w", errEventsStopped, err)
+		} else if !yield(event, nil) {
+			return nil
 		}
 	}
 }

@@ -1,15 +1,11 @@
 package inbox
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
@@ -21,7 +17,7 @@ import (
 )
 
 // NewPinnedRemote returns a Remote for the reporters' port at KEY@HOST:PORT. Further HOST:PORTs of the inbox may
-// follow, each after a comma, and are tried in turn. It sends a named token's secret only within TLS, and only to a
+// follow, each after a comma. It then chooses among the machines as [Connect] does. It sends a named token's secret only within TLS, and only to a
 // server that holds KEY or a key to which that has handed over. Once it has met such a key, it refuses the earlier ones.
 func NewPinnedRemote(address, secret string) (*Remote, error) {
 	parts := strings.Split(address, ",")
@@ -33,30 +29,58 @@ func NewPinnedRemote(address, secret string) (*Remote, error) {
 		return nil, err
 	}
 	remote := NewRemote("https://"+first.HostPort, secret)
-	remote.pin = &pin{places: append([]string{first.HostPort}, parts[1:]...), key: first.Key}
+	remote.pin = &pin{places: append([]string{first.HostPort}, parts[1:]...), key: first.Key, told: first.Key}
 	remote.transport.ResponseHeaderTimeout, remote.transport.DialTLSContext = chunkTimeout, remote.pin.dial
+	if len(parts) > 1 {
+		remote.findAmong(originsOf("https", remote.pin.places), remote.pin.offered)
+	}
 	return remote, nil
 }
 
-// OnNewKey has a Remote from [NewPinnedRemote] tell of each new key of its inbox, with the address to store for the next run. Call it before any request.
+// OnNewKey has a Remote from [NewPinnedRemote] tell of each new key or machine of its inbox, with the address to store for the next run. Call it before any request.
 func (r *Remote) OnNewKey(store func(address string)) {
 	if r.pin != nil {
 		r.pin.onNewKey = store
 	}
 }
 
-// pin is where a reporter reaches an inbox, and under which key.
+// tellOfNewAddress runs within a call, so that a program that ends does not cut the storing short.
+func (r *Remote) tellOfNewAddress() {
+	p := r.pin
+	if p == nil || p.onNewKey == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	places, grown := p.places, false
+	if r.finder != nil {
+		places, grown = r.finder.takeGrowth()
+	}
+	if grown || p.key != p.told {
+		p.told = p.key
+		p.onNewKey(pinnedAddress(p.key, places))
+	}
+}
+
+// pin is where a reporter was told to reach an inbox, and under which key.
 type pin struct {
 	places   []string
 	onNewKey func(address string)
-	working  atomic.Int64 // the place to try first
+	direct   atomic.Bool // a machine has named one of the places
 
-	mu  sync.Mutex
-	key keys.ID
+	mu        sync.Mutex
+	key, told keys.ID
 }
 
-// errUnreached marks a failure before which nothing of a call has gone.
-var errUnreached = errors.New("unreached")
+// offered returns none to a reporter who comes through tunnels, and who may not want to be seen at the machines themselves.
+func (p *pin) offered(told routes) []origin {
+	if slices.ContainsFunc(told.Reporters, func(place string) bool { return slices.Contains(p.places, place) }) {
+		p.direct.Store(true)
+	} else if !p.direct.Load() {
+		return nil
+	}
+	return originsOf("https", told.Reporters)
+}
 
 func (p *pin) presentKey() keys.ID {
 	p.mu.Lock()
@@ -65,120 +89,21 @@ func (p *pin) presentKey() keys.ID {
 }
 
 func (p *pin) dial(ctx context.Context, _, place string) (net.Conn, error) {
-	key := p.presentKey()
-	secure, err := dialPinned(ctx, place, key)
+	asked := p.presentKey()
+	secure, err := dialSecurely(ctx, place, func(ctx context.Context, raw net.Conn) (*tls.Conn, error) { return message.Handshake(ctx, raw, asked) })
 	if err != nil {
-		return nil, fmt.Errorf("%w%.0w", err, errUnreached)
+		return nil, err
 	}
-	p.reached(key, message.KeyOf(secure.ConnectionState().PeerCertificates[0]))
-	return secure, nil
-}
-
-// roundTrip leaves a place that fails a call, as when it is cut off from any part of the store, and makes
-// the call at the next if that is safe. If all fail, it returns the first answer. The pin may be nil.
-func (p *pin) roundTrip(request *http.Request, trip func(*http.Request) (*http.Response, error)) (refusal *http.Response, failures error) {
-	if p == nil {
-		return trip(request)
-	}
-	first, count := p.working.Load(), int64(len(p.places))
-	again := true
-	for i := int64(0); i < count && again; i++ {
-		place := (first + i) % count
-		response, err := trip(requestAt(request, p.places[place]))
-		if request.Context().Err() != nil {
-			return response, err
-		} else if err == nil && response.StatusCode != http.StatusServiceUnavailable {
-			response.Body = placedAnswer{response.Body, request.Context(), p, place}
-			return response, nil
-		}
-		p.leave(place)
-		if again, failures = mayRepeat(request, response, err), errors.Join(failures, err); err == nil {
-			refusal = cmp.Or(refusal, inMemory(response))
-		}
-	}
-	if refusal != nil {
-		return refusal, nil
-	} else if !again && carriesFile(request) && !errors.Is(failures, errBadRequest) {
-		return nil, message.BrokenOff{Cause: failures, Places: len(p.places)}
-	}
-	return nil, failures
-}
-
-func (p *pin) leave(place int64) { p.working.CompareAndSwap(place, (place+1)%int64(len(p.places))) }
-
-// placedAnswer leaves the place that it comes from if it breaks off.
-type placedAnswer struct {
-	io.ReadCloser
-	call  context.Context
-	pin   *pin
-	place int64
-}
-
-func (a placedAnswer) Read(p []byte) (int, error) {
-	n, err := a.ReadCloser.Read(p)
-	if err == nil || err == io.EOF || a.call.Err() != nil {
-		return n, err
-	}
-	a.pin.leave(a.place)
-	return n, message.BrokenOff{Cause: err, Places: len(a.pin.places)}
-}
-
-func carriesFile(request *http.Request) bool { return request.Body != nil && request.GetBody == nil }
-
-func requestAt(request *http.Request, place string) *http.Request {
-	request = request.Clone(request.Context())
-	if request.URL.Host = place; request.GetBody != nil {
-		request.Body, _ = request.GetBody() // it is in memory
-	}
-	return request
-}
-
-// mayRepeat reports whether a call that has failed had not begun, or can do nothing twice.
-func mayRepeat(request *http.Request, response *http.Response, err error) bool {
-	if errors.Is(err, errUnreached) {
-		return true
-	} else if carriesFile(request) {
-		return false
-	}
-	tokenUnchecked := err == nil && response.Header.Get("WWW-Authenticate") != ""
-	return tokenUnchecked || request.Method == http.MethodGet || request.Method == http.MethodPost && request.URL.Query().Get("key") != ""
-}
-
-// inMemory frees the connection of an answer that has only an error.
-func inMemory(refusal *http.Response) *http.Response {
-	defer refusal.Body.Close()
-	text, _ := io.ReadAll(io.LimitReader(refusal.Body, smallHeader)) // its status says enough
-	refusal.Body = io.NopCloser(bytes.NewReader(text))
-	return refusal
-}
-
-func (p *pin) reached(asked, shown keys.ID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.key != asked || shown == asked {
-		return
+	if p.key == asked {
+		p.key = message.KeyOf(secure.ConnectionState().PeerCertificates[0])
 	}
-	if p.key = shown; p.onNewKey != nil {
-		p.onNewKey(pinnedAddress(shown, p.places))
-	}
+	return secure, nil
 }
 
 func pinnedAddress(key keys.ID, places []string) string {
 	return key.String() + "@" + strings.Join(places, ",")
-}
-
-func dialPinned(ctx context.Context, place string, key keys.ID) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
-	raw, err := dialAPI(ctx, "tcp", place)
-	if err != nil {
-		return nil, err
-	}
-	secure, err := message.Handshake(ctx, raw, key)
-	if err != nil {
-		_ = raw.Close() // nothing of the call has gone
-	}
-	return secure, err
 }
 
 // ReporterAddress returns the KEY@HOST:PORT of the reporters' port. If that listens on every interface, HOST is that of Address.
@@ -194,8 +119,8 @@ func (c Config) ReporterAddress() (string, error) {
 		host, _, _ = net.SplitHostPort(address.HostPort)
 	}
 	places, isPeer := []string{net.JoinHostPort(host, port)}, false
-	for peer := range c.Peers {
-		peersHost, _, _ := net.SplitHostPort(c.addressOfPeer(peer))
+	for _, peer := range c.machines().Addresses() {
+		peersHost, _, _ := net.SplitHostPort(peer)
 		if place := net.JoinHostPort(peersHost, port); !slices.Contains(places, place) {
 			places = append(places, place)
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// lifePatience is how long the server then has for that, even behind a full line.
 	lifePatience = time.Minute
 	watchStep    = 5 * time.Second
+	// A call that stands still at a deserted machine is given up sooner. A transfer waits longer, since it has more to lose.
+	desertedCall, desertedTransfer = leastSilence, 15 * time.Second
 )
 
 var errHung = errors.New("the inbox has stopped answering")
@@ -32,33 +35,41 @@ type callWatch struct {
 	ctx   context.Context
 	end   context.CancelCauseFunc
 	moved atomic.Bool
+	// transfers is set for a file that goes up, and once an answer is coming down.
+	transfers atomic.Bool
 }
 
 // watchedTrip is RoundTrip under a callWatch, which lasts until the answer's body is closed.
-func (r *Remote) watchedTrip(transport *http.Transport, request *http.Request) (*http.Response, error) {
+func (r *Remote) watchedTrip(transport *http.Transport, request *http.Request, isDeserted func() bool) (*http.Response, error) {
 	w, quiet := new(callWatch), quietCall
 	w.ctx, w.end = context.WithCancelCause(request.Context())
-	if request = request.WithContext(w.ctx); request.ContentLength > message.ChunkSize {
+	var dialled atomic.Bool
+	traced := httptrace.WithClientTrace(w.ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { dialled.Store(true) }})
+	if request = request.WithContext(traced); request.ContentLength > message.ChunkSize {
 		request.Body, quiet = watchedBody{request.Body, w}, quietUpload
 	}
-	go w.run(quiet, func(ctx context.Context) bool { return r.showsLife(ctx, request.URL) })
+	w.transfers.Store(!isRepeatable(request) || carriesFile(request))
+	go w.run(quiet, isDeserted, func(ctx context.Context) bool { return r.showsLife(ctx, request.URL) })
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		w.end(nil)
+		if w.end(nil); !dialled.Load() {
+			err = unreached(err)
+		}
 		return nil, err
 	}
+	w.transfers.Store(true)
 	response.Body = watchedAnswer{watchedBody{response.Body, w}}
 	return response, nil
 }
 
-func (w *callWatch) run(quiet time.Duration, showsLife func(context.Context) bool) {
-	for still := time.Duration(0); pause.For(w.ctx, watchStep); {
-		if still += watchStep; w.moved.Swap(false) {
+func (w *callWatch) run(quiet time.Duration, isDeserted func() bool, showsLife func(context.Context) bool) {
+	for still := time.Duration(0); pause.For(w.ctx, askStep); {
+		if still += askStep; w.moved.Swap(false) {
 			still = 0
-		} else if still >= quiet {
-			if still = 0; !w.awaitLife(showsLife) {
-				w.end(errHung)
-			}
+		} else if (still >= desertedTransfer || still >= desertedCall && !w.transfers.Load()) && isDeserted() {
+			w.end(errHung)
+		} else if still%quiet == 0 && !w.awaitLife(showsLife) {
+			w.end(errHung)
 		}
 	}
 }

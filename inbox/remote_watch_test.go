@@ -59,6 +59,11 @@ func pipedRemote(t *testing.T, pinned bool, serve func(w http.ResponseWriter, r 
 	}
 	remote.transport.DialContext = dial
 	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, hung := m.hung.Load(r.Host); hung {
+			<-m.ctx.Done()
+		} else if r.URL.Path == "/v1/machines" {
+			return // as an earlier release has no routes
+		}
 		serve(w, r, func() {
 			if _, already := m.hung.Swap("a.test:1", true); !already {
 				<-m.ctx.Done()
@@ -68,7 +73,7 @@ func pipedRemote(t *testing.T, pinned bool, serve func(w http.ResponseWriter, r 
 	go func() { _ = server.Serve(m) }()
 	t.Cleanup(func() { time.Sleep(time.Second) }) // net/http lingers before it closes
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-	t.Cleanup(cancel)
+	t.Cleanup(func() { cancel(); remote.Close() })
 	return ctx, remote
 }
 

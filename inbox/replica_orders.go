@@ -78,7 +78,7 @@ func (in *Inbox) serveGoOnWithout(r *request) (any, error) {
 }
 
 func (c Config) beginReplicas(ctx context.Context) error {
-	remote, err := Connect(c)
+	remote, err := ConnectHere(c)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternpost/inbox/internal/pause"
+	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
@@ -90,7 +91,10 @@ func Run(ctx context.Context, c Config) (err error) {
 		}
 		serve(reporters, callers, smallHeader, in.Handler(""))
 	}
-	serve(service, callers, http.DefaultMaxHeaderBytes, c.withPresentToken(token, in.Handler(token)))
+	api := c.withPresentToken(token, in.Handler(token))
+	if serve(service, callers, http.DefaultMaxHeaderBytes, api); in.replicas != nil {
+		serve(in.replicas.Guests(), min(callers, mesh.MaxGuests), http.DefaultMaxHeaderBytes, api)
+	}
 	c.Logger.Info("the inbox is open", "key", in.Key(), "listen", sources.Addr(), "api", service.Addr())
 	group.Go(func() error { return in.Serve(sources) })
 	if c.Ready != nil {

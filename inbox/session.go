@@ -47,7 +47,8 @@ type session struct {
 	cancel  context.CancelFunc
 	seat    seat
 	helpers sync.WaitGroup
-	leading bool // under the inbox's lock: see leads
+	round   uint32 // of the peers, when it began
+	leading bool   // under the inbox's lock: see leads
 
 	// Fixed once the hello is read.
 	secure   net.Conn
@@ -96,7 +97,7 @@ func (l seating) Accept() (net.Conn, error) {
 		_ = direct.SetKeepAliveConfig(deadExitProbes) // without it, the listener's own setting holds
 		conn = tcp.Wrap(direct)
 	}
-	s := &session{in: l.in}
+	s := &session{in: l.in, round: l.in.peers.rounds.Load()}
 	s.patientConn = &patientConn{Conn: conn, onRead: s.onRead}
 	s.ctx, s.cancel = context.WithCancel(l.ctx)
 	s.progress.L, s.seat.occupant = &s.mu, s

@@ -24,19 +24,25 @@ type presence struct {
 	place string // the HOST:PORT by which exits reach it, or ""
 	load  int    // connections
 	room  int    // the most that it may have, and 0 if it takes none
+	leads uint64 // a bit for each shard
+	doors
 }
 
 // String returns a line to which a later version may add words.
 func (p presence) String() string {
-	return fmt.Sprintf("%s %d %d @%s", p.name, p.load, p.room, p.place)
+	return fmt.Sprintf("%s %d %d @%s %d @%s @%s", p.name, p.load, p.room, p.place, p.leads, p.api, p.reporters)
 }
 
 func parsePresence(text string) (p presence, ok bool) {
-	if _, err := fmt.Sscan(text, &p.name, &p.load, &p.room, &p.place); err != nil {
+	if _, err := fmt.Sscan(text, &p.name, &p.load, &p.room, &p.place, &p.leads, &p.api, &p.reporters); err != nil {
 		return presence{}, false
 	}
-	p.place, ok = strings.CutPrefix(p.place, "@")
-	return p, ok && p.load >= 0 && p.room >= 0 && (p.place == "" || message.CheckHostPort(p.place) == nil)
+	for _, place := range []*string{&p.place, &p.api, &p.reporters} {
+		if *place, ok = strings.CutPrefix(*place, "@"); !ok || *place != "" && message.CheckHostPort(*place) != nil {
+			return presence{}, false
+		}
+	}
+	return p, p.load >= 0 && p.room >= 0
 }
 
 // gifts returns how many streams a process should send to each of the others in this round, so

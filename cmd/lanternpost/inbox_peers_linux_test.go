@@ -16,9 +16,10 @@ import (
 	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
+	"lanternpost/lab/resume"
 )
 
-// The folder of one `inbox init --peers` is copied and run three times. The first process serves the service.
+// The folder of one `inbox init --peers` is copied and run three times. The service begins at the process that is killed.
 func TestThreePeersOutliveAnyOne(t *testing.T) {
 	t.Parallel()
 	n := newsroom{T: t, dir: t.TempDir()}
@@ -43,7 +44,9 @@ func TestThreePeersOutliveAnyOne(t *testing.T) {
 	defer n.run("", "testnet", "down")
 
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
-	service := testkit.Must(inbox.Connect(testkit.Must(inbox.LoadConfig(filepath.Join(n.dir, "tips", inbox.ConfigFile)))))
+	settings := testkit.Must(inbox.LoadConfig(filepath.Join(n.dir, "tips", inbox.ConfigFile)))
+	settings.API = processes[2].api
+	service := testkit.Must(inbox.Connect(settings))
 	defer service.Close()
 	cfg := testkit.Must(lanternpost.LoadConfig(n.network))
 	cfg.MemoryOnly, cfg.KeepAlive = true, time.Second
@@ -56,6 +59,10 @@ func TestThreePeersOutliveAnyOne(t *testing.T) {
 	echoes := make([]atomic.Int64, 18)
 	for i := range echoes {
 		stream := testkit.Must(client.OpenStream(address))
+		for inbox.ShardOf(resume.State(stream).ID(), settings.Shards)%3 != i%3 { // so that each process leads some
+			n.check(stream.Close())
+			stream = testkit.Must(client.OpenStream(address))
+		}
 		chatting.Go(func() {
 			for ; !ending.Load() && !t.Failed(); echoes[i].Add(1) {
 				exchange(ctx, t, stream)

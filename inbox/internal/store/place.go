@@ -43,7 +43,10 @@ func (c *common) hasIssued(place Place) {
 }
 
 // issuer returns the shard that a place belongs to.
-func (store *Store) issuer(place Place) int { return int(place % Place(store.count)) }
+func (store *Store) issuer(place Place) int { return place.Shard(store.count) }
+
+// Shard returns which of some databases issued a place, from 0.
+func (p Place) Shard(count int) int { return int(p % Place(count)) }
 
 func (s *shard) issues(place Place) bool {
 	return place%Place(s.ordinal.Count) == Place(s.ordinal.Index)

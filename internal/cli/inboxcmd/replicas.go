@@ -35,7 +35,7 @@ func askMachines(ctx context.Context, cfg inbox.Config) ([]inbox.MachineStatus, 
 	if len(cfg.Peers) == 0 {
 		return nil, nil
 	}
-	remote, err := inbox.Connect(cfg)
+	remote, err := inbox.ConnectHere(cfg)
 	if err != nil {
 		return nil, err
 	}

@@ -123,6 +123,16 @@ func (m Map) Find(address string) (number int, found bool) {
 	return number, number >= 0
 }
 
+// Addresses returns those of the machines that have not been removed.
+func (m Map) Addresses() (addresses []string) {
+	for _, machine := range m.Machines {
+		if machine.State != Removed {
+			addresses = append(addresses, machine.Address)
+		}
+	}
+	return addresses
+}
+
 // Zones returns those of the machines that stay, in order. It returns none while any of those lacks a zone.
 func (m Map) Zones() (zones []string) {
 	for _, machine := range m.Machines {

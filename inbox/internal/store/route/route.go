@@ -321,3 +321,6 @@ func (l *Lead) Pause(ctx context.Context) error {
 	}
 	return context.Cause(ctx)
 }
+
+// Exists reports whether the shard is served anywhere that this machine reaches.
+func (l *Lead) Exists() bool { return l.term != 0 }

@@ -19,9 +19,17 @@ type credentials struct {
 }
 
 func (m *Mesh) useKey(own *keys.Identity) error {
+	config, err := tlsConfig(own)
+	if err == nil {
+		m.credentials.Store(&credentials{config, own.ID()})
+	}
+	return err
+}
+
+func tlsConfig(own *keys.Identity) (*tls.Config, error) {
 	config, err := message.ServerTLS(own)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// The shared key stands in for a certificate chain.
 	config.NextProtos, config.ClientAuth, config.InsecureSkipVerify = []string{protocol, formerProtocol}, tls.RequireAnyClientCert, true
@@ -33,8 +41,7 @@ func (m *Mesh) useKey(own *keys.Identity) error {
 		}
 		return nil
 	}
-	m.credentials.Store(&credentials{config, own.ID()})
-	return nil
+	return config, nil
 }
 
 // followSharedKey keeps the last key while the present one cannot be read, as when it is being copied.

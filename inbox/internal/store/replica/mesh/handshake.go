@@ -138,6 +138,9 @@ func (m *Mesh) answer(raw net.Conn) {
 	}
 	if err != nil || theirs.Terms == m.ownCall {
 		return
+	} else if theirs.Terms == guestTerms {
+		m.guests.host(raw, secured)
+		return
 	}
 	from := int(theirs.From)
 	own := m.judge(from, theirs, introduction)

@@ -91,6 +91,7 @@ type Mesh struct {
 	credentials atomic.Pointer[credentials]
 	peers       [MaxMachines]peer
 	relisted    chan struct{}
+	guests      *guests
 	ownCall     [32]byte                // random terms, by which it knows a call from itself
 	stranger    atomic.Pointer[refusal] // the last caller that failed its handshake
 }
@@ -110,7 +111,7 @@ type peer struct {
 
 // New returns a mesh that lists no machine yet.
 func New(c Config) (*Mesh, error) {
-	m := &Mesh{Config: c, relisted: make(chan struct{}, 1)}
+	m := &Mesh{Config: c, guests: newGuests(), relisted: make(chan struct{}, 1)}
 	rand.Read(m.ownCall[:])
 	for i := range m.peers {
 		m.peers[i].trouble = ErrNoCall

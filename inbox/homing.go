@@ -1,0 +1,109 @@
+package inbox
+
+import (
+	"time"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/message"
+)
+
+// A stream's home is the process that leads its shard, where its calls and files make one trip fewer.
+const (
+	// A process takes its own streams up to homeTakes times its share, and keeps them up to homeKeeps times.
+	// homeSlack is allowed beside that, since a few streams are no load.
+	homeTakes, homeKeeps = 1.25, 1.5
+	homeSlack            = 128
+	// A stream stays where it has connected for settleRounds, so that a short visit is not delayed.
+	settleRounds = 2
+	// mostVisits bounds the sessions that a round looks at for streams that are not at home.
+	mostVisits = 4 * mostGifts
+	// A stream that comes back from its home is not sent again for sentMemory, or until mostSent others have been.
+	sentMemory = 10 * time.Minute
+	mostSent   = 20_000
+)
+
+// departures say which streams leave a process in a round.
+type departures struct {
+	gifts     []gift // one for each stream that leaves to even out the load
+	homes     [store.MaxShards]*home
+	keeps     uint64 // the shards whose streams stay
+	unreached string // a place that seems out of reach, if any
+}
+
+// gift has its own copy of a peer's place, which the lock guards.
+type gift struct {
+	to    *peer
+	place string
+}
+
+// home is another process that has room for streams of its own.
+type home struct {
+	gift
+	takes int // in this round
+}
+
+// homeRoom returns how many more streams a process may have than it has, at some times its share.
+func homeRoom(p presence, all []presence, times float64) int {
+	load, room := 0.0, 0.0
+	for _, other := range all {
+		load, room = load+float64(other.load), room+float64(other.room)
+	}
+	return min(int(times*(load*float64(p.room)/room+homeSlack)), p.room-p.room/surplusPart) - p.load
+}
+
+// findHomes is called with the lock held. all has the others' presences and its own.
+func (d *departures) findHomes(own presence, others []*peer, all []presence) {
+	if homeRoom(own, all, homeKeeps) >= 0 {
+		d.keeps = own.leads
+	}
+	for _, other := range others {
+		if other.homing { // the strangers leave first
+			d.keeps, other.homing = own.leads, false
+		}
+		if time.Since(other.sentSince) > sentMemory || len(other.sent) > mostSent {
+			other.sent, other.sentSince = map[StreamID]bool{}, time.Now()
+		}
+		// What each knows is a round old, and the others send theirs too.
+		h := &home{gift{other, other.place}, min(homeRoom(other.presence, all, homeTakes)/(2*len(others)), firstGift+2*other.load, mostGifts)}
+		for shard := range d.homes {
+			if h.takes > 0 && (other.leads&other.led&^own.leads)>>shard&1 == 1 {
+				d.homes[shard] = h
+			}
+		}
+	}
+}
+
+// destination returns where a stream is to go now, or "".
+func (d *departures) destination(stream StreamID, shard int, settled bool) string {
+	var g gift
+	switch h := d.homes[shard]; {
+	case h != nil && !h.to.sent[stream]:
+		if !settled || h.takes == 0 {
+			return ""
+		}
+		g, h.takes, h.to.sent[stream], h.to.homing = h.gift, h.takes-1, true, true
+	case len(d.gifts) > 0 && d.keeps>>shard&1 == 0:
+		g, d.gifts = d.gifts[0], d.gifts[1:]
+	default:
+		return ""
+	}
+	g.to.inVain++
+	return g.place
+}
+
+// spread sends idle streams on their way.
+func (in *Inbox) spread(d *departures) {
+	visits, now := 0, in.peers.rounds.Add(1)
+	if len(d.gifts) == 0 && d.homes == [store.MaxShards]*home{} {
+		return
+	}
+	in.eachSession(func(s *session) bool {
+		if !s.side && !s.ended && !s.saving && !s.out.running && s.out.welcomed {
+			if to := d.destination(s.stream, store.DatabaseOf(s.stream, in.shards), now-s.round > settleRounds); to != "" {
+				s.refuse(message.Refusal{Code: message.ErrMoved}, placesAddition(to))
+			}
+		}
+		visits++
+		return visits < mostVisits
+	})
+}
