@@ -100,6 +100,7 @@ type Conversation struct {
 	life   context.Context // ends with Close
 	end    context.CancelFunc
 	idle   idleLine
+	ahead  conversation.TextsAhead
 
 	mu sync.Mutex
 	// file returns the hold from which each call gets its own. It is a function, so that no printing by reflection reaches the secret.
@@ -176,8 +177,7 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
-	s := source{client: c.client, cfg: &c.cfg, idle: &c.idle, file: c.hold(), patience: &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}
-	s.file.AwaitTurn = s.takeTurn
+	s := source{client: c.client, cfg: &c.cfg, idle: &c.idle, patience: &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}.withFile(c.hold())
 	err := s.file.Reload()
 	if err == nil {
 		s.file.SweepLocks()
@@ -189,6 +189,12 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 		}
 	}
 	return err
+}
+
+func (s source) withFile(file *conversation.File) source {
+	s.file = file
+	file.AwaitTurn = s.takeTurn
+	return s
 }
 
 func (s source) takeTurn(ctx context.Context, job string) (done func(), _ error) {

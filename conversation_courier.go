@@ -21,6 +21,10 @@ func (s source) courier() *conversation.Courier {
 	return courier
 }
 
+func (s sendCall) Beside() *conversation.Courier {
+	return s.withFile(s.file.Another()).courier()
+}
+
 func (s sendCall) OpenAtEnd() (conversation.SendLine, error) {
 	if l := s.idle.take(); l != nil && l.isAt(s.file.State) {
 		l.source = s.source

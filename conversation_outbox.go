@@ -71,11 +71,12 @@ func (c *Conversation) Queue(letter Letter) (id string, _ error) {
 	return id, err
 }
 
-// Flush returns nil once every letter that was queued before the call is saved. Letters arrive once and in order, so a large file holds up those
-// behind it. After an error, the first in the Outbox is the one that has failed. Call Flush again, which goes on from where it stopped, or Cancel that letter.
+// Flush returns nil once all of every letter that was queued before the call is saved. Texts arrive in order, and so do files, each after its letter's text.
+// A text waits for no file, so while files are moving, Flush also sends each text that is queued meanwhile, and OnSaved tells of it.
+// After an error, the first in the Outbox is the one that has failed. Call Flush again, which goes on from where it stopped, or Cancel that letter.
 // ErrLetterCancelled alone names no letter in the Outbox: another call has cancelled one, and the others are saved.
 func (c *Conversation) Flush(ctx context.Context) error {
-	return c.call(ctx, func(ctx context.Context, s source) error { return s.courier().Flush(ctx) })
+	return c.call(ctx, func(ctx context.Context, s source) error { return s.courier().Flush(ctx, &c.ahead) })
 }
 
 // QueuedLetter is a letter in the outbox. Some of it may be saved already.

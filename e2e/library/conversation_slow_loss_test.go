@@ -22,7 +22,7 @@ func TestALetterThatLeavesTheOutboxWhileItsLossIsToldIsNamedAgain(t *testing.T) 
 			return nil
 		}
 		flush := testkit.Must(conversation.Open(p.cfg.Path, nil)) // which had the receipt, and has tired of waiting for its turn
-		letters := testkit.Must(flush.OpenNext())
+		letters := []*conversation.Sending{testkit.Must(flush.OpenLetter(flush.Queued()[0]))}
 		defer letters[0].Close()
 		return flush.Retire(letters, 0)
 	}

@@ -129,20 +129,20 @@ func (c *Courier) findEarlierText(ctx context.Context, letter *Sending) ([]textR
 	return nil, nil
 }
 
-// findEarlierFiles returns, for each of a letter's files, what the inbox has had of it from an earlier release, or a zero item.
-func findEarlierFiles(ctx context.Context, l SendLine, letter *Sending) ([]message.Item, error) {
-	had := make([]message.Item, len(letter.Files))
-	if !slices.ContainsFunc(letter.Files, func(file Attachment) bool { return file.earlier.Prints != nil }) {
+// findEarlierFiles returns, for each of the letters' files, what the inbox has had of it from an earlier release, or a zero item.
+func (c *Courier) findEarlierFiles(ctx context.Context, l SendLine, letters []*Sending, files []enclosed) ([]message.Item, error) {
+	had := make([]message.Item, len(files))
+	if !slices.ContainsFunc(files, func(file enclosed) bool { return file.earlier.Prints != nil }) {
 		return had, nil
 	}
-	list, err := listOf(ctx, l, letter)
+	list, err := listOf(ctx, l, letters...)
 	listed := map[string]message.Item{}
 	for _, entry := range list.Entries {
 		if entry.Kind == message.ItemFile {
-			listed[letter.file.digestOfPrint(entry.Print)] = entry.Item
+			listed[c.File.digestOfPrint(entry.Print)] = entry.Item
 		}
 	}
-	for i, file := range letter.Files {
+	for i, file := range files {
 		if file.earlier.Prints != nil {
 			had[i] = listed[file.earlier.Prints[0]]
 		}

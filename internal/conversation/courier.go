@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"lanternpost/internal/message"
 )
@@ -32,6 +31,8 @@ type SendCall interface {
 	// ThroughLosses runs step again after each loss, once the user has been told. BetweenLosses first waits for a call that is telling of one.
 	ThroughLosses(ctx context.Context, step func() error) error
 	BetweenLosses(do func() error) error
+	// Beside returns a courier of the same call, with its own hold on the file, for another goroutine.
+	Beside() *Courier
 	TellSaved(Saved) error
 	// UploadProgress returns what is told how far a file has got.
 	UploadProgress(letter, name string, size int64) func(done int64)
@@ -52,8 +53,9 @@ type Courier struct {
 	File *File
 
 	told     map[Saved]bool // under the present count of losses; nil unless it is a Send
-	retired  []string       // the letters that it has taken from the outbox
 	firstTry bool           // nothing of the conversation has ever left
+	// onWhole, if it is set, is given the letters whose last files have just been told as saved.
+	onWhole func([]*Sending) error
 }
 
 // Send returns nil once all of a letter is saved, whatever losses come in between.
@@ -75,9 +77,7 @@ func (c *Courier) Send(ctx context.Context, letter *Sending) error {
 		} else if now := c.File.State.Losses; now != losses {
 			losses, partly, c.told = now, partly || len(c.told) > 0, map[Saved]bool{}
 		}
-		return c.deliver(ctx, []*Sending{letter}, func(_ []*Sending, losses uint32) error {
-			return cmp.Or(c.File.Reload(), c.File.CheckLosses(losses))
-		})
+		return c.deliver(ctx, letter)
 	})
 	switch {
 	case err == nil:
@@ -95,84 +95,19 @@ type unsentError struct{ error }
 
 func (e unsentError) Unwrap() error { return e.error }
 
-// Flush returns nil once all that is now in the outbox is saved.
-func (c *Courier) Flush(ctx context.Context) error {
-	awaited, checkSaved := c.File.Queued(), c.File.WatchQueued()
-	if awaited == nil {
-		return c.File.Sweep()
+// deliver sends a letter's text and then its files.
+func (c *Courier) deliver(ctx context.Context, letter *Sending) (err error) {
+	losses := c.File.State.Losses
+	if letter.Text != nil {
+		_, err = c.sendTexts(ctx, []*Sending{letter})
 	}
-	done, err := c.File.awaitTurn(ctx, OutboxJob)
-	if err != nil {
-		return err
-	}
-	defer done()
-	isAwaited := func() bool { return len(c.File.outbox) > 0 && slices.Contains(awaited, c.File.outbox[0].Letter) }
-	for err == nil && isAwaited() {
-		err = c.ThroughLosses(ctx, func() error {
-			if err := c.File.Reload(); err != nil || !isAwaited() {
-				return err
-			}
-			return c.flushNext(ctx)
-		})
-	}
-	return Without(cmp.Or(err, checkSaved(c.retired)), message.ErrRefused) // the letter stays in the outbox, and some of it may be saved
-}
-
-// flushNext sends the outbox's first letter, with those that can travel beside it.
-func (c *Courier) flushNext(ctx context.Context) error {
-	letters, err := c.File.OpenNext()
-	if err != nil {
-		return err
-	}
-	for _, letter := range letters {
-		defer letter.Close()
-	}
-	deliver := c.deliver
-	if c.File.savedEarlier(letters[0].Letter()) {
-		deliver = c.confirmEarlier
-	}
-	err = deliver(ctx, letters, func(saved []*Sending, losses uint32) error {
-		err := c.File.Retire(saved, losses)
-		for i := 0; i < len(saved) && err == nil; i++ {
-			c.retired = append(c.retired, saved[i].Letter())
-		}
-		return err
-	})
-	if errors.Is(err, ErrFormerKey) { // it need not be the first letter's
-		return message.ErrOvertaken
-	}
-	return err
-}
-
-// deliver sends the first letter's text and then its files, or a row of texts.
-// conclude is given the saved letters, whose receipts hold only under that count of losses.
-func (c *Courier) deliver(ctx context.Context, letters []*Sending, conclude func(saved []*Sending, losses uint32) error) (err error) {
-	first, saved, losses := letters[0], 1, c.File.State.Losses
-	if first.Text != nil {
-		saved, err = c.sendTexts(ctx, letters)
-	}
-	if err == nil && first.Files != nil {
-		err = c.sendFiles(ctx, first, losses)
+	if err == nil && letter.Files != nil {
+		err = c.sendFiles(ctx, []*Sending{letter}, losses)
 	}
 	if err != nil {
 		return err
 	}
-	return c.BetweenLosses(func() error { return conclude(letters[:saved], losses) })
-}
-
-// confirmEarlier is deliver for a first letter that an earlier release has had saved. The inbox need not know its names, so it leaves only if a restore has taken something.
-func (c *Courier) confirmEarlier(ctx context.Context, letters []*Sending, conclude func(saved []*Sending, losses uint32) error) error {
-	if err := c.checkInbox(ctx); err != nil {
-		return err
-	}
-	return c.BetweenLosses(func() error {
-		if err := c.File.Reload(); err != nil {
-			return err
-		} else if !c.File.savedEarlier(letters[0].Letter()) {
-			return message.ErrOvertaken
-		}
-		return conclude(letters[:1], c.File.State.Losses)
-	})
+	return c.BetweenLosses(func() error { return cmp.Or(c.File.Reload(), c.File.CheckLosses(losses)) })
 }
 
 // checkInbox returns nil once the inbox has shown that it has all which the conversation counts on.

@@ -12,10 +12,27 @@ import (
 // mostRestarts allows for a file whose upload under one key the inbox has removed that many times.
 const mostRestarts = 16
 
-// sendFiles sends none if the conversation has passed more than that many losses, since their text must come first.
-func (c *Courier) sendFiles(ctx context.Context, letter *Sending, losses uint32) error {
-	l, err := c.ConnectFor(ctx, letter)
-	if err != nil && letter.Text == nil {
+// enclosed is a file, with its letter.
+type enclosed struct {
+	Attachment
+	letter *Sending
+	isLast bool
+}
+
+func filesOf(letters []*Sending) (files []enclosed) {
+	for _, letter := range letters {
+		for i, file := range letter.Files {
+			files = append(files, enclosed{file, letter, i == len(letter.Files)-1})
+		}
+	}
+	return files
+}
+
+// sendFiles sends the letters' files in order, as if they were one letter's. It sends none if the conversation has passed
+// more than that many losses, since their texts must come first.
+func (c *Courier) sendFiles(ctx context.Context, letters []*Sending, losses uint32) error {
+	l, err := c.ConnectFor(ctx, letters...)
+	if err != nil && letters[0].Text == nil {
 		return unsentError{err}
 	} else if err != nil {
 		return err
@@ -25,15 +42,16 @@ func (c *Courier) sendFiles(ctx context.Context, letter *Sending, losses uint32)
 		return err
 	}
 	c.noteFirstTry(l)
-	had, err := findEarlierFiles(ctx, l, letter)
+	files := filesOf(letters)
+	had, err := c.findEarlierFiles(ctx, l, letters, files)
 	if err != nil {
 		return err
 	}
-	uploads := make([]message.Attachment, len(letter.Files))
-	for i, file := range letter.Files {
+	uploads := make([]message.Attachment, len(files))
+	for i, file := range files {
 		name, content, size := file.Sent()
 		uploads[i] = message.Attachment{Name: name, Content: content, Size: size, ResumeKey: cmp.Or(file.earlier.ResumeKey, file.resumeKey), Identity: file.identity,
-			Progress: c.UploadProgress(letter.Letter(), file.Name, file.Size)}
+			Progress: c.UploadProgress(file.letter.Letter(), file.Name, file.Size)}
 	}
 	for saved, restarts := 0, 0; saved < len(uploads); {
 		end := saved
@@ -42,9 +60,9 @@ func (c *Courier) sendFiles(ctx context.Context, letter *Sending, losses uint32)
 		}
 		count := 1
 		if end == saved {
-			err = c.recordFiles(l, letter, saved, had[saved:][:1])
+			err = c.recordFiles(l, files[saved:], had[saved:][:1])
 		} else {
-			count, err = c.upload(ctx, l, letter, saved, uploads[saved:end])
+			count, err = c.upload(ctx, l, letters, files[saved:], uploads[saved:end])
 		}
 		if saved += count; count > 0 {
 			restarts = 0
@@ -57,25 +75,25 @@ func (c *Courier) sendFiles(ctx context.Context, letter *Sending, losses uint32)
 			c.Notice("The inbox no longer has the file's start. Sending all of it.")
 		}
 		// Every run tries the same keys in the same order.
-		if tried, first := uploads[saved].ResumeKey, letter.Files[saved].resumeKey; tried == letter.Files[saved].earlier.ResumeKey {
+		if tried, first := uploads[saved].ResumeKey, files[saved].resumeKey; tried == files[saved].earlier.ResumeKey {
 			uploads[saved].ResumeKey = first
 		} else {
-			uploads[saved].ResumeKey = letter.digest("\x09" + tried)
+			uploads[saved].ResumeKey = files[saved].letter.digest("\x09" + tried)
 		}
 	}
 	return nil
 }
 
-// upload sends a letter's files behind the first few, and returns how many it has recorded as saved.
-func (c *Courier) upload(ctx context.Context, l SendLine, letter *Sending, skipped int, uploads []message.Attachment) (recorded int, _ error) {
+// upload sends the first few of files, and returns how many it has recorded as saved.
+func (c *Courier) upload(ctx context.Context, l SendLine, letters []*Sending, files []enclosed, uploads []message.Attachment) (recorded int, _ error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var unrecorded error
-	err := l.WhilePermitted(ctx, []*Sending{letter}, func(ctx context.Context) error {
+	err := l.WhilePermitted(ctx, letters, func(ctx context.Context) error {
 		_, err := l.Stream().AttachAll(ctx, uploads, func(items []message.Item) {
 			if unrecorded != nil {
 				return
-			} else if unrecorded = c.recordFiles(l, letter, skipped+recorded, items); unrecorded != nil {
+			} else if unrecorded = c.recordFiles(l, files[recorded:], items); unrecorded != nil {
 				stop()
 			} else {
 				recorded += len(items)
@@ -86,12 +104,12 @@ func (c *Courier) upload(ctx context.Context, l SendLine, letter *Sending, skipp
 	return recorded, cmp.Or(unrecorded, err)
 }
 
-// recordFiles says that some files behind the first few are saved, once the conversation's file shows it.
+// recordFiles says that the first few of files are saved, once the conversation's file shows it.
 // One that has changed gets no number, nor do those behind it. It may have been read long before its receipt.
-func (c *Courier) recordFiles(l SendLine, letter *Sending, skipped int, saved []message.Item) error {
+func (c *Courier) recordFiles(l SendLine, files []enclosed, saved []message.Item) error {
 	var changed error
-	files := letter.Files[skipped:][:len(saved)]
-	if at := slices.IndexFunc(files, func(file Attachment) bool { changed = file.Unchanged(); return changed != nil }); at >= 0 {
+	files = files[:len(saved)]
+	if at := slices.IndexFunc(files, func(file enclosed) bool { changed = file.Unchanged(); return changed != nil }); at >= 0 {
 		files = files[:at]
 	}
 	var numbers []uint64
@@ -103,14 +121,21 @@ func (c *Courier) recordFiles(l SendLine, letter *Sending, skipped int, saved []
 		}
 		for i, file := range files {
 			c.settleCarried(file.earlier.Name, saved[i].Print)
-			if q := c.queuedAs(letter.Letter()); q != nil && !slices.Contains(q.Files, numbers[i]) {
+			if q := c.queuedAs(file.letter.Letter()); q != nil && !slices.Contains(q.Files, numbers[i]) {
 				q.Files = append(q.Files, numbers[i])
 			}
 		}
 		return c.Advance(began, now)
 	})
+	var whole []*Sending
 	for i := 0; i < len(files) && err == nil; i++ {
-		err = c.tell(Saved{Letter: letter.Letter(), File: numbers[i], Name: files[i].Name, Size: files[i].Size})
+		file := files[i]
+		if err = c.tell(Saved{Letter: file.letter.Letter(), File: numbers[i], Name: file.Name, Size: file.Size}); err == nil && file.isLast {
+			whole = append(whole, file.letter)
+		}
+	}
+	if whole != nil && c.onWhole != nil {
+		err = cmp.Or(err, c.onWhole(whole))
 	}
 	return cmp.Or(err, changed)
 }

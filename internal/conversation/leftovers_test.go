@@ -13,7 +13,7 @@ func TestALettersKeyOutlivesItInNoUnfinishedUpdate(t *testing.T) {
 	file := testkit.Must(Create(filepath.Join(dir, "c"), newState(), nil))
 	testkit.Must(file.Queue(nil, "key", []byte("tip"), nil))
 	testkit.Must(0, os.WriteFile(filepath.Join(dir, ".c.1.unfinished"), testkit.Must(os.ReadFile(file.path)), 0o600))
-	letters := testkit.Must(file.OpenNext())
+	letters := []*Sending{testkit.Must(file.OpenLetter(file.Queued()[0]))}
 	letters[0].Close()
 	testkit.Must(0, file.Retire(letters, 0))
 	if left := testkit.Must(os.ReadDir(dir)); len(left) != 1 {

@@ -211,29 +211,6 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 	return s, nil
 }
 
-// OpenNext opens the first letter of the outbox. If that is only a text, it also opens those like it that can travel with it.
-func (f *File) OpenNext() (letters []*Sending, _ error) {
-	size := 0
-	for i, id := range f.Queued() {
-		letter, err := f.OpenLetter(id)
-		if err == nil && letter.Problem != nil {
-			letter.Close()
-			err = letter.Problem
-		}
-		if err != nil && i == 0 {
-			return nil, err
-		} else if err != nil {
-			break
-		}
-		if size += len(letter.Text); i > 0 && (letters[0].Files != nil || letter.Files != nil || letter.queued.Places != nil || f.savedEarlier(id) || size > message.MaxSize) {
-			letter.Close()
-			break
-		}
-		letters = append(letters, letter)
-	}
-	return letters, nil
-}
-
 // CheckLosses returns message.ErrOvertaken if the conversation has passed a loss since it had that many, so that receipts from then no longer hold.
 func (c *Conversation) CheckLosses(losses uint32) error {
 	if c.State.Losses != losses {

@@ -54,7 +54,7 @@ func (f *File) Permit(sends ...*Sending) func() (message.Address, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		now, _ := os.Stat(f.path) // Reload says why it has failed
-		if os.SameFile(now, checked) && now.Size() == checked.Size() && now.ModTime().Equal(checked.ModTime()) {
+		if isUnchanged(now, checked) {
 			return f.State.Inbox, nil
 		}
 		err := f.Reload()
@@ -66,6 +66,10 @@ func (f *File) Permit(sends ...*Sending) func() (message.Address, error) {
 		}
 		return f.State.Inbox, err
 	}
+}
+
+func isUnchanged(now, before fs.FileInfo) bool {
+	return os.SameFile(now, before) && now.Size() == before.Size() && now.ModTime().Equal(before.ModTime())
 }
 
 // RecallTime is enough for a command that is not suspended to ask its Permit, and to take back what its circuits hold.
