@@ -168,6 +168,7 @@ type source struct {
 	idle     *idleLine
 	file     *conversation.File
 	patience *conversation.Patience
+	telling  *sync.Mutex // keeps the call's receipts apart
 }
 
 func (c *Conversation) call(ctx context.Context, do func(context.Context, source) error) error {
@@ -177,7 +178,7 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
-	s := source{client: c.client, cfg: &c.cfg, idle: &c.idle, patience: &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}.withFile(c.hold())
+	s := source{client: c.client, cfg: &c.cfg, idle: &c.idle, telling: new(sync.Mutex), patience: &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}.withFile(c.hold())
 	err := s.file.Reload()
 	if err == nil {
 		s.file.SweepLocks()

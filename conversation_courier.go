@@ -53,6 +53,8 @@ func (s sendCall) TellSaved(saved conversation.Saved) error {
 	if s.cfg.OnSaved == nil {
 		return nil
 	}
+	s.telling.Lock()
+	defer s.telling.Unlock()
 	return s.cfg.OnSaved(Saved(saved))
 }
 

@@ -195,7 +195,7 @@ func TestFilesThatWereDownloadedAndNotShownOutlastARestore(t *testing.T) {
 		}
 		downloaded <- struct{}{}
 	}
-	a.stopAt(a.into, 2)
+	a.stopAt(a.into, 3) // behind the text and the first
 	restore()
 	a.expectNew(want[1:]...)
 }

@@ -88,9 +88,9 @@ func TestALetterThatIsQueuedAgainMendsItsCopy(t *testing.T) {
 			}
 		}
 		if p.cfg.Invitation == nil {
-			p.flushAndExpect(talk, "tip 500000 next tip 500001 next")
+			p.flushAndExpect(talk, "tip next 500000 tip next 500001")
 		} else {
-			p.expectTips(alice, "tip", "500000 500000", "next", "tip", "500001 500001", "next")
+			p.expectTips(alice, "tip", "next", "500000 500000", "tip", "next", "500001 500001")
 		}
 	})
 }

@@ -13,6 +13,8 @@ import (
 // arrival is a reply on its way to the handler.
 type arrival struct {
 	message.Reply              // as the stream gave it
+	pass                       // that has brought it
+	passed        bool         // it has come on a line that only looks back
 	held          Confirmation // what the inbox knows it by
 	state         message.State
 	forgotten     bool // it was deleted so long ago that the inbox no longer has its ID
@@ -46,8 +48,7 @@ func newArrival(reply message.Reply, at message.Position, state message.State) *
 	return a
 }
 
-func (a *arrival) isText() bool  { return a.File == nil && !a.Withdrawn }
-func (a *arrival) isLarge() bool { return a.held.Size > message.SmallFile }
+func (a *arrival) isText() bool { return a.File == nil && !a.Withdrawn }
 
 // isWithheld reports whether the reply is rejected, and the source has not had its content in another either.
 func (a *arrival) isWithheld() bool { return a.rejection != nil && !errors.Is(a.rejection, errCopy) }

@@ -2,6 +2,7 @@ package conversation
 
 import (
 	"errors"
+	"slices"
 
 	"lanternpost/internal/message"
 )
@@ -18,6 +19,10 @@ const (
 	owed              // a file that was announced, and is yet to be saved
 	missed            // an owed file that was gone or spoilt at the last try
 	whole             // a text that was shown, or a file that was saved
+
+	// These are the standings of a reply's placeOf.
+	postponed // the state has passed the reply, which is to be handed over once its file has come
+	sought    // the inbox no longer had such a reply, and a restore may bring it back unnoticed
 
 	// doubtful is added just before a reply goes to the handler, and is taken off once the handler has stored it.
 	doubtful standing = 0x80
@@ -116,9 +121,9 @@ func (b *book) nameOf(held message.Print) message.Print {
 	return held
 }
 
-func (b *book) withStanding(wanted standing) (names []message.Print) {
+func (b *book) withStanding(wanted ...standing) (names []message.Print) {
 	for name, standing := range b.standings {
-		if standing == wanted {
+		if slices.Contains(wanted, standing) {
 			names = append(names, name)
 		}
 	}
@@ -129,6 +134,12 @@ func (b *book) withStanding(wanted standing) (names []message.Print) {
 func wordOf(name message.Print) message.Print {
 	name[0] ^= 0xff
 	return name
+}
+
+// placeOf names the note that a reply, which the inbox knows by that print, has left its place in the order.
+func placeOf(held message.Print) message.Print {
+	held[0] ^= 0x0f
+	return held
 }
 
 func printOf(id message.Hash) message.Print {

@@ -121,6 +121,8 @@ func (r *reader) catchUp(ctx context.Context, state message.State) error {
 		return nil
 	} else if _, err := r.lookAgain(ctx, state, pass{untaken: true}); err != nil {
 		return err
+	} else if err := r.finishDownloads(ctx); err != nil {
+		return err
 	}
 	learnt := false
 	if earlier.Forgotten && state.Losses == 0 {

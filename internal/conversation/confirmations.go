@@ -57,13 +57,17 @@ func confirmAndStore(ctx context.Context, l Line, due []Confirmation) error {
 	if done == nil {
 		return err
 	}
-	return errors.Join(err, l.Store(func(c *Conversation, began, now message.State) error {
+	return errors.Join(err, storeConfirmed(l, done))
+}
+
+func storeConfirmed(l Line, done []Confirmation) error {
+	return l.Store(func(c *Conversation, began, now message.State) error {
 		if c.State.Losses != began.Losses { // the inbox that it has told may be gone
 			return message.ErrOvertaken
 		}
 		c.noteConfirmed(done)
 		return c.Advance(began, now)
-	}))
+	})
 }
 
 // decline tells the inbox of a text that is withheld. That must come before the state is stored, since any connection then keeps the reply.

@@ -11,9 +11,9 @@ import (
 
 // downloadOf returns what fetches as much of a reply's file as the batch needs. That runs beside the handling of other replies.
 // The inbox still counts the file as untaken.
-func (b *batch) downloadOf(reply *arrival) func(context.Context) error {
-	sealed, saves := b.File.Reporters != nil, b.folder != nil && !reply.isText() && b.wantsFile(reply)
-	needsStart := sealed && reply.File != nil && b.File.earlierReplies.Unnamed && b.losses > 0 && b.book.standings[reply.name] == unseen
+func (b *batch) downloadOf(reply *arrival, progress func(done int64)) func(context.Context) error {
+	sealed, saves := b.File.Reporters != nil, b.folder != nil && b.wantsFile(reply)
+	needsStart := sealed && reply.File != nil && b.File.earlierReplies.Unnamed && reply.losses > 0 && b.book.standings[reply.name] == unseen
 	id := reply.id()
 	return func(ctx context.Context) (err error) {
 		fetch := func(to message.Destination) error {
@@ -21,7 +21,7 @@ func (b *batch) downloadOf(reply *arrival) func(context.Context) error {
 				return message.ErrRemoved
 			}
 			return b.line.Transfer(ctx, func(ctx context.Context) error {
-				return b.line.Stream().Fetch(ctx, *reply.File, to, b.Progress(reply.File.Name, reply.File.Size))
+				return b.line.Stream().Fetch(ctx, *reply.File, to, progress)
 			})
 		}
 		switch {
@@ -46,15 +46,24 @@ func (b *batch) downloadOf(reply *arrival) func(context.Context) error {
 	}
 }
 
+func (r *reader) progressOf(reply *arrival) func(done int64) {
+	if reply.File == nil {
+		return nil
+	}
+	return r.Progress(reply.File.Name, reply.File.Size)
+}
+
 func (b *batch) wantsFile(reply *arrival) bool {
 	was := b.book.standings[reply.name]
 	switch {
-	case b.all && !b.wasGiven(reply):
+	case reply.isText():
+		return false
+	case reply.all && !b.wasGiven(reply):
 		return true
-	case reply.Withdrawn && b.untaken, b.book.standings[reply.print()] == rejected:
+	case reply.Withdrawn && reply.untaken, b.book.standings[reply.print()] == rejected:
 		return false
 	case was == listed || was == unseen: // an earlier release may have saved a file that is taken
-		return !b.again || b.untaken
+		return !reply.again || reply.untaken
 	}
 	return was != whole
 }

@@ -27,7 +27,7 @@ type keeper struct {
 // batch is some replies that are saved together, and then committed together.
 type batch struct {
 	*reader
-	pass
+	looks   bool // its replies are ones that the state has passed, and it has nothing to store unless they change the book
 	line    Line
 	folder  *folder.Folder // nil if there is nothing to save
 	endTurn func()         // nil until it has the turn
@@ -41,15 +41,25 @@ type noted struct {
 	id    string
 }
 
-// handOver saves the replies' files, and gives the handler what it is to have. The replies count as
-// received first for the application, then in the conversation's file, and only then at the inbox.
+// handOver gives the handler what it is to have of some replies, and postpones those whose files would keep a text waiting.
 func (r *reader) handOver(ctx context.Context, l Line, replies []*arrival, p pass, keep keeper) error {
 	if len(replies) == 0 {
 		return nil
 	}
-	b := &batch{reader: r, pass: p, line: l}
+	for _, reply := range replies {
+		reply.pass, reply.passed = p, p.again
+	}
+	b := &batch{reader: r, looks: p.again, line: l}
 	handled, failure := b.takeAll(ctx, replies)
-	due, err := b.conclude(ctx, replies[:handled], keep)
+	if err := b.end(ctx, replies[:handled], failure, keep); err != nil {
+		return err
+	}
+	return r.awaitDownloads(ctx, mostPostponed)
+}
+
+// end has the handled replies count as received: first for the application, then in the conversation's file, and only then at the inbox.
+func (b *batch) end(ctx context.Context, handled []*arrival, failure error, keep keeper) error {
+	due, err := b.conclude(ctx, handled, keep)
 	if b.endTurn != nil {
 		b.endTurn()
 	}
@@ -73,33 +83,45 @@ func (b *batch) refresh() error {
 	return b.book.refresh(&b.File.Conversation)
 }
 
-// takeAll returns how many of the replies are handled, and why no more are.
-func (b *batch) takeAll(ctx context.Context, replies []*arrival) (handled int, err error) {
-	if b.Into != "" && slices.ContainsFunc(replies, func(reply *arrival) bool { return !reply.isText() }) {
-		done, err := b.TakeTurn(ctx, downloadJob)
-		if err != nil {
-			return 0, err
+// identifyAll names the replies by the book as it now is. One that was postponed counts as not yet passed.
+func (b *batch) identifyAll(replies []*arrival) error {
+	if err := b.refresh(); err != nil {
+		return err
+	}
+	for _, reply := range replies {
+		if b.isPostponed(reply) && !(reply.Withdrawn && reply.untaken) {
+			reply.again, reply.untaken = false, false
 		}
+		if err := b.identify(reply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeAll returns how many of the replies are handled or postponed, and why no more are.
+func (b *batch) takeAll(ctx context.Context, replies []*arrival) (handled int, err error) {
+	if err := b.identifyAll(replies); err != nil {
+		return 0, err
+	}
+	wanted := slices.DeleteFunc(slices.Clone(replies), func(reply *arrival) bool { return b.Into == "" || !b.wantsFile(reply) })
+	if done := b.turnInPlace(wanted); done != nil {
 		defer done()
 		if b.folder, err = folder.Open(b.Into); err != nil {
 			return 0, err
+		} else if err := b.refresh(); err != nil {
+			return 0, err
 		}
-	}
-	if err := b.refresh(); err != nil {
-		return 0, err
+		wanted = nil
 	}
 	jobs := make([]job, len(replies))
 	for i, reply := range replies {
-		if err := b.identify(reply); err != nil {
-			return 0, err
+		move, take := b.downloadOf(reply, b.progressOf(reply)), b.takeFetched
+		if slices.Contains(wanted, reply) {
+			move, take = func(context.Context) error { return nil }, b.postpone
 		}
-		jobs[i] = job{reply.isLarge(), b.downloadOf(reply), func(err error) error {
-			if reply.spoilt = errors.Is(err, message.ErrDamaged); reply.spoilt {
-				b.noteSpoilt(reply, err)
-			} else if err != nil {
-				return err
-			}
-			if err = b.take(ctx, reply); err == nil {
+		jobs[i] = job{move, func(err error) error {
+			if err = take(ctx, reply, err); err == nil {
 				handled++
 			}
 			return err
@@ -109,21 +131,34 @@ func (b *batch) takeAll(ctx context.Context, replies []*arrival) (handled int, e
 	return handled, err
 }
 
+// takeFetched deals with one reply, once any download of it has had that outcome.
+func (b *batch) takeFetched(ctx context.Context, reply *arrival, outcome error) error {
+	if reply.spoilt = errors.Is(outcome, message.ErrDamaged); reply.spoilt {
+		b.noteSpoilt(reply, outcome)
+	} else if outcome != nil {
+		return outcome
+	}
+	err := b.take(ctx, reply)
+	if err == nil && b.isPostponed(reply) {
+		b.endPostponement(reply)
+	}
+	return err
+}
+
 // noteSpoilt has the call tell of a spoilt file, unless an earlier call has.
 func (b *batch) noteSpoilt(reply *arrival, cause error) {
-	if b.all || b.book.standings[reply.name] != missed {
+	if reply.all || b.book.standings[reply.name] != missed {
 		b.damaged = errors.Join(b.damaged, fmt.Errorf("reply %s was not saved: %w", folder.Code(reply.idOf(reply.name)), cause))
 	}
 }
 
-// take deals with one reply, once any download of it has ended.
 func (b *batch) take(ctx context.Context, reply *arrival) error {
 	if err := b.openFile(reply); err != nil {
 		return err
-	} else if reply.Withdrawn && reply.withdrawn && (b.untaken || b.again && reply.forgotten) { // the first only ends the untaken ones
+	} else if reply.Withdrawn && reply.withdrawn && (reply.untaken || reply.again && reply.forgotten) { // the first only ends the untaken ones
 		return nil
 	}
-	b.recall(reply, b.pass)
+	b.recall(reply, reply.pass)
 	if b.mayBeNew(reply) {
 		if err := b.takeTurn(ctx); err != nil {
 			return err
@@ -145,7 +180,7 @@ func (b *batch) take(ctx context.Context, reply *arrival) error {
 }
 
 func (b *batch) mayBeNew(reply *arrival) bool {
-	if reply.withdrawn && (b.again || b.book.standings[wordOf(reply.name)].handled()) {
+	if reply.withdrawn && (reply.again || b.book.standings[wordOf(reply.name)].handled()) {
 		return false
 	}
 	return !b.book.standings[reply.name].handled()
@@ -230,7 +265,7 @@ func (b *batch) takeHandled(reply *arrival) error {
 	public := reply.public(name, b.File.Reporters != nil)
 	public.Seen = true
 	isNews := now != was && !reply.isText() && (now == whole || reply.rejection != nil || reply.withdrawn)
-	if isNews || b.all && !b.wasGiven(reply) {
+	if isNews || reply.all && !b.wasGiven(reply) {
 		if err := b.give(reply, public); err != nil {
 			return err
 		} else if now != whole && b.hasFile(public) {
@@ -238,7 +273,7 @@ func (b *batch) takeHandled(reply *arrival) error {
 		}
 	}
 	// A file that comes among the new ones is untaken, as after a restore.
-	reply.confirms = reply.confirms || reply.File != nil && !reply.withdrawn && !reply.isWithheld() && now == whole && (was != whole || !b.again || b.untaken)
+	reply.confirms = reply.confirms || reply.File != nil && !reply.withdrawn && !reply.isWithheld() && now == whole && (was != whole || !reply.again || reply.untaken)
 	if name == reply.name {
 		b.book.set(reply.entry(now))
 	}
@@ -252,7 +287,7 @@ func (b *batch) nextStanding(reply *arrival, was standing) standing {
 		return was
 	case reply.withdrawn && b.Into == "": // a copy of it may yet be found in the folder
 		return was
-	case now == owed && (was != listed || b.again && !b.untaken): // an earlier release may have saved a file that is taken
+	case now == owed && (was != listed || reply.again && !reply.untaken): // an earlier release may have saved a file that is taken
 		return was
 	default:
 		return now
@@ -282,7 +317,7 @@ func (b *batch) conclude(ctx context.Context, handled []*arrival, keep keeper) (
 			due = append(due, reply.held)
 		}
 	}
-	if len(handled) == 0 || b.again && due == nil && b.book.unstored == nil {
+	if len(handled) == 0 || b.looks && due == nil && b.book.unstored == nil {
 		return nil, nil
 	}
 	if b.handed && b.Commit != nil {

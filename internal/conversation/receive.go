@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"time"
 
 	"lanternpost/internal/base/config"
@@ -81,6 +83,9 @@ type Receiving struct {
 type reader struct {
 	Receiving
 	book        *book
+	later       *downloads
+	mayWait     bool                   // texts may yet wait for slight files
+	chosen      []string               // for Download, the only replies that it wants
 	given       map[message.Print]bool // for All, the replies whose content the handler has had
 	lookedAgain bool
 	gaveNew     bool
@@ -96,15 +101,37 @@ type pass struct {
 }
 
 // Run hands over the replies, and returns when none is left or wanted.
-func (receiving Receiving) Run(ctx context.Context) (err error) {
-	if receiving.Into != "" {
-		if err := config.MakeDir(receiving.Into); err != nil {
+func (receiving Receiving) Run(ctx context.Context) error {
+	r := &reader{Receiving: receiving}
+	return r.run(ctx, r.read)
+}
+
+// run has work start from a new line after each loss.
+func (r *reader) run(ctx context.Context, work func(_ context.Context, _ Line, waiting int) error) (err error) {
+	if r.Into != "" {
+		if err := config.MakeDir(r.Into); err != nil {
 			return err
 		}
 	}
-	r := &reader{Receiving: receiving, given: map[message.Print]bool{}}
+	r.given, r.mayWait = map[message.Print]bool{}, true
 	for err = errOutdated; errors.Is(err, errOutdated); {
-		err = r.ThroughLosses(ctx, func() error { return r.read(ctx) })
+		err = r.ThroughLosses(ctx, func() error {
+			l, waiting, err := r.Connect(ctx)
+			if err != nil {
+				return err
+			}
+			defer l.Close()
+			r.book, r.later = newBook(), newDownloads(ctx, l)
+			if err = r.book.refresh(&r.File.Conversation); err == nil {
+				err = confirmAndStore(ctx, l, r.File.unconfirmed)
+			}
+			if err == nil {
+				err = work(ctx, l, waiting)
+			}
+			r.lookedAgain = r.lookedAgain && r.later.queue == nil
+			r.later.close(ctx, !readsAgainAfter(err))
+			return err
+		})
 	}
 	return errors.Join(err, r.damaged)
 }
@@ -114,18 +141,8 @@ func readsAgainAfter(err error) bool {
 	return errors.Is(err, message.ErrLost) || errors.Is(err, message.ErrOvertaken) || errors.Is(err, errOutdated)
 }
 
-func (r *reader) read(ctx context.Context) error {
-	l, waiting, err := r.Connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer l.Close()
-	r.book = newBook()
-	if err := r.book.refresh(&r.File.Conversation); err != nil {
-		return err
-	} else if err := confirmAndStore(ctx, l, r.File.unconfirmed); err != nil {
-		return err
-	} else if err := r.catchUp(ctx, l.Stored()); err != nil {
+func (r *reader) read(ctx context.Context, l Line, waiting int) error {
+	if err := r.catchUp(ctx, l.Stored()); err != nil {
 		return err
 	} else if err := r.lookBack(ctx, l.Stored()); err != nil {
 		return err
@@ -154,18 +171,32 @@ func stateOf(l Line) message.State {
 func (r *reader) readNew(ctx context.Context, l Line, waiting int) error {
 	p := pass{all: r.All, losses: l.Stored().Losses}
 	opened, askAgain := l.Stored(), p.losses > 0 // Waiting may then count too few
-	for waiting > 0 || r.Follow || r.Wait && !r.gaveNew {
+	for waiting > 0 || r.later.isBusy() || r.Follow || r.Wait && !r.gaveNew {
 		var replies []*arrival
 		var err error
-		if waiting > 0 {
+		switch {
+		case waiting > 0:
 			replies, err = receiveSome(ctx, l, l.Await, func(count int, _ uint64) bool { return count == waiting })
-		} else {
+		case r.later.queue == nil && !r.Follow && r.later.isBusy():
+			err = r.later.awaitNews(ctx)
+		case r.later.isBusy():
+			replies, err = r.awaitReplyOrNews(ctx, l)
+		default:
+			r.mayWait = true
 			replies, err = r.awaitReply(ctx, l, opened)
 		}
-		if err := cmp.Or(r.handOver(ctx, l, replies, p, keepNew(l, replies)), err); err != nil {
+		if err := r.handOver(ctx, l, replies, p, r.keepNew(l, replies)); err != nil {
 			return err
 		}
-		askAgain = askAgain || r.Follow && replies[0].File != nil // others may have come with it, and can travel together
+		if err == nil && waiting == 0 {
+			err = r.takeNews(ctx)
+		}
+		if errors.Is(err, message.ErrDamaged) { // the files before that text need not wait for it
+			return cmp.Or(r.finishDownloads(ctx), err)
+		} else if err != nil {
+			return err
+		}
+		askAgain = askAgain || r.Follow && replies != nil && replies[0].File != nil && r.later.queue == nil // others may have come with it, and can travel together
 		if waiting = max(waiting-len(replies), 0); waiting == 0 && askAgain {
 			if waiting, err = l.Waiting(ctx); err != nil {
 				return err
@@ -174,6 +205,19 @@ func (r *reader) readNew(ctx context.Context, l Line, waiting int) error {
 		}
 	}
 	return nil
+}
+
+// awaitReplyOrNews returns no reply if the downloads have news first.
+func (r *reader) awaitReplyOrNews(ctx context.Context, l Line) ([]*arrival, error) {
+	untilNews, stop := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() { _ = r.later.awaitNews(untilNews); stop() })
+	replies, err := receiveSome(untilNews, l, l.Idle, func(int, uint64) bool { return true })
+	stop()
+	if watching.Wait(); ctx.Err() == nil && errors.Is(err, context.Canceled) && r.later.hasNews() {
+		return nil, nil
+	}
+	return replies, err
 }
 
 // awaitReply waits without a limit. A follower gives up its line once other calls have sent something, whose loss it would not notice.
@@ -203,7 +247,7 @@ func (r *reader) awaitReply(ctx context.Context, l Line, opened message.State) (
 }
 
 // receiveSome takes replies until it has enough, by their count or the inbox's number for the last.
-// Anything but a small file ends the batch, so that it holds little and keeps no text waiting.
+// Anything but a file ends the batch, so that it holds little.
 func receiveSome(ctx context.Context, l Line, await func(context.Context, func(context.Context) error) error, enough func(count int, last uint64) bool) (replies []*arrival, err error) {
 	err = await(ctx, func(ctx context.Context) error {
 		for {
@@ -213,7 +257,7 @@ func receiveSome(ctx context.Context, l Line, await func(context.Context, func(c
 			}
 			next := newArrival(reply, l.Stream().LastGiven(), stateOf(l))
 			replies = append(replies, next)
-			if reply.File == nil || next.isLarge() || len(replies) == MaxFiles || enough(len(replies), next.held.Reply.Number) {
+			if reply.File == nil || len(replies) == MaxFiles || enough(len(replies), next.held.Reply.Number) {
 				return nil
 			}
 		}
@@ -222,18 +266,14 @@ func receiveSome(ctx context.Context, l Line, await func(context.Context, func(c
 }
 
 // keepNew stores the state after the new replies that were handled, and only then tells the inbox, which may delete them.
-func keepNew(l Line, received []*arrival) keeper {
+func (r *reader) keepNew(l Line, received []*arrival) keeper {
 	record := func(ctx context.Context, handled []*arrival, note func(*Conversation)) error {
 		last, latest := handled[len(handled)-1], received[len(received)-1].state
 		if err := decline(ctx, l, last); err != nil { // a text ends its batch
 			return err
 		}
-		overtaken := false
-		err := l.Store(func(c *Conversation, began, now message.State) error {
-			note(c)
-			if overtaken = c.State.Losses != now.Losses; now.Losses != began.Losses { // which is yet to be told
-				return nil
-			} else if latest == last.state {
+		err := storeNoting(l, note, func(c *Conversation, began, now message.State) error {
+			if latest == last.state {
 				return c.Advance(began, now)
 			}
 			reached := last.state
@@ -241,12 +281,29 @@ func keepNew(l Line, received []*arrival) keeper {
 			latest.Inbox, latest.Former = now.Inbox, now.Former
 			return errors.Join(c.Advance(began, reached), c.Advance(latest, now)) // the second has only marks, and the files that were gone
 		})
-		if err != nil {
-			return err
-		} else if l.Stream().Keep(last.Number); overtaken {
-			return message.ErrOvertaken
+		if err == nil || errors.Is(err, errPassedLoss) {
+			l.Stream().Keep(last.Number)
 		}
-		return nil
+		return err
 	}
-	return keeper{record, func(ctx context.Context, due []Confirmation) error { return confirmAndStore(ctx, l, due) }}
+	return keeper{record, r.later.confirm}
+}
+
+var errPassedLoss = fmt.Errorf("%w", message.ErrOvertaken)
+
+// storeNoting stores what note does, and with it the line's progress, unless that has met a loss which is yet to be told.
+// With errPassedLoss it has done so too, but the line and the file have not passed the same losses.
+func storeNoting(l Line, note func(*Conversation), advance func(c *Conversation, began, now message.State) error) error {
+	overtaken := false
+	err := l.Store(func(c *Conversation, began, now message.State) error {
+		note(c)
+		if overtaken = c.State.Losses != now.Losses; now.Losses != began.Losses {
+			return nil
+		}
+		return advance(c, began, now)
+	})
+	if err == nil && overtaken {
+		return errPassedLoss
+	}
+	return err
 }

@@ -4,43 +4,51 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"lanternpost/internal/message"
 )
 
-// lookBack goes over the replies that the state has passed, once in a call, if All wants them or a file is owed.
+// lookBack goes over the replies that the state has passed, if one is postponed, and once in a call if All wants them or a file is owed.
 func (r *reader) lookBack(ctx context.Context, state message.State) (err error) {
-	if r.lookedAgain {
-		return nil
-	} else if r.All {
+	switch {
+	case !r.lookedAgain && r.All:
 		_, err = r.lookAgain(ctx, state, pass{all: true})
-	} else if r.Into != "" {
-		err = r.saveOwed(ctx, state)
+	case !r.lookedAgain && r.Into != "":
+		err = r.seek(ctx, state, postponed, sought, owed, missed)
+	default:
+		err = r.seek(ctx, state, postponed, sought)
 	}
-	r.lookedAgain = err == nil
+	r.lookedAgain = r.lookedAgain || err == nil
 	return err
 }
 
-// saveOwed looks among the untaken replies first, which are few. It goes through them all only once for
-// each file that is not there, since another copy of the conversation may have taken that.
-func (r *reader) saveOwed(ctx context.Context, state message.State) error {
-	if r.book.withStanding(owed) == nil && r.book.withStanding(missed) == nil {
+// givenUp is what a standing becomes once a look at all replies has not settled it.
+var givenUp = map[standing]standing{owed: missed, postponed: sought}
+
+// seek looks for the replies with some standings among the untaken ones first, which are few. It goes through
+// them all only once for each that is not there, since another copy of the conversation may have taken that.
+func (r *reader) seek(ctx context.Context, state message.State, wanted ...standing) error {
+	if r.book.withStanding(wanted...) == nil {
 		return nil
 	} else if _, err := r.lookAgain(ctx, state, pass{untaken: true}); err != nil {
 		return err
 	}
-	unfound := r.book.withStanding(owed)
-	if unfound == nil {
+	isSettled := func(name message.Print) bool { return givenUp[r.book.standings[name]] == unseen || r.later.names[name] }
+	unfound := slices.DeleteFunc(r.book.withStanding(wanted...), isSettled)
+	if len(unfound) == 0 {
 		return nil
 	} else if _, err := r.lookAgain(ctx, state, pass{}); err != nil {
 		return err
 	}
-	for _, name := range unfound {
-		if r.book.standings[name] == owed {
-			r.book.set(bookEntry{name: name, standing: missed})
+	return r.File.Try(func(c *Conversation) error {
+		err := r.book.refresh(c)
+		for _, name := range slices.DeleteFunc(unfound, isSettled) {
+			r.book.set(bookEntry{name: name, standing: givenUp[r.book.standings[name]]})
 		}
-	}
-	return r.File.Update(r.book.storeIn)
+		r.book.storeIn(c)
+		return err
+	})
 }
 
 // lookAgain fetches on a line of its own the replies that state has passed, and reports whether each came with its ID.
@@ -80,6 +88,9 @@ func (r *reader) lookAgain(ctx context.Context, state message.State, p pass) (co
 		}
 		if errors.Is(receiveErr, message.ErrDamaged) { // the new replies need not wait for that text
 			r.damaged, receiveErr, reached, complete = errors.Join(r.damaged, receiveErr), nil, through, false
+		}
+		if r.chosen != nil {
+			replies = slices.DeleteFunc(replies, func(reply *arrival) bool { return !r.isChosen(reply, p) })
 		}
 		err = cmp.Or(r.handOver(ctx, l, replies, p, keep), receiveErr)
 	}

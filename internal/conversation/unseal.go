@@ -116,7 +116,7 @@ func (b *batch) saveOpened(reply *arrival) error {
 	case was == rejected || was == unseen:
 		reply.name = byTag
 	}
-	if b.book.standings[reply.name] == whole && (!b.all || b.wasGiven(reply)) {
+	if b.book.standings[reply.name] == whole && (!reply.all || b.wasGiven(reply)) {
 		return nil
 	}
 	path, err := b.folder.SaveOpened(reply.id(), string(reply.signed.Name), reply.signed)

@@ -1,0 +1,81 @@
+package conversation
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lanternpost/internal/conversation/folder"
+	"lanternpost/internal/message"
+)
+
+// Download saves the files of some replies that a handler has had. lanternpost.Conversation.Download describes it.
+func Download(ctx context.Context, call Call, file *File, into string, ids []string) ([]Reply, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	found := map[string]Reply{}
+	r := &reader{chosen: ids, Receiving: Receiving{
+		Call: call, File: file, Into: into, All: true, HasFile: func(Reply) bool { return false },
+		Handle: func(reply Reply) error {
+			if found[reply.ID].Path == "" { // a forgery may have come under the same name
+				found[reply.ID] = reply
+			}
+			return nil
+		},
+	}}
+	err := r.awaitHandler(ctx)
+	if err == nil {
+		err = r.run(ctx, func(ctx context.Context, l Line, _ int) error {
+			for _, p := range []pass{{all: true, untaken: true}, {all: true}} {
+				if !slices.ContainsFunc(ids, func(id string) bool { return found[id].Path == "" }) {
+					break
+				} else if _, err := r.lookAgain(ctx, l.Stored(), p); err != nil {
+					return err
+				} else if err := r.finishDownloads(ctx); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	replies := make([]Reply, len(ids))
+	var unsaved error
+	for i, id := range ids {
+		if replies[i] = found[id]; replies[i].Path == "" {
+			replies[i].ID = id
+			unsaved = errors.Join(unsaved, fmt.Errorf("reply %s was not saved: %w", folder.Code(id), cmp.Or(replies[i].Rejected, errNoFile)))
+		}
+	}
+	return replies, cmp.Or(err, unsaved)
+}
+
+var errNoFile = fmt.Errorf("the inbox has no file with that ID%.0w", message.ErrRemoved)
+
+// awaitHandler lets a call that has only just handed over a chosen reply store that.
+func (r *reader) awaitHandler(ctx context.Context) error {
+	known := newBook()
+	if err := known.refresh(&r.File.Conversation); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(r.chosen, func(id string) bool {
+		raw, _ := hex.DecodeString(id)
+		return len(raw) == 2*printSize && known.standings[message.Print(raw[printSize:])]&doubtful != 0
+	}) {
+		return nil
+	}
+	done, err := r.TakeTurn(ctx, repliesJob)
+	if err == nil {
+		done()
+	}
+	return err
+}
+
+func (r *reader) isChosen(reply *arrival, p pass) bool {
+	named := *reply
+	named.name = r.book.nameOf(reply.print())
+	return !reply.isText() && !(reply.Withdrawn && p.untaken) && r.book.standings[named.name].handled() && slices.Contains(r.chosen, named.idOf(named.name))
+}
