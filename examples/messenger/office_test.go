@@ -70,7 +70,7 @@ func TestALetterThatFitsFollowsAFileThatDoesNot(t *testing.T) {
 	if replies := testkit.Must(o.remote.Replies(t.Context(), o.streamOf(o.bob), 0, 0)); len(replies) != 2 {
 		t.Fatalf("Bob has %d letters waiting", len(replies))
 	}
-	o.bob.expect(o.ann.address+" first", o.ann.address+" Hello, Bob.")
+	o.bob.expect(o.ann.address+" Hello, Bob.", o.ann.address+" first") // a text waits for no file
 	o.ann.expect("service not delivered: " + inbox.ErrQuota.Error())
 }
 
