@@ -139,7 +139,7 @@ func (c *Conversation) Queue(letter *Letter) (string, error) {
 	return c.inner.Queue(letter.inner)
 }
 
-// Flush returns once every letter that was queued before the call is saved.
+// Flush returns once every letter that was queued before the call is saved. While files are moving, it also sends each text that is queued meanwhile.
 func (c *Conversation) Flush(scope *Scope) error { return c.inner.Flush(scope.context()) }
 
 // OutboxListener is given each letter that is not known to be saved, oldest first. problem is empty unless it cannot be read.
@@ -171,7 +171,7 @@ type ReplyHandler interface {
 
 // ReceiveOptions are all optional.
 type ReceiveOptions struct {
-	// Into is a folder in which to save the replies' files.
+	// Into is a folder in which to save the replies' files. Later texts are handed over while a file is coming.
 	Into string
 	// All begins with the replies that were handled before.
 	All bool
@@ -197,6 +197,16 @@ func (c *Conversation) Receive(scope *Scope, options *ReceiveOptions, handler Re
 		}
 		return handler.OnReply(reply, r.Path)
 	})
+}
+
+// Download saves the file of a reply that a handler has had in the folder into, and returns its path once it is whole. After a failure, call it again, and it goes on.
+// A handler must not wait for it.
+func (c *Conversation) Download(scope *Scope, replyID, into string) (string, error) {
+	replies, err := c.inner.Download(scope.context(), into, replyID)
+	if err != nil {
+		return "", err
+	}
+	return replies[0].Path, nil
 }
 
 // SetPassphrase locks the conversation and its outbox, or for "" unlocks them.

@@ -21,7 +21,7 @@ func TestRepliesGoOnPastADamagedFile(t *testing.T) {
 	}
 	r.run("is saved", "inbox", "reply", r.stream, "later")
 	r.damage("spoilt")
-	r.fails(`Saved as \S+sound.*later.*reply \w{8} was not saved.*damaged. Ask the newsroom`, "replies", "--into", "in")
+	r.fails(`later.*Saved as \S+sound.*reply \w{8} was not saved.*damaged. Ask the newsroom`, "replies", "--into", "in")
 	r.run("No new replies", "replies", "--into", "in")
 }
 

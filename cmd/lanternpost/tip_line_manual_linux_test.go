@@ -84,7 +84,7 @@ func TestSealedNewsroom(t *testing.T) {
 	do("", "inbox reply", stream, "meet me")
 	do(`\| hello.*minutes.pdf.*\| thanks.*A file of 30 MB.*reply 3.*Not yours`, "reporter --dir a read", stream)
 	do(`Reply \w{8}, signed by alice.*\| thanks.*Reply \w{8}:\n  A sealed file.*Reply \w{8} is not shown, since it is neither sealed nor signed.\n\n$`, "replies -i invitation.txt")
-	saved := do(`"name":"minutes.pdf","size":30000000.*"from":"alice".*"path":"([^"]+)".*"rejected"`, "replies -i invitation.txt --all --json --into back")[1]
+	saved := do(`"rejected".*"name":"minutes.pdf","size":30000000.*"from":"alice".*"path":"([^"]+)"`, "replies -i invitation.txt --all --json --into back")[1]
 	if string(testkit.Must(os.ReadFile(saved))) != content {
 		t.Error("the reply's file has changed")
 	}
