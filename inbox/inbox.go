@@ -194,7 +194,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	if err != nil {
 		return nil, errors.Join(err, on.close())
 	}
-	in.server.Alone, in.server.Place = c.isAlone(), c.OwnAddress
+	in.server.Alone, in.server.Place, in.server.Roomy = c.isAlone(), c.OwnAddress, in.seats.max >= roomySeats
 	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, SealKey: c.sealKey, OnReply: in.onReply, OnEvent: in.listeners.tell}
 	options.OnChange, options.OnAnnounce = in.onChange, in.onAnnounce
 	if c.isAlone() { // round trips set a beat of their own

@@ -14,6 +14,8 @@ const (
 	idleTenure     = time.Minute
 	// One seat in leavingPart is for connections that are being told that there is none.
 	leavingPart = 16
+	// With roomySeats, an idle connection from each distant exit of a large network takes under a tenth of them.
+	roomySeats = 10_000
 )
 
 // occupant is a connection, as seats sees it. Its methods must not block.

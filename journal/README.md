@@ -85,6 +85,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Message streams](message-streams.md): the rules that sequences of events settled
 - [Many small files](many-files.md)
 - [The first message in one round trip](cold-message.md)
+- [A waking phone](waking-phone.md): leaps, ready connections and more prekeys
 - [A hello without the secret](signed-hello.md)
 - [A stream's state is exported only by an explicit call](exporting-a-state.md)
 - [The source's commands and the library's defaults](source-commands.md)

@@ -152,7 +152,9 @@ func (a *authority) cast(state agreed) []byte {
 		a.warnOfCharter.Do(func() { a.logger.Warn("the changed charter waits", "cause", withheld) })
 	}
 	vote := ledger.Vote{Start: a.log.Now(), Terms: terms, Quota: uint32(a.quota()), Reports: a.surveyor.reports()}
-	vote.Prekeys, vote.Authorities, vote.Abilities = a.prekeys.value(), a.wantedAddresses(state.State), ledger.OwnAbilities()
+	vote.Authorities, vote.Abilities = a.wantedAddresses(state.State), ledger.OwnAbilities()
+	offered := a.prekeys.value()
+	vote.Prekeys, vote.Published = offered.prekeys, vote.Published+offered.additions
 	vote.Descriptors, vote.DeadAddr6 = a.registry.newerThan(state.Relays), a.registry.deadAddr6()
 	if parent := state.Latest(); parent != nil {
 		vote.Start = later(a.earliestStart(state), vote.Start.Add(directory.Lead(parent.Length)/2))

@@ -91,7 +91,7 @@ type authority struct {
 	agreed  watched[agreed]
 	ballot  watched[ownBallot]
 	stalled watched[stall]
-	prekeys watched[[][]byte]
+	prekeys watched[offers]
 	// live is set once entries arrive as they are agreed, rather than from a checkpoint at start-up.
 	live atomic.Bool
 	// witnessed is the newest header that this authority lacked when it was shown.

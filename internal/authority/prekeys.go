@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternpost/internal/base/fields"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/message"
@@ -36,14 +37,31 @@ func (a *authority) collectPrekeys(ctx context.Context, dial fetch.Dial) {
 			})
 		}
 		_ = fetching.Wait()
-		offered = slices.DeleteFunc(offered, func(prekey []byte) bool { return prekey == nil })
-		a.prekeys.set(offered[:min(len(offered), consensus.MaxPrekeys)])
+		a.prekeys.set(offersOf(destinations, offered))
 
 		wait = time.Second // the first vote may come at any moment
 		if doc := a.tracker.Current(); doc != nil {
 			wait = min(max(wait, doc.Length/8), 5*time.Minute)
 		}
 	}
+}
+
+// offers is what a vote says of the inboxes.
+type offers struct {
+	prekeys   [][]byte
+	additions fields.List
+}
+
+// offersOf takes each destination's prekey, or nil. Those that come first in the charter are listed first.
+func offersOf(destinations []string, offered [][]byte) (o offers) {
+	var roomy []string
+	for i, prekey := range offered {
+		if message.SaysRoomy(prekey) {
+			roomy = append(roomy, destinations[i])
+		}
+	}
+	o.prekeys, o.additions = consensus.AboutInboxes(slices.DeleteFunc(offered, func(prekey []byte) bool { return prekey == nil }), roomy)
+	return o
 }
 
 func (f *inboxFinder) fetchPrekey(ctx context.Context, dial fetch.Dial, destination string, now time.Time) ([]byte, error) {

@@ -22,6 +22,9 @@ const (
 	// stagger is how long an entry is waited for before the next is asked too. It
 	// allows for a turn to TLS. One whose answer has begun gets up to downloadStagger.
 	stagger, downloadStagger = 2 * time.Second, 20 * time.Second
+	// After longSleep, one first entry in two hundred has left, so it is waited for only two slow round trips.
+	// A client on a slower line then shows its address to one more entry.
+	longSleep, staggerAfterSleep = 6 * time.Hour, 700 * time.Millisecond
 )
 
 // downloadTime is how long an answer of some length is waited for, before a second entry is asked too.
@@ -162,7 +165,7 @@ func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c ca
 	defer queries.Wait()
 	defer cancel()
 	replies, began := make(chan reply, len(entries)), make(chan int64, len(entries))
-	q := query{have: f.epoch, patience: f.canvassPatience(), began: func(length int64) { began <- length }}
+	q := query{have: f.epoch, base: f.view.Load().holding(f.epoch).document(), patience: f.canvassPatience(), began: func(length int64) { began <- length }}
 	unasked, next := entries, time.NewTimer(stagger)
 	defer next.Stop()
 	askNext := func() {
@@ -177,6 +180,9 @@ func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c ca
 	var failure error
 	var coming int64 // bytes of the answers that have begun, which share the client's line
 	askNext()
+	if doc := f.Current(); doc != nil && f.Now().Sub(doc.Start) > longSleep {
+		next.Reset(staggerAfterSleep)
+	}
 	for awaited := len(entries); awaited > 0; {
 		select {
 		case <-next.C:

@@ -66,9 +66,8 @@ func TestAClientWithEntriesNeverContactsAnAuthority(t *testing.T) {
 func replaying(old Signed, clock func() time.Time) func(net.Conn) {
 	return func(conn net.Conn) {
 		defer conn.Close()
-		var kind [1]byte
-		if _, _ = conn.Read(kind[:]); kind[0] == wantUpdate {
-			_, _ = io.CopyN(io.Discard, conn, int64(binary.Size(updateRequest{})))
+		var request [maxRequestAdditions]byte
+		if _, _ = conn.Read(request[:]); request[0] == wantUpdate {
 			update := bytes.Join(encodeUpdate(clock(), [][]byte{old.Encode()}), nil)
 			_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(update))), update...))
 		}

@@ -311,7 +311,7 @@ func (f *follower) take(ctx context.Context, r reply) error {
 }
 
 func (f *follower) keep(u update) error {
-	if err := f.apply(u.items, fetched); err != nil {
+	if err := f.applyUpdate(u, fetched); err != nil {
 		f.cfg.Logger.Warn("refused a consensus", "error", err)
 		return err
 	}

@@ -68,7 +68,7 @@ func (n *fullSize) advance() {
 
 // update returns what takes a follower to the newest epoch.
 func (n *fullSize) update(t *Tracker) []byte {
-	return bytes.Join(n.source.answer(context.Background(), t.view.Load().newestEpoch(), 0), nil)
+	return bytes.Join(n.source.answer(context.Background(), t.view.Load().newestEpoch(), 0, false), nil)
 }
 
 func take(t *Tracker, data []byte) {

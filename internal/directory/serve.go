@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"io"
@@ -26,6 +27,9 @@ const (
 	wantTime   uint8 = 2 // a nonce follows; see serveTime
 )
 
+// takesLeap is a bit of the byte that may follow an updateRequest, in the same cell.
+const takesLeap = 1
+
 type updateRequest struct {
 	Have       uint64
 	HoldMillis uint32
@@ -40,24 +44,26 @@ func (t *Tracker) ServeMirror(conn net.Conn) {
 	}
 	limit := time.AfterFunc(maxHold, func() { conn.Close() })
 	defer limit.Stop()
-	read := func(into any) bool { return binary.Read(conn, binary.BigEndian, into) == nil }
+	const longestRequest = 32
+	asked := bufio.NewReaderSize(conn, longestRequest)
+	read := func(into any) bool { return binary.Read(asked, binary.BigEndian, into) == nil }
 	var (
-		kind    uint8
-		request updateRequest
-		own     nonce
+		kind, abilities uint8
+		request         updateRequest
+		own             nonce
 	)
 	switch {
 	case !read(&kind):
 	case kind == wantUpdate && read(&request):
 		limit.Reset(transferLimit)
-		t.serveUpdate(conn, request)
+		t.serveUpdate(conn, request, asked.Buffered() > 0 && read(&abilities) && abilities&takesLeap != 0)
 	case kind == wantTime && read(&own):
 		_ = t.serveTime(conn, own) // the client asks another entry
 	}
 }
 
-func (t *Tracker) serveUpdate(conn net.Conn, request updateRequest) {
-	parts := t.answer(context.Background(), request.Have, time.Duration(request.HoldMillis)*time.Millisecond)
+func (t *Tracker) serveUpdate(conn net.Conn, request updateRequest, leaps bool) {
+	parts := t.answer(context.Background(), request.Have, time.Duration(request.HoldMillis)*time.Millisecond, leaps)
 	parts[0] = append(binary.BigEndian.AppendUint32(nil, uint32(size(parts))), parts[0]...)
 	if _, err := parts.WriteTo(conn); err == nil {
 		_, _ = io.CopyN(io.Discard, conn, maxRequestAdditions+1) // the client closes first, so that nothing in flight is lost
@@ -76,7 +82,7 @@ func (t *Tracker) Routes(mux *http.ServeMux, authority *keys.Identity) {
 	mux.HandleFunc("GET /v1/update", func(w http.ResponseWriter, r *http.Request) {
 		have, _ := strconv.ParseUint(r.FormValue("have"), 10, 64)
 		hold, _ := strconv.ParseUint(r.FormValue("hold_ms"), 10, 32)
-		parts := t.answer(r.Context(), have, time.Duration(hold)*time.Millisecond)
+		parts := t.answer(r.Context(), have, time.Duration(hold)*time.Millisecond, false)
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Length", strconv.Itoa(size(parts)))
 		_, _ = parts.WriteTo(w)

@@ -26,9 +26,10 @@ type source interface {
 // query asks for what is newer than an epoch.
 type query struct {
 	have     uint64
-	hold     time.Duration      // how long the source may wait for something newer
-	patience time.Duration      // how long it may keep silent after that
-	began    func(length int64) // if set, is called when the answer begins
+	base     *consensus.Document // of that epoch, if an entry may answer with a leap
+	hold     time.Duration       // how long the source may wait for something newer
+	patience time.Duration       // how long it may keep silent after that
+	began    func(length int64)  // if set, is called when the answer begins
 }
 
 type authoritySource struct {
@@ -62,7 +63,7 @@ type entrySource struct {
 }
 
 // request's stream closes when ctx ends.
-func (s entrySource) request(ctx context.Context, kind uint8, body any) (net.Conn, error) {
+func (s entrySource) request(ctx context.Context, kind uint8, body any, additions ...byte) (net.Conn, error) {
 	open := s.tracker.cfg.Mirror
 	if open == nil {
 		open = func(ctx context.Context, entry *consensus.Relay) (net.Conn, error) {
@@ -75,13 +76,13 @@ func (s entrySource) request(ctx context.Context, kind uint8, body any) (net.Con
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	request, _ := binary.Append([]byte{kind}, binary.BigEndian, body) // it is of fixed size
-	_, err = conn.Write(request)
+	_, err = conn.Write(append(request, additions...))
 	return conn, err
 }
 
 func (s entrySource) open(ctx context.Context, q query) (io.ReadCloser, int64, error) {
 	var length uint32
-	conn, err := s.request(ctx, wantUpdate, updateRequest{q.have, uint32(q.hold.Milliseconds())})
+	conn, err := s.request(ctx, wantUpdate, updateRequest{q.have, uint32(q.hold.Milliseconds())}, bit(q.base != nil, takesLeap))
 	if err == nil {
 		err = binary.Read(conn, binary.BigEndian, &length)
 	}
@@ -115,6 +116,7 @@ func (t *Tracker) query(ctx context.Context, from source, q query) reply {
 	r.received, r.err = t.cfg.Clock().Round(0), err
 	if err == nil {
 		r.update, r.err = decodeUpdate(data)
+		r.askedWith = q.base
 	}
 	return r
 }

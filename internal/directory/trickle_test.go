@@ -13,13 +13,14 @@ func (w *world) trickling(entry *node, rate int) func(net.Conn) {
 	return func(conn net.Conn) {
 		defer conn.Close()
 		var request struct {
-			Kind uint8
-			Body updateRequest
+			Kind      uint8
+			Body      updateRequest
+			Abilities uint8
 		}
 		_ = binary.Read(conn, binary.BigEndian, &request)
 		const padding = 120_000
 		filler := binary.BigEndian.AppendUint32([]byte{0, 0}, 255<<24|padding)
-		parts := append(entry.answer(w.ctx, request.Body.Have, 0), filler)
+		parts := append(entry.answer(w.ctx, request.Body.Have, 0, false), filler)
 		parts[0] = append(binary.BigEndian.AppendUint32(nil, uint32(size(parts)+padding)), parts[0]...)
 		for _, err := parts.WriteTo(conn); err == nil; _, err = conn.Write(make([]byte, rate)) {
 			time.Sleep(time.Second)

@@ -29,6 +29,8 @@ var errMalformed = errors.New("malformed directory message")
 type update struct {
 	clock time.Time // the sender's; unsigned, so only a reason to ask the authorities
 	items []item    // by ascending epoch
+	// askedWith is the document that a leap may start from, or nil. Another entry may have handed over a later one meanwhile.
+	askedWith *consensus.Document
 }
 
 type item struct {
@@ -129,7 +131,7 @@ func (v *view) since(have uint64) [][]byte {
 }
 
 // answer waits up to hold for something newer than have.
-func (t *Tracker) answer(ctx context.Context, have uint64, hold time.Duration) net.Buffers {
+func (t *Tracker) answer(ctx context.Context, have uint64, hold time.Duration, takesLeap bool) net.Buffers {
 	if v := t.view.Load(); v.newestEpoch() <= have && hold > 0 {
 		select {
 		case <-v.grown:
@@ -137,12 +139,19 @@ func (t *Tracker) answer(ctx context.Context, have uint64, hold time.Duration) n
 		case <-ctx.Done():
 		}
 	}
+	if takesLeap {
+		return encodeUpdate(t.Now(), t.view.Load().leapSince(have))
+	}
 	return encodeUpdate(t.Now(), t.view.Load().since(have))
 }
 
 // apply keeps the items up to the first bad one.
 func (t *Tracker) apply(items []item, from origin) error {
-	for _, next := range items {
+	return t.applyUpdate(update{items: items}, from)
+}
+
+func (t *Tracker) applyUpdate(u update, from origin) error {
+	for _, next := range u.items {
 		header, err := consensus.DecodeSignedHeader(next.header)
 		if err != nil {
 			return err
@@ -162,7 +171,10 @@ func (t *Tracker) apply(items []item, from origin) error {
 			err = consensus.ErrWrongBase
 		default:
 			signed.Document, err = consensus.ApplyDiff(base.Document, next.body)
-			difference = next.body
+			if difference = next.body; errors.Is(err, consensus.ErrWrongBase) && u.askedWith != nil {
+				signed.Document, err = consensus.ApplyDiff(u.askedWith, next.body)
+				difference = nil
+			}
 		}
 		if err == nil {
 			err = signed.Document.Verify(header, t.signers(base))

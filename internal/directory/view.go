@@ -50,6 +50,7 @@ type view struct {
 	previous, current, next *edition
 	// differences are encoded items, one an epoch, up to the newest edition.
 	differences [][]byte
+	leaps       []leap // oldest first; a client keeps none
 	departed    []departure
 	changed     chan struct{} // closes when current is replaced
 	grown       chan struct{} // closes when there is a newer edition
@@ -190,6 +191,9 @@ func (t *Tracker) replace(old *view, v view) {
 		}
 	}
 	if v.current != old.current {
+		if t.cfg.Mirror == nil {
+			v.leaps = old.leapsTo(v.current)
+		}
 		v.changed = make(chan struct{})
 		defer close(old.changed)
 	}

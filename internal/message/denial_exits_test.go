@@ -45,7 +45,7 @@ func (n *lyingExits) open(t *testing.T) *Stream {
 	}}
 	if n.listed {
 		public := testkit.Must(kem.GenerateKey()).PublicKey().Bytes()
-		route.Listed = listing(parsePrekey(signPrekey(identity, time.Now().Add(time.Hour), public, "")))
+		route.Listed = listing(parsePrekey(signPrekey(identity, time.Now().Add(time.Hour), public, Process{})))
 	}
 	stream := OpenAt(t.Context(), NewState(Address{identity.ID(), "inbox.test:1"}, time.Now()), route)
 	t.Cleanup(func() {

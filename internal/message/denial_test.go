@@ -27,7 +27,7 @@ func TestARefusalAtOneProcessEndsNoNewStream(t *testing.T) {
 			const process = "process.test:1"
 			identity := keys.Generate()
 			public := testkit.Must(kem.GenerateKey()).PublicKey().Bytes()
-			route := Route{Listed: listing(parsePrekey(signPrekey(identity, time.Now().Add(time.Hour), public, process)))}
+			route := Route{Listed: listing(parsePrekey(signPrekey(identity, time.Now().Add(time.Hour), public, Process{Place: process})))}
 			route.Dial = func(_ context.Context, hostPort string) (net.Conn, error) {
 				if hostPort == process {
 					return atProcess(t)

@@ -68,6 +68,8 @@ const (
 	TagChallenge = 6
 	// tagSuccession is a prekey's newest certificates from Endorse, one after another.
 	tagSuccession = 11
+	// tagRoomy is in the prekey of a Process that is Roomy.
+	tagRoomy = 40
 	// tagFinished dates an upload's hello, by how many attachments the source has been told are finished.
 	tagFinished = 13
 	// tagWantsFence holds the WantsFence of a hello's Age.

@@ -108,7 +108,7 @@ func FuzzParseHello(f *testing.F) {
 
 func FuzzParsePrekey(f *testing.F) {
 	identity, now := keys.FromSeed([32]byte{1}), time.Unix(0, 0)
-	genuine := signPrekey(identity, now.Add(time.Hour), make([]byte, prekeyPublicSize), "one.test:1")
+	genuine := signPrekey(identity, now.Add(time.Hour), make([]byte, prekeyPublicSize), Process{Place: "one.test:1"})
 	f.Add(genuine)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if found := PrekeyFor([][]byte{encoded}, identity.ID(), "one.test:1", now) != nil; found != bytes.Equal(encoded, genuine) {

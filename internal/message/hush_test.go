@@ -95,7 +95,7 @@ func (p *twoProcesses) open(t *testing.T) *Stream {
 	route.Listed = func(context.Context) (prekeys [][]byte, _ time.Time, _ error) {
 		for _, place := range []string{"a.test:1", "b.test:1"} {
 			if p.listed {
-				prekeys = append(prekeys, signPrekey(identity, time.Now().Add(time.Hour), make([]byte, prekeyPublicSize), place))
+				prekeys = append(prekeys, signPrekey(identity, time.Now().Add(time.Hour), make([]byte, prekeyPublicSize), Process{Place: place}))
 			}
 		}
 		return prekeys, time.Now(), nil

@@ -18,9 +18,9 @@ func TestAStreamTriesEachPlaceInTurn(t *testing.T) {
 	all := []string{"address.test:1", "a.test:1", "b.test:1", "c.test:1", "spare.test:1"}
 	var listed [][]byte
 	for _, place := range all[1:4] {
-		listed = append(listed, signPrekey(identity, time.Now().Add(time.Hour), make([]byte, prekeyPublicSize), place))
+		listed = append(listed, signPrekey(identity, time.Now().Add(time.Hour), make([]byte, prekeyPublicSize), Process{Place: place}))
 	}
-	forged := signPrekey(identity, time.Now().Add(time.Hour), make([]byte, prekeyPublicSize), "forged.test:1")
+	forged := signPrekey(identity, time.Now().Add(time.Hour), make([]byte, prekeyPublicSize), Process{Place: "forged.test:1"})
 	forged[len(forged)-1]++
 	rapid.Check(t, func(r *rapid.T) {
 		s := &channel{ctx: t.Context(), state: NewState(Address{identity.ID(), all[0]}, time.Now()), route: Route{

@@ -49,6 +49,7 @@ type Prekey struct {
 
 	succession []byte // see tagSuccession
 	encoded    []byte
+	roomy      bool
 	checked    bool // the signature is good
 }
 
@@ -61,6 +62,20 @@ const (
 	maxPrekeySize    = 2048
 )
 
+// Process is what a prekey says of the process that holds it.
+type Process struct {
+	// Place is the HOST:PORT by which exits reach it, if it has one of its own.
+	Place string
+	// Roomy says that distant exits may each keep an idle connection to it.
+	Roomy bool
+}
+
+// SaysRoomy reports whether something is a prekey of a roomy process.
+func SaysRoomy(encoded []byte) bool {
+	p := parsePrekey(encoded)
+	return p != nil && p.roomy
+}
+
 type prekeyID [4]byte
 
 func (p *Prekey) id() prekeyID {
@@ -69,11 +84,14 @@ func (p *Prekey) id() prekeyID {
 }
 
 // signPrekey gives a process that has a place as much of the succession as fits, so that sources which know an earlier key find it too.
-func signPrekey(identity *keys.Identity, expires time.Time, public []byte, place string, succession ...[]byte) []byte {
+func signPrekey(identity *keys.Identity, expires time.Time, public []byte, by Process, succession ...[]byte) []byte {
 	inbox := identity.ID()
 	signed := binary.BigEndian.AppendUint64(append([]byte{prekeyVersion}, inbox[:]...), uint64(expires.Unix()))
-	signed = slices.Concat(signed, public, Additions(nil).With(TagPlaces, []byte(place)))
-	for count := len(succession); count > 0 && place != ""; count-- {
+	signed = slices.Concat(signed, public, Additions(nil).With(TagPlaces, []byte(by.Place)))
+	if by.Roomy {
+		signed = append(signed, Additions(nil).With(tagRoomy, []byte{1})...)
+	}
+	for count := len(succession); count > 0 && by.Place != ""; count-- {
 		if addition := Additions(nil).With(tagSuccession, slices.Concat(succession[:count]...)); len(signed)+len(addition)+ed25519.SignatureSize <= maxPrekeySize {
 			signed = append(signed, addition...)
 			break
@@ -92,6 +110,7 @@ func parsePrekey(encoded []byte) *Prekey {
 		Public: encoded[prekeyPublicAt:prekeyFixedSize], encoded: encoded,
 	}
 	additions := Additions(encoded[prekeyFixedSize : len(encoded)-ed25519.SignatureSize])
+	p.roomy = len(additions.Get(tagRoomy)) > 0
 	if places := hostPorts(additions.Get(TagPlaces)); len(places) > 0 {
 		p.Place, p.succession = places[0], additions.Get(tagSuccession)
 	}
@@ -184,7 +203,7 @@ type heldPrekey struct {
 }
 
 // offer returns the prekey to publish.
-func (r *prekeyRing) offer(place string) ([]byte, error) {
+func (r *prekeyRing) offer(by Process) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.held) > 0 && time.Since(r.held[len(r.held)-1].made) < prekeyOffered {
@@ -194,7 +213,7 @@ func (r *prekeyRing) offer(place string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded := signPrekey(r.identity, r.now().Add(PrekeyLifetime), private.PublicKey().Bytes(), place, r.succession...)
+	encoded := signPrekey(r.identity, r.now().Add(PrekeyLifetime), private.PublicKey().Bytes(), by, r.succession...)
 	held := &heldPrekey{id: parsePrekey(encoded).id(), encoded: encoded, private: private, made: time.Now()}
 	held.eraser = time.AfterFunc(PrekeyLifetime, func() { r.erase(func(other *heldPrekey) bool { return other == held }) })
 	r.held = append(r.held, held)

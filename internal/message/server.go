@@ -17,8 +17,7 @@ import (
 type Server struct {
 	// Alone says that no other process serves the inbox, and so none holds a prekey of it.
 	Alone bool
-	// Place is the HOST:PORT by which exits reach this process, if it has one of its own.
-	Place string
+	Process
 
 	plain     *tls.Config
 	early     *tls.Config // says that early data is taken
@@ -41,7 +40,7 @@ func NewServer(identity *keys.Identity, now func() time.Time, succession ...[]by
 func (s *Server) Close() { s.prekeys.erase(func(*heldPrekey) bool { return true }) }
 
 // Prekey returns the one that is on offer, encoded.
-func (s *Server) Prekey() ([]byte, error) { return s.prekeys.offer(s.Place) }
+func (s *Server) Prekey() ([]byte, error) { return s.prekeys.offer(s.Process) }
 
 // Accept secures a connection. The first Read must return before any Write, and Close
 // must follow that of raw. After a request for the prekey, it returns io.EOF.

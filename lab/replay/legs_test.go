@@ -67,15 +67,25 @@ func TestChatMeetsLittleQueueAtAFullExit(t *testing.T) {
 	within(t, "the p90 beyond distance", float64(r.Small.P90-r.Distance.P90), 0, 70)
 }
 
-func TestFirstFlightTakesTheNearestMiddleAlone(t *testing.T) {
-	warm := Flow{Bytes: 100, From: time.Second} // so that the relays' links are open
+func TestALoneFirstFlightTakesEveryLeg(t *testing.T) {
+	warm := Flow{Bytes: 100, From: time.Second}
 	cold := Flow{Users: 1, Bytes: 4000, From: 10 * time.Second, Cold: true}
+	f := Play(t, Config{Scenario: Small{}.With(warm, cold)}).Between(cold.From, cold.From+time.Second)
+	for _, name := range []string{"middle0", "middle1", "middle2", "middle3"} {
+		within(t, "a middle's bytes", float64(f.Link(name).Up.Bytes), 4000, 8000)
+	}
+}
+
+func TestACrowdsFirstFlightsTakeTheNearestMiddleAlone(t *testing.T) {
+	const users, lineBytes, copies = 100, 100e6 / 8, 32<<10 + 100e6/8/50
+	warm := Flow{Bytes: 100, From: time.Second} // so that the relays' links are open
+	cold := Flow{Users: users, Bytes: 4000, From: 10 * time.Second, Cold: true}
 	far := []string{"middle0", "middle2", "middle3"}
-	r := Play(t, Config{Scenario: withFarMiddles(Small{}.With(warm, cold), far...)})
+	r := Play(t, Config{Scenario: withFarMiddles(Small{Mbit: lineBytes * 8 / 1e6}.With(warm, cold), far...)})
 	f := r.Between(cold.From, cold.From+time.Second)
-	within(t, "the near middle's bytes", float64(f.Link("middle1").Up.Bytes), 4000, 8000)
+	within(t, "the near middle's bytes", float64(f.Link("middle1").Up.Bytes), users*4000, users*8000)
 	for _, name := range far {
-		within(t, "a far middle's bytes", float64(f.Link(name).Up.Bytes), 0, 1500)
+		within(t, "a far middle's bytes", float64(f.Link(name).Up.Bytes), 0, users*1500+copies/3)
 	}
 }
 

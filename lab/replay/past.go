@@ -65,9 +65,9 @@ func (c *council) publishPast(p Phones) (held directory.Signed) {
 			prekeys = slices.Clone(c.prekeys)
 		}
 		for len(prekeys) < p.Prekeys {
-			prekeys = append(prekeys, testkit.Random(len(c.prekeys[0])))
+			prekeys = slices.Insert(prekeys, 0, testkit.Random(len(c.prekeys[0])))
 		}
-		doc.Prekeys = prekeys[:p.Prekeys]
+		c.list(doc, prekeys[:p.Prekeys])
 		c.newest, c.state = doc, state
 		signed := c.sign(doc)
 		if testkit.Must(0, c.tracker.Offer(signed)); ago == p.Slept {

@@ -44,6 +44,8 @@ type Stream struct {
 	}
 	// TakesSignals is set if the reader looks for signals. Otherwise they are skipped.
 	TakesSignals bool
+	// Hurries sends chat on every leg until one has joined.
+	Hurries bool
 	// MayRestart, if set before the first write, keeps what was written for a Restart. The peer's first cell clears it.
 	MayRestart bool
 

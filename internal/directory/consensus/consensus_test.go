@@ -107,6 +107,29 @@ func TestDocumentsAndDifferencesRoundTrip(t *testing.T) {
 	})
 }
 
+func TestATrailLeadsFromItsBaseToAnyLaterDocument(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		all := randomRelays(rng, 30)
+		some := func() (listed []Relay) { // relays leave and return
+			for i := range all {
+				if vary(&all[i], rng); rng.IntN(5) > 0 {
+					listed = append(listed, all[i])
+				}
+			}
+			return listed
+		}
+		base := document(some())
+		for step, trail, last := 0, TrailOf(base), base; step < 6; step++ {
+			next := successor(last, some())
+			trail, last = trail.Follow(last, next), next
+			if applied, err := ApplyDiff(base, trail.Diff(next)); err != nil || applied.Hash() != next.Hash() {
+				t.Fatalf("step %d gave another document: %v", step, err)
+			}
+		}
+	})
+}
+
 func TestSizesAtFullScale(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	relays := randomRelays(rng, 6000)

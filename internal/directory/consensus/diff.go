@@ -19,44 +19,43 @@ const (
 )
 
 // Diff encodes target as its difference from base, which may be any document.
-func Diff(base, target *Document) []byte {
-	changes := make([]byte, len(base.Relays))
+func Diff(base, target *Document) []byte { return TrailOf(base).Follow(base, target).Diff(target) }
+
+// Diff encodes the document that a trail has been followed to, as its difference from the trail's base.
+func (t Trail) Diff(target *Document) []byte {
+	changes, kept := make([]byte, len(t.lines)), make([]bool, len(target.Relays))
 	var values, added []byte
-	for i := range base.Relays {
-		old := &base.Relays[i]
-		now := target.Lookup(old.ID)
-		if now == nil {
-			changes[i] = removed
+	for i, line := range t.lines {
+		if changes[i] = line.changes; line.changes == removed {
 			continue
 		}
+		now := &target.Relays[line.index]
+		kept[line.index] = true
 		for bit, n := range now.numbers() {
-			if delta := int32(*n) - int32(*old.numbers()[bit]); delta != 0 {
+			if delta := int32(*n) - int32(t.numbers[i][bit]); delta != 0 {
 				changes[i] |= 1 << bit
 				values = appendNumber(values, uint32(delta<<1^delta>>31))
 			}
 		}
-		if now.OnionKey != old.OnionKey {
-			changes[i] |= changedKey
+		if line.changes&changedKey != 0 {
 			values = append(values, now.OnionKey[:]...)
 		}
-		if place := appendPlace(nil, now); !bytes.Equal(place, appendPlace(nil, old)) {
-			changes[i] |= changedPlace
-			values = append(values, place...)
+		if line.changes&changedPlace != 0 {
+			values = appendPlace(values, now)
 		}
 	}
 	count := 0
 	for i := range target.Relays {
-		if r := &target.Relays[i]; base.Lookup(r.ID) == nil {
-			added = appendRelay(added, r)
+		if !kept[i] {
+			added = appendRelay(added, &target.Relays[i])
 			count++
 		}
 	}
 
-	hash := base.Hash()
-	out := bytes.NewBuffer(append([]byte{frameVersion}, hash[:]...))
+	out := bytes.NewBuffer(append([]byte{frameVersion}, t.hash[:]...))
 	// Neither a valid level nor writing to memory can fail. Flushing gives each part its own code table.
 	compressor, _ := flate.NewWriter(out, flate.DefaultCompression)
-	for _, part := range [][]byte{target.appendHead(nil), changes, values, target.appendTail(append(appendNumber(nil, count), added...), base.Handovers)} {
+	for _, part := range [][]byte{target.appendHead(nil), changes, values, target.appendTail(append(appendNumber(nil, count), added...), t.handovers)} {
 		_, _ = compressor.Write(part)
 		_ = compressor.Flush()
 	}

@@ -146,7 +146,8 @@ func (m *Machine) describe() error {
 	n.Probing.FoundingRelays -= n.Probing.FoundingRelays / 10 // a few lost or starved machines must not hold up the others
 	n.Forwarded, n.Rules.SharedSubnets = true, true
 	n.Probing.ProbeLength, n.Probing.ProbeInterval = config.Duration(probeLength), p.ProbeInterval
-	for _, destination := range p.OfKind(scenario.Destination) {
+	lone := slices.DeleteFunc(p.OfKind(scenario.Destination), func(host int) bool { return p.Hosts[host].Zone != "" })
+	for _, destination := range append(p.Peers(), lone...) { // the first are the first to have their prekeys listed
 		n.Allow(nodes[destination].Addr.Addr(), fmt.Sprint(nodes[destination].Addr.Port()))
 	}
 	for _, destination := range p.Allow {
