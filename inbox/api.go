@@ -103,6 +103,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("POST /v1/resume", in.serveResume)
 	route("POST /v1/replicas/begin", in.serveBeginEmpty)
 	route("POST /v1/replicas/without", in.serveGoOnWithout)
+	in.routePeerChanges(route)
 	route("GET /v1/tokens", in.serveTokens)
 	route("POST /v1/tokens/{name}", in.serveAddToken)
 	route("DELETE /v1/tokens/{name}", in.serveRevokeToken)

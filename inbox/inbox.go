@@ -73,6 +73,7 @@ type Inbox struct {
 	rechecks  rechecks
 	shares    pageShares
 	shards    int
+	healAfter time.Duration
 
 	mu       sync.Mutex
 	sessions map[StreamID][]*session
@@ -167,21 +168,22 @@ func (c Config) allowedConnections() int {
 
 func start(ctx context.Context, c Config, identity *keys.Identity, on engine, clocks store.Clocks) (_ *Inbox, err error) {
 	in := &Inbox{
-		key:      identity.ID(),
-		replicas: on.host,
-		router:   on.replicas.Router,
-		limits:   on.limits,
-		barred:   c.Barred,
-		logger:   c.Logger,
-		transit:  newTransit(c.budget().transit),
-		seats:    newSeats(c.allowedConnections()),
-		peers:    newPeers(c.place(), on.shards()),
-		shares:   c.pageShares(on.shards()),
-		shards:   on.shards(),
-		moveTo:   []byte(c.MoveTo),
-		revoked:  filepath.Join(c.Dir, revokedFile),
-		newHolds: make(chan struct{}, 1),
-		sessions: map[StreamID][]*session{},
+		key:       identity.ID(),
+		replicas:  on.host,
+		router:    on.replicas.Router,
+		limits:    on.limits,
+		barred:    c.Barred,
+		logger:    c.Logger,
+		transit:   newTransit(c.budget().transit),
+		seats:     newSeats(c.allowedConnections()),
+		peers:     newPeers(c.place(), on.shards()),
+		shares:    c.pageShares(on.shards()),
+		shards:    on.shards(),
+		healAfter: time.Duration(c.healAfter()),
+		moveTo:    []byte(c.MoveTo),
+		revoked:   filepath.Join(c.Dir, revokedFile),
+		newHolds:  make(chan struct{}, 1),
+		sessions:  map[StreamID][]*session{},
 	}
 	if on.host != nil {
 		in.peers.own = c.doors(on.host.Address(on.host.Self()))
@@ -247,7 +249,9 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	in.carryOver(c)
 	in.startSweeps(on.shards())
 	in.working.Go(in.keepInTouch)
-	in.working.Go(in.keepRevocations)
+	if in.working.Go(in.keepRevocations); in.replicas != nil {
+		in.working.Go(in.keepPlanning)
+	}
 	in.working.Go(func() { in.recheckMissed(on.shards()) })
 	if c.OwnsProcess {
 		in.working.Go(func() { in.limitProcess(c) })

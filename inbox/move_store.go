@@ -27,7 +27,7 @@ func Grow(ctx context.Context, dir string, peers []string) error {
 	case lone.isReplicated():
 		return errors.New("the inbox has peers already")
 	case len(peers) != 3:
-		return errors.New("an inbox grows to three machines; for more, restore a backup on each, as docs/operating-replicas.md says")
+		return errors.New("an inbox grows to three machines; then add more with `lanternpost inbox peer add`")
 	}
 	grown := lone
 	grown.Peers, grown.Shards = peers, max(1, lone.Shards)
@@ -52,7 +52,7 @@ func Grow(ctx context.Context, dir string, peers []string) error {
 	if err != nil {
 		return err
 	}
-	return grown.replaceSettings(lines, "peers", "shards")
+	return grown.replaceSettings(lines, "peers", "shards", "heal_after")
 }
 
 // upgradeStore opens and reads a lone store, unless it has begun to grow.
@@ -98,6 +98,10 @@ func (c Config) replaceSettings(lines []byte, keys ...string) error {
 	if err != nil {
 		return err
 	}
+	return config.WriteAtomic(path, append(withoutSettings(text, keys), lines...), 0o600)
+}
+
+func withoutSettings(text string, keys []string) []byte {
 	var kept, setting []byte
 	for line := range strings.Lines(text) {
 		var parsed map[string]any
@@ -111,5 +115,5 @@ func (c Config) replaceSettings(lines []byte, keys ...string) error {
 		}
 		kept, setting = append(kept, setting...), nil
 	}
-	return config.WriteAtomic(path, slices.Concat(kept, setting, lines), 0o600)
+	return append(kept, setting...)
 }

@@ -184,7 +184,7 @@ func mayRepeat(request *http.Request, response *http.Response, err error) bool {
 // isRepeatable holds for the calls that say what they may touch, by a ref, a key or an as_of.
 func isRepeatable(request *http.Request) bool {
 	kind, _ := subjectOf(request)
-	return request.Method != http.MethodPost || slices.Contains([]string{"streams", "replies", "consumers", "peers"}, kind)
+	return request.Method != http.MethodPost || slices.Contains([]string{"streams", "replies", "consumers"}, kind)
 }
 
 func deletesByName(request *http.Request) bool {

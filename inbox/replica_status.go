@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/base/metrics"
@@ -14,22 +15,17 @@ import (
 type Replication struct {
 	// Shards are in order, and none unless the inbox has peers.
 	Shards []ShardStatus `json:"shards"`
-	// Problems are none if every shard has a leader and three current replicas. Only then may a machine be stopped.
+	// Problems are none if every shard has a leader and three current replicas. Only then, and while there are no Moves, may a machine be stopped.
 	Problems []Problem `json:"problems"`
 	Limits   Limits    `json:"limits,omitzero"`
-	// Machines are the peers that have answered.
+	// Machines leave out those that have been removed.
 	Machines []MachineStatus `json:"machines,omitzero"`
-}
-
-// MachineStatus is what one peer says of itself.
-type MachineStatus struct {
-	Peer string `json:"peer"`
-	// Self marks the peer that was asked.
-	Self bool `json:"self,omitzero"`
-	// OwnAddress is where exits reach it.
-	OwnAddress string `json:"own_address"`
-	// ClockAheadSeconds compares its clock with the middle one of all, and is negative if it is behind.
-	ClockAheadSeconds int64 `json:"clock_ahead_seconds"`
+	// Moves are the next ones. A copy that is on its way shows among the replicas and the problems.
+	Moves []Move `json:"moves,omitzero"`
+	// Notices say what the machines and the moves wait for.
+	Notices []string `json:"notices,omitzero"`
+	// Settled means that there is no problem, no move is due, and no machine is joining or leaving.
+	Settled bool `json:"settled,omitzero"`
 }
 
 // ShardStatus is one shard's part of a [Replication].
@@ -68,7 +64,8 @@ func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 		}
 		accounts := make(chan []replica.Account, 1)
 		go func() { accounts <- in.replicas.Accounts(ctx) }()
-		for i, group := range in.replicas.Survey(ctx) {
+		outlook := in.replicas.Look(ctx)
+		for i, group := range outlook.Shards {
 			var shard ShardStatus
 			if group.Leader >= 0 {
 				shard.Leader = in.replicas.Address(group.Leader)
@@ -85,9 +82,13 @@ func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 			}
 			all.Shards = append(all.Shards, shard)
 		}
-		for _, a := range <-accounts {
-			all.Machines = append(all.Machines, MachineStatus{in.replicas.Address(a.Machine), a.Machine == in.replicas.Self(), a.Place, int64(a.Ahead.Seconds())})
+		answered := <-accounts // before the map, which then has them all
+		machines := all.describePlan(in.replicas.Map(), in.viewOf(ctx, outlook))
+		for _, a := range answered {
+			m := &machines[a.Machine]
+			m.Self, m.OwnAddress, m.ClockAheadSeconds = a.Machine == in.replicas.Self(), a.Place, int64(a.Ahead.Seconds())
 		}
+		all.Machines = slices.DeleteFunc(machines, func(m MachineStatus) bool { return m.State == string(plan.Removed) })
 		return all, context.Cause(ctx)
 	})
 }

@@ -130,13 +130,18 @@ peers = %s
 shards = %d
 `
 
+const healTemplate = `
+# The copies of a machine that is silent for this long are made anew on the others.
+heal_after = %q
+`
+
 // foundPeers makes the peers' key, and returns their lines for inbox.toml.
 func (c Config) foundPeers() ([]byte, error) {
 	err := keys.Generate().Save(filepath.Join(c.Dir, peersKeyFile))
 	if errors.Is(err, fs.ErrExist) {
 		err = nil
 	}
-	return fmt.Appendf(nil, peersTemplate, quote(c.Peers), c.Shards), err
+	return fmt.Appendf(nil, peersTemplate+healTemplate, quote(c.Peers), c.Shards, c.healAfter()), err
 }
 
 func (c Config) peersKey() (*keys.Identity, error) {

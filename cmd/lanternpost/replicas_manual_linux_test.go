@@ -139,7 +139,7 @@ func TestTheManualsSpareInboxShowsWhatOneDiskHas(t *testing.T) {
 	o := f.machines[2]
 	o.stopInbox()
 
-	swaps := []string{"--shards 6", "--shards 1"}
+	swaps := []string{"--shards 24", "--shards 1"}
 	for kind := range 3 {
 		var free []string
 		for n := range 3 {

@@ -42,6 +42,8 @@ type inboxCommand struct {
 	Restore inboxRestoreCommand `cmd:"" help:"Give a stopped inbox that has no store that of a backup."`
 	Resume  inboxResumeCommand  `cmd:"" help:"Let an inbox serve whose store is restored, copied, old or missing."`
 	Grow    inboxGrowCommand    `cmd:"" help:"Make a stopped, lone inbox one of three replicas."`
+	Peer    inboxPeerCommand    `cmd:"" help:"Add and remove a replicated inbox's machines while it runs, and set their zones."`
+	Join    inboxJoinCommand    `cmd:"" help:"Make the folder of a machine that has been added."`
 	Import  inboxImportCommand  `cmd:"" help:"Copy an earlier release's PostgreSQL store into the stopped inbox's folder."`
 
 	RotateKey inboxRotateKeyCommand `cmd:"" help:"Give the inbox a new key, which its sources follow, and print its new address."`
@@ -79,11 +81,15 @@ type inboxInitCommand struct {
 	Reporters string   `placeholder:"[HOST]:PORT" help:"Where to listen for reporters on their own machines (default: nowhere)."`
 	Peers     []string `placeholder:"HOST[:PORT][=ZONE]" help:"Replicate the store on these three or more machines (default port: 7402). Copy the folder to each."`
 	Shards    int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: 24 with peers)."`
+
+	HealAfter inbox.Duration `placeholder:"TIME" help:"With peers, replace the copies of a machine that is silent for this long (default: 10m)."`
 }
 
 func (c *inboxInitCommand) Validate() error {
 	if c.Address == "" && len(c.Peers) == 0 {
 		return errors.New("missing flags: --address=HOST:PORT")
+	} else if c.HealAfter != 0 && len(c.Peers) == 0 {
+		return errors.New("--heal-after goes only with --peers")
 	}
 	return nil
 }
@@ -93,7 +99,7 @@ func (c *inboxInitCommand) Run(parent *inboxCommand) error {
 		return fmt.Errorf("the key in %s is an authority's; give the inbox a folder of its own with --dir", parent.Dir)
 	}
 	address, err := inbox.Init(parent.Dir, inbox.InitOptions{
-		Listen: c.Listen, Address: c.Address, API: c.API, PlainAPI: c.PlainAPI, Reporters: c.Reporters, Peers: c.Peers, Shards: c.Shards,
+		Listen: c.Listen, Address: c.Address, API: c.API, PlainAPI: c.PlainAPI, Reporters: c.Reporters, Peers: c.Peers, Shards: c.Shards, HealAfter: c.HealAfter,
 	})
 	if err == nil {
 		err = console.PrintLine("%s", address)

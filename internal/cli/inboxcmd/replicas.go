@@ -30,6 +30,31 @@ func clockLines(machines []inbox.MachineStatus) (lines []string) {
 	return lines
 }
 
+func machineLines(all inbox.Replication) (lines []string) {
+	switch {
+	case all.Settled:
+		lines = append(lines, "moves      none")
+	case len(all.Moves) == 0:
+		lines = append(lines, "moves      waiting for what the notices and problems name")
+	}
+	for _, m := range all.Moves {
+		lines = append(lines, fmt.Sprintf("moves      shard %d from %s to %s, for %s", m.Shard, m.From, m.To, m.Reason))
+	}
+	for _, m := range all.Machines {
+		if m.Zone != "" {
+			m.Peer += " in " + m.Zone
+		}
+		if m.Silent {
+			m.State += fmt.Sprintf(", silent for %v", time.Duration(m.SilentSeconds)*time.Second)
+		}
+		lines = append(lines, fmt.Sprintf("machine    %s: %s; holds %d shards, and leads %d", m.Peer, m.State, m.Copies, m.Leads))
+	}
+	for _, notice := range all.Notices {
+		lines = append(lines, "notice     "+notice+".")
+	}
+	return lines
+}
+
 // askMachines returns where the running peers are reached, which the settings alone do not say.
 func askMachines(ctx context.Context, cfg inbox.Config) ([]inbox.MachineStatus, error) {
 	if len(cfg.Peers) == 0 {
@@ -55,12 +80,12 @@ func printReplicas(ctx context.Context, remote *inbox.Remote) error {
 	for _, name := range slices.Sorted(maps.Keys(limits.Smaller)) {
 		lines = append(lines, fmt.Sprintf("settings   %s is smaller on %s, and the largest is in force until every machine runs with the same", name, strings.Join(limits.Smaller[name], ", ")))
 	}
-	if len(all.Problems) > 0 {
+	if len(all.Problems)+len(all.Moves) > 0 {
 		lines = append(lines, "replicas   in need of time or care, so stop no machine that runs")
 	} else {
 		lines = append(lines, "replicas   all current")
 	}
-	lines = append(lines, clockLines(all.Machines)...)
+	lines = slices.Concat(lines, machineLines(all), clockLines(all.Machines))
 	for i, shard := range all.Shards {
 		var replicas []string
 		for _, r := range shard.Replicas {

@@ -51,7 +51,7 @@ func (n *Network) writeReplicated(dir string, node Node) error {
 	}
 	options := inbox.InitOptions{Address: peers[0].Addr.String(), PlainAPI: true, Shards: min(shardsPerPeer*len(peers), mostShards)}
 	for _, peer := range peers {
-		options.Peers = append(options.Peers, peer.direct(2).String())
+		options.Peers = append(options.Peers, peer.direct(2).String()+"="+peer.Zone)
 	}
 	if node.Kind == scenario.Service {
 		options.API = peers[len(peers)-1].direct(1).String()

@@ -49,6 +49,8 @@ func (m Map) edit(address string, change func(*Machine)) (Map, error) {
 func (m Map) changeTo(next Map) (Map, error) {
 	if err := next.checkStaying(); err != nil {
 		return m, err
+	} else if err := next.checkZones(); err != nil && len(m.Zones()) != 1 && len(m.Zones()) != 2 { // the way from one to three leads through two
+		return m, err
 	} else if m.IsZoned() && !next.IsZoned() {
 		return m, fmt.Errorf("every machine needs a zone, since the inbox keeps its copies apart in %s", strings.Join(m.Zones(), ", "))
 	}
@@ -61,7 +63,12 @@ func (m Map) checkStaying() error {
 		return err
 	} else if len(staying) < 3 {
 		return errors.New("that leaves fewer than three machines, and two must outvote a third: add another first")
-	} else if zones := m.Zones(); len(zones) == 2 {
+	}
+	return nil
+}
+
+func (m Map) checkZones() error {
+	if zones := m.Zones(); len(zones) == 2 {
 		return fmt.Errorf("that leaves the two zones %s and %s, and the loss of one would stop the inbox: it needs a machine in a third", zones[0], zones[1])
 	}
 	return nil

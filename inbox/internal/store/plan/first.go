@@ -11,6 +11,8 @@ func First(machines []Machine, shards int) (Map, error) {
 	}
 	if err := m.checkStaying(); err != nil {
 		return Map{}, err
+	} else if err := m.checkZones(); err != nil {
+		return Map{}, err
 	}
 	if m.IsZoned() {
 		m.Seats = m.placeInZones(shards)

@@ -14,6 +14,8 @@ const (
 	noReason
 )
 
+func (r Reason) String() string { return [...]string{"healing", "zones", "draining", "balance", ""}[r] }
+
 // leadWeight is how much more an uneven share of leaders counts than one of seats. Above 1, a
 // leader moves even if a follower must then move back.
 const leadWeight = 2
@@ -90,7 +92,8 @@ func (p *planner) count(number, seat, change int) {
 
 // advanceStates calls a machine removed only once the copies that replace its own are whole, since it may then be switched off.
 func (p *planner) advanceStates() {
-	whole := !p.unknown && !slices.ContainsFunc(p.loads, func(l load) bool { return l.filling })
+	whole := !p.unknown && !slices.ContainsFunc(p.loads, func(l load) bool { return l.filling }) &&
+		!slices.ContainsFunc(p.view.Shards, func(s Shard) bool { return s.Unsettled })
 	for number := range p.Machines {
 		wished := slices.ContainsFunc(p.wished, func(s Seats) bool { return slices.Contains(s[:], number) })
 		switch state := &p.Machines[number].State; {
@@ -169,4 +172,14 @@ func (p *planner) make(m Move) {
 	p.count(m.From, m.Seat, -1)
 	p.count(m.To, m.Seat, 1)
 	p.loads[m.To].filling = true
+}
+
+// Crowded counts the shards that have two copies in one zone, where there should be none.
+func (m Map) Crowded(v View) (count int) {
+	for _, shard := range v.Shards {
+		if s := shard.Seats; m.IsZoned() && m.canSeat(s) && (m.sharesZone(s[0], s[1:]) || m.sharesZone(s[1], s[2:])) {
+			count++
+		}
+	}
+	return count
 }

@@ -25,7 +25,7 @@ type world struct {
 func newWorld(m Map) *world {
 	w := &world{Map: m, silent: map[int]time.Duration{}, full: map[int]bool{}}
 	for _, seats := range m.Seats {
-		w.shards = append(w.shards, Shard{seats, [3]bool{true, true, true}})
+		w.shards = append(w.shards, Shard{Seats: seats, Current: [3]bool{true, true, true}})
 	}
 	return w
 }

@@ -27,6 +27,8 @@ type Report struct {
 type Shard struct {
 	Seats   Seats
 	Current [3]bool
+	// Unsettled means that a copy of an earlier roster may still be needed.
+	Unsettled bool
 }
 
 // Silence returns how long most of those that answered have not heard a machine.

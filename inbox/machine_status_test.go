@@ -1,0 +1,56 @@
+package inbox
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternpost/inbox/internal/store/plan"
+)
+
+func TestTheStatusSaysWhatMovesWaitFor(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		peers, zoned, leaving, silent, full string
+		silence                             time.Duration
+		want                                string
+	}{
+		{peers: "a b c"},
+		{peers: "a=e b=w c=n"},
+		{peers: "a b c", zoned: "a", want: "a zone for every machine, such as b:7402"},
+		{peers: "a b c d", silent: "d", silence: time.Minute, want: "d:7402 is silent, so planned moves wait. Its copies are replaced in 9m0s"},
+		{peers: "a b c d", silent: "d", silence: time.Hour, want: "healing"},
+		{peers: "a b c", silent: "c", silence: time.Hour, want: "c:7402 is gone, and each of its copies waits for another machine"},
+		{peers: "a=e b=w c=n d=e", silent: "c", silence: time.Hour, want: "the zone n is silent"},
+		{peers: "a b c d", leaving: "d", want: "draining"},
+		{peers: "a=e b=w c=n d=e", leaving: "d", full: "a", want: "a:7402 takes no further copies, since its disk is over 80% full d:7402 is leaving"},
+	} {
+		m := must(Config{Dir: ".", Peers: strings.Fields(c.peers), Shards: 12}.complete()).firstMap()
+		if c.leaving != "" {
+			m = must(m.Remove(withPeerPort(c.leaving)))
+		} else if c.zoned != "" {
+			m = must(m.SetZone(withPeerPort(c.zoned), "e"))
+		}
+		view, all := plan.View{Reports: map[int]plan.Report{}, HealAfter: defaultHealAfter}, Replication{}
+		unheard := make([]time.Duration, len(m.Machines))
+		for number, machine := range m.Machines {
+			if machine.Address == withPeerPort(c.silent) {
+				unheard[number] = c.silence
+			} else {
+				view.Reports[number] = plan.Report{Unheard: unheard, Full: machine.Address == withPeerPort(c.full)}
+			}
+		}
+		for _, seats := range m.Seats {
+			shard, status := plan.Shard{Seats: seats}, ShardStatus{}
+			for seat, number := range seats {
+				shard.Current[seat], status.Replicas = unheard[number] == 0, append(status.Replicas, ReplicaStatus{Peer: m.Machines[number].Address})
+			}
+			view.Shards, all.Shards = append(view.Shards, shard), append(all.Shards, status)
+		}
+		all.describePlan(m, view)
+		if got := fmt.Sprint(all.Notices, all.Moves); !strings.Contains(got, c.want) || c.want == "" && (got != "[] []" || !all.Settled) || c.leaving != "" && all.Settled {
+			t.Errorf("%+v: got %s, and settled is %v", c, got, all.Settled)
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package inbox
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"lanternpost/inbox/internal/store/plan"
+)
+
+// AddPeer lets a new machine join, at the HOST or HOST:PORT by which the others will reach it. The zone may be "" unless the inbox has zones.
+// [InvitePeer] also writes what the machine needs. Until it has joined, the call can be repeated.
+func (in *Inbox) AddPeer(ctx context.Context, peer, zone string) error {
+	return in.changePeers(ctx, func(m plan.Map) (plan.Map, error) { return m.Add(withPeerPort(peer), zoneName(zone)) })
+}
+
+// RemovePeer has a machine's copies moved to the others, and returns before they are. The machine then erases its store, and never serves again.
+// [Config.CheckRemoval] tells whether sources can do without it.
+func (in *Inbox) RemovePeer(ctx context.Context, peer string) error {
+	return in.changePeers(ctx, func(m plan.Map) (plan.Map, error) { return m.Remove(withPeerPort(peer)) })
+}
+
+// SetPeerZone puts a machine in a zone. Once every machine has one and there are three or more, each shard's copies move to different zones.
+func (in *Inbox) SetPeerZone(ctx context.Context, peer, zone string) error {
+	return in.changePeers(ctx, func(m plan.Map) (plan.Map, error) { return m.SetZone(withPeerPort(peer), zoneName(zone)) })
+}
+
+// SetPeerAddress tells every machine of another address for one of them.
+func (in *Inbox) SetPeerAddress(ctx context.Context, peer, address string) error {
+	return in.changePeers(ctx, func(m plan.Map) (plan.Map, error) { return m.SetAddress(withPeerPort(peer), withPeerPort(address)) })
+}
+
+func zoneName(zone string) string { return strings.ToLower(strings.TrimSpace(zone)) }
+
+func (in *Inbox) changePeers(ctx context.Context, change func(plan.Map) (plan.Map, error)) error {
+	if in.replicas == nil {
+		return fmt.Errorf("%w; `lanternpost inbox grow` gives it three", errNoPeers)
+	}
+	return in.do(ctx, func(ctx context.Context) error {
+		_, err := in.changeMap(ctx, func(m plan.Map) (plan.Map, error) {
+			changed, err := change(m)
+			if err != nil {
+				err = fmt.Errorf("%w: %w", errBadRequest, err)
+			}
+			return changed, err
+		})
+		return err
+	})
+}
+
+// servePeerChange reads the peer, and one more parameter unless that is "".
+func (in *Inbox) servePeerChange(act, parameter string, change func(ctx context.Context, peer, value string) error) func(*request) (any, error) {
+	return func(r *request) (any, error) {
+		peer, value := r.value("peer"), ""
+		if parameter != "" {
+			value = r.value(parameter)
+		}
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.logged(ctx, act, change(ctx, peer, value)) })
+	}
+}
+
+func (in *Inbox) routePeerChanges(route func(string, func(*request) (any, error))) {
+	route("POST /v1/replicas/add", in.servePeerChange("added a peer", "zone", in.AddPeer))
+	route("POST /v1/replicas/zone", in.servePeerChange("changed a peer's zone", "zone", in.SetPeerZone))
+	route("POST /v1/replicas/address", in.servePeerChange("changed a peer's address", "address", in.SetPeerAddress))
+	route("POST /v1/replicas/remove", in.servePeerChange("removed a peer", "", func(ctx context.Context, peer, _ string) error { return in.RemovePeer(ctx, peer) }))
+}
+
+// AddPeer is [Inbox.AddPeer].
+func (r *Remote) AddPeer(ctx context.Context, peer, zone string) error {
+	return r.changePeers(ctx, "add", url.Values{"peer": {peer}, "zone": {zone}})
+}
+
+// RemovePeer is [Inbox.RemovePeer].
+func (r *Remote) RemovePeer(ctx context.Context, peer string) error {
+	return r.changePeers(ctx, "remove", url.Values{"peer": {peer}})
+}
+
+// SetPeerZone is [Inbox.SetPeerZone].
+func (r *Remote) SetPeerZone(ctx context.Context, peer, zone string) error {
+	return r.changePeers(ctx, "zone", url.Values{"peer": {peer}, "zone": {zone}})
+}
+
+// SetPeerAddress is [Inbox.SetPeerAddress].
+func (r *Remote) SetPeerAddress(ctx context.Context, peer, address string) error {
+	return r.changePeers(ctx, "address", url.Values{"peer": {peer}, "address": {address}})
+}
+
+func (r *Remote) changePeers(ctx context.Context, change string, query url.Values) error {
+	_, err := fetch[any](ctx, r, http.MethodPost, "replicas/"+change+"?"+query.Encode(), nil)
+	return err
+}
+
+// CheckRemoval refuses to remove the only one of the machines to which the inbox's address leads, since new sources know no other.
+func (c Config) CheckRemoval(ctx context.Context, machines []MachineStatus, peer string) error {
+	address := cmp.Or(c.MoveTo, c.Address)
+	reached, needed := resolve(ctx, address), false
+	for _, m := range machines {
+		own := cmp.Or(m.OwnAddress, c.placeOf(m.Peer))
+		if !strings.EqualFold(own, address) && !slices.ContainsFunc(resolve(ctx, own), func(a netip.AddrPort) bool { return slices.Contains(reached, a) }) {
+			continue
+		} else if m.Peer == withPeerPort(peer) {
+			needed = true
+		} else if m.State == string(plan.Active) && !m.Silent {
+			return nil
+		}
+	}
+	if needed {
+		return fmt.Errorf("sources know the inbox as %s, which is that machine. First point that name at another. "+
+			"Or set address and move_to to another's on every machine, restart them one at a time, and publish the new address", address)
+	}
+	return nil
+}
+
+// resolve returns none for a name that does not.
+func resolve(ctx context.Context, place string) (all []netip.AddrPort) {
+	host, service, _ := net.SplitHostPort(place)
+	port, _ := net.DefaultResolver.LookupPort(ctx, "tcp", service)
+	found, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	for _, address := range found {
+		all = append(all, netip.AddrPortFrom(address.Unmap(), uint16(port)))
+	}
+	return all
+}
