@@ -49,9 +49,9 @@ func (f files) Run(ctx context.Context) error {
 	}
 	var sizes []int
 	for left := int(f.MB * 1e6); left > 0; left -= sizes[len(sizes)-1] {
-		sizes = append(sizes, min(left, largestFile, 1+int(f.Median*math.Exp(rand.NormFloat64()))))
+		sizes = append(sizes, min(left, fileSize(f.Median)))
 	}
-	content := noise(2 * largestFile) // a file's name says where in this it begins
+	content := noise(2 * largestFile)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.send(ctx, remote, sources, content, sizes) })
 	if f.Chat > 0 {
@@ -63,6 +63,16 @@ func (f files) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
+func fileSize(median float64) int {
+	return min(largestFile, 1+int(median*math.Exp(rand.NormFloat64())))
+}
+
+// partOf returns a file whose name says where in content it begins.
+func partOf(content []byte, size int) message.Attachment {
+	at := rand.IntN(largestFile)
+	return message.Attachment{Name: strconv.Itoa(at), Content: bytes.NewReader(content[at : at+size]), Size: int64(size)}
+}
+
 func (f files) send(ctx context.Context, remote *inbox.Remote, sources []*source, content []byte, sizes []int) error {
 	var group errgroup.Group
 	group.SetLimit(f.Uploads)
@@ -71,12 +81,11 @@ func (f files) send(ctx context.Context, remote *inbox.Remote, sources []*source
 		time.Sleep(time.Duration(float64(begun)/f.Rate)*time.Microsecond - time.Since(start))
 		begun += size
 		group.Go(func() (err error) {
-			s, at := sources[i%len(sources)], rand.IntN(largestFile)
-			file := message.Attachment{Name: strconv.Itoa(at), Content: bytes.NewReader(content[at : at+size]), Size: int64(size)}
+			s, file := sources[i%len(sources)], partOf(content, size)
 			if !f.Replies {
 				return s.Attach(ctx, file)
 			}
-			_, err = remote.ReplyFile(ctx, s.id, inbox.Attachment{Name: file.Name, Size: file.Size}, bytes.NewReader(content[at:at+size]), crand.Text())
+			_, err = remote.ReplyFile(ctx, s.id, inbox.Attachment{Name: file.Name, Size: file.Size}, io.NewSectionReader(file.Content, 0, file.Size), crand.Text())
 			return err
 		})
 	}
@@ -109,7 +118,7 @@ func fetch(ctx context.Context, remote *inbox.Remote, content []byte, count int)
 	}
 }
 
-func checkFile(ctx context.Context, remote *inbox.Remote, m inbox.Message, content []byte) error {
+func checkFile(ctx context.Context, remote service, m inbox.Message, content []byte) error {
 	at, err := strconv.Atoi(m.Attachment.Name)
 	if err != nil {
 		return fmt.Errorf("the inbox must start empty: %w", err)

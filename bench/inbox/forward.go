@@ -17,10 +17,11 @@ import (
 )
 
 // forward is the service of the users command. It sends each message on to the stream whose ID
-// it starts with, and then deletes it. It has a reader for each shard.
+// it starts with, and then deletes it. It checks and deletes each file. It has a reader for each shard.
 type forward struct {
 	Dir     string        `required:"" help:"The inbox's folder."`
-	API     []string      `help:"The HOST:PORT of several processes' APIs, among which to divide the shards. The default is the folder's."`
+	Part    int           `help:"Which of several such services this is, from 0."`
+	Parts   int           `default:"1" help:"How many there are. They divide the shards' reading."`
 	Library bool          `help:"Open the inbox in this process, in place of calling the HTTP API."`
 	Serial  bool          `help:"Read, reply to and delete one page at a time, in place of doing all three at once."`
 	Idle    time.Duration `default:"20s" help:"End after this long without a message, once there has been one."`
@@ -32,16 +33,18 @@ const (
 	pagesAhead = 128
 	// deletesAtOnce leaves a process memory for the reader's pages.
 	deletesAtOnce = 4
+	filesAtOnce   = 64
 )
 
 // worker reads and deletes one shard's messages, and sends its streams their replies.
 type worker struct {
 	forward
-	caller   *caller
-	consumer string
-	shard    int
-	given    *atomic.Int64 // to all workers
-	stages   *stages
+	inbox        service
+	content      []byte // of which every file is a part
+	consumer     string
+	shard        int
+	given, files *atomic.Int64 // to all workers
+	stages       *stages
 
 	unanswered, answered chan parcel
 	replies              uint64 // the serial of the last
@@ -54,16 +57,14 @@ type parcel struct {
 }
 
 func (f forward) Run(ctx context.Context) error {
-	processes, err := f.open(ctx)
+	in, err := f.open(ctx)
 	if err != nil {
 		return err
 	}
-	for _, in := range processes {
-		defer in.Close()
-	}
+	defer in.Close()
 	var status inbox.Status
 	askStatus := func() error {
-		return newCaller(processes, 0).retry(ctx, func(ctx context.Context, in service) (err error) {
+		return retry(ctx, func() (err error) {
 			status, err = in.Status(ctx)
 			return err
 		})
@@ -71,7 +72,8 @@ func (f forward) Run(ctx context.Context) error {
 	if err := askStatus(); err != nil {
 		return err
 	}
-	var given atomic.Int64
+	var given, files atomic.Int64
+	content := noise(2 * largestFile)
 	consumer := inbox.TemporaryConsumer + rand.Text() // a run that reads ahead starts from all that is held
 	working, stop := context.WithCancel(ctx)
 	defer stop()
@@ -79,14 +81,14 @@ func (f forward) Run(ctx context.Context) error {
 	go stages.report(working, f.Report)
 	for i := range workers {
 		workers[i] = &worker{
-			forward: f, caller: newCaller(processes, i), consumer: consumer, shard: i + 1, given: &given, stages: stages,
+			forward: f, inbox: in, content: content, consumer: consumer, shard: i + 1, given: &given, files: &files, stages: stages,
 			unanswered: make(chan parcel, pagesAhead*len(workers)), answered: make(chan parcel, pagesAhead*len(workers)),
 		}
 	}
 	if err := work(working, workers); err != nil {
 		return err
 	}
-	fmt.Printf("forwarded %d messages: each came once, in order\n", given.Load())
+	fmt.Printf("forwarded %d messages: each came once, in order; checked %d files\n", given.Load()-files.Load(), files.Load())
 	if err = askStatus(); err == nil && status.Bytes != status.Remembered {
 		err = fmt.Errorf("the inbox still holds %d bytes of messages and replies", status.Bytes-status.Remembered)
 	}
@@ -103,6 +105,9 @@ func work(ctx context.Context, workers []*worker) error {
 	for _, w := range workers {
 		stages.Go(func() error {
 			defer reading.Done()
+			if (w.shard-1)%w.Parts != w.Part {
+				return nil
+			}
 			return w.read(ctx, func(page []inbox.Message) error { return w.handOn(ctx, page, workers) })
 		})
 		stages.Go(func() error {
@@ -197,8 +202,8 @@ func (w *worker) next(ctx context.Context, step inbox.Step) (page []inbox.Messag
 			w.stages.deleting.note(len(step.Ack), began)
 		}
 	}(time.Now())
-	err := w.caller.retry(ctx, func(ctx context.Context, in service) (err error) {
-		page, err = in.Next(ctx, w.consumer, step)
+	err := retry(ctx, func() (err error) {
+		page, err = w.inbox.Next(ctx, w.consumer, step)
 		return err
 	})
 	return page, err
@@ -207,6 +212,8 @@ func (w *worker) next(ctx context.Context, step inbox.Step) (page []inbox.Messag
 // read hands on every page, having checked that each stream's messages come once and in order.
 func (w *worker) read(ctx context.Context, handle func([]inbox.Message) error) error {
 	last := map[inbox.StreamID]uint64{}
+	var checking errgroup.Group
+	checking.SetLimit(filesAtOnce)
 	given, givenAt := int64(0), time.Now()
 	for step := (inbox.Step{Delete: w.Serial, Shard: w.shard, Wait: readWait}); ; {
 		page, err := w.next(ctx, step)
@@ -215,18 +222,33 @@ func (w *worker) read(ctx context.Context, handle func([]inbox.Message) error) e
 		} else if now := w.given.Add(int64(len(page))); now != given {
 			given, givenAt = now, time.Now()
 		} else if given > 0 && time.Since(givenAt) >= w.Idle {
-			return nil
+			return checking.Wait()
 		}
+		step.Ack = inbox.Refs(page)
 		for _, m := range page {
-			if last[m.Stream]++; m.Number != last[m.Stream] || len(m.Body) < len(inbox.StreamID{}) {
+			if m.Attachment != nil {
+				checking.Go(func() error { return w.takeFile(ctx, m) })
+			} else if last[m.Stream]++; m.Number != last[m.Stream] || len(m.Body) < len(inbox.StreamID{}) {
 				return errors.New("a message is missing, repeated or out of order; the inbox must start empty")
 			}
 		}
-		step.Ack = inbox.Refs(page)
-		if err := handle(page); err != nil {
+		if err := handle(slices.DeleteFunc(page, func(m inbox.Message) bool { return m.Attachment != nil })); err != nil {
 			return err
 		}
+		if w.Serial { // the next step deletes the files
+			if err := checking.Wait(); err != nil {
+				return err
+			}
+		}
 	}
+}
+
+func (w *worker) takeFile(ctx context.Context, m inbox.Message) error {
+	w.files.Add(1)
+	if err := retry(ctx, func() error { return checkFile(ctx, w.inbox, m, w.content) }); err != nil {
+		return err
+	}
+	return w.delete(ctx, []inbox.Message{m})
 }
 
 // reply forwards messages in several calls at once. All for one stream go in order.
@@ -238,16 +260,16 @@ func (w *worker) reply(ctx context.Context, messages []inbox.Message) error {
 	for _, m := range messages {
 		to := inbox.StreamID(m.Body)
 		part := &parts[int(to[0])%len(parts)]
-		w.replies++
+		w.replies = max(w.replies+1, uint64(time.Now().UnixMicro())) // about the same in every part
 		*part = append(*part, inbox.Outgoing{Stream: to, Body: m.Body, Key: m.ID.String(), Serial: w.replies, Erase: true})
 	}
 	var calls errgroup.Group
 	for _, part := range parts {
 		calls.Go(func() error {
 			for replies := range slices.Chunk(part, inbox.MaxPage) {
-				if err := w.caller.retry(ctx, func(ctx context.Context, in service) error {
+				if err := retry(ctx, func() error {
 					defer w.stages.replying.note(len(replies), time.Now())
-					results, err := in.ReplyAll(ctx, replies)
+					results, err := w.inbox.ReplyAll(ctx, replies)
 					if i := slices.IndexFunc(results, func(sent inbox.Sent) bool { return sent.Err != nil }); i >= 0 {
 						return results[i].Err
 					}

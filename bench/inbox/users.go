@@ -24,7 +24,8 @@ import (
 // users write to each other through the forward command, and check all that they get.
 type users struct {
 	Inbox     string        `required:"" help:"The inbox's address."`
-	Processes []string      `help:"The HOST:PORT of each inbox process. The default is the address's."`
+	Processes []string      `help:"The HOST:PORT of the inbox's processes whose prekeys a consensus would list."`
+	Files     float64       `help:"Mbit/s of files that the users meanwhile upload."`
 	Count     int           `default:"2000" help:"Users, each with a connection."`
 	Arrivals  float64       `default:"1000" help:"Users that connect in a second."`
 	Rate      []float64     `default:"1000" help:"Messages a second, offered whatever the inbox does. Several are offered in turn."`
@@ -35,7 +36,8 @@ type users struct {
 }
 
 const (
-	busyUsers = 5
+	busyUsers  = 5
+	medianFile = 1e6
 	// lateReceipt is the goal for the p99. Counts of later ones can be added up across machines, as quantiles cannot.
 	lateReceipt = 250 * time.Millisecond
 	// A letter is its recipient's ID, its sender's place among the users, its number among the
@@ -91,7 +93,9 @@ func (u users) Run(ctx context.Context) error {
 	deadline := c.start.Add(u.For*time.Duration(len(c.steps)) + u.Drain)
 	offering, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	err := c.offer(offering)
+	uploaded := make(chan error, 1)
+	go func() { uploaded <- c.upload(offering) }()
+	err := errors.Join(c.offer(offering), <-uploaded)
 	for ; err == nil && c.awaited() > 0; time.Sleep(100 * time.Millisecond) {
 		if err = context.Cause(ctx); err == nil && time.Now().After(deadline) {
 			err = fmt.Errorf("%d messages never arrived", c.awaited())
@@ -118,22 +122,32 @@ func (c *crowd) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(c.Processes) == 0 {
-		c.Processes = []string{address.HostPort}
+	dial := func(ctx context.Context, hostPort string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
 	}
+	var prekeys [][]byte
+	for _, process := range c.Processes {
+		conn, err := dial(ctx, process)
+		if err != nil {
+			return err
+		}
+		prekey, err := message.FetchPrekey(conn, time.Now())
+		if err := errors.Join(err, conn.Close()); err != nil {
+			return err
+		}
+		prekeys = append(prekeys, prekey)
+	}
+	route := message.Route{KeepAlive: 30 * time.Second, Dial: dial, Listed: func(context.Context) ([][]byte, time.Time, error) { return prekeys, time.Now(), nil }}
 	arrivals := rate.NewLimiter(rate.Limit(c.Arrivals), 64)
 	var group errgroup.Group
 	group.SetLimit(1024)
 	for i := range c.all {
-		address.HostPort = c.Processes[i%len(c.Processes)]
 		state := message.NewState(address, time.Now())
 		if err := arrivals.Wait(ctx); err != nil {
 			return err
 		}
 		group.Go(func() error {
-			stream := message.OpenAt(ctx, state, message.Route{KeepAlive: 30 * time.Second, Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
-				return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
-			}})
+			stream := message.OpenAt(ctx, state, route)
 			c.all[i] = &user{Stream: stream, id: state.ID(), last: map[uint64]uint64{}}
 			patient, cancel := context.WithTimeout(ctx, time.Minute)
 			defer cancel()
@@ -180,6 +194,29 @@ func (c *crowd) offer(ctx context.Context) error {
 		due += time.Duration(rand.ExpFloat64() / c.Rate[number] * float64(time.Second))
 	}
 	return group.Wait()
+}
+
+// upload starts each file when it is due, from any user.
+func (c *crowd) upload(ctx context.Context) error {
+	if c.Files == 0 {
+		return nil
+	}
+	var group errgroup.Group
+	var waits figures.Meter
+	content, count, length := noise(2*largestFile), 0, c.For*time.Duration(len(c.steps))
+	for due := time.Duration(0); due < length && ctx.Err() == nil; count++ {
+		time.Sleep(due - time.Since(c.start))
+		from, file, sentAt := c.all[rand.IntN(len(c.all))], partOf(content, fileSize(medianFile)), due
+		group.Go(func() error {
+			defer func() { waits.Add(time.Since(c.start) - sentAt) }()
+			return from.Attach(ctx, file)
+		})
+		due += time.Duration(float64(8*file.Size)/c.Files) * time.Microsecond
+	}
+	err := group.Wait()
+	took := waits.Take()
+	fmt.Printf("saved %d files; in ms: p50 %.0f, p99 %.0f, most %.0f\n", count, took.Quantile(0.5), took.Quantile(0.99), took.Quantile(1))
+	return err
 }
 
 func (c *crowd) receive(ctx context.Context, u *user) error {
