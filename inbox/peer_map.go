@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternpost/inbox/internal/store/plan"
@@ -75,6 +76,19 @@ func (in *Inbox) isLeaving() bool {
 	return state == plan.Leaving || state == plan.Removed
 }
 
+// quietPlaces returns those of the machines that may just have hung. A stream that is sent to one waits for several seconds.
+func (in *Inbox) quietPlaces() (places []string) {
+	if in.replicas == nil {
+		return nil
+	}
+	for _, machine := range in.replicas.Chart().Members() {
+		if in.router.IsQuiet(machine) {
+			places = append(places, strings.ToLower(in.replicas.Place(machine)))
+		}
+	}
+	return places
+}
+
 // readMap returns the first shard's row, once this machine has taken the map in it. The machine's own may be later, if that shard has gone back.
 func (in *Inbox) readMap(ctx context.Context) (row []byte, err error) {
 	if row, err = in.store.SwapChart(ctx, nil, nil); err != nil {
@@ -117,12 +131,17 @@ func (in *Inbox) followMap(c Config) {
 		if in.limits != nil {
 			in.limits.follow(chart.Map)
 		}
+		zones := map[string]string{}
 		for _, machine := range chart.Members() {
+			if zone := chart.Machines[machine].Zone; zone != "" {
+				zones[strings.ToLower(in.replicas.Place(machine))] = zone
+			}
 			if !watched[machine] {
 				watched[machine] = true
 				in.working.Go(func() { in.tellWhileMissed(c, machine) })
 			}
 		}
+		in.peers.noteZones(zones)
 		select {
 		case <-changed:
 		case <-ticks:

@@ -45,6 +45,7 @@ type peers struct {
 	echoedAt    []atomic.Pointer[time.Time] // when its own announcement last came back from each database
 	edition     atomic.Uint32               // changes with the set of others
 	rounds      atomic.Uint32
+	zones       atomic.Pointer[map[string]string]
 	news        chan struct{} // asks for an announcement before the next round
 
 	mu     sync.Mutex
@@ -132,17 +133,33 @@ func (p *peers) living() []*peer {
 	return others
 }
 
-// spares returns a few of the others' places, as an addition.
+// spares returns a few of the others' places, as an addition. A source tries them in turn if this process fails,
+// perhaps with its whole zone, so one of each other zone comes first.
 func (p *peers) spares(most int) message.Additions {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var places []string
+	var apart, rest []string
+	var zones map[string]string
+	if known := p.zones.Load(); known != nil {
+		zones = *known
+	}
+	named := []string{zones[p.place]}
 	for _, other := range p.living() {
-		if len(places) < most {
-			places = append(places, other.place)
+		if zone := zones[other.place]; slices.Contains(named, zone) {
+			rest = append(rest, other.place)
+		} else {
+			apart, named = append(apart, other.place), append(named, zone)
 		}
 	}
-	return placesAddition(strings.Join(places, " "))
+	places := append(apart, rest...)
+	return placesAddition(strings.Join(places[:min(most, len(places))], " "))
+}
+
+// noteZones takes the machines' zones by their places.
+func (p *peers) noteZones(zones map[string]string) {
+	if last := p.zones.Swap(&zones); last == nil && len(zones) > 0 || last != nil && !maps.Equal(*last, zones) {
+		p.edition.Add(1)
+	}
 }
 
 // doors returns those of the processes that take streams, and this one's.
@@ -160,8 +177,8 @@ func placesAddition(places string) message.Additions {
 	return message.Additions(nil).With(message.TagPlaces, []byte(places))
 }
 
-// plan returns the round's departures. Only keepInTouch may call it and use them.
-func (p *peers) plan(own presence) *departures {
+// plan returns the round's departures, of which none is for a quiet place. Only keepInTouch may call it and use them.
+func (p *peers) plan(own presence, quiet ...string) *departures {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	d := new(departures)
@@ -171,7 +188,8 @@ func (p *peers) plan(own presence) *departures {
 		} else if other.inVain >= unreachedAfter {
 			other.inVain, other.pausedAt, d.unreached = 0, time.Now(), other.place
 		}
-		return time.Since(other.heardAt) > overdue || other.load >= other.room || other.load == 0 && time.Since(other.pausedAt) < unreachedPause
+		return time.Since(other.heardAt) > overdue || slices.Contains(quiet, other.place) ||
+			other.load >= other.room || other.load == 0 && time.Since(other.pausedAt) < unreachedPause
 	})
 	presences := make([]presence, len(others))
 	for i, other := range others {
@@ -237,7 +255,7 @@ func (in *Inbox) keepInTouch() {
 			})
 		}
 		if own := in.presence(); own.room > 0 {
-			leaving := in.peers.plan(own)
+			leaving := in.peers.plan(own, in.quietPlaces()...)
 			if in.spread(leaving); leaving.unreached != "" {
 				warnings.Do(func() {
 					in.logger.Warn("sources do not arrive at another process; check that the consensus allows its own_address, and that exits can reach it", "own_address", leaving.unreached)

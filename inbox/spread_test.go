@@ -2,7 +2,11 @@ package inbox
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"lanternpost/internal/message"
 
 	"pgregory.net/rapid"
 )
@@ -50,4 +54,26 @@ func FuzzPresence(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestASourceIsToldFirstOfAMachineInEachOtherZone(t *testing.T) {
+	p, zones := newPeers("a1:1", 1), map[string]string{"a1:1": "a"}
+	for _, name := range strings.Fields("a2 a3 a4 b1 b2 b3 c1") {
+		p.others[name], zones[name+":1"] = &peer{presence: presence{place: name + ":1"}, heardAt: time.Now().Add(time.Hour)}, name[:1]
+	}
+	p.noteZones(zones)
+	for range 50 {
+		told := strings.Fields(string(p.spares(3).Get(message.TagPlaces)))
+		if len(told) != 3 || told[0][0]+told[1][0] != 'b'+'c' {
+			t.Fatalf("it is told of %q", told)
+		}
+	}
+}
+
+func TestNoStreamIsSentToAMachineThatHasJustFallenQuiet(t *testing.T) {
+	p, own := newPeers("a:1", 1), presence{load: 100, room: 1000}
+	p.others["b"] = &peer{presence: presence{place: "b:1", room: 1000}, heardAt: time.Now().Add(time.Hour)}
+	if usual, hung := p.plan(own).gifts, p.plan(own, "b:1").gifts; len(usual) == 0 || len(hung) > 0 {
+		t.Errorf("it is sent %d streams, and %d once it is quiet", len(usual), len(hung))
+	}
 }

@@ -23,6 +23,12 @@ func (r *Router) Receive(from int, class Class, frame []byte) {
 // isLinked reports whether frames come straight from the peer.
 func (p *peer) isLinked() bool { return p.unheard.Load() <= silentTicks }
 
+// IsQuiet reports whether a machine has just missed a beat, long before its session would end.
+func (r *Router) IsQuiet(machine int) bool {
+	p := r.peers[machine].Load()
+	return p != nil && p.unheard.Load() > 2
+}
+
 // transmit belongs to the goroutine of run.
 func (p *peer) transmit(class Class, frame []byte) {
 	next := p.place
