@@ -11,6 +11,8 @@ Every byte on the machine is the same in both, the anchors are the same files, a
 **An earlier release's store has no anchor,** and we had said that an old copy of one looks just like an upgrade. That was wrong. `tar`, `cp -a` and `rsync -a` keep each file's last write and give it a later birth, which no original has.
 On Linux such a store is now held as a copy (`TestAnUpgradeHoldsOnlyACopyOfAnEarlierReleasesStore`). With each of the six releases' programs, `tar` and `cp -a` are held, and an upgrade in place is not.
 A copy without its times, as by `cp -r`, still serves. Its births are later than the times inside the store, so a program could often suspect it. That is not built, since a start that commits nothing also makes new files, and a wrong hold would stop an upgrade.
+The birth of the store's folder would avoid that, but it must be compared with a time inside the store, and so with another clock. A clock that was ahead when the folder was made, or a file server's, would then hold an original. The rule for `tar` compares two times of one file.
+A hold would also meet everyone who tries an upgrade on a plain copy, to catch only an old copy that is first started by this release, and only until a source that knows better connects.
 
 **When they part.** A source that was given a mark after the snapshot, shows that as it connects, and the inbox is then held. So does a service that has read a horizon since, until new messages have passed that place.
 A reply whose source was away leaves no trace anywhere.

@@ -16,3 +16,6 @@ Copy A never called that tip saved. So each account of a loss says that it cover
 **Test.** `TestKnownBugOldCopyUntold`.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds once the replaced store is gone. While that can be read, `restore` could see the tip, but copy A has never called it saved, so nothing that A says is false.
+
+**Why a readable old store is not used.** `restore` would have to compare every stream's list, and write what is missing into the restored store, for a new kind of notice. Copy A has neither the text nor its number, so the notice could only say that something which A never sent is gone.
+The notice would be missing whenever the old store is, which is the usual reason to restore, so its absence would prove nothing. Copy B is told exactly what to send again.

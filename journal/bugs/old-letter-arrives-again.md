@@ -12,11 +12,21 @@ A send of "yes" under A must then deliver nothing in the first history, and must
 
 **Found by** the model that built [keys for letters](../keys-for-letters.md).
 
-**Not built.** For an unsealed text among the last 1,024, the inbox still has the hashes of its place and the one before, so a source could test its text against those. They would have to leave the inbox, although they confirm guesses at deleted texts.
-Each send of a converted conversation would also fetch them, and hash its text 1,024 times. The service knows such a repeat by its `id` already.
+**Refused, though not impossible.** For an unsealed text among the last 1,024, the inbox still has the hashes of its place and of the one before. The first is an HMAC of the name, the second hash and the text, under the source's secret.
+So the inbox has the hashes without the secret, and the source has the secret without the hashes. Each program alone sees the same in both histories. There are two ways to join them, and each breaks a promise.
+
+| Option | Why not |
+| --- | --- |
+| The inbox tests the repeat itself. | It would need the secret, which never leaves the source. With that it could confirm guesses at every deleted text, and write as the source. |
+| The source fetches the hashes. | Nobody knows which places had keys, and the sixth release sent most texts with no key and no salt. Whoever has seized a conversation's file could fetch those hashes too, and confirm that this source sent a text that has since been published. Today that also takes the inbox's store. |
+
+Neither would cover a stream's first text, since the inbox has no hash from before it. The repeat that we accept in their place has its first `id`, by which the service knows it.
+A letter that went through the outbox is known by a digest in the conversation's file, so only `send --key` and `Send` are affected.
 
 **Rejected.** We could stop every letter until its caller says that it is new. But a key already says so, and nothing hints at a repeat.
 
 **The two histories, checked** by the second reader of the replaced tests, a model. They hold for a sealed letter, whose envelope the source cannot open, and for an unsealed text that 1,024 others have followed.
 They do not hold for an unsealed text among the last 1,024, which is the test's case "deleted". The hash of its place covers its name, and so its key. The store therefore differs between A and B, and the source has all that it needs to tell which.
-"Not built" gives a cost, and no likeness. So the README lists that part under "Lost data and wrong answers".
+The README therefore listed that part under "Lost data and wrong answers" for a while.
+
+**The refusal, checked** by a model that did not write it, and that had proposed the test at the inbox. It holds: the store differs, but not in a way that either program can see alone.

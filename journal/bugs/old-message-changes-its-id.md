@@ -36,3 +36,6 @@ A deleted neighbour with the same name, size and readable pieces looks just like
 **Cost.** The commit of such a repeat reads the stream's entries and both files, and its shard's receipts wait for that.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds once the store that gave the first `id` is gone, since the place depended on other sources' messages, of which neither the backup nor this source has a trace.
+
+**Why a readable old store is not used.** It has the first `id` only while it holds the message, and the messages on which a service has acted are the ones that it deletes.
+For one that it still holds, `restore` could note the `id` under the message's position. But an upgraded source sends the text again under a name and at the stream's end, so the position differs, and only the content would match. That would give one `id` to two equal texts, of which the service would skip the second.

@@ -56,3 +56,6 @@ Its folder knew the term only as far as its last sweep, up to 10 s before. Only 
 A process that is killed, or that stops before the others, still lacks the last cursors (`TestKnownBugAKilledProcessRepeatsWhatAnotherGave`). To take a cursor past its record for the same term would skip if the cursor is from an empty start, and only the clock tells the two apart. So it repeats.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds for a crash, and for a restore whose old store is gone. If the old store can be read, `restore` could see the acknowledgement, and gives the message again by choice, since the reply to that message may be lost too.
+
+**Why a readable old store is not used.** An acknowledgement says that the service has acted and has posted its replies, and the restore has taken those replies. Giving the message again is what makes the service post them again, so carrying the acknowledgement over would turn a repeat that the `id` shows into a reply that never comes.
+To carry over only those with no lost reply is what 8a2e8abd did. It cannot cover a message that was saved after the backup and has been deleted, since the old store no longer says whether the service acted on it. So every service would still need the `id`, and one that goes by it gains nothing.

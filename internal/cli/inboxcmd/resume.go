@@ -72,7 +72,7 @@ func goOnWithout(ctx context.Context, remote *inbox.Remote, peer string) error {
 		return fmt.Errorf("the shards go on without that machine, but the inbox does not say whether it serves: %w", err)
 	} else if status.Held != nil {
 		return console.PrintLine("The shards go on with two replicas each, but the inbox is held. `lanternpost inbox status` says why, and what to do.\n" +
-			"That machine may hold the only copy of saved messages. Copy its folder before it starts again, since the others may refill it.")
+			"That machine may hold the only copy of saved messages. If so, it halts as it returns, and keeps them. Copy its folder before you refill it.")
 	}
 	return console.PrintLine("The shards serve again, with two replicas each. Replace that machine soon.")
 }

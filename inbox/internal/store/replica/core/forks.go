@@ -21,10 +21,13 @@ type tip struct {
 // authorShift puts a leader's ID into the first byte of its entries.
 const authorShift = 4
 
+// emptyDigest is that of an entry without data.
+const emptyDigest = 1
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func tipOf(entry *pb.Entry) tip {
-	t, data := tip{raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}, 1}, entry.Data
+	t, data := tip{raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}, emptyDigest}, entry.Data
 	if len(data) > 0 {
 		t.Digest = uint64(crc32.Checksum(data, castagnoli))<<32 | uint64(uint32(len(data))<<8) | uint64(data[0])
 	}

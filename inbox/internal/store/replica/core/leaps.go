@@ -76,9 +76,13 @@ func (s *storage) history() history {
 // is synced only with the next. So after evidence of a loss, one that may have been committed is kept too.
 func (h history) straysFrom(others []leap) bool {
 	return h.commit.Index > 0 && slices.ContainsFunc(others, func(l leap) bool {
-		held := l.Term >= l.From.Term+heldLeap
-		return l.excludes(h.commit) || h.bypasses(l) || held && l.excludes(h.end) && !h.end.Before(l.From.Position)
+		return l.excludes(h.commit) || h.bypasses(l) || l.Term >= l.From.Term+heldLeap && h.endsInAWritePast(l)
 	})
+}
+
+// endsInAWritePast leaves out an entry that a later leader had done without, and a leader's empty first one.
+func (h history) endsInAWritePast(l leap) bool {
+	return l.excludes(h.end) && !h.end.Before(l.From.Position) && (h.end.Digest != emptyDigest || h.end.Index != l.From.Index+1)
 }
 
 // bypasses reports whether a history has gone on from a leap's place without that leap.

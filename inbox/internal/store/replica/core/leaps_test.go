@@ -97,6 +97,9 @@ func (s *sim) expectStray(away *machine) {
 	stray := s.await(20*time.Second, func() bool { return errors.Is(away.replica.halted, ErrStray) })
 	s.expect(away.has(onlyCopy) || away.disk.holds(onlyCopy), "the only copy of a confirmed write was overwritten")
 	s.expect(stray, "it has not halted")
+	for _, member := range away.replica.Status().Members {
+		s.expect(member.Phase != Foreign, "it blames a sound peer")
+	}
 	s.expect(s.commits(10*time.Second), "the other two do not serve")
 	away.startOn(newDisk())
 	s.settle()
@@ -211,7 +214,8 @@ func TestAReturningDiskThatHadLeaptTooDoesNotWin(t *testing.T) {
 			t.Run(fmt.Sprint(name, orders), func(t *testing.T) {
 				t.Parallel()
 				inCalm(t, func(s *sim, away, a, b *machine) {
-					if s.leapOnBothSides(orders, away, a, b); s.failure == nil {
+					if s.leapWithout(b, orders[0], away, a); s.failure == nil {
+						s.goOnWithout(away, orders[1])
 						s.missErasing(3)
 						comeBack(away, a, b)
 						s.expectStray(away)
@@ -222,15 +226,58 @@ func TestAReturningDiskThatHadLeaptTooDoesNotWin(t *testing.T) {
 	}
 }
 
-// leapOnBothSides goes on without one machine, and then from that machine's disk without another.
-func (s *sim) leapOnBothSides(orders [2]Evidence, away, emptied, behind *machine) {
+// The third greets the two as they commit their own leap. Either history may win, and the simulation checks each receipt.
+func TestOneOfTwoHistoriesThatMeetDuringALeapServes(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 20*time.Millisecond; delay += 4 * time.Millisecond {
+		inCalm(t, func(s *sim, away, emptied, behind *machine) {
+			s.leapWithout(behind, WentBack, away, emptied)
+			s.order(away, 0)
+			s.expect(s.await(10*time.Second, func() bool { return len(behind.replica.log.leaps()) > 0 }), "nobody leaps")
+			s.pass(delay)
+			away.disk.strays, behind.disk.strays = true, true
+			away.start()
+			s.pass(10 * time.Second)
+			s.expect(s.leader() != nil && away.has(onlyCopy), "nobody serves, or a write was overwritten")
+		})
+	}
+}
+
+// Neither of the two that leap apart restarts, so their link was greeted before both leaps.
+func TestNoLinkOutlastsALeap(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, away, emptied, behind *machine) {
+		s.pass(time.Second)
+		shared := s.latest
+		behind.cutOff(time.Hour)
+		s.waitsToBegin = true
+		emptied.startOn(emptied.disk)
+		s.goOnWithout(behind, WentBack)
+		s.expect(s.commit(time.Second, kv.Pair{Key: onlyCopy, Value: secret}), "nothing is committed")
+		s.pass(time.Second)
+		away.cutOff(time.Hour)
+		s.latest = shared
+		clear(s.digests)
+		emptied.startOn(newDisk())
+		s.isolate(behind, emptied, 0)
+		s.goOnWithout(away, 0)
+		s.expect(s.commits(time.Second), "the two do not serve")
+		s.isolate(away, behind, 0)
+		s.pass(5 * time.Second)
+		away.cutOff(0)
+		s.expectStray(away)
+	})
+}
+
+// leapWithout goes on without one machine. Then that machine's disk and an empty one are all that is left.
+func (s *sim) leapWithout(behind *machine, against Evidence, away, emptied *machine) {
 	s.pass(time.Second)
 	shared := s.latest
 	behind.kill()
 	s.waitsToBegin = true
 	away.startOn(away.disk.image(s.dice))
 	emptied.startOn(emptied.disk.image(s.dice))
-	s.goOnWithout(behind, orders[0])
+	s.goOnWithout(behind, against)
 	s.expect(s.commit(time.Second, kv.Pair{Key: onlyCopy, Value: secret}), "nothing is committed")
 	s.pass(time.Second)
 	away.kill()
@@ -238,7 +285,6 @@ func (s *sim) leapOnBothSides(orders [2]Evidence, away, emptied, behind *machine
 	clear(s.digests)
 	emptied.startOn(newDisk())
 	behind.startOn(behind.disk.image(s.dice))
-	s.goOnWithout(away, orders[1])
 }
 
 // Only the last write of the latest term can have been confirmed. Any other is replaced, as Raft has it.

@@ -1,5 +1,7 @@
 package core
 
+import "errors"
+
 // Phase is how far a replica has come since it started.
 type Phase uint8
 
@@ -84,7 +86,7 @@ func (r *Replica) Status() Status {
 			s.Members[r.id-1].Phase, m.Awaited = Waiting, true
 		}
 		m.Replaced = r.phase() == Waiting && r.replaced(p)
-		if p.foreign {
+		if p.foreign && !errors.Is(r.halted, ErrStray) { // which is then the odd one itself
 			m.Phase = Foreign
 		} else if r.silent(p) || r.halted != nil {
 			m.Phase = Unreachable
