@@ -111,14 +111,17 @@ func testDeletionsReachReplies(t *testing.T, r *rig) {
 func testNothingLeftDatesASource(t *testing.T, r *rig) {
 	const period = 91 * day
 	// Until 2039, a count of 1 that random bytes follow can pass for a time. In this year only a 7 could, and no count is as high.
-	r.pass(time.Until(time.Date(2230, 1, 1, 0, 0, 0, 0, time.UTC)) / period * period)
+	r.pass(time.Until(time.Date(2230, 1, 1, 0, 0, 0, 0, time.UTC)).Truncate(period))
 	r.pass(period - (time.Duration(time.Now().UnixNano())+message.Lifetime)%period + day)
 	var shapes [2][]int
 	for i, size := range []int{54_321, 3_456_789} {
 		source := r.source()
 		id := source.State().ID()
 		check(r.send(source, "first")) // whose random mark follows zeros, and so can pass for a size
-		for slices.ContainsFunc(r.rows(), func(row kv.Pair) bool { return bytes.Contains(row.Value, binary.BigEndian.AppendUint64(nil, uint64(size))) }) {
+		hasSize := func(row kv.Pair) bool {
+			return bytes.Contains(row.Value, binary.BigEndian.AppendUint64(nil, uint64(size)))
+		}
+		for slices.ContainsFunc(r.rows(), hasSize) {
 			size++
 		}
 		check(r.send(source, string(noise(size))))
