@@ -162,7 +162,8 @@ func wantNoTrace(t *testing.T, row kv.Pair, saved time.Time, size int) {
 	t.Helper()
 	for content := slices.Concat(row.Key, row.Value); len(content) >= 8; content = content[1:] {
 		number := int64(binary.BigEndian.Uint64(content))
-		if number == int64(size) || time.UnixMilli(number).Sub(saved).Abs() < time.Hour {
+		isStamp := number&(1<<44-1) == saved.UnixMilli() // whose other bits are the length of its step
+		if number == int64(size) || isStamp || time.UnixMilli(number).Sub(saved).Abs() < time.Hour {
 			t.Errorf("a row of table %c holds %d", row.Key[0], number)
 		}
 	}

@@ -28,4 +28,4 @@ So the script is right, and shows a wrong choice between UDP and TLS. A longer s
 That call now waits from before the cut, under the same assertions. Our wrong guess was a dial that the cut had caused, and that came just after it.
 
 **Random bytes passed for a time.** `NothingLeftDatesASource` reads every eight bytes of the store, and failed once. A count of 1 and the hash after it read as a time of our decades, and fall within the hour that it tests once in 150,000.
-The test now runs in 2230, where only a count of 7 would. A stream's first mark could likewise pass for the size once in 65,536, so the test picks the size after that mark is drawn. It tests the same bytes against the same limits.
+The test now runs in 2230, where only a count of 7 would. A stream's first mark could likewise pass for the size once in 65,536, so the test picks the size after that mark is drawn. It tests the same bytes against the same limits, and now also finds a rounded time, which it had overlooked.
