@@ -3,6 +3,7 @@ package inbox
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -84,6 +85,38 @@ func TestNewStreamsPayInAFloodAndOthersDoNot(t *testing.T) {
 	check(r.send(r.source(), "newcomer"))
 	if r.pass(time.Minute); must(r.Status(r.ctx)).WorkBits != 0 {
 		t.Error("the price outlasts the flood")
+	}
+}
+
+func TestNewSourcesBeyondTheHoursNumberPay(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{NewSources: 20})
+	admitFree := func() (count int) {
+		for ; count < 100; count++ {
+			conn := r.rawHello(r.newState())
+			kind, _, _ := message.ReadFrame(conn, func(int) error { return nil })
+			if conn.Close(); kind == message.KindRefusal {
+				break
+			}
+		}
+		return count
+	}
+	if free := admitFree(); free < 20 || free > 21 || must(r.Status(r.ctx)).WorkBits == 0 {
+		t.Errorf("%d came free", free)
+	}
+	r.pass(30 * time.Minute)
+	if free := admitFree(); free < 9 || free > 11 {
+		t.Errorf("half an hour later, %d came free", free)
+	}
+	check(r.send(r.source(), "one who does the work gets in"))
+}
+
+func TestOnlyATipLineLimitsItsNewSourcesAtFirst(t *testing.T) {
+	for reporters, want := range map[string]int64{"": 0, "127.0.0.1:7403": tipLineSources} {
+		dir := t.TempDir()
+		must(Init(dir, InitOptions{Address: "127.0.0.1:7400", Reporters: reporters}))
+		if got := must(LoadConfig(filepath.Join(dir, ConfigFile))).NewSources; got != want {
+			t.Errorf("with reporters = %q it has %d", reporters, got)
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ import (
 const limitsFile = storeDir + "/limits.json"
 
 // limitNames are the settings that decide what is kept or refused, in the order of mesh.Settings.
-var limitNames = [len(mesh.Settings{})]string{"retention", "time_step", "quota", "capacity"}
+var limitNames = [len(mesh.Settings{})]string{"retention", "time_step", "quota", "capacity", "new_sources"}
 
 // Limits are the settings in force in a replicated inbox. Each is the largest that any of its machines has, which keeps and accepts the most.
 type Limits struct {
@@ -48,7 +48,7 @@ type agreedLimits struct {
 
 func (c Config) settings() mesh.Settings {
 	own := c.limits()
-	return mesh.Settings{int64(own.Retention), int64(own.TimeStep), own.Quota, own.Capacity}
+	return mesh.Settings{int64(own.Retention), int64(own.TimeStep), own.Quota, own.Capacity, own.Hourly}
 }
 
 func (c Config) loadAgreedLimits(m plan.Map, self int) (*agreedLimits, error) {
@@ -96,7 +96,7 @@ func (a *agreedLimits) hear(machine int, settings mesh.Settings) {
 	}
 	a.told[machine] = settings
 	if a.agree(); settings != a.config.settings() {
-		a.config.Logger.Warn("a machine has another retention, time_step, quota or capacity, so the largest of each is in force", "peer", machine+1)
+		a.config.Logger.Warn("a machine has another retention, time_step, quota, capacity or new_sources, so the largest of each is in force", "peer", machine+1)
 	}
 	text, _ := json.Marshal(a.told) // it has only numbers
 	if err := config.WriteAtomic(filepath.Join(a.config.Dir, limitsFile), text, 0o600); err != nil {
@@ -107,7 +107,7 @@ func (a *agreedLimits) hear(machine int, settings mesh.Settings) {
 // raise is store.Options.Raise.
 func (a *agreedLimits) raise(own store.Limits) store.Limits {
 	s := a.inForce.Load()
-	own.Retention, own.TimeStep, own.Quota, own.Capacity = time.Duration(s[0]), time.Duration(s[1]), s[2], s[3]
+	own.Retention, own.TimeStep, own.Quota, own.Capacity, own.Hourly = time.Duration(s[0]), time.Duration(s[1]), s[2], s[3], s[4]
 	return own
 }
 

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"lanternpost/internal/message"
@@ -28,12 +30,11 @@ type admission struct {
 	at     time.Duration
 }
 
-// price returns the bits of work that the next stream must show.
+// price returns the bits of work that the next stream must show, if a burst of this size is earned back in refill.
 // pending is how many a transaction has admitted that is yet to commit.
-func (a *admission) price(burst int64, pending int, uptime time.Duration) uint8 {
-	size := float64(burst)
+func (a *admission) price(size float64, refill time.Duration, pending int, uptime time.Duration) uint8 {
 	dearest := size * (1 + priceStep*(message.MaxWorkBits-leastWorkBits))
-	a.recent = max(0, min(a.recent, dearest+1)-size*float64(uptime-a.at)/float64(burstRefill))
+	a.recent = max(0, min(a.recent, dearest+1)-size*float64(uptime-a.at)/float64(refill))
 	a.at = uptime
 	recent := a.recent + float64(pending)
 	if recent < size {
@@ -46,7 +47,9 @@ func (a *admission) price(burst int64, pending int, uptime time.Duration) uint8 
 func (s *shard) price(t *txn) uint8 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.admission.price(max(leastBurst, min(t.free()/burstBytes, int64(s.Burst))), t.admittedBefore+t.admitted, s.Uptime())
+	pending, uptime := t.admittedBefore+t.admitted, s.Uptime()
+	byRoom := s.byRoom.price(float64(max(leastBurst, min(t.free()/burstBytes, int64(s.Burst)))), burstRefill, pending, uptime)
+	return max(byRoom, s.byHour.price(max(1, float64(cmp.Or(t.limits.Hourly, math.MaxInt64))/float64(s.ordinal.Count)), time.Hour, pending, uptime))
 }
 
 // bars returns why a batch's stream is over or shut out, or 0.

@@ -345,7 +345,8 @@ func (l *lane) committed(t *txn, before, now sight) {
 		l.seen = sight{now.instance, t.Head}
 	}
 	l.era = t.Era
-	l.admission.recent += float64(t.admitted)
+	l.byRoom.recent += float64(t.admitted)
+	l.byHour.recent += float64(t.admitted)
 	l.mu.Unlock()
 	for _, n := range l.owed {
 		l.heard(n)

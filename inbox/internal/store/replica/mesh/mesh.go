@@ -56,7 +56,7 @@ type Channel struct {
 }
 
 // Settings are what a machine tells each other one as they connect.
-type Settings [4]int64
+type Settings [5]int64
 
 // Config is one machine's part in a mesh.
 type Config struct {
