@@ -15,15 +15,19 @@ func (p Params) entryLifetime() uint64 {
 }
 
 // followClients estimates from public history which entries the clients hold.
-// Those whose entry expired, left or lost its weight have drawn again from the
-// parent's weights. Those of an entry that was only away come back to it.
-func followClients(params Params, parent *consensus.Document, members []member) {
+// Those whose entry expired or lost its weight have drawn again from the parent's weights. Those
+// of an entry that is away wait for it, and then go to the heirs. Before there were accounts, they drew at once.
+func followClients(params Params, state State, parent *consensus.Document, members []member) {
 	lifetime := params.entryLifetime()
-	var held, position uint64
+	var held, leaving, position uint64
+	waits := state.keepsAccounts()
+	if waits {
+		held, leaving = orphans(params, state, members)
+	}
 	drawn := make([]uint64, len(members))
 	for i := range members {
 		m := &members[i]
-		if m.Side != consensus.Entry || m.EndWeight == 0 || !m.candidate.WillEnter {
+		if m.Side != consensus.Entry || m.EndWeight == 0 || !m.candidate.WillEnter || waits && parent.Epoch-m.ListedEpoch > params.absenceEpochs() {
 			m.EntryShare = 0
 		} else if m.ListedEpoch == parent.Epoch {
 			drawn[i] = uint64(m.EndWeight)
@@ -32,6 +36,7 @@ func followClients(params Params, parent *consensus.Document, members []member) 
 		held += m.EntryShare
 		position += drawn[i]
 	}
+	held += bequeath(leaving, parent, members)
 	for i := range members {
 		m := &members[i]
 		if held > Whole {

@@ -41,6 +41,8 @@ type history struct {
 type savedGuard struct {
 	ID    keys.ID   `json:"id"`
 	Until time.Time `json:"until"` // zero once it is given up
+	// MissedAt is the start of the first consensus that the user saw without it, while it is the first entry and unlisted.
+	MissedAt time.Time `json:"missed_at,omitzero"`
 	// FloorKbit says when the user spares it, and at what published capacity it leaves it. See path.DrawFloor.
 	FloorKbit uint32 `json:"floor_kbit,omitempty"`
 	// Borne says that the user spares it no more, since its second entry has stalled it.
@@ -116,13 +118,17 @@ func merge(base, ours, theirs savedState) savedState {
 	merged.Entries = mergeLists(base.Entries, ours.Entries, theirs.Entries)
 	for i := range merged.Entries {
 		g := &merged.Entries[i]
-		own, _ := findEntry(ours.Entries, g.ID)
+		own, held := findEntry(ours.Entries, g.ID)
+		if old, _ := findEntry(base.Entries, g.ID); held && !own.MissedAt.Equal(old.MissedAt) {
+			g.MissedAt = own.MissedAt
+		}
 		g.FloorKbit, g.Borne = cmp.Or(g.FloorKbit, own.FloorKbit), g.Borne || own.Borne
 	}
 	return merged
 }
 
 // mergeLists returns theirs, less what ours has dropped from base, and then what it has added.
+// A new first entry of ours stays first, unless theirs has one too.
 func mergeLists(base, ours, theirs []savedGuard) (merged []savedGuard) {
 	has := func(list []savedGuard, g savedGuard) bool {
 		_, found := findEntry(list, g.ID)
@@ -133,8 +139,12 @@ func mergeLists(base, ours, theirs []savedGuard) (merged []savedGuard) {
 			merged = append(merged, g)
 		}
 	}
-	for _, g := range ours {
-		if !has(base, g) && !has(theirs, g) {
+	for i, g := range ours {
+		switch {
+		case has(base, g) || has(theirs, g):
+		case i == 0 && len(merged) > 0 && has(base, merged[0]):
+			merged = slices.Insert(merged, 0, g)
+		default:
 			merged = append(merged, g)
 		}
 	}

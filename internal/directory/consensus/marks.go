@@ -1,10 +1,10 @@
 package consensus
 
 // These tag the fields that the authorities add to a relay's line.
-const tagWitness, tagShed = 2, 3
+const tagWitness, tagShed, tagHeir = 2, 3, 4
 
 // IsMark reports whether a tag is for the authorities' own word on a relay. Such a field is never copied from a descriptor.
-func IsMark(tag uint8) bool { return tag == tagWitness || tag == tagShed }
+func IsMark(tag uint8) bool { return tag == tagWitness || tag == tagShed || tag == tagHeir }
 
 // MarkWitness says in the relay's line that the charter names it as a witness.
 func (r *Relay) MarkWitness() { r.Additions = r.Additions.With(tagWitness, "") }
@@ -26,6 +26,15 @@ func (r *Relay) Shed() (percent uint8) {
 		return value[0]
 	}
 	return 0
+}
+
+// MarkHeir says in an entry's line that it has room for the clients of entries that have left.
+func (r *Relay) MarkHeir() { r.Additions = r.Additions.With(tagHeir, "") }
+
+// IsHeir reports whether the line has that mark.
+func (r *Relay) IsHeir() bool {
+	_, marked := r.mark(tagHeir)
+	return marked
 }
 
 func (r *Relay) mark(wanted uint8) (value string, marked bool) {

@@ -21,6 +21,7 @@ type Pool struct {
 // Pools are a document's relays, ready for drawing.
 type Pools struct {
 	Entries, Exits Pool
+	Heirs          Pool // the entries that are marked so
 	// StandIns are the entries, each with no more weight than it had before the seed of stand-ins was known.
 	StandIns   Pool
 	Tiers      [MaxTiers]Pool
@@ -38,11 +39,15 @@ func (d *Document) Pools() *Pools {
 			seat := Seat{Index: int32(i), Ties: r.Ties()}
 			p.Entries.add(seat, r.Weight(Entry))
 			p.WitnessEnters = p.WitnessEnters || r.Weight(Entry) > 0 && r.IsWitness()
+			if r.IsHeir() {
+				p.Heirs.add(seat, r.Weight(Entry))
+			}
 			p.StandIns.add(seat, min(r.Weight(Entry), r.StandInWeight))
 			p.Exits.add(seat, r.Weight(Exit))
 			p.Tiers[r.Tier].add(seat, r.MiddleWeight)
 		}
 		p.Entries.index()
+		p.Heirs.index()
 		p.StandIns.index()
 		p.Exits.index()
 		for tier := range p.Tiers {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
@@ -13,6 +14,9 @@ import (
 
 // MaxLegs is how many middles a path has, if the network has that many.
 const MaxLegs = consensus.MaxTiers
+
+// EntryAbsence is how long a user waits for a first entry that the consensus does not list.
+const EntryAbsence = 24 * time.Hour
 
 // ErrNoRelay means that the consensus lists no relay that can fill a position.
 var ErrNoRelay = errors.New("no eligible relay")
@@ -64,6 +68,15 @@ func (c *Choice) Path(doc *consensus.Document, entry *consensus.Relay) Path {
 // DrawEntry draws an entry that is not in avoid.
 func DrawEntry(doc *consensus.Document, rng *rand.Rand, avoid ...keys.ID) (consensus.Relay, error) {
 	return newDrawing(doc, rng, avoid).entry()
+}
+
+// DrawHeir draws an entry for a user whose first has been unlisted for EntryAbsence.
+func DrawHeir(doc *consensus.Document, rng *rand.Rand) (consensus.Relay, error) {
+	return newDrawing(doc, rng, nil).heir()
+}
+
+func (d drawing) heir() (consensus.Relay, error) {
+	return d.found(d.from(&d.pools.Heirs, consensus.Entry))
 }
 
 func (d drawing) entry() (consensus.Relay, error) {

@@ -44,6 +44,11 @@ func (s Seed) Entry(doc *consensus.Document, avoid ...keys.ID) (consensus.Relay,
 	return s.drawing(doc, avoid).entry()
 }
 
+// Heir is Entry among the heirs.
+func (s Seed) Heir(doc *consensus.Document, avoid ...keys.ID) (consensus.Relay, error) {
+	return s.drawing(doc, avoid).heir()
+}
+
 // EntryThat is Entry among those that fit.
 func (s Seed) EntryThat(doc *consensus.Document, fits func(*consensus.Relay) bool, avoid ...keys.ID) (consensus.Relay, error) {
 	d := s.drawing(doc, avoid)
