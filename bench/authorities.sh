@@ -48,8 +48,10 @@ found() {
 		mkdir -p "a$a/state"
 		mount -t tmpfs -o size=32m,mode=700 none "a$a/state"
 	done
+	local kind=--test-network
+	[ "$program" = lanternpost ] || kind=--private-network # earlier releases lack the former
 	"$program" authority found a?/member.toml --destination 127.0.0.1:7400 --relays ${#relays[@]} --epoch 3s \
-		--private-network --shared-subnets >/dev/null 2>&1
+		"$kind" --shared-subnets >/dev/null 2>&1
 	for a in "${authorities[@]}"; do
 		cp charter.toml "a$a"
 		start_authority "$a"

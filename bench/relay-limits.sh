@@ -58,7 +58,7 @@ class Site(http.server.BaseHTTPRequestHandler):
 http.server.ThreadingHTTPServer(("10.0.0.1", 80), Site).serve_forever()' 2>/dev/null &
 
 lanternpost authority init --address 10.0.0.1:9030 --peer-address 10.0.0.1:9031 >/dev/null
-lanternpost authority found member.toml --destination 10.0.0.1:80 --epoch $epoch --relays 3 --private-network >/dev/null
+lanternpost authority found member.toml --destination 10.0.0.1:80 --epoch $epoch --relays 3 --test-network >/dev/null
 lanternpost authority run 2>authority.log &
 offers=("--no-exit" "--no-entry" "--no-entry --exit")
 for i in 0 1 2; do

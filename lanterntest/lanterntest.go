@@ -178,7 +178,7 @@ func (n *Network) startAuthority(options Options, relays int) error {
 	inboxPort := n.InboxAddress[strings.LastIndex(n.InboxAddress, ":"):] // named, so that its prekey is listed
 	rules := authority.Rules{
 		Epoch: config.Duration(options.Epoch), Destinations: []string{"127.0.0.1:*", "[::1]:*", "localhost:*", "localhost" + inboxPort},
-		PrivateNetwork: true, SharedSubnets: true,
+		PrivateNetwork: true, TestNetwork: true, SharedSubnets: true,
 	}
 	probing := authority.Probing{FoundingRelays: relays, ProbeLength: config.Duration(200 * time.Millisecond)}
 	if _, err := authority.Found([]authority.Seat{seat}, rules, probing); err != nil {

@@ -22,7 +22,7 @@ relay() { # PORT FLAG...
 
 network() {
 	must lanternpost authority init --dir auth --address $host:9030 --peer-address $host:9031
-	must lanternpost authority found auth/member.toml --destination $host:8040 --relays 7 --private-network --shared-subnets --epoch 1h
+	must lanternpost authority found auth/member.toml --destination $host:8040 --relays 7 --test-network --shared-subnets --epoch 1h
 	sed '/^probe_interval/d; 1i probe_interval = "24h"' -i charter.toml && cp charter.toml auth/
 	for port in 9101 9102; do relay $port --no-exit; done
 	for port in 9201 9202 9203 9204; do relay $port --no-entry; done

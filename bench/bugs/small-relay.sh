@@ -9,7 +9,7 @@ resident=$(HOME=$dir unshare --net --pid --fork --kill-child --mount-proc sh -ec
 	{
 		ip link set lo up
 		./lanternpost authority init --dir auth --address 127.0.0.1:9030 --peer-address 127.0.0.1:9031
-		./lanternpost authority found auth/member.toml --destination 127.0.0.1:8000 --relays 3 --private-network
+		./lanternpost authority found auth/member.toml --destination 127.0.0.1:8000 --relays 3 --test-network
 		./lanternpost relay init -c relay.toml --network network.toml --bandwidth 10Mbit/s --listen 127.0.0.1:9101 --address 127.0.0.1:9101
 		sed -i "1i memory = \"32 MiB\"" relay.toml
 		cp charter.toml auth/

@@ -27,7 +27,7 @@ func (n newsroom) awaitOutput(times int, want string, args ...string) {
 func TestASourceReachesANewInboxOnceAQuorumAllowsItAndNothingRestarts(t *testing.T) {
 	n := newsroom{t, t.TempDir(), "network.toml"}
 	seats := []string{"one", "two", "three", "four"}
-	found := []string{"authority", "found", "--relays", "6", "--epoch", "2s", "--private-network", "--shared-subnets", "--destination", "127.0.0.1/32:1"}
+	found := []string{"authority", "found", "--relays", "6", "--epoch", "2s", "--test-network", "--shared-subnets", "--destination", "127.0.0.1/32:1"}
 	for _, seat := range seats {
 		n.run("Wrote", "authority", "init", "--dir", seat, "--address", testkit.ServerAddress(), "--peer-address", testkit.ServerAddress())
 		found = append(found, seat+"/member.toml")

@@ -17,7 +17,7 @@ import (
 func TestAnAuthorityWithoutAConsensusIsNotWell(t *testing.T) {
 	n := newsroom{T: t, dir: t.TempDir()}
 	n.run("Wrote authority", "authority", "init", "--address", testkit.ServerAddress(), "--peer-address", testkit.ServerAddress())
-	n.run("has 1 authorities", "authority", "found", "member.toml", "--relays", "3", "--private-network", "--shared-subnets",
+	n.run("has 1 authorities", "authority", "found", "member.toml", "--relays", "3", "--test-network", "--shared-subnets",
 		"--destination", keys.Generate().ID().String()+"@127.0.0.1:1")
 	n.run(`destinations +\["127.0.0.1:1"\]`, "authority", "check")
 	n.start("authority")

@@ -44,7 +44,7 @@ func TestADeskWithOnlyTheTokenSeesTheStatusAndItsDeletionsAreLogged(t *testing.T
 func (n newsroom) foundAuthority() string {
 	address := testkit.ServerAddress()
 	n.run("Wrote authority", "authority", "init", "--address", address, "--peer-address", testkit.ServerAddress())
-	n.run("has 1 authorities", "authority", "found", "member.toml", "--relays", "3", "--private-network", "--shared-subnets", "--destination", testkit.ServerAddress())
+	n.run("has 1 authorities", "authority", "found", "member.toml", "--relays", "3", "--test-network", "--shared-subnets", "--destination", testkit.ServerAddress())
 	return address
 }
 

@@ -29,9 +29,6 @@ import (
 	"lanternpost/internal/transport/udp"
 )
 
-// wrongClock is the error past which an operator is told.
-const wrongClock = 2 * time.Second
-
 // Hooks let a test network or an embedding program take part. All are optional.
 type Hooks struct {
 	Logger *slog.Logger
@@ -66,13 +63,14 @@ type Hooks struct {
 }
 
 type authority struct {
-	identity *keys.Identity
-	charter  Charter // as at the start
-	book     memberBook
-	known    knownTerms
-	logger   *slog.Logger
-	client   *http.Client
-	started  time.Time
+	identity     *keys.Identity
+	charter      Charter // as at the start
+	book         memberBook
+	known        knownTerms
+	logger       *slog.Logger
+	client       *http.Client
+	started      time.Time
+	machineClock func() time.Time
 	// unusedKey is the path of unusedKeyFile.
 	unusedKey string
 	notes     epochNotes
@@ -111,6 +109,8 @@ type agreed struct {
 	*ledger.State
 	// signedAt is when this authority saw the newest document published, on the monotonic clock; zero if it did not.
 	signedAt time.Time
+	// adoptedAt is when it first held that document in this run.
+	adoptedAt time.Time
 	// noPath is why the newest document has no path, if it has none.
 	noPath string
 }
@@ -154,7 +154,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	a := &authority{
 		identity: identity, charter: charter, logger: hooks.Logger, client: fetch.NewClient(hooks.Dial), started: time.Now(),
 		archive: cfg.archive(), pending: cfg.pendingFile(), registry: newRegistry(time.Duration(charter.Epoch)),
-		unusedKey: cfg.unusedKeyPath(),
+		unusedKey: cfg.unusedKeyPath(), machineClock: hooks.clock,
 	}
 	a.destinations.set(charter.Destinations)
 	a.registry.own, _ = relay.OwnAddresses() // where a sandbox hides them, every relay counts as being elsewhere
@@ -225,7 +225,7 @@ func (a *authority) openLog(cfg Config, hooks Hooks) (err error) {
 		Precedes:  func(own, other engine.State) bool { return own.(logState).Precedes(other.(logState).State) },
 		OnCommit:  func(state engine.State) { a.adopt(state.(logState).State) },
 		Locate:    func(id keys.ID) engine.Peer { return a.locate(id).peer() },
-		Witnesses: a.checkHistory, Clock: hooks.clock,
+		Witnesses: a.checkHistory, Clock: a.clock,
 		Timeout: a.charter.timeout(), Client: a.client, Dial: hooks.Dial, Logger: a.logger,
 	}
 	for _, member := range a.charter.Members {
@@ -259,9 +259,9 @@ func (a *authority) upkeep(ctx context.Context) {
 		if a.unpublished.value() != nil {
 			a.publish(a.agreed.value().State)
 		}
-		if wrong := a.log.ClockError(); wrong.Abs() > wrongClock {
+		if wrong := a.clockError(); wrong.Abs() > wrongClock {
 			a.warnOfClock.Do(func() {
-				a.logger.Warn("this machine's clock is wrong; following the other authorities'", "ahead_by", wrong.Round(time.Second))
+				a.logger.Warn("this machine's clock differs from the network's time, which it follows", "ahead_by", wrong.Round(time.Second))
 			})
 		}
 	}
@@ -296,14 +296,14 @@ func (a *authority) adopt(state *ledger.State) {
 	if state == before.State {
 		return
 	}
-	now := agreed{state, before.signedAt, before.noPath}
+	now := agreed{state, before.signedAt, before.adoptedAt, before.noPath}
 	for _, signed := range state.Published {
 		doc := signed.Document
 		if last := before.Latest(); last != nil && doc.Epoch <= last.Epoch {
 			continue
 		}
-		if a.live.Load() {
-			now.signedAt = time.Now()
+		if now.adoptedAt = time.Now(); a.live.Load() {
+			now.signedAt = now.adoptedAt
 		}
 		a.logger.Info("consensus published", "epoch", doc.Epoch, "relays", len(doc.Relays), "start", doc.Start, "hash", doc.Hash())
 		now.noPath = health.NoPath(doc)

@@ -64,8 +64,11 @@ type Rules struct {
 	PrivateNetwork bool `toml:"private_network"`
 	// SharedSubnets lets a path cross one /16 twice.
 	SharedSubnets bool `toml:"shared_subnets"`
-	// Witnesses are the relays whose counts the authorities trust in drills. Only a private network is founded without any.
+	// Witnesses are the relays whose counts the authorities trust in drills. Only a private test network is founded without any.
 	Witnesses []keys.ID `toml:"witnesses,omitempty"`
+	// TestNetwork lets a private network be founded without witnesses, so any of its hosts can take most of the weight.
+	// That saves naming them, so set it only where nobody relies on the network. See journal/accounts.md.
+	TestNetwork bool `toml:"test_network,omitempty"`
 }
 
 // Probing paces the measuring, and must be the same at every authority. Zero means the default.

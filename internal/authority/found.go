@@ -110,7 +110,7 @@ func (c Charter) Warnings() (list []string) {
 		}
 	}
 	if c.LacksWitnesses() {
-		list = append(list, "the charter names no witnesses, so it can neither found a network nor carry one on; "+nameWitnesses)
+		list = append(list, c.noWitnesses())
 	}
 	if c.PrivateNetwork && !c.SharedSubnets {
 		list = append(list, "a path needs relays in three different /16 subnets, which a private network seldom has; set shared_subnets (--shared-subnets)")

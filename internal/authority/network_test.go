@@ -84,7 +84,7 @@ func newNetwork(t *testing.T, authorities int) *testNetwork {
 		n.members = append(n.members, &testMember{seat: seats[len(seats)-1]})
 	}
 	n.charter = testkit.Must(Found(seats,
-		Rules{Epoch: config.Duration(testEpoch), Destinations: []string{"inbox.example:443"}, PrivateNetwork: true, SharedSubnets: true},
+		Rules{Epoch: config.Duration(testEpoch), Destinations: []string{"inbox.example:443"}, PrivateNetwork: true, TestNetwork: true, SharedSubnets: true},
 		Probing{FoundingRelays: testRelays, ProbeLength: config.Duration(100 * time.Millisecond), ProbeInterval: config.Duration(testEpoch)}))
 	for i := range testRelays + 1 { // the last one is not a founder
 		r := &testRelay{identity: keys.Generate()}

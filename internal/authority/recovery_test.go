@@ -161,6 +161,23 @@ func TestAWrongClockFollowsTheOthers(t *testing.T) {
 	}
 }
 
+func TestANetworkGoesOnOnceItsFastClocksAreRightAgain(t *testing.T) {
+	n := newNetwork(t, 1)
+	m := n.members[0]
+	m.skew.Store(int64(8 * time.Hour))
+	n.start(m)
+	n.found()
+	m.skew.Store(0)
+	for range 2 {
+		n.says(m, "put the network's time ahead")
+		n.tracker = n.follow() // a new user
+		epoch := m.epoch() + 2
+		n.until("further epochs", func(doc *consensus.Document) bool { return doc.Epoch >= epoch })
+		m.stop()
+		n.start(m)
+	}
+}
+
 func TestASecondProcessLeavesTheFolderAlone(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.start(n.members...)

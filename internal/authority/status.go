@@ -49,7 +49,7 @@ type Status struct {
 	Absent []keys.ID
 	// SignedTwice are the members in force whose keys it has seen on contradicting votes.
 	SignedTwice []keys.ID
-	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
+	// ClockError is how far its own clock is ahead of the network's time, which it follows.
 	ClockError time.Duration
 	Members    []keys.ID // in force
 	// Charter is a digest of its charter's members and rules.
@@ -80,7 +80,7 @@ func (a *authority) status() Status {
 		Version: directory.Version, Network: a.charter.Name, Key: a.identity.ID(), CaughtUp: closed(a.log.CaughtUp()), Height: a.log.Height(),
 		Members: members, CharterInForce: state.Terms.Equal(terms) && slices.Equal(members, state.Terms.Members), Absent: a.log.Absent(),
 		Withheld: text(withheld), Unfollowed: a.unfollowed(state.State), Retired: !slices.Contains(slices.Concat(members, a.charter.memberKeys()), a.identity.ID()),
-		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
+		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.clockError(),
 		NoPath: state.noPath, Trouble: text(a.log.Trouble()), Stalled: a.stall(), Unpublished: text(a.unpublished.value()),
 		Unwitnessed: a.surveyor.unwitnessed(), Addresses: a.wantedAddresses(state.State), Moves: a.wantedMoves(state.State),
 		SignedTwice: a.log.SignedTwice(), Charter: a.unrevokedTerms(state.State).Digest(),
@@ -179,8 +179,10 @@ func (s Status) Summary() string {
 		return "voting; its charter is not the one in force"
 	case s.Unfollowed:
 		return "voting; the relays have yet to learn of the last change of authorities"
-	case s.ClockError.Abs() > wrongClock:
-		return fmt.Sprint("voting; its clock is wrong by ", s.ClockError.Abs().Round(time.Second))
+	case s.ClockError > wrongClock:
+		return fmt.Sprint("voting; its clock is wrong by ", s.ClockError.Round(time.Second))
+	case s.ClockError < -wrongClock:
+		return fmt.Sprint("voting; its clock is wrong by ", -s.ClockError.Round(time.Second), ", or fast clocks have put the network's time ahead, which does no harm")
 	default:
 		return "voting"
 	}

@@ -19,9 +19,18 @@ const MaxWitnesses = 1024
 // nameWitnesses is what operators do about missing witnesses.
 const nameWitnesses = "name relays that you trust, with two thirds of the capacity, by `lanternpost authority witness KEY...`, and restart each authority with that charter"
 
-// LacksWitnesses reports whether the charter must name witnesses before it can run a network.
-// A private network need not, as long as no stranger can join it.
-func (r Rules) LacksWitnesses() bool { return len(r.Witnesses) == 0 && !r.PrivateNetwork }
+// LacksWitnesses reports whether the charter must name witnesses before it can found a network.
+func (r Rules) LacksWitnesses() bool {
+	return len(r.Witnesses) == 0 && !(r.PrivateNetwork && r.TestNetwork)
+}
+
+// noWitnesses says so, and what to do.
+func (r Rules) noWitnesses() string {
+	if r.PrivateNetwork {
+		return "the charter names no witnesses, so it founds no network; " + nameWitnesses + ", or for a test set test_network (--test-network)"
+	}
+	return "the charter names no witnesses, so it can neither found a network nor carry one on; " + nameWitnesses
+}
 
 // admit returns why this authority will not vouch for a relay, or nil. Without witnesses
 // nothing bounds a cheat, so only the hosts of the operators' own network may join.
@@ -60,7 +69,7 @@ func (r Rules) checkWitnesses(state *ledger.State) error {
 // Without them, whoever brought the most identities or the largest claims would take the weight.
 func (s *surveyor) absentWitness() error {
 	if s.charter.LacksWitnesses() {
-		return errors.New("the charter names no witnesses; " + nameWitnesses)
+		return errors.New(s.charter.noWitnesses())
 	}
 	reached := map[keys.ID]bool{}
 	for _, c := range s.registry.reachable() {

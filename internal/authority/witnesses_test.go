@@ -70,6 +70,24 @@ func TestAPublicNetworkIsFoundedOnlyWithItsWitnesses(t *testing.T) {
 	}
 }
 
+func TestAPrivateNetworkNeedsWitnessesUnlessItIsATest(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.charter.TestNetwork = false
+	n.startWith(nil)
+	n.waitsFor("--test-network")
+	n.members[0].stop()
+
+	n.charter.TestNetwork = true
+	n.startWith(nil)
+	n.tracker = n.follow()
+	n.advance(1)
+	n.members[0].stop()
+
+	n.charter.TestNetwork = false // as in the charter of a network that an earlier release founded
+	n.startWith(nil)
+	n.advance(2)
+}
+
 func TestAFoundingWaitsIfItsWitnessesAreTooFew(t *testing.T) {
 	n := newPublicNetwork(t)
 	n.startWith(n.relays[9:testRelays])

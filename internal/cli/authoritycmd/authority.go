@@ -109,7 +109,8 @@ type authorityFoundCommand struct {
 	Epoch          config.Duration `default:"1h" help:"How long each consensus lasts."`
 	Relays         int             `required:"" placeholder:"N" help:"How many measured relays the first consensus waits for."`
 	WaitLimit      config.Duration `default:"30m" help:"How long it waits for them before it goes on with fewer."`
-	PrivateNetwork bool            `help:"List relays at private and loopback addresses, and trust every founding relay unless witnesses are named."`
+	PrivateNetwork bool            `help:"List relays at private and loopback addresses."`
+	TestNetwork    bool            `help:"Found a private network without witnesses, so that any of its hosts can take most of the weight. Implies --private-network."`
 	SharedSubnets  bool            `help:"Let a path cross one /16 twice."`
 }
 
@@ -121,7 +122,7 @@ func (c *authorityFoundCommand) Run(ctx context.Context) error {
 		}
 	}
 	charter, err := authority.NewCharter(members,
-		authority.Rules{Epoch: c.Epoch, Destinations: c.Destination, PrivateNetwork: c.PrivateNetwork, SharedSubnets: c.SharedSubnets},
+		authority.Rules{Epoch: c.Epoch, Destinations: c.Destination, PrivateNetwork: c.PrivateNetwork || c.TestNetwork, TestNetwork: c.TestNetwork, SharedSubnets: c.SharedSubnets},
 		authority.Probing{FoundingRelays: c.Relays, FoundingLimit: c.WaitLimit})
 	if err != nil {
 		return err
@@ -140,7 +141,7 @@ func (c *authorityFoundCommand) Run(ctx context.Context) error {
 	if charter.LacksWitnesses() {
 		fmt.Println("Collect the keys that `relay init` prints from the operators whom you trust, and run `lanternpost authority witness KEY...`.")
 	} else {
-		fmt.Println("Any host of this private network can take most of the weight, unless you name witnesses with `lanternpost authority witness KEY...`.")
+		fmt.Println("Any host of this test network can take most of the weight, unless you name witnesses with `lanternpost authority witness KEY...`.")
 	}
 	fmt.Printf("Then give %s to every authority.\n"+
 		"Once there is a consensus, run `lanternpost network-file`, and give sources the file that it writes.\n", filepath.Join(c.Dir, authority.CharterFile))

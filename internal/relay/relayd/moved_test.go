@@ -18,7 +18,7 @@ func TestRelaysFollowTheOnlyAuthorityToANewAddress(t *testing.T) {
 	t.Parallel()
 	seat := authority.Seat{Dir: t.TempDir(), Address: testkit.ServerAddress(), PeerAddress: testkit.ServerAddress(), ProbeListen: "127.0.0.1:0"}
 	charter := testkit.Must(authority.Found([]authority.Seat{seat},
-		authority.Rules{Epoch: config.Duration(time.Second), Destinations: []string{"127.0.0.1:*"}, PrivateNetwork: true, SharedSubnets: true},
+		authority.Rules{Epoch: config.Duration(time.Second), Destinations: []string{"127.0.0.1:*"}, PrivateNetwork: true, TestNetwork: true, SharedSubnets: true},
 		authority.Probing{FoundingRelays: 3, ProbeLength: config.Duration(200 * time.Millisecond)}))
 	cfg := testkit.Must(authority.Load(filepath.Join(seat.Dir, authority.ConfigFile)))
 	run := func() (stop func()) {

@@ -72,7 +72,7 @@ type Network struct {
 
 // New returns a network whose first consensus waits for every relay.
 func New(seed uint64, nodes []Node, epoch time.Duration) *Network {
-	n := &Network{Seed: seed, Nodes: nodes, Rules: authority.Rules{Epoch: config.Duration(epoch), PrivateNetwork: true}}
+	n := &Network{Seed: seed, Nodes: nodes, Rules: authority.Rules{Epoch: config.Duration(epoch), PrivateNetwork: true, TestNetwork: true}}
 	for _, node := range nodes {
 		if node.Kind == scenario.Relay {
 			n.Probing.FoundingRelays++
