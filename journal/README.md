@@ -78,6 +78,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Ends that are full while others idle](balance.md)
 - [A ration for the clients that entries shed](shedding.md)
 - [An account for each relay, and a ration for cuts](accounts.md)
+- [Heirs for the users of entries that leave](heirs.md)
 - [Files that wait at a full exit](second-exit.md)
 
 ## Messages and sources

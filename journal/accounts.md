@@ -61,4 +61,4 @@ In `missing`, variation went from 8.5% to 9.9% on that seed, and from 8.7% to 8.
 - Accounts go by drills. Where drills are rarer than epochs, a newcomer needs more epochs for its weight.
 - Once a quorum has upgraded, an older authority stops voting. A network of four then has no slack until the last is upgraded.
 - Spent identities still fill lines of the consensus, until it is full.
-- [Users collect at entries that stay](bugs/old-entries-fill-up.md), and [floods still gain](bugs/cheats-gain.md).
+- [Floods still gain](bugs/cheats-gain.md).

@@ -1,6 +1,6 @@
 # Users collect at the entries that stay
 
-Status: open
+Status: fixed
 
 **Found by** runs of 60 days in the simulator, during the work on [accounts](../accounts.md).
 
@@ -10,7 +10,6 @@ Entries that did nothing but stay held 1.6 to 2.1 times their share of users (`e
 
 **Does it break a promise?** Yes: that relays are loaded alike.
 
-**Why it stays.** Nothing has been tried. The authorities already estimate each entry's users from its past weights, so they could lower the weight of one that has its share.
-That sends new users to new entries, so it must first be shown that a cheat gains nothing by starting new ones again and again.
+**Fix.** The users of an entry that has left go to [witnesses that have room](../heirs.md). A network that names no witnesses has no such help.
 
-**Test.** `TestKnownBugOldEntriesFillUp`, in which such entries hold 1.43 times their share after 20 days.
+**Tests.** `TestNeitherStayingNorStartingAgainDrawsMoreUsers`, `TestOnlyWitnessesInheritAndTheEmptiestMost`, `TestAnHeirReplacesAFirstEntryThatHasBeenUnlistedForADay`.

@@ -35,7 +35,9 @@ func (w *world) advance() {
 }
 
 // isLow reports whether an alternating link has its changed capacity in an epoch.
-func isLow(e spec.Event, epoch int) bool { return e.Active(epoch) && (epoch-e.Epoch)/e.Every%2 == 0 }
+func isLow(e spec.Event, epoch int) bool {
+	return e.Active(epoch) && (epoch-e.Epoch)%(2*e.Every) < e.Lows
+}
 
 // chance is the probability of something with this mean interval within one epoch.
 func (w *world) chance(interval float64) float64 {

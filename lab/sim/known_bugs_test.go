@@ -39,14 +39,3 @@ func TestKnownBugLoadUneven(t *testing.T) {
 }
 
 func TestKnownBugAWeekOfFloodsDrawsUsers(t *testing.T) { checkWeekOfFloods(t, 1.2) }
-
-// No relay cheats. The entries that are watched only stay while others are replaced.
-func TestKnownBugOldEntriesFillUp(t *testing.T) {
-	t.Parallel()
-	s := seeded(t, small(spec.Lanternpost))
-	s.Epochs, s.Demand.Circuits, s.Churn.ReplacedPerDay = 480, 2000, spec.Default().Churn.ReplacedPerDay
-	s.Attackers = []spec.Attacker{{Kind: spec.Boast, Factor: 1, Links: 12, Capacity: 50e6}}
-	if gain := simulate(t, s)[0].Attackers[0].ClientsGain; gain > 1.25 {
-		t.Errorf("entries that stayed for 20 days hold %.2f times their share of users", gain)
-	}
-}

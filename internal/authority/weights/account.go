@@ -7,7 +7,7 @@ const (
 	creditEighths = 9
 	// A relay must hold depositDrills of its weight, and may save up to mostDrills of its capacity.
 	// A founder, and a relay that was listed before there were accounts, starts with openingDrills.
-	depositDrills, openingDrills, mostDrills = 3, 8, 24
+	depositDrills, openingDrills, mostDrills = 3, 16, 24
 )
 
 // Account is what a relay has proved and not yet had as weight, in kbit/s from one drill to the next. All that the identities

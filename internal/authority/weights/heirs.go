@@ -1,49 +1,47 @@
 package weights
 
 import (
-	"cmp"
-	"slices"
-
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
 )
 
-// A witness is an heir while it holds under its share of the clients. So are the next emptiest, up to fullestHeirPercent
-// of their share, until heirs have one heirsPart of the entries' weight. journal/heirs.md has the measurements.
-const fullestHeirPercent, heirsPart = 125, 8
+// Heirs are filled to the lowest level that has room for the clients who wait, and for at least leastRoomPercent of all.
+// Levels and rooms are percentages of an entry's share of the clients, in steps that keep differences between documents small.
+const leastRoomPercent, highestLevel, roomStep = 2, 140, 4
 
 // absenceEpochs is for how many documents clients wait for an entry that is not listed.
 func (p Params) absenceEpochs() uint64 { return uint64(max(1, path.EntryAbsence/p.EpochLength)) }
 
 // markHeirs names the entries that take over the clients of those that have left, who would otherwise collect at the entries that stay.
 // Only witnesses may, so nobody meets more users by starting new entries. There are none if the clients that wait would overfill them.
+// journal/heirs.md has the measurements.
 func markHeirs(members []member, relays []consensus.Relay) {
-	var witnesses []int
-	var position, held, marked uint64
+	var position, held uint64
 	for i := range relays {
-		weight := uint64(relays[i].Weight(consensus.Entry))
-		position, held = position+weight, held+members[i].EntryShare
-		if weight > 0 && relays[i].IsWitness() {
-			witnesses = append(witnesses, i)
+		position, held = position+uint64(relays[i].Weight(consensus.Entry)), held+members[i].EntryShare
+	}
+	room := func(i int, level uint64) uint64 {
+		if relays[i].Weight(consensus.Entry) == 0 || !relays[i].IsWitness() {
+			return 0
 		}
+		full := consensus.MulDiv(members[i].EntryShare/uint64(relays[i].EndWeight), 100*position, Whole)
+		return (level - min(level, full)) / roomStep * roomStep
 	}
-	percentFull := func(i int) uint64 {
-		return consensus.MulDiv(members[i].EntryShare/uint64(relays[i].EndWeight), 100*position, Whole)
-	}
-	slices.SortStableFunc(witnesses, func(a, b int) int { return cmp.Compare(percentFull(a), percentFull(b)) })
-	needed := consensus.MulDiv(position, 2*(Whole-min(Whole, held)), Whole)
-	count := 0
-	for _, i := range witnesses {
-		if full := percentFull(i); full >= fullestHeirPercent || full >= 100 && marked >= max(needed, position/heirsPart) {
-			break
+	needed := max(consensus.MulDiv(100*position, Whole-min(Whole, held), Whole), leastRoomPercent*position)
+	for level := uint64(100); level <= highestLevel; level += roomStep {
+		var total uint64
+		for i := range relays {
+			total += room(i, level) * uint64(relays[i].EndWeight)
 		}
-		count, marked = count+1, marked+uint64(relays[i].EndWeight)
-	}
-	if marked < needed {
+		if total < needed {
+			continue
+		}
+		for i := range relays {
+			if percent := room(i, level); percent > 0 {
+				relays[i].MarkRoom(uint8(percent))
+			}
+		}
 		return
-	}
-	for _, i := range witnesses[:count] {
-		relays[i].MarkHeir()
 	}
 }
 

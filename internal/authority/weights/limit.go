@@ -50,8 +50,8 @@ func approach(full, old, last uint32) uint32 {
 	}
 }
 
-// limitGrowth changes one position's steps as little as it can, so that they
-// pass consensus.CheckGrowth.
+// limitGrowth changes the steps of a position's earlier relays as little as it can.
+// After limitArrivals too, they pass consensus.CheckGrowth.
 func limitGrowth(steps []consensus.Step) {
 	if !slices.ContainsFunc(steps, consensus.Step.Stays) {
 		// Those that are to go stay until arrivals can take over, with weight enough to let one in.
@@ -78,7 +78,6 @@ func limitGrowth(steps []consensus.Step) {
 		attempt = partWay(steps, part)
 	}
 	copy(steps, attempt)
-	limitArrivals(steps)
 }
 
 const wholeWay = 256
@@ -161,6 +160,18 @@ func clamp(steps []consensus.Step) bool {
 		}
 	}
 	return false
+}
+
+// seatArrivals moves an arrival that its tier has no room for to the heaviest tier, if that has over twice the weight.
+// In a small network a tier can have next to none, and the relay would need a day to grow from a quarter of that.
+func seatArrivals(steps []consensus.Step) {
+	g := consensus.GrowthOf(steps)
+	heaviest := slices.Index(g.New[:], slices.Max(g.New[:]))
+	for i := range steps {
+		if s := &steps[i]; s.Old == 0 && uint64(s.New) > g.TierArrivalLimit(int(s.NewTier)) && g.New[heaviest] > 2*g.New[s.NewTier] {
+			s.NewTier = uint8(heaviest)
+		}
+	}
 }
 
 // limitArrivals makes newcomers and returners share one capped total.

@@ -6,28 +6,28 @@ const (
 	// Whoever floods relays chooses whose weight is cut, and shares in all that they lose. So the cuts
 	// take at most one cutRation of a side's capacity from relays that have served that weight before.
 	cutRation = 20
-	// A flood moves on, and a cheat goes on failing. A failed round adds a strike, and a passed one takes one away.
-	// At mostStrikes, what a relay has served before no longer counts.
-	mostStrikes = 20
+	// A flood is partial and moves on, while a cheat goes on failing. So a failed round adds strikes by the square of its
+	// shortfall, from leastStrikes to roundStrikes, and a passed one takes roundStrikes away. With mostStrikes, what
+	// a relay has served before does not count. It can gather twice as many.
+	leastStrikes, roundStrikes, mostStrikes = 200, 1000, 4000
 )
 
 // Merit is what protects a relay from cuts that hit many at once.
 type Merit struct {
 	ServedKbit uint32 // the most weight with which it has served as well as others
-	Strikes    uint8
+	Strikes    uint32
 }
 
-// noteRound takes a round of service probes, which the relay met with this weight, into its merit.
-func (m *member) noteRound(weight uint32) {
+// noteRound takes a round of service probes into a member's merit. It had this weight, and served this much of the usual, per mille.
+func (m *member) noteRound(weight, served uint32) {
 	merit := &m.Merit
 	if m.Service.Warned {
-		merit.Strikes = min(merit.Strikes+1, mostStrikes)
+		shortfall := 1000 - served
+		merit.Strikes = min(merit.Strikes+max(shortfall*shortfall/roundStrikes, leastStrikes), 2*mostStrikes)
 	} else {
-		merit.Strikes -= min(merit.Strikes, 1)
+		merit.Strikes -= min(merit.Strikes, roundStrikes)
 	}
-	if merit.Strikes == mostStrikes {
-		merit.ServedKbit = 0
-	} else if !m.doubted {
+	if !m.doubted {
 		merit.ServedKbit = max(merit.ServedKbit, weight)
 	}
 }
@@ -36,6 +36,9 @@ func (m *member) noteRound(weight uint32) {
 // Any one relay can be cut in full, however small the network.
 func rationCuts(members []member) {
 	loss := func(m *member) uint64 {
+		if m.Merit.Strikes >= mostStrikes {
+			return 0
+		}
 		served := min(m.Merit.ServedKbit, m.CapacityKbit)
 		return uint64(served - min(served, m.usableKbit()))
 	}

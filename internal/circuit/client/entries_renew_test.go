@@ -29,11 +29,11 @@ func newReturningUser(t *testing.T) returningUser {
 func (u returningUser) entryAfter(d time.Duration, unlisted keys.ID, heirs bool) (entry savedGuard, isHeir bool) {
 	doc := &consensus.Document{Start: u.first.Start.Add(d), Length: time.Hour, Relays: slices.Clone(u.first.Relays)}
 	for i := 0; heirs && i < len(doc.Relays); i += 5 {
-		doc.Relays[i].MarkHeir()
+		doc.Relays[i].MarkRoom(100)
 	}
 	doc.Relays = slices.DeleteFunc(doc.Relays, func(r consensus.Relay) bool { return r.ID == unlisted })
 	entry = startProcess(u.t, doc, u.file).withEntry(u.t, func(*guard) {})
-	return entry, doc.Lookup(entry.ID).IsHeir()
+	return entry, doc.Lookup(entry.ID).Room() > 0
 }
 
 func (u returningUser) second() keys.ID { return testkit.Must(readState(u.file)).Entries[1].ID }

@@ -1,10 +1,10 @@
 package consensus
 
 // These tag the fields that the authorities add to a relay's line.
-const tagWitness, tagShed, tagHeir = 2, 3, 4
+const tagWitness, tagShed, tagRoom = 2, 3, 4
 
 // IsMark reports whether a tag is for the authorities' own word on a relay. Such a field is never copied from a descriptor.
-func IsMark(tag uint8) bool { return tag == tagWitness || tag == tagShed || tag == tagHeir }
+func IsMark(tag uint8) bool { return tag == tagWitness || tag == tagShed || tag == tagRoom }
 
 // MarkWitness says in the relay's line that the charter names it as a witness.
 func (r *Relay) MarkWitness() { r.Additions = r.Additions.With(tagWitness, "") }
@@ -21,20 +21,21 @@ func (r *Relay) MarkShed(percent uint8) {
 }
 
 // Shed returns that percentage, or 0.
-func (r *Relay) Shed() (percent uint8) {
-	if value, _ := r.mark(tagShed); value != "" {
+func (r *Relay) Shed() (percent uint8) { return r.percentMark(tagShed) }
+
+// MarkRoom makes an entry an heir, with room for this percentage of its share of the clients, from entries that have left.
+func (r *Relay) MarkRoom(percent uint8) {
+	r.Additions = r.Additions.With(tagRoom, string([]byte{percent}))
+}
+
+// Room returns that percentage, or 0.
+func (r *Relay) Room() (percent uint8) { return r.percentMark(tagRoom) }
+
+func (r *Relay) percentMark(tag uint8) uint8 {
+	if value, _ := r.mark(tag); value != "" {
 		return value[0]
 	}
 	return 0
-}
-
-// MarkHeir says in an entry's line that it has room for the clients of entries that have left.
-func (r *Relay) MarkHeir() { r.Additions = r.Additions.With(tagHeir, "") }
-
-// IsHeir reports whether the line has that mark.
-func (r *Relay) IsHeir() bool {
-	_, marked := r.mark(tagHeir)
-	return marked
 }
 
 func (r *Relay) mark(wanted uint8) (value string, marked bool) {

@@ -21,7 +21,7 @@ type Pool struct {
 // Pools are a document's relays, ready for drawing.
 type Pools struct {
 	Entries, Exits Pool
-	Heirs          Pool // the entries that are marked so
+	Heirs          Pool // the entries that have room, by that room
 	// StandIns are the entries, each with no more weight than it had before the seed of stand-ins was known.
 	StandIns   Pool
 	Tiers      [MaxTiers]Pool
@@ -39,9 +39,7 @@ func (d *Document) Pools() *Pools {
 			seat := Seat{Index: int32(i), Ties: r.Ties()}
 			p.Entries.add(seat, r.Weight(Entry))
 			p.WitnessEnters = p.WitnessEnters || r.Weight(Entry) > 0 && r.IsWitness()
-			if r.IsHeir() {
-				p.Heirs.add(seat, r.Weight(Entry))
-			}
+			p.Heirs.add(seat, uint32(uint64(r.Weight(Entry))*uint64(r.Room())/100))
 			p.StandIns.add(seat, min(r.Weight(Entry), r.StandInWeight))
 			p.Exits.add(seat, r.Weight(Exit))
 			p.Tiers[r.Tier].add(seat, r.MiddleWeight)
