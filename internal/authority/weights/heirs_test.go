@@ -63,15 +63,15 @@ func TestAShortOutageMovesNoClientsForGood(t *testing.T) {
 
 func TestThereAreNoHeirsIfTheyWouldBeOverfilledOrTheRulesAreOlder(t *testing.T) {
 	n := withHeirs(t)
-	n.params.Witnesses = n.params.Witnesses[:1]
+	n.params.Witnesses = n.params.Witnesses[:2]
 	if n.run(t, 1); n.doc.Pools().Heirs.Total() == 0 {
-		t.Error("the one witness is no heir")
+		t.Error("the two witnesses are no heirs")
 	}
 	for _, r := range n.entries()[20:] {
 		r.down = true
 	}
 	if n.run(t, 1); n.doc.Pools().Heirs.Total() > 0 {
-		t.Error("one witness is to inherit the clients of ten entries")
+		t.Error("two witnesses are to inherit the clients of ten entries")
 	}
 
 	n = newNetwork().crowd(9, 50)
