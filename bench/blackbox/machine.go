@@ -74,7 +74,7 @@ func (m *machine) play(start time.Time) error {
 		h.Command = func() []string {
 			return act{Record: plan.Record(m.index), Host: h.Name, Sources: &actor.Sources{
 				Index: slices.Index(plan.Hosts, h), Network: plan.ClientsFile(), Disk: h.Disk, Inboxes: inboxes,
-				Users: plan.Users, Uploaders: plan.Bulk, From: start, Until: until, Synced: plan.Harsh || !plan.Alone(),
+				Users: plan.Users, Uploaders: plan.Bulk, From: start, Until: until, OverFile: plan.OverFile(), Synced: plan.Harsh || !plan.Alone(),
 			}}.command()
 		}
 		if err := h.Start(); err != nil {
@@ -92,8 +92,12 @@ func (m *machine) play(start time.Time) error {
 		m.programs = append(m.programs, programs)
 	}
 	err := plan.Storm(m.index, storm)
+	if err != nil || plan.Once {
+		time.Sleep(calm)
+		return errors.Join(err, os.WriteFile(plan.OverFile(), nil, 0o600))
+	}
 	time.Sleep(time.Until(until))
-	return err
+	return nil
 }
 
 // endClients comes before the end of the rest, so that messages which are still being

@@ -31,6 +31,7 @@ func main() {
 
 type checkCommand struct {
 	Records []string `arg:"" type:"existingfile" help:"Every machine's record."`
+	Untimed bool     `help:"As for run."`
 }
 
 func (c checkCommand) Run() error {
@@ -39,6 +40,11 @@ func (c checkCommand) Run() error {
 		return err
 	}
 	verdict := check.Record(events)
+	if c.Untimed {
+		for _, rule := range []check.Rule{check.SlowFailover, check.SlowMove, check.Unerased} {
+			delete(verdict.Violations, rule)
+		}
+	}
 	verdict.Print(os.Stdout)
 	if len(verdict.Violations) > 0 {
 		return errors.New("a promise was broken")

@@ -43,7 +43,7 @@ func (c runCommand) Run() error {
 	if err := inside.Run(); err != nil {
 		return err
 	}
-	return checkCommand{[]string{plan.Record(0)}}.Run()
+	return checkCommand{[]string{plan.Record(0)}, plan.Untimed}.Run()
 }
 
 // playAlone sees the whole record as it grows, so it need not wait for fixed times.
@@ -73,7 +73,7 @@ func playAlone(plan *lab.Plan) error {
 	}
 	m.endClients()
 	erased := time.Now().Add(check.Erasing)
-	if err = await(plan, check.Lost); plan.Replicas > 0 {
+	if err = await(plan, check.Lost); plan.Replicas > 0 && !plan.Untimed {
 		time.Sleep(time.Until(erased)) // so that the last deletions fall due
 	}
 	return errors.Join(err, m.observer.end(), m.end())

@@ -91,6 +91,9 @@ const (
 // AndDeleted is the Text of an Acknowledged event whose call also deleted the messages.
 const AndDeleted = "and deleted"
 
+// These are the Texts of Struck events that a replicated inbox bears as one fault, whatever the number of machines. ZoneLost is only the start of one.
+const Growing, Shrinking, ZoneLost = "grow", "shrink", "zone "
+
 // PrekeyRequest stands for the stream of a connection on which a destination is taken for an inbox.
 const PrekeyRequest = "prekey request"
 

@@ -34,6 +34,8 @@ type Config struct {
 	// Done is called once nothing is left unanswered.
 	Done   func()
 	Logger *slog.Logger
+	// IsOver, if set, can end the schedule early.
+	IsOver func() bool
 }
 
 // Host is the senders of one client host.
@@ -95,3 +97,5 @@ func (h *Host) Play(ctx context.Context, index int, opened func()) error {
 	s.fail(s.run(ctx, sync.OnceFunc(opened)))
 	return context.Cause(ctx)
 }
+
+func (h *Host) isOver() bool { return h.IsOver != nil && h.IsOver() }

@@ -220,7 +220,7 @@ func (s *sender) sendAll(ctx context.Context, helpers *sync.WaitGroup, uploaded 
 	}
 	for {
 		due := time.Duration(math.MaxInt64)
-		if int(s.next) <= len(s.schedule.Messages) {
+		if int(s.next) <= len(s.schedule.Messages) && !s.isOver() {
 			due = s.schedule.Messages[s.next-1].At
 		} else if s.Public {
 			<-uploaded

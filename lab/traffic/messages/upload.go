@@ -30,7 +30,7 @@ func (s *sender) upload(ctx context.Context) error {
 		return nil
 	}
 	until := s.Zero().Add(s.schedule.Messages[len(s.schedule.Messages)-1].At)
-	for traffic.Sleep(ctx, time.Duration(rand.ExpFloat64()*float64(meanFileGap))) && time.Now().Before(until) {
+	for traffic.Sleep(ctx, time.Duration(rand.ExpFloat64()*float64(meanFileGap))) && time.Now().Before(until) && !s.isOver() {
 		first := s.mark.Attached
 		count := 1 + rand.New(rand.NewPCG(uint64(first), uint64(s.mark.ID))).Uint32N(mostFilesAtOnce)
 		batch, ctx := errgroup.WithContext(ctx)

@@ -35,6 +35,7 @@ type Sources struct {
 	Users       int // for each inbox
 	Uploaders   int // how many of those also send attachments
 	From, Until time.Time
+	OverFile    string // ends the sending sooner, once it exists
 }
 
 // schedule is the same in each of the host's lives.
@@ -83,6 +84,7 @@ func (s Sources) Run(ctx context.Context, log journal.Log) error {
 		Inbox:  func(i int) (string, string) { return s.Inboxes[i].Name, s.Inboxes[i].Address },
 		Route:  func(messages.Stream) (ends [2]uint16, floor time.Duration) { return ends, 0 },
 		Done:   func() {},
+		IsOver: func() bool { _, err := os.Stat(s.OverFile); return err == nil },
 	})
 	if err != nil {
 		return err

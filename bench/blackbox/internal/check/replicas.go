@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lanternpost/lab/journal"
@@ -10,6 +11,8 @@ import (
 const (
 	failover = 3 * time.Second // until a shard gives receipts again
 	moving   = 2 * failover    // until every source gets them again
+	// zoneFailover replaces failover when a whole zone is lost.
+	zoneFailover = 5 * time.Second
 	// A shard with a crowd of sources has some that need not move, unless the victim had most of all sources.
 	crowd = 12
 
@@ -25,13 +28,29 @@ const (
 type episode struct {
 	journal.Event
 	victims map[string]bool
+	whole   bool                     // all the victims are those of one zone, or of one change
 	current time.Time                // when all replicas were that again
 	silence time.Duration            // the longest of any shard with a crowd
 	waits   map[string]time.Duration // each stream's longest
 }
 
 func newEpisode(struck journal.Event, current time.Time) *episode {
-	return &episode{Event: struck, victims: map[string]bool{struck.Host: true}, current: current, waits: map[string]time.Duration{}}
+	return &episode{Event: struck, victims: map[string]bool{struck.Host: true}, whole: isWhole(struck.Text), current: current, waits: map[string]time.Duration{}}
+}
+
+// isOne reports whether the inbox promises to bear it as one fault: that of a machine or of a zone, or a change of machines.
+func (e *episode) isOne() bool { return len(e.victims) == 1 || e.whole }
+
+func isWhole(name string) bool {
+	return name == journal.Growing || name == journal.Shrinking || strings.HasPrefix(name, journal.ZoneLost)
+}
+
+// limits returns the times until a shard gives receipts again, and until every source gets them.
+func (e *episode) limits() (shards, sources time.Duration) {
+	if strings.HasPrefix(e.Text, journal.ZoneLost) {
+		return zoneFailover, zoneFailover + failover
+	}
+	return failover, moving
 }
 
 type episodes []*episode
@@ -39,7 +58,7 @@ type episodes []*episode
 // blame returns the episode in which most of a wait fell, or nil if several machines were out during any of it.
 func (all episodes) blame(wait span) (blamed *episode) {
 	for _, e := range all {
-		if len(e.victims) > 1 && e.Time.Before(wait.to) && wait.from.Before(e.current.Add(moving)) {
+		if !e.isOne() && e.Time.Before(wait.to) && wait.from.Before(e.current.Add(moving)) {
 			return nil
 		} else if e.Time.Before(wait.from.Add(wait.to.Sub(wait.from) / 2)) {
 			blamed = e
@@ -51,7 +70,7 @@ func (all episodes) blame(wait span) (blamed *episode) {
 // fitSince returns when a machine last became able to learn what is deleted, as far as the faults before a time go.
 func (all episodes) fitSince(host string, before time.Time) (since time.Time) {
 	for _, e := range all {
-		if e.Time.Before(before) && (e.victims[host] || len(e.victims) > 1) {
+		if e.Time.Before(before) && (e.victims[host] || !e.isOne()) {
 			since = e.current
 		}
 	}
@@ -67,7 +86,8 @@ func (v Verdict) replicas(events []journal.Event) {
 	for _, e := range events {
 		switch last := all[len(all)-1]; {
 		case e.Kind == journal.Struck && last.current.Equal(never):
-			last.victims[e.Host] = true
+			last.victims[e.Host], last.whole = true, last.whole && e.Text == last.Text
+			last.Number += e.Number
 		case e.Kind == journal.Struck:
 			all = append(all, newEpisode(e, never))
 		case e.Kind == journal.AllCurrent && last.current.Equal(never):
@@ -135,6 +155,7 @@ func (v Verdict) waits(events []journal.Event, all episodes) {
 // and a shard may be silent for as long if the victim had most of them.
 func (v Verdict) judgeWaits(fault *episode, sources int) {
 	var longest time.Duration
+	failover, moving := fault.limits()
 	moved, late, connected := 0, 0, int(fault.Number)
 	for _, wait := range fault.waits {
 		if longest = max(longest, wait); wait > failover {
@@ -172,6 +193,7 @@ func (v Verdict) stalls(events []journal.Event, all episodes) {
 			continue
 		}
 		stall := e.Time.Sub(e.Began)
+		failover, _ := fault.limits()
 		if v.most("longest ms of a write at another machine: "+fault.Text, stall); stall > failover {
 			v.broke(SlowFailover, fault.Event, "%s: a write at %s took %.1f s", fault.Text, e.Host, stall.Seconds())
 		}

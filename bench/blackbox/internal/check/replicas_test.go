@@ -19,6 +19,9 @@ func TestEachPlantedFaultOfAReplicaIsFound(t *testing.T) {
 	strike := func(host string, connections uint64) []Event {
 		return append(at(10, Event{Kind: Struck, Host: host, Number: connections}), at(40, Event{Kind: AllCurrent})...)
 	}
+	change := func(name string) []Event {
+		return slices.Concat(at(10, Event{Kind: Struck, Host: "x", Text: name}), at(10, Event{Kind: Struck, Host: "z", Text: name}), at(40, Event{Kind: AllCurrent}))
+	}
 	list := func(asked int, numbers ...uint64) []Event {
 		return at(9, Event{Kind: Listed, Stream: "a", Began: second(asked), Numbers: numbers})
 	}
@@ -47,6 +50,10 @@ func TestEachPlantedFaultOfAReplicaIsFound(t *testing.T) {
 		"their shard takes no write":         {[][]Event{strike("x", 1), probe("y", 10, 14), send("a", 3, 10, 14)}, []Rule{SlowFailover}},
 		"nor where the victim had them all":  {[][]Event{strike("x", 2), probe("y", 10, 14)}, []Rule{SlowFailover}},
 		"two machines are out":               {[][]Event{strike("x", 1), strike("y", 1), send("a", 3, 10, 30)}, nil},
+		"a zone fails over in time":          {[][]Event{change(ZoneLost + "killed"), probe("y", 10, 15), probe("z", 10, 30)}, nil},
+		"a zone fails over late":             {[][]Event{change(ZoneLost + "killed"), probe("y", 10, 16)}, []Rule{SlowFailover}},
+		"a source waits for a move":          {[][]Event{change(Growing), send("a", 3, 20, 24)}, []Rule{SlowFailover}},
+		"a machine fails amid moves":         {[][]Event{change(Shrinking), strike("y", 1), send("a", 3, 20, 24)}, nil},
 		"a list is fresh":                    {[][]Event{list(8, 2)}, nil},
 		"a list overlaps the changes":        {[][]Event{list(4, 1)}, nil},
 		"a list has a deleted message":       {[][]Event{list(8, 1, 2)}, []Rule{Stale}},

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"lanternpost/lab/fault"
@@ -34,6 +35,8 @@ type Host struct {
 	clockSteps int
 	backups    int
 	restores   uint64
+	outside    atomic.Bool // it has yet to join its inbox, or has been removed
+	returns    bool        // it runs all the same
 }
 
 // Address is where the host serves everyone.
@@ -85,7 +88,9 @@ func (h *Host) Launch(command []string, ended func(crash error)) (*fault.Process
 
 // spawn runs the host's Command, and records it if that ends by itself.
 func (h *Host) spawn() (*fault.Process, error) {
-	if err := h.install(); err != nil {
+	if h.outside.Load() && !h.returns {
+		return nil, nil
+	} else if err := h.install(); err != nil {
 		return nil, err
 	}
 	operated := h.plan.Replicas == 0 && h.restored()
@@ -93,7 +98,7 @@ func (h *Host) spawn() (*fault.Process, error) {
 		h.beginIfEmpty()
 	}
 	life, err := h.Launch(h.Command(), func(crash error) {
-		if crash != nil {
+		if crash != nil && !h.outside.Load() {
 			h.Log.Add(journal.Event{Kind: journal.Crashed, Text: fmt.Sprint("it ended by itself: ", crash)})
 		}
 	})

@@ -7,6 +7,7 @@ package lab
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -76,6 +77,9 @@ type Conditions struct {
 
 	Replicas int      `placeholder:"N" help:"Run one inbox that is replicated on N machines, and strike only those, with one fault after another."`
 	Only     []string `placeholder:"FAULT" help:"With --replicas, play only the faults whose names start so."`
+	Once     bool     `help:"Play each of those once, in that order, and then end. The run fails if --for is too short."`
+	Moves    bool     `help:"With --replicas 3, give the machines zones, and also grow the inbox to six, shrink it, let it heal and take a zone away."`
+	Untimed  bool     `help:"Leave out the rules that a busy machine can break, which bound a wait."`
 }
 
 // Plan is all that the machines share. Every key follows from its seed.
@@ -91,7 +95,8 @@ type Plan struct {
 	disks   string
 	network *layout.Network
 
-	initialised sync.Once // the replicated inbox's folder
+	random      *rand.Rand // of the replicated inbox's trials
+	initialised sync.Once  // the replicated inbox's folder
 }
 
 func (p *Plan) path(name string) string { return filepath.Join(p.Dir, name) }
@@ -103,7 +108,15 @@ func (p *Plan) ClientsFile() string { return p.path("clients.toml") }
 func (p *Plan) Record(machine int) string { return p.path(fmt.Sprintf("record%d.jsonl", machine)) }
 
 // Shards is how many shards each inbox has.
-func (p *Plan) Shards() int { return max(1, 2*p.Replicas) }
+func (p *Plan) Shards() int {
+	if p.Moves {
+		return 4 * p.Replicas
+	}
+	return max(1, 2*p.Replicas)
+}
+
+// OverFile exists once the load is to end before its time.
+func (p *Plan) OverFile() string { return p.path("over") }
 
 // Alone reports whether the run has one machine.
 func (p *Plan) Alone() bool { return len(p.Machines) == 0 }

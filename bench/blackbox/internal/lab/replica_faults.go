@@ -5,6 +5,7 @@ package lab
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -39,7 +40,7 @@ func (p *Plan) trials() []trial {
 		return one(name, func(h *Host) error { return h.dropping(in, out, wait(outage)) })
 	}
 	all := func(name string, inflict func(*Host) error) trial {
-		return trial{name, p.Replicas, func(m []*Host) error { return together(m, inflict) }}
+		return trial{name, math.MaxInt, func(m []*Host) error { return together(m, inflict) }}
 	}
 	fromPeers, toPeers := p.peersAs("saddr"), p.peersAs("daddr")
 	trials := []trial{
@@ -82,23 +83,40 @@ func (p *Plan) trials() []trial {
 			one("full disk", func(h *Host) error { return h.fillDisk(time.Now().Add(2 * outage)) }),
 			one("a start on a full disk", func(h *Host) error { return h.startOnFullDisk(time.Now().Add(2 * outage)) }))
 	}
-	return slices.DeleteFunc(trials, func(t trial) bool {
-		return p.Only != nil && !slices.ContainsFunc(p.Only, func(start string) bool { return strings.HasPrefix(t.name, start) })
-	})
+	if p.Moves {
+		trials = append(trials, p.moveTrials()...)
+	}
+	if p.Only == nil {
+		return trials
+	}
+	var chosen []trial
+	for _, start := range p.Only {
+		matches := slices.DeleteFunc(slices.Clone(trials), func(t trial) bool { return !strings.HasPrefix(t.name, start) })
+		if chosen = append(chosen, matches...); len(matches) == 0 {
+			return nil
+		}
+	}
+	return chosen
 }
 
-// tryReplicas plays the trials in a seeded order for p.For, each once all replicas are current.
+// tryReplicas plays the trials in a seeded order for p.For, or else once in their own, each when all replicas are current.
 func (p *Plan) tryReplicas(start time.Time) error {
-	rng, machines, trials := rand.New(rand.NewPCG(p.Seed, 0)), With(p.Hosts, Inbox, Process), p.trials()
+	p.random = rand.New(rand.NewPCG(p.Seed, 0))
+	rng, machines, trials := p.random, p.members(), p.trials()
 	if len(trials) == 0 {
-		return errors.New("--only matches no fault")
+		return errors.New("one of --only matches no fault")
 	}
 	if _, err := machines[0].operate("resume", "--empty"); err != nil {
 		return fmt.Errorf("founding the replicas: %w", err)
 	}
 	time.Sleep(time.Until(start))
-	for i := 0; machines[rng.IntN(len(machines))].awaitCurrent() && time.Since(start) < p.For; i = (i + 1) % len(trials) {
-		if i == 0 {
+	for played := 0; machines[rng.IntN(len(machines))].awaitCurrent(); played++ {
+		next := played % len(trials)
+		if over := time.Since(start) >= p.For; p.Once && over {
+			return fmt.Errorf("the load has ended after %d of the %d faults, so raise --for", played, len(trials))
+		} else if over || p.Once && played == len(trials) {
+			break
+		} else if next == 0 && !p.Once {
 			rng.Shuffle(len(trials), func(a, b int) { trials[a], trials[b] = trials[b], trials[a] })
 		}
 		rng.Shuffle(len(machines), func(a, b int) { machines[a], machines[b] = machines[b], machines[a] })
@@ -106,8 +124,13 @@ func (p *Plan) tryReplicas(start time.Time) error {
 		if rng.IntN(4) > 0 { // a machine that keeps failing leads nothing, and would be an easy victim
 			preferLeader(machines)
 		}
-		if err := trials[i].play(machines); err != nil {
-			return fmt.Errorf("%s: %w", trials[i].name, err)
+		began := time.Now()
+		if err := trials[next].play(machines); err != nil {
+			return fmt.Errorf("%s: %w", trials[next].name, err)
+		}
+		fmt.Printf("Played %q in %v.\n", trials[next].name, time.Since(began).Round(time.Second))
+		if p.Moves {
+			machines = p.members()
 		}
 	}
 	return nil
@@ -121,7 +144,7 @@ func preferLeader(machines []*Host) {
 }
 
 func (t trial) play(machines []*Host) error {
-	for _, h := range machines[:t.victims] {
+	for _, h := range machines[:min(t.victims, len(machines))] {
 		connections, err := h.connections()
 		if err != nil {
 			return err

@@ -15,20 +15,37 @@ import (
 	"lanternpost/lab/journal"
 )
 
-// catchUpLimit is how long the replicas may take to become current after a fault.
-const catchUpLimit = time.Minute
+// settled is in the status of an inbox whose replicas are all current, and none of which is to move.
+const settled = "moves      none"
+
+// patience is how long the replicas may take to become current after a fault.
+func (p *Plan) patience() time.Duration {
+	if p.Untimed {
+		return 5 * time.Minute
+	}
+	return time.Minute
+}
 
 // layOutReplicas gives one replicated inbox a network that has room to spare, so that each wait is the inbox's.
 func (p *Plan) layOutReplicas() error {
 	if p.Replicas < 3 || p.Restores > 0 {
 		return errors.New("--replicas needs three or more, and no --restores")
+	} else if p.Moves && p.Replicas != len(zones) {
+		return errors.New("--moves begins with --replicas 3")
+	}
+	machines := p.Replicas
+	if p.Moves {
+		machines *= 2
 	}
 	p.add(Authority, 100, 100, 100, 100)
 	p.add(Entry, 100, 100)
 	p.add(Middle, 100, 100, 100, 100)
 	p.add(Exit, 100, 100)
 	p.add(Inbox, 0)
-	p.add(Process, make([]int, p.Replicas-1)...)
+	p.add(Process, make([]int, machines-1)...)
+	for _, h := range With(p.Hosts, Inbox, Process)[p.Replicas:] {
+		h.outside.Store(true)
+	}
 	p.add(Source, 0, 0, 0)
 	return nil
 }
@@ -40,11 +57,17 @@ func (h *Host) installReplica() error {
 	var err error
 	p.initialised.Do(func() {
 		var peers []string
-		for _, peer := range first.Processes() {
-			peers = append(peers, peer.IP.String())
+		for _, peer := range p.members() {
+			if peers = append(peers, peer.IP.String()); p.Moves {
+				peers[len(peers)-1] += "=" + peer.zone()
+			}
 		}
 		err = errors.Join(os.Mkdir(original, 0o700), p.network.Identity(first.node).Save(filepath.Join(original, "identity.key")))
-		_, initErr := fault.Run(p.Program, "inbox", "--dir", original, "init", "--peers", strings.Join(peers, ","), "--address", first.Front().String(), "--plain-api", "--api", first.SecondAddress())
+		init := []string{p.Program, "inbox", "--dir", original, "init", "--peers", strings.Join(peers, ","), "--shards", fmt.Sprint(p.Shards())}
+		if init = append(init, "--address", first.Front().String(), "--plain-api", "--api", first.SecondAddress()); p.Moves {
+			init = append(init, "--heal-after", healAfter.String())
+		}
+		_, initErr := fault.Run(init...)
 		err = errors.Join(err, initErr, os.WriteFile(filepath.Join(original, "api.token"), []byte(p.Token()), 0o600))
 	})
 	settings, readErr := os.ReadFile(filepath.Join(original, "inbox.toml"))
@@ -73,14 +96,12 @@ func (h *Host) connections() (uint64, error) {
 
 // awaitCurrent waits as the manual tells an operator to, and reports whether that ended.
 func (h *Host) awaitCurrent() bool {
-	for began := time.Now(); ; time.Sleep(time.Second / 4) {
-		status, err := h.operate("status")
-		if strings.Contains(status, "all current") {
-			h.Log.Add(journal.Event{Kind: journal.AllCurrent, Began: began})
-			return true
-		} else if time.Since(began) > catchUpLimit {
-			h.Log.Add(journal.Event{Kind: journal.NotCurrent, Began: began, Text: fmt.Sprint(status, " ", err)})
-			return false
-		}
+	began := time.Now()
+	status, current := h.awaitStatus(began, settled)
+	if current {
+		h.Log.Add(journal.Event{Kind: journal.AllCurrent, Began: began})
+	} else {
+		h.Log.Add(journal.Event{Kind: journal.NotCurrent, Began: began, Text: status})
 	}
+	return current
 }
