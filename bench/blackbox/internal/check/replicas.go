@@ -13,7 +13,7 @@ const (
 	moving   = 2 * failover    // until every source gets them again
 	// zoneFailover replaces failover when a whole zone is lost.
 	zoneFailover = 5 * time.Second
-	// A shard with a crowd of sources has some that need not move, unless the victim had most of all sources.
+	// A shard with a crowd of sources has some that need not move, unless a victim led it or had most of all sources.
 	crowd = 12
 
 	// Erasing is twice the manual's "about 10 s".
@@ -26,12 +26,12 @@ const (
 
 // episode lasts from a fault that struck current replicas until the next such fault.
 type episode struct {
-	journal.Event
-	victims map[string]bool
-	whole   bool                     // all the victims are those of one zone, or of one change
-	current time.Time                // when all replicas were that again
-	silence time.Duration            // the longest of any shard with a crowd
-	waits   map[string]time.Duration // each stream's longest
+	journal.Event // its Number counts the victims' sources, and its Numbers are the shards that they led
+	victims       map[string]bool
+	whole         bool                     // all the victims are those of one zone, or of one change
+	current       time.Time                // when all replicas were that again
+	silence       time.Duration            // the longest of any shard with a crowd
+	waits         map[string]time.Duration // each stream's longest
 }
 
 func newEpisode(struck journal.Event, current time.Time) *episode {
@@ -87,7 +87,7 @@ func (v Verdict) replicas(events []journal.Event) {
 		switch last := all[len(all)-1]; {
 		case e.Kind == journal.Struck && last.current.Equal(never):
 			last.victims[e.Host], last.whole = true, last.whole && e.Text == last.Text
-			last.Number += e.Number
+			last.Number, last.Numbers = last.Number+e.Number, slices.Concat(last.Numbers, e.Numbers)
 		case e.Kind == journal.Struck:
 			all = append(all, newEpisode(e, never))
 		case e.Kind == journal.AllCurrent && last.current.Equal(never):
@@ -140,7 +140,7 @@ func (v Verdict) waits(events []journal.Event, all episodes) {
 		if heard[shard].After(began) {
 			began = heard[shard]
 		}
-		if fault := all.blame(span{began, e.Time}); fault != nil && sizes[shard] >= crowd {
+		if fault := all.blame(span{began, e.Time}); fault != nil && sizes[shard] >= crowd && !slices.Contains(fault.Numbers, uint64(shard)) {
 			fault.silence = max(fault.silence, e.Time.Sub(began))
 		}
 		heard[shard] = e.Time

@@ -19,6 +19,11 @@ func TestEachPlantedFaultOfAReplicaIsFound(t *testing.T) {
 	strike := func(host string, connections uint64) []Event {
 		return append(at(10, Event{Kind: Struck, Host: host, Number: connections}), at(40, Event{Kind: AllCurrent})...)
 	}
+	led := func(shard uint64) []Event {
+		events := strike("x", 1)
+		events[0].Numbers = []uint64{shard}
+		return events
+	}
 	change := func(name string) []Event {
 		return slices.Concat(at(10, Event{Kind: Struck, Host: "x", Text: name}), at(10, Event{Kind: Struck, Host: "z", Text: name}), at(40, Event{Kind: AllCurrent}))
 	}
@@ -46,6 +51,9 @@ func TestEachPlantedFaultOfAReplicaIsFound(t *testing.T) {
 		"a source moves late":                {[][]Event{strike("x", 1), otherGoesOn, send("a", 3, 10, 17)}, []Rule{SlowMove}},
 		"another machine's source waits":     {[][]Event{strike("x", 0), otherGoesOn, send("a", 3, 10, 15)}, []Rule{SlowFailover}},
 		"a shard is silent":                  {[][]Event{strike("x", 1), manySources, send("a", 3, 10, 14)}, []Rule{SlowFailover}},
+		"its sources were at its leader":     {[][]Event{led(0), manySources, probe("y", 10, 12), send("a", 3, 10, 14)}, nil},
+		"the victim led another shard":       {[][]Event{led(1), manySources, send("a", 3, 10, 14)}, []Rule{SlowFailover}},
+		"its new leader is late":             {[][]Event{led(0), manySources, probe("y", 10, 14), send("a", 3, 10, 14)}, []Rule{SlowFailover}},
 		"a shard's few sources all move":     {[][]Event{strike("x", 1), probe("y", 10, 12), probe("x", 10, 30), send("a", 3, 10, 14)}, nil},
 		"their shard takes no write":         {[][]Event{strike("x", 1), probe("y", 10, 14), send("a", 3, 10, 14)}, []Rule{SlowFailover}},
 		"nor where the victim had them all":  {[][]Event{strike("x", 2), probe("y", 10, 14)}, []Rule{SlowFailover}},

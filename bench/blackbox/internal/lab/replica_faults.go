@@ -139,17 +139,30 @@ func (p *Plan) tryReplicas(start time.Time) error {
 // preferLeader brings the first machine that leads a shard to the front.
 func preferLeader(machines []*Host) {
 	status, _ := machines[0].operate("status") // without one, any machine will do
-	first := max(0, slices.IndexFunc(machines, func(h *Host) bool { return strings.Contains(status, fmt.Sprint("led by ", h.IP, ":")) }))
+	first := max(0, slices.IndexFunc(machines, func(h *Host) bool { return h.shardsLed(status) != nil }))
 	machines[0], machines[first] = machines[first], machines[0]
 }
 
+// shardsLed reads those of a machine from a status.
+func (h *Host) shardsLed(status string) (shards []uint64) {
+	for line := range strings.Lines(status) {
+		var shard uint64
+		var leader string
+		if _, err := fmt.Sscanf(line, "shard %d led by %s", &shard, &leader); err == nil && strings.HasPrefix(leader, fmt.Sprint(h.IP, ":")) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
 func (t trial) play(machines []*Host) error {
+	status, _ := machines[0].operate("status") // without one, no shard is excused
 	for _, h := range machines[:min(t.victims, len(machines))] {
 		connections, err := h.connections()
 		if err != nil {
 			return err
 		}
-		h.Log.Add(journal.Event{Kind: journal.Struck, Text: t.name, Number: connections})
+		h.Log.Add(journal.Event{Kind: journal.Struck, Text: t.name, Number: connections, Numbers: h.shardsLed(status)})
 		defer h.Log.Add(journal.Event{Kind: journal.Mended, Text: t.name})
 	}
 	return t.inflict(machines)
