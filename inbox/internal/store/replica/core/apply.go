@@ -74,6 +74,7 @@ func (r *Replica) apply(entries []*pb.Entry) {
 	}
 	r.handed, r.incoming = mark, nil
 	r.inOrder(func() error { return r.state.apply(append(writes, mark.Write())) }, func() {
+		r.finishMove(mark.Index)
 		r.applied, r.state.due = mark, r.state.due || mark.Erase > r.applied.Erase
 		for _, p := range r.peers {
 			r.forward(p, writes)
@@ -94,6 +95,10 @@ func (m *Mark) pass(entry *pb.Entry) (writes []kv.Pair, err error) {
 		m.Erase = m.Index
 	case data[0]&kindMask == entryWrites:
 		writes, err = parseWrites(data[1:])
+	case data[0]&kindMask == entryMove: // see finishMove
+		if _, ok := parseMove(data); !ok {
+			err = errWrites
+		}
 	default:
 		err = errWrites
 	}

@@ -26,7 +26,8 @@ const (
 	kindRaft
 	kindPiece
 	kindReceipt
-	kindHeard // has only its stamp
+	kindHeard  // has only its stamp
+	kindRoster // answers a machine whose roster is an earlier one
 
 	frameHeader = 1 + 16 + 1
 )
@@ -66,7 +67,7 @@ var (
 // fixed returns where a frame's fixed part is kept.
 func (f *frame) fixed(fields *raftFields) any {
 	switch f.kind {
-	case kindGreeting:
+	case kindDial, kindGreeting, kindRoster:
 		return &f.greeting
 	case kindReport:
 		return &f.report
@@ -78,6 +79,11 @@ func (f *frame) fixed(fields *raftFields) any {
 		return &f.receipt
 	}
 	return &struct{}{}
+}
+
+// hasGreeting reports whether a frame says which store and roster its sender has.
+func (f *frame) hasGreeting() bool {
+	return f.kind == kindDial || f.kind == kindGreeting || f.kind == kindRoster
 }
 
 func (f *frame) hasLeaps() bool {

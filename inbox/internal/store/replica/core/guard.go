@@ -32,7 +32,7 @@ func (r *Replica) start(c Config) {
 	r.weighDoubt(c)
 	r.out, r.savedPartner = true, c.Partner
 	r.log.Token = raftlog.Token{Process: r.rand.Uint64() | 1}
-	if r.identify(); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs && r.doubt.Evidence == 0 {
+	if r.identify(); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs && r.doubt.Evidence == 0 && !r.log.Retired {
 		for i, p := range r.peers {
 			if p.passes = c.Passes[i]; p.id == c.Partner {
 				r.leftOut, r.offeredAt, r.paired, r.out = r.other(p), r.uptime(), true, false
@@ -88,7 +88,7 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 		r.join()
 	}
 	p.link, p.greeted, p.heardAt, p.end, p.givenUp = f.link, true, r.now, g.End, false
-	if !r.recovered() {
+	if r.log.Introduced = true; !r.recovered() {
 		p.floor = g.End
 	}
 	if r.renewPasses(); r.node == nil {
@@ -101,7 +101,10 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 	}
 	r.synced()
 	r.sendReport(p)
-	if deposed { // it stands at once, and despite the lease that it was given itself
+	if r.resumes && r.partner() == p.id && r.leader() == 0 {
+		deposed, r.heirIn = true, r.log.Term+1
+	}
+	if r.resumes = false; deposed { // it stands at once, and despite the lease that it was given itself
 		_ = r.node.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.id)})
 	}
 }

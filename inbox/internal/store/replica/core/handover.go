@@ -82,7 +82,7 @@ func (r *Replica) chooseHeir() {
 	}
 	var heir *peer
 	if r.leaving {
-		heir = cmp.Or(r.firstPeer(r.keepsUp), r.firstPeer(r.couldLead))
+		heir = r.anyHeir()
 	} else if a, b := r.peers[0], r.peers[1]; r.steadyFor >= second && r.cramped(r.free, a.report.Free, b.report.Free) {
 		heir, r.steadyFor = cmp.Or(r.firstPeer(r.isFit), r.firstPeer(r.keepsUp)), 0
 	} else if r.shouldGiveUp() {
@@ -96,6 +96,8 @@ func (r *Replica) chooseHeir() {
 		r.handOver = &handOver{heir: heir, beganAt: r.now}
 	}
 }
+
+func (r *Replica) anyHeir() *peer { return cmp.Or(r.firstPeer(r.keepsUp), r.firstPeer(r.couldLead)) }
 
 // cramped reports whether a disk with so much free would refuse what the other two could take.
 func (r *Replica) cramped(free, other, third int64) bool {

@@ -7,7 +7,7 @@ import "time"
 //
 // This file is how the third knows that it may have been left out. With each echo of its clock, a peer promises not to
 // do without it for some time from then. A replica whose lease has run out is *out*. It then counts for nothing until
-// both peers have answered anew, and their ends are its floors.
+// both peers have answered anew, and their ends are its floors. It also takes their terms, as at a start.
 
 const (
 	// A promise is for leastLease, which is about what a death costs. It is longer between machines whose round trips
@@ -25,6 +25,7 @@ type stamp struct {
 	Uptime, Echo time.Duration // the sender's, and the last that it has had from the recipient on this link, or 0
 	Lease        time.Duration // what it promises from the echo on, unless it leaves the recipient out
 	End          tip           // of the sender's log, of which the last entries may be unsynced
+	Term         uint64
 	stance
 }
 
@@ -35,6 +36,7 @@ type stance struct {
 	Counts  bool     // the sender is in, and has reached its floors
 	Old     Evidence // its disk is, and no peer has made up for that
 	Aside   bool     // it is out, and stays so until it says otherwise
+	Moving  uint8    // the seat of its log's unfinished move, or 0
 }
 
 // contact is what a replica knows of a peer's time. All but the stamp and its anchor outlast a link.
@@ -69,7 +71,7 @@ func (r *Replica) uptime() time.Duration {
 func (r *Replica) counts() bool { return !r.out && r.recovered() }
 
 func (r *Replica) stance() stance {
-	s := stance{Paired: r.paired, Counts: r.counts(), Aside: r.aside, Old: r.unmended()}
+	s := stance{Paired: r.paired, Counts: r.counts(), Aside: r.aside, Old: r.unmended(), Moving: uint8(r.moving())}
 	if r.leftOut != nil {
 		s.LeftOut = uint8(r.leftOut.id)
 	}
@@ -84,7 +86,7 @@ func (p *peer) lease() time.Duration {
 func (r *Replica) answers(p *peer) bool { return r.reaches(p, p.stamp.Lease) }
 
 func (r *Replica) stampFor(p *peer) stamp {
-	s := stamp{Uptime: r.uptime(), Echo: p.stamp.Uptime, Lease: p.lease(), End: r.log.tip(), stance: r.stance()}
+	s := stamp{Uptime: r.uptime(), Echo: p.stamp.Uptime, Lease: p.lease(), End: r.log.tip(), Term: r.log.Term, stance: r.stance()}
 	p.promised = max(p.promised, p.lastSign+s.Lease+s.Lease/driftParts)
 	if r.aside {
 		r.outAt = s.Uptime
@@ -167,6 +169,13 @@ func (r *Replica) comeIn() {
 			p.floor = p.end
 		}
 		p.givenUp = false
+	}
+	if term := max(a.stamp.Term, b.stamp.Term); term > r.log.Term { // the one that leads in it may yet go back
+		r.log.Term, r.log.Vote = term, r.id
+		if r.save(r.file.Append, nil); r.halted != nil {
+			return
+		}
+		r.join()
 	}
 	r.out = false
 	r.synced()

@@ -22,6 +22,8 @@ type greeting struct {
 	// Echo is the last pass that the sender holds from the recipient, and ThirdsPass from the third replica.
 	Echo, ThirdsPass         uint64
 	Bound, Recovered, Doubts bool
+	Roster                   Roster
+	Introduced               bool
 }
 
 // report is what a replica says of itself several times a second. No vote or commit rests on it.
@@ -64,6 +66,10 @@ type peer struct {
 	assent
 }
 
+func (r *Replica) newPeer(id ID, passes Passes) peer {
+	return peer{id: id, passes: passes, report: report{Commit: r.log.Cut.Index, Free: UnknownFree}, contact: contact{echo: r.uptime(), lastSign: r.uptime()}}
+}
+
 func (r *Replica) peer(id ID) *peer {
 	if r.peers[0].id == id {
 		return r.peers[0]
@@ -103,21 +109,26 @@ func (r *Replica) reopenBoth() {
 // tickLink repeats this side's part of opening a link.
 func (r *Replica) tickLink(p *peer) {
 	switch {
-	case p.greeted || r.halted != nil:
+	case p.greeted || r.halted != nil || r.log.Retired:
 	case r.dials(p):
-		r.world.Send(r.machineOf(p), Control, frame{kind: kindDial, link: p.link}.encode())
+		r.world.Send(r.machineOf(p), Control, frame{kind: kindDial, link: p.link, greeting: r.greeting()}.encode())
 	default:
 		r.greet(p, p.link)
 	}
 }
 
-func (r *Replica) greet(p *peer, link linkID) {
-	past := r.log.history()
-	mine := greeting{
-		Term: r.log.Term, End: past.end, Commit: past.commit, Origin: r.log.Origin, Founders: r.log.Founders, Echo: p.passes.Held, ThirdsPass: r.other(p).passes.Held,
-		Bound: r.holding().bound, Recovered: r.recovered(), Doubts: r.doubt.Evidence != 0,
+// greeting has all but the passes.
+func (r *Replica) greeting() greeting {
+	return greeting{
+		Term: r.log.Term, End: r.log.tip(), Commit: r.log.tipAt(r.log.Commit), Origin: r.log.Origin, Founders: r.log.Founders,
+		Bound: r.holding().bound, Recovered: r.recovered(), Doubts: r.doubt.Evidence != 0, Roster: r.log.Roster, Introduced: r.isIntroduced(),
 	}
-	r.world.Send(r.machineOf(p), Control, frame{kind: kindGreeting, link: link, greeting: mine, leaps: past.leaps}.encode())
+}
+
+func (r *Replica) greet(p *peer, link linkID) {
+	mine := r.greeting()
+	mine.Echo, mine.ThirdsPass = p.passes.Held, r.other(p).passes.Held
+	r.world.Send(r.machineOf(p), Control, frame{kind: kindGreeting, link: link, greeting: mine, leaps: r.log.history().leaps}.encode())
 }
 
 func (r *Replica) send(p *peer, class Class, f frame) {
@@ -159,11 +170,13 @@ func (r *Replica) leader() ID {
 func (r *Replica) Receive(sender Machine, encoded []byte) {
 	defer r.haltOnPanic()
 	f, err := parseFrame(encoded)
-	from := r.log.Roster.SeatOf(sender)
-	p := r.peer(from)
-	if err != nil || p.id != from || r.halted != nil || r.stopping {
+	if err != nil || r.halted != nil || r.stopping {
+		return
+	} else if !r.sharesRoster(sender, f) {
 		return
 	}
+	from := r.log.Roster.SeatOf(sender)
+	p := r.peer(from)
 	// Its ends may be on different links after a second process has spoken for one, and a replica may be bound after its greeting.
 	if p.greeted && (f.link != p.link && r.silent(p) || r.holding().excludes(p.holds) || r.hasLeaptSince(p)) {
 		r.Flush()

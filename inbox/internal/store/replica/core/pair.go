@@ -69,6 +69,7 @@ func (r *Replica) leaveOut(third *peer) {
 	if third == nil {
 		r.stalledAt = r.now
 	}
+	r.peers[0].heardInPair, r.peers[1].heardInPair = raftlog.Position{}, raftlog.Position{} // the peer may have gone back since
 	r.leftOut, r.offeredAt, r.paired = third, r.uptime(), false
 	r.savePair()
 }
@@ -123,13 +124,15 @@ func (r *Replica) stepsAside() bool {
 	a, b := r.peers[0], r.peers[1]
 	answers := func(p *peer) bool { return r.answers(p) || p.isAbsent() }
 	serves := func(p *peer) bool { return r.reaches(p, lately) && p.stamp.Counts }
-	switch {
+	switch leaver := r.dueToMove(); {
 	case r.node == nil || r.isHeld():
 		return true
 	case r.out && (!answers(a) || !answers(b)): // a leader may only have been held up
 		return !r.leads() || r.clock-r.outAt > lately
 	case r.leads() || r.paired:
 		return false
+	case leaver != 0:
+		return leaver == r.id
 	case r.isCutFrom(a) || r.isCutFrom(b):
 		return true
 	case !r.out && (!serves(a) || !serves(b)):
@@ -159,7 +162,7 @@ func (r *Replica) excuses(p *peer) bool {
 	if !r.other(p).stamp.Counts { // one of the two must stay
 		return false
 	}
-	return (waits && r.now-r.stalledAt >= stallTicks || behind && (waits || r.leftOut == p)) && r.leads()
+	return r.move != nil && r.move.seat == p.id || (waits && r.now-r.stalledAt >= stallTicks || behind && (waits || r.leftOut == p)) && r.leads()
 }
 
 // noteHeard takes the end of a peer's log, and lets Raft have what it allows.

@@ -1,10 +1,18 @@
 package core
 
 import (
-	"errors"
+	"slices"
 
 	"lanternpost/inbox/internal/store/replica/raftlog"
 )
+
+// Raft knows only three IDs, the seats. A roster says which machine has each, and a move gives one to another machine:
+// see move.go for M1 and M2. lab/movemodel shows what fails without each rule, and journal/moving-seats.md has the reasons.
+//
+//	M3. Only equal rosters link. A replica takes any later roster of its store, from its log, a peer or gossip, and syncs it.
+//	M4. It then drops both links, ceases to lead and forgets its greetings. It goes out, unless its partner has stayed too.
+//	    The newcomer starts as an empty disk does, and has no link until the two stayers have had one under that roster.
+//	M5. A replica that has lost its seat retires for good. It only tells others of its roster, until it may be erased.
 
 // These are kept with the log.
 type (
@@ -25,33 +33,11 @@ type Notice struct {
 	Leaps    [4]leap // the latest, which show a retired replica whether it has commits that were given up
 }
 
-// Supersedes reports whether a notice is about the same store as another, and says more.
-func (n Notice) Supersedes(old Notice) bool {
-	later := n.Roster.Version() > old.Roster.Version() || n.Roster == old.Roster && n.Settled && !old.Settled
-	return later && !n.holding().excludes(old.holding())
-}
-
-func (n Notice) holding() holding {
-	return holding{origin: n.Origin, founders: n.Founders, bound: true}
-}
-
-// ErrNotNow refuses a move that may be asked for again later.
-var ErrNotNow = errors.New("the shard cannot move that seat now")
-
-// Notice returns what this replica can tell other machines. It has none until it holds something that was committed.
-func (r *Replica) Notice() (_ Notice, ok bool) {
-	return Notice{Roster: r.log.Roster, Origin: r.log.Origin, Founders: r.log.Founders}, r.holding().bound
-}
-
-// Hear takes a notice from any machine, and ignores one that is old or about another store.
-func (r *Replica) Hear(Notice) {}
-
-// Move gives a seat to a machine that has none. The caller must have heard from that machine lately.
-// It succeeds once this replica has taken the new roster. After ErrDeposed the move may yet happen.
-func (r *Replica) Move(term uint64, _ ID, _ Machine, done func(error)) {
-	if r.admits(term, done) {
-		done(ErrNotNow)
-	}
+// seating is what a replica knows of its roster, apart from what its log keeps.
+type seating struct {
+	self              Machine
+	settled, erasable bool
+	resumes           bool // it has led a move, and stands again as soon as it has a link
 }
 
 // RosterOf returns the roster with which a replica starts, and whether that replica has lost its seat.
@@ -63,4 +49,119 @@ func RosterOf(saved raftlog.Record, known Roster) (_ Roster, retired bool) {
 	return saved.Roster, saved.Retired
 }
 
+// seatingOf is part of a start.
+func seatingOf(c Config) raftlog.Seating {
+	roster, retired := RosterOf(c.Saved, c.Roster)
+	return raftlog.Seating{Roster: roster, Retired: retired || roster.SeatOf(c.Self) == 0, Introduced: c.Saved.Introduced && roster == c.Saved.Roster}
+}
+
 func (r *Replica) machineOf(p *peer) Machine { return r.log.Roster[p.id-1].Machine }
+
+// Notice returns what this replica can tell other machines. It has none until it holds something that was committed.
+func (r *Replica) Notice() (_ Notice, ok bool) {
+	n := Notice{Roster: r.log.Roster, Settled: r.settled, Origin: r.log.Origin, Founders: r.log.Founders}
+	leaps := r.log.history().leaps
+	copy(n.Leaps[:], leaps[max(0, len(leaps)-len(n.Leaps)):])
+	return n, r.holding().bound && r.halted == nil && !r.log.Retired
+}
+
+// Hear takes a notice from any machine, and ignores one that is old or about another store.
+func (r *Replica) Hear(n Notice) {
+	defer r.haltOnPanic()
+	store := holding{origin: n.Origin, founders: n.Founders, bound: true}
+	if r.learnRoster(n.Roster, store); n.Roster != r.log.Roster || r.holding().excludes(store) || r.halted != nil {
+		return
+	} else if !r.log.Retired {
+		r.settled = r.settled || n.Settled
+	} else if r.log.history().straysFrom(slices.DeleteFunc(n.Leaps[:], func(l leap) bool { return l.Term == 0 })) {
+		r.halt(ErrStray)
+	} else if n.Settled || n.Roster.SeatOf(r.self) != 0 { // a machine is given a seat only by two that have everything
+		r.erasable = true
+	}
+}
+
+// learnRoster is M3. Only an empty replica believes one that is not bound.
+func (r *Replica) learnRoster(told Roster, store holding) {
+	own := r.holding()
+	if told.Version() > r.log.Roster.Version() && told.IsValid() && (store.bound || !own.bound) && !own.excludes(store) && !r.stopping {
+		r.takeRoster(told)
+	}
+}
+
+// sharesRoster reads what a frame shows of its sender's roster, and reports whether the rest of it may be used.
+// That is also so for a peer of another store, which is then refused as such.
+func (r *Replica) sharesRoster(sender Machine, f frame) bool {
+	g := f.greeting
+	if f.hasGreeting() {
+		r.learnRoster(g.Roster, g.holding(nil))
+	}
+	seat := r.log.Roster.SeatOf(sender)
+	isPeer := seat != 0 && seat != r.id && !r.log.Retired
+	switch {
+	case r.halted != nil:
+		return false
+	case f.hasGreeting() && g.Roster.Version() < r.log.Roster.Version(), f.kind == kindReport && !isPeer:
+		r.world.Send(sender, Control, frame{kind: kindRoster, greeting: r.greeting()}.encode())
+	}
+	if !f.hasGreeting() || !isPeer || f.kind == kindRoster {
+		return isPeer && f.kind != kindRoster
+	} else if g.Roster != r.log.Roster {
+		return r.holding().excludes(g.holding(nil))
+	}
+	p := r.peer(seat)
+	if r.log.Introduced = r.log.Introduced || g.Introduced; !r.isIntroduced() && (r.isNewcomer(r.id) || r.isNewcomer(seat)) {
+		p.heardAt = r.now
+		return false
+	}
+	return true
+}
+
+func (r *Replica) isNewcomer(seat ID) bool {
+	since := r.log.Roster[seat-1].Since
+	return since > 0 && since == r.log.Roster.Version()
+}
+
+// isIntroduced is the end of M4. Once both stayers have had a roster at one time, neither can recover under an earlier one.
+func (r *Replica) isIntroduced() bool {
+	return r.log.Introduced || slices.ContainsFunc(r.peers[:], func(p *peer) bool { return p.isAbsent() && !r.isNewcomer(p.id) })
+}
+
+// takeRoster is M4 and M5. Nothing that has begun under the earlier roster may go on after it.
+func (r *Replica) takeRoster(next Roster) {
+	if r.Flush(); r.halted != nil {
+		return
+	}
+	stays := func(seat ID) bool { return next[seat-1] == r.log.Roster[seat-1] }
+	retires, waits, asked := r.log.Retired || !stays(r.id), r.node == nil, r.takeRequestFor(next)
+	if partner := r.partner(); retires || partner == 0 || !stays(partner) {
+		r.goOut()
+	}
+	r.resumes, r.settled = r.leads() && r.paired, false
+	for _, p := range r.peers {
+		if r.dropLink(p); !stays(p.id) {
+			*p = r.newPeer(p.id, p.passes)
+			p.heardAt, p.report.Commit = r.now-silentTicks-1, 0
+		}
+		p.givenUp, p.foreign, p.report.Phase = false, false, Unreachable
+	}
+	r.log.Seating = raftlog.Seating{Roster: next, Retired: retires}
+	if r.save(r.file.Append, nil); r.halted != nil {
+		asked(ErrDeposed)
+		return
+	}
+	defer asked(nil)
+	if r.stopping {
+		return
+	} else if retires || waits {
+		r.wait()
+	} else if r.join(); r.paired {
+		r.waitToStand(electionTicks)
+	}
+	r.reopenBoth()
+}
+
+// noteSettled follows each tick.
+func (r *Replica) noteSettled() {
+	lags := func(p *peer) bool { return !p.stamp.Counts || p.report.Phase != Current || r.silent(p) }
+	r.settled = r.settled || r.view.Leader != 0 && r.phase() == Current && !slices.ContainsFunc(r.peers[:], lags)
+}

@@ -37,6 +37,7 @@ type service struct {
 	rounds   uint64
 	reclaims []request
 	handOver *handOver
+	move     *move
 }
 
 // review announces any change of view, and ends the requests of a leader that has been deposed.
@@ -57,6 +58,9 @@ func (r *Replica) review() {
 	ended := slices.Concat(r.reads, r.reclaims)
 	if r.commit != nil {
 		ended = append(ended, *r.commit)
+	}
+	if r.move != nil {
+		ended = append(ended, r.move.request)
 	}
 	r.service = service{view: view, since: r.now, inherited: r.applied.Deleted, rounds: r.rounds}
 	r.world.Show(view)
@@ -118,8 +122,11 @@ func (r *Replica) submit() bool {
 		r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.rounds))
 	case r.handOver != nil:
 		return r.askHeir()
-	case r.log.Commit < r.log.last(): // see forks.go
+	case r.log.Commit < r.log.last() || r.moving() != 0: // see forks.go
 		return false
+	case r.mayProposeMove():
+		r.move.number = next
+		r.propose(encodeMove(r.move.next))
 	case r.entry != nil && !r.logIsFull():
 		r.commit.number = next
 		r.propose(r.entry)

@@ -21,10 +21,11 @@ type record struct {
 	digests  map[uint64]uint64 // of the state, by index
 	tips     map[raftlog.Position]tip
 	leaders  map[uint64]*raft.RawNode
+	rosters  []Roster // by version
 }
 
 func newRecord() record {
-	return record{parents: []int{0}, digests: map[uint64]uint64{}, tips: map[raftlog.Position]tip{}, leaders: map[uint64]*raft.RawNode{}}
+	return record{rosters: []Roster{firstRoster}, parents: []int{0}, digests: map[uint64]uint64{}, tips: map[raftlog.Position]tip{}, leaders: map[uint64]*raft.RawNode{}}
 }
 
 var versionKey = []byte("m")
@@ -165,7 +166,7 @@ func (m *machine) reclaim(done func(error)) {
 // load keeps every machine asked, about so often.
 func (s *sim) load(gap time.Duration) {
 	s.gap = gap
-	for _, m := range s.machines {
+	for _, m := range s.all {
 		if s.chance(0.7) {
 			m.transact(s.randomWrites()...)
 		} else {
@@ -195,7 +196,7 @@ func (s *sim) commit(limit time.Duration, writes ...kv.Pair) bool {
 // allHave reports whether every running replica has recovered, and applied a version.
 func (s *sim) allHave(version int) bool {
 	for _, m := range s.machines {
-		if m.process != nil && (!m.recovered() || !s.follows(versionIn(m.replica.state.State.(*memory)), version)) {
+		if m.process != nil && (!m.recovered() || m.replica.log.Roster != s.roster || !s.follows(versionIn(m.replica.state.State.(*memory)), version)) {
 			return false
 		}
 	}
@@ -216,7 +217,7 @@ var secretKey, secret = []byte("secret"), []byte("the source is the minister's d
 
 // erased reports whether the secret is on no running machine's disk.
 func (s *sim) erased() bool {
-	for _, m := range s.machines {
+	for _, m := range s.all {
 		if m.process != nil && m.disk.holds(secret) {
 			return false
 		}

@@ -24,7 +24,8 @@ type disk struct {
 	names, syncedNames map[string]*file
 	state              *memory
 	doubt              Doubt
-	strays             bool // so its replica may halt
+	notice             Notice // the machine's
+	strays             bool   // so its replica may halt
 	// fuse counts down the operations before a crash, if it is above 0. After that, all fail.
 	fuse  int
 	blown bool
@@ -56,7 +57,7 @@ func (d *disk) image(dice *rand.Rand) *disk {
 		content := names[name].torn(dice)
 		left.names[name] = &file{disk: left, content: content, synced: bytes.Clone(content)}
 	}
-	left.syncedNames, left.doubt = maps.Clone(left.names), d.doubt
+	left.syncedNames, left.doubt, left.notice = maps.Clone(left.names), d.doubt, d.notice
 	if dice == nil {
 		return left
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -12,10 +13,10 @@ import (
 type storm struct {
 	*sim
 	over    bool
-	spared  bool // no disk goes bad
-	bad     [3]bool
-	lull    time.Duration // is added to the time between faults
-	backups [3][]*disk
+	spared  bool               // no disk goes bad
+	bad     [mostMachines]bool // by number
+	lull    time.Duration      // is added to the time between faults
+	backups [mostMachines][]*disk
 	// wentBack is the last that did so with its memory, before nextVersion was made.
 	wentBack    *machine
 	nextVersion int
@@ -27,12 +28,12 @@ func pick[T any](s *sim, choices ...T) T { return choices[s.dice.IntN(len(choice
 func play(seed uint64, m mutant, additions ...func(*storm)) *sim {
 	grown := seed%4 == 0
 	s := newSim(seed, grown, m)
-	w := &storm{sim: s, bad: [3]bool{false, grown, grown}}
+	w := &storm{sim: s, bad: [mostMachines]bool{false, grown, grown}}
 	for _, add := range additions {
 		add(w)
 	}
 	s.weather = weather{pick(s, 0, 0.01, 0.2), pick(s, 0, 0.02, 0.2), pick(s, 0, 0.02, 0.2), pick(s, 0, 0, 0.01)}
-	for i, m := range s.machines {
+	for i, m := range s.all {
 		w.backups[i] = []*disk{newDisk()}
 		m.syncTime = pick(s, 0, 0, time.Millisecond, 30*time.Millisecond)
 		m.onCrash = func() { w.crash(m) }
@@ -46,7 +47,7 @@ func play(seed uint64, m mutant, additions ...func(*storm)) *sim {
 	s.gap = time.Second
 	s.pass(11 * time.Second) // for the last late frames
 	s.settle(kv.Pair{Key: secretKey, Value: secret})
-	s.expect(s.await(10*time.Second, s.isWhole), "a replica stays out")
+	s.expect(s.await(10*time.Second, s.isAtRest), "a replica stays out, or a retired one stays")
 	s.checkErasing(time.Second)
 	for _, m := range s.machines {
 		if grown && s.failure == nil && m.replica.state.State.(*memory).rows["lone"] == nil {
@@ -97,8 +98,8 @@ func (w *storm) leave(m *machine) {
 
 func (w *storm) calm() {
 	w.over, w.weather, w.onSend = true, weather{}, nil
-	for _, m := range w.machines {
-		m.cutUntil, m.pausedUntil, m.stuckUntil, m.syncTime, m.disk.fuse = [3]time.Duration{}, 0, 0, 0, 0
+	for _, m := range w.all {
+		m.cutUntil, m.pausedUntil, m.stuckUntil, m.syncTime, m.disk.fuse = [mostMachines]time.Duration{}, 0, 0, 0, 0
 		if m.process == nil || m.replica.leaving {
 			m.start()
 		}
@@ -112,7 +113,7 @@ func (w *storm) while() time.Duration {
 func (w *storm) strike(gap time.Duration) {
 	w.after(w.upTo(2*gap), func() {
 		if !w.over {
-			w.fault(pick(w.sim, w.machines[:]...))
+			w.fault(pick(w.sim, slices.Concat(w.machines[:], w.all[3:])...))
 			w.strike(gap)
 		}
 	})
@@ -147,9 +148,9 @@ func (w *storm) fault(m *machine) {
 	case 5, 6:
 		w.isolate(m, pick(w.sim, a, b), 2*w.while())
 	case 7:
-		m.cutUntil[pick(w.sim, a, b).id-1] = w.now + w.while()
+		m.cutUntil[pick(w.sim, a, b).number-1] = w.now + w.while()
 	case 8, 9:
-		w.backups[m.id-1] = append(w.backups[m.id-1], m.disk.image(w.dice))
+		w.backups[m.number-1] = append(w.backups[m.number-1], m.disk.image(w.dice))
 	case 10:
 		if leader := w.leader(); leader != nil {
 			leader.reclaim(func(error) {})
@@ -165,7 +166,7 @@ func (w *storm) fault(m *machine) {
 	case 12:
 		w.twoLeaders()
 	default:
-		backups := w.backups[m.id-1]
+		backups := w.backups[m.number-1]
 		w.restore(m, pick(w.sim, backups[len(backups)-1], pick(w.sim, backups...)))
 	}
 }
@@ -197,8 +198,10 @@ func (w *storm) twoLeaders() {
 	old.pausedUntil = w.now + 2*time.Second
 	old.cutOff(4 * time.Second)
 	w.when(func() bool { return w.leader() == a || w.leader() == b }, func() {
-		next := w.leader()
-		third := w.machines[5-old.id-next.id]
+		next, third := a, b
+		if w.leader() == b {
+			next, third = b, a
+		}
 		w.restore(third, images[third])
 		w.when(func() bool { return third.process != nil && third.replica.peer(next.id).met }, func() {
 			w.isolate(third, next, 2*time.Second)
@@ -208,9 +211,9 @@ func (w *storm) twoLeaders() {
 }
 
 func (w *storm) noteRecoveries() {
-	for i, m := range w.machines {
+	for i, m := range w.all {
 		if m != w.wentBack {
-			w.bad[i] = w.bad[i] && !m.recovered()
+			w.bad[i] = w.bad[i] && !m.recovered() && !m.isHarmless()
 		} else if w.latest >= w.nextVersion && w.isWhole() && w.allHave(w.latest) {
 			w.bad[i], w.wentBack = false, nil
 		}
@@ -237,14 +240,15 @@ func (w *storm) restart(m *machine) {
 
 // restore brings a machine back with an old or empty disk, with or without a reboot.
 func (w *storm) restore(m *machine, backup *disk) {
-	a, b := m.others()
-	if w.noteRecoveries(); w.spared || w.wentBack != nil || w.bad[a.id-1] || w.bad[b.id-1] {
+	w.noteRecoveries()
+	others, free := w.bad, m.wasLeaverOn(backup)
+	if others[m.number-1] = false; w.spared || w.wentBack == m || others != [mostMachines]bool{} && !free {
 		return
 	}
 	if m.kill(); w.chance(0.5) {
 		m.cutPower()
 	}
-	m.disk, w.bad[m.id-1] = backup.image(w.dice), true
+	m.disk, w.bad[m.number-1] = backup.image(w.dice), !free
 	w.badDisks++
 	w.counts["bad disk"]++
 	w.restart(m)

@@ -94,7 +94,7 @@ func (m *machine) freezeNow() (thaw func(uptimeToo bool)) {
 		if uptimeToo || m.Uptime() < uptime {
 			m.bootedAt = bootedAt
 		}
-		m.reached = reached
+		m.reached, m.idle = reached, false
 		m.lives++
 		m.spent, m.pausedUntil, d.fuse, p.busy = m.delivered, 0, 0, p.replica.commit != nil
 		s.badDisks++
@@ -135,11 +135,11 @@ func (w *storm) goingBack() {
 }
 
 func (w *storm) goBack(m *machine, thaw func(bool)) {
-	if w.noteRecoveries(); w.over || w.bad != [3]bool{} {
+	if w.noteRecoveries(); w.over || w.bad != [mostMachines]bool{} {
 		return
 	}
 	thaw(w.chance(0.5))
-	w.bad[m.id-1], w.wentBack, w.nextVersion = true, m, len(w.parents)
+	w.bad[m.number-1], w.wentBack, w.nextVersion = true, m, len(w.parents)
 	w.counts["going back"]++
 	m.transact()
 	m.transact(w.randomWrites()...)
@@ -156,7 +156,7 @@ func (w *storm) goBack(m *machine, thaw func(bool)) {
 // isWhole reports whether all three count, and none does without another.
 func (s *sim) isWhole() bool {
 	for _, m := range s.machines {
-		if m.process == nil || !m.replica.counts() || m.replica.leftOut != nil {
+		if m.process == nil || !m.replica.counts() || m.replica.log.Roster != s.roster || m.replica.leftOut != nil {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"container/heap"
 	"errors"
 	"fmt"
@@ -40,13 +41,19 @@ func (a *agenda) Pop() any {
 // weather is in chances for each frame, or for each job.
 type weather struct{ lose, repeat, late, slowJob float64 }
 
-// sim is three machines and a network, in virtual time. All its chance comes from one seed.
+// mostMachines is three, and those that seats can move to.
+const mostMachines = 5
+
+// sim is some machines and a network, in virtual time. All its chance comes from one seed.
 type sim struct {
 	dice         *rand.Rand
 	now          time.Duration
 	agenda       agenda
 	events       int
-	machines     [3]*machine
+	machines     [3]*machine // by seat, in the latest roster
+	all          []*machine  // by number, from 1
+	roster       Roster
+	gossipGap    time.Duration
 	weather      weather
 	gap          time.Duration // between transactions
 	waitsToBegin bool          // or else each start has the operator's leave
@@ -54,6 +61,7 @@ type sim struct {
 	trace        hash.Hash64   // of every frame and its time
 	failure      error
 	mutant       mutant
+	onStep       func(*machine)
 	onSend       func(from *machine, f frame)
 	record
 	counts map[string]int
@@ -61,7 +69,9 @@ type sim struct {
 
 type machine struct {
 	sim     *sim
-	id      ID
+	number  Machine
+	id      ID   // its seat, or the last that it had
+	idle    bool // it runs, and has no replica
 	disk    *disk
 	token   raftlog.Token
 	passes  [2]Passes
@@ -69,15 +79,15 @@ type machine struct {
 	partner ID
 	lives   int // how often it has gone back with its memory
 	// No network repeats what a machine has read before it went back. These are times of sending, by sender.
-	delivered, spent [3]time.Duration
+	delivered, spent [mostMachines]time.Duration
 	bootedAt         time.Duration // as its uptime has it
 	*process
 	pausedUntil time.Duration
 	syncTime    time.Duration
-	lag         time.Duration    // of each frame, to it or from it
-	stuckUntil  time.Duration    // its state does not answer
-	cutUntil    [3]time.Duration // what it sends to each
-	onCrash     func()           // for when its disk's fuse blows
+	lag         time.Duration               // of each frame, to it or from it
+	stuckUntil  time.Duration               // its state does not answer
+	cutUntil    [mostMachines]time.Duration // what it sends to each
+	onCrash     func()                      // for when its disk's fuse blows
 
 	byteTime      time.Duration // of entries and pieces on their way to it
 	lineBusyUntil [Classes]time.Duration
@@ -102,8 +112,9 @@ type process struct {
 func newSim(seed uint64, grown bool, m mutant) *sim {
 	s := &sim{dice: rand.New(rand.NewPCG(seed, 0)), trace: fnv.New64(), mutant: m, record: newRecord(), counts: map[string]int{}}
 	for i := range s.machines {
-		s.machines[i] = &machine{sim: s, id: ID(i + 1), disk: newDisk(), bootedAt: -time.Hour << i}
+		s.machines[i] = s.addMachine()
 	}
+	s.roster = firstRoster
 	if grown {
 		s.machines[0].disk = convertedDisk(7)
 	}
@@ -111,6 +122,14 @@ func newSim(seed uint64, grown bool, m mutant) *sim {
 		m.start()
 	}
 	return s
+}
+
+var firstRoster = raftlog.FirstRoster(1, 2, 3)
+
+func (s *sim) addMachine() *machine {
+	m := &machine{sim: s, number: Machine(len(s.all) + 1), id: ID(len(s.all)%3 + 1), disk: newDisk(), bootedAt: -time.Hour << len(s.all)}
+	s.all = append(s.all, m)
+	return m
 }
 
 func convertedDisk(origin uint64) *disk {
@@ -130,13 +149,13 @@ func (s *sim) fail(format string, args ...any) {
 }
 
 func (s *sim) describe() (text string) {
-	for _, m := range s.machines {
+	for _, m := range s.all {
 		if m.process == nil || m.replica == nil {
 			continue
 		}
 		r := m.replica
-		text += fmt.Sprintf("\n%d: %v, term %d, leader %d, commit %d, end %v, %+v, out %t, floors %v %v",
-			m.id, r.phase(), r.log.Term, r.leader(), r.log.Commit, r.log.tip(), r.stance(), r.out, r.peers[0].floor, r.peers[1].floor)
+		text += fmt.Sprintf("\n%d: %v, roster %v, term %d, leader %d, commit %d, end %v, %+v, out %t, floors %v %v",
+			m.number, r.phase(), r.log.Roster, r.log.Term, r.leader(), r.log.Commit, r.log.tip(), r.stance(), r.out, r.peers[0].floor, r.peers[1].floor)
 	}
 	return text
 }
@@ -170,13 +189,18 @@ func (s *sim) pass(d time.Duration) { s.await(d, func() bool { return false }) }
 func (m *machine) start() {
 	s, d, p := m.sim, m.disk, &process{machine: m, syncs: m.disk.syncs}
 	m.process, m.pausedUntil, d.fuse, d.blown = nil, 0, 0, false
-	log := raftlog.New(d, "")
+	log, known := raftlog.New(d, ""), cmp.Or(d.notice.Roster, firstRoster)
 	saved, err := raftlog.Read(d, "")
+	if roster, retired := RosterOf(saved, known); roster.SeatOf(m.number) == 0 && !retired {
+		m.idle = true
+		return
+	}
+	m.idle = false
 	if errors.Is(err, fs.ErrNotExist) && len(d.state.rows) == 0 {
 		err = log.Replace(saved)
 	}
 	if d.state.marked = s.compare; err == nil {
-		p.replica, err = New(Config{Self: m.id, Roster: raftlog.FirstRoster(1, 2, 3), Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner, Reached: m.reached, Doubt: d.doubt})
+		p.replica, err = New(Config{Self: m.number, Roster: known, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner, Reached: m.reached, Doubt: d.doubt})
 	}
 	if err != nil {
 		s.fail("replica %d does not start: %v", m.id, err)
@@ -188,13 +212,15 @@ func (m *machine) start() {
 	if !s.waitsToBegin {
 		p.replica.Begin()
 	}
+	p.replica.Hear(d.notice)
 	p.tick()
 }
 
-func (m *machine) kill() { m.process = nil }
+func (m *machine) kill() { m.process, m.idle = nil, false }
 
 func (m *machine) cutPower() {
-	m.process, m.disk, m.token = nil, m.disk.image(m.sim.dice), raftlog.Token{}
+	m.kill()
+	m.disk, m.token = m.disk.image(m.sim.dice), raftlog.Token{}
 	m.bootedAt = m.sim.now - time.Second
 }
 
@@ -229,7 +255,9 @@ func (p *process) later(d time.Duration, do func()) {
 		}
 		m.pausedUntil, p.syncs = s.now+p.blocked(), m.disk.syncs
 		s.mutant.meddle(p.replica)
-		s.inspect(m)
+		if s.inspect(m); s.onStep != nil {
+			s.onStep(m)
+		}
 	})
 }
 
@@ -238,7 +266,7 @@ func (p *process) blocked() time.Duration {
 	return time.Duration(p.machine.disk.syncs-p.syncs) * p.machine.syncTime
 }
 
-func (p *process) Send(to ID, class Class, encoded []byte) {
+func (p *process) Send(to Machine, class Class, encoded []byte) {
 	from, s := p.machine, p.machine.sim
 	fmt.Fprint(s.trace, int64(s.now), to)
 	s.trace.Write(encoded)
@@ -250,7 +278,7 @@ func (p *process) Send(to ID, class Class, encoded []byte) {
 		s.onSend(from, f)
 	}
 	var queueing time.Duration
-	if m := s.machines[to-1]; m.byteTime > 0 && class != Control {
+	if m := s.all[to-1]; m.byteTime > 0 && class != Control {
 		m.lineBusyUntil[class] = max(m.lineBusyUntil[class], s.now) + time.Duration(len(encoded))*m.byteTime
 		queueing = m.lineBusyUntil[class] - s.now
 	}
@@ -262,20 +290,20 @@ func (p *process) Send(to ID, class Class, encoded []byte) {
 		if s.chance(s.weather.lose) || s.now < from.cutUntil[to-1] {
 			continue
 		}
-		m, sentAt := s.machines[to-1], s.now
+		m, sentAt := s.all[to-1], s.now
 		s.after(p.blocked()+queueing+delay+from.lag+m.lag, func() {
-			if q := m.process; q != nil && sentAt >= m.spent[from.id-1] {
+			if q := m.process; q != nil && sentAt >= m.spent[from.number-1] {
 				q.later(0, func() {
-					m.delivered[from.id-1] = max(m.delivered[from.id-1], sentAt+1)
-					q.replica.Receive(from.id, s.mutant.garble(q.replica, from.id, encoded))
+					m.delivered[from.number-1] = max(m.delivered[from.number-1], sentAt+1)
+					q.replica.Receive(from.number, s.mutant.garble(q.replica, from.id, encoded))
 				})
 			}
 		})
 	}
 }
 
-func (p *process) IsSending(to ID, class Class) bool {
-	return p.machine.sim.now < p.machine.sim.machines[to-1].lineBusyUntil[class]
+func (p *process) IsSending(to Machine, class Class) bool {
+	return p.machine.sim.now < p.machine.sim.all[to-1].lineBusyUntil[class]
 }
 
 func (p *process) jobTime() time.Duration {
@@ -358,7 +386,10 @@ func (s *sim) countPiece(f frame) {
 	}
 }
 
-func (p *process) Show(view View) { p.shown = view }
+func (p *process) Show(view View) {
+	p.shown = view
+	p.machine.sim.noteRoster(view.Roster)
+}
 
 // leader returns the machine that serves in the latest term, if any does.
 func (s *sim) leader() (found *machine) {
@@ -372,15 +403,15 @@ func (s *sim) leader() (found *machine) {
 
 // isolate cuts two machines apart, both ways.
 func (s *sim) isolate(a, b *machine, d time.Duration) {
-	a.cutUntil[b.id-1], b.cutUntil[a.id-1] = s.now+d, s.now+d
+	a.cutUntil[b.number-1], b.cutUntil[a.number-1] = s.now+d, s.now+d
 }
 
 func (m *machine) others() (a, b *machine) { return m.sim.machines[m.id%3], m.sim.machines[(m.id+1)%3] }
 
 func (m *machine) cutOff(d time.Duration) {
-	a, b := m.others()
-	m.sim.isolate(m, a, d)
-	m.sim.isolate(m, b, d)
+	for _, other := range m.sim.all {
+		m.sim.isolate(m, other, d)
+	}
 }
 
 func (m *machine) recovered() bool { return m.process != nil && m.replica.recovered() }

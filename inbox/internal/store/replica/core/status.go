@@ -61,6 +61,8 @@ func (r *Replica) phase() Phase {
 	switch {
 	case r.halted != nil || r.stopping:
 		return Halted
+	case r.log.Retired:
+		return Retired
 	case r.node == nil:
 		return Waiting
 	case r.incoming != nil:
@@ -78,7 +80,7 @@ func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
 	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && r.counts() && r.view.Leader == 0 && r.peers[0].end.Index+r.peers[1].end.Index == 0
 	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.isEmpty()
-	s.Partner, s.Roster = r.partner(), r.log.Roster
+	s.Partner, s.Roster, s.Moving, s.Erasable = r.partner(), r.log.Roster, r.moving(), r.erasable && r.halted == nil
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
 	for _, p := range r.peers {
 		m := Member{Phase: p.report.Phase, Applied: p.report.Applied, Free: p.report.Free, Awaited: r.phase() == Waiting && !p.met}

@@ -17,6 +17,7 @@ const MaxCommit, MaxWrites = 32 << 20, 1 << 20
 const (
 	entryWrites = 1
 	entryErase  = 2 // asks each replica to take all that has been deleted out of its files
+	entryMove   = 3 // has a roster
 	kindMask    = 1<<authorShift - 1
 )
 

@@ -32,10 +32,7 @@ type Head struct {
 	Founders [3]uint64
 	// Token has the Process of the record before it in the file, and one more sync.
 	Token Token
-	// Roster is the latest that the replica knows, or none in a log of an earlier release.
-	Roster Roster
-	// Retired says that the replica has lost its seat, even if its machine has been given one again.
-	Retired bool
+	Seating
 }
 
 // Record is what one sync saves. Its entries replace any at the same or a later index.
@@ -49,8 +46,8 @@ type Record struct {
 // A record is its length, a checksum of that and of the rest, its head, its notes after their length, and its entries.
 const prefixBytes = 8
 
-// headBytes is the size of a head by the file's magic. That of earlier releases ends before the roster.
-var headBytes = map[string]int{magic: binary.Size(Head{}), earlierMagic: binary.Size(Head{}) - binary.Size(Roster{}) - 1}
+// headBytes is the size of a head by the file's magic. That of earlier releases ends before the seating.
+var headBytes = map[string]int{magic: binary.Size(Head{}), earlierMagic: binary.Size(Head{}) - binary.Size(Seating{})}
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -14,6 +14,15 @@ type Seat struct {
 // Roster says which machine has each seat. The zero value is none.
 type Roster [3]Seat
 
+// Seating is what a log keeps of its roster. That of an earlier release has none.
+type Seating struct {
+	Roster Roster // the latest that the replica knows
+	// Retired says that the replica has lost its seat, even if its machine has been given one again.
+	Retired bool
+	// Introduced says that the two replicas which stayed have had a link under this roster.
+	Introduced bool
+}
+
 // FirstRoster is that of a group whose seats have never moved.
 func FirstRoster(a, b, c Machine) Roster { return Roster{{Machine: a}, {Machine: b}, {Machine: c}} }
 
