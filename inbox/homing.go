@@ -100,7 +100,7 @@ func (in *Inbox) spread(d *departures) {
 	in.eachSession(func(s *session) bool {
 		if !s.side && !s.ended && !s.saving && !s.out.running && s.out.welcomed {
 			if to := d.destination(s.stream, store.DatabaseOf(s.stream, in.shards), now-s.round > settleRounds); to != "" {
-				s.refuse(message.Refusal{Code: message.ErrMoved}, placesAddition(to))
+				s.refuse(message.Refusal{Code: message.ErrMoved}, in.peers.wayTo(to))
 			}
 		}
 		visits++

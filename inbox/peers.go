@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"maps"
@@ -133,26 +134,34 @@ func (p *peers) living() []*peer {
 	return others
 }
 
-// spares returns a few of the others' places, as an addition. A source tries them in turn if this process fails,
-// perhaps with its whole zone, so one of each other zone comes first.
-func (p *peers) spares(most int) message.Additions {
+// spares returns a few of the others' places, as an addition.
+func (p *peers) spares() message.Additions { return placesAddition(p.fallbacks(p.place)) }
+
+// wayTo returns the addition that sends a stream to another process, and names where to go if that has just failed.
+func (p *peers) wayTo(place string) message.Additions {
+	return placesAddition(append([]string{place}, p.fallbacks(place)...))
+}
+
+// fallbacks returns the places that a source tries in turn if one fails. Its whole zone may have, so one of each other zone comes first.
+func (p *peers) fallbacks(failed string) []string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var apart, rest []string
-	var zones map[string]string
-	if known := p.zones.Load(); known != nil {
-		zones = *known
-	}
-	named := []string{zones[p.place]}
+	var places, apart, rest []string
 	for _, other := range p.living() {
-		if zone := zones[other.place]; slices.Contains(named, zone) {
-			rest = append(rest, other.place)
-		} else {
-			apart, named = append(apart, other.place), append(named, zone)
+		places = append(places, other.place)
+	}
+	zones := *cmp.Or(p.zones.Load(), new(map[string]string))
+	named := []string{zones[failed]}
+	for _, place := range append(places, p.place) {
+		switch zone := zones[place]; {
+		case place == failed || place == "":
+		case slices.Contains(named, zone):
+			rest = append(rest, place)
+		default:
+			apart, named = append(apart, place), append(named, zone)
 		}
 	}
-	places := append(apart, rest...)
-	return placesAddition(strings.Join(places[:min(most, len(places))], " "))
+	return append(apart, rest...)
 }
 
 // noteZones takes the machines' zones by their places.
@@ -173,8 +182,8 @@ func (p *peers) doors() []doors {
 	return all
 }
 
-func placesAddition(places string) message.Additions {
-	return message.Additions(nil).With(message.TagPlaces, []byte(places))
+func placesAddition(places []string) message.Additions {
+	return message.Additions(nil).With(message.TagPlaces, []byte(strings.Join(places[:min(len(places), message.MaxSpares)], " ")))
 }
 
 // plan returns the round's departures, of which none is for a quiet place. Only keepInTouch may call it and use them.
@@ -276,7 +285,7 @@ func (in *Inbox) drain() {
 		moved := 0
 		in.eachSession(func(s *session) bool {
 			if !s.ended {
-				s.refuse(message.Refusal{Code: message.ErrMoved}, in.peers.spares(1))
+				s.refuse(message.Refusal{Code: message.ErrMoved}, in.peers.spares())
 				moved++
 			}
 			return moved < drainBatch

@@ -247,7 +247,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 		s.marks.show(hello.Shown)
 		s.out.sent, s.out.taken, s.confirm = hello.Taken, hello.Taken.Number, true
 		if s.in.peers.draining.Load() {
-			s.refuse(message.Refusal{Code: message.ErrMoved}, s.in.peers.spares(1))
+			s.refuse(message.Refusal{Code: message.ErrMoved}, s.in.peers.spares())
 		} else if !accompanied { // else the welcome shares a sync and a write with the receipt
 			s.save()
 		}

@@ -63,9 +63,11 @@ func TestASourceIsToldFirstOfAMachineInEachOtherZone(t *testing.T) {
 	}
 	p.noteZones(zones)
 	for range 50 {
-		told := strings.Fields(string(p.spares(3).Get(message.TagPlaces)))
+		told := strings.Fields(string(p.spares().Get(message.TagPlaces)))
 		if len(told) != 3 || told[0][0]+told[1][0] != 'b'+'c' {
 			t.Fatalf("it is told of %q", told)
+		} else if way := strings.Fields(string(p.wayTo("b1:1").Get(message.TagPlaces))); len(way) != 3 || way[0] != "b1:1" || way[1][0]+way[2][0] != 'a'+'c' {
+			t.Fatalf("it is sent to %q", way)
 		}
 	}
 }

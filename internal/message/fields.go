@@ -62,7 +62,7 @@ const (
 	// TagMoveTo is a welcome's or a refusal's HOST:PORT that is to be the inbox's address from now on.
 	TagMoveTo = 4
 	// TagPlaces holds the HOST:PORT of some of the inbox's processes, with spaces between. A welcome or a pong
-	// names spares, ErrMoved the one to go to, and a prekey the one that holds it.
+	// names spares, ErrMoved the one to go to and then spares, and a prekey the one that holds it.
 	TagPlaces = 5
 	// TagChallenge is the Challenge of ErrWork.
 	TagChallenge = 6

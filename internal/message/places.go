@@ -86,6 +86,16 @@ func (p *places) next(state *State, failed bool, listed func(wanted func(string)
 	return choice
 }
 
+// noteMove takes the place that the inbox sends the stream to, and any spares for that one.
+func (p *places) noteMove(named []string) {
+	if len(named) > 0 {
+		p.sentTo = named[0]
+	}
+	if len(named) > 1 {
+		p.spares = named[1:]
+	}
+}
+
 // dial opens a circuit to one of the inbox's places.
 func (ch *channel) dial(ctx context.Context) (_ net.Conn, to place, err error) {
 	encoded, now, err := ch.listed(ctx)

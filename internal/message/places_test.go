@@ -48,3 +48,11 @@ func TestAStreamTriesEachPlaceInTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamThatIsSentToADeadProcessTriesThatOnesSparesNext(t *testing.T) {
+	p, state := places{current: "a1:1", works: true, spares: []string{"b2:1"}}, State{}
+	p.noteMove([]string{"b1:1", "c1:1"})
+	if first, second := p.next(&state, false, nil), p.next(&state, true, nil); first != "b1:1" || second != "c1:1" {
+		t.Errorf("it tried %s, and then %s", first, second)
+	}
+}

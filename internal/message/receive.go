@@ -119,9 +119,7 @@ func (c *connection) onRefusal(body []byte) error {
 			ch.cargo.reassign(c, nil) // no copy is on its way
 		}
 	case ErrMoved:
-		if named := hostPorts(additions.Get(TagPlaces)); len(named) > 0 {
-			ch.places.sentTo = named[0]
-		}
+		ch.places.noteMove(hostPorts(additions.Get(TagPlaces)))
 	case ErrWork:
 		challenge, _, err := Decode[Challenge](additions.Get(TagChallenge))
 		if err != nil || challenge.Bits > MaxWorkBits {
