@@ -171,10 +171,11 @@ func (c *Client) NetworkChanged() {
 // at the inbox. Wake ends it, and so does a later dial, new stream, Send or transfer. A [Conn] stays open, and is still tested at each KeepAlive.
 func (c *Client) Sleep() { c.core.health.setAsleep(true) }
 
-// Wake undoes Sleep, and assumes that the network may have changed meanwhile.
+// Wake undoes Sleep, assumes that the network may have changed meanwhile, and tests every open stream.
 func (c *Client) Wake() {
 	c.core.health.setAsleep(false)
 	c.NetworkChanged()
+	c.core.health.streams.Test()
 }
 
 // Format implements fmt.Formatter, and hides all that the Client holds.

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"container/list"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ type occupant interface {
 // seats bounds the open connections, and decides who gives way when they are all taken.
 type seats struct {
 	max, maxLeaving int
+
+	crowd atomic.Int64 // of known streams, as one last came or was active; a session may read it under its own lock
 
 	mu        sync.Mutex
 	strangers list.List // in order of arrival
@@ -119,6 +122,7 @@ func (s *seats) active(place *seat, now time.Time) {
 	} else if place.queue == &s.strangers {
 		place.move(&s.known, now)
 	}
+	s.crowd.Store(int64(s.known.Len()))
 }
 
 func (s *seats) leave(place *seat) {
@@ -131,4 +135,10 @@ func (s *seats) taken() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.strangers.Len() + s.known.Len() + s.leaving.Len()
+}
+
+// refillTime is how long all that are seated would take to come back, without crowding out those who send.
+func (s *seats) refillTime() time.Duration {
+	const coreTimeForOne = 2 * time.Millisecond // about four handshakes' worth
+	return time.Duration(s.crowd.Load()) * coreTimeForOne / time.Duration(runtime.NumCPU())
 }

@@ -9,7 +9,8 @@ import (
 
 func main() {
 	var commands struct {
-		Cold cold `cmd:"" help:"Phones open the app and send one message."`
+		Cold   cold   `cmd:"" help:"Phones open the app and send one message."`
+		Faults faults `cmd:"" help:"A relay or an inbox fails under senders and idle recipients."`
 	}
 	runtime.GOMAXPROCS(1)
 	parsed := kong.Parse(&commands)

@@ -24,6 +24,7 @@ type channel struct {
 	ahead func(*connection) (func() Frame, []Frame)
 
 	permit  atomic.Pointer[func() error] // see SetPermit
+	hurried atomic.Bool                  // by a test, which ends a pause
 	holders holders                      // see Recall
 
 	mu         sync.Mutex
@@ -37,7 +38,8 @@ type channel struct {
 	sentAt     time.Time  // of the latest message
 	challenge  *Challenge // what the next hello must answer
 	places     places
-	loan       *loan // that the stream has made or the transfer has got, until its next dial
+	spread     time.Duration // as the last welcome named it
+	loan       *loan         // that the stream has made or the transfer has got, until its next dial
 	// hungUpAt is a place that has ended a connection without a word, until another has worked. Its process has
 	// likely restarted and lost its prekey, so early data would only double the cost of coming back.
 	hungUpAt    string

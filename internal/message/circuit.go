@@ -27,6 +27,8 @@ type Circuit interface {
 	ExitIsFull() bool
 	// OnDeserted has notify called when the exit seems to be gone. notify must not block.
 	OnDeserted(notify func())
+	// OnWarned does the same when the exit says that the inbox's process seems silent.
+	OnWarned(notify func())
 
 	// Ask tests the path, which may have died with nothing of ours on it.
 	Ask()
@@ -62,6 +64,7 @@ func (direct) Expired() bool                                  { return false }
 func (direct) Exit() (keys.ID, bool)                          { return keys.ID{}, true }
 func (direct) ExitIsFull() bool                               { return false }
 func (direct) OnDeserted(func())                              {}
+func (direct) OnWarned(func())                                {}
 func (direct) Ask()                                           {}
 func (direct) Converse(bool)                                  {}
 func (direct) WriteGap() time.Duration                        { return 0 }

@@ -191,6 +191,7 @@ func (s *Stream) SkippedKeys() []keys.ID {
 // follow is called with the lock held, at a connection's first welcome. It takes the inbox's places from there.
 func (c *connection) follow(additions Additions) {
 	c.channel.places = places{current: c.place.hostPort, works: true, spares: hostPorts(additions.Get(TagPlaces))}
+	c.channel.spread = additions.spread()
 	c.followAddress(moveTo(additions))
 	c.noteWelcome()
 }

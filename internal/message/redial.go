@@ -17,13 +17,14 @@ const (
 	maxBackoff   = 10 * time.Second
 	// crowdedBackoff lets those who were waiting have the connection that a stream has lost.
 	crowdedBackoff = 2 * time.Second
-	// While its inbox is down, a stream that is in use pauses for at most one part in
+	// While its inbox is down, a stream pauses for at most returnGap, and one that is in use for at most one part in
 	// outagePart of the outage so far. It is in use until inUseFor after its last message.
+	returnGap  = 2 * time.Second
 	outagePart = 10
 	inUseFor   = time.Minute
-	// An idle stream whose connection is ended waits for up to idleSpread times as long as it has been idle, and at
-	// most longestSpread. So an inbox's streams come back one by one, behind those that have something to send.
-	idleSpread, longestSpread = 4, time.Minute
+	// An idle stream whose connection is ended waits for up to idleSpread times as long as it has been idle, and at most for the
+	// spread that its inbox has named, within these limits. So a crowd comes back one by one, behind those that have something to send.
+	idleSpread, leastSpread, longestSpread = 4, returnGap, time.Minute
 )
 
 // run keeps the stream connected until it ends.
@@ -81,10 +82,22 @@ func (c *connection) spread(streamBegan time.Time, err error) time.Duration {
 		return 0
 	}
 	idle := min(time.Since(streamBegan), time.Since(ch.sentAt), longestSpread)
-	if len(ch.places.spares) > 0 { // other processes take over at once, so no backlog builds up
-		return idle
+	return min(idleSpread*idle, max(ch.spread, leastSpread))
+}
+
+// WithSpread adds to a welcome how long its process would need to take all its streams back.
+func (a Additions) WithSpread(spread time.Duration) Additions {
+	if spread <= leastSpread {
+		return a
 	}
-	return min(idleSpread*idle, longestSpread)
+	return a.With(tagSpread, []byte{byte(min(spread, longestSpread) / time.Second)})
+}
+
+func (a Additions) spread() time.Duration {
+	if seconds := a.Get(tagSpread); len(seconds) > 0 {
+		return min(time.Duration(seconds[0])*time.Second, longestSpread)
+	}
+	return 0
 }
 
 // noteFailure records why a connection failed, and ends the stream if no other can do better.
@@ -99,14 +112,17 @@ func (ch *channel) noteFailure(err error, denied bool) {
 	}
 }
 
-// pause waits for the next attempt. A message that is sent meanwhile may bring that forward.
+// pause waits for the next attempt. A message that is sent meanwhile, or a test, may bring that forward.
 func (ch *channel) pause(err error, failures int, outage, spread time.Duration) {
 	start, jitter := time.Now(), rand.Float64()
+	ch.hurried.Store(false)
 	for {
 		limit := maxBackoff
 		waiting, inUse := ch.activity()
-		if inUse && (errors.Is(err, reason.Unreachable) || errors.Is(err, reason.Reset)) {
-			limit = min(max(outage/outagePart, firstBackoff), maxBackoff)
+		if errors.Is(err, reason.Unreachable) || errors.Is(err, reason.Reset) {
+			if limit = max(returnGap, min(spread, maxBackoff)); inUse {
+				limit = min(max(outage/outagePart, firstBackoff), limit)
+			}
 		}
 		pause := backoff(err, failures, limit, jitter)
 		if !waiting {
@@ -117,6 +133,9 @@ func (ch *channel) pause(err error, failures int, outage, spread time.Duration) 
 		case <-time.After(pause - time.Since(start)):
 			return
 		case <-ch.wake:
+			if ch.hurried.Swap(false) {
+				return
+			}
 		case <-ch.ctx.Done():
 			return
 		}
@@ -172,6 +191,7 @@ func (ch *channel) connect(ctx context.Context, failures int, challenger bool) (
 	c.ctx, c.fail = context.WithCancelCause(ch.ctx)
 	context.AfterFunc(c.ctx, c.close)
 	c.circuit.OnDeserted(func() { go c.onDeserted() })
+	c.circuit.OnWarned(func() { go c.onWarned() })
 	return c, nil
 }
 

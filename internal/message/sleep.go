@@ -27,13 +27,31 @@ func (z *Sleep) Set(asleep bool) {
 	if z.asleep.Swap(asleep) == asleep {
 		return
 	}
+	z.each(func(s *Stream) {
+		s.doze()
+		s.announce()
+	})
+}
+
+// Test has each stream ping its inbox now, or dial if it is between two attempts.
+func (z *Sleep) Test() {
+	z.each(func(s *Stream) {
+		if c := s.serving; c != nil {
+			c.obey(c.monitor.hurry(c.see()), nil)
+		} else {
+			s.hurried.Store(true)
+		}
+	})
+}
+
+// each calls do with a stream's lock held, and then has the stream look again.
+func (z *Sleep) each(do func(*Stream)) {
 	z.mu.Lock()
 	streams := slices.Collect(maps.Keys(z.streams))
 	z.mu.Unlock()
 	for _, s := range streams {
 		s.mu.Lock()
-		s.doze()
-		s.announce()
+		do(s)
 		s.wakeWriter()
 		s.mu.Unlock()
 	}

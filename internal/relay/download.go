@@ -124,6 +124,9 @@ func (d *download) count() {
 		d.busy = true
 		_ = d.conn.SetReadDeadline(time.Now().Add(busyPeriod))
 	}
+	if n > 0 {
+		d.heard(e.Now())
+	}
 	size, acks := withHeaders(n)
 	d.external.In = x.Stream.WritePrecedence(e.Now())
 	d.grant, d.pause = e.ReceivedExternal(&d.external, size, acks)

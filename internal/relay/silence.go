@@ -7,8 +7,7 @@ import (
 	"lanternpost/internal/transport/cell"
 )
 
-// A relay speaks of its next hop's silence only to the circuits whose cells are stuck in it,
-// so circuits that merely wait cost nothing, however many there are.
+// A relay speaks of its next hop's silence first to the circuits whose cells are stuck in it. Only an exitWatch tells the others.
 const (
 	// exitSilence is the least time after which a middle says that an exit does not answer it.
 	exitSilence = 500 * time.Millisecond
@@ -54,6 +53,9 @@ func (p *peer) Wake(clock.Time) {
 	})
 	for _, target := range stuck {
 		target.checkSilence()
+	}
+	if p.watch != nil {
+		p.watch.raiseAlarm()
 	}
 }
 

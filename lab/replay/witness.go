@@ -123,6 +123,9 @@ func (x *witness) dialled(from *host, held *consensus.Document, user string, cir
 		x.directory.Add(held.Epoch, history.Epoch{Hashes: []string{history.Fingerprint(held)}})
 	})
 	x.checkPath(user, held, circuit.Path())
+	if tell, p := x.world.config.OnCircuit, circuit.Path(); tell != nil {
+		tell(user, now.Sub(MessagesStart), x.byID[p.Entry.ID].Name, x.byID[p.Exit.ID].Name)
+	}
 	from.logger.Debug("dials", "user", user, "path", x.describe(circuit))
 	x.world.running.Go(func() {
 		err := circuit.Established(x.world.ctx)

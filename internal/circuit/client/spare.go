@@ -34,7 +34,7 @@ func (c *Conn) spare() bool { return c.spareSince != 0 }
 
 // setAside makes the circuit a spare, until its keeper's context ends.
 func (c *Conn) setAside(keeper context.Context) {
-	c.spareSince, c.onDeserted = c.client.endpoint.Now()+1, nil
+	c.spareSince, c.onDeserted, c.onWarned = c.client.endpoint.Now()+1, nil, nil
 	c.stopWatch = context.AfterFunc(keeper, func() { c.client.locked(c.dropSpare) })
 	*c.spares = append(*c.spares, c)
 	if oldest := (*c.spares)[0]; len(*c.spares) > maxSpares {

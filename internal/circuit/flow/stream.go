@@ -58,6 +58,7 @@ type Stream struct {
 	kept   []segment // acknowledged, while MayRestart
 
 	ping, survey, ask bool       // to be sent
+	warns, warned     bool       // see Warn
 	pingAt            clock.Time // the earliest time for the next
 	heardAt           clock.Time
 	reachedAt         clock.Time  // see ReachedAt
@@ -146,7 +147,7 @@ func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first, passedBulk b
 }
 
 func (s *Stream) accept(now clock.Time, f *frame) bool {
-	s.heardAt, s.askedAt = now, 0
+	s.heardAt, s.askedAt, s.warns, s.warned = now, 0, false, s.warned || f.warns
 	s.noteFarewell(f)
 	s.survey = s.survey || f.flags&isPing != 0
 	if f.flags&isQuestion != 0 {
@@ -183,7 +184,7 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	if segment == nil && s.ask {
 		f.flags |= isQuestion
 	}
-	s.ask = false
+	s.ask, f.warns = false, s.warns && segment == nil
 	if f.flags == 0 && now < s.recv.ackBy {
 		return nil
 	}
@@ -264,6 +265,15 @@ func (s *Stream) Ping() { s.ping = true }
 
 // Renew asks the peer for an answer, with one short frame on one leg. It is repeated until any frame comes.
 func (s *Stream) Renew() { s.ask = true }
+
+// Warn is an exit's Renew that says that its destination seems silent.
+func (s *Stream) Warn() { s.ask, s.warns = true, true }
+
+// TakeWarning reports whether the peer has warned since the last call.
+func (s *Stream) TakeWarning() (warned bool) {
+	warned, s.warned = s.warned, false
+	return warned
+}
 
 // HeardAt returns when the peer's last frame came.
 func (s *Stream) HeardAt() clock.Time { return s.heardAt }
