@@ -19,12 +19,12 @@ const (
 	crowdedBackoff = 2 * time.Second
 	// While its inbox is down, a stream pauses for at most returnGap, and one that is in use for at most one part in
 	// outagePart of the outage so far. It is in use until inUseFor after its last message.
-	returnGap  = 2 * time.Second
+	returnGap  = 4 * time.Second
 	outagePart = 10
 	inUseFor   = time.Minute
 	// An idle stream whose connection is ended waits for up to idleSpread times as long as it has been idle, and at most for the
 	// spread that its inbox has named, within these limits. So a crowd comes back one by one, behind those that have something to send.
-	idleSpread, leastSpread, longestSpread = 4, returnGap, time.Minute
+	idleSpread, leastSpread, longestSpread = 4, 2 * time.Second, time.Minute
 )
 
 // run keeps the stream connected until it ends.

@@ -433,7 +433,7 @@ func TestAStreamInUseIsBackSoonAfterItsInbox(t *testing.T) {
 			stream := inbox.open(t)
 			time.Sleep(idleFor)
 			timeToSave(t, stream)
-			if late := time.Since(back) - 2*roundTrip; late > min(outage/outagePart, maxBackoff) || len(inbox.dialed) > 50+int(idleFor/(maxBackoff/2)) {
+			if late := time.Since(back) - 2*roundTrip; late > min(outage/outagePart, returnGap) || len(inbox.dialed) > 50+int(idleFor/(returnGap/2)) {
 				t.Errorf("idle for %v: %v late, after %d dials", idleFor, late, len(inbox.dialed))
 			}
 		})

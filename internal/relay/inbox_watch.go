@@ -14,10 +14,11 @@ import (
 const (
 	// A probe asks for the prekey, which costs the inbox no cryptography. It waits this long to connect, and as long for the answer.
 	prekeyRequest, probePatience = 0x81, 1500 * time.Millisecond
-	// outageGap is the time between probes that cannot connect.
+	// outageGap is the time between probes of a process that stays silent.
 	outageGap = time.Second
-	// After this many of those in a row, TCP may have backed off at either end for longer than a new connection takes.
-	outageProbes = 2
+	// After outageProbes failures in a row, TCP may have backed off at either end for longer than a new connection takes.
+	// A process that has only paused has returnGrace to answer its connections.
+	outageProbes, returnGrace = 2, 500 * time.Millisecond
 	// Probes take sockets that no circuit accounts for.
 	mostProbes = 64
 )
@@ -30,9 +31,9 @@ type inboxWatch struct {
 	timer    clock.Timer
 
 	heardAt, askedAt clock.Time
-	failed           bool // the last probe
-	warned           bool // since a probe last worked
-	unreached        int  // probes since then that could not connect
+	failures         int        // of probes, in a row
+	warned           bool       // since the first of those
+	downAt           clock.Time // of the last probe that failed in an outage, until its end has been dealt with
 }
 
 func (r *Relay) watchInbox(x *exitCircuit, address string) {
@@ -61,10 +62,13 @@ func (d *destination) unwatch() {
 
 // Wake implements clock.Waker.
 func (w *inboxWatch) Wake(now clock.Time) {
+	if w.downAt != 0 && w.failures == 0 {
+		w.renew()
+	}
 	r, due := w.relay, max(w.heardAt, w.askedAt)+watchGap
-	if w.unreached > 0 {
+	if w.failures > 0 && w.heardAt < w.askedAt {
 		due = w.askedAt + outageGap
-	} else if w.failed {
+	} else if w.failures > 0 {
 		due = w.askedAt + watchGap
 	}
 	switch {
@@ -101,23 +105,26 @@ func (w *inboxWatch) probe() (answered bool, dialErr error) {
 }
 
 func (w *inboxWatch) conclude(askedAt clock.Time, dialErr error, answered bool) {
+	e := w.relay.endpoint
 	w.relay.probes--
-	switch {
+	switch w.askedAt = askedAt; {
 	case answered:
-		if w.unreached >= outageProbes {
-			w.renewSilentSince(w.askedAt)
+		if w.failures, w.warned = 0, false; w.downAt != 0 {
+			e.Timers.WakeBy(&w.timer, w, clock.Lazy(e.Now()+returnGrace))
+			return
 		}
-		w.failed, w.warned, w.unreached = false, false, 0
 	case dialErr == nil || mayPass(dialErr): // or else the fault is the exit's own
-		if w.failed = true; dialErr != nil {
-			w.unreached++
+		if w.failures++; w.heardAt >= askedAt {
+			break
 		}
-		if !w.warned && w.heardAt < askedAt {
+		if w.failures >= outageProbes {
+			w.downAt = askedAt
+		}
+		if !w.warned {
 			w.warn()
 		}
 	}
-	w.askedAt = askedAt
-	w.Wake(w.relay.endpoint.Now())
+	w.Wake(e.Now())
 }
 
 func (w *inboxWatch) warn() {
@@ -130,8 +137,10 @@ func (w *inboxWatch) warn() {
 	}
 }
 
-// renewSilentSince follows an outage. It starts each dial again, and resets the connections that have not been heard since then.
-func (w *inboxWatch) renewSilentSince(since clock.Time) {
+// renew follows an outage. It starts each dial again, and resets the connections that have not been heard since.
+func (w *inboxWatch) renew() {
+	since := w.downAt
+	w.downAt = 0
 	for d, x := range w.circuits {
 		if d.cancel != nil {
 			d.redial()

@@ -58,7 +58,7 @@ func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error)
 		return cmp.Or(check(network, address, socket), tcp.ResetOnClose(socket), limit(socket), socket.Control(r.readBuffers.startSmall))
 	}}
 	dialer.SetMultipathTCP(false)
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := tcp.Race(ctx, &dialer, "tcp", address)
 	if err != nil {
 		return nil, noteNoRoute(err)
 	}

@@ -145,26 +145,34 @@ func (n *Network) idleCircuits(count int) (p *puppet, circuits []*puppetCircuit)
 	return p, circuits
 }
 
-func TestADeadExitCostsNothingForEachCircuitThatOnlyWaits(t *testing.T) {
+func TestADeadExitCostsOneWordForEachLegThatOnlyWaits(t *testing.T) {
 	t.Parallel()
 	Simulate(t, spread(Standard(100, 1)), func(t *testing.T, n *Network) {
 		p, circuits := n.idleCircuits(200)
-		var words atomic.Int32
+		words := map[uint32]int{}
 		p.do(func() {
 			clear(p.circuits)
-			p.onCell = func(_ *link.Link, c *cell.Cell) {
-				if words.Add(1); c.Circuit != circuits[0].id {
-					t.Errorf("idle circuit %d was sent a cell of kind %d", c.Circuit, c.Kind)
-				}
-			}
+			p.onCell = func(_ *link.Link, c *cell.Cell) { words[c.Circuit]++ }
 		})
+		check := func(when string, asker, others int) {
+			p.do(func() {
+				for i, c := range circuits {
+					if want := map[bool]int{true: asker, false: others}[i == 0]; words[c.id] != want {
+						t.Fatalf("%s, circuit %d has had %d words, want %d", when, i, words[c.id], want)
+					}
+				}
+			})
+		}
+		time.Sleep(time.Minute)
+		check("while the exit lives", 0, 0)
 		n.Nodes[1].Cut()
 		p.do(func() { circuits[0].sendFrame(flagPing) })
 		time.Sleep(800 * time.Millisecond)
-		if words.Load() != 1 {
-			t.Errorf("the circuit that asked has had %d words", words.Load())
-		}
-		time.Sleep(2 * time.Minute)
+		check("at once", 1, 0)
+		time.Sleep(20 * time.Second)
+		check("after the alarms", onion.MaxLegs, onion.MaxLegs)
+		time.Sleep(2 * time.Minute) // each leg ends with a notice from its middle and one from its entry
+		check("once the links have ended", 3*onion.MaxLegs, 3*onion.MaxLegs)
 	})
 }
 

@@ -4,7 +4,6 @@ package circuittest
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,19 +57,6 @@ func TestKnownBugEntriesRunOutSoonerInASmallNetwork(t *testing.T) {
 			n.Node(conn.Path().Entry.ID).Cut()
 			echo(t, conn, 300, nil)
 			time.Sleep(9 * time.Second)
-		}
-	})
-}
-
-func TestKnownBugSlowFailover(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
-		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
-		s.send(t, time.Minute)
-		time.Sleep(5 * time.Second)
-		n.Node(s.circuits()[0].Path().Exit.ID).Cut()
-		if time.Sleep(7 * time.Second); s.exitsShown() < 2 {
-			t.Error("an idle stream is still at its dead exit")
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package circuittest
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -31,6 +32,11 @@ func (n *Network) hostInbox(hangs *atomic.Bool) message.Address {
 }
 
 func (n *Network) hostInboxThat(answers func() bool) message.Address {
+	return n.hostInboxGreeting(answers, func(net.Conn) message.Additions { return nil })
+}
+
+// hostInboxGreeting asks greet for the additions of each connection's welcome.
+func (n *Network) hostInboxGreeting(answers func() bool, greet func(net.Conn) message.Additions) message.Address {
 	identity := keys.Generate()
 	config := testkit.Must(message.ServerTLS(identity))
 	return message.Address{Key: identity.ID(), HostPort: n.Host(func(raw net.Conn) {
@@ -45,7 +51,7 @@ func (n *Network) hostInboxThat(answers func() bool) message.Address {
 			switch kind {
 			case message.KindHello:
 				hello, _, _ := message.Decode[message.Hello](body)
-				last, answer = hello.Saved, []message.Frame{mark, {Kind: message.KindWelcome, Fields: message.Welcome{}, Payload: message.Additions(nil).WithNames()}}
+				last, answer = hello.Saved, []message.Frame{mark, {Kind: message.KindWelcome, Fields: message.Welcome{}, Payload: greet(raw).WithNames()}}
 			case message.KindMessage:
 				last = message.Position{Number: last.Number + 1, Hash: message.Hash(body)}
 				untold = message.Entry{Item: message.MessageItem(last)}.AppendTo(untold)
@@ -68,6 +74,8 @@ type source struct {
 	file        string
 	inbox       message.Address
 	prekeys     [][]byte
+	keepAlive   time.Duration
+	sleep       message.Sleep
 	line        *netem.Link
 	client      *client.Client
 	user        *client.User
@@ -141,7 +149,7 @@ func (s *source) start(t *testing.T) {
 		return notedConn{conn, s}, nil
 	}
 	listed := func(context.Context) ([][]byte, time.Time, error) { return s.prekeys, time.Now(), nil }
-	route := message.Route{Dial: dial, Listed: listed, KeepAlive: client.DefaultKeepAlive}
+	route := message.Route{Dial: dial, Listed: listed, KeepAlive: cmp.Or(s.keepAlive, client.DefaultKeepAlive), Sleep: &s.sleep}
 	s.stream = message.OpenAt(t.Context(), message.NewState(s.inbox, time.Now()), route)
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
@@ -100,11 +101,11 @@ func TestIdleStreamsComeBackOneByOneAfterTheirInboxHangsUp(t *testing.T) {
 	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
 		var mu sync.Mutex
 		var open []net.Conn
-		address := n.hostInboxBehind(func(conn net.Conn) net.Conn {
+		address := n.hostInboxGreeting(func() bool { return true }, func(conn net.Conn) message.Additions {
 			mu.Lock()
 			defer mu.Unlock()
 			open = append(open, conn)
-			return conn
+			return message.Additions(nil).WithSpread(time.Minute) // as the process of a large crowd does
 		})
 		connections := func() []net.Conn {
 			mu.Lock()

@@ -23,9 +23,11 @@ const (
 	streamTurn    = 5 * time.Millisecond
 	streamBacklog = 2 * streamTurn
 	cutPoll       = 50 * time.Millisecond
-	windowBytes   = 4 << 20 // written but still on its way
-	pieceBytes    = 64 << 10
-	lingerLimit   = 30 * time.Second
+	// What meets a cut is sent again after a timeout that doubles between these, as in Linux.
+	firstTimeout, longestTimeout = 200 * time.Millisecond, 2 * time.Minute
+	windowBytes                  = 4 << 20 // written but still on its way
+	pieceBytes                   = 64 << 10
+	lingerLimit                  = 30 * time.Second
 )
 
 // reserve books line time for up to size bytes of a stream. It returns how many it
@@ -64,6 +66,33 @@ func (p piece) takes(size int) bool {
 // buffers are for large pieces, and never grow.
 var buffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, pieceBytes)) }}
 
+// stall is one direction's wait for the end of a cut.
+type stall struct{ timeout, retryAt time.Duration }
+
+// reserve is the link's, but a direction that has met a cut stays silent until its next timeout.
+func (c *conn) reserve(way direction, at time.Duration, size int) (taken int, when time.Duration) {
+	s, now := &c.reading, c.link.now()
+	if way == up {
+		s = &c.writing
+	}
+	switch {
+	case now < s.retryAt:
+	case c.link.line(way).isCut():
+		s.timeout = min(max(2*s.timeout, firstTimeout+c.roundTrip), longestTimeout)
+		s.retryAt = now + s.timeout
+	default:
+		s.timeout = 0
+		return c.link.reserve(way, c.peer, at, size)
+	}
+	return 0, s.retryAt
+}
+
+func (l *Line) isCut() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conditions.Cut
+}
+
 type conn struct {
 	net.Conn
 	link      *Link
@@ -74,6 +103,8 @@ type conn struct {
 	closed                      atomic.Bool
 	readDeadline, writeDeadline atomic.Int64 // in the link's time; 0 is none
 
+	writing, reading stall
+
 	unread []byte // the reader's: read from the kernel, but not across the line yet
 
 	mu      sync.Mutex
@@ -83,7 +114,7 @@ type conn struct {
 }
 
 // WrapConn puts a TCP connection behind the link. Its bytes share the caps with all
-// else, wait out cuts, and are never lost. What it writes is delayed by the whole
+// else, back off in cuts, and are never lost. What it writes is delayed by the whole
 // round trip, so that an idle connection needs no goroutine to read ahead.
 func (l *Link) WrapConn(inner net.Conn) net.Conn {
 	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String())
@@ -129,7 +160,7 @@ func (c *conn) Read(b []byte) (n int, err error) {
 	var taken int
 	for taken == 0 && err == nil {
 		var when time.Duration
-		taken, when = c.link.reserve(down, c.peer, c.link.now()-timerSlack, n)
+		taken, when = c.reserve(down, c.link.now()-timerSlack, n)
 		err = c.sleepUntil(when, &c.readDeadline)
 	}
 	if fresh {
@@ -161,7 +192,7 @@ func (c *conn) Write(b []byte) (n int, err error) {
 			next = now + streamTurn
 			continue
 		}
-		taken, when := c.link.reserve(up, c.peer, now, min(len(b)-n, pieceBytes))
+		taken, when := c.reserve(up, now, min(len(b)-n, pieceBytes))
 		if taken == 0 {
 			next = when
 			continue

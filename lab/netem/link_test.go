@@ -161,5 +161,10 @@ func TestConnectionKeepsItsBytesUnderCapDelayAndCut(t *testing.T) {
 		if n, err := c.Read(got); n != 1 || got[0] != 7 {
 			t.Errorf("after the cut: read %v, %v", got[:n], err)
 		}
+
+		link.Set(Settings{Mbit: 8, CutOut: true})
+		timeout := firstTimeout + 2*oneWay
+		time.AfterFunc(32*timeout, func() { link.Set(Settings{Mbit: 8}) })
+		within("a byte that was sent again six times", echo(1), 63*timeout+2*oneWay, timerSlack)
 	})
 }

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,43 @@ func TestAPathThatDiesBetweenReceiptAndReplyCostsSeconds(t *testing.T) {
 					t.Errorf("the slowest reply took %v; violations: %v", slowest, r.Violations)
 				}
 			})
+		}
+	}
+}
+
+// slowestIdleReply returns the longest wait for replies that are posted at one time to users who have long been idle.
+func slowestIdleReply(t *testing.T, config Config, postedAt time.Duration) time.Duration {
+	s := Small{Exits: 2, Destinations: 2, OneWay: 30 * time.Millisecond}.With(Flow{Users: 20, Bytes: 100, ReplyBytes: 300})
+	for i := range s.Sends {
+		s.Sends[i].ReplyAfter = postedAt
+	}
+	config.Scenario, config.Prekeys, config.Drain = s, true, postedAt+2*time.Minute
+	r := PlayMessages(t, config)
+	if len(r.Violations) > 0 {
+		t.Error(r.Violations)
+	}
+	return slices.Max(r.Waits)
+}
+
+func TestAnIdleSourceHasItsReplyPastASilentMachineInTenSeconds(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"pause", "cut"} {
+		if wait := slowestIdleReply(t, Config{SecondPlace: true, Changes: []string{"6s destination1 " + fault}}, 6*time.Second); wait > 10*time.Second {
+			t.Errorf("after a %s, a reply took %v", fault, wait)
+		}
+	}
+}
+
+// The replies are posted as the outage begins, so TCP has backed off by its end.
+func TestIdleSourcesAreBackWithinFiveSecondsOfTheirInbox(t *testing.T) {
+	t.Parallel()
+	const from = 6 * time.Second
+	for _, outage := range []time.Duration{4 * time.Second, 9 * time.Second, 18 * time.Second, 35 * time.Second, 150 * time.Second} {
+		for _, fault := range []string{"pause", "cut"} {
+			change := fmt.Sprint(from, "-", from+outage, " destination0 ", fault)
+			if late := slowestIdleReply(t, Config{Changes: []string{change}}, from) - outage; late > 5*time.Second {
+				t.Errorf("%s: a reply came %v after the inbox", change, late)
+			}
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 type Small struct {
 	Middles                              int           // 4 if zero
 	Entries, Exits, Clients, Authorities int           // 1 if zero
+	Destinations                         int           // 1 if zero
 	Mbit                                 float64       // of each relay: 20 if zero
 	OneWay                               time.Duration // between any two hosts: 10 ms if zero
 	Seed                                 uint64        // of the times of the sends
@@ -65,7 +66,7 @@ func (n Small) With(flows ...Flow) *scenario.Scenario {
 	add("exit", cmp.Or(n.Exits, 1), scenario.Host{Kind: scenario.Relay, Mbit: mbit, Exit: true})
 	add("middle", cmp.Or(n.Middles, 4), scenario.Host{Kind: scenario.Relay, Mbit: mbit})
 	add("client", cmp.Or(n.Clients, 1), scenario.Host{Kind: scenario.Client, Mbit: 1000})
-	add("destination", 1, scenario.Host{Kind: scenario.Destination, Mbit: 10000})
+	add("destination", cmp.Or(n.Destinations, 1), scenario.Host{Kind: scenario.Destination, Mbit: 10000})
 	add("authority", cmp.Or(n.Authorities, 1), scenario.Host{Kind: scenario.Authority, Mbit: 1000})
 	for i, f := range flows {
 		f.addTo(s, rand.New(rand.NewPCG(uint64(i), n.Seed)))

@@ -41,6 +41,8 @@ type Config struct {
 	Logger    *slog.Logger // optional
 	// KeepAlive is how long a link with circuits may go unheard before it is pinged. It has a default.
 	KeepAlive time.Duration
+	// ResetAtDeadExit ends a plain connection whose exit has been shown to be silent for deadExitSilence.
+	ResetAtDeadExit bool
 	// OnChange, if set, is called under the lock when a User's Problem may have changed.
 	OnChange func()
 	// Errand, if set, keeps Directory running until done is called, even if the device sleeps.
@@ -54,6 +56,7 @@ type Client struct {
 	directory *directory.Tracker
 	logger    *slog.Logger
 	keepAlive time.Duration
+	resets    bool // see ResetAtDeadExit
 	onChange  func()
 	errand    func() (done func())
 	ctx       context.Context
@@ -73,7 +76,7 @@ func New(config Config) *Client {
 	c := &Client{
 		routes: config.Routes, directory: config.Directory, logger: config.Logger,
 		random:    rand.New(rand.NewChaCha8(crypt.NewSecret())),
-		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange, errand: config.Errand,
+		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange, errand: config.Errand, resets: config.ResetAtDeadExit,
 	}
 	if c.onChange == nil {
 		c.onChange = func() {}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"math/bits"
+	"time"
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
@@ -11,6 +12,9 @@ import (
 )
 
 // These gather what middles say of a silent exit, for path.Term.Judge, and carry out its ruling.
+
+// deadExitSilence outlasts the test of another entry, and two other middles' tries.
+const deadExitSilence = 20 * time.Second
 
 func (c *Conn) quorum() int { return path.Quorum(len(c.path.Legs)) }
 
@@ -72,6 +76,17 @@ func (c *Conn) unanimous() bool {
 		return false
 	}
 	return (c.reusable || !c.built() && !c.committed()) && c.testimony().Unanimous()
+}
+
+// resetDue returns when a plain connection is ended, if its user has asked for that and its exit is shown to be dead.
+func (c *Conn) resetDue() clock.Time {
+	m := &c.monitor
+	if !c.client.resets || c.reusable || !c.built() || c.aborted || c.guard.silent() || m.accusedAt <= c.Stream.HeardAt() {
+		return clock.Never
+	} else if !m.witnessed(c.quorum()) && !c.testimony().Unanimous() {
+		return clock.Never
+	}
+	return m.accusedAt + deadExitSilence
 }
 
 // leaveSilentExit follows the word of middles that the exit is gone. It may only have paused, so a committed dial waits for it.

@@ -20,6 +20,7 @@ type clientFlags struct {
 	bridgeFlags
 
 	crowded bool // it serves so many users that saving CPU is worth a few milliseconds
+	resets  bool // see Config.ResetAtDeadExit
 }
 
 // open starts a client. stop closes it, and frees its state folder for `forget`.
@@ -37,7 +38,7 @@ func (f clientFlags) openWith(cfg lanternpost.Config, logger *slog.Logger) (clie
 	if err := f.addBridges(&cfg); err != nil {
 		return nil, nil, err
 	}
-	rig.Of(&cfg).Dedicated = f.crowded
+	rig.Of(&cfg).Dedicated, cfg.ResetAtDeadExit = f.crowded, f.resets
 	release := func() error { return nil }
 	if !f.MemoryOnly {
 		if cfg.StateDir == "" {

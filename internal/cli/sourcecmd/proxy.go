@@ -19,9 +19,10 @@ import (
 type proxyCommand struct {
 	cli.Daemon
 	clientFlags
-	Listen         netip.AddrPort `default:"127.0.0.1:9050" help:"The loopback address to serve SOCKS5 on."`
-	Gateway        bool           `help:"Treat each SOCKS username as another person, with an entry of its own."`
-	MaxConnections uint16         `default:"16384" help:"The most connections open at once."`
+	Listen          netip.AddrPort `default:"127.0.0.1:9050" help:"The loopback address to serve SOCKS5 on."`
+	Gateway         bool           `help:"Treat each SOCKS username as another person, with an entry of its own."`
+	MaxConnections  uint16         `default:"16384" help:"The most connections open at once."`
+	ResetAtDeadExit bool           `help:"Reset a connection whose exit has been silent for 20 s, though it may only be paused."`
 }
 
 func (c *proxyCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -37,6 +38,7 @@ func (c *proxyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.crowded = c.Gateway; c.crowded {
 		hugepages.Use(hugepages.NoLimit)
 	}
+	c.resets = c.ResetAtDeadExit
 	client, stop, err := c.open(logger)
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ const maxSegment = 1280 - 40 - 20
 
 // Dial opens a connection with small packets, unless it is on loopback.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{Control: limitUnlessLoopback}).DialContext(ctx, network, address)
+	return Race(ctx, &net.Dialer{Control: limitUnlessLoopback}, network, address)
 }
 
 type smallPacketsKey struct{}
@@ -33,7 +33,7 @@ func DialPlainly(ctx context.Context, network, address string) (net.Conn, error)
 	if WantsSmallPackets(ctx) {
 		dialer.Control = func(_, _ string, socket syscall.RawConn) error { return Limit(socket) }
 	}
-	return dialer.DialContext(ctx, network, address)
+	return Race(ctx, &dialer, network, address)
 }
 
 func limitUnlessLoopback(_, address string, socket syscall.RawConn) error {
