@@ -1,3 +1,10 @@
+package inbox
+
+import (
+	"runtime"
+	"testing"
+	"time"
+)
 
 func TestALargerCrowdIsGivenLongerToComeBack(t *testing.T) {
 	s, now := newSeats(1<<20), time.Now()

@@ -130,6 +130,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Backing up and moving a store](live-backups.md)
 - [Routing calls to a shard's leader](routing.md)
 - [Leaving a silent machine](silent-machines.md)
+- [Relays watch for idle streams](watching.md)
 - [Telling a silent shard from sources that move](silent-shards.md)
 - [One slow machine among many](slow-machines.md)
 - [A primary is used only once every standby has been compared with it](standbys-compared.md)

@@ -1,10 +1,10 @@
 # An idle source is slow to leave a silent machine
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the authors of the replicated inbox, which are models.
 
-**How it shows.** Sources that send, download or are in the middle of a reply [move within seconds](../silent-machines.md). An idle one gets its next reply only after its heartbeat. Nothing is lost.
+**How it shows.** Sources that send, download or are in the middle of a reply [move within seconds](../silent-machines.md). An idle one got its next reply only after its heartbeat. Nothing was lost.
 
 **Cause.** An idle source expects nothing, so only its heartbeat can find the silence.
 
@@ -19,4 +19,6 @@ Status: partly fixed
 | An exit ends all its connections to a place once one of them is silent | An exit cannot see that an answer is owed. If it took a source's word, any source could end all the others' connections. |
 | Each exit probes each process that it is connected to, and ends those connections if that fails | This would work without waking phones. But exits would have to speak the inbox's protocol, and an overload that delays a probe would move all of a process's sources at once. |
 
-**Test.** `TestKnownBugSilentMachineHoldsReplies`.
+**Fix.** The last option, but the exit only [warns the streams](../watching.md), and each then pings for itself. So an overload that delays a probe moves nobody.
+
+**Test.** `TestAnIdleSourceHasItsReplyPastASilentMachineInTenSeconds`. It replaces a test without relays, which no fix at the exit could pass.

@@ -1,0 +1,1 @@
+# Relays watch for idle streams
