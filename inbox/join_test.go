@@ -50,7 +50,9 @@ func TestAJoinedFolderHasTheKeysAndSettingsOfItsOwn(t *testing.T) {
 }
 
 func FuzzJoinFile(f *testing.F) {
-	f.Add(string(invitation(f.TempDir())))
+	chart := must(must(Config{Dir: ".", Peers: []string{"a", "b", "c"}, Shards: 1}.complete()).chart())
+	files := map[string][]byte{mapFile: chart.Encode(), keyFile: {1}, peersKeyFile: {1}, tokenFile: {1}, ConfigFile: []byte("peers=['a','b','c']\nown_address='a:1'")}
+	f.Add(string(must(json.Marshal(joinFile{joinFormat, "c:7402", files}))))
 	f.Fuzz(func(t *testing.T, text string) {
 		file, err := parseJoinFile(text)
 		if err != nil {

@@ -44,13 +44,13 @@ func (d *download) Read(p []byte) (int, error) {
 			return n, err
 		}
 		d.breaks++
-		answer, failure := d.open()
+		answer, failure := d.open() //nolint:bodyclose // Close does
 		if failure != nil {
 			return n, failure
 		}
 		_ = d.Close() // it has failed
 		d.ReadCloser = answer.Body
-		if _, err = io.CopyN(io.Discard, answer.Body, d.read); err == io.EOF {
+		if _, err = io.CopyN(io.Discard, answer.Body, d.read); err == io.EOF { //nolint:errorlint // one within BrokenOff is tried again
 			return n, io.ErrUnexpectedEOF
 		}
 	}

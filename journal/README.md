@@ -129,6 +129,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [A replica catches up with only what changed](catching-up.md)
 - [Backing up and moving a store](live-backups.md)
 - [Routing calls to a shard's leader](routing.md)
+- [Planning moves, and finding the machines](planning-moves.md)
 - [Leaving a silent machine](silent-machines.md)
 - [Relays watch for idle streams](watching.md)
 - [Telling a silent shard from sources that move](silent-shards.md)
