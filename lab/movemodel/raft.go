@@ -1,0 +1,107 @@
+package main
+
+// Raft as the core lets it run. A request or an entry arrives at once, and its answer at any later time.
+
+func (n *node) learnTerm(term uint8) {
+	if term > n.term {
+		n.term, n.voted = term, false
+		n.stepDown()
+	}
+}
+
+// ask has i ask j for its vote in a term, and reports whether it is given.
+func (c *check) ask(s *state, i, j int, term uint8) bool {
+	n, p := &s.node[i], &s.node[j]
+	end, own := n.log.tip(), p.log.tip()
+	if !c.linked(s, i, j) || !c.counts(s, i) || s.isMoving(i, j) && c.mutant != askLeaver || p.stance != in || term < p.term || term == p.term && p.voted ||
+		c.belowFloor(s, j, end) || c.fallsShort(s, j, end, own) {
+		return false
+	}
+	n.learnTerm(term)
+	p.learnTerm(term)
+	n.role, n.voted, p.voted = candidate, true, true
+	if n.answers[s.seat(j)] |= granted; p.leavesOut(s.third(i, j)) {
+		n.answers[s.seat(j)] |= grantedInPair
+	}
+	return true
+}
+
+// isBacked reports whether both peers have given an answer, or a partner has given it in their pair.
+func (s *state) isBacked(i int, byBoth, inPair answers, oneIsEnough bool) bool {
+	n, o := &s.node[i], others[s.seat(i)]
+	a, b := n.answers[o[0]], n.answers[o[1]]
+	return a&b&byBoth != 0 || n.leavesOut(o[1]) && a&inPair != 0 || n.leavesOut(o[0]) && b&inPair != 0 || oneIsEnough && (a|b)&byBoth != 0
+}
+
+func (c *check) hasWon(s *state, i int) bool {
+	return s.node[i].role == candidate && s.node[i].stance == in && s.isBacked(i, granted, grantedInPair, c.mutant == oneVote)
+}
+
+// propose has a leader, or one that has won, append an entry. It is a move unless the seat is noSeat.
+func (s *state) propose(i, seat int) {
+	n := &s.node[i]
+	won := n.role == candidate
+	n.stepDown()
+	if n.role, n.log = leader, n.log.add(n.term, seat); n.term <= maxTerms {
+		s.twice = s.twice || won && s.reigns[n.term-1].log != 0
+		s.reigns[n.term-1] = reign{n.log, uint8(i), n.roster}
+	}
+}
+
+// send gives j the start of leader i's log, by entries or by a snapshot, and reports whether j takes it.
+func (c *check) send(s *state, i, j int, sent entries) bool {
+	n, p := &s.node[i], &s.node[j]
+	if !c.linked(s, i, j) || s.isMoving(i, j) && c.mutant != feedLeaver || p.term > n.term || p.stance == waiting || p.stance == out && !s.saved.holds(sent) {
+		return false
+	}
+	end := sent.tip()
+	rivalled := c.rivals(end, p.log.first(sent.length()).tip()) || c.rivals(end, p.floors[0]) || c.rivals(end, p.floors[1])
+	if rivalled && sent == n.log && !n.done {
+		return false
+	}
+	p.learnTerm(n.term)
+	if p.stepDown(); !p.log.holds(sent) {
+		p.log = sent
+	}
+	if said := &n.answers[s.seat(j)]; p.log == n.log && !n.done {
+		if *said |= acked; c.counts(s, j) && p.leavesOut(s.third(i, j)) {
+			*said |= heard | heardInPair
+		} else if c.counts(s, j) {
+			*said |= heard
+		}
+	}
+	return true
+}
+
+func (c *check) mayCommit(s *state, i int) bool {
+	n := &s.node[i]
+	return (n.answers[0]|n.answers[1]|n.answers[2])&acked != 0 && s.isBacked(i, heard, heardInPair, c.mutant == hearNobody)
+}
+
+// commit also has the leader take any roster that its log brings.
+func (c *check) commit(s *state, i int) {
+	n := &s.node[i]
+	n.stepDown()
+	n.role, n.done = leader, true
+	if s.confirm(n.log); n.log.moves() > int(n.roster) && !s.undone {
+		c.adopt(s, i, uint8(n.log.moves()))
+	}
+}
+
+func (s *state) confirm(log entries) {
+	if s.saved.holds(log) {
+		return
+	} else if !log.holds(s.saved) {
+		s.undone = true
+		return
+	}
+	for s.saved = log; int(s.latest) < log.moves(); s.latest++ {
+		s.moved[s.latest] = uint8(log.moved(int(s.latest) + 1))
+		s.node[seats+s.latest] = node{roster: s.latest + 1, stance: waiting}
+	}
+	for i, f := range s.faults {
+		if f == wentBack {
+			s.faults[i] = mending
+		}
+	}
+}
