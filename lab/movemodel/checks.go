@@ -62,12 +62,10 @@ func checks() []check {
 		sized("quick/operator", 1, 1, 1, 19, operator),
 		sized("quick/two-moves", 2, 2, 2, 20, check{prompt: true, begun: true}),
 
-		sized("long/disks", 2, 2, 1, 28, check{disks: true}),
-		sized("long/memories", 2, 2, 1, 26, check{memories: true}),
-		sized("long/operator", 2, 2, 2, 27, operator),
-		sized("long/two-moves/disks", 2, 2, 2, 27, disks),
-		sized("long/two-moves/memories", 2, 2, 2, 26, memories),
-		sized("long/two-moves/late-answers", 2, 2, 2, 27, check{disks: true, begun: true}),
-		sized("long/two-moves/and-a-third-term", 3, 3, 2, 29, check{disks: true, prompt: true, begun: true, inARow: true}),
+		sized("long/disks", 2, 2, 2, 27, check{disks: true}),
+		sized("long/memories", 2, 2, 2, 27, check{memories: true}),
+		sized("long/all-faults", 2, 2, 2, 27, check{disks: true, memories: true, operator: true, prompt: true}),
+		sized("long/in-a-row/disks", 3, 3, 2, 28, check{disks: true, prompt: true, begun: true, inARow: true}),
+		sized("long/in-a-row/memories", 3, 3, 2, 29, check{memories: true, prompt: true, begun: true, inARow: true}),
 	}
 }

@@ -20,6 +20,7 @@ func someFrames() (frames [][]byte) {
 	for _, f := range []frame{
 		{kind: kindDial, link: linkID{Dialer: 3}},
 		{kind: kindGreeting, greeting: greeting{Term: 2, End: tip{raftlog.Position{Term: 2, Index: 9}, 1}}},
+		{kind: kindRoster, greeting: greeting{Roster: firstRoster.Moved(2, 4), Introduced: true}},
 		{kind: kindReport, report: report{Commit: 9, Phase: Current, Timing: timing{Clock: 7, Echo: 5, Lags: true}}},
 		{kind: kindHeard, stamp: stamp{Uptime: time.Hour, Echo: 1, stance: stance{LeftOut: 3, Counts: true}}},
 		{kind: kindPiece, piece: piece{Term: 1, Copy: 1, Last: true, Mark: Mark{Position: raftlog.Position{Term: 1, Index: 9}}}, leaps: []leap{{Term: termLeap}}, writes: entry[1:]},
@@ -29,6 +30,10 @@ func someFrames() (frames [][]byte) {
 		{kind: kindRaft, message: &pb.Message{
 			Type: pb.MsgApp.Enum(), Term: new(uint64(1)), LogTerm: new(uint64(1)), Index: new(uint64(2)), Commit: new(uint64(3)),
 			Entries: []*pb.Entry{{Index: new(uint64(3)), Term: new(uint64(1)), Data: entry}},
+		}},
+		{kind: kindRaft, message: &pb.Message{
+			Type: pb.MsgApp.Enum(), Term: new(uint64(1)), LogTerm: new(uint64(1)), Index: new(uint64(2)), Commit: new(uint64(3)),
+			Entries: []*pb.Entry{{Index: new(uint64(3)), Term: new(uint64(1)), Data: encodeMove(firstRoster.Moved(3, 4))}},
 		}},
 	} {
 		frames = append(frames, f.encode())

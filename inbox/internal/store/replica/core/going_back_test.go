@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"lanternpost/internal/base/kv"
 )
 
@@ -223,4 +225,37 @@ func TestABrokenLinkOrASlowMachineLeavesAPairThatServes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Raft's own messages would tell it of the term, but they may be late, and the new leader may go back.
+func TestALeaderThatComesInAfterAnElectionCeasesToLead(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, _, _ *machine) {
+		s.pass(time.Second)
+		leader.pausedUntil = s.now + 4*time.Second
+		leader.cutOff(4 * time.Second)
+		s.loses = func(_, to *machine, f frame) bool { return to == leader && f.kind == kindRaft }
+		s.pass(4 * time.Second)
+		term := s.leader().shown.Term
+		s.expect(s.await(time.Second, func() bool { return leader.replica.out }) && s.await(time.Second, func() bool { return !leader.replica.out }), "it does not come in")
+		s.expect(!leader.replica.leads() && leader.replica.log.Term == term, "it comes in with its old term")
+	})
+}
+
+func TestAPairCommitsNothingThatItsFollowerHeardOnlyBeforeItWentBack(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, a, b *machine) {
+		s.isolate(a, b, time.Minute)
+		s.expect(s.await(4*time.Second, func() bool { return a.replica.leftOut != nil }), "it makes no offer")
+		thaw, before := a.freeze(), s.latest
+		b.cutOff(time.Minute)
+		leader.transact(s.randomWrites()...)
+		s.pass(20 * time.Millisecond)
+		s.loses = func(_, _ *machine, f frame) bool { return f.message.GetType() == pb.MsgApp }
+		thaw(false)
+		s.pass(3 * time.Second)
+		s.expect(leader.replica.paired && s.latest == before, "a write is confirmed that one disk has")
+		s.loses = nil
+		s.expect(s.commits(time.Second), "the pair does not go on")
+	})
 }

@@ -23,6 +23,7 @@ const (
 	hearNobody   mutant = "a commit does not wait for the third"
 	oneVote      mutant = "one peer's vote is enough"
 	noDigests    mutant = "rivals look the same"
+	neverAside   mutant = "M2: a leaver does not make way for a move"
 )
 
 // garble changes a frame as it arrives.
@@ -34,6 +35,8 @@ func (m mutant) garble(r *Replica, from ID, encoded []byte) []byte {
 	switch {
 	case m == oneVote && f.kind == kindRaft:
 		r.other(r.peer(from)).vote = f.message
+	case m == neverAside:
+		f.stamp.Moving = 0
 	case m == noDigests:
 		f.digest, f.stamp.End.Digest, f.greeting.End.Digest = 0, 0, 0
 	case m == noFloor && !r.leads():
@@ -62,11 +65,11 @@ func (m mutant) meddle(r *Replica) {
 
 // Each search begins at a seed that has failed before, to be quick.
 func TestSimulationFindsTheFailureWithoutEachRule(t *testing.T) {
-	memories := []func(*storm){(*storm).withMemories}
+	memories, moves := []func(*storm){(*storm).withMemories}, []func(*storm){(*storm).withMoves}
 	for m, c := range map[mutant]struct {
 		first     uint64
 		additions []func(*storm)
-	}{oneGreeting: {first: 284}, noFloor: {}, keepLeading: {}, tokenOnce: {first: 634}, hearNobody: {0, memories}, noDigests: {0, memories}} {
+	}{oneGreeting: {first: 380}, noFloor: {}, keepLeading: {}, tokenOnce: {first: 2571}, hearNobody: {0, memories}, noDigests: {0, memories}, neverAside: {0, moves}} {
 		t.Run(string(m), func(t *testing.T) {
 			t.Parallel()
 			for seed := c.first; seed < c.first+3000; seed++ {

@@ -86,6 +86,8 @@ func (s *sim) inspect(m *machine) {
 		s.fail("replica %d's log has grown to %d bytes", m.id, r.log.bytes())
 	} else if m.shown.State != nil && r.handed.Ahead.Index+r.applied.Ahead.Index > 0 {
 		s.fail("replica %d serves a state that is not exact", m.id)
+	} else if r.moving() == r.id {
+		s.fail("replica %d has been sent its own move", m.id)
 	} else if r.leads() {
 		term := r.node.BasicStatus().GetTerm()
 		if earlier := s.leaders[term]; earlier != nil && earlier != r.node {

@@ -67,13 +67,15 @@ func (m *machine) erase() {
 	m.start()
 }
 
-// noteRoster checks that a version has one roster, and that both stayers have all that was confirmed as it first appears.
+// noteRoster checks that a version has one roster, and seats the machines of a new one.
 func (s *sim) noteRoster(next Roster) {
-	if version := int(next.Version()); version < len(s.rosters) {
+	if version := next.Version(); version < uint64(len(s.rosters)) {
 		s.expect(s.rosters[version] == next, "a version has two rosters")
 		return
+	} else if version > uint64(len(s.rosters)) || !s.has(next[0].Machine) || !s.has(next[1].Machine) || !s.has(next[2].Machine) {
+		s.fail("no move leads to the roster %v", next)
+		return
 	}
-	s.expect(int(next.Version()) == len(s.rosters), "a roster skips a version")
 	for i, seat := range next {
 		if seat != s.roster[i] {
 			s.counts[map[bool]string{true: "move", false: "healing"}[s.machines[i].process != nil]]++

@@ -61,6 +61,7 @@ type sim struct {
 	trace        hash.Hash64   // of every frame and its time
 	failure      error
 	mutant       mutant
+	loses        func(from, to *machine, f frame) bool
 	onStep       func(*machine)
 	onSend       func(from *machine, f frame)
 	record
@@ -131,6 +132,9 @@ func (s *sim) addMachine() *machine {
 	s.all = append(s.all, m)
 	return m
 }
+
+// has is false only for a machine that a fuzzed frame has named.
+func (s *sim) has(m Machine) bool { return 1 <= m && m <= Machine(len(s.all)) }
 
 func convertedDisk(origin uint64) *disk {
 	d, at := newDisk(), raftlog.Position{Term: 1, Index: 1}
@@ -268,6 +272,9 @@ func (p *process) blocked() time.Duration {
 
 func (p *process) Send(to Machine, class Class, encoded []byte) {
 	from, s := p.machine, p.machine.sim
+	if !s.has(to) {
+		return
+	}
 	fmt.Fprint(s.trace, int64(s.now), to)
 	s.trace.Write(encoded)
 	if f, err := parseFrame(encoded); err != nil {
@@ -276,6 +283,8 @@ func (p *process) Send(to Machine, class Class, encoded []byte) {
 		s.countPiece(f)
 	} else if s.onSend != nil {
 		s.onSend(from, f)
+	} else if s.loses != nil && s.loses(from, s.all[to-1], f) {
+		return
 	}
 	var queueing time.Duration
 	if m := s.all[to-1]; m.byteTime > 0 && class != Control {
@@ -303,7 +312,8 @@ func (p *process) Send(to Machine, class Class, encoded []byte) {
 }
 
 func (p *process) IsSending(to Machine, class Class) bool {
-	return p.machine.sim.now < p.machine.sim.all[to-1].lineBusyUntil[class]
+	s := p.machine.sim
+	return s.has(to) && s.now < s.all[to-1].lineBusyUntil[class]
 }
 
 func (p *process) jobTime() time.Duration {

@@ -115,3 +115,11 @@ func FuzzLog(f *testing.F) {
 		}
 	})
 }
+
+func TestALogOfAnEarlierReleaseOpensWithNoRoster(t *testing.T) {
+	got, err := parse(testkit.Must(os.ReadFile("testdata/log-81d37841")))
+	want := Head{Term: 2, Vote: 3, Commit: 6, Cut: Position{1, 4}, Origin: 9, Founder: 11, Founders: [3]uint64{11, 13, 15}, Token: Token{7, 2}}
+	if err != nil || got.Head != want || textOf(got) != "acd" || string(got.Notes) != "notes" {
+		t.Errorf("it has %+v and %q: %v", got.Head, textOf(got), err)
+	}
+}
