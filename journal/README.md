@@ -44,6 +44,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Overload of the CPU, and by chat](overload.md)
 - [When a node's CPU is short](short-cpu.md)
 - [Thrift behind a node that sheds](thrift.md)
+- [A full machine](full-machine.md)
 - [Overload that fed itself](whole-trains.md)
 - [A sudden surge](surge.md): six times the calm load
 - [Which mechanisms earn their place](mechanisms.md)

@@ -128,7 +128,7 @@ func (d *download) count() {
 		d.heard(e.Now())
 	}
 	size, acks := withHeaders(n)
-	d.external.In = x.Stream.WritePrecedence(e.Now())
+	d.external.In, d.external.Converses = x.Stream.WritePrecedence(e.Now()), x.Stream.AnswersConversation()
 	d.grant, d.pause = e.ReceivedExternal(&d.external, size, acks)
 	d.unwanted, d.emptied = d.unwanted-int64(n), n < d.asked
 	if d.err == nil && !d.closed && !d.discarding {

@@ -1,12 +1,15 @@
 package flow
 
-import "lanternpost/internal/base/clock"
+import (
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/transport/pace"
+)
 
 // Behind a queue, a busy conversation's window shrinks until its messages back up and go as bulk. On a full line
 // that lets quieter streams pass. But a node that is short of CPU delays every stream whatever this one
 // sends, and sheds nearly all bulk. So there a conversation keeps its window and its class.
 const (
-	// It may catch up by this much, on top of busyRate.
+	// It may catch up by this much, on top of busyRate. Behind a node that sheds, it may send pace.TalkRate.
 	catchUp = 128 << 10
 	// This many cells of chat may be in flight, which is busyRate over a slow round trip.
 	talkWindow = 40
@@ -18,10 +21,30 @@ func (s *Stream) firstHopIsShort() bool { return s.FirstHop != nil && s.FirstHop
 // of itself and the middles. The exit is told nothing of the entry, which it might recognise by that.
 func (s *Stream) waitsForCPU() bool { return s.send.peer.short || s.firstHopIsShort() }
 
+// AnswersConversation reports whether an exit that sheds, or whose middle does, is answering a busy conversation.
+// It cannot see messages, so it goes by the client having sent more chat than it has been answered with.
+func (s *Stream) AnswersConversation() bool {
+	return s.Answers && s.recv.talked >= 2*transferRun && s.firstHopSheds()
+}
+
+// staysChat reports whether a write that looks like bulk is a conversation's backlog, and if so counts it.
+func (s *Stream) staysChat(now clock.Time, n int) bool {
+	if s.Converses && s.Thrifty(now) || s.AnswersConversation() {
+		return s.send.talk.Allow(now, pace.TalkRate, pace.TalkRate, n)
+	}
+	return s.Converses && s.waitsForCPU() && s.send.talk.Allow(now, busyRate, catchUp, n)
+}
+
 // admits reports whether the window has room for the first unsent cell.
 func (s *Stream) admits(now clock.Time) bool {
 	snd := &s.send
 	s.startThriftily(now)
-	return snd.window.admits(now, snd.inNetwork()) ||
-		snd.inNetwork() < talkWindow && !snd.segments.At(snd.sent).bulk && s.waitsForCPU()
+	flying, bulk := snd.inNetwork(), snd.segments.At(snd.sent).bulk
+	switch {
+	case snd.window.admits(now, flying):
+		return true
+	case s.Thrifty(now):
+		return flying < thriftyWindow || !bulk && flying < pace.TalkRate/MaxSegment
+	}
+	return !bulk && flying < talkWindow && s.waitsForCPU()
 }

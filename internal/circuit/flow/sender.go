@@ -102,9 +102,8 @@ func (s *Stream) Write(now clock.Time, p []byte) int {
 	modest := float64(len(p)) <= snd.chat.Refill(now, chatRate, chatBurst)
 	bulk := !modest || max(snd.run, snd.unsent()*MaxSegment) > transferRun
 	p = p[:min(len(p), s.Writable())]
-	if bulk && s.Converses && s.waitsForCPU() {
-		bulk = !snd.talk.Allow(now, busyRate, catchUp, len(p))
-	}
+	bulk = bulk && !s.staysChat(now, len(p))
+	s.recv.talked = max(s.recv.talked-len(p), 0)
 	snd.chat.Take(len(p))
 	tokens := snd.light.Refill(now, busyRate, transferRun)
 	snd.busy = bulk || float64(len(p)) > tokens || snd.busy && tokens < transferRun/2

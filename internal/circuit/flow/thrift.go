@@ -8,10 +8,12 @@ import (
 
 // Behind a node that sheds bulk for want of CPU, a stream is thrifty: it holds work back before any relay has paid for it.
 const (
-	// A conversation writes once in leastGap plus its path's queue, up to longestGap.
-	leastGap, longestGap = 450 * time.Millisecond, 1500 * time.Millisecond
-	// A transfer starts with thriftyWindow cells. More would only wait in the relays before that node.
+	// A conversation's writes are gapPerQueue times its path's queue apart. Past ampleGap most cells are full, so the gap then grows only as the queue does.
+	gapPerQueue, leastGap, ampleGap, longestGap = 6, 10 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second
+	// A transfer starts with thriftyWindow cells, and never has fewer. More would only wait in the relays, and fewer would make no train.
 	thriftyWindow = 32
+	// A client's acknowledgement waits this much longer for a ride, and both ends' timeouts allow for it.
+	thriftyPatience = 800 * time.Millisecond
 	// An exit's word holds for so long, so a stream that has been idle starts as on a calm path.
 	exitWordLife = 5 * time.Second
 )
@@ -23,7 +25,19 @@ func (a *ack) sheds() bool { return a.short && a.crowded }
 
 // Thrifty reports whether a node on the path is known to shed. As with waitsForCPU, the exit is told nothing of the entry.
 func (s *Stream) Thrifty(now clock.Time) bool {
-	return s.send.peer.sheds() && now-s.send.peerAt < exitWordLife || s.firstHopSheds()
+	return s.exitSheds(now) || s.firstHopSheds()
+}
+
+func (s *Stream) exitSheds(now clock.Time) bool {
+	return s.send.peer.sheds() && now-s.send.peerAt < exitWordLife
+}
+
+// ackPatience goes by the exit's word alone, so it tells the exit nothing.
+func (s *Stream) ackPatience(now clock.Time) time.Duration {
+	if s.exitSheds(now) {
+		return thriftyPatience
+	}
+	return 0
 }
 
 // WriteGap returns how long a conversation should leave between its writes.
@@ -31,7 +45,8 @@ func (s *Stream) WriteGap(now clock.Time) time.Duration {
 	if !s.Thrifty(now) {
 		return 0
 	}
-	return min(leastGap+s.legs.queue, longestGap)
+	queue := s.legs.usualQueue
+	return min(max(gapPerQueue*queue, leastGap), ampleGap+queue, longestGap)
 }
 
 // startThriftily cuts a transfer's first window, once that many cells have left.

@@ -29,20 +29,20 @@ func TestOnlyTheClientHearsOfSheddingAtTheOtherEndAndNotForLong(t *testing.T) {
 	within(t, "the gap in ms behind an exit that is only short of CPU", int(p.from.WriteGap(p.now)/ms), 0, 0)
 	p.to.FirstHop = sheddingHop{}
 	exchange(p)
-	within(t, "the gap behind one that sheds", int(p.from.WriteGap(p.now)/ms), 450, 470)
+	within(t, "the gap behind one that sheds", int(p.from.WriteGap(p.now)/ms), 10, 60)
 	p.run(exitWordLife)
 	within(t, "the gap after a lull", int(p.from.WriteGap(p.now)/ms), 0, 0)
 }
 
 func TestTheGapGrowsWithTheQueueUpToALimit(t *testing.T) {
-	for queue, gap := range map[time.Duration]time.Duration{300 * ms: leastGap + 300*ms, 2 * time.Second: longestGap} {
+	for queue, gap := range map[time.Duration]time.Duration{30 * ms: 180 * ms, 300 * ms: 700 * ms, 2 * time.Second: longestGap} {
 		p := newPath()
 		p.from.FirstHop, p.queues = sheddingHop{}, [split.Legs]time.Duration{queue, queue, queue, queue}
 		for range 100 {
 			p.say()
 			p.run(200 * ms)
 		}
-		within(t, "the gap in ms", int(p.from.WriteGap(p.now)/ms), int(gap/ms)-50, int(gap/ms)+50)
+		within(t, "the gap in ms", int(p.from.WriteGap(p.now)/ms), int(gap/ms)-20, int(gap/ms)+20)
 	}
 }
 
@@ -59,4 +59,40 @@ func TestATransferBehindASheddingNodeStartsSmallAndStillGrows(t *testing.T) {
 	within(t, "the first round trip's cells on a calm path", transfer(calm, 30*ms), 2*thriftyWindow, initialWindow)
 	within(t, "behind a node that sheds", transfer(shedding, 30*ms), thriftyWindow, thriftyWindow)
 	within(t, "and a little later", transfer(shedding, 300*ms), 4*thriftyWindow, 1<<20)
+}
+
+func TestABusyConversationStaysChatBothWaysBehindAnExitThatSheds(t *testing.T) {
+	p := newPath()
+	p.from.Converses, p.to.FirstHop = true, sheddingHop{}
+	p.say()
+	p.run(time.Second)
+	for range 10 {
+		for range 8 {
+			p.from.Write(p.now, make([]byte, transferRun))
+			p.run(20 * ms)
+		}
+		for range 3 {
+			if p.to.Write(p.now, make([]byte, transferRun)); p.to.WritesBulk() {
+				t.Fatal("an answer went as bulk")
+			}
+		}
+		p.run(time.Second)
+		p.from.Read(p.now, make([]byte, 4*transferRun))
+	}
+	within(t, "the client's cells that went as bulk", sendings(p.sent).count(func(s sending) bool { return s.bulk }), 0, 0)
+	for range 40 {
+		p.to.Write(p.now, make([]byte, transferRun))
+		p.run(100 * ms)
+		p.from.Read(p.now, make([]byte, 4*transferRun))
+	}
+	if p.to.Write(p.now, make([]byte, transferRun)); !p.to.WritesBulk() {
+		t.Error("a download goes as chat")
+	}
+}
+
+func TestATransferBehindASheddingNodeKeepsATrainInFlight(t *testing.T) {
+	p := newPath()
+	p.from.FirstHop, p.cellTime, p.unwritten = sheddingHop{}, 30*ms, 1<<20
+	p.run(20 * time.Second)
+	within(t, "the cells in flight", p.from.InFlight(), thriftyWindow, 2*thriftyWindow)
 }

@@ -25,7 +25,11 @@ func (s *Stream) firstTimeout() time.Duration {
 	if s.legs.roundTrip == 0 {
 		return unmeasured
 	}
-	return s.legs.slowest*3/2 + chatAckDelay + margin
+	timeout := s.legs.slowest*3/2 + chatAckDelay + margin
+	if s.recv.saidSheds || s.send.peer.sheds() || s.firstHopSheds() {
+		timeout += thriftyPatience
+	}
+	return timeout
 }
 
 // PunctualAck returns how long the acknowledgement of chat may take on a calm path, since the peer holds it for an answer.

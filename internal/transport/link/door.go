@@ -47,7 +47,7 @@ func (e *Endpoint) Lock() {
 		e.now = time.Since(e.started)
 	}
 	if came != 0 {
-		e.access.waited(e.now - came)
+		e.access.stood(e.now - came)
 	}
 }
 

@@ -17,6 +17,8 @@ const externalBurst = 16 << 10
 type External struct {
 	// In and Out are the Precedence of the circuit's bulk, each way.
 	In, Out cell.Precedence
+	// Converses says that what it receives is a busy conversation, behind a node that sheds.
+	Converses bool
 
 	inflow      pace.Inflow
 	bucket      pace.Bucket
@@ -37,7 +39,7 @@ func (e *Endpoint) ExternalTurn() int { return max(e.quantum(Bulk), pace.WholeCi
 // SendExternal calls served once x may send size bytes, which will bring acks bytes back. That must not use the Endpoint.
 func (e *Endpoint) SendExternal(x *External, size, acks int, bulk bool, served func()) {
 	level, factor := Bulk, x.Out.Factor()
-	if !bulk && x.meter.Chat(e.now, e.lineForChat(), size) {
+	if !bulk && (e.Sheds() && x.meter.Talk(e.now, size) || !e.Sheds() && x.meter.Chat(e.now, e.lineForChat(), size)) {
 		level, factor = Chat, 1
 	}
 	x.waiting, x.acks, x.served = size, acks, served
@@ -89,6 +91,11 @@ func (e *Endpoint) ReceivedExternal(x *External, size, acks int) (grant float64,
 	e.spend(acks)
 	e.access.out.poll.Delivered(acks)
 	bulk := &e.access.intakes[Bulk]
+	if x.Converses && x.inMeter.Talk(e.now, size) {
+		e.countExternalChat(size)
+		x.pausedUntil = 0
+		return max(bulk.Grant(&x.inflow, pace.WholeCircuit), pace.TalkRate), 0
+	}
 	x.inflow.Weigh(x.In.Factor())
 	grant, wasFull := e.refillExternal(x)
 	x.bucket.Take(size)

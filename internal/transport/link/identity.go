@@ -1,16 +1,18 @@
 package link
 
 import (
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/transport/pace"
 )
 
 // identity is a listed relay's say in this node's rates, and its claim on the inbound line. All its
 // links share one, since anyone can open many. For the same reason a stranger has none.
 type identity struct {
-	in, out   pace.Voter
-	claims    [classes]pace.Claim
-	links     int
-	chatCells int
+	in, out    pace.Voter
+	claims     [classes]pace.Claim
+	links      int
+	chatCells  int
+	shedsUntil clock.Time
 	// guessDueAt is the count of packets sent until which its last early resend counts against it.
 	guessDueAt uint64
 }

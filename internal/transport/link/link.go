@@ -114,13 +114,14 @@ func (l *Link) Addr() netip.AddrPort { return l.addr }
 // Open reports whether the handshake is done and the link has not closed.
 func (l *Link) Open() bool { return l.keyed && !l.closed }
 
-// Silence returns how long the peer has failed to answer. It is zero until the
-// peer has missed a round trip.
+// Silence returns how long the peer has failed to answer. It is zero until the peer has missed a round trip,
+// and for longer if the peer sheds, since all that is done about a silence would add to its work.
 func (l *Link) Silence() time.Duration {
-	if l.repair.probes == 0 {
+	silence := l.endpoint.now - l.repair.silentSince
+	if l.repair.probes == 0 || silence < shedSilence && l.peerSheds() {
 		return 0
 	}
-	return l.endpoint.now - l.repair.silentSince
+	return silence
 }
 
 // HeardAt returns when the last packet came.
@@ -252,7 +253,7 @@ func (l *Link) control(c *cell.Cell) {
 	case c.Kind == cell.Ping && c.Len() > 0 && l.Whole && l.endpoint.key != nil:
 		l.tunnelled = c.Body()[0]&tunnelledFlag != 0
 	case c.Kind == cell.Shedding:
-		l.in.peerShedsUntil = l.endpoint.now + shedWordLife
+		l.hearShedding()
 	case c.Kind == cell.Bye:
 		l.end(reason.Reset)
 	}

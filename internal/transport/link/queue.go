@@ -40,11 +40,14 @@ func (l *Link) chatWait(cells int) time.Duration {
 
 // TakesAsChat reports whether c may go ahead of bulk, and if so counts it. It may if its sender marked it
 // as chat, while its circuit is sparse or takes little more than the link could send as bulk. So on a
-// full line, at either end, the busiest give way.
+// full line, at either end, the busiest give way. A node that sheds has next to no bulk, in which they would starve.
 func (l *Link) TakesAsChat(q *Queue, c *cell.Cell) bool {
 	const bulkShares = 6 // in a line, of which the Meter allows a quarter
 	if c.Bulk {
 		return false
+	}
+	if l.Sheds() {
+		return q.meter.Talk(l.endpoint.now, c.Len())
 	}
 	line := min(l.endpoint.lineForChat(), l.carried(Chat), bulkShares*l.Rate(Bulk))
 	return q.meter.Chat(l.endpoint.now, line, c.Len())

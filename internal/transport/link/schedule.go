@@ -120,9 +120,12 @@ func (l *Link) endTurn(level Class, sent bool) {
 	}
 }
 
-// quantum is the turn of one leg. A fast node's is longer for bulk, so that trains stay whole.
+// quantum is the turn of one leg. A fast node's is longer for bulk, and a busy node's for chat, so that trains stay whole.
 func (e *Endpoint) quantum(level Class) int {
-	if level == Chat {
+	switch {
+	case level == Chat && e.ShortOfCPU() && e.lineForChat() > 0:
+		return 2 * MaxPacket
+	case level == Chat:
 		return MaxPacket / 16
 	}
 	return min(max(int(e.access.out.Rate()*trainTime.Seconds())/MaxPacket, 1), mostTrain) * MaxPacket

@@ -14,7 +14,7 @@ const (
 	mostTrain           = batchSize // packets
 	// The small grants of a peer that is short of CPU would shorten trains, and so make each cell dearer for it.
 	// It is sent whole trains less often instead, and its own queue is not taken for a narrow path.
-	busyTrainTime, busyTrainGap = 60 * time.Millisecond, 200 * time.Millisecond
+	busyTrainTime, busyTrainGap = 60 * time.Millisecond, 450 * time.Millisecond
 	// So many packets may be put down to its full socket. That is few, since a policer of trains looks the same.
 	mostExcused = 2 * mostTrain
 	// gatherTime is the least that a relay's bulk waits for a whole train. The wait ends at a shared wake-up.
@@ -37,6 +37,17 @@ func (l *Link) train(rate float64) float64 {
 		line = min(line, float64(l.Capacity)/8)
 	}
 	return min(line*trainTime.Seconds(), l.controller().Rate()*onPath.Seconds(), rate*gap.Seconds(), float64(mostTrain-l.path.shortened)*MaxPacket)
+}
+
+// joinsChatTrain reports whether the packet of chat that has just been sealed is one of several that leave together.
+// Only a busy conversation has such, and only a short CPU makes them worth the risk of being dropped together.
+func (l *Link) joinsChatTrain() bool {
+	e, n := l.endpoint, len(l.endpoint.outbox)
+	if l.repair.flight.Len() == 0 || !l.ShortOfCPU() {
+		return false
+	}
+	leads := len(e.outbox[n-1].Data) > basePacket-sealedSize && l.out.front(Chat) != nil
+	return leads || n > 1 && e.outbox[n-2].Train && e.outbox[n-2].Addr == l.addr
 }
 
 // arrivedInTrain takes a packet that the peer has acknowledged. Trains grow back by the packets that

@@ -15,7 +15,9 @@ const (
 	waitPerLateness, waitPerQueue = 8, 2
 	// If either end is short of CPU it may wait busyAckDelay, or busyBulkDelay once a transfer has its grant.
 	busyAckDelay, busyBulkDelay = 350 * time.Millisecond, 120 * time.Millisecond
-	longestAckDelay             = 600 * time.Millisecond
+	// If either end sheds, a report on chat may wait shedAckDelay, unless the link has lately lost a packet.
+	shedAckDelay    = 800 * time.Millisecond
+	longestAckDelay = 600 * time.Millisecond
 )
 
 // upkeep keeps strangers from using up listed relays' turns, and dead peers those of a link that has only lost a packet.
@@ -64,7 +66,9 @@ func (l *Link) ackWait(bulk bool) time.Duration {
 	if !bulk && (out.held[Chat] || lossy || l.repair.probes > 0) {
 		wait = ackDelay
 	}
-	if l.ShortOfCPU() {
+	if !bulk && l.Sheds() && !l.lostLately() && !out.held[Chat] {
+		return shedAckDelay
+	} else if l.ShortOfCPU() {
 		wait = busyAckDelay
 	}
 	slowness := waitPerLateness * e.access.lateness

@@ -52,3 +52,11 @@ type Meter struct{ bucket Bucket }
 func (m *Meter) Chat(now clock.Time, line float64, n int) bool {
 	return m.bucket.Allow(now, max(sparseRate, sparsePart*line), sparseBurst, n)
 }
+
+// TalkRate is the bytes a second of a conversation that stay chat behind a node that sheds bulk, and a second's worth may come at once.
+const TalkRate = 256 << 10
+
+// Talk is Chat at such a node. It leaves room for headers and for jitter.
+func (m *Meter) Talk(now clock.Time, n int) bool {
+	return m.bucket.Allow(now, TalkRate*5/4, TalkRate*3/2, n)
+}

@@ -39,18 +39,26 @@ func (n *lateReader) read(length, lateness time.Duration) float64 {
 	return rates[Bulk] / n.offered[Bulk]
 }
 
-func TestANodeThatHasStalledChatShedsBulkSoonerForAWhile(t *testing.T) {
-	const stall, mild = 300 * ms, 25 * ms
+func TestAFullMachineShedsBulkOnlyWhileItKeepsChatWaiting(t *testing.T) {
+	const stall, late, mild = 300 * ms, 90 * ms, 25 * ms
 	n := newLateReader(1e6, 4e6)
+	n.access.cpu.machineFull = true
 	within(t, "the bulk of a node that has not stalled", n.read(3*time.Second, mild), 1, 1)
 	n.read(stall, stall)
-	within(t, "its bulk after a stall", n.read(3*time.Second, mild), 0, 0.2)
-	within(t, "its bulk while it only naps", n.read(6*time.Second, mostUnread/2), 1, 1)
+	within(t, "its bulk soon after one stall", n.read(2*time.Second, mild), 1, 1)
+	within(t, "its bulk while it stays late", n.read(3*time.Second, late), 0, 0.2)
+	within(t, "its bulk once it only naps", n.read(3*time.Second, mostUnread/2), 1, 1)
 	within(t, "its bulk long after", n.read(6*time.Second, mild), 1, 1)
+}
 
-	n = newLateReader(1e5, 4e6)
-	n.read(stall, stall)
-	within(t, "the bulk of a node whose stall held up no chat", n.read(3*time.Second, mild), 1, 1)
+// Its packets wait long on average, but it reads them all in each turn.
+func TestANodeThatKeepsCatchingUpWithCPUToSpareShedsNoBulk(t *testing.T) {
+	n := newLateReader(1e6, 4e6)
+	for range 500 {
+		n.access.waited(ms)
+		within(t, "the bulk", n.read(pace.IntakePeriod, 160*ms), 1, 1)
+	}
+	within(t, "its limit", n.access.cpu.rate, 0, 0)
 }
 
 // Its socket overflows first, so it never gets very late.
