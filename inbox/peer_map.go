@@ -125,7 +125,7 @@ func (in *Inbox) changeMap(ctx context.Context, change func(plan.Map) (plan.Map,
 
 // followMap passes on a map whose writer has died first, and keeps up with the machines.
 func (in *Inbox) followMap(c Config) {
-	watched := map[int]bool{in.replicas.Self(): true}
+	watched, forgotten := map[int]bool{in.replicas.Self(): true}, map[int]bool{}
 	for ticks := time.Tick(round); ; {
 		changed, chart := in.replicas.Changed(), in.replicas.Chart()
 		if in.limits != nil {
@@ -147,6 +147,9 @@ func (in *Inbox) followMap(c Config) {
 		case <-ticks:
 			if in.leadsFirstShard() {
 				_, _ = in.readMap(in.ctx) // or else the next round does
+				for number, machine := range chart.Machines {
+					forgotten[number] = forgotten[number] || machine.State == plan.Removed && in.store.ForgetMachine(in.ctx, number) == nil
+				}
 			}
 		case <-in.ctx.Done():
 			return

@@ -112,6 +112,8 @@ func TestATicketStaysUntilItsCallHasReturnedOrItsProcessHasGone(t *testing.T) {
 		p.replicas.tickets[0].retire(open)
 		p.pass(0)
 		wantRows(1)
+		testkit.Must(0, p.ForgetMachine(t.Context(), 9))
+		wantRows(0)
 	})
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"math"
 	"sync"
 
 	"lanternpost/internal/base/kv"
@@ -109,6 +110,13 @@ func (b *ticketBook) void(deleteBefore func(ticket) error) error {
 	defer b.mu.Unlock()
 	b.voided = oldest.serial
 	return nil
+}
+
+// ForgetMachine deletes the tickets of one that has been removed, and so will never sweep again.
+func (store *Store) ForgetMachine(ctx context.Context, number int) error {
+	return together(store.count, func(i int) error {
+		return store.do(ctx, i, &voidCall{oldest: ticket{machine: uint8(number), serial: math.MaxUint64}})
+	})
 }
 
 // voidTickets deletes the rows of a machine's tickets before one, and all those of its other runs.

@@ -142,8 +142,8 @@ func Start(c Config) (*Host, error) {
 	watching.Go(func() { h.spread(ctx) })
 	watching.Go(func() { h.keepSaved(ctx) })
 	watching.Go(func() {
-		if h.awaitRemoval(ctx) {
-			unlink(ErrRemoved)
+		if err := h.awaitRemoval(ctx); err != nil {
+			unlink(err)
 		}
 	})
 	for group := range h.seats {

@@ -29,7 +29,7 @@ const (
 )
 
 // ErrRemoved ends Host.Linked.
-var ErrRemoved = errors.New("this machine has been removed from the inbox, and takes no further part: delete its folder, which holds the inbox's keys")
+var ErrRemoved = errors.New("this machine has been removed from the inbox, and takes no further part")
 
 // A folder's replica may have no seat. That loses nothing only if it is empty.
 var (
@@ -187,21 +187,25 @@ func (h *Host) leftovers() map[int]Problem {
 	return all
 }
 
-// awaitRemoval returns true once this machine has been removed, and has erased what it may.
-func (h *Host) awaitRemoval(ctx context.Context) bool {
+// awaitRemoval returns ErrRemoved once this machine has been removed and has erased what it may, or nil once ctx ends.
+func (h *Host) awaitRemoval(ctx context.Context) error {
 	for k := h.known.Load(); k.Machines[h.config.Self].State != plan.Removed; k = h.known.Load() {
 		select {
 		case <-k.changed:
 		case <-ctx.Done():
-			return false
+			return nil
 		}
 	}
 	for began := time.Now(); len(h.opened()) > 0 && time.Since(began) < farewellTime; {
 		if !pause.For(ctx, core.Tick) {
-			return false
+			return nil
 		}
 	}
-	return true
+	if kept := h.Held(); kept > 0 {
+		return fmt.Errorf("%w; it has kept %d replicas, since it cannot tell that the others have all that those hold: "+
+			"if the inbox was held while this machine was away, read them as docs/operating-replicas.md says, and then delete its folder", ErrRemoved, kept)
+	}
+	return fmt.Errorf("%w: delete its folder, which holds the inbox's keys", ErrRemoved)
 }
 
 // Seat is whichever replica of a group its machine has. Lead must not be called at the same time as any other of its methods.
