@@ -20,9 +20,9 @@ type Chart struct {
 	// Founders and First are the first map's number of machines and its seats. Only machines that agree on them talk.
 	Founders int          `json:"founders"`
 	First    []plan.Seats `json:"first_seats"`
-	// Origin is that of the first shard as the map was first changed, and Roll that of any restore which had made the store.
-	Origin uint64   `json:"origin"`
-	Roll   []uint64 `json:"roll,omitzero"`
+	// Origins are the shards' as the map was first changed, and Roll is that of any restore which had made the store.
+	Origins []uint64 `json:"origins"`
+	Roll    []uint64 `json:"roll,omitzero"`
 }
 
 // FirstChart returns that of a first map.
@@ -94,14 +94,15 @@ func (h *Host) Chart() Chart { return h.known.Load().Chart }
 // Map returns that of the Chart.
 func (h *Host) Map() plan.Map { return h.Chart().Map }
 
-// Successor returns the chart that has a changed map in place of an old chart's. It fails if the first shard has no leader.
+// Successor returns the chart that has a changed map in place of an old chart's. It fails if no shard has a leader.
 func (h *Host) Successor(ctx context.Context, old Chart, changed plan.Map) (Chart, error) {
 	if old.IsFirst() {
-		first := h.Survey(ctx)[0]
-		if first.Leader < 0 {
+		for _, shard := range h.Survey(ctx) {
+			old.Origins = append(old.Origins, shard.Origin)
+		}
+		if old.Roll = h.roll(); slices.Max(old.Origins) == 0 {
 			return old, &NotLeaderError{-1}
 		}
-		old.Origin, old.Roll = first.Origin, h.roll()
 	}
 	old.Map = changed
 	return old, nil
@@ -115,10 +116,10 @@ func (h *Host) belongs(theirs Chart) bool {
 	case theirs.terms() != own.terms() || len(theirs.Machines) <= h.config.Self && theirs.Version >= own.Version:
 		return false
 	case !own.IsFirst():
-		return theirs.Origin == own.Origin && slices.Equal(theirs.Roll, own.Roll)
-	case restore == nil:
+		return slices.Equal(theirs.Origins, own.Origins) && slices.Equal(theirs.Roll, own.Roll)
+	case restore == nil || h.hasGivenUp(restore):
 		return true
-	case theirs.Origin != restore.Origin:
+	case !restore.hasMadeAny(theirs.Origins):
 		return false
 	case roll == nil: // an earlier restore of the same backup has the same origin
 		return theirs.Roll == nil || !h.isHeld()

@@ -128,6 +128,8 @@ func (h *Host) hear(encoded []byte) bool {
 		if chart = &parsed; err != nil {
 			return false
 		}
+	} else {
+		told.Notices = nil // no seat moves under a first map, so these are from a store whose map was deleted
 	}
 	if !h.learn(chart, told.Notices) {
 		return false
@@ -144,7 +146,9 @@ func (h *Host) spread(ctx context.Context) {
 		var earlier map[int]core.Notice
 		select {
 		case <-k.changed:
-			earlier = k.notices
+			if !k.IsFirst() {
+				earlier = k.notices
+			}
 		case <-retell:
 		case <-ctx.Done():
 			return

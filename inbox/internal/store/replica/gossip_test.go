@@ -25,7 +25,7 @@ func listener(c Config) *Host {
 func later(version, origin uint64, roll ...uint64) Chart {
 	c := firstChart
 	c.Map = testkit.Must(c.Add("d:1", ""))
-	c.Version, c.Origin, c.Roll = version, origin, roll
+	c.Version, c.Origins, c.Roll = version, []uint64{99, origin + 1}, roll // the first shard has begun anew
 	return c
 }
 
@@ -60,6 +60,14 @@ func TestAMachineTakesOnlyItsOwnStoresMapAndRosters(t *testing.T) {
 		if taken := tellOfAMove(h, test.told, moved); taken != test.taken || h.Map().Version != want {
 			t.Errorf("%s: the roster is taken: %v, and the map has version %d", name, taken, h.Map().Version)
 		}
+	}
+}
+
+func TestRostersThatComeWithoutAMapAreIgnored(t *testing.T) {
+	h := listener(Config{Chart: firstChart, Files: vfs.NewMem()})
+	told := gossip{From: 1, Notices: map[int]core.Notice{1: {Roster: firstChart.firstRoster(1).Moved(1, 3)}}}
+	if !h.hear(testkit.Must(json.Marshal(told))) || len(h.known.Load().notices) > 0 {
+		t.Error("it has taken one, or refused the machine")
 	}
 }
 

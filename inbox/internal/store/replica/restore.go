@@ -35,6 +35,25 @@ type Restore struct {
 	Keep   func(roll []uint64) error // makes it outlast a power cut
 }
 
+// hasMadeAny takes origins by group.
+func (r *Restore) hasMadeAny(origins []uint64) bool {
+	for group, origin := range origins {
+		if origin == r.Origin+uint64(group) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasGivenUp reports whether all the replicas that a restore made here have since been emptied.
+func (h *Host) hasGivenUp(r *Restore) bool {
+	origins := make([]uint64, len(h.seats))
+	for _, g := range h.opened() {
+		origins[g.number] = g.status.Load().Origin
+	}
+	return h.Held() > 0 && !r.hasMadeAny(origins)
+}
+
 // roll returns nil if this machine has none.
 func (h *Host) roll() []uint64 {
 	if kept := h.keptRoll.Load(); kept != nil {
