@@ -16,9 +16,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"lanternpost/inbox/internal/store"
+	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/kv"
 )
 
 // A backup is a tar file: its label, the folder's small files, each shard's pages, and the SHA-256 of all those entries.
@@ -85,6 +89,42 @@ func Backup(ctx context.Context, c Config, to io.Writer) error {
 	} else if status.Shards != label.Shards {
 		return fmt.Errorf("the running inbox has %d shards, but %s says %d", status.Shards, ConfigFile, label.Shards)
 	}
+	return c.writeBackup(label, to, func(shard int, add addEntry) ([]string, error) { return remote.backUpShard(ctx, shard, add) })
+}
+
+// BackupStopped is [Backup], of what one stopped machine of a replicated inbox has on its disk, which may be old or what the others lack.
+// The shards that it does not have are empty in the backup.
+func BackupStopped(ctx context.Context, c Config, to io.Writer) error {
+	c, err := c.complete()
+	if err != nil {
+		return err
+	} else if !c.isReplicated() {
+		return errors.New("only a replicated inbox's machine is backed up while it is stopped: start this inbox, and back it up as usual")
+	} else if parts, _ := partsOfStore(filepath.Join(c.Dir, storeDir)); len(parts) == 0 {
+		return fmt.Errorf("%w in %s", ErrNoStore, c.Dir)
+	}
+	label, err := c.backupLabel()
+	if err != nil {
+		return err
+	}
+	return c.writeBackup(label, to, func(shard int, add addEntry) ([]string, error) {
+		number := -1
+		addPage := func(page []byte) error {
+			number++
+			return add(fmt.Sprintf(pageEntry, shard, number), page)
+		}
+		err := replica.ReadStopped(vfs.Default, c.shardDir(shard-1), c.budget().store, c.Logger, func(rows kv.Reader) error { return store.BackUpRows(ctx, rows, addPage) })
+		if errors.Is(err, replica.ErrNoStore) {
+			err = store.BackUpRows(ctx, nil, addPage)
+		}
+		return nil, err
+	})
+}
+
+type addEntry = func(name string, content []byte) error
+
+// writeBackup has backUpShard add the pages of each shard, from 1.
+func (c Config) writeBackup(label backupLabel, to io.Writer, backUpShard func(shard int, add addEntry) (leftOut []string, _ error)) error {
 	archive, digest := tar.NewWriter(to), sha256.New()
 	add := func(name string, content []byte) error {
 		digestOfEntry(digest, name, content)
@@ -99,7 +139,7 @@ func Backup(ctx context.Context, c Config, to io.Writer) error {
 	}
 	var damaged []string
 	for shard := 1; shard <= label.Shards; shard++ {
-		leftOut, err := remote.backUpShard(ctx, shard, add)
+		leftOut, err := backUpShard(shard, add)
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", shard, err)
 		}
@@ -116,7 +156,7 @@ func digestOfEntry(digest io.Writer, name string, content []byte) {
 	_, _ = digest.Write(content)
 }
 
-func (c Config) backUpFolder(label backupLabel, add func(string, []byte) error) error {
+func (c Config) backUpFolder(label backupLabel, add addEntry) error {
 	text, _ := json.Marshal(label) // it has only numbers and text
 	files := map[string][]byte{labelEntry: text}
 	for _, name := range slices.Backward(folderFiles) { // so that a key which has just been rotated comes with the files written before it
@@ -135,7 +175,7 @@ func (c Config) backUpFolder(label backupLabel, add func(string, []byte) error) 
 	return err
 }
 
-func (r *Remote) backUpShard(ctx context.Context, shard int, add func(string, []byte) error) (leftOut []string, _ error) {
+func (r *Remote) backUpShard(ctx context.Context, shard int, add addEntry) (leftOut []string, _ error) {
 	id := rand.Int64()
 	for number, attempts := 0, 1; ; number++ {
 		page, err := r.backupPage(ctx, shard, id, number)

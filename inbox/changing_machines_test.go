@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -328,4 +329,35 @@ func TestANewMachineIsOfferedToSourcesOnlyOnceExitsMayReachIt(t *testing.T) {
 	added.barred.Store(false)
 	f.eventually("it to be offered", func() bool { return f.peers.count() == 4 })
 	f.wantAllSaved()
+}
+
+func TestWhatARemovedMachineHasKeptCanBeRead(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "", "", "", "")
+	f.awaitReceipts()
+	f.hush()
+	f.settle()
+	gone := f.members[3]
+	if BackupStopped(f.ctx, gone.settings(), io.Discard) == nil {
+		t.Error("a running machine's disk was read")
+	}
+	f.stop(gone)
+	f.remove(gone)
+	f.settle()
+
+	var backup bytes.Buffer
+	spare := Config{Dir: t.TempDir(), Alone: true}
+	check(BackupStopped(f.ctx, gone.settings(), &backup))
+	check(Restore(f.ctx, spare, &backup))
+	f.Inbox = must(Open(f.ctx, settingsIn(spare.Dir)))
+	defer f.Close()
+	streams := must(f.Streams(f.ctx, StreamID{}, 0))
+	if held := must(f.Status(f.ctx)).Held != nil; !held || len(streams) != 3 {
+		t.Errorf("it has %d streams of the machine's 3 shards, and is held: %v", len(streams), held)
+	}
+	for _, stream := range streams {
+		if first := must(f.ReadStream(f.ctx, stream.ID, Ref{}, 0))[0]; string(first.Body) != fleetText(0) {
+			t.Errorf("a stream begins with %.9q", first.Body)
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"net"
 	"os"
 	"strings"
@@ -139,19 +138,9 @@ func TestTheManualsSpareInboxShowsWhatOneDiskHas(t *testing.T) {
 	o := f.machines[2]
 	o.stopInbox()
 
-	swaps := []string{"--shards 24", "--shards 1"}
-	for kind := range 3 {
-		var free []string
-		for n := range 3 {
-			free = append(free, testkit.ServerAddress())
-			swaps = append(swaps, fmt.Sprintf("127.0.0.1:75%d%d", kind, n+1), free[n])
-		}
-		swaps = append(swaps, fmt.Sprintf("127.0.0.1:75%d$n", kind), "$(echo "+strings.Join(free, " ")+" | cut -d' ' -f$n)")
-	}
-	read := `until lanternpost inbox --dir spare1 status >shown && grep HELD shown && lanternpost inbox --dir spare1 list >streams &&
-		awk 'NR > 1 {print $1}' streams | xargs -n 1 lanternpost inbox --dir spare1 read; do sleep 0.2; done`
-	shown := o.shell("export RUNTIME_DIRECTORY="+f.tokens, o.says("tips kept"), strings.NewReplacer(swaps...).Replace(o.says("blank init")),
-		here("timeout 120 sh", read), "jobs -p >spares; kill $(cat spares); wait")
+	read := `until lanternpost inbox --dir spare status >shown && grep HELD shown && lanternpost inbox --dir spare list >streams &&
+		awk 'NR > 1 {print $1}' streams | xargs -n 1 lanternpost inbox --dir spare read; do sleep 0.2; done`
+	shown := o.shell(strings.ReplaceAll(o.says("backup --stopped"), "127.0.0.1:7500", testkit.ServerAddress()), here("timeout 120 sh", read), "jobs -p >spares; kill $(cat spares); wait")
 	if !strings.Contains(shown, "| early") || !strings.Contains(shown, "| late") {
 		t.Errorf("the spare inbox lacks a message:\n%s", shown)
 	}

@@ -64,10 +64,10 @@ func (p ordinal) check(made ordinal) error {
 	return nil
 }
 
-// HasBegun reports whether a database has ever held a shard.
+// HasBegun reports whether a database has ever held a shard, or has been restored as an empty one.
 func HasBegun(ctx context.Context, db kv.Reader) (bool, error) {
-	values, err := db.Get(ctx, in(tableHeader))
-	return err == nil && values[0] != nil, err
+	values, err := db.Get(ctx, in(tableHeader), signKey())
+	return err == nil && (values[0] != nil || values[1] != nil), err
 }
 
 // CheckOrdinal fails if a database was not made as the one at index in a list of count. It changes

@@ -18,18 +18,23 @@ import (
 )
 
 type inboxBackupCommand struct {
-	File string `arg:"" help:"The new file, or - for standard output."`
+	File    string `arg:"" help:"The new file, or - for standard output."`
+	Stopped bool   `help:"Take only what this stopped replica's own disk has, to read it in a spare inbox."`
 }
 
 func (c *inboxBackupCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	cfg, err := parent.load()
+	backUp, load := inbox.Backup, parent.load
+	if c.Stopped {
+		backUp, load = inbox.BackupStopped, parent.loadAsOwner
+	}
+	cfg, err := load()
 	if err != nil {
 		return err
 	} else if c.File == "-" {
 		if console.IsTerminal(os.Stdout) {
 			return errors.New("a backup is not for a terminal: name a file, or pipe it to a program")
 		}
-		return inbox.Backup(ctx, cfg, os.Stdout)
+		return backUp(ctx, cfg, os.Stdout)
 	} else if _, err := os.Lstat(c.File); err == nil {
 		return fmt.Errorf("%s exists, and a backup replaces no file", c.File)
 	}
@@ -37,7 +42,7 @@ func (c *inboxBackupCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	defer content.Close()
 	var damage error
 	go func() {
-		err := inbox.Backup(ctx, cfg, writer)
+		err := backUp(ctx, cfg, writer)
 		if errors.Is(err, inbox.ErrDamageLeftOut) {
 			damage, err = err, nil
 		}
