@@ -64,7 +64,7 @@ func checks() []check {
 
 		sized("long/disks", 2, 2, 2, 27, check{disks: true}),
 		sized("long/memories", 2, 2, 2, 27, check{memories: true}),
-		sized("long/all-faults", 2, 2, 2, 27, check{disks: true, memories: true, operator: true, prompt: true}),
+		sized("long/operator", 2, 2, 2, 27, operator),
 		sized("long/in-a-row/disks", 3, 3, 2, 28, check{disks: true, prompt: true, begun: true, inARow: true}),
 		sized("long/in-a-row/memories", 3, 3, 2, 29, check{memories: true, prompt: true, begun: true, inARow: true}),
 	}

@@ -130,7 +130,7 @@ func (c *check) settle(s *state) {
 		removed := n.stance != absent && s.isLeaver(i, n.roster) || n.stance == absent && !s.sits(i, s.latest)
 		if s.faults[i] == badDisk && (removed || c.counts(s, i)) {
 			s.faults[i] = 0
-		} else if s.faults[i] == mending && c.isWhole(s) {
+		} else if s.faults[i] == mending && (removed || s.sits(i, s.latest)) && c.isWhole(s) {
 			s.faults[i] = 0
 			for j := range s.count() {
 				if !s.sits(j, s.latest) { // the answers that it has had are too old by now

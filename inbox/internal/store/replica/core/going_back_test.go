@@ -259,3 +259,28 @@ func TestAPairCommitsNothingThatItsFollowerHeardOnlyBeforeItWentBack(t *testing.
 		s.expect(s.commits(time.Second), "the pair does not go on")
 	})
 }
+
+// Its pieces then have the numbers of others that the receiver has written.
+func TestASnapshotWhoseSenderGoesBackIsBegunAgain(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, a, _ *machine) {
+		s.fill(9)
+		a.kill()
+		s.awaitPair()
+		s.badDisks++
+		a.startOn(newDisk())
+		s.expect(s.await(5*time.Second, func() bool { return a.replica.incoming != nil && a.replica.incoming.taken > 1 }), "no snapshot begins")
+		s.loses = func(_, _ *machine, f frame) bool { return f.kind == kindReceipt }
+		s.pass(20 * time.Millisecond)
+		thaw, in := leader.freeze(), a.replica.incoming
+		s.loses = nil
+		leader.replica.peer(a.id).outgoing.sent, leader.replica.peer(a.id).outgoing.inFlight = 0, 0 // as after resendTicks
+		s.expect(s.await(time.Second, func() bool { return in.taken > 40 }), "the snapshot is too short")
+		s.loses = func(_, _ *machine, f frame) bool { return f.kind == kindPiece || f.kind == kindReceipt }
+		thaw(false)
+		s.expect(s.commit(time.Second, kv.Pair{Key: []byte{1}, Value: []byte("behind the walk")}), "the pair does not go on")
+		s.loses = nil
+		s.settle()
+		s.expect(a.has([]byte{1}), "the copy lacks a write")
+	})
+}

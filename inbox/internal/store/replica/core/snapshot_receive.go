@@ -23,6 +23,7 @@ type incoming struct {
 	from           *peer
 	latest         piece  // the last that was taken
 	taken, written uint64 // pieces
+	sum            uint32 // of those taken
 	unwritten      int    // bytes
 	changed        *changes
 	leaps          []leap
@@ -50,7 +51,12 @@ func (r *Replica) receivePiece(p *peer, head piece, leaps []leap, encoded []byte
 	}
 	if head.Number != in.taken || in.taken > 0 && in.latest.Last || in.unwritten >= r.limits.window() {
 		return
+	} else if head.Before != in.sum {
+		r.incoming = nil
+		r.send(p, Control, frame{kind: kindReceipt, receipt: receipt{Copy: head.Copy, Forked: true}})
+		return
 	}
+	in.sum = sumWith(in.sum, encoded)
 	r.takePiece(in, head, pairs, overhead+len(encoded))
 }
 

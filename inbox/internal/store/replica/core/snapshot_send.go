@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -40,12 +41,14 @@ type piece struct {
 	// The first pairs are the ends of so many Spans, which hold nothing but the other pairs. Those are then in order.
 	Spans  uint32
 	Prefix uint8 // the length of what the keys of a span have in common
+	// Before is a checksum of the earlier pieces. A sender that has gone back with its memory numbers others as it did those.
+	Before uint32
 }
 
 // receipt says how many pieces of a copy have been written, or why it is refused.
 type receipt struct {
-	Copy, Pieces     uint64
-	Needless, TooNew bool
+	Copy, Pieces             uint64
+	Needless, TooNew, Forked bool
 }
 
 type outgoing struct {
@@ -58,6 +61,7 @@ type outgoing struct {
 	later      *changes // what has been cut from the log since the walk ended
 	mark       Mark     // of the last piece
 	digest     uint64   // of that one's entry
+	sum        uint32   // of the pieces so far
 	failure    error    // of the walk
 
 	queue               []frame // the pieces that have no receipt
@@ -66,6 +70,8 @@ type outgoing struct {
 	queued, inFlight    int // bytes
 	movedAt, lastSentAt int
 }
+
+func sumWith(before uint32, writes []byte) uint32 { return crc32.Update(before+1, castagnoli, writes) }
 
 func cost(f frame) int { return overhead + len(f.writes) }
 
@@ -214,10 +220,10 @@ func (r *Replica) enqueue(p *peer, ends, writes []kv.Pair) {
 	out := p.outgoing
 	f := frame{kind: kindPiece, writes: appendWrites(appendWrites(make([]byte, 0, sizeOf(ends...)+sizeOf(writes...)), ends), writes), piece: piece{
 		Term: out.term, Copy: out.copy, Number: out.receipts + uint64(len(out.queue)), Mark: out.mark, Last: out.scanned,
-		Digest: out.digest, Origin: r.log.Origin,
+		Digest: out.digest, Origin: r.log.Origin, Before: out.sum,
 		Since: out.since, Newest: cmp.Or(r.applied.Ahead, r.applied.Position), Spans: uint32(len(ends)), Prefix: uint8(out.prefix),
 	}}
-	if f.piece.Number == 0 {
+	if out.sum = sumWith(out.sum, f.writes); f.piece.Number == 0 {
 		f.leaps = r.log.leaps()
 	}
 	out.queue, out.queued = append(out.queue, f), out.queued+cost(f)
@@ -228,7 +234,7 @@ func (r *Replica) receiveReceipt(p *peer, got receipt) {
 	out := p.outgoing
 	if out == nil || got.Copy != out.copy {
 		return
-	} else if got.Needless || got.TooNew {
+	} else if got.Needless || got.TooNew || got.Forked {
 		if r.endOutgoing(p, false); got.TooNew {
 			p.missed = everything()
 		}
