@@ -73,10 +73,14 @@ func (m *monitor) listen(s sight) verdict {
 	case m.worthAwaiting(s):
 		h.at = s.now.Add(promptAnswer)
 	default:
-		h.leaving, h.leftAt = true, s.received
-		return m.trouble(s) | m.race() | countSidestep
+		return m.sidestep(s)
 	}
 	return 0
+}
+
+func (m *monitor) sidestep(s sight) verdict {
+	m.hush.leaving, m.hush.leftAt = true, s.received
+	return m.trouble(s) | m.race() | countSidestep
 }
 
 // midText reports whether a reply is under way that another connection would have to start again. No ping is sent

@@ -30,11 +30,13 @@ func (c *connection) predecessor() Circuit {
 // favour. Messages ride with the handshake only if the exit seems gone, so a race adds little to a network that is only slow.
 func (c *connection) seekSuccessor(ctx context.Context) {
 	ch := c.channel
-	for failures := 0; ctx.Err() == nil; failures++ {
-		next, err := ch.prepare(c.predecessor().Succession(ctx), failures, errors.Is(c.circuit.Problem(), reason.ExitLost))
+	for failures, stalls := 0, 0; ctx.Err() == nil; failures++ {
+		next, err := ch.prepare(c.predecessor().Succession(ctx), stalls, errors.Is(c.circuit.Problem(), reason.ExitLost))
 		if err == nil {
 			c.giveWayTo(ctx, next)
 			return
+		} else if !errors.Is(err, reason.ExitLost) { // more patience would not have helped there
+			stalls++
 		}
 		select {
 		case <-time.After(backoff(err, failures+1, maxBackoff, rand.Float64())):

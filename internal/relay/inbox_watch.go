@@ -14,6 +14,8 @@ import (
 const (
 	// A probe asks for the prekey, which costs the inbox no cryptography. It waits this long to connect, and as long for the answer.
 	prekeyRequest, probePatience = 0x81, 1500 * time.Millisecond
+	// A dial that takes this long has lost its first packet at least, and its stream is warned.
+	slowDial = 900 * time.Millisecond
 	// outageGap is the time between probes of a process that stays silent.
 	outageGap = time.Second
 	// After outageProbes failures in a row, TCP may have backed off at either end for longer than a new connection takes.
@@ -43,7 +45,16 @@ func (r *Relay) watchInbox(x *exitCircuit, address string) {
 		r.inboxes[address] = w
 		w.Wake(r.endpoint.Now())
 	}
-	w.circuits[x.destination], x.destination.watch = x, w
+	d := x.destination
+	w.circuits[d], d.watch = x, w
+	d.slowDial = time.AfterFunc(slowDial, func() {
+		r.endpoint.Post(func() {
+			if d.cancel != nil && d.watch != nil && x.Err() == nil {
+				x.Stream.Warn()
+				x.Update()
+			}
+		})
+	})
 }
 
 // heard notes that the destination has shown life on this connection.

@@ -64,3 +64,12 @@ func TestIdleSourcesAreBackWithinFiveSecondsOfTheirInbox(t *testing.T) {
 		}
 	}
 }
+
+func TestANewStreamLeavesAMachineThatIsCutOffInTwoSeconds(t *testing.T) {
+	t.Parallel()
+	s := Small{Destinations: 2, OneWay: 30 * time.Millisecond}.With(Flow{Users: 5, Bytes: 100, From: 2 * time.Second, Cold: true})
+	r := PlayMessages(t, Config{Scenario: s, Prekeys: true, SecondPlace: true, Changes: []string{"1s destination1 cut"}})
+	if slowest := slices.Max(r.Waits); slowest > 2500*time.Millisecond || len(r.Violations) > 0 {
+		t.Errorf("the slowest message took %v; violations: %v", slowest, r.Violations)
+	}
+}
