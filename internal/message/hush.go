@@ -1,10 +1,15 @@
 package message
 
-import "time"
+import (
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/silence"
+)
 
 const (
 	// pongPatience is the least that a process has to answer a ping, before its stream tries another.
-	pongPatience = 2 * time.Second
+	pongPatience = silence.ProcessDoubt - silence.ProcessLate
 	// PingDue is a wait for an answer after which a source has sent that ping, and still awaits the pong.
 	PingDue = promptAnswer + pongPatience/4
 )
@@ -13,65 +18,72 @@ const (
 // ping. If that too gets no word, the stream sidesteps: it races another process, and blames no relay, so that
 // its path stays the same. journal/silent-machines.md has the reasons.
 type hush struct {
-	at       time.Time // of its next step, or zero
-	asked    bool      // in this wait
-	began    time.Time
-	lastWait time.Duration
-	movedAt  time.Time     // when it last saw new bytes
-	spent    time.Duration // the least for which this wait has been bringing them
-	received int64         // when it last looked
-	taken    int64         // when it asked
-	leaving  bool          // the race is its sidestep
-	leftAt   int64         // what had been received by then
+	silence.Wait               // since its last new bytes, in the connection's age
+	began        clock.Time    // the whole wait for this answer
+	lastWait     time.Duration // for the last
+	spent        time.Duration // the least for which this wait has been bringing bytes
+	received     int64         // when it last looked
+	taken        int64         // when it asked
+	leaving      bool          // the race is its sidestep
+	leftAt       int64         // what had been received by then
 }
 
 // follow is told whether the inbox owed an answer, whether it does now, and whether it has given one.
 func (h *hush) follow(s sight, owed, owes, answered bool) {
 	ended := owed && (answered || !owes)
 	if ended {
-		h.lastWait = s.now.Sub(h.began)
+		h.lastWait = s.age - h.began
 	}
 	if ended || !owed {
-		h.began, h.asked = s.now, false
+		h.began, h.State = s.age, silence.Working
 	} else if s.received == h.received {
 		return
 	}
 	if h.heard(s); !owes {
-		h.at = time.Time{}
+		h.rest()
 	}
 }
 
 // heard begins the silence anew. Once the process has been asked, any word settles that it is only slow, unless a frame is left unfinished.
 func (h *hush) heard(s sight) {
-	h.spent, h.movedAt = max(h.movedAt.Sub(h.began), 0), s.now
-	switch h.received = s.received; {
-	case !h.asked:
-		h.at = s.now.Add(promptAnswer)
-	case s.welcomed && s.midFrame:
-		h.at = s.now.Add(promptAnswer + max(pongPatience, h.lastWait))
-	default:
-		h.at = time.Time{}
+	state := h.State
+	h.spent, h.received = max(h.Since-h.began, 0), s.received
+	h.Wait = silence.Process.Begin(s.age, h.lastWait)
+	if h.State = state; state >= silence.Late && (!s.welcomed || !s.midFrame) {
+		h.rest()
 	}
 }
 
-// listen takes the hush's next step.
+// rest takes no step until there are new bytes.
+func (h *hush) rest() { h.LateAt, h.TryAt = clock.Never, clock.Never }
+
+// listenAt returns the time of the hush's next step, or zero.
+func (m *monitor) listenAt() time.Time {
+	if due := m.hush.Due(silence.NoEvidence); due != clock.Never {
+		return m.opened.Add(due)
+	}
+	return time.Time{}
+}
+
+// listen takes that step.
 func (m *monitor) listen(s sight) verdict {
-	h := &m.hush
-	switch h.at = (time.Time{}); {
+	switch h := &m.hush; {
 	case !s.maySidestep || m.challenger || m.racing || s.crowded:
+		h.rest()
 	case s.received != h.received:
 		h.heard(s)
-	case !h.asked:
-		if h.asked, h.taken, h.at = true, s.taken, s.now.Add(max(pongPatience, h.lastWait)); s.welcomed && !m.pinged && !s.midText() {
+	case h.Next(s.age, silence.NoEvidence) == silence.Ask:
+		h.PutOff(s.age + pongPatience) // the timer may have been late
+		if h.taken = s.taken; s.welcomed && !m.pinged && !s.midText() {
 			m.pingDue = true
 			return sendPing
 		}
 	case s.large() && s.taken != h.taken: // the exit is still taking it
-		h.taken, h.at = s.taken, s.now.Add(max(promptAnswer, h.lastWait))
+		h.taken, h.TryAt = s.taken, s.age+max(promptAnswer, h.lastWait)
 	case s.problem != nil || !s.large() && s.sending && s.taken == h.taken: // the path may be the cause
-		h.at = s.now.Add(pongPatience)
+		h.TryAt = s.age + pongPatience
 	case m.worthAwaiting(s):
-		h.at = s.now.Add(promptAnswer)
+		h.TryAt = s.age + promptAnswer
 	default:
 		return m.sidestep(s)
 	}
@@ -91,7 +103,7 @@ func (s sight) midText() bool { return s.welcomed && s.midFrame && !s.fetching }
 // The wait ends before the circuit would be blamed, so that a silent process still costs no new path.
 func (m *monitor) worthAwaiting(s sight) bool {
 	const longest = shortPatience - promptAnswer - pongPatience // it may have seen the last byte that much too late
-	return s.midText() && s.now.Sub(m.hush.movedAt) < min(m.hush.spent, longest) && s.now.Sub(m.since)+promptAnswer < m.patience(s)
+	return s.midText() && s.age-m.hush.Since < min(m.hush.spent, longest) && s.now.Sub(m.since)+promptAnswer < m.patience(s)
 }
 
 // reprieve is asked when a successor is ready. It calls a sidestep off if a download or a long reply has

@@ -2,30 +2,17 @@ package client
 
 import (
 	"slices"
-	"time"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/silence"
 )
 
 // A beacon is a stand-in that is sent only a handshake, to learn whether the user's own network works. The network
 // learns nothing by that, since the list follows from the first entry, and one that answers is ready to take over.
 
-// loadedSilence is the longest that load is taken to explain. Beacons for restricted networks are asked after that long too.
-const loadedSilence = 10 * time.Second
-
-// beaconsDue returns how many have been asked by now. Each adds to the load of entries that are only
-// behind, so the second waits for as long as the silence might be that, and each gap after it is longer than the last.
-func (a *absence) beaconsDue(now clock.Time) int {
-	due := 1
-	for at := max(a.noticedAt+entrySilence, a.since+a.excusable); at <= now; at += time.Duration(due) * entrySilence {
-		due++
-	}
-	return due
-}
-
 // askOthers finds out whether the user's own network works, from the links that are open and from beacons.
 func (u *User) askOthers(silent *guard, now clock.Time) {
-	since, due := silent.absence.noticedAt, silent.absence.beaconsDue(now)
+	since, due := silent.absence.noticedAt, 1+silent.absence.Tries
 	waited, open := now-since, 0
 	for _, g := range u.guards {
 		if g != silent && g.heardAt() != 0 && !g.silent() {
@@ -35,7 +22,7 @@ func (u *User) askOthers(silent *guard, now clock.Time) {
 	}
 	doc := u.client.directory.Current()
 	listed := u.listedGuards(doc)
-	if len(listed) == 0 || u.client.endpoint.Overloaded() && waited < loadedSilence {
+	if len(listed) == 0 || u.client.endpoint.Overloaded() && waited < silence.Slowest {
 		return
 	}
 	beacons := slices.DeleteFunc(u.withStandIns([]*guard{listed[0]}, u.allStandIns(doc, listed[0])), func(g *guard) bool {
@@ -43,7 +30,7 @@ func (u *User) askOthers(silent *guard, now clock.Time) {
 	})
 	beacons = beacons[:min(due-open, len(beacons))]
 	// An entry that has never answered on this network may be out of its reach, and then so may most.
-	if waited > loadedSilence || silent.heardAt() == 0 && waited > entrySilence {
+	if waited > silence.Slowest || silent.heardAt() == 0 && waited > silence.EntryLate {
 		beacons = u.withStandIns(beacons, u.standIns(doc, listed[0], true))
 	}
 	for _, g := range beacons {
@@ -67,8 +54,8 @@ func (u *User) enlistBeacons(now clock.Time) {
 		if !g.beacon {
 			continue
 		}
-		if g.enlist(); g.heardAt() == 0 && now-g.askedAt >= entrySilence {
-			g.absence = absence{since: g.askedAt, noticedAt: now, confirmed: true}
+		if g.enlist(); g.heardAt() == 0 && now-g.askedAt >= silence.EntryLate {
+			g.absence = absenceSince(g.askedAt, now, silence.Gone)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/base/silence"
 )
 
 // These say what the client has seen, where no relay has named a cause.
@@ -24,9 +25,9 @@ func (c *Conn) problem() *reason.Error {
 		return &reason.Error{Code: c.guard.problem()}
 	case c.monitor.accused(c.quorum()):
 		return &reason.Error{Code: reason.ExitLost}
-	case !c.built() && (c.refusal.Code != reason.None || c.monitor.condition >= late):
+	case !c.built() && (c.refusal.Code != reason.None || c.monitor.State >= silence.Late):
 		return c.whyUnbuilt()
-	case c.monitor.condition >= late:
+	case c.monitor.State >= silence.Late:
 		return &reason.Error{Code: reason.PathLost}
 	}
 	return nil

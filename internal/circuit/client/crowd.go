@@ -2,6 +2,7 @@ package client
 
 import (
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/silence"
 	"lanternpost/internal/circuit/onion"
 )
 
@@ -12,7 +13,7 @@ import (
 // has lately been crowded, or with any circuit's frame on one that still is. The exit says so if it gives up.
 func (c *Conn) heardInCrowd(now clock.Time) clock.Time {
 	c.guard.exitHeardAt = max(c.guard.exitHeardAt, c.Stream.HeardAt())
-	if c.monitor.condition >= late && c.guard.crowded() {
+	if c.monitor.State >= silence.Late && c.guard.crowded() {
 		c.crowdedUntil = now + onion.Lease
 		if c.built() && !c.aborted && !c.monitor.witnessed(c.quorum()) {
 			c.crowdMovedAt = max(c.crowdMovedAt, c.guard.exitHeardAt)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/silence"
 	"lanternpost/internal/transport/link"
 )
 
@@ -13,7 +14,7 @@ const (
 	// Each further stall in a row doubles that, up to mostDoublings times.
 	detours, mostDoublings = 8, 4
 	// A link is under suspicion for troubleMemory after a loss or a silence, and while its round trip is over slowRoundTrip.
-	// A round trip that varies so much that a packet could be held unnoticed for entrySilence counts as a silence.
+	// A round trip that varies so much that a packet could be held unnoticed until its entry is late counts as a silence.
 	troubleMemory, slowRoundTrip = time.Minute, 300 * time.Millisecond
 )
 
@@ -94,7 +95,7 @@ func (g *guard) troubled() bool {
 		return true
 	}
 	now, t, total := g.user.client.endpoint.Now(), &g.trouble, g.link.Traffic()
-	if total.Lost != t.seen.Lost || total.Missed != t.seen.Missed || total.Limited || g.link.Silence() > 0 || g.link.SlowestRoundTrip() > entrySilence {
+	if total.Lost != t.seen.Lost || total.Missed != t.seen.Missed || total.Limited || g.link.Silence() > 0 || g.link.SlowestRoundTrip() > silence.EntryLate {
 		t.until = now + troubleMemory
 	}
 	t.seen = total

@@ -10,6 +10,7 @@ import (
 	"lanternpost/internal/base/deque"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/base/silence"
 	"lanternpost/internal/circuit/pipe"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/transport/cell"
@@ -44,10 +45,10 @@ type guard struct {
 
 	absence      absence
 	trouble      trouble
-	slow         slowness    // its silences that ended
-	closedFor    reason.Code // why the last link ended
-	leavingUntil clock.Time  // follows the entry's word that it is shutting down
-	askedAt      clock.Time  // with a ping or a handshake
+	slow         silence.Memory // its silences that ended
+	closedFor    reason.Code    // why the last link ended
+	leavingUntil clock.Time     // follows the entry's word that it is shutting down
+	askedAt      clock.Time     // with a ping or a handshake
 	pingedAt     clock.Time
 	resetUntil   clock.Time // how long a Close waits for the latest reset
 	exitHeardAt  clock.Time // by any of its circuits
@@ -161,7 +162,7 @@ func (g *guard) Wake(now clock.Time) {
 	switch quiet := max(g.heardAt(), g.pingedAt) + u.client.keepAlive + keepAliveGrace; {
 	case len(g.circuits) == 0 && (u.circuits == 0 || !owes || g.link == nil || g.absent()):
 	case owes && g.silent():
-		g.wakeBy(now + min(max((now-g.absence.since)/40, entryPoll), slowestEntryPoll))
+		g.wakeBy(now + min(max((now-g.absence.Since)/40, entryPoll), slowestEntryPoll))
 	case owes:
 		g.wakeBy(now + max(g.patienceLeft(now), entryPoll))
 	case now >= quiet:
@@ -204,7 +205,7 @@ func (g *guard) linkSilent() {
 func (g *guard) receive(c *cell.Cell) {
 	g.route.resume()
 	g.served = true
-	if g.absence.noticedAt != 0 {
+	if g.absence.Waiting() {
 		g.endSilence(g.user.client.endpoint.Now())
 	}
 	circuit, tested, mirror := g.circuits[c.Circuit], g.tests[c.Circuit], g.mirrors[c.Circuit]
@@ -232,8 +233,8 @@ func (g *guard) linkClosed(why reason.Code) {
 	g.route, g.link, g.closedFor, g.served = nil, nil, why, false
 	if why != reason.Silent && why != reason.Version {
 		g.absence = absence{}
-	} else if g.absence.noticedAt == 0 {
-		g.absence = absence{since: now, noticedAt: now}
+	} else if !g.absence.Waiting() {
+		g.absence = absenceSince(now, now, silence.Late)
 	}
 	for _, id := range slices.Sorted(maps.Keys(g.mirrors)) {
 		g.mirrors[id].Fail(&reason.Error{Code: g.problem()})

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/silence"
 	"lanternpost/internal/circuit/onion"
 )
 
 // runUntil takes every step that comes due up to a time, waking only when the monitor asks.
-func (m *monitor) runUntil(t *testing.T, now, until clock.Time, took func(clock.Time, step)) {
+func (m *monitor) runUntil(t *testing.T, now, until clock.Time, took func(clock.Time, silence.Step)) {
 	for ; now <= until; now = m.due(2) {
-		for s := m.next(now, 2); s != rest; s = m.next(now, 2) {
+		for s := m.next(now, 2); s != silence.Rest; s = m.next(now, 2) {
 			took(now, s)
 		}
 		if m.due(2) <= now {
@@ -24,10 +25,10 @@ func (m *monitor) runUntil(t *testing.T, now, until clock.Time, took func(clock.
 func TestASilentPathCostsAFewTestsAndEndsAtTheLease(t *testing.T) {
 	var m monitor
 	m.wait(0, 100*time.Millisecond, 0, false)
-	var steps []step
+	var steps []silence.Step
 	var last clock.Time
-	m.runUntil(t, 0, time.Hour, func(now clock.Time, s step) { steps, last = append(steps, s), now })
-	if n := len(steps); steps[0] != lookAround || steps[1] != tryOtherEntry || n > 12 || steps[n-1] != end || last != onion.Lease {
+	m.runUntil(t, 0, time.Hour, func(now clock.Time, s silence.Step) { steps, last = append(steps, s), now })
+	if n := len(steps); steps[0] != silence.Ask || steps[1] != silence.Try || n > 12 || steps[n-1] != silence.End || last != onion.Lease {
 		t.Errorf("the steps were %v, the last at %v", steps, last)
 	}
 }
@@ -37,9 +38,9 @@ func TestSlowAnswersPutOffDoubtForAWhile(t *testing.T) {
 	m.wait(0, 100*time.Millisecond, 0, false)
 	m.answered(3 * time.Second)
 	m.wait(4*time.Second, 100*time.Millisecond, 0, false)
-	m.runUntil(t, 4*time.Second, 7*time.Second, func(now clock.Time, s step) { t.Errorf("step %d at %v", s, now) })
+	m.runUntil(t, 4*time.Second, 7*time.Second, func(now clock.Time, s silence.Step) { t.Errorf("step %d at %v", s, now) })
 	m.answered(7 * time.Second)
-	if m.wait(time.Minute, 100*time.Millisecond, 0, false); m.due(2) != time.Minute+leastLate {
+	if m.wait(time.Minute, 100*time.Millisecond, 0, false); m.due(2) != time.Minute+silence.PathLate {
 		t.Errorf("a minute later the path is late at %v", m.due(2))
 	}
 }
@@ -47,9 +48,9 @@ func TestSlowAnswersPutOffDoubtForAWhile(t *testing.T) {
 func TestOneMiddlesWordHasTheOthersAskedAtOnceAndOnlyOnce(t *testing.T) {
 	var m monitor
 	m.wait(0, 100*time.Millisecond, 0, false)
-	for i, want := range []step{askMiddles, rest} {
-		if m.testify(time.Millisecond, 0); m.next(time.Millisecond, 2) != want {
-			t.Errorf("word %d was not followed by step %d", i, want)
+	for i, want := range []bool{true, false} {
+		if m.testify(time.Millisecond, 0); m.asksMiddles(2) != want || m.next(time.Millisecond, 2) != silence.Rest {
+			t.Errorf("after word %d, asking the others was not %v", i, want)
 		}
 	}
 }
@@ -64,12 +65,12 @@ func TestMonitorKeepsItsPromisesWhateverHappens(t *testing.T) {
 			case 0:
 				m.answered(now)
 				clear(witnesses)
-				if m.condition != working || m.due(2) != clock.Never {
+				if m.State != silence.Working || m.due(2) != clock.Never {
 					t.Fatalf("seed %d: an answer left the monitor at %+v", seed, m)
 				}
 			case 1:
 				slot := rng.IntN(onion.MaxLegs)
-				if m.testify(now, slot); m.waiting {
+				if m.testify(now, slot); m.Waiting() {
 					witnesses[slot] = true
 				}
 			case 2:
@@ -77,18 +78,18 @@ func TestMonitorKeepsItsPromisesWhateverHappens(t *testing.T) {
 				m.heldUp(now, time.Duration(rng.IntN(9000))*time.Millisecond)
 				m.cutOff = rng.IntN(3) == 0
 			default:
-				if !m.waiting {
+				if !m.Waiting() {
 					waitingSince = now
 				}
 				m.wait(now, time.Duration(rng.IntN(2000))*time.Millisecond, 0, false)
 			}
 			until := now + time.Duration(rng.Int64N(int64(time.Second)<<rng.IntN(10)))
-			m.runUntil(t, now, until, func(at clock.Time, s step) {
-				if s == askMiddles && len(witnesses) == 0 || s != askMiddles && at-waitingSince < leastLate || s == end && at-waitingSince < onion.Lease || s == seekOtherExit && len(witnesses) < 2 {
+			m.runUntil(t, now, until, func(at clock.Time, s silence.Step) {
+				if m.asksMiddles(2) && len(witnesses) == 0 || at-waitingSince < silence.PathLate || s == silence.End && at-waitingSince < onion.Lease || s == silence.Leave && len(witnesses) < 2 {
 					t.Fatalf("seed %d: step %d after %v, with %d witnesses", seed, s, at-waitingSince, len(witnesses))
 				}
 			})
-			if now = until; m.waiting && now-waitingSince >= onion.Lease && m.condition != lapsed {
+			if now = until; m.Waiting() && now-waitingSince >= onion.Lease && m.State != silence.Lapsed {
 				t.Fatalf("seed %d: the circuit has outlived its lease", seed)
 			}
 		}
@@ -98,13 +99,13 @@ func TestMonitorKeepsItsPromisesWhateverHappens(t *testing.T) {
 func TestDistanceAndASlowExitPutOffTheMiddlesWordButNotASlowEntry(t *testing.T) {
 	for lastAnswer, want := range map[time.Duration]clock.Time{200 * time.Millisecond: time.Second, 2 * time.Second: 2500 * time.Millisecond} {
 		var m monitor
-		m.slow.note(0, lastAnswer)
+		m.slow.Note(0, lastAnswer)
 		m.wait(0, 800*time.Millisecond, 2*time.Second, false)
 		m.testify(0, 0)
 		m.testify(0, 1)
 		var desertedAt clock.Time
-		m.runUntil(t, 0, time.Minute, func(now clock.Time, s step) {
-			if s == seekOtherExit {
+		m.runUntil(t, 0, time.Minute, func(now clock.Time, s silence.Step) {
+			if s == silence.Leave {
 				desertedAt = now
 			}
 		})

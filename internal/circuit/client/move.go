@@ -3,6 +3,7 @@ package client
 import (
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/base/silence"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/transport/cell"
 )
@@ -46,7 +47,7 @@ func (c *Conn) startTest(now clock.Time) {
 		return
 	}
 	if c.clearingNetwork(now); c.monitor.proof.pending() && !c.pinned {
-		c.monitor.testAt = c.monitor.proof.dueAt
+		c.monitor.TryAt = c.monitor.proof.dueAt
 		return
 	}
 	c.user.visit.second = c.user.visit.second || c.monitor.proof.holds && !c.pinned && !c.guard.troubled()
@@ -145,7 +146,7 @@ func (c *Conn) moveTo(g *guard) {
 		c.monitor.proof.restart()
 	}
 	c.dropTest()
-	if l := c.guard.link; l != nil && l.ChatBacklog(c.queue) > slowestAnswer {
+	if l := c.guard.link; l != nil && l.ChatBacklog(c.queue) > silence.Slowest {
 		l.DropChat(c.queue) // or each move would hold up the circuits that stay, until they moved too
 	}
 	c.leaveEntry()

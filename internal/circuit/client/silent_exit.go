@@ -22,7 +22,7 @@ func (c *Conn) quorum() int { return path.Quorum(len(c.path.Legs)) }
 func (c *Conn) noteAccusation(slot int) {
 	now := c.client.endpoint.Now()
 	c.ask(now) // a middle speaks once, perhaps of a cell that needs no answer
-	if c.monitor.waiting {
+	if c.monitor.Waiting() {
 		c.monitor.severed |= 1 << slot
 		c.monitor.accusedAt = cmp.Or(c.monitor.accusedAt, now)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/base/silence"
 	"lanternpost/internal/directory/consensus"
 )
 
@@ -93,5 +94,5 @@ func (c *Conn) takeSpare(doc *consensus.Document, predecessor *Conn) *Conn {
 
 // ready reports whether a spare's path works, and has nothing queued that would hold a new connection up.
 func (c *Conn) ready() bool {
-	return c.monitor.condition < doubted && !c.guard.absent() && !c.transferring() && c.Stream.Writable() > 0
+	return c.monitor.State < silence.Doubted && !c.guard.absent() && !c.transferring() && c.Stream.Writable() > 0
 }

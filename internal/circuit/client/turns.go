@@ -1,6 +1,9 @@
 package client
 
-import "lanternpost/internal/transport/link"
+import (
+	"lanternpost/internal/base/silence"
+	"lanternpost/internal/transport/link"
+)
 
 // An entry link has at most this many legs that were asked for and are unanswered, and half as many
 // unless someone waits for their circuits. So a gateway's thousands of circuits are rebuilt as fast as
@@ -30,7 +33,7 @@ func (g *guard) hasRoom(p place) bool {
 
 // claim returns the queue for a circuit's next leg. One leg is urgent, and more only if that one is late.
 func (c *Conn) claim() place {
-	if c.urgent() && c.count(joined) == 0 && (!c.hasLeg() || c.monitor.condition >= late) {
+	if c.urgent() && c.count(joined) == 0 && (!c.hasLeg() || c.monitor.State >= silence.Late) {
 		return queuedUrgent
 	}
 	return queuedIdle
