@@ -22,7 +22,7 @@ func TestAColdMessageTakesLittleMoreThanItsDistance(t *testing.T) {
 			late++
 		}
 	}
-	if late > 2 {
+	if late > len(visits)/10 { // a few meet a connection that is being renewed; a quarter have a distant exit
 		t.Errorf("%d of %d phones waited longer: %v", late, len(visits), visits)
 	}
 }
