@@ -36,9 +36,9 @@ type fleet struct {
 
 type member struct {
 	*Inbox
-	dir, peer, sources string
-	barred             atomic.Bool
-	ended              chan error // Serve's result
+	dir, peer string
+	barred    atomic.Bool
+	ended     chan error // Serve's result
 }
 
 const fleetShards = 4
@@ -96,7 +96,7 @@ func (f *fleet) run(m *member) {
 func (f *fleet) stop(members ...*member) {
 	for _, m := range members {
 		check(m.Close())
-		<-m.ended
+		check(<-m.ended)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/inbox/internal/store/replica/core"
@@ -52,7 +53,7 @@ type Problem struct {
 	Remedy string `json:"remedy"`
 }
 
-// Replicas asks all the peers, for up to a second. It works even if no shard can serve.
+// Replicas asks all the peers, for a second or two. It works even if no shard can serve.
 func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 	return using(ctx, in, func(ctx context.Context) (Replication, error) {
 		all := Replication{Shards: []ShardStatus{}, Problems: []Problem{}}
@@ -65,6 +66,10 @@ func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 		accounts := make(chan []replica.Account, 1)
 		go func() { accounts <- in.replicas.Accounts(ctx) }()
 		outlook := in.replicas.Look(ctx)
+		isChoosing := func(s replica.Status) bool { return s.Leader < 0 }
+		if in.replicas.Map().Version > 1 && slices.ContainsFunc(outlook.Shards, isChoosing) && pause.For(ctx, 2*movingRound) {
+			outlook = in.replicas.Look(ctx) // each move has a moment without a leader
+		}
 		for i, group := range outlook.Shards {
 			var shard ShardStatus
 			if group.Leader >= 0 {

@@ -131,6 +131,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [A replica catches up with only what changed](catching-up.md)
 - [Backing up and moving a store](live-backups.md)
 - [Routing calls to a shard's leader](routing.md)
+- [Machines that come and go](changing-machines.md)
 - [Planning moves, and finding the machines](planning-moves.md)
 - [Leaving a silent machine](silent-machines.md)
 - [Relays watch for idle streams](watching.md)
