@@ -50,8 +50,12 @@ func pretend(t *testing.T) *pretended {
 		p.mu.Lock()
 		p.conns[place] = append(p.conns[place], far)
 		p.mu.Unlock()
-		listener.calls <- far
-		return near, nil
+		select {
+		case listener.calls <- far:
+			return near, nil
+		case <-t.Context().Done():
+			return nil, net.ErrClosed
+		}
 	}
 	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: p}
 	go func() { _ = server.Serve(listener) }()

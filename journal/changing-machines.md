@@ -1,6 +1,6 @@
 # Machines that come and go
 
-**The problem.** A machine's number was its place in `peers`, and its replicas were fixed as it started. [Moving seats](moving-seats.md) and [planning moves](planning-moves.md) need hosts that follow a map.
+**The problem.** A machine's number was its place in `peers`, and its replicas were fixed as it started. [Moves](planning-moves.md) need hosts that follow a map.
 All the numbers here are single runs of real processes, which shared four cores of a busy machine.
 
 ## Where the map lives

@@ -109,7 +109,7 @@ func TestTheManualsStepsForReplicasLoseNothing(t *testing.T) {
 	f.start(0)
 	f.awaitCurrent()
 
-	f.machines[2].shell(first.says("tips backup"), "cp tips-2*.tar "+first.dir, "cp tips-2*.tar "+f.machines[1].dir)
+	f.machines[2].shell(first.says(`tips backup "`), "cp tips-2*.tar "+first.dir, "cp tips-2*.tar "+f.machines[1].dir)
 	first.send("three")
 	for _, o := range f.machines {
 		o.stopInbox()
