@@ -15,7 +15,7 @@ All that a line's identities prove has crossed that line, so over time they have
 - It limits the weight, and not the published capacity. So an empty account makes no entry shed its users, and a newcomer still starts at 21%.
 - A relay with an empty account stays listed without weight, because one that answers through an entry [must stay listed](bugs/cut-off-quorum-unlists.md).
 
-**The ration** lets service probes take at most a twentieth of a side from relays that have served that weight before. A relay loses that protection once its failed rounds outnumber its passed ones by 20.
+**The ration** lets service probes take at most a twentieth of a side from relays that have served that weight before. A relay loses that protection by strikes, which [a second pass](#a-second-pass) changed.
 
 Both are rules 7, and the weights state is at 6.
 
@@ -54,6 +54,39 @@ In `missing`, variation went from 8.5% to 9.9% on that seed, and from 8.7% to 8.
 | Two strikes for a failure, up to 24 | Sleepers lost their weight in 12 epochs, but `week-entries` gained 1.70. |
 
 **A wrong guess** was that the account would replace five rules. It replaced two, the double silence and the lasting weight of 250 kbit/s, so there are more rules than before.
+
+## A second pass
+
+Seeds 1 and 2 chose these changes, and seeds 6821 to 6823 judged them, together with [heirs](heirs.md), at each spec's full size.
+
+| Change | What it gains by itself |
+| --- | --- |
+| A failed round's strikes go by the square of its shortfall, and the protection returns when they fade | `sleepers` fell from 0.65 to 0.33, where the sixth release has 0.31. A flood of entries no longer gains more as the weeks pass, which it did because each victim sooner or later lost its protection for good. |
+| A founder's account opens with 16 drills, not 8 | Half of the relays that swung by a fifth in `noisy` had run their accounts empty by missing a tenth of the drills. That figure fell from 5.9% to 3.4%. |
+| A newcomer that its tier has no room for goes to the heaviest tier | Among eight relays of 5 Mbit/s it started at 1% of its weight, and had 18% after 20 epochs. It now starts at about a fifth. |
+
+Strikes in plain proportion to the shortfall failed: a flooder gained 1.40 as entry, against 1.22 with the square.
+
+| Spec | Worst of three seeds |
+| --- | --- |
+| `hoard`, `short-lived`, `lingering` | Means of 1.13, 1.26 and 1.11, and peaks of 1.27, 1.34 and 1.59 |
+| `week-entries`, `week-exits` | 1.20 and 1.13 in the flooded position |
+| `flood-months` | 1.25, 1.32 and 1.33 as entry, which **misses** 1.25. It holds 1.37 times its share of users, and meets 1.63. |
+| Newcomers that serve a tenth, on four seeds | Peaks of 2.33 to 2.51, where the sixth release has 2.32 to 2.71 |
+| `noisy-shifts`, one seed | Lines that halve and return every 1 to 8 epochs hold 1.13 to 1.16 times their due when low. 1.4% of unchanged relays swing. |
+| `evenings`, one seed | Lines that halve for three or six hours hold 1.32 and 1.17, and those that fall to a quarter 1.50. Over that week 5.4% swing, which **misses** 5%. |
+| A smaller `evenings` at load 0.3, seed 1 | 1.63 for three hours, since such a relay is not full and so claims nothing |
+| Nine honest specs at a sixth of their size, seed 6831 | Variation rose by at most 0.3 points from the sixth release's, and circuits on a nearly full relay by 0.1. |
+
+What is left of the flood's gain is in the estimates. Its victims have 0.69 of their lines, where the flood itself would leave 0.80, because an estimate that has fallen recovers slowly.
+That same slowness weighs an evening's line by its low hours, and the two histories look alike, so we left it.
+
+On real daemons (`bench/weights.sh`, one run each), a hoard of 96 identities had at most 0.77 of its line. With the sixth release it reached 3.7 in 32 epochs, and was still rising.
+A halved line with no users fell to 62% of its weight in three epochs, and to 54% in eight. A newcomer had 25% in its fourth epoch and 88% in its tenth.
+A relay that had missed drills while it was still listed came back at 48%, and was whole nine epochs later.
+
+**There are about 85 rules, where the aim was under 80.** No rule of the weights can go while older authorities must compute the same document.
+Four rules of the survey serve only networks without witnesses. New ones must now be tests, but private networks that were founded earlier still rely on those rules.
 
 ## Costs, and what stays open
 

@@ -44,6 +44,11 @@ Fresh terms overfill the heirs: none of their users leaves for 48 days, while th
 | Each heir's room, with room for half of the waiting users | 1.32 |
 | **Each heir's room, with room for them all** | 1.23 and 1.27 |
 
+## Results
+
+In `stayer`, on seeds 6821 to 6823, entries that stay hold 0.98 to 1.00 times their share of users, and witnesses that stay 1.19 to 1.26, which includes the users that others shed.
+Circuits with a nearly full end average 1.8 to 3.4%, and 2.2 to 3.5% in the last six days. On the tuning seed 2 they reached 5.0%, and in `restarter` 7.0%.
+
 ## Costs
 
 - **A real user meets about a sixth more entries,** since it uses its second during the day of waiting. All the further ones are witnesses, and it meets a tenth fewer others.

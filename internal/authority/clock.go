@@ -20,6 +20,7 @@ func (s agreed) leastTime() time.Time {
 
 // clock is the machine's clock, but never behind the newest document. Documents cannot go back, so if a quorum's clocks
 // were once fast, the network's time stays ahead. Otherwise nobody could join until the clocks had caught up with it.
+// See journal/fast-authorities.md.
 func (a *authority) clock() time.Time {
 	return later(a.machineClock().Round(0), a.agreed.value().leastTime())
 }

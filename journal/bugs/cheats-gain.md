@@ -6,7 +6,7 @@ Status: open
 
 **Cause.** A measurement sees only the capacity that is offered while it looks, and a relay grows until the service probes catch it. Those probes also take an entry that is flooded again and again for a cheat.
 [Each cure that we tried](../shedding.md#a-flood-that-lasts-for-months) lets a real cheat keep its weight.
-[Accounts and a ration of cuts](../accounts.md) have since bounded what a line counts, and what a flood wins. A flooder still ends 60 days with 1.45 times its share of users, where it had 4.6.
+[Accounts and a ration of cuts](../accounts.md) have since bounded what a line counts, and what a flood wins. A flooder still ends 60 days with 1.37 times its share of users, where it had 4.6.
 
 **Does it break a promise?** Yes: the brief says that a claim of capacity must attract no circuits.
 
@@ -18,6 +18,6 @@ Status: open
 | A newcomer starts with 10% of its weight, for 21% | 2.43 | The cheat grows to the same peak four epochs later, since nothing fails until then. An honest newcomer takes 12 epochs, and fails `TestANewcomerIsNeverOverloaded`. |
 
 In a founding without witnesses, a hundred identities on one host that confirm each other's padding and deny the rest's look exactly like a hundred honest relays among a few liars. Only a trusted party tells them apart, which is what a witness is.
-A public network must name some. A private one admits only hosts at private addresses until it does, and `authority found` says what such a network trusts.
+Only a test network is founded without any. It admits only hosts at private addresses, and `authority found` says what it trusts.
 
 **Test.** `TestKnownBugCheatsGain`, in which cheats reach 2.45 times their due. `TestKnownBugFalseClaimsWinAnUnnamedFounding` shows the founding, and `TestKnownBugAWeekOfFloodsDrawsUsers` the flood, in which the gain peaks at 1.5.
