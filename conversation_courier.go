@@ -25,13 +25,32 @@ func (s sendCall) Beside() *conversation.Courier {
 	return s.withFile(s.file.Another()).courier()
 }
 
-func (s sendCall) OpenAtEnd() (conversation.SendLine, error) {
-	if l := s.idle.take(); l != nil && l.isAt(s.file.State) {
+// takeIdle returns nil unless the idle line is where the file is.
+func (s sendCall) takeIdle() *line {
+	l := s.idle.take()
+	if l != nil && l.isAt(s.file.State) {
 		l.source = s.source
 		s.client.core.health.setAsleep(false)
-		return sendLine{l}, nil
+		return l
 	} else if l != nil {
 		l.close()
+	}
+	return nil
+}
+
+func (s sendCall) Kept() conversation.SendLine {
+	l := s.takeIdle()
+	if l != nil && l.lastStored().Marks == s.file.State.Marks {
+		return sendLine{l}
+	} else if l != nil {
+		s.idle.keep(l)
+	}
+	return nil
+}
+
+func (s sendCall) OpenAtEnd() (conversation.SendLine, error) {
+	if l := s.takeIdle(); l != nil {
+		return sendLine{l}, nil
 	}
 	l, err := s.open(s.file.State)
 	return sendLine{l}, err
@@ -85,17 +104,21 @@ func (l *line) isAt(wanted message.State) bool {
 // idleTime is less than the default KeepAlive, so an idle line costs no test.
 const idleTime = 20 * time.Second
 
-// idleLine keeps the outbox's connection for a while, so that the next text needs no handshake.
+// idleLine keeps the outbox's connection for a while, so that the next letter needs no handshake.
 type idleLine struct {
 	mu     sync.Mutex
 	line   *line
 	expiry *time.Timer
 }
 
+// keep closes any line that it had.
 func (i *idleLine) keep(l *line) {
 	i.mu.Lock()
-	defer i.mu.Unlock()
+	former, expiry := i.line, i.expiry
 	i.line, i.expiry = l, time.AfterFunc(idleTime, l.close)
+	if i.mu.Unlock(); former != nil && expiry.Stop() {
+		former.close()
+	}
 }
 
 // take returns nil if there is none.

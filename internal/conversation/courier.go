@@ -18,7 +18,7 @@ type SendLine interface {
 	WhilePermitted(ctx context.Context, letters []*Sending, send func(context.Context) error) error
 	// Store changes the file. began is the stream's state at the last such change, and now is its present one.
 	Store(change func(c *Conversation, began, now message.State) error) error
-	// Keep is Close that lets the next text go without a handshake.
+	// Keep is Close that lets the next text or files go without a handshake.
 	Keep()
 	Close()
 }
@@ -28,6 +28,8 @@ type SendCall interface {
 	// OpenAtEnd starts from the file's state, and does not wait. ConnectFor stores what the inbox says first.
 	OpenAtEnd() (SendLine, error)
 	ConnectFor(ctx context.Context, letters ...*Sending) (SendLine, error)
+	// Kept returns a line that was kept, if that has all the marks which the file has, and otherwise nil.
+	Kept() SendLine
 	// ThroughLosses runs step again after each loss, once the user has been told. BetweenLosses first waits for a call that is telling of one.
 	ThroughLosses(ctx context.Context, step func() error) error
 	BetweenLosses(do func() error) error

@@ -30,14 +30,27 @@ func filesOf(letters []*Sending) (files []enclosed) {
 
 // sendFiles sends the letters' files in order, as if they were one letter's. It sends none if the conversation has passed
 // more than that many losses, since their texts must come first.
-func (c *Courier) sendFiles(ctx context.Context, letters []*Sending, losses uint32) error {
-	l, err := c.ConnectFor(ctx, letters...)
+func (c *Courier) sendFiles(ctx context.Context, letters []*Sending, losses uint32) (err error) {
+	var l SendLine
+	isQueued := letters[0].Letter() != ""
+	if isQueued {
+		l = c.Kept()
+	}
+	if l == nil {
+		l, err = c.ConnectFor(ctx, letters...)
+	}
 	if err != nil && letters[0].Text == nil {
 		return unsentError{err}
 	} else if err != nil {
 		return err
 	}
-	defer l.Close()
+	defer func() {
+		if err == nil && isQueued {
+			l.Keep()
+		} else {
+			l.Close()
+		}
+	}()
 	if err := c.File.CheckLosses(losses); err != nil {
 		return err
 	}

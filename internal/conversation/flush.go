@@ -13,8 +13,12 @@ import (
 	"lanternpost/internal/message"
 )
 
-// outboxPoll is the time between two looks for new texts, while files are moving.
-const outboxPoll = 20 * time.Millisecond
+const (
+	// outboxPoll is the time between two looks for new texts, while files are moving.
+	outboxPoll = 20 * time.Millisecond
+	// burstTime is the longest that files wait while letters keep coming, so that they can all travel together.
+	burstTime = time.Second
+)
 
 // TextsAhead has the queued letters that lack only their files. A Flush that succeeds leaves it to the next, which would otherwise repeat their texts.
 type TextsAhead struct {
@@ -105,7 +109,10 @@ func (f *flush) step(ctx context.Context, c *Courier) error {
 	}
 	f.losses = c.File.State.Losses
 	f.ahead.keepFor(&c.File.Conversation)
-	_, waits, textErr := f.sendRow(ctx, c, f.mayWait)
+	sent, waits, textErr := f.sendRow(ctx, c, f.mayWait)
+	for began := time.Now(); sent > 0 && !waits && textErr == nil && f.isAwaited(c.File) && time.Since(began) < burstTime; {
+		sent, waits, textErr = f.sendRow(ctx, c, false)
+	}
 	if textErr != nil && !concernsOneLetter(textErr) || !f.isAwaited(c.File) {
 		return textErr
 	}

@@ -156,8 +156,8 @@ func (r *reader) read(ctx context.Context, l Line, waiting int) error {
 	} else if err != nil && r.gaveNew {
 		r.Notice("The inbox has not answered, so the newsroom may not know that you have its replies. It learns that when you next look for replies.")
 	}
-	if stateOf(l) == l.Stored() {
-		return nil
+	if err := r.finishDownloads(ctx); err != nil || stateOf(l) == l.Stored() {
+		return err
 	}
 	return l.Store((*Conversation).Advance)
 }
@@ -171,14 +171,12 @@ func stateOf(l Line) message.State {
 func (r *reader) readNew(ctx context.Context, l Line, waiting int) error {
 	p := pass{all: r.All, losses: l.Stored().Losses}
 	opened, askAgain := l.Stored(), p.losses > 0 // Waiting may then count too few
-	for waiting > 0 || r.later.isBusy() || r.Follow || r.Wait && !r.gaveNew {
+	for waiting > 0 || r.later.queue != nil || r.Follow || r.Wait && !r.gaveNew {
 		var replies []*arrival
 		var err error
 		switch {
 		case waiting > 0:
 			replies, err = receiveSome(ctx, l, l.Await, func(count int, _ uint64) bool { return count == waiting })
-		case r.later.queue == nil && !r.Follow && r.later.isBusy():
-			err = r.later.awaitNews(ctx)
 		case r.later.isBusy():
 			replies, err = r.awaitReplyOrNews(ctx, l)
 		default:

@@ -105,7 +105,7 @@ type conn struct {
 
 	writing, reading stall
 
-	unread []byte // the reader's: read from the kernel, but not across the line yet
+	ahead *readAhead // the reader's, while the line holds it back
 
 	mu      sync.Mutex
 	leaving []piece
@@ -142,38 +142,6 @@ func (c *conn) sleepUntil(at time.Duration, deadline *atomic.Int64) error {
 		}
 		time.Sleep(min(at-now, cutPoll))
 	}
-}
-
-func (c *conn) Read(b []byte) (n int, err error) {
-	if len(b) == 0 {
-		return 0, nil
-	}
-	fresh := len(c.unread) == 0
-	if !fresh {
-		n = copy(b, c.unread)
-	} else {
-		n, err = c.Conn.Read(b)
-	}
-	if n == 0 {
-		return 0, err
-	}
-	var taken int
-	for taken == 0 && err == nil {
-		var when time.Duration
-		taken, when = c.reserve(down, c.link.now()-timerSlack, n)
-		err = c.sleepUntil(when, &c.readDeadline)
-	}
-	if fresh {
-		c.unread = append([]byte(nil), b[taken:n]...)
-	} else if taken == len(c.unread) {
-		c.unread = nil
-	} else {
-		c.unread = c.unread[taken:]
-	}
-	if taken > 0 {
-		return taken, nil
-	}
-	return 0, err
 }
 
 func (c *conn) Write(b []byte) (n int, err error) {
