@@ -13,9 +13,15 @@ const turnsAhead = 8
 
 // readAhead stands for a kernel, which goes on receiving between two reads. Without it, every pause of a reader would idle the line.
 type readAhead struct {
-	crossed chan []byte
-	err     error  // that ended it, once crossed is closed
-	rest    []byte // the reader's, of the last piece
+	booked chan crossing
+	err    error    // that ended it, once booked is closed
+	next   crossing // what the reader has yet to take of the oldest
+}
+
+// crossing is some bytes, and when they are across the line.
+type crossing struct {
+	data []byte
+	due  time.Duration
 }
 
 func (c *conn) Read(b []byte) (n int, err error) {
@@ -29,47 +35,50 @@ func (c *conn) Read(b []byte) (n int, err error) {
 	if n, err = c.Conn.Read(b); n == 0 {
 		return 0, err
 	}
-	taken, err := c.cross(n, &c.readDeadline)
-	if taken < n {
-		c.ahead = &readAhead{crossed: make(chan []byte, turnsAhead)}
+	taken, due, err := c.book(n, &c.readDeadline)
+	if taken < n || n > burstBytes && c.link.Down.duration(n) >= streamTurn/4 { // it may be filling the line by itself
+		c.ahead = &readAhead{booked: make(chan crossing, turnsAhead)}
 		go c.receive(c.ahead, bytes.Clone(b[taken:n]))
 	}
-	if taken > 0 {
-		return taken, nil
+	if taken == 0 {
+		return 0, err
 	}
-	return 0, err
+	_ = c.sleepUntil(due, &c.readDeadline) // the next read meets that
+	return taken, nil
 }
 
-// cross waits for one turn on the line, and returns how many of so many bytes it has carried.
-func (c *conn) cross(size int, deadline *atomic.Int64) (taken int, err error) {
-	for taken == 0 && err == nil {
-		var when time.Duration
-		taken, when = c.link.reserve(down, c.peer, c.link.now()-timerSlack, size)
+// book waits for one turn on the line, and returns how many of so many bytes that carries, and by when.
+func (c *conn) book(size int, deadline *atomic.Int64) (taken int, when time.Duration, err error) {
+	for err == nil {
+		if taken, when = c.link.reserve(down, c.peer, c.link.now()-timerSlack, size); taken > 0 {
+			break
+		}
 		err = c.sleepUntil(when, deadline)
 	}
-	return taken, err
+	return taken, when, err
 }
 
-// receive carries waiting, and what follows it, across the line until the sender falls behind.
+// receive books the line for waiting, and for what follows it, until the sender has little more to say.
 func (c *conn) receive(a *readAhead, waiting []byte) {
-	defer close(a.crossed)
-	for more := true; len(waiting) > 0; {
-		taken, err := c.cross(len(waiting), new(atomic.Int64))
-		if err != nil {
-			return // it is closed
-		}
-		for piece := waiting[:taken]; piece != nil && !c.closed.Load(); {
-			select {
-			case a.crossed <- piece:
-				piece = nil
-			case <-time.After(cutPoll):
-			}
-		}
-		if waiting = waiting[taken:]; len(waiting) == 0 && more {
+	defer close(a.booked)
+	for more := true; more || len(waiting) > 0; {
+		if len(waiting) == 0 {
 			waiting = make([]byte, pieceBytes)
 			n, err := c.Conn.Read(waiting)
-			if waiting, more = waiting[:n], n >= burstBytes && err == nil; !errors.Is(err, os.ErrDeadlineExceeded) {
+			if waiting, more = waiting[:n], n > burstBytes && err == nil; !errors.Is(err, os.ErrDeadlineExceeded) {
 				a.err = err
+			}
+			continue
+		}
+		taken, due, _ := c.book(len(waiting), new(atomic.Int64))
+		for sent := false; !sent; {
+			if c.closed.Load() {
+				return
+			}
+			select {
+			case a.booked <- crossing{waiting[:taken], due}:
+				sent, waiting = true, waiting[taken:]
+			case <-time.After(cutPoll):
 			}
 		}
 	}
@@ -77,17 +86,22 @@ func (c *conn) receive(a *readAhead, waiting []byte) {
 
 // takeCrossed waits for the first byte only. It returns neither bytes nor an error once the reading ahead is over.
 func (c *conn) takeCrossed(b []byte) (n int, _ error) {
-	for a := c.ahead; n < len(b) && (n == 0 || len(a.rest)+len(a.crossed) > 0); {
-		if len(a.rest) > 0 {
-			copied := copy(b[n:], a.rest)
-			n, a.rest = n+copied, a.rest[copied:]
+	for a := c.ahead; n < len(b); {
+		if n == 0 {
+			if err := c.sleepUntil(a.next.due, &c.readDeadline); err != nil {
+				return 0, err
+			}
+		} else if a.next.due > c.link.now() || len(a.next.data)+len(a.booked) == 0 {
+			break
+		}
+		if len(a.next.data) > 0 {
+			copied := copy(b[n:], a.next.data)
+			n, a.next.data = n+copied, a.next.data[copied:]
 			continue
-		} else if err := c.sleepUntil(0, &c.readDeadline); err != nil && n == 0 {
-			return 0, err
 		}
 		var open bool
 		select {
-		case a.rest, open = <-a.crossed:
+		case a.next, open = <-a.booked:
 			if !open {
 				c.ahead = nil
 				return n, a.err
