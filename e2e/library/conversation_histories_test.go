@@ -19,15 +19,24 @@ import (
 func TestEachLetterArrivesOnceInAnyHistory(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			sealedAndNot(t, func(t *testing.T, p *post) { p.runHistory(rand.New(rand.NewPCG(seed, 65))) })
+			sealedAndNot(t, func(t *testing.T, p *post) { p.runHistory(rand.New(rand.NewPCG(seed, 65)), 1, 0) })
 		})
 	}
 }
 
-func (p *post) runHistory(random *rand.Rand) {
+func TestEachLetterArrivesOnceWhileSeveralAreUnderWay(t *testing.T) {
+	for seed := range *historySeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			sealedAndNot(t, func(t *testing.T, p *post) { p.runHistory(rand.New(rand.NewPCG(seed, 67)), photoSize, 3) })
+		})
+	}
+}
+
+// runHistory queues some other letters beside each.
+func (p *post) runHistory(random *rand.Rand, fileSize, others int) {
 	var letters []lanternpost.Letter
 	for i := range 5 {
-		letters = append(letters, p.onDisk("yes", []int{1, 2}[:i%3]...))
+		letters = append(letters, p.onDisk("yes", []int{fileSize, fileSize + 1}[:i%3]...))
 	}
 	p.cfg.OnLoss = func(*lanternpost.Loss) error { return nil }
 	testkit.Must(0, p.open().Send(testkit.Context(p.t), letter("", "yes"), nil))
@@ -36,7 +45,7 @@ func (p *post) runHistory(random *rand.Rand) {
 		ctx, stop := context.WithCancel(testkit.Context(p.t))
 		defer stop()
 		var mu sync.Mutex
-		left, cfg := random.IntN(4), p.cfg
+		left, cfg := random.IntN(4+4*others), p.cfg
 		step := func() {
 			mu.Lock()
 			defer mu.Unlock()
@@ -57,6 +66,9 @@ func (p *post) runHistory(random *rand.Rand) {
 			stopped(func(ctx context.Context, talk *lanternpost.Conversation) error { return talk.Send(ctx, tip, nil) })
 		case 3, 4, 5:
 			id := testkit.Must(p.open().Queue(tip))
+			for range others {
+				testkit.Must(p.open().Queue(letters[random.IntN(len(letters))]))
+			}
 			if stopped(func(ctx context.Context, talk *lanternpost.Conversation) error { return talk.Flush(ctx) }); random.IntN(3) == 0 {
 				testkit.Must(p.open().Cancel(p.t.Context(), id))
 			}

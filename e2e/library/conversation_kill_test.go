@@ -63,12 +63,12 @@ func init() {
 	}
 }
 
-// runTenLines returns how long they ran, and whether they were killed at the limit.
-func (p *post) runTenLines(key int, limit time.Duration) (_ time.Duration, killed bool) {
+// runApp starts the app that a variable names. It returns how long that ran, and whether it was killed at the limit.
+func (p *post) runApp(variable string, key int, limit time.Duration) (_ time.Duration, killed bool) {
 	var said bytes.Buffer
 	app := exec.CommandContext(p.t.Context(), testkit.Must(os.Executable()))
 	app.Dir, app.Stderr = p.home, &said
-	app.Env = append(os.Environ(), fmt.Sprint(tenLinesChild, "=", sharedNetwork(p.t).NetworkFile, " ", p.cfg.Inbox, " ", key))
+	app.Env = append(os.Environ(), fmt.Sprint(variable, "=", sharedNetwork(p.t).NetworkFile, " ", p.cfg.Inbox, " ", key))
 	output := testkit.Must(app.StdoutPipe())
 	testkit.Must(0, app.Start())
 	_, _ = output.Read(make([]byte, 1))
@@ -104,14 +104,14 @@ func TestTheManualsTenLinesSurviveAKill(t *testing.T) {
 			limits = [][]time.Duration{{time.Millisecond / 2, time.Millisecond, 2 * time.Millisecond, 4 * time.Millisecond}, nil}[round]
 		}
 		for i, limit := range limits {
-			if took, killed := p.runTenLines(round, limit); killed {
+			if took, killed := p.runApp(tenLinesChild, round, limit); killed {
 				kills++
 			} else if i == 0 { // the machine is less busy than it was
 				whole = took
 			}
 			p.expectNoTrace("offshore")
 		}
-		if took, _ := p.runTenLines(round, testkit.Patience); round == 1 {
+		if took, _ := p.runApp(tenLinesChild, round, testkit.Patience); round == 1 {
 			whole = took
 		}
 	}

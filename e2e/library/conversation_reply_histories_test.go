@@ -2,6 +2,7 @@ package library_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -27,11 +28,9 @@ func (app *storingApp) receive(options lanternpost.ReceiveOptions, killAt int, s
 	err := app.open().Receive(testkit.Context(app.t), options, func(r lanternpost.Received) error {
 		if _, has := app.stored[r.ID]; has != r.Seen || r.Doubtful || r.Rejected != nil {
 			return fmt.Errorf("it is given %+v, and has it: %t", r, has)
-		} else if r.Path != "" {
-			r.Body = testkit.Must(os.ReadFile(r.Path))
 		}
 		if killAt--; (killAt != 0 || stores) && app.stored[r.ID] == "" {
-			app.stored[r.ID] = string(r.Body)
+			app.stored[r.ID] = wordsOf(r)
 		}
 		if killAt == 0 {
 			atTheKill = testkit.Must(os.ReadFile(app.cfg.Path))
@@ -50,18 +49,28 @@ func (app *storingApp) receive(options lanternpost.ReceiveOptions, killAt int, s
 func TestAnAppGetsEachReplyOnceThroughKillsWithdrawalsAndRestores(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			sealedAndNot(t, func(t *testing.T, p *post) { replyHistory(t, p, rand.New(rand.NewPCG(seed, 65))) })
+			sealedAndNot(t, func(t *testing.T, p *post) { replyHistory(t, p, rand.New(rand.NewPCG(seed, 65)), 0) })
 		})
 	}
 }
 
-func replyHistory(t *testing.T, p *post, random *rand.Rand) {
+var historySeeds = flag.Uint64("histories", 2, "how many seeds the histories with photos play")
+
+func TestAnAppGetsEachReplyOnceWhileTextsPassPhotos(t *testing.T) {
+	for seed := range *historySeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			sealedAndNot(t, func(t *testing.T, p *post) { replyHistory(t, p, rand.New(rand.NewPCG(seed, 67)), photoSize) })
+		})
+	}
+}
+
+func replyHistory(t *testing.T, p *post, random *rand.Rand, fileSize int) {
 	app := &storingApp{answer(p), map[string]string{}}
 	var posted, held, backedUp []string // held has "" for one that is withdrawn
 	restore := app.snapshot()
 	post := func(name string) {
 		if held = append(held, name); strings.HasPrefix(name, "file") {
-			app.postFileAsBob(name)
+			app.postPadded(name, fileSize)
 		} else {
 			app.postAsBob(name)
 		}

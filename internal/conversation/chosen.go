@@ -21,8 +21,10 @@ func Download(ctx context.Context, call Call, file *File, into string, ids []str
 	r := &reader{chosen: ids, Receiving: Receiving{
 		Call: call, File: file, Into: into, All: true, HasFile: func(Reply) bool { return false },
 		Handle: func(reply Reply) error {
-			if found[reply.ID].Path == "" { // a forgery may have come under the same name
-				found[reply.ID] = reply
+			for _, name := range namesOf(reply.ID) {
+				if found[name].Path == "" { // a forgery may have come under the same name
+					found[name] = reply
+				}
 			}
 			return nil
 		},
@@ -46,14 +48,14 @@ func Download(ctx context.Context, call Call, file *File, into string, ids []str
 	var unsaved error
 	for i, id := range ids {
 		if replies[i] = found[id]; replies[i].Path == "" {
-			replies[i].ID = id
+			replies[i].ID = cmp.Or(replies[i].ID, id)
 			unsaved = errors.Join(unsaved, fmt.Errorf("reply %s was not saved: %w", folder.Code(id), cmp.Or(replies[i].Rejected, errNoFile)))
 		}
 	}
 	return replies, cmp.Or(err, unsaved)
 }
 
-var errNoFile = fmt.Errorf("the inbox has no file with that ID%.0w", message.ErrRemoved)
+var errNoFile = fmt.Errorf("the inbox has no such file%.0w", message.ErrRemoved)
 
 // awaitHandler lets a call that has only just handed over a chosen reply store that.
 func (r *reader) awaitHandler(ctx context.Context) error {
@@ -77,5 +79,8 @@ func (r *reader) awaitHandler(ctx context.Context) error {
 func (r *reader) isChosen(reply *arrival, p pass) bool {
 	named := *reply
 	named.name = r.book.nameOf(reply.print())
-	return !reply.isText() && !(reply.Withdrawn && p.untaken) && r.book.standings[named.name].handled() && slices.Contains(r.chosen, named.idOf(named.name))
+	return !reply.isText() && !(reply.Withdrawn && p.untaken) && r.book.standings[named.name].handled() &&
+		slices.ContainsFunc(namesOf(named.idOf(named.name)), func(name string) bool { return slices.Contains(r.chosen, name) })
 }
+
+func namesOf(id string) []string { return []string{id, folder.Code(id)} }

@@ -71,12 +71,10 @@ func (d *downloads) run(t *task, work func() error) {
 }
 
 // add queues a reply, unless it is queued. After a loss one can come both as passed and as new.
-func (d *downloads) add(reply arrival, takeTurn func(context.Context, string) (func(), error)) {
+func (d *downloads) add(reply arrival) {
 	place := placeOf(reply.print())
 	if d.names[place] {
 		return
-	} else if d.queue == nil {
-		d.run(&d.turn, func() (err error) { d.endTurn, err = takeTurn(d.ctx, downloadJob); return err })
 	}
 	d.names[place], d.names[reply.name] = true, true
 	d.queue = append(d.queue, &fetch{arrival: reply, knownAs: []message.Print{place, reply.name}})

@@ -26,10 +26,15 @@ func (b *batch) turnInPlace(wanted []*arrival) (done func()) {
 	if len(wanted) == 0 || b.later.queue != nil || files > 0 && !b.mayWait || !files.isSlight() {
 		return nil
 	}
+	b.mayWait = b.mayWait && files == 0
+	return b.turnIfFree()
+}
+
+// turnIfFree returns nil if the turn at saving files cannot be had at once. A wait for it meets any failure again.
+func (r *reader) turnIfFree() (done func()) {
 	now, cancel := context.WithCancel(context.Background())
 	cancel()
-	done, _ = b.TakeTurn(now, downloadJob) // the downloads meet any other failure again
-	b.mayWait = b.mayWait && files == 0
+	done, _ = r.TakeTurn(now, downloadJob)
 	return done
 }
 
@@ -42,8 +47,17 @@ func (b *batch) postpone(_ context.Context, reply *arrival, _ error) error {
 	if !reply.again {
 		b.book.set(bookEntry{name: placeOf(reply.print()), standing: postponed})
 	}
-	b.later.add(*reply, b.TakeTurn)
-	b.startDownloads()
+	d := b.later
+	if d.queue == nil {
+		if d.endTurn = b.turnIfFree(); d.endTurn != nil {
+			d.turn.ended = make(chan struct{})
+			close(d.turn.ended)
+		} else {
+			d.run(&d.turn, func() (err error) { d.endTurn, err = b.TakeTurn(d.ctx, downloadJob); return err })
+		}
+	}
+	d.add(*reply)
+	_ = b.startDownloads() // takeNews meets a failure again, behind the texts
 	return nil
 }
 
@@ -57,20 +71,8 @@ func (b *batch) endPostponement(reply *arrival) {
 }
 
 // startDownloads starts all that are queued, if the call has the turn.
-func (r *reader) startDownloads() {
+func (r *reader) startDownloads() error {
 	d := r.later
-	for b := (&batch{reader: r, line: d.line, folder: d.folder}); d.folder != nil && d.started < len(d.queue); {
-		next := d.queue[d.started]
-		d.start(b.downloadOf(&next.arrival, d.inTurn(next, r.progressOf(&next.arrival), r.Moved)))
-	}
-}
-
-// takeNews deals with what has happened beside the texts, and does not wait. No reply of the line may be received and not yet handled.
-func (r *reader) takeNews(ctx context.Context) error {
-	d := r.later
-	if err := d.storeConfirmed(); err != nil {
-		return err
-	}
 	if d.folder == nil && d.turn.hasEnded() {
 		if d.turn.err != nil {
 			return d.turn.err
@@ -80,7 +82,20 @@ func (r *reader) takeNews(ctx context.Context) error {
 			return err
 		}
 		d.folder = opened
-		r.startDownloads()
+	}
+	for b := (&batch{reader: r, line: d.line, folder: d.folder}); d.folder != nil && d.started < len(d.queue); {
+		next := d.queue[d.started]
+		d.start(b.downloadOf(&next.arrival, d.inTurn(next, r.progressOf(&next.arrival), r.Moved)))
+	}
+	return nil
+}
+
+// takeNews deals with what has happened beside the texts, and does not wait. No reply of the line may be received and not yet handled.
+func (r *reader) takeNews(ctx context.Context) error {
+	if err := r.later.storeConfirmed(); err != nil {
+		return err
+	} else if err := r.startDownloads(); err != nil {
+		return err
 	}
 	return r.handOverFetched(ctx)
 }

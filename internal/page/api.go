@@ -32,6 +32,9 @@ func (s *Server) calls() map[string]call {
 		"POST /api/replies/{id}/seen": func(_ http.ResponseWriter, r *http.Request) (any, error) {
 			return nil, s.board.acknowledgeReply(r.PathValue("id"))
 		},
+		"POST /api/replies/{id}/fetch": func(_ http.ResponseWriter, r *http.Request) (any, error) {
+			return s.fetchFile(r.Context(), r.PathValue("id"))
+		},
 		"POST /api/losses/{number}/seen": numbered(s.acknowledgeLoss),
 		"POST /api/fetch": func(http.ResponseWriter, *http.Request) (any, error) {
 			return nil, s.whileOpen(func() error { s.fetching.wake(); return nil })

@@ -103,18 +103,54 @@ func (s *session) receive(ctx context.Context, options lanternpost.ReceiveOption
 		if !reply.Seen {
 			listed = append(listed, reply.ID)
 		}
-		e := entryOf(reply)
-		if reply.Path != "" && reply.File != nil {
-			if err := s.labels.write(reply); err != nil {
-				return err
-			}
-		} else if l, found := s.labels.of(reply.ID); found {
-			e = s.labels.entryOf(l, e.Status)
-			e.Withdrawn, e.Doubtful = reply.Withdrawn, reply.Doubtful
-		}
-		s.board.set(func(v *view) { v.takeReply(e) })
-		return nil
+		return s.showReply(reply)
 	})
+}
+
+func (s *session) showReply(reply lanternpost.Received) error {
+	e := entryOf(reply)
+	if reply.Path != "" && reply.File != nil {
+		if err := s.labels.write(reply); err != nil {
+			return err
+		}
+	} else if l, found := s.labels.of(reply.ID); found {
+		e = s.labels.entryOf(l, e.Status)
+		e.Withdrawn, e.Doubtful = reply.Withdrawn, reply.Doubtful
+	}
+	s.board.set(func(v *view) { v.takeReply(e) })
+	return nil
+}
+
+// fetchFile saves the file of one reply that was seen, and returns its entry.
+func (s *session) fetchFile(ctx context.Context, id string) (saved entry, _ error) {
+	look := func(v *view) bool {
+		if e := v.find("", id); e != nil {
+			saved = e.clone()
+		}
+		return saved.Files != nil
+	}
+	if hasFile, _ := s.board.read(look); !hasFile {
+		return saved, errNoReply
+	} else if saved.Status != statusSeen {
+		return saved, malformed("say first that the reply is seen")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
+	err := s.whileOpen(func() error {
+		share, _, err := config.Join(ctx, s.folder, savingLock)
+		if err != nil {
+			return err
+		}
+		defer s.board.set(func(v *view) { v.Download = progress{} })
+		replies, err := s.talk.Download(ctx, s.folder, id)
+		if len(replies) > 0 && (replies[0].Path != "" || replies[0].Withdrawn || replies[0].Rejected != nil) {
+			err = errors.Join(err, s.showReply(replies[0]))
+		}
+		return errors.Join(err, share.Leave(nil))
+	})
+	s.board.read(look)
+	return saved, err
 }
 
 func entryOf(reply lanternpost.Received) entry {

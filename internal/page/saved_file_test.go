@@ -115,3 +115,22 @@ func TestAReplyThatWasNeverOnScreenIsPlainlyNewInTheNextRun(t *testing.T) {
 		n.restart()
 	}
 }
+
+func TestOneChosenFileIsFetched(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	for _, name := range []string{"left", "chosen"} {
+		testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), name, name, strings.NewReader(name)))
+	}
+	n.acknowledge(1)
+	fetch := "POST /api/replies/" + n.await("it is listed", func(v view) bool { return v.reply(2) != nil }).reply(2).Reply + "/fetch"
+	n.call(400, fetch, "")
+	n.call(404, "POST /api/replies/none/fetch", "")
+	n.acknowledge(2)
+	saved := n.call(200, fetch, "").Files[0]
+	v := n.await("the state has it", func(v view) bool { return v.reply(2).Files[0] == saved })
+	if saved.Name != "chosen" || string(testkit.Must(os.ReadFile(saved.Path))) != "chosen" || v.reply(1).Files[0].Path != "" {
+		t.Errorf("it has saved %+v, beside %+v", saved, v.reply(1))
+	}
+}

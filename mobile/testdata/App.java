@@ -75,6 +75,11 @@ public class App {
             if (!path.isEmpty()) following.cancel();
         }));
         check(seen.toString().equals("true1hello-1"), "both replies come, not " + seen);
+        StringBuilder chosen = new StringBuilder();
+        ReceiveOptions all = new ReceiveOptions();
+        all.setAll(true);
+        talk.receive(scope, all, (Store) (reply, path) -> chosen.append(reply.getFile() == null ? "" : reply.getID()));
+        check(Files.mismatch(Path.of(talk.download(scope, chosen.toString(), dir.resolveSibling("chosen").toString())), photo) == -1, "a chosen file is fetched");
         config.setPassphrase("another");
         check(Mobile.cause(failure(() -> new Conversation(client, config, listener))).equals(Mobile.CauseWrongPassphrase), "it is locked");
         talk.forget();

@@ -2,7 +2,9 @@ package sourcecmd
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"strings"
 
 	"lanternpost"
 	"lanternpost/internal/base/program"
@@ -11,13 +13,16 @@ import (
 
 type repliesCommand struct {
 	sourceFlags
-	Wait bool   `help:"If there is no new reply, wait for one."`
-	All  bool   `help:"Show again the replies that you have seen."`
-	Into string `type:"path" placeholder:"FOLDER" help:"Save the replies' files in this folder, even those that were listed earlier."`
+	Wait bool     `help:"If there is no new reply, wait for one."`
+	All  bool     `help:"Show again the replies that you have seen."`
+	Into string   `type:"path" placeholder:"FOLDER" help:"Save the replies' files in this folder, even those that were listed earlier."`
+	Only []string `placeholder:"CODE" help:"With --into, save only the file of this reply, which was listed earlier, and show nothing else. May be repeated."`
 }
 
 func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	if err := c.checkExists(); err != nil {
+	if c.Only != nil && (c.Into == "" || c.All || c.Wait) {
+		return errors.New("--only needs --into, and takes neither --all nor --wait")
+	} else if err := c.checkExists(); err != nil {
 		return err
 	}
 	if err := compose.MakeFolder(c.Into); err != nil {
@@ -31,7 +36,26 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err := s.open(lanternpost.ConversationConfig{Passphrase: c.passphrases(ctx, false)}); err != nil {
 		return err
 	}
-	return s.advise(ctx, s.showReplies(lanternpost.ReceiveOptions{All: c.All, Wait: c.Wait, Into: c.Into}), "Run the same command again to carry on")
+	if c.Only != nil {
+		err = s.saveChosen(c.Into, c.Only)
+	} else {
+		err = s.showReplies(lanternpost.ReceiveOptions{All: c.All, Wait: c.Wait, Into: c.Into})
+	}
+	return s.advise(ctx, err, "Run the same command again to carry on")
+}
+
+func (s *source) saveChosen(into string, codes []string) error {
+	for i, code := range codes {
+		codes[i] = strings.ToLower(strings.TrimSpace(code))
+	}
+	replies, err := s.conversation.Download(s.untilLoss, into, codes...)
+	s.meter.clear()
+	for _, reply := range replies {
+		if reply.Path != "" {
+			err = errors.Join(err, s.output.reply(reply))
+		}
+	}
+	return err
 }
 
 func (s *source) showReplies(options lanternpost.ReceiveOptions) error {
