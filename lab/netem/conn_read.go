@@ -50,7 +50,7 @@ func (c *conn) Read(b []byte) (n int, err error) {
 // book waits for one turn on the line, and returns how many of so many bytes that carries, and by when.
 func (c *conn) book(size int, deadline *atomic.Int64) (taken int, when time.Duration, err error) {
 	for err == nil {
-		if taken, when = c.link.reserve(down, c.peer, c.link.now()-timerSlack, size); taken > 0 {
+		if taken, when = c.reserve(down, c.link.now()-timerSlack, size); taken > 0 {
 			break
 		}
 		err = c.sleepUntil(when, deadline)
