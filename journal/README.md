@@ -87,6 +87,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 
 - [Message streams](message-streams.md): the rules that sequences of events settled
 - [Many small files](many-files.md)
+- [A text waits for no file](texts-beside-files.md)
 - [The first message in one round trip](cold-message.md)
 - [A waking phone](waking-phone.md): leaps, ready connections and more prekeys
 - [A hello without the secret](signed-hello.md)

@@ -51,4 +51,4 @@ would cost the file its forward secrecy, so we left it. A download ends with one
 - `send` briefly carried on another command's upload of a small file. That is saved in one step, so the command took it for the other's, and sent it again.
 - Reading ahead on a second goroutine let a file's `Progress` run beside a read of its content, which it never had.
 
-`replies` still fetches files of over 1 MiB one at a time.
+`replies` then still fetched files of over 1 MiB one at a time, which [changed later](texts-beside-files.md).

@@ -109,10 +109,7 @@ func (f *flush) step(ctx context.Context, c *Courier) error {
 	}
 	f.losses = c.File.State.Losses
 	f.ahead.keepFor(&c.File.Conversation)
-	sent, waits, textErr := f.sendRow(ctx, c, f.mayWait)
-	for began := time.Now(); sent > 0 && !waits && textErr == nil && f.isAwaited(c.File) && time.Since(began) < burstTime; {
-		sent, waits, textErr = f.sendRow(ctx, c, false)
-	}
+	textErr := f.sendBurst(ctx, c)
 	if textErr != nil && !concernsOneLetter(textErr) || !f.isAwaited(c.File) {
 		return textErr
 	}
@@ -121,17 +118,37 @@ func (f *flush) step(ctx context.Context, c *Courier) error {
 		return cmp.Or(err, textErr)
 	}
 	defer closeAll(letters)
-	f.mayWait = false
 	send := func(ctx context.Context) error { return restartAtFormerKey(c.sendFiles(ctx, letters, f.losses)) }
-	if waits || textErr != nil {
+	if f.keepPlace(letters) || textErr != nil {
 		err = send(ctx)
 	} else {
 		err = f.besideTexts(ctx, c.Beside(), send)
 	}
-	if concernsOneLetter(err) && textErr == nil {
+	if f.mayWait = false; concernsOneLetter(err) && textErr == nil {
 		return cmp.Or(f.sendRows(ctx, c), err)
 	}
 	return cmp.Or(err, c.File.Reload())
+}
+
+// sendBurst sends texts for as long as more are queued, up to any that waits for slight files.
+func (f *flush) sendBurst(ctx context.Context, c *Courier) (err error) {
+	for began, sent := time.Now(), 1; sent > 0 && err == nil && f.isAwaited(c.File) && time.Since(began) < burstTime; {
+		ready, _ := f.openFiles(c.File) // step meets any failure again
+		if closeAll(ready); f.keepPlace(ready) {
+			break
+		}
+		sent, err = f.sendRow(ctx, c, f.mayWait)
+	}
+	return err
+}
+
+// keepPlace reports whether later texts wait for the letters' files.
+func (f *flush) keepPlace(letters []*Sending) bool {
+	var files heft
+	for _, file := range filesOf(letters) {
+		files.add(file.Size)
+	}
+	return f.mayWait && files > 0 && files.isSlight()
 }
 
 // restartAtFormerKey has the next step find out which letter must not leave.
@@ -180,7 +197,7 @@ func (f *flush) sendRows(ctx context.Context, c *Courier) error {
 		return err
 	}
 	for left := len(c.File.outbox); left > 0; {
-		sent, _, err := f.sendRow(ctx, c, false)
+		sent, err := f.sendRow(ctx, c, false)
 		if concernsOneLetter(err) {
 			return nil
 		} else if err != nil || sent == 0 {
@@ -191,20 +208,20 @@ func (f *flush) sendRows(ctx context.Context, c *Courier) error {
 	return nil
 }
 
-// sendRow sends the next texts that can travel together, and retires the letters that have nothing else. waits says that the text behind them keeps its place.
-func (f *flush) sendRow(ctx context.Context, c *Courier, mayWait bool) (sent int, waits bool, _ error) {
+// sendRow sends the next texts that can travel together, and retires the letters that have nothing else. With mayWait it stops behind slight files.
+func (f *flush) sendRow(ctx context.Context, c *Courier, mayWait bool) (sent int, _ error) {
 	if err := c.File.CheckLosses(f.losses); err != nil {
-		return 0, false, err
+		return 0, err
 	}
-	row, waits, err := f.openRow(c.File, mayWait)
+	row, err := f.openRow(c.File, mayWait)
 	if row == nil {
-		return 0, waits, err
+		return 0, err
 	}
 	defer closeAll(row)
 	if c.File.savedEarlier(row[0].Letter()) {
-		return 1, false, f.confirmEarlier(ctx, c, row[0])
+		return 1, f.confirmEarlier(ctx, c, row[0])
 	} else if sent, err = c.sendTexts(ctx, row); err != nil {
-		return 0, false, restartAtFormerKey(err)
+		return 0, restartAtFormerKey(err)
 	}
 	var whole []*Sending
 	for _, letter := range row[:sent] {
@@ -214,11 +231,11 @@ func (f *flush) sendRow(ctx context.Context, c *Courier, mayWait bool) (sent int
 			f.ahead.add(*q)
 		}
 	}
-	return sent, waits && sent == len(row), f.retire(c, whole)
+	return sent, f.retire(c, whole)
 }
 
 // openRow opens the first letters whose texts are yet to be sent. It fails only if it can open none.
-func (f *flush) openRow(file *File, mayWait bool) (row []*Sending, waits bool, _ error) {
+func (f *flush) openRow(file *File, mayWait bool) (row []*Sending, _ error) {
 	var size int
 	var passed heft
 	for _, q := range file.outbox {
@@ -228,7 +245,7 @@ func (f *flush) openRow(file *File, mayWait bool) (row []*Sending, waits bool, _
 		}
 		letter, err := file.openSendable(q.Letter)
 		if err != nil && row == nil {
-			return nil, false, err
+			return nil, err
 		} else if err != nil {
 			break
 		}
@@ -236,7 +253,7 @@ func (f *flush) openRow(file *File, mayWait bool) (row []*Sending, waits bool, _
 		if size += len(letter.Text); letter.Text == nil && !alone {
 			f.ahead.add(q)
 			letter.Close()
-		} else if waits = mayWait && passed > 0 && passed.isSlight(); waits || row != nil && (alone || q.Places != nil || size > message.MaxSize) {
+		} else if mayWait && passed > 0 && passed.isSlight() || row != nil && (alone || q.Places != nil || size > message.MaxSize) {
 			letter.Close()
 			break
 		} else if row = append(row, letter); alone {
@@ -246,7 +263,7 @@ func (f *flush) openRow(file *File, mayWait bool) (row []*Sending, waits bool, _
 			passed.add(enclosed.Size)
 		}
 	}
-	return row, waits, nil
+	return row, nil
 }
 
 // openFiles opens the first letters that lack only their files, as far as those can travel together. It fails only if it can open none.

@@ -1,0 +1,54 @@
+# A text waits for no file
+
+## The problem
+
+A conversation moved its letters strictly in turn, both ways. A tester's chat waited 23 s for a text behind 50 MB, twenty photos took seven times as long in twenty letters as in one, and an app could not fetch one chosen file.
+The limit for a text is one round trip, since files have circuits of their own. That for twenty letters is the one letter's time.
+
+## The rule
+
+Texts keep their order, and so do files. A file leaves after its letter's text, and a letter leaves the outbox only when it is whole.
+
+**Sending.** A `Flush` sends the waiting texts as one row, and then all the letters' files as one transfer. Meanwhile it looks at the conversation's file every 20 ms, and sends new texts on a second line.
+Each line has its own hold on the file, as two processes have, so keys, marks and losses needed no new rule. A refusal that concerns one letter stops neither the texts behind a file nor the files before a text.
+
+**Receiving.** With `Into`, a file's reply is *postponed*. The state passes it, and the book notes that in the same write. The download runs beside the line, and the reply is handed over once, with its path.
+Any later call finds a postponed reply among the untaken ones. If the inbox no longer has it, the note stays, since a restore can bring it back unnoticed. That costs each later `Receive` one short connection.
+
+**Slight files keep their place.** The first files that a call meets go in order if they have at most 64 KiB, with each counted as 4 KiB or more. They cost what a long text does, and a program with only a small attachment sees no change.
+
+| Other option, not built | Why not |
+| --- | --- |
+| Hand over the reply at once, and again as `Seen` with its path. | An app that follows the manual would store a file without a path. It can have this order by `Download`. |
+| Let a text wait for a file for half a second. | The order would depend on the machine's load. |
+| A `Flush` that returns for a text while an earlier file is under way. | Its nil would no longer mean that all is saved. `OnSaved` tells of the text. |
+| One transfer for each letter, side by side. | An album would lose its order, and each photo would pay a handshake. |
+| Add letters to a transfer that is running. | It has not shown their texts' marks, so after a restore a letter could pass for whole without its text. |
+
+## Results
+
+`bench/beside-files.sh` has relays of 60 Mbit/s and a round trip of 160 ms. It ran on three cores of a machine with a load of 30 to 60. Times are in seconds.
+
+RESULTS
+
+| Change, in the order made | What it gained by itself |
+| --- | --- |
+| Two lines for sending, and letters' files together | A text behind 50 MB from 6.7 to 0.25 s. Twenty letters from 17.1 to 2.5 s. |
+| Postponed replies | A text behind 50 MB from 12.5 to 0.23 s. Twenty captioned photos from 11.4 to 3.2 s. |
+| Files take the open line if it has all the marks, and wait up to a second while captions keep coming | Twenty letters from 2.5 to 2.2 s, and with captions from 2.7 to between 2.35 and 2.6 s. |
+| The last two words to the inbox travel together | 3 MB down from 2.2 to 2.0 s. |
+| The testnet's TCP reads ahead | 50 MB down from 12.7 to 9.2 s. |
+
+## The slow download was mostly the testnet's
+
+The rate was 4.5 MB/s at any distance. The testnet booked an exit's line only while the exit was in a read, so each of its pauses idled the line. A kernel goes on receiving.
+Without the emulation of that one connection, the same programs took 9.4 s down and 8.6 s up. So **3.3 s of this gain are a mended measure, and not a faster product.**
+
+Two first mends failed. Crediting the line's idle time since the last read gave 11.7 s, because other packets had moved the line's clock on. Reading ahead only after a read that outgrew its turn gave 12.6 s, because the exit's reads are just smaller than a turn.
+
+## Left
+
+- A download takes about 0.45 s longer than an upload of any size, so it is within a tenth only from about 25 MB. One round trip tells the inbox that the file is taken, and the rest is probably [the exit's first window](short-transfers.md#the-exits-first-window).
+- Twenty captioned letters that take 0.6 s to post need 1.25 to 1.4 times one letter's time, since their files start behind the last caption's receipt.
+- A sealed file is opened on the goroutine that hands over texts, so a text can wait for that.
+- Three of about thirty captioned uploads took 2 s longer. The one that we traced stalled in mid-transfer, and we did not find why.
