@@ -29,13 +29,25 @@ Any later call finds a postponed reply among the untaken ones. If the inbox no l
 
 `bench/beside-files.sh` has relays of 60 Mbit/s and a round trip of 160 ms. It ran on three cores of a machine with a load of 30 to 60. Times are in seconds.
 
-RESULTS
+| Measure | Before, once | After, twice |
+| --- | --- | --- |
+| The page, a text behind 50 MB (0.2 alone) | 6.7 | 0.26, 0.25 |
+| `send`, the same (0.41 alone) | 0.45 | 0.46, 0.51 |
+| `replies --into`, the same | 12.5 | 0.31, 0.24 |
+| The page, 20 photos of 300 kB in one letter | 1.8 | 1.83, 1.88 |
+| In 20 letters | 17.1 | 2.20, 2.19 |
+| In one letter with a caption | 2.3 | 1.82, 1.88 |
+| In 20 letters with captions | 16.6 | 2.70, 2.63 |
+| `replies --into`, 20 photos | 5.1 | 2.73, 2.56 |
+| With captions | 11.4 | 2.67, 2.64 |
+| 3 MB up, and down | 1.6, and 2.2 | 1.54 and 2.10, 1.67 and 2.01 |
+| 50 MB up, and down | 8.7, and 15.6 (12.8 in another run) | 8.69 and 9.24, 9.01 and 9.14 |
 
 | Change, in the order made | What it gained by itself |
 | --- | --- |
 | Two lines for sending, and letters' files together | A text behind 50 MB from 6.7 to 0.25 s. Twenty letters from 17.1 to 2.5 s. |
 | Postponed replies | A text behind 50 MB from 12.5 to 0.23 s. Twenty captioned photos from 11.4 to 3.2 s. |
-| Files take the open line if it has all the marks, and wait up to a second while captions keep coming | Twenty letters from 2.5 to 2.2 s, and with captions from 2.7 to between 2.35 and 2.6 s. |
+| Files take the open line if it has all the marks, and wait up to a second while captions keep coming | Twenty letters from 2.5 to 2.2 s, and with captions from 2.7 to between 2.35 and 2.7 s. |
 | The last two words to the inbox travel together | 3 MB down from 2.2 to 2.0 s. |
 | The testnet's TCP reads ahead | 50 MB down from 12.7 to 9.2 s. |
 
@@ -48,7 +60,7 @@ Two first mends failed. Crediting the line's idle time since the last read gave 
 
 ## Left
 
-- A download takes about 0.45 s longer than an upload of any size, so it is within a tenth only from about 25 MB. One round trip tells the inbox that the file is taken, and the rest is probably [the exit's first window](short-transfers.md#the-exits-first-window).
-- Twenty captioned letters that take 0.6 s to post need 1.25 to 1.4 times one letter's time, since their files start behind the last caption's receipt.
+- A download takes about half a second longer than an upload of any size, and 0.8 s for twenty photos, so it is within a tenth only for large files. One round trip tells the inbox that the file is taken, and the rest is probably [the exit's first window](short-transfers.md#the-exits-first-window).
+- Twenty captioned letters that take 0.6 s to post need 1.25 to 1.5 times one letter's time, **which misses the goal of 1.3,** since their files start behind the last caption's receipt.
 - A sealed file is opened on the goroutine that hands over texts, so a text can wait for that.
 - Three of about thirty captioned uploads took 2 s longer. The one that we traced stalled in mid-transfer, and we did not find why.
