@@ -43,6 +43,8 @@ Any later call finds a postponed reply among the untaken ones. If the inbox no l
 | 3 MB up, and down | 1.6, and 2.2 | 1.54 and 2.10, 1.67 and 2.01 |
 | 50 MB up, and down | 8.7, and 15.6 (12.8 in another run) | 8.69 and 9.24, 9.01 and 9.14 |
 
+Where the file fills the device's own line of 10 Mbit/s and 160 ms, a text took 0.34 s up and 0.14 s down (`BenchmarkATextBehindAFile`, means of two).
+
 | Change, in the order made | What it gained by itself |
 | --- | --- |
 | Two lines for sending, and letters' files together | A text behind 50 MB from 6.7 to 0.25 s. Twenty letters from 17.1 to 2.5 s. |

@@ -32,7 +32,9 @@ func (p *post) holdFiles() (held <-chan struct{}, release func()) {
 	return began, release
 }
 
-func padded(name string, size int) []byte { return []byte(name + strings.Repeat(" ", max(size-len(name), 0))) }
+func padded(name string, size int) []byte {
+	return []byte(name + strings.Repeat(" ", max(size-len(name), 0)))
+}
 
 // postPadded posts a file that holds its name, and then spaces.
 func (a *answered) postPadded(name string, size int) {
