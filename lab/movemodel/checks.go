@@ -45,6 +45,10 @@ func checks() []check {
 		flaw(noLeap, twoLeaders, 2, 1, 0, operator),
 		flaw(keepTerm, lost, 2, 2, 0, memories),
 		flaw(keepHearing, lost, 2, 1, 0, check{memories: true}),
+		flaw(alwaysFirm, lost, 2, 2, 0, memories),
+		flaw(vouchForFirm, lost, 2, 2, 0, memories),
+		flaw(vouchBlindly, lost, 2, 1, 0, memories),
+		flaw(commitWhileOut, lost, 2, 1, 0, check{disks: true}),
 		flaw(byDecree, lost, 1, 1, 1, disks),
 		flaw(feedLeaver, lost, 1, 1, 1, check{disks: true}),
 		flaw(askLeaver, twoLeaders, 2, 2, 1, moved),
@@ -58,13 +62,13 @@ func checks() []check {
 		flaw(dropPair, unhealed, 1, 1, 1, calm),
 
 		sized("quick/disks", 1, 1, 1, 19, check{disks: true}),
-		sized("quick/memories", 1, 2, 1, 20, memories),
+		sized("quick/memories", 1, 1, 1, 20, memories),
 		sized("quick/operator", 1, 1, 1, 19, operator),
 		sized("quick/two-moves", 2, 2, 2, 20, check{prompt: true, begun: true}),
 
-		sized("long/disks", 2, 2, 2, 27, check{disks: true}),
-		sized("long/memories", 2, 2, 2, 27, check{memories: true}),
-		sized("long/operator", 2, 2, 2, 27, operator),
+		sized("long/disks", 2, 2, 2, 28, check{disks: true}),
+		sized("long/memories", 2, 2, 2, 28, check{memories: true}),
+		sized("long/operator", 2, 2, 2, 28, operator),
 		sized("long/in-a-row/disks", 3, 3, 2, 28, check{disks: true, prompt: true, begun: true, inARow: true}),
 		sized("long/in-a-row/memories", 3, 3, 2, 29, check{memories: true, prompt: true, begun: true, inARow: true}),
 	}

@@ -1,13 +1,17 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
+)
 
 // A machine can go back with its memory at any moment, and then knows nothing of that. So nothing may rest on one
 // replica's word. Either all three take part in each election and commit, or two have become a pair: see pair.go.
 //
 // This file is how the third knows that it may have been left out. With each echo of its clock, a peer promises not to
 // do without it for some time from then. A replica whose lease has run out is *out*. It then counts for nothing until
-// both peers have answered anew, and their ends are its floors. It also takes their terms, as at a start.
+// both peers have answered anew, or one vouches for the other, and their ends are its floors. It also takes their terms, as at a start.
 
 const (
 	// A promise is for leastLease, which is about what a death costs. It is longer between machines whose round trips
@@ -36,7 +40,10 @@ type stance struct {
 	Counts  bool     // the sender is in, and has reached its floors
 	Old     Evidence // its disk is, and no peer has made up for that
 	Aside   bool     // it is out, and stays so until it says otherwise
-	Moving  uint8    // the seat of its log's unfinished move, or 0
+	// Misses says that the one which it does without is no witness, and Vouches that the sender answers for that one.
+	Misses, Vouches bool
+	Leaves          bool  // it is about to stop
+	Moving          uint8 // the seat of its log's unfinished move, or 0
 }
 
 // contact is what a replica knows of a peer's time. All but the stamp and its anchor outlast a link.
@@ -72,7 +79,7 @@ func (r *Replica) counts() bool { return !r.out && r.recovered() }
 
 func (r *Replica) stance() stance {
 	s := stance{Paired: r.paired, Counts: r.counts(), Aside: r.aside, Old: r.unmended(), Moving: uint8(r.moving())}
-	if r.leftOut != nil {
+	if s.Misses, s.Vouches, s.Leaves = r.misses, r.mayVouchFor(r.leftOut), r.leaving; r.leftOut != nil {
 		s.LeftOut = uint8(r.leftOut.id)
 	}
 	return s
@@ -102,10 +109,14 @@ func (r *Replica) reaches(p *peer, within time.Duration) bool {
 func (r *Replica) goOut() {
 	r.out, r.outAt = true, r.uptime()
 	r.leaveOut(nil)
+	for _, p := range r.peers {
+		r.watchAnew(p)
+		p.heard = raftlog.Position{} // it may lose that in a restart, and then come in without this replica's answer
+	}
 }
 
 func (r *Replica) checkLease() {
-	if r.uptime() > r.leaseEnd && !r.out && !r.paired {
+	if r.uptime() > r.leaseEnd && !r.out && !r.firm {
 		r.Flush()
 		r.goOut()
 	}
@@ -128,9 +139,12 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 		return false
 	}
 	// The peer's clock cannot have run for longer since the anchor than this one has since its echo, unless this one stood still.
-	if last.Echo != 0 && s.Uptime-p.anchor > r.clock-last.Echo+lately && !r.paired {
+	if last.Echo != 0 && s.Uptime-p.anchor > r.clock-last.Echo+lately && !r.firm {
 		r.Flush()
 		r.goOut()
+	}
+	if last.Echo == 0 {
+		r.watchAnew(r.other(p))
 	}
 	if p.stamp, p.end = s, s.End; s.Echo > last.Echo {
 		if age := r.clock - last.Echo; last.Echo == 0 || age >= p.lease() {
@@ -140,12 +154,13 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 		}
 		p.anchor, p.echo = s.Uptime, s.Echo
 	}
-	if !s.Aside {
+	if third := r.other(p); !s.Aside || r.mayVouchFor(third) && !third.stamp.Aside && r.now-third.heardAt < 2*silentTicks {
 		r.backedAt = r.now
 	}
 	if s.Echo != 0 && ID(s.LeftOut) != r.id {
 		r.leaseEnd = max(r.leaseEnd, s.Echo+s.Lease)
 	}
+	r.readTestimony(p, s)
 	if r.reviewStance(); s.stance != last.stance || last.Echo == 0 {
 		r.sendReport(p)
 	}
@@ -160,7 +175,8 @@ func (r *Replica) isAdmittedBy(p *peer) bool {
 // comeIn ends being out, if it can.
 func (r *Replica) comeIn() {
 	a, b := r.peers[0], r.peers[1]
-	if admitted := r.isAdmittedBy(a) && (r.isAdmittedBy(b) || b.isAbsent()) || r.isAdmittedBy(b) && a.isAbsent(); !admitted {
+	needless := func(p *peer) bool { return p.isAbsent() || r.isVouchedFor(p) }
+	if admitted := r.isAdmittedBy(a) && (r.isAdmittedBy(b) || needless(b)) || r.isAdmittedBy(b) && needless(a); !admitted {
 		return
 	}
 	r.Flush()

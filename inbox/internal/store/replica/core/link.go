@@ -20,10 +20,10 @@ type greeting struct {
 	Origin      uint64
 	Founders    [3]uint64
 	// Echo is the last pass that the sender holds from the recipient, and ThirdsPass from the third replica.
-	Echo, ThirdsPass         uint64
-	Bound, Recovered, Doubts bool
-	Roster                   Roster
-	Introduced               bool
+	Echo, ThirdsPass      uint64
+	Bound, Counts, Doubts bool
+	Roster                Roster
+	Introduced            bool
 }
 
 // report is what a replica says of itself several times a second. No vote or commit rests on it.
@@ -64,6 +64,7 @@ type peer struct {
 	stopwatch
 	contact
 	assent
+	testimony
 }
 
 func (r *Replica) newPeer(id ID, passes Passes) peer {
@@ -86,6 +87,7 @@ func (r *Replica) dropLink(p *peer) {
 	p.link, p.greeted, p.lastCopy, p.stamp, p.stopwatch = linkID{}, false, 0, stamp{}, stopwatch{}
 	p.linkedIn = r.log.at(r.log.Commit).Term
 	p.ack, p.vote, p.report.Excuses, p.report.Held = nil, nil, false, false
+	r.watchAnew(r.other(p))
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
 		r.incoming = nil
@@ -121,7 +123,7 @@ func (r *Replica) tickLink(p *peer) {
 func (r *Replica) greeting() greeting {
 	return greeting{
 		Term: r.log.Term, End: r.log.tip(), Commit: r.log.tipAt(r.log.Commit), Origin: r.log.Origin, Founders: r.log.Founders,
-		Bound: r.holding().bound, Recovered: r.recovered(), Doubts: r.doubt.Evidence != 0, Roster: r.log.Roster, Introduced: r.isIntroduced(),
+		Bound: r.holding().bound, Counts: r.counts(), Doubts: r.doubt.Evidence != 0, Roster: r.log.Roster, Introduced: r.isIntroduced(),
 	}
 }
 

@@ -26,11 +26,11 @@ const filled = 2
 
 // holding says which store a replica has.
 type holding struct {
-	origin                   uint64
-	founders                 [3]uint64
-	end                      raftlog.Position
-	bound, recovered, doubts bool
-	history                  history // a peer's
+	origin                uint64
+	founders              [3]uint64
+	end                   raftlog.Position
+	bound, counts, doubts bool
+	history               history // a peer's
 }
 
 func (r *Replica) holding() holding {
@@ -38,7 +38,7 @@ func (r *Replica) holding() holding {
 }
 
 func (g greeting) holding(leaps []leap) holding {
-	return holding{g.Origin, g.Founders, g.End.Position, g.Bound, g.Recovered, g.Doubts, history{g.Commit, g.End, leaps}}
+	return holding{g.Origin, g.Founders, g.End.Position, g.Bound, g.Counts, g.Doubts, history{g.Commit, g.End, leaps}}
 }
 
 // foundersWith fills the gaps in what one replica knows from what another does.
@@ -88,12 +88,12 @@ func (r *Replica) learnFounders() {
 	}
 }
 
-// strays reports whether this disk came with a commit that two recovered peers both lack, which no disk of their store can.
+// strays reports whether this disk came with a commit that two peers which count both lack, as no disk of their store can.
 func (r *Replica) strays() bool {
 	commit := r.log.at(r.log.Commit)
 	lacks := func(p *peer) bool {
 		h := p.holds
-		return !p.isAbsent() && h.bound && h.recovered && (h.end.Index < commit.Index || h.end.Term < commit.Term)
+		return !p.isAbsent() && h.bound && h.counts && (h.end.Index < commit.Index || h.end.Term < commit.Term)
 	}
 	return lacks(r.peers[0]) && lacks(r.peers[1])
 }

@@ -14,8 +14,9 @@ import (
 // only once both have heard of the entry, which the second need not have synced. So two replicas know all that was decided.
 //
 // Two may do without a third that is out. Each first *offers* to, having missed the third or heard it step aside, and
-// says so in every frame. They are a *pair* once both offers have stood at one time. Each then has every commit, so
-// neither needs a lease: the third cannot come in, and pair with one that has gone back, until the other has dropped its offer.
+// says so in every frame. They are a *pair* once both offers have stood at one time. Each then has every commit.
+// One that is firm needs no lease: the third cannot come in, and pair with one that has gone back, until it has dropped
+// its offer. See witness.go for a pair whose third still answers.
 
 // stallTicks is how long a leader waits for a third replica that runs, before it asks that one to step aside.
 const stallTicks = second
@@ -28,7 +29,8 @@ type pairing struct {
 	savedPartner ID
 	lastAsked    raftlog.Position // an answer to a later round of heartbeats is from before the leader went back
 	stalledAt    int              // since when the leader has held an acknowledgement back
-	backedAt     int              // when it last heard a peer that was not aside
+	firmness
+	backedAt int // when it last heard a peer that was not aside, or a witness that may soon come in
 }
 
 // assent is what a peer has said, of which Raft may not have been told.
@@ -45,10 +47,10 @@ func (r *Replica) partner() ID {
 	return r.other(r.leftOut).id
 }
 
-// savePair keeps the pair for the next process, which would have no floors.
+// savePair keeps a firm pair for the next process, which would have no floors.
 func (r *Replica) savePair() {
 	partner := r.partner()
-	if !r.recovered() {
+	if !r.recovered() || !r.firm {
 		partner = 0
 	}
 	if partner == r.savedPartner {
@@ -63,19 +65,20 @@ func (r *Replica) savePair() {
 
 // leaveOut makes an offer, or with nil drops it.
 func (r *Replica) leaveOut(third *peer) {
-	if r.paired { // the third comes in only after this, and must then miss this replica before it can pair
-		r.leaseEnd = r.uptime() + leastLease
-	}
 	if third == nil {
 		r.stalledAt = r.now
 	}
 	r.peers[0].heardInPair, r.peers[1].heardInPair = raftlog.Position{}, raftlog.Position{} // the peer may have gone back since
 	r.leftOut, r.offeredAt, r.paired = third, r.uptime(), false
-	r.savePair()
+	r.misses, r.turned = false, false
+	r.setFirm(false)
 }
 
-func (r *Replica) canDoWithout(p *peer) bool {
-	return p.stamp.Aside || r.silent(p) && r.clock > max(p.promised, p.lastSign+leastLease+leastLease/driftParts)
+func (r *Replica) canDoWithout(p *peer) bool { return p.stamp.Aside || r.isGone(p) }
+
+// isGone reports whether a peer has been silent for longer than this replica has promised.
+func (r *Replica) isGone(p *peer) bool {
+	return r.silent(p) && r.clock > max(p.promised, p.lastSign+leastLease+leastLease/driftParts)
 }
 
 // reviewStance follows each tick, and each stamp.
@@ -90,6 +93,10 @@ func (r *Replica) reviewStance() {
 	case r.aside:
 	case r.out:
 		r.comeIn()
+	case r.mayTurnFrom(a):
+		r.turnFrom(a)
+	case r.mayTurnFrom(b):
+		r.turnFrom(b)
 	case r.leftOut != nil:
 		if third := r.leftOut; third.stamp.Uptime > 0 && third.lastSign > r.offeredAt && !r.canDoWithout(third) {
 			r.leaveOut(nil)
@@ -102,10 +109,15 @@ func (r *Replica) reviewStance() {
 	if third := r.leftOut; third != nil && !r.paired {
 		if s := r.other(third).stamp; ID(s.LeftOut) == third.id && s.Echo > r.offeredAt {
 			r.paired = true
-			r.savePair()
 			r.standSoon()
+			if r.turned && r.leader() != r.id && !r.log.end().Before(s.End.Position) { // each round with a witness may be slow
+				r.Flush()
+				r.join()
+				r.standNow()
+			}
 		}
 	}
+	r.reviewFirmness()
 	if now := r.stance(); now != r.told {
 		r.told = now
 		r.sendReports()
@@ -119,10 +131,18 @@ func (r *Replica) standSoon() {
 	}
 }
 
+// standNow spares a follower the wait and the first round of an election, despite any lease that it has given a leader.
+func (r *Replica) standNow() {
+	if r.node == nil {
+		return
+	}
+	_ = r.node.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.id)}) // which cannot fail
+}
+
 // stepsAside reports whether the other two had better do without this replica. It does not leave one that is alone.
 func (r *Replica) stepsAside() bool {
 	a, b := r.peers[0], r.peers[1]
-	answers := func(p *peer) bool { return r.answers(p) || p.isAbsent() }
+	answers := func(p *peer) bool { return r.answers(p) || p.isAbsent() || r.isVouchedFor(p) }
 	serves := func(p *peer) bool { return r.reaches(p, lately) && p.stamp.Counts }
 	switch leaver := r.dueToMove(); {
 	case r.node == nil || r.isHeld():
@@ -159,7 +179,7 @@ func (r *Replica) isCutFrom(p *peer) bool {
 func (r *Replica) excuses(p *peer) bool {
 	ack := r.other(p).ack
 	waits, behind := ack != nil && ack.GetTerm() == r.log.Term, p.end.Index < r.commits[1]
-	if !r.other(p).stamp.Counts { // one of the two must stay
+	if !r.other(p).stamp.Counts || r.leftOut == r.other(p) { // one of the two must stay
 		return false
 	}
 	return r.move != nil && r.move.seat == p.id || (waits && r.now-r.stalledAt >= stallTicks || behind && (waits || r.leftOut == p)) && r.leads()
@@ -170,7 +190,7 @@ func (r *Replica) noteHeard(p *peer, s stamp) {
 	if !r.leads() {
 		return
 	}
-	if end := s.End; s.Counts && end.Term == r.log.Term && r.log.holdsTip(end) {
+	if end := s.End; s.Counts && !r.out && end.Term == r.log.Term && r.log.holdsTip(end) {
 		if p.heard.Before(end.Position) {
 			p.heard = end.Position
 		}
