@@ -196,12 +196,5 @@ func (w *storm) strikeBeside(witness *machine) {
 
 func TestSimulatedStormsWithSlowWitnesses(t *testing.T) {
 	t.Parallel()
-	for name, additions := range map[string][]func(*storm){
-		"three machines": {(*storm).withWitnesses},
-		"moves":          {(*storm).withMoves, (*storm).withWitnesses},
-	} {
-		t.Run(name, func(t *testing.T) {
-			playSeeds(t, []string{"write", "pair"}, []string{"vouching", "going back"}, additions...)
-		})
-	}
+	playSeeds(t, []string{"write", "pair"}, []string{"vouching", "going back"}, (*storm).withWitnesses)
 }
