@@ -37,23 +37,18 @@ type joinFile struct {
 // joinedFiles are a new machine's. The settings come last, since they show that the folder is whole.
 var joinedFiles = append([]string{mapFile}, folderFiles...)
 
-// InvitePeer makes [Inbox.AddPeer]'s call to the machine whose folder c describes, and writes what [Join] reads. That holds all the inbox's keys.
+// InvitePeer makes [Inbox.AddPeer]'s call to the inbox whose folder c describes, and writes what [Join] reads. That holds all the inbox's keys.
 func InvitePeer(ctx context.Context, c Config, peer, zone string, to io.Writer) error {
-	remote, err := ConnectHere(c)
+	remote, err := Connect(c)
 	if err != nil {
 		return err
 	}
 	defer remote.Close()
-	if _, err := c.joinFileFor(peer); err != nil && c.isReplicated() { // so that a folder which cannot be read adds nothing
-		return err
-	} else if err := remote.AddPeer(ctx, peer, zone); err != nil {
-		return err
-	}
 	file, err := c.joinFileFor(peer)
-	if err != nil {
+	if err != nil && c.isReplicated() { // first, so that a folder which cannot be read adds nothing
 		return err
-	} else if _, err := file.number(); err != nil {
-		return errors.New("the machine is added, but this folder is not that of the process which answers at its api: run the command again with the right --dir")
+	} else if file.Files[mapFile], err = remote.addPeer(ctx, peer, zone); err != nil {
+		return err
 	}
 	return json.NewEncoder(to).Encode(file)
 }

@@ -70,10 +70,13 @@ func TestAServiceAndItsMessagesOutliveTheMachineThatTheyBeganAt(t *testing.T) {
 	}
 	var file bytes.Buffer
 	added, dir := testkit.ServerAddress(), t.TempDir()
-	check(InvitePeer(ctx, first.Config, added, "", &file))
-	if all := must(service.Replicas(ctx)); all.Settled || !strings.Contains(fmt.Sprint(all.Notices), added+" has been added") {
-		t.Errorf("before the machine has joined, the status is %+v", all)
-	}
+	elsewhere := first.Config // a folder whose own machine does not answer
+	elsewhere.API = testkit.UnusedAddress()
+	check(InvitePeer(ctx, elsewhere, added, "", &file))
+	testkit.Eventually(t, "a notice that it has yet to join", func() bool {
+		all := must(service.Replicas(ctx))
+		return !all.Settled && strings.Contains(fmt.Sprint(all.Notices), added+" has been added")
+	})
 	must(Join(dir, &file, JoinOptions{}))
 	newcomer := runPeer(t, settingsIn(dir))
 	reporter := must(NewPinnedRemote(pinnedAddress(identity.ID(), []string{first.Reporters, peers[1].Reporters}), must(service.AddToken(ctx, "alice", false))))

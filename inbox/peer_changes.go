@@ -66,7 +66,12 @@ func (in *Inbox) servePeerChange(act, parameter string, change func(ctx context.
 }
 
 func (in *Inbox) routePeerChanges(route func(string, func(*request) (any, error))) {
-	route("POST /v1/replicas/add", in.servePeerChange("added a peer", "zone", in.AddPeer))
+	route("POST /v1/replicas/add", func(r *request) (any, error) {
+		if _, err := in.servePeerChange("added a peer", "zone", in.AddPeer)(r); err != nil {
+			return nil, err
+		}
+		return addedBody{in.replicas.Chart().Encode()}, nil
+	})
 	route("POST /v1/replicas/zone", in.servePeerChange("changed a peer's zone", "zone", in.SetPeerZone))
 	route("POST /v1/replicas/address", in.servePeerChange("changed a peer's address", "address", in.SetPeerAddress))
 	route("POST /v1/replicas/remove", in.servePeerChange("removed a peer", "", func(ctx context.Context, peer, _ string) error { return in.RemovePeer(ctx, peer) }))
@@ -74,7 +79,18 @@ func (in *Inbox) routePeerChanges(route func(string, func(*request) (any, error)
 
 // AddPeer is [Inbox.AddPeer].
 func (r *Remote) AddPeer(ctx context.Context, peer, zone string) error {
-	return r.changePeers(ctx, "add", url.Values{"peer": {peer}, "zone": {zone}})
+	_, err := r.addPeer(ctx, peer, zone)
+	return err
+}
+
+// addedBody has the new machine's mapFile.
+type addedBody struct {
+	Map []byte `json:"map"`
+}
+
+func (r *Remote) addPeer(ctx context.Context, peer, zone string) (chart []byte, _ error) {
+	added, err := fetch[addedBody](ctx, r, http.MethodPost, "replicas/add?"+url.Values{"peer": {peer}, "zone": {zone}}.Encode(), nil)
+	return added.Map, err
 }
 
 // RemovePeer is [Inbox.RemovePeer].

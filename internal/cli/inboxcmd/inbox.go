@@ -211,7 +211,7 @@ func limitLines(retention inbox.Duration, quota inbox.Size) string {
 
 // printContents shows what the running inbox says of itself.
 func printContents(ctx context.Context, cfg inbox.Config) error {
-	remote, err := inbox.ConnectHere(cfg)
+	remote, err := inbox.Connect(cfg)
 	if err != nil {
 		return err
 	} else if len(cfg.Peers) > 0 {

@@ -73,7 +73,7 @@ func obstacles(cfg inbox.Config, machines []inbox.MachineStatus, doc *consensus.
 
 // printListing says whether exits may reach the inbox, and returns an error if they may not.
 func (f listingFlags) printListing(ctx context.Context, cfg inbox.Config) error {
-	machines, err := askMachines(ctx, cfg)
+	machines, err := askMachines(ctx, cfg, inbox.Connect)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (f listingFlags) watchListing(ctx context.Context, cfg inbox.Config, barred
 		logger.Warn("cannot check that the network allows the inbox's address", "reason", err)
 		return
 	}
-	machines, err := askMachines(ctx, cfg)
+	machines, err := askMachines(ctx, cfg, inbox.ConnectHere)
 	if err != nil && ctx.Err() == nil {
 		logger.Warn("cannot check that the network allows this machine's own address", "reason", err)
 	}

@@ -87,17 +87,16 @@ type inboxPeerAddressCommand struct {
 }
 
 func (c *inboxPeerAddressCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	return parent.changePeers("Done. If that machine is stopped, copy this folder's peers.map to it before it starts.",
+	return parent.changePeers("Done. If that machine is stopped, copy a running machine's peers.map to it before it starts.",
 		func(_ inbox.Config, remote *inbox.Remote) error { return remote.SetPeerAddress(ctx, c.Peer, c.Address) })
 }
 
-// changePeers calls this machine, so that its status shows the change at once.
 func (c *inboxCommand) changePeers(done string, change func(inbox.Config, *inbox.Remote) error) error {
 	cfg, err := c.load()
 	if err != nil {
 		return err
 	}
-	remote, err := inbox.ConnectHere(cfg)
+	remote, err := inbox.Connect(cfg)
 	if err != nil {
 		return err
 	} else if err := change(cfg, remote); err != nil {

@@ -41,6 +41,9 @@ func machineLines(all inbox.Replication) (lines []string) {
 		lines = append(lines, fmt.Sprintf("moves      shard %d from %s to %s, for %s", m.Shard, m.From, m.To, m.Reason))
 	}
 	for _, m := range all.Machines {
+		if m.Self {
+			lines = slices.Insert(lines, 0, "asked      "+m.Peer)
+		}
 		if m.Zone != "" {
 			m.Peer += " in " + m.Zone
 		}
@@ -56,11 +59,11 @@ func machineLines(all inbox.Replication) (lines []string) {
 }
 
 // askMachines returns where the running peers are reached, which the settings alone do not say.
-func askMachines(ctx context.Context, cfg inbox.Config) ([]inbox.MachineStatus, error) {
+func askMachines(ctx context.Context, cfg inbox.Config, connect func(inbox.Config) (*inbox.Remote, error)) ([]inbox.MachineStatus, error) {
 	if len(cfg.Peers) == 0 {
 		return nil, nil
 	}
-	remote, err := inbox.ConnectHere(cfg)
+	remote, err := connect(cfg)
 	if err != nil {
 		return nil, err
 	}
