@@ -17,8 +17,22 @@ The property test found one wrong guess: that a plan is stable at once. Wishes t
 ## Rules that differ from the first design
 
 - **A disk over 80% full** still takes a copy if the whole inbox would fit there ten times. Otherwise a small inbox could neither grow nor heal on a large disk that has other uses.
+- **Healing sends a machine four copies at once.** A move takes about 0.6 s however small its shard. With four machines and 24 empty shards, one at a time ended 3.7 to 4.2 s after `heal_after`, and four 1.9 to 2.1 s after it.
 - **Two zones** are allowed on the way from one to three. Each change names one machine, so there was no other way.
 - **A machine counts as gone** by most of the machines that answer, and not most of all. Machines that were added and never started would otherwise stop healing.
+
+## Results
+
+These are single runs on a shared machine, with the stores in memory. In the black-box check, 90 sources sent 600 messages a second and files to 12 shards, and nothing was lost.
+
+| Event | Longest wait for a receipt, in two runs |
+| --- | --- |
+| Growing from three machines to six | 0.37 s, 0.67 s |
+| Shrinking to three | 0.57 s, 0.71 s |
+| A death, and healing | 2.4 s, 2.8 s |
+| A zone killed, or cut off (one run) | 2.6 s, 3.1 s |
+
+An idle inbox that the sixth release had made grew to four machines in 11 s. With 1.05 GB stored, it had three copies again 11 s after a machine hung: 3 s until its links ended, 5 s of `heal_after`, and 3 s of copying.
 
 ## How a service finds the machines
 

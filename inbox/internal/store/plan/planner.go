@@ -16,6 +16,14 @@ const (
 
 func (r Reason) String() string { return [...]string{"healing", "zones", "draining", "balance", ""}[r] }
 
+// copiesAtOnce is how many a machine receives. A planned move leaves its shard with two copies meanwhile, but a shard that heals has only two already.
+func (r Reason) copiesAtOnce() int {
+	if r == Healing {
+		return 4
+	}
+	return 1
+}
+
 // leadWeight is how much more an uneven share of leaders counts than one of seats. Above 1, a
 // leader moves even if a follower must then move back.
 const leadWeight = 2
@@ -54,7 +62,7 @@ type planner struct {
 
 type load struct {
 	seats, leads int
-	filling      bool // it answers, and one of its replicas is catching up
+	filling      int // its replicas that are catching up, if it answers
 	gone         bool
 }
 
@@ -70,8 +78,9 @@ func newPlanner(m Map, v View) *planner {
 		for seat, number := range p.Seats[shard] {
 			p.count(number, seat, 1)
 			if known && v.hears(number) {
-				p.current[shard][seat] = v.Shards[shard].Current[seat]
-				p.loads[number].filling = p.loads[number].filling || !p.current[shard][seat]
+				if p.current[shard][seat] = v.Shards[shard].Current[seat]; !p.current[shard][seat] {
+					p.loads[number].filling++
+				}
 			}
 		}
 	}
@@ -92,7 +101,7 @@ func (p *planner) count(number, seat, change int) {
 
 // advanceStates calls a machine removed only once the copies that replace its own are whole, since it may then be switched off.
 func (p *planner) advanceStates() {
-	whole := !p.unknown && !slices.ContainsFunc(p.loads, func(l load) bool { return l.filling }) &&
+	whole := !p.unknown && !slices.ContainsFunc(p.loads, func(l load) bool { return l.filling > 0 }) &&
 		!slices.ContainsFunc(p.view.Shards, func(s Shard) bool { return s.Unsettled })
 	for number := range p.Machines {
 		wished := slices.ContainsFunc(p.wished, func(s Seats) bool { return slices.Contains(s[:], number) })
@@ -116,7 +125,7 @@ func (p *planner) best() (best Move, found bool) {
 			reason := p.reason(shard, seat, stayers)
 			for to := 0; reason != noReason && to < len(p.Machines); to++ {
 				gain := p.gain(seat, from, to)
-				if reason == Balancing && gain <= 0 || to == from || !p.canJoin(to, stayers) {
+				if reason == Balancing && gain <= 0 || to == from || p.loads[to].filling >= reason.copiesAtOnce() || !p.canJoin(to, stayers) {
 					continue
 				}
 				rank := [3]int{int(reason), 1, -gain}
@@ -154,7 +163,7 @@ func (p *planner) reason(shard, seat int, stayers []int) Reason {
 // canJoin never puts two copies in a zone, even to heal: the loss of that zone would then stop the shard.
 func (p *planner) canJoin(to int, stayers []int) bool {
 	report, answered := p.view.Reports[to]
-	return answered && !report.Full && !p.loads[to].filling && p.Machines[to].State == Active &&
+	return answered && !report.Full && p.Machines[to].State == Active &&
 		!slices.Contains(stayers, to) && (!p.zoned || !p.sharesZone(to, stayers))
 }
 
@@ -171,7 +180,7 @@ func (p *planner) make(m Move) {
 	p.Seats[m.Shard][m.Seat], p.current[m.Shard] = m.To, [3]bool{}
 	p.count(m.From, m.Seat, -1)
 	p.count(m.To, m.Seat, 1)
-	p.loads[m.To].filling = true
+	p.loads[m.To].filling++
 }
 
 // Crowded counts the shards that have two copies in one zone, where there should be none.

@@ -57,10 +57,12 @@ func (w *world) view() View {
 func (w *world) plan(t failer) []Move {
 	v := w.view()
 	next, moves := Next(w.Map, v)
-	receives := map[int]bool{}
+	receives := map[int]int{}
 	for _, shard := range v.Shards {
 		for seat, number := range shard.Seats {
-			receives[number] = receives[number] || shard != Shard{} && !shard.Current[seat]
+			if shard != (Shard{}) && !shard.Current[seat] {
+				receives[number]++
+			}
 		}
 	}
 	for i, m := range moves {
@@ -69,7 +71,7 @@ func (w *world) plan(t failer) []Move {
 		switch {
 		case !shard.Current[(m.Seat+1)%3] || !shard.Current[(m.Seat+2)%3]:
 			t.Fatalf("%+v leaves fewer than two current copies", m)
-		case receives[m.To] || w.full[m.To] || !v.hears(m.To) || next.Machines[m.To].State != Active:
+		case receives[m.To] > 3 || receives[m.To] > 0 && m.Reason != Healing || w.full[m.To] || !v.hears(m.To) || next.Machines[m.To].State != Active:
 			t.Fatalf("%+v goes to a machine that cannot take it", m)
 		case next.IsZoned() && next.sharesZone(m.To, stayers):
 			t.Fatalf("%+v puts two copies in a zone", m)
@@ -80,7 +82,7 @@ func (w *world) plan(t failer) []Move {
 		case slices.ContainsFunc(moves[:i], func(other Move) bool { return other.Shard == m.Shard || other.Reason > m.Reason }):
 			t.Fatalf("the moves %+v are out of order, or two are in a shard", moves)
 		}
-		receives[m.To] = true
+		receives[m.To]++
 	}
 	for number, machine := range next.Machines {
 		if machine.State == Removed && w.held(number, 3) > 0 {
