@@ -102,7 +102,7 @@ func (p *Plan) grow(meanwhile func([]*Host) error) error {
 func (h *Host) join() error {
 	file := h.plan.path(h.Name + ".join")
 	adding := h.plan.operator()
-	_, err := fault.Run(adding.inside("sh", "-c", `"$0" inbox --dir "$1" peer add "$2" --zone "$3" >"$4"`, h.plan.Program, adding.folder, h.IP.String(), h.zone(), file)...)
+	err := h.plan.insist(adding.inside("sh", "-c", `"$0" inbox --dir "$1" peer add "$2" --zone "$3" >"$4"`, h.plan.Program, adding.folder, h.IP.String(), h.zone(), file))
 	if err = errors.Join(err, os.RemoveAll(h.folder), os.RemoveAll(h.Backup), h.forget()); err != nil {
 		return err
 	} else if _, err := h.operate("join", file, "--api", h.SecondAddress()); err != nil {
@@ -137,8 +137,20 @@ func (p *Plan) shrink(preferred []*Host, meanwhile func([]*Host) error) error {
 
 func (h *Host) remove() error {
 	h.outside.Store(true)
-	_, err := h.plan.operator().operate("peer", "remove", h.IP.String())
-	return err
+	removing := h.plan.operator()
+	return h.plan.insist(removing.inside(h.plan.Program, "inbox", "--dir", removing.folder, "peer", "remove", h.IP.String()))
+}
+
+// insist repeats a change of machines while the store is unavailable, as on a busy machine. A removal may then have taken effect.
+func (p *Plan) insist(command []string) error {
+	for began, repeated := time.Now(), false; ; repeated = true {
+		_, err := fault.Run(command...)
+		if err == nil || repeated && strings.Contains(err.Error(), "not one of the inbox's machines") {
+			return nil
+		} else if !strings.Contains(err.Error(), "answered 503") || time.Since(began) > p.patience() {
+			return err
+		}
+	}
 }
 
 // awaitEnd waits for a removed machine, which must end by itself.
