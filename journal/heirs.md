@@ -47,7 +47,8 @@ Fresh terms overfill the heirs: none of their users leaves for 48 days, while th
 ## Results
 
 In `stayer`, on seeds 6821 to 6823, entries that stay hold 0.98 to 1.00 times their share of users, and witnesses that stay 1.19 to 1.26, which includes the users that others shed.
-Circuits with a nearly full end average 1.8 to 3.4%, and 2.2 to 3.5% in the last six days. On the tuning seed 2 they reached 5.0%, and in `restarter` 7.0%.
+Circuits with a nearly full end average 1.8 to 3.4%, and 2.2 to 3.5% in the last six days. On the tuning seed 2 they reached 5.0%, and in `restarter` 7.0%, where they had been 27%.
+That cheat, which starts new entries every five days, ends with 0.17 of its share of users, where it had 0.35.
 
 ## Costs
 

@@ -21,7 +21,7 @@ const nameWitnesses = "name relays that you trust, with two thirds of the capaci
 
 // LacksWitnesses reports whether the charter must name witnesses before it can found a network.
 func (r Rules) LacksWitnesses() bool {
-	return len(r.Witnesses) == 0 && !(r.PrivateNetwork && r.TestNetwork)
+	return len(r.Witnesses) == 0 && (!r.PrivateNetwork || !r.TestNetwork)
 }
 
 // noWitnesses says so, and what to do.

@@ -116,3 +116,18 @@ func TestAStateOfVersion5IsSharedUntilAccountsOpen(t *testing.T) {
 		}
 	}
 }
+
+// A new entry has no clients yet, so it offers the same capacity as an entry and as a middle.
+func TestAnAccountDoesNotLowerANewEntrysStart(t *testing.T) {
+	start := func(beforeAccounts bool) uint32 {
+		n := newNetwork().crowd(30, 100)
+		n.params.BeforeAccounts = beforeAccounts
+		n.run(t, 1)
+		r := n.add(100, true, false)
+		n.run(t, 1)
+		return n.weight(r)
+	}
+	if with, without := start(false), start(true); with != without {
+		t.Errorf("it starts at %d with an account, and at %d without", with, without)
+	}
+}
