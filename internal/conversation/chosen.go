@@ -79,7 +79,7 @@ func (r *reader) awaitHandler(ctx context.Context) error {
 func (r *reader) isChosen(reply *arrival, p pass) bool {
 	named := *reply
 	named.name = r.book.nameOf(reply.print())
-	return !reply.isText() && !(reply.Withdrawn && p.untaken) && r.book.standings[named.name].handled() &&
+	return !reply.isText() && (!reply.Withdrawn || !p.untaken) && r.book.standings[named.name].handled() &&
 		slices.ContainsFunc(namesOf(named.idOf(named.name)), func(name string) bool { return slices.Contains(r.chosen, name) })
 }
 

@@ -183,11 +183,13 @@ func (f *flush) besideTexts(ctx context.Context, c *Courier, sendFiles func(cont
 		}
 	}()
 	err := sendFiles(ctx)
-	if close(over); err == nil || concernsOneLetter(err) || ctx.Err() != nil && len(textErr) > 0 {
-		return cmp.Or(<-textErr, err)
+	endsBoth := err != nil && !concernsOneLetter(err) && (ctx.Err() == nil || len(textErr) == 0)
+	if close(over); endsBoth {
+		stop()
 	}
-	stop()
-	<-textErr
+	if failure := <-textErr; failure != nil && !endsBoth {
+		return failure
+	}
 	return err
 }
 

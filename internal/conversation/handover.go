@@ -89,7 +89,7 @@ func (b *batch) identifyAll(replies []*arrival) error {
 		return err
 	}
 	for _, reply := range replies {
-		if b.isPostponed(reply) && !(reply.Withdrawn && reply.untaken) {
+		if b.isPostponed(reply) && (!reply.Withdrawn || !reply.untaken) {
 			reply.again, reply.untaken = false, false
 		}
 		if err := b.identify(reply); err != nil {
