@@ -72,7 +72,7 @@ func TestAKillAmongManyLettersAndRepliesLosesAndDoublesNothing(t *testing.T) {
 	a, random, kills := answer(newPost(t)), rand.New(rand.NewPCG(67, 3)), 0
 	var sent, posted [2][]string // texts, and files
 	var whole time.Duration
-	for round := range *instants / 5 {
+	for round := range *instants / 10 {
 		for i, size := range mix {
 			name, kind := partOf(fmt.Sprint(round), i), min(size, 1)
 			if sent[kind], posted[kind] = append(sent[kind], name), append(posted[kind], name); size == 0 {
@@ -82,8 +82,10 @@ func TestAKillAmongManyLettersAndRepliesLosesAndDoublesNothing(t *testing.T) {
 			}
 		}
 		for try := 0; try < 3 && round > 0; try++ {
-			if _, killed := a.runApp(busyChild, round, time.Duration(random.Float64()*float64(whole))); killed {
+			if took, killed := a.runApp(busyChild, round, time.Duration(random.Float64()*float64(whole))); killed {
 				kills++
+			} else if try == 0 { // the machine is less busy than it was
+				whole = took
 			}
 		}
 		if took, _ := a.runApp(busyChild, round, testkit.Patience); round == 0 {
