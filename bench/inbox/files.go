@@ -31,6 +31,9 @@ type files struct {
 	Chat    int     `help:"Small messages a second, for as long as the files should take."`
 	Fetch   bool    `xor:"way" help:"Meanwhile read each file through the API, check it and delete it."`
 	Replies bool    `xor:"way" help:"Post the files through the API, as replies."`
+
+	Processes []string `help:"The HOST:PORT of the inbox's processes whose prekeys a consensus would list."`
+	StartAt   int64    `help:"The Unix time at which to start sending."`
 }
 
 func (f files) Run(ctx context.Context) error {
@@ -42,7 +45,7 @@ func (f files) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	chat := load{Streams: 64, Skew: 2, Rate: f.Chat, For: time.Duration(f.MB / f.Rate * float64(time.Second))}
+	chat := load{Processes: f.Processes, Streams: 64, Skew: 2, Rate: f.Chat, For: time.Duration(f.MB / f.Rate * float64(time.Second))}
 	sources, err := chat.connect(ctx, config)
 	if err != nil {
 		return err
@@ -52,6 +55,7 @@ func (f files) Run(ctx context.Context) error {
 		sizes = append(sizes, min(left, fileSize(f.Median)))
 	}
 	content := noise(2 * largestFile)
+	time.Sleep(time.Until(time.Unix(f.StartAt, 0)))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.send(ctx, remote, sources, content, sizes) })
 	if f.Chat > 0 {

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -27,6 +26,7 @@ import (
 
 type load struct {
 	Dir       string        `required:"" help:"The inbox's folder."`
+	Processes []string      `help:"The HOST:PORT of the inbox's processes whose prekeys a consensus would list."`
 	Streams   int           `default:"20000" help:"Connections."`
 	Rate      int           `default:"100000" help:"Messages a second, offered whatever the inbox does."`
 	For       time.Duration `default:"30s"`
@@ -129,8 +129,9 @@ func (l load) connect(ctx context.Context, config inbox.Config) ([]*source, erro
 	if err != nil {
 		return nil, err
 	}
-	dial := func(ctx context.Context) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", address.HostPort)
+	route, err := routeTo(ctx, l.Processes)
+	if err != nil {
+		return nil, err
 	}
 	sources := make([]*source, l.Streams)
 	var group errgroup.Group
@@ -138,7 +139,7 @@ func (l load) connect(ctx context.Context, config inbox.Config) ([]*source, erro
 	for i := range sources {
 		group.Go(func() error {
 			state := message.NewState(address, time.Now())
-			sources[i] = &source{Stream: message.Open(ctx, state, dial), id: state.ID()}
+			sources[i] = &source{Stream: message.OpenAt(ctx, state, route), id: state.ID()}
 			patient, cancel := context.WithTimeout(ctx, 20*time.Second)
 			defer cancel()
 			_, err := sources[i].Welcome(patient)

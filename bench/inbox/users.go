@@ -117,27 +117,36 @@ func (u users) Run(ctx context.Context) error {
 	return nil
 }
 
+// routeTo lets streams go to whichever of some processes they are sent to.
+func routeTo(ctx context.Context, processes []string) (none message.Route, _ error) {
+	dial := func(ctx context.Context, hostPort string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+	}
+	var prekeys [][]byte
+	for _, process := range processes {
+		conn, err := dial(ctx, process)
+		if err != nil {
+			return none, err
+		}
+		prekey, err := message.FetchPrekey(conn, time.Now())
+		if err := errors.Join(err, conn.Close()); err != nil {
+			return none, err
+		}
+		prekeys = append(prekeys, prekey)
+	}
+	listed := func(context.Context) ([][]byte, time.Time, error) { return prekeys, time.Now(), nil }
+	return message.Route{KeepAlive: 30 * time.Second, Dial: dial, Listed: listed}, nil
+}
+
 func (c *crowd) connect(ctx context.Context) error {
 	address, err := message.ParseAddress(c.Inbox)
 	if err != nil {
 		return err
 	}
-	dial := func(ctx context.Context, hostPort string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+	route, err := routeTo(ctx, c.Processes)
+	if err != nil {
+		return err
 	}
-	var prekeys [][]byte
-	for _, process := range c.Processes {
-		conn, err := dial(ctx, process)
-		if err != nil {
-			return err
-		}
-		prekey, err := message.FetchPrekey(conn, time.Now())
-		if err := errors.Join(err, conn.Close()); err != nil {
-			return err
-		}
-		prekeys = append(prekeys, prekey)
-	}
-	route := message.Route{KeepAlive: 30 * time.Second, Dial: dial, Listed: func(context.Context) ([][]byte, time.Time, error) { return prekeys, time.Now(), nil }}
 	arrivals := rate.NewLimiter(rate.Limit(c.Arrivals), 64)
 	var group errgroup.Group
 	group.SetLimit(1024)
