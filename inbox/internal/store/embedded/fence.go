@@ -46,11 +46,14 @@ func (f *fences) after(key []byte) []byte {
 	return nil
 }
 
-// spanFrom says where a table must end. With each of the store's tables in files of
-// its own, the log, which is written in order, moves down the levels without being rewritten.
-func (f *fences) spanFrom(start []byte) (pebble.SpanPolicy, []byte, error) {
+// spanFrom says where a table must end. With each of the store's tables in files of its own, the log, which is
+// written in order, moves down the levels without being rewritten. But a machine has many replicas, and one that
+// is small is cheaper to rewrite whole than to keep in a dozen files. Only the rows that it needs to start stay apart.
+func (d *database) spanFrom(start []byte) (pebble.SpanPolicy, []byte, error) {
 	end := []byte{start[0] + 1}
-	if fence := f.after(start); fence != nil && fence[0] == start[0] {
+	if d.disk.unsynced && start[0] != ownerTable && d.disk.usage.tables.Load() < tableBytes && d.fences.after(nil) == nil {
+		end = nil
+	} else if fence := d.fences.after(start); fence != nil && fence[0] == start[0] {
 		end = fence
 	}
 	return pebble.SpanPolicy{}, end, nil
