@@ -40,7 +40,7 @@ func TestASecondCallerDoesNotTakeALiveLink(t *testing.T) {
 	defer far.Close()
 	p := &acceptor.peers[0]
 	p.mu.Lock()
-	p.link, p.trouble = newLink(near, near), nil
+	p.link, p.trouble = newLink(newSocket(near), near), nil
 	p.mu.Unlock()
 	a.OnLink = func(int) { t.Fatal("it has the link") }
 	second := a.listenAt("127.0.0.1:0")

@@ -93,10 +93,12 @@ func (m *Mesh) judge(machine int, theirs hello, introduction []byte) error {
 }
 
 // dial returns the other end's hello, on a connection that lasts until ctx ends.
-func (m *Mesh) dial(ctx context.Context, address string, mine hello) (raw, secured net.Conn, theirs hello, introduction []byte, err error) {
-	if raw, err = (&net.Dialer{Timeout: openTimeout}).DialContext(ctx, "tcp", address); err != nil {
+func (m *Mesh) dial(ctx context.Context, address string, mine hello) (raw *socket, secured net.Conn, theirs hello, introduction []byte, err error) {
+	conn, err := (&net.Dialer{Timeout: openTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
 		return nil, nil, theirs, nil, err
 	}
+	raw = newSocket(conn)
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	_ = raw.SetDeadline(time.Now().Add(openTimeout))
 	secured = tls.Client(raw, m.credentials.Load().tls)
@@ -126,7 +128,8 @@ func (m *Mesh) call(ctx context.Context, address string, mine hello) error {
 	return nil
 }
 
-func (m *Mesh) answer(raw net.Conn) {
+func (m *Mesh) answer(conn net.Conn) {
+	raw := newSocket(conn)
 	_ = raw.SetDeadline(time.Now().Add(openTimeout))
 	secured := accept.TLS(raw, m.credentials.Load().tls)
 	theirs, introduction, err := readHello(secured)

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -15,7 +14,7 @@ import (
 const (
 	headerBytes = 2 + 1 + 4
 	chunkBytes  = 16<<10 - headerBytes
-	bufferBytes = 64 << 10
+	bufferBytes = 128 << 10
 
 	pingEvery = 500 * time.Millisecond
 	maxQuiet  = 3 * time.Second
@@ -24,11 +23,15 @@ const (
 var errChunk = errors.New("it sent a malformed message, or too much at once")
 
 type link struct {
-	raw, secured net.Conn
-	outbox       *outbox
+	raw     *socket
+	secured net.Conn
+	outbox  *outbox
 }
 
-func newLink(raw, secured net.Conn) *link { return &link{raw, secured, newOutbox()} }
+func newLink(raw *socket, secured net.Conn) *link {
+	raw.beginLink()
+	return &link{raw, secured, newOutbox()}
+}
 
 // run returns why the link has ended.
 func (l *link) run(deliver func(Channel, []byte)) error {
@@ -41,15 +44,7 @@ func (l *link) run(deliver func(Channel, []byte)) error {
 	defer writer.Wait()
 	defer l.raw.Close()
 	defer close(ended)
-	return readMessages(bufio.NewReaderSize(impatient{l.secured}, bufferBytes), deliver)
-}
-
-// impatient fails a read once the far end has been quiet for too long.
-type impatient struct{ net.Conn }
-
-func (c impatient) Read(p []byte) (int, error) {
-	_ = c.SetReadDeadline(time.Now().Add(maxQuiet))
-	return c.Conn.Read(p)
+	return readMessages(l.secured, deliver)
 }
 
 func (l *link) write(ended <-chan struct{}) {
@@ -67,7 +62,8 @@ func (l *link) write(ended <-chan struct{}) {
 				return
 			}
 		}
-		if _, err := l.secured.Write(buffer); err != nil {
+		l.raw.cork()
+		if _, err := l.secured.Write(buffer); err != nil || l.raw.uncork() != nil {
 			return
 		}
 	}

@@ -212,12 +212,10 @@ func (m *Mesh) keepAsking(ctx context.Context, address string) {
 }
 
 // carry makes a connection the link to a machine, in the place of any other, until it fails.
-func (m *Mesh) carry(machine int, raw, secured net.Conn, settings Settings) {
+func (m *Mesh) carry(machine int, raw *socket, secured net.Conn, settings Settings) {
 	if m.OnSettings != nil {
 		m.OnSettings(machine, settings)
 	}
-	_ = raw.SetDeadline(time.Time{})
-	keepUnsentShort(raw)
 	l, p := newLink(raw, secured), &m.peers[machine]
 	p.mu.Lock()
 	if p.link != nil {

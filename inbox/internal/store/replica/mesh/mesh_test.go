@@ -152,7 +152,8 @@ func TestALinkEndsWhenTheFarEndFallsSilent(t *testing.T) {
 	defer far.Close()
 	go func() { _, _ = io.Copy(io.Discard, far) }()
 	var timeout net.Error
-	if err := newLink(near, near).run(nil); !errors.As(err, &timeout) || !timeout.Timeout() {
+	raw := newSocket(near)
+	if err := newLink(raw, raw).run(nil); !errors.As(err, &timeout) || !timeout.Timeout() {
 		t.Error(err)
 	}
 }
