@@ -149,8 +149,8 @@ func (l *lane) commitLoop() {
 			}
 		})
 		pipeline.pass()
-		if l.commitApart(reads); l.replicas != nil && len(group) > 2 && bytes < groupBytes/4 {
-			time.Sleep(l.replicas.Router.Pace() - time.Since(began)) // answers leave no more often, and each commit costs packets and three syncs
+		if l.commitApart(reads); l.replicas != nil && bytes < groupBytes/4 {
+			time.Sleep(l.replicas.rest(group, time.Since(began)))
 		}
 	}
 }

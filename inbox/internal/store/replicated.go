@@ -17,6 +17,8 @@ type replicas struct {
 	tickets []ticketBook
 	watches []atomic.Pointer[watches] // each shard's last reading, placed on this machine's clock
 	started Boot
+	began   time.Time
+	pace    pace
 	close   func() error
 }
 
@@ -27,7 +29,7 @@ const reopenPause = 500 * time.Millisecond
 func OpenReplicated(own route.Replicas, options Options) *Store {
 	store := newStore(len(own.Groups), options)
 	r := &replicas{Replicas: own, tickets: make([]ticketBook, store.count), watches: make([]atomic.Pointer[watches], store.count)}
-	r.started = store.boot(store.origin)
+	r.started, r.began = store.boot(store.origin), time.Now()
 	store.replicas = r
 	for i := range own.Groups {
 		r.tickets[i].last, r.tickets[i].open = ticket{machine: uint8(own.Router.Self()), run: rand.Uint64()}, map[uint64]bool{}
