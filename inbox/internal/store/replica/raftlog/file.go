@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store/direct"
 	"lanternpost/inbox/internal/store/reread"
 )
 
@@ -27,7 +28,9 @@ const (
 	// The synced length goes to two slots in turn, so that a torn write spoils only one.
 	slotBytes   = 512
 	headerBytes = 4096
-	keptBuffer  = 4 << 20
+
+	// A log of busyBytes is written in whole blocks, past the system's cache, since nothing reads it until the next start.
+	busyBytes = 64 << 10
 )
 
 // ErrDamaged means that the log lacks something that it had synced.
@@ -105,12 +108,12 @@ func parse(content []byte) (log Record, _ error) {
 
 // File writes a log. Its first write must be Replace, and none may follow one that failed.
 type File struct {
-	files  vfs.FS
-	dir    string
-	file   vfs.File
-	size   int64
-	slot   int64
-	buffer []byte
+	files vfs.FS
+	dir   string
+	file  vfs.File
+	size  int64
+	slot  int64
+	tail  []byte // what its last block has so far
 }
 
 // New returns a writer of the log in dir.
@@ -121,34 +124,54 @@ func (f *File) Size() int64 { return f.size }
 
 // Append returns once a record is synced.
 func (f *File) Append(r Record) error {
-	encoded := appendRecord(f.buffer[:0], r)
-	if cap(encoded) <= keptBuffer {
-		f.buffer = encoded
-	}
-	if _, err := f.file.WriteAt(encoded, f.size); err != nil {
+	buffer := direct.Borrow(roomFor(r))
+	defer direct.Return(buffer)
+	if err := f.extend(appendRecord(append(buffer, f.tail...), r)); err != nil {
 		return err
 	} else if err := f.file.SyncData(); err != nil {
 		return err
 	}
-	f.size, f.slot = f.size+int64(len(encoded)), slotBytes-f.slot
-	_, err := f.file.WriteAt(appendSlot(encoded[:0], f.size), f.slot)
+	f.slot = slotBytes - f.slot
+	_, err := f.file.WriteAt(appendSlot(buffer, f.size), f.slot)
 	return err
+}
+
+// roomFor is more than a record needs, with all of the blocks in which it begins and ends.
+func roomFor(r Record) int {
+	size := 3*direct.Block + len(r.Notes)
+	for _, entry := range r.Entries {
+		size += 2*binary.MaxVarintLen64 + len(entry.Data)
+	}
+	return size
+}
+
+// extend writes the tail and a record that follows it.
+func (f *File) extend(blocks []byte) error {
+	record, start := blocks[len(f.tail):], f.size-int64(len(f.tail))
+	f.size, f.tail = f.size+int64(len(record)), append(f.tail[:0], blocks[len(blocks)-len(blocks)%direct.Block:]...)
+	if f.size < busyBytes {
+		_, err := f.file.WriteAt(record, f.size-int64(len(record)))
+		return err
+	}
+	zeros := (direct.Block - len(f.tail)) % direct.Block
+	return direct.WriteAt(f.file, append(blocks, make([]byte, zeros)...), start)
 }
 
 // Replace makes a record the whole log. A crash leaves the old log or the new one.
 func (f *File) Replace(r Record) error {
-	content := appendRecord(make([]byte, headerBytes), r)
-	size := int64(len(content))
-	appendSlot(content[:0], size)
-	appendSlot(content[:slotBytes], size)
+	buffer := direct.Borrow(roomFor(r))
+	defer direct.Return(buffer)
+	header, record := make([]byte, headerBytes), appendRecord(buffer, r)
+	appendSlot(header[:0], int64(headerBytes+len(record)))
+	appendSlot(header[:slotBytes], int64(headerBytes+len(record)))
 	draft := f.files.PathJoin(f.dir, draftName)
 	file, err := f.files.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	// Linux keeps what one write brought as one unit, and would go over all of it for each later change of the header.
-	if _, err = file.WriteAt(content[:headerBytes], 0); err == nil {
-		_, err = file.WriteAt(content[headerBytes:], headerBytes)
+	next := File{files: f.files, dir: f.dir, file: file, size: headerBytes}
+	if _, err = file.WriteAt(header, 0); err == nil {
+		err = next.extend(record)
 	}
 	if err == nil {
 		err = file.SyncData()
@@ -157,8 +180,7 @@ func (f *File) Replace(r Record) error {
 		return errors.Join(err, file.Close(), f.files.Remove(draft))
 	}
 	err = f.closeFile()
-	f.file, f.size = file, size
-	if err != nil {
+	if *f = next; err != nil {
 		return err
 	} else if err := f.files.Rename(draft, f.files.PathJoin(f.dir, Name)); err != nil {
 		return err

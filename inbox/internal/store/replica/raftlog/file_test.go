@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"lanternpost/inbox/internal/store/direct"
 	"lanternpost/internal/testkit"
 )
 
@@ -121,5 +122,23 @@ func TestALogOfAnEarlierReleaseOpensWithNoRoster(t *testing.T) {
 	want := Head{Term: 2, Vote: 3, Commit: 6, Cut: Position{1, 4}, Origin: 9, Founder: 11, Founders: [3]uint64{11, 13, 15}, Token: Token{7, 2}}
 	if err != nil || got.Head != want || textOf(got) != "acd" || string(got.Notes) != "notes" {
 		t.Errorf("it has %+v and %q: %v", got.Head, textOf(got), err)
+	}
+}
+
+func TestALongLogKeepsEveryRecordAcrossItsBlocks(t *testing.T) {
+	dir := t.TempDir()
+	log, want := New(vfs.Default, dir), ""
+	defer log.Close()
+	write := log.Replace
+	for i, size := range []int{busyBytes + 5, 1, direct.Block, 3 << 20, 0, direct.Block - 300, 17} {
+		text := string(testkit.Random(size))
+		testkit.Must(0, write(record(uint64(1+i), uint64(5+i), text)))
+		if want, write = want+text, log.Append; textOf(testkit.Must(Read(vfs.Default, dir))) != want {
+			t.Fatalf("record %d has changed the log", i)
+		}
+	}
+	testkit.Must(0, os.Truncate(filepath.Join(dir, Name), log.Size()-1))
+	if _, err := Read(vfs.Default, dir); !errors.Is(err, ErrDamaged) {
+		t.Error(err)
 	}
 }
