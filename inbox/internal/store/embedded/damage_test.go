@@ -62,6 +62,9 @@ func TestADamagedNewTableHoldsNoCommit(t *testing.T) {
 	disk := withDamagedNewTable(t)
 	db := testkit.Must(disk.open())
 	for round := range maxSublevels + 4 {
+		if round == maxSublevels/2 { // real tables take far longer to fill than Pebble does to meet the damage
+			<-db.(*database).jam.met().Done()
+		}
 		testkit.Must(0, errors.Join(put(t, db, "Iz", fmt.Append(nil, round)), flushNow(db)))
 	}
 	testkit.Must(0, db.Close())
