@@ -90,6 +90,9 @@ func (t *Tables) open(files vfs.FS, dir string, memory int64, unsynced bool, log
 		L0StopWritesThreshold:       maxSublevels,
 		L0CompactionFileThreshold:   64, // Free counts level 0 twice, and by default 1 GB rests there
 	}
+	if unsynced { // its flushes add few tables
+		options.MaxManifestFileSize = 1
+	}
 	if t != nil {
 		options.FileCache = t.cache
 	}
@@ -97,7 +100,7 @@ func (t *Tables) open(files vfs.FS, dir string, memory int64, unsynced bool, log
 		options.TargetFileSizes[level] = min(int64(2<<20)<<level, tableBytes)
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.Experimental.SpanPolicyFunc = d.fences.spanFrom
+	options.Experimental.SpanPolicyFunc = d.spanFrom
 	err := files.MkdirAll(dir, 0o700)
 	if err == nil {
 		options.Lock, err = pebble.LockDirectory(dir, files) // held while Reclaim has the database closed, too
@@ -243,7 +246,7 @@ func (d *database) Get(_ context.Context, keys ...[]byte) ([][]byte, error) {
 	values := make([][]byte, len(keys))
 	return values, d.use(func(db *pebble.DB) (err error) {
 		for i, key := range keys {
-			if isPieceKey(key) {
+			if kv.IsPieceKey(key) {
 				values[i], err = d.getPiece(db, key)
 			} else {
 				values[i], err = getRow(db, key)

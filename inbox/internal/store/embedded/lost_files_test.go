@@ -25,7 +25,7 @@ func withATable(t *testing.T) (_ *Unsynced, table string) {
 	for i := range byte(100) {
 		testkit.Must(0, db.Apply([]kv.Pair{{Key: []byte{'m', i}, Value: testkit.Random(1000)}}))
 	}
-	testkit.Must(0, flushNow(db.db))
+	testkit.Must(0, errors.Join(db.Sync(), flushNow(db.db)))
 	return db, testkit.Must(filepath.Glob(filepath.Join(dir, "*.sst")))[0]
 }
 
@@ -64,6 +64,7 @@ func TestPiecesThatAreWrittenAgainNeedNoRoomForBoth(t *testing.T) {
 	const count = 3 * maxEndedBytes / kv.PieceBytes
 	db, piece := testkit.Must(openIn(t.TempDir())), testkit.Random(kv.PieceBytes)
 	defer db.Close()
+	db.mostHeld = 0 // as on a disk that is short of room
 	for i := range 2 * count {
 		testkit.Must(0, db.Apply([]kv.Pair{{Key: keyOfPiece(i % count), Value: piece}}))
 	}

@@ -16,8 +16,6 @@ const ownerTable = 0
 
 var errPieceRow = fmt.Errorf("%w: the row of a piece is malformed", kv.ErrDamaged)
 
-func isPieceKey(key []byte) bool { return len(key) == kv.PieceKeyBytes && key[0] == kv.PieceTable }
-
 func isPointerKey(key []byte) bool {
 	return len(key) == kv.PieceKeyBytes+1 && key[0] == kv.PieceTable && key[kv.PieceKeyBytes] == 0
 }

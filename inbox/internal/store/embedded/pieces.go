@@ -169,14 +169,14 @@ type placement struct {
 
 // commitWithPieces is commit, for writes of which some may be pieces.
 func (d *database) commitWithPieces(db *pebble.DB, writes []kv.Pair, options *pebble.WriteOptions) error {
-	if !slices.ContainsFunc(writes, func(pair kv.Pair) bool { return isPieceKey(pair.Key) }) {
+	if !slices.ContainsFunc(writes, func(pair kv.Pair) bool { return kv.IsPieceKey(pair.Key) }) {
 		return d.commit(db, writes, options)
 	}
 	return d.commitPlacement(db, options, func(plan *placement) error {
 		plan.rows = make([]kv.Pair, 0, 2*len(writes))
 		pointers := map[string]pieceRow{} // as the writes so far have left them
 		for _, pair := range writes {
-			if !isPieceKey(pair.Key) {
+			if !kv.IsPieceKey(pair.Key) {
 				plan.rows = append(plan.rows, pair)
 				continue
 			} else if err := plan.remove(db, pair.Key, pointers); err != nil {

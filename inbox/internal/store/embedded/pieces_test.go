@@ -236,7 +236,7 @@ func TestASyncHidesNoDeletedPieceFromErasing(t *testing.T) {
 	state := testkit.Must(OpenUnsynced(roomyDisk{vfs.NewMem()}, "", MaxMemory, slog.New(slog.DiscardHandler)))
 	defer state.Close()
 	for range 2000 {
-		testkit.Must(0, state.Apply([]kv.Pair{{Key: keyOfPiece(0), Value: blobContent}, {Key: keyOfPiece(0)}}))
+		testkit.Must(0, state.write([]kv.Pair{{Key: keyOfPiece(0), Value: blobContent}, {Key: keyOfPiece(0)}}))
 		var held slots.Slot
 		var both sync.WaitGroup
 		both.Go(func() { testkit.Must(0, state.db.erasePieces(t.Context())); held, _ = state.db.disk.pieces.Usage() })

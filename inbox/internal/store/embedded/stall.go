@@ -119,7 +119,7 @@ func (d *database) writeOrLeave(writes []kv.Pair) error {
 	}
 	writes = slices.Clone(writes)
 	for i, pair := range writes {
-		if isPieceKey(pair.Key) { // whose caller may reuse it
+		if kv.IsPieceKey(pair.Key) { // whose caller may reuse it
 			writes[i].Value = bytes.Clone(pair.Value)
 		}
 	}

@@ -2,6 +2,7 @@ package embedded
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"flag"
@@ -65,8 +66,15 @@ type powerCut struct {
 
 // stormStore is either kind of database.
 type stormStore struct {
-	*database
+	eitherStore
+	lone    kv.DB
 	replica *Unsynced
+}
+
+type eitherStore interface {
+	kv.Reader
+	Reclaim(context.Context) error
+	Close() error
 }
 
 func (s *storm) open(files vfs.FS, dir string) (stormStore, error) {
@@ -76,11 +84,10 @@ func (s *storm) open(files vfs.FS, dir string) (stormStore, error) {
 		if err != nil {
 			return stormStore{}, err
 		}
-		return stormStore{db.db, db}, nil
+		return stormStore{eitherStore: db, replica: db}, nil
 	}
 	db, err := Open(files, dir, memory, slog.New(slog.DiscardHandler))
-	lone, _ := db.(*database)
-	return stormStore{database: lone}, err
+	return stormStore{eitherStore: db, lone: db}, err
 }
 
 // stormKeys are those of some records, and of twice as many pieces.
@@ -128,7 +135,7 @@ func (s *storm) writes() (writes []kv.Pair) {
 // commit reports whether the writes are saved.
 func (s *storm) commit(db stormStore, writes []kv.Pair) bool {
 	if !s.unsynced {
-		testkit.Must(0, db.Update(s.t.Context(), func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
+		testkit.Must(0, db.lone.Update(s.t.Context(), func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
 		return true
 	}
 	overwritten := kv.Pair{Key: writes[0].Key, Value: s.value(1 + s.random.IntN(32<<10))}

@@ -1,12 +1,14 @@
 package embedded
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,14 +22,29 @@ const ReplicaFolder = "replica"
 // maxEndedBytes bounds the slots that wait for a sync while new pieces take others, as when a whole copy replaces them all.
 const maxEndedBytes = 4 << 20
 
-var errReplica = errors.New("it is a replica, which can run only with its peers")
+// maxHeldBytes of writes wait in memory.
+const maxHeldBytes = 16 << 20
+
+var (
+	errReplica  = errors.New("it is a replica, which can run only with its peers")
+	errLongScan = errors.New("a scan has ended before the held rows could be placed")
+)
 
 // Unsynced is a database whose writes are kept safe by another log. A crash may undo its last
 // writes, each as a whole, back to a Sync. It is safe for concurrent use.
+//
+// It holds the latest writes in memory, which they share with that log. So a row that is soon changed again or deleted never reaches Pebble.
 type Unsynced struct {
-	kv.Reader
-	db     *database
-	cached sync.Mutex // keeps a read from caching what a write is changing
+	db       *database
+	mostHeld int
+	cached   sync.Mutex   // keeps a read from caching what a write is changing
+	settling sync.Mutex   // held while rows go to Pebble
+	erasings atomic.Int32 // under way
+
+	mu            sync.Mutex
+	held, leaving *heldRows // the second are on their way to Pebble
+	settlings     int
+	broken        error // why they did not get there
 }
 
 // OpenUnsynced is as Open.
@@ -41,38 +58,142 @@ func (t *Tables) OpenUnsynced(files vfs.FS, dir string, memory int64, logger *sl
 	if err != nil {
 		return nil, err
 	}
-	return &Unsynced{Reader: db, db: db}, nil
+	return &Unsynced{db: db, mostHeld: int(min(memory/2, maxHeldBytes))}, nil
 }
 
-// Apply makes writes in their order. It takes keys that are in no table, too.
-// After kv.ErrFull they may still be made, so the database must then be closed.
+// Apply makes writes in their order, and keeps the memory of their values. It takes keys that are in no table, too.
+// After an error they may still be made, and the database must be closed.
 func (u *Unsynced) Apply(writes []kv.Pair) error {
-	if u.db.disk.pieces.endedBytes() >= maxEndedBytes && slices.ContainsFunc(writes, func(w kv.Pair) bool { return isPieceKey(w.Key) && fillsASlot(w.Value) }) {
-		if err := u.Sync(); err != nil {
+	u.cached.Lock()
+	u.mu.Lock()
+	if u.held == nil {
+		u.held = &heldRows{values: map[string]*[]byte{}}
+	}
+	u.held.add(writes)
+	mayHold := u.held.bytes < u.mostHeld && u.broken == nil
+	u.mu.Unlock()
+	u.cached.Unlock()
+	// A disk that fills must show at once, and an erasing ends sooner if there are commits: see turnOver.
+	if free, _ := u.db.disk.available(); mayHold && free > plenty && u.erasings.Load() == 0 {
+		return nil
+	}
+	return u.settle()
+}
+
+// settle gives Pebble all that is held, in one commit.
+func (u *Unsynced) settle() error {
+	u.settling.Lock()
+	defer u.settling.Unlock()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.held == nil || u.broken != nil {
+		return u.broken
+	}
+	u.held, u.leaving, u.settlings = nil, u.held, u.settlings+1
+	rows := u.leaving.within(nil, nil)
+	u.mu.Unlock()
+	err := u.write(rows)
+	if u.mu.Lock(); err == nil {
+		u.leaving = nil
+	}
+	u.broken = err
+	return err
+}
+
+func (u *Unsynced) write(rows []kv.Pair) error {
+	if u.db.disk.pieces.endedBytes() >= maxEndedBytes && slices.ContainsFunc(rows, func(w kv.Pair) bool { return kv.IsPieceKey(w.Key) && fillsASlot(w.Value) }) {
+		if err := u.syncSettled(); err != nil {
 			return err
 		}
 	}
-	u.cached.Lock()
-	defer u.cached.Unlock()
-	return u.db.unlessStalled(func() error { return u.db.write(writes, pebble.NoSync) })
+	return u.db.unlessStalled(func() error { return u.db.write(rows, pebble.NoSync) })
+}
+
+// Get is as in kv.Reader. Its values must not be changed.
+func (u *Unsynced) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
+	return u.get(ctx, u.db, keys)
 }
 
 // GetCached is Get, for a transaction.
 func (u *Unsynced) GetCached(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 	u.cached.Lock()
 	defer u.cached.Unlock()
-	return cachedReader{u.db, u.db.records}.Get(ctx, keys...)
+	return u.get(ctx, cachedReader{u.db, u.db.records}, keys)
+}
+
+func (u *Unsynced) get(ctx context.Context, settled kv.Reader, keys [][]byte) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		u.mu.Lock()
+		value, held := u.held.find(key)
+		if !held {
+			value, held = u.leaving.find(key)
+		}
+		u.mu.Unlock()
+		if values[i] = value; held {
+			continue
+		}
+		read, err := settled.Get(ctx, keys[i:i+1]...)
+		if err != nil {
+			return nil, err
+		}
+		values[i] = read[0]
+	}
+	return values, nil
+}
+
+// Scan is as in kv.Reader. Its values must not be changed.
+func (u *Unsynced) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
+	if bytes.Compare(from, to) >= 0 {
+		return nil, nil
+	}
+	u.mu.Lock()
+	held, settlings := overlaid(u.leaving.within(from, to), u.held.within(from, to)), u.settlings
+	u.mu.Unlock()
+	pairs, err := u.scanBeneath(held, from, to, limit)
+	u.mu.Lock()
+	overtaken := u.settlings != settlings
+	u.mu.Unlock()
+	if len(held) == 0 || err == nil && !overtaken {
+		return pairs, err
+	} else if err := u.settle(); err != nil { // Pebble alone then shows one moment, and the way past damage
+		return nil, err
+	}
+	return u.db.Scan(ctx, from, to, limit)
+}
+
+// scanBeneath is Scan, with some held rows laid over Pebble's.
+func (u *Unsynced) scanBeneath(held []kv.Pair, from, to []byte, limit int) ([]kv.Pair, error) {
+	pairs, err := u.db.scan(from, to, limit+len(held), kv.ScanBytes)
+	if len(held) == 0 || err != nil {
+		return pairs, err
+	} else if valueBytes(pairs) >= kv.ScanBytes {
+		return nil, errLongScan
+	}
+	pairs = slices.DeleteFunc(overlaid(pairs, held), func(pair kv.Pair) bool { return pair.Value == nil })
+	count := 0
+	for size := 0; count < min(limit, len(pairs)) && size < kv.ScanBytes; count++ {
+		size += len(pairs[count].Value)
+	}
+	return pairs[:count], nil
+}
+
+func valueBytes(pairs []kv.Pair) (size int) {
+	for _, pair := range pairs {
+		size += len(pair.Value)
+	}
+	return size
 }
 
 // Page returns the first pairs in [from, to), of any tables and about so many bytes, and where to go on if there may be more.
 func (u *Unsynced) Page(from, to []byte, bytes int) (_ []kv.Pair, next []byte, _ error) {
+	if err := u.settle(); err != nil {
+		return nil, nil, err
+	}
 	const keyBytes = 64 // at most, about
 	limit := 1 + bytes/keyBytes
 	pairs, err := u.db.scan(from, to, limit, bytes)
-	for _, pair := range pairs {
-		bytes -= len(pair.Value)
-	}
-	if len(pairs) == limit || bytes <= 0 {
+	if len(pairs) == limit || valueBytes(pairs) >= bytes {
 		next = kv.After(pairs[len(pairs)-1].Key)
 	}
 	return pairs, next, err
@@ -80,17 +201,47 @@ func (u *Unsynced) Page(from, to []byte, bytes int) (_ []kv.Pair, next []byte, _
 
 // Sync makes all earlier writes durable.
 func (u *Unsynced) Sync() error {
+	if err := u.settle(); err != nil {
+		return err
+	}
+	return u.syncSettled()
+}
+
+func (u *Unsynced) syncSettled() error {
 	return u.db.unlessStalled(func() error { return u.db.use(u.db.sync) })
 }
 
 // Free is as in kv.DB.
-func (u *Unsynced) Free() (int64, error) { return u.db.Free() }
+func (u *Unsynced) Free() (int64, error) {
+	free, err := u.db.Free()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.held != nil {
+		free -= int64(u.held.bytes)
+	}
+	return free, err
+}
 
 // Reclaim is as in kv.DB.
-func (u *Unsynced) Reclaim(ctx context.Context) error { return u.db.Reclaim(ctx) }
+func (u *Unsynced) Reclaim(ctx context.Context) error {
+	u.erasings.Add(1)
+	defer u.erasings.Add(-1)
+	if err := u.settle(); err != nil {
+		return err
+	}
+	return u.db.Reclaim(ctx)
+}
 
-// Close syncs too.
-func (u *Unsynced) Close() error { return u.db.Close() }
+// Close syncs too, unless a write has failed.
+func (u *Unsynced) Close() error {
+	u.mu.Lock()
+	known := u.broken != nil
+	u.mu.Unlock()
+	if known {
+		return u.db.Close()
+	}
+	return errors.Join(u.settle(), u.db.Close())
+}
 
 // FilesIn returns the names of a database's files in dir, other than its lock.
 func FilesIn(files vfs.FS, dir string) ([]string, error) {
