@@ -249,7 +249,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	in.carryOver(c)
 	in.startSweeps(on.shards())
 	in.working.Go(in.keepInTouch)
-	if in.working.Go(in.keepRevocations); c.isReplicated() {
+	if in.working.Go(in.keepRevocations); in.replicas != nil && c.isReplicated() {
 		in.working.Go(in.keepPlanning)
 	}
 	in.working.Go(func() { in.recheckMissed(on.shards()) })
