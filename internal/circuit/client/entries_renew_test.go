@@ -74,3 +74,13 @@ func TestAFreshDrawReplacesAFirstEntryWhoseTimeIsUp(t *testing.T) {
 		t.Errorf("the user had %+v, and then entered at %v and %v", state.Entries, next.ID, again.ID)
 	}
 }
+
+func TestAnEntryThatIsDrawnAgainGetsANewTerm(t *testing.T) {
+	u := newReturningUser(t)
+	u.first.Relays = u.first.Relays[:1]
+	first, _ := u.entryAfter(0, keys.ID{}, false)
+	again, _ := u.entryAfter(2*guardLife, keys.ID{}, false)
+	if saved := testkit.Must(readState(u.file)).Entries; len(saved) != 1 || !saved[0].Until.Equal(again.Until) || !again.Until.After(first.Until) {
+		t.Errorf("the user drew %+v, and saved %+v", again, saved)
+	}
+}

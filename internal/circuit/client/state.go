@@ -131,8 +131,8 @@ func merge(base, ours, theirs savedState) savedState {
 // A new first entry of ours stays first, unless theirs has one too.
 func mergeLists(base, ours, theirs []savedGuard) (merged []savedGuard) {
 	has := func(list []savedGuard, g savedGuard) bool {
-		_, found := findEntry(list, g.ID)
-		return found
+		other, found := findEntry(list, g.ID)
+		return found && other.Until.Equal(g.Until) // or else it has been drawn again
 	}
 	for _, g := range theirs {
 		if has(ours, g) || !has(base, g) {
@@ -140,8 +140,8 @@ func mergeLists(base, ours, theirs []savedGuard) (merged []savedGuard) {
 		}
 	}
 	for i, g := range ours {
-		switch {
-		case has(base, g) || has(theirs, g):
+		switch _, merges := findEntry(merged, g.ID); {
+		case has(base, g) || merges:
 		case i == 0 && len(merged) > 0 && has(base, merged[0]):
 			merged = slices.Insert(merged, 0, g)
 		default:
