@@ -142,7 +142,7 @@ func (m *Mesh) answer(conn net.Conn) {
 	if err != nil || theirs.Terms == m.ownCall {
 		return
 	} else if theirs.Terms == guestTerms {
-		m.guests.host(raw, secured)
+		m.guests.host(conn, secured)
 		return
 	}
 	from := int(theirs.From)
