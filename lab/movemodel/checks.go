@@ -19,6 +19,7 @@ type check struct {
 	// Each of these leaves out some states, so that greater bounds can be searched.
 	prompt bool // answers are used at once or never, so an election and a commit are one step each
 	inARow bool // a leader of the latest roster appends nothing else while a move is left
+	firm   bool // every pair is firm from its start, and nobody vouches
 	begun  bool // the search starts as A and B have committed a move of C's seat
 }
 
@@ -69,7 +70,7 @@ func checks() []check {
 		sized("long/disks", 2, 2, 2, 28, check{disks: true}),
 		sized("long/memories", 2, 2, 2, 28, check{memories: true}),
 		sized("long/operator", 2, 2, 2, 28, operator),
-		sized("long/in-a-row/disks", 3, 3, 2, 28, check{disks: true, prompt: true, begun: true, inARow: true}),
-		sized("long/in-a-row/memories", 3, 3, 2, 29, check{memories: true, prompt: true, begun: true, inARow: true}),
+		sized("long/in-a-row/disks", 3, 3, 2, 28, check{disks: true, prompt: true, begun: true, inARow: true, firm: true}),
+		sized("long/in-a-row/memories", 3, 3, 2, 29, check{memories: true, prompt: true, begun: true, inARow: true, firm: true}),
 	}
 }

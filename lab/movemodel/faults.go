@@ -146,7 +146,7 @@ func (c *check) settle(s *state) {
 		}
 	}
 	for i := range s.count() {
-		if s.node[i].stance == in {
+		if s.node[i].stance == in && !c.firm {
 			peers := s.peers(i)
 			c.compare(s, i, peers[0])
 			c.compare(s, i, peers[1])

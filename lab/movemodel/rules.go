@@ -132,6 +132,9 @@ func (c *check) admit(s *state, i, j int) {
 func (c *check) pair(s *state, i, j int) {
 	seat := s.third(i, j)
 	s.node[i].leftOut, s.node[j].leftOut = uint8(seat+1), uint8(seat+1)
+	if c.firm {
+		s.node[i].firm, s.node[j].firm = true, true
+	}
 	third := &s.node[s.tenant(seat, s.node[i].roster)]
 	switch {
 	case third.firm || third.leftOut != 0 && c.mutant == alwaysFirm || c.mutant == endlessLease:

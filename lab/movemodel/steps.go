@@ -76,7 +76,7 @@ func (w *walker) ownSteps(i int) {
 		s.node[i].goOut()
 		w.took("goes out", i, i, 0)
 	}
-	if n.firm {
+	if n.firm && !w.firm {
 		s.node[i].firm = false
 		w.took("hears the third again", i, i, 0)
 	}

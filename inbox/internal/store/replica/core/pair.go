@@ -74,11 +74,12 @@ func (r *Replica) leaveOut(third *peer) {
 	r.setFirm(false)
 }
 
-func (r *Replica) canDoWithout(p *peer) bool { return p.stamp.Aside || r.isGone(p) }
+func (r *Replica) canDoWithout(p *peer) bool {
+	return p.stamp.Aside || r.silent(p) && r.hasKeptPromise(p) || r.isVouchedFor(p)
+}
 
-// isGone reports whether a peer has been silent for longer than this replica has promised.
-func (r *Replica) isGone(p *peer) bool {
-	return r.silent(p) && r.clock > max(p.promised, p.lastSign+leastLease+leastLease/driftParts)
+func (r *Replica) hasKeptPromise(p *peer) bool {
+	return r.clock > max(p.promised, p.lastSign+leastLease+leastLease/driftParts)
 }
 
 // reviewStance follows each tick, and each stamp.

@@ -72,7 +72,7 @@ func (r *Replica) mayVouchFor(p *peer) bool {
 // mayTurnFrom reports whether this replica should do without a peer that has gone, in favour of one that is aside.
 func (r *Replica) mayTurnFrom(gone *peer) bool {
 	witness := r.other(gone)
-	return r.leftOut != gone && r.isGone(gone) && r.mayVouchFor(gone) && r.answers(witness) && witness.stamp.Aside
+	return r.leftOut != gone && r.silent(gone) && r.hasKeptPromise(gone) && r.mayVouchFor(gone) && r.answers(witness) && witness.stamp.Aside
 }
 
 func (r *Replica) turnFrom(gone *peer) {
@@ -81,8 +81,9 @@ func (r *Replica) turnFrom(gone *peer) {
 }
 
 // isVouchedFor reports whether the other peer's answer will do for that of one which has gone.
+// It does not count its own ticks of silence, since a slow replica misses many.
 func (r *Replica) isVouchedFor(gone *peer) bool {
 	survivor := r.other(gone)
 	s, committed := survivor.stamp, max(r.log.Commit, gone.report.Commit)
-	return s.Vouches && ID(s.LeftOut) == gone.id && r.answers(survivor) && r.isGone(gone) && s.End.Index >= committed
+	return s.Vouches && ID(s.LeftOut) == gone.id && r.answers(survivor) && r.hasKeptPromise(gone) && s.End.Index >= committed
 }
