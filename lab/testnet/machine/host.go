@@ -94,14 +94,18 @@ func (h *host) spawn() (*fault.Process, error) {
 		spec.Profiles = h.path("")
 	}
 	environment := []string{fmt.Sprint("GOMAXPROCS=", h.threads())}
-	if h.node.Zone != "" { // a peer keeps nothing in memory from one life to the next, as after a reboot
-		memory, err := os.MkdirTemp(h.path(""), "memory")
+	ended := h.ended
+	if h.node.Zone != "" && runtime.GOOS == "linux" { // a peer keeps nothing in memory from one life to the next, as after a reboot
+		memory, err := os.MkdirTemp("/dev/shm", "lanternpost-testnet")
 		if err != nil {
 			return nil, err
 		}
-		environment = append(environment, "RUNTIME_DIRECTORY="+memory)
+		environment, ended = append(environment, "RUNTIME_DIRECTORY="+memory), func(crash error) {
+			_ = os.RemoveAll(memory) // it is small
+			h.ended(crash)
+		}
 	}
-	p, err := startProcess(spec, h.path("log"), environment, h.hear, h.ended)
+	p, err := startProcess(spec, h.path("log"), environment, h.hear, ended)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", h.node.Name, err)
 	}
