@@ -61,7 +61,7 @@ Seeds 1 and 2 chose these changes, and seeds 6821 to 6823 judged them, together 
 
 | Change | What it gains by itself |
 | --- | --- |
-| A failed round's strikes go by the square of its shortfall, and the protection returns when they fade | `sleepers` fell from 0.65 to 0.33, where the sixth release has 0.31. A flood of entries no longer gains more as the weeks pass, which it did because each victim sooner or later lost its protection for good. |
+| A failed round's strikes go by the square of its shortfall, and the protection returns when they fade | `sleepers` fell from 0.65 to 0.33, where the sixth release has 0.31. A flood of entries no longer gains more as the weeks pass on seed 1, which it did because each victim sooner or later lost its protection for good. |
 | A founder's account opens with 16 drills, not 8 | Half of the relays that swung by a fifth in `noisy` had run their accounts empty by missing a tenth of the drills. That figure fell from 5.9% to 3.4%. |
 | A newcomer that its tier has no room for goes to the heaviest tier | Among eight relays of 5 Mbit/s it started at 1% of its weight, and had 18% after 20 epochs. It now starts at about a fifth. |
 | A new entry's account no longer counts its two overlapping weights twice | Of 120 newcomers, 111 have their weight within nine epochs, where accounts had made that 85. The sixth release has 116. |
@@ -72,7 +72,7 @@ Strikes in plain proportion to the shortfall failed: a flooder gained 1.40 as en
 | --- | --- |
 | `hoard`, `short-lived`, `lingering` | Means of 1.14, 1.24 and 1.11, and peaks of 1.28, 1.33 and 1.59 |
 | `week-entries`, `week-exits` | 1.20 and 1.13 in the flooded position |
-| `flood-months` | 1.25, 1.32 and 1.33 as entry, which **misses** 1.25. It holds 1.37 times its share of users, and meets 1.63. |
+| `flood-months` | 1.25, 1.32 and 1.33 as entry, which **misses** 1.25. Seeds 6841 and 6842 later gave 1.41 and 1.29. Over all five it holds up to 1.42 times its share of users, and meets 1.65. |
 | Newcomers that serve a tenth, on four seeds | Peaks of 2.24 to 2.44, where the sixth release has 2.32 to 2.71 |
 | `noisy-shifts`, one seed | Lines that halve and return every 1 to 8 epochs hold 1.13 to 1.16 times their due when low. 1.4% of unchanged relays swing. |
 | `evenings`, one seed | Lines that halve for three or six hours hold 1.32 and 1.17, and those that fall to a quarter 1.50. Over that week 5.4% swing, which **misses** 5%. |

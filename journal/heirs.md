@@ -50,6 +50,8 @@ In `stayer`, on seeds 6821 to 6823, entries that stay hold 0.98 to 1.00 times th
 Circuits with a nearly full end average 1.8 to 3.4%, and 2.2 to 3.5% in the last six days. On the tuning seed 2 they reached 5.0%, and in `restarter` 7.0%, where they had been 27%.
 That cheat, which starts new entries every five days, ends with 0.17 of its share of users, where it had 0.35.
 
+Seeds 6841 and 6842 were run last. The first was worse: a staying witness held 1.39, and nearly full ends averaged 4.3%, with 5.5% in the last six days. So both goals, 1.25 and 5%, are missed on some seeds.
+
 ## Costs
 
 - **A real user meets about a sixth more entries,** since it uses its second during the day of waiting. All the further ones are witnesses, and it meets a tenth fewer others.

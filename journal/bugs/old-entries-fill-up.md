@@ -10,6 +10,6 @@ Entries that did nothing but stay held 1.6 to 2.1 times their share of users (`e
 
 **Does it break a promise?** Yes: that relays are loaded alike.
 
-**Fix.** The users of an entry that has left go to [witnesses that have room](../heirs.md). A network that names no witnesses has no such help.
+**Fix.** The users of an entry that has left go to [witnesses that have room](../heirs.md). A witness that stays can still reach 1.4 times its share. A network that names no witnesses has no such help.
 
 **Tests.** `TestNeitherStayingNorStartingAgainDrawsMoreUsers`, `TestOnlyWitnessesInheritAndTheEmptiestMost`, `TestAnHeirReplacesAFirstEntryThatHasBeenUnlistedForADay`.
