@@ -3,27 +3,21 @@ package page
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-
 	"lanternpost"
+	"lanternpost/internal/localpage"
 )
 
 // longestPoll ends a wait for the next view before a caller's own timeout does.
 const longestPoll = 25 * time.Second
 
-// call returns what to answer in JSON. Nil is an empty object.
-type call func(http.ResponseWriter, *http.Request) (any, error)
-
 // calls lists all that needs the token.
-func (s *Server) calls() map[string]call {
-	return map[string]call{
+func (s *Server) calls() map[string]localpage.Call {
+	return map[string]localpage.Call{
 		"GET /api/state":              s.getState,
 		"POST /api/open":              s.postOpen,
 		"POST /api/letters":           s.postLetter,
@@ -46,7 +40,7 @@ func (s *Server) calls() map[string]call {
 	}
 }
 
-func numbered(do func(uint64) error) call {
+func numbered(do func(uint64) error) localpage.Call {
 	return func(_ http.ResponseWriter, r *http.Request) (any, error) {
 		number, err := strconv.ParseUint(r.PathValue("number"), 10, 64)
 		if err != nil {
@@ -129,45 +123,13 @@ func (s *Server) deleteAttempt(_ http.ResponseWriter, r *http.Request) (any, err
 	return s.stopAttempt(r.Context(), a)
 }
 
-var refusals = []struct {
-	status int
-	code   string
-	causes []error
-}{
-	{http.StatusBadRequest, "malformed", []error{errMalformed}},
-	{http.StatusBadRequest, "no_reporter", []error{lanternpost.ErrNoReporter}},
-	{http.StatusUnauthorized, "unauthorized", []error{errNoToken, errNoTicket}},
-	{http.StatusForbidden, "foreign", []error{errForeign}},
-	{http.StatusForbidden, "wrong_passphrase", []error{lanternpost.ErrWrongPassphrase}},
-	{http.StatusNotFound, "not_found", []error{errNotQueued, errNoReply, errNoLoss}},
-	{http.StatusConflict, "wrong_phase", []error{errNotOpen, errOpen, errTaken}},
-	{http.StatusConflict, "stopped", []error{errStopped}},
-	{http.StatusRequestEntityTooLarge, "too_large", []error{lanternpost.ErrTooLarge}},
-	{http.StatusTooManyRequests, "outbox_full", []error{lanternpost.ErrOutboxFull}},
-}
-
-func refusalOf(err error) (status int, code string) {
-	for _, refusal := range refusals {
-		for _, cause := range refusal.causes {
-			if errors.Is(err, cause) {
-				return refusal.status, refusal.code
-			}
-		}
-	}
-	return http.StatusInternalServerError, "failed"
-}
-
-func (s *Server) answer(do call) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		result, err := do(w, r)
-		if err != nil {
-			status, code := refusalOf(err)
-			w.WriteHeader(status)
-			result = map[string]string{"code": code, "error": s.Explain(err)}
-		} else if result == nil {
-			result = struct{}{}
-		}
-		_ = json.MarshalWrite(w, result, jsontext.AllowInvalidUTF8(true)) // the caller has gone
-	}
+var refusals = []localpage.Refusal{
+	localpage.Refuse(http.StatusBadRequest, "malformed", errMalformed),
+	localpage.Refuse(http.StatusBadRequest, "no_reporter", lanternpost.ErrNoReporter),
+	localpage.Refuse(http.StatusForbidden, "wrong_passphrase", lanternpost.ErrWrongPassphrase),
+	localpage.Refuse(http.StatusNotFound, "not_found", errNotQueued, errNoReply, errNoLoss),
+	localpage.Refuse(http.StatusConflict, "wrong_phase", errNotOpen, errOpen, errTaken),
+	localpage.Refuse(http.StatusConflict, "stopped", errStopped),
+	localpage.Refuse(http.StatusRequestEntityTooLarge, "too_large", lanternpost.ErrTooLarge),
+	localpage.Refuse(http.StatusTooManyRequests, "outbox_full", lanternpost.ErrOutboxFull),
 }

@@ -8,8 +8,6 @@ import (
 	"os"
 	"sync"
 
-	"github.com/pkg/browser"
-
 	"lanternpost"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/cli/console"
@@ -85,34 +83,10 @@ func (c *openCommand) announce(server *page.Server) error {
 	if c.JSON {
 		return fields{"url": server.URL(), "token": server.Token()}.print("listening")
 	}
-	lead := "Paste this link into your browser."
-	if !c.NoBrowser {
-		lead = "Opening the page in your browser. If it does not appear, paste this link there."
-		openBrowser(server)
-	}
-	_, err := fmt.Printf("%s It works once.\n\n    %s\n\nKeep this window open while you use the page. Press Ctrl+C here when you are done.\n", lead, server.Link())
-	return err
+	return server.Show(!c.NoBrowser)
 }
 
-// openBrowser gives the browser a file's name, since other users can read its arguments. The file is
-// in the home folder, since a confined browser, such as Ubuntu's, sees neither hidden folders nor the temporary one.
-func openBrowser(server *page.Server) {
-	warn := func(err error) {
-		if err != nil {
-			fmt.Fprintf(os.Stderr, "The browser did not open (%v), so use the link.\n", err)
-		}
-	}
-	path, err := os.UserHomeDir()
-	if err == nil {
-		path, err = server.Launcher(path)
-	}
-	if warn(err); err == nil {
-		browser.Stdout, browser.Stderr = nil, nil
-		go func() { warn(browser.OpenURL(path)) }() // which may last as long as the browser
-	}
-}
-
-// eraseLaunchers erases the files that openBrowser has written for runs that were killed.
+// eraseLaunchers erases the files that Show has written for runs that were killed.
 func eraseLaunchers() error {
 	if home, err := os.UserHomeDir(); err == nil { // or else it has written none
 		return page.EraseLaunchers(home)

@@ -1,18 +1,4 @@
-// All that anyone wrote goes into the page as text nodes. The Content-Security-Policy lets no string become markup.
-const $ = id => document.getElementById(id);
-
-function element(tag, className, ...children) {
-  const made = Object.assign(document.createElement(tag), {className});
-  made.append(...children.filter(Boolean));
-  return made;
-}
-
-const button = (label, onclick, className = "") => Object.assign(element("button", className, label), {type: "button", onclick});
-
-// setText leaves the same words alone, so that a screen reader does not repeat them.
-function setText(node, text) {
-  if (node.textContent !== text) node.textContent = text;
-}
+import {$, ask, button, count, element, forgetToken, plainName, setText, showSize, signIn} from "/shared.js";
 
 // Words
 
@@ -44,17 +30,6 @@ const refusals = {
   too_large: "This message is too long. Put it in a file, and add that instead.",
 };
 
-const sentence = text => text[0].toUpperCase() + text.slice(1) + ".";
-const count = (n, thing) => `${n} ${thing}${n === 1 ? "" : "s"}`;
-// plainName keeps a file from disguising its ending.
-const plainName = name => name.replace(/[\p{Cc}\p{Bidi_Control}]/gu, "\ufffd");
-
-function showSize(bytes) {
-  if (bytes < 1000) return count(bytes, "byte");
-  const power = Math.min(Math.floor(Math.log10(bytes) / 3), 3);
-  return `${+(bytes / 1000 ** power).toFixed(1)} ${["kB", "MB", "GB"][power - 1]}`;
-}
-
 function describeLoss({messages, files}) {
   const total = runs => runs.reduce((sum, [first, last]) => sum + last - first + 1, 0);
   const numbers = runs => runs.map(([first, last]) => first === last ? first : `${first} to ${last}`).join(", ");
@@ -67,29 +42,13 @@ function describeLoss({messages, files}) {
 
 // The API
 
-let token, state = {version: 0}, following = false;
+let state = {version: 0}, following = false;
 
-// call uses XMLHttpRequest, which alone tells how far an upload has got. It streams files from the disk.
-function call(method, path, body, prepare = request => request.setRequestHeader("Authorization", "Bearer " + token)) {
-  const request = new XMLHttpRequest();
-  const answer = new Promise((resolve, reject) => {
-    const fail = (words, code) => reject(Object.assign(new Error(words), {code}));
-    // Once the program has stopped, anyone may take its port.
-    if (state.phase === "stopped" && !following) return fail("Lanternpost does not answer, so nothing was done.");
-    request.open(method, "/api/" + path);
-    request.responseType = "json";
-    request.onerror = () => fail("That did not work. Check that Lanternpost is running, and that no file has moved or changed since you added it.");
-    request.onabort = () => fail("Stopped.", "stopped");
-    request.onload = () => {
-      const {code, error = "the answer makes no sense"} = request.response ?? {};
-      if (request.status < 300 && request.response) resolve(request.response);
-      else fail(refusals[code] ?? sentence(error), code);
-    };
-    if (body instanceof FormData) request.upload.onprogress = ({loaded, total}) => $("prepared").value = total && (1 + loaded / total) / 2; // the first half was for the digests
-    prepare(request);
-    request.send(body instanceof FormData ? body : JSON.stringify(body));
-  });
-  return Object.assign(answer, {abort: () => request.abort()});
+function call(method, path, body) {
+  // Once the program has stopped, anyone may take its port.
+  if (state.phase === "stopped" && !following) return Object.assign(Promise.reject(new Error("Lanternpost does not answer, so nothing was done.")), {abort() {}});
+  const onprogress = ({loaded, total}) => $("prepared").value = total && (1 + loaded / total) / 2; // the first half was for the digests
+  return ask(method, path, body, {refusals, onprogress});
 }
 
 // tell makes a call whose outcome shows in the next state.
@@ -97,26 +56,11 @@ const tell = (method, path) => call(method, path).catch(error => {
   if (error.code !== "not_found") complain($("compose"), error.message);
 });
 
-// withStorage keeps the token, and nothing else, for a reload. A browser that allows no storage only loses that.
-function withStorage(use) {
-  try {
-    return use(sessionStorage);
-  } catch {
-    return null;
-  }
-}
-
 async function follow() {
   if (following) return;
   following = true;
   try {
-    const ticket = location.hash.slice(1);
-    token ??= withStorage(storage => storage.getItem("token"));
-    if (ticket) {
-      history.replaceState(null, "", "/");
-      ({token} = await call("POST", "token", undefined, request => request.setRequestHeader("Ticket", ticket)).catch(() => ({token})));
-      if (token) withStorage(storage => storage.setItem("token", token));
-    }
+    await signIn();
     while (state.phase !== "forgotten") show(await call("GET", "state?after=" + state.version));
   } catch (error) {
     // A page that cannot hear of forgetting must hold nothing of the conversation.
@@ -173,7 +117,7 @@ function enterPhase() {
   $("forget").hidden = state.phase === "forgotten" || state.phase === "refused";
   if ($("forget").hidden) {
     $("confirm").close();
-    withStorage(storage => storage.clear());
+    forgetToken();
   }
   $("phase-" + state.phase).querySelector("[data-first], h1[tabindex]").focus({preventScroll: true});
 }
@@ -437,22 +381,11 @@ onSubmit($("unlock"), () => call("POST", "open", {passphrase: $("passphrase").va
 onSubmit($("erase"), async () => {
   dropDraft();
   if (state.phase === "stopped") {
-    withStorage(storage => storage.clear());
+    forgetToken();
     throw new Error("This page is now empty, but Lanternpost does not answer. If the conversation is still on this computer, start Lanternpost again to erase it.");
   }
   show(await call("POST", "forget"));
 });
-
-// A click can move the buttons, so the rest of a double click counts only on the button where it began.
-let clicked;
-addEventListener("click", event => {
-  const target = event.target.closest("button");
-  if (event.detail <= 1) clicked = target;
-  else if (target && target !== clicked) {
-    event.preventDefault();
-    event.stopPropagation();
-  }
-}, {capture: true});
 
 $("for").onchange = showReaders;
 $("drop").onclick = () => $("picker").click();
@@ -480,7 +413,6 @@ for (const type of ["dragover", "dragleave", "drop"]) {
 addEventListener("beforeunload", event => {
   if ($("text").value || files.length) event.preventDefault(); // a draft is kept nowhere
 });
-addEventListener("hashchange", () => location.reload()); // a new link was pasted
 document.addEventListener("visibilitychange", acknowledgeReplies);
 for (const type of ["scroll", "resize"]) {
   for (const view of [window, visualViewport]) view.addEventListener(type, acknowledgeReplies);

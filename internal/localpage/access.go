@@ -1,4 +1,4 @@
-package page
+package localpage
 
 import (
 	"crypto/rand"
@@ -48,7 +48,7 @@ func (s *Server) guard(next http.Handler) http.Handler {
 // Token returns what every call needs. It is no cookie, since a browser would send that to other users' ports too.
 func (s *Server) Token() string { return s.token }
 
-func (s *Server) withToken(do call) call {
+func (s *Server) withToken(do Call) Call {
 	return func(w http.ResponseWriter, r *http.Request) (any, error) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1 {
 			return nil, errNoToken
@@ -67,7 +67,7 @@ func (s *Server) link(ended func()) string {
 	return s.URL() + "/#" + ticket
 }
 
-// Launcher writes a file that leads a browser to a Link, and that only this user can read. It is removed once it is used, or Serve returns.
+// Launcher writes a file that leads a browser to a Link, and that only this user can read. It is removed once it is used, or ServeWhile returns.
 func (s *Server) Launcher(folder string) (path string, _ error) {
 	path = filepath.Join(folder, "page-"+rand.Text()+".html")
 	link := s.link(func() { _ = os.Remove(path) }) // it is of no use by then
