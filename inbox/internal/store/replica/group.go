@@ -259,8 +259,8 @@ type world struct {
 	opened *folder
 }
 
-func (w world) Send(to core.Machine, class core.Class, frame []byte) {
-	w.host.mesh.Send(int(to), channelOf(w.number, class), frame)
+func (w world) Send(to core.Machine, class core.Class, head []byte, body ...byte) {
+	w.host.mesh.Send(int(to), channelOf(w.number, class), head, body...)
 }
 
 func (w world) IsSending(to core.Machine, class core.Class) bool {

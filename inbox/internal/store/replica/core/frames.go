@@ -91,8 +91,14 @@ func (f *frame) hasLeaps() bool {
 }
 
 func (f frame) encode() []byte {
+	head, body := f.encodeApart()
+	return append(head, body...)
+}
+
+// encodeApart leaves the frame's last entry or its writes where they are.
+func (f frame) encodeApart() (head, body []byte) {
 	var fields raftFields
-	m, size := f.message, 2*overhead+len(f.writes)
+	m, size := f.message, 2*overhead
 	if m != nil {
 		fields = raftFields{
 			Type: uint8(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
@@ -100,7 +106,7 @@ func (f frame) encode() []byte {
 		}
 		fields.ContextBytes = uint8(copy(fields.Context[:], m.Context))
 	}
-	for _, entry := range m.GetEntries() {
+	for _, entry := range m.GetEntries()[:max(0, len(m.GetEntries())-1)] {
 		size += 2*binary.MaxVarintLen64 + len(entry.Data)
 	}
 	b := append(make([]byte, 0, size), f.kind)
@@ -111,7 +117,10 @@ func (f frame) encode() []byte {
 	if f.hasLeaps() {
 		b = appendLeaps(b, f.leaps)
 	}
-	return append(raftlog.AppendEntries(b, m.GetEntries()), f.writes...)
+	if m == nil {
+		return b, f.writes
+	}
+	return raftlog.BeginEntries(b, m.GetEntries())
 }
 
 func parseFrame(b []byte) (f frame, err error) {

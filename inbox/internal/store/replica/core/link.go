@@ -136,7 +136,8 @@ func (r *Replica) greet(p *peer, link linkID) {
 func (r *Replica) send(p *peer, class Class, f frame) {
 	if f.link = p.link; p.greeted && r.halted == nil {
 		f.stamp = r.stampFor(p)
-		r.world.Send(r.machineOf(p), class, f.encode())
+		head, body := f.encodeApart()
+		r.world.Send(r.machineOf(p), class, head, body...)
 	}
 }
 

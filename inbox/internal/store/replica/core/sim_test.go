@@ -271,8 +271,8 @@ func (p *process) blocked() time.Duration {
 	return time.Duration(p.machine.disk.syncs-p.syncs) * p.machine.syncTime
 }
 
-func (p *process) Send(to Machine, class Class, encoded []byte) {
-	from, s := p.machine, p.machine.sim
+func (p *process) Send(to Machine, class Class, head []byte, body ...byte) {
+	from, s, encoded := p.machine, p.machine.sim, append(head, body...)
 	if !s.has(to) {
 		return
 	}

@@ -245,10 +245,10 @@ func (p *peer) fail(l *link, cause error) {
 	}
 }
 
-// Send queues a message of 1 to MaxMessage bytes, which must not be changed afterwards.
-func (m *Mesh) Send(to int, channel Channel, message []byte) {
+// Send queues a message of 1 to MaxMessage bytes, which must not be changed afterwards. It is its head and then any body.
+func (m *Mesh) Send(to int, channel Channel, head []byte, body ...byte) {
 	if l := m.linkTo(to); l != nil {
-		l.outbox.add(channel, message)
+		l.outbox.add(channel, head, body...)
 	}
 }
 

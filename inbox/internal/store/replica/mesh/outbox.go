@@ -29,8 +29,18 @@ type outbox struct {
 
 type line struct {
 	channel     Channel
-	messages    deque.Deque[[]byte]
+	messages    deque.Deque[outgoing]
 	sent, bytes int // of the first message, and of all
+}
+
+// outgoing is a message in two parts, so that several can share a body.
+type outgoing struct{ head, body []byte }
+
+func (m outgoing) size() int { return len(m.head) + len(m.body) }
+
+func (m outgoing) appendPart(b []byte, from, to int) []byte {
+	split := len(m.head)
+	return append(append(b, m.head[min(from, split):min(to, split)]...), m.body[max(from, split)-split:max(to, split)-split]...)
 }
 
 func newOutbox() *outbox { return &outbox{filled: make(chan struct{}, 1), lines: map[Channel]*line{}} }
@@ -42,15 +52,16 @@ func (o *outbox) turnsOf(l *line) *deque.Deque[*line] {
 	return &o.chat
 }
 
-func (o *outbox) add(channel Channel, message []byte) {
+func (o *outbox) add(channel Channel, head []byte, body ...byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	l, cost := o.lines[channel], overhead+len(message)
+	message := outgoing{head, body}
+	l, cost := o.lines[channel], overhead+message.size()
 	if l == nil {
 		l = &line{channel: channel}
 		o.lines[channel] = l
 	}
-	if len(message) == 0 || len(message) > MaxMessage || l.bytes >= channelBytes || o.bytes+cost > linkBytes && l.bytes+cost > chunkBytes {
+	if message.size() == 0 || message.size() > MaxMessage || l.bytes >= channelBytes || o.bytes+cost > linkBytes && l.bytes+cost > chunkBytes {
 		return
 	}
 	if l.messages.Len() == 0 {
@@ -81,10 +92,10 @@ func (o *outbox) fill(b []byte) []byte {
 			next = &o.bulk
 		}
 		l := next.Pop()
-		rest := (*l.messages.At(0))[l.sent:]
-		b = append(appendHeader(b, l.channel, len(rest)), rest[:min(len(rest), chunkBytes)]...)
-		if l.sent += chunkBytes; len(rest) <= chunkBytes {
-			cost := overhead + len(l.messages.Pop())
+		rest := l.messages.At(0).size() - l.sent
+		b = l.messages.At(0).appendPart(appendHeader(b, l.channel, rest), l.sent, l.sent+min(rest, chunkBytes))
+		if l.sent += chunkBytes; rest <= chunkBytes {
+			cost := overhead + l.messages.Pop().size()
 			l.sent, l.bytes, o.bytes = 0, l.bytes-cost, o.bytes-cost
 		}
 		if l.messages.Len() > 0 {

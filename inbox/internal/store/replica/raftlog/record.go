@@ -94,14 +94,20 @@ func parseRecord(b []byte, headSize int) (r Record, size int) {
 
 // AppendEntries encodes entries whose indexes follow one another.
 func AppendEntries(b []byte, entries []*pb.Entry) []byte {
+	b, last := BeginEntries(b, entries)
+	return append(b, last...)
+}
+
+// BeginEntries is AppendEntries, but returns the last entry's data, which must follow, without copying it.
+func BeginEntries(b []byte, entries []*pb.Entry) (_, last []byte) {
 	if len(entries) > 0 {
 		b = binary.AppendUvarint(b, entries[0].GetIndex())
 	}
 	for _, entry := range entries {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, entry.GetTerm()), uint64(len(entry.Data)))
-		b = append(b, entry.Data...)
+		b = binary.AppendUvarint(binary.AppendUvarint(append(b, last...), entry.GetTerm()), uint64(len(entry.Data)))
+		last = entry.Data
 	}
-	return b
+	return b, last
 }
 
 // ParseEntries reads all of b as at most so many entries, which share its memory.
