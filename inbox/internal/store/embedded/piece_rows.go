@@ -20,7 +20,9 @@ func isPointerKey(key []byte) bool {
 	return len(key) == kv.PieceKeyBytes+1 && key[0] == kv.PieceTable && key[kv.PieceKeyBytes] == 0
 }
 
-func fillsASlot(value []byte) bool { return len(value) >= slots.Size && len(value) <= kv.PieceBytes }
+func goesInSlots(pair kv.Pair) bool {
+	return kv.IsPieceKey(pair.Key) && len(pair.Value) >= slots.Size && len(pair.Value) <= kv.PieceBytes
+}
 
 func pointerKey(key []byte) []byte { return append(slices.Clip(key), 0) }
 

@@ -15,7 +15,11 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-const piecesName = "PIECES"
+const (
+	piecesName = "PIECES"
+	// uncachedAtOnce pieces share a write that goes past the system's cache.
+	uncachedAtOnce = 32
+)
 
 // pieces keeps large bodies out of Pebble, which would write them three times or more. A slot is synced
 // before a row that names it can reach the disk, and is free only once that row's end has been synced.
@@ -24,6 +28,7 @@ type pieces struct {
 	path       string
 	unsurveyed error         // some owners cannot be read, so all slots that the file had count as held
 	noOrphans  atomic.Bool   // a search has left none
+	unread     atomic.Bool   // new ones are unlikely to be read here, as on a follower
 	named      atomic.Uint64 // the writes to which rows may point
 
 	placing sync.Mutex   // held from reading pointers until their changes are committed
@@ -145,19 +150,34 @@ func (d *database) readPiece(pointer pieceRow) ([]byte, error) {
 	return append(value, pointer.rest...), nil
 }
 
-// writePiece needs the lock for placing, and returns the pointer.
-func (d *database) writePiece(value []byte) (none pieceRow, _ error) {
-	if err := d.disk.need(logFloor + int64(len(value))); err != nil {
-		return none, err
+// writePieces needs the lock for placing. It returns the pointers of those writes that go into slots.
+func (d *database) writePieces(plan *placement, writes []kv.Pair) (pointers []pieceRow, _ error) {
+	p := &d.disk.pieces
+	large := slices.DeleteFunc(slices.Clone(writes), func(pair kv.Pair) bool { return !goesInSlots(pair) })
+	atOnce, add := 1, func(contents [][]byte) ([]slots.Slot, error) { return p.Add(contents[0]) }
+	if p.unread.Load() {
+		atOnce, add = uncachedAtOnce, p.AddUncached
 	}
-	size := len(value) - len(value)%slots.Size
-	sum := crc32.Checksum(value[:size], castagnoli)
-	held, err := d.disk.pieces.Add(value[:size])
-	if fatalUnlessFull(err) != nil {
-		return none, fmt.Errorf("%w: %w", kv.ErrFull, err)
+	for some := range slices.Chunk(large, atOnce) {
+		contents, size := make([][]byte, len(some)), 0
+		for i, pair := range some {
+			contents[i], size = pair.Value[:len(pair.Value)-len(pair.Value)%slots.Size], size+len(pair.Value)
+		}
+		if err := d.disk.need(logFloor + int64(size)); err != nil {
+			return nil, err
+		}
+		held, err := add(contents)
+		if fatalUnlessFull(err) != nil {
+			return nil, fmt.Errorf("%w: %w", kv.ErrFull, err)
+		}
+		p.named.Store(p.Writes())
+		plan.taken = append(plan.taken, held...)
+		for i, content := range contents {
+			count := len(content) / slots.Size
+			pointers, held = append(pointers, pieceRow{crc32.Checksum(content, castagnoli), held[:count], some[i].Value[len(content):]}), held[count:]
+		}
 	}
-	d.disk.pieces.named.Store(d.disk.pieces.Writes())
-	return pieceRow{sum, held, value[size:]}, nil
+	return pointers, nil
 }
 
 // placement is a commit as Pebble is to see it.
@@ -173,6 +193,10 @@ func (d *database) commitWithPieces(db *pebble.DB, writes []kv.Pair, options *pe
 		return d.commit(db, writes, options)
 	}
 	return d.commitPlacement(db, options, func(plan *placement) error {
+		written, err := d.writePieces(plan, writes)
+		if err != nil {
+			return err
+		}
 		plan.rows = make([]kv.Pair, 0, 2*len(writes))
 		pointers := map[string]pieceRow{} // as the writes so far have left them
 		for _, pair := range writes {
@@ -183,13 +207,9 @@ func (d *database) commitWithPieces(db *pebble.DB, writes []kv.Pair, options *pe
 				return err
 			}
 			pointers[string(pair.Key)] = pieceRow{}
-			if fillsASlot(pair.Value) {
-				pointer, err := d.writePiece(pair.Value)
-				if err != nil {
-					return err
-				}
-				plan.rows, plan.taken = append(plan.rows, pointer.writes(pair.Key)...), append(plan.taken, pointer.slots...)
-				pointers[string(pair.Key)] = pointer
+			if goesInSlots(pair) {
+				plan.rows = append(plan.rows, written[0].writes(pair.Key)...)
+				pointers[string(pair.Key)], written = written[0], written[1:]
 			} else if pair.Value != nil {
 				plan.rows = append(plan.rows, pair)
 			}

@@ -40,6 +40,7 @@ type Unsynced struct {
 	cached   sync.Mutex   // keeps a read from caching what a write is changing
 	settling sync.Mutex   // held while rows go to Pebble
 	erasings atomic.Int32 // under way
+	served   atomic.Bool  // a transaction has read since rows last went to Pebble
 
 	mu            sync.Mutex
 	held, leaving *heldRows // the second are on their way to Pebble
@@ -101,11 +102,12 @@ func (u *Unsynced) settle() error {
 }
 
 func (u *Unsynced) write(rows []kv.Pair) error {
-	if u.db.disk.pieces.endedBytes() >= maxEndedBytes && slices.ContainsFunc(rows, func(w kv.Pair) bool { return kv.IsPieceKey(w.Key) && fillsASlot(w.Value) }) {
+	if u.db.disk.pieces.endedBytes() >= maxEndedBytes && slices.ContainsFunc(rows, goesInSlots) {
 		if err := u.syncSettled(); err != nil {
 			return err
 		}
 	}
+	u.db.disk.pieces.unread.Store(!u.served.Swap(false))
 	return u.db.unlessStalled(func() error { return u.db.write(rows, pebble.NoSync) })
 }
 
@@ -118,6 +120,7 @@ func (u *Unsynced) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 func (u *Unsynced) GetCached(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 	u.cached.Lock()
 	defer u.cached.Unlock()
+	u.served.Store(true)
 	return u.get(ctx, cachedReader{u.db, u.db.records}, keys)
 }
 

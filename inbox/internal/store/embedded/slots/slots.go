@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store/direct"
 	"lanternpost/inbox/internal/store/reread"
 )
 
@@ -29,6 +30,9 @@ type Slot uint32
 // File is safe for concurrent use.
 type File struct {
 	file vfs.File
+	// uncached is the same file. Writes take turns, since a cached one could bring back what a direct one has replaced.
+	uncached vfs.File
+	writing  sync.Mutex
 
 	mu     sync.Mutex
 	held   set
@@ -51,11 +55,15 @@ func Open(files vfs.FS, path string) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &File{file: file, end: Slot((info.Size() + Size - 1) / Size)}, nil
+	uncached, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &File{file: file, uncached: uncached, end: Slot((info.Size() + Size - 1) / Size)}, nil
 }
 
 // Close does not sync.
-func (f *File) Close() error { return f.file.Close() }
+func (f *File) Close() error { return errors.Join(f.file.Close(), f.uncached.Close()) }
 
 // Lengthen adds zeros to a file that is shorter than size.
 func (f *File) Lengthen(size int64) error {
@@ -122,12 +130,33 @@ func (f *File) release(slots []Slot) {
 }
 
 // Add writes whole slots of content, and holds them.
-func (f *File) Add(content []byte) ([]Slot, error) {
+func (f *File) Add(content []byte) ([]Slot, error) { return f.add(content, f.writeCached) }
+
+// AddUncached is Add, for several contents that will not be read soon.
+func (f *File) AddUncached(contents [][]byte) ([]Slot, error) {
+	size := 0
+	for _, content := range contents {
+		size += len(content)
+	}
+	joined := direct.Borrow(size)
+	defer direct.Return(joined)
+	for _, content := range contents {
+		joined = append(joined, content...)
+	}
+	return f.add(joined, func(part []byte, offset int64) error { return direct.WriteAt(f.uncached, part, offset) })
+}
+
+func (f *File) writeCached(part []byte, offset int64) error {
+	_, err := f.file.WriteAt(part, offset)
+	return err
+}
+
+func (f *File) add(content []byte, write func([]byte, int64) error) ([]Slot, error) {
 	slots := f.take(len(content)/Size, math.MaxUint32)
 	if slots == nil {
 		return nil, fmt.Errorf("the file has no more slots: %w", syscall.ENOSPC)
 	}
-	return f.fill(slots, content)
+	return f.fill(slots, content, write)
 }
 
 // CopyBefore is Add, for what some slots hold. It returns none if there is no room before the limit.
@@ -135,14 +164,16 @@ func (f *File) CopyBefore(limit Slot, from []Slot, buffer []byte) ([]Slot, error
 	if err := f.Read(from, buffer); err != nil {
 		return nil, err
 	}
-	return f.fill(f.take(len(from), limit), buffer)
+	return f.fill(f.take(len(from), limit), buffer, f.writeCached)
 }
 
 // fill releases the slots if it fails.
-func (f *File) fill(slots []Slot, content []byte) ([]Slot, error) {
+func (f *File) fill(slots []Slot, content []byte, write func([]byte, int64) error) ([]Slot, error) {
+	f.writing.Lock()
+	defer f.writing.Unlock()
 	defer f.writes.Add(1)
 	for offset, part := range runs(slots, content) {
-		if _, err := f.file.WriteAt(part, offset); err != nil {
+		if err := write(part, offset); err != nil {
 			f.Release(slots)
 			return nil, err
 		}
@@ -207,7 +238,7 @@ func (f *File) Erase() error {
 		if zeros == nil {
 			zeros = make([]byte, step*Size)
 		}
-		if _, err := f.fill(stale, zeros); err != nil {
+		if _, err := f.fill(stale, zeros, f.writeCached); err != nil {
 			return err
 		}
 		f.releaseBlank(stale)
