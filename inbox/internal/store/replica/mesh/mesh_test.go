@@ -63,7 +63,7 @@ func TestMessagesArriveInOrderAndAgainAfterARestart(t *testing.T) {
 		var sent [][]byte
 		for _, size := range []int{1, chunkBytes, chunkBytes + 1, 2 * chunkBytes, 5, MaxMessage} {
 			sent = append(sent, testkit.Random(size))
-			sender.Send(1, Channel{Number: 7}, sent[len(sent)-1])
+			sender.Send(1, Channel{Number: 7}, sent[len(sent)-1][:size/3], sent[len(sent)-1][size/3:]...)
 		}
 		for _, want := range sent {
 			select {
