@@ -104,3 +104,14 @@ func isLate(group []*operation) bool {
 	}
 	return late >= lateCount
 }
+
+// chatWaitingSince leaves out files, which wait by design.
+func chatWaitingSince(group []*operation) time.Time {
+	since := time.Now()
+	for _, op := range group {
+		if (op.bytes <= bulkSize || op.chat) && !op.queued.IsZero() && op.queued.Before(since) {
+			since = op.queued
+		}
+	}
+	return since
+}

@@ -205,7 +205,7 @@ func (l *lane) attempt(group []*operation, p *pipeline) (upgrading bool, _ error
 	if err != nil {
 		return false, err
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, commitTimeout)
+	ctx, cancel := context.WithTimeout(kv.WithWaitingSince(l.ctx, chatWaitingSince(group)), commitTimeout)
 	defer cancel()
 	var t *txn
 	l.mu.Lock()

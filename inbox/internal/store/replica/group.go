@@ -33,13 +33,14 @@ type Group struct {
 	number int
 	logger *slog.Logger
 
-	ticks  chan struct{}
-	events *queue[func()]
-	jobs   *queue[core.Job]
-	unread [mesh.MaxMachines]atomic.Int64 // by machine
-	view   atomic.Pointer[view]
-	status atomic.Pointer[sighting]
-	trying atomic.Bool
+	ticks   chan struct{}
+	events  *queue[func()]
+	jobs    *queue[core.Job]
+	unread  [mesh.MaxMachines]atomic.Int64 // by machine
+	view    atomic.Pointer[view]
+	status  atomic.Pointer[sighting]
+	trying  atomic.Bool
+	backlog backlog
 
 	turn     chan struct{} // holds a token from the start of a transaction until its fate is known
 	lastTerm uint64        // of the last transaction that succeeded; the token guards it
@@ -135,6 +136,7 @@ func (g *Group) run() {
 			g.handleEvents() // a heartbeat that waits is not a silence
 			g.replica.Missed(max(0, int(time.Since(tickedAt)/core.Tick)-1))
 			tickedAt = time.Now()
+			g.replica.NoteBacklog(g.backlog.exists(tickedAt), g.host.backlogged.Load())
 			g.replica.Tick()
 			g.replica.Flush()
 			g.tendHalted()

@@ -99,6 +99,7 @@ type Host struct {
 	places   [mesh.MaxMachines]atomic.Pointer[string]
 	usage    atomic.Pointer[vfs.DiskUsage]
 
+	backlogged atomic.Bool // one of its groups is
 	leaving    atomic.Bool
 	handedOver sync.Once
 	keptRoll   atomic.Pointer[[]uint64]
@@ -207,7 +208,9 @@ func (h *Host) tick(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for _, g := range h.opened() {
+		groups := h.opened()
+		h.noteBacklogs(groups)
+		for _, g := range groups {
 			select {
 			case g.ticks <- struct{}{}:
 			default:

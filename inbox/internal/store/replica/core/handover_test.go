@@ -161,3 +161,23 @@ func TestALeaderStaysIfAllAreSlowOrOnlyAFollowerIs(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogMovesALeadOnlyToAMachineWithoutOne(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, a, b *machine) {
+		s.load(200 * time.Millisecond)
+		withBacklogs := func(d time.Duration, machines ...*machine) {
+			for until := s.now + d; s.now < until; s.pass(Tick) {
+				for _, m := range machines {
+					m.replica.NoteBacklog(m == leader, true)
+				}
+			}
+		}
+		view := leader.shown
+		withBacklogs(time.Second, a, b)
+		withBacklogs(time.Minute, leader, a, b)
+		s.expect(leader.shown == view, "the lead has moved among machines that all have a backlog")
+		withBacklogs(10*time.Second, leader, a)
+		s.expect(s.leader() == b, "the machine without one does not lead")
+	})
+}

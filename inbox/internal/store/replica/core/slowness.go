@@ -6,7 +6,8 @@ import (
 )
 
 // A replica is slow if each of its peers waits much longer for it than for the other. That takes no knowledge of the
-// cause, and a load that all three share makes none slow. journal/slow-machines.md has the reasons.
+// cause, and a load that all three share makes none slow. A leader is also slow while its calls have a backlog. No replica
+// of such a machine takes a lead, so none moves while all have one. journal/slow-machines.md has the reasons.
 
 const (
 	// A peer lags if it was late in so many more of the last 64 ticks, as when its round trips take 100 ms longer.
@@ -37,6 +38,7 @@ type stopwatch struct {
 type slowness struct {
 	slowFor, nextTry int // these count missed ticks too
 	restUntil, rests int
+	backlog          bool
 	missed           uint64               // a bit for each tick, which is set if that was left out
 	stalls           [2 * reportTicks]int // the state's, at the last ticks
 }
@@ -45,6 +47,13 @@ type slowness struct {
 func (r *Replica) Missed(ticks int) {
 	if r.missed = ^(^r.missed << ticks); r.slowFor > 0 {
 		r.slowFor += ticks
+	}
+}
+
+// NoteBacklog is told before a Tick whether calls wait long for this replica, and for any on its machine.
+func (r *Replica) NoteBacklog(own, machines bool) {
+	if r.backlog = own; machines {
+		r.restUntil = max(r.restUntil, r.now+steadyTicks)
 	}
 }
 
@@ -75,7 +84,7 @@ func (r *Replica) tickSlowness() {
 			p.late |= 1
 		}
 	}
-	if r.peers[0].told.Lags && r.peers[1].told.Lags {
+	if r.peers[0].told.Lags && r.peers[1].told.Lags || r.backlog && r.leads() {
 		r.slowFor, r.restUntil = r.slowFor+1, max(r.restUntil, r.now+steadyTicks)
 	} else if r.slowFor, r.nextTry = 0, 0; r.now-r.restUntil > forgiveTicks {
 		r.rests = 0
