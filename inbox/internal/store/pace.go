@@ -11,7 +11,9 @@ const (
 	paceWindow = 100 * time.Millisecond
 	// A machine is busy once sources make busyOperations in a window. Its beat then doubles as they do.
 	busyOperations            = 100
-	shortestBeat, longestBeat = 10 * time.Millisecond, 20 * time.Millisecond
+	shortestBeat, longestBeat = 10 * time.Millisecond, 40 * time.Millisecond
+	// A machine with up to fewReplicas makes few enough syncs with half the longest.
+	fewReplicas = 12
 )
 
 // pace is shared by the shards that a machine leads.
@@ -31,7 +33,7 @@ func (p *pace) beatAfter(group []*operation, now time.Duration) (beat time.Durat
 		p.window, p.operations = window, [2]int{}
 	}
 	for _, op := range group {
-		if op.fromSource && op.bytes <= bulkSize {
+		if op.fromSource {
 			p.operations[0]++
 		}
 	}
@@ -45,6 +47,9 @@ func (p *pace) beatAfter(group []*operation, now time.Duration) (beat time.Durat
 func (r *replicas) rest(group []*operation, took time.Duration) time.Duration {
 	now := time.Since(r.began)
 	beat := r.pace.beatAfter(group, now)
+	if beat == longestBeat && r.Held() <= fewReplicas {
+		beat /= 2
+	}
 	if len(group) > 2 {
 		beat = max(beat, r.Router.Pace()) // answers leave no more often
 	}

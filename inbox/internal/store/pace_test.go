@@ -7,12 +7,12 @@ import (
 )
 
 func TestOnlyAMachineThatSourcesKeepBusyHasABeat(t *testing.T) {
-	chat, file, service := &operation{fromSource: true}, &operation{fromSource: true, bytes: 2 * bulkSize}, &operation{}
+	chat, service := &operation{fromSource: true}, &operation{}
 	for _, c := range []struct {
 		op        *operation
 		perSecond int
 		want      time.Duration
-	}{{chat, 500, 0}, {chat, 1500, shortestBeat}, {chat, 50_000, longestBeat}, {file, 50_000, 0}, {service, 50_000, 0}} {
+	}{{chat, 500, 0}, {chat, 1500, shortestBeat}, {chat, 50_000, longestBeat}, {service, 50_000, 0}} {
 		var p pace
 		group, now := slices.Repeat([]*operation{c.op}, c.perSecond/100), time.Duration(0)
 		for ; now < time.Second; now += 10 * time.Millisecond {
