@@ -13,7 +13,8 @@ const heldRowCost = 96
 
 // heldRows are writes that Pebble has yet to see. A nil value is a deletion. A nil heldRows is empty.
 type heldRows struct {
-	values map[string]*[]byte
+	places map[string]int // in values
+	values [][]byte
 	tables [256]heldKeys // by their first byte
 	bytes  int           // of all the writes, since one row can keep a whole entry in memory
 }
@@ -21,23 +22,28 @@ type heldRows struct {
 // heldKeys are put in order only when that is needed, which on a follower is once.
 type heldKeys struct{ sorted, added []string }
 
+// newHeldRows has room for so many.
+func newHeldRows(count int) *heldRows {
+	return &heldRows{places: make(map[string]int, count), values: make([][]byte, 0, count)}
+}
+
 func (h *heldRows) add(writes []kv.Pair) {
 	for _, pair := range writes {
 		h.bytes += len(pair.Key) + len(pair.Value) + heldRowCost
-		if value := h.values[string(pair.Key)]; value != nil {
-			*value = pair.Value
+		if place, held := h.places[string(pair.Key)]; held {
+			h.values[place] = pair.Value
 			continue
 		}
 		key, table := string(pair.Key), &h.tables[pair.Key[0]]
-		h.values[key], table.added = new(pair.Value), append(table.added, key)
+		h.places[key], h.values, table.added = len(h.values), append(h.values, pair.Value), append(table.added, key)
 	}
 }
 
 func (h *heldRows) find(key []byte) (_ []byte, held bool) {
 	if h == nil {
 		return nil, false
-	} else if value := h.values[string(key)]; value != nil {
-		return *value, true
+	} else if place, held := h.places[string(key)]; held {
+		return h.values[place], true
 	}
 	return nil, false
 }
@@ -67,7 +73,7 @@ func (h *heldRows) within(from, to []byte) (rows []kv.Pair) {
 			if to != nil && strings.Compare(key, string(to)) >= 0 {
 				break
 			}
-			rows = append(rows, kv.Pair{Key: []byte(key), Value: *h.values[key]})
+			rows = append(rows, kv.Pair{Key: []byte(key), Value: h.values[h.places[key]]})
 		}
 	}
 	return rows

@@ -45,6 +45,7 @@ type Unsynced struct {
 	mu            sync.Mutex
 	held, leaving *heldRows // the second are on their way to Pebble
 	settlings     int
+	lastCount     int   // of the rows in one
 	broken        error // why they did not get there
 }
 
@@ -68,7 +69,7 @@ func (u *Unsynced) Apply(writes []kv.Pair) error {
 	u.cached.Lock()
 	u.mu.Lock()
 	if u.held == nil {
-		u.held = &heldRows{values: map[string]*[]byte{}}
+		u.held = newHeldRows(u.lastCount)
 	}
 	u.held.add(writes)
 	mayHold := u.held.bytes < u.mostHeld && u.broken == nil
@@ -92,6 +93,7 @@ func (u *Unsynced) settle() error {
 	}
 	u.held, u.leaving, u.settlings = nil, u.held, u.settlings+1
 	rows := u.leaving.within(nil, nil)
+	u.lastCount = len(rows)
 	u.mu.Unlock()
 	err := u.write(rows)
 	if u.mu.Lock(); err == nil {

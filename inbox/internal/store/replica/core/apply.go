@@ -67,7 +67,11 @@ func (r *Replica) apply(entries []*pb.Entry) {
 			r.halt(fmt.Errorf("entry %d is unreadable, or of a later release: %w", entry.GetIndex(), err))
 			return
 		}
-		writes, r.unreported = append(writes, more...), r.unreported+overhead+len(entry.Data)
+		if r.unreported += overhead + len(entry.Data); len(writes) == 0 {
+			writes = more
+		} else {
+			writes = append(writes, more...)
+		}
 	}
 	if mark.Erase > r.handed.Erase || r.unreported > r.limits.Cut/8 { // the peers' cuts wait for this
 		r.sendReports()

@@ -62,6 +62,8 @@ func appendWrites(b []byte, writes []kv.Pair) []byte {
 
 // parseWrites returns pairs that share b's memory.
 func parseWrites(b []byte) (writes []kv.Pair, _ error) {
+	const usualBytes = 256
+	writes = make([]kv.Pair, 0, min(len(b)/usualBytes, 1024))
 	for len(b) > 0 {
 		keySize, n := binary.Uvarint(b)
 		valueSize, m := binary.Uvarint(b[max(n, 0):])
