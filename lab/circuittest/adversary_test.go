@@ -18,6 +18,7 @@ import (
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/udp"
 	"lanternpost/lab/memnet"
 	"lanternpost/lab/netem"
 )
@@ -35,6 +36,9 @@ func drawMoment(rng *rand.Rand) time.Duration {
 	return time.Duration(moments[rng.IntN(len(moments))] * (0.9 + 0.2*rng.Float64()) * float64(time.Millisecond))
 }
 
+// ruleActions is a multiple of the number of things that each role can do.
+const ruleActions = 840
+
 // rule is one part of a policy: what to do to which traffic, and when. Each role reads it in its own way.
 type rule struct {
 	Action, Kind int
@@ -46,7 +50,7 @@ type rule struct {
 }
 
 func drawRule(rng *rand.Rand) rule {
-	r := rule{Action: rng.IntN(840), Kind: rng.IntN(6), Forward: rng.IntN(2) == 0, For: time.Hour, Odds: 1, Time: drawMoment(rng)}
+	r := rule{Action: rng.IntN(ruleActions), Kind: rng.IntN(6), Forward: rng.IntN(2) == 0, For: time.Hour, Odds: 1, Time: drawMoment(rng)}
 	if rng.IntN(2) == 0 {
 		r.From = drawMoment(rng)
 	}
@@ -67,6 +71,42 @@ func (r rule) holds(age time.Duration) bool {
 }
 
 type policy []rule
+
+// feignsFull says whether the adversary also claims all the time to be short of CPU, which makes others more patient.
+func (p policy) feignsFull() bool { return p[0].Action >= ruleActions/2 }
+
+// feignFull has the entry say so to its clients and middles, until stop is called.
+func (e *playedEntry) feignFull() (stop func()) {
+	done := make(chan struct{})
+	go func() {
+		for {
+			e.do(func() {
+				for _, circuit := range e.circuits {
+					for _, end := range append(circuit.legs[:], circuit.client) {
+						e.sendTo(linkEnd{link: end.link}, cell.Shedding)
+					}
+				}
+			})
+			select {
+			case <-time.After(3 * time.Second):
+			case <-done:
+				return
+			}
+		}
+	}()
+	return func() { close(done) }
+}
+
+// lateSeeming makes a relay believe that its packets have lain unread, so that it says that it sheds.
+type lateSeeming struct{ udp.Socket }
+
+func (s lateSeeming) Read(batch []udp.Datagram) (int, error) {
+	n, err := s.Socket.Read(batch)
+	for i := range n {
+		batch[i].Arrived = time.Now().Add(-100 * time.Millisecond)
+	}
+	return n, err
+}
 
 // search plays fresh policies and variations of the most harmful so far, and returns that one.
 // harm guides it towards policies that come near to breaking a promise.
@@ -206,7 +246,9 @@ func settle(s *source) {
 func searchForEntryPolicy(t *testing.T) policy {
 	return search(t, func(t *testing.T, p policy) (harm float64) {
 		Simulate(t, withManyEntries(), func(t *testing.T, n *Network) {
-			n.playEntry(n.Nodes[0], p.atEntry())
+			if entry := n.playEntry(n.Nodes[0], p.atEntry()); p.feignsFull() {
+				defer entry.feignFull()()
+			}
 			s := n.newSource(t, n.hostInboxBehind(func(conn net.Conn) net.Conn { return conn }))
 			defer settle(s)
 			time.Sleep(time.Millisecond)
@@ -233,6 +275,9 @@ func TestASearchingExitHoldsNoMessageForLong(t *testing.T) {
 	search(t, func(t *testing.T, p policy) (harm float64) {
 		specs := withManyEntries()
 		specs[0].Absent, specs[0].Mbit, specs[1].Mbit = false, 20, 2_000_000
+		if p.feignsFull() {
+			specs[1].Wrap = func(s udp.Socket) udp.Socket { return lateSeeming{s} }
+		}
 		Simulate(t, specs, func(t *testing.T, n *Network) {
 			exit, began := n.Nodes[1].Listed, time.Now()
 			var victim atomic.Pointer[source]
