@@ -103,7 +103,7 @@ func retry[T any](ctx context.Context, call func() (T, error)) (T, error) {
 // shardCaller makes one shard's calls through the API. It repeats those that fail, and gathers replies into batches.
 type shardCaller struct {
 	remote *inbox.Remote
-	posts  chan post
+	posts  chan []post
 }
 
 type post struct {
@@ -112,7 +112,7 @@ type post struct {
 }
 
 func newShardCaller(ctx context.Context, remote *inbox.Remote) shardCaller {
-	c := shardCaller{remote, make(chan post)}
+	c := shardCaller{remote, make(chan []post)}
 	for range batchesAtOnce {
 		go func() {
 			for {
@@ -132,29 +132,37 @@ func (c shardCaller) Next(ctx context.Context, consumer string, step inbox.Step)
 	return retry(ctx, func() ([]inbox.Message, error) { return c.remote.Next(ctx, consumer, step) })
 }
 
-func (c shardCaller) Post(ctx context.Context, reply inbox.Outgoing) (inbox.Ref, error) {
-	p := post{reply, make(chan inbox.Sent, 1)}
-	select {
-	case c.posts <- p:
-		sent := <-p.sent
-		return sent.Ref, sent.Err
-	case <-ctx.Done():
-		return inbox.Ref{}, ctx.Err()
+func (c shardCaller) ReplyAll(ctx context.Context, replies []inbox.Outgoing) (results []inbox.Sent, _ error) {
+	var posts []post
+	for _, reply := range replies {
+		posts = append(posts, post{reply, make(chan inbox.Sent, 1)})
 	}
+	select {
+	case c.posts <- slices.Clone(posts):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	for _, p := range posts {
+		results = append(results, <-p.sent)
+	}
+	return results, nil
 }
 
 // gather adds the posts that are waiting.
-func (c shardCaller) gather(first post) []post {
-	batch := []post{first}
-	for bytes := len(first.reply.Body); len(batch) < inbox.MaxPage && bytes < batchBytes; {
-		select {
-		case p := <-c.posts:
+func (c shardCaller) gather(more []post) (batch []post) {
+	for bytes := 0; ; {
+		for _, p := range more {
 			batch, bytes = append(batch, p), bytes+len(p.reply.Body)
+		}
+		if len(batch) > inbox.MaxPage-mostAnswers || bytes >= batchBytes {
+			return batch
+		}
+		select {
+		case more = <-c.posts:
 		default:
 			return batch
 		}
 	}
-	return batch
 }
 
 func (c shardCaller) postAll(ctx context.Context, batch []post) {

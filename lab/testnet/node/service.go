@@ -17,11 +17,13 @@ import (
 	"lanternpost/internal/testkit/inboxtest"
 	"lanternpost/lab/history"
 	"lanternpost/lab/journal"
+	"lanternpost/lab/scenario"
 	"lanternpost/lab/traffic"
 	"lanternpost/lab/traffic/messages"
 )
 
 const (
+	mostAnswers    = 128 // of one stream in one call
 	maxReplying    = 8192
 	deleteInterval = 10 * time.Second
 	loneConsumer   = "service"
@@ -69,7 +71,7 @@ func (n *node) runInbox(ctx context.Context) error {
 // served is what a service needs of its inbox.
 type served interface {
 	Next(context.Context, string, inbox.Step) ([]inbox.Message, error)
-	Post(context.Context, inbox.Outgoing) (inbox.Ref, error)
+	ReplyAll(context.Context, []inbox.Outgoing) ([]inbox.Sent, error)
 }
 
 // service reads an inbox as a messaging service would: as a consumer, which skips what its journal
@@ -85,7 +87,7 @@ type service struct {
 	tasks    *errgroup.Group
 
 	// The reading goroutine's.
-	replying map[inbox.StreamID]chan struct{} // closed when the stream's latest reply is saved
+	replying map[inbox.StreamID]*answers // each stream's latest
 	round    *round
 }
 
@@ -97,7 +99,7 @@ type round struct {
 }
 
 func (n *node) newService(in served, consumer string, shard int) *service {
-	return &service{node: n, inbox: in, consumer: consumer, shard: shard, before: messages.NewReadings(), replying: map[inbox.StreamID]chan struct{}{}}
+	return &service{node: n, inbox: in, consumer: consumer, shard: shard, before: messages.NewReadings(), replying: map[inbox.StreamID]*answers{}}
 }
 
 func (s *service) recall(ctx context.Context, in *inbox.Inbox) (err error) {
@@ -177,31 +179,71 @@ func (s *service) take(ctx context.Context, m inbox.Message) {
 	}
 }
 
-// reply saves replies side by side, but one stream's in order.
+// answers are replies to one stream that are saved together.
+type answers struct {
+	round *round // or nil, if the reply is held back
+	saved chan struct{}
+
+	mu     sync.Mutex
+	frames []messages.Frame // nil once they are being saved
+}
+
+func (a *answers) join(r *round, f messages.Frame) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.round != r || f.ReplyAt > 0 || f.ReplyBytes > scenario.SmallLimit || a.frames == nil || len(a.frames) == mostAnswers {
+		return false
+	}
+	a.frames = append(a.frames, f)
+	return true
+}
+
+func (a *answers) take() (frames []messages.Frame) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	frames, a.frames = a.frames, nil
+	return frames
+}
+
+// reply saves replies side by side, but one stream's in order. Those that wait for an earlier
+// one share the next commit, or a busy stream would get only one for each of the inbox's beats.
 func (s *service) reply(ctx context.Context, to inbox.StreamID, f messages.Frame) {
-	previous, done, replies := s.replying[to], make(chan struct{}), &s.round.replies
-	if s.replying[to] = done; f.ReplyAt > 0 {
-		replies = new(sync.WaitGroup)
+	previous, replies := s.replying[to], &s.round.replies
+	if previous != nil && previous.join(s.round, f) {
+		return
+	}
+	next := &answers{round: s.round, saved: make(chan struct{}), frames: []messages.Frame{f}}
+	if s.replying[to] = next; f.ReplyAt > 0 {
+		next.round, replies = nil, new(sync.WaitGroup)
 	}
 	replies.Add(1)
 	s.tasks.Go(func() error {
 		defer replies.Done()
-		defer close(done)
+		defer close(next.saved)
 		if previous != nil {
-			<-previous
+			<-previous.saved
 		}
 		if f.ReplyAt > 0 && !traffic.Sleep(s.finish, time.Until(s.zero().Add(f.ReplyAt))) {
 			return nil
 		}
-		began := time.Now()
-		_, err := s.inbox.Post(ctx, inbox.Outgoing{Stream: to, Body: f.Answer(time.Since(s.zero())), Key: strconv.Itoa(int(f.Number)), Erase: !s.KeepAll})
-		if err != nil && !errors.Is(err, inbox.ErrConflict) { // an earlier life's answer holds another time
-			return err
+		return s.post(ctx, to, next.take())
+	})
+}
+
+func (s *service) post(ctx context.Context, to inbox.StreamID, frames []messages.Frame) error {
+	began, replies := time.Now(), make([]inbox.Outgoing, len(frames))
+	for i, f := range frames {
+		replies[i] = inbox.Outgoing{Stream: to, Body: f.Answer(time.Since(s.zero())), Key: strconv.Itoa(int(f.Number)), Erase: !s.KeepAll}
+	}
+	results, err := s.inbox.ReplyAll(ctx, replies)
+	for i, result := range results {
+		if result.Err != nil && !errors.Is(result.Err, inbox.ErrConflict) { // an earlier life's answer holds another time
+			return result.Err
 		}
 		s.commits.Add(time.Since(began))
-		s.journal.Add(journal.Event{Kind: journal.Posted, Tag: f.Tag})
-		return nil
-	})
+		s.journal.Add(journal.Event{Kind: journal.Posted, Tag: frames[i].Tag})
+	}
+	return err
 }
 
 // deleteRound frees the disk of what is read and answered, so that a long run fits on it. It leaves the last message to the next round.
