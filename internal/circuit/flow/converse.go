@@ -21,18 +21,39 @@ func (s *Stream) firstHopIsShort() bool { return s.FirstHop != nil && s.FirstHop
 // of itself and the middles. The exit is told nothing of the entry, which it might recognise by that.
 func (s *Stream) waitsForCPU() bool { return s.send.peer.short || s.firstHopIsShort() }
 
-// AnswersConversation reports whether an exit that sheds, or whose middle does, is answering a busy conversation.
-// It cannot see messages, so it goes by the client having sent more chat than it has been answered with.
-func (s *Stream) AnswersConversation() bool {
-	return s.Answers && s.recv.talked >= 2*transferRun && s.firstHopSheds()
+// answersTalk reports whether an exit is answering a busy conversation. It cannot
+// see messages, so it goes by the client having sent more chat than it has been answered with.
+func (s *Stream) answersTalk() bool { return s.Answers && s.recv.talked >= 2*transferRun }
+
+// AnswersConversation reports whether an exit does so while it or a middle sheds.
+func (s *Stream) AnswersConversation() bool { return s.answersTalk() && s.firstHopSheds() }
+
+// talks reports whether the stream is a conversation behind a node that sheds. Its backlog would starve as bulk, so it waits for its rate instead.
+func (s *Stream) talks(now clock.Time) bool {
+	return s.Converses && s.Thrifty(now) || s.AnswersConversation()
 }
 
-// staysChat reports whether a write that looks like bulk is a conversation's backlog, and if so counts it.
-func (s *Stream) staysChat(now clock.Time, n int) bool {
-	if s.Converses && s.Thrifty(now) || s.AnswersConversation() {
-		return s.send.talk.Allow(now, pace.TalkRate, pace.TalkRate, n)
+// talkAt returns when the next cell of chat may leave, or zero.
+func (s *Stream) talkAt(now clock.Time) clock.Time {
+	const train = 8 * MaxSegment
+	snd := &s.send
+	if snd.unsent() == 0 || !s.talks(now) || snd.talk.Refill(now, pace.TalkRate, pace.TalkRate) > 0 {
+		return 0
 	}
-	return s.Converses && s.waitsForCPU() && s.send.talk.Allow(now, busyRate, catchUp, n)
+	return clock.Lazy(snd.talk.Reaches(train, pace.TalkRate))
+}
+
+// staysChat reports whether a write that looks like bulk is a conversation's backlog. An exit is
+// not told if the entry or the client sheds, so it leaves it to the relays to take its answers for bulk.
+func (s *Stream) staysChat(now clock.Time, n int) bool {
+	switch talk := &s.send.talk; {
+	case s.talks(now):
+		return true
+	case s.answersTalk():
+		return talk.Allow(now, pace.TalkRate, pace.TalkRate, n)
+	default:
+		return s.Converses && s.waitsForCPU() && talk.Allow(now, busyRate, catchUp, n)
+	}
 }
 
 // admits reports whether the window has room for the first unsent cell.
@@ -46,5 +67,5 @@ func (s *Stream) admits(now clock.Time) bool {
 	case s.Thrifty(now):
 		return flying < thriftyWindow || !bulk && flying < pace.TalkRate/MaxSegment
 	}
-	return !bulk && flying < talkWindow && s.waitsForCPU()
+	return !bulk && flying < talkWindow && (s.waitsForCPU() || s.answersTalk() && now >= s.memory.CrowdedUntil)
 }

@@ -165,7 +165,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 		for !snd.segments.At(i).lost {
 			i++
 		}
-	} else if snd.unsent() == 0 || snd.credit() <= 0 || now < s.flushAt(now) || !s.admits(now) {
+	} else if snd.unsent() == 0 || snd.credit() <= 0 || now < max(s.flushAt(now), s.talkAt(now)) || !s.admits(now) {
 		return nil, false
 	}
 	// The cell that holds up all others goes at once, on the best leg.
@@ -181,6 +181,9 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 	} else {
 		snd.sent++
 		snd.window.used++
+		if !seg.bulk && s.talks(now) {
+			snd.talk.Take(seg.data.Len())
+		}
 		s.memory.fresh++
 	}
 	seg.repeated, seg.lost, seg.sentAt, seg.tries = seg.lost, false, now, min(seg.tries, 254)+1

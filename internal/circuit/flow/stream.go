@@ -245,7 +245,7 @@ func (s *Stream) Deadline(now clock.Time) clock.Time {
 		return s.timeoutAt()
 	}
 	due := min(s.recv.ackBy, s.timeoutAt(), s.testAt())
-	if flush := s.flushAt(now); flush > now {
+	if flush := max(s.flushAt(now), s.talkAt(now)); flush > now {
 		due = min(due, flush)
 	}
 	if s.ping {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/transport/pace"
 )
 
 type sheddingHop struct{}
@@ -80,7 +81,7 @@ func TestABusyConversationStaysChatBothWaysBehindAnExitThatSheds(t *testing.T) {
 		p.from.Read(p.now, make([]byte, 4*transferRun))
 	}
 	within(t, "the client's cells that went as bulk", sendings(p.sent).count(func(s sending) bool { return s.bulk }), 0, 0)
-	for range 40 {
+	for range 80 {
 		p.to.Write(p.now, make([]byte, transferRun))
 		p.run(100 * ms)
 		p.from.Read(p.now, make([]byte, 4*transferRun))
@@ -95,4 +96,18 @@ func TestATransferBehindASheddingNodeKeepsATrainInFlight(t *testing.T) {
 	p.from.FirstHop, p.cellTime, p.unwritten = sheddingHop{}, 30*ms, 1<<20
 	p.run(20 * time.Second)
 	within(t, "the cells in flight", p.from.InFlight(), thriftyWindow, 2*thriftyWindow)
+}
+
+func TestAConversationsBacklogBehindASheddingNodeWaitsAsChat(t *testing.T) {
+	p := newPath()
+	p.from.Converses, p.from.FirstHop, p.unwritten = true, sheddingHop{}, 1<<20
+	sent := p.run(4 * time.Second)
+	within(t, "the cells that went as bulk", sent.count(func(s sending) bool { return s.bulk }), 0, 0)
+	within(t, "the bytes that arrived", p.arrived()*MaxSegment, 4*pace.TalkRate, 5*pace.TalkRate)
+	for p.from.Next(p.now, true) != nil {
+		continue
+	}
+	if due := p.from.Deadline(p.now); due > p.now+100*ms {
+		t.Errorf("it next looks in %v", due-p.now)
+	}
 }
