@@ -170,9 +170,8 @@ func newUnfinished(path string) string { return Hidden(path, rand.Text()[:10]+un
 // removeUnfinished removes what crashes left of earlier writes, which may hold a key
 // that was since erased. It spares a write that may be in progress.
 func removeUnfinished(path string) {
-	leftovers, _ := hiddenFiles(path, unfinished) // Erase fails for any that stay
-	for _, leftover := range leftovers {
-		if info, err := os.Stat(leftover); err == nil && time.Since(info.ModTime()) > time.Minute && SyncDir(filepath.Dir(path)) == nil {
+	for _, leftover := range hiddenAmong(unfinishedIn(filepath.Dir(path)), path, unfinished) { // Erase fails for any that stay
+		if info, err := os.Stat(leftover); err == nil && time.Since(info.ModTime()) > longestWrite && SyncDir(filepath.Dir(path)) == nil {
 			_ = wipeLeftover(leftover, path)
 		}
 	}

@@ -36,20 +36,28 @@ func hiddenPrefixes(path string) []string {
 }
 
 // hiddenFiles lists those whose ending is one word and suffix.
-func hiddenFiles(path, suffix string) (paths []string, _ error) {
-	folder, err := os.Open(filepath.Dir(path))
+func hiddenFiles(path, suffix string) ([]string, error) {
+	names, err := namesIn(filepath.Dir(path))
+	return hiddenAmong(names, path, suffix), err
+}
+
+func namesIn(dir string) ([]string, error) {
+	folder, err := os.Open(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer folder.Close()
-	names, err := folder.Readdirnames(0)
+	return folder.Readdirnames(0)
+}
+
+func hiddenAmong(names []string, path, suffix string) (paths []string) {
 	prefixes := hiddenPrefixes(path)
 	for _, name := range names {
 		if prefix, _ := splitHidden(name, suffix); strings.HasSuffix(name, suffix) && slices.Contains(prefixes, prefix) {
 			paths = append(paths, filepath.Join(filepath.Dir(path), name))
 		}
 	}
-	return paths, err
+	return paths
 }
 
 func splitHidden(name, suffix string) (prefix, word string) {
