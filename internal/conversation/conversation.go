@@ -7,8 +7,6 @@ import (
 	"encoding/hex"
 	"errors"
 
-	"filippo.io/age"
-
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 )
@@ -20,7 +18,7 @@ type Conversation struct {
 	ownerSecret message.Secret
 	// Reporters, unless it is nil, are those for whom all is sealed. replyKey then opens the replies.
 	Reporters seal.Cards
-	replyKey  *age.X25519Identity
+	replyKey  *seal.ReplyKey
 	// formerReporters has the cards that it has given up, oldest first.
 	formerReporters seal.Cards
 	// items has the texts and files that the inbox is known to have had, and handled the replies that the source has had.

@@ -115,7 +115,7 @@ func (p *packer) writeCopy(note config.Note, text []byte, files []Enclosure) (ke
 	}
 	return identity.String(), note.Fill(func(disk io.Writer) error {
 		lenient := &lenientWriter{to: disk} // the letter may turn out to need no copy
-		err := encrypt(lenient, identity, func(to io.Writer) error {
+		err := encrypt(lenient, identity.Recipient(), func(to io.Writer) error {
 			p.archive = zip.NewWriter(to)
 			return cmp.Or(p.pack(text, files), p.archive.Close())
 		})
@@ -195,7 +195,7 @@ func (f *File) digestFirst(file Enclosure, use func(_ Enclosure, digest []byte) 
 	}
 	defer release()
 	defer func() { err = errors.Join(err, note.Remove()) }()
-	if err := note.Fill(func(disk io.Writer) error { return encrypt(disk, key, readInto) }); err != nil {
+	if err := note.Fill(func(disk io.Writer) error { return encrypt(disk, key.Recipient(), readInto) }); err != nil {
 		return err
 	}
 	kept, err := note.Open()
@@ -261,7 +261,7 @@ type letterCopy struct {
 	sealing     string
 }
 
-func decrypt(file *os.File, key *age.X25519Identity) (*io.SectionReader, error) {
+func decrypt(file *os.File, key age.Identity) (*io.SectionReader, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err

@@ -125,8 +125,8 @@ func (u untilDone) Write(p []byte) (int, error) {
 	return u.to.Write(p)
 }
 
-func encrypt(disk io.Writer, key *age.X25519Identity, write func(io.Writer) error) error {
-	sealed, err := age.Encrypt(disk, key.Recipient())
+func encrypt(disk io.Writer, key age.Recipient, write func(io.Writer) error) error {
+	sealed, err := age.Encrypt(disk, key)
 	if err != nil {
 		return err
 	}

@@ -12,9 +12,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"filippo.io/age"
-
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 )
@@ -71,9 +70,9 @@ func CreateFor(reporters seal.Cards, path string, state message.State, key *Key,
 		rand.Read(f.ownerSecret[:])
 	}
 	if f.Reporters = reporters; reporters != nil {
-		if f.replyKey, err = age.GenerateX25519Identity(); err != nil {
-			return nil, err
-		}
+		var seed crypt.Secret
+		rand.Read(seed[:])
+		f.replyKey = seal.NewReplyKey(seed)
 	}
 	f.version = version
 	f.useKey(key)

@@ -5,8 +5,6 @@ import (
 	"io"
 	"slices"
 
-	"filippo.io/age"
-
 	"lanternpost/internal/seal"
 )
 
@@ -24,7 +22,7 @@ type savedSealing struct {
 func (c *Conversation) loadSealing(saved *savedSealing) (err error) {
 	if saved == nil {
 		return nil
-	} else if c.replyKey, err = age.ParseX25519Identity(saved.ReplyKey); err != nil || len(saved.Reporters) == 0 {
+	} else if c.replyKey, err = seal.ParseReplyKey(saved.ReplyKey); err != nil || len(saved.Reporters) == 0 {
 		return errors.New("its keys for sealing are damaged")
 	}
 	c.Reporters, c.formerReporters = saved.Reporters, saved.Former
@@ -35,7 +33,7 @@ func (c *Conversation) saveSealing() *savedSealing {
 	if c.Reporters == nil {
 		return nil
 	}
-	return &savedSealing{ReplyKey: c.replyKey.String(), Reporters: c.Reporters, Former: c.formerReporters}
+	return &savedSealing{ReplyKey: c.replyKey.Export(), Reporters: c.Reporters, Former: c.formerReporters}
 }
 
 // Sealer returns the conversation's keys, or nil if it is not sealed.

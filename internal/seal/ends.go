@@ -8,15 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"filippo.io/age"
-
 	"lanternpost/internal/message"
 )
 
 // Source is a source's end of a sealed conversation.
 type Source struct {
 	Secret    message.Secret // its stream's
-	ReplyKey  *age.X25519Identity
+	ReplyKey  *ReplyKey
 	Reporters Cards
 	Former    Cards  // whose replies it no longer takes
 	For       string // the one whom a letter's writer has chosen, if any
@@ -26,7 +24,7 @@ type Source struct {
 // so nobody else can add a tip to that stream, or name another key for its replies.
 func (s *Source) Seal(to io.Writer, label Label, content io.Reader) error {
 	signer := s.Secret.SigningKey()
-	h := head{Label: label, Stream: message.IDOfKey(signer.ID()), ReplyTo: s.ReplyKey.Recipient().String(), Proof: rand.Text()}
+	h := head{Label: label, Stream: message.IDOfKey(signer.ID()), ReplyTo: s.ReplyKey.recipientFor(s.Reporters), Proof: rand.Text()}
 	for _, card := range s.Reporters {
 		h.To = append(h.To, card.recipient)
 	}
@@ -44,7 +42,7 @@ func (k *Key) OpenTip(from io.Reader, stream message.StreamID, isFile bool) (*Op
 	o, err := open(from, tip, k.identity, stream, isFile)
 	if err != nil {
 		return nil, ReturnAddress{}, err
-	} else if _, err := age.ParseX25519Recipient(o.ReplyTo); err != nil || message.IDOfKey(o.From) != stream {
+	} else if _, err := parseRecipient(o.ReplyTo); err != nil || message.IDOfKey(o.From) != stream {
 		return nil, ReturnAddress{}, ErrForged
 	}
 	return o, ReturnAddress{stream, o.ReplyTo}, nil

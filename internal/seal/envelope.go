@@ -25,7 +25,7 @@ import (
 
 const (
 	// MaxText leaves room in a message for the largest envelope.
-	MaxText = message.MaxSize - 16<<10
+	MaxText = message.MaxSize - 64<<10
 	// FileName is what the inbox sees of the name of every tip's file.
 	FileName = "sealed.age"
 
@@ -83,12 +83,13 @@ type head struct {
 
 func write(to io.Writer, d direction, signer *keys.Identity, h head, content io.Reader) error {
 	var recipients []age.Recipient
-	for _, text := range h.To {
-		recipient, err := age.ParseX25519Recipient(text)
+	h.To = slices.Clone(h.To)
+	for i, text := range h.To {
+		recipient, err := parseRecipient(text)
 		if err != nil {
 			return err
 		}
-		recipients = append(recipients, recipient)
+		recipients, h.To[i] = append(recipients, recipient), inHead(text)
 	}
 	h.From = signer.ID()
 	text, _ := json.Marshal(h) // all of it encodes
@@ -153,7 +154,7 @@ func (c *carrier) unlessFailed(verdict error) error {
 	return verdict
 }
 
-func open(from io.Reader, d direction, identity *age.X25519Identity, stream message.StreamID, isFile bool) (*Opened, error) {
+func open(from io.Reader, d direction, identity reader, stream message.StreamID, isFile bool) (*Opened, error) {
 	o := &Opened{direction: d, carrier: &carrier{Reader: from}, sum: sha256.New()}
 	sealed := bufio.NewReader(o.carrier)
 	if intro, _ := sealed.Peek(len(ageIntro)); !IsSealed(intro) {
@@ -166,7 +167,7 @@ func open(from io.Reader, d direction, identity *age.X25519Identity, stream mess
 	o.headerSize = o.carrier.read - int64(sealed.Buffered()) // age reads no further ahead in a bufio.Reader
 	if o.plain = bufio.NewReaderSize(plain, bufferSize); err != nil || !o.readHead() {
 		return nil, o.carrier.unlessFailed(ErrForged)
-	} else if o.Stream != stream || o.IsFile != isFile || max(len(o.Name), len(o.Tag), len(o.Was)) > message.MaxNameSize || !slices.Contains(o.To, identity.Recipient().String()) {
+	} else if o.Stream != stream || o.IsFile != isFile || max(len(o.Name), len(o.Tag), len(o.Was)) > message.MaxNameSize || !identity.isAmong(o.To) {
 		return nil, ErrForged
 	} else if !proofForm.MatchString(o.Proof) { // it is a stranger's, and goes into a request's header
 		o.Proof = ""

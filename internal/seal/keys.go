@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"filippo.io/age"
-
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 )
@@ -45,7 +43,7 @@ func ParseCard(text string) (Card, error) {
 		return Card{}, bad
 	}
 	name, nameErr := ParseName(parts[0])
-	recipient, recipientErr := age.ParseX25519Recipient(parts[1])
+	recipient, recipientErr := parseRecipient(parts[1])
 	if recipientErr == nil { // which has checked only the length
 		_, recipientErr = recipient.Wrap(make([]byte, 16))
 	}
@@ -93,6 +91,11 @@ func (all Cards) Names() (names []string) {
 	return names
 }
 
+// Classic returns the names of those whose keys are X25519 alone. A quantum computer could open all that is sealed for any of them.
+func (all Cards) Classic() []string {
+	return slices.DeleteFunc(slices.Clone(all), func(c Card) bool { return isHybrid(c.recipient) }).Names()
+}
+
 // Find returns the one of names that a user has typed, or ErrNoReporter.
 func Find(typed string, names []string) (string, error) {
 	name, _ := ParseName(typed) // none is a bad one
@@ -107,7 +110,7 @@ func Find(typed string, names []string) (string, error) {
 // Key is a reporter's name and private keys. It never prints.
 type Key struct {
 	name     string
-	identity *age.X25519Identity
+	identity identity
 	seed     crypt.Secret
 }
 
@@ -119,13 +122,13 @@ func NewKey(name string) (*Key, error) {
 	}
 	k := &Key{name: name}
 	rand.Read(k.seed[:])
-	k.identity, err = age.GenerateX25519Identity()
-	return k, err
+	k.identity = identityFrom(hybridSecret, k.seed.Derive("lanternpost reporter's age key 1"))
+	return k, nil
 }
 
 // Export returns the secret text that ParseKey reads.
 func (k *Key) Export() string {
-	return fmt.Sprintf("%s\n%s\n%x\n", k.name, k.identity, k.seed[:])
+	return fmt.Sprintf("%s\n%s\n%x\n", k.name, k.identity.secret, k.seed[:])
 }
 
 // ParseKey is the inverse of Export.
@@ -136,7 +139,7 @@ func ParseKey(text string) (*Key, error) {
 		return nil, bad
 	}
 	name, nameErr := ParseName(words[0])
-	identity, identityErr := age.ParseX25519Identity(strings.ToUpper(words[1]))
+	identity, identityErr := parseIdentity(strings.ToUpper(words[1]))
 	seed, seedErr := hex.DecodeString(words[2])
 	if errors.Join(nameErr, identityErr, seedErr) != nil || len(seed) != len(crypt.Secret{}) {
 		return nil, bad
@@ -149,7 +152,7 @@ func (k *Key) signer() *keys.Identity {
 }
 
 // Card returns the public half.
-func (k *Key) Card() Card { return Card{k.name, k.identity.Recipient().String(), k.signer().ID()} }
+func (k *Key) Card() Card { return Card{k.name, k.identity.recipient, k.signer().ID()} }
 
 // Tag returns a digest by which nobody else can test a guess at its input.
 func (k *Key) Tag(input string) string {

@@ -15,6 +15,7 @@ import (
 	"filippo.io/age"
 	"pgregory.net/rapid"
 
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
 )
@@ -22,7 +23,7 @@ import (
 var alice, bob = testkit.Must(NewKey("Alice")), testkit.Must(NewKey("bob"))
 
 func newSource(secret byte, reporters ...*Key) (*Source, message.StreamID) {
-	s := &Source{Secret: message.Secret{secret}, ReplyKey: testkit.Must(age.GenerateX25519Identity())}
+	s := &Source{Secret: message.Secret{secret}, ReplyKey: NewReplyKey(crypt.Secret{secret})}
 	for _, key := range reporters {
 		s.Reporters = append(s.Reporters, key.Card())
 	}
@@ -48,18 +49,18 @@ func readTip(key *Key, envelope io.Reader, stream message.StreamID) (string, err
 	return string(text), err
 }
 
-func inside(envelope []byte, key *age.X25519Identity) []byte {
+func inside(envelope []byte, key identity) []byte {
 	return testkit.Must(io.ReadAll(testkit.Must(age.Decrypt(bytes.NewReader(envelope), key))))
 }
 
-func around(plain []byte, key *age.X25519Identity) []byte {
-	return testkit.Must(io.ReadAll(testkit.Must(age.EncryptReader(bytes.NewReader(plain), key.Recipient()))))
+func around(plain []byte, key identity) []byte {
+	return testkit.Must(io.ReadAll(testkit.Must(age.EncryptReader(bytes.NewReader(plain), testkit.Must(parseRecipient(key.recipient))))))
 }
 
 func TestATipOpensWholeOrNotAtAll(t *testing.T) {
 	source, stream := newSource(1, alice, bob)
 	rapid.Check(t, func(t *rapid.T) {
-		size := max(0, rapid.IntRange(0, 3).Draw(t, "chunks")<<16-rapid.IntRange(-100, 600).Draw(t, "less"))
+		size := max(0, rapid.IntRange(0, 3).Draw(t, "chunks")<<16-rapid.IntRange(-100, 2800).Draw(t, "less"))
 		text := strings.Repeat("0123456", size/7+1)[:size]
 		envelope := tipOf(source, text)
 		if got, err := readTip(alice, iotest.HalfReader(bytes.NewReader(envelope)), stream); got != text || err != nil {
@@ -104,7 +105,7 @@ func TestAnEnvelopesSizeGivesItsContents(t *testing.T) {
 func TestNobodyElseCanNameAStreamsReplyKey(t *testing.T) {
 	source, stream := newSource(1, bob)
 	operator, _ := newSource(2, alice)
-	claim := head{Stream: stream, To: []string{alice.Card().recipient}, ReplyTo: operator.ReplyKey.Recipient().String()}
+	claim := head{Stream: stream, To: []string{alice.Card().recipient}, ReplyTo: operator.ReplyKey.main.recipient}
 	for name, envelope := range map[string][]byte{
 		"moved from another stream": tipOf(operator, "hello"),
 		"claiming the stream": written(func(to io.Writer) error {
@@ -123,7 +124,7 @@ func TestASourceOpensOnlyItsReportersRepliesToIt(t *testing.T) {
 	_, elsewhere := newSource(2, alice)
 	replyOf := func(key *Key, stream message.StreamID, label Label) []byte {
 		return written(func(to io.Writer) error {
-			return key.SealReply(to, ReturnAddress{stream, source.ReplyKey.Recipient().String()}, label, time.Unix(1e9, 0), strings.NewReader("thanks"))
+			return key.SealReply(to, ReturnAddress{stream, source.ReplyKey.main.recipient}, label, time.Unix(1e9, 0), strings.NewReader("thanks"))
 		})
 	}
 	if got, err := source.OpenReply(bytes.NewReader(replyOf(alice, stream, Label{})), false); err != nil || got.Reporter != "alice" || got.Time.Unix() != 1e9 {
@@ -131,11 +132,11 @@ func TestASourceOpensOnlyItsReportersRepliesToIt(t *testing.T) {
 	}
 	for name, envelope := range map[string][]byte{
 		"unsealed":           []byte("thanks"),
-		"unsigned":           around([]byte("thanks"), source.ReplyKey),
+		"unsigned":           around([]byte("thanks"), source.ReplyKey.main),
 		"a stranger's":       replyOf(bob, stream, Label{}),
 		"for another stream": replyOf(alice, elsewhere, Label{}),
 		"a file":             replyOf(alice, stream, Label{IsFile: true}),
-		"its own tip":        around(inside(tipOf(source, "hello"), alice.identity), source.ReplyKey),
+		"its own tip":        around(inside(tipOf(source, "hello"), alice.identity), source.ReplyKey.main),
 	} {
 		if _, err := source.OpenReply(bytes.NewReader(envelope), false); !errors.Is(err, ErrRejected) {
 			t.Errorf("a text that is %s gave %v", name, err)
