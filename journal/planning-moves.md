@@ -25,12 +25,12 @@ The property test found one wrong guess: that a plan is stable at once. Wishes t
 
 These are single runs on a shared machine, with the stores in memory. In the black-box check, 90 sources sent 600 messages a second and files to 12 shards, and nothing was lost.
 
-| Event | Longest wait for a receipt, in two runs |
+| Event | Longest wait for a receipt, in three runs |
 | --- | --- |
-| Growing from three machines to six | 0.37 s, 0.67 s |
-| Shrinking to three | 0.57 s, 0.71 s |
-| A death, and healing | 2.4 s, 2.8 s |
-| A zone killed, or cut off (one run) | 2.6 s, 3.1 s |
+| Growing from three machines to six | 0.37 s, 0.67 s, 0.78 s |
+| Shrinking to three | 0.57 s, 0.71 s, 0.91 s |
+| A death, and healing | 2.4 s, 2.8 s, 2.5 s |
+| A zone killed or cut off | 3.1 s, not played, 2.6 s |
 
 An idle inbox that the sixth release had made grew to four machines in 11 s. With 1.05 GB stored, it had three copies again 11 s after a machine hung: 3 s until its links ended, 5 s of `heal_after`, and 3 s of copying.
 
@@ -53,5 +53,5 @@ A source that has stayed for two rounds is sent to its shard's leader. A prototy
 Sending a source on at its hello would have delayed every first message by a round trip through its circuit.
 The first rule gave a crowded leader's own sources away while strangers were still leaving it, which took 7,322 moves for 6,000 sources. Strangers now leave first, and it takes fewer than 6,060.
 
-When a leader hangs, all its shards' sources now wait the 3 s that it takes them to sidestep. The longest wait in the black-box check was 3.16 s, and writes at the other machines resumed within 2.4 s.
+When a leader hangs, all its shards' sources now wait the 3 s that it takes them to sidestep. The longest wait for a paused leader in the black-box check was 3.16 s, and writes at the other machines resumed within 2.4 s.
 The check had demanded a receipt in every crowded shard within 3 s, which assumed that a shard's sources are spread. It failed at 3.0 and 3.1 s, and now times a failed leader's own shards by those writes.
