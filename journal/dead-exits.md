@@ -36,9 +36,40 @@ An entry with one lying middle can have a second circuit built to the same exit.
 - We guessed that `User.entry` should stop hoping for an absent entry while a term is on trial. With an exit that holds messages and three dead entries of five, 50 seeds took the same 56 to 91 s with and without that, so it was removed.
 - A middle could count as unreached after a short time, without its entry's word, which takes 4 s. Two lying standbys and a slow honest path would then be enough for a draw, so we did not build that.
 
-**What is missed.** The goals were a p99 under 5 s, and no wait over 20 s.
+**What that missed.** The goals were a p99 under 5 s, and no wait over 20 s.
 
-- About one sender in nine loses both its entry and its first beacon, and waits 11 s. [slow-failover](bugs/slow-failover.md) says why that stays. One whose first four beacons are all silent waits over 20 s, which this small network cannot show.
+- About one sender in nine loses both its entry and its first beacon, and waits 11 s. One whose first four beacons are all silent waits over 20 s, which this small network cannot show.
 - The wait of 85 s was at a living exit. All four middles were dead standbys, and the term replaced no more, likely since four crashes had spent its budget. Further replacements would let an entry seek its accomplices.
 - A few senders wait 17 to 22 s on a circuit that works again. The exits' resends have backed off to 8 s by then, which is the likely cause.
-- An exit that answers its middles and holds the messages still costs 56 s or more.
+
+## The second round
+
+On real processes, four rounds of crashes and a site's cut still left 6 of 300 senders over 20 s, and one for the whole 100 s. The four longest said that no middle answered.
+We had guessed at the exits' budget. `TestASenderOutlivesAnyNumberOfItsMiddles` shows the middles' instead, and a small network that has avoided every middle.
+
+| Change | Seeds | p99 with no crash before, s | With one | With four |
+| --- | --- | --- | --- | --- |
+| None | 1-2 | 3.7-7.6 | 8.2-9.1 | 7.4-9.2 |
+| The stand-ins are the beacons, at growing gaps | 1-4 | 1.5-2.8 | 4.3-6.0 | 6.6-7.1 |
+| A middle is also out of reach after a second, and one that two entries cannot reach is replaced outside the budget | 1-8 | 1.5-1.8 | 2.9-3.9 | 3.0-5.0 |
+| All | 7701-7710, not tuned to | 1.2-1.8 | 2.8-4.1 | 2.9-4.8 |
+
+The longest wait of those last 3,000 senders was 11.2 s.
+
+The real processes also lose a machine of their inbox. They went from a p99 of 13.3 s to 6.4, and the longest from 100 s to 15. A successor that had met dead exits then waited up to 16 s at the dead machine, since every failure doubled its patience.
+Without that, and with the exit's warning of a slow dial, two runs gave 3.7 and 3.5 s, and at most 8. One run of an earlier build beside other tests, on starved cores, gave 16.5 s and 39.
+
+**Random beacons were older than stand-ins.** They hid a user's spare entries, and the shared list has since made that needless. A network can bring out that list anyway, and a beacon that answers has its link ready.
+
+**The price.** With 80 rounds on four seeds, the searching entry, exit and inbox score exactly as before, and the searching network is shown no second entry.
+
+- Entries that suddenly fall 7 s behind get five handshakes from each user where they got one, and none the next time. An entry that has said that it is short of CPU still gets 10 s.
+- The eight stand-ins see a user's address at each long silence of its line, where ever new entries did.
+- An entry with lying middles gets a draw if the honest middles bring nothing for a second through the other entry too. The first round refused that. It now holds only of middles that have not even answered that entry, and a path that sheds gets 10 s more.
+- Two colluding entries can try four middles every 8 s, while they stop the circuit.
+
+**Not built.** To count standbys as witnesses would be quicker by about 2 s. By calculation, an entry whose accomplices have a fifth of the middles would then raise its exit's share by half, where it now gains a fifth.
+
+**One state machine.** `internal/base/silence` now times the entry, the path and the inbox's process, which each had their own. Their evidence stays with them. So does the stream's stall of 12 or 28 s, which is measured in bytes as well as time.
+
+An exit that answers its middles and holds the messages still costs 56 s or more.
