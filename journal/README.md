@@ -125,6 +125,8 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Writing large bodies once, and one sync a commit](bodies.md)
 - [Replicating the store](replication.md)
 - [Gaps and pairs: replicas that go back with their memory](gaps-and-pairs.md)
+- [Moving a seat to another machine](moving-seats.md)
+- [A slow replica is a witness](witnesses.md)
 - [One value of each limit for the whole inbox](one-value-for-limits.md)
 - [Leads about which copy of a store serves](leads-stores.md)
 - [Leads about backups, restores and PostgreSQL](leads-recipes.md)
