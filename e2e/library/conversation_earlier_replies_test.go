@@ -123,7 +123,7 @@ func TestASealedReplyOfAnEarlierReleaseIsKnownWhenItIsPostedAgain(t *testing.T) 
 	for _, release := range releases[4:] {
 		for _, saves := range []bool{false, true} {
 			u, ctx := upgrade(t, release, "backup", "sealed.toml", "sealed-files"), testkit.Context(t)
-			thread := u.threadOf(testkit.Must(reporter.LoadKey(u.fixture)))
+			thread := u.threadOf(testkit.Must(reporter.LoadKey(u.fixture, nil)))
 			// The command numbers the keys of its files.
 			testkit.Must(0, errors.Join(thread.Reply(ctx, "key", []byte("thanks")), thread.ReplyFile(ctx, "key file 1", "form", strings.NewReader("form"))))
 			testkit.Must(0, thread.ReplyFile(ctx, "other", "new", strings.NewReader(strings.Repeat("new", 100_000))))

@@ -87,7 +87,7 @@ func TestWhatEachReleaseLeftUnfinishedArrivesOnce(t *testing.T) {
 						if len(want) > 3 {
 							want[2], want[3] = "small 6", "large 20800"
 						}
-						p.expectTips(testkit.Must(reporter.LoadKey(fixture)), want...)
+						p.expectTips(testkit.Must(reporter.LoadKey(fixture, nil)), want...)
 					}
 				}
 				if left := p.copies(); left != nil {

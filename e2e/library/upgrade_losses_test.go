@@ -179,7 +179,7 @@ func TestAFinishedLetterOfAnEarlierReleaseIsKnownToItsReaders(t *testing.T) {
 			}
 
 			u = upgradeSource(t, release+"-sealed", "untold.toml")
-			key := testkit.Must(reporter.LoadKey(u.goBack("with-two")))
+			key := testkit.Must(reporter.LoadKey(u.goBack("with-two"), nil))
 			testkit.Must(0, u.open().Send(testkit.Context(t), letter("k1", "one"), nil))
 			u.expectTips(key, "one", "two", "minutes 7")
 		})

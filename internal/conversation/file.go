@@ -240,7 +240,7 @@ func (f *File) store(key *Key) error {
 	if err != nil {
 		return err
 	} else if body != nil && key != nil {
-		body = key.encrypt(body)
+		body = key.lock.Encrypt(body)
 	}
 	head, err := gathered.encode(key)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/passlock"
 	"lanternpost/internal/seal"
 )
 
@@ -19,15 +20,60 @@ const (
 	TokenFile = "inbox.token"
 )
 
+// Passphrase gives that of a locked key. With isNew it chooses one, and "" leaves the key unlocked. It may be nil if nothing is locked.
+type Passphrase func(isNew bool) (string, error)
+
+func (ask Passphrase) get(isNew bool) (string, error) {
+	if ask == nil {
+		return "", nil
+	}
+	return ask(isNew)
+}
+
+// keepOrWrite returns the key at path, and first writes a made one there if there is none.
+func keepOrWrite[K interface{ Export() string }](path string, made K, parse func(string) (K, error), ask Passphrase) (K, error) {
+	if config.IsMissing(path) {
+		passphrase, err := ask.get(true)
+		if err == nil {
+			err = config.WriteNew(path, []byte(passlock.Lock(made.Export(), passphrase)), 0o600)
+		}
+		if !errors.Is(err, fs.ErrExist) {
+			return made, err
+		}
+	}
+	return loadLocked(path, parse, ask)
+}
+
+func loadLocked[K any](path string, parse func(string) (K, error), ask Passphrase) (K, error) {
+	return load(path, func(text string) (none K, _ error) {
+		text, err := passlock.Unlock(text, func() (string, error) { return ask.get(false) })
+		if err != nil {
+			return none, err
+		}
+		return parse(text)
+	})
+}
+
+// Relock gives the key in dir a new passphrase, and overwrites its former file.
+func Relock(dir string, ask Passphrase) error {
+	key, err := LoadKey(dir, ask)
+	if err != nil {
+		return err
+	}
+	passphrase, err := ask.get(true)
+	if err != nil {
+		return err
+	}
+	return config.WriteSecret(filepath.Join(dir, KeyFile), []byte(passlock.Lock(key.Export(), passphrase)))
+}
+
 // Init makes a reporter's key in dir, and returns the path of its card. Run again, it keeps the key and writes the card anew.
-func Init(dir, name string) (cardPath string, _ error) {
+func Init(dir, name string, ask Passphrase) (cardPath string, _ error) {
 	made, err := seal.NewKey(name)
 	if err != nil {
 		return "", err
-	} else if err := config.WriteNew(filepath.Join(dir, KeyFile), []byte(made.Export()), 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
-		return "", err
 	}
-	key, err := LoadKey(dir)
+	key, err := keepOrWrite(filepath.Join(dir, KeyFile), made, seal.ParseKey, ask)
 	if err != nil {
 		return "", err
 	}
@@ -40,9 +86,9 @@ func Init(dir, name string) (cardPath string, _ error) {
 }
 
 // LoadKey reads what Init has made.
-func LoadKey(dir string) (*seal.Key, error) {
-	key, err := load(filepath.Join(dir, KeyFile), seal.ParseKey)
-	if errors.Is(err, fs.ErrNotExist) {
+func LoadKey(dir string, ask Passphrase) (*seal.Key, error) {
+	key, err := loadLocked(filepath.Join(dir, KeyFile), seal.ParseKey, ask)
+	if err != nil && config.IsMissing(filepath.Join(dir, KeyFile)) {
 		err = fmt.Errorf("%s holds no %s: name its folder with --dir, or make one with `lanternpost reporter init NAME`", dir, KeyFile)
 	}
 	return key, err

@@ -9,9 +9,9 @@ import (
 
 func TestInitNeverReplacesAKey(t *testing.T) {
 	dir := t.TempDir()
-	first := testkit.Must(LoadCard(testkit.Must(Init(dir, "alice"))))
-	_, err := Init(dir, "bob")
-	if again := testkit.Must(LoadCard(testkit.Must(Init(dir, "Alice")))); err == nil || again != first {
+	first := testkit.Must(LoadCard(testkit.Must(Init(dir, "alice", nil))))
+	_, err := Init(dir, "bob", nil)
+	if again := testkit.Must(LoadCard(testkit.Must(Init(dir, "Alice", nil)))); err == nil || again != first {
 		t.Errorf("another name gave %v, and the card is now %v", err, again)
 	}
 }

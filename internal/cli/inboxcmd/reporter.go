@@ -18,9 +18,11 @@ import (
 )
 
 type reporterCommand struct {
-	Dir string `default:"." env:"LANTERNPOST_REPORTER" type:"path" help:"Your folder, with reporter.key and inbox.token."`
+	Dir            string `default:"." env:"LANTERNPOST_REPORTER" type:"path" help:"Your folder, with reporter.key and inbox.token."`
+	PassphraseFile string `env:"LANTERNPOST_REPORTER_PASSPHRASE_FILE" type:"path" placeholder:"FILE" help:"Take the key's passphrase from this file instead of asking."`
 
 	Init     reporterInitCommand     `cmd:"" help:"Make your key, and a card for the inbox's operator."`
+	Lock     reporterLockCommand     `cmd:"" help:"Lock your key with a passphrase, or change that."`
 	Check    reporterCheckCommand    `cmd:"" help:"Check that an invitation has your own keys, and show its fingerprint."`
 	List     reporterListCommand     `cmd:"" help:"List the streams that hold a tip for you, most recent last."`
 	Read     reporterReadCommand     `cmd:"" help:"Open one stream's tips."`
@@ -51,7 +53,7 @@ type thread struct {
 }
 
 func (c *reporterCommand) thread(ctx context.Context, prefix string) (thread, error) {
-	key, err := reporter.LoadKey(c.Dir)
+	key, err := c.key(ctx)
 	if err != nil {
 		return thread{}, err
 	}
@@ -61,10 +63,11 @@ func (c *reporterCommand) thread(ctx context.Context, prefix string) (thread, er
 
 type reporterInitCommand struct {
 	Name string `arg:"" help:"What sources will call you, in one word."`
+	noPassphraseFlag
 }
 
-func (c *reporterInitCommand) Run(parent *reporterCommand) error {
-	card, err := reporter.Init(parent.Dir, c.Name)
+func (c *reporterInitCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	card, err := reporter.Init(parent.Dir, c.Name, parent.passphrase(ctx, c.NoPassphrase))
 	if err != nil {
 		return err
 	}
@@ -75,8 +78,8 @@ type reporterCheckCommand struct {
 	Invitation string `arg:"" type:"path" help:"The invitation's file."`
 }
 
-func (c *reporterCheckCommand) Run(parent *reporterCommand) error {
-	key, keyErr := reporter.LoadKey(parent.Dir)
+func (c *reporterCheckCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	key, keyErr := parent.key(ctx)
 	invited, fingerprint, err := invitation.Read(c.Invitation)
 	if err := cmp.Or(keyErr, err); err != nil {
 		return err
@@ -89,7 +92,7 @@ func (c *reporterCheckCommand) Run(parent *reporterCommand) error {
 type reporterListCommand struct{}
 
 func (reporterListCommand) Run(ctx context.Context, parent *reporterCommand) error {
-	key, keyErr := reporter.LoadKey(parent.Dir)
+	key, keyErr := parent.key(ctx)
 	remote, err := parent.connect()
 	if err := cmp.Or(keyErr, err); err != nil {
 		return err
@@ -258,7 +261,7 @@ func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand
 		return explainRights(c.deleteStream(ctx, parent))
 	}
 	refs, refErr := parseRefs(c.Message)
-	key, keyErr := reporter.LoadKey(parent.Dir)
+	key, keyErr := parent.key(ctx)
 	remote, err := parent.connect()
 	if err := cmp.Or(refErr, keyErr, err); err != nil {
 		return err

@@ -7,12 +7,10 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/program"
 	"lanternpost/internal/cli/compose"
 	"lanternpost/internal/cli/console"
@@ -52,50 +50,15 @@ func (f conversationFlag) checkExists() error {
 
 // passphrases asks for a new one only if the conversation is to be locked, and then only once.
 func (f conversationFlags) passphrases(ctx context.Context, lock bool) func(isNew bool) (string, error) {
-	chosen := sync.OnceValues(func() (string, error) { return newPassphrase(ctx, f.PassphraseFile) })
+	chosen := sync.OnceValues(func() (string, error) { return console.NewPassphrase(ctx, f.PassphraseFile) })
 	return func(isNew bool) (string, error) {
 		if !isNew {
-			return readPassphrase(ctx, f.PassphraseFile, "Passphrase: ")
+			return console.ReadPassphrase(ctx, f.PassphraseFile, "Passphrase: ")
 		} else if !lock {
 			return "", nil
 		}
 		return chosen()
 	}
-}
-
-// readPassphrase takes the one line of file, or asks if that is "".
-func readPassphrase(ctx context.Context, file, prompt string) (passphrase string, err error) {
-	switch {
-	case file != "":
-		passphrase, err = config.ReadText(file)
-	case console.IsTerminal(os.Stderr):
-		passphrase, err = console.AskSecret(ctx, prompt)
-	default:
-		err = errors.New("a passphrase is needed, and there is no terminal to ask on: use --passphrase-file")
-	}
-	passphrase = strings.TrimSpace(passphrase)
-	switch {
-	case err != nil:
-		return "", err
-	case passphrase == "":
-		return "", errors.New("the passphrase is empty")
-	case strings.ContainsAny(passphrase, "\r\n"):
-		return "", fmt.Errorf("%s has several lines, and a passphrase is one", file)
-	}
-	return passphrase, nil
-}
-
-// newPassphrase asks twice, since a slip would lock the source out for good.
-func newPassphrase(ctx context.Context, file string) (string, error) {
-	passphrase, err := readPassphrase(ctx, file, "New passphrase (five or more random words are good): ")
-	if err != nil || file != "" {
-		return passphrase, err
-	}
-	again, err := readPassphrase(ctx, "", "Once more: ")
-	if err == nil && again != passphrase {
-		return "", errors.New("the two passphrases differ; nothing was done")
-	}
-	return again, err
 }
 
 // source is a conversation, with the client that carries it and all that prints what it does.

@@ -37,7 +37,7 @@ func (c *openCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		},
 	}
 	if c.PassphraseFile != "" {
-		if cfg.Passphrase, err = readPassphrase(ctx, c.PassphraseFile, ""); err != nil {
+		if cfg.Passphrase, err = console.ReadPassphrase(ctx, c.PassphraseFile, ""); err != nil {
 			return err
 		}
 	}

@@ -33,7 +33,7 @@ func (c *lockCommand) Run(ctx context.Context) error {
 	var key *conversation.Key
 	outcome := "%s needs no passphrase.\n"
 	if !c.Remove {
-		passphrase, err := newPassphrase(ctx, cmp.Or(c.NewPassphraseFile, c.PassphraseFile))
+		passphrase, err := console.NewPassphrase(ctx, cmp.Or(c.NewPassphraseFile, c.PassphraseFile))
 		if err != nil {
 			return err
 		}

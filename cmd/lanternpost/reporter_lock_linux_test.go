@@ -1,0 +1,33 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lanternpost/internal/testkit"
+)
+
+func TestALockedReportersKeyNeedsItsPassphrase(t *testing.T) {
+	t.Parallel()
+	n := newsroom{T: t, dir: t.TempDir()}
+	do := func(want, line string) { t.Helper(); n.run(want, strings.Fields(line)...) }
+	read := func(name string) string { return string(testkit.Must(os.ReadFile(filepath.Join(n.dir, name)))) }
+	n.check(os.WriteFile(filepath.Join(n.dir, "first"), []byte("\ufefffive words that are random\r\n"), 0o600))
+	n.check(os.WriteFile(filepath.Join(n.dir, "second"), []byte("other words"), 0o600))
+
+	do("alice.card", "reporter --passphrase-file first init alice")
+	card := read("alice.card")
+	if strings.Contains(read("reporter.key"), "AGE-SECRET") {
+		t.Error("the key is not locked")
+	}
+	do("error.*--passphrase-file", "reporter list")
+	do("error.*passphrase is wrong", "reporter --passphrase-file second lock --remove")
+	do("is locked", "reporter --passphrase-file first lock --new-passphrase-file second")
+	do("error.*passphrase is wrong", "reporter --passphrase-file first init alice")
+	do("needs no passphrase", "reporter --passphrase-file second lock --remove")
+	if do("alice.card", "reporter init alice"); read("alice.card") != card {
+		t.Error("the key has changed")
+	}
+}

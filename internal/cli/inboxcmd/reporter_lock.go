@@ -1,0 +1,50 @@
+package inboxcmd
+
+import (
+	"cmp"
+	"context"
+	"os"
+
+	"lanternpost/internal/cli/console"
+	"lanternpost/internal/reporter"
+	"lanternpost/internal/seal"
+)
+
+type noPassphraseFlag struct {
+	NoPassphrase bool `help:"Leave the key unlocked. By default it is locked if there is a terminal or a --passphrase-file."`
+}
+
+func (c *reporterCommand) key(ctx context.Context) (*seal.Key, error) {
+	return reporter.LoadKey(c.Dir, c.passphrase(ctx, false))
+}
+
+func (c *reporterCommand) passphrase(ctx context.Context, leaveUnlocked bool) reporter.Passphrase {
+	return func(isNew bool) (string, error) {
+		if !isNew {
+			return console.ReadPassphrase(ctx, c.PassphraseFile, "Passphrase: ")
+		} else if leaveUnlocked || c.PassphraseFile == "" && !(console.IsTerminal(os.Stdin) && console.IsTerminal(os.Stderr)) {
+			return "", nil
+		}
+		return console.NewPassphrase(ctx, c.PassphraseFile)
+	}
+}
+
+type reporterLockCommand struct {
+	NewPassphraseFile string `xor:"new" type:"path" placeholder:"FILE" help:"Change the passphrase to the one in this file."`
+	Remove            bool   `xor:"new" help:"Take the passphrase off."`
+}
+
+func (c *reporterLockCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	err := reporter.Relock(parent.Dir, func(isNew bool) (string, error) {
+		if !isNew || c.Remove {
+			return parent.passphrase(ctx, true)(isNew)
+		}
+		return console.NewPassphrase(ctx, cmp.Or(c.NewPassphraseFile, parent.PassphraseFile))
+	})
+	if err != nil {
+		return err
+	} else if c.Remove {
+		return console.PrintLine("%s needs no passphrase.", reporter.KeyFile)
+	}
+	return console.PrintLine("%s is locked. Replace its backups, which are as they were.", reporter.KeyFile)
+}
