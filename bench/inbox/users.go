@@ -47,9 +47,10 @@ const (
 
 type user struct {
 	*message.Stream
-	id   inbox.StreamID
-	sent uint64
-	last map[uint64]uint64 // the number of the last letter from each sender
+	id     inbox.StreamID
+	sent   uint64
+	queued chan struct{}     // closed once the stream has taken its latest message
+	last   map[uint64]uint64 // the number of the last letter from each sender
 }
 
 // step is the part of a run that has one rate.
@@ -192,12 +193,17 @@ func (c *crowd) offer(ctx context.Context) error {
 		step, sender, sentAt := &c.steps[number], c.all[from], due
 		sender.sent++
 		step.offered.Add(1)
-		delivery, err := sender.Send(ctx, letter(to.id, sender.id, [4]uint64{uint64(from), sender.sent, uint64(due), uint64(number)}))
-		if err != nil {
-			return err
-		}
-		group.Go(func() error {
+		text, before, queued := letter(to.id, sender.id, [4]uint64{uint64(from), sender.sent, uint64(due), uint64(number)}), sender.queued, make(chan struct{})
+		sender.queued = queued
+		group.Go(func() error { // a sender whose window is full holds up no other
 			defer func() { step.noteReceipt(time.Since(c.start) - sentAt) }()
+			if before != nil {
+				<-before
+			}
+			delivery, err := sender.Send(ctx, text)
+			if close(queued); err != nil {
+				return err
+			}
 			return delivery.Wait(ctx)
 		})
 		due += time.Duration(rand.ExpFloat64() / c.Rate[number] * float64(time.Second))
