@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/internal/message"
 )
 
@@ -17,6 +18,9 @@ type routes struct {
 	Leads  []int `json:"leads"`
 	// Reaches has the shards that it leads, or whose leaders it can pass a call to.
 	Reaches []int `json:"reaches"`
+	// Machine is its number in the map, from 1, and Removed has those of the machines that it knows to have been removed.
+	Machine int   `json:"machine,omitzero"`
+	Removed []int `json:"removed,omitzero"`
 	// These are the machines' ports, each as HOST:PORT. A named token is told only of the reporters'.
 	Peers     []string `json:"peers,omitzero"`
 	APIs      []string `json:"apis,omitzero"`
@@ -61,6 +65,9 @@ func (in *Inbox) serveMachines(r *request) (any, error) {
 				own.Reaches = append(own.Reaches, shard+1)
 			}
 		}
+		if in.replicas != nil {
+			own.Machine, own.Removed = in.replicas.Self()+1, removedOf(in.replicas.Map())
+		}
 		for _, d := range in.peers.doors() {
 			own.APIs, own.Reporters = append(own.APIs, d.api), append(own.Reporters, d.reporters)
 		}
@@ -71,6 +78,15 @@ func (in *Inbox) serveMachines(r *request) (any, error) {
 		}
 		return own, cmp.Or(context.Cause(in.ctx), ctx.Err())
 	})
+}
+
+func removedOf(m plan.Map) (numbers []int) {
+	for number, machine := range m.Machines {
+		if machine.State == plan.Removed {
+			numbers = append(numbers, number+1)
+		}
+	}
+	return numbers
 }
 
 func (in *Inbox) leadsShard(shard int) bool {

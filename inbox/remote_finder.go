@@ -45,6 +45,7 @@ type entrance struct {
 	origin
 	routes
 	failed     bool // a call or a question has, since its last answer
+	removed    bool // as of the latest answer from any machine
 	asking     bool
 	askedAt    time.Time
 	answeredAt time.Time
@@ -132,7 +133,8 @@ func (f *finder) askOnce(ctx context.Context, p *entrance) {
 		return
 	}
 	p.routes, p.answeredAt, p.took, f.shards = answer, time.Now(), time.Since(p.askedAt), max(f.shards, answer.Shards)
-	if offered := f.offered(answer); len(offered) > 0 && answer.reaches(anyShard) {
+	f.noteRemoved()
+	if offered := f.offered(answer); len(offered) > 0 && answer.reaches(anyShard) && !p.removed {
 		others := slices.DeleteFunc(f.places[1:], func(other *entrance) bool { return other.failed && !slices.Contains(offered, other.origin) })
 		f.places = f.places[:1+len(others)]
 		f.add(offered)
@@ -151,13 +153,29 @@ func (f *finder) isSilent(p *entrance) bool {
 	})
 }
 
+// noteRemoved takes the word of any machine that serves. Removed machines that come back together from snapshots do not know it themselves.
+func (f *finder) noteRemoved() {
+	var numbers []int
+	for _, p := range f.places {
+		if !p.failed && len(p.Reaches) > 0 && len(p.Removed) > len(numbers) {
+			numbers = p.Removed
+		}
+	}
+	for _, p := range f.places {
+		p.removed = slices.Contains(numbers, p.Machine)
+	}
+}
+
 // choose returns the best place for a shard among those that a call has yet to try, or nil.
 func (f *finder) choose(shard int, tried []*entrance) (best *entrance) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	var bestRank [4]int
+	var bestRank [5]int
 	for _, p := range f.places {
-		rank := [4]int{oneIf(!p.failed && !f.isSilent(p)), oneIf(slices.Contains(p.Leads, shard)), oneIf(p.reaches(shard)), len(p.Reaches)}
+		if p.removed && len(tried) > 0 {
+			continue
+		}
+		rank := [5]int{oneIf(!p.removed), oneIf(!p.failed && !f.isSilent(p)), oneIf(slices.Contains(p.Leads, shard)), oneIf(p.reaches(shard)), len(p.Reaches)}
 		if !slices.Contains(tried, p) && (best == nil || slices.Compare(rank[:], bestRank[:]) > 0) {
 			best, bestRank = p, rank
 		}

@@ -81,12 +81,15 @@ func (p *pretended) inflict(place, fault string) {
 
 func (p *pretended) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	own := routes{Shards: 3, Leads: []int{1 + slices.Index(pretendedPlaces, r.Host)}, Reaches: []int{1, 2, 3}, APIs: pretendedPlaces}
+	if own.Machine = own.Leads[0]; p.fault("m1:1") == "removed" && r.Host != "m1:1" {
+		own.Removed, own.APIs = []int{1}, pretendedPlaces[1:]
+	}
 	switch fault := p.fault(r.Host); {
 	case fault == "hung" || fault == "cut off from its peers" && r.URL.Path != "/v1/machines":
 		_, _ = io.Copy(io.Discard, r.Body)
 		<-r.Context().Done()
 	case r.URL.Path == "/v1/machines":
-		if fault != "" {
+		if fault != "" && fault != "removed" {
 			own.Leads, own.Reaches = nil, nil
 		}
 		_ = json.NewEncoder(w).Encode(own)
@@ -146,6 +149,20 @@ func TestAWaitingCallLeavesAMachineThatFails(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Removed machines that come back together from snapshots know only each other, and serve.
+func TestARemovedMachineGetsNoCallEvenIfItServes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := pretend(t)
+		p.inflict("m1:1", "removed")
+		p.learn(t)
+		must(p.Reply(t.Context(), streamIn(1), nil, "key"))
+		p.answer = func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }
+		if _, err := p.Reply(t.Context(), streamIn(1), nil, "key"); err == nil || slices.Contains(p.served, "m1:1") {
+			t.Errorf("the calls went to %v: %v", p.served, err)
+		}
+	})
 }
 
 func TestAMachineThatTheServiceCannotReachCostsItNothing(t *testing.T) {
