@@ -136,6 +136,8 @@ func (in *Inbox) Handler(token string) http.Handler {
 			return append([]Stream{}, streams...), err
 		})
 	})
+	route(routeDigests, in.serveDigests)
+	route(routeStarts, in.serveStarts)
 	route(routeDeleteStream, func(r *request) (any, error) {
 		stream, keepMessages, asOf := r.stream("stream"), r.choice("messages", "delete", "keep"), r.asOf("streams/STREAM")
 		return r.unlessBad(func(ctx context.Context) (any, error) {
@@ -172,11 +174,11 @@ func (in *Inbox) Handler(token string) http.Handler {
 			return nil, in.loggedIfNamed(ctx, "deleted a reply", in.withdrawByKey(ctx, stream, key, asOf))
 		})
 	})
-	for method, act := range map[string]string{http.MethodPut: "banned a stream", http.MethodDelete: "lifted a ban"} {
-		route(method+" /v1/streams/{stream}/ban", func(r *request) (any, error) {
+	for pattern, act := range map[string]string{routeBan: "banned a stream", routeLiftBan: "lifted a ban"} {
+		route(pattern, func(r *request) (any, error) {
 			stream, asOf := r.stream("stream"), r.asOf("streams/STREAM")
 			return r.unlessBad(func(ctx context.Context) (any, error) {
-				return nil, in.logged(ctx, act, in.ban(ctx, stream, method == http.MethodPut, asOf))
+				return nil, in.logged(ctx, act, in.ban(ctx, stream, pattern == routeBan, asOf))
 			})
 		})
 	}
@@ -245,7 +247,11 @@ func (r *request) withBody(pool *semaphore.Weighted, limit int64, call func(cont
 func (in *Inbox) serveReply(r *request) (any, error) {
 	reply := r.outgoing()
 	return r.withBody(in.transit.posted, MaxMessageSize, func(ctx context.Context, body []byte) (any, error) {
-		reply.Body = body
+		if reply.Body = body; reply.Stream == NotesStream {
+			if err := in.keepNotes(ctx); err != nil {
+				return nil, err
+			}
+		}
 		ref, err := in.Post(ctx, reply)
 		return sentAs(ref), err
 	})

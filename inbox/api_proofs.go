@@ -43,9 +43,11 @@ func (in *Inbox) checkOwn(r *request) error {
 func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 	return using(ctx, in, func(ctx context.Context) (bool, error) {
 		switch r.Pattern {
-		case routeListStreams, routeReadStream, routeListReplies, routeStreamNow, routeHorizon, routeMachines:
+		case routeListStreams, routeReadStream, routeListReplies, routeStreamNow, routeHorizon, routeMachines, routeDigests, routeStarts:
 			return true, nil
-		case routePostReply, routePostFile, routeWithdrawByKey:
+		case routePostReply:
+			return r.stream("stream") == NotesStream || seal.ProvesStream(r.proofs(), r.stream("stream")), nil
+		case routePostFile, routeWithdrawByKey, routeBan, routeLiftBan:
 			return seal.ProvesStream(r.proofs(), r.stream("stream")), nil
 		case routeOpenAttachment:
 			_, start, err := in.store.Start(ctx, r.message("ref"))

@@ -38,6 +38,8 @@ const (
 	routeDeleteStream   = "DELETE /v1/streams/{stream}"
 	routeDeleteReply    = "DELETE /v1/streams/{stream}/replies/{ref}"
 	routeWithdrawByKey  = "DELETE /v1/streams/{stream}/replies"
+	routeBan            = "PUT /v1/streams/{stream}/ban"
+	routeLiftBan        = "DELETE /v1/streams/{stream}/ban"
 )
 
 // A named token may make only these calls, so a new route is closed to it. A consumer's step
@@ -45,9 +47,9 @@ const (
 var (
 	reportersRoutes = []string{
 		routeListStreams, routeReadStream, routeOpenAttachment, routeListReplies,
-		routePostReply, routePostFile, routeHorizon, routeMachines,
+		routePostReply, routePostFile, routeHorizon, routeMachines, routeDigests, routeStarts,
 	}
-	deletersRoutes = []string{routeStreamNow, routeDeleteMessage, routeDeleteStream, routeDeleteReply, routeWithdrawByKey}
+	deletersRoutes = []string{routeStreamNow, routeDeleteMessage, routeDeleteStream, routeDeleteReply, routeWithdrawByKey, routeBan, routeLiftBan}
 )
 
 // callerKey is the key under which a request's context holds the name of its token, if that has one.

@@ -34,9 +34,12 @@ func testTokens(t *testing.T, r *rig) {
 	}
 	reporters := NewRemote(operator.base, must(operator.AddToken(r.ctx, "reporter", true)))
 	defer reporters.Close()
+	for _, err := range []error{reader.Ban(r.ctx, id, true), reporters.Ban(r.ctx, id, true), reporters.Ban(r.ctx, id, false)} {
+		r.wantError(err, ErrForbidden)
+	}
 	for _, call := range []string{
 		"POST backup?id=1&shard=1&page=0", "GET tokens", "POST tokens/more", "DELETE tokens/reader", "POST consumers/service/next", "PUT consumers/service?skip=all",
-		"DELETE consumers/service", "GET events", "GET replicas", "POST replies", "PUT streams/" + id.String() + "/ban", "GET streams/../tokens",
+		"DELETE consumers/service", "GET events", "GET replicas", "POST replies", "GET streams/../tokens",
 	} {
 		method, path, _ := strings.Cut(call, " ")
 		for _, remote := range []*Remote{deleter, reporters} {

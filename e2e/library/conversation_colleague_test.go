@@ -40,7 +40,7 @@ func TestAColleagueWhoActsAtTheSameTimeCausesNoFalseReport(t *testing.T) {
 	colleagues := testkit.Must(p.threadOf(bob).Save(ctx, ref, t.TempDir()))
 	saveFirst := sync.OnceFunc(func() { testkit.Must(0, os.Rename(colleagues, filepath.Join(into, filepath.Base(colleagues)))) })
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {
-		if strings.HasSuffix(call.URL.Path, "/messages") {
+		if strings.HasSuffix(call.URL.Path, "/messages") || strings.HasSuffix(call.URL.Path, "/starts") {
 			testkit.Must(0, p.DeleteStream(ctx, id))
 		}
 		p.Handler(token).ServeHTTP(&halting{ResponseWriter: w, act: saveFirst}, call)
@@ -50,7 +50,9 @@ func TestAColleagueWhoActsAtTheSameTimeCausesNoFalseReport(t *testing.T) {
 	if _, err := reporter.NewThread(remote, alice, id).Save(ctx, ref, into); err != nil {
 		t.Errorf("saving a file that a colleague has just saved gave %v", err)
 	}
-	if _, others, err := reporter.StreamsFor(ctx, remote, alice); others != 0 || err != nil {
+	desk := reporter.NewDesk(remote, alice)
+	err := desk.Refresh(ctx)
+	if _, others := desk.Sources(); others != 0 || err != nil {
 		t.Errorf("a stream that a colleague has just cleared counts %d times as others', with %v", others, err)
 	}
 }

@@ -123,7 +123,9 @@ func TestAReportersReplyStaysListedBesideAColleaguesTip(t *testing.T) {
 	remote, thread := p.deskOf(alice)
 	testkit.Must(0, errors.Join(thread.Reply(ctx, "", []byte("thanks")), p.Delete(ctx, p.held()[0].Ref)))
 	testkit.Must(0, talk.Send(ctx, lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("second"), For: "bob"}, nil))
-	if listed, _, err := reporter.StreamsFor(ctx, remote, alice); len(listed) != 1 {
+	desk := reporter.NewDesk(remote, alice)
+	err := desk.Refresh(ctx)
+	if listed, _ := desk.Sources(); len(listed) != 1 {
 		t.Errorf("%d streams are listed: %v", len(listed), err)
 	}
 }

@@ -59,17 +59,18 @@ func (t *Thread) ownAmong(ctx context.Context, wanted func(inbox.Ref) bool) (own
 
 // Prove returns a Remote for each of some refs, with the proof if that names a tip for this reporter. A ref does not say whose
 // it is, so this reads streams until it has met them all. Its error says why some may have been missed.
-func Prove(ctx context.Context, remote *inbox.Remote, key *seal.Key, refs []inbox.Ref) (_ []Target, missed error) {
-	proven, left := Targets(remote, refs), map[inbox.Ref]bool{}
+func (d *Desk) Prove(ctx context.Context, refs []inbox.Ref) (_ []Target, missed error) {
+	proven, left := Targets(d.Remote, refs), map[inbox.Ref]bool{}
 	for _, ref := range refs {
 		left[ref.Short()] = true
 	}
-	streams, missed := Streams(ctx, remote)
+	streams, missed := Streams(ctx, d.Remote)
+	missed = cmp.Or(missed, d.ReadNotes(ctx))
 	first := slices.MinFunc(refs, func(a, b inbox.Ref) int { return cmp.Compare(a.Number, b.Number) })
 	streams = slices.DeleteFunc(streams, func(s inbox.Stream) bool { return s.Newest < first.Place() })
 	slices.SortFunc(streams, func(a, b inbox.Stream) int { return cmp.Compare(a.Newest, b.Newest) })
 	for i := 0; i < len(streams) && len(left) > 0 && ctx.Err() == nil; i++ {
-		own, _, err := NewThread(remote, key, streams[i].ID).ownAmong(ctx, func(ref inbox.Ref) bool {
+		own, _, err := d.Thread(streams[i].ID).ownAmong(ctx, func(ref inbox.Ref) bool {
 			defer delete(left, ref.Short())
 			return left[ref.Short()]
 		})

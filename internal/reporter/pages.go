@@ -8,10 +8,7 @@ import (
 	"regexp"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"lanternpost/inbox"
-	"lanternpost/internal/seal"
 )
 
 // streamsAtOnce is half of the fewest connections that the API takes.
@@ -78,42 +75,4 @@ func Replies(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) (repl
 			replies, after = append(replies, page...), page[len(page)-1].Number
 		}
 	}
-}
-
-// StreamsFor returns the streams that hold a tip for a reporter, or a reply of theirs, and how many hold only other messages. Only trying the key
-// shows that. It goes on past a stream that cannot be read, and names that in its error.
-func StreamsFor(ctx context.Context, remote *inbox.Remote, key *seal.Key) (own []inbox.Stream, others int, _ error) {
-	streams, err := Streams(ctx, remote)
-	if err != nil {
-		return nil, 0, err
-	}
-	opens, foreign, failures := make([]bool, len(streams)), make([]bool, len(streams)), make([]error, len(streams))
-	var calls errgroup.Group
-	calls.SetLimit(streamsAtOnce)
-	for i, stream := range streams {
-		calls.Go(func() error {
-			thread := NewThread(remote, key, stream.ID)
-			if stream.Messages > 0 {
-				opens[i], foreign[i], failures[i] = thread.survey(ctx)
-			}
-			if stream.ReplyBytes > 0 && !opens[i] && failures[i] == nil {
-				opens[i], failures[i] = thread.hasOwnReply(ctx, !foreign[i])
-			}
-			return ctx.Err()
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		return nil, 0, err
-	}
-	for i, stream := range streams {
-		switch {
-		case opens[i]:
-			own = append(own, stream)
-		case failures[i] != nil:
-			err = errors.Join(err, fmt.Errorf("stream %s: %w", stream.ID, failures[i]))
-		case foreign[i]:
-			others++
-		}
-	}
-	return own, others, err
 }

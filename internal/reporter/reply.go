@@ -65,7 +65,8 @@ func (t *Thread) answer(ctx context.Context, key string, label seal.Label, conte
 	label.Tag = t.key.Tag(string(sum.Sum(nil)))
 	refusal := t.findAddress(ctx)
 	if address, now := t.address, time.Now(); refusal == nil {
-		refusal = post(label.Tag, func(to io.Writer) error { return t.key.SealReply(to, address, label, now, plain()) })
+		readers := t.replyReaders(ctx)
+		refusal = post(label.Tag, func(to io.Writer) error { return t.key.SealReply(to, address, label, now, plain(), readers...) })
 	}
 	if !errors.Is(refusal, inbox.ErrConflict) && !errors.Is(refusal, ErrNoTip) {
 		return refusal
@@ -79,6 +80,15 @@ func (t *Thread) answer(ctx context.Context, key string, label seal.Label, conte
 		return ErrDeleted
 	}
 	return nil
+}
+
+// replyReaders returns no colleague if a tip cannot be read, since that may be for this reporter alone.
+func (t *Thread) replyReaders(ctx context.Context) seal.Cards {
+	if len(t.colleagues) == 1 || t.openTips(ctx, true) != nil {
+		return nil
+	}
+	_, all := t.Sharers()
+	return t.colleagues.Named(all...)
 }
 
 func (t *Thread) findAddress(ctx context.Context) error {
@@ -95,14 +105,4 @@ type counter int64
 func (c *counter) Write(p []byte) (int, error) {
 	*c += counter(len(p))
 	return len(p), nil
-}
-
-// OpenOwn returns a text that this reporter has sent.
-func (t *Thread) OpenOwn(reply inbox.Reply) ([]byte, error) {
-	opened, err := t.key.OpenOwnReply(bytes.NewReader(reply.Body), t.stream)
-	if err != nil {
-		return nil, err
-	}
-	item, err := itemOf(opened, nil)
-	return item.Text, err
 }

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
@@ -26,6 +25,11 @@ type Thread struct {
 	key    *seal.Key
 	stream inbox.StreamID
 
+	colleagues seal.Cards // this reporter too
+	notes      []Note
+	keys       seal.FileKeys       // of all that was opened
+	readers    map[string][]string // by envelope, the colleagues who can read each tip that was opened
+
 	address seal.ReturnAddress              // from the last tip that was opened
 	proof   string                          // the stream's, likewise
 	read    map[[sha256.Size]byte]inbox.Ref // by digest, the first of those that were read to their ends
@@ -34,7 +38,10 @@ type Thread struct {
 
 // NewThread sends nothing yet.
 func NewThread(remote *inbox.Remote, key *seal.Key, stream inbox.StreamID) *Thread {
-	return &Thread{remote: remote, key: key, stream: stream, read: map[[sha256.Size]byte]inbox.Ref{}, files: map[string]*inbox.Message{}}
+	return &Thread{
+		remote: remote, key: key, stream: stream, colleagues: seal.Cards{key.Card()}, keys: seal.FileKeys{}, readers: map[string][]string{},
+		read: map[[sha256.Size]byte]inbox.Ref{}, files: map[string]*inbox.Message{},
+	}
 }
 
 // Item is a text or a file's name, whose writer has signed it. Save checks a file's content.
@@ -133,6 +140,7 @@ func (t *Thread) withOnce(ctx context.Context, m inbox.Message, use func(*seal.O
 		return err
 	}
 	t.address, t.proof = address, opened.StreamProof()
+	t.noteReaders(opened)
 	return use(opened)
 }
 
@@ -174,32 +182,24 @@ func checkSame(path string, content io.Reader) error {
 
 // HasTip reports whether the stream holds one that this reporter can open.
 func (t *Thread) HasTip(ctx context.Context) (bool, error) {
-	own, _, err := t.survey(ctx)
-	return own, err
+	unread := t.openTips(ctx, false)
+	if len(t.readers) > 0 {
+		return true, nil
+	}
+	return false, unread
 }
 
-// survey looks for such a tip, and says whether it has met a message that is not one.
-func (t *Thread) survey(ctx context.Context) (own, others bool, unread error) {
+// openTips opens the heads of all the tips that it can, or only of the first. Its error names one that it could not read.
+func (t *Thread) openTips(ctx context.Context, all bool) (unread error) {
 	for m, err := range Messages(ctx, t.remote, t.stream) {
 		if err == nil {
 			err = t.with(ctx, m, func(*seal.Opened) error { return nil })
 		}
-		if err == nil {
-			return true, others, nil
-		} else if errors.Is(err, seal.ErrRejected) {
-			others = true
-		} else if !errors.Is(err, inbox.ErrNotFound) {
-			unread = err // which matters only if no other opens
+		if err == nil && !all {
+			break
+		} else if err != nil && !errors.Is(err, seal.ErrRejected) && !errors.Is(err, inbox.ErrNotFound) {
+			unread = err
 		}
 	}
-	return false, others, unread
-}
-
-// hasOwnReply reports whether the stream holds a text of this reporter's, or if orFile is set a sealed file, which may be anyone's.
-func (t *Thread) hasOwnReply(ctx context.Context, orFile bool) (bool, error) {
-	replies, err := Replies(ctx, t.remote, t.stream)
-	return slices.ContainsFunc(replies, func(reply inbox.Reply) bool {
-		_, err := t.OpenOwn(reply)
-		return err == nil || orFile && reply.Attachment != nil && seal.IsFileName(reply.Attachment.Name)
-	}), err
+	return unread
 }

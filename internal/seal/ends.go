@@ -39,7 +39,7 @@ type ReturnAddress struct {
 
 // OpenTip opens what the inbox holds of a stream, if that stream's source has signed it.
 func (k *Key) OpenTip(from io.Reader, stream message.StreamID, isFile bool) (*Opened, ReturnAddress, error) {
-	o, err := open(from, tip, k.identity, stream, isFile)
+	o, err := open(from, tip, k.identity, k.handed, stream, isFile)
 	if err != nil {
 		return nil, ReturnAddress{}, err
 	} else if _, err := parseRecipient(o.ReplyTo); err != nil || message.IDOfKey(o.From) != stream {
@@ -48,16 +48,16 @@ func (k *Key) OpenTip(from io.Reader, stream message.StreamID, isFile bool) (*Op
 	return o, ReturnAddress{stream, o.ReplyTo}, nil
 }
 
-// SealReply writes a reply, which the reporter can open too. A source takes only one with each tag, so the tag must depend on the content.
-func (k *Key) SealReply(to io.Writer, address ReturnAddress, label Label, written time.Time, content io.Reader) error {
-	h := head{Label: label, Stream: address.stream, To: []string{address.recipient, k.Card().recipient}, Written: written.Unix()}
+// SealReply writes a reply, which the reporter and some colleagues can open too. A source takes only one with each tag, so the tag must depend on the content.
+func (k *Key) SealReply(to io.Writer, address ReturnAddress, label Label, written time.Time, content io.Reader, colleagues ...Card) error {
+	h := head{Label: label, Stream: address.stream, To: append([]string{address.recipient}, k.andColleagues(colleagues)...), Written: written.Unix()}
 	h.Proof = k.ReplyProof(ReplyFileName(label.Tag))
 	return write(to, reply, k.signer(), h, content)
 }
 
 // OpenOwnReply opens a text that SealReply wrote for a stream.
 func (k *Key) OpenOwnReply(from io.Reader, stream message.StreamID) (*Opened, error) {
-	o, err := open(from, reply, k.identity, stream, false)
+	o, err := k.OpenAnyReply(from, stream)
 	if err == nil && o.From != k.signer().ID() {
 		return nil, ErrForged
 	}
@@ -74,7 +74,7 @@ type Reply struct {
 
 // OpenReply opens a reply, if one of s.Reporters has signed it for this conversation.
 func (s *Source) OpenReply(from io.Reader, isFile bool) (Reply, error) {
-	o, err := open(from, reply, s.ReplyKey, message.IDOfKey(s.Secret.SigningKey().ID()), isFile)
+	o, err := open(from, reply, s.ReplyKey, nil, message.IDOfKey(s.Secret.SigningKey().ID()), isFile)
 	if err != nil {
 		return Reply{}, err
 	}

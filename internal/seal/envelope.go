@@ -117,6 +117,7 @@ func IsEnvelope(text []byte) bool { return IsSealed(text) && !utf8.Valid(text) }
 type Opened struct {
 	head
 	direction direction
+	opener    opener
 	carrier   *carrier
 	plain     *bufio.Reader
 	sum       hash.Hash
@@ -154,20 +155,20 @@ func (c *carrier) unlessFailed(verdict error) error {
 	return verdict
 }
 
-func open(from io.Reader, d direction, identity reader, stream message.StreamID, isFile bool) (*Opened, error) {
-	o := &Opened{direction: d, carrier: &carrier{Reader: from}, sum: sha256.New()}
+func open(from io.Reader, d direction, identity reader, handed FileKeys, stream message.StreamID, isFile bool) (*Opened, error) {
+	o := &Opened{direction: d, opener: opener{own: identity, handed: handed}, carrier: &carrier{Reader: from}, sum: sha256.New()}
 	sealed := bufio.NewReader(o.carrier)
 	if intro, _ := sealed.Peek(len(ageIntro)); !IsSealed(intro) {
 		return nil, o.carrier.unlessFailed(ErrUnsealed)
 	}
-	plain, err := age.Decrypt(sealed, identity)
+	plain, err := age.Decrypt(sealed, &o.opener)
 	if errors.As(err, new(*age.NoIdentityMatchError)) {
 		return nil, ErrForOthers
 	}
 	o.headerSize = o.carrier.read - int64(sealed.Buffered()) // age reads no further ahead in a bufio.Reader
 	if o.plain = bufio.NewReaderSize(plain, bufferSize); err != nil || !o.readHead() {
 		return nil, o.carrier.unlessFailed(ErrForged)
-	} else if o.Stream != stream || o.IsFile != isFile || max(len(o.Name), len(o.Tag), len(o.Was)) > message.MaxNameSize || !identity.isAmong(o.To) {
+	} else if o.Stream != stream || o.IsFile != isFile || max(len(o.Name), len(o.Tag), len(o.Was)) > message.MaxNameSize || !o.opener.wasHanded && !identity.isAmong(o.To) {
 		return nil, ErrForged
 	} else if !proofForm.MatchString(o.Proof) { // it is a stranger's, and goes into a request's header
 		o.Proof = ""

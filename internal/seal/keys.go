@@ -112,6 +112,7 @@ type Key struct {
 	name     string
 	identity identity
 	seed     crypt.Secret
+	handed   FileKeys
 }
 
 // NewKey makes a reporter's keys.
@@ -144,7 +145,7 @@ func ParseKey(text string) (*Key, error) {
 	if errors.Join(nameErr, identityErr, seedErr) != nil || len(seed) != len(crypt.Secret{}) {
 		return nil, bad
 	}
-	return &Key{name, identity, crypt.Secret(seed)}, nil
+	return &Key{name: name, identity: identity, seed: crypt.Secret(seed)}, nil
 }
 
 func (k *Key) signer() *keys.Identity {

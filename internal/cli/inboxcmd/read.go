@@ -73,8 +73,12 @@ func printMessage(m inbox.Message) error {
 	return printUnlessSealed(headingOf(m), m.Attachment, m.Body)
 }
 
+func replyHeading(whose string, r inbox.Reply) string {
+	return fmt.Sprintf("%s  %s reply %d, %s  ref %s", console.ShowTime(r.Time), whose, r.Number, replyState(r), r.Ref.Short())
+}
+
 func printReply(r inbox.Reply) error {
-	return printUnlessSealed(fmt.Sprintf("%s  your reply %d, %s  ref %s", console.ShowTime(r.Time), r.Number, replyState(r), r.Ref.Short()), r.Attachment, r.Body)
+	return printUnlessSealed(replyHeading("your", r), r.Attachment, r.Body)
 }
 
 func printUnlessSealed(heading string, file *inbox.Attachment, body []byte) error {
@@ -130,6 +134,9 @@ func printStreams(streams []inbox.Stream, all bool) error {
 		note := ""
 		if s.Banned {
 			note = "\tbanned"
+		}
+		if s.ID == inbox.NotesStream {
+			note += "\treporters' notes"
 		}
 		if s.Lost > 0 {
 			note += fmt.Sprintf("\t%d lost in a restore", s.Lost)

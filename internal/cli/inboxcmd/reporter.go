@@ -12,6 +12,7 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/cli/compose"
 	"lanternpost/internal/cli/console"
+	"lanternpost/internal/desk"
 	"lanternpost/internal/invitation"
 	"lanternpost/internal/reporter"
 	"lanternpost/internal/seal"
@@ -23,7 +24,8 @@ type reporterCommand struct {
 
 	Init     reporterInitCommand     `cmd:"" help:"Make your key, and a card for the inbox's operator."`
 	Lock     reporterLockCommand     `cmd:"" help:"Lock your key with a passphrase, or change that."`
-	Check    reporterCheckCommand    `cmd:"" help:"Check that an invitation has your own keys, and show its fingerprint."`
+	Check    reporterCheckCommand    `cmd:"" help:"Check that an invitation has your own keys, show its fingerprint, and take your colleagues' keys from it."`
+	Open     reporterOpenCommand     `cmd:"" help:"Read and answer tips on a page in your browser."`
 	List     reporterListCommand     `cmd:"" help:"List the streams that hold a tip for you, most recent last."`
 	Read     reporterReadCommand     `cmd:"" help:"Open one stream's tips."`
 	Save     reporterSaveCommand     `cmd:"" help:"Open a stream's files into a folder."`
@@ -50,15 +52,53 @@ type thread struct {
 	*reporter.Thread
 	remote *inbox.Remote
 	id     inbox.StreamID
+	reader string
 }
 
+func (c *reporterCommand) desk(ctx context.Context) (*reporter.Desk, error) {
+	key, keyErr := c.key(ctx)
+	remote, err := c.connect()
+	if err := cmp.Or(keyErr, err); err != nil {
+		return nil, err
+	}
+	return reporter.OpenDesk(c.Dir, remote, key)
+}
+
+// connected is a caller that has its Remote already.
+type connected struct{ remote *inbox.Remote }
+
+func (c connected) connect() (*inbox.Remote, error) { return c.remote, nil }
+
 func (c *reporterCommand) thread(ctx context.Context, prefix string) (thread, error) {
-	key, err := c.key(ctx)
+	d, err := c.desk(ctx)
 	if err != nil {
 		return thread{}, err
 	}
-	remote, id, err := findStream(ctx, c, prefix)
-	return thread{reporter.NewThread(remote, key, id), remote, id}, err
+	_, id, err := findStream(ctx, connected{d.Remote}, prefix)
+	if err != nil {
+		return thread{}, err
+	} else if err := d.ReadNotes(ctx); err != nil && ctx.Err() == nil { // another shard's trouble must not hide this stream
+		fmt.Fprintf(os.Stderr, "Your colleagues' latest notes and hand-overs could not be read: %v.\n", err)
+	}
+	return thread{d.Thread(id), d.Remote, id, d.Name()}, nil
+}
+
+type reporterOpenCommand struct {
+	NoBrowser bool `help:"Only print the page's link, as for a private window."`
+}
+
+func (c *reporterOpenCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	d, err := parent.desk(ctx)
+	if err != nil {
+		return err
+	}
+	server, err := desk.Listen(d)
+	if err != nil {
+		return err
+	} else if err := server.Show(!c.NoBrowser); err != nil {
+		return errors.Join(err, server.Abandon())
+	}
+	return server.Serve(ctx)
 }
 
 type reporterInitCommand struct {
@@ -85,6 +125,8 @@ func (c *reporterCheckCommand) Run(ctx context.Context, parent *reporterCommand)
 		return err
 	} else if !slices.Contains(invited.Reporters, key.Card()) {
 		return fmt.Errorf("the invitation does not have your keys under the name %s, so do not publish it", key.Card().Name)
+	} else if err := reporter.SetColleagues(parent.Dir, invited.Reporters); err != nil {
+		return err
 	}
 	return console.PrintLine("%s\nIt has your keys under the name %s.", compose.ShowInvitation(invited, fingerprint), key.Card().Name)
 }
@@ -92,12 +134,19 @@ func (c *reporterCheckCommand) Run(ctx context.Context, parent *reporterCommand)
 type reporterListCommand struct{}
 
 func (reporterListCommand) Run(ctx context.Context, parent *reporterCommand) error {
-	key, keyErr := parent.key(ctx)
-	remote, err := parent.connect()
-	if err := cmp.Or(keyErr, err); err != nil {
+	d, err := parent.desk(ctx)
+	if err != nil {
 		return err
+	} else if err = d.Refresh(ctx); err != nil && !errors.Is(err, reporter.ErrSomeUnread) {
+		return errors.Join(err, d.Save())
+	} else if unsaved := d.Save(); unsaved != nil {
+		fmt.Fprintf(os.Stderr, "The index was not saved, so the next list will be slow too: %v.\n", unsaved)
 	}
-	streams, others, err := reporter.StreamsFor(ctx, remote, key)
+	sources, others := d.Sources()
+	streams := make([]inbox.Stream, len(sources))
+	for i, source := range sources {
+		streams[i] = source.Stream
+	}
 	if others > 0 {
 		fmt.Fprintf(os.Stderr, "Not listed: %s with nothing that is sealed for you.\n", console.Count(others, "stream"))
 	}
@@ -130,12 +179,16 @@ func (c *reporterReadCommand) Run(ctx context.Context, parent *reporterCommand) 
 	return cmp.Or(err, unread)
 }
 
-func (t thread) printReply(r inbox.Reply) (err error) {
+func (t thread) printReply(r inbox.Reply) error {
 	what := "Not yours."
 	if r.Attachment != nil {
 		what = "A file of " + console.Size(r.Attachment.Size) + ", with any envelope."
-	} else if r.Body, err = t.OpenOwn(r); err == nil {
-		return printReply(r)
+	} else if text, by, err := t.OpenReply(r); err == nil {
+		whose := by + "'s"
+		if by == t.reader {
+			whose = "your"
+		}
+		return printEntry(replyHeading(whose, r), nil, text)
 	}
 	return console.PrintLine("%s  reply %d, %s  ref %s\n  %s\n", console.ShowTime(r.Time), r.Number, replyState(r), r.Ref.Short(), what)
 }
@@ -261,12 +314,11 @@ func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand
 		return explainRights(c.deleteStream(ctx, parent))
 	}
 	refs, refErr := parseRefs(c.Message)
-	key, keyErr := parent.key(ctx)
-	remote, err := parent.connect()
-	if err := cmp.Or(refErr, keyErr, err); err != nil {
+	d, err := parent.desk(ctx)
+	if err := cmp.Or(refErr, err); err != nil {
 		return err
 	}
-	messages, missed := reporter.Prove(ctx, remote, key, refs)
+	messages, missed := d.Prove(ctx, refs)
 	if err = deleteMessages(ctx, messages); errors.Is(err, inbox.ErrForbidden) && missed != nil {
 		return explainUnopened(missed)
 	}
@@ -283,6 +335,9 @@ func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *report
 		return unread
 	} else if len(own) > 0 || unread == nil {
 		err = (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).deleteCounted(ctx, t.id, own, t.DeleteAllButMessages)
+	}
+	if err == nil && unread == nil {
+		err = t.DeleteNotes(ctx)
 	}
 	if err == nil && unread != nil {
 		return explainUnopened(unread)

@@ -1,0 +1,117 @@
+// Package desk is the reporters' page, which shows a reporter.Desk in the reporter's own browser.
+package desk
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/base/inert"
+	"lanternpost/internal/localpage"
+	"lanternpost/internal/reporter"
+)
+
+//go:embed static
+var static embed.FS
+
+const (
+	// The page asks the inbox again after restPerWork times as long as the last look took, within these bounds.
+	leastRest, mostRest = 3 * time.Second, 20 * time.Second
+	restPerWork         = 20
+)
+
+var errMalformed = errors.New("malformed request")
+
+var refusals = []localpage.Refusal{
+	localpage.Refuse(http.StatusBadRequest, "malformed", errMalformed, reporter.ErrNoColleague),
+	localpage.Refuse(http.StatusForbidden, "forbidden", inbox.ErrForbidden),
+	localpage.Refuse(http.StatusNotFound, "not_found", inbox.ErrNotFound),
+	localpage.Refuse(http.StatusConflict, "overtaken", reporter.ErrOvertaken),
+	localpage.Refuse(http.StatusRequestEntityTooLarge, "too_large", inbox.ErrTooLarge),
+}
+
+// Server is the page and its API.
+type Server struct {
+	*localpage.Server
+	desk *reporter.Desk
+	wake chan struct{}
+
+	mu      sync.Mutex
+	looked  bool // the inbox has been asked since the start
+	problem string
+}
+
+// Listen takes a free port on loopback. Call Serve next.
+func Listen(desk *reporter.Desk) (*Server, error) {
+	local, err := localpage.Listen(localpage.Page{Files: static, Refusals: refusals, Explain: explain})
+	return &Server{Server: local, desk: desk, wake: make(chan struct{}, 1)}, err
+}
+
+func explain(err error) string {
+	if errors.Is(err, inbox.ErrForbidden) {
+		return "your token may not withdraw, delete or ban, so ask the inbox's operator for one with --may-delete"
+	}
+	return inert.Line(err.Error())
+}
+
+// Serve keeps the desk up to date and serves its page, until ctx ends.
+func (s *Server) Serve(ctx context.Context) error {
+	return errors.Join(s.ServeWhile(ctx, s.calls(), s.follow), s.desk.Save())
+}
+
+func (s *Server) follow(ctx context.Context) {
+	for ctx.Err() == nil {
+		start := time.Now()
+		err := errors.Join(s.desk.Refresh(ctx), s.desk.Save())
+		s.mu.Lock()
+		if s.looked, s.problem = true, ""; err != nil {
+			s.problem = explain(err)
+		}
+		s.mu.Unlock()
+		select {
+		case <-time.After(min(max(leastRest, restPerWork*time.Since(start)), mostRest)):
+		case <-s.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// lookAgain has the inbox asked at once.
+func (s *Server) lookAgain() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// onSource is a call about the source in its path.
+type onSource func(r *http.Request, id inbox.StreamID) (any, error)
+
+func (s *Server) calls() map[string]localpage.Call {
+	calls := map[string]localpage.Call{"GET /api/state": s.getState, "GET /api/sources": s.getSources, "POST /api/clear": s.postClear}
+	for pattern, do := range map[string]onSource{
+		"GET /api/sources/{id}":                  s.getThread,
+		"POST /api/sources/{id}/unread":          s.postUnread,
+		"POST /api/sources/{id}/replies":         s.postReply,
+		"POST /api/sources/{id}/files":           s.postFile,
+		"POST /api/sources/{id}/notes":           s.postNote,
+		"POST /api/sources/{id}/owner":           s.postOwner,
+		"POST /api/sources/{id}/save/{ref}":      s.postSave,
+		"DELETE /api/sources/{id}/replies/{ref}": s.deleteReply,
+	} {
+		calls[pattern] = func(_ http.ResponseWriter, r *http.Request) (any, error) {
+			var id inbox.StreamID
+			if id.UnmarshalText([]byte(r.PathValue("id"))) != nil {
+				return nil, errMalformed
+			} else if r.Method != http.MethodGet {
+				defer s.lookAgain()
+			}
+			return do(r, id)
+		}
+	}
+	return calls
+}

@@ -1,0 +1,141 @@
+package reporter
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/seal"
+)
+
+// Said is what a reporter tells colleagues about a source. It travels sealed in inbox.NotesStream, so the operator does not see which source.
+type Said struct {
+	About      inbox.StreamID `json:"about"`
+	Written    time.Time      `json:"written"`
+	After      inbox.Place    `json:"after,omitzero"`       // the last tip that its writer had seen
+	AfterReply uint64         `json:"after_reply,omitzero"` // and the last reply
+	Text       string         `json:"text,omitzero"`
+
+	// A Turn, counted from 1, says who has the source from now on, if anyone.
+	Turn   uint64   `json:"turn,omitzero"`
+	Owner  string   `json:"owner,omitzero"`
+	Handed []string `json:"handed,omitzero"` // the envelopes whose keys Owner was given
+
+	Keys seal.FileKeys `json:"keys,omitzero"`
+}
+
+// Note is one reply of inbox.NotesStream. It has only its Ref if this reporter cannot open it.
+type Note struct {
+	Ref inbox.Ref
+	Said
+	By       string // empty for a key that is no colleague's, whose Keys alone count
+	Envelope string
+	FileKey  []byte
+	Proof    string
+}
+
+// board is the notes, by what they are for. It never changes.
+type board struct {
+	about map[inbox.StreamID][]Note
+	keys  seal.FileKeys
+}
+
+func newBoard(notes []Note) *board {
+	b := &board{map[inbox.StreamID][]Note{}, seal.FileKeys{}}
+	for _, note := range slices.Backward(notes) { // so that no later note can spoil a key
+		maps.Copy(b.keys, note.Keys)
+	}
+	for _, note := range notes {
+		if note.Envelope != "" {
+			b.about[note.About] = append(b.about[note.About], note)
+		}
+	}
+	return b
+}
+
+// lastTurn returns the note that says who has a source. Of two that were written unaware of each other, the first saved wins.
+func lastTurn(notes []Note) (last Note) {
+	for _, note := range notes {
+		if note.By != "" && note.Turn > last.Turn {
+			last = note
+		}
+	}
+	return last
+}
+
+// ReadNotes fetches the colleagues' notes, and opens the new ones.
+func (d *Desk) ReadNotes(ctx context.Context) error {
+	d.noting.Lock()
+	defer d.noting.Unlock()
+	replies, err := Replies(ctx, d.Remote, inbox.NotesStream)
+	if _, damaged := damagedIn(err); err != nil && !errors.Is(err, inbox.ErrNotFound) && !damaged { // or else there is none, or the rest are sound
+		return err
+	}
+	d.mu.Lock()
+	earlier, before := d.index.Notes, d.board
+	d.mu.Unlock()
+	known := map[inbox.Ref]Note{}
+	for _, note := range earlier {
+		known[note.Ref] = note
+	}
+	notes, after := make([]Note, len(replies)), before
+	for again := true; again; { // a note's keys may open earlier notes
+		keys := after.keys
+		for i, reply := range replies {
+			var tried bool
+			if notes[i], tried = known[reply.Ref]; !tried || notes[i].Envelope == "" && after != before {
+				notes[i] = d.openNote(reply, keys)
+				known[reply.Ref] = notes[i]
+			}
+		}
+		after = newBoard(notes)
+		again = !maps.EqualFunc(after.keys, keys, bytes.Equal)
+	}
+	same := func(a, b Note) bool { return a.Ref == b.Ref && a.Envelope == b.Envelope }
+	if slices.EqualFunc(earlier, notes, same) {
+		return nil
+	}
+	d.change(func() {
+		d.index.Notes, d.board = notes, after
+		for _, note := range slices.Concat(earlier, notes) {
+			if note.Envelope != "" && !slices.EqualFunc(before.about[note.About], after.about[note.About], same) {
+				d.markStale(note.About)
+			}
+		}
+	})
+	return nil
+}
+
+func (d *Desk) openNote(reply inbox.Reply, handed seal.FileKeys) Note {
+	opened, err := d.key.With(handed).OpenNote(bytes.NewReader(reply.Body), inbox.NotesStream)
+	if err != nil {
+		return Note{Ref: reply.Ref}
+	}
+	note := Note{Ref: reply.Ref, By: d.Colleagues.Writer(opened), Proof: opened.Proof}
+	if text, err := io.ReadAll(opened); err != nil || json.Unmarshal(text, &note.Said) != nil {
+		return Note{Ref: reply.Ref}
+	}
+	note.Envelope, note.FileKey = opened.FileKey()
+	return note
+}
+
+// post seals a note for some colleagues. Under the same key, it is saved only once.
+func (d *Desk) post(ctx context.Context, key string, said Said, readers []string) error {
+	text, err := json.Marshal(said)
+	var envelope bytes.Buffer
+	if err := errors.Join(err, d.key.SealNote(&envelope, inbox.NotesStream, d.Colleagues.Named(readers...), bytes.NewReader(text))); err != nil {
+		return err
+	}
+	tag := d.key.Tag("note " + said.About.String() + key + " " + said.Text)
+	if _, err = d.Remote.Post(ctx, inbox.Outgoing{Stream: inbox.NotesStream, Key: tag, Body: envelope.Bytes()}); errors.Is(err, inbox.ErrConflict) {
+		return nil // it is there, in another envelope
+	}
+	return err
+}

@@ -1,0 +1,99 @@
+package seal
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"io"
+	"slices"
+
+	"filippo.io/age"
+
+	"lanternpost/internal/message"
+)
+
+// note is the direction of what reporters write to each other. No source accepts its signatures.
+const note direction = "note"
+
+// FileKeys are age's file keys, by the names of their envelopes. Each opens its own envelope, and nothing else.
+type FileKeys map[string][]byte
+
+func nameOf(header []*age.Stanza) string {
+	sum := sha256.New()
+	for _, stanza := range header {
+		sum.Write(stanza.Body)
+	}
+	return hex.EncodeToString(sum.Sum(nil)[:16])
+}
+
+// opener is an age.Identity that falls back on the keys which were handed over, and notes what it has used.
+type opener struct {
+	own    age.Identity
+	handed FileKeys
+
+	envelope  string
+	fileKey   []byte
+	wasHanded bool
+}
+
+func (o *opener) Unwrap(header []*age.Stanza) (_ []byte, err error) {
+	o.envelope = nameOf(header)
+	if o.fileKey, err = o.own.Unwrap(header); err != nil && o.handed[o.envelope] != nil {
+		o.fileKey, o.wasHanded, err = o.handed[o.envelope], true, nil
+	}
+	return slices.Clone(o.fileKey), err
+}
+
+// FileKey returns the envelope's name, and the key with which a colleague could open it.
+func (o *Opened) FileKey() (name string, key []byte) { return o.opener.envelope, o.opener.fileKey }
+
+// With returns a Key that also opens the envelopes which were handed over.
+func (k *Key) With(handed FileKeys) *Key {
+	with := *k
+	with.handed = handed
+	return &with
+}
+
+// Readers returns the names of those among all for whom an envelope was sealed.
+func (all Cards) Readers(o *Opened) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(c Card) bool { return !slices.Contains(o.To, inHead(c.recipient)) }).Names()
+}
+
+// Writer returns the name of the one among all who has signed an envelope, or "".
+func (all Cards) Writer(o *Opened) string {
+	if i := slices.IndexFunc(all, func(c Card) bool { return c.signer == o.From }); i >= 0 {
+		return all[i].Name
+	}
+	return ""
+}
+
+// Named returns those among all that have one of some names.
+func (all Cards) Named(names ...string) Cards {
+	return slices.DeleteFunc(slices.Clone(all), func(c Card) bool { return !slices.Contains(names, c.Name) })
+}
+
+// andColleagues returns the recipients of what a reporter writes.
+func (k *Key) andColleagues(colleagues Cards) []string {
+	to := []string{k.Card().recipient}
+	for _, c := range colleagues {
+		if c.recipient != to[0] {
+			to = append(to, c.recipient)
+		}
+	}
+	return to
+}
+
+// OpenAnyReply opens a reply's text, whoever has signed it. [Cards.Writer] says who.
+func (k *Key) OpenAnyReply(from io.Reader, stream message.StreamID) (*Opened, error) {
+	return open(from, reply, k.identity, k.handed, stream, false)
+}
+
+// SealNote writes what only this reporter and some colleagues can open.
+func (k *Key) SealNote(to io.Writer, stream message.StreamID, colleagues Cards, content io.Reader) error {
+	return write(to, note, k.signer(), head{Stream: stream, To: k.andColleagues(colleagues), Proof: rand.Text()}, content)
+}
+
+// OpenNote opens a note, whoever has signed it. [Cards.Writer] says who.
+func (k *Key) OpenNote(from io.Reader, stream message.StreamID) (*Opened, error) {
+	return open(from, note, k.identity, k.handed, stream, false)
+}
