@@ -15,7 +15,7 @@ func (n *newsroom) copies() []string { return testkit.Must(filepath.Glob(n.home 
 
 // pressStop returns once the page has said what came of it, or the server is seeing to it.
 func (v visitor) pressStop(n *newsroom) {
-	v.press("abort")
+	v.Press("abort")
 	testkit.Eventually(v.t, "it is stopping", func() bool {
 		if !n.server.sending.mu.TryLock() {
 			return true
@@ -29,14 +29,14 @@ func TestStopHoldsBackALetterThatIsAlreadyHandedOver(t *testing.T) {
 	t.Parallel()
 	v, n := newVisitor(t), begun(t, alice)
 	v.visit(n, "Your message")
-	v.write("text", "regretted")
+	v.Write("text", "regretted")
 	unlock := testkit.Must(config.Lock(t.Context(), n.cfg.Conversation.Path, "update")) // as if the copy were being synced
 	defer unlock()
-	v.press("send")
+	v.Press("send")
 	testkit.Eventually(t, "the server has all of it", func() bool { return n.copies() != nil })
 	v.pressStop(n)
 	unlock()
-	v.sees("Stopped.")
+	v.Sees("Stopped.")
 	n.await("its entry", func(v view) bool { return len(v.Entries) > 0 })
 	n.call(200, "POST /api/letters", textLetter("meant"))
 	n.expectTips(alice, "meant")
@@ -47,11 +47,11 @@ func TestAStopThatComesTooLateSaysSo(t *testing.T) {
 	t.Parallel()
 	v, n := newVisitor(t), begun(t, alice)
 	v.visit(n, "Your message")
-	v.write("text", "regretted")
+	v.Write("text", "regretted")
 	func() {
 		n.server.looking.Lock() // holds the call up, once its letter is queued
 		defer n.server.looking.Unlock()
-		v.press("send")
+		v.Press("send")
 		testkit.Eventually(t, "it has arrived", func() bool {
 			held, _ := n.inbox.ReadStream(t.Context(), n.stream(), inbox.Ref{}, 0)
 			return len(held) > 0

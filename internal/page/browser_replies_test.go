@@ -15,7 +15,7 @@ import (
 func (v visitor) visit(n *newsroom, words string) {
 	v.t.Helper()
 	v.Open(n.server.Link())
-	v.sees(words)
+	v.Sees(words)
 }
 
 // readsOnTo follows the sign of each unread reply, since later ones wait for that.
@@ -53,7 +53,7 @@ func TestAReplyCountsAsReceivedOnlyOnceAllOfItWasOnScreen(t *testing.T) {
 			v.visit(n, "Saved.")
 			v.MustEval("() => {" + c.before + "}")
 			testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte(c.reply), ""))
-			if v.sees("Call me."); v.hasAcknowledged() {
+			if v.Sees("Call me."); v.hasAcknowledged() {
 				t.Fatal("it counts as received")
 			}
 			v.Holds("a sign of it is in sight", `(box => box.height > 0 && box.top >= 0 && box.bottom <= innerHeight)(document.getElementById("unread").getBoundingClientRect())`)
@@ -79,7 +79,7 @@ func TestAReplyOutsideAZoomedViewIsNotReceived(t *testing.T) {
 	testkit.Must(0, proto.EmulationSetPageScaleFactor{PageScaleFactor: 4}.Call(v))
 	testkit.Eventually(t, "it is zoomed", func() bool { return v.MustEval(`() => visualViewport.scale == 4`).Bool() })
 	testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte("Call me."), ""))
-	if v.sees("Call me."); v.hasAcknowledged() {
+	if v.Sees("Call me."); v.hasAcknowledged() {
 		t.Fatal("it counts as received")
 	}
 	v.Holds("a sign of it is in sight", `((box, view) => box.bottom <= view.offsetTop + view.height && box.right <= view.offsetLeft + view.width)(document.getElementById("unread").getBoundingClientRect(), visualViewport)`)
@@ -92,8 +92,8 @@ func TestASavedFileKeepsItsNameSenderAndPath(t *testing.T) {
 	n.call(200, "POST /api/letters", textLetter("hello"))
 	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "1", "our questions.txt", strings.NewReader("when?")))
 	v.visit(n, "A file")
-	v.press("Save the replies")
-	v.sees("It is on this computer")
+	v.Press("Save the replies")
+	v.Sees("It is on this computer")
 	path := filesWith(n.server.folder, "when?")[0]
 	comeBack := func() {
 		t.Helper()
@@ -112,9 +112,9 @@ func TestASavedFileKeepsItsNameSenderAndPath(t *testing.T) {
 	}
 
 	testkit.Must(0, os.Rename(path, filepath.Join(t.TempDir(), "moved")))
-	v.sees("Save the replies")
-	v.press("Save the replies")
-	v.sees("It is on this computer")
+	v.Sees("Save the replies")
+	v.Press("Save the replies")
+	v.Sees("It is on this computer")
 	testkit.Eventually(t, "the fetch has ended", func() bool {
 		n.acknowledge(1)
 		return !n.server.board.since(0).Fetching

@@ -26,14 +26,14 @@ func TestATabOfAnEndedRunKeepsNoConversation(t *testing.T) {
 	v, n := newVisitor(t), begun(t, alice, bob)
 	n.call(200, "POST /api/letters", textLetter("an earlier tip"))
 	v.visit(n, "an earlier tip")
-	v.write("text", "half a thought")
+	v.Write("text", "half a thought")
 	n.stop()
-	v.sees("lost touch")
+	v.Sees("lost touch")
 	v.Holds("it has no tip, reporter or fingerprint", `!/an earlier tip|alice/.test(document.body.innerHTML) && !document.querySelector(".fingerprint:not(:empty)")`)
 	v.Holds("the draft can be copied", `document.body.textContent.includes("half a") && !document.body.innerText.includes("half a")`)
-	v.look("stopped")
-	v.press("forget")
-	v.press("Erase it")
+	v.Look("stopped")
+	v.Press("forget")
+	v.Press("Erase it")
 	testkit.Eventually(t, "it answers", func() bool { return v.Shows("#erase .error", "Lanternpost") })
 	v.Holds("nothing is left", `!(document.body.textContent + document.getElementById("text").value).includes("half a") && sessionStorage.length == 0`)
 }
@@ -43,12 +43,12 @@ func TestAPageThatLostTouchGetsItsConversationAndDraftBack(t *testing.T) {
 	v, n := newVisitor(t), begun(t, alice)
 	n.call(200, "POST /api/letters", textLetter("an earlier tip"))
 	v.visit(n, "an earlier tip")
-	v.write("text", "half a thought")
+	v.Write("text", "half a thought")
 	testkit.Eventually(t, "its request is cut", func() bool { v.MustEval(`() => stop()`); return v.Shows("body", "lost touch") })
-	v.press("reconnect")
-	v.sees("Your message")
-	v.sees("an earlier tip")
-	v.press("send")
+	v.Press("reconnect")
+	v.Sees("Your message")
+	v.Sees("an earlier tip")
+	v.Press("send")
 	n.awaitStatuses("saved", "saved")
 	n.expectTips(alice, "an earlier tip", "half a thought")
 }
@@ -58,12 +58,12 @@ func TestEndingOneRunSparesTheDraftInAnother(t *testing.T) {
 	v, first := newVisitor(t), begun(t, alice)
 	second := first.secondRun()
 	v.visit(second, "Your message")
-	v.write("text", "a long tip")
+	v.Write("text", "a long tip")
 	if first.stop(); second.server.isNew() {
 		t.Fatal("the conversation is erased")
 	}
-	v.press("send")
-	v.sees("Saved.")
+	v.Press("send")
+	v.Sees("Saved.")
 	second.expectTips(alice, "a long tip")
 }
 
@@ -93,7 +93,7 @@ func TestALetterOfAnotherRunDoesNotStayAtSending(t *testing.T) {
 				second.stop()
 			}
 			first.startInbox(first.dir)
-			v.sees("Saved.")
+			v.Sees("Saved.")
 			first.expectTips(alice, "hello")
 		})
 	}
@@ -129,7 +129,7 @@ func TestALockedPageFollowsForgetting(t *testing.T) {
 	if after := n.await("its end", func(v view) bool { return v.Phase != phaseLocked }); after.Phase != phaseForgetting {
 		t.Fatalf("it is %s", after.Phase)
 	}
-	v.sees("Not everything is erased yet")
+	v.Sees("Not everything is erased yet")
 	n.expectEmptyHome()
 }
 
@@ -158,9 +158,9 @@ func TestForgettingNamesTheUsersOwnFilesAndErasesAFileManagers(t *testing.T) {
 			stray := filepath.Join(n.server.folder, name)
 			testkit.Must(0, errors.Join(os.Mkdir(n.server.folder, 0o700), os.WriteFile(stray, []byte("mine"), 0o600)))
 			v.visit(n, "Your message")
-			v.press("forget")
-			v.press("Erase it")
-			v.sees("The conversation is forgotten")
+			v.Press("forget")
+			v.Press("Erase it")
+			v.Sees("The conversation is forgotten")
 			if content, _ := os.ReadFile(stray); stays != (string(content) == "mine") || stays != v.Shows("body", n.server.folder) {
 				t.Errorf("it holds %q, and the page says %q", content, v.MustElement("body").MustText())
 			} else if !stays {
@@ -177,10 +177,10 @@ func TestAForgettingThatFailsDoesNotOfferToKeepWhatIsErased(t *testing.T) {
 	n.cfg.EraseState = func() error { return errors.New("the disk has failed") }
 	n.restart()
 	v.visit(n, "Your message")
-	v.press("forget")
-	v.press("Erase it")
-	v.sees("The disk has failed")
-	if v.sees("Not everything is erased yet"); v.Shows("#confirm", "Keep it") {
+	v.Press("forget")
+	v.Press("Erase it")
+	v.Sees("The disk has failed")
+	if v.Sees("Not everything is erased yet"); v.Shows("#confirm", "Keep it") {
 		t.Error("it offers to keep the conversation")
 	}
 }

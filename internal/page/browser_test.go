@@ -33,46 +33,6 @@ func newVisitor(t *testing.T) visitor {
 	return v
 }
 
-func (v visitor) sees(words string) {
-	v.t.Helper()
-	testkit.Eventually(v.t, "the page says "+words, func() bool {
-		text, err := v.Eval(`() => document.body.innerText`) // which fails while it loads
-		return err == nil && strings.Contains(text.Value.Str(), words)
-	})
-}
-
-// tabTo takes an ID, or the start of a button's words.
-func (v visitor) tabTo(target string) {
-	v.t.Helper()
-	for range 30 {
-		if v.MustEval(`s => (e => e.id == s || e.matches("button") && e.innerText.startsWith(s))(document.activeElement)`, target).Bool() {
-			return
-		}
-		v.Keyboard.MustType(input.Tab)
-	}
-	v.t.Fatalf("the keyboard does not reach %q", target)
-}
-
-func (v visitor) press(target string) {
-	v.t.Helper()
-	v.tabTo(target)
-	v.Keyboard.MustType(input.Enter)
-}
-func (v visitor) write(target, text string) { v.t.Helper(); v.tabTo(target); v.MustInsertText(text) }
-
-// look checks the layout, and saves pictures of it under `go test -artifacts`.
-func (v visitor) look(name string) {
-	v.t.Helper()
-	for _, width := range []int{1000, 320} {
-		for _, scheme := range []string{"dark", "light"} {
-			v.MustSetViewport(width, 640, 1, false)
-			testkit.Must(0, proto.EmulationSetEmulatedMedia{Features: []*proto.EmulationMediaFeature{{Name: "prefers-color-scheme", Value: scheme}}}.Call(v))
-			v.Holds(name+" fits", `document.documentElement.scrollWidth <= innerWidth`)
-			v.MustScreenshotFullPage(filepath.Join(v.t.ArtifactDir(), fmt.Sprintf("%s-%d-%s.png", name, width, scheme)))
-		}
-	}
-}
-
 // filesWith finds words in UTF-8 or UTF-16.
 func filesWith(dir, word string) (paths []string) {
 	_ = filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
@@ -95,46 +55,46 @@ func TestASourceNeedsOnlyAKeyboardAndLeavesNothingInTheBrowser(t *testing.T) {
 	origins := []string{n.server.URL() + "/", "file://" + n.home, "data:"}
 
 	v.MustNavigate("file://" + testkit.Must(n.server.Launcher(n.home)))
-	v.sees(n.cfg.Conversation.Invitation.Fingerprint())
+	v.Sees(n.cfg.Conversation.Invitation.Fingerprint())
 	n.expectEmptyHome()
-	v.write("chosen", passphrase)
-	v.press("Continue")
-	v.sees("not the same")
-	v.look("new")
-	v.write("repeated", passphrase)
-	v.press("Continue")
-	v.sees("Who is it for?")
-	v.press("send")
-	v.sees("Write a message or add a file")
+	v.Write("chosen", passphrase)
+	v.Press("Continue")
+	v.Sees("not the same")
+	v.Look("new")
+	v.Write("repeated", passphrase)
+	v.Press("Continue")
+	v.Sees("Who is it for?")
+	v.Press("send")
+	v.Sees("Write a message or add a file")
 
-	v.write("text", tip)
-	v.press("send")
-	v.sees("Choose who it is for first")
+	v.Write("text", tip)
+	v.Press("send")
+	v.Sees("Choose who it is for first")
 	for _, readers := range []string{"alice and bob", "alice"} {
 		v.Keyboard.MustType(input.ArrowDown)
-		v.sees("Only " + readers + " can open")
+		v.Sees("Only " + readers + " can open")
 	}
 	choose := v.MustHandleFileDialog()
-	v.press("drop")
+	v.Press("drop")
 	choose(ledger, minutes)
-	v.sees("3 MB")
-	v.press("Remove")
+	v.Sees("3 MB")
+	v.Press("Remove")
 	for path, outcome := range map[string]string{documents: "A folder cannot be sent", ledger: "4 bytes"} {
 		for _, step := range []proto.InputDispatchDragEventType{"dragEnter", "dragOver", "drop"} {
 			testkit.Must(0, proto.InputDispatchDragEvent{Type: step, X: 100, Y: 100, Data: &proto.InputDragData{Items: []*proto.InputDragDataItem{}, Files: []string{path}, DragOperationsMask: 1}}.Call(v))
 		}
-		v.sees(outcome)
+		v.Sees(outcome)
 	}
-	v.sees("carry their author’s name")
-	v.look("draft")
+	v.Sees("carry their author’s name")
+	v.Look("draft")
 	testkit.Must(0, n.inbox.Close())
-	v.press("send")
-	v.sees("Waiting for the newsroom’s inbox to answer")
+	v.Press("send")
+	v.Sees("Waiting for the newsroom’s inbox to answer")
 	v.Holds("nothing is called saved", `!document.body.innerText.includes("Saved")`)
 	v.Holds("its status is in sight", `(box => box.top > 0 && box.bottom < innerHeight)(document.querySelector(".status").getBoundingClientRect())`)
-	v.look("waiting")
+	v.Look("waiting")
 	n.startInbox(n.dir)
-	v.sees("Saved.")
+	v.Sees("Saved.")
 	n.expectTips(alice, tip, "board-minutes.pdf: "+content, "ledger \"é\".csv: 1,2\n")
 	n.expectTips(bob)
 
@@ -143,28 +103,28 @@ func TestASourceNeedsOnlyAKeyboardAndLeavesNothingInTheBrowser(t *testing.T) {
 	testkit.Must(n.inbox.Reply(t.Context(), n.stream(), []byte("meet me"), ""))
 	v.readsOnTo("this reply is not shown")
 	v.MustReload()
-	v.sees(answer)
-	v.press("Save the replies")
-	v.sees("It is on this computer")
+	v.Sees(answer)
+	v.Press("Save the replies")
+	v.Sees("It is on this computer")
 	if saved := filesWith(n.server.folder, "when?"); len(saved) != 1 || !v.Shows("#thread", saved[0]) || v.Shows("body", "meet me") {
 		t.Errorf("the reply's file is in %q, and the page says %s", saved, v.MustElement("body").MustText())
 	}
 	v.Holds("text stays text", `!document.querySelector("#thread :is(b, img)")`)
 	v.Holds("no field is checked or remembered", `[...document.querySelectorAll("input, textarea, select")].every(e => !e.spellcheck && e.autocomplete == "off" && e.type != "password")`)
 	v.Holds("only the token is stored", `location.hash + document.cookie + localStorage.length + Object.keys(sessionStorage) == "0token"`)
-	v.look("replies")
+	v.Look("replies")
 
 	n.restart()
-	v.sees("lost touch")
+	v.Sees("lost touch")
 	origins = append(origins, n.server.URL()+"/")
 	v.Open(n.server.Link())
-	v.sees("This conversation is locked")
+	v.Sees("This conversation is locked")
 	for _, try := range [][2]string{{"wrong", "not the passphrase"}, {passphrase, answer}} {
-		v.write("passphrase", try[0])
+		v.Write("passphrase", try[0])
 		v.Keyboard.MustType(input.Enter)
-		v.sees(try[1])
+		v.Sees(try[1])
 	}
-	v.write("text", "an unsent draft")
+	v.Write("text", "an unsent draft")
 	requests, complaints := v.Heard()
 	for _, url := range requests {
 		if !slices.ContainsFunc(origins, func(origin string) bool { return strings.HasPrefix(url, origin) }) {
@@ -195,18 +155,18 @@ func TestThePageShowsALossAndForgetsEverything(t *testing.T) {
 	n.call(200, "POST /api/letters", textLetter("I work in accounts."))
 	restore := n.backUp()
 	v.Open(n.server.Link())
-	v.sees("whoever runs the newsroom’s inbox can read")
-	v.write("text", "The audit was changed.")
-	v.press("send")
-	v.sees("message 2")
+	v.Sees("whoever runs the newsroom’s inbox can read")
+	v.Write("text", "The audit was changed.")
+	v.Press("send")
+	v.Sees("message 2")
 	restore()
-	v.sees("It has lost 1 message (number 2)")
+	v.Sees("It has lost 1 message (number 2)")
 	v.Expect(".lost", "The audit was changed.")
-	v.look("loss")
-	v.press("I have read this")
+	v.Look("loss")
+	v.Press("I have read this")
 	testkit.Eventually(t, "the text box has the focus", func() bool { return v.MustEval(`() => document.activeElement.id == "text"`).Bool() })
-	v.press("Write it again")
-	v.press("send")
+	v.Press("Write it again")
+	v.Press("send")
 	if again := n.awaitStatuses("saved", "lost", "saved").Entries[2]; again.Text != "The audit was changed." {
 		t.Errorf("it has sent %+v", again)
 	}
@@ -214,18 +174,18 @@ func TestThePageShowsALossAndForgetsEverything(t *testing.T) {
 	testkit.Must(0, n.inbox.Close())
 	letter := n.call(202, "POST /api/letters?wait=false", formOf(`{"key":"k","files":["audit.zip"]}`, strings.Repeat("x", 5000)))
 	n.server.board.tellProgress(lanternpost.Progress{Letter: letter.Letter, Name: "audit.zip", Done: 2000, Size: 5000})
-	v.sees("audit.zip: 2 kB of 5 kB")
-	v.look("progress")
-	v.press("Stop sending")
-	v.sees("Stopped.")
+	v.Sees("audit.zip: 2 kB of 5 kB")
+	v.Look("progress")
+	v.Press("Stop sending")
+	v.Sees("Stopped.")
 
-	v.press("forget")
+	v.Press("forget")
 	v.Holds("the safe answer has the focus", `document.activeElement.id == "keep"`)
-	v.look("forget")
-	v.press("Erase it")
-	v.sees("The conversation is forgotten")
+	v.Look("forget")
+	v.Press("Erase it")
+	v.Sees("The conversation is forgotten")
 	v.Holds("nothing is left", `!/audit/.test(document.body.textContent) && sessionStorage.length == 0`)
-	v.look("forgotten")
+	v.Look("forgotten")
 	n.expectEmptyHome()
 }
 
@@ -243,22 +203,22 @@ func TestAnotherSiteAndAUsedLinkGetNothing(t *testing.T) {
 	link := n.server.Link()
 	n.request("POST /api/token", nil, "Ticket", link[strings.Index(link, "#")+1:])
 	v.Open(link)
-	v.sees("This link no longer works")
+	v.Sees("This link no longer works")
 	v.MustNavigate(n.server.Link())
-	v.sees("Your message")
+	v.Sees("Your message")
 }
 
 func TestASecondTabFollowsToTheEnd(t *testing.T) {
 	t.Parallel()
 	v, n := newVisitor(t), begun(t, alice)
 	v.Open(n.server.Link())
-	v.sees("Your message")
+	v.Sees("Your message")
 	v.MustEval(`() => { document.getElementById("text").value = "\ud83d\ude00 and half of one: \ud83d" }`)
-	v.press("send")
-	v.sees("Saved.")
+	v.Press("send")
+	v.Sees("Saved.")
 	n.expectTips(alice, "\U0001f600 and half of one: \ufffd")
 	n.call(200, "POST /api/forget", "")
-	v.sees("The conversation is forgotten")
+	v.Sees("The conversation is forgotten")
 	n.call(200, "GET /api/state", "") // as from a tab that is slower
 }
 
@@ -266,18 +226,18 @@ func TestADraftOutlastsANewPassphraseButNotForgetting(t *testing.T) {
 	t.Parallel()
 	v, n := newVisitor(t), begun(t)
 	v.MustNavigate("file://" + testkit.Must(n.server.Launcher(n.home)))
-	v.sees("Your message")
+	v.Sees("Your message")
 	n.call(200, "POST /api/letters", textLetter("an earlier tip"))
-	v.sees("an earlier tip")
-	v.write("text", "half a thought")
+	v.Sees("an earlier tip")
+	v.Write("text", "half a thought")
 	command := n.command()
 	testkit.Must(0, command.SetPassphrase("five words"))
-	v.sees("can no longer open")
+	v.Sees("can no longer open")
 	v.Holds("no text is on show", `!document.body.textContent.includes("an earlier tip") && !document.body.innerText.includes("half a")`)
 	v.Keyboard.MustType(input.Tab, input.Enter)
-	v.sees("half a thought")
+	v.Sees("half a thought")
 	testkit.Must(0, command.Forget())
-	v.sees("Not everything is erased yet")
+	v.Sees("Not everything is erased yet")
 	v.Holds("the draft is gone", `!document.body.textContent.includes("half a")`)
 }
 
@@ -287,8 +247,8 @@ func TestAClosedPageSaysThatALetterIsNotSaved(t *testing.T) {
 	testkit.Must(0, n.inbox.Close())
 	n.call(202, "POST /api/letters?wait=false", textLetter("a waiting tip"))
 	v.MustNavigate("file://" + testkit.Must(n.server.Launcher(n.home)))
-	v.sees("a waiting tip")
+	v.Sees("a waiting tip")
 	testkit.Must(0, n.command().SetPassphrase("five words"))
-	v.sees("can no longer open")
+	v.Sees("can no longer open")
 	v.Holds("it warns", `document.body.innerText.includes("was not saved yet")`)
 }

@@ -18,12 +18,12 @@ func TestALetterThatWasNeverQueuedIsNotPromised(t *testing.T) {
 	t.Parallel()
 	v, n := newVisitor(t), begun(t, alice)
 	v.visit(n, "Your message")
-	v.write("text", "a tip")
+	v.Write("text", "a tip")
 	defer testkit.Must(config.Lock(t.Context(), n.cfg.Conversation.Path, "update"))()
-	v.press("send")
+	v.Press("send")
 	testkit.Eventually(t, "the server has all of it", func() bool { return n.copies() != nil })
 	testkit.Eventually(t, "its requests are cut", func() bool { v.MustEval(`() => stop()`); return v.Shows("body", "lost touch") })
-	v.sees("may never be sent")
+	v.Sees("may never be sent")
 	if v.Shows("body", "Lanternpost sends it when") {
 		t.Error("it promises to send the letter")
 	}
@@ -36,7 +36,7 @@ func TestAFileThatChangesOnItsWayToTheProgramIsRefused(t *testing.T) {
 	testkit.Must(0, os.WriteFile(path, testkit.Random(digestPiece+1), 0o600))
 	v.visit(n, "Your message")
 	v.MustElement("#picker").MustSetFiles(path)
-	v.sees("ledger")
+	v.Sees("ledger")
 	v.MustEval(`() => { // the next upload has another end, as if it had been written meanwhile
 		const {send} = XMLHttpRequest.prototype;
 		XMLHttpRequest.prototype.send = function (body) {
@@ -47,12 +47,12 @@ func TestAFileThatChangesOnItsWayToTheProgramIsRefused(t *testing.T) {
 			send.call(this, body);
 		};
 	}`)
-	v.press("send")
-	v.sees("changed while")
+	v.Press("send")
+	v.Sees("changed while")
 	if n.server.board.since(0).Entries != nil {
 		t.Fatal("it is queued")
 	}
-	v.press("send")
+	v.Press("send")
 	n.await("the unchanged file is taken", func(v view) bool { return len(v.Entries) == 1 && v.Entries[0].Files[0].Size == digestPiece+1 })
 }
 
@@ -77,7 +77,7 @@ func TestThePageSaysThatASuspendedRunHoldsItUp(t *testing.T) {
 	resume := testkit.Must(n.server.opened.TakeTurn(t.Context(), conversation.OutboxJob))
 	letter := n.call(202, "POST /api/letters?wait=false", textLetter("a tip"))
 	v.visit(n, "a tip")
-	v.sees("Another Lanternpost program")
+	v.Sees("Another Lanternpost program")
 	if status, answer := n.request("DELETE /api/letters/"+letter.Letter, nil); status != 500 || !strings.Contains(string(answer), "not stopped") {
 		t.Errorf("stopping gives %d %s", status, answer)
 	}

@@ -24,13 +24,13 @@ func TestADoubleClickOnSendDoesNotPressStop(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "minutes")
 	testkit.Must(0, os.WriteFile(path, []byte("x"), 0o600))
 	v.MustElement("#picker").MustSetFiles(path)
-	v.sees("minutes")
+	v.Sees("minutes")
 	for count, button := range []string{"#send", "#abort"} {
 		v.MustElement(button).MustHover()
 		testkit.Must(0, v.Mouse.Click(proto.InputMouseButtonLeft, count+1))
 	}
 	v.MustEval(`() => openGate()`)
-	v.sees("Saved.")
+	v.Sees("Saved.")
 	n.expectTips(alice, "the tip", "minutes: x")
 }
 
@@ -44,12 +44,12 @@ func TestThePageSaysWhoAndWhere(t *testing.T) {
 	testkit.Eventually(t, "the reply is received", first)
 	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "2", "form", strings.NewReader("when?")))
 	v.visit(n, "You, to all the reporters")
-	v.sees("again in the folder " + testkit.Must(os.Getwd()) + ".")
-	v.sees("Its name and sender show once it is saved")
-	v.press("Save the replies")
-	v.sees("It is on this computer")
+	v.Sees("again in the folder " + testkit.Must(os.Getwd()) + ".")
+	v.Sees("Its name and sender show once it is saved")
+	v.Press("Save the replies")
+	v.Sees("It is on this computer")
 	testkit.Must(0, os.Remove(filesWith(n.server.folder, "when?")[0]))
-	if v.sees("Save the replies"); v.Shows("#thread", "Its name and sender") {
+	if v.Sees("Save the replies"); v.Shows("#thread", "Its name and sender") {
 		t.Error("it promises the name and sender that it shows")
 	}
 

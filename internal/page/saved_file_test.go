@@ -59,7 +59,7 @@ func TestRepliesKeepTheirOrderAroundAFileThatWasListedFirst(t *testing.T) {
 	n.restart()
 	v.visit(n, "It is on this computer")
 	n.startInbox(n.dir)
-	v.sees("fill this in")
+	v.Sees("fill this in")
 	v.Holds("the text is first", `document.querySelector(".reply").textContent.includes("fill this in")`)
 	n.await("it is first in the state", func(v view) bool { return v.reply(1).Text == "fill this in" })
 }

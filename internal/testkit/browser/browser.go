@@ -1,4 +1,4 @@
-// Package browser drives Chromium for tests of the network page and the source's page.
+// Package browser drives Chromium for tests of the pages.
 package browser
 
 import (

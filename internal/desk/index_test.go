@@ -1,0 +1,110 @@
+package desk
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternpost/internal/message"
+	"lanternpost/internal/reporter"
+	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
+)
+
+// flood has many sources send one tip each, straight to the inbox.
+func (n *newsroom) flood(sources int, text string) {
+	address, replyKey := testkit.Must(message.ParseAddress(n.inbox.Key()+"@"+n.place)), seal.NewReplyKey([32]byte{1})
+	route := message.Route{
+		Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", n.place)
+		},
+		Listed: func(context.Context) ([][]byte, time.Time, error) { return nil, time.Now(), nil },
+	}
+	var senders errgroup.Group
+	senders.SetLimit(32)
+	for i := range sources {
+		senders.Go(func() error {
+			var tip bytes.Buffer
+			state := message.NewState(address, time.Now())
+			sealer := seal.Source{Secret: state.Secret, ReplyKey: replyKey, Reporters: cards[:2]}
+			testkit.Must(0, sealer.Seal(&tip, seal.Label{}, strings.NewReader(fmt.Sprint(text, " ", i))))
+			stream := message.OpenAt(n.ctx, state, route)
+			defer stream.Close()
+			testkit.Must(stream.Send(n.ctx, tip.Bytes()))
+			return stream.Flush(n.ctx)
+		})
+	}
+	testkit.Must(0, senders.Wait())
+}
+
+func TestListingAsksOnlyForWhatIsNew(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	n.flood(300, "junk")
+	a := n.seat(alice, true)
+	listWithin := func(sources int, calls int64) []reporter.Listed {
+		t.Helper()
+		a.reopen()
+		before := n.calls.Load()
+		listed := a.list()
+		if made := n.calls.Load() - before; len(listed) != sources || made > calls {
+			t.Fatalf("%d calls listed %d sources, want %d in %d", made, len(listed), sources, calls)
+		}
+		return listed
+	}
+	listWithin(300, 50)
+	listWithin(300, 1)
+	s := n.newSource().send("", "the board knew")
+	if first := listWithin(301, 4)[0]; first.Preview != "the board knew" || first.Unread() != 1 {
+		t.Errorf("the list starts with %+v", first.Source)
+	}
+	a.SetSeen(s.id, a.Thread(s.id).History(n.ctx))
+	s.send("", "in March").send("bob", "not for alice")
+	if first := listWithin(301, 4)[0]; first.Preview != "in March" || first.Unread() != 1 || !matches(first, []string{"board", "march"}) {
+		t.Errorf("the list starts with %+v", first.Source)
+	}
+	testkit.Must(0, n.inbox.DeleteStream(n.ctx, s.id))
+	listWithin(300, 4)
+
+	testkit.Must(0, a.Save())
+	testkit.Must(0, os.Truncate(filepath.Join(a.dir, "index.age"), 5000))
+	listWithin(300, 50)
+}
+
+// BenchmarkListing times all that `reporter list` does with 40,000 sealed streams, 40 ms from the inbox.
+func BenchmarkListing(b *testing.B) {
+	n := newNewsroom(b)
+	n.flood(40_000, strings.Repeat("the board knew ", 10))
+	a := n.seat(alice, true)
+	n.roundTrip = 40 * time.Millisecond
+	list := func(b *testing.B) {
+		a.Desk = testkit.Must(reporter.OpenDesk(a.dir, a.Remote, alice))
+		if len(a.list()) < 40_000 || a.Save() != nil {
+			b.Fatal("the list is short")
+		}
+	}
+	b.Run("first", func(b *testing.B) {
+		for b.Loop() {
+			_ = os.Remove(filepath.Join(a.dir, "index.age")) // there may be none yet
+			list(b)
+		}
+	})
+	for _, fresh := range []int{0, 10, 1000} {
+		b.Run(fmt.Sprint(fresh, "-new"), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				n.flood(fresh, "new")
+				b.StartTimer()
+				list(b)
+			}
+		})
+	}
+}
