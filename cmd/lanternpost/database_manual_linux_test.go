@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -48,12 +49,16 @@ func (o *operator) says(text string, kinds ...*regexp.Regexp) string {
 }
 
 // shell runs lines on the inbox's machine.
-func (o *operator) shell(lines ...string) string {
-	o.Helper()
+func (o *operator) shellCommand(lines ...string) *exec.Cmd {
 	command := o.command()
 	command.Path, command.Args = "/bin/sh", []string{"sh", "-c", strings.Join(lines, "\n")}
 	command.Env = append(command.Env, "PATH="+o.bin+":"+os.Getenv("PATH"))
-	output, err := command.CombinedOutput()
+	return command
+}
+
+func (o *operator) shell(lines ...string) string {
+	o.Helper()
+	output, err := o.shellCommand(lines...).CombinedOutput()
 	if err != nil {
 		o.Fatalf("%s: %v\n%s", lines, err, output)
 	}

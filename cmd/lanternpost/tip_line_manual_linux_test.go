@@ -1,13 +1,19 @@
 package main
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"lanternpost/internal/testkit"
+	"lanternpost/internal/testkit/browser"
 	"lanternpost/lanterntest"
 )
 
@@ -22,10 +28,43 @@ func TestTheManualLeadsToAWorkingTipLine(t *testing.T) {
 	for _, block := range codeBlock.FindAllStringSubmatch(o.page, -1) {
 		steps = append(steps, freePorts.Replace(block[1]))
 	}
-	output := o.shell(append(steps, "trap - EXIT; wait; cat opened/*-minutes.txt", "! grep -r -e minutes -e March -e 'Who else' tips")...)
-	want := `(?s)It has your keys.*Sealing for alice.*Saved: minutes.txt.*\| I have the minutes.*: minutes.txt.*Reply \w{8}, signed by alice.*\| Who else was there.*Revoked the token alice.*The board knew in March`
-	if !regexp.MustCompile(want).MatchString(output) {
-		t.Errorf("the steps printed:\n%s", output)
+	// The system's browser is a script that says what it was to open, and for which process.
+	tab, opened := browser.New(t), filepath.Join(o.dir, "opened")
+	o.check(os.WriteFile(filepath.Join(o.bin, "xdg-open"), []byte("#!/bin/sh\necho $PPID $1 >opened\n"), 0o700))
+	shell := o.shellCommand(append(steps, "trap - EXIT; wait; cat alice/files/*/*-minutes.txt", "! grep -r -e minutes -e March -e 'Who else' tips alice/index.age")...)
+	var printed bytes.Buffer
+	shell.Env, shell.Stdout, shell.Stderr = append(shell.Env, "HOME="+t.TempDir()), &printed, &printed
+	o.check(shell.Start())
+	var failure error
+	ended := make(chan struct{})
+	go func() { failure = shell.Wait(); close(ended) }()
+	var program int
+	var launcher string
+	for n := 0; n < 2; {
+		select {
+		case <-ended:
+			t.Fatalf("the steps ended with %v before the page opened:\n%s", failure, &printed)
+		case <-time.After(50 * time.Millisecond):
+			text, _ := os.ReadFile(opened) // until it is there
+			n, _ = fmt.Sscan(string(text), &program, &launcher)
+		}
+	}
+	stop := sync.OnceFunc(func() { o.check(syscall.Kill(program, syscall.SIGINT)); <-ended })
+	defer stop()
+	tab.MustNavigate("file://" + launcher)
+	tab.Sees("I have the minutes.")
+	tab.MustElement("#rows button").MustClick()
+	tab.Sees("minutes.txt")
+	tab.Press("Save")
+	tab.Sees("Saved as")
+	tab.Write("text", "Who else was there?")
+	tab.Press("Send to the source")
+	tab.Sees("Waiting for the source")
+	stop()
+	output := printed.String()
+	want := `(?s)It has your keys.*Sealing for alice.*Saved: minutes.txt.*Opening the page.*Reply \w{8}, signed by alice.*\| Who else was there.*Revoked the token alice.*The board knew in March`
+	if failure != nil || !regexp.MustCompile(want).MatchString(output) {
+		t.Errorf("the steps ended with %v, and printed:\n%s", failure, output)
 	}
 }
 

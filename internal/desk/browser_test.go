@@ -37,7 +37,7 @@ func TestAReporterWorksByKeyboard(t *testing.T) {
 	s := n.newSource().send("alice", "", disguised).send("alice", markup+strings.Repeat("W", 300))
 	server.lookAgain()
 	tab.Sees("2 unread")
-	tab.Sees("Something new has come")
+	tab.Sees("There is something new from " + s.name)
 	tab.Holds("the title counts it", `document.title == "(1) Local page"`)
 	tab.Look("list")
 

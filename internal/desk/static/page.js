@@ -18,7 +18,7 @@ const names = new Intl.ListFormat("en");
 
 const fading = new Map();
 
-// say shows words for a while, or a failure until the next words.
+// say shows words for a while, or a failure until it is dismissed.
 function say(id, words, failed = false) {
   setText($(id), words);
   $(id).classList.toggle("warning", failed);
@@ -66,8 +66,9 @@ async function loadList() {
   const before = listing, newest = next.newest;
   listing = next;
   if (newest && (next.unread > before.unread || next.unread === before.unread && (newest.id !== before.newest?.id || newest.unread > before.newest.unread)) && newest.id !== open?.id && !before.quiet) {
-    say("news", next.unread > before.unread + 1 ? `${next.unread - before.unread} sources have something new.` : `Something new has come. ${count(next.unread, "source")} to read.`);
+    say("news", next.unread > before.unread + 1 ? `${next.unread - before.unread} sources have something new.` : `There is something new from ${newest.name}.`);
   }
+  if (!next.unread) setText($("news"), "");
   document.title = (next.unread ? `(${next.unread}) ` : "") + "Local page";
   showList();
   if (watching && watching === open && open.watched !== next.watched) {
@@ -378,6 +379,9 @@ $("picker").onchange = () => {
   showDraft();
 };
 for (const [form, act] of [["compose", send], ["annotate", addNote]]) $(form).onsubmit = event => attempt(act)(event);
+const dismiss = () => [...$("notices").children].forEach(notice => setText(notice, ""));
+$("notices").onclick = dismiss;
+addEventListener("keydown", event => event.key === "Escape" && !stopped && dismiss());
 document.addEventListener("visibilitychange", () => document.hidden || stopped || loadSource());
 addEventListener("beforeunload", event => {
   if ([...drafts.values()].some(draft => draft.text || draft.note || draft.files.length)) event.preventDefault(); // a draft is kept nowhere

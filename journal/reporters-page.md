@@ -1,0 +1,47 @@
+# The reporters' page, its index, and notes between colleagues
+
+Reporters had only commands and hexadecimal IDs. `reporter list` read every stream on every run, which took 45 s for 4,000 streams at a round trip of 40 ms.
+A colleague's reply read "Not yours.", so one source got two contradictory answers.
+
+## Finding what is new
+
+Only trying a key shows whose a tip is, so each reporter keeps an index, sealed for their own key. The question was how to learn what has changed.
+
+| Option | Why, or why not |
+| --- | --- |
+| List all the summaries, and compare | Not built. About 290 bytes for each stream make 12 MB for each look at 40,000, and a page looks every few seconds. |
+| A cursor in the log of messages | Not built. The log has no deletions, replies or bans, and a restore gives its places anew, so the index would need a repair for each. |
+| A digest for each first byte of an ID | Chosen. The reporter computes the same digests from the index, and lists the ranges that differ. No state is shared, so a restore, a deletion and a lost index are all just differences. |
+
+The digests cost the inbox a scan of all summaries, and nothing is stored for them. So the page rests twenty times as long as a look took, from 3 to 20 s.
+A second call reads the first messages of 128 streams at once. Without it, 40,000 streams would need 5,000 rounds of eight calls, or 200 s.
+
+`BenchmarkListing` times all that the command does, with 40,000 sealed tips under hybrid keys, a delay of 40 ms on each call, and three cores that the inbox shares. Each figure is the mean of two runs.
+
+| The index | Time |
+| --- | --- |
+| Has everything | 0.6 s |
+| Lacks 10 streams | 1.1 s |
+| Lacks 1,000 | 2.0 s |
+| Is empty | 14 s |
+
+The first list misses the goal of 2 s, and must: it opens 40,000 envelopes. The page shows rows as they are opened, the latest first.
+
+## Where notes go
+
+A note among a source's own replies would reach that source, whose program would show that something was withheld. A new table would need its own backup, retention, quota and replication.
+So notes are the replies of one stream whose ID belongs to no key. One stream for all sources also keeps from the operator which source a note is about. Its cost is that each reporter fetches all the notes whenever one changes, and opens only the new ones.
+
+A tip names its readers, but a stranger wrote that list. So replies and notes are sealed only for cards from an invitation that the reporter has checked.
+They go only to colleagues who can read every tip that the writer can. Going by the latest tip was the first idea, but an answer to a private tip would then reach everyone as soon as the source wrote once to all.
+
+## Handing over
+
+Sealing a tip again would copy its files, and lose its source's signature over the readers. The giver sends age's file keys in a note instead, so the stored envelope and its signatures stay as they are.
+The keys travel apart from the note that names the new owner, because the colleagues who hear of a hand-over may not be allowed every tip.
+
+Who has a source goes by a count in the notes, and not by clocks. Of two who take a source at once, the first saved wins, and the other is told.
+
+## Deleting many
+
+Each row carries a digest of the tips that it stood for. A source who has written since is left whole, and named, so clearing junk cannot take a tip that came meanwhile.
