@@ -1,6 +1,6 @@
 # A stream that was behind starved among files
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the review of what the project had admitted (K17, K16). In a surge, a stream with over 32 KiB of small messages waiting joined the store's queue for bulk, behind every upload.
 
@@ -12,7 +12,7 @@ Status: partly fixed
 
 **Cost.** A commit may take 1 MiB more.
 
-**What stays.** The gain in a surge is not shown, and why its commits took 300 to 600 ms is still not known. The tester of the fix played the surge of the script overload/11 twice.
+**What stayed.** The gain in a surge is not shown, and why its commits took 300 to 600 ms is still not known. The tester of the fix played the surge of the script overload/11 twice.
 Other work left it only about three of its eight cores, and the senders themselves ran minutes late, so the waits say little about the queue.
 
 | Run | Chat's median wait | Attachments' median wait | Unanswered after the drain of 400 s, of 572,522 |
@@ -30,5 +30,10 @@ The inbox had under a third of the core. With a surge of 8 s, the store had save
 
 **Later work** made the inbox cheaper and lets it shed bulk. [A surge on five cores](../stalls.md#results) now delays chat by seconds at most.
 
-**The short test still fails,** with 21,589 unanswered. In a trace, the store's mean wait was never over about 0.2 s. The messages without a receipt belonged to some 50 of the busiest streams,
+**The short test still failed,** with 21,589 unanswered. In a trace, the store's mean wait was never over about 0.2 s. The messages without a receipt belonged to some 50 of the busiest streams,
 while the client host carried up to 200 Mbit/s of bulk. We infer that their backlogs travel as bulk, and share the one core with attachments. With a longer drain all were answered, the slowest after 33 s.
+
+**The last fix.** That inference was right. Behind a node that sheds, a conversation's backlog now [stays chat both ways](../full-machine.md), and waits for its rate.
+With only the way out mended, 6,692 and 29,635 were unanswered. With both, two runs answered all, the slowest after 15.9 s, and attachments moved only afterwards.
+The script's outcome depended on the core's speed, so these tests have replaced it: `TestABusyConversationStaysChatBothWaysBehindAnExitThatSheds`,
+`TestAConversationsBacklogBehindASheddingNodeWaitsAsChat` and `TestAnExitAnswersABusyConversationAsChatThoughItKnowsOfNoShedding`.

@@ -5,8 +5,7 @@ Status: open
 **Found by** the review of what the project's own journal and manual admit (K25, K48, K49, K53, K55, K56, K59, K60, K62).
 
 **Cause.** There are several, and some are not traced. [Surges](../surge.md) and [bottlenecks](../bottlenecks.md) have the figures.
-[Shedding after a stall](../stalls.md) protects chat. It [no longer cuts deeply for a pause](pauses-shed-all-bulk.md), but the older rules still take a pause for a lack of CPU, so a machine that is paused half the time carries under a third of its load.
-[The unreleased work](../unreleased-work.md) tried weighing each wait by how busy the CPU was. A paused network then carried 82 to 90 Mbit/s, but at the full size small messages' p99 rose from 0.85 to 1.00 s, so it was taken out.
+[A full machine](../full-machine.md) no longer collapses, and a paused one sets no limit for bulk. But at twice its best load chat's p99 is 2 to 8 s.
 
 A gateway that is short of CPU and has a socket of 100 packets can keep new streams waiting for over 24 s. `TestKnownBugATinySocketHoldsUpNewStreams` fails on four of seeds 1 to 12. Pacing the fetch of the consensus made it worse.
 
@@ -15,4 +14,4 @@ A gateway that is short of CPU and has a socket of 100 packets can keep new stre
 **Why it stays.** Its fixes are speed work, which this release leaves out.
 
 **Test.** The case `trunk-deep-uploads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse` on seeds 4 to 7, which `bench/bugs/run` plays. It failed on five of seeds 4 to 11, with as little as 0.61 of the goodput at full load.
-In `TestKnownBugAShortCPULosesGoodput`, an exit whose CPU carries about 5.3 Mbit/s is offered over four times that. On seeds 1 to 3 it then carried 0.2 to 1.2, and attachments took nearly three minutes.
+In `TestKnownBugAShortCPULosesGoodput`, an exit whose CPU carries about 5.3 Mbit/s is offered over four times that. On seeds 1 to 3 only 0.2 to 0.3 of whole attachments then arrive at first, since all share the exit, and the slowest takes two minutes.

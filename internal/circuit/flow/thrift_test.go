@@ -111,3 +111,19 @@ func TestAConversationsBacklogBehindASheddingNodeWaitsAsChat(t *testing.T) {
 		t.Errorf("it next looks in %v", due-p.now)
 	}
 }
+
+func TestAnExitAnswersABusyConversationAsChatThoughItKnowsOfNoShedding(t *testing.T) {
+	for said, bulk := range map[int]bool{1: true, 200: false} {
+		p := newPath()
+		for range said {
+			p.from.Write(p.now, make([]byte, 1000))
+			p.run(50 * ms)
+		}
+		for range 4 {
+			p.to.Write(p.now, make([]byte, transferRun))
+		}
+		if p.to.WritesBulk() != bulk {
+			t.Errorf("after %d messages, 64 KiB of answers go as bulk: %v", said, !bulk)
+		}
+	}
+}
