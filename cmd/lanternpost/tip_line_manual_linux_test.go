@@ -121,7 +121,7 @@ func TestSealedNewsroom(t *testing.T) {
 		do("Saved: your reply", "reporter --dir a reply --key once -f minutes.pdf", stream, "thanks")
 	}
 	do("", "inbox reply", stream, "meet me")
-	do(`\| hello.*minutes.pdf.*\| thanks.*A file of 30 MB.*reply 3.*Not yours`, "reporter --dir a read", stream)
+	do(`\| hello.*minutes.pdf.*\| thanks.*your reply 2.*30 MB.*minutes.pdf.*reply 3.*Not yours`, "reporter --dir a read", stream)
 	do(`Reply \w{8}, signed by alice.*\| thanks.*Reply \w{8}:\n  A sealed file.*Reply \w{8} is not shown, since it is neither sealed nor signed.\n\n$`, "replies -i invitation.txt")
 	saved := do(`"rejected".*"name":"minutes.pdf","size":30000000.*"from":"alice".*"path":"([^"]+)"`, "replies -i invitation.txt --all --json --into back")[1]
 	if string(testkit.Must(os.ReadFile(saved))) != content {

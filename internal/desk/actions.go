@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -61,7 +60,7 @@ func (s *Server) postNote(r *http.Request, id inbox.StreamID) (any, error) {
 	} else if len(given.Text) > mostNote {
 		return nil, fmt.Errorf("a note has at most %d bytes%.0w", mostNote, inbox.ErrTooLarge)
 	}
-	return nil, cmp.Or(s.desk.WriteNote(r.Context(), id, given.Key, given.Text), s.desk.ReadNotes(r.Context()))
+	return nil, s.desk.WriteNote(r.Context(), id, given.Key, given.Text)
 }
 
 // postFile holds the file on disk meanwhile, since sealing reads it several times.
@@ -75,10 +74,11 @@ func (s *Server) postFile(r *http.Request, id inbox.StreamID) (_ any, err error)
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, spool.Close(), config.Erase(spool.Name())) }()
-	if _, err := io.Copy(spool, r.Body); err != nil {
+	size, err := io.Copy(spool, r.Body)
+	if err != nil {
 		return nil, err
 	}
-	return nil, s.desk.Thread(id).ReplyFile(r.Context(), key, name, spool)
+	return nil, s.desk.ReplyFile(r.Context(), id, key, inbox.Attachment{Name: name, Size: size}, spool)
 }
 
 func (s *Server) postUnread(_ *http.Request, id inbox.StreamID) (any, error) {

@@ -16,6 +16,7 @@ import (
 // visit opens a page on a narrow screen.
 func visit(t *testing.T, server *Server) *browser.Tab {
 	tab := browser.New(t)
+	testkit.Must(tab.EvalOnNewDocument(`const later = setTimeout; setTimeout = (act, wait) => wait < 10000 && later(act, wait)`)) // so that no notice fades
 	tab.MustSetViewport(320, 640, 1, false)
 	tab.Open(server.Link())
 	return tab
@@ -29,15 +30,17 @@ func await(t *testing.T, tab *browser.Tab, condition string) {
 func TestAReporterWorksByKeyboard(t *testing.T) {
 	t.Parallel()
 	const markup, disguised = `<img src=x onerror="document.title='hacked'"><b>The board knew</b>`, "../<i>minutes\u202efdp.exe"
+	const unlocked = `!document.querySelector("fieldset:disabled")`
 	n := newNewsroom(t)
 	a, b := n.seat(alice, true), n.seat(bob, false)
+	testkit.Must(0, os.WriteFile(filepath.Join(a.dir, ".reply-1"), []byte("our terms"), 0o600)) // as a killed program leaves it
 	server, stop := a.serve()
 	tab := visit(t, server)
 	tab.Sees("No tips yet")
 	s := n.newSource().send("alice", "", disguised).send("alice", markup+strings.Repeat("W", 300))
 	server.lookAgain()
-	tab.Sees("2 unread")
 	tab.Sees("There is something new from " + s.name)
+	tab.Sees("2 unread")
 	tab.Holds("the title counts it", `document.title == "(1) Local page"`)
 	tab.Look("list")
 
@@ -57,6 +60,7 @@ func TestAReporterWorksByKeyboard(t *testing.T) {
 	tab.Write("text", "A mistake")
 	tab.Press("send")
 	tab.Sees("Waiting for the source")
+	await(t, tab, unlocked)
 	tab.Press("Withdraw")
 	tab.Press("yes")
 	await(t, tab, `!document.querySelector(".reply") && document.activeElement.id == "name"`)
@@ -67,10 +71,11 @@ func TestAReporterWorksByKeyboard(t *testing.T) {
 	tab.MustElement("#picker").MustSetFiles(terms)
 	tab.Sees("terms.txt")
 	tab.Press("send")
-	await(t, tab, `document.querySelectorAll(".reply").length == 2 && !document.getElementById("draft").disabled`)
+	await(t, tab, `document.querySelector(".reply bdi")?.innerText == "terms.txt" && `+unlocked)
 	tab.Write("note", "Bob knows the company")
 	tab.Press("add-note")
 	tab.Sees("Note by you")
+	await(t, tab, unlocked)
 	tab.Press("hand")
 	tab.Look("hand-over")
 	tab.Press("yes")
@@ -82,6 +87,7 @@ func TestAReporterWorksByKeyboard(t *testing.T) {
 	tab.Sees("Bob here")
 	tab.Sees("Received")
 	tab.Look("source")
+	b.expect(s, disguised+" | "+markup+strings.Repeat("W", 300)+" | alice>alice | alice: Who else was there? | terms.txt | alice: Bob knows the company | alice>bob | bob: Bob here")
 	tab.Press("back")
 	tab.Holds("the focus is back at the source", `document.activeElement.matches("#rows button")`)
 

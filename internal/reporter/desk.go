@@ -121,7 +121,15 @@ func (d *Desk) Folder(id inbox.StreamID) (string, error) {
 }
 
 // Spool returns a private file for a reply's content. The caller erases it.
-func (d *Desk) Spool() (*os.File, error) { return os.CreateTemp(d.dir, ".reply-*") }
+func (d *Desk) Spool() (*os.File, error) { return os.CreateTemp(d.dir, spoolFiles) }
+
+// RemoveSpools removes those that a killed program has left. A program that has one open can still read it.
+func (d *Desk) RemoveSpools() {
+	names, _ := fs.Glob(os.DirFS(d.dir), spoolFiles) // the pattern is sound
+	for _, name := range names {
+		_ = os.Remove(filepath.Join(d.dir, name)) // which Windows refuses while it is open
+	}
+}
 
 // Version returns a number that grows with each change of the index, and a channel that is closed at the next.
 func (d *Desk) Version() (uint64, <-chan struct{}) {

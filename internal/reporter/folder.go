@@ -22,6 +22,7 @@ const (
 	colleaguesFile = "colleagues.txt"
 	indexFile      = "index.age"
 	filesFolder    = "files"
+	spoolFiles     = ".reply-*"
 )
 
 // Passphrase gives that of a locked key. With isNew it chooses one, and "" leaves the key unlocked. It may be nil if nothing is locked.

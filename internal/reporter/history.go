@@ -31,7 +31,7 @@ type Entry struct {
 	Ref  inbox.Ref
 	Time time.Time
 	Item
-	By     string       // a reporter. It is not known for a reply's file.
+	By     string       // a reporter. It may be unknown for a reply's file.
 	Hidden error        // why it is not shown
 	Reply  *inbox.Reply // or nil
 	Note   *Note        // or nil
@@ -82,11 +82,7 @@ func (t *Thread) historyOf(ctx context.Context, stream inbox.Stream, start []inb
 		h.missed(err)
 		for _, reply := range replies {
 			e := Entry{Kind: KindReply, Ref: reply.Ref, Time: reply.Time, Reply: &reply, after: reply.After, name: reply.ID.String()}
-			if e.File = reply.Attachment; e.File == nil {
-				e.Text, e.By, e.Hidden = t.OpenReply(reply)
-			} else if e.File = (&inbox.Attachment{Size: e.File.Size}); !seal.IsFileName(reply.Attachment.Name) {
-				e.Hidden = seal.ErrUnsealed
-			}
+			e.Item, e.By, e.Hidden = t.OpenReply(reply)
 			h.Entries = append(h.Entries, e)
 		}
 	}
@@ -125,18 +121,26 @@ func (t *Thread) addTip(ctx context.Context, h *History, m inbox.Message) {
 
 func (h *History) missed(err error) { h.Unread = cmp.Or(h.Unread, err) }
 
-// OpenReply returns a text that this reporter or a colleague has sent, and who has.
-func (t *Thread) OpenReply(reply inbox.Reply) (text []byte, by string, _ error) {
+// OpenReply returns what this reporter or a colleague has sent, and who has. Of a file that no note names, it knows only the envelope's size.
+func (t *Thread) OpenReply(reply inbox.Reply) (_ Item, by string, _ error) {
+	if file := reply.Attachment; file != nil && !seal.IsFileName(file.Name) {
+		return Item{}, "", seal.ErrUnsealed
+	} else if file != nil {
+		if i := slices.IndexFunc(t.notes, func(n Note) bool { return n.By != "" && n.File != nil && n.Sealed == file.Name }); i >= 0 {
+			return Item{File: t.notes[i].File}, t.notes[i].By, nil
+		}
+		return Item{File: &inbox.Attachment{Size: file.Size}}, "", nil
+	}
 	opened, err := t.key.OpenAnyReply(bytes.NewReader(reply.Body), t.stream)
 	if err != nil {
-		return nil, "", err
+		return Item{}, "", err
 	} else if by = t.colleagues.Writer(opened); by == "" {
-		return nil, "", errUnknownWriter
+		return Item{}, "", errUnknownWriter
 	}
 	item, err := itemOf(opened, nil)
 	if err != nil {
-		return nil, "", err
+		return Item{}, "", err
 	}
 	t.keepKey(opened)
-	return item.Text, by, nil
+	return item, by, nil
 }

@@ -29,6 +29,10 @@ type Said struct {
 	Handed []string `json:"handed,omitzero"` // the envelopes whose keys Owner was given
 
 	Keys seal.FileKeys `json:"keys,omitzero"`
+
+	// A reporter cannot fetch a reply's file, so its writer says what the File is that the inbox calls Sealed.
+	File   *inbox.Attachment `json:"file,omitzero"`
+	Sealed string            `json:"sealed,omitzero"`
 }
 
 // Note is one reply of inbox.NotesStream. It has only its Ref if this reporter cannot open it.
@@ -127,14 +131,14 @@ func (d *Desk) openNote(reply inbox.Reply, handed seal.FileKeys) Note {
 }
 
 // post seals a note for some colleagues. Under the same key, it is saved only once.
-func (d *Desk) post(ctx context.Context, key string, said Said, readers []string) error {
+func (t *Thread) post(ctx context.Context, key string, said Said, readers seal.Cards) error {
 	text, err := json.Marshal(said)
 	var envelope bytes.Buffer
-	if err := errors.Join(err, d.key.SealNote(&envelope, inbox.NotesStream, d.Colleagues.Named(readers...), bytes.NewReader(text))); err != nil {
+	if err := errors.Join(err, t.key.SealNote(&envelope, inbox.NotesStream, readers, bytes.NewReader(text))); err != nil {
 		return err
 	}
-	tag := d.key.Tag("note " + said.About.String() + key + " " + said.Text)
-	if _, err = d.Remote.Post(ctx, inbox.Outgoing{Stream: inbox.NotesStream, Key: tag, Body: envelope.Bytes()}); errors.Is(err, inbox.ErrConflict) {
+	tag := t.key.Tag("note " + said.About.String() + key + " " + said.Text)
+	if _, err = t.remote.Post(ctx, inbox.Outgoing{Stream: inbox.NotesStream, Key: tag, Body: envelope.Bytes()}); errors.Is(err, inbox.ErrConflict) {
 		return nil // it is there, in another envelope
 	}
 	return err

@@ -41,6 +41,7 @@ func (t *Thread) Reply(ctx context.Context, key string, text []byte) error {
 func (t *Thread) ReplyFile(ctx context.Context, key, name string, content io.ReaderAt) error {
 	return t.answer(ctx, key, seal.Label{IsFile: true, Name: []byte(name)}, content, func(tag string, write func(io.Writer) error) error {
 		file := inbox.Attachment{Name: seal.ReplyFileName(tag)}
+		t.sentFile = file.Name
 		if err := write((*counter)(&file.Size)); err != nil {
 			return err
 		}

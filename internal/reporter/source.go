@@ -53,8 +53,8 @@ func sourceOf(stream inbox.Stream, history History, reporter string) *Source {
 			source.News = append(source.News, e.name)
 		}
 	}
-	if source.Words = words.String(); !source.Own && !source.Foreign { // nothing says whose a reply's file is
-		source.Own = slices.ContainsFunc(history.Entries, func(e Entry) bool { return e.Kind == KindReply && e.File != nil && e.Hidden == nil })
+	if source.Words = words.String(); !source.Own && !source.Foreign { // a file that no note names may be anyone's
+		source.Own = slices.ContainsFunc(history.Entries, func(e Entry) bool { return e.Kind == KindReply && e.By == "" && e.Hidden == nil })
 	}
 	for _, e := range slices.Backward(history.Entries) {
 		if source.Preview == "" && e.Kind == KindTip && e.File != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -89,7 +90,18 @@ func (d *Desk) WriteNote(ctx context.Context, id inbox.StreamID, key, text strin
 	}
 	_, readers := t.Sharers()
 	said.Text = text
-	return d.post(ctx, key, said, readers)
+	return t.post(ctx, key, said, d.Colleagues.Named(readers...))
+}
+
+// ReplyFile is [Thread.ReplyFile], and then tells the file's name to the colleagues who get the replies.
+func (d *Desk) ReplyFile(ctx context.Context, id inbox.StreamID, key string, file inbox.Attachment, content io.ReaderAt) error {
+	t := d.Thread(id)
+	if err := t.ReplyFile(ctx, key, file.Name, content); err != nil || t.sentFile == "" {
+		return err
+	}
+	// The file is saved whatever becomes of this, and without it only shows as nameless.
+	_ = t.post(ctx, t.sentFile, Said{About: id, File: &file, Sealed: t.sentFile}, t.replyReaders(ctx))
+	return nil
 }
 
 // Assign says who has a source: this reporter, nobody, or a colleague, who is handed the keys of all that this reporter can
@@ -113,13 +125,13 @@ func (d *Desk) Assign(ctx context.Context, id inbox.StreamID, turn uint64, owner
 				keys.Keys[note.Envelope] = note.FileKey
 			}
 		}
-		if err := d.post(ctx, rand.Text(), keys, []string{owner}); err != nil {
+		if err := t.post(ctx, rand.Text(), keys, d.Colleagues.Named(owner)); err != nil {
 			return err
 		}
 		readers, said.Handed = append(readers, owner), slices.Sorted(maps.Keys(t.readers))
 	}
 	said.Turn, said.Owner = turn+1, owner
-	if err := d.post(ctx, rand.Text(), said, readers); err != nil {
+	if err := t.post(ctx, rand.Text(), said, d.Colleagues.Named(readers...)); err != nil {
 		return err
 	} else if err := d.ReadNotes(ctx); err != nil {
 		return err

@@ -27,6 +27,7 @@ type Thread struct {
 
 	colleagues seal.Cards // this reporter too
 	notes      []Note
+	sentFile   string              // what the inbox calls the last file that was sent
 	keys       seal.FileKeys       // of all that was opened
 	readers    map[string][]string // by envelope, the colleagues who can read each tip that was opened
 

@@ -52,7 +52,7 @@ type thread struct {
 	*reporter.Thread
 	remote *inbox.Remote
 	id     inbox.StreamID
-	reader string
+	desk   *reporter.Desk
 }
 
 func (c *reporterCommand) desk(ctx context.Context) (*reporter.Desk, error) {
@@ -80,7 +80,7 @@ func (c *reporterCommand) thread(ctx context.Context, prefix string) (thread, er
 	} else if err := d.ReadNotes(ctx); err != nil && ctx.Err() == nil { // another shard's trouble must not hide this stream
 		fmt.Fprintf(os.Stderr, "Your colleagues' latest notes and hand-overs could not be read: %v.\n", err)
 	}
-	return thread{d.Thread(id), d.Remote, id, d.Name()}, nil
+	return thread{d.Thread(id), d.Remote, id, d}, nil
 }
 
 type reporterOpenCommand struct {
@@ -181,14 +181,14 @@ func (c *reporterReadCommand) Run(ctx context.Context, parent *reporterCommand) 
 
 func (t thread) printReply(r inbox.Reply) error {
 	what := "Not yours."
-	if r.Attachment != nil {
-		what = "A file of " + console.Size(r.Attachment.Size) + ", with any envelope."
-	} else if text, by, err := t.OpenReply(r); err == nil {
+	if sent, by, _ := t.OpenReply(r); by != "" {
 		whose := by + "'s"
-		if by == t.reader {
+		if by == t.desk.Name() {
 			whose = "your"
 		}
-		return printEntry(replyHeading(whose, r), nil, text)
+		return printEntry(replyHeading(whose, r), sent.File, sent.Text)
+	} else if r.Attachment != nil {
+		what = "A file of " + console.Size(r.Attachment.Size) + ", with any envelope."
 	}
 	return console.PrintLine("%s  reply %d, %s  ref %s\n  %s\n", console.ShowTime(r.Time), r.Number, replyState(r), r.Ref.Short(), what)
 }
@@ -266,7 +266,8 @@ func (c *reporterReplyCommand) Run(ctx context.Context, parent *reporterCommand)
 		err = printOutcome("your reply", t.Reply(ctx, key, text))
 	}
 	for i := 0; i < len(files) && err == nil; i++ {
-		err = printOutcome(compose.ShowFile(files[i].Name(), files[i].Size()), t.ReplyFile(ctx, fmt.Sprintf("%s file %d", key, i+1), files[i].Name(), files[i]))
+		file := inbox.Attachment{Name: files[i].Name(), Size: files[i].Size()}
+		err = printOutcome(compose.ShowFile(file.Name, file.Size), t.desk.ReplyFile(ctx, t.id, fmt.Sprintf("%s file %d", key, i+1), file, files[i]))
 	}
 	if err == nil || errors.Is(err, reporter.ErrNoTip) || errors.Is(err, inbox.ErrTooLarge) {
 		return cmp.Or(err, deleted, checkLate())

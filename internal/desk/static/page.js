@@ -197,6 +197,8 @@ function makeFile(id, {ref, file}) {
   return element("div", "", element("div", "row", element("bdi", "", plainName(file.name)), element("span", "soft", showSize(file.size)), save), where);
 }
 
+const makeSentFile = ({name, size}) => element("div", "row", element("bdi", "", plainName(name) || "A sealed file"), element("span", "soft", showSize(size)));
+
 function makeEntry(id, entry) {
   const {kind, by, owner, hidden, file, text} = entry, time = showTime(entry.time);
   if (owner !== undefined) {
@@ -205,7 +207,7 @@ function makeEntry(id, entry) {
   }
   const author = {tip: "The source", reply: by ? Who(by) : "A reply", note: `Note by ${who(by)}`}[kind];
   const body = hidden ? element("p", "soft", `Not shown, since ${hidden}.`)
-    : !file ? makeWords(text ?? "") : kind === "tip" ? makeFile(id, entry) : element("p", "", `A file of about ${showSize(file.size)}.`);
+    : !file ? makeWords(text ?? "") : kind === "tip" ? makeFile(id, entry) : makeSentFile(file);
   const footer = kind === "reply" && element("div", "row", element("span", "soft fate", fates[entry.fate]), button("Withdraw", attempt(() => withdraw(id, entry)), "quiet withdraw"));
   return element("li", "card " + (kind === "note" ? "remark" : kind), element("div", "row", element("strong", "", author), element("span", "soft", time)), body, footer);
 }
