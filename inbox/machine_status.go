@@ -56,7 +56,7 @@ func (all *Replication) describePlan(m plan.Map, view plan.View) []MachineStatus
 				machines[number].Copies += oneIf(slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return r.Peer == machine.Address }))
 			}
 		}
-		if notice := noticeOf(machines[number], view, number, len(moves) > 0 || isCopying(view)); notice != "" {
+		if notice := noticeOf(machines[number], m, view, number, len(moves) > 0 || isCopying(view)); notice != "" {
 			all.Notices = append(all.Notices, machine.Address+" "+notice)
 		}
 	}
@@ -79,7 +79,7 @@ func isCopying(view plan.View) bool {
 }
 
 // noticeOf says what a machine waits for, or "".
-func noticeOf(m MachineStatus, view plan.View, number int, moving bool) string {
+func noticeOf(m MachineStatus, all plan.Map, view plan.View, number int, moving bool) string {
 	const needs = "another machine that answers, has room on its disk and, with zones, is in a zone that the shard lacks"
 	switch state := plan.State(m.State); {
 	case state == plan.Joining && m.Silent:
@@ -89,6 +89,9 @@ func noticeOf(m MachineStatus, view plan.View, number int, moving bool) string {
 	case m.Copies == 0:
 		return ""
 	case m.Silent && state == plan.Active && !view.IsGone(number):
+		if !all.HasSpareFor(number, view) {
+			return "is silent, so planned moves wait. No machine can take its copies, which needs " + needs
+		}
 		return fmt.Sprintf("is silent, so planned moves wait. Its copies are replaced in %v, unless it returns", (view.HealAfter - view.Silence(number)).Round(time.Second))
 	case moving:
 		return ""

@@ -20,6 +20,8 @@ func TestTheStatusSaysWhatMovesWaitFor(t *testing.T) {
 		{peers: "a=e b=w c=n"},
 		{peers: "a b c", zoned: "a", want: "a zone for every machine, such as b:7402"},
 		{peers: "a b c d", silent: "d", silence: time.Minute, want: "d:7402 is silent, so planned moves wait. Its copies are replaced in 9m0s"},
+		{peers: "a b c", silent: "c", silence: time.Minute, want: "c:7402 is silent, so planned moves wait. No machine can take its copies"},
+		{peers: "a=e b=w c=n d=e", silent: "c", silence: time.Minute, want: "c:7402 is silent, so planned moves wait. No machine can take its copies"},
 		{peers: "a b c d", silent: "d", silence: time.Hour, want: "healing"},
 		{peers: "a b c", silent: "c", silence: time.Hour, want: "c:7402 is gone, and each of its copies waits for another machine"},
 		{peers: "a=e b=w c=n d=e", silent: "c", silence: time.Hour, want: "the zone n is silent"},

@@ -183,6 +183,20 @@ func (p *planner) make(m Move) {
 	p.loads[m.To].filling++
 }
 
+// HasSpareFor reports whether another machine could take any of a machine's seats.
+func (m Map) HasSpareFor(number int, v View) bool {
+	p := newPlanner(m, v)
+	for _, seats := range p.Seats {
+		seat := slices.Index(seats[:], number)
+		for to := 0; seat >= 0 && to < len(m.Machines); to++ {
+			if to != number && p.canJoin(to, []int{seats[(seat+1)%3], seats[(seat+2)%3]}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Crowded counts the shards that have two copies in one zone, where there should be none.
 func (m Map) Crowded(v View) (count int) {
 	for _, shard := range v.Shards {
