@@ -84,7 +84,14 @@ func (s *session) fetchFiles(ctx context.Context) error {
 
 // receive lets no reply count as received before a caller has seen it, since the inbox may then delete the only copy on disk.
 func (s *session) receive(ctx context.Context, options lanternpost.ReceiveOptions) error {
-	options.All, options.Has = true, s.board.hasShown
+	uncommitted := false
+	options.All = true
+	options.Has = func(id string) (bool, error) {
+		if uncommitted && s.life.Err() == nil { // the reply stays on the page, where it may yet be seen
+			return false, lanternpost.ErrCannotTell
+		}
+		return s.board.hasShown(id)
+	}
 	options.HasFile = func(reply lanternpost.Received) bool { _, found := s.labels.of(reply.ID); return found }
 	var listed []string // since the last Commit; another call waits for the rest
 	options.Commit = func() error {
@@ -95,8 +102,9 @@ func (s *session) receive(ctx context.Context, options lanternpost.ReceiveOption
 			return !unread || options.Follow && v.Fetching
 		})
 		if err == nil && unread {
-			return errGaveWay
+			err = errGaveWay
 		}
+		uncommitted = err != nil
 		return err
 	}
 	return s.talk.Receive(ctx, options, func(reply lanternpost.Received) error {
@@ -193,7 +201,12 @@ func (v *view) takeReply(reply entry) {
 			reply.Order += unplaced
 		}
 		v.add(reply)
-	case e.Files == nil && e.Withdrawn || e.Rejected != "" && reply.From != "" || e.Files != nil && e.Files[0].Path == "":
+	case e.Files != nil && e.Files[0].Path == "":
+		if e.Status == statusSeen {
+			reply.Status = statusSeen
+		}
+		fallthrough
+	case e.Files == nil && e.Withdrawn || e.Rejected != "" && reply.From != "":
 		reply.Order, reply.version = e.Order, v.Version
 		*e = reply
 	case e.Status == statusNew && reply.Status == statusSeen && !reply.recalled: // another program has shown it meanwhile

@@ -1,11 +1,13 @@
 package page
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/testkit"
 )
@@ -132,5 +134,40 @@ func TestOneChosenFileIsFetched(t *testing.T) {
 	v := n.await("the state has it", func(v view) bool { return v.reply(2).Files[0] == saved })
 	if saved.Name != "chosen" || string(testkit.Must(os.ReadFile(saved.Path))) != "chosen" || v.reply(1).Files[0].Path != "" {
 		t.Errorf("it has saved %+v, beside %+v", saved, v.reply(1))
+	}
+}
+
+func TestAReplyThatIsSeenDuringAFetchIsNotNewAgain(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	n.call(200, "POST /api/letters", textLetter("hello"))
+	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "1", "form", strings.NewReader("when?")))
+	n.await("the file is listed", func(v view) bool { return v.reply(1) != nil })
+	n.server.board.set(func(v *view) { v.Fetching = true }) // a fetch that has yet to reach the inbox
+
+	errNotShown := errors.New("not shown")
+	err := n.command().Receive(t.Context(), lanternpost.ReceiveOptions{Has: lanternpost.CannotTell}, func(reply lanternpost.Received) error {
+		if !reply.Doubtful {
+			t.Error("another program, or the next run after a kill, takes a reply that is on the page for one that was never shown")
+		}
+		return errNotShown
+	})
+	if !errors.Is(err, errNotShown) {
+		t.Fatal(err)
+	}
+	n.acknowledge(1)
+	n.request("POST /api/fetch", nil)
+	if e := n.await("it is saved", func(v view) bool { return v.reply(1).Files[0].Path != "" }).reply(1); e.Status != statusSeen || e.Doubtful {
+		t.Errorf("it is listed as %+v", e)
+	}
+	testkit.Eventually(t, "the file is received", func() bool { return testkit.Must(n.inbox.Replies(t.Context(), n.stream(), 0, 0))[0].Taken })
+}
+
+func TestAFileThatIsSeenJustAsItIsSavedStaysSeen(t *testing.T) {
+	var v view
+	v.takeReply(entry{Reply: "id", Status: statusSeen, Files: []file{{Name: "form"}}})
+	v.takeReply(entry{Reply: "id", Status: statusNew, Files: []file{{Name: "form", Path: "saved"}}})
+	if e := v.reply(1); e.Status != statusSeen || e.Files[0].Path != "saved" {
+		t.Errorf("it is listed as %+v", e)
 	}
 }
