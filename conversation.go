@@ -45,7 +45,8 @@ type ConversationConfig struct {
 	// The outbox is in hidden files beside it, so move them together.
 	Path string
 	// Invitation gives the default for Inbox. If it names reporters, a new conversation is sealed for good: only they can read its
-	// letters, and it takes only the replies that they have signed. It keeps their keys, and an invitation with others gets ErrOtherReporters.
+	// letters, and it takes only the replies that they have signed. It keeps their keys, and an invitation with others gets ErrOtherReporters,
+	// unless the same newsroom key has signed both. See [Conversation.ReporterNews].
 	Invitation *Invitation
 	// NewReporters takes the Invitation's reporters in place of those. Have the user check its fingerprint first. The outbox stays sealed for the former ones.
 	NewReporters bool
@@ -100,6 +101,7 @@ type Conversation struct {
 	life   context.Context // ends with Close
 	end    context.CancelFunc
 	idle   idleLine
+	news   mastheadNews
 	ahead  conversation.TextsAhead
 
 	mu sync.Mutex
@@ -166,6 +168,7 @@ type source struct {
 	client   *Client
 	cfg      *ConversationConfig
 	idle     *idleLine
+	news     *mastheadNews
 	file     *conversation.File
 	patience *conversation.Patience
 	telling  *sync.Mutex // keeps the call's receipts apart
@@ -178,7 +181,7 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
-	s := source{client: c.client, cfg: &c.cfg, idle: &c.idle, telling: new(sync.Mutex), patience: &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}.withFile(c.hold())
+	s := source{client: c.client, cfg: &c.cfg, idle: &c.idle, news: &c.news, telling: new(sync.Mutex), patience: &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}.withFile(c.hold())
 	err := s.file.Reload()
 	if err == nil {
 		s.file.SweepLocks()

@@ -1,6 +1,7 @@
 package lanternpost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,12 +45,17 @@ func (s source) open(state message.State) (*line, error) {
 	if !s.file.MayKeepReplies() {
 		asStored.Kept = 0
 	}
-	stream, err := s.client.startRun(asStored.WithRepeats(), true) // calls share only the file, as processes do
+	watch := s.news.watch(s.file)
+	stream, err := s.client.startRun(asStored.WithRepeats(), message.Route{Resumed: true, Masthead: watch}) // calls share only the file, as processes do
 	if err != nil {
 		return nil, err
 	}
 	watching, stop := context.WithCancel(context.Background())
 	l, file := &line{run: stream, stopWatching: stop, source: s, opened: state, stored: state, address: s.file.Permit()}, s.file.Another()
+	if watch != nil {
+		own := s.file.Another()
+		l.following.Go(func() { s.followMasthead(watching, own) })
+	}
 	if s.cfg.OnHoldup != nil {
 		l.following.Go(func() { tellHoldups(stream.WatchHoldups(watching), s.cfg.OnHoldup) })
 	}
@@ -98,7 +104,7 @@ func (s source) connect(ctx context.Context, letters ...*conversation.Sending) (
 		})
 	}
 	if err == nil {
-		err = s.file.TellUncountedFiles(s.notice)
+		err = cmp.Or(s.file.TellUncountedFiles(s.notice), s.takeMasthead(s.file))
 	}
 	if err == nil {
 		err = l.learn(ctx)

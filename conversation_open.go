@@ -67,6 +67,7 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 		_ = file.MakeRecognisable() // a full disk must not stop the reading, and Forget says what it cannot erase
 	}
 	opened := &Conversation{client: c, cfg: cfg, file: func() *conversation.File { return file }}
+	opened.news.arrived = make(chan struct{}, 1)
 	opened.life, opened.end = context.WithCancel(c.ctx)
 	return opened, nil
 }
@@ -76,7 +77,7 @@ func (cfg *ConversationConfig) createFile(state message.State) (*conversation.Fi
 	if err != nil {
 		return nil, err
 	}
-	file, err := conversation.CreateFor(cfg.reporters(), cfg.Path, state, key, cfg.Timeout)
+	file, err := conversation.CreateFor(cfg.masthead(), cfg.Path, state, key, cfg.Timeout)
 	if err == nil {
 		cfg.notice(fmt.Sprintf("Starting a conversation. Keep %s private: it is your only way to read replies.", cfg.Path))
 	}
@@ -108,7 +109,9 @@ func (c *Client) openFile(cfg *ConversationConfig, address message.Address) (_ *
 		err = file.Update(func(c *conversation.Conversation) { c.MoveTo(address) })
 	}
 	if err == nil && renews {
-		err = file.Update(func(c *conversation.Conversation) { c.TakeReporters(cfg.reporters()) })
+		err = file.Update(func(c *conversation.Conversation) { c.TakeReporters(cfg.masthead()) })
+	} else if err == nil && cfg.masthead().Follows(file.Newsroom.Stamp) {
+		err = file.Update(func(c *conversation.Conversation) { c.FollowMasthead(cfg.masthead()) })
 	}
 	if err == nil && (moves && file.State.Inbox.Key != formerKey || file.HasDropped(formerReporters)) {
 		file.AwaitRecalls()

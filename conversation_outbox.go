@@ -76,7 +76,14 @@ func (c *Conversation) Queue(letter Letter) (id string, _ error) {
 // After an error, the first in the Outbox is the one that has failed. Call Flush again, which goes on from where it stopped, or Cancel that letter.
 // ErrLetterCancelled alone names no letter in the Outbox: another call has cancelled one, and the others are saved.
 func (c *Conversation) Flush(ctx context.Context) error {
-	return c.call(ctx, func(ctx context.Context, s source) error { return s.courier().Flush(ctx, &c.ahead) })
+	return c.call(ctx, func(ctx context.Context, s source) error {
+		if s.file.Queued() != nil {
+			if err := s.learnReporters(ctx); err != nil {
+				return conversation.Without(err, message.ErrRefused) // the letters stay in the outbox
+			}
+		}
+		return s.courier().Flush(ctx, &c.ahead)
+	})
 }
 
 // QueuedLetter is a letter in the outbox. Some of it may be saved already.

@@ -14,7 +14,7 @@ const MaxSealedText = seal.MaxText
 
 var (
 	// ErrOtherReporters means that an invitation's reporters or their keys are not those of the conversation.
-	ErrOtherReporters = errors.New("the invitation has other reporters, or other keys for them, than the conversation")
+	ErrOtherReporters = errors.New("the invitation has other reporters, or other keys for them or their newsroom, than the conversation")
 	// ErrNoReporter means that a letter is for someone whose key the conversation lacks, so nothing was sent.
 	ErrNoReporter = seal.ErrNoReporter
 )
@@ -33,10 +33,17 @@ func (cfg *ConversationConfig) reporters() seal.Cards {
 	return cfg.Invitation.inner.Reporters
 }
 
+func (cfg *ConversationConfig) masthead() seal.Masthead {
+	if cfg.reporters() == nil {
+		return seal.Masthead{}
+	}
+	return cfg.Invitation.inner.Masthead()
+}
+
 // checkReporters reports whether the file is to take the invitation's. A conversation is sealed from its start to its end, or not at all.
 func (cfg *ConversationConfig) checkReporters(file *conversation.File) (changed bool, _ error) {
-	switch invited := cfg.reporters(); {
-	case cfg.Invitation == nil || slices.Equal(invited, file.Reporters):
+	switch invited, stamp := cfg.reporters(), cfg.masthead().Stamp; {
+	case cfg.Invitation == nil || stamp.SharesKey(file.Newsroom.Stamp) || stamp.IsZero() && slices.Equal(invited, file.Reporters):
 		return false, nil
 	case file.Reporters == nil:
 		return false, fmt.Errorf("%s was begun without sealing: start a new conversation for this invitation", cfg.Path)

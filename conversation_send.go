@@ -46,6 +46,8 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 	err = c.call(ctx, func(ctx context.Context, s source) error {
 		if err := s.checkBeforeConverting(ctx); err != nil {
 			return err
+		} else if err := s.learnReporters(ctx); err != nil {
+			return err
 		}
 		sealer, err := s.sealerOf(letter)
 		if err != nil {

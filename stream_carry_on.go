@@ -40,7 +40,7 @@ func (s *Stream) start(state message.State) error {
 	if s.life.Err() != nil {
 		return errClientClosed
 	}
-	started, err := s.client.startRunWith(state, s.resumed, s.memory)
+	started, err := s.client.startRun(state, message.Route{Resumed: s.resumed, Memory: s.memory})
 	if err != nil {
 		return err
 	}

@@ -19,17 +19,14 @@ type run struct {
 }
 
 // startRun connects in the background. resumed says that an earlier run may have sent what this one is about to.
-func (c *Client) startRun(state message.State, resumed bool) (*run, error) {
-	return c.startRunWith(state, resumed, nil)
-}
-
-func (c *Client) startRunWith(state message.State, resumed bool, memory *message.Memory) (*run, error) {
+// startRun takes from own the fields that differ between runs.
+func (c *Client) startRun(state message.State, own message.Route) (*run, error) {
 	if err := message.CheckTLS(); err != nil {
 		return nil, err
 	}
 	c.core.health.setAsleep(false)
 	route := c.route(state)
-	route.Resumed, route.Memory = resumed, memory
+	route.Resumed, route.Memory, route.Masthead = own.Resumed, own.Memory, own.Masthead
 	inner := message.OpenAt(context.Background(), state, route)
 	release, err := c.adopt(inner)
 	if err != nil {

@@ -71,6 +71,7 @@ type Inbox struct {
 	metDamage atomic.Bool                          // in a piece of a reply
 	listeners listeners
 	rechecks  rechecks
+	masthead  masthead
 	shares    pageShares
 	shards    int
 	healAfter time.Duration

@@ -229,7 +229,9 @@ func (s *session) greet() (hello message.Greeting, err error) {
 	var greeting sync.WaitGroup
 	var accompanied bool
 	greeting.Go(func() { hello, accompanied, err = s.readHello() })
-	greeting.Wait()
+	if greeting.Wait(); err == nil && hello.Masthead != 0 {
+		err = s.in.followMasthead(s.ctx)
+	}
 	if err == nil {
 		s.stream, s.download, s.side, s.replay = hello.Stream, hello.Download, hello.Side(), hello.Reader.Skip
 		s.bodiless = hello.CountsOnly
@@ -245,6 +247,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 			Losses: hello.Reader.Losses,
 		}
 		s.marks.show(hello.Shown)
+		s.out.masthead = hello.Masthead
 		s.out.sent, s.out.taken, s.confirm = hello.Taken, hello.Taken.Number, true
 		if s.in.peers.draining.Load() {
 			s.refuse(message.Refusal{Code: message.ErrMoved}, s.in.peers.spares())

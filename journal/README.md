@@ -96,6 +96,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [A conversation that owns its storage](conversation.md)
 - [A stream is a conversation in memory](stream-in-memory.md)
 - [Tips that the operator cannot read](sealed-tips.md)
+- [Hybrid keys, and a lost laptop](newsroom-keys.md)
 - [A page in place of the terminal](source-page.md)
 - [The reporters' page, its index, and notes between colleagues](reporters-page.md)
 

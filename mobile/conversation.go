@@ -102,6 +102,10 @@ func (c *Conversation) Reporters() (string, error) {
 	return strings.Join(names, "\n"), err
 }
 
+// ReporterNews returns sentences to show the user before they write, or "". They tell of a change of reporters that the newsroom
+// has signed, or that the inbox may be hiding one. Ask again after each call that has used the network.
+func (c *Conversation) ReporterNews() (string, error) { return c.inner.ReporterNews() }
+
 // Letter is a text, some files, or both. It is not safe for several threads.
 type Letter struct {
 	inner    lanternpost.Letter

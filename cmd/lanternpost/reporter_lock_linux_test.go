@@ -30,4 +30,11 @@ func TestALockedReportersKeyNeedsItsPassphrase(t *testing.T) {
 	if do("alice.card", "reporter init alice"); read("alice.card") != card {
 		t.Error("the key has changed")
 	}
+
+	do("error.*masthead init", "reporter masthead sign alice.card")
+	do("newsroom.key", "reporter --passphrase-file first masthead init")
+	do("newsroom.key is locked", "reporter --passphrase-file first lock --newsroom --new-passphrase-file second")
+	do("error.*passphrase is wrong", "reporter --passphrase-file first masthead sign alice.card")
+	do("error.*needs a reporter", "reporter --passphrase-file second masthead sign")
+	do("reporters alice.*inbox masthead", "reporter --passphrase-file second masthead sign alice.card")
 }

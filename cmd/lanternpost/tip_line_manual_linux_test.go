@@ -62,7 +62,7 @@ func TestTheManualLeadsToAWorkingTipLine(t *testing.T) {
 	tab.Sees("Waiting for the source")
 	stop()
 	output := printed.String()
-	want := `(?s)It has your keys.*Sealing for alice.*Saved: minutes.txt.*Opening the page.*Reply \w{8}, signed by alice.*\| Who else was there.*Revoked the token alice.*The board knew in March`
+	want := `(?s)It has your keys.*Sealing for alice.*Saved: minutes.txt.*Opening the page.*Reply \w{8}, signed by alice.*\| Who else was there.*Revoked the token alice.*tells sources of the reporters bob.*revoked the earlier key of alice.*message 2.*The board knew in March`
 	if failure != nil || !regexp.MustCompile(want).MatchString(output) {
 		t.Errorf("the steps ended with %v, and printed:\n%s", failure, output)
 	}
@@ -94,6 +94,16 @@ func TestSealedNewsroom(t *testing.T) {
 	fingerprint := do(`fingerprint +(\S+)`, "inbox invite b/bob.card a/alice.card")[1]
 	do("", "inbox invite b/bob.card fake/alice.card --out swapped.txt")
 	do("error.*do not publish", "reporter --dir a check swapped.txt")
+	for _, line := range []string{"reporter --dir fake masthead init", "reporter --dir fake masthead sign a/alice.card", "inbox invite --masthead fake/masthead.json --out signed.txt"} {
+		do("", line)
+	}
+	do("error.*has a newsroom key.*not from the operator", "reporter --dir a check signed.txt")
+	do("", "reporter --dir b masthead init")
+	do("inbox now tells sources", "reporter --dir b masthead sign b/bob.card")
+	do("", "reporter --dir fake masthead sign b/bob.card")
+	do("", "inbox invite --masthead fake/masthead.json --out signed.txt")
+	do("error.*does not have the newsroom key", "reporter --dir b check signed.txt")
+	do("error.*does not have the newsroom key", "reporter --dir b check invitation.txt")
 	do("error.*does not have that fingerprint", "send -i swapped.txt hello --fingerprint", fingerprint)
 	do("error.*no reporter to seal for", "send --for alice hello --to", address)
 	do(`error.*no reporter "carol", only alice, bob`, "send -i invitation.txt --for carol hello")

@@ -19,6 +19,7 @@ type Conversation struct {
 	// Reporters, unless it is nil, are those for whom all is sealed. replyKey then opens the replies.
 	Reporters seal.Cards
 	replyKey  *seal.ReplyKey
+	Newsroom  Newsroom
 	// formerReporters has the cards that it has given up, oldest first.
 	formerReporters seal.Cards
 	// items has the texts and files that the inbox is known to have had, and handled the replies that the source has had.

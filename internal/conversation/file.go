@@ -52,11 +52,11 @@ type File struct {
 // Create makes the file of a stream, locked if key is set. It fails with
 // fs.ErrExist if there is one.
 func Create(path string, state message.State, key *Key) (*File, error) {
-	return CreateFor(nil, path, state, key, 0)
+	return CreateFor(seal.Masthead{}, path, state, key, 0)
 }
 
 // CreateFor is Create for a conversation that is sealed, if there are reporters, and has a Timeout.
-func CreateFor(reporters seal.Cards, path string, state message.State, key *Key, timeout time.Duration) (*File, error) {
+func CreateFor(masthead seal.Masthead, path string, state message.State, key *Key, timeout time.Duration) (*File, error) {
 	if err := config.MakeDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func CreateFor(reporters seal.Cards, path string, state message.State, key *Key,
 	if f.bookRecent(); f.lacksOwnerSecret() {
 		rand.Read(f.ownerSecret[:])
 	}
-	if f.Reporters = reporters; reporters != nil {
+	if f.TakeReporters(masthead); f.Reporters != nil {
 		var seed crypt.Secret
 		rand.Read(seed[:])
 		f.replyKey = seal.NewReplyKey(seed)
@@ -278,7 +278,7 @@ func (f *File) patiently(write func(wait context.Context) error) error {
 
 // Another returns a second hold on the file, for another goroutine.
 func (f *File) Another() *File {
-	return &File{Conversation: Conversation{State: f.State, ownerSecret: f.ownerSecret}, Timeout: f.Timeout, path: f.path, home: f.home, key: f.key, shelf: f.shelf}
+	return &File{Conversation: Conversation{State: f.State, ownerSecret: f.ownerSecret, Newsroom: f.Newsroom}, Timeout: f.Timeout, path: f.path, home: f.home, key: f.key, shelf: f.shelf}
 }
 
 // SetKey locks the file under key, or unlocks it if that is nil. No copy that a

@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -13,6 +14,7 @@ type savedSealing struct {
 	ReplyKey  string     `toml:"reply_key"`
 	Reporters seal.Cards `toml:"reporters"`
 	Former    seal.Cards `toml:"former_reporters,omitempty"`
+	Newsroom  *Newsroom  `toml:"newsroom,omitempty"`
 
 	// Versions 5 and 6 kept these prints of the replies that they had shown.
 	Signed *savedNumbering `toml:"signed,omitempty"`
@@ -25,7 +27,7 @@ func (c *Conversation) loadSealing(saved *savedSealing) (err error) {
 	} else if c.replyKey, err = seal.ParseReplyKey(saved.ReplyKey); err != nil || len(saved.Reporters) == 0 {
 		return errors.New("its keys for sealing are damaged")
 	}
-	c.Reporters, c.formerReporters = saved.Reporters, saved.Former
+	c.Reporters, c.formerReporters, c.Newsroom = saved.Reporters, saved.Former, *cmp.Or(saved.Newsroom, new(Newsroom))
 	return nil
 }
 
@@ -33,7 +35,11 @@ func (c *Conversation) saveSealing() *savedSealing {
 	if c.Reporters == nil {
 		return nil
 	}
-	return &savedSealing{ReplyKey: c.replyKey.Export(), Reporters: c.Reporters, Former: c.formerReporters}
+	saved := &savedSealing{ReplyKey: c.replyKey.Export(), Reporters: c.Reporters, Former: c.formerReporters}
+	if !c.Newsroom.Stamp.IsZero() {
+		saved.Newsroom = &c.Newsroom
+	}
+	return saved
 }
 
 // Sealer returns the conversation's keys, or nil if it is not sealed.

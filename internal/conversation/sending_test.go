@@ -33,7 +33,7 @@ func begin(t *testing.T, file *File, key, text string, paths ...string) *Sending
 }
 
 func newSealedFile(t *testing.T) *File {
-	return testkit.Must(CreateFor(seal.Cards{testkit.Must(seal.NewKey("alice")).Card()}, filepath.Join(t.TempDir(), "conversation.toml"), newState(), nil, 0))
+	return testkit.Must(CreateFor(seal.Masthead{Reporters: seal.Cards{testkit.Must(seal.NewKey("alice")).Card()}}, filepath.Join(t.TempDir(), "conversation.toml"), newState(), nil, 0))
 }
 
 func TestALetterNamesItsPartsAlikeInEveryRun(t *testing.T) {

@@ -30,7 +30,9 @@ const (
 	// These are the essence of the markers.
 	opening, closing = "BEGINLANTERNPOSTINVITATION", "ENDLANTERNPOSTINVITATION"
 
-	version      = 1
+	// An invitation has version only if it has a masthead, since an earlier program would approve that without seeing it.
+	plainVersion, version = 1, 2
+
 	maxBridges   = 16
 	checksumSize = 5
 	lineLength   = 64
@@ -64,6 +66,13 @@ type Invitation struct {
 	Entries     []network.Entry     `json:"entries,omitempty"`
 	// Succession shows a conversation that knows an earlier key that the inbox is the same.
 	Succession [][]byte `json:"succession,omitempty"`
+	// Stamp, unless it is zero, signs Reporters. Its key may change them.
+	Stamp seal.Stamp `json:"masthead,omitzero"`
+}
+
+// Masthead returns the reporters, with any stamp.
+func (v Invitation) Masthead() seal.Masthead {
+	return seal.Masthead{Stamp: v.Stamp, Reporters: v.Reporters}
 }
 
 // document may gain members within a version, which a reader passes over.
@@ -84,12 +93,22 @@ func (v Invitation) check() error {
 			return fmt.Errorf("bridge %d: %w", i+1, err)
 		}
 	}
+	if !v.Stamp.IsZero() {
+		return cmp.Or(inboxErr, authoritiesErr, entriesErr, v.Masthead().Check())
+	}
 	return cmp.Or(inboxErr, authoritiesErr, entriesErr, v.Reporters.Check())
+}
+
+func (v Invitation) version() int {
+	if v.Stamp.IsZero() {
+		return plainVersion
+	}
+	return version
 }
 
 // Encode checks the invitation, and returns its text.
 func (v Invitation) Encode() (text string, _ Fingerprint, _ error) {
-	content, err := json.Marshal(document{version, v})
+	content, err := json.Marshal(document{v.version(), v})
 	if err := cmp.Or(v.check(), err); err != nil {
 		return "", "", err
 	}
@@ -139,6 +158,8 @@ func Parse(text string) (Invitation, Fingerprint, error) {
 		return Invitation{}, "", errors.New("the invitation needs a later release of this program")
 	} else if err := cmp.Or(err, d.check()); err != nil {
 		return Invitation{}, "", fmt.Errorf("the invitation was wrongly made: %w", err)
+	} else if !d.Stamp.IsZero() && d.Version < version {
+		return Invitation{}, "", errors.New("the invitation was wrongly made: it hides its newsroom key from earlier programs")
 	}
 	slices.SortFunc(d.Reporters, func(a, b seal.Card) int { return cmp.Compare(a.Name, b.Name) })
 	return d.Invitation, fingerprintOf(sha256.Sum256(content)), nil

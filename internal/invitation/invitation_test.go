@@ -59,7 +59,7 @@ func TestAnInvitationOutlastsMail(t *testing.T) {
 	otherText, _ := encoded(other)
 	for mailed, want := range map[string]string{
 		"version = 3": "holds no invitation", text[:200]: "cut short", text[:50] + "A" + text[50:]: "damaged", text + otherText: "several",
-		wrapped(`{"version":2}`): "later release", wrapped(`{"version":1}`): "wrongly made", text + strings.Repeat(" ", maxText): "too long",
+		wrapped(`{"version":3}`): "later release", wrapped(`{"version":1}`): "wrongly made", text + strings.Repeat(" ", maxText): "too long",
 	} {
 		if _, _, err := Parse(mailed); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v, want %q", err, want)

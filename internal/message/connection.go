@@ -52,12 +52,16 @@ type connection struct {
 
 	// Under the stream's lock.
 	exchange
-	written   int     // how many messages or pieces it has taken that have no answer
-	shown     MarkSet // the marks that the inbox holds for this connection, or will
-	mark      Mark    // the latest
-	tally     Tally   // of that mark, as its tallies and receipts say
-	marked    bool    // a mark has arrived
-	welcomed  bool
+	written  int     // how many messages or pieces it has taken that have no answer
+	shown    MarkSet // the marks that the inbox holds for this connection, or will
+	mark     Mark    // the latest
+	tally    Tally   // of that mark, as its tallies and receipts say
+	marked   bool    // a mark has arrived
+	welcomed bool
+
+	watchesMasthead bool
+	masthead        []byte // as much of one as has come
+
 	repeats   bool // it sends again what it sent as early data
 	retiring  bool // it ends at the next lull
 	spent     bool // a receipt or a reply arrived after the circuit's term was over

@@ -78,6 +78,8 @@ const (
 	TagFence = 15
 	// tagCountsOnly is in the hello of a connection that wants replies without their bodies.
 	tagCountsOnly = 30
+	// tagMasthead is in a hello: the serial of the masthead that the source has.
+	tagMasthead = 50
 	// tagSpread is in a welcome: the seconds over which its process's idle streams are to come back.
 	tagSpread = 41
 	// tagNames is in the welcome of an inbox that saves each name once, and lists what it has had.

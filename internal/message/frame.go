@@ -82,9 +82,12 @@ const (
 	KindListed
 )
 
+// KindMasthead is a part of what a MastheadWatch has asked for.
+const KindMasthead = KindListed + 1
+
 // Known reports whether this version has the kind. A reader skips any other frame.
 func (k Kind) Known() bool {
-	return k >= KindHello && k <= KindSaved || k >= KindPiece && k <= KindListed || k == KindProbe
+	return k >= KindHello && k <= KindSaved || k >= KindPiece && k <= KindMasthead || k == KindProbe
 }
 
 const (

@@ -35,10 +35,15 @@ func (s *Stream) hello(c *connection) func() Frame {
 		c.recalled = new(state)
 	}
 	age := Age{Heard: s.heardFences, WantsFence: s.route.Resumed}
+	watch := s.route.Masthead
+	c.watchesMasthead = watch != nil
 	return func() Frame {
 		hello := age.addTo(state.helloFrame(c.secure, recalling))
 		if s.countsOnly {
 			hello.Payload = Additions(hello.Payload).With(tagCountsOnly, []byte{1})
+		}
+		if watch != nil {
+			hello.Payload = Additions(hello.Payload).With(tagMasthead, Encode(nil, watch.Serial))
 		}
 		return hello
 	}

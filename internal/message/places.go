@@ -33,6 +33,8 @@ type Route struct {
 	Resumed bool
 	// Memory, unless it is nil, is shared with the stream's earlier runs.
 	Memory *Memory
+	// Masthead may be nil. Transfers do not ask for it.
+	Masthead *MastheadWatch
 
 	onChain func([]*x509.Certificate) // is shown the inbox's succession, under the lock
 }

@@ -50,6 +50,8 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 		err = c.onWelcome(body)
 	case KindRefusal:
 		return c.onRefusal(body)
+	case KindMasthead:
+		err = c.onMasthead(body)
 	case KindPong:
 		ch.noteSpares(body)
 	case KindArriving:
@@ -59,6 +61,7 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 			err = ch.cargo.handle(c, kind, body)
 		}
 	}
+	c.noteMastheadCurrent(kind)
 	c.obey(c.monitor.heard(c.see(), shortened(ch.route.KeepAlive)), nil)
 	ch.doze()
 	ch.announce()

@@ -33,6 +33,7 @@ type view struct {
 	Phase       string              `json:"phase"`
 	Fingerprint string              `json:"fingerprint"`
 	Reporters   []string            `json:"reporters"`
+	News        string              `json:"reporter_news,omitzero"`
 	Folder      string              `json:"folder"`
 	StartedIn   string              `json:"started_in,omitzero"` // the program's working folder
 	Fetching    bool                `json:"fetching,omitzero"`

@@ -78,12 +78,27 @@ func (s *session) blankPage(phase string) {
 	})
 }
 
-// checkReporters reloads now, and keeps a letter from being sealed for others than the user was shown.
+// checkReporters reloads now, and keeps a letter from being sealed for others than the user was shown, or their newsroom has signed for.
 func (s *session) checkReporters(now *conversation.File) error {
-	if err := now.Reload(); err != nil || slices.Equal(now.Reporters, s.opened.Reporters) {
+	if err := now.Reload(); err != nil || slices.Equal(now.Reporters, s.opened.Reporters) || s.hasOwnNewsroom(now) {
 		return err
 	}
 	return errors.New("another program has given this conversation new reporters: copy your message, and start again with the new invitation")
+}
+
+func (s *session) hasOwnNewsroom(now *conversation.File) bool {
+	return now.Newsroom.Stamp.SharesKey(s.opened.Newsroom.Stamp)
+}
+
+// showReporters needs s.looking.
+func (s *session) showReporters() {
+	if !s.hasOwnNewsroom(s.file) {
+		return
+	}
+	names, news := s.file.Reporters.Names(), s.file.ReporterNews()
+	if known, _ := s.board.read(func(v *view) bool { return slices.Equal(v.Reporters, names) && v.News == news }); !known {
+		s.board.set(func(v *view) { v.Reporters, v.News = names, news })
+	}
 }
 
 // lookAtFile reloads s.file, and needs s.looking. It takes in the losses that any program has passed.
@@ -93,6 +108,7 @@ func (s *session) lookAtFile() error {
 	} else if err := s.takeLosses(); err != nil {
 		return err
 	}
+	s.showReporters()
 	return s.takeReturned()
 }
 

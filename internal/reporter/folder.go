@@ -59,9 +59,9 @@ func loadLocked[K any](path string, parse func(string) (K, error), ask Passphras
 	})
 }
 
-// Relock gives the key in dir a new passphrase, and overwrites its former file.
-func Relock(dir string, ask Passphrase) error {
-	key, err := LoadKey(dir, ask)
+// Relock gives the key at path a new passphrase, and overwrites its former file.
+func Relock(path string, ask Passphrase) error {
+	text, err := loadLocked(path, func(text string) (string, error) { return text, nil }, ask)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func Relock(dir string, ask Passphrase) error {
 	if err != nil {
 		return err
 	}
-	return config.WriteSecret(filepath.Join(dir, KeyFile), []byte(passlock.Lock(key.Export(), passphrase)))
+	return config.WriteSecret(path, []byte(passlock.Lock(text, passphrase)))
 }
 
 // Init makes a reporter's key in dir, and returns the path of its card. Run again, it keeps the key and writes the card anew.

@@ -29,7 +29,7 @@ var callTypes = typesOf(
 	&deleteCall{}, &emptyStreamCall{}, &banCall{}, &repliesCall{}, &draftsCall{}, &withdrawCall{},
 	&beginFileCall{}, &partCall{}, &endFileCall{}, &originalCall{}, &usedKeysCall{}, &alikeCall{}, &openCopyCall{},
 	&backupCall{}, &appendAllCall{}, &renewCall{}, &tokensCall{}, &spoilCall{}, &streamNowCall{}, &consumerNowCall{}, &carryCall{},
-	&listCall{}, &holdCall{}, &resumeCall{}, &chartCall{}, &keepCall{},
+	&listCall{}, &holdCall{}, &resumeCall{}, &chartCall{}, &keepCall{}, &mastheadCall{},
 )
 
 func typesOf(calls ...call) (types []reflect.Type) {

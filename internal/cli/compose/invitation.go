@@ -26,6 +26,9 @@ func ShowInvitation(invited invitation.Invitation, fingerprint invitation.Finger
 	}
 	add("inbox", invited.Inbox)
 	add("reporters", cmp.Or(strings.Join(invited.Reporters.Names(), ", "), "none, so whoever runs the inbox can read the tips"))
+	if !invited.Stamp.IsZero() {
+		add("newsroom", invited.Stamp.Newsroom.String()+", which can change the reporters")
+	}
 	if classic := invited.Reporters.Classic(); classic != nil {
 		add("older keys", strings.Join(classic, ", ")+": a quantum computer could open every tip that is also for one of these, until they make new keys")
 	}

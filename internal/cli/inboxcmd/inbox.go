@@ -35,8 +35,9 @@ type inboxCommand struct {
 	Ban      inboxBanCommand      `cmd:"" help:"Refuse all that a stream sends."`
 	Delete   inboxDeleteCommand   `cmd:"" help:"Delete a stream's messages, some messages, or a consumer."`
 
-	Invite inboxInviteCommand `cmd:"" help:"Write the one file that a source needs, with the reporters' keys."`
-	Token  inboxTokenCommand  `cmd:"" help:"Add, list and revoke the reporters' tokens."`
+	Masthead inboxMastheadCommand `cmd:"" help:"Tell sources of the reporters that the newsroom's key has signed."`
+	Invite   inboxInviteCommand   `cmd:"" help:"Write the one file that a source needs, with the reporters' keys."`
+	Token    inboxTokenCommand    `cmd:"" help:"Add, list and revoke the reporters' tokens."`
 
 	Backup  inboxBackupCommand  `cmd:"" help:"Copy the running inbox's keys, settings and store to a file."`
 	Restore inboxRestoreCommand `cmd:"" help:"Give a stopped inbox that has no store that of a backup."`

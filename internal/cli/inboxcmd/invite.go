@@ -14,6 +14,7 @@ import (
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/invitation"
 	"lanternpost/internal/reporter"
+	"lanternpost/internal/seal"
 )
 
 // invitedKeys is how many of the inbox's last changes of key an invitation proves.
@@ -21,6 +22,7 @@ const invitedKeys = 16
 
 type inboxInviteCommand struct {
 	Cards      []string `arg:"" optional:"" type:"path" help:"The card of each reporter, from 'lanternpost reporter init'."`
+	Masthead   string   `type:"path" placeholder:"FILE" help:"In place of cards, the signed list of reporters, whose key can then change them."`
 	Unsealed   bool     `help:"Name no reporters, so that the inbox and its service can read what sources send."`
 	Network    string   `default:"network.toml" env:"LANTERNPOST_NETWORK" type:"path" placeholder:"FILE" help:"The network file."`
 	BridgeFile *string  `type:"path" placeholder:"FILE" help:"A file with a bridge on each line. The invitation's users then connect only through those."`
@@ -28,8 +30,8 @@ type inboxInviteCommand struct {
 }
 
 func (c *inboxInviteCommand) Run(parent *inboxCommand) error {
-	if c.Unsealed != (len(c.Cards) == 0) {
-		return errors.New("give either the reporters' cards or --unsealed")
+	if signed := c.Masthead != ""; c.Unsealed == (signed || len(c.Cards) > 0) || signed && len(c.Cards) > 0 {
+		return errors.New("give either the reporters' cards, or --masthead, or --unsealed")
 	}
 	cfg, inboxErr := parent.load()
 	invited, err := c.ofNetwork()
@@ -41,12 +43,15 @@ func (c *inboxInviteCommand) Run(parent *inboxCommand) error {
 		return err
 	}
 	invited.Succession = invited.Succession[:min(len(invited.Succession), invitedKeys)]
-	for _, path := range c.Cards {
-		card, err := reporter.LoadCard(path)
-		if err != nil {
-			return err
-		}
-		invited.Reporters = append(invited.Reporters, card)
+	if c.Masthead == "" {
+		invited.Reporters, err = loadCards(c.Cards)
+	} else {
+		var signed seal.Masthead
+		signed, err = reporter.LoadMasthead(c.Masthead)
+		invited.Reporters, invited.Stamp = signed.Reporters, signed.Stamp
+	}
+	if err != nil {
+		return err
 	}
 	text, fingerprint, err := invited.Encode()
 	if err != nil {

@@ -24,6 +24,7 @@ type reporterCommand struct {
 
 	Init     reporterInitCommand     `cmd:"" help:"Make your key, and a card for the inbox's operator."`
 	Lock     reporterLockCommand     `cmd:"" help:"Lock your key with a passphrase, or change that."`
+	Masthead reporterMastheadCommand `cmd:"" help:"Sign changes of reporters with the newsroom's key."`
 	Check    reporterCheckCommand    `cmd:"" help:"Check that an invitation has your own keys, show its fingerprint, and take your colleagues' keys from it."`
 	Open     reporterOpenCommand     `cmd:"" help:"Read and answer tips on a page in your browser."`
 	List     reporterListCommand     `cmd:"" help:"List the streams that hold a tip for you, most recent last."`
@@ -125,6 +126,8 @@ func (c *reporterCheckCommand) Run(ctx context.Context, parent *reporterCommand)
 		return err
 	} else if !slices.Contains(invited.Reporters, key.Card()) {
 		return fmt.Errorf("the invitation does not have your keys under the name %s, so do not publish it", key.Card().Name)
+	} else if err := reporter.CheckNewsroom(parent.Dir, invited.Stamp); err != nil {
+		return err
 	} else if err := reporter.SetColleagues(parent.Dir, invited.Reporters); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"path/filepath"
 
 	"lanternpost/internal/cli/console"
 	"lanternpost/internal/reporter"
@@ -32,10 +33,15 @@ func (c *reporterCommand) passphrase(ctx context.Context, leaveUnlocked bool) re
 type reporterLockCommand struct {
 	NewPassphraseFile string `xor:"new" type:"path" placeholder:"FILE" help:"Change the passphrase to the one in this file."`
 	Remove            bool   `xor:"new" help:"Take the passphrase off."`
+	Newsroom          bool   `help:"Lock the newsroom's key in place of your own."`
 }
 
 func (c *reporterLockCommand) Run(ctx context.Context, parent *reporterCommand) error {
-	err := reporter.Relock(parent.Dir, func(isNew bool) (string, error) {
+	path := filepath.Join(parent.Dir, reporter.KeyFile)
+	if c.Newsroom {
+		path = filepath.Join(parent.Dir, reporter.NewsroomKeyFile)
+	}
+	err := reporter.Relock(path, func(isNew bool) (string, error) {
 		if !isNew || c.Remove {
 			return parent.passphrase(ctx, true)(isNew)
 		}
@@ -44,7 +50,7 @@ func (c *reporterLockCommand) Run(ctx context.Context, parent *reporterCommand) 
 	if err != nil {
 		return err
 	} else if c.Remove {
-		return console.PrintLine("%s needs no passphrase.", reporter.KeyFile)
+		return console.PrintLine("%s needs no passphrase.", path)
 	}
-	return console.PrintLine("%s is locked. Replace its backups, which are as they were.", reporter.KeyFile)
+	return console.PrintLine("%s is locked. Replace its backups, which are as they were.", path)
 }

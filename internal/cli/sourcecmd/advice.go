@@ -75,6 +75,8 @@ func (g given) adviceFor(err error, answered bool, again string) string {
 		return "If you need what is gone to arrive, send it again, with the same --key if you gave one. If it is part of a send that did not finish, run that one again instead. The conversation itself goes on, but this command stopped short. " + then
 	case errors.Is(err, lanternpost.ErrEarlierSend):
 		return "Nothing was sent, and the same command would get the same answer. Run it with the --key that you choose"
+	case errors.Is(err, lanternpost.ErrNoReporter):
+		return "Nothing was sent. Choose another reporter, or all of them"
 	case errors.Is(err, conversation.ErrReturned):
 		return "If this letter is not among that, run the same command again"
 	case errors.Is(err, lanternpost.ErrInboxLost):

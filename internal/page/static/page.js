@@ -81,6 +81,8 @@ function show(next) {
   state = next;
   if (state.phase !== before.phase) enterPhase();
   if (state.phase !== "open") return;
+  if (before.phase === "open" && String(state.reporters) !== String(before.reporters)) offerReporters(true);
+  setText($("news"), state.reporter_news ?? "");
   state.entries.forEach(showEntry);
   showProgress();
   $("loss").hidden = !state.loss;
@@ -107,19 +109,22 @@ function enterPhase() {
   $("left").textContent = $("left").hidden ? "" : `The folder ${state.folder}, which holds files that Lanternpost does not know`;
   $("keep").textContent = state.phase === "forgetting" ? "Close" : "Keep it";
   for (const id of ["begin", "unlock"]) $(id).reset();
-  for (const id of ["thread", "spoken", "lost", "waiting", "problems"]) $(id).replaceChildren();
+  for (const id of ["thread", "spoken", "lost", "waiting", "problems", "news"]) $(id).replaceChildren();
   shown.clear();
-  const reporters = state.reporters ?? [];
-  // There is no default, or an answer to one reporter could go to all after a reload.
-  $("for").replaceChildren(new Option("Choose…", ""), new Option("All the reporters", ""), ...reporters.map(name => new Option(name, name)));
-  $("choice").hidden = reporters.length < 2;
-  showReaders();
+  offerReporters((state.reporters ?? []).length > 1);
   $("forget").hidden = state.phase === "forgotten" || state.phase === "refused";
   if ($("forget").hidden) {
     $("confirm").close();
     forgetToken();
   }
   $("phase-" + state.phase).querySelector("[data-first], h1[tabindex]").focus({preventScroll: true});
+}
+
+function offerReporters(mustChoose) {
+  // There is no default, or an answer to one reporter could go to all after a reload or a change of reporters.
+  $("for").replaceChildren(new Option("Choose…", ""), new Option("All the reporters", ""), ...(state.reporters ?? []).map(name => new Option(name, name)));
+  $("choice").hidden = !mustChoose;
+  showReaders();
 }
 
 function offerDraft(text) {

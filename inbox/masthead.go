@@ -1,0 +1,125 @@
+package inbox
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
+)
+
+const (
+	routeSetMasthead = "PUT /v1/masthead"
+	// mastheadStep is the time between two looks at the store, for a masthead that another process has set.
+	mastheadStep = 2 * time.Second
+)
+
+// masthead is a process's copy of the newsroom's signed list of reporters. It is read only once a source has asked for it.
+type masthead struct {
+	reading   sync.Mutex
+	following sync.Once
+	copy      atomic.Pointer[mastheadCopy]
+}
+
+type mastheadCopy struct {
+	serial uint64
+	frames []message.Frame
+}
+
+// followMasthead returns nil once the process has a copy.
+func (in *Inbox) followMasthead(ctx context.Context) error {
+	in.masthead.following.Do(func() { in.working.Go(in.keepMasthead) })
+	if in.masthead.copy.Load() == nil && in.readMasthead(ctx) != nil {
+		return message.ErrBusy
+	}
+	return nil
+}
+
+func (in *Inbox) keepMasthead() {
+	for {
+		select {
+		case <-in.ctx.Done():
+			return
+		case <-time.After(mastheadStep):
+			_ = in.readMasthead(in.ctx) // the copy serves meanwhile
+		}
+	}
+}
+
+// readMasthead tells the sources that are connected of a new one. A damaged one counts as none, so that tips still arrive.
+func (in *Inbox) readMasthead(ctx context.Context) error {
+	before := in.masthead.copy.Load()
+	text, serial, err := in.store.Masthead(ctx)
+	if err != nil && !kv.IsLasting(err) {
+		return err
+	}
+	in.masthead.reading.Lock()
+	defer in.masthead.reading.Unlock()
+	if now := in.masthead.copy.Load(); now != nil && (now.serial == uint64(serial) || now != before && now.serial > uint64(serial)) { // or a later look has overtaken this one
+		return nil
+	}
+	in.masthead.copy.Store(&mastheadCopy{uint64(serial), message.MastheadFrames([]byte(text))})
+	var all []*session
+	in.mu.Lock()
+	for _, sessions := range in.sessions {
+		all = append(all, sessions...)
+	}
+	in.mu.Unlock()
+	for _, s := range all {
+		s.mu.Lock()
+		if s.lacksMasthead() {
+			s.startSender()
+		}
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+// lacksMasthead is called with the lock held.
+func (s *session) lacksMasthead() bool {
+	return s.out.masthead != 0 && !s.ended && s.in.masthead.copy.Load().serial > s.out.masthead
+}
+
+// takeMasthead is called with the lock held.
+func (s *session) takeMasthead() []message.Frame {
+	if !s.lacksMasthead() {
+		return nil
+	}
+	latest := s.in.masthead.copy.Load()
+	s.out.masthead = latest.serial
+	return latest.frames
+}
+
+// SetMasthead stores a newsroom's signed list of its reporters, which sources then get as they connect. docs/tip-line.md describes it.
+// A named token cannot replace that of another newsroom key.
+func (in *Inbox) SetMasthead(ctx context.Context, text string) error {
+	m, err := seal.ParseMasthead(text)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errBadRequest, err)
+	}
+	isOperator := ctx.Value(callerKey{}) == nil
+	return in.do(ctx, func(ctx context.Context) error {
+		if err := in.store.SetMasthead(ctx, m, isOperator); err != nil {
+			return err
+		}
+		return in.readMasthead(ctx)
+	})
+}
+
+func (in *Inbox) serveSetMasthead(r *request) (any, error) {
+	return r.withBody(in.transit.posted, message.MaxMasthead, func(ctx context.Context, body []byte) (any, error) {
+		return nil, in.logged(ctx, "set the masthead", in.SetMasthead(ctx, string(body)))
+	})
+}
+
+// SetMasthead is [Inbox.SetMasthead].
+func (r *Remote) SetMasthead(ctx context.Context, text string) error {
+	_, err := fetch[any](ctx, r, http.MethodPut, "masthead", bytes.NewReader([]byte(text)))
+	return err
+}

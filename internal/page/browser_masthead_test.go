@@ -1,0 +1,37 @@
+package page
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost"
+	"lanternpost/internal/directory/network"
+	"lanternpost/internal/invitation"
+	"lanternpost/internal/seal"
+	"lanternpost/internal/testkit"
+)
+
+func TestThePageTellsOfARevokedKey(t *testing.T) {
+	t.Parallel()
+	v, n, editor := newVisitor(t), newNewsroom(t), seal.NewNewsroomKey()
+	first := testkit.Must(editor.Sign(seal.Cards{alice.Card(), bob.Card()}, seal.Stamp{}, time.Now(), time.Hour))
+	invited := invitation.Invitation{Inbox: n.cfg.Conversation.Invitation.Inbox(), Reporters: first.Reporters, Stamp: first.Stamp, Authorities: []network.Authority{{Key: n.inbox.Key(), Address: "127.0.0.1:1"}}}
+	text, _, err := invited.Encode()
+	n.cfg.Conversation.Invitation = testkit.Must(lanternpost.ParseInvitation(testkit.Must(text, err)))
+	n.restart()
+	n.call(200, "POST /api/open", "{}")
+	n.call(200, "POST /api/letters", textLetter("for both"))
+	v.visit(n, "Saved.")
+	v.MustElement("#for").MustSelect("alice")
+
+	second := testkit.Must(editor.Sign(seal.Cards{bob.Card()}, first.Stamp, time.Now(), time.Hour))
+	testkit.Must(0, n.inbox.SetMasthead(t.Context(), second.Text()))
+	v.Sees("revoked the earlier key of alice")
+	if v.Shows("#for", "alice") || !v.MustEval(`() => !document.getElementById("choice").hidden && document.getElementById("for").selectedIndex === 0`).Bool() {
+		t.Error("a draft for alice could go to another without a new choice")
+	}
+	n.call(200, "POST /api/letters", textLetter("for bob"))
+	n.awaitStatuses(statusSaved, statusSaved)
+	n.expectTips(alice, "for both")
+	n.expectTips(bob, "for both", "for bob")
+}

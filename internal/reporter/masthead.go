@@ -1,0 +1,68 @@
+package reporter
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/seal"
+)
+
+// The files in the folder of whoever signs a newsroom's changes of reporters. Each reporter keeps a copy of the second.
+const (
+	NewsroomKeyFile = "newsroom.key"
+	MastheadFile    = "masthead.json"
+)
+
+// InitNewsroom makes a newsroom's key in dir, unless there is one.
+func InitNewsroom(dir string, ask Passphrase) error {
+	_, err := keepOrWrite(filepath.Join(dir, NewsroomKeyFile), seal.NewNewsroomKey(), seal.ParseNewsroomKey, ask)
+	return err
+}
+
+// LoadMasthead reads a masthead's file.
+func LoadMasthead(path string) (seal.Masthead, error) { return load(path, seal.ParseMasthead) }
+
+// SignMasthead replaces the masthead in dir. Without cards, it keeps that one's reporters.
+func SignMasthead(dir string, cards seal.Cards, life time.Duration, ask Passphrase) (none seal.Masthead, _ error) {
+	keyPath, path := filepath.Join(dir, NewsroomKeyFile), filepath.Join(dir, MastheadFile)
+	if config.IsMissing(keyPath) {
+		return none, fmt.Errorf("%s holds no %s: name its folder with --dir, or make one with `lanternpost reporter masthead init`", dir, NewsroomKeyFile)
+	}
+	key, err := loadLocked(keyPath, seal.ParseNewsroomKey, ask)
+	if err != nil {
+		return none, err
+	}
+	earlier, err := LoadMasthead(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return none, err
+	}
+	renews := cards == nil
+	if renews {
+		cards = earlier.Reporters
+	}
+	signed, err := key.Sign(cards, earlier.Stamp, time.Now(), life)
+	if err != nil {
+		return none, err
+	} else if renews && !signed.SharesKey(earlier.Stamp) {
+		return none, fmt.Errorf("another key has signed %s, so name the reporters' cards", path)
+	}
+	return signed, config.WriteAtomic(path, []byte(signed.Text()), 0o644)
+}
+
+// CheckNewsroom refuses an invitation whose newsroom key is not that of the masthead in dir, since that key can choose who reads the tips.
+func CheckNewsroom(dir string, invited seal.Stamp) error {
+	known, err := LoadMasthead(filepath.Join(dir, MastheadFile))
+	switch missing := errors.Is(err, fs.ErrNotExist); {
+	case missing && invited.IsZero():
+		return nil
+	case missing:
+		return fmt.Errorf("the invitation has a newsroom key, which can change its reporters. Put %s in %s, straight from whoever holds that key and not from the operator, and check again", MastheadFile, dir)
+	case err == nil && !known.SharesKey(invited):
+		return fmt.Errorf("the invitation does not have the newsroom key of your %s, so do not publish it", MastheadFile)
+	}
+	return err
+}

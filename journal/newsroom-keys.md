@@ -1,0 +1,34 @@
+# Hybrid keys, and a lost laptop
+
+A trial as a new user showed two gaps. Seals used X25519 alone. And after a reporter had lost a laptop, a source went on sealing for its key, saw "Saved", and could not be warned.
+
+## Hybrid keys
+
+A hybrid recipient has about 1,960 characters, and its stanza 1,557 bytes.
+
+| Problem | Options | Choice |
+| --- | --- | --- |
+| 32 recipients nearly fill the head's 16-bit length. | A wider length, which earlier programs cannot read, or digests. | Digests for hybrid keys alone, so an earlier program still finds its own. |
+| 32 stanzas take 50 kB, and a text left 16 KiB. | A limit that depends on the readers, or one that is 48 KiB lower. | One limit. A header of 34 stanzas still fits the first chunk, which the inbox reads for proofs. |
+| age will not mix the two kinds. | Refuse mixed newsrooms, or hide the label as age documents. | Mixing, or no newsroom could change keys one at a time. `inbox invite` names the weak keys. |
+| The sixth release rejects a tip with a hybrid `reply_to`. | Fix the kind when the conversation begins, or choose for each tip. | For each tip, since reporters change. The X25519 key is a hash of the hybrid one. The other way round, a quantum computer would get both. |
+
+age takes a private key only in Bech32 and hides its encoder, so a key from a seed needs 20 lines of that.
+
+## The masthead
+
+None of these was built but the last, so the costs are counted and not measured.
+
+| Option | Cost |
+| --- | --- |
+| Send the change as a reply. | It needs a tip that a remaining reporter can open, which is just what the stranded source lacks. |
+| Fetch it before every letter. | A round trip for every letter. |
+| Have the inbox refuse a letter under an old list. | No round trip, but the envelope has then left, and a refusal needs fences. |
+| Name the known serial in the hello, and have the inbox push a later one. | Nothing for a letter within a minute of an answer. Otherwise one round trip, on the connection that the letter then takes. |
+
+An operator can hide a change whatever the protocol, so each masthead says when the next is due. Only the newsroom key renews it, since a thief could sign with a reporter's.
+An overdue masthead warns and does not stop the letter, or an editor's holiday would close the tip line.
+A queued letter holds only envelopes for its files, so one for a revoked key is stopped, and its writer must queue it again.
+
+The first design missed that the operator writes the invitation, and could add a newsroom key of their own which an earlier `reporter check` would pass over.
+So such an invitation has version 2, and the check compares the key with a masthead that came from the editor.
