@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/transport/udp"
 	"lanternpost/lab/memnet"
 )
 
@@ -22,21 +24,46 @@ func TestEntriesThatAreSecondsBehindAreAskedForFewBeaconsAndThenForNone(t *testi
 		echo(t, conn, 300, nil)
 		for _, most := range []int{5, 0} {
 			time.Sleep(5 * time.Second)
-			var tried sync.Map
-			n.Wire.Filter(func(p memnet.Packet) bool {
-				if p.From == socket.LocalAddr() {
-					tried.Store(p.To, true)
-					time.AfterFunc(7*time.Second, func() { n.Wire.Inject(p) })
-				}
-				return p.From != socket.LocalAddr()
-			})
-			echo(t, conn, 300, nil)
-			n.Wire.Filter(nil)
-			if beacons := len(maps.Collect(tried.Range)) - 1; beacons > most {
+			if beacons := n.beaconsInADelay(t, socket, conn); beacons > most {
 				t.Errorf("the user asked %d beacons, and should have at most %d", beacons, most)
 			}
 		}
 	})
+}
+
+func TestAnEntryThatIsShortOfCPUAndSecondsBehindCostsOneBeacon(t *testing.T) {
+	t.Parallel()
+	specs := withEntries(20)
+	for i := range specs {
+		specs[i].Wrap = func(s udp.Socket) udp.Socket { return lateSeeming{s} }
+	}
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		socket, _ := n.Socket(100)
+		conn := dial(t, n.Session(n.Client(socket)), n.Host(echoStream))
+		_ = conn.SetDeadline(time.Time{})
+		for range 100 {
+			time.Sleep(50 * time.Millisecond)
+			echo(t, conn, 300, nil)
+		}
+		if beacons := n.beaconsInADelay(t, socket, conn); beacons != 1 {
+			t.Errorf("the user asked %d beacons", beacons)
+		}
+	})
+}
+
+// beaconsInADelay has one echo, whose packets all reach the entries 7 s late.
+func (n *Network) beaconsInADelay(t *testing.T, socket udp.Socket, conn *client.Conn) int {
+	var tried sync.Map
+	n.Wire.Filter(func(p memnet.Packet) bool {
+		if p.From == socket.LocalAddr() {
+			tried.Store(p.To, true)
+			time.AfterFunc(7*time.Second, func() { n.Wire.Inject(p) })
+		}
+		return p.From != socket.LocalAddr()
+	})
+	echo(t, conn, 300, nil)
+	n.Wire.Filter(nil)
+	return len(maps.Collect(tried.Range)) - 1
 }
 
 func TestDeadBeaconsDelayAMoveLittle(t *testing.T) {

@@ -112,11 +112,18 @@ func TestAnOutageShowsOnlyOneOfAUsersEntries(t *testing.T) {
 func TestAnOutageInAUsersFirstRunShowsOnlyOneOfItsEntries(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withEntries(120), func(t *testing.T, n *Network) {
-		address := n.Host(echoStream)
-		for user := range 48 {
+		const users = 48
+		address, seconds := n.Host(echoStream), 0
+		for user := range users {
 			file := filepath.Join(t.TempDir(), "entry")
 			seen := n.portal(t, address, file, user%2 == 0)
-			n.checkShared(t, entriesIn(file)[0], seen)
+			entries := entriesIn(file)
+			if n.checkShared(t, entries[0], seen); len(entries) > 1 && slices.Contains(seen, n.Node(entries[1]).Listed.Addr) {
+				seconds++
+			}
+		}
+		if t.Logf("%d of %d users showed their second entry", seconds, users); seconds > users/3 { // about one in twelve does
+			t.Fail()
 		}
 	})
 }
