@@ -47,7 +47,7 @@ They have not been measured with spare cores. A replica says that it has heard a
 | Pause | 1,147, 1,154, 1,154 | 2,294, 2,364, 2,303 |
 | Partition | 1,092, 1,212, 1,112 | 2,374, 2,252, 2,335 |
 
-A follower's death used to cost nothing, and now costs about 2.1 s. A shard also waits if a machine dies while another is out, as in the first moments after a restart or for as long as that one is slow. `inbox resume --without` ends that wait. [Witnesses](witnesses.md) have since ended it for a slow one.
+A follower's death used to cost nothing, and now costs about 2.1 s. A shard also waits if a machine dies while another is out, as in the first moments after a restart or for as long as that one is slow. `inbox resume --without` ends that wait. [Vouching](slow-third.md) ended it for a slow one, but could lose a write.
 
 ## What failed
 

@@ -21,17 +21,17 @@ A roster is taken as its entry is applied. Taking it at the commit was a wrong f
 ## The model
 
 `lab/movemodel` searches every state within some bounds of terms, entries and moves. Leases, pairs and successive faults are unlimited, and a removed machine may return with any disk of the roster under which it was removed.
-It checks that no commit is lost, that no read is stale, that all three can always commit again, and that a pair can finish moving a dead third. Its tests take a few seconds, and 23 mutants fail.
+It checks that no commit is lost, that no read is stale, that all three can always commit again, and that a pair can finish moving a dead third. Its tests take a few seconds, and 19 mutants fail.
 
 | Faults | Terms, entries, moves | Left out | States |
 | --- | --- | --- | --- |
 | Old and empty disks | 2, 2, 2 | | 69,847,717 |
 | Going back with memory | 2, 2, 2 | | 154,726,098 |
 | Disks, and the operator's word | 2, 2, 2 | Late answers | 60,432,184 |
-| Disks, from the first move on | 3, 3, 2 | Late answers, witnesses, entries between the moves | 168,002,720 |
+| Disks, from the first move on | 3, 3, 2 | Late answers, entries between the moves | 168,002,720 |
 | Memory, from the first move on | 3, 3, 2 | The same | 106,355,267 |
 
-All hold. The counts vary a little from run to run. With entries between the moves, the fourth search was given up at 198 million states and 31 GB. Choosing a bad disk only when it is first used made a search about five times smaller.
+All held, in the model of 4defa9625. Its first three searches also had [vouching](slow-third.md), which has since gone. The counts vary a little from run to run. With entries between the moves, the fourth search was given up at 198 million states and 31 GB. Choosing a bad disk only when it is first used made a search about five times smaller.
 The model has no late requests, snapshots in pieces, passes or clocks. The simulation has those, with the real `RawNode`. That a stayer without its pair goes out is slack: no search needed it.
 
 ## What they found in the older rules

@@ -19,7 +19,6 @@ type check struct {
 	// Each of these leaves out some states, so that greater bounds can be searched.
 	prompt bool // answers are used at once or never, so an election and a commit are one step each
 	inARow bool // a leader of the latest roster appends nothing else while a move is left
-	firm   bool // every pair is firm from its start, and nobody vouches
 	begun  bool // the search starts as A and B have committed a move of C's seat
 }
 
@@ -46,10 +45,6 @@ func checks() []check {
 		flaw(noLeap, twoLeaders, 2, 1, 0, operator),
 		flaw(keepTerm, lost, 2, 2, 0, memories),
 		flaw(keepHearing, lost, 2, 1, 0, check{memories: true}),
-		flaw(alwaysFirm, lost, 2, 2, 0, memories),
-		flaw(vouchForFirm, lost, 2, 2, 0, memories),
-		flaw(vouchBlindly, lost, 2, 1, 0, memories),
-		flaw(commitWhileOut, lost, 2, 1, 0, check{disks: true}),
 		flaw(byDecree, lost, 1, 1, 1, disks),
 		flaw(feedLeaver, lost, 1, 1, 1, check{disks: true}),
 		flaw(askLeaver, twoLeaders, 2, 2, 1, moved),
@@ -63,14 +58,14 @@ func checks() []check {
 		flaw(dropPair, unhealed, 1, 1, 1, calm),
 
 		sized("quick/disks", 1, 1, 1, 19, check{disks: true}),
-		sized("quick/memories", 1, 1, 1, 20, memories),
+		sized("quick/memories", 1, 2, 1, 20, memories),
 		sized("quick/operator", 1, 1, 1, 19, operator),
 		sized("quick/two-moves", 2, 2, 2, 20, check{prompt: true, begun: true}),
 
-		sized("long/disks", 2, 2, 2, 28, check{disks: true}),
-		sized("long/memories", 2, 2, 2, 28, check{memories: true}),
-		sized("long/operator", 2, 2, 2, 28, operator),
-		sized("long/in-a-row/disks", 3, 3, 2, 28, check{disks: true, prompt: true, begun: true, inARow: true, firm: true}),
-		sized("long/in-a-row/memories", 3, 3, 2, 29, check{memories: true, prompt: true, begun: true, inARow: true, firm: true}),
+		sized("long/disks", 2, 2, 2, 27, check{disks: true}),
+		sized("long/memories", 2, 2, 2, 27, check{memories: true}),
+		sized("long/operator", 2, 2, 2, 27, operator),
+		sized("long/in-a-row/disks", 3, 3, 2, 28, check{disks: true, prompt: true, begun: true, inARow: true}),
+		sized("long/in-a-row/memories", 3, 3, 2, 29, check{memories: true, prompt: true, begun: true, inARow: true}),
 	}
 }

@@ -90,7 +90,7 @@ func (w *walker) returnWithDisk(i int, roster uint8, log entries) {
 func (w *walker) returnWithMemory(i int, roster uint8, log entries) {
 	term := log.tip().term()
 	for leftOut := range uint8(seats + 1) {
-		n := node{log: log, term: term, roster: roster, stance: in, leftOut: leftOut, firm: leftOut != 0}
+		n := node{log: log, term: term, roster: roster, stance: in, leftOut: leftOut}
 		if n.leavesOut(w.from.seat(i)) {
 			continue
 		}
@@ -119,11 +119,8 @@ func (c *check) settle(s *state) {
 			n.floors = [2]tip{0, high}
 		}
 		for k := range n.answers {
-			if n.stance != in && c.mutant != commitWhileOut {
-				n.answers[k] &^= heard | heardInPair
-			}
 			if c.prompt {
-				n.answers[k] &= lasting
+				n.answers[k] &= admitted
 			} else if n.leftOut == 0 && c.mutant == keepHearing {
 				n.answers[k] &^= grantedInPair
 			} else if n.leftOut == 0 { // these do not outlast the pair in which they came
@@ -143,13 +140,6 @@ func (c *check) settle(s *state) {
 		}
 		if removed && c.disks && n.stance != in && n.role == follower && s.faults[i] == 0 && (n.answers == [seats]answers{} || s.isAloneIn(i, n.roster)) {
 			*n = node{}
-		}
-	}
-	for i := range s.count() {
-		if s.node[i].stance == in && !c.firm {
-			peers := s.peers(i)
-			c.compare(s, i, peers[0])
-			c.compare(s, i, peers[1])
 		}
 	}
 }

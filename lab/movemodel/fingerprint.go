@@ -30,7 +30,7 @@ func (m *naming) tip(t tip) uint64 { return uint64(t&^3) | uint64(m[t&3]) }
 func (s *state) unnamed(i int) uint64 {
 	n := &s.node[i]
 	return uint64(n.term) | uint64(n.roster)<<8 | uint64(n.role)<<12 | uint64(n.stance)<<16 | uint64(s.faults[i])<<20 | flag64(n.voted)<<24 | flag64(n.done)<<25 |
-		uint64(n.answers[0]+n.answers[1]+n.answers[2])<<26 | uint64(n.log.tip()>>2)<<34 | uint64(n.floors[1]>>2)<<48 | flag64(n.firm)<<61 | flag64(n.leftOut != 0)<<62
+		uint64(n.answers[0]+n.answers[1]+n.answers[2])<<26 | uint64(n.log.tip()>>2)<<34 | uint64(n.floors[1]>>2)<<48 | flag64(n.leftOut != 0)<<62
 }
 
 // fingerprint is never zero. It first numbers the seats by what their founders hold, so most states that differ only

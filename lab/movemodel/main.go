@@ -1,7 +1,7 @@
 // Movemodel searches every state of a small model of an inbox's replicas: the guard, leases, pairs, forks, the operator's
 // word and moves. It prints a trace to each broken property, and fails if any check ends otherwise than expected.
 //
-// Its tests run the mutants and the quick checks. The long ones take half an hour on four cores, and up to 25 GB:
+// Its tests run the mutants and the quick checks. The long ones take about an hour on four cores, and 25 GB:
 //
 //	go run ./lab/movemodel -run long/
 //

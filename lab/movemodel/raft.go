@@ -75,7 +75,7 @@ func (c *check) send(s *state, i, j int, sent entries) bool {
 
 func (c *check) mayCommit(s *state, i int) bool {
 	n := &s.node[i]
-	return (n.stance == in || c.mutant == commitWhileOut) && (n.answers[0]|n.answers[1]|n.answers[2])&acked != 0 && s.isBacked(i, heard, heardInPair, c.mutant == hearNobody)
+	return (n.answers[0]|n.answers[1]|n.answers[2])&acked != 0 && s.isBacked(i, heard, heardInPair, c.mutant == hearNobody)
 }
 
 // commit also has the leader take any roster that its log brings.

@@ -4,30 +4,26 @@ package main
 type mutant string
 
 const (
-	whole          mutant = ""
-	noFloor        mutant = "no-floor"
-	endlessLease   mutant = "endless-lease"
-	oneVote        mutant = "one-vote"
-	hearNobody     mutant = "hear-nobody"
-	noDigests      mutant = "no-digests"
-	noLeap         mutant = "no-leap"
-	keepTerm       mutant = "come-in-with-an-old-term"
-	keepHearing    mutant = "hear-from-an-earlier-pair"
-	alwaysFirm     mutant = "a-pair-needs-no-lease"
-	vouchForFirm   mutant = "vouch-for-a-firm-one"
-	vouchBlindly   mutant = "vouch-without-comparing"
-	commitWhileOut mutant = "commit-while-out"
-	byDecree       mutant = "M1-by-decree"
-	feedLeaver     mutant = "M2-feed-leaver"
-	askLeaver      mutant = "M2-ask-leaver"
-	neverAside     mutant = "M2-never-aside"
-	asideForAny    mutant = "M2-aside-for-any-log"
-	asideForOwn    mutant = "M2-aside-despite-the-third"
-	asideIfServed  mutant = "M2-aside-only-if-both-count"
-	anyRoster      mutant = "M3-any-roster"
-	keepGreetings  mutant = "M4-keep-greetings"
-	greetEarly     mutant = "M4-greet-early"
-	dropPair       mutant = "M4-drop-the-pair"
+	whole         mutant = ""
+	noFloor       mutant = "no-floor"
+	endlessLease  mutant = "endless-lease"
+	oneVote       mutant = "one-vote"
+	hearNobody    mutant = "hear-nobody"
+	noDigests     mutant = "no-digests"
+	noLeap        mutant = "no-leap"
+	keepTerm      mutant = "come-in-with-an-old-term"
+	keepHearing   mutant = "hear-from-an-earlier-pair"
+	byDecree      mutant = "M1-by-decree"
+	feedLeaver    mutant = "M2-feed-leaver"
+	askLeaver     mutant = "M2-ask-leaver"
+	neverAside    mutant = "M2-never-aside"
+	asideForAny   mutant = "M2-aside-for-any-log"
+	asideForOwn   mutant = "M2-aside-despite-the-third"
+	asideIfServed mutant = "M2-aside-only-if-both-count"
+	anyRoster     mutant = "M3-any-roster"
+	keepGreetings mutant = "M4-keep-greetings"
+	greetEarly    mutant = "M4-greet-early"
+	dropPair      mutant = "M4-drop-the-pair"
 )
 
 // isNewcomer reports whether i came with its roster.
@@ -78,9 +74,6 @@ func (c *check) adopt(s *state, i int, roster uint8) {
 		keeps = keeps || n.leavesOut(s.third(i, j)) && s.sits(j, roster) && c.mutant != dropPair
 	}
 	n.roster = roster
-	for k := range n.answers {
-		n.answers[k] &^= confirmed
-	}
 	if n.stepDown(); !keeps && (c.mutant != keepGreetings || n.stance == in) {
 		n.goOut()
 	}
@@ -94,14 +87,14 @@ func (s *state) meet(i, j int) {
 func (n *node) stepDown() {
 	n.role, n.done = follower, false
 	for k := range n.answers {
-		n.answers[k] &= lasting
+		n.answers[k] &= admitted
 	}
 }
 
 func (n *node) goOut() {
-	n.stance, n.leftOut, n.firm, n.floors = min(n.stance, out), 0, false, [2]tip{}
+	n.stance, n.leftOut, n.floors = min(n.stance, out), 0, [2]tip{}
 	for k := range n.answers {
-		n.answers[k] &^= lasting
+		n.answers[k] &^= admitted
 	}
 }
 
@@ -132,30 +125,15 @@ func (c *check) admit(s *state, i, j int) {
 func (c *check) pair(s *state, i, j int) {
 	seat := s.third(i, j)
 	s.node[i].leftOut, s.node[j].leftOut = uint8(seat+1), uint8(seat+1)
-	if c.firm {
-		s.node[i].firm, s.node[j].firm = true, true
-	}
 	third := &s.node[s.tenant(seat, s.node[i].roster)]
 	switch {
-	case third.firm || third.leftOut != 0 && c.mutant == alwaysFirm || c.mutant == endlessLease:
+	case third.leftOut != 0 || c.mutant == endlessLease:
 	case s.faults[i] == wentBack:
 		third.answers[s.seat(j)] &^= admitted
 	case s.faults[j] == wentBack:
 		third.answers[s.seat(i)] &^= admitted
 	default:
 		third.goOut()
-	}
-}
-
-// compare lets i vouch for a peer that shows it nothing new, until either is firm, or i goes out or back.
-func (c *check) compare(s *state, i, j int) {
-	n, p := &s.node[i], &s.node[j]
-	said, end, theirs := &n.answers[s.seat(j)], n.log.tip(), p.log.tip()
-	if n.firm || p.firm && s.faults[j] < wentBack && c.mutant != vouchForFirm {
-		*said &^= confirmed
-	} else if *said&confirmed == 0 && c.linked(s, i, j) && c.counts(s, i) && c.counts(s, j) && !p.leavesOut(s.seat(i)) &&
-		(p.term <= n.term && !end.isBefore(theirs) && !c.rivals(end, theirs) || c.mutant == vouchBlindly) {
-		*said |= confirmed
 	}
 }
 

@@ -87,9 +87,6 @@ const (
 	acked
 	heard
 	heardInPair
-	confirmed // it has shown no entry that this node lacks
-
-	lasting = admitted | confirmed // these outlast a term
 )
 
 type node struct {
@@ -102,7 +99,6 @@ type node struct {
 	role    role
 	stance  stance
 	leftOut uint8 // one more than the seat that its pair does without
-	firm    bool  // it needs no lease
 	done    bool  // it leads, and has committed its last entry
 }
 
@@ -174,7 +170,7 @@ func (s *state) String() string {
 	var b strings.Builder
 	for i, n := range s.node[:s.count()] {
 		text := fmt.Sprintf("%c %s%s r%d t%d %v%s%s", 'A'+i, [...]string{"absent", "waits", "out", "in"}[n.stance], [...]string{"", " stands", " LEADS"}[n.role],
-			n.roster, n.term, n.log, [...]string{"", " -a", " -b", " -c"}[n.leftOut]+[...]string{"", "!"}[flag64(n.firm)], [...]string{"", " bad", " bad", " back", " back"}[s.faults[i]])
+			n.roster, n.term, n.log, [...]string{"", " -a", " -b", " -c"}[n.leftOut], [...]string{"", " bad", " bad", " back", " back"}[s.faults[i]])
 		fmt.Fprintf(&b, "%-36s", text)
 	}
 	return b.String() + "saved " + s.saved.String()

@@ -70,15 +70,11 @@ func (w *walker) walk(from *state) {
 func (w *walker) ownSteps(i int) {
 	s, n := &w.next, &w.from.node[i]
 	if n.leftOut != 0 {
-		s.node[i].leftOut, s.node[i].firm = 0, false
+		s.node[i].leftOut = 0
 		w.took("drops its offer", i, i, 0)
 	} else if n.floors != [2]tip{} {
 		s.node[i].goOut()
 		w.took("goes out", i, i, 0)
-	}
-	if n.firm && !w.firm {
-		s.node[i].firm = false
-		w.took("hears the third again", i, i, 0)
 	}
 	if w.mayCommit(w.from, i) {
 		w.commit(s, i)
@@ -152,8 +148,7 @@ func (w *walker) mayLoseUnsynced() bool { return !w.memories || w.from.faults ==
 func (w *walker) loseUnsynced(i int) {
 	n := &w.next.node[i]
 	n.stepDown()
-	n.answers = [seats]answers{}
-	if n.log = w.from.node[i].log; !n.firm || !w.counts(&w.next, i) {
+	if n.log = w.from.node[i].log; n.leftOut == 0 || !w.counts(&w.next, i) {
 		n.goOut()
 	}
 	if w.memories {
@@ -171,17 +166,6 @@ func (w *walker) pairSteps(i, j int) {
 	if n.stance != in && !p.leavesOut(w.from.seat(i)) {
 		w.admit(s, i, j)
 		w.took("is answered by %[2]c", i, j, 0)
-	}
-	third := s.third(i, j)
-	if n.leavesOut(third) && p.leavesOut(third) {
-		s.node[i].firm = true
-		w.took("is firm", i, j, 0)
-	}
-	if p.stance == out && n.answers[third]&confirmed != 0 && w.counts(s, i) {
-		s.node[i].leftOut, s.node[j].answers[third] = uint8(third+1), admitted
-		w.admit(s, j, i)
-		w.pair(s, i, j)
-		w.took("vouches, and pairs with its witness %[2]c", i, j, 0)
 	}
 	if i > j {
 		return

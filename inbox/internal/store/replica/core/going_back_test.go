@@ -178,12 +178,10 @@ func TestALeaderGivesWayOnceNoPeerCanCommitWithIt(t *testing.T) {
 			other.sim.pass(4 * time.Second)
 			dead.kill()
 		},
-		"the other was slow, and no witness for the dead one": func(dead, other *machine) {
+		"the other was slow": func(dead, other *machine) {
 			other.lag = 100 * time.Millisecond
 			other.sim.load(100 * time.Millisecond)
 			other.sim.pass(10 * time.Second)
-			other.sim.isolate(dead, other, 3*time.Second)
-			other.sim.pass(3 * time.Second)
 			dead.kill()
 			other.lag = 0
 		},

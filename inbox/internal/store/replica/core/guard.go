@@ -36,7 +36,6 @@ func (r *Replica) start(c Config) {
 		for i, p := range r.peers {
 			if p.passes = c.Passes[i]; p.id == c.Partner {
 				r.leftOut, r.offeredAt, r.paired, r.out = r.other(p), r.uptime(), true, false
-				r.firmness = firmness{misses: true, firm: true, missedAt: r.offeredAt}
 			}
 		}
 		r.join()
@@ -105,8 +104,8 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 	if r.resumes && r.partner() == p.id && r.leader() == 0 {
 		deposed, r.heirIn = true, r.log.Term+1
 	}
-	if r.resumes = false; deposed {
-		r.standNow()
+	if r.resumes = false; deposed { // it stands at once, and despite the lease that it was given itself
+		_ = r.node.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.id)})
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 //
 // This file is how the third knows that it may have been left out. With each echo of its clock, a peer promises not to
 // do without it for some time from then. A replica whose lease has run out is *out*. It then counts for nothing until
-// both peers have answered anew, or one vouches for the other, and their ends are its floors. It also takes their terms, as at a start.
+// both peers have answered anew, and their ends are its floors. It also takes their terms, as at a start.
 
 const (
 	// A promise is for leastLease, which is about what a death costs. It is longer between machines whose round trips
@@ -40,10 +40,7 @@ type stance struct {
 	Counts  bool     // the sender is in, and has reached its floors
 	Old     Evidence // its disk is, and no peer has made up for that
 	Aside   bool     // it is out, and stays so until it says otherwise
-	// Misses says that the one which it does without is no witness, and Vouches that the sender answers for that one.
-	Misses, Vouches bool
-	Leaves          bool  // it is about to stop
-	Moving          uint8 // the seat of its log's unfinished move, or 0
+	Moving  uint8    // the seat of its log's unfinished move, or 0
 }
 
 // contact is what a replica knows of a peer's time. All but the stamp and its anchor outlast a link.
@@ -79,7 +76,7 @@ func (r *Replica) counts() bool { return !r.out && r.recovered() }
 
 func (r *Replica) stance() stance {
 	s := stance{Paired: r.paired, Counts: r.counts(), Aside: r.aside, Old: r.unmended(), Moving: uint8(r.moving())}
-	if s.Misses, s.Vouches, s.Leaves = r.misses, r.mayVouchFor(r.leftOut), r.leaving; r.leftOut != nil {
+	if r.leftOut != nil {
 		s.LeftOut = uint8(r.leftOut.id)
 	}
 	return s
@@ -110,13 +107,12 @@ func (r *Replica) goOut() {
 	r.out, r.outAt = true, r.uptime()
 	r.leaveOut(nil)
 	for _, p := range r.peers {
-		r.watchAnew(p)
-		p.heard = raftlog.Position{} // it may lose that in a restart, and then come in without this replica's answer
+		p.heard = raftlog.Position{} // it may lose that in a restart
 	}
 }
 
 func (r *Replica) checkLease() {
-	if r.uptime() > r.leaseEnd && !r.out && !r.firm {
+	if r.uptime() > r.leaseEnd && !r.out && !r.paired {
 		r.Flush()
 		r.goOut()
 	}
@@ -139,12 +135,9 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 		return false
 	}
 	// The peer's clock cannot have run for longer since the anchor than this one has since its echo, unless this one stood still.
-	if last.Echo != 0 && s.Uptime-p.anchor > r.clock-last.Echo+lately && !r.firm {
+	if last.Echo != 0 && s.Uptime-p.anchor > r.clock-last.Echo+lately && !r.paired {
 		r.Flush()
 		r.goOut()
-	}
-	if last.Echo == 0 {
-		r.watchAnew(r.other(p))
 	}
 	if p.stamp, p.end = s, s.End; s.Echo > last.Echo {
 		if age := r.clock - last.Echo; last.Echo == 0 || age >= p.lease() {
@@ -154,13 +147,12 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 		}
 		p.anchor, p.echo = s.Uptime, s.Echo
 	}
-	if third := r.other(p); !s.Aside || r.mayVouchFor(third) && !third.stamp.Aside && r.now-third.heardAt < 2*silentTicks {
+	if !s.Aside {
 		r.backedAt = r.now
 	}
 	if s.Echo != 0 && ID(s.LeftOut) != r.id {
 		r.leaseEnd = max(r.leaseEnd, s.Echo+s.Lease)
 	}
-	r.readTestimony(p, s)
 	if r.reviewStance(); s.stance != last.stance || last.Echo == 0 {
 		r.sendReport(p)
 	}
@@ -175,8 +167,7 @@ func (r *Replica) isAdmittedBy(p *peer) bool {
 // comeIn ends being out, if it can.
 func (r *Replica) comeIn() {
 	a, b := r.peers[0], r.peers[1]
-	needless := func(p *peer) bool { return p.isAbsent() || r.isVouchedFor(p) }
-	if admitted := r.isAdmittedBy(a) && (r.isAdmittedBy(b) || needless(b)) || r.isAdmittedBy(b) && needless(a); !admitted {
+	if admitted := r.isAdmittedBy(a) && (r.isAdmittedBy(b) || b.isAbsent()) || r.isAdmittedBy(b) && a.isAbsent(); !admitted {
 		return
 	}
 	r.Flush()

@@ -64,7 +64,6 @@ type peer struct {
 	stopwatch
 	contact
 	assent
-	testimony
 }
 
 func (r *Replica) newPeer(id ID, passes Passes) peer {
@@ -87,7 +86,6 @@ func (r *Replica) dropLink(p *peer) {
 	p.link, p.greeted, p.lastCopy, p.stamp, p.stopwatch = linkID{}, false, 0, stamp{}, stopwatch{}
 	p.linkedIn = r.log.at(r.log.Commit).Term
 	p.ack, p.vote, p.report.Excuses, p.report.Held = nil, nil, false, false
-	r.watchAnew(r.other(p))
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
 		r.incoming = nil

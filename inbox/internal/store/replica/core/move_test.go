@@ -14,7 +14,7 @@ func TestSimulatedStormsWithMoves(t *testing.T) {
 	for name, additions := range map[string][]func(*storm){
 		"bad disks":  {(*storm).withMoves},
 		"busy":       {(*storm).busy, (*storm).withCleanStops, (*storm).withMoves},
-		"witnesses":  {(*storm).withMoves, (*storm).withWitnesses},
+		"slow third": {(*storm).withMoves, (*storm).withSlowThirds},
 		"going back": {(*storm).withMemories, (*storm).withMoves},
 	} {
 		t.Run(name, func(t *testing.T) {

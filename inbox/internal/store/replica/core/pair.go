@@ -14,9 +14,8 @@ import (
 // only once both have heard of the entry, which the second need not have synced. So two replicas know all that was decided.
 //
 // Two may do without a third that is out. Each first *offers* to, having missed the third or heard it step aside, and
-// says so in every frame. They are a *pair* once both offers have stood at one time. Each then has every commit.
-// One that is firm needs no lease: the third cannot come in, and pair with one that has gone back, until it has dropped
-// its offer. See witness.go for a pair whose third still answers.
+// says so in every frame. They are a *pair* once both offers have stood at one time. Each then has every commit, so
+// neither needs a lease: the third cannot come in, and pair with one that has gone back, until the other has dropped its offer.
 
 // stallTicks is how long a leader waits for a third replica that runs, before it asks that one to step aside.
 const stallTicks = second
@@ -29,8 +28,7 @@ type pairing struct {
 	savedPartner ID
 	lastAsked    raftlog.Position // an answer to a later round of heartbeats is from before the leader went back
 	stalledAt    int              // since when the leader has held an acknowledgement back
-	firmness
-	backedAt int // when it last heard a peer that was not aside, or a witness that may soon come in
+	backedAt     int              // when it last heard a peer that was not aside
 }
 
 // assent is what a peer has said, of which Raft may not have been told.
@@ -47,10 +45,10 @@ func (r *Replica) partner() ID {
 	return r.other(r.leftOut).id
 }
 
-// savePair keeps a firm pair for the next process, which would have no floors.
+// savePair keeps the pair for the next process, which would have no floors.
 func (r *Replica) savePair() {
 	partner := r.partner()
-	if !r.recovered() || !r.firm {
+	if !r.recovered() {
 		partner = 0
 	}
 	if partner == r.savedPartner {
@@ -65,21 +63,19 @@ func (r *Replica) savePair() {
 
 // leaveOut makes an offer, or with nil drops it.
 func (r *Replica) leaveOut(third *peer) {
+	if r.paired { // the third comes in only after this, and must then miss this replica before it can pair
+		r.leaseEnd = r.uptime() + leastLease
+	}
 	if third == nil {
 		r.stalledAt = r.now
 	}
 	r.peers[0].heardInPair, r.peers[1].heardInPair = raftlog.Position{}, raftlog.Position{} // the peer may have gone back since
 	r.leftOut, r.offeredAt, r.paired = third, r.uptime(), false
-	r.misses, r.turned = false, false
-	r.setFirm(false)
+	r.savePair()
 }
 
 func (r *Replica) canDoWithout(p *peer) bool {
-	return p.stamp.Aside || r.silent(p) && r.hasKeptPromise(p) || r.isVouchedFor(p)
-}
-
-func (r *Replica) hasKeptPromise(p *peer) bool {
-	return r.clock > max(p.promised, p.lastSign+leastLease+leastLease/driftParts)
+	return p.stamp.Aside || r.silent(p) && r.clock > max(p.promised, p.lastSign+leastLease+leastLease/driftParts)
 }
 
 // reviewStance follows each tick, and each stamp.
@@ -94,10 +90,6 @@ func (r *Replica) reviewStance() {
 	case r.aside:
 	case r.out:
 		r.comeIn()
-	case r.mayTurnFrom(a):
-		r.turnFrom(a)
-	case r.mayTurnFrom(b):
-		r.turnFrom(b)
 	case r.leftOut != nil:
 		if third := r.leftOut; third.stamp.Uptime > 0 && third.lastSign > r.offeredAt && !r.canDoWithout(third) {
 			r.leaveOut(nil)
@@ -110,15 +102,10 @@ func (r *Replica) reviewStance() {
 	if third := r.leftOut; third != nil && !r.paired {
 		if s := r.other(third).stamp; ID(s.LeftOut) == third.id && s.Echo > r.offeredAt {
 			r.paired = true
+			r.savePair()
 			r.standSoon()
-			if r.turned && r.leader() != r.id && !r.log.end().Before(s.End.Position) { // each round with a witness may be slow
-				r.Flush()
-				r.join()
-				r.standNow()
-			}
 		}
 	}
-	r.reviewFirmness()
 	if now := r.stance(); now != r.told {
 		r.told = now
 		r.sendReports()
@@ -132,18 +119,10 @@ func (r *Replica) standSoon() {
 	}
 }
 
-// standNow spares a follower the wait and the first round of an election, despite any lease that it has given a leader.
-func (r *Replica) standNow() {
-	if r.node == nil {
-		return
-	}
-	_ = r.node.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.id)}) // which cannot fail
-}
-
 // stepsAside reports whether the other two had better do without this replica. It does not leave one that is alone.
 func (r *Replica) stepsAside() bool {
 	a, b := r.peers[0], r.peers[1]
-	answers := func(p *peer) bool { return r.answers(p) || p.isAbsent() || r.isVouchedFor(p) }
+	answers := func(p *peer) bool { return r.answers(p) || p.isAbsent() }
 	serves := func(p *peer) bool { return r.reaches(p, lately) && p.stamp.Counts }
 	switch leaver := r.dueToMove(); {
 	case r.node == nil || r.isHeld():
@@ -180,7 +159,7 @@ func (r *Replica) isCutFrom(p *peer) bool {
 func (r *Replica) excuses(p *peer) bool {
 	ack := r.other(p).ack
 	waits, behind := ack != nil && ack.GetTerm() == r.log.Term, p.end.Index < r.commits[1]
-	if !r.other(p).stamp.Counts || r.leftOut == r.other(p) { // one of the two must stay
+	if !r.other(p).stamp.Counts { // one of the two must stay
 		return false
 	}
 	return r.move != nil && r.move.seat == p.id || (waits && r.now-r.stalledAt >= stallTicks || behind && (waits || r.leftOut == p)) && r.leads()

@@ -77,10 +77,7 @@ func (s *sim) inspect(m *machine) {
 		}
 		s.tips[end.Position] = end
 	}
-	if m.out && !r.out && (r.isVouchedFor(r.peers[0]) || r.isVouchedFor(r.peers[1])) {
-		s.counts["vouching"]++
-	}
-	if m.out = r.out; r.paired && !m.paired {
+	if r.paired && !m.paired {
 		s.counts["pair"]++
 	}
 	if m.paired = r.paired; r.halted != nil && (!m.disk.strays || !errors.Is(r.halted, ErrStray)) {

@@ -83,7 +83,7 @@ func (m *machine) canFreeze() bool { return m.process != nil && len(m.jobs)+len(
 func (m *machine) freezeNow() (thaw func(uptimeToo bool)) {
 	s, memory := m.sim, &still{seen: map[any]bool{}}
 	p, d, token, passes, partner, uptime := m.process, m.disk, m.token, m.passes, m.partner, m.Uptime()
-	reached, frozenAt, lease := m.reached, s.now, max(p.replica.peers[0].stamp.Lease, p.replica.peers[1].stamp.Lease)
+	reached := m.reached
 	memory.walk(reflect.ValueOf(p))
 	return func(uptimeToo bool) {
 		bootedAt := s.now - uptime
@@ -95,10 +95,6 @@ func (m *machine) freezeNow() (thaw func(uptimeToo bool)) {
 			m.bootedAt = bootedAt
 		}
 		m.reached, m.idle = reached, false
-		if s.now-frozenAt < lease+lately && !s.trustsYoungSnapshots { // see the assumption in witness.go
-			p.replica.watchAnew(p.replica.peers[0])
-			p.replica.watchAnew(p.replica.peers[1])
-		}
 		m.lives++
 		m.spent, m.pausedUntil, d.fuse, p.busy = m.delivered, 0, 0, p.replica.commit != nil
 		s.badDisks++

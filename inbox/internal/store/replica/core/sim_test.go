@@ -46,25 +46,24 @@ const mostMachines = 5
 
 // sim is some machines and a network, in virtual time. All its chance comes from one seed.
 type sim struct {
-	dice                 *rand.Rand
-	now                  time.Duration
-	agenda               agenda
-	events               int
-	machines             [3]*machine // by seat, in the latest roster
-	all                  []*machine  // by number, from 1
-	roster               Roster
-	gossipGap            time.Duration
-	weather              weather
-	gap                  time.Duration // between transactions
-	waitsToBegin         bool          // or else each start has the operator's leave
-	trustsYoungSnapshots bool          // or else a machine that returns to one knows that it may not vouch
-	manyKeys             bool          // which share prefixes
-	trace                hash.Hash64   // of every frame and its time
-	failure              error
-	mutant               mutant
-	loses                func(from, to *machine, f frame) bool
-	onStep               func(*machine)
-	onSend               func(from *machine, f frame)
+	dice         *rand.Rand
+	now          time.Duration
+	agenda       agenda
+	events       int
+	machines     [3]*machine // by seat, in the latest roster
+	all          []*machine  // by number, from 1
+	roster       Roster
+	gossipGap    time.Duration
+	weather      weather
+	gap          time.Duration // between transactions
+	waitsToBegin bool          // or else each start has the operator's leave
+	manyKeys     bool          // which share prefixes
+	trace        hash.Hash64   // of every frame and its time
+	failure      error
+	mutant       mutant
+	loses        func(from, to *machine, f frame) bool
+	onStep       func(*machine)
+	onSend       func(from *machine, f frame)
 	record
 	counts map[string]int
 }
@@ -97,17 +96,17 @@ type machine struct {
 
 // process is a World.
 type process struct {
-	machine     *machine
-	replica     *Replica
-	shown       View
-	jobs        []Job
-	thens       []func()
-	busy        bool // with a transaction
-	tokens      int
-	end         tip // as the last step left it
-	paired, out bool
-	asides      int
-	syncs       int // the disk's, as the last step ended
+	machine *machine
+	replica *Replica
+	shown   View
+	jobs    []Job
+	thens   []func()
+	busy    bool // with a transaction
+	tokens  int
+	end     tip // as the last step left it
+	paired  bool
+	asides  int
+	syncs   int // the disk's, as the last step ended
 }
 
 // newSim has three empty machines, or if grown, a first that was a lone store.

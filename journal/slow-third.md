@@ -1,0 +1,60 @@
+# A death beside a slow replica
+
+**Vouching has been removed, since it could lose a confirmed write.** It was built in a7ad1fdb6 and 4defa9625, and [the wait](bugs/replicas-wait.md) is back.
+
+**Problem.** On three virtual machines, the host took 40 to 60% of one's CPU, so that one kept stepping aside. Another then lost its power, and 2 of 24 shards waited for an operator.
+A replica that was out needed both peers' answers, since the one that is left [may have gone back with its memory](gaps-and-pairs.md). Among 40 machines one is always slow. A newcomer that is being filled is in the same place.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The slow one stays in, and only hears of each entry | It assumes nothing about time. But each commit would wait for the slowest machine, and one that is a second late or is being filled would still stop the shard. Not built. |
+| **The survivor vouches for the dead one** | Built, and removed. It adds no wait and no sync to a write, and assumes one thing about time. |
+
+## The rules
+
+They were in `witness.go`. The [model](moving-seats.md) of those commits loses a write without any of the first four.
+
+| Rule | Why |
+| --- | --- |
+| A replica vouches only for a peer that has shown it nothing new, since it last went out or had a new link with the witness. | Its lease, or the witness's clock, would have shown that it had gone back since then. |
+| A pair keeps its leases while the third answers. Only a *firm* one, which misses the third, outlasts pauses and restarts. | The one that was left for dead could return in its old pair, beside a survivor that has gone back. |
+| Nobody vouches for a replica that may be firm. | The same. |
+| A leader that is out forgets who has heard of its entry. | One that heard could lose the entry in a restart, and then come in without the leader's answer. |
+| The witness refuses a survivor whose log is short of any commit that it has heard of. | It narrows the assumption below. |
+
+**The assumption is that no machine returns to a snapshot that is younger than its lease and one second,** which is 3 to 7 s. Such a return loses a write only if the third is aside, has not heard of that commit, and the other holder then dies.
+Before, that ended in a wait. The simulation still played young snapshots, and told the replica that it may not vouch. Without that, one storm in 120 ended with two different states.
+
+## What it gains
+
+In the simulation one machine stalls for half of the time, in spells of random length. Another loses its power under load. Each row has 200 seeds.
+
+| Longest stall | Shards that wait for an operator | Seconds to the next commit: median, p90, worst | Median while the witness counted its own ticks (300 seeds) |
+| --- | --- | --- | --- |
+| 0.2 s | 0 | 2.2, 2.5, 4.3 | 3.5 |
+| 0.6 s | 0 | 2.4, 3.2, 5.7 | 4.1 |
+| 1.2 s | 0, but 3 of 300 in the earlier run | 3.0, 4.8, 6.6 | 4.3 |
+| 2.5 s | 10 | 3.9, 6.0, 9.2 | 4.5 |
+
+A shard still waits if the slow machine is silent for a whole lease just as the other dies, since the survivor is then out too. Letting two that are both out vouch for each other would end that, and has not been modelled.
+
+## What failed
+
+- The first draft let any replica vouch that counted. The model showed two ways in which such a one lacks a commit, which led to the first and fourth rules.
+- The survivor's first try to stand at once did nothing, since Raft ignores that order in a replica which is already asking for votes.
+- The new storms found an older fault. The only whole copy halted as a stray when it rebooted beside a witness and a machine that had gone back. Only peers that count are now evidence for that.
+
+## Why it was removed
+
+A reader of the changed tests found that the storms passed only by telling a replica what no real one can know. This history loses a write without that help.
+
+1. The third is aside. The other two confirm a write, of which the third has yet to hear.
+2. One of the two dies, and the other goes back by a few milliseconds with its memory.
+3. The survivor vouches for the dead one, and serves with the third. The write is gone.
+
+Both see just the same if the dead one died before that write, so no rule of theirs can mend it. Only a third that hears of each entry can. A fault may cost time, but never a right answer.
+
+The storms are as strict as before, and now also play slow thirds. `TestNoCommitIsLostBesideASlowThirdIfOneHolderDiesAndTheOtherGoesBack` has the history.
+Two fixes stay: only peers that count are evidence of a stray, and a leader that is out forgets who has heard of its entry. The model is as it was before vouching.
