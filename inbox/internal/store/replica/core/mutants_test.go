@@ -69,7 +69,7 @@ func TestSimulationFindsTheFailureWithoutEachRule(t *testing.T) {
 	for m, c := range map[mutant]struct {
 		first     uint64
 		additions []func(*storm)
-	}{oneGreeting: {first: 389}, noFloor: {}, keepLeading: {}, tokenOnce: {first: 3435}, hearNobody: {0, memories}, noDigests: {0, memories}, neverAside: {0, moves}} {
+	}{oneGreeting: {first: 596}, noFloor: {}, keepLeading: {}, tokenOnce: {first: 4561}, hearNobody: {0, memories}, noDigests: {0, memories}, neverAside: {0, moves}} {
 		t.Run(string(m), func(t *testing.T) {
 			t.Parallel()
 			for seed := c.first; seed < c.first+3000; seed++ {
