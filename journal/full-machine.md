@@ -84,6 +84,20 @@ Whole attachments fall further, because hundreds of transfers share what is left
 **Calm waits pay nothing.** On `peak` with seeds 7301 to 7303, the p99 was 1.14, 1.06 and 1.12 times that of the distance, and 81d37841's was 1.13, 1.13 and 1.19. The p99s themselves were 575, 844 and 636 ms against 567, 709 and 599, on paths that were longer in two runs. Relays took 21.6 to 23.6 s a GB, and 21.5 to 24.5 before. The referee was not run.
 A relay that dies while it sheds is found up to 3 s later. The searching entry and exit now claim to be full in half of their policies, and gained no draw in 60 rounds.
 
+## A large gateway
+
+One `Client` served 8,000 users on three cores of a very busy guest, and its inbox was down for 45 s. About 4,500 messages then waited. Each row is one run, but the first is two.
+
+| Each row adds to the one above | Left after about 65 s |
+| --- | --- |
+| Before | 4,527 and 4,680 |
+| A large folder is listed for leftovers once a minute, and not for each user's save, which took half the CPU | 4,038 |
+| Eight saves run at once, and goroutines that have stood long at the lock leave its timers to the reader | 952 |
+
+Four gateways of 2,000 users then had none left after 50 s, so one large gateway is still slower.
+We also let whoever held the lock run the others' short calls. No message at all was then answered, since more attempts began while reads and writes still queued.
+That run's profile showed each goroutine firing the timers of all waiting links as it left the lock, which led to the last row.
+
 ## The roofline
 
 Six full cores took 7.5 for each Gbit/s, in one profile on a busy guest. Ciphers and hashes were 9% of that and the kernel's copies 1.5%, so the roofline is about 0.8 cores, and we are ten times over it.

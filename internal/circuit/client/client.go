@@ -62,6 +62,7 @@ type Client struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
+	saves     chan struct{} // holds a token for each save in the background
 	closing   sync.Once
 
 	random                 *rand.Rand
@@ -75,6 +76,7 @@ type Client struct {
 func New(config Config) *Client {
 	c := &Client{
 		routes: config.Routes, directory: config.Directory, logger: config.Logger,
+		saves:     make(chan struct{}, mostSaves),
 		random:    rand.New(rand.NewChaCha8(crypt.NewSecret())),
 		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange, errand: config.Errand, resets: config.ResetAtDeadExit,
 	}

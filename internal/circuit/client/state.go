@@ -239,11 +239,18 @@ func (c *Client) WaitForState() (_ context.Context, done func()) {
 	return config.WaitForState(c.ctx, c.logger)
 }
 
+// mostSaves are under way at once. In a gateway the others wait, and their later changes share one write.
+const mostSaves = 8
+
 // saveSoon writes the state, if it has changed, in the background.
 func (u *User) saveSoon() {
 	if u.stateFile != "" && !u.saveDue {
 		u.saveDue = true
-		u.client.workers.Go(u.save)
+		u.client.workers.Go(func() {
+			u.client.saves <- struct{}{}
+			defer func() { <-u.client.saves }()
+			u.save()
+		})
 	}
 }
 

@@ -19,6 +19,8 @@ type door struct {
 	queue   sync.Mutex // is held by the goroutine that is inside, or is next
 	opened  sync.Cond
 	running bool
+	// crowded says that the goroutine inside has stood long, so others are standing too.
+	crowded bool
 	// shutAt is when the next goroutine began to wait for Run, or zero.
 	shutAt clock.Time
 	// openedAt is when Run last had read all, or had had its turn.
@@ -34,11 +36,12 @@ func (e *Endpoint) Lock() {
 		d.queue.Lock()
 	}
 	e.enter()
+	d.crowded = d.running && came != 0 && e.now-came > overdue
 	due := e.deadline
 	if e.backlogged {
 		due = d.openedAt
 	}
-	if d.running && e.now-due > overdue && e.socket.Polling() {
+	if d.running && e.now-due > overdue && (d.crowded || e.socket.Polling()) {
 		d.shutAt = e.now
 		e.setDeadline(e.now)
 		for d.shutAt != 0 {
@@ -54,7 +57,7 @@ func (e *Endpoint) Lock() {
 // Unlock runs the timers, sends what may be sent, and releases the Endpoint. A busy
 // one leaves that to Run, so that many goroutines' cells share packets and system calls.
 func (e *Endpoint) Unlock() {
-	if !e.socket.Polling() {
+	if !e.door.crowded && !e.socket.Polling() {
 		e.work()
 	} else if e.deadline > e.now {
 		e.setDeadline(e.now)

@@ -36,3 +36,15 @@ func TestABusyNodeSendsFromItsLoop(t *testing.T) {
 		})
 	})
 }
+
+// Each of a crowd would otherwise fire the timers of every link that waits for an unread answer.
+func TestAGoroutineInACrowdLeavesTheSendingToTheLoop(t *testing.T) {
+	for crowded, packets := range map[bool]float64{false: 1, true: 0} {
+		n, sent := idleServer()
+		n.do(func() {
+			n.door.crowded = crowded
+			_, _ = n.Dial(stranger, serverKey.Public, testPolicy)
+		})
+		within(t, "the packets that left", float64(len(*sent)), packets, packets)
+	}
+}
