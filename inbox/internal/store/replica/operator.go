@@ -70,10 +70,10 @@ func (h *Host) give(ctx context.Context, o order, choose func(answers []survey) 
 }
 
 // carriedOut reports whether a group has a leader. After a death both survivors must also do without the dead
-// machine, since for some seconds a leader that depends on that machine still leads.
+// machine until its seat has moved, since for some seconds a leader that depends on that machine still leads.
 func (h *Host) carriedOut(o order, group int, answers []survey) bool {
 	places := machinesOf(h.latestRoster(group, answers))
-	return h.combine(group, answers).Leader >= 0 && (o.Without == nil || !slices.ContainsFunc(places[:], func(machine int) bool {
+	return h.combine(group, answers).Leader >= 0 && (o.Without == nil || !slices.Contains(places[:], *o.Without) || !slices.ContainsFunc(places[:], func(machine int) bool {
 		partner := answers[machine].Groups[group].Partner
 		return machine != *o.Without && (partner == 0 || partner == core.ID(slices.Index(places[:], *o.Without)+1))
 	}))
