@@ -14,7 +14,7 @@ func TestRepliesSavesOnlyAChosenFile(t *testing.T) {
 	}
 	code := r.run(`left.*Reply (\w{8}):.*chosen`, "replies")[1]
 	r.fails("needs --into", "replies", "--only", code)
-	r.fails("reply 12345678 was not saved: the inbox has no such file", "replies", "--into", "in", "--only", "12345678")
+	r.fails("reply 12345678 was not saved: the inbox has no such file. Check the code", "replies", "--into", "in", "--only", "12345678")
 	r.run(`^Reply \w{8}:\n[^\n]*chosen\n  Saved as \S+chosen\n\n$`, "replies", "--into", "in", "--only", strings.ToUpper(code))
 	r.run(`^Reply \w{8}:\n[^\n]*left\n  Saved as \S+left\n\n$`, "replies", "--into", "in")
 }

@@ -41,6 +41,9 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	} else {
 		err = s.showReplies(lanternpost.ReceiveOptions{All: c.All, Wait: c.Wait, Into: c.Into})
 	}
+	if c.Only != nil && errors.Is(err, lanternpost.ErrRemoved) {
+		return s.advise(ctx, err, "Check the code, and if it is that of a file which you were shown, ask the newsroom to send the file again")
+	}
 	return s.advise(ctx, err, "Run the same command again to carry on")
 }
 
