@@ -47,3 +47,12 @@ The second change alone does not lower the worst case, but shortens the time in 
 ## Reading a disk that has lost its seat
 
 The recipe for a disk that has what the others lack ran three copies of it as spare peers. A retired replica never serves again, so that could no longer work. `backup --stopped` and an ordinary restore replace it.
+
+## Removed machines that come back together
+
+A removed machine learns of its removal from any machine that it calls. The tester of moves grew an inbox from three machines to six, removed the first three, and started those from snapshots of their whole disks, taken before the growth.
+They knew only each other, had no evidence of going back, and served as a second inbox. New sources that dialled them got receipts, and a running service sent them replies. Both were lost.
+
+`GET machines` now names the removed machines, and a `Remote` sends no call to one that a serving machine names. The same run then lost no reply.
+Sources that dial such machines still get their receipts, so the manual says never to start removed machines together.
+The other way was to have the members call each removed address for good. That would only shorten the time in which the three serve, and the address may be a stranger's by then. It was not built.
