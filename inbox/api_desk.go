@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"time"
 
 	"lanternpost/internal/message"
 )
@@ -66,7 +65,7 @@ func (in *Inbox) serveDigests(r *request) (any, error) {
 				defer mu.Unlock()
 				for _, s := range page {
 					digests.Add(s)
-					notesAge = notesAge || s.ID == NotesStream && time.Until(s.Expires) < message.Lifetime/2
+					notesAge = notesAge || s.ID == NotesStream && s.Expires.Sub(in.store.Now()) < message.Lifetime/2
 				}
 			})
 		})

@@ -51,6 +51,8 @@ var suite = []struct {
 	{"AFloodStopsNobody", Config{Capacity: 12 << 20}, testAFloodStopsNobody},
 	{"API", Config{}, testAPI},
 	{"Tokens", Config{}, testTokens},
+	{"DigestsAndStarts", Config{}, testDigestsAndStarts},
+	{"NotesLastWhileReportersLook", Config{}, testNotesLastWhileReportersLook},
 	{"LateDeletion", Config{}, testLateDeletion},
 	{"LateEndOfAFile", Config{}, testLateEndOfAFile},
 	{"LateSkip", Config{}, testLateSkip},

@@ -138,7 +138,8 @@ func TestEveryCallIsGuarded(t *testing.T) {
 			if origin != "" {
 				request.Header = http.Header{"Origin": {origin}, "Authorization": {"Bearer " + server.Token()}}
 			}
-			answer := testkit.Must(http.DefaultClient.Do(request))
+			answer, err := http.DefaultClient.Do(request)
+			testkit.Must(0, err)
 			if _ = answer.Body.Close(); answer.StatusCode != want {
 				t.Errorf("%s from %q gave %d", pattern, origin, answer.StatusCode)
 			}

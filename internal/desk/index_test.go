@@ -24,7 +24,11 @@ func (n *newsroom) flood(sources int, text string) {
 	address, replyKey := testkit.Must(message.ParseAddress(n.inbox.Key()+"@"+n.place)), seal.NewReplyKey([32]byte{1})
 	route := message.Route{
 		Dial: func(ctx context.Context, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", n.place)
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.place)
+			if err == nil {
+				err = conn.(*net.TCPConn).SetLinger(0) // or the closed ones would use up the ports
+			}
+			return conn, err
 		},
 		Listed: func(context.Context) ([][]byte, time.Time, error) { return nil, time.Now(), nil },
 	}
@@ -82,7 +86,11 @@ func TestListingAsksOnlyForWhatIsNew(t *testing.T) {
 // BenchmarkListing times all that `reporter list` does with 40,000 sealed streams, 40 ms from the inbox.
 func BenchmarkListing(b *testing.B) {
 	n := newNewsroom(b)
-	n.flood(40_000, strings.Repeat("the board knew ", 10))
+	for range 8 {
+		n.flood(5000, strings.Repeat("the board knew ", 10))
+		testkit.Must(0, n.inbox.Close()) // or it would soon ask for proofs of work
+		n.startInbox()
+	}
 	a := n.seat(alice, true)
 	n.roundTrip = 40 * time.Millisecond
 	list := func(b *testing.B) {
@@ -91,9 +99,10 @@ func BenchmarkListing(b *testing.B) {
 			b.Fatal("the list is short")
 		}
 	}
+	list(b)
 	b.Run("first", func(b *testing.B) {
 		for b.Loop() {
-			_ = os.Remove(filepath.Join(a.dir, "index.age")) // there may be none yet
+			testkit.Must(0, os.Remove(filepath.Join(a.dir, "index.age")))
 			list(b)
 		}
 	})

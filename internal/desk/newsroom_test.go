@@ -43,6 +43,7 @@ type newsroom struct {
 	inbox      *inbox.Inbox
 	dir, place string
 	api        string
+	handler    http.Handler
 	calls      atomic.Int64 // to the API
 	roundTrip  time.Duration
 	client     *lanternpost.Client
@@ -50,18 +51,22 @@ type newsroom struct {
 
 func newNewsroom(t testing.TB) *newsroom {
 	n := &newsroom{TB: t, ctx: t.Context(), dir: t.TempDir(), place: testkit.ServerAddress(), client: testkit.Must(lanternpost.New(relays.Config))}
-	n.inbox = testkit.Must(inbox.Open(n.ctx, inbox.Config{Dir: n.dir}))
-	testkit.Must(0, inboxtest.GoOn(n.ctx, n.inbox))
-	testkit.StartServing(testkit.Must(net.Listen("tcp", n.place)), n.inbox.Serve)
-	handler := n.inbox.Handler("")
+	n.startInbox()
 	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.calls.Add(1)
 		time.Sleep(n.roundTrip)
-		handler.ServeHTTP(w, r)
+		n.handler.ServeHTTP(w, r)
 	}))
 	t.Cleanup(func() { api.Close(); _ = errors.Join(n.client.Close(), n.inbox.Close()) })
 	n.api = api.URL
 	return n
+}
+
+func (n *newsroom) startInbox() {
+	n.inbox = testkit.Must(inbox.Open(n.ctx, inbox.Config{Dir: n.dir}))
+	testkit.Must(0, inboxtest.GoOn(n.ctx, n.inbox))
+	testkit.StartServing(testkit.Must(net.Listen("tcp", n.place)), n.inbox.Serve)
+	n.handler = n.inbox.Handler("")
 }
 
 // source is one conversation with the newsroom.
