@@ -3,7 +3,6 @@ package embedded
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	"lanternpost/internal/base/kv"
 )
@@ -11,31 +10,31 @@ import (
 // heldRowCost is the memory that a held row takes beside its key and value.
 const heldRowCost = 96
 
-// heldRows are writes that Pebble has yet to see. A nil value is a deletion. A nil heldRows is empty.
+// heldRows are writes that Pebble has yet to see. A nil heldRows is empty.
 type heldRows struct {
-	places map[string]int // in values
-	values [][]byte
-	tables [256]heldKeys // by their first byte
-	bytes  int           // of all the writes, since one row can keep a whole entry in memory
+	rows   []kv.Pair      // one for each key
+	places map[string]int // in rows
+	tables [256]heldTable // by the keys' first byte
+	bytes  int            // of all the writes, since one row can keep a whole entry in memory
 }
 
-// heldKeys are put in order only when that is needed, which on a follower is once.
-type heldKeys struct{ sorted, added []string }
+// heldTable has places, which are put in the order of their keys only when that is needed. On a follower that is once.
+type heldTable struct{ sorted, added []int }
 
 // newHeldRows has room for so many.
 func newHeldRows(count int) *heldRows {
-	return &heldRows{places: make(map[string]int, count), values: make([][]byte, 0, count)}
+	return &heldRows{rows: make([]kv.Pair, 0, count), places: make(map[string]int, count)}
 }
 
 func (h *heldRows) add(writes []kv.Pair) {
 	for _, pair := range writes {
 		h.bytes += len(pair.Key) + len(pair.Value) + heldRowCost
 		if place, held := h.places[string(pair.Key)]; held {
-			h.values[place] = pair.Value
+			h.rows[place].Value = pair.Value
 			continue
 		}
-		key, table := string(pair.Key), &h.tables[pair.Key[0]]
-		h.places[key], h.values, table.added = len(h.values), append(h.values, pair.Value), append(table.added, key)
+		table := &h.tables[pair.Key[0]]
+		h.places[string(pair.Key)], table.added, h.rows = len(h.rows), append(table.added, len(h.rows)), append(h.rows, pair)
 	}
 }
 
@@ -43,39 +42,49 @@ func (h *heldRows) find(key []byte) (_ []byte, held bool) {
 	if h == nil {
 		return nil, false
 	} else if place, held := h.places[string(key)]; held {
-		return h.values[place], true
+		return h.rows[place].Value, true
 	}
 	return nil, false
 }
 
-func (k *heldKeys) inOrder() []string {
-	slices.Sort(k.added)
-	old := len(k.sorted)
-	k.sorted = append(k.sorted, k.added...)
-	for left := len(k.added); left > 0; left-- { // from the end, where the log's new keys belong
-		at, _ := slices.BinarySearch(k.sorted[:old], k.added[left-1])
-		copy(k.sorted[at+left:], k.sorted[at:old])
-		k.sorted[at+left-1], old = k.added[left-1], at
-	}
-	k.added = k.added[:0]
-	return k.sorted
+// before returns how many of some sorted places have lower keys than one.
+func (h *heldRows) before(places []int, key []byte) int {
+	count, _ := slices.BinarySearchFunc(places, key, func(place int, key []byte) int { return bytes.Compare(h.rows[place].Key, key) })
+	return count
 }
 
-// within returns the rows in [from, to) in order, with their deletions. A nil to is past all keys.
+func (h *heldRows) inOrder(t *heldTable) []int {
+	slices.SortFunc(t.added, func(a, b int) int { return bytes.Compare(h.rows[a].Key, h.rows[b].Key) })
+	old := len(t.sorted)
+	t.sorted = append(t.sorted, t.added...)
+	for i, place := range slices.Backward(t.added) { // from the end, where the log's new keys belong
+		at := h.before(t.sorted[:old], h.rows[place].Key)
+		copy(t.sorted[at+i+1:], t.sorted[at:old])
+		t.sorted[at+i], old = place, at
+	}
+	t.added = t.added[:0]
+	return t.sorted
+}
+
+// within returns the rows in [from, to) in order, with their deletions.
 func (h *heldRows) within(from, to []byte) (rows []kv.Pair) {
-	for table := 0; h != nil && table < len(h.tables) && (to == nil || table <= int(to[0])); table++ {
-		if len(from) > 0 && table < int(from[0]) {
-			continue
-		}
-		keys := h.tables[table].inOrder()
-		first, _ := slices.BinarySearch(keys, string(from))
-		for _, key := range keys[first:] {
-			if to != nil && strings.Compare(key, string(to)) >= 0 {
-				break
-			}
-			rows = append(rows, kv.Pair{Key: []byte(key), Value: h.values[h.places[key]]})
+	first := 0
+	if len(from) > 0 {
+		first = int(from[0])
+	}
+	for table := first; h != nil && table <= int(to[0]); table++ {
+		places := h.inOrder(&h.tables[table])
+		for _, place := range places[h.before(places, from):h.before(places, to)] {
+			rows = append(rows, h.rows[place])
 		}
 	}
+	return rows
+}
+
+// all returns the rows in order, which suits Pebble's memtable. It may run beside any call but add.
+func (h *heldRows) all() []kv.Pair {
+	rows := slices.Clone(h.rows)
+	slices.SortFunc(rows, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
 	return rows
 }
 

@@ -25,10 +25,7 @@ const maxEndedBytes = 4 << 20
 // maxHeldBytes of writes wait in memory.
 const maxHeldBytes = 16 << 20
 
-var (
-	errReplica  = errors.New("it is a replica, which can run only with its peers")
-	errLongScan = errors.New("a scan has ended before the held rows could be placed")
-)
+var errReplica = errors.New("it is a replica, which can run only with its peers")
 
 // Unsynced is a database whose writes are kept safe by another log. A crash may undo its last
 // writes, each as a whole, back to a Sync. It is safe for concurrent use.
@@ -63,7 +60,7 @@ func (t *Tables) OpenUnsynced(files vfs.FS, dir string, memory int64, logger *sl
 	return &Unsynced{db: db, mostHeld: int(min(memory/2, maxHeldBytes))}, nil
 }
 
-// Apply makes writes in their order, and keeps the memory of their values. It takes keys that are in no table, too.
+// Apply makes writes in their order, and keeps their memory. It takes keys that are in no table, too.
 // After an error they may still be made, and the database must be closed.
 func (u *Unsynced) Apply(writes []kv.Pair) error {
 	u.cached.Lock()
@@ -92,10 +89,10 @@ func (u *Unsynced) settle() error {
 		return u.broken
 	}
 	u.held, u.leaving, u.settlings = nil, u.held, u.settlings+1
-	rows := u.leaving.within(nil, nil)
-	u.lastCount = len(rows)
+	leaving := u.leaving
+	u.lastCount = len(leaving.rows)
 	u.mu.Unlock()
-	err := u.write(rows)
+	err := u.write(leaving.all())
 	if u.mu.Lock(); err == nil {
 		u.leaving = nil
 	}
@@ -113,7 +110,7 @@ func (u *Unsynced) write(rows []kv.Pair) error {
 	return u.db.unlessStalled(func() error { return u.db.write(rows, pebble.NoSync) })
 }
 
-// Get is as in kv.Reader. Its values must not be changed.
+// Get is as in kv.Reader.
 func (u *Unsynced) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 	return u.get(ctx, u.db, keys)
 }
@@ -147,40 +144,46 @@ func (u *Unsynced) get(ctx context.Context, settled kv.Reader, keys [][]byte) ([
 	return values, nil
 }
 
-// Scan is as in kv.Reader. Its values must not be changed.
+// Scan is as in kv.Reader.
 func (u *Unsynced) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
 	if bytes.Compare(from, to) >= 0 {
 		return nil, nil
 	}
 	u.mu.Lock()
-	held, settlings := overlaid(u.leaving.within(from, to), u.held.within(from, to)), u.settlings
+	leaving, settlings := u.leaving, u.settlings
 	u.mu.Unlock()
-	pairs, err := u.scanBeneath(held, from, to, limit)
-	u.mu.Lock()
-	overtaken := u.settlings != settlings
-	u.mu.Unlock()
-	if len(held) == 0 || err == nil && !overtaken {
-		return pairs, err
-	} else if err := u.settle(); err != nil { // Pebble alone then shows one moment, and the way past damage
+	for asked := limit; ; asked *= 4 { // since held deletions may hide what it finds
+		pairs, err := u.db.Scan(ctx, from, to, asked)
+		end, full := to, valueBytes(pairs) >= kv.ScanBytes
+		if full || len(pairs) >= max(asked, 1) {
+			end = kv.After(pairs[len(pairs)-1].Key)
+		}
+		u.mu.Lock()
+		held, overtaken := overlaid(leaving.within(from, end), u.held.within(from, end)), u.settlings != settlings
+		u.mu.Unlock()
+		if len(held) == 0 && !overtaken {
+			return pairs, err
+		} else if err != nil || full || overtaken {
+			break
+		}
+		pairs = slices.DeleteFunc(overlaid(pairs, held), func(pair kv.Pair) bool { return pair.Value == nil })
+		if len(pairs) >= limit || bytes.Equal(end, to) {
+			return firstOf(pairs, limit), nil
+		}
+	}
+	if err := u.settle(); err != nil { // Pebble alone then shows one moment, and the way past damage
 		return nil, err
 	}
 	return u.db.Scan(ctx, from, to, limit)
 }
 
-// scanBeneath is Scan, with some held rows laid over Pebble's.
-func (u *Unsynced) scanBeneath(held []kv.Pair, from, to []byte, limit int) ([]kv.Pair, error) {
-	pairs, err := u.db.scan(from, to, limit+len(held), kv.ScanBytes)
-	if len(held) == 0 || err != nil {
-		return pairs, err
-	} else if valueBytes(pairs) >= kv.ScanBytes {
-		return nil, errLongScan
-	}
-	pairs = slices.DeleteFunc(overlaid(pairs, held), func(pair kv.Pair) bool { return pair.Value == nil })
+// firstOf returns as many pairs as a scan does.
+func firstOf(pairs []kv.Pair, limit int) []kv.Pair {
 	count := 0
-	for size := 0; count < min(limit, len(pairs)) && size < kv.ScanBytes; count++ {
+	for size := 0; count < min(max(limit, 1), len(pairs)) && size < kv.ScanBytes; count++ {
 		size += len(pairs[count].Value)
 	}
-	return pairs[:count], nil
+	return pairs[:count]
 }
 
 func valueBytes(pairs []kv.Pair) (size int) {
