@@ -11,8 +11,8 @@ const (
 	paceWindow = 100 * time.Millisecond
 	// A machine is busy once sources make busyOperations in a window. Its beat then doubles as they do.
 	busyOperations            = 100
-	shortestBeat, longestBeat = 10 * time.Millisecond, 40 * time.Millisecond
-	// A machine with up to fewReplicas makes few enough syncs with half the longest.
+	shortestBeat, longestBeat = 10 * time.Millisecond, 20 * time.Millisecond
+	// Those are twice as long on a machine with more than fewReplicas, since each makes its own syncs.
 	fewReplicas = 12
 )
 
@@ -47,8 +47,8 @@ func (p *pace) beatAfter(group []*operation, now time.Duration) (beat time.Durat
 func (r *replicas) rest(group []*operation, took time.Duration) time.Duration {
 	now := time.Since(r.began)
 	beat := r.pace.beatAfter(group, now)
-	if beat == longestBeat && r.Held() <= fewReplicas {
-		beat /= 2
+	if beat > 0 && r.Held() > fewReplicas {
+		beat *= 2
 	}
 	if len(group) > 2 {
 		beat = max(beat, r.Router.Pace()) // answers leave no more often
