@@ -26,10 +26,9 @@ const (
 type pieces struct {
 	*slots.File
 	path       string
-	unsurveyed error       // some owners cannot be read, so all slots that the file had count as held
-	noOrphans  atomic.Bool // a search has left none
-	unread     atomic.Bool // new ones are unlikely to be read here, as on a follower
-	staged     staged
+	unsurveyed error         // some owners cannot be read, so all slots that the file had count as held
+	noOrphans  atomic.Bool   // a search has left none
+	unread     atomic.Bool   // new ones are unlikely to be read here, as on a follower
 	named      atomic.Uint64 // the writes to which rows may point
 
 	placing sync.Mutex   // held from reading pointers until their changes are committed
@@ -194,7 +193,7 @@ func (d *database) commitWithPieces(db *pebble.DB, writes []kv.Pair, options *pe
 		return d.commit(db, writes, options)
 	}
 	return d.commitPlacement(db, options, func(plan *placement) error {
-		written, err := d.writePieces(plan, slices.DeleteFunc(slices.Clone(writes), func(pair kv.Pair) bool { return d.disk.pieces.staged.find(pair, false) != nil }))
+		written, err := d.writePieces(plan, writes)
 		if err != nil {
 			return err
 		}
@@ -208,9 +207,7 @@ func (d *database) commitWithPieces(db *pebble.DB, writes []kv.Pair, options *pe
 				return err
 			}
 			pointers[string(pair.Key)] = pieceRow{}
-			if piece := d.disk.pieces.staged.find(pair, true); piece != nil {
-				plan.rows, pointers[string(pair.Key)] = append(plan.rows, piece.pointer.writes(pair.Key)...), piece.pointer
-			} else if goesInSlots(pair) {
+			if goesInSlots(pair) {
 				plan.rows = append(plan.rows, written[0].writes(pair.Key)...)
 				pointers[string(pair.Key)], written = written[0], written[1:]
 			} else if pair.Value != nil {

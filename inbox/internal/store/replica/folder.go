@@ -60,7 +60,7 @@ func (h *Host) openFolder(group int, known core.Roster, logger *slog.Logger) (*f
 	f := &folder{files: c.Files, dir: c.Files.PathJoin(outer, embedded.ReplicaFolder), lock: lock}
 	f.log, f.state.logRoom = raftlog.New(f.files, f.dir), int64(found.Limits.MaxLog())
 	f.state.erasing, f.interrupt = context.WithCancel(context.Background())
-	found.Log, found.State = thinLog{f.log, &f.state}, &f.state
+	found.Log, found.State = f.log, &f.state
 	if f.files == vfs.Default {
 		err = proof.NoteEarlierCopy(f.dir)
 	}

@@ -122,12 +122,3 @@ func ReadMark(state State, cut raftlog.Position) (m Mark, _ error) {
 	}
 	return m, err
 }
-
-// WritesIn returns those of an entry, which share its memory.
-func WritesIn(entry []byte) []kv.Pair {
-	if len(entry) == 0 || entry[0]&kindMask != entryWrites {
-		return nil
-	}
-	writes, _ := parseWrites(entry[1:]) // applying it reports that
-	return writes
-}
