@@ -126,6 +126,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [PostgreSQL goes, and `inbox import` reads what it held](postgres-goes.md)
 - [Writing large bodies once, and one sync a commit](bodies.md)
 - [Replicating the store](replication.md)
+- [What replicas cost](cheap-replicas.md)
 - [Gaps and pairs: replicas that go back with their memory](gaps-and-pairs.md)
 - [Moving a seat to another machine](moving-seats.md)
 - [A death beside a slow replica](slow-third.md)
