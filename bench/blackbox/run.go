@@ -73,7 +73,9 @@ func playAlone(plan *lab.Plan) error {
 	}
 	m.endClients()
 	erased := time.Now().Add(check.Erasing)
-	if err = await(plan, check.Lost); plan.Replicas > 0 && !plan.Untimed {
+	if err = await(plan, check.Lost); err == nil && plan.Replicas > 0 && plan.Untimed {
+		err = awaitErasing(plan)
+	} else if plan.Replicas > 0 {
 		time.Sleep(time.Until(erased)) // so that the last deletions fall due
 	}
 	return errors.Join(err, m.observer.end(), m.end())
@@ -120,4 +122,17 @@ func await(plan *lab.Plan, rules ...check.Rule) error {
 		}
 	}
 	return nil
+}
+
+// awaitErasing stands for the rule that bounds the time of erasing. It fails only if that never ends.
+func awaitErasing(plan *lab.Plan) error {
+	for start := time.Now(); ; time.Sleep(time.Second) {
+		events, err := journal.Load(plan.Record(0))
+		if err != nil {
+			return err
+		}
+		if err = check.Erased(events, start); err == nil || time.Since(start) > plan.Patience() {
+			return err
+		}
+	}
 }

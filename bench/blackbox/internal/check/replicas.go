@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -26,7 +27,7 @@ const (
 
 // episode lasts from a fault that struck current replicas until the next such fault.
 type episode struct {
-	journal.Event // its Number counts the victims' sources, and its Numbers are the shards that they led
+	journal.Event // its Number counts the victims' sources, and its Numbers are the shards that they led, if they fell silent
 	victims       map[string]bool
 	whole         bool                     // all the victims are those of one zone, or of one change
 	current       time.Time                // when all replicas were that again
@@ -252,4 +253,22 @@ func (v Verdict) erasure(events []journal.Event, all episodes) {
 			v.broke(Unerased, e, "%s holds %s, %.0f s after its deletion", e.Name, e.Text, e.Time.Sub(e.Began).Seconds())
 		}
 	}
+}
+
+// Erased demands that each machine's latest search began after a time, and found no deleted text.
+func Erased(events []journal.Event, after time.Time) error {
+	latest := map[string]journal.Event{}
+	for _, e := range events {
+		if e.Kind == journal.Searched {
+			latest[e.Host] = e
+		}
+	}
+	for host, e := range latest {
+		if e.Number > 0 {
+			return fmt.Errorf("%s: %s still holds %s", Unerased, e.Name, e.Text)
+		} else if e.Time.Before(after) {
+			return fmt.Errorf("%s: %s has not been searched again", Unerased, host)
+		}
+	}
+	return nil
 }

@@ -79,3 +79,11 @@ func TestEachPlantedFaultOfAReplicaIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUntimedRunStillDemandsErasing(t *testing.T) {
+	end := time.Unix(1000, 0)
+	found, early, clean := Event{Kind: Searched, Host: "x", Time: end, Number: 1}, Event{Kind: Searched, Host: "y"}, Event{Kind: Searched, Host: "x", Time: end}
+	if Erased([]Event{clean, found}, end) == nil || Erased([]Event{early, clean}, end) == nil || Erased([]Event{found, clean}, end) != nil {
+		t.Error("it does not go by each machine's latest search")
+	}
+}

@@ -147,7 +147,7 @@ func (p *Plan) insist(command []string) error {
 		_, err := fault.Run(command...)
 		if err == nil || repeated && strings.Contains(err.Error(), "not one of the inbox's machines") {
 			return nil
-		} else if !strings.Contains(err.Error(), "answered 503") || time.Since(began) > p.patience() {
+		} else if !strings.Contains(err.Error(), "answered 503") || time.Since(began) > p.Patience() {
 			return err
 		}
 	}
@@ -157,7 +157,7 @@ func (p *Plan) insist(command []string) error {
 func (h *Host) awaitEnd() {
 	select {
 	case <-h.Process().Gone():
-	case <-time.After(h.plan.patience()):
+	case <-time.After(h.plan.Patience()):
 		h.Log.Add(journal.Event{Kind: journal.NotCurrent, Text: "a removed machine goes on running"})
 	}
 	h.Kill()
@@ -193,7 +193,7 @@ func heal(victim *Host) error {
 func (h *Host) awaitStatus(began time.Time, text string) (status string, found bool) {
 	for ; ; time.Sleep(time.Second / 4) {
 		status, err := h.operate("status")
-		if found = strings.Contains(status, text); found || time.Since(began) > h.plan.patience() {
+		if found = strings.Contains(status, text); found || time.Since(began) > h.plan.Patience() {
 			return fmt.Sprint(status, " ", err), found
 		}
 	}

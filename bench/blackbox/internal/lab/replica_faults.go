@@ -23,6 +23,8 @@ const (
 	outage     = 7 * time.Second  // longer than any source may wait
 	longOutage = 30 * time.Second // longer than erasing may take
 	moment     = 3 * time.Second  // enough for an election and some commits
+
+	longDeath = "long death"
 )
 
 // trial is a fault of a replicated inbox. It is given the machines in a random order, and strikes the first few.
@@ -47,7 +49,7 @@ func (p *Plan) trials() []trial {
 		one("pause", func(h *Host) error { return h.during(pause, wait(outage)) }),
 		one("cut", func(h *Host) error { return h.during(cut, wait(outage)) }),
 		one("stop", func(h *Host) error { return h.during(stop, wait(moment)) }),
-		one("long death", func(h *Host) error { return h.during(kill, wait(longOutage)) }),
+		one(longDeath, func(h *Host) error { return h.during(kill, wait(longOutage)) }),
 		drop("hears nobody", "meta protocol ip", ""),
 		drop("reaches nobody", "", "meta protocol ip"),
 		drop("cut from its peers", fromPeers, toPeers),
@@ -155,8 +157,18 @@ func (h *Host) shardsLed(status string) (shards []uint64) {
 	return shards
 }
 
+// hangsUp reports whether the victim's process ends on a machine that still answers, so that its sources move at once.
+func (t trial) hangsUp() bool {
+	return slices.ContainsFunc([]string{faultNames[kill], faultNames[stop], faultNames[restore], faultNames[wipe], longDeath}, func(start string) bool {
+		return strings.HasPrefix(t.name, start)
+	})
+}
+
 func (t trial) play(machines []*Host) error {
-	status, _ := machines[0].operate("status") // without one, no shard is excused
+	var status string // without one, no shard is excused
+	if !t.hangsUp() {
+		status, _ = machines[0].operate("status")
+	}
 	for _, h := range machines[:min(t.victims, len(machines))] {
 		connections, err := h.connections()
 		if err != nil {

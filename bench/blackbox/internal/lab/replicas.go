@@ -18,8 +18,8 @@ import (
 // settled is in the status of an inbox whose replicas are all current, and none of which is to move.
 const settled = "moves      none"
 
-// patience is how long the replicas may take to become current after a fault.
-func (p *Plan) patience() time.Duration {
+// Patience is how long the replicas may take to become current after a fault.
+func (p *Plan) Patience() time.Duration {
 	if p.Untimed {
 		return 5 * time.Minute
 	}
