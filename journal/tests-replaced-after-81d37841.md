@@ -91,6 +91,39 @@ Another reader, who had also written none of the changes, took the most dangerou
 - `TestEachLossIsExactAndNothingArrivesTwice` lets an upgraded source call any lost text unchecked. Only the tests with fixed histories tell the two apart.
 - A spoilt part of a file that has no digest cannot be noticed, and no test says so.
 
+## A third reading
+
+A third reader, who had written none of them, compared the tests that changed after 959e7d75. **One loosening hid the loss of a confirmed write.**
+
+| Checked less | What could pass | Now |
+| --- | --- | --- |
+| The replicas' storms told a replica that it had returned to a young snapshot, and one history of a slow third had gained a cut. | [A survivor vouched for a dead peer without its last commit.](slow-third.md) | Vouching is gone, and both are as before. The two tests of going on beside a slow third are expected failures. |
+| The black box excused the silence of any shard that the victim had led. | Slow receipts after a kill or a stop, although sources then move at once. | The excuse no longer covers a machine whose process ends. In one run of seven such faults, no source waited over 2.6 s. |
+| CI's untimed run of replicas dropped the rule of erasing. | Deleted text that stays for good. | The run ends only once no machine's files hold any, and fails after five minutes. |
+| Entries that are 7 s behind may be asked for five beacons, where it was one. | A backlog that feeds itself. | `TestAnEntryThatIsShortOfCPUAndSecondsBehindCostsOneBeacon` has the old bound for an entry that sheds. |
+| An outage in a first run no longer counted who shows a second entry. | A second entry that is always on the first one's list. | At most a third may. About one in twelve does, so the old bound of an eighth would fail by chance. |
+
+**Weaker by a decision**
+
+- An entry that falls behind without warning costs five beacons once. That looks like its death, and [a site's loss](dead-exits.md) must cost under 5 s.
+- A stream may dial a dead inbox every 2 s, where it was 5 s, since it must be back within 5 s. It is now held to 4 s of lateness, for 10. No test bounds the dials of a large crowd during a long outage.
+- Idle streams come back one by one only if their process has named a crowd. A dead exit costs each idle leg a word, [by the new rule](watching.md).
+- A shard whose leader falls silent may give no receipt for 6 s, since its sources are at that leader. Writes at the other machines still have 3 s.
+- CI's run of replicas no longer bounds a failover, since a busy machine can break that. The simulation still does, and so does a run by hand.
+- `TestADamagedNewTableHoldsNoCommit` waits until Pebble has met the damage. Its instant flushes could outrun that and hang, where real tables would have to fill 64 times.
+
+**As strict, or gone with the feature**
+
+- *Failover.* Dead beacons have tighter limits, and need no refusal. The tests of what a network sees demand that all follows from the first entry. The two known bugs' successors keep their faults, but the silent machine's allows the promised 10 s for a reply, where it had allowed 6 s for a dial.
+- *Replicas.* The returning disk's tests keep each history, and a halt is excused only on the one disk that the test has marked. Where two histories meet during a leap, either may halt. The mesh's cases with a key for each machine tested what no inbox had. `TestThreePeersOutliveAnyOne` now also kills the service's machine.
+- *The store.* Two tests go round the rows that are held in memory, since they would otherwise test nothing, and the storm reads through those rows. `NothingLeftDatesASource` finds more.
+- *Overload.* A single stall no longer sheds bulk, which is the manual's rule, and lasting lateness still must. The searching adversaries have one more trick.
+- *Conversations.* Five tests expect a text before a file, and still compare whole lists. The histories keep their seeds.
+- *Weights.* Both successors keep their bounds and add to them. That of old entries has one authority.
+- *First flights.* A crowd's still take the nearest middle, but for a bounded allowance of copies.
+
+This reader did not compare the page's browser tests, the scripts outside `bench/blackbox` and `bench/bugs`, any test that changed after this reading, or anything in the list below.
+
 ## Not read
 
 These were not compared, beyond their names and their authors' lists:

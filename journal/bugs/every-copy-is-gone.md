@@ -26,3 +26,6 @@ All three disks are the same in both, since a commit is synced only with the nex
 **Test.** `TestKnownBugEveryCopyIsGone`.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds for snapshots and disk images, which keep the births too. It did not hold for an earlier release's copied files, and for a copy without its times it is a choice rather than a proof.
+
+**The case of the unsure copy, checked** by a model that did not write it. The three disks are the same, if the second replica reboots in both histories. But the two need different answers only by our choice.
+To halt would be safe in both, and would cost the first a refill by the operator. It would keep a copy to read by hand, and would not undo the loss: the two have by then served without the write, on an order whose condition was false.

@@ -30,3 +30,4 @@ They do not hold for an unsealed text among the last 1,024, which is the test's 
 The README therefore listed that part under "Lost data and wrong answers" for a while.
 
 **The refusal, checked** by a model that did not write it, and that had proposed the test at the inbox. It holds: the store differs, but not in a way that either program can see alone.
+A later reader tried a third way, in which the inbox hands out only the hash before each place and compares the source's candidates. That is the second option again, since each place's hash is the one before the next.
