@@ -109,6 +109,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("DELETE /v1/tokens/{name}", in.serveRevokeToken)
 	route("GET /v1/tokens/{name}/now", in.serveTokenNow)
 	route("GET /v1/consumers/{name}/now", in.serveConsumerNow)
+	route(routeMasthead, in.serveMasthead)
 	route(routeSetMasthead, in.serveSetMasthead)
 	route(routeHorizon, in.serveHorizon)
 	route(routeStreamNow, in.serveStreamNow)

@@ -43,7 +43,7 @@ func (in *Inbox) checkOwn(r *request) error {
 func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 	return using(ctx, in, func(ctx context.Context) (bool, error) {
 		switch r.Pattern {
-		case routeListStreams, routeReadStream, routeListReplies, routeStreamNow, routeHorizon, routeMachines, routeDigests, routeStarts, routeSetMasthead:
+		case routeListStreams, routeReadStream, routeListReplies, routeStreamNow, routeHorizon, routeMachines, routeDigests, routeStarts, routeMasthead, routeSetMasthead:
 			return true, nil
 		case routePostReply:
 			return r.stream("stream") == NotesStream || seal.ProvesStream(r.proofs(), r.stream("stream")), nil

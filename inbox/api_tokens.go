@@ -47,7 +47,7 @@ const (
 var (
 	reportersRoutes = []string{
 		routeListStreams, routeReadStream, routeOpenAttachment, routeListReplies,
-		routePostReply, routePostFile, routeHorizon, routeMachines, routeDigests, routeStarts, routeSetMasthead,
+		routePostReply, routePostFile, routeHorizon, routeMachines, routeDigests, routeStarts, routeMasthead, routeSetMasthead,
 	}
 	deletersRoutes = []string{routeStreamNow, routeDeleteMessage, routeDeleteStream, routeDeleteReply, routeWithdrawByKey, routeBan, routeLiftBan}
 )

@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	routeMasthead    = "GET /v1/masthead"
 	routeSetMasthead = "PUT /v1/masthead"
 	// mastheadStep is the time between two looks at the store, for a masthead that another process has set.
 	mastheadStep = 2 * time.Second
@@ -110,6 +111,20 @@ func (in *Inbox) SetMasthead(ctx context.Context, text string) error {
 		}
 		return in.readMasthead(ctx)
 	})
+}
+
+func (in *Inbox) serveMasthead(r *request) (any, error) {
+	return r.unlessBad(func(ctx context.Context) (any, error) {
+		return using(ctx, in, func(ctx context.Context) (string, error) {
+			text, _, err := in.store.Masthead(ctx)
+			return text, err
+		})
+	})
+}
+
+// Masthead returns the text that was set last, or "".
+func (r *Remote) Masthead(ctx context.Context) (string, error) {
+	return get[string](ctx, r, "masthead")
 }
 
 func (in *Inbox) serveSetMasthead(r *request) (any, error) {

@@ -1,9 +1,12 @@
 package library_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/invitation"
+	"lanternpost/internal/reporter"
 	"lanternpost/internal/seal"
 	"lanternpost/internal/testkit"
 )
@@ -110,7 +114,7 @@ func TestAWaitingSourceIsToldOfNewReporters(t *testing.T) {
 		}
 	}
 	talk.Close()
-	<-ended
+	_ = <-ended
 }
 
 func TestAnOperatorCannotForgeOrLongHideAMasthead(t *testing.T) {
@@ -177,5 +181,26 @@ func TestOnlyAColdLetterWaitsToHearOfTheReporters(t *testing.T) {
 	p.cfg.Timeout = 100 * time.Millisecond
 	if err := p.sendFor(p.open(), "bob", "second"); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("a cold letter gave %v", err)
+	}
+}
+
+func TestNoReplyIsSealedForARevokedColleague(t *testing.T) {
+	p, e, dir, ctx := newPost(t), newEditor(), t.TempDir(), testkit.Context(t)
+	p.invite(e.sign(time.Hour, alice, bob))
+	testkit.Must(0, p.sendFor(p.open(), "", "a tip"))
+	testkit.Must(0, errors.Join(reporter.SetColleagues(dir, e.last.Reporters), os.WriteFile(filepath.Join(dir, reporter.MastheadFile), []byte(e.last.Text()), 0o600)))
+	server := httptest.NewServer(p.Handler("0123456789abcdef"))
+	defer server.Close()
+	bobs := testkit.Must(reporter.OpenDesk(dir, inbox.NewRemote(server.URL, testkit.Must(p.AddToken(ctx, "bob", false))), bob))
+	testkit.Must(0, bobs.Thread(p.id()).Reply(ctx, "1", []byte("before")))
+	p.publish(e.sign(time.Hour, bob))
+	testkit.Must(0, bobs.Thread(p.id()).Reply(ctx, "2", []byte("after")))
+	var opens []bool
+	for _, reply := range testkit.Must(p.Replies(ctx, p.id(), 0, 0)) {
+		_, err := alice.OpenAnyReply(bytes.NewReader(reply.Body), p.id())
+		opens = append(opens, err == nil)
+	}
+	if !slices.Equal(opens, []bool{true, false}) {
+		t.Errorf("the lost key opens %v", opens)
 	}
 }

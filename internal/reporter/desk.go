@@ -153,6 +153,6 @@ func (d *Desk) Thread(id inbox.StreamID) *Thread {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t := NewThread(d.Remote, d.key.With(d.board.keys), id)
-	t.colleagues, t.notes = d.Colleagues, d.board.about[id]
+	t.dir, t.colleagues, t.notes = d.dir, d.Colleagues, d.board.about[id]
 	return t
 }

@@ -1,12 +1,16 @@
 package reporter
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/seal"
 )
@@ -50,19 +54,41 @@ func SignMasthead(dir string, cards seal.Cards, life time.Duration, ask Passphra
 	} else if renews && !signed.SharesKey(earlier.Stamp) {
 		return none, fmt.Errorf("another key has signed %s, so name the reporters' cards", path)
 	}
-	return signed, config.WriteAtomic(path, []byte(signed.Text()), 0o644)
+	return signed, storeMasthead(dir, signed)
 }
 
 // CheckNewsroom refuses an invitation whose newsroom key is not that of the masthead in dir, since that key can choose who reads the tips.
-func CheckNewsroom(dir string, invited seal.Stamp) error {
+func CheckNewsroom(dir string, invited seal.Masthead) error {
 	known, err := LoadMasthead(filepath.Join(dir, MastheadFile))
 	switch missing := errors.Is(err, fs.ErrNotExist); {
 	case missing && invited.IsZero():
 		return nil
 	case missing:
 		return fmt.Errorf("the invitation has a newsroom key, which can change its reporters. Put %s in %s, straight from whoever holds that key and not from the operator, and check again", MastheadFile, dir)
-	case err == nil && !known.SharesKey(invited):
+	case err == nil && !known.SharesKey(invited.Stamp):
 		return fmt.Errorf("the invitation does not have the newsroom key of your %s, so do not publish it", MastheadFile)
+	case err == nil && invited.Follows(known.Stamp):
+		return storeMasthead(dir, invited)
 	}
 	return err
+}
+
+func storeMasthead(dir string, m seal.Masthead) error {
+	return config.WriteAtomic(filepath.Join(dir, MastheadFile), []byte(m.Text()), 0o644)
+}
+
+// unrevoked leaves out the colleagues whom the latest masthead lacks. It asks the inbox only if dir has a masthead.
+func unrevoked(ctx context.Context, dir string, remote *inbox.Remote, colleagues seal.Cards) (seal.Cards, error) {
+	path := filepath.Join(dir, MastheadFile)
+	if dir == "" || len(colleagues) == 0 || config.IsMissing(path) {
+		return colleagues, nil
+	}
+	known, knownErr := LoadMasthead(path)
+	text, err := remote.Masthead(ctx)
+	if err := cmp.Or(knownErr, err); err != nil {
+		return nil, fmt.Errorf("checking for revoked keys: %w", err)
+	} else if latest, err := seal.ParseMasthead(text); err == nil && latest.Follows(known.Stamp) {
+		known, _ = latest, storeMasthead(dir, latest) // a full disk must not stop a reply, and the next asks again
+	}
+	return slices.DeleteFunc(slices.Clone(colleagues), func(card seal.Card) bool { return !slices.Contains(known.Reporters, card) }), nil
 }

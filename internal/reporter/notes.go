@@ -132,6 +132,10 @@ func (d *Desk) openNote(reply inbox.Reply, handed seal.FileKeys) Note {
 
 // post seals a note for some colleagues. Under the same key, it is saved only once.
 func (t *Thread) post(ctx context.Context, key string, said Said, readers seal.Cards) error {
+	readers, err := unrevoked(ctx, t.dir, t.remote, readers)
+	if err != nil {
+		return err
+	}
 	text, err := json.Marshal(said)
 	var envelope bytes.Buffer
 	if err := errors.Join(err, t.key.SealNote(&envelope, inbox.NotesStream, readers, bytes.NewReader(text))); err != nil {

@@ -66,7 +66,10 @@ func (t *Thread) answer(ctx context.Context, key string, label seal.Label, conte
 	label.Tag = t.key.Tag(string(sum.Sum(nil)))
 	refusal := t.findAddress(ctx)
 	if address, now := t.address, time.Now(); refusal == nil {
-		readers := t.replyReaders(ctx)
+		readers, err := unrevoked(ctx, t.dir, t.remote, t.replyReaders(ctx))
+		if err != nil {
+			return err
+		}
 		refusal = post(label.Tag, func(to io.Writer) error { return t.key.SealReply(to, address, label, now, plain(), readers...) })
 	}
 	if !errors.Is(refusal, inbox.ErrConflict) && !errors.Is(refusal, ErrNoTip) {

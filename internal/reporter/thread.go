@@ -24,6 +24,7 @@ type Thread struct {
 	remote *inbox.Remote
 	key    *seal.Key
 	stream inbox.StreamID
+	dir    string // the reporter's folder, or ""
 
 	colleagues seal.Cards // this reporter too
 	notes      []Note

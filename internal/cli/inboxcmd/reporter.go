@@ -126,7 +126,7 @@ func (c *reporterCheckCommand) Run(ctx context.Context, parent *reporterCommand)
 		return err
 	} else if !slices.Contains(invited.Reporters, key.Card()) {
 		return fmt.Errorf("the invitation does not have your keys under the name %s, so do not publish it", key.Card().Name)
-	} else if err := reporter.CheckNewsroom(parent.Dir, invited.Stamp); err != nil {
+	} else if err := reporter.CheckNewsroom(parent.Dir, invited.Masthead()); err != nil {
 		return err
 	} else if err := reporter.SetColleagues(parent.Dir, invited.Reporters); err != nil {
 		return err

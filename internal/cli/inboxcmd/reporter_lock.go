@@ -23,7 +23,7 @@ func (c *reporterCommand) passphrase(ctx context.Context, leaveUnlocked bool) re
 	return func(isNew bool) (string, error) {
 		if !isNew {
 			return console.ReadPassphrase(ctx, c.PassphraseFile, "Passphrase: ")
-		} else if leaveUnlocked || c.PassphraseFile == "" && !(console.IsTerminal(os.Stdin) && console.IsTerminal(os.Stderr)) {
+		} else if leaveUnlocked || c.PassphraseFile == "" && (!console.IsTerminal(os.Stdin) || !console.IsTerminal(os.Stderr)) {
 			return "", nil
 		}
 		return console.NewPassphrase(ctx, c.PassphraseFile)
