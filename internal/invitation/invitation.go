@@ -30,7 +30,7 @@ const (
 	// These are the essence of the markers.
 	opening, closing = "BEGINLANTERNPOSTINVITATION", "ENDLANTERNPOSTINVITATION"
 
-	// An invitation has version only if it has a masthead, since an earlier program would approve that without seeing it.
+	// An invitation has version only if it has a hybrid key, which an earlier program would call damaged, or a masthead, which it would approve unseen.
 	plainVersion, version = 1, 2
 
 	maxBridges   = 16
@@ -100,7 +100,7 @@ func (v Invitation) check() error {
 }
 
 func (v Invitation) version() int {
-	if v.Stamp.IsZero() {
+	if v.Stamp.IsZero() && len(v.Reporters.Classic()) == len(v.Reporters) {
 		return plainVersion
 	}
 	return version

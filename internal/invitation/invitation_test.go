@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/network"
@@ -117,4 +118,17 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestOnlyWhatAnEarlierProgramCanUseHasItsVersion(t *testing.T) {
+	unsealed, signed := sample, sample
+	unsealed.Reporters = nil
+	signed.Stamp = testkit.Must(seal.NewNewsroomKey().Sign(sample.Reporters, seal.Stamp{}, time.Now(), time.Hour)).Stamp
+	content := func(v Invitation) string { text, _ := encoded(v); return string(testkit.Must(unwrap(text))) }
+	if !strings.HasPrefix(content(unsealed), `{"version":1`) || !strings.HasPrefix(content(sample), `{"version":2`) {
+		t.Error("an earlier program would not be told to upgrade just when it must")
+	}
+	if _, _, err := Parse(wrapped(strings.Replace(content(signed), `"version":2`, `"version":1`, 1))); err == nil {
+		t.Error("a newsroom key is taken that an earlier program's check would pass over")
+	}
 }
