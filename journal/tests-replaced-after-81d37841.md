@@ -122,7 +122,8 @@ A third reader, who had written none of them, compared the tests that changed af
 - *Weights.* Both successors keep their bounds and add to them. That of old entries has one authority.
 - *First flights.* A crowd's still take the nearest middle, but for a bounded allowance of copies.
 
-This reader did not compare the page's browser tests, the scripts outside `bench/blackbox` and `bench/bugs`, any test that changed after this reading, or anything in the list below.
+This reader did not compare the page's browser tests, the scripts outside `bench/blackbox` and `bench/bugs`, any test that changed after this reading, or most of the list below.
+From that list it took only the four histories in `core_test.go` and `passes_test.go` that now wait for a pair. They keep their assertions, and the wait follows from [the lease](gaps-and-pairs.md).
 
 ## Not read
 
