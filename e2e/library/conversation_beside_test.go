@@ -261,3 +261,25 @@ func TestPhotosInManyLettersShareTheirConnections(t *testing.T) {
 	}
 	allMove()
 }
+
+func TestDownloadFindsAFileThatWasPostedAgainAfterARestore(t *testing.T) {
+	sealedAndNot(t, func(t *testing.T, p *post) {
+		a, ctx := answer(p), testkit.Context(t)
+		restore := a.snapshot()
+		a.postPadded("photo", photoSize)
+		id := a.receive(lanternpost.ReceiveOptions{Has: lanternpost.CannotTell})[0].ID
+		restore()
+		if _, err := a.open().Download(ctx, a.into.Into, id); !errors.Is(err, lanternpost.ErrRemoved) {
+			t.Errorf("while the inbox lacks the file, it gives %v", err)
+		}
+		a.postAsBob("unread")
+		a.postPadded("photo", photoSize)
+		a.postPadded("other", 10)
+		if got, err := a.open().Download(ctx, a.into.Into, id); err != nil || wordsOf(got[0]) != "photo" || got[0].ID != id {
+			t.Errorf("%v, with %+v", err, got)
+		}
+		a.expectTaken(false, true, false)
+		a.expectNew("unread", "other")
+		a.expectTaken(true, true, true)
+	})
+}

@@ -32,7 +32,7 @@ func Download(ctx context.Context, call Call, file *File, into string, ids []str
 	err := r.awaitHandler(ctx)
 	if err == nil {
 		err = r.run(ctx, func(ctx context.Context, l Line, _ int) error {
-			for _, p := range []pass{{all: true, untaken: true}, {all: true}} {
+			for _, p := range []pass{{all: true, untaken: true}, {all: true}, {all: true, untaken: true, ahead: true}} {
 				if !slices.ContainsFunc(ids, func(id string) bool { return found[id].Path == "" }) {
 					break
 				} else if _, err := r.lookAgain(ctx, l.Stored(), p); err != nil {
@@ -78,8 +78,10 @@ func (r *reader) awaitHandler(ctx context.Context) error {
 
 func (r *reader) isChosen(reply *arrival, p pass) bool {
 	named := *reply
-	named.name = r.book.nameOf(reply.print())
-	return !reply.isText() && (!reply.Withdrawn || !p.untaken) && r.book.standings[named.name].handled() &&
+	if reply.isText() || (&batch{reader: r}).identify(&named) != nil {
+		return false
+	}
+	return (!reply.Withdrawn || !p.untaken) && r.book.standings[named.name].handled() &&
 		slices.ContainsFunc(namesOf(named.idOf(named.name)), func(name string) bool { return slices.Contains(r.chosen, name) })
 }
 

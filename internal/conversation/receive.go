@@ -96,6 +96,7 @@ type reader struct {
 type pass struct {
 	again   bool   // those that the state has passed, and not the new ones
 	untaken bool   // of those, only the ones that the inbox holds untaken
+	ahead   bool   // and then the later ones, since after a restore some of those may have been handled before
 	all     bool   // the handler wants even those that it has had
 	losses  uint32 // how many the line's state has passed
 }

@@ -55,7 +55,7 @@ func (r *reader) seek(ctx context.Context, state message.State, wanted ...standi
 // The inbox has accepted state.
 func (r *reader) lookAgain(ctx context.Context, state message.State, p pass) (complete bool, _ error) {
 	through, rewound := max(state.Taken.Number, state.Skip), state.Rewound()
-	if through == 0 {
+	if through == 0 && !p.ahead {
 		return true, nil
 	} else if p.again, p.losses = true, state.Losses; p.untaken {
 		rewound.Skip = through
@@ -70,7 +70,9 @@ func (r *reader) lookAgain(ctx context.Context, state message.State, p pass) (co
 		return false, err
 	}
 	welcome, err := l.Stream().Welcome(ctx)
-	through, complete = min(through, welcome.Replies), true
+	if complete = true; p.ahead || through > welcome.Replies {
+		through = welcome.Replies
+	}
 
 	var confirmed []Confirmation
 	keep := keeper{
