@@ -16,16 +16,16 @@ Only trying a key shows whose a tip is, so each reporter keeps an index, sealed 
 The digests cost the inbox a scan of all summaries, and nothing is stored for them. So the page rests twenty times as long as a look took, from 3 to 20 s.
 A second call reads the first messages of 128 streams at once. Without it, 40,000 streams would need 5,000 rounds of eight calls, or 200 s.
 
-`BenchmarkListing` times all that the command does, with 40,000 sealed tips under hybrid keys, a delay of 40 ms on each call, and three cores that the inbox shares. Each figure is the mean of two runs.
+`BenchmarkListing` times all that the command does, with 40,000 sealed tips under hybrid keys, a delay of 40 ms on each call, and three cores that the inbox shares. It leaves out TLS and the passphrase. The figures are the best and the worst of three runs on a busy machine.
 
 | The index | Time |
 | --- | --- |
-| Has everything | 0.6 s |
-| Lacks 10 streams | 1.1 s |
-| Lacks 1,000 | 2.0 s |
-| Is empty | 14 s |
+| Has everything | 0.6 to 0.7 s |
+| Lacks 10 streams | 0.9 to 1.3 s |
+| Lacks 1,000 | 2.0 to 2.4 s |
+| Is empty | 13 to 16 s |
 
-The first list misses the goal of 2 s, and must: it opens 40,000 envelopes. The page shows rows as they are opened, the latest first.
+A thousand new streams touch nearly every range, so all the summaries are listed, and the goal of 2 s is just missed. The first list misses it by far, since it opens 40,000 envelopes at about 0.4 ms of CPU each. The page shows rows as they are opened, the latest first.
 
 ## Where notes go
 
