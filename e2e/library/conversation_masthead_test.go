@@ -114,7 +114,7 @@ func TestAWaitingSourceIsToldOfNewReporters(t *testing.T) {
 		}
 	}
 	talk.Close()
-	_ = <-ended
+	t.Log("it ended with", <-ended)
 }
 
 func TestAnOperatorCannotForgeOrLongHideAMasthead(t *testing.T) {

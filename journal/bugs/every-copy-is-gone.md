@@ -29,3 +29,6 @@ All three disks are the same in both, since a commit is synced only with the nex
 
 **The case of the unsure copy, checked** by a model that did not write it. The three disks are the same, if the second replica reboots in both histories. But the two need different answers only by our choice.
 To halt would be safe in both, and would cost the first a refill by the operator. It would keep a copy to read by hand, and would not undo the loss: the two have by then served without the write, on an order whose condition was false.
+
+**Removed machines.** A tester of moves, a model, removed three machines and then booted all three from snapshots of their whole disks. They knew only each other, and served as a second inbox until a source's mark held them.
+`inbox.Connect` no longer calls them. A new source that still dials one gets a receipt that the real inbox lacks. Their disks are those of an inbox that has had a power cut, so this is the same case, and has no test of its own.
