@@ -32,3 +32,6 @@ A queued letter holds only envelopes for its files, so one for a revoked key is 
 
 The first design missed that the operator writes the invitation, and could add a newsroom key of their own which an earlier `reporter check` would pass over.
 So such an invitation has version 2, and the check compares the key with a masthead that came from the editor.
+
+Every serial was at first the time of signing. A tester renewed from a backup of the editor's folder, and sources sealed for the revoked key again.
+Asking the inbox first helps only a folder with a token. So a renewal adds one to the serial, and only named cards take the clock's milliseconds. The cost is that a copy without a token must name the cards once another copy has signed.

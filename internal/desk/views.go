@@ -139,7 +139,10 @@ func (s *Server) getThread(r *http.Request, id inbox.StreamID) (any, error) {
 		view.Problem = explain(history.Unread)
 	}
 	view.Turn, view.Owner = t.Turn()
-	_, view.Readers = t.Sharers()
+	var err error
+	if view.Readers, err = t.Readers(r.Context()); err != nil {
+		_, view.Readers = t.Sharers() // who are the most that a reply could have
+	}
 	if source := s.desk.Source(id); source != nil {
 		view.Banned, view.Lost = source.Stream.Banned, source.Stream.Lost
 	}

@@ -45,10 +45,10 @@ func SignMasthead(dir string, cards seal.Cards, life time.Duration, ask Passphra
 		return none, err
 	}
 	renews := cards == nil
-	if renews {
-		cards = earlier.Reporters
-	}
 	signed, err := key.Sign(cards, earlier.Stamp, time.Now(), life)
+	if renews {
+		signed, err = key.Renew(earlier, time.Now().Add(life))
+	}
 	if err != nil {
 		return none, err
 	} else if renews && !signed.SharesKey(earlier.Stamp) {
@@ -77,18 +77,24 @@ func storeMasthead(dir string, m seal.Masthead) error {
 	return config.WriteAtomic(filepath.Join(dir, MastheadFile), []byte(m.Text()), 0o644)
 }
 
+// LatestMasthead returns the one in dir, which it first replaces if the inbox has a later one.
+func LatestMasthead(ctx context.Context, dir string, remote *inbox.Remote) (seal.Masthead, error) {
+	known, knownErr := LoadMasthead(filepath.Join(dir, MastheadFile))
+	text, err := remote.Masthead(ctx)
+	if latest, invalid := seal.ParseMasthead(text); invalid == nil && knownErr == nil && latest.Follows(known.Stamp) {
+		known, _ = latest, storeMasthead(dir, latest) // a full disk must not stop a reply, and the next asks again
+	}
+	return known, cmp.Or(knownErr, err)
+}
+
 // unrevoked leaves out the colleagues whom the latest masthead lacks. It asks the inbox only if dir has a masthead.
 func unrevoked(ctx context.Context, dir string, remote *inbox.Remote, colleagues seal.Cards) (seal.Cards, error) {
-	path := filepath.Join(dir, MastheadFile)
-	if dir == "" || len(colleagues) == 0 || config.IsMissing(path) {
+	if dir == "" || len(colleagues) == 0 || config.IsMissing(filepath.Join(dir, MastheadFile)) {
 		return colleagues, nil
 	}
-	known, knownErr := LoadMasthead(path)
-	text, err := remote.Masthead(ctx)
-	if err := cmp.Or(knownErr, err); err != nil {
+	known, err := LatestMasthead(ctx, dir, remote)
+	if err != nil {
 		return nil, fmt.Errorf("checking for revoked keys: %w", err)
-	} else if latest, err := seal.ParseMasthead(text); err == nil && latest.Follows(known.Stamp) {
-		known, _ = latest, storeMasthead(dir, latest) // a full disk must not stop a reply, and the next asks again
 	}
 	return slices.DeleteFunc(slices.Clone(colleagues), func(card seal.Card) bool { return !slices.Contains(known.Reporters, card) }), nil
 }

@@ -19,6 +19,7 @@ import (
 var (
 	ErrOvertaken   = errors.New("a colleague has just changed who has this source, so look again")
 	ErrNoColleague = errors.New("the invitation that you last checked has no such colleague")
+	ErrRevoked     = errors.New("the newsroom has revoked that colleague's key. If they have a new one, run `lanternpost reporter check` on the new invitation, and open the page again")
 )
 
 // noteReaders counts an opened tip into who shares the stream.
@@ -55,6 +56,13 @@ func (t *Thread) Sharers() (some, all []string) {
 		}
 	}
 	return some, all
+}
+
+// Readers returns the colleagues who would get a reply or a note now.
+func (t *Thread) Readers(ctx context.Context) ([]string, error) {
+	_, all := t.Sharers()
+	readers, err := unrevoked(ctx, t.dir, t.remote, t.colleagues.Named(all...))
+	return readers.Names(), err
 }
 
 // Turn returns the count of the source's changes of hands, and who has it now, if anyone.
@@ -118,6 +126,9 @@ func (d *Desk) Assign(ctx context.Context, id inbox.StreamID, turn uint64, owner
 	}
 	readers, _ := t.Sharers()
 	if owner != "" && owner != d.Name() {
+		if current, err := unrevoked(ctx, d.dir, d.Remote, d.Colleagues.Named(owner)); len(current) == 0 {
+			return cmp.Or(err, ErrRevoked)
+		}
 		keys := said // in a note of their own, since those who hear of the hand-over may not read every tip
 		keys.Keys = maps.Clone(t.keys)
 		for _, note := range t.notes {

@@ -102,8 +102,17 @@ func ParseNewsroomKey(text string) (*NewsroomKey, error) {
 
 // Sign makes a masthead that follows an earlier one, whatever the clock said then.
 func (k *NewsroomKey) Sign(reporters Cards, earlier Stamp, now time.Time, life time.Duration) (Masthead, error) {
+	return k.sign(reporters, max(now.UnixMilli(), earlier.Serial+1), now.Add(life))
+}
+
+// Renew signs the same reporters again. Its serial ignores the clock, so that the renewal of an old copy never follows a change that was signed since.
+func (k *NewsroomKey) Renew(earlier Masthead, until time.Time) (Masthead, error) {
+	return k.sign(earlier.Reporters, earlier.Serial+1, until)
+}
+
+func (k *NewsroomKey) sign(reporters Cards, serial int64, until time.Time) (Masthead, error) {
 	signer := keys.FromSeed(k.seed)
-	m := Masthead{Stamp{Newsroom: signer.ID(), Serial: max(now.Unix(), earlier.Serial+1), Until: now.Add(life).Unix()}, reporters.sorted()}
+	m := Masthead{Stamp{Newsroom: signer.ID(), Serial: serial, Until: until.Unix()}, reporters.sorted()}
 	m.Signature = hex.EncodeToString(signer.Sign(mastheadPurpose, m.signedText()))
 	return m, m.Check()
 }

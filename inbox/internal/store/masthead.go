@@ -57,7 +57,7 @@ func (k *mastheadCall) on(ctx context.Context, s *shard) (err error) {
 			return held, nil
 		case set.text == held.text:
 		case set.newsroom == held.newsroom && set.serial <= held.serial:
-			return none, fmt.Errorf("%w: the inbox has a later masthead", ErrInvalid)
+			return none, fmt.Errorf("%w: the inbox has a later masthead, so name the present reporters' cards when you sign", ErrInvalid)
 		case held.text != "" && set.newsroom != held.newsroom && !anyKey:
 			return none, fmt.Errorf("%w: the inbox has another newsroom key's masthead, which only its operator can replace", ErrInvalid)
 		default:

@@ -44,6 +44,10 @@ func (c *mastheadSignCommand) Run(ctx context.Context, parent *reporterCommand) 
 	} else if c.Days < 1 || c.Days > mastheadDays {
 		return fmt.Errorf("--days: want 1 to %d", mastheadDays)
 	}
+	remote, unsent := parent.connect()
+	if unsent == nil {
+		_, _ = reporter.LatestMasthead(ctx, parent.Dir, remote) // or else the inbox refuses what is out of date
+	}
 	signed, err := reporter.SignMasthead(parent.Dir, cards, time.Duration(c.Days)*24*time.Hour, parent.passphrase(ctx, false))
 	if err != nil {
 		return err
@@ -53,12 +57,11 @@ func (c *mastheadSignCommand) Run(ctx context.Context, parent *reporterCommand) 
 	if !compose.Exists(filepath.Join(parent.Dir, reporter.TokenFile)) {
 		return console.PrintLine("Signed %s\nThere is no %s here, so %s.", showMasthead(signed), reporter.TokenFile, byHand)
 	}
-	remote, err := parent.connect()
-	if err == nil {
-		err = setMasthead(ctx, remote, signed)
+	if unsent == nil {
+		unsent = setMasthead(ctx, remote, signed)
 	}
-	if err != nil {
-		return fmt.Errorf("it is signed, but sources may not learn of it: %w. Sign again, or %s", err, byHand)
+	if unsent != nil {
+		return fmt.Errorf("it is signed, but sources may not learn of it: %w. Sign again, or %s", unsent, byHand)
 	}
 	return nil
 }
