@@ -49,6 +49,11 @@ func TestAFullMachineShedsBulkOnlyWhileItKeepsChatWaiting(t *testing.T) {
 	within(t, "its bulk while it stays late", n.read(3*time.Second, late), 0, 0.2)
 	within(t, "its bulk once it only naps", n.read(3*time.Second, mostUnread/2), 1, 1)
 	within(t, "its bulk long after", n.read(6*time.Second, mild), 1, 1)
+
+	n = newLateReader(1e5, 4e6)
+	n.access.cpu.machineFull = true
+	n.read(stall, stall)
+	within(t, "the bulk of a node whose stall held up no chat", n.read(3*time.Second, mild), 1, 1)
 }
 
 // Its packets wait long on average, but it reads them all in each turn.

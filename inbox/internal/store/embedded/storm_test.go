@@ -32,27 +32,33 @@ var (
 // Other cuts are only judged: as they are, and again with one file damaged.
 func TestStormsOfPowerCutsAndDamage(t *testing.T) {
 	for seed := *firstStorm; seed < *firstStorm+*stormSeeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := &storm{t: t, random: rand.New(rand.NewPCG(seed, 1)), unsynced: seed%3 == 2}
-			last := powerCut{files: folder{}, allowed: []rows{{}}}
-			for range 3 {
-				cuts := s.live(last)
-				for _, cut := range cuts {
-					s.judge(cut)
-					s.judgeDamaged(cut)
-				}
-				last = cuts[s.random.IntN(len(cuts))]
-			}
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playStorm(t, seed, false) })
+		if seed%3 == 2 {
+			t.Run(fmt.Sprint(seed, " holding nothing"), func(t *testing.T) { playStorm(t, seed, true) })
+		}
+	}
+}
+
+func playStorm(t *testing.T, seed uint64, holdsNothing bool) {
+	t.Parallel()
+	s := &storm{t: t, random: rand.New(rand.NewPCG(seed, 1)), unsynced: seed%3 == 2, holdsNothing: holdsNothing}
+	last := powerCut{files: folder{}, allowed: []rows{{}}}
+	for range 3 {
+		cuts := s.live(last)
+		for _, cut := range cuts {
+			s.judge(cut)
+			s.judgeDamaged(cut)
+		}
+		last = cuts[s.random.IntN(len(cuts))]
 	}
 }
 
 type storm struct {
-	t        *testing.T
-	random   *rand.Rand
-	unsynced bool // the store is a replica's state
-	values   uint32
+	t            *testing.T
+	random       *rand.Rand
+	unsynced     bool // the store is a replica's state
+	holdsNothing bool // in memory, as on a disk that is short of room
+	values       uint32
 }
 
 // rows are all that a store holds.
@@ -83,6 +89,9 @@ func (s *storm) open(files vfs.FS, dir string) (stormStore, error) {
 		db, err := OpenUnsynced(files, dir, memory, slog.New(slog.DiscardHandler))
 		if err != nil {
 			return stormStore{}, err
+		}
+		if s.holdsNothing {
+			db.mostHeld = 0
 		}
 		return stormStore{eitherStore: db, replica: db}, nil
 	}

@@ -18,7 +18,7 @@ func TestSimulatedStormsWithMoves(t *testing.T) {
 		"going back": {(*storm).withMemories, (*storm).withMoves},
 	} {
 		t.Run(name, func(t *testing.T) {
-			playSeeds(t, []string{"write"}, []string{"move", "erasing", "move back", "fault in a move", "snapshot"}, additions...)
+			playSeeds(t, []string{"write", "move"}, []string{"erasing", "move back", "fault in a move", "snapshot"}, additions...)
 		})
 	}
 }

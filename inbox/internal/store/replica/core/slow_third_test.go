@@ -72,6 +72,32 @@ func TestNoCommitIsLostBesideASlowThirdIfOneHolderDiesAndTheOtherGoesBack(t *tes
 	}
 }
 
+// The survivor's snapshot is from the time when the two were a pair. They may wait or go on, but may lose no commit.
+func TestAPairThatComesTogetherAgainLosesNothingOfASlowThirds(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range map[string]func(*machine){"it was cut off": func(*machine) {}, "it restarts with its token": (*machine).start} {
+		t.Run(name, func(t *testing.T) {
+			inCalm(t, func(s *sim, _, slow, _ *machine) {
+				dead, survivor := s.makeSlow(slow)
+				s.gap = time.Hour
+				s.pass(time.Second)
+				thaw := survivor.freeze()
+				dead.cutOff(time.Hour)
+				wentOn := s.commits(6 * time.Second)
+				slow.kill()
+				s.pass(time.Second)
+				thaw(true)
+				comeBack(dead)
+				dead.cutOff(0)
+				s.expect(!s.commits(20*time.Second) || !wentOn, "they went on without the whole copy")
+				slow.lag = 0
+				slow.start()
+				s.settle()
+			})
+		})
+	}
+}
+
 func TestTheOnlyWholeCopyDoesNotHaltBesideASlowThirdAndOneThatHasGoneBack(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, _, slow, _ *machine) {
