@@ -125,6 +125,34 @@ A third reader, who had written none of them, compared the tests that changed af
 This reader did not compare the page's browser tests, the scripts outside `bench/blackbox` and `bench/bugs`, any test that changed after this reading, or most of the list below.
 From that list it took only the four histories in `core_test.go` and `passes_test.go` that now wait for a pair. They keep their assertions, and the wait follows from [the lease](gaps-and-pairs.md).
 
+## A fourth reading
+
+A fourth reader took the third's own changes, those for [cheap replicas](cheap-replicas.md) and [a full machine](full-machine.md), and those that came after the third reading. The restored tests found no fault in the product.
+
+| Checked less | What could pass | Now |
+| --- | --- | --- |
+| The storms with moves demanded a move in four seeds, where it had been one in each. | Storms that seldom move a seat. | One in each again. The busy storm, which has the fewest, has 2,815 in 2,000 seeds. |
+| A replica's storm of power cuts held its rows in memory until a sync, a scan or an erasing. | A fault among many unsynced commits to Pebble, as on a disk that is short of room. | The same seed is also played with nothing held. |
+| `TestOneThatWasVouchedForIsOutWhenItReturns` went with vouching. | An old pair that cannot settle, or forgets what the slow third committed. | `TestAPairThatComesTogetherAgainLosesNothingOfASlowThirds` has its history, and allows the wait. While the two wait, it shows only that all three settle and lose nothing. |
+| The test of shedding had dropped its node with little chat. | Bulk that is shed for nobody's sake. | It has that case again. |
+
+**Weaker by a decision**
+
+- Three tests of one flow replace `bench/bugs/surge.sh`, whose outcome depended on the core's speed. They check the cause, and nothing plays that surge through a whole network any more.
+- A node sheds bulk after lasting lateness of 90 ms on a full machine, where the test had 25 ms after one stall. A write's gap behind an exit that sheds now follows the queue, within tighter bounds.
+
+**As strict**
+
+- *Vouching.* The model is exactly as before it. The other histories keep their assertions, and the mutants' new first seeds only say where each search begins.
+- *The store.* The three tests that go round the held rows or sync first keep their assertions. `TestALeaderWhoseCallsWaitLongHandsOver` has the known bug's body.
+- *The later changes* to the black box, the beacons, invitations and the tip line only add demands.
+
+**The product, by reading alone.** We found no way for the three savings to lose a confirmed write or keep deleted content.
+
+- Held rows reach Pebble in one commit with their mark, before each sync, erasing and page of a snapshot. The log is cut only after such a sync.
+- A direct write is synced as before. It rewrites the log's last block with the same bytes, as the cache did, and pads it with zeros, so a reused buffer leaks nothing. The simulated disks do not play direct writes' own behaviour in a power cut.
+- A read without a round trip returns only one whole piece that it finds, at a leader. Every absence is still confirmed. A leader that is cut off can serve such a piece for 2 s after its deletion.
+
 ## Not read
 
 These were not compared, beyond their names and their authors' lists:
