@@ -133,3 +133,20 @@ func TestDeletingSparesASourceWhoHasWrittenSince(t *testing.T) {
 		t.Error("the source is still listed")
 	}
 }
+
+func TestDeletingSomeTipsLeavesTheRestWithTheirOwner(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, b, c := n.seat(alice, true), n.seat(bob, true), n.seat(carol, true)
+	s := n.newSource().send("", "shared").send("alice", "private")
+	testkit.Must(0, a.Assign(n.ctx, s.id, 0, "carol"))
+	testkit.Must(0, b.Delete(n.ctx, s.id, b.list()[0].Mark, false))
+	a.list()
+	testkit.Must(0, a.Thread(s.id).Reply(n.ctx, "1", []byte("thanks")))
+	c.expect(s, "private | alice>carol | alice: thanks")
+
+	testkit.Must(0, c.Delete(n.ctx, s.id, c.list()[0].Mark, false))
+	if notes := testkit.Must(reporter.Replies(n.ctx, c.Remote, inbox.NotesStream)); len(notes) > 0 {
+		t.Errorf("%d notes are left", len(notes))
+	}
+}

@@ -24,7 +24,7 @@ func (d *Desk) Ban(ctx context.Context, id inbox.StreamID, banned bool) error {
 // With ban, it first shuts the source out.
 func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban bool) error {
 	t := d.Thread(id)
-	own, _, unread := t.Own(ctx)
+	own, others, unread := t.Own(ctx)
 	history := t.historyOf(ctx, inbox.Stream{Messages: -1}, nil) // afterwards, so that it has any new tip that is among those
 	if unread != nil && len(own) == 0 {
 		return unread
@@ -47,12 +47,16 @@ func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban b
 	if unread != nil {
 		return unread
 	}
-	return t.DeleteNotes(ctx)
+	return t.DeleteNotes(ctx, others)
 }
 
 // DeleteNotes deletes those about the stream that this reporter can open. Call it once the tips are gone, whose keys they may hold.
-func (t *Thread) DeleteNotes(ctx context.Context) error {
+// While the stream holds others' messages, it leaves the notes that say who has the source.
+func (t *Thread) DeleteNotes(ctx context.Context, others int) error {
 	for _, note := range t.notes {
+		if others > 0 && note.Turn > 0 {
+			continue
+		}
 		if err := t.remote.Proving(note.Proof).Withdraw(ctx, inbox.NotesStream, note.Ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {
 			return err
 		}

@@ -341,7 +341,7 @@ func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *report
 		err = (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).deleteCounted(ctx, t.id, own, t.DeleteAllButMessages)
 	}
 	if err == nil && unread == nil {
-		err = t.DeleteNotes(ctx)
+		err = t.DeleteNotes(ctx, others)
 	}
 	if err == nil && unread != nil {
 		return explainUnopened(unread)
