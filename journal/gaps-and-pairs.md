@@ -14,7 +14,7 @@
 | A read waits for the entry that is in the log as its round is answered. | `serve.go` | A leader that went back in mid-commit hides a write that it had confirmed. |
 | Greetings, probes and snapshots carry the entries from which two went on without a third. A replica whose history does not fit them has no link, and halts. | `leaps.go` | [A returning disk is overwritten](bugs/returning-disk-is-overwritten.md), or its state diverges. |
 
-A replica steps aside when it stops, is slow, is far behind, or has lost its link to the leader. So a restart costs no wait. One that is out takes only committed entries.
+A replica steps aside when it stops, cannot hear within a second, or has lost its link to the leader. So a restart costs no wait. One that is out takes only committed entries.
 A fork is noticed, and not prevented. Only one of two rivals can be committed, since no replica hears of both. The three logs' ends show which one lost, and a replica drops that one.
 
 ## Options
@@ -47,7 +47,7 @@ They have not been measured with spare cores. A replica says that it has heard a
 | Pause | 1,147, 1,154, 1,154 | 2,294, 2,364, 2,303 |
 | Partition | 1,092, 1,212, 1,112 | 2,374, 2,252, 2,335 |
 
-A follower's death used to cost nothing, and now costs about 2.1 s. A shard also waits if a machine dies while another is out, as in the first moments after a restart or for as long as that one is slow. `inbox resume --without` ends that wait. [Vouching](slow-third.md) ended it for a slow one, but could lose a write.
+A follower's death used to cost nothing, and now costs about 2.1 s. A shard also waits if a machine dies while another is out, as in the first moments after a restart or for as long as that one is slow. `inbox resume --without` ends that wait. A slow one has since come to [stay in](slow-third.md).
 
 ## What failed
 

@@ -1,6 +1,6 @@
 # A death beside a slow replica
 
-**Vouching has been removed, since it could lose a confirmed write.** It was built in a7ad1fdb6 and 4defa9625, and [the wait](bugs/replicas-wait.md) is back.
+**A slow replica stays in, and only hears of each entry.** Vouching came first, in a7ad1fdb6 and 4defa9625, and was removed since it could lose a confirmed write.
 
 **Problem.** On three virtual machines, the host took 40 to 60% of one's CPU, so that one kept stepping aside. Another then lost its power, and 2 of 24 shards waited for an operator.
 A replica that was out needed both peers' answers, since the one that is left [may have gone back with its memory](gaps-and-pairs.md). Among 40 machines one is always slow. A newcomer that is being filled is in the same place.
@@ -9,10 +9,29 @@ A replica that was out needed both peers' answers, since the one that is left [m
 
 | Option | Result |
 | --- | --- |
-| The slow one stays in, and only hears of each entry | It assumes nothing about time. But each commit would wait for the slowest machine, and one that is a second late or is being filled would still stop the shard. Not built. |
-| **The survivor vouches for the dead one** | Built, and removed. It adds no wait and no sync to a write, and assumes one thing about time. |
+| **The slow one stays in, and only hears of each entry** | Chosen. It assumes nothing about snapshots, and each commit waits a round trip for the slowest machine. |
+| A fourth machine hears in the slow one's place | It would be exact with no such wait, but an inbox of three has none, and the choice of that machine would itself have to be agreed. Not built. |
+| The survivor vouches for the dead one | Built, and removed. It adds no wait and no sync to a write, and assumes one thing about time. |
 
-## The rules
+## Hearing
+
+The rules are in `hearing.go`. The [model](moving-seats.md) fails without any of the first four.
+
+| Rule | Why |
+| --- | --- |
+| A leader tells the third of an entry's position and digest only once two disks have that entry. | Otherwise the leader could die with the only copy, and the survivor would look as if it had gone back. |
+| The third then votes for no log without that entry, its own included. | The survivor may have gone back. |
+| Until its log has that entry, its answers confirm no read and no commit, and its pair does not outlast a restart. | The same, for a survivor that still leads. |
+| It hears only while it is in, only in its own term, and of nothing that rivals or precedes what it knows. | The leader may have gone back, or been replaced. |
+| While it waits for a sync, the connection's goroutine hears for it. | The replica decides nothing meanwhile, so a copy of a few fields is exact. That answer is no sign of life, so a disk that hangs is still left out. |
+| Two appends at most are on their way to a follower, where 256 were. | A follower syncs each by itself, so a slow disk's queue would outlast a lease. |
+| It steps aside only if a commit's wait outlasts two reports while it runs. | After a stall it has just heard, so stepping aside would gain nothing. |
+
+A third that keeps up still announces the entry itself, so the usual commit has no more frames than before.
+
+MEASURED
+
+## The rules of vouching
 
 They were in `witness.go`. The [model](moving-seats.md) of those commits loses a write without any of the first four.
 
@@ -27,7 +46,7 @@ They were in `witness.go`. The [model](moving-seats.md) of those commits loses a
 **The assumption is that no machine returns to a snapshot that is younger than its lease and one second,** which is 3 to 7 s. Such a return loses a write only if the third is aside, has not heard of that commit, and the other holder then dies.
 Before, that ended in a wait. The simulation still played young snapshots, and told the replica that it may not vouch. Without that, one storm in 120 ended with two different states.
 
-## What it gains
+## What vouching gained
 
 In the simulation one machine stalls for half of the time, in spells of random length. Another loses its power under load. Each row has 200 seeds.
 
@@ -40,13 +59,13 @@ In the simulation one machine stalls for half of the time, in spells of random l
 
 A shard still waits if the slow machine is silent for a whole lease just as the other dies, since the survivor is then out too. Letting two that are both out vouch for each other would end that, and has not been modelled.
 
-## What failed
+## What failed in vouching
 
 - The first draft let any replica vouch that counted. The model showed two ways in which such a one lacks a commit, which led to the first and fourth rules.
 - The survivor's first try to stand at once did nothing, since Raft ignores that order in a replica which is already asking for votes.
 - The new storms found an older fault. The only whole copy halted as a stray when it rebooted beside a witness and a machine that had gone back. Only peers that count are now evidence for that.
 
-## Why it was removed
+## Why vouching was removed
 
 A reader of the changed tests found that the storms passed only by telling a replica what no real one can know. This history loses a write without that help.
 
@@ -57,4 +76,4 @@ A reader of the changed tests found that the storms passed only by telling a rep
 Both see just the same if the dead one died before that write, so no rule of theirs can mend it. Only a third that hears of each entry can. A fault may cost time, but never a right answer.
 
 The storms are as strict as before, and now also play slow thirds. `TestNoCommitIsLostBesideASlowThirdIfOneHolderDiesAndTheOtherGoesBack` has the history.
-Two fixes stay: only peers that count are evidence of a stray, and a leader that is out forgets who has heard of its entry. The model is as it was before vouching.
+Two fixes stay: only peers that count are evidence of a stray, and a leader that is out forgets who has heard of its entry.

@@ -4,7 +4,7 @@ Status: open
 
 **Found by** the model that wrote the replicas' guard against old disks. The manual admits it.
 
-**How it shows.** One machine is dead, and a second reboots, or restarts on another system than Linux. Their shards wait until the first is back or replaced, or until the operator runs `inbox resume --without`. So do those of a machine that dies while another is [out](../gaps-and-pairs.md), as a slow one or a newcomer is. [A remedy for that](../slow-third.md) could lose a write, and was removed.
+**How it shows.** One machine is dead, and a second reboots, or restarts on another system than Linux. Their shards wait until the first is back or replaced, or until the operator runs `inbox resume --without`. So do those of a machine that dies while another is [out](../gaps-and-pairs.md). One that is merely slow, or is being filled, [stays in](../slow-third.md).
 
 **Why it is left.** The dead machine and the rebooted one may have confirmed a write that the third never got. If the rebooted one has come back on a disk from before that write, the two that run hold just what they would hold had there been no such write.
 So going on would lose saved messages to one old disk and one crash. Only a counter that is written with each sync, and kept off both that disk and the peers, could tell, and an ordinary machine has none. Waiting loses nothing.
@@ -12,4 +12,4 @@ So going on would lose saved messages to one old disk and one crash. Only a coun
 **The argument, checked** by a model that did not write it. It holds while any two machines may confirm a write. But two that have long missed the third could commit that it no longer counts. The one that keeps running would then have every write, and could refill the other after its reboot.
 That moves the wait to the case in which this one dies and the third returns, and has not been tried. The argument does not cover a restart outside Linux, which only lacks a place in memory for its token.
 
-**Tests.** `TestKnownBugReplicasWait`, `TestKnownBugReplicasWaitBesideASlowThird` and `TestKnownBugReplicasWaitBesideANewcomer`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.
+**Test.** `TestKnownBugReplicasWait`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.

@@ -113,6 +113,9 @@ func (c *check) settle(s *state) {
 				n.floors[k] = 0
 			}
 		}
+		if !c.misses(n.log.tip(), n.heardOf) {
+			n.heardOf = 0
+		}
 		if low, high := min(n.floors[0], n.floors[1]), max(n.floors[0], n.floors[1]); c.rivals(low, high) {
 			n.floors = [2]tip{low, high}
 		} else {

@@ -56,7 +56,7 @@ func (c *check) fingerprint(s *state) uint64 {
 		for seat, said := range n.answers {
 			named |= uint64(said) << (32 + 8*m[seat+1])
 		}
-		sum += mix(mix(mix(1, s.unnamed(i)), named), m.log(n.log))
+		sum += mix(mix(mix(1, s.unnamed(i)), named), m.log(n.log)|m.tip(n.heardOf)<<48)
 	}
 	for _, r := range s.reigns {
 		if sum = mix(sum, m.log(r.log)); r.log != 0 && c.memories {

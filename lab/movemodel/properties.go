@@ -50,7 +50,7 @@ func (c *check) readsStale(s *state) bool {
 		if n := &s.node[i]; n.done && n.stance == in && !n.log.holds(s.saved) {
 			for _, j := range s.peers(i) {
 				p := &s.node[j]
-				if c.linked(s, i, j) && c.counts(s, j) && p.term <= n.term && (p.log.tip().term() < n.term || n.log.holds(p.log)) {
+				if c.linked(s, i, j) && c.isFull(s, j) && p.term <= n.term && (p.log.tip().term() < n.term || n.log.holds(p.log)) {
 					return true
 				}
 			}

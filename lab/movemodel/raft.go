@@ -14,7 +14,7 @@ func (c *check) ask(s *state, i, j int, term uint8) bool {
 	n, p := &s.node[i], &s.node[j]
 	end, own := n.log.tip(), p.log.tip()
 	if !c.linked(s, i, j) || !c.counts(s, i) || s.isMoving(i, j) && c.mutant != askLeaver || p.stance != in || term < p.term || term == p.term && p.voted ||
-		c.belowFloor(s, j, end) || c.fallsShort(s, j, end, own) {
+		c.belowFloor(s, j, end) || c.fallsShort(s, j, end, own) || c.mutant != voteUnheard && (c.misses(end, n.heardOf) || c.misses(end, p.heardOf)) {
 		return false
 	}
 	n.learnTerm(term)
@@ -55,7 +55,7 @@ func (c *check) send(s *state, i, j int, sent entries) bool {
 		return false
 	}
 	end := sent.tip()
-	rivalled := c.rivals(end, p.log.first(sent.length()).tip()) || c.rivals(end, p.floors[0]) || c.rivals(end, p.floors[1])
+	rivalled := c.rivals(end, p.log.first(sent.length()).tip()) || c.rivals(end, p.floors[0]) || c.rivals(end, p.floors[1]) || c.rivals(end, p.heardOf)
 	if rivalled && sent == n.log && !n.done {
 		return false
 	}
@@ -64,11 +64,25 @@ func (c *check) send(s *state, i, j int, sent entries) bool {
 		p.log = sent
 	}
 	if said := &n.answers[s.seat(j)]; p.log == n.log && !n.done {
-		if *said |= acked; c.counts(s, j) && p.leavesOut(s.third(i, j)) {
+		if *said |= acked; c.isFull(s, j) && p.leavesOut(s.third(i, j)) {
 			*said |= heard | heardInPair
-		} else if c.counts(s, j) {
+		} else if c.isFull(s, j) {
 			*said |= heard
 		}
+	}
+	return true
+}
+
+// tell has j hear of leader i's last entry, once two disks have that, and reports whether j does.
+func (c *check) tell(s *state, i, j int) bool {
+	n, p, end := &s.node[i], &s.node[j], s.node[i].log.tip()
+	stored := n.done || n.answers[s.third(i, j)]&acked != 0 || c.mutant == tellEarly
+	outranked := c.misses(end, p.log.tip()) || c.misses(end, p.floors[0]) || c.misses(end, p.floors[1]) || c.misses(end, p.heardOf) || p.term != n.term
+	if !stored || !c.linked(s, i, j) || s.isMoving(i, j) || p.stance != in || p.leftOut != 0 || outranked && c.mutant != hearAnything {
+		return false
+	}
+	if p.heardOf = end; !n.done {
+		n.answers[s.seat(j)] |= heard
 	}
 	return true
 }

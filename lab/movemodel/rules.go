@@ -13,6 +13,10 @@ const (
 	noLeap        mutant = "no-leap"
 	keepTerm      mutant = "come-in-with-an-old-term"
 	keepHearing   mutant = "hear-from-an-earlier-pair"
+	tellEarly     mutant = "tell-before-two-disks-have-it"
+	voteUnheard   mutant = "vote-for-a-log-without-what-was-heard"
+	answerBehind  mutant = "answer-while-behind"
+	hearAnything  mutant = "hear-of-any-entry"
 	byDecree      mutant = "M1-by-decree"
 	feedLeaver    mutant = "M2-feed-leaver"
 	askLeaver     mutant = "M2-ask-leaver"
@@ -92,7 +96,7 @@ func (n *node) stepDown() {
 }
 
 func (n *node) goOut() {
-	n.stance, n.leftOut, n.floors = min(n.stance, out), 0, [2]tip{}
+	n.stance, n.leftOut, n.floors, n.heardOf = min(n.stance, out), 0, [2]tip{}, 0
 	for k := range n.answers {
 		n.answers[k] &^= admitted
 	}
@@ -160,6 +164,14 @@ func (c *check) fallsShort(s *state, i int, end, other tip) bool {
 func (c *check) belowFloor(s *state, i int, end tip) bool {
 	f := &s.node[i].floors
 	return c.fallsShort(s, i, end, f[0]) || c.fallsShort(s, i, end, f[1])
+}
+
+// misses reports whether a log with some end lacks an entry that was heard of.
+func (c *check) misses(end, heardOf tip) bool { return end.isBefore(heardOf) || c.rivals(end, heardOf) }
+
+// isFull reports whether i counts, and has all that it has heard of.
+func (c *check) isFull(s *state, i int) bool {
+	return c.counts(s, i) && (!c.misses(s.node[i].log.tip(), s.node[i].heardOf) || c.mutant == answerBehind)
 }
 
 func (c *check) counts(s *state, i int) bool {

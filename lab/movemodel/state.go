@@ -92,6 +92,7 @@ const (
 type node struct {
 	log     entries
 	floors  [2]tip
+	heardOf tip // an entry that its log has yet to reach
 	answers [seats]answers
 	term    uint8
 	voted   bool

@@ -72,7 +72,7 @@ func (w *walker) ownSteps(i int) {
 	if n.leftOut != 0 {
 		s.node[i].leftOut = 0
 		w.took("drops its offer", i, i, 0)
-	} else if n.floors != [2]tip{} {
+	} else if n.floors != [2]tip{} || n.heardOf != 0 {
 		s.node[i].goOut()
 		w.took("goes out", i, i, 0)
 	}
@@ -104,6 +104,17 @@ func (w *walker) promptSteps(i int) {
 			w.took("sends its log, and commits", i, i, 0)
 		}
 		*s = *w.from
+		for k, j := range peers {
+			if w.send(s, i, peers[1-k], n.log) && w.tell(s, i, j) {
+				told := *s
+				w.took("sends its log, and tells %[2]c", i, j, 0)
+				if *s = told; w.mayCommit(s, i) {
+					w.commit(s, i)
+					w.took("sends its log, tells %[2]c, and commits", i, j, 0)
+				}
+			}
+			*s = *w.from
+		}
 	}
 }
 
@@ -148,7 +159,7 @@ func (w *walker) mayLoseUnsynced() bool { return !w.memories || w.from.faults ==
 func (w *walker) loseUnsynced(i int) {
 	n := &w.next.node[i]
 	n.stepDown()
-	if n.log = w.from.node[i].log; n.leftOut == 0 || !w.counts(&w.next, i) {
+	if n.log = w.from.node[i].log; n.leftOut == 0 || !w.isFull(&w.next, i) {
 		n.goOut()
 	}
 	if w.memories {
@@ -219,6 +230,9 @@ func (w *walker) raftSteps(i, j int) {
 		if w.send(s, i, j, n.log.first(index)) {
 			w.took("sends %[2]c its log to index %[3]d", i, j, index)
 		}
+	}
+	if n.role == leader && w.tell(s, i, j) {
+		w.took("tells %[2]c of its last entry", i, j, 0)
 	}
 	if n.role == leader && !n.done && !w.prompt && w.from.node[j].log != n.log && w.from.node[j].leftOut == 0 && w.mayLoseUnsynced() && w.send(s, i, j, n.log) {
 		s.node[i].answers[s.seat(j)] &^= acked

@@ -41,6 +41,7 @@ type Group struct {
 	status  atomic.Pointer[sighting]
 	trying  atomic.Bool
 	backlog backlog
+	ear     core.Ear
 
 	turn     chan struct{} // holds a token from the start of a transaction until its fate is known
 	lastTerm uint64        // of the last transaction that succeeded; the token guards it
@@ -97,6 +98,7 @@ func (g *Group) open() error {
 	var seed [32]byte
 	crand.Read(seed[:])
 	found.Rand, found.World, found.Held = rand.New(rand.NewChaCha8(seed)), world{g, f}, g.host.awaitsRoll()
+	found.Ear = &g.ear
 	replica, err := core.New(found)
 	if err != nil {
 		return errors.Join(explain(g.host.config.Dir(g.number), err), f.close())
@@ -110,6 +112,7 @@ func (g *Group) open() error {
 }
 
 func (g *Group) receive(from int, frame []byte) {
+	g.ear.Overhear(core.Machine(from), frame)
 	unread, cost := &g.unread[from], int64(frameOverhead+len(frame))
 	if unread.Load() >= unreadBytes {
 		return

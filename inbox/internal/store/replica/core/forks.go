@@ -94,7 +94,7 @@ func (r *Replica) fits(m *pb.Message, f frame) bool {
 	}
 	fit := r.fitsEntry(m, first)
 	for _, entry := range m.Entries {
-		if at := entry.GetIndex(); fit && (at <= r.log.last() || at == r.peers[0].floor.Index || at == r.peers[1].floor.Index) {
+		if at := entry.GetIndex(); fit && (at <= r.log.last() || at == r.peers[0].floor.Index || at == r.peers[1].floor.Index || at == r.heardOf.Index) {
 			fit = r.fitsEntry(m, tipOf(entry))
 		}
 	}
@@ -113,7 +113,7 @@ func (r *Replica) fitsEntry(m *pb.Message, theirs tip) bool {
 	case won && own.rivals(theirs):
 		r.dropFrom(own.Index)
 	}
-	return won || !own.rivals(theirs) && !r.peers[0].floor.rivals(theirs) && !r.peers[1].floor.rivals(theirs)
+	return won || !own.rivals(theirs) && !r.peers[0].floor.rivals(theirs) && !r.peers[1].floor.rivals(theirs) && !r.heardOf.rivals(theirs)
 }
 
 // dropFrom ends the log before an entry, which Raft would take for its rival.

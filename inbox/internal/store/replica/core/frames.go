@@ -28,6 +28,8 @@ const (
 	kindReceipt
 	kindHeard  // has only its stamp
 	kindRoster // answers a machine whose roster is an earlier one
+	kindTell
+	kindHeardOf // answers that, and has no stamp to speak of
 
 	frameHeader = 1 + 16 + 1
 )
@@ -45,6 +47,7 @@ type frame struct {
 	leaps    []leap // the sender's, with a greeting, a leader's probe or a first piece
 	writes   []byte // the piece's
 	receipt  receipt
+	entry    tip // that is told of
 }
 
 // raftFields are all that replicas need of a Raft message. Its ends are those of the link.
@@ -77,6 +80,8 @@ func (f *frame) fixed(fields *raftFields) any {
 		return &f.piece
 	case kindReceipt:
 		return &f.receipt
+	case kindTell, kindHeardOf:
+		return &f.entry
 	}
 	return &struct{}{}
 }

@@ -24,6 +24,8 @@ func someFrames() (frames [][]byte) {
 		{kind: kindReport, report: report{Commit: 9, Phase: Current, Timing: timing{Clock: 7, Echo: 5, Lags: true}}},
 		{kind: kindHeard, stamp: stamp{Uptime: time.Hour, Echo: 1, stance: stance{LeftOut: 3, Counts: true}}},
 		{kind: kindPiece, piece: piece{Term: 1, Copy: 1, Last: true, Mark: Mark{Position: raftlog.Position{Term: 1, Index: 9}}}, leaps: []leap{{Term: termLeap}}, writes: entry[1:]},
+		{kind: kindTell, entry: tip{raftlog.Position{Term: 1, Index: 9}, 1}},
+		{kind: kindHeardOf, entry: tip{raftlog.Position{Term: 1, Index: 2}, 1}},
 		{kind: kindReceipt, receipt: receipt{Copy: 1, Pieces: 2}},
 		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(uint64(1)), Commit: new(uint64(99))}},
 		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), Term: new(uint64(1)), Context: []byte{1}}},

@@ -178,8 +178,8 @@ func TestALeaderGivesWayOnceNoPeerCanCommitWithIt(t *testing.T) {
 			other.sim.pass(4 * time.Second)
 			dead.kill()
 		},
-		"the other was slow": func(dead, other *machine) {
-			other.lag = 100 * time.Millisecond
+		"the other was too slow to hear": func(dead, other *machine) {
+			other.lag = 700 * time.Millisecond
 			other.sim.load(100 * time.Millisecond)
 			other.sim.pass(10 * time.Second)
 			dead.kill()
@@ -202,13 +202,14 @@ func TestALeaderGivesWayOnceNoPeerCanCommitWithIt(t *testing.T) {
 	}
 }
 
-func TestABrokenLinkOrASlowMachineLeavesAPairThatServes(t *testing.T) {
+func TestCommitsDoNotWaitForABrokenLinkOrASlowDisk(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(leader, a *machine){
-		"both ways":       func(leader, a *machine) { a.sim.isolate(leader, a, time.Minute) },
-		"from the leader": func(leader, a *machine) { leader.cutUntil[a.id-1] = a.sim.now + time.Minute },
-		"to the leader":   func(leader, a *machine) { a.cutUntil[leader.id-1] = a.sim.now + time.Minute },
-		"slow":            func(_, a *machine) { a.lag = 100 * time.Millisecond },
+		"both ways":        func(leader, a *machine) { a.sim.isolate(leader, a, time.Minute) },
+		"from the leader":  func(leader, a *machine) { leader.cutUntil[a.id-1] = a.sim.now + time.Minute },
+		"to the leader":    func(leader, a *machine) { a.cutUntil[leader.id-1] = a.sim.now + time.Minute },
+		"too slow to hear": func(_, a *machine) { a.lag = 700 * time.Millisecond },
+		"a slow disk":      func(_, a *machine) { a.syncTime = 200 * time.Millisecond },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inCalm(t, func(s *sim, leader, a, _ *machine) {
@@ -220,7 +221,7 @@ func TestABrokenLinkOrASlowMachineLeavesAPairThatServes(t *testing.T) {
 					s.expect(s.commits(50*time.Millisecond), "commits wait for the third")
 					s.pass(time.Second)
 				}
-				a.lag = 0
+				a.lag, a.syncTime = 0, 0
 				s.expect(s.await(time.Minute, s.isWhole), "it stays out")
 			})
 		})

@@ -105,7 +105,7 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 		deposed, r.heirIn = true, r.log.Term+1
 	}
 	if r.resumes = false; deposed { // it stands at once, and despite the lease that it was given itself
-		_ = r.node.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.id)})
+		r.standNow()
 	}
 }
 
@@ -162,7 +162,7 @@ func (r *Replica) forbids(m *pb.Message, digest uint64) bool {
 	asks := m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote
 	end := tip{raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}, digest}
 	again := m.GetType() == pb.MsgVote && m.GetTo() == r.id && m.GetTerm() == r.log.Term && m.GetFrom() == r.log.Vote // so it has gone back
-	return asks && (again || r.out || r.belowFloor(end) || end.Before(r.handed.Ahead) || end.rivals(r.log.tip()) && !r.loses(r.log.tip()))
+	return asks && (again || r.out || r.belowFloor(end) || r.missesHeard(end) || end.Before(r.handed.Ahead) || end.rivals(r.log.tip()) && !r.loses(r.log.tip()))
 }
 
 // synced follows every sync, and comes before any message that rests on it.

@@ -30,8 +30,12 @@ type stamp struct {
 	Lease        time.Duration // what it promises from the echo on, unless it leaves the recipient out
 	End          tip           // of the sender's log, of which the last entries may be unsynced
 	Term         uint64
+	Behind       bool // the log lacks an entry that the sender has heard of
 	stance
 }
+
+// isWhole reports whether the sender's log has all that it knows to be decided.
+func (s stamp) isWhole() bool { return s.Counts && !s.Behind }
 
 // stance is what peers answer at once if it changes.
 type stance struct {
@@ -90,7 +94,7 @@ func (p *peer) lease() time.Duration {
 func (r *Replica) answers(p *peer) bool { return r.reaches(p, p.stamp.Lease) }
 
 func (r *Replica) stampFor(p *peer) stamp {
-	s := stamp{Uptime: r.uptime(), Echo: p.stamp.Uptime, Lease: p.lease(), End: r.log.tip(), Term: r.log.Term, stance: r.stance()}
+	s := stamp{Uptime: r.uptime(), Echo: p.stamp.Uptime, Lease: p.lease(), End: r.log.tip(), Term: r.log.Term, Behind: r.isBehind(), stance: r.stance()}
 	p.promised = max(p.promised, p.lastSign+s.Lease+s.Lease/driftParts)
 	if r.aside {
 		r.outAt = s.Uptime
@@ -104,7 +108,7 @@ func (r *Replica) reaches(p *peer, within time.Duration) bool {
 }
 
 func (r *Replica) goOut() {
-	r.out, r.outAt = true, r.uptime()
+	r.out, r.outAt, r.heardOf = true, r.uptime(), tip{}
 	r.leaveOut(nil)
 	for _, p := range r.peers {
 		p.heard = raftlog.Position{} // it may lose that in a restart
@@ -153,7 +157,7 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 	if s.Echo != 0 && ID(s.LeftOut) != r.id {
 		r.leaseEnd = max(r.leaseEnd, s.Echo+s.Lease)
 	}
-	if r.reviewStance(); s.stance != last.stance || last.Echo == 0 {
+	if r.reviewStance(); s.stance != last.stance || last.Echo == 0 || s.Uptime-last.Uptime > lately/2 {
 		r.sendReport(p)
 	}
 	return true

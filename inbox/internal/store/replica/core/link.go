@@ -37,6 +37,8 @@ type report struct {
 	Held            bool          // it leads, and has held the store as a replica asked
 	Excuses         bool          // it leads, and asks the recipient to step aside
 	ThirdsSilence   time.Duration // the age of the third replica's last echo
+	Waits           bool          // it leads, and a commit has long waited for the recipient
+	HeardOf         tip
 	Timing          timing
 	Exchange        exchange
 	// GaveThird is the last pass for the third replica, and ThirdsPass the last from it.
@@ -56,11 +58,12 @@ type peer struct {
 	met   bool // it has greeted this process, and taken its pass
 	floor tip  // its end, until this log reaches it
 
-	report   report
-	heardAt  int
-	missed   *changes // what has been cut from the log that it may lack
-	outgoing *outgoing
-	lastCopy uint64 // the number of the last snapshot that it began to send on this link
+	report    report
+	heardAt   int
+	patientAt int      // when it last reported no long wait for this replica
+	missed    *changes // what has been cut from the log that it may lack
+	outgoing  *outgoing
+	lastCopy  uint64 // the number of the last snapshot that it began to send on this link
 	stopwatch
 	contact
 	assent
@@ -85,7 +88,7 @@ func (r *Replica) silent(p *peer) bool { return r.now-p.heardAt > silentTicks }
 func (r *Replica) dropLink(p *peer) {
 	p.link, p.greeted, p.lastCopy, p.stamp, p.stopwatch = linkID{}, false, 0, stamp{}, stopwatch{}
 	p.linkedIn = r.log.at(r.log.Commit).Term
-	p.ack, p.vote, p.report.Excuses, p.report.Held = nil, nil, false, false
+	p.ack, p.vote, p.report.Excuses, p.report.Waits, p.report.Held, p.report.HeardOf = nil, nil, false, false, false, tip{}
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
 		r.incoming = nil
@@ -121,7 +124,7 @@ func (r *Replica) tickLink(p *peer) {
 func (r *Replica) greeting() greeting {
 	return greeting{
 		Term: r.log.Term, End: r.log.tip(), Commit: r.log.tipAt(r.log.Commit), Origin: r.log.Origin, Founders: r.log.Founders,
-		Bound: r.holding().bound, Counts: r.counts(), Doubts: r.doubt.Evidence != 0, Roster: r.log.Roster, Introduced: r.isIntroduced(),
+		Bound: r.holding().bound, Counts: r.counts() && !r.isBehind(), Doubts: r.doubt.Evidence != 0, Roster: r.log.Roster, Introduced: r.isIntroduced(),
 	}
 }
 
@@ -154,8 +157,9 @@ func (r *Replica) sendReport(p *peer) {
 	r.send(p, Control, frame{kind: kindReport, report: report{
 		Commit: r.log.Commit, Applied: r.applied.Index, Free: r.free, Phase: r.phase(),
 		Willing: r.phase() == Current && !r.leaving && !r.stuck(), HearsBoth: !slices.ContainsFunc(r.peers[:], r.silent),
-		Leader: uint8(r.leader()), Held: r.reportsHeld(), Excuses: r.excuses(p), ThirdsSilence: r.uptime() - third.stamp.Echo,
-		Timing: r.timingFor(p), Exchange: exchange{p.passes.Given, p.passes.Held}, GaveThird: third.passes.Given, ThirdsPass: third.passes.Held,
+		Leader: uint8(r.leader()), Held: r.reportsHeld(), Excuses: r.excuses(p), Waits: r.waitsLongFor(p), HeardOf: r.heardOf,
+		ThirdsSilence: r.uptime() - third.stamp.Echo,
+		Timing:        r.timingFor(p), Exchange: exchange{p.passes.Given, p.passes.Held}, GaveThird: third.passes.Given, ThirdsPass: third.passes.Held,
 	}})
 }
 
@@ -193,11 +197,15 @@ func (r *Replica) Receive(sender Machine, encoded []byte) {
 	} else if r.checkLease(); f.stamp.Echo > r.clock { // this machine has gone back
 		r.startOver()
 		return
+	} else if f.kind == kindHeardOf { // which is no sign of life, since its replica's disk may hang for good
+		r.noteHeard(p, f.entry, false)
+		r.releaseAcks()
+		return
 	}
 	if f.kind == kindReport && f.stamp.Uptime > p.stamp.Uptime {
 		r.readReport(p, f.report, f.stamp)
 	}
-	if latest := r.readStamp(p, f.stamp); r.hasGoneBack(f.stamp.End) {
+	if latest := r.readStamp(p, f.stamp); r.hasGoneBack(f.stamp.End) || r.hasGoneBack(p.report.HeardOf) {
 		r.Flush()
 		r.join()
 	} else if latest && r.leads() && r.hasLost(p) {
@@ -205,7 +213,14 @@ func (r *Replica) Receive(sender Machine, encoded []byte) {
 		r.reopen(p)
 		return
 	}
-	switch r.noteHeard(p, f.stamp); f.kind {
+	if f.stamp.isWhole() {
+		r.noteHeard(p, f.stamp.End, ID(f.stamp.LeftOut) == r.other(p).id)
+	}
+	switch r.releaseAcks(); f.kind {
+	case kindHeard:
+		r.noteActive(p, f.stamp.Term)
+	case kindTell:
+		r.hearOf(telling{sender, f.link, f.entry})
 	case kindRaft:
 		m := f.message
 		if m.From, m.To = new(from), new(r.id); r.sharesStore(p, m) && !r.forbids(m, f.digest) && r.fits(m, f) {
@@ -222,6 +237,9 @@ func (r *Replica) Receive(sender Machine, encoded []byte) {
 
 func (r *Replica) readReport(p *peer, said report, s stamp) {
 	p.report, p.told, p.toldAt, p.sawThird = said, said.Timing, r.now, s.Echo-said.ThirdsSilence
+	if !said.Waits {
+		p.patientAt = r.now
+	}
 	p.heldOfThird = cmp.Or(p.heldOfThird, said.ThirdsPass) // a later one could always be ahead of what the third reports
 }
 

@@ -23,6 +23,7 @@ const (
 	hearNobody   mutant = "a commit does not wait for the third"
 	oneVote      mutant = "one peer's vote is enough"
 	noDigests    mutant = "rivals look the same"
+	forgetHeard  mutant = "what was heard of is no floor"
 	neverAside   mutant = "M2: a leaver does not make way for a move"
 )
 
@@ -58,6 +59,8 @@ func (m mutant) meddle(r *Replica) {
 		r.lostFor = 0
 	case m == endlessLease:
 		r.leaseEnd = math.MaxInt64
+	case m == forgetHeard:
+		r.heardOf = tip{}
 	case m == hearNobody:
 		r.peers[0].heard.Term, r.peers[1].heard.Term = math.MaxUint64, math.MaxUint64
 	}
@@ -69,7 +72,7 @@ func TestSimulationFindsTheFailureWithoutEachRule(t *testing.T) {
 	for m, c := range map[mutant]struct {
 		first     uint64
 		additions []func(*storm)
-	}{oneGreeting: {first: 596}, noFloor: {}, keepLeading: {}, tokenOnce: {first: 4561}, hearNobody: {0, memories}, noDigests: {0, memories}, neverAside: {0, moves}} {
+	}{oneGreeting: {first: 596}, noFloor: {}, keepLeading: {}, tokenOnce: {first: 4818}, hearNobody: {0, memories}, noDigests: {0, memories}, neverAside: {0, moves}} {
 		t.Run(string(m), func(t *testing.T) {
 			t.Parallel()
 			for seed := c.first; seed < c.first+3000; seed++ {
@@ -100,6 +103,7 @@ func TestAHistoryLosesAWriteWithoutALeaseOrWithoutTheThirdsVote(t *testing.T) {
 			leader.start()
 			s.settle()
 		},
+		forgetHeard: hearerLosesNothing,
 		oneVote: func(s *sim, leader, a, b *machine) {
 			thaws := map[*machine]func(bool){a: a.freeze(), b: b.freeze()}
 			leader.pausedUntil = s.now + 700*time.Millisecond

@@ -11,14 +11,16 @@ import (
 )
 
 // Raft would let any two replicas decide. Here it is given a vote only once both peers have voted, and an acknowledgement
-// only once both have heard of the entry, which the second need not have synced. So two replicas know all that was decided.
+// only once both have heard of the entry, which the second need not hold: see hearing.go.
+// So two replicas know all that was decided.
 //
 // Two may do without a third that is out. Each first *offers* to, having missed the third or heard it step aside, and
 // says so in every frame. They are a *pair* once both offers have stood at one time. Each then has every commit, so
 // neither needs a lease: the third cannot come in, and pair with one that has gone back, until the other has dropped its offer.
 
-// stallTicks is how long a leader waits for a third replica that runs, before it asks that one to step aside.
-const stallTicks = second
+// stallTicks is how long a leader waits for a third replica that runs, before it tells that one so. With the reports
+// that follow, that one steps aside after about a second.
+const stallTicks = 3 * second / 5
 
 // pairing is a replica's own.
 type pairing struct {
@@ -26,6 +28,7 @@ type pairing struct {
 	offeredAt    time.Duration
 	paired       bool
 	savedPartner ID
+	heardOf      tip              // see hearing.go
 	lastAsked    raftlog.Position // an answer to a later round of heartbeats is from before the leader went back
 	stalledAt    int              // since when the leader has held an acknowledgement back
 	backedAt     int              // when it last heard a peer that was not aside
@@ -48,7 +51,7 @@ func (r *Replica) partner() ID {
 // savePair keeps the pair for the next process, which would have no floors.
 func (r *Replica) savePair() {
 	partner := r.partner()
-	if !r.recovered() {
+	if !r.recovered() || r.isBehind() {
 		partner = 0
 	}
 	if partner == r.savedPartner {
@@ -74,8 +77,9 @@ func (r *Replica) leaveOut(third *peer) {
 	r.savePair()
 }
 
+// canDoWithout goes by the promise more than by ticks, of which a slow replica misses many.
 func (r *Replica) canDoWithout(p *peer) bool {
-	return p.stamp.Aside || r.silent(p) && r.clock > max(p.promised, p.lastSign+leastLease+leastLease/driftParts)
+	return p.stamp.Aside || r.now-p.heardAt > freshTicks && r.clock > max(p.promised, p.lastSign+leastLease+leastLease/driftParts)
 }
 
 // reviewStance follows each tick, and each stamp.
@@ -103,7 +107,7 @@ func (r *Replica) reviewStance() {
 		if s := r.other(third).stamp; ID(s.LeftOut) == third.id && s.Echo > r.offeredAt {
 			r.paired = true
 			r.savePair()
-			r.standSoon()
+			r.standInPair(r.other(third))
 		}
 	}
 	if now := r.stance(); now != r.told {
@@ -115,6 +119,29 @@ func (r *Replica) reviewStance() {
 // standSoon spares a group that has just become able to elect a leader the wait for that.
 func (r *Replica) standSoon() {
 	if r.leader() == 0 {
+		r.waitToStand(1)
+	}
+}
+
+// standNow spares a follower the wait and the first round of an election, despite any lease that it has given a leader.
+func (r *Replica) standNow() {
+	if r.node != nil {
+		_ = r.node.Step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.id)}) // which cannot fail
+	}
+}
+
+// standInPair spares a new pair all but one round of an election if one of the two is slow, since each round waits for that one.
+func (r *Replica) standInPair(partner *peer) {
+	own, theirs := r.log.end(), partner.stamp.End.Position
+	switch {
+	case r.leader() != 0 || r.node == nil:
+	case partner.told.Rests && !r.resting() && !own.Before(theirs) && r.counts() && r.mayStand() && !r.stuck() && !r.leaving:
+		r.Flush()
+		r.join() // Raft ignores the order while it asks for votes
+		r.standNow()
+	case r.resting() && !partner.told.Rests && !theirs.Before(own):
+		r.waitToStand(electionTicks)
+	default:
 		r.waitToStand(1)
 	}
 }
@@ -133,13 +160,13 @@ func (r *Replica) stepsAside() bool {
 		return false
 	case leaver != 0:
 		return leaver == r.id
-	case r.isCutFrom(a) || r.isCutFrom(b):
+	case r.isCutFrom(a) || r.isCutFrom(b), r.isTooLateFor(a) || r.isTooLateFor(b):
 		return true
 	case !r.out && (!serves(a) || !serves(b)):
 		return false
 	}
 	spares := func(p *peer) bool {
-		return r.answers(p) && ID(p.report.Leader) == p.id && (p.report.Excuses || r.leaving || r.slowFor > 0)
+		return r.answers(p) && ID(p.report.Leader) == p.id && (p.report.Excuses || r.leaving)
 	}
 	return spares(a) || spares(b)
 }
@@ -155,31 +182,43 @@ func (r *Replica) isCutFrom(p *peer) bool {
 	return runs && !r.answers(p) && r.reaches(third, lately) && (leader == p.id || leader == 0 && r.id > p.id)
 }
 
-// excuses reports whether a leader would rather not wait for a peer.
+// excuses reports whether a leader needs a peer to step aside for a move.
 func (r *Replica) excuses(p *peer) bool {
-	ack := r.other(p).ack
-	waits, behind := ack != nil && ack.GetTerm() == r.log.Term, p.end.Index < r.commits[1]
-	if !r.other(p).stamp.Counts { // one of the two must stay
-		return false
-	}
-	return r.move != nil && r.move.seat == p.id || (waits && r.now-r.stalledAt >= stallTicks || behind && (waits || r.leftOut == p)) && r.leads()
+	return r.move != nil && r.move.seat == p.id && r.other(p).stamp.Counts
 }
 
-// noteHeard takes the end of a peer's log, and lets Raft have what it allows.
-func (r *Replica) noteHeard(p *peer, s stamp) {
-	if !r.leads() {
+// waitsLongFor reports whether a leader would rather do without a peer. One of the two must stay.
+func (r *Replica) waitsLongFor(p *peer) bool {
+	other := r.other(p)
+	return r.leads() && other.stamp.Counts && other.ack != nil && other.ack.GetTerm() == r.log.Term && r.now-r.stalledAt >= stallTicks
+}
+
+// isTooLateFor reports whether this replica cannot even hear in time for a leader. After a stall of its own it has just heard,
+// so the wait must outlast two reports while it runs.
+func (r *Replica) isTooLateFor(leader *peer) bool {
+	if ID(leader.report.Leader) != leader.id || !r.answers(leader) || !r.answers(r.other(leader)) {
+		return false
+	}
+	return leader.report.Waits && r.now-leader.patientAt > 2*reportTicks || r.aside && r.slowFor > 0 && !r.reaches(leader, lately)
+}
+
+// noteHeard takes an entry that a peer has heard of, perhaps while it did without the third.
+func (r *Replica) noteHeard(p *peer, entry tip, inPair bool) {
+	if !r.leads() || r.out || entry.Term != r.log.Term || !r.log.holdsTip(entry) {
 		return
 	}
-	if end := s.End; s.Counts && !r.out && end.Term == r.log.Term && r.log.holdsTip(end) {
-		if p.heard.Before(end.Position) {
-			p.heard = end.Position
-		}
-		if ID(s.LeftOut) == r.other(p).id && p.heardInPair.Before(end.Position) {
-			p.heardInPair = end.Position
-		}
+	if p.heard.Before(entry.Position) {
+		p.heard = entry.Position
 	}
+	if inPair && p.heardInPair.Before(entry.Position) {
+		p.heardInPair = entry.Position
+	}
+}
+
+// releaseAcks lets Raft have those that may now commit.
+func (r *Replica) releaseAcks() {
 	for _, p := range r.peers {
-		if ack := p.ack; ack != nil && r.mayCommit(ack) {
+		if ack := p.ack; ack != nil && r.leads() && r.mayCommit(ack) {
 			p.ack = nil
 			r.step(ack)
 		}
@@ -198,15 +237,14 @@ func (r *Replica) mayCommit(ack *pb.Message) bool {
 // takeMessage gives a peer's message to Raft, now or once the third replica has agreed.
 func (r *Replica) takeMessage(p *peer, m *pb.Message, s stamp) {
 	switch kind := m.GetType(); {
-	case kind == pb.MsgHeartbeatResp && (!s.Counts || r.out || r.lastAsked.Before(roundOf(m))):
+	case kind == pb.MsgHeartbeatResp && (!s.isWhole() || r.out || r.lastAsked.Before(roundOf(m))):
 		m.Context = nil // so it confirms no read
 	case kind == pb.MsgAppResp && !m.GetReject() && r.leads() && !r.mayCommit(m):
 		if r.peers[0].ack == nil && r.peers[1].ack == nil {
 			r.stalledAt = r.now
 		}
-		if p.ack = m; r.excuses(r.other(p)) {
-			r.sendReport(r.other(p))
-		}
+		p.ack = m
+		r.tell(r.other(p))
 		return
 	case (kind == pb.MsgVoteResp || kind == pb.MsgPreVoteResp) && !m.GetReject():
 		third := r.other(p)
@@ -224,6 +262,13 @@ func roundOf(m *pb.Message) raftlog.Position {
 	var count [8]byte
 	copy(count[:], m.Context)
 	return raftlog.Position{Term: m.GetTerm(), Index: binary.LittleEndian.Uint64(count[:])}
+}
+
+// noteActive keeps Raft from deposing a leader whose followers announce an entry, and answer only after a slow sync.
+func (r *Replica) noteActive(p *peer, term uint64) {
+	if r.leads() && term == r.log.Term && !r.progress(p).RecentActive {
+		r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(p.id), To: new(r.id), Term: &term})
+	}
 }
 
 // announce lets the leader go on while this replica syncs.

@@ -96,17 +96,18 @@ type machine struct {
 
 // process is a World.
 type process struct {
-	machine *machine
-	replica *Replica
-	shown   View
-	jobs    []Job
-	thens   []func()
-	busy    bool // with a transaction
-	tokens  int
-	end     tip // as the last step left it
-	paired  bool
-	asides  int
-	syncs   int // the disk's, as the last step ended
+	machine  *machine
+	replica  *Replica
+	shown    View
+	jobs     []Job
+	thens    []func()
+	busy     bool // with a transaction
+	tokens   int
+	end      tip // as the last step left it
+	paired   bool
+	asides   int
+	syncedAt time.Duration // when the last step's syncs end
+	syncs    int           // the disk's, as the last step ended
 }
 
 // newSim has three empty machines, or if grown, a first that was a lone store.
@@ -258,6 +259,7 @@ func (p *process) later(d time.Duration, do func()) {
 			return
 		}
 		m.pausedUntil, p.syncs = s.now+p.blocked(), m.disk.syncs
+		p.syncedAt = m.pausedUntil
 		s.mutant.meddle(p.replica)
 		if s.inspect(m); s.onStep != nil {
 			s.onStep(m)
@@ -286,6 +288,9 @@ func (p *process) Send(to Machine, class Class, head []byte, body ...byte) {
 	} else if s.loses != nil && s.loses(from, s.all[to-1], f) {
 		return
 	}
+	if encoded[0] == kindHeardOf {
+		s.counts["hearing"]++
+	}
 	var queueing time.Duration
 	if m := s.all[to-1]; m.byteTime > 0 && class != Control {
 		m.lineBusyUntil[class] = max(m.lineBusyUntil[class], s.now) + time.Duration(len(encoded))*m.byteTime
@@ -302,12 +307,30 @@ func (p *process) Send(to Machine, class Class, head []byte, body ...byte) {
 		m, sentAt := s.all[to-1], s.now
 		s.after(p.blocked()+queueing+delay+from.lag+m.lag, func() {
 			if q := m.process; q != nil && sentAt >= m.spent[from.number-1] {
+				q.overhear(from, encoded, sentAt)
 				q.later(0, func() {
 					m.delivered[from.number-1] = max(m.delivered[from.number-1], sentAt+1)
 					q.replica.Receive(from.number, s.mutant.garble(q.replica, from.id, encoded))
 				})
 			}
 		})
+	}
+}
+
+// overhear gives a frame to the ear, which is open if the replica is in a sync. The step that began that has already ended here.
+func (p *process) overhear(from *machine, encoded []byte, sentAt time.Duration) {
+	m, s := p.machine, p.machine.sim
+	if encoded[0] != kindTell || s.now < m.pausedUntil && m.pausedUntil != p.syncedAt {
+		return
+	}
+	m.delivered[from.number-1] = max(m.delivered[from.number-1], sentAt+1)
+	hear := func() { p.replica.ear.Overhear(from.number, s.mutant.garble(p.replica, from.id, encoded)) }
+	r := p.replica
+	// What it has taken since the sync must be no rival, and of no later term.
+	if s.now < p.syncedAt && r.node != nil && (!r.node.HasReady() || s.badDisks == 0 && r.node.BasicStatus().GetTerm() == r.log.Term) {
+		r.whileListening(hear)
+	} else {
+		hear()
 	}
 }
 

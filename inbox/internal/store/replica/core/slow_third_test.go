@@ -7,9 +7,9 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-// makeSlow leaves a machine aside under load, and returns the other two in either order.
+// makeSlow leaves a machine aside under load, since it cannot even hear in time, and returns the other two in either order.
 func (s *sim) makeSlow(slow *machine) (a, b *machine) {
-	slow.lag = 150 * time.Millisecond
+	slow.lag = 700 * time.Millisecond
 	s.load(100 * time.Millisecond)
 	s.pass(10 * time.Second)
 	if a, b = slow.others(); s.chance(0.5) {
@@ -121,10 +121,15 @@ func (w *storm) withSlowThirds() {
 				w.weather = weather{}
 			}
 			slow := pick(w.sim, w.machines[:]...)
-			slow.lag = pick(w.sim, 120*time.Millisecond, 300*time.Millisecond)
-			w.after(9*time.Second, func() { slow.lag = 0 })
+			slow.lag = pick(w.sim, 120*time.Millisecond, 300*time.Millisecond, 700*time.Millisecond)
+			if w.chance(0.5) {
+				slow.syncTime, slow.byteTime = pick(w.sim, 0, 200*time.Millisecond), pick(w.sim, 0, 2*time.Millisecond)
+			}
+			w.after(9*time.Second, func() { slow.lag, slow.syncTime, slow.byteTime = 0, 0, 0 })
 			w.after(2*time.Second, func() {
-				w.when(func() bool { return slow.process != nil && slow.replica.aside }, func() { w.strikeBeside(slow) })
+				w.when(func() bool {
+					return slow.process != nil && (slow.replica.aside || slow.replica.slowFor > 0 || slow.replica.isBehind())
+				}, func() { w.strikeBeside(slow) })
 			})
 		})
 	}
@@ -148,5 +153,5 @@ func (w *storm) strikeBeside(slow *machine) {
 
 func TestSimulatedStormsWithSlowThirds(t *testing.T) {
 	t.Parallel()
-	playSeeds(t, []string{"write", "pair"}, []string{"going back"}, (*storm).withSlowThirds)
+	playSeeds(t, []string{"write", "pair", "hearing"}, []string{"going back"}, (*storm).withSlowThirds)
 }

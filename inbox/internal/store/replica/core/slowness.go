@@ -50,6 +50,9 @@ func (r *Replica) Missed(ticks int) {
 	}
 }
 
+// wasHeldUp reports whether it had missed several ticks just before the present one.
+func (r *Replica) wasHeldUp() bool { return bits.TrailingZeros64(^(r.missed >> 1)) >= reportTicks }
+
 // NoteBacklog is told before a Tick whether calls wait long for this replica, and for any on its machine.
 func (r *Replica) NoteBacklog(own, machines bool) {
 	if r.backlog = own; machines {

@@ -67,7 +67,7 @@ func (r *Replica) phase() Phase {
 		return Waiting
 	case r.incoming != nil:
 		return Copying
-	case !r.counts():
+	case !r.counts() || r.isBehind() && r.view.Leader == 0:
 		return Recovering
 	case r.state.damage != nil:
 		return Damaged
