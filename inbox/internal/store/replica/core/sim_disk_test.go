@@ -133,6 +133,8 @@ func (f *file) Sync() error {
 
 func (f *file) Close() error { return nil }
 
+func (f *file) Fd() uintptr { return vfs.InvalidFd }
+
 // torn tears more finely than a disk does. What was not written is zeros or rubbish.
 func (f *file) torn(dice *rand.Rand) []byte {
 	const sector = 16
