@@ -29,7 +29,20 @@ The rules are in `hearing.go`. The [model](moving-seats.md) fails without any of
 
 A third that keeps up still announces the entry itself, so the usual commit has no more frames than before.
 
-MEASURED
+In the simulation one machine stalls for half of the time, in spells of random length, and another then loses its power under load. Stepping aside had 100 seeds a row, and hearing 300 that it was not tuned to.
+
+| Longest stall | Shards that wait for an operator: stepping aside | Hearing | Seconds to the next commit: median, p90, worst | A commit's p90 and p99 in ms: stepping aside | Hearing |
+| --- | --- | --- | --- | --- | --- |
+| 0.2 s | 46% | 0 | 2.1, 2.3, 4.1 | 93, 164 | 122, 180 |
+| 0.6 s | 93% | 0 | 2.2, 2.5, 3.6 | 7, 277 | 343, 529 |
+| 1.2 s | 92% | 4% | 2.6, 3.4, 4.0 | 7, 701 | 665, 1,038 |
+| 2.5 s | 68% | 7% | 3.6, 5.2, 7.1 | 185, 1,815 | 1,410, 2,158 |
+
+**So a shard's commits now wait out each stall of its slowest machine,** and stalls of over a second still stop some shards, presumably when a lease runs out just as the other machine dies. None of this has been tried on virtual machines.
+
+At first the slow one counted its own ticks of silence, and a death cost a median of 3.3 to 4.4 s. It now goes by its promise, and reports as soon as a stall ends. Together those took the waits at 1.2 and 2.5 s from 5 and 18 of 120 to 0 and 11.
+One fault was found by reading, and by no storm. A third that had only heard greeted as one that counts, so the only whole copy halted as a stray when it rebooted beside a machine that had gone back.
+The model holds with two terms and two entries, and with one move if answers are prompt. Its long searches have not been run again.
 
 ## The rules of vouching
 
