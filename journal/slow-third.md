@@ -40,6 +40,8 @@ In the simulation one machine stalls for half of the time, in spells of random l
 
 **So a shard's commits now wait out each stall of its slowest machine,** and stalls of over a second still stop some shards, presumably when a lease runs out just as the other machine dies. None of this has been tried on virtual machines.
 
+With three real processes at 1,500 messages a second, one was stopped for half of the time, in spells of up to 0.2 s. Receipts' p50 and p99 rose from 1.6 and 55 ms to 28 and 205. Those are single runs, on four shared cores.
+
 At first the slow one counted its own ticks of silence, and a death cost a median of 3.3 to 4.4 s. It now goes by its promise, and reports as soon as a stall ends. Together those took the waits at 1.2 and 2.5 s from 5 and 18 of 120 to 0 and 11.
 One fault was found by reading, and by no storm. A third that had only heard greeted as one that counts, so the only whole copy halted as a stray when it rebooted beside a machine that had gone back.
 The model holds with two terms and two entries, and with one move if answers are prompt. Its long searches have not been run again.
