@@ -52,6 +52,8 @@ No run on one machine had shown that. A rule was built against it, and [taken ou
 - **So the run's check is incomplete.** Two of the service's four parts ended, having read 15.0 million messages once and in order, and 34,000 files. No recipient saw a repeat, a change or a wrong order. But nobody checked that the rest arrived.
 - The inbox remembered 9.1 GB for 30 million messages, which are the keys of the service's replies and the messages' names.
 
+Run D's question was written before its cluster: what does the rule of [hearing](slow-third.md) cost on such machines, and does the whole check pass if the zone returns after 45 s?
+
 ## What we do not know
 
 We did not find the most that it carries, since no run met the goal at 100,000. Nor do we know how much of the tail is the hosts'. They took about half as much CPU as the inbox used, and up to four of six cores from a machine that used one.
