@@ -1,6 +1,6 @@
 # Past runs
 
-These runs led up to the first release, commit 8b727a2, and each names the commit that it measured. The current figures are in
+These runs begin with those that led up to the first release, commit 8b727a2, and each names the commit that it measured. The current figures are in
 [results](../docs/results.md).
 
 ## Beside Tor
@@ -585,3 +585,185 @@ Only the third seed's pairs ran one after the other. [The journal](gathering.md#
 | --- | --- | --- |
 | Previous release | 605, 743, 684 | 577, 659, 653 |
 | Commit 97889e6 | 673, 873, 666 | 591, 708, 645 |
+
+## Later runs in detail
+
+These are the full methods, the smaller measurements and the comparisons between commits behind [the results](../docs/results.md). The *previous release* here is faa8cd6.
+
+### In detail: the full size
+
+This is a single run of cd1baa1a, with 6,000 relay processes, seven authorities, 426 lone inboxes and 400,000 simulated users, who held 700,000 to 830,000 circuits.
+It took 226 machines with eight cores and seven with four. `bench/results/full-size.sh` writes [its plan](../docs/testnet.md#the-full-size), and `full-size.json` beside it is the report, less the rows for single hosts.
+
+| | Steady, 190 s | Outage, 20 s | Next 10 s | Next 20 s | Five stairs of 15 s |
+| --- | --- | --- | --- | --- | --- |
+| Offered, Gbit/s | 41.3 | 41.4 | 41.4 | 41.4 | 47, 52, 57, 62, 68 |
+| Goodput | **40.7** | 35.3 | 41.5 | 45.0 | 44, 47, 48, 48, 49 |
+| Warm p99 of users with intact ends, s | **0.85** | 0.99 | 3.1 | 1.2 | 1.1, 1.3, 1.6, 1.3, 1.3 |
+| In the worst 10 s | **0.93** | 1.04 | 3.1 | 1.7 | At most 1.74 |
+| Attachments' bytes that arrived, % | 99.8 | 99.4 | 99.1 | 98.8 | 98.5 to 97.1 |
+| Cells held out of order, GB | 0.7 | 0.8 | 1.0 | 1.1 | At most 2.4 |
+
+- **The steady part** has four changes of epoch, a drill, and 293,000 small messages a second. Their median is 375 ms, and distance alone has a p99 of 610. Three steps of 5 s reached 1.00 to 1.04 s.
+  A cold first message's p99 is 2.2 s. Attachments' median is 1.1 s, but their p99 is 74 s.
+- **The outage** pauses a quarter of the middle-only relays, cuts off twelve machines and kills an authority. The aim of 1.5 s holds during it, and is **missed for 20 s after it**. The plot's p99 includes the users who were cut off.
+- **No stair was carried,** where the aim is 60 Gbit/s. The median machine was at most 75% busy, but a few lost half their CPU time to their hosts, and had the slowest messages.
+- **Nobody herds.** In every epoch, each capacity band has 0.89 to 1.26 of the network's use. The 25 gigabit relays that joined grew slowly, to 0.04 of it.
+- **Nothing was lost, repeated or reordered** among 107 million messages, no circuit broke, and each epoch had one consensus. But **52,136 small messages were still unanswered** at the end, so the report's verdict is a failure. Nearly all were on one starved machine, whose client shed its consensus with its bulk. That has since been [mended](return-from-an-outage.md), and [checked with 24 relays](unexplained-runs.md#unanswered-at-the-full-size), but not run at this size.
+- **Each Gbit/s took 13.6 cores:** 7.4 in relays, 3.2 in clients and 3.0 in inboxes, with their emulated lines. The switches took 3.4 more, and the machines' own network and hosts 11.
+
+Lines and distances are emulated, and packets cross between machines in [bundles](../docs/testnet.md#bundles), which were 35 ms late at the p99. Exits' TCP had segments of 4.9 kB, and the authorities sent no service probes.
+**A later run of 9a6721fa did much worse,** on machines with about a sixth less CPU. It carried 26 of 41 Gbit/s with a p99 of 2.4 s, and [its table](where-the-time-goes.md) says where the time went.
+An earlier run, with a fault in the client and TCP unbundled, carried 40.3 Gbit/s with a p99 of 1.4 s. [The journal](full-size.md) has it, and the rehearsals.
+
+### In detail: the whole system's CPU
+
+The *cost run* is 48 relays and 3,200 users with links as sparse as at the full size, on 32 cores: `bench/cost.sh bin/lanternpost SEED`. The two commits ran alternately on seeds 9111 to 9113.
+
+| | dadca897 | 80d6d58d |
+| --- | --- | --- |
+| Cores for each Gbit/s | 18.1, 16.4, 16.5 | 11.7, 12.5, 12.2 |
+| The emulator's and the simulated users' part of those, in one smaller pair | 13% | 11% |
+| Warm p99, ms, where distance takes about 500 | 553, 571, 534 | 550, 544, 545 |
+
+That is 0.74 of the cores, or about 0.76 without the rig. How much more load the same machine carries [has not been shown](cost-run.md).
+
+On four cores (`bench/carry`, two pairs of runs), an entry carries 143,000 to 159,000 messages a second and an exit 101,000 to 113,000, which is 2.0 to 2.4 times what dadca897 does.
+Offered 1.6 to 2 times its best bulk, after 7 s a middle keeps at least 90% of it, an exit 87% and an entry 70%.
+
+### In detail: when only a CPU is short
+
+Each case is thousands of mostly idle streams that send 24,000 small messages in 80 s, with every process on three cores of a busy machine.
+
+```sh
+go run ./bench/scenarios crowded-inbox case/ --seed 2471
+taskset -c 0-2 lanternpost testnet run case/ --epoch 1m --probe-interval 24h --warm-up 35s
+```
+
+| Case | Previous release, seeds 61 to 63, a day earlier | Commit 4722eb6, seed 2471 |
+| --- | --- | --- |
+| `crowded-inbox`: an inbox with 9,000 streams is down for 5 s. | 12,795 to 18,006 are never answered, and over 2,700 circuits break. | All are answered within 8.0 s, and no circuit ends. |
+| `exit-pauses`: the only exit of 9,000 streams stops for 2 s. | Up to 17,923 are never answered. | All within 2.3 s, or 2.6 on two cores, and no circuit ends. |
+| `gateway`: one client has 5,000 streams, and its entry restarts. | 10 to 123 are never answered. | All within 0.7 to 2.8 s in four runs, and no circuit ends. |
+
+A machine of 32 cores carries 1.8 to 2.4 Gbit/s. Offered 5.1, it [keeps 1.5 to 1.9](full-machine.md), where the last release kept 0.3 to 0.6. Chat's p99 is then 6 s or more.
+
+### In detail: beside Tor
+
+The [referee](../bench/referee/README.md) plays the same 60 relays, 1,500 users and traffic on both systems, through SOCKS5. Tor is 0.4.9.11 with `TCP_NODELAY`.
+The systems ran alternately, alone on 32 cores. This is commit a1bd5191, from `sudo bench/measure.sh SYSTEM -seed N -duration 20s peak` on seeds 7401 to 7403.
+
+| `peak` | Tor | Lanternpost | Median ratio |
+| --- | --- | --- | --- |
+| Small p99, ms | 694, 744, 952 | 566, 583, 711 | 0.78 |
+| Attachments' median, s | 1.15, 0.96, 1.24 | 0.97, 0.83, 1.03 | 0.84 |
+| Their p99, s | 8.6, 16.5, 14.3 | 8.7, 6.3, 5.9 | 0.41 |
+| Relay CPU, s/GB | 38.0, 41.3, 38.8 | 19.7, 18.9, 19.1 | 0.49 |
+
+Commit 9b3ca411 has one valid pair at each of loads 0.5 and 0.8. Its attachments' median was 0.82 and 0.83 of Tor's, their p99 0.61 and 0.62, and its CPU 0.42 and 0.44.
+In [four more pairs](short-transfers.md) the host withheld CPU time, and our median was then 0.4 to 4.4 times Tor's.
+
+The other scenarios were last run on earlier commits.
+
+| Scenario | System | Small p99, ms | Goodput, Mbit/s | Attachments' median, s | Their p99, s | Relay CPU, s/GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` at load 0.8, seeds 9301 to 9303 | Tor* | 2502, 1343, 1197 | 233, 275, 273 | 5.0, 1.8, 2.1 | 55, 52, 37 | 38.5, 36.4, 35.1 |
+| | Lanternpost, cae9afa | 847*, 646*, 572 | 262, 267, 278 | 3.2, 1.6, 1.5 | 28, 30, 28 | 23.6, 17.7, 16.4 |
+| `narrow`, seed 9305 | Tor | 2010 | 183 | 1.7 | 27 | 39.8 |
+| | Lanternpost, cae9afa | 807 | 178 | 1.8 | 30 | 18.9 |
+
+A star marks runs that the referee called invalid, because its emulator ran late. Commit cae9afa has the naps of 5 ms, which take a seventh less CPU than today's and add about 50 ms to the p99.
+At load 0.8 Tor left 11 to 27 attachments unanswered, and we left none. This is that load beside the first release, on 16 cores of a busy machine. Neither left any unanswered.
+
+| Seeds 9401 to 9403 | Goodput, Mbit/s | Attachments' median, s | Their p99, s |
+| --- | --- | --- | --- |
+| 8b727a2 | 261\*, 275\*, 277 | 2.1, 2.3, 1.9 | 40, 28, 25 |
+| 37b403e | 281\*, 277, 265 | 1.8, 1.9, 2.6 | 13, 27, 21 |
+
+In the replay, 62f20ab has a p99 of 14 to 28 s on seeds 11 to 16, and leaves nine unanswered on one. Nearly all slow attachments are at [exits that drew more than their lines carry](precedence.md#how-near-the-limit-is).
+
+**On `narrow`, small messages are still slower than in the previous release.** On seeds 7411 to 7413 their p99 is 744, 633\* and 722 ms, against 640, 641 and 660. [The journal](gathering.md#overbooking-and-chat) has what is known of the cause.
+
+### In detail: lines and failures
+
+These come from the [replay](../docs/testing.md#the-replay), on commits from cae9afa to 792eb4d.
+
+| Case | Method | Result |
+| --- | --- | --- |
+| Three times the load that a bottleneck carries, in 63 cases | `go test ./lab/replay -run ThreeTimes -every-bottleneck -timeout 1h -v` | With each case played alone at 48363fa, the worst carries 0.87 of its best goodput on seed 1. On seeds 2 and 3, [eight runs fail](chance-failures.md#still-open), and the worst carries 0.61. |
+| A line shared with TCP, in 100 cases | The same, with `-run NeitherSide` | On seed 1, TCP gets at least 0.36 of a fair share, and our circuits 0.42. Other runs have given TCP 0.27. |
+| `chat` at load 0.55 | `go run ./bench/replay -exact -load 0.55 -duration 15s -seed N chat` | At 62f20ab the p99 is 0.63 to 0.79 s on six seeds, and 1.2 and 3.0 s on two, where [an exit is full](full-of-chat.md). |
+| An entry or an exit is cut off at peak load | `go test ./lab/replay -run FailoverAtPeak -failover-seed N -v`, seeds 3 to 14 and 21 to 24, at 03257d8 | Its senders' p99 is 1.75 to 2.05 s for an entry. For an exit it is 1.54 to 2.50 s, but 2.69 on seed 23. The previous release has 1.60 to 2.44 and 1.81 to 2.61. |
+| An entry with one colluding exit in 20 | `go test ./lab/circuittest -v -run AccomplicesShare -steering-days 57 -search-rounds 200 -timeout 1h`, at 03257d8 | That exit gets 0.89 to 1.13 times its share of a day's messages. |
+
+### In detail: weights
+
+`lanternpost sim run examples/sim/SPEC.toml --seeds 831,832,833` runs the real rules in the [simulator](../docs/testing.md#the-simulator), with witnesses named for two thirds of the honest capacity.
+The attackers' specs have 20% noise and miss a tenth of the calls. [The journal](weights-on-real-lines.md) has each spec's size, seeds and commit.
+
+| An attacker's gain over its share | Mean | Best epoch |
+| --- | --- | --- |
+| A sixth of the capacity for 60 days, from the founding (`months-sixth`) | 1.06 to 1.09 | 1.25 |
+| A third (`months-third`) | 0.93 to 0.96 | 1.01 |
+| A fifth, with a crowd of identities (`fifth-founders-crowd`) | 1.05 to 1.07 | 1.08 |
+| One line with 100 identities (`fat-link`) | 0.73 to 1.05 | 1.37 |
+
+| With no attacker | Mean distance from the oracle's weights |
+| --- | --- |
+| Pairs lose 8% (`lossy`), or an eighth of the calls are missed (`missing`) | At most 4.7%, 7.9% |
+| TCP competes (`competing`) | 5.0% |
+| Relays share limits (`trunks`), and also overstate their lines (`trunks-overclaimed`) | 5.7%, 6.9% |
+
+With 20% noise, a new gigabit relay has its full weight within ten epochs in 182 cases of 200 if it misses 2% of its drills, and in 58 of 80 if it misses a tenth.
+In `noisy-shifts` (seed 6821), 2.7% of circuits cross a relay that is over 90% full, and 0.9% [at an end](balance.md).
+In single runs of `go run ./bench/replay -messages -files-at-once -load 0.8 -seed 9711 peak`, with [each user's exits pinned](second-exit.md), attachments' p99 is 27 s, where dadca897 has 26. With `-two-exits` it is 17 s. If every relay offers to be an exit (`-all-offer`, seeds 6811 and 6812), it falls from 19 and 28 s to 6.1 and 5.4 s.
+On real processes, a line with six identities counts at most 0.91 times (`bench/liars`), and one with 96 at most 0.77 (`bench/weights.sh hoard`).
+
+### In detail: one service
+
+On four cores, a lone inbox forwards 14,300 to 16,700 messages a second, where dadca897 forwarded 7,700 to 8,550. At 5,000 a second (`bench/inbox/forwarding.sh --rate 5000 --for 8s`),
+each takes 213 to 259 µs of CPU in place of 315 to 349. A GB of large uploads takes 2.6 to 3.2 s (`bench/inbox/cost.sh files --mb 1200 --median 16000000 --uploads 4 --rate 2000`), where dadca897 took 6.9 to 9.7 on another day. In files of 1 MB it takes 4.0 to 4.6.
+
+**A replicated inbox held 35,000 a second for 400,000 users for five minutes, through one machine's loss of power.** It had 28 shards on 28 machines with six cores, and used 59 cores. Users connected straight to it.
+All 10.5 million messages arrived once and in order. Outside the 20 s of the failover, 0.24% of receipts took 250 ms or more, and none took over 3.3 s.
+The same machines carried about 100,000 a second for 45 s, with a p99 of 1 to 2 s. These are single runs, and [the journal](replicas-on-machines.md) has their commands.
+In one run on 42 to 51 more crowded machines, it carried 100,000 a second and 3 Gbit/s of files while it grew, but **6 to 43% of receipts took 250 ms or more**. After a zone's loss, [three shards fell behind](one-service.md).
+
+Through three replicas, a GB that is uploaded, read and deleted takes 17 to 20 s of CPU, where 81d37841 took 29 to 31. A forwarded message takes [about 415 µs with 24 shards, and 340 with six](cheap-replicas.md).
+
+A connection takes 18 kB of an inbox's memory at rest, and 24 to 36 kB in use.
+
+### In detail: clients
+
+A waking phone's first message has these waits among 6,000 relays that are otherwise idle, in virtual time. The phone has 10 Mbit/s and adds 20 ms each way, and the consensus has 28 prekeys.
+The command is `go run ./bench/waits cold --seed N --slept HOURS`, with seeds 9101 to 9103, and `--phones 3000 --gap 20ms` for the first row.
+
+| Since its consensus | p99, ms | The least that distance allows | Download, kB |
+| --- | --- | --- | --- |
+| It is current | 959, 1,007, 997 | 880 | 4 |
+| 8 hours | 1,389, 1,372, 1,298 | 1,110 | 120 |
+| 24 hours | 1,648, 1,654, 1,649 | 1,100 | 260 |
+
+| What | Method | Result |
+| --- | --- | --- |
+| A 200-byte message, with no distance | `go test ./cmd/lanternpost -run - -bench WaysIn` | 21 ms on a newly connected `Stream`, and 34 ms through a `Conversation`. Before c765393, 20 ms by SOCKS5, and 69 to 93 ms by `send`. |
+| 50 MB over relays of 60 Mbit/s | The same | 7.5 to 7.8 s by either type, and up to 8.8 s by the others. |
+| Sealing | `go test -run - -bench Sealing .` | It adds nothing measurable to a short text, 0.14 s to 50 files of 20 kB, and 0.5 s to 100 MB. |
+| 200 files of 20 kB, with no distance | `bench/many-files.sh --scenario $PWD/lab/testnet/testdata/fast` | `send` takes 1.2 s, and once took 2.4. `replies --into` takes 1.3 to 1.8 s. |
+| A text behind 50 MB, at 160 ms | `bench/beside-files.sh` | 0.25 s by the page, and [under 0.5 s by the commands](texts-beside-files.md). |
+| A phone's peak memory, with 6,000 relays | `go test -v -run TestPeakMemory .`, which gives it eight cores | 23 MB. An inbox that stalls in mid-upload adds 1 to 3 MB. |
+| An idle stream's data | `go test -v -run TestIdleData . -timeout 0 -idle 12m` | 1.8 MB a day. |
+| Radio wake-ups an hour | `go test ./e2e/library -v -run WakeUpsAnHour -listen 10m -timeout 0` | None after `Sleep`. When idle, about 145 with the default keep-alive, and 35 with one of 100 s. |
+
+### In detail: under faults
+
+The [black-box check](../docs/testing.md#the-black-box-check) ran for two to five minutes on four cores of a busy machine, on commits from cd1baa1a to b63da4c0.
+
+| Seed and flags | Verdict |
+| --- | --- |
+| 66001, `--replicas 3`; 66003, `--replicas 5 --harsh`; 66010 and 77001, `--replicas 3 --harsh` | Held |
+| 66007, `--restores 15`; 77002, `--harsh` | Held |
+| 66002, `--restores 15` | **Failed** on a warning that the manual allows. Its record passes the amended checker. |
+| 66005, `--harsh`; 66006, `--replicas 3 --harsh` | **Failed** on an overloaded machine: the service was still behind at the end, and in the second, failover was slow and deleted text stayed 75 s. Both held on a quieter one. |
+
+On several machines it last ran at ce69074, where it held with power loss and a partition.
