@@ -15,3 +15,5 @@ Status: partly fixed
 **Still open.** A transport's program opens its own sockets, so it would need a local proxy, which has not been tried. Outside Linux and Android the client cannot ask for small segments, and leaves such lines to the system.
 
 `bench/bridge/narrow-line` shows it for obfs4.
+
+**What a user can still meet.** An obfs4 bridge does not work on a line that silently drops full-sized packets, as some VPNs and PPPoE lines do, and `send` blames the bridge. Lower your device's MTU to 1,280 or, on Linux and Android, use a `wss://` bridge.

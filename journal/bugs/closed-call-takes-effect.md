@@ -48,3 +48,5 @@ To check the row of the 256 again would have let the deletions of other streams 
 A machine of an earlier release is not asked. Outside Linux, the reporters' port sees a close only once the server has read the alert.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds: the inbox could ask the caller once more, but a caller can give up just after any answer, so some last step always looks the same in both.
+
+**What a user can still meet.** A call that was given up, and that nothing has followed, still takes effect if a tunnel delivers it late. Repeat the call, or withdraw a reply by its key.

@@ -51,3 +51,5 @@ A newcomer's weight can still grow towards what it had proved before the cut, si
 The authorities and every entry that they reach hear the same in both, and dead relays must be unlisted without an operator. `TestKnownBugCutOffQuorumUnlists` shows it.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds: no packet from the far side arrives in either history, a dead relay must be unlisted, and a live one should stay.
+
+**What a user can still meet.** Relays beyond a cut that nothing crosses look dead, and are unlisted until it ends if they have at most half of the capacity.

@@ -43,3 +43,5 @@ Copying out the whole blocks and dropping the table was not written. It needs a 
 Nor was putting a well-formed block in the bad one's place. If that held deletions, the older rows beneath would come back.
 
 **A wrong guess.** Walking back to the damage seemed to find the first whole row after it. It stops one short, so a bisection finds that row.
+
+**What a user can still meet.** If the disk refuses to read a lone store's table, or its index is damaged, its deleted rows stay in the files, and each stop ends with an error. Make a backup, which leaves that table out, restore it, and delete the old store.

@@ -24,3 +24,5 @@ No fix is left to try. Each byte on that disk is as it was before the commit, wh
 Since [holds](../holds.md), the first source that shows a mark of the dropped commit holds the inbox, so the operator is told too. So does a restart without a reboot, or the lagging count if it is on another disk.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds at the start, since the count in the user's settings lags by up to 10 s and is not synced, so it need not have the dropped commit even on another disk.
+
+**What a user can still meet.** If a lone inbox's disk drops a write that it had confirmed, and the power fails, the inbox starts without those messages, and is held once their source connects. Use a disk that honours syncs, or replicas.

@@ -34,3 +34,5 @@ Each time, every stand-in on the list was dead or was one of that circuit's midd
 **Thought through, and not built.** A circuit could get one more shared spare for each stand-in that is one of its middles. A network that blocks the rest would then have that many more chances to meet its accomplice, in just the small networks where the fix would matter.
 
 **The argument, checked** by a model that did not write it. It holds as a reason to reject that spare, which would loosen the bound on colluding entries. It does not show that no fix is possible.
+
+**What a user can still meet.** If a user's first entry and all eight of its stand-ins die in one epoch, its connections end, and new ones fail until the next consensus. An open connection cannot enter through its own middles, so in a small network it can end sooner, as after 6 of 12 entries have died.

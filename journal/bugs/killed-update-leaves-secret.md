@@ -23,3 +23,5 @@ Only an earlier release that ran just after such a kill would miss the conversat
 **Test.** `TestASecretIsOverwrittenOnceItsSuccessorIsOnDiskAndNoSooner` failed before, with an injected kill.
 
 **Cost.** One link and one removal in each update.
+
+**What a user can still meet.** On Android, and on a disk without hard links such as exFAT, a kill in mid-write can leave a conversation's earlier version in freed blocks, where `forget` cannot overwrite it. That includes FAT, except on Linux 6.0 or later. Lock a conversation from its start, or encrypt the disk.

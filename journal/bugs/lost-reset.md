@@ -55,3 +55,5 @@ The fix's first form also judged legs that were down, which put off their retry 
 It held its farewell back too, although the exit had connected. A plain circuit's farewell now leaves, and does not count as data. `TestADialThatHoldsItsDataBackStillResetsItsDestination` fails without that.
 
 **Also left.** An aborted circuit whose exit is dead keeps a sleeping client's radio busy until its lease, as a closed one does.
+
+**What a user can still meet.** The destination can see a reset up to eight minutes late: if no path works in the 2 s for which a closing `Client` waits, or if a dial is given up just as a relay crashes. Give destinations a timeout.

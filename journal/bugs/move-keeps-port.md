@@ -27,3 +27,5 @@ A route is pinned only if its source is the one that a socket of this process ge
 
 **Still open.** Nothing is pinned on other systems, for which we could not test any code, or where the kernel refuses the request or names another source. Nor does a pin help if an interface swaps its IPv6 address in one step. `TestKnownBugMoveKeepsPort` shows the race without pins.
 A radio that joins another network keeps its interface, and the system its address, until it has learnt a new one. No program can tell that moment from the one before.
+
+**What a user can still meet.** Outside Linux, or with a split VPN, or if one interface swaps its IPv6 address, a new network can see the old port and link id. That is at most the packets of about a second on Linux.

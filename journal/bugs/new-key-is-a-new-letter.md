@@ -18,3 +18,5 @@ Keeping the drawn keys would let whoever has the file test guesses at every lett
 
 **The two histories, checked** by the second reader of the replaced tests, a model. They hold, and would even if the first key were kept: the source types the same words in both, and only what it means differs.
 A later loss that names one copy follows from the same pair, since in the second history that copy is a message of its own.
+
+**What a user can still meet.** What a source sends again under a new key, as at a terminal, is a new message to the service. A later loss can then name one copy although the inbox has the other.

@@ -19,3 +19,5 @@ Copy A never called that tip saved. So each account of a loss says that it cover
 
 **Why a readable old store is not used.** `restore` would have to compare every stream's list, and write what is missing into the restored store, for a new kind of notice. Copy A has neither the text nor its number, so the notice could only say that something which A never sent is gone.
 The notice would be missing whenever the old store is, which is the usual reason to restore, so its absence would prove nothing. Copy B is told exactly what to send again.
+
+**What a user can still meet.** An old copy of a conversation is not told that a restore has taken what another copy sent since the old one last connected. Keep using the latest copy.

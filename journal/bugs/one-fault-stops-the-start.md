@@ -19,3 +19,5 @@ It has not been built. The system writes whole pages, so each commit would take 
 A spare copy of those rows is left to try, and no expected failure shows this case. An inbox that still runs has both in memory, so [its backup](damage-stops-deleting.md) saves them.
 
 **Test.** `TestKnownBugOneFaultStopsTheStart`.
+
+**What a user can still meet.** A lone inbox does not start if its `PIECES` is empty, if damage hits the block with the store's header or totals, or if a power cut garbles a sector that also holds a confirmed write. Restore a backup, or [give up what is damaged](../../docs/database.md#a-damaged-store).

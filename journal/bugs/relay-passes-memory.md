@@ -30,3 +30,5 @@ Only unmapping the file's pages failed, also with `MADV_NOHUGEPAGE`: the kernel 
 
 **Cost.** An entry that is out of cells makes clients resend more. For the same `memory`, an exit admits a third fewer circuits and has a third fewer cells, or two fifths fewer at 128 MiB.
 With a destination 50 ms away, transfers of 100 kB to 20 MB took about as long as before. When the shared budget is short, a long answer after a pause can lose segments, which TCP sends again. Before Linux 5.14, a download's window stays under 64 KiB.
+
+**What a user can still meet.** With `memory` under 64 MiB, a busy exit can pass it, as can any relay that shares the program's file with another process or runs outside Linux. Set 64 MiB or more.

@@ -46,3 +46,5 @@ The first try saved one only when the sum changed. That missed a step back which
 The tests are `TestASmallStepOfTheClockDeletesNothingEarly`, `TestARestartForgetsNoSmallStepOfTheClock` and `TestNoSmallStepsOfTheClockDeleteEarly`. The cost is that a message is due between a quarter of a second and five seconds later.
 
 **A slow disk.** Erasing takes about 50 syncs, so a slow disk keeps deleted text for longer than the promised ten seconds (`TestKnownBugASlowDiskKeepsDeletedText`). No fix has been tried.
+
+**What a user can still meet.** Messages can outstay `retention`, since time for which the machine was off does not count. Nor does a stop of all replicas count if their next leader had stopped well before the last. On a disk that syncs slowly, deleted text stays in the files for over ten seconds.

@@ -40,3 +40,5 @@ In the other, more epochs are signed, and then all those machines go back to the
 Snapshots from before the founding count for three days. `TestKnownBugSecondHistory` shows it with those.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds: a client may have a later consensus, but none need connect before the authorities must sign, and the first history's network would never come back if they waited for one.
+
+**What a user can still meet.** If the machines of the authorities and of the relays that they hear all go back to snapshots, the authorities sign a second history. Back up only the key.

@@ -28,3 +28,5 @@ On real processes, one of four authorities was killed after the first epoch. The
 A stream also stays while its next exit is full, since leaving would drop an open circuit under overload. `TestKnownBugAFullExitKeepsAStream` shows that with one exit, which is also the next.
 
 **The argument, checked** by a model that did not write it. That a trickle looks like a slow line holds. That the stream must stay does not, if a long message went on from its last piece on the next circuit, as a file does. That is a fix left to try.
+
+**What a user can still meet.** Relays, networks and lying authorities can still shift a user's draws and stand-ins a little, or hold a message for minutes. An exit can keep a stream past its 12 minutes: for up to four hours by trickling a long message, and for as long as the next exit is full.
