@@ -20,9 +20,10 @@ func unchecked(batch Batch) Outcome {
 // codeUnchecked stops a batch at such a repeat. No source is sent it.
 const codeUnchecked = message.Code(255)
 
-// checkRepeat reads what the store holds of a batch, and notes that in the batch.
+// checkRepeat reads what the store holds of a batch, and notes that in the batch. It comes between two commits, so it only
+// glances. A late shard gets the most repeats, and with a round trip for each read it would answer none before its source gave up.
 func (c *checker) checkRepeat(ctx context.Context, batch *Batch) (err error) {
-	batch.checked = true
+	ctx, c.lasting, batch.checked = kv.Glancing(ctx), kv.Glancing(c.ctx), true
 	if batch.Attachment != (message.AttachmentID{}) {
 		if batch.Name != (message.AttachmentID{}) {
 			err = c.checkFile(ctx, batch.Name)

@@ -36,9 +36,13 @@ type checker struct {
 	*shard
 	stream message.StreamID
 	reads  int
+	// lasting is for the reads that go on when the caller has gone.
+	lasting context.Context
 }
 
-func (s *shard) checker(id message.StreamID) *checker { return &checker{shard: s, stream: id} }
+func (s *shard) checker(id message.StreamID) *checker {
+	return &checker{shard: s, stream: id, lasting: s.ctx}
+}
 
 func (c *checker) awaitTurn() (done func()) {
 	if c.reads++; c.reads <= freeReads {
@@ -106,7 +110,7 @@ func (c *checker) readPieces(body BodyID, first, end int64) (_ [][]byte, lacks b
 	for index := first; index < end; index++ {
 		keys = append(keys, pieceKey(body, index))
 	}
-	pieces, err := c.Get(c.ctx, keys...)
+	pieces, err := c.Get(c.lasting, keys...)
 	if c.isLasting(err) {
 		return nil, true, nil
 	}

@@ -41,6 +41,20 @@ func TestOnlyTheLeaderServesAndTheOthersNameIt(t *testing.T) {
 	})
 }
 
+func TestAGlanceWaitsForNoPeer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.put("k", []byte("v"))
+	c.onLeader(0, func(ctx context.Context, db kv.DB) error {
+		defer db.(database).group.pause()()
+		values, err := db.Get(kv.Glancing(ctx), []byte("k"))
+		if err == nil && string(values[0]) != "v" {
+			t.Errorf("got %q", values[0])
+		}
+		return err
+	})
+}
+
 func TestADeposedLeaderGivesNoAnswer(t *testing.T) {
 	t.Parallel()
 	key := []byte("k")

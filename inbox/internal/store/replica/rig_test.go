@@ -208,15 +208,19 @@ func (m *machine) cutPower() {
 
 // pause freezes the machine's first replica, with its clock.
 func (m *machine) pause() (resume func()) {
+	resume = m.group().pause()
+	m.cluster.t.Cleanup(resume)
+	return resume
+}
+
+func (g *Group) pause() (resume func()) {
 	paused, resumed := make(chan struct{}), make(chan struct{})
-	m.group().events.add(func() {
+	g.events.add(func() {
 		close(paused)
 		<-resumed
 	})
 	<-paused
-	resume = sync.OnceFunc(func() { close(resumed) })
-	m.cluster.t.Cleanup(resume)
-	return resume
+	return sync.OnceFunc(func() { close(resumed) })
 }
 
 var faults = []struct {
