@@ -22,12 +22,17 @@ const (
 type grouper struct {
 	service, sources, bulk chan *operation
 	backlogs               chan *operation // of small messages, which would starve among files, and hold up chat
-	bytes                  int             // of each kind in a commit
+	bytes, bulkBytes       int             // of each kind in a commit
+	lateAfter              time.Duration
 }
 
 func newGrouper(bytes int) grouper {
 	queue := func() chan *operation { return make(chan *operation, maxGroup) }
-	return grouper{service: queue(), sources: queue(), bulk: queue(), backlogs: queue(), bytes: bytes}
+	return grouper{service: queue(), sources: queue(), bulk: queue(), backlogs: queue(), bytes: bytes, bulkBytes: bytes, lateAfter: lateAfter}
+}
+
+func (g grouper) queues() []chan *operation {
+	return []chan *operation{g.service, g.backlogs, g.sources, g.bulk}
 }
 
 func (g grouper) queueFor(op *operation) chan *operation {
@@ -75,16 +80,16 @@ func (g grouper) next(stop <-chan struct{}, gather func(), group ...*operation) 
 func (g grouper) fill(group []*operation) []*operation {
 	group = slices.Grow(group, len(g.service)+len(g.sources))
 	for _, queue := range []chan *operation{g.service, g.backlogs, g.sources} {
-		group = g.take(group, queue, maxGroup)
+		group = g.take(group, queue, maxGroup, g.bytes)
 	}
-	if len(g.bulk) > 0 && isLate(group) {
-		return g.take(group, g.bulk, 1)
+	if len(g.bulk) > 0 && g.isLate(group) {
+		return g.take(group, g.bulk, 1, g.bulkBytes)
 	}
-	return g.take(group, g.bulk, maxGroup)
+	return g.take(group, g.bulk, maxGroup, g.bulkBytes)
 }
 
-func (g grouper) take(group []*operation, queue chan *operation, most int) []*operation {
-	for i, count, bytes := 0, 0, 0; len(queue) > 0 && count < most && bytes < g.bytes; i++ {
+func (g grouper) take(group []*operation, queue chan *operation, most, mostBytes int) []*operation {
+	for i, count, bytes := 0, 0, 0; len(queue) > 0 && count < most && bytes < mostBytes; i++ {
 		if i == len(group) {
 			group = append(group, <-queue)
 		}
@@ -95,8 +100,8 @@ func (g grouper) take(group []*operation, queue chan *operation, most int) []*op
 	return group
 }
 
-func isLate(group []*operation) bool {
-	late, since := 0, time.Now().Add(-lateAfter)
+func (g grouper) isLate(group []*operation) bool {
+	late, since := 0, time.Now().Add(-g.lateAfter)
 	for _, op := range group {
 		if op.bytes <= bulkSize && op.queued.Before(since) {
 			late++

@@ -126,8 +126,9 @@ func (l *lane) change(ctx context.Context, op operation, apply func(*txn)) error
 func (l *lane) commitLoop() {
 	defer close(l.stopped)
 	var pipeline pipeline
+	var stride stride
 	for l.ctx.Err() == nil {
-		group := l.groups.next(l.ctx.Done(), l.Gather, pipeline.begun()...)
+		group := stride.shape(l.groups).next(l.ctx.Done(), l.Gather, pipeline.begun()...)
 		if len(group) == 0 {
 			return
 		}
@@ -148,7 +149,9 @@ func (l *lane) commitLoop() {
 				}
 			}
 		})
-		pipeline.pass()
+		if pipeline.pass(); !l.private {
+			stride.note(l.groups, group, time.Since(began))
+		}
 		if l.commitApart(reads); l.replicas != nil && bytes < groupBytes/4 {
 			time.Sleep(l.replicas.rest(group, time.Since(began)))
 		}
