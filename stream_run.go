@@ -49,7 +49,7 @@ func (c *Client) route(state message.State) message.Route {
 			if err := c.WaitDirectory(ctx); err != nil {
 				return nil, time.Time{}, err
 			}
-			return c.core.tracker.Current().AllPrekeys(), c.now(), nil
+			return c.core.tracker.Prekeys(), c.now(), nil
 		},
 		NoEarlyData: c.core.cfg.NoEarlyData,
 		KeepAlive:   c.core.keepAlive,

@@ -2,6 +2,8 @@ package authority
 
 import (
 	"context"
+	"log/slog"
+	"net"
 	"slices"
 	"time"
 
@@ -24,20 +26,9 @@ func (a *authority) collectPrekeys(ctx context.Context, dial fetch.Dial) {
 	for wait := time.Duration(0); pause(ctx, wait, reloaded); {
 		var destinations []string
 		destinations, reloaded = a.destinations.watch()
-		destinations = plainDestinations(destinations)
-		offered := make([][]byte, len(destinations))
-		var fetching errgroup.Group
-		fetching.SetLimit(prekeyFetches)
-		for i, destination := range destinations {
-			fetching.Go(func() error {
-				prekey, err := a.inboxes.fetchPrekey(ctx, dial, destination, a.log.Now())
-				a.logger.Debug("asked for a prekey", "destination", destination, "error", err)
-				offered[i] = prekey
-				return nil
-			})
-		}
-		_ = fetching.Wait()
-		a.prekeys.set(offersOf(destinations, offered))
+		offered := a.inboxes.collect(ctx, dial, plainDestinations(destinations), a.log.Now, a.logger)
+		a.tracker.OfferStems(offered.lasting)
+		a.prekeys.set(offered)
 
 		wait = time.Second // the first vote may come at any moment
 		if doc := a.tracker.Current(); doc != nil {
@@ -50,17 +41,48 @@ func (a *authority) collectPrekeys(ctx context.Context, dial fetch.Dial) {
 type offers struct {
 	prekeys   [][]byte
 	additions fields.List
+	lasting   [][]byte // which the additions have in short
 }
 
-// offersOf takes each destination's prekey, or nil. Those that come first in the charter are listed first.
-func offersOf(destinations []string, offered [][]byte) (o offers) {
-	var roomy []string
-	for i, prekey := range offered {
+// collect asks each destination for its prekey. Those that come first in the charter are listed whole, and the
+// others are asked for a lasting one, which an earlier release does not have.
+func (f *inboxFinder) collect(ctx context.Context, dial fetch.Dial, destinations []string, now func() time.Time, logger *slog.Logger) (o offers) {
+	askEach := func(destinations []string, ask func(destination string) ([]byte, error)) [][]byte {
+		offered := make([][]byte, len(destinations))
+		var fetching errgroup.Group
+		fetching.SetLimit(prekeyFetches)
+		for i, destination := range destinations {
+			fetching.Go(func() (err error) {
+				offered[i], err = ask(destination)
+				logger.Debug("asked for a prekey", "destination", destination, "error", err)
+				return nil
+			})
+		}
+		_ = fetching.Wait()
+		return offered
+	}
+	var prekeys [][]byte
+	var inboxes, roomy []string
+	for i, prekey := range askEach(destinations, func(d string) ([]byte, error) { return f.fetchPrekey(ctx, dial, d, now()) }) {
+		if prekey != nil {
+			prekeys, inboxes = append(prekeys, prekey), append(inboxes, destinations[i])
+		}
 		if message.SaysRoomy(prekey) {
 			roomy = append(roomy, destinations[i])
 		}
 	}
-	o.prekeys, o.additions = consensus.AboutInboxes(slices.DeleteFunc(offered, func(prekey []byte) bool { return prekey == nil }), roomy)
+	first := consensus.WholePrekeys(len(prekeys))
+	whole := slices.Clone(prekeys[:first])
+	for i, prekey := range askEach(inboxes[first:], func(d string) ([]byte, error) {
+		return askAt(ctx, dial, d, func(conn net.Conn) ([]byte, error) { return message.FetchLastingPrekey(conn, now()) })
+	}) {
+		if prekey != nil {
+			o.lasting = append(o.lasting, prekey)
+		} else {
+			whole = append(whole, prekeys[first+i])
+		}
+	}
+	o.prekeys, o.additions = consensus.AboutInboxes(whole, o.lasting, roomy)
 	return o
 }
 
@@ -68,6 +90,14 @@ func (f *inboxFinder) fetchPrekey(ctx context.Context, dial fetch.Dial, destinat
 	if time.Now().Before(f.of(destination).until) {
 		return nil, errNoInbox
 	}
+	return askAt(ctx, dial, destination, func(conn net.Conn) ([]byte, error) {
+		prekey, err := message.FetchPrekey(conn, now)
+		f.note(destination, err == nil)
+		return prekey, err
+	})
+}
+
+func askAt(ctx context.Context, dial fetch.Dial, destination string, ask func(net.Conn) ([]byte, error)) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, prekeyTimeout)
 	defer cancel()
 	conn, err := dial(ctx, "tcp", destination)
@@ -76,7 +106,5 @@ func (f *inboxFinder) fetchPrekey(ctx context.Context, dial fetch.Dial, destinat
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	prekey, err := message.FetchPrekey(conn, now)
-	f.note(destination, err == nil)
-	return prekey, err
+	return ask(conn)
 }

@@ -53,6 +53,9 @@ func (t *Tracker) Run(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
 	}
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { t.followStems(ctx) })
 	t.followUntil(ctx, func() bool { return false })
 	return nil
 }

@@ -23,8 +23,9 @@ type source interface {
 	times(ctx context.Context, own nonce) signedTimes
 }
 
-// query asks for what is newer than an epoch.
+// query asks for what is newer than an epoch, or else for stems.
 type query struct {
+	stems    *stemRequest
 	have     uint64
 	base     *consensus.Document // of that epoch, if an entry may answer with a leap
 	hold     time.Duration       // how long the source may wait for something newer
@@ -39,6 +40,10 @@ type authoritySource struct {
 
 func (s authoritySource) open(ctx context.Context, q query) (io.ReadCloser, int64, error) {
 	url := fmt.Sprintf("http://%s/v1/update?have=%d&hold_ms=%d", s.address, q.have, q.hold.Milliseconds())
+	if q.stems != nil {
+		names, _ := binary.Append(nil, binary.BigEndian, q.stems) // it is of fixed size
+		url = fmt.Sprintf("http://%s/v1/stems?names=%x", s.address, names)
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, 0, err
@@ -82,7 +87,13 @@ func (s entrySource) request(ctx context.Context, kind uint8, body any, addition
 
 func (s entrySource) open(ctx context.Context, q query) (io.ReadCloser, int64, error) {
 	var length uint32
-	conn, err := s.request(ctx, wantUpdate, updateRequest{q.have, uint32(q.hold.Milliseconds())}, bit(q.base != nil, takesLeap))
+	var conn net.Conn
+	var err error
+	if q.stems != nil {
+		conn, err = s.request(ctx, wantStems, q.stems)
+	} else {
+		conn, err = s.request(ctx, wantUpdate, updateRequest{q.have, uint32(q.hold.Milliseconds())}, bit(q.base != nil, takesLeap))
+	}
 	if err == nil {
 		err = binary.Read(conn, binary.BigEndian, &length)
 	}

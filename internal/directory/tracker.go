@@ -68,6 +68,7 @@ type Tracker struct {
 
 	mirroring atomic.Int32
 	batches   timeBatches
+	stems     stemStore
 
 	// What CatchUp and InForce ask of Run.
 	awaited     atomic.Bool
@@ -93,6 +94,7 @@ func NewTracker(cfg TrackerConfig) (*Tracker, error) {
 	if err := t.load(); err != nil {
 		t.cfg.Logger.Warn("ignoring the saved consensus", "error", err)
 	}
+	t.loadStems()
 	return t, nil
 }
 

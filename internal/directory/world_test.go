@@ -37,6 +37,7 @@ type world struct {
 
 	mu        sync.Mutex
 	published []Signed
+	lasting   [][]byte                   // the prekeys to list
 	entries   map[keys.ID]func(net.Conn) // others do not answer
 	file      []consensus.Relay          // the entries that new clients are given
 }
@@ -111,7 +112,9 @@ func (w *world) publish(start time.Time) {
 	if len(w.published) > 0 {
 		parent = w.published[len(w.published)-1].Document
 	}
-	signed := w.sign(document(parent, start), 3)
+	doc := document(parent, start)
+	_, doc.Additions = consensus.AboutInboxes(nil, w.lasting, nil)
+	signed := w.sign(doc, 3)
 	w.published = append(w.published, signed)
 	for _, s := range w.servers {
 		if !s.withholds.Load() {

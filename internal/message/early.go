@@ -21,9 +21,13 @@ import (
 
 // A connection's first byte, unless it is that of a TLS record.
 const (
-	opensPrekeyRequest = 0x81
-	opensEarlyData     = 0x82
+	opensPrekeyRequest  = 0x81
+	opensEarlyData      = 0x82
+	opensLastingRequest = 0x83
 )
+
+// lastingRequest is as long as the header of a TLS record, so that an earlier release refuses it at once.
+var lastingRequest = [5]byte{opensLastingRequest}
 
 const (
 	// earlyProtocol is the name by which ALPN says, inside the handshake, that early data is taken.

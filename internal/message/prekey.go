@@ -2,7 +2,9 @@ package message
 
 import (
 	"cmp"
+	"crypto/ecdh"
 	"crypto/ed25519"
+	"crypto/hkdf"
 	"crypto/hpke"
 	"crypto/mlkem"
 	"crypto/sha256"
@@ -27,8 +29,9 @@ const (
 	// prekeySkew is how far an inbox's clock may be ahead, for sources still to use its prekeys.
 	prekeySkew = time.Hour
 
-	prekeyVersion = 3
-	prekeyPurpose = "lanternpost prekey 3"
+	prekeyVersion  = 3
+	prekeyPurpose  = "lanternpost prekey 3"
+	lastingPurpose = "lanternpost lasting prekey 1"
 	// filterBytes lets a prekey take 1.6 million connections before one in a hundred is declined.
 	filterBytes = 2 << 20
 )
@@ -172,7 +175,17 @@ func PrekeyFor(listed [][]byte, inbox keys.ID, hostPort string, now time.Time) *
 
 // FetchPrekey asks the inbox at the far end of raw for its prekey, and returns it encoded.
 func FetchPrekey(raw net.Conn, now time.Time) ([]byte, error) {
-	if _, err := raw.Write([]byte{opensPrekeyRequest}); err != nil {
+	return fetchPrekey(raw, []byte{opensPrekeyRequest}, now)
+}
+
+// FetchLastingPrekey is FetchPrekey for one whose ML-KEM half is the same in all of the inbox's processes, and for as long as
+// the inbox's key is. Only the X25519 half is erased, so a quantum computer and that key together would open its early data.
+func FetchLastingPrekey(raw net.Conn, now time.Time) ([]byte, error) {
+	return fetchPrekey(raw, lastingRequest[:], now)
+}
+
+func fetchPrekey(raw net.Conn, request []byte, now time.Time) ([]byte, error) {
+	if _, err := raw.Write(request); err != nil {
 		return nil, err
 	}
 	encoded, err := io.ReadAll(io.LimitReader(raw, maxPrekeySize)) // the inbox closes the connection
@@ -197,27 +210,51 @@ type heldPrekey struct {
 	id      prekeyID
 	encoded []byte
 	private hpke.PrivateKey
+	lasting bool
 	made    time.Time
 	used    bloom.Filter // under the ring's lock; made on demand
 	eraser  *time.Timer
 }
 
 // offer returns the prekey to publish.
-func (r *prekeyRing) offer(by Process) ([]byte, error) {
+func (r *prekeyRing) offer(by Process, lasting bool) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.held) > 0 && time.Since(r.held[len(r.held)-1].made) < prekeyOffered {
-		return r.held[len(r.held)-1].encoded, nil
+	for _, held := range r.held {
+		if held.lasting == lasting && time.Since(held.made) < prekeyOffered {
+			return held.encoded, nil
+		}
 	}
-	private, err := kem.GenerateKey()
+	generate := kem.GenerateKey
+	if lasting {
+		generate = r.generateLasting
+	}
+	private, err := generate()
 	if err != nil {
 		return nil, err
 	}
 	encoded := signPrekey(r.identity, r.now().Add(PrekeyLifetime), private.PublicKey().Bytes(), by, r.succession...)
-	held := &heldPrekey{id: parsePrekey(encoded).id(), encoded: encoded, private: private, made: time.Now()}
+	held := &heldPrekey{id: parsePrekey(encoded).id(), encoded: encoded, private: private, lasting: lasting, made: time.Now()}
 	held.eraser = time.AfterFunc(PrekeyLifetime, func() { r.erase(func(other *heldPrekey) bool { return other == held }) })
 	r.held = append(r.held, held)
 	return held.encoded, nil
+}
+
+// generateLasting joins a new X25519 key to the ML-KEM key that follows from the inbox's.
+func (r *prekeyRing) generateLasting() (hpke.PrivateKey, error) {
+	seed, err := hkdf.Key(sha256.New, r.identity.Ed25519().Seed(), nil, lastingPurpose, mlkem.SeedSize)
+	if err != nil {
+		return nil, err
+	}
+	lasting, err := mlkem.NewDecapsulationKey768(seed)
+	if err != nil {
+		return nil, err
+	}
+	fresh, err := ecdh.X25519().GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	return hpke.NewHybridPrivateKey(lasting, fresh)
 }
 
 func (r *prekeyRing) erase(which func(*heldPrekey) bool) {

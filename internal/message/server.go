@@ -40,7 +40,7 @@ func NewServer(identity *keys.Identity, now func() time.Time, succession ...[]by
 func (s *Server) Close() { s.prekeys.erase(func(*heldPrekey) bool { return true }) }
 
 // Prekey returns the one that is on offer, encoded.
-func (s *Server) Prekey() ([]byte, error) { return s.prekeys.offer(s.Process) }
+func (s *Server) Prekey() ([]byte, error) { return s.prekeys.offer(s.Process, false) }
 
 // Accept secures a connection. The first Read must return before any Write, and Close
 // must follow that of raw. After a request for the prekey, it returns io.EOF.
@@ -51,8 +51,13 @@ func (s *Server) Accept(raw net.Conn) (net.Conn, error) {
 	}
 	s.awaitTurn()
 	switch first[0] {
+	case opensLastingRequest:
+		if _, err := io.ReadFull(raw, make([]byte, len(lastingRequest)-1)); err != nil {
+			return nil, err
+		}
+		fallthrough
 	case opensPrekeyRequest:
-		prekey, err := s.Prekey()
+		prekey, err := s.prekeys.offer(s.Process, first[0] == opensLastingRequest)
 		if err == nil {
 			_, err = raw.Write(prekey)
 		}

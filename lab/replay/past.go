@@ -2,7 +2,6 @@ package replay
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"lanternpost"
@@ -60,14 +59,7 @@ func (c *council) publishPast(p Phones) (held directory.Signed) {
 			w.t.Fatal(err)
 		}
 		SwitchOnFeatures(doc)
-		var prekeys [][]byte
-		if ago == 0 {
-			prekeys = slices.Clone(c.prekeys)
-		}
-		for len(prekeys) < p.Prekeys {
-			prekeys = slices.Insert(prekeys, 0, testkit.Random(len(c.prekeys[0])))
-		}
-		c.list(doc, prekeys[:p.Prekeys])
+		c.list(doc) // a difference repeats the prekeys, whether or not they have changed
 		c.newest, c.state = doc, state
 		signed := c.sign(doc)
 		if testkit.Must(0, c.tracker.Offer(signed)); ago == p.Slept {

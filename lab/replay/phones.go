@@ -36,7 +36,7 @@ type Phones struct {
 	Loss    float64       `help:"Percent that it loses each way."`
 	Slept   int           `help:"Hours since a phone's consensus."`
 	Draws   float64       `default:"720000" help:"Other users' paths. The links that they would have opened need no handshake."`
-	Prekeys int           `default:"28" help:"How many the consensus lists. With none, no message goes early."`
+	Prekeys int           `help:"How many the consensus lists, if there are more inboxes than are played."`
 	Churn   float64       `default:"0.02" help:"The part of the relays that join in a day, and the part that leave."`
 }
 
@@ -57,7 +57,7 @@ func PlayPhones(t *testing.T, config Config, p Phones) (visits []Visit, relayByt
 		}
 		w.destination = func(ctx context.Context, h *host) { post.services[h.index].run(ctx) }
 		w.council = newCouncil(w)
-		w.council.collectPrekeys()
+		w.council.collectPrekeys(max(p.Prekeys-len(w.scenario.OfKind(scenario.Destination)), 0))
 		held := w.council.publishPast(p)
 		w.startListedRelays(p.Draws)
 		time.Sleep(2 * bootTime)
@@ -138,8 +138,11 @@ func (w *world) visit(p Phones, number, beside, to int, inboxAddress string, hel
 	began := time.Now()
 	*rig.Of(&cfg) = rig.Hooks{
 		Socket: machine.ListenUDP(port), NoTunnel: true, Asleep: true, DrawEntries: true,
-		Clock:     func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) },
-		OnTracker: func(t *directory.Tracker) { testkit.Must(0, t.Offer(held)) },
+		Clock: func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) },
+		OnTracker: func(t *directory.Tracker) {
+			testkit.Must(0, t.Offer(held))
+			t.OfferStems(w.council.lasting)
+		},
 		OnCircuit: func(_ string, circuit *client.Conn) {
 			if drawn.CompareAndSwap(nil, new(circuit.Path())) {
 				v.Directory = time.Since(began)

@@ -80,7 +80,7 @@ func (w *world) boot(destination program) {
 	w.council = newCouncil(w)
 	booted := time.Now().Add(bootTime)
 	if w.config.Prekeys {
-		w.council.collectPrekeys()
+		w.council.collectPrekeys(0)
 	}
 	w.council.found()
 	for _, c := range w.changes {

@@ -76,7 +76,7 @@ func (s *Service) Try(ctx context.Context, p path.Path, destination string, bulk
 		return conn.Established(ctx)
 	}
 	defer context.AfterFunc(ctx, conn.Abort)()
-	err = request.SendAsSource(ctx, conn, inbox, message.PrekeyFor(s.directory.Current().AllPrekeys(), inbox, destination, s.directory.Now()))
+	err = request.SendAsSource(ctx, conn, inbox, message.PrekeyFor(s.directory.Prekeys(), inbox, destination, s.directory.Now()))
 	if errors.Is(err, message.ErrWrongInbox) {
 		s.doubt(destination)
 	}

@@ -138,7 +138,7 @@ type Document struct {
 	Destinations []string      // see Allows
 	TierShares   []uint16      // per mille, slowest first; see TierSharesOf
 	Relays       []Relay       // by ascending ID
-	Prekeys      [][]byte      // the inboxes' short-lived keys, each signed by its inbox; see AllPrekeys
+	Prekeys      [][]byte      // the inboxes' short-lived keys, each signed by its inbox; see also ShortPrekeys
 	Handovers    []Handover    // the changes of authorities so far, oldest first
 	StandInSeed  [32]byte      // see path.StandIns; zero until the authorities have drawn one
 	Features     Features      // those that are switched on
@@ -146,12 +146,10 @@ type Document struct {
 
 	oldVersion byte // 1 or 2 if an earlier release signed it, and otherwise 0
 
-	headerOnce  sync.Once
-	header      Header
-	poolsOnce   sync.Once
-	pools       Pools
-	prekeysOnce sync.Once
-	allPrekeys  [][]byte
+	headerOnce sync.Once
+	header     Header
+	poolsOnce  sync.Once
+	pools      Pools
 }
 
 // SortRelays puts relays in a document's order.

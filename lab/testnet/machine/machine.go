@@ -147,7 +147,7 @@ func (m *Machine) describe() error {
 	n.Forwarded, n.Rules.SharedSubnets = true, true
 	n.Probing.ProbeLength, n.Probing.ProbeInterval = config.Duration(probeLength), p.ProbeInterval
 	lone := slices.DeleteFunc(p.OfKind(scenario.Destination), func(host int) bool { return p.Hosts[host].Zone != "" })
-	for _, destination := range append(p.Peers(), lone...) { // the first are the first to have their prekeys listed
+	for _, destination := range append(p.Peers(), lone...) { // the first have their prekeys listed whole
 		n.Allow(nodes[destination].Addr.Addr(), fmt.Sprint(nodes[destination].Addr.Port()))
 	}
 	for _, destination := range p.Allow {
