@@ -32,9 +32,16 @@ func (a *authority) collectPrekeys(ctx context.Context, dial fetch.Dial) {
 
 		wait = time.Second // the first vote may come at any moment
 		if doc := a.tracker.Current(); doc != nil {
-			wait = min(max(wait, doc.Length/8), 5*time.Minute)
+			wait = untilNextRound(a.log.Now(), doc.Length)
 		}
 	}
+}
+
+// untilNextRound has all authorities ask at the same moments, since a short prekey needs a quorum that holds the same one.
+// No whole number of rounds makes an hour, or an inbox would renew its prekey in the midst of one.
+func untilNextRound(now time.Time, epoch time.Duration) time.Duration {
+	period := min(max(time.Second, epoch/8), 5*time.Minute) * 29 / 30
+	return now.Truncate(period).Add(period).Sub(now)
 }
 
 // offers is what a vote says of the inboxes.

@@ -59,3 +59,14 @@ func TestEveryOneOfHundredsOfInboxesHasItsPrekeyListed(t *testing.T) {
 		}
 	})
 }
+
+func TestAuthoritiesAskTogetherAndNotAsAPrekeyIsRenewed(t *testing.T) {
+	next := func(now time.Time) time.Time { return now.Add(untilNextRound(now, time.Hour)) }
+	round := next(time.Unix(1e9, 0))
+	if early, late := next(round.Add(time.Second)), next(round.Add(4*time.Minute)); !early.Equal(late) {
+		t.Errorf("one asks at %v, and another at %v", early, late)
+	}
+	if wait := untilNextRound(round.Add(time.Hour-time.Minute), time.Hour); wait < 2*time.Minute {
+		t.Errorf("a round comes %v after a prekey's hour", wait-time.Minute)
+	}
+}

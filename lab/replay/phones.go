@@ -128,10 +128,7 @@ func (w *world) visit(p Phones, number, beside, to int, inboxAddress string, hel
 		direction.Seed(w.config.Seed<<24 + uint64(2*index+i))
 		direction.Change(func(c *netem.Conditions) { c.Delay, c.LossPercent = p.Delay, p.Loss })
 	}
-	cfg := lanternpost.Config{MemoryOnly: true, Entries: w.council.entries}
-	for _, a := range w.council.authorities {
-		cfg.Authorities = append(cfg.Authorities, lanternpost.Authority{Key: a.ID.String(), Address: a.Address})
-	}
+	cfg := w.council.phoneConfig()
 	var behind atomic.Int64
 	var drawn atomic.Pointer[path.Path]
 	behind.Store(int64(time.Duration(p.Slept) * time.Hour))
@@ -175,4 +172,12 @@ func (w *world) roundTrips(way path.Path, from, to int, added time.Duration) (wh
 		whole = min(whole, trip(w.hosts[from].Region, region(way.Entry), region(leg.Middle), region(way.Exit), w.hosts[to].Region))
 	}
 	return whole, trip(w.hosts[from].Region, region(way.Entry))
+}
+
+func (c *council) phoneConfig() lanternpost.Config {
+	cfg := lanternpost.Config{MemoryOnly: true, Entries: c.entries}
+	for _, a := range c.authorities {
+		cfg.Authorities = append(cfg.Authorities, lanternpost.Authority{Key: a.ID.String(), Address: a.Address})
+	}
+	return cfg
 }
