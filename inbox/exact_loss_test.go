@@ -103,7 +103,8 @@ type lossStory struct {
 	backups []func()
 	copies  []*storyCopy
 	keys    []string
-	old     bool // the inbox runs an earlier release
+	unnamed map[string]bool // the keys that an earlier release has sent, which kept no names
+	old     bool            // the inbox runs an earlier release
 	log     []string
 }
 
@@ -115,6 +116,8 @@ type storyCopy struct {
 	old bool
 	// nameless has the texts of that release which no list has shown yet. The copy knows them only by their places.
 	nameless map[string]bool
+	// hadLoss says that that release had passed a loss, without keeping what it took.
+	hadLoss bool
 }
 
 var stories = flag.Int("stories", 24, "how many seeds TestEachLossIsExactAndNothingArrivesTwice tries")
@@ -129,9 +132,26 @@ func (s *lossStory) texts() int {
 	return len(slices.DeleteFunc(slices.Collect(maps.Keys(s.held)), isFile))
 }
 
+// doubtful returns the texts that journal/unchecked-after-an-upgrade.md lets a copy call unchecked, if they are gone.
+func (s *lossStory) doubtful(c *storyCopy) message.Runs {
+	var numbers []uint64
+	for key := range c.counted {
+		doubted := c.nameless[key] && c.hadLoss
+		for other, number := range s.held {
+			inItsPlace, stranger := c.nameless[key] && number == c.numbers[key], !c.counted[other] || c.nameless[other] && number != c.numbers[other]
+			doubted = doubted || !isFile(other) && (inItsPlace || stranger && (s.unnamed[key] || s.unnamed[other]))
+		}
+		if doubted && !isFile(key) && !c.old {
+			numbers = append(numbers, c.numbers[key])
+		}
+	}
+	return message.RunsOf(numbers...)
+}
+
 func (s *lossStory) connect(c *storyCopy) *message.Stream {
 	source, told := c.connect()
 	var texts, files, absent []uint64
+	doubtful := s.doubtful(c)
 	fileCount := 0
 	for key, counted := range c.counted {
 		if !counted || s.held[key] != 0 && (!c.nameless[key] || s.held[key] == c.numbers[key]) {
@@ -144,8 +164,8 @@ func (s *lossStory) connect(c *storyCopy) *message.Stream {
 			files = append(files, c.numbers[key])
 		}
 	}
-	if told.Messages.Without(message.RunsOf(absent...)) != nil || told.UncheckedFiles != nil || told.UncheckedMessages != nil && c.ledger.Earlier == nil {
-		s.t.Fatalf("after %q, the inbox lacks messages %v, and the source was told %+v", s.log, absent, told)
+	if told.Messages.Without(message.RunsOf(absent...)) != nil || told.UncheckedFiles != nil || told.UncheckedMessages.Without(doubtful) != nil {
+		s.t.Fatalf("after %q, the inbox lacks messages %v, only %v are doubtful, and the source was told %+v", s.log, absent, doubtful, told)
 	}
 	if !slices.Equal(told.Messages.With(told.UncheckedMessages), message.RunsOf(texts...)) || told.Files.Count() != uint64(fileCount) || message.RunsOf(files...).Without(told.Files) != nil {
 		s.t.Fatalf("after %q, messages %v and %d files %v are gone, and the source was told %+v", s.log, texts, fileCount, files, told)
@@ -168,6 +188,7 @@ func (s *lossStory) send(c *storyCopy, key string) {
 		s.t.Fatalf("after %q, the repeat has number %d", s.log, number)
 	}
 	c.counted[key], c.numbers[key], s.held[key] = true, number, number
+	s.unnamed[key] = s.unnamed[key] || s.old
 	delete(c.nameless, key)
 	if got := len(s.all()); got != len(s.held) {
 		s.t.Fatalf("after %q, the inbox holds %d items for %v", s.log, got, s.held)
@@ -196,7 +217,7 @@ func (s *lossStory) step() {
 		s.backups[which]()
 	case choice < 10 && !c.old && len(s.copies) < 3:
 		s.note("fork %d", at)
-		s.copies = append(s.copies, &storyCopy{keeper: c.clone(), counted: maps.Clone(c.counted), numbers: maps.Clone(c.numbers), nameless: maps.Clone(c.nameless)})
+		s.copies = append(s.copies, &storyCopy{keeper: c.clone(), counted: maps.Clone(c.counted), numbers: maps.Clone(c.numbers), nameless: maps.Clone(c.nameless), hadLoss: c.hadLoss})
 	default:
 		s.note("connect %d", at)
 		check(s.connect(c).Close())
@@ -226,6 +247,7 @@ func (s *lossStory) upgradeSource() {
 	maps.DeleteFunc(c.counted, func(_ string, counted bool) bool { return !counted })
 	c.keeper, c.old, c.nameless = s.keeperOf(c.state), false, maps.Clone(c.counted)
 	maps.DeleteFunc(c.nameless, func(key string, _ bool) bool { return isFile(key) })
+	c.hadLoss = c.state.Losses > 0
 	c.ledger.CarryOn(c.state, kept)
 }
 
@@ -233,7 +255,7 @@ func TestEachLossIsExactAndNothingArrivesTwice(t *testing.T) {
 	for seed := range uint64(*stories) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s := &lossStory{restorable: newRestorable(t), Rand: rand.New(rand.NewPCG(seed, 0)), held: map[string]uint64{}, old: seed%3 != 0}
+			s := &lossStory{restorable: newRestorable(t), Rand: rand.New(rand.NewPCG(seed, 0)), held: map[string]uint64{}, unnamed: map[string]bool{}, old: seed%3 != 0}
 			s.copies = []*storyCopy{{keeper: s.keeperOf(s.newState()), counted: map[string]bool{}, numbers: map[string]uint64{}, old: s.old}}
 			s.backUp()
 			steps := func(count int) {

@@ -58,7 +58,10 @@ func observe(plan *lab.Plan, log journal.Log) (*observer, error) {
 			service.Trash = actor.NewTrash()
 			for _, process := range h.Processes() {
 				go service.Audit(o.ctx, process.SecondAddress())
-				go service.Probe(o.ctx, process.SecondAddress(), "probe-"+process.Name, process.Log)
+				o.tasks.Go(func() error {
+					service.Probe(o.ctx, process.SecondAddress(), "probe-"+process.Name, process.Log)
+					return nil
+				})
 				go service.Trash.Search(o.ctx, process.Disk, process.Log)
 			}
 		}

@@ -72,7 +72,7 @@ const (
 	AllCurrent Kind = "all-current" // its status says so of the replicas, after a wait since Began
 	NotCurrent Kind = "not-current" // that wait was given up. Text is the status
 	Listed     Kind = "listed"      // the process at Peer, asked at Began, shows the Numbers of a stream's messages
-	Probed     Kind = "probed"      // a write to every shard, first tried at Began, has succeeded at the host
+	Probed     Kind = "probed"      // a write to every shard, first tried at Began, has succeeded at the host, or the run has ended first
 	Searched   Kind = "searched"    // a machine holds Number deleted texts. The oldest is Text, deleted at Began, in the file Name
 
 	// Of a SOCKS connection, which Stream names.

@@ -24,16 +24,15 @@ func (s *Service) Probe(ctx context.Context, address, consumer string, log journ
 		status, _, err = call(ctx, method, url+"?"+query+"as_of="+now.AsOf, s.caller(), nil)
 		return err == nil && (status/100 == 2 || status == http.StatusNotFound) // a repeated deletion finds nothing
 	}
-	for exists := false; traffic.Sleep(ctx, time.Second/4); exists = !exists {
+	for done := 0; traffic.Sleep(ctx, time.Second/4); done++ {
 		method, query, began := http.MethodPut, "skip=all&", time.Now()
-		if exists {
+		if done%2 == 1 {
 			method, query = http.MethodDelete, ""
 		}
-		for !write(method, query) {
-			if !traffic.Sleep(ctx, 50*time.Millisecond) {
-				return
-			}
+		for !write(method, query) && traffic.Sleep(ctx, 50*time.Millisecond) {
 		}
-		log.Add(journal.Event{Kind: journal.Probed, Began: began})
+		if ctx.Err() == nil || done > 0 { // or else the machine may never have joined
+			log.Add(journal.Event{Kind: journal.Probed, Began: began})
+		}
 	}
 }

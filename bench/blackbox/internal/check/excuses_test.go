@@ -31,7 +31,9 @@ func TestAnExcuseHidesNoOtherFault(t *testing.T) {
 		"a twin that never arrives":      {join(backUp, saved(2, "b"), restore, story{keyed(Sent, 3, "b", "")}, saved(4, "c"), story{keyed(Deleted, 4, "c", "")}), SilentLoss},
 		"the twin of another version": {join(backUp, story{keyed(Sent, 2, "a", "")}, lostSource, saved(2, "b"), restore,
 			story{keyed(Sent, 3, "c", ""), keyed(Read, 3, "c", "id of c")}), SilentLoss},
-		"unchecked by a stream that remembers":     {join(backUp, delivered(2, "b"), restore, story{{Kind: ToldLost, Stream: "s", Unchecked: []uint64{1, 2}}}), FalseAlarm},
+		"unchecked by a stream that remembers": {join(backUp, delivered(2, "b"), restore, story{{Kind: ToldLost, Stream: "s", Unchecked: []uint64{1, 2}}}), FalseAlarm},
+		"unchecked although the store has it": {join(backUp, delivered(2, "b"), restore,
+			story{{Kind: Opened, Host: "source", Stream: "s", Peer: "inbox", Size: 2}, {Kind: ToldLost, Stream: "s", Numbers: []uint64{2}, Unchecked: []uint64{1}}}), FalseAlarm},
 		"a reply again to a stream that remembers": {join(replied, backUp, restore, story{remembering, keyed(Received, 2, "r", "R")}), Reply},
 	} {
 		events := join(story{opened}, delivered(1, "a"), test.then, story{message(Finished, 0, "")})

@@ -77,6 +77,8 @@ func (c conversations) tell(s *stream, e journal.Event) {
 		c.broke(FalseAlarm, e, "it is told of one loss twice")
 	case (e.Unchecked != nil || e.UncheckedFiles > 0) && s.reopened.Equal(s.opened):
 		c.broke(FalseAlarm, e, "it cannot check what is gone, though it has kept its memory")
+	case !forgot && s.doubtsWhatIsHeld(e, in) && in.has(s.beforeRecent(agreed)):
+		c.broke(FalseAlarm, e, "it cannot check a message that the store has, with all but its last %d items", recentItems)
 	default:
 		c.checkNamed(s, e, in)
 	}
@@ -85,6 +87,21 @@ func (c conversations) tell(s *stream, e journal.Event) {
 	for _, receipts := range []map[uint64]*fate{s.owed, s.untold} {
 		maps.DeleteFunc(receipts, func(number uint64, _ *fate) bool { return told.covers(number) })
 	}
+}
+
+// doubtsWhatIsHeld reports whether a loss calls a message unchecked that has had its receipt, and that the store surely has.
+func (s *stream) doubtsWhatIsHeld(e journal.Event, in view) bool {
+	return slices.ContainsFunc(e.Unchecked, func(n uint64) bool {
+		return s.untold[n] != nil && !slices.ContainsFunc(s.at[place{number: n}], func(f *fate) bool { return !in.has(f.held...) })
+	})
+}
+
+// beforeRecent extends a span to the source's last item that is not recent.
+func (l *losses) beforeRecent(s span) span {
+	if old := len(l.items) - recentItems; old >= 0 && l.items[old].After(s.to) {
+		s.to = l.items[old]
+	}
+	return s
 }
 
 // checkNamed demands that the store may lack each message that a loss names, and as many files as it counts.

@@ -180,20 +180,29 @@ func (v Verdict) judgeWaits(fault *episode, sources int) {
 	}
 }
 
-// stalls demands that during one machine's fault every shard soon takes writes again, at each of the others.
+// isOut reports whether a machine was struck, catching up or removed during a span.
+func (all episodes) isOut(host string, within span) (out bool) {
+	for _, e := range all {
+		if e.victims[host] && e.Time.Before(within.to) {
+			out = within.from.Before(e.current) || e.Text == journal.Shrinking
+		}
+	}
+	return out
+}
+
+// stalls demands that every shard soon takes writes at each machine that is not out, unless several are.
 func (v Verdict) stalls(events []journal.Event, all episodes) {
 	for _, e := range events {
 		if e.Kind != journal.Probed {
 			continue
 		}
 		v.Counts[Probes]++
-		fault := all.blame(span{e.Began, e.Time})
-		if fault == nil || e.Began.After(fault.current) || slices.ContainsFunc(all, func(f *episode) bool {
-			return f.victims[e.Host] && f.Time.Before(e.Time) && e.Began.Before(f.current)
-		}) {
+		stall := e.Time.Sub(e.Began)
+		start := span{e.Began, e.Began.Add(min(stall, moving))} // a fault that came later is no excuse
+		fault := all.blame(start)
+		if fault == nil || all.isOut(e.Host, start) {
 			continue
 		}
-		stall := e.Time.Sub(e.Began)
 		failover, _ := fault.limits()
 		if v.most("longest ms of a write at another machine: "+fault.Text, stall); stall > failover {
 			v.broke(SlowFailover, fault.Event, "%s: a write at %s took %.1f s", fault.Text, e.Host, stall.Seconds())

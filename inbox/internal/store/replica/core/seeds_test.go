@@ -24,6 +24,14 @@ func TestSimulatedStormsOnABusyStore(t *testing.T) {
 	playSeeds(t, []string{"write", "snapshot", "leaving"}, []string{"snapshot of keys", "snapshot of prefixes", "snapshot of all"}, (*storm).busy)
 }
 
+func TestSimulatedStormsOnABusyStoreWithoutALull(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, []string{"write", "snapshot", "leaving"}, nil, func(w *storm) {
+		w.manyKeys, w.spared = true, w.chance(0.5)
+		w.churn()
+	})
+}
+
 func TestSimulatedStormsInWhichMachinesGoBackWithTheirMemory(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, []string{"write", "read", "going back", "pair"}, []string{"fork"}, (*storm).withMemories)

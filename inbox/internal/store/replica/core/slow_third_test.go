@@ -126,9 +126,10 @@ func (w *storm) withSlowThirds() {
 				slow.syncTime, slow.byteTime = pick(w.sim, 0, 200*time.Millisecond), pick(w.sim, 0, 2*time.Millisecond)
 			}
 			w.after(9*time.Second, func() { slow.lag, slow.syncTime, slow.byteTime = 0, 0, 0 })
+			goesAside := slow.lag >= 700*time.Millisecond
 			w.after(2*time.Second, func() {
 				w.when(func() bool {
-					return slow.process != nil && (slow.replica.aside || slow.replica.slowFor > 0 || slow.replica.isBehind())
+					return slow.process != nil && (slow.replica.aside || !goesAside && (slow.replica.slowFor > 0 || slow.replica.isBehind()))
 				}, func() { w.strikeBeside(slow) })
 			})
 		})
@@ -137,6 +138,9 @@ func (w *storm) withSlowThirds() {
 
 func (w *storm) strikeBeside(slow *machine) {
 	a, b := slow.others()
+	if slow.replica.aside {
+		w.counts["fault beside a third that is aside"]++
+	}
 	w.after(500*time.Millisecond+w.upTo(3*time.Second), func() {
 		if dead := pick(w.sim, a, b); !w.over {
 			dead.cutOff(3*time.Second + w.upTo(3*time.Second))
@@ -153,5 +157,5 @@ func (w *storm) strikeBeside(slow *machine) {
 
 func TestSimulatedStormsWithSlowThirds(t *testing.T) {
 	t.Parallel()
-	playSeeds(t, []string{"write", "pair", "hearing"}, []string{"going back"}, (*storm).withSlowThirds)
+	playSeeds(t, []string{"write", "pair", "hearing"}, []string{"going back", "fault beside a third that is aside"}, (*storm).withSlowThirds)
 }
