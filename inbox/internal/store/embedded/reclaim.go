@@ -67,16 +67,19 @@ func (d *database) reclaim(ctx context.Context) error {
 	commits := d.commits.Load()
 	failure := d.use(func(db *pebble.DB) error { return d.compact(ctx, db) })
 	if undamaged := d.fences.after(nil) == nil; failure == nil && undamaged && d.turnOver(ctx, commits) {
-		return nil
+		return d.syncRemovals()
 	}
 	// Commits wait while it is closed, so little should be left to recover from the log.
 	if err := d.use(func(db *pebble.DB) error { return d.flush(ctx, db) }); err != nil || ctx.Err() != nil {
 		return errors.Join(failure, cmp.Or(err, ctx.Err()))
-	} else if err := d.reopen(); err != nil {
+	} else if err := cmp.Or(d.reopen(), d.syncRemovals()); err != nil {
 		return errors.Join(failure, err)
 	}
 	return failure
 }
+
+// syncRemovals keeps a power cut from bringing back the files that have been removed. A quiet store may not sync its folder for long.
+func (d *database) syncRemovals() error { return syncAndClose(d.disk.OpenDir(d.disk.dir)) }
 
 // removeOldManifests deletes the manifests before the newest, of which Pebble would keep one.
 func (d *database) removeOldManifests() error {

@@ -5,8 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/testkit"
@@ -14,8 +19,8 @@ import (
 
 func TestABusyStoreErasesWithoutClosing(t *testing.T) {
 	t.Parallel()
-	disk := newDisk(t, 1<<30)
-	d := testkit.Must(disk.open()).(*database)
+	disk := vfs.NewCrashableMem()
+	d := testkit.Must(Open(roomyDisk{disk}, "/", MaxMemory, slog.New(slog.DiscardHandler))).(*database)
 	defer d.Close()
 	var writes []kv.Pair
 	for _, table := range []byte("abcdefghijk") {
@@ -37,8 +42,10 @@ func TestABusyStoreErasesWithoutClosing(t *testing.T) {
 		before := d.db
 		testkit.Must(0, d.Reclaim(t.Context()))
 		stayedOpen = stayedOpen || d.db == before
-		for name, content := range folderOf(disk) {
-			if bytes.Contains(content, []byte(key)) {
+		// This has every file that is there, and each whose removal a power cut could undo.
+		image := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		for _, name := range testkit.Must(image.List("/")) {
+			if content, _ := io.ReadAll(testkit.Must(image.Open("/" + name))); bytes.Contains(content, []byte(key)) {
 				t.Errorf("after round %d, %s holds what was deleted", round, name)
 			}
 		}
