@@ -361,3 +361,30 @@ func TestWhatARemovedMachineHasKeptCanBeRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddedMachineTakesOverItsShareOfTheStreams(t *testing.T) {
+	t.Parallel()
+	const share = 12
+	f := newFleet(t, "", "", "")
+	var idle []*message.Stream
+	for len(idle) < share*fleetShards {
+		if state := f.newState(); store.DatabaseOf(state.ID(), fleetShards) == len(idle)%fleetShards {
+			source := message.OpenAt(f.ctx, state, message.Route{Dial: f.dialPlace})
+			defer source.Close()
+			must(source.Welcome(f.ctx))
+			idle = append(idle, source)
+		}
+	}
+	added := f.add("")
+	f.run(added)
+	f.settle()
+	f.eventually("two thirds of its share", func() bool {
+		count := 0
+		added.eachSession(func(*session) bool { count++; return true })
+		return count >= share*2/3
+	})
+	f.wantAllSaved()
+	for _, source := range idle {
+		check(f.send(source, "still here"))
+	}
+}

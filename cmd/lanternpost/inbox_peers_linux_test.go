@@ -57,12 +57,23 @@ func TestThreePeersOutliveAnyOne(t *testing.T) {
 	defer func() { ending.Store(true); chatting.Wait(); cancel(); serving.Wait() }()
 	serving.Go(func() { echo(ctx, t, service) })
 	echoes := make([]atomic.Int64, 18)
-	for i := range echoes {
-		stream := testkit.Must(client.OpenStream(address))
-		for inbox.ShardOf(resume.State(stream).ID(), settings.Shards)%3 != i%3 { // so that each process leads some
+	open := func(i int) *lanternpost.Stream {
+		for {
+			stream := testkit.Must(client.OpenStream(address))
+			if inbox.ShardOf(resume.State(stream).ID(), settings.Shards)%3 == i%3 { // so that each process leads some
+				return stream
+			}
 			n.check(stream.Close())
-			stream = testkit.Must(client.OpenStream(address))
 		}
+	}
+	idle := make([]*lanternpost.Stream, 9)
+	for i := range idle {
+		idle[i] = open(i)
+		chatting.Go(func() { exchange(ctx, t, idle[i]) })
+	}
+	chatting.Wait()
+	for i := range echoes {
+		stream := open(i)
 		chatting.Go(func() {
 			for ; !ending.Load() && !t.Failed(); echoes[i].Add(1) {
 				exchange(ctx, t, stream)
@@ -76,10 +87,21 @@ func TestThreePeersOutliveAnyOne(t *testing.T) {
 		for i := range echoes {
 			goals = append(goals, echoes[i].Load()+2)
 		}
+		for _, stream := range idle {
+			testkit.Eventually(t, "a reply to be posted after "+what, func() bool {
+				_, err := service.Reply(ctx, resume.State(stream).ID(), []byte(what), what)
+				return err == nil
+			})
+		}
+		for _, stream := range idle {
+			if reply, err := stream.Receive(ctx); err != nil || string(reply.Body) != what {
+				t.Fatalf("after %s, an idle stream got %q, %v", what, reply.Body, err)
+			}
+		}
 		for i, goal := range goals {
 			testkit.Eventually(t, "echoes after "+what, func() bool { return echoes[i].Load() >= goal })
 		}
-		t.Logf("every source had an echo %v after %s", time.Since(start).Round(100*time.Millisecond), what)
+		t.Logf("every source had a reply %v after %s", time.Since(start).Round(100*time.Millisecond), what)
 	}
 	token := strings.TrimSpace(string(testkit.Must(os.ReadFile(filepath.Join(n.dir, "tips", "api.token")))))
 	for _, p := range processes {
