@@ -248,6 +248,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	in.working.Go(in.spreadHolds)
 	in.watchGrowth(c)
 	in.carryOver(c)
+	in.recallMasthead(c)
 	in.startSweeps(on.shards())
 	in.working.Go(in.keepInTouch)
 	if in.working.Go(in.keepRevocations); in.replicas != nil && c.isReplicated() {

@@ -5,10 +5,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
@@ -19,18 +24,62 @@ const (
 	routeSetMasthead = "PUT /v1/masthead"
 	// mastheadStep is the time between two looks at the store, for a masthead that another process has set.
 	mastheadStep = 2 * time.Second
+	// mastheadFile has the last masthead that this machine has seen, since a restore takes the store back to an earlier one.
+	mastheadFile = "last-masthead.json"
 )
 
-// masthead is a process's copy of the newsroom's signed list of reporters. It is read only once a source has asked for it.
+// masthead is a process's copy of the newsroom's signed list of reporters. It is read only once a source has asked for it, or the machine has seen one.
 type masthead struct {
 	reading   sync.Mutex
 	following sync.Once
 	copy      atomic.Pointer[mastheadCopy]
+
+	path     string                        // of mastheadFile
+	kept     atomic.Pointer[seal.Masthead] // what that holds, or nil
+	warnings rate.Sometimes
 }
 
 type mastheadCopy struct {
 	serial uint64
 	frames []message.Frame
+}
+
+// recallMasthead comes before the inbox serves. A file that cannot be read counts as none, since the reporters have copies too.
+func (in *Inbox) recallMasthead(c Config) {
+	in.masthead.path, in.masthead.warnings.Interval = filepath.Join(c.Dir, mastheadFile), time.Hour
+	text, _ := os.ReadFile(in.masthead.path)
+	if kept, err := seal.ParseMasthead(string(text)); err == nil {
+		in.masthead.kept.Store(&kept)
+		in.working.Go(func() { _ = in.followMasthead(in.ctx) }) // which goes on trying
+	}
+}
+
+// latestMasthead returns the store's, unless that has gone back behind the machine's own. It then puts the latter back.
+// A damaged one counts as none, so that tips still arrive.
+func (in *Inbox) latestMasthead(ctx context.Context) (text string, serial int64, err error) {
+	kept := in.masthead.kept.Load()
+	if text, serial, err = in.store.Masthead(ctx); err != nil && !kv.IsLasting(err) {
+		return "", 0, err
+	} else if kept == nil || serial >= kept.Serial {
+		return text, serial, nil
+	} else if stored, invalid := seal.ParseMasthead(text); invalid == nil && !kept.Follows(stored.Stamp) { // the operator has changed the key
+		return text, serial, nil
+	}
+	_ = in.store.SetMasthead(ctx, *kept, false) // the next look tries again
+	return kept.Text(), kept.Serial, nil
+}
+
+// noteMasthead is called with the lock held.
+func (in *Inbox) noteMasthead(text string, serial int64) {
+	if kept := in.masthead.kept.Load(); kept != nil && kept.Serial == serial {
+		return
+	} else if m, err := seal.ParseMasthead(text); err != nil {
+		return
+	} else if err := config.WriteSecret(in.masthead.path, []byte(text)); err != nil {
+		in.masthead.warnings.Do(func() { in.logger.Warn("could not keep the masthead against a restore", "error", err) })
+	} else {
+		in.masthead.kept.Store(&m)
+	}
 }
 
 // followMasthead returns nil once the process has a copy.
@@ -53,16 +102,19 @@ func (in *Inbox) keepMasthead() {
 	}
 }
 
-// readMasthead tells the sources that are connected of a new one. A damaged one counts as none, so that tips still arrive.
+// readMasthead tells the sources that are connected of a new one.
 func (in *Inbox) readMasthead(ctx context.Context) error {
 	before := in.masthead.copy.Load()
-	text, serial, err := in.store.Masthead(ctx)
-	if err != nil && !kv.IsLasting(err) {
+	text, serial, err := in.latestMasthead(ctx)
+	if err != nil {
 		return err
 	}
 	in.masthead.reading.Lock()
 	defer in.masthead.reading.Unlock()
-	if now := in.masthead.copy.Load(); now != nil && (now.serial == uint64(serial) || now != before && now.serial > uint64(serial)) { // or a later look has overtaken this one
+	now := in.masthead.copy.Load()
+	if now != before && now.serial > uint64(serial) { // a later look has overtaken this one
+		return nil
+	} else if in.noteMasthead(text, serial); now != nil && now.serial == uint64(serial) {
 		return nil
 	}
 	in.masthead.copy.Store(&mastheadCopy{uint64(serial), message.MastheadFrames([]byte(text))})
@@ -116,7 +168,7 @@ func (in *Inbox) SetMasthead(ctx context.Context, text string) error {
 func (in *Inbox) serveMasthead(r *request) (any, error) {
 	return r.unlessBad(func(ctx context.Context) (any, error) {
 		return using(ctx, in, func(ctx context.Context) (string, error) {
-			text, _, err := in.store.Masthead(ctx)
+			text, _, err := in.latestMasthead(ctx)
 			return text, err
 		})
 	})

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -24,5 +25,39 @@ func TestEveryPeerLearnsOfAMasthead(t *testing.T) {
 			held := one.masthead.copy.Load()
 			return held.serial == uint64(signed.Serial) && string(held.frames[0].Payload) == signed.Text()
 		})
+	}
+}
+
+func TestARestoreForgetsNoMasthead(t *testing.T) {
+	t.Parallel()
+	for _, peers := range []int{0, 3} {
+		m, key := newMovingInbox(t, InitOptions{Peers: peerAddresses(peers), Shards: 1}), seal.NewNewsroomKey()
+		cards := seal.Cards{must(seal.NewKey("alice")).Card(), must(seal.NewKey("bob")).Card()}
+		first := must(key.Sign(cards, seal.Stamp{}, time.Now(), time.Hour))
+		revoking := must(key.Sign(cards[1:], first.Stamp, time.Now(), time.Hour))
+		if peers > 0 { // the other backup has none at all
+			check(m.SetMasthead(m.ctx, first.Text()))
+		}
+		var backup bytes.Buffer
+		m.backUpTo(&backup)
+		check(m.SetMasthead(m.ctx, revoking.Text()))
+		m.stopAll()
+		for _, p := range m.machines {
+			check(m.restore(p.config, bytes.NewReader(backup.Bytes())))
+		}
+		m.runAll()
+		m.eventually("a source's first answer", func() bool { return m.followMasthead(m.ctx) == nil })
+		if m.masthead.copy.Load().serial != uint64(revoking.Serial) {
+			t.Fatalf("with %d peers, a source does not hear of the revocation", peers)
+		}
+		m.eventually("the store to have it again", func() bool {
+			text, _, _ := m.store.Masthead(m.ctx)
+			return text == revoking.Text()
+		})
+
+		another := must(seal.NewNewsroomKey().Sign(cards, seal.Stamp{}, time.Now().Add(-time.Hour), 2*time.Hour))
+		if check(m.SetMasthead(m.ctx, another.Text())); m.masthead.copy.Load().serial != uint64(another.Serial) {
+			t.Error("the operator could not change the key")
+		}
 	}
 }

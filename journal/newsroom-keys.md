@@ -35,3 +35,17 @@ So such an invitation has version 2, and the check compares the key with a masth
 
 Every serial was at first the time of signing. A tester renewed from a backup of the editor's folder, and sources sealed for the revoked key again.
 Asking the inbox first helps only a folder with a token. So a renewal adds one to the serial, and only named cards take the clock's milliseconds. The cost is that a copy without a token must name the cards once another copy has signed.
+
+## After a restore
+
+A tester restored a backup from before a revocation, and a new source sealed for the lost key, untold. A conversation never takes an earlier masthead, so only sources who had not yet heard were at risk.
+
+| Who puts the later one back | What it covers | Cost | Built |
+| --- | --- | --- | --- |
+| The inbox's folder, in `last-masthead.json` | Every restore that keeps the folder, before the first source is answered | One small file, and a look at the store every 2 s | Yes |
+| A reporter's program, as it lists or replies | A lost folder, from a reporter's first call | One call a minute on the page | Yes |
+| The store that was moved aside | Less than the folder, since it may be unreadable | | No |
+| A source | A lost folder, perhaps a little sooner | Strangers would upload 96 KiB for the inbox to check, and an inbox without a masthead could not tell whose key to trust | No |
+
+Nothing is put back over another newsroom key, since a machine that was away could then bring a stolen key back.
+The tests are `TestARestoreForgetsNoMasthead` and `TestAReporterGivesTheInboxAMastheadThatItLacks`.

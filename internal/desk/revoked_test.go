@@ -55,3 +55,17 @@ func TestARevokedColleagueIsNeitherHandedASourceNorNamedAsAReader(t *testing.T) 
 		t.Errorf("the readers are %v", testkit.Must(thread.Readers(n.ctx)))
 	}
 }
+
+// The inbox may have lost its folder too, or never have had a masthead.
+func TestAReporterGivesTheInboxAMastheadThatItLacks(t *testing.T) {
+	t.Parallel()
+	n, editor := newNewsroom(t), t.TempDir()
+	testkit.Must(0, reporter.InitNewsroom(editor, nil))
+	for i, key := range []*seal.Key{bob, carol} {
+		signed, s := testkit.Must(reporter.SignMasthead(editor, cards[i:], time.Hour, nil)), n.seat(key, false)
+		testkit.Must(0, errors.Join(os.WriteFile(filepath.Join(s.dir, reporter.MastheadFile), []byte(signed.Text()), 0o600), s.Refresh(n.ctx)))
+		if testkit.Must(s.Remote.Masthead(n.ctx)) != signed.Text() {
+			t.Errorf("the inbox lacks masthead %d", i+1)
+		}
+	}
+}

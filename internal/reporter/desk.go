@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -26,6 +27,7 @@ type Desk struct {
 	dir        string
 
 	refreshing, saving sync.Mutex   // one of each at a time
+	sharedMasthead     time.Time    // by a refresh
 	noting             sync.RWMutex // is held to read the notes, and shared by those who put streams in the index
 
 	mu      sync.Mutex

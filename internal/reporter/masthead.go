@@ -77,19 +77,39 @@ func storeMasthead(dir string, m seal.Masthead) error {
 	return config.WriteAtomic(filepath.Join(dir, MastheadFile), []byte(m.Text()), 0o644)
 }
 
-// LatestMasthead returns the one in dir, which it first replaces if the inbox has a later one.
+// LatestMasthead returns the later of the one in dir and the inbox's, and gives it to the other. The inbox's is earlier after a restore.
 func LatestMasthead(ctx context.Context, dir string, remote *inbox.Remote) (seal.Masthead, error) {
 	known, knownErr := LoadMasthead(filepath.Join(dir, MastheadFile))
 	text, err := remote.Masthead(ctx)
-	if latest, invalid := seal.ParseMasthead(text); invalid == nil && knownErr == nil && latest.Follows(known.Stamp) {
-		known, _ = latest, storeMasthead(dir, latest) // a full disk must not stop a reply, and the next asks again
+	switch held, invalid := seal.ParseMasthead(text); {
+	case knownErr != nil || err != nil:
+	case invalid == nil && held.Follows(known.Stamp):
+		known, _ = held, storeMasthead(dir, held) // a full disk must not stop a reply, and the next asks again
+	case invalid != nil || known.Follows(held.Stamp):
+		_ = remote.SetMasthead(ctx, known.Text()) // a colleague may have been quicker, and otherwise the next tries again
 	}
 	return known, cmp.Or(knownErr, err)
 }
 
+// mastheadRest is the time between two looks of a desk at the inbox's masthead.
+const mastheadRest = time.Minute
+
+// shareMasthead keeps the folder's masthead and the inbox's alike. The caller holds d.refreshing.
+func (d *Desk) shareMasthead(ctx context.Context) {
+	if !hasMasthead(d.dir) || time.Since(d.sharedMasthead) < mastheadRest {
+		return
+	} else if _, err := LatestMasthead(ctx, d.dir, d.Remote); err == nil { // only a reply has to fail without it
+		d.sharedMasthead = time.Now()
+	}
+}
+
+func hasMasthead(dir string) bool {
+	return dir != "" && !config.IsMissing(filepath.Join(dir, MastheadFile))
+}
+
 // unrevoked leaves out the colleagues whom the latest masthead lacks. It asks the inbox only if dir has a masthead.
 func unrevoked(ctx context.Context, dir string, remote *inbox.Remote, colleagues seal.Cards) (seal.Cards, error) {
-	if dir == "" || len(colleagues) == 0 || config.IsMissing(filepath.Join(dir, MastheadFile)) {
+	if len(colleagues) == 0 || !hasMasthead(dir) {
 		return colleagues, nil
 	}
 	known, err := LatestMasthead(ctx, dir, remote)

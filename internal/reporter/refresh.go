@@ -30,6 +30,7 @@ func (d *Desk) Refresh(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	d.shareMasthead(ctx)
 	var ours inbox.Digests
 	for _, source := range d.known() {
 		if ours.Add(source.Stream); source.Stale {
