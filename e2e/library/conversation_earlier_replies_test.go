@@ -137,6 +137,37 @@ func TestASealedReplyOfAnEarlierReleaseIsKnownWhenItIsPostedAgain(t *testing.T) 
 	}
 }
 
+func TestASealedReplyOfAnEarlierReleaseKeepsItsNameAndItsOneCopy(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases[4:] {
+		for _, store := range []string{"backup", "latest"} {
+			u, ctx := upgrade(t, release, store, "sealed.toml", "sealed-files"), testkit.Context(t)
+			u.into.All = true
+			ids := func() (ids []string) {
+				for _, reply := range u.receive(u.into) {
+					if ids = append(ids, reply.ID); !reply.Seen {
+						t.Errorf("%s, %s: %+v is new", release, store, reply)
+					}
+				}
+				return ids
+			}
+			first, copies := ids(), u.filesLeft("*")
+			if store == "latest" { // so the upgraded conversation has seen the first envelopes
+				u.restoreFrom(filepath.Join(u.fixture, "backup"))
+			}
+			thread := u.threadOf(testkit.Must(reporter.LoadKey(u.fixture, nil)))
+			testkit.Must(0, errors.Join(thread.Reply(ctx, "key", []byte("thanks")), thread.ReplyFile(ctx, "key file 1", "form", strings.NewReader("form"))))
+			again := ids()
+			if len(again) != 2 || !strings.HasSuffix(copies[0], again[1][24:]+"-form") || store == "latest" && !slices.Equal(again, first) {
+				t.Errorf("%s, %s: %q with the copy %q have come again as %q", release, store, first, copies, again)
+			}
+			if saved := u.filesLeft("*"); !slices.Equal(saved, copies) {
+				t.Errorf("%s, %s: the folder has %q", release, store, saved)
+			}
+		}
+	}
+}
+
 // The state lists only its last replies, and the restore comes before the conversation could learn the others.
 func TestAReplyThatAnEarlierStateHasForgottenIsDoubtful(t *testing.T) {
 	t.Parallel()

@@ -19,6 +19,7 @@ type arrival struct {
 	state         message.State
 	forgotten     bool // it was deleted so long ago that the inbox no longer has its ID
 
+	book      *book // by which it is named
 	name      message.Print
 	withdrawn bool   // it came so, or its file was gone
 	spoilt    bool   // the inbox could not read its file
@@ -33,6 +34,7 @@ type arrival struct {
 	opened    *message.File   // a file's true name and size
 	aliases   []message.Print // by which it is known too, once its content is shown
 	rejection error
+	inherits  bool // it has the name of an earlier envelope
 }
 
 // newArrival takes the stream's state just after the reply.
@@ -57,9 +59,17 @@ func (a *arrival) print() message.Print { return printOf(a.Hash) }
 
 func (a *arrival) entry(s standing) bookEntry { return bookEntry{a.print(), a.name, s} }
 
+// nameBy gives a sealed reply the name to which a print of its tag leads.
+func (a *arrival) nameBy(tag message.Print) {
+	a.name = a.book.nameOf(tag)
+	a.inherits = a.name != tag
+}
+
 // id ends with the reply's name.
 func (a *arrival) id() message.Hash {
-	if a.name == a.print() {
+	if start, kept := a.book.names[startOf(a.name)]; kept {
+		return message.Hash(append(start[:], a.name[:]...))
+	} else if a.name == a.print() {
 		return a.Hash
 	}
 	sum := sha256.Sum256(fmt.Append(a.state.Secret[:], "sealed reply", a.name))

@@ -34,7 +34,7 @@ func (s standing) handled() bool { return s != unseen && s&doubtful == 0 }
 func (s standing) wantsSaving() bool { return s == owed || s == missed }
 
 // bookEntry gives a name a standing. A reply's name is the print of its ID at the inbox, or in a sealed conversation
-// a print of its tag, which survives being sealed again. held, unless it is zero, is the inbox's print for that name.
+// a print of its tag, which survives being sealed again. held, unless it is zero, is another print that leads to that name, mostly the inbox's.
 type bookEntry struct {
 	held, name message.Print
 	standing   standing
@@ -63,7 +63,7 @@ func (c *Conversation) addToBook(entries ...bookEntry) {
 // book is the index of a conversation's list of handled replies, in which a later entry overrides an earlier one.
 type book struct {
 	standings map[message.Print]standing
-	names     map[message.Print]message.Print // by the inbox's print, where the two differ
+	names     map[message.Print]message.Print // by the other print, where the two differ
 	read      int                             // entries of the list
 	unstored  []bookEntry
 }
@@ -140,6 +140,12 @@ func wordOf(name message.Print) message.Print {
 func placeOf(held message.Print) message.Print {
 	held[0] ^= 0x0f
 	return held
+}
+
+// startOf leads to the first half of the ID of a sealed reply that is named by the inbox's print. Another envelope of that reply lacks it.
+func startOf(name message.Print) message.Print {
+	name[0] ^= 0xf0
+	return name
 }
 
 func printOf(id message.Hash) message.Print {

@@ -101,13 +101,24 @@ func (c *Conversation) bookNumbered(d document) error {
 	for _, claim := range load(d.Claims) {
 		c.addToBook(bookEntry{name: claim.Print, standing: listed | doubtful})
 	}
-	for _, reply := range slices.Concat(replies, signed, opened) {
+	handed := map[uint64]bookEntry{} // by number, the inbox's print under which a sealed reply was handed over
+	prints := slices.Concat(replies, signed, opened)
+	for i, reply := range prints {
 		entry := bookEntry{name: reply.Print, standing: listed}
 		if saved[reply.Print] || shown[reply.Number] {
 			entry.standing = whole
 		}
 		c.addToBook(entry)
 		c.earlierReplies.Unnamed = c.earlierReplies.Unnamed || saved[reply.Print] && shown[reply.Number] && !named[reply.Number]
+		// The last counts, since the word of its deletion may have come first. A saved file's copy is named after its print.
+		if i < len(replies) && (shown[reply.Number] || named[reply.Number]) && !saved[handed[reply.Number].name] {
+			handed[reply.Number] = entry
+		}
+	}
+	for _, reply := range prints {
+		if entry, sealed := handed[reply.Number]; sealed && entry.name != reply.Print {
+			c.addToBook(bookEntry{reply.Print, entry.name, entry.standing})
+		}
 	}
 	c.earlierReplies.Unsorted = c.earlierReplies.Unsorted || replies != nil
 	c.earlierReplies.Forgotten = d.Replies != nil && d.Replies.Partial

@@ -41,6 +41,7 @@ func Download(ctx context.Context, call Call, file *File, into string, ids []str
 					return err
 				}
 			}
+			r.sweep()
 			return nil
 		})
 	}

@@ -109,7 +109,7 @@ func (b *batch) takeAll(ctx context.Context, replies []*arrival) (handled int, e
 		defer done()
 		if b.folder, err = folder.Open(b.Into); err != nil {
 			return 0, err
-		} else if err := b.refresh(); err != nil {
+		} else if err := b.claimLeftovers(wanted); err != nil {
 			return 0, err
 		}
 		wanted = nil
@@ -147,7 +147,7 @@ func (b *batch) takeFetched(ctx context.Context, reply *arrival, outcome error) 
 
 // noteSpoilt has the call tell of a spoilt file, unless an earlier call has.
 func (b *batch) noteSpoilt(reply *arrival, cause error) {
-	if reply.all || b.book.standings[reply.name] != missed {
+	if b.spoilt[reply.print()] = true; reply.all || b.book.standings[reply.name] != missed {
 		b.damaged = errors.Join(b.damaged, fmt.Errorf("reply %s was not saved: %w", folder.Code(reply.idOf(reply.name)), cause))
 	}
 }

@@ -87,7 +87,9 @@ type reader struct {
 	mayWait     bool                   // texts may yet wait for slight files
 	chosen      []string               // for Download, the only replies that it wants
 	given       map[message.Print]bool // for All, the replies whose content the handler has had
+	spoilt      map[message.Print]bool // by the inbox's print, the files that it could not read
 	lookedAgain bool
+	swept       bool // since the line was opened
 	gaveNew     bool
 	damaged     error // names what it has gone on without
 }
@@ -114,7 +116,7 @@ func (r *reader) run(ctx context.Context, work func(_ context.Context, _ Line, w
 			return err
 		}
 	}
-	r.given, r.mayWait = map[message.Print]bool{}, true
+	r.given, r.spoilt, r.mayWait = map[message.Print]bool{}, map[message.Print]bool{}, true
 	for err = errOutdated; errors.Is(err, errOutdated); {
 		err = r.ThroughLosses(ctx, func() error {
 			l, waiting, err := r.Connect(ctx)
@@ -122,7 +124,7 @@ func (r *reader) run(ctx context.Context, work func(_ context.Context, _ Line, w
 				return err
 			}
 			defer l.Close()
-			r.book, r.later = newBook(), newDownloads(ctx, l)
+			r.book, r.later, r.swept = newBook(), newDownloads(ctx, l), false
 			if err = r.book.refresh(&r.File.Conversation); err == nil {
 				err = confirmAndStore(ctx, l, r.File.unconfirmed)
 			}
@@ -157,8 +159,10 @@ func (r *reader) read(ctx context.Context, l Line, waiting int) error {
 	} else if err != nil && r.gaveNew {
 		r.Notice("The inbox has not answered, so the newsroom may not know that you have its replies. It learns that when you next look for replies.")
 	}
-	if err := r.finishDownloads(ctx); err != nil || stateOf(l) == l.Stored() {
+	if err := r.finishDownloads(ctx); err != nil {
 		return err
+	} else if r.sweep(); stateOf(l) == l.Stored() {
+		return nil
 	}
 	return l.Store((*Conversation).Advance)
 }
@@ -182,6 +186,7 @@ func (r *reader) readNew(ctx context.Context, l Line, waiting int) error {
 			replies, err = r.awaitReplyOrNews(ctx, l)
 		default:
 			r.mayWait = true
+			r.sweep()
 			replies, err = r.awaitReply(ctx, l, opened)
 		}
 		if err := r.handOver(ctx, l, replies, p, r.keepNew(l, replies)); err != nil {

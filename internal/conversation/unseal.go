@@ -18,12 +18,12 @@ var errCopy = fmt.Errorf("it is a copy of an earlier reply%.0w", seal.ErrRejecte
 
 // identify names a reply by all that can be known of it without a download.
 func (b *batch) identify(reply *arrival) (err error) {
-	reply.name = b.book.nameOf(reply.print())
+	reply.book, reply.name = b.book, b.book.nameOf(reply.print())
 	if b.File.Reporters == nil || reply.Withdrawn {
 		return nil
 	} else if reply.File != nil {
 		if name := reply.File.Name; b.book.standings[reply.name] == unseen && seal.IsFileName(name) && name != seal.FileName {
-			reply.name = b.File.printOfName(name)
+			reply.nameBy(b.File.printOfName(name))
 		}
 		return nil
 	}
@@ -32,7 +32,7 @@ func (b *batch) identify(reply *arrival) (err error) {
 	}
 	// An earlier release has handed it over under the inbox's ID.
 	if first := b.book.standings[reply.print()]; err == nil && first != whole && first != listed|doubtful {
-		reply.name = reply.signed.Print
+		reply.nameBy(reply.signed.Print)
 	}
 	return b.reject(reply, err)
 }
@@ -82,7 +82,7 @@ func (b *batch) openFile(reply *arrival) error {
 		keys := b.File.Sealer()
 		keys.Reporters = slices.Concat(keys.Reporters, b.File.formerReporters)
 		if signed, err := keys.OpenReply(bytes.NewReader(reply.start), true); err == nil && b.book.standings[signed.Print] == whole {
-			reply.name = signed.Print
+			reply.nameBy(signed.Print)
 		}
 	case reply.envelope != "":
 		return b.reject(reply, b.saveOpened(reply))
@@ -112,9 +112,9 @@ func (b *batch) saveOpened(reply *arrival) error {
 	case isCopy && was.handled():
 		return errCopy
 	case isCopy:
-		reply.name = reply.signed.Print
+		reply.nameBy(reply.signed.Print)
 	case was == rejected || was == unseen:
-		reply.name = byTag
+		reply.nameBy(byTag)
 	}
 	if b.book.standings[reply.name] == whole && (!reply.all || b.wasGiven(reply)) {
 		return nil
@@ -135,6 +135,9 @@ func (b *batch) noteEnvelope(reply *arrival) error {
 	for _, name := range reply.aliases {
 		b.book.set(bookEntry{name: name, standing: whole})
 	}
+	if b.File.Reporters != nil && reply.rejection == nil && !reply.withdrawn && (reply.inherits || reply.name == reply.print()) {
+		b.keepID(reply)
+	}
 	if reply.isWithheld() && reply.name != reply.print() {
 		b.book.set(bookEntry{name: reply.print(), standing: rejected})
 	}
@@ -142,4 +145,15 @@ func (b *batch) noteEnvelope(reply *arrival) error {
 		return nil
 	}
 	return os.Remove(reply.envelope)
+}
+
+// keepID has every later envelope get the ID of a reply that is named by the inbox's print, as an earlier release's are.
+func (b *batch) keepID(reply *arrival) {
+	id := reply.id()
+	b.book.set(bookEntry{startOf(reply.name), message.Print(id[:]), listed})
+	for _, alias := range reply.aliases {
+		if b.book.nameOf(alias) == alias && alias != reply.name {
+			b.book.set(bookEntry{alias, reply.name, b.book.standings[reply.name]})
+		}
+	}
 }
