@@ -22,10 +22,11 @@ import (
 )
 
 // People have a processor each, and an inbox has a machine. So a client host with more than crowdUsers
-// gets a thread for every so many, and then it and the inboxes go before the machine's relays.
+// gets a thread for every so many, and the machine's heavy hosts then go before its light ones.
+// A fast relay is heavy too: with a light one's share it would starve first, and most circuits cross one.
 const (
-	crowdUsers    = 500
-	crowdNiceness = -10
+	crowdUsers, fastMbit = 500, 100
+	heavyNiceness        = -5
 )
 
 // host is one local host, through all of its lives.
@@ -109,11 +110,18 @@ func (h *host) spawn() (*fault.Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", h.node.Name, err)
 	}
-	if h.machine.usersPerClient() > crowdUsers && h.node.Kind != scenario.Relay && h.node.Kind != scenario.Authority {
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.PID, crowdNiceness) // only root may
+	if h.machine.usersPerClient() > crowdUsers && h.heavy() {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.PID, heavyNiceness) // only root may
 	}
 	h.latest.Store(p)
 	return p.Process, nil
+}
+
+func (h *host) heavy() bool {
+	if h.node.Kind == scenario.Relay {
+		return h.node.Mbit >= fastMbit
+	}
+	return h.node.Kind != scenario.Authority
 }
 
 // usersPerClient is how many people a client host draws for itself, or 0.
