@@ -15,7 +15,7 @@ const (
 	idleTenure     = time.Minute
 	// One seat in leavingPart is for connections that are being told that there is none.
 	leavingPart = 16
-	// With roomySeats, an idle connection from each distant exit of a large network takes under a tenth of them.
+	// With roomySeats, an idle connection from each distant exit of a large network takes under a quarter of them.
 	roomySeats = 10_000
 )
 

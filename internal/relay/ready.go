@@ -15,9 +15,11 @@ import (
 // An exit keeps one connection ready for each distant inbox that the consensus calls roomy, so that a new stream does not wait for TCP's handshake.
 // It does so whether or not anyone uses that inbox, or a client could time its dial to learn that somebody has.
 const (
-	distant = 100 * time.Millisecond // a handshake's length
+	distant = 50 * time.Millisecond // a handshake's length
 	// readyLife leaves a stream most of the minute for which an inbox waits for its hello.
 	readyLife = 25 * time.Second
+	// renewalLead is the least time that a successor has to connect.
+	renewalLead = time.Second
 	// An inbox is called again after about so long, if it failed or was near.
 	failedPause, nearPause = 10 * time.Second, time.Hour
 )
@@ -60,6 +62,7 @@ func (r *Relay) keepReady(ctx context.Context) {
 	}
 }
 
+// keepOneReady calls again once a connection is taken, old or broken.
 func (r *Relay) keepOneReady(ctx context.Context, address string) {
 	for pause := rand.N(time.Second); ; { // exits learn of an inbox in the same instant
 		select {
@@ -72,7 +75,7 @@ func (r *Relay) keepOneReady(ctx context.Context, address string) {
 	}
 }
 
-// offerReady holds one connection until it is taken, old or broken. It returns how long to wait with the next.
+// offerReady makes one connection ready, and returns how long to wait with the next. An old one stays until that replaces it.
 func (r *Relay) offerReady(ctx context.Context, address string) time.Duration {
 	began := time.Now()
 	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -83,19 +86,32 @@ func (r *Relay) offerReady(ctx context.Context, address string) time.Duration {
 		_ = conn.Close()
 		return nearPause
 	}
-	ready := &readyConn{conn, make(chan bool, 1)}
-	_ = conn.SetReadDeadline(time.Now().Add(readyLife - rand.N(readyLife/4)))
-	r.ready.byAddress.Store(address, ready)
-	stop := context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })
-	_, err = conn.Read(make([]byte, 1))
-	sound := stop() && errors.Is(err, os.ErrDeadlineExceeded)
-	if untaken := r.ready.byAddress.CompareAndDelete(address, ready); untaken || !sound {
-		_ = conn.Close()
+	ready, ended := &readyConn{conn, make(chan bool, 1)}, make(chan bool, 1)
+	_ = conn.SetReadDeadline(time.Now().Add(readyLife))
+	if old, replaced := r.ready.byAddress.Swap(address, ready); replaced {
+		_ = old.(*readyConn).Close()
 	}
-	if ready.sound <- sound; !sound {
-		return failedPause
+	r.workers.Go(func() { ended <- r.ready.hold(ctx, address, ready) })
+	select {
+	case sound := <-ended:
+		if !sound {
+			return failedPause
+		}
+	case <-time.After(readyLife - renewalLead - rand.N(readyLife/4)):
 	}
 	return 0
+}
+
+// hold waits until a connection is taken, replaced, too old or broken. It reports whether it was still sound.
+func (c *readyConns) hold(ctx context.Context, address string, ready *readyConn) bool {
+	stop := context.AfterFunc(ctx, func() { _ = ready.SetReadDeadline(time.Now()) })
+	_, err := ready.Read(make([]byte, 1))
+	sound := stop() && errors.Is(err, os.ErrDeadlineExceeded)
+	if untaken := c.byAddress.CompareAndDelete(address, ready); untaken || !sound {
+		_ = ready.Close()
+	}
+	ready.sound <- sound
+	return sound
 }
 
 // take returns the connection that is ready, or nil.

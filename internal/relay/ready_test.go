@@ -70,3 +70,18 @@ func TestNoConnectionIsKeptToANearInbox(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionIsReadyEvenWhileItIsRenewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, accepted := keeping(t, 4*distant)
+		for range 5 * time.Minute / distant {
+			if _, ready := r.ready.byAddress.Load("inbox"); !ready {
+				t.Fatalf("none was ready after %d connections", len(accepted))
+			}
+			time.Sleep(distant)
+		}
+		if calls := len(accepted); calls < int(5*time.Minute/readyLife) || calls > int(10*time.Minute/readyLife) {
+			t.Errorf("the inbox was called %d times", calls)
+		}
+	})
+}
