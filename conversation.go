@@ -172,6 +172,8 @@ type source struct {
 	file     *conversation.File
 	patience *conversation.Patience
 	telling  *sync.Mutex // keeps the call's receipts apart
+	// knownOnly keeps its lines from beginning a stream.
+	knownOnly bool
 }
 
 func (c *Conversation) call(ctx context.Context, do func(context.Context, source) error) error {

@@ -46,7 +46,8 @@ func (s source) open(state message.State) (*line, error) {
 		asStored.Kept = 0
 	}
 	watch := s.news.watch(s.file)
-	stream, err := s.client.startRun(asStored.WithRepeats(), message.Route{Resumed: true, Masthead: watch}) // calls share only the file, as processes do
+	route := message.Route{Resumed: true, Masthead: watch, KnownOnly: s.knownOnly, KeepsNothing: s.file.InMemory()} // calls share only the file, as processes do
+	stream, err := s.client.startRun(asStored.WithRepeats(), route)
 	if err != nil {
 		return nil, err
 	}

@@ -66,10 +66,14 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 	if !file.IsEarlier() { // see checkBeforeConverting
 		_ = file.MakeRecognisable() // a full disk must not stop the reading, and Forget says what it cannot erase
 	}
+	return c.newConversation(cfg, file), nil
+}
+
+func (c *Client) newConversation(cfg ConversationConfig, file *conversation.File) *Conversation {
 	opened := &Conversation{client: c, cfg: cfg, file: func() *conversation.File { return file }}
 	opened.news.arrived = make(chan struct{}, 1)
 	opened.life, opened.end = context.WithCancel(c.ctx)
-	return opened, nil
+	return opened
 }
 
 func (cfg *ConversationConfig) createFile(state message.State) (*conversation.File, error) {

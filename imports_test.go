@@ -51,7 +51,7 @@ func TestTheSmallProgramsLinkNoStoreEngineOrLab(t *testing.T) {
 
 // layers lists the folders from the bottom up. A package may import its own layer and those below it.
 var layers = [][]string{
-	{"internal/base"}, {"internal/transport"}, {"internal/directory"}, {"internal/circuit"}, {"internal/message", "internal/seal", "internal/invitation", "internal/conversation", "internal/rig"},
+	{"internal/base"}, {"internal/transport"}, {"internal/directory"}, {"internal/circuit"}, {"internal/message", "internal/seal", "internal/invitation", "internal/codename", "internal/conversation", "internal/rig"},
 	{"internal/relay"}, {"internal/authority"}, {".", "inbox"}, {"internal/socks", "internal/reporter", "internal/localpage", "internal/page", "internal/desk"}, {"internal/cli"}, {"cmd", "examples", "mobile"},
 	{"internal/testkit"}, {"lab", "lanterntest", "bench", "e2e"},
 }

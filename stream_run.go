@@ -27,6 +27,7 @@ func (c *Client) startRun(state message.State, own message.Route) (*run, error) 
 	c.core.health.setAsleep(false)
 	route := c.route(state)
 	route.Resumed, route.Memory, route.Masthead = own.Resumed, own.Memory, own.Masthead
+	route.KnownOnly, route.KeepsNothing = own.KnownOnly, own.KeepsNothing
 	inner := message.OpenAt(context.Background(), state, route)
 	release, err := c.adopt(inner)
 	if err != nil {

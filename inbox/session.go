@@ -244,7 +244,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 		s.batch = store.Batch{
 			Stream: s.stream, Expiry: hello.Expiry, Attachment: hello.Attachment, Download: hello.Download,
 			Work: hello.Work, First: true, After: hello.Saved, Rejoin: hello.Rejoin, Had: hello.Had, Age: hello.Age, Recent: hello.Recent,
-			Losses: hello.Reader.Losses,
+			Losses: hello.Reader.Losses, KnownOnly: hello.KnownOnly,
 		}
 		s.marks.show(hello.Shown)
 		s.out.masthead = hello.Masthead

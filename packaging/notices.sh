@@ -32,6 +32,7 @@ packages=$(CGO_ENABLED=0 go list -deps \
 
 echo "The lanternpost program includes the following software, unchanged, under these terms. The two smaller programs include part of it."
 echo "The source of each is the Go module of that name and version: go mod download NAME@VERSION."
+show "The list of words for codenames" "$PWD/internal/codename"
 show "Go $(go env GOVERSION)" "$(go env GOROOT)"
 printf '%s\n' "$packages" | LC_ALL=C sort |
 	awk -F "$tab" 'NF { if ($1 != module) printf "%s%s\t%s", (module ? "\n" : ""), $1, $2; module = $1; printf "\t%s", $3 } END { print "" }' |

@@ -11,5 +11,6 @@ func main() {
 		Name:        "lanternpost-source",
 		Description: "Send tips through a Lanternpost network, and read the replies. The program lanternpost has every other command.",
 		Roles:       []any{new(sourcecmd.Commands)},
+		Bare:        "open",
 	}.Main()
 }

@@ -97,3 +97,22 @@ func TestThePageUsesNoNetworkBeforeItsFirstLetter(t *testing.T) {
 			"kill $!; wait $!")
 	}
 }
+
+func TestACodenameOutlastsAKillAndLeavesNoFileOrLog(t *testing.T) {
+	t.Parallel()
+	_, expect := invitedSource(t)
+	expect(`"status":"saved".*"had":\{"messages":1,"files":0\}.*nothing is left.*nothing is logged`,
+		"mkdir home; cd home; export HOME=$PWD XDG_CONFIG_HOME=$PWD TMPDIR=$PWD",
+		`api() { curl -fsS --noproxy '*' -H "Authorization: Bearer $(jq -r .token ../api.json)" "$(jq -r .url ../api.json)/api/$1" ${2:+-d "$2"}; }`,
+		`start() {
+			rm -f ../api.json; lanternpost --log-level debug open --json >../api.json 2>>../page.log &
+			until test -s ../api.json; do kill -0 $!; sleep 0.1; done
+			api invitation "$(jq -Rs '{text: .}' ../invitation.txt)"
+		}`,
+		`start; words=$(api codename {} | jq -c '{words: .words | join(" ")}')`,
+		`api codename/begin "$words"; api letters '{"key": "c5d0a1f7e2b94863", "text": "Hello."}'`,
+		"kill -9 $!; wait $! || start",
+		`api codename/return "$words"; api state`,
+		`test -n "$(ls -A)" || echo nothing is left; kill $!; wait $!`,
+		`grep -F "$(echo "$words" | jq -r .words)" ../page.log || echo nothing is logged`)
+}

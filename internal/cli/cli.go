@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"log"
 	"log/slog"
@@ -20,6 +21,8 @@ type Program struct {
 	// Roles has a pointer to each role's Commands. A command's Run method may ask for a
 	// context.Context, which ends at the first signal to stop, and a *slog.Logger.
 	Roles []any
+	// Bare is the command that runs if there are no arguments. The default is the help.
+	Bare string
 }
 
 // Daemon is embedded in a command that must go on working when the reader of its log has stalled or gone.
@@ -54,7 +57,7 @@ func (p Program) Main() {
 	program.Name = p.Name
 	arguments := os.Args[1:]
 	if len(arguments) == 0 {
-		arguments = []string{"--help"}
+		arguments = []string{cmp.Or(p.Bare, "--help")}
 	}
 	var flags grammar
 	parser := p.parser(&flags)

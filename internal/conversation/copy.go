@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -74,7 +73,7 @@ func (f *File) copyOf(r queued) config.Note {
 // holdCopy keeps a copy from being swept away while the file has no key for it.
 func (f *File) holdCopy(r queued) (_ config.Note, release func(), _ error) {
 	note := f.copyOf(r)
-	release, err := config.Lock(context.Background(), f.path, note.Name)
+	release, err := f.storage.lock(context.Background(), note.Name)
 	return note, release, err
 }
 
@@ -84,7 +83,7 @@ func (f *File) holdsKeyOf(note config.Note) bool {
 
 // notes lists those of an earlier release's sends that have ended, and the copies of letters.
 func (f *File) notes() (ended, copies []config.Note, _ error) {
-	all, err := config.Notes(f.path)
+	all, err := f.storage.notes()
 	for _, note := range all {
 		if strings.HasPrefix(note.Name, copyPrefix) {
 			copies = append(copies, note)
@@ -113,7 +112,7 @@ func (p *packer) writeCopy(note config.Note, text []byte, files []Enclosure) (ke
 	if err != nil {
 		return "", err
 	}
-	return identity.String(), note.Fill(func(disk io.Writer) error {
+	return identity.String(), p.file.storage.fill(note, func(disk io.Writer) error {
 		lenient := &lenientWriter{to: disk} // the letter may turn out to need no copy
 		err := encrypt(lenient, identity.Recipient(), func(to io.Writer) error {
 			p.archive = zip.NewWriter(to)
@@ -194,11 +193,11 @@ func (f *File) digestFirst(file Enclosure, use func(_ Enclosure, digest []byte) 
 		return err
 	}
 	defer release()
-	defer func() { err = errors.Join(err, note.Remove()) }()
-	if err := note.Fill(func(disk io.Writer) error { return encrypt(disk, key.Recipient(), readInto) }); err != nil {
+	defer func() { err = errors.Join(err, f.storage.remove(note)) }()
+	if err := f.storage.fill(note, func(disk io.Writer) error { return encrypt(disk, key.Recipient(), readInto) }); err != nil {
 		return err
 	}
-	kept, err := note.Open()
+	kept, err := f.storage.open(note)
 	if err != nil {
 		return err
 	}
@@ -261,16 +260,12 @@ type letterCopy struct {
 	sealing     string
 }
 
-func decrypt(file *os.File, key age.Identity) (*io.SectionReader, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	opened, size, err := age.DecryptReaderAt(file, info.Size(), key)
+func decrypt(file openNote, key age.Identity) (*io.SectionReader, error) {
+	opened, size, err := age.DecryptReaderAt(file, file.Size(), key)
 	return io.NewSectionReader(opened, 0, size), err
 }
 
-func decryptCopy(file *os.File, key string) (*io.SectionReader, error) {
+func decryptCopy(file openNote, key string) (*io.SectionReader, error) {
 	identity, err := age.ParseX25519Identity(key)
 	if err != nil {
 		return nil, err
@@ -279,20 +274,20 @@ func decryptCopy(file *os.File, key string) (*io.SectionReader, error) {
 }
 
 // checkCopy reads a copy to its end.
-func checkCopy(note config.Note, key string) error {
-	file, err := note.Open()
+func (f *File) checkCopy(r queued) error {
+	file, err := f.storage.open(f.copyOf(r))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	opened, err := decryptCopy(file, key)
+	opened, err := decryptCopy(file, r.CopyKey)
 	if err == nil {
 		_, err = io.Copy(io.Discard, opened)
 	}
 	return err
 }
 
-func readCopy(file *os.File, key string) (letter letterCopy, _ error) {
+func readCopy(file openNote, key string) (letter letterCopy, _ error) {
 	opened, err := decryptCopy(file, key)
 	if err != nil {
 		return letter, err

@@ -404,7 +404,7 @@ func (r earlierSend) sealedFor(c *Conversation, s *Sending) bool {
 }
 
 func (s *Sending) readEnvelope(name string) ([]byte, error) {
-	kept, err := config.Note{Name: name, Beside: s.file.path}.Open()
+	kept, err := s.file.storage.open(config.Note{Name: name, Beside: s.file.path})
 	if err != nil {
 		return nil, err
 	}

@@ -71,13 +71,13 @@ func (e currentEnvelope) ReadAt(p []byte, offset int64) (int, error) {
 
 func (s *Sending) envelope(ctx context.Context, sealer *seal.Source, label seal.Label, name string, content io.Reader) (*io.SectionReader, error) {
 	note := config.Note{Name: name, Beside: s.file.path}
-	kept, err := note.Open()
+	kept, err := s.file.storage.open(note)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = note.FillWhole(func(disk io.Writer) error {
 			return encrypt(UntilDone(ctx, disk), sealer.ReplyKey, func(to io.Writer) error { return sealer.Seal(to, label, content) })
 		})
 		if err == nil {
-			kept, err = note.Open()
+			kept, err = s.file.storage.open(note)
 		}
 	}
 	if err != nil {

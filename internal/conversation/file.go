@@ -43,9 +43,10 @@ type File struct {
 	gaveUp       bool // on the last such wait
 	toldReturned bool
 	path         string
+	storage      storage
 	home         Home
-	key          *Key          // nil unless the file is locked
-	ledger       config.Ledger // as it was last read
+	key          *Key   // nil unless the file is locked
+	ledger       ledger // as it was last read
 	shelf        *shelf
 }
 
@@ -64,29 +65,31 @@ func CreateFor(masthead seal.Masthead, path string, state message.State, key *Ke
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Conversation: Conversation{State: state}, path: home.target, home: home, key: key, Timeout: timeout}
+	f := &File{Conversation: Conversation{State: state}, path: home.target, storage: disk(home.target), home: home, Timeout: timeout}
+	if err = f.create(masthead, crypt.NewSecret(), key); err == nil {
+		home.markLink()
+	}
+	return f, err
+}
+
+func (f *File) create(masthead seal.Masthead, replySeed crypt.Secret, key *Key) error {
+	state := f.State
 	f.carryOnSaved(numbering{last: state.File.Number}, nil, state.Marks.Has(message.OldMark)) // which does not show whether it has had one
 	if f.bookRecent(); f.lacksOwnerSecret() {
 		rand.Read(f.ownerSecret[:])
 	}
 	if f.TakeReporters(masthead); f.Reporters != nil {
-		var seed crypt.Secret
-		rand.Read(seed[:])
-		f.replyKey = seal.NewReplyKey(seed)
+		f.replyKey = seal.NewReplyKey(replySeed)
 	}
 	f.version = version
 	f.useKey(key)
-	err = f.alone(func() error {
+	return f.alone(func() error {
 		head, err := f.encode(key)
 		if err != nil {
 			return err
 		}
-		return config.CreateLedger(f.path, head)
+		return f.storage.create(head)
 	})
-	if err == nil {
-		home.markLink()
-	}
-	return f, err
 }
 
 // Open reads a file, and asks for its passphrase if it is locked. A missing one is fs.ErrNotExist.
@@ -95,7 +98,7 @@ func Open(path string, passphrase func() (string, error)) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{path: home.target, home: home}
+	f := &File{path: home.target, storage: disk(home.target), home: home}
 	d, err := readDocument(f.path)
 	if err != nil {
 		return nil, err
@@ -113,7 +116,7 @@ func Open(path string, passphrase func() (string, error)) (*File, error) {
 }
 
 func (f *File) useKey(key *Key) {
-	f.key, f.shelf = key, &shelf{path: f.path, key: key, read: map[int]shelved{}}
+	f.key, f.shelf = key, &shelf{path: f.path, storage: f.storage, key: key, read: map[int]shelved{}}
 	f.shelve(&f.Conversation)
 }
 
@@ -162,7 +165,7 @@ func (f *File) encode(key *Key) ([]byte, error) {
 
 // Reload takes in what other commands have written.
 func (f *File) Reload() error {
-	d, err := readDocument(f.path)
+	d, err := f.storage.read()
 	if err != nil && f.home.IsAway() {
 		return ErrAway
 	} else if errors.Is(err, fs.ErrNotExist) || err != nil && config.IsBlank(f.path) {
@@ -209,7 +212,7 @@ func (f *File) rewrite(key *Key, change func(*Conversation) error) error {
 	return f.alone(func() error {
 		if err := f.Reload(); err != nil {
 			return err
-		} else if err := config.WipeLeftovers(f.path); err != nil { // or they would keep the keys and digests that a change drops
+		} else if err := f.storage.wipeLeftovers(); err != nil { // or they would keep the keys and digests that a change drops
 			return err
 		}
 		before, _ := f.Conversation.encode() // a failure comes again below
@@ -252,7 +255,7 @@ func (f *File) store(key *Key) error {
 // alone keeps other commands' writes out.
 func (f *File) alone(write func() error) error {
 	return f.patiently(func(wait context.Context) error {
-		unlock, err := config.LockUpdates(wait, f.path)
+		unlock, err := f.storage.lockUpdates(wait)
 		if err != nil {
 			return err
 		}
@@ -278,7 +281,7 @@ func (f *File) patiently(write func(wait context.Context) error) error {
 
 // Another returns a second hold on the file, for another goroutine.
 func (f *File) Another() *File {
-	return &File{Conversation: Conversation{State: f.State, ownerSecret: f.ownerSecret, Newsroom: f.Newsroom}, Timeout: f.Timeout, path: f.path, home: f.home, key: f.key, shelf: f.shelf}
+	return &File{Conversation: Conversation{State: f.State, ownerSecret: f.ownerSecret, Newsroom: f.Newsroom}, Timeout: f.Timeout, path: f.path, storage: f.storage, home: f.home, key: f.key, shelf: f.shelf}
 }
 
 // SetKey locks the file under key, or unlocks it if that is nil. No copy that a
@@ -286,7 +289,7 @@ func (f *File) Another() *File {
 func (f *File) SetKey(key *Key) error {
 	err := f.rewrite(key, func(*Conversation) error { return nil })
 	if err == nil {
-		err = f.alone(func() error { return config.WipeLeftovers(f.path) })
+		err = f.alone(f.storage.wipeLeftovers)
 	} else if !errors.Is(err, config.ErrTookEffect) {
 		return err
 	}
@@ -298,7 +301,7 @@ func (f *File) SetKey(key *Key) error {
 
 // TakeTurn waits until no other command is doing that job on the file.
 func (f *File) TakeTurn(ctx context.Context, job string) (done func(), err error) {
-	return config.Lock(ctx, f.path, job)
+	return f.storage.lock(ctx, job)
 }
 
 // SweepLocks removes the files of the turns that killed commands had.
@@ -358,7 +361,7 @@ func (f *File) EraseOwn(path string) error {
 			return true
 		}
 		there := f.Another()
-		there.path = path // a link may lead elsewhere by now
+		there.path, there.storage = path, disk(path) // a link may lead elsewhere by now
 		err := there.CheckOwn()
 		if errors.Is(err, ErrGone) && !errors.Is(err, ErrReplaced) {
 			doubt = fmt.Errorf("%s is not erased: %w", path, err)

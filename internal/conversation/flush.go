@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -165,14 +163,13 @@ func (f *flush) besideTexts(ctx context.Context, c *Courier, sendFiles func(cont
 	defer stop()
 	over, textErr := make(chan struct{}), make(chan error, 1)
 	go func() {
-		for seen := fs.FileInfo(nil); ; {
-			if now, _ := os.Stat(c.File.path); !isUnchanged(now, seen) {
+		for changed := c.File.storage.watch(); ; {
+			if changed() {
 				if err := f.sendRows(ctx, c); err != nil {
 					textErr <- err
 					stop()
 					return
 				}
-				seen = now
 			}
 			select {
 			case <-over:

@@ -54,8 +54,8 @@ type document struct {
 	Spoilt    string           `toml:"spoilt,omitempty"`
 	Series    []map[string]any `toml:"series,omitempty"`
 
-	text   string        // from which it was read
-	ledger config.Ledger // the file that has it
+	text   string // from which it was read
+	ledger ledger // the file that has it
 }
 
 func parseDocument(text string) (d document, _ error) {

@@ -299,6 +299,7 @@ func (b *batch) wasGiven(reply *arrival) bool {
 }
 
 func (b *batch) give(reply *arrival, public Reply) error {
+	b.File.noteOffered(public.ID, reply.File)
 	if err := b.Handle(public); err != nil {
 		return err
 	}

@@ -122,8 +122,9 @@ func newOlderEntries(raw []byte) *olderEntries {
 
 // shelf reads a file's body, and keeps what it last read of each list. All holds on the file under one key share it.
 type shelf struct {
-	path string
-	key  *Key
+	path    string
+	storage storage
+	key     *Key
 
 	mu   sync.Mutex
 	read map[int]shelved
@@ -144,7 +145,7 @@ func (l *List) loadOlder() (*olderEntries, error) {
 	if kept := s.read[l.place]; kept.digest == l.older.Digest {
 		return kept.olderEntries, nil
 	}
-	body, err := config.ReadLedgerBody(s.path)
+	body, err := s.storage.readBody()
 	if err == nil && s.key != nil {
 		body, err = s.key.decrypt(body)
 	}

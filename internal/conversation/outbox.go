@@ -75,7 +75,7 @@ func (f *File) queue(sealer *seal.Source, key string, text []byte, files []Enclo
 	p := packer{key: key, sum: sum, sealer: sealer, file: f, met: twins{}}
 	var unwritten error
 	if r.CopyKey, unwritten = p.writeCopy(note, text, files); !p.summed {
-		return "", errors.Join(unwritten, note.Remove())
+		return "", errors.Join(unwritten, f.storage.remove(note))
 	}
 	r.Letter = f.digest("\x0b" + string(sum.Sum(nil)) + key)
 	added, spoilt := false, f.keyOfSpoiltCopy(r.Letter)
@@ -87,7 +87,7 @@ func (f *File) queue(sealer *seal.Source, key string, text []byte, files []Enclo
 				return unwritten
 			}
 			old.CopyKey = r.CopyKey
-			return note.MoveTo(f.copyOf(*old))
+			return f.storage.move(note, f.copyOf(*old))
 		} else if old != nil {
 			return nil
 		} else if len(c.outbox) >= r.room() {
@@ -104,7 +104,7 @@ func (f *File) queue(sealer *seal.Source, key string, text []byte, files []Enclo
 		}
 	}
 	if !added {
-		err = errors.Join(err, note.Remove())
+		err = errors.Join(err, f.storage.remove(note))
 	}
 	return r.Letter, err
 }
@@ -114,7 +114,7 @@ func (f *File) takeBack(r queued) bool {
 	if f.Reload() == nil && !f.hasRecord(r.ID) {
 		return true
 	}
-	done, _ := config.TryLock(f.path, OutboxJob)
+	done, _ := f.storage.tryLock(OutboxJob)
 	if done == nil { // a Flush may have it
 		return false
 	}
@@ -128,7 +128,7 @@ func (f *File) takeBack(r queued) bool {
 
 // keyOfSpoiltCopy returns the CopyKey of a queued letter whose copy cannot be read to its end, or else "".
 func (f *File) keyOfSpoiltCopy(id string) string {
-	if r := f.queuedAs(id); r != nil && checkCopy(f.copyOf(*r), r.CopyKey) != nil {
+	if r := f.queuedAs(id); r != nil && f.checkCopy(*r) != nil {
 		return r.CopyKey
 	}
 	return ""
@@ -178,7 +178,7 @@ func (c *Conversation) Queued() (ids []string) {
 // OpenLetter begins a run of one that Queued has listed. Call Close in the end.
 func (f *File) OpenLetter(id string) (*Sending, error) {
 	r := *f.queuedAs(id)
-	sealed, err := f.copyOf(r).Open()
+	sealed, err := f.storage.open(f.copyOf(r))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
@@ -251,7 +251,7 @@ func (f *File) Cancel(id string) (found bool, _ error) {
 		return nil
 	}
 	err := f.unqueue(cancel)
-	if err != nil && found && note.Remove() == nil { // on a full disk, that makes room for the update
+	if err != nil && found && f.storage.remove(note) == nil { // on a full disk, that makes room for the update
 		err = f.unqueue(cancel)
 	}
 	return found, err
@@ -327,7 +327,7 @@ func (f *File) Sweep() error {
 		return err
 	}
 	for _, note := range slices.DeleteFunc(copies, f.holdsKeyOf) {
-		err = errors.Join(err, note.Remove())
+		err = errors.Join(err, f.storage.remove(note))
 	}
 	return err
 }

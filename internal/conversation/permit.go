@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -48,28 +46,21 @@ func (s *Sending) checkReaders(c *Conversation) error {
 // That also gives the inbox's present address. It is safe for concurrent use, and reads the file only if it has changed.
 func (f *File) Permit(sends ...*Sending) func() (message.Address, error) {
 	var mu sync.Mutex
-	var checked fs.FileInfo
 	f = f.Another()
+	changed, permitted := f.storage.watch(), false
 	return func() (message.Address, error) {
 		mu.Lock()
 		defer mu.Unlock()
-		now, _ := os.Stat(f.path) // Reload says why it has failed
-		if isUnchanged(now, checked) {
+		if !changed() && permitted {
 			return f.State.Inbox, nil
 		}
 		err := f.Reload()
 		for _, s := range sends {
 			err = cmp.Or(err, s.checkReaders(&f.Conversation))
 		}
-		if err == nil {
-			checked = now
-		}
+		permitted = err == nil
 		return f.State.Inbox, err
 	}
-}
-
-func isUnchanged(now, before fs.FileInfo) bool {
-	return os.SameFile(now, before) && now.Size() == before.Size() && now.ModTime().Equal(before.ModTime())
 }
 
 // RecallTime is enough for a command that is not suspended to ask its Permit, and to take back what its circuits hold.

@@ -202,7 +202,7 @@ func (f *File) awaitTurn(ctx context.Context, job string) (done func(), _ error)
 }
 
 func (f *File) hasDied(job string) (bool, error) {
-	unlock, err := config.TryLock(f.path, job)
+	unlock, err := f.storage.tryLock(job)
 	if unlock != nil {
 		unlock()
 	}

@@ -5,9 +5,13 @@ import (
 	"context"
 	"embed"
 	"errors"
+	"io"
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/base/inert"
@@ -47,7 +51,7 @@ type Server struct {
 
 // Listen takes a free port on loopback. Call Serve next.
 func Listen(desk *reporter.Desk) (*Server, error) {
-	local, err := localpage.Listen(localpage.Page{Files: static, Refusals: refusals, Explain: explain})
+	local, err := localpage.Listen(localpage.Page{Files: static, Refusals: refusals, Explain: explain, WriteJSON: writeJSON})
 	return &Server{Server: local, desk: desk, wake: make(chan struct{}, 1)}, err
 }
 
@@ -115,4 +119,8 @@ func (s *Server) calls() map[string]localpage.Call {
 		}
 	}
 	return calls
+}
+
+func writeJSON(to io.Writer, answer any) error {
+	return json.MarshalWrite(to, answer, jsontext.AllowInvalidUTF8(true))
 }

@@ -2,6 +2,7 @@
 package localpage
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"embed"
@@ -11,12 +12,12 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 //go:embed static
@@ -27,10 +28,18 @@ type Page struct {
 	Files    fs.FS // with page.html, page.css and page.js in the folder static
 	Refusals []Refusal
 	Explain  func(error) string
+	// WriteJSON is each page's own, so that the source's small program links only one library for that.
+	WriteJSON func(io.Writer, any) error
 }
 
 // Call returns what to answer in JSON. Nil is an empty object.
 type Call func(http.ResponseWriter, *http.Request) (any, error)
+
+// File is a Call's answer that goes as it is, with its name percent-encoded in the header File-Name.
+type File struct {
+	Name    string
+	Content *bytes.Reader
+}
 
 // Refusal is how the API reports some errors.
 type Refusal struct {
@@ -127,9 +136,15 @@ func (s *Server) answer(do Call) http.HandlerFunc {
 			refusal := s.refusalOf(err)
 			w.WriteHeader(refusal.status)
 			result = map[string]string{"code": refusal.code, "error": s.page.Explain(err)}
+		} else if file, isFile := result.(File); isFile {
+			w.Header().Set("Content-Type", "application/octet-stream")
+			w.Header().Set("Content-Length", strconv.Itoa(file.Content.Len()))
+			w.Header().Set("File-Name", url.PathEscape(strings.ToValidUTF8(file.Name, "\ufffd")))
+			_, _ = file.Content.WriteTo(w) // the caller has gone
+			return
 		} else if result == nil {
 			result = struct{}{}
 		}
-		_ = json.MarshalWrite(w, result, jsontext.AllowInvalidUTF8(true)) // the caller has gone
+		_ = s.page.WriteJSON(w, result) // the caller has gone
 	}
 }

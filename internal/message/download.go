@@ -163,6 +163,9 @@ func (s *Stream) Decline(ctx context.Context, text Position) error {
 
 // report is a download of one step, which fetches nothing.
 func (s *Stream) report(ctx context.Context, file File, kept uint64) error {
+	if s.route.KeepsNothing {
+		return nil
+	}
 	j := s.assign(&job{caller: ctx, turn: new(turn), small: true}, true)
 	d := download{job: j, file: file, unconfirmed: kept == Declined, asked: DownloadLength(file.Size)}
 	d.keep(kept)

@@ -29,9 +29,10 @@ const (
 	ErrStale
 	ErrFenced
 	ErrDamaged
+	ErrStranger
 
 	// LastCode is the highest that this version knows.
-	LastCode = ErrDamaged
+	LastCode = ErrStranger
 	// firstTemporary starts the codes that later versions may add, and after which a source tries again.
 	firstTemporary Code = 128
 )
@@ -61,6 +62,7 @@ var codes = map[Code]struct{ name, text string }{
 	ErrStale:     {"stale", "the upload was begun so many files ago that it may be a late copy of one that is saved"},
 	ErrFenced:    {"fenced", "the inbox has refused this before, and asks whether it is being sent anew"},
 	ErrDamaged:   {"damaged", "the inbox's copy of the file is damaged"},
+	ErrStranger:  {"stranger", "the inbox has never had this stream"},
 }
 
 // Is lets ErrForgotten pass for ErrForked, since a source goes on from both in the same way.

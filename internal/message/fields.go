@@ -80,6 +80,8 @@ const (
 	tagCountsOnly = 30
 	// tagMasthead is in a hello: the serial of the masthead that the source has.
 	tagMasthead = 50
+	// tagKnownOnly is in a hello that must not begin a stream.
+	tagKnownOnly = 51
 	// tagSpread is in a welcome: the seconds over which its process's idle streams are to come back.
 	tagSpread = 41
 	// tagNames is in the welcome of an inbox that saves each name once, and lists what it has had.

@@ -44,6 +44,8 @@ type Greeting struct {
 	Recent *Recent // if the hello answers ErrRecall
 	// CountsOnly asks for replies without their bodies.
 	CountsOnly bool
+	// KnownOnly asks for ErrStranger in place of a new stream.
+	KnownOnly bool
 	// Masthead, unless it is zero, asks for any with a later serial.
 	Masthead uint64
 }
@@ -57,7 +59,7 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 	if err != nil {
 		return Greeting{}, err
 	}
-	greeting := Greeting{Hello: hello, Age: hello.age(additions), CountsOnly: additions.Get(tagCountsOnly) != nil}
+	greeting := Greeting{Hello: hello, Age: hello.age(additions), CountsOnly: additions.Get(tagCountsOnly) != nil, KnownOnly: additions.Get(tagKnownOnly) != nil}
 	greeting.Masthead, _, _ = Decode[uint64](additions.Get(tagMasthead)) // or else none is asked for
 	if greeting.Stream, greeting.Expiry, err = additions.provenStream(secure); err != nil {
 		return Greeting{}, err

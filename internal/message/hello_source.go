@@ -42,6 +42,9 @@ func (s *Stream) hello(c *connection) func() Frame {
 		if s.countsOnly {
 			hello.Payload = Additions(hello.Payload).With(tagCountsOnly, []byte{1})
 		}
+		if s.route.KnownOnly {
+			hello.Payload = Additions(hello.Payload).With(tagKnownOnly, []byte{1})
+		}
 		if watch != nil {
 			hello.Payload = Additions(hello.Payload).With(tagMasthead, Encode(nil, watch.Serial))
 		}

@@ -168,6 +168,12 @@ func (l Ledger) Behind(state State) bool {
 // Known returns what Learn's list may leave out.
 func (l Ledger) Known() Tally { return Tally{LastMessage: l.KnownMessages, Files: l.KnownFiles} }
 
+// Count returns how many texts and files the source counts on the inbox to have had.
+func (l Ledger) Count() (texts, files uint64, _ error) {
+	had, err := l.read(ItemMessage, ItemFile)
+	return had.numbers(ItemMessage, (*thing).counts).Count(), had.numbers(ItemFile, (*thing).counts).Count(), err
+}
+
 // Learn takes in a list from a store that has all of the source's marks.
 func (l Ledger) Learn(list List) error {
 	had, err := l.read(ItemMessage, ItemFile)

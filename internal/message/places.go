@@ -35,6 +35,10 @@ type Route struct {
 	Memory *Memory
 	// Masthead may be nil. Transfers do not ask for it.
 	Masthead *MastheadWatch
+	// KnownOnly has an inbox that lacks the stream refuse it with ErrStranger.
+	KnownOnly bool
+	// KeepsNothing is for a source that stores no reply. The inbox then counts none as taken, whatever the stream is told.
+	KeepsNothing bool
 
 	onChain func([]*x509.Certificate) // is shown the inbox's succession, under the lock
 }

@@ -89,6 +89,9 @@ func (s *Stream) Keep(number uint64) {
 
 // keepThrough takes the inbox's number.
 func (s *Stream) keepThrough(number uint64) {
+	if s.route.KeepsNothing {
+		return
+	}
 	s.state.Kept = max(s.state.Kept, number)
 	s.keeping = s.state.Kept
 	if s.route.Sleep.IsSet() {

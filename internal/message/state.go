@@ -80,8 +80,14 @@ type State struct {
 
 // NewState returns the state of a new stream to inbox. now serves only to guess its expiry.
 func NewState(inbox Address, now time.Time) State {
-	state := State{Hello: Hello{Version: Version}, Inbox: inbox, Expires: DayOf(now.Add(Lifetime))}
-	rand.Read(state.Secret[:])
+	var secret Secret
+	rand.Read(secret[:])
+	return NewStateOf(secret, inbox, now)
+}
+
+// NewStateOf is NewState for a given secret. If that has been used, the state is an old copy of its stream's.
+func NewStateOf(secret Secret, inbox Address, now time.Time) State {
+	state := State{Hello: Hello{Version: Version}, Secret: secret, Inbox: inbox, Expires: DayOf(now.Add(Lifetime))}
 	state.Name = IDOfKey(state.Secret.SigningKey().ID())
 	// A chain that starts at random lets no later state confirm a guess at the first text.
 	rand.Read(state.Saved.Hash[:])

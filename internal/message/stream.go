@@ -105,7 +105,9 @@ func OpenAt(ctx context.Context, state State, route Route) *Stream {
 }
 
 func newStream(ctx context.Context, state State, route Route) *Stream {
-	state.Kept = min(state.Kept, state.Taken.Number)
+	if state.Kept = min(state.Kept, state.Taken.Number); route.KeepsNothing {
+		state.Kept = 0
+	}
 	s := &Stream{tried: &cmp.Or(route.Memory, new(Memory)).tried, chain: NewChain(state.Secret, state.Attachment)}
 	if state.unkept == state.Taken.Number-state.Kept { // or else they are kept only all at once
 		s.runs = []run{{state.received - state.unkept + 1, state.Kept + 1}}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"lanternpost"
+	"lanternpost/internal/codename"
+	"lanternpost/internal/conversation"
 	"lanternpost/internal/localpage"
 )
 
@@ -20,6 +22,11 @@ func (s *Server) calls() map[string]localpage.Call {
 	return map[string]localpage.Call{
 		"GET /api/state":              s.getState,
 		"POST /api/open":              s.postOpen,
+		"POST /api/invitation":        s.postInvitation,
+		"POST /api/codename":          s.postCodename,
+		"POST /api/codename/begin":    s.withWords(s.beginCodename),
+		"POST /api/codename/return":   s.withWords(s.returnByCodename),
+		"GET /api/replies/{id}/file":  s.getFile,
 		"POST /api/letters":           s.postLetter,
 		"DELETE /api/letters/{id}":    s.deleteLetter,
 		"DELETE /api/attempts/{name}": s.deleteAttempt,
@@ -31,7 +38,7 @@ func (s *Server) calls() map[string]localpage.Call {
 		},
 		"POST /api/losses/{number}/seen": numbered(s.acknowledgeLoss),
 		"POST /api/fetch": func(http.ResponseWriter, *http.Request) (any, error) {
-			return nil, s.whileOpen(func() error { s.fetching.wake(); return nil })
+			return nil, s.whileSaving(func() error { s.fetching.wake(); return nil })
 		},
 		"POST /api/forget": func(http.ResponseWriter, *http.Request) (any, error) {
 			err := s.forget()
@@ -127,8 +134,13 @@ var refusals = []localpage.Refusal{
 	localpage.Refuse(http.StatusBadRequest, "malformed", errMalformed),
 	localpage.Refuse(http.StatusBadRequest, "no_reporter", lanternpost.ErrNoReporter),
 	localpage.Refuse(http.StatusForbidden, "wrong_passphrase", lanternpost.ErrWrongPassphrase),
+	localpage.Refuse(http.StatusBadRequest, "mistyped", codename.ErrMistyped),
+	localpage.Refuse(http.StatusForbidden, "wrong_words", errStranger, errNotDrawn),
+	localpage.Refuse(http.StatusGone, "ended", errBanned, errExpired),
+	localpage.Refuse(http.StatusServiceUnavailable, "unanswered", errUnanswered),
+	localpage.Refuse(http.StatusRequestEntityTooLarge, "no_room", conversation.ErrNoRoom),
 	localpage.Refuse(http.StatusNotFound, "not_found", errNotQueued, errNoReply, errNoLoss),
-	localpage.Refuse(http.StatusConflict, "wrong_phase", errNotOpen, errOpen, errTaken),
+	localpage.Refuse(http.StatusConflict, "wrong_phase", errNotOpen, errOpen, errTaken, errUninvited, errInvited, errNoFolder, errHasFolder),
 	localpage.Refuse(http.StatusConflict, "stopped", errStopped),
 	localpage.Refuse(http.StatusRequestEntityTooLarge, "too_large", lanternpost.ErrTooLarge),
 	localpage.Refuse(http.StatusTooManyRequests, "outbox_full", lanternpost.ErrOutboxFull),

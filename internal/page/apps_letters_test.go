@@ -47,7 +47,7 @@ func TestASendIsRepeatedBesideAnUntendedPage(t *testing.T) {
 	cfg, tip := n.cfg.Conversation, lanternpost.Letter{Key: testkit.NewKey(), Text: []byte("tip")}
 	cfg.OnLoss = func(*lanternpost.Loss) error { return nil }
 	cfg.OnSaved = func(saved lanternpost.Saved) error { last = saved.Message; return nil }
-	command := testkit.Must(n.cfg.Client.OpenConversation(cfg))
+	command := testkit.Must(n.client.OpenConversation(cfg))
 	_ = command.Send(testkit.Context(t), tip, func() error { return errors.New("interrupted") })
 	testkit.Must(0, n.threadOf(alice).Reply(t.Context(), "1", []byte("thanks")))
 	n.await("the reply is listed", func(v view) bool { return v.reply(1) != nil })

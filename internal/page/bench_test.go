@@ -25,7 +25,7 @@ func BenchmarkReceipt(b *testing.B) {
 		b.Run(fmt.Sprintf("files=%dx%d/library", shape.files, shape.size), func(b *testing.B) {
 			n := newNewsroom(b, alice)
 			n.cfg.Conversation.OnLoss = func(loss *lanternpost.Loss) error { return loss }
-			talk := testkit.Must(n.cfg.Client.OpenConversation(n.cfg.Conversation))
+			talk := testkit.Must(n.client.OpenConversation(n.cfg.Conversation))
 			defer talk.Close()
 			repeatWarm(b, func() {
 				letter := lanternpost.Letter{Key: rand.Text(), Text: []byte(text)}

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	phaseInvitation = "invitation"
 	phaseNew        = "new"
 	phaseLocked     = "locked"
 	phaseOpen       = "open"
@@ -36,6 +37,10 @@ type view struct {
 	News        string              `json:"reporter_news,omitzero"`
 	Folder      string              `json:"folder"`
 	StartedIn   string              `json:"started_in,omitzero"` // the program's working folder
+	Stored      bool                `json:"stored,omitzero"`     // the folder holds a conversation, which a new page has left unopened
+	Codename    bool                `json:"codename,omitzero"`
+	Had         *had                `json:"had,omitzero"`
+	CatchingUp  bool                `json:"catching_up,omitzero"` // on a codename's earlier replies
 	Fetching    bool                `json:"fetching,omitzero"`
 	Upload      progress            `json:"upload,omitzero"`
 	Download    progress            `json:"download,omitzero"`
@@ -149,7 +154,7 @@ func (b *board) since(version uint64) view {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	v := b.view
-	v.Problems, v.Entries = maps.Clone(v.Problems), nil
+	v.Problems, v.Entries, v.Reporters = maps.Clone(v.Problems), []entry{}, append([]string{}, v.Reporters...) // none is null
 	for _, e := range b.Entries {
 		if e.version > version {
 			v.Entries = append(v.Entries, e.clone())
@@ -167,7 +172,7 @@ func (b *board) phase() string {
 func (b *board) clear(phase string) {
 	b.set(func(v *view) {
 		unsaved := v.unsaved()
-		if *v = (view{Version: v.Version, Phase: phase, Problems: map[string]string{}}); phase == phaseClosed {
+		if *v = (view{Version: v.Version, Phase: phase, Codename: v.Codename, Problems: map[string]string{}}); phase == phaseClosed {
 			v.Stranded = unsaved
 		}
 	})

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
@@ -65,7 +63,7 @@ func (ls labels) pathOf(id string) string {
 // write takes a reply whose file has just been saved.
 func (ls labels) write(reply lanternpost.Received) error {
 	l := label{time.Now().UnixNano(), reply.ID, filepath.Base(reply.Path), reply.File.Name, reply.File.Size, reply.From, reply.Written.UTC()}
-	text, err := json.Marshal(l, jsontext.AllowInvalidUTF8(true))
+	text, err := json.Marshal(l)
 	if err != nil {
 		return err
 	}
@@ -83,6 +81,9 @@ func (ls labels) read(path string) (l label, found bool) {
 func (ls labels) of(id string) (l label, found bool) { return ls.read(ls.pathOf(id)) }
 
 func (ls labels) paths() (paths []string) {
+	if ls.folder == "" { // as with a codename
+		return nil
+	}
 	files, _ := os.ReadDir(ls.folder) // which only saving makes
 	for _, file := range files {
 		if labelName.MatchString(file.Name()) {

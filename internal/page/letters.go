@@ -138,7 +138,7 @@ func (e *entry) isUnread() bool { return e.Text == "" && e.Files == nil }
 
 // followOutbox takes in the letters that another program has queued or sent, and makes way for one that is taking a letter back.
 func (s *session) followOutbox(outbox []string) error {
-	if outbox != nil {
+	if outbox != nil && !s.opened.InMemory() {
 		if done, err := config.TryLock(s.Conversation.Path, stoppingTurn); done != nil {
 			done()
 		} else if err == nil {

@@ -29,6 +29,11 @@ type gone struct {
 	Unchecked message.Runs `json:"unchecked,omitempty"`
 }
 
+// goneOf has no runs appear as a list, and not as null.
+func goneOf(runs, unchecked message.Runs) gone {
+	return gone{append(message.Runs{}, runs...), unchecked}
+}
+
 func (l *loss) parts() lanternpost.Loss {
 	return lanternpost.Loss{Messages: l.Messages.Runs, Files: l.Files.Runs, UncheckedMessages: l.Messages.Unchecked, UncheckedFiles: l.Files.Unchecked}
 }
@@ -79,7 +84,7 @@ func (s *session) tellLoss(told *lanternpost.Loss) error {
 func (b *board) showLoss(told *lanternpost.Loss, earlier uint32, statusOf func(*entry) string) error {
 	err := errUnacknowledged
 	b.set(func(v *view) {
-		l := &loss{v.Version, gone{told.Messages, told.UncheckedMessages}, gone{told.Files, told.UncheckedFiles}, earlier}
+		l := &loss{v.Version, goneOf(told.Messages, told.UncheckedMessages), goneOf(told.Files, told.UncheckedFiles), earlier}
 		for i := range v.Entries {
 			switch e := &v.Entries[i]; {
 			case e.Status == statusQueued:

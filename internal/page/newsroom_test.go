@@ -45,6 +45,8 @@ type newsroom struct {
 	testing.TB
 	inbox            *inbox.Inbox
 	dir, place, home string
+	client           *lanternpost.Client
+	invitation       string
 	cfg              Config
 	server           *Server
 	stop             func()
@@ -62,8 +64,10 @@ func newNewsroom(t testing.TB, reporters ...*seal.Key) *newsroom {
 	cfg.KeepAlive = time.Second
 	client := testkit.Must(lanternpost.New(cfg))
 	t.Cleanup(func() { _ = client.Close() })
-	n.cfg = Config{Client: client, Explain: error.Error, EraseState: func() error { return nil }, Conversation: lanternpost.ConversationConfig{
-		Path: filepath.Join(n.home, "conversation.toml"), Invitation: testkit.Must(lanternpost.ParseInvitation(testkit.Must(text, err))),
+	n.client, n.invitation = client, testkit.Must(text, err)
+	connect := func(*lanternpost.Invitation, bool) (*lanternpost.Client, error) { return client, nil }
+	n.cfg = Config{Connect: connect, ParseInvitation: lanternpost.ParseInvitation, Explain: error.Error, EraseState: func() error { return nil }, Conversation: lanternpost.ConversationConfig{
+		Path: filepath.Join(n.home, "conversation.toml"), Invitation: testkit.Must(lanternpost.ParseInvitation(n.invitation)),
 	}}
 	n.start()
 	return n

@@ -30,7 +30,7 @@ func (s *session) watchOthers() {
 			return
 		case opened:
 			s.followFile(beginReceiving)
-		case phase != phaseNew && s.isNew():
+		case phase != phaseInvitation && phase != phaseNew && s.isNew():
 			s.loseFile()
 		}
 	}

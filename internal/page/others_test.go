@@ -18,7 +18,7 @@ import (
 func (n *newsroom) command() *lanternpost.Conversation {
 	cfg := n.cfg.Conversation
 	cfg.OnLoss = func(*lanternpost.Loss) error { return nil }
-	talk := testkit.Must(n.cfg.Client.OpenConversation(cfg))
+	talk := testkit.Must(n.client.OpenConversation(cfg))
 	n.Cleanup(func() { _ = talk.Close() })
 	return talk
 }

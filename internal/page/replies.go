@@ -29,8 +29,11 @@ func (s *session) follow(ctx context.Context) error {
 		foundNoLoss()
 		s.report(s.receiving.name, nil)
 		s.showSavedFiles()
-		s.board.set((*view).placeRecalled)
+		s.board.set(func(v *view) { v.CatchingUp = false; v.placeRecalled() })
 	}}
+	if s.opened.InMemory() {
+		return s.followByCodename(ctx, options)
+	}
 	for {
 		if err := s.receive(ctx, options); !errors.Is(err, errGaveWay) {
 			return err
@@ -129,6 +132,16 @@ func (s *session) showReply(reply lanternpost.Received) error {
 	return nil
 }
 
+// whileSaving is whileOpen for what writes to the folder.
+func (s *session) whileSaving(do func() error) error {
+	return s.whileOpen(func() error {
+		if s.opened.InMemory() {
+			return errNoFolder
+		}
+		return do()
+	})
+}
+
 // fetchFile saves the file of one reply that was seen, and returns its entry.
 func (s *session) fetchFile(ctx context.Context, id string) (saved entry, _ error) {
 	look := func(v *view) bool {
@@ -145,7 +158,7 @@ func (s *session) fetchFile(ctx context.Context, id string) (saved entry, _ erro
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
-	err := s.whileOpen(func() error {
+	err := s.whileSaving(func() error {
 		share, _, err := config.Join(ctx, s.folder, savingLock)
 		if err != nil {
 			return err

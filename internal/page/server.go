@@ -3,7 +3,9 @@ package page
 import (
 	"context"
 	"embed"
+	"encoding/json"
 	"errors"
+	"io"
 	"time"
 
 	"lanternpost/internal/localpage"
@@ -22,7 +24,7 @@ type Server struct {
 
 // Listen takes a free port on loopback. Call Serve next.
 func Listen(cfg Config) (*Server, error) {
-	local, err := localpage.Listen(localpage.Page{Files: static, Refusals: refusals, Explain: cfg.Explain})
+	local, err := localpage.Listen(localpage.Page{Files: static, Refusals: refusals, Explain: cfg.Explain, WriteJSON: writeJSON})
 	if err != nil {
 		return nil, err
 	}
@@ -31,6 +33,12 @@ func Listen(cfg Config) (*Server, error) {
 		return nil, errors.Join(err, local.Abandon())
 	}
 	return &Server{session: session, Server: local, linger: time.Second}, nil
+}
+
+func writeJSON(to io.Writer, answer any) error {
+	encoder := json.NewEncoder(to)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(answer)
 }
 
 // Serve returns once ctx has ended, or the user has had everything forgotten.
@@ -44,6 +52,9 @@ func (s *Server) Serve(ctx context.Context) (forgotten bool, err error) {
 	})
 	return forgotten, errors.Join(err, s.close())
 }
+
+// HasCodename reports whether the conversation has been one in memory.
+func (s *Server) HasCodename() bool { return s.board.since(0).Codename }
 
 // Unsaved returns how many letters are waiting to be sent.
 func (s *Server) Unsaved() int {

@@ -6,6 +6,7 @@ package page
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -15,14 +16,18 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/program"
+	"lanternpost/internal/codename"
 	"lanternpost/internal/conversation"
 )
 
 // Config describes what a Server serves.
 type Config struct {
-	Client *lanternpost.Client
-	// Conversation needs a Path and an Invitation. The server sets its Passphrase and its callbacks.
+	// Connect returns the client for a conversation, once the user has chosen one. Without mayKeep, that must write nothing to the disk.
+	Connect func(_ *lanternpost.Invitation, mayKeep bool) (*lanternpost.Client, error)
+	// Conversation needs a Path. The server sets its Passphrase and its callbacks.
 	Conversation lanternpost.ConversationConfig
+	// ParseInvitation takes what the user gives, if Conversation has no Invitation.
+	ParseInvitation func(text string) (*lanternpost.Invitation, error)
 	// Passphrase, unless it is empty, opens or locks the conversation at once.
 	Passphrase string
 	// Explain puts an error in words for the user.
@@ -48,6 +53,8 @@ type session struct {
 	sending, receiving, fetching *job
 	jobs                         sync.WaitGroup
 	stopPatience                 time.Duration // for another run to make way
+	rejoinPatience               time.Duration
+	drawn                        func() codename.Codename // the one that this run offers
 
 	watching    context.Context // outlasts life, since a closed page may still hold a draft
 	endWatching context.CancelFunc
@@ -76,20 +83,23 @@ func newSession(cfg Config) (*session, error) {
 		return nil, err
 	}
 	s := &session{Config: cfg, folder: folder, board: newBoard(), sending: newJob("sending"), receiving: newJob("receiving"), fetching: newJob("fetching")}
-	s.stopPatience = stoppingTime / 2
+	s.stopPatience, s.rejoinPatience, s.drawn = stoppingTime/2, rejoinTime, sync.OnceValue(codename.Draw)
 	s.fetching.once = true // a later try would save files that the user has not asked for
 	s.life, s.end = context.WithCancel(context.Background())
 	s.watching, s.endWatching = context.WithCancel(context.Background())
 	invited, isNew := cfg.Conversation.Invitation, s.isNew()
 	startedIn, _ := os.Getwd() // or else the page names no folder
 	s.board.set(func(v *view) {
-		v.StartedIn = startedIn
-		v.Phase, v.Fingerprint, v.Reporters, v.Folder = phaseLocked, invited.Fingerprint(), invited.Reporters(), s.folder
-		if isNew {
-			v.Phase = phaseNew
+		switch v.StartedIn, v.Folder = startedIn, s.folder; {
+		case invited == nil:
+			v.Phase = phaseInvitation
+		case isNew:
+			v.invite(invited, phaseNew)
+		default:
+			v.invite(invited, phaseLocked)
 		}
 	})
-	if !isNew || cfg.Passphrase != "" {
+	if invited != nil && (!isNew || cfg.Passphrase != "") {
 		err = s.open(cfg.Passphrase, false)
 	}
 	if err != nil && (cfg.Passphrase != "" || !errors.Is(err, lanternpost.ErrWrongPassphrase)) {
@@ -103,13 +113,19 @@ func (s *session) isNew() bool { return config.IsMissing(s.Conversation.Path) }
 
 // answerPrompt does only what the user was offered, so unlocking neither begins a conversation nor locks one.
 func (s *session) answerPrompt(passphrase string) error {
-	phase := s.board.phase()
-	if phase != phaseNew && phase != phaseLocked { // so as not to wait for an upload
-		return errOpen
+	shown := s.board.since(math.MaxUint64)
+	if err := s.checkUndecided(); err != nil && shown.Phase != phaseLocked { // so as not to wait for an upload
+		return err
 	}
-	err := s.open(passphrase, phase == phaseLocked)
+	err := s.open(passphrase, shown.Phase == phaseLocked)
 	if errors.Is(err, errTaken) {
 		s.loseFile()
+	} else if errors.Is(err, lanternpost.ErrWrongPassphrase) && shown.Stored {
+		s.board.set(func(v *view) {
+			if v.Phase == phaseNew {
+				v.Phase = phaseLocked
+			}
+		})
 	}
 	return err
 }
@@ -120,7 +136,7 @@ func (s *session) open(passphrase string, onlyUnlock bool) error {
 	if s.talk != nil || s.life.Err() != nil {
 		return errOpen
 	}
-	cfg, isNew := s.Conversation, s.isNew()
+	cfg, isNew := s.withCallbacks(s.Conversation), s.isNew()
 	if s.home.IsAway() {
 		return conversation.ErrAway
 	} else if isNew && onlyUnlock {
@@ -133,15 +149,6 @@ func (s *session) open(passphrase string, onlyUnlock bool) error {
 			return "", errTaken
 		}
 		return passphrase, nil
-	}
-	cfg.OnLoss, cfg.OnSaved, cfg.OnProgress = s.tellLoss, s.takeReceipt, s.board.tellProgress
-	cfg.OnHoldup = func(holdup lanternpost.Holdup) {
-		if holdup.Awaits == lanternpost.AwaitsTurn && s.board.hasUnread() { // the turn is the page's own
-			holdup.Awaits = lanternpost.AwaitsNothing
-		}
-		s.board.set(func(v *view) { v.Awaits = holdup.Awaits })
-		s.report("waiting", holdup.Problem)
-		s.showSavedFiles()
 	}
 	if err := config.MakeDir(filepath.Dir(cfg.Path)); err != nil {
 		return err
@@ -157,20 +164,42 @@ func (s *session) open(passphrase string, onlyUnlock bool) error {
 		return errors.Join(err, share.Leave(nil))
 	}
 	s.share, s.created = share, isNew || !alone
+	s.start()
+	return nil
+}
+
+func (s *session) withCallbacks(cfg lanternpost.ConversationConfig) lanternpost.ConversationConfig {
+	cfg.OnLoss, cfg.OnSaved, cfg.OnProgress = s.tellLoss, s.takeReceipt, s.board.tellProgress
+	cfg.OnHoldup = func(holdup lanternpost.Holdup) {
+		if holdup.Awaits == lanternpost.AwaitsTurn && s.board.hasUnread() { // the turn is the page's own
+			holdup.Awaits = lanternpost.AwaitsNothing
+		}
+		s.board.set(func(v *view) { v.Awaits = holdup.Awaits })
+		s.report("waiting", holdup.Problem)
+		s.showSavedFiles()
+	}
+	return cfg
+}
+
+// start follows the opening of the conversation.
+func (s *session) start() {
 	s.report(s.sending.name, s.lookAtOutbox(nil))
 	s.board.set(func(v *view) { v.Phase = phaseOpen })
 	for j, work := range map[*job]func(context.Context) error{s.sending: s.flush, s.receiving: s.follow, s.fetching: s.fetchFiles} {
 		s.jobs.Go(func() { j.run(s.life, work, s.report) })
 	}
-	if s.opened.Used() { // the inbox hears of a conversation only with its first letter
+	if s.opened.Used() || s.board.since(math.MaxUint64).CatchingUp { // the inbox hears of a conversation only with its first letter
 		s.sending.wake()
 		s.receiving.wake()
 	}
-	return nil
 }
 
 func (s *session) load(cfg lanternpost.ConversationConfig, passphrase string) error {
-	talk, err := s.Client.OpenConversation(cfg)
+	client, err := s.Connect(cfg.Invitation, true)
+	if err != nil {
+		return err
+	}
+	talk, err := client.OpenConversation(cfg)
 	if err != nil {
 		return err
 	}
@@ -242,6 +271,10 @@ func (s *session) leave(last func() error) error {
 func (s *session) forget() error {
 	return s.stop(func() error {
 		s.board.clear(phaseForgetting)
+		if s.opened.InMemory() { // whatever the disk holds is another conversation's
+			s.board.set(func(v *view) { v.Phase = phaseForgotten })
+			return nil
+		}
 		stayed := s.leave(nil) // first, since Windows cannot erase a lock that is held
 		left, err := s.eraseOwn()
 		if err = errors.Join(stayed, err, s.EraseState()); err == nil {

@@ -2,13 +2,15 @@ package page
 
 import (
 	"bufio"
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"mime"
 	"mime/multipart"
 
-	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
@@ -26,10 +28,17 @@ func malformed(format string, args ...any) error {
 }
 
 func decode(body io.Reader, into any) error {
-	limited := &io.LimitedReader{R: body, N: mostJSON}
-	if err := json.UnmarshalRead(limited, into, json.RejectUnknownMembers(true)); limited.N == 0 {
+	text, err := io.ReadAll(io.LimitReader(body, mostJSON))
+	if len(text) == mostJSON {
 		return lanternpost.ErrTooLarge
-	} else if err != nil {
+	} else if err == nil { // encoding/json would replace bad UTF-8, and drop one of two members with the same name
+		err = new(jsontext.Value(bytes.Clone(text))).Format()
+	}
+	if decoder := json.NewDecoder(bytes.NewReader(text)); err == nil {
+		decoder.DisallowUnknownFields()
+		err = decoder.Decode(into)
+	}
+	if err != nil {
 		return malformed("%v", err)
 	}
 	return nil

@@ -80,7 +80,7 @@ func (b *Batch) fields(c *codec) {
 	numbers(c, &b.Work, &b.Rejoin, &b.Kept, &b.Age.Heard, &b.Age.Reached)
 	numbers(c, &b.Expiry)
 	numbers(c, &b.Losses)
-	c.flags(&b.First, &b.Arriving, &b.Age.WantsFence, &b.Ends, &b.checked)
+	c.flags(&b.First, &b.Arriving, &b.Age.WantsFence, &b.Ends, &b.checked, &b.KnownOnly)
 	characters(&b.Shown, c)
 	optional(c, &b.Recent, func(recent *message.Recent, c *codec) {
 		characters(&recent.Base, c)

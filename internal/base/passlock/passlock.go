@@ -25,10 +25,16 @@ var ErrWrong = errors.New("the passphrase is wrong, or the file is damaged")
 // Key is what a passphrase and a salt give.
 type Key struct{ aead cipher.AEAD }
 
-// Derive normalises the passphrase, since keyboards spell accents and spaces in several ways.
-func Derive(passphrase, salt string) Key {
+// Stretch normalises the passphrase, since keyboards spell accents and spaces in several ways.
+func Stretch(passphrase, salt string) [chacha20poly1305.KeySize]byte {
 	key := argon2.IDKey([]byte(norm.NFKC.String(strings.TrimSpace(passphrase))), []byte(salt), argonPasses, argonKiB, argonThreads, chacha20poly1305.KeySize)
-	aead, _ := chacha20poly1305.NewX(key) // the size is right
+	return [chacha20poly1305.KeySize]byte(key)
+}
+
+// Derive returns the key for a passphrase.
+func Derive(passphrase, salt string) Key {
+	key := Stretch(passphrase, salt)
+	aead, _ := chacha20poly1305.NewX(key[:]) // the size is right
 	return Key{aead}
 }
 

@@ -18,3 +18,13 @@ func BridgedBeside(dir string) bool {
 	others, err := otherDefaults(dir)
 	return err != nil || slices.ContainsFunc(others, Bridged)
 }
+
+// AnyBridged reports whether a default folder is Bridged, or may be.
+func AnyBridged() bool {
+	root, err := defaultRoot()
+	if err != nil { // so there is none
+		return false
+	}
+	dirs, err := listDefaults(root)
+	return err != nil || slices.ContainsFunc(dirs, Bridged)
+}

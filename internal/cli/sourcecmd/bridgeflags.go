@@ -47,6 +47,18 @@ func (f bridgeFlags) keepToBridges(cfg lanternpost.Config) error {
 	case !noted && (directory.HasSaved(cfg.StateDir) || !statedir.BridgedBeside(cfg.StateDir)):
 		return nil
 	}
-	return errors.New("you have used bridges before, so nothing was sent: name them with --bridge or --bridge-file, " +
-		"or add --no-bridge to let this network see that you use Lanternpost")
+	return errUnbridged
+}
+
+var errUnbridged = errors.New("you have used bridges before, so nothing was sent: name them with --bridge or --bridge-file, " +
+	"or add --no-bridge to let this network see that you use Lanternpost")
+
+// heedBridgeNotes is keepToBridges for a client that writes nothing. dir is any state folder that was named.
+func (f bridgeFlags) heedBridgeNotes(cfg lanternpost.Config, dir string) error {
+	if err := f.addBridges(&cfg); err != nil || len(cfg.Bridges) > 0 || f.NoBridge {
+		return err
+	} else if dir == "" && statedir.AnyBridged() || dir != "" && statedir.Bridged(dir) {
+		return errUnbridged
+	}
+	return nil
 }

@@ -21,6 +21,10 @@ func (f fingerprintFlag) check(actual invitation.Fingerprint) error {
 	return actual.Check(*f.Fingerprint)
 }
 
+func (f fingerprintFlag) checkOf(invited *lanternpost.Invitation) error {
+	return f.check(invitation.Fingerprint(invited.Fingerprint()))
+}
+
 // invitationFlags are how a source's command is given an invitation.
 type invitationFlags struct {
 	Invitation *string `short:"i" env:"LANTERNPOST_INVITATION" type:"path" placeholder:"FILE" help:"The newsroom's invitation, in place of the network file and the inbox's address."`
@@ -37,7 +41,7 @@ func (f invitationFlags) loadInvitation() (*lanternpost.Invitation, error) {
 	invited, err := lanternpost.LoadInvitation(*f.Invitation)
 	if err != nil {
 		return nil, fmt.Errorf("invitation: %w", err)
-	} else if err := f.check(invitation.Fingerprint(invited.Fingerprint())); err != nil {
+	} else if err := f.checkOf(invited); err != nil {
 		return nil, err
 	}
 	return invited, nil

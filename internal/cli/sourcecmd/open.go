@@ -1,22 +1,22 @@
 package sourcecmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"sync"
+	"sync/atomic"
 
 	"lanternpost"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/cli/console"
 	"lanternpost/internal/page"
-	"lanternpost/internal/rig"
 )
 
 type openCommand struct {
-	File string `arg:"" name:"invitation" env:"LANTERNPOST_INVITATION" type:"path" help:"The newsroom's invitation."`
+	File *string `arg:"" optional:"" name:"invitation" env:"LANTERNPOST_INVITATION" type:"path" help:"The newsroom's invitation. Without one, the page asks for it."`
 	fingerprintFlag
 	clientFlags
 	conversationFlags
@@ -26,33 +26,38 @@ type openCommand struct {
 }
 
 func (c *openCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	invitation, err := invitationFlags{&c.File, c.fingerprintFlag}.loadInvitation()
-	if err != nil {
-		return err
+	client := &pageClient{flags: c.clientFlags, logger: logger}
+	defer client.stop()
+	var invited atomic.Pointer[lanternpost.Invitation]
+	accept := func(invitation *lanternpost.Invitation, err error) (*lanternpost.Invitation, error) {
+		if err != nil {
+			return nil, err
+		}
+		invited.Store(invitation)
+		return invitation, cmp.Or(c.checkOf(invitation), client.check(invitation))
 	}
 	cfg := page.Config{
-		Conversation: lanternpost.ConversationConfig{Path: c.Conversation, Invitation: invitation, NewReporters: c.NewReporters},
-		Explain: func(err error) string {
-			return givenBy(invitation).explain(adviseOnOpening(err, invitation))
-		},
+		Connect:         client.connect,
+		Conversation:    lanternpost.ConversationConfig{Path: c.Conversation, NewReporters: c.NewReporters},
+		ParseInvitation: func(text string) (*lanternpost.Invitation, error) { return accept(lanternpost.ParseInvitation(text)) },
+		Explain:         func(err error) string { return givenBy(invited.Load()).explain(adviseOnOpening(err, invited.Load())) },
+		EraseState:      func() error { client.stop(); return errors.Join(eraseLaunchers(), eraseState(c.StateDir, os.Stderr)) },
 	}
-	if c.PassphraseFile != "" {
-		if cfg.Passphrase, err = console.ReadPassphrase(ctx, c.PassphraseFile, ""); err != nil {
-			return err
-		}
+	var err error
+	if c.File != nil {
+		cfg.Conversation.Invitation, err = accept(invitationFlags{Invitation: c.File}.loadInvitation())
+	} else if c.PassphraseFile != "" {
+		err = errors.New("--passphrase-file needs an invitation")
 	}
-	network := invitation.Config()
-	rig.Of(&network).Asleep = true // whoever only looks at the page must not show on a watched network
-	client, closeClient, err := c.openWith(network, logger)
+	if err == nil && c.PassphraseFile != "" {
+		cfg.Passphrase, err = console.ReadPassphrase(ctx, c.PassphraseFile, "")
+	}
 	if err != nil {
 		return err
 	}
-	stop := sync.OnceFunc(func() { _ = closeClient() }) // what is not saved stays in the outbox
-	defer stop()
-	cfg.Client, cfg.EraseState = client, func() error { stop(); return errors.Join(eraseLaunchers(), eraseState(c.StateDir, os.Stderr)) }
 	server, err := page.Listen(cfg)
 	if err != nil {
-		return adviseOnOpening(err, invitation)
+		return adviseOnOpening(err, invited.Load())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -61,9 +66,13 @@ func (c *openCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		cancel()
 	}
 	forgotten, err := server.Serve(ctx)
-	if forgotten {
+	switch unsaved := server.Unsaved(); {
+	case server.HasCodename() && unsaved > 0:
+		fmt.Fprintf(os.Stderr, "Not known to be saved, and not kept: %s. When you return, the page says how much has arrived.\n", console.Count(unsaved, "letter"))
+	case server.HasCodename():
+	case forgotten:
 		fmt.Fprintln(os.Stderr, "The conversation is forgotten.")
-	} else if unsaved := server.Unsaved(); unsaved > 0 {
+	case unsaved > 0:
 		fmt.Fprintf(os.Stderr, "Not saved yet: %s. Run the same command again to carry on.\n", console.Count(unsaved, "letter"))
 	}
 	return errors.Join(unannounced, err)

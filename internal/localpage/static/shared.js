@@ -49,17 +49,19 @@ export async function signIn() {
 export const forgetToken = () => withStorage(storage => storage.clear());
 
 // ask uses XMLHttpRequest, which alone tells how far an upload has got. It streams files from the disk.
-export function ask(method, path, body, {refusals = {}, onprogress, header = ["Authorization", "Bearer " + token]} = {}) {
+export function ask(method, path, body, {refusals = {}, onprogress, asFile, header = ["Authorization", "Bearer " + token]} = {}) {
   const request = new XMLHttpRequest(), isUpload = body instanceof FormData || body instanceof Blob;
   const answer = new Promise((resolve, reject) => {
     const fail = (words, code) => reject(Object.assign(new Error(words), {code}));
     request.open(method, "/api/" + path);
-    request.responseType = "json";
+    request.responseType = asFile ? "blob" : "json";
     request.onerror = () => fail("That did not work. Check that Lanternpost is running, and that no file has moved or changed since you added it.");
     request.onabort = () => fail("Stopped.", "stopped");
-    request.onload = () => {
-      const {code, error = "the answer makes no sense"} = request.response ?? {};
-      if (request.status < 300 && request.response) resolve(request.response);
+    request.onload = async () => {
+      if (asFile && request.status < 300) return resolve(new File([request.response], decodeURIComponent(request.getResponseHeader("File-Name"))));
+      const response = asFile ? await new Response(request.response).json().catch(() => null) : request.response;
+      const {code, error = "the answer makes no sense"} = response ?? {};
+      if (request.status < 300 && response) resolve(response);
       else fail(refusals[code] ?? sentence(error), code);
     };
     if (isUpload) request.upload.onprogress = onprogress;

@@ -40,15 +40,19 @@ function describeLoss({messages, files}) {
     "Nothing else is gone that this copy of the conversation has seen saved.";
 }
 
+const describeHad = ({had, catching_up}) =>
+  `Welcome back. Before this visit, the newsroom’s inbox had saved ${count(had.messages, "message")} and ${count(had.files, "file")} from you. ` +
+  "If you sent more, the rest was cut short or lost, so send it again." + (catching_up ? "\nFetching your replies…" : "");
+
 // The API
 
 let state = {version: 0}, following = false;
 
-function call(method, path, body) {
+function call(method, path, body, asFile) {
   // Once the program has stopped, anyone may take its port.
   if (state.phase === "stopped" && !following) return Object.assign(Promise.reject(new Error("Lanternpost does not answer, so nothing was done.")), {abort() {}});
   const onprogress = ({loaded, total}) => $("prepared").value = total && (1 + loaded / total) / 2; // the first half was for the digests
-  return ask(method, path, body, {refusals, onprogress});
+  return ask(method, path, body, {refusals, onprogress, asFile});
 }
 
 // tell makes a call whose outcome shows in the next state.
@@ -65,14 +69,14 @@ async function follow() {
   } catch (error) {
     // A page that cannot hear of forgetting must hold nothing of the conversation.
     const stranded = state.stranded || [...shown.values()].some(({entry}) => entry.status === "queued");
-    show({phase: error.code === "unauthorized" && state.phase !== "stopped" ? "refused" : "stopped", version: 0, stranded});
+    show({phase: error.code === "unauthorized" && state.phase !== "stopped" ? "refused" : "stopped", version: 0, stranded, codename: state.codename});
   }
   following = false;
 }
 
 // Showing the state
 
-const mostShown = 2000;
+const mostShown = 2000, mostInMemory = 500e6;
 const shown = new Map(); // from a letter's or a reply's ID to its entry and its node
 
 function show(next) {
@@ -80,7 +84,9 @@ function show(next) {
   const before = state;
   state = next;
   if (state.phase !== before.phase) enterPhase();
+  if (state.phase === "new") showChecking();
   if (state.phase !== "open") return;
+  setText($("had"), state.had ? describeHad(state) : "");
   if (before.phase === "open" && String(state.reporters) !== String(before.reporters)) offerReporters(true);
   setText($("news"), state.reporter_news ?? "");
   state.entries.forEach(showEntry);
@@ -97,6 +103,10 @@ function show(next) {
 }
 
 function enterPhase() {
+  document.body.classList.toggle("codename", !!state.codename);
+  $("begin").hidden = !!state.stored;
+  $("resume").hidden = !state.stored;
+  showCodenameStep();
   for (const section of document.querySelectorAll("section")) section.hidden = section.id !== "phase-" + state.phase;
   for (const node of document.querySelectorAll(".fingerprint")) node.textContent = state.fingerprint ?? "";
   $("started").textContent = state.started_in ? `the folder ${state.started_in}` : "the same folder";
@@ -107,13 +117,13 @@ function enterPhase() {
   $("doubtful").hidden = !(interrupted && doubtful);
   $("left").hidden = !(state.phase === "forgotten" && state.folder);
   $("left").textContent = $("left").hidden ? "" : `The folder ${state.folder}, which holds files that Lanternpost does not know`;
-  $("keep").textContent = state.phase === "forgetting" ? "Close" : "Keep it";
-  for (const id of ["begin", "unlock"]) $(id).reset();
-  for (const id of ["thread", "spoken", "lost", "waiting", "problems", "news"]) $(id).replaceChildren();
+  $("keep").textContent = state.phase === "forgetting" ? "Close" : state.codename ? "Stay" : "Keep it";
+  for (const id of ["invite", "begin", "unlock"]) $(id).reset();
+  for (const id of ["thread", "spoken", "lost", "waiting", "problems", "news", "had"]) $(id).replaceChildren();
   shown.clear();
   offerReporters((state.reporters ?? []).length > 1);
-  $("forget").hidden = state.phase === "forgotten" || state.phase === "refused";
-  if ($("forget").hidden) {
+  $("forget").hidden = ["invitation", "forgotten", "refused"].includes(state.phase);
+  if ($("forget").hidden && state.phase !== "invitation") {
     $("confirm").close();
     forgetToken();
   }
@@ -198,14 +208,31 @@ function replyParts(reply) {
     element("h2", "row", element("span", "", heading), written && element("span", "soft", written)),
     reply.doubtful && soft("This reply was perhaps shown before."),
     words(reply.text),
-    reply.rejected && soft(`For your safety this reply is not shown, since ${reply.rejected}.`),
+    reply.rejected && soft(`For your safety this reply is not shown, since ${reply.rejected}.` +
+      (state.codename ? " If you have read it before, the newsroom has since withdrawn its writer’s key, so ask for it again." : "")),
     reply.withdrawn && !file?.path && soft("The newsroom has deleted this reply."),
     file && (!reply.withdrawn || file.path && file.name) && element("ul", "files", fileRow(file)),
     file?.path && soft(`It is on this computer, as ${file.path}`),
-    toFetch && soft(`${sealed && !reply.from ? "Its name and sender show once it is saved. " : ""}No passphrase protects a saved file.`),
+    toFetch && soft(`${sealed && !reply.from ? "Its name and sender show once it is saved. " : ""}` +
+      (state.codename ? "A saved file stays on this computer, and in your browser’s list of downloads." : "No passphrase protects a saved file.")),
     toFetch && meter(),
-    toFetch && button("Save the replies’ files on this computer", () => tell("POST", "fetch")),
+    toFetch && (state.codename
+      ? button("Save this file on this computer", () => download(reply))
+      : button("Save the replies’ files on this computer", () => tell("POST", "fetch"))),
   ];
+}
+
+// download leaves the saving to the browser, since a program with a codename writes nothing.
+async function download({reply}) {
+  if (state.fetching) return;
+  try {
+    const file = await call("GET", `replies/${reply}/file`, undefined, true);
+    const href = URL.createObjectURL(file.slice(0, file.size, "application/octet-stream"));
+    Object.assign(element("a", ""), {href, download: plainName(file.name) || "file"}).click();
+    setTimeout(() => URL.revokeObjectURL(href), 60_000);
+  } catch (error) {
+    shown.get(reply)?.node.append(Object.assign(element("p", "error", error.message), {role: "alert"}));
+  }
 }
 
 function showProgress() {
@@ -298,6 +325,7 @@ function rewrite(letter) {
   $("text").focus();
 }
 
+const wellFormed = text => text.replace(/\p{Surrogate}/gu, "\ufffd"); // half a character has no UTF-8
 const complain = (form, text) => form.querySelector(".error").textContent = text;
 
 // onSubmit runs one submission of a form at a time, and shows why it has failed.
@@ -344,8 +372,11 @@ async function formOf(text) {
 }
 
 onSubmit($("compose"), async () => {
-  const text = $("text").value.replace(/\p{Surrogate}/gu, "\ufffd"); // half a character has no UTF-8
+  const text = wellFormed($("text").value);
   if (!text.trim() && !files.length) throw new Error("Write a message or add a file first.");
+  if (state.codename && files.reduce((sum, file) => sum + file.size, 0) > mostInMemory) {
+    throw new Error(`With a codename, files stay in memory, so send at most ${showSize(mostInMemory)} at a time.`);
+  }
   if (undecided()) {
     $("for").focus();
     throw new Error("Choose who it is for first.");
@@ -378,16 +409,68 @@ onSubmit($("compose"), async () => {
   shown.get(letter.letter).node.querySelector(".status").scrollIntoView({block: "center"});
 });
 
+// Beginning and returning
+
+onSubmit($("invite"), async () => {
+  const [file] = $("invitation-file").files;
+  const text = file ? await file.slice(0, 4 << 20).text().finally(() => $("invitation-file").value = "") : $("invitation").value;
+  await call("POST", "invitation", {text: wellFormed(text).replaceAll("\0", "")}); // UTF-16 has those
+});
+
+let reciting; // "begin" or "return"
+
+// showCodenameStep keeps the words in the page only while they are on show.
+function showCodenameStep(step, words = []) {
+  $("seven").replaceChildren(...words.map(word => element("li", "", word)));
+  $("drawn").hidden = step !== "drawn";
+  $("recite").reset();
+  complain($("recite"), "");
+  $("recite").hidden = !(reciting = step !== "drawn" && step);
+  $("ask-words").textContent = step === "begin" ? "Type the seven words, to be sure that you have them" : "Your seven words";
+  $("draw-words").textContent = step === "begin" ? "Show the words again" : "Get a codename";
+  if (step) (reciting ? $("words") : $("drawn").firstElementChild).focus();
+}
+
+function showChecking() {
+  const asking = $("recite").ariaBusy === "true" && reciting === "return";
+  setText($("checking"), asking ? waits[state.awaits] ?? "Asking the newsroom’s inbox…" : "");
+}
+
+$("draw-words").onclick = () => call("POST", "codename").then(({words}) => showCodenameStep("drawn", words), () => {}); // the state shows why it has failed
+$("learnt").onclick = () => showCodenameStep("begin");
+$("have-words").onclick = () => showCodenameStep("return");
+$("words").onkeydown = event => {
+  if (event.key !== "Enter" || event.isComposing) return;
+  event.preventDefault();
+  $("recite").requestSubmit();
+};
+onSubmit($("recite"), () => {
+  showChecking();
+  return call("POST", "codename/" + reciting, {words: wellFormed($("words").value)}).finally(() => setText($("checking"), ""));
+});
+$("browse").onclick = () => $("invitation-file").click();
+$("invitation-file").onchange = () => $("invite").requestSubmit();
+
+onSubmit($("resume"), () => call("POST", "open", {}).catch(error => {
+  if (error.code !== "wrong_passphrase") throw error; // or else the next phase asks for it
+}));
+
+let warnedOf; // a passphrase that may be a codename
 onSubmit($("begin"), async () => {
+  if ($("chosen").value.match(/\p{L}+/gu)?.length === 7 && warnedOf !== $("chosen").value) {
+    warnedOf = $("chosen").value;
+    throw new Error("If these words are your codename, choose “I have a codename” above. To begin a new conversation with them as its passphrase, press Continue again.");
+  }
   if ($("chosen").value !== $("repeated").value) throw new Error("The two passphrases are not the same. Please type them again.");
   await call("POST", "open", {passphrase: $("chosen").value});
+  warnedOf = undefined;
 });
 onSubmit($("unlock"), () => call("POST", "open", {passphrase: $("passphrase").value}).finally(() => $("unlock").reset()));
 onSubmit($("erase"), async () => {
   dropDraft();
   if (state.phase === "stopped") {
     forgetToken();
-    throw new Error("This page is now empty, but Lanternpost does not answer. If the conversation is still on this computer, start Lanternpost again to erase it.");
+    throw new Error(state.codename ? "This page is now empty, but Lanternpost does not answer. If it is still running, stop it in its window." : "This page is now empty, but Lanternpost does not answer. If the conversation is still on this computer, start Lanternpost again to erase it.");
   }
   show(await call("POST", "forget"));
 });
@@ -409,6 +492,10 @@ for (const type of ["dragover", "dragleave", "drop"]) {
     if (!event.dataTransfer.types.includes("Files")) return;
     event.preventDefault();
     $("drop").classList.toggle("over", type === "dragover");
+    if (type === "drop" && state.phase === "invitation") {
+      $("invitation-file").files = event.dataTransfer.files;
+      $("invite").requestSubmit();
+    }
     if (type !== "drop" || state.phase !== "open" || $("draft").disabled) return;
     const hasFolder = [...event.dataTransfer.items].some(item => item.webkitGetAsEntry()?.isDirectory);
     complain($("compose"), hasFolder ? "A folder cannot be sent. Open it, and add the files that are in it." : "");
