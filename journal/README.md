@@ -98,6 +98,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Tips that the operator cannot read](sealed-tips.md)
 - [Hybrid keys, and a lost laptop](newsroom-keys.md)
 - [A page in place of the terminal](source-page.md)
+- [Returning with seven words](codename.md)
 - [The reporters' page, its index, and notes between colleagues](reporters-page.md)
 
 ## Restores

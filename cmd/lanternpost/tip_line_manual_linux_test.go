@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -38,29 +37,81 @@ func TestTheManualLeadsToAWorkingTipLine(t *testing.T) {
 	var failure error
 	ended := make(chan struct{})
 	go func() { failure = shell.Wait(); close(ended) }()
-	var program int
-	var launcher string
-	for n := 0; n < 2; {
-		select {
-		case <-ended:
-			t.Fatalf("the steps ended with %v before the page opened:\n%s", failure, &printed)
-		case <-time.After(50 * time.Millisecond):
-			text, _ := os.ReadFile(opened) // until it is there
-			n, _ = fmt.Sscan(string(text), &program, &launcher)
+	var program int // whose page is open, or 0
+	visit := func(words string) {
+		t.Helper()
+		var launcher string
+		for n := 0; n < 2; {
+			select {
+			case <-ended:
+				t.Fatalf("the steps ended with %v before the page opened:\n%s", failure, &printed)
+			case <-time.After(50 * time.Millisecond):
+				text, _ := os.ReadFile(opened) // until it is there
+				n, _ = fmt.Sscan(string(text), &program, &launcher)
+			}
 		}
+		o.check(os.Remove(opened))
+		tab.MustNavigate("file://" + launcher)
+		tab.Sees(words)
 	}
-	stop := sync.OnceFunc(func() { o.check(syscall.Kill(program, syscall.SIGINT)); <-ended })
-	defer stop()
-	tab.MustNavigate("file://" + launcher)
-	tab.Sees("I have the minutes.")
-	tab.MustElement("#rows button").MustClick()
+	defer func() {
+		if program != 0 { // the test has failed, and a kill makes the steps end too
+			_ = syscall.Kill(program, syscall.SIGKILL)
+		}
+		<-ended
+	}()
+	visitAsSource := func(choice string) {
+		t.Helper()
+		visit("Paste the invitation")
+		tab.Write("invitation", string(testkit.Must(os.ReadFile(filepath.Join(o.dir, "invitation.txt")))))
+		tab.Press("Continue")
+		tab.Sees(choice)
+		tab.Press(choice)
+	}
+	leave := func() {
+		t.Helper()
+		tab.Press("Leave")
+		tab.Press("Stop and leave")
+		tab.Sees("You have left")
+		program = 0
+	}
+	answer := func(text string) {
+		t.Helper()
+		tab.Write("text", text)
+		tab.Press("Send to the source")
+		tab.Sees("Waiting for the source")
+	}
+
+	visitAsSource("Get a codename")
+	tab.Sees("Your codename")
+	words := tab.MustElement("#seven").MustText()
+	tab.Press("I have learnt them")
+	tab.Write("words", words)
+	tab.Press("Open the conversation")
+	tab.Sees("Your message")
+	tab.Write("text", "I work in accounts.")
+	tab.Press("send")
+	tab.Sees("Saved.")
+	leave()
+
+	visit("I have the minutes.")
+	tab.MustElementR("#rows button", "I have the minutes").MustClick()
 	tab.Sees("minutes.txt")
 	tab.Press("Save")
 	tab.Sees("Saved as")
-	tab.Write("text", "Who else was there?")
-	tab.Press("Send to the source")
-	tab.Sees("Waiting for the source")
-	stop()
+	answer("Who else was there?")
+	tab.MustElementR("#rows button", "I work in accounts").MustClick()
+	testkit.Eventually(t, "the other source shows", func() bool { return tab.Shows("#thread", "I work in accounts") })
+	answer("Since when?")
+	o.check(syscall.Kill(program, syscall.SIGINT))
+	program = 0
+
+	visitAsSource("I have a codename")
+	tab.Write("words", words)
+	tab.Press("Open the conversation")
+	tab.Sees("Since when?")
+	leave()
+	<-ended
 	output := printed.String()
 	want := `(?s)It has your keys.*Sealing for alice.*Saved: minutes.txt.*Opening the page.*Reply \w{8}, signed by alice.*\| Who else was there.*Revoked the token alice.*tells sources of the reporters bob.*revoked the earlier key of alice.*message 2.*The board knew in March`
 	if failure != nil || !regexp.MustCompile(want).MatchString(output) {
