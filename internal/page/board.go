@@ -154,7 +154,7 @@ func (b *board) since(version uint64) view {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	v := b.view
-	v.Problems, v.Entries, v.Reporters = maps.Clone(v.Problems), []entry{}, append([]string{}, v.Reporters...) // none is null
+	v.Problems, v.Entries = maps.Clone(v.Problems), nil
 	for _, e := range b.Entries {
 		if e.version > version {
 			v.Entries = append(v.Entries, e.clone())

@@ -36,6 +36,10 @@ func Listen(cfg Config) (*Server, error) {
 }
 
 func writeJSON(to io.Writer, answer any) error {
+	if v, isView := answer.(view); isView { // whose empty lists must not be null
+		v.Entries, v.Reporters = append([]entry{}, v.Entries...), append([]string{}, v.Reporters...)
+		answer = v
+	}
 	encoder := json.NewEncoder(to)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(answer)
