@@ -31,7 +31,9 @@ func (s *session) runSaver() {
 			continue
 		}
 		batch, borrowed, confirm := s.takeBatch()
+		began := time.Now()
 		outcome := s.commit([]store.Batch{batch}, borrowed, batch.First || confirm || batch.Arriving || len(batch.Messages) > 0)[0]
+		s.portion = s.portion.after(len(batch.Messages), time.Since(began))
 		s.in.transit.repay(borrowed)
 		s.answer(batch, outcome, confirm)
 	}
@@ -75,14 +77,17 @@ func (s *session) noteMark(shown message.MarkSet, outcome store.Outcome) {
 
 func (s *session) takeBatch() (_ store.Batch, _ loan, confirm bool) {
 	batch, borrowed, confirm := s.batch, s.loan, s.confirm
-	batch.Shown = s.marks.set
+	batch.Shown, s.batch.Messages, s.loan = s.marks.set, nil, loan{}
+	if !s.in.server.Alone && !s.side {
+		s.batch.Messages, s.loan = s.portion.cut(&batch, &borrowed)
+	}
 	for _, incoming := range batch.Messages {
 		if incoming.Ends() {
 			s.batch.After = incoming.Position
 		}
 	}
-	s.batch.Messages, s.batch.First, s.batch.Recent = nil, false, nil
-	s.loan, s.due, s.confirm = loan{}, false, false
+	s.batch.First, s.batch.Recent = false, nil
+	s.due, s.confirm = len(s.batch.Messages) > 0, false
 	s.checkedAt, s.batch.Arriving = time.Now(), false
 	if batch.First || batch.Arriving || len(batch.Messages) > 0 {
 		s.fedAt = s.checkedAt

@@ -66,9 +66,10 @@ type session struct {
 	progress  sync.Cond   // the saver took the batch or stopped, or the session ended
 	batch     store.Batch // what the saver takes next
 	loan      loan        // the batch's
-	due       bool        // the batch has something to save
-	gathering bool        // all that is unsaved may wait for the gatherer
-	confirm   bool        // the source waits for a welcome after it
+	portion   portion
+	due       bool // the batch has something to save
+	gathering bool // all that is unsaved may wait for the gatherer
+	confirm   bool // the source waits for a welcome after it
 	spools    []store.BodyID
 	checkedAt time.Time // when the store last saw a batch
 	fedAt     time.Time // and when it last saw one with a message, or word of one
