@@ -35,7 +35,7 @@ type Move struct {
 	Shard int    `json:"shard"`
 	From  string `json:"from"`
 	To    string `json:"to"`
-	// Reason is healing, zones, draining or balance.
+	// Reason is healing, zones, draining, slowness or balance.
 	Reason string `json:"reason"`
 }
 
@@ -86,6 +86,8 @@ func noticeOf(m MachineStatus, all plan.Map, view plan.View, number int, moving 
 		return "has been added, and has yet to be heard: run `lanternpost inbox join` and `run` there, or else remove it"
 	case view.Reports[number].Full && state != plan.Leaving:
 		return "takes no further copies, since its disk is over 80% full"
+	case view.Reports[number].Speed == plan.Starved && state == plan.Active:
+		return "has been much slower than its peers, so its copies go to any that can take them: check its load, disk and network"
 	case m.Copies == 0:
 		return ""
 	case m.Silent && state == plan.Active && !view.IsGone(number):

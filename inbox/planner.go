@@ -96,7 +96,7 @@ func (in *Inbox) viewOf(ctx context.Context, outlook replica.Outlook) plan.View 
 			full = err != nil || free < roomyFactor*uint64(status.Bytes)+2*defaultReserve
 		}
 		if report.Answered {
-			view.Reports[number] = plan.Report{Unheard: report.Silence, Full: full}
+			view.Reports[number] = plan.Report{Unheard: report.Silence, Full: full, Speed: report.Speed}
 		}
 	}
 	for _, status := range outlook.Shards {

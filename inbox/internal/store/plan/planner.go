@@ -10,11 +10,14 @@ const (
 	Healing Reason = iota
 	Zoning
 	Draining
+	Relieving
 	Balancing
 	noReason
 )
 
-func (r Reason) String() string { return [...]string{"healing", "zones", "draining", "balance", ""}[r] }
+func (r Reason) String() string {
+	return [...]string{"healing", "zones", "draining", "slowness", "balance", ""}[r]
+}
 
 // copiesAtOnce is how many a machine receives. A planned move leaves its shard with two copies meanwhile, but a shard that heals has only two already.
 func (r Reason) copiesAtOnce() int {
@@ -27,6 +30,9 @@ func (r Reason) copiesAtOnce() int {
 // leadWeight is how much more an uneven share of leaders counts than one of seats. Above 1, a
 // leader moves even if a follower must then move back.
 const leadWeight = 2
+
+// reliefFactor times an even share is the most seats that a machine comes to hold in the place of starved ones.
+const reliefFactor = 2
 
 // Move gives one of a shard's seats to another machine.
 type Move struct {
@@ -57,6 +63,8 @@ type planner struct {
 	current [][3]bool // none in a shard that cannot move now
 	loads   []load    // by machine
 
+	mostSeats int // see reliefFactor
+
 	zoned, paused, draining, unknown bool
 }
 
@@ -84,7 +92,7 @@ func newPlanner(m Map, v View) *planner {
 			}
 		}
 	}
-	p.paused = p.unknown
+	p.paused, p.mostSeats = p.unknown, reliefFactor*3*len(m.Seats)/max(1, len(m.Addresses()))
 	for number, machine := range m.Machines {
 		silent := !v.hears(number)
 		p.loads[number].gone = v.IsGone(number) || machine.State == Removed || machine.State == Leaving && silent
@@ -118,17 +126,18 @@ func (p *planner) advanceStates() {
 
 // best returns the most urgent move. Among equals it keeps a wish that may be under way, and then evens out the load the most.
 func (p *planner) best() (best Move, found bool) {
-	var bestRank [3]int
+	var bestRank [4]int
 	for shard, seats := range p.Seats {
 		for seat, from := range seats {
 			stayers := []int{seats[(seat+1)%3], seats[(seat+2)%3]}
 			reason := p.reason(shard, seat, stayers)
 			for to := 0; reason != noReason && to < len(p.Machines); to++ {
 				gain := p.gain(seat, from, to)
-				if reason == Balancing && gain <= 0 || to == from || p.loads[to].filling >= reason.copiesAtOnce() || !p.canJoin(to, stayers) {
+				reason := p.weigh(reason, p.current[shard][seat], to, gain)
+				if reason == noReason || to == from || p.loads[to].filling >= reason.copiesAtOnce() || !p.canJoin(to, stayers) {
 					continue
 				}
-				rank := [3]int{int(reason), 1, -gain}
+				rank := [4]int{int(reason), 1, int(p.view.Reports[to].Speed / Starved), -gain}
 				if p.wished[shard][seat] == to {
 					rank[1] = 0
 				}
@@ -154,10 +163,24 @@ func (p *planner) reason(shard, seat int, stayers []int) Reason {
 		return Zoning
 	case p.Machines[from].State == Leaving:
 		return Draining
+	case p.view.Reports[from].Speed == Starved:
+		return Relieving
 	case current[seat] && !p.draining:
 		return Balancing
 	}
 	return noReason
+}
+
+// weigh returns the reason that is left for a move to one machine. Starved machines, such as those of a distant zone, still balance among themselves.
+func (p *planner) weigh(reason Reason, current bool, to, gain int) Reason {
+	speed := p.view.Reports[to].Speed
+	switch {
+	case reason < Relieving, reason == Relieving && speed == Quick && p.loads[to].seats < p.mostSeats:
+		return reason
+	case gain <= 0 || !current || p.draining || speed == Starved && reason != Relieving:
+		return noReason
+	}
+	return Balancing
 }
 
 // canJoin never puts two copies in a zone, even to heal: the loss of that zone would then stop the shard.

@@ -19,11 +19,12 @@ type world struct {
 	shards []Shard
 	silent map[int]time.Duration
 	full   map[int]bool
+	speeds map[int]Speed
 	moved  int
 }
 
 func newWorld(m Map) *world {
-	w := &world{Map: m, silent: map[int]time.Duration{}, full: map[int]bool{}}
+	w := &world{Map: m, silent: map[int]time.Duration{}, full: map[int]bool{}, speeds: map[int]Speed{}}
 	for _, seats := range m.Seats {
 		w.shards = append(w.shards, Shard{Seats: seats, Current: [3]bool{true, true, true}})
 	}
@@ -35,7 +36,7 @@ func (w *world) view() View {
 	unheard := make([]time.Duration, len(w.Machines))
 	for number := range w.Machines {
 		if unheard[number] = w.silent[number]; unheard[number] == 0 {
-			v.Reports[number] = Report{unheard, w.full[number]}
+			v.Reports[number] = Report{unheard, w.full[number], w.speeds[number]}
 		}
 	}
 	for _, shard := range w.shards {
@@ -189,6 +190,32 @@ func TestAMachineIsReplacedOnlyOnceItIsGone(t *testing.T) {
 	w.wantSeats(t, 18, 18, 18, 18)
 }
 
+func TestAStarvedMachinesCopiesGoToQuickOnesInItsZone(t *testing.T) {
+	w := newWorld(first(t, "eeewwwnnn", 24))
+	w.speeds[0] = Lagging
+	w.wantSeats(t, 8, 8, 8, 8, 8, 8)
+	w.speeds[0] = Starved
+	w.wantSeats(t, 0, 12, 12, 8, 8, 8)
+	w.speeds[1] = Starved // the last cannot take all
+	w.wantSeats(t, 4, 4, 16, 8, 8, 8)
+	w.speeds[2] = Starved // as in a distant zone
+	w.wantSeats(t, 8, 8, 8, 8, 8, 8)
+	w.speeds[1], w.speeds[2] = Lagging, Lagging
+	w.wantSeats(t, 8, 8, 8, 8, 8, 8)
+}
+
+func TestAStarvedMachineTakesCopiesOnlyAsTheLastResort(t *testing.T) {
+	w := newWorld(first(t, "----", 24))
+	w.speeds[0] = Starved
+	w.wantSeats(t, 0, 24, 24, 24)
+	w.silent[1] = healAfter
+	w.wantSeats(t, 24, 0, 24, 24)
+	delete(w.silent, 1)
+	w.wantSeats(t, 0, 24, 24, 24)
+	clear(w.speeds)
+	w.wantSeats(t, 18, 18, 18, 18)
+}
+
 func TestALostZoneWaitsForAThird(t *testing.T) {
 	w := newWorld(first(t, "eewwnn", 24))
 	w.silent[4], w.silent[5] = healAfter, healAfter
@@ -230,6 +257,9 @@ func TestAnyHistoryKeepsTheRulesAndEndsWhole(t *testing.T) {
 			"remove": func(*rapid.T) { w.Map, _ = w.Remove(address(machine())) },
 			"zone":   func(*rapid.T) { w.Map, _ = w.SetZone(address(machine()), zone()) },
 			"fill":   func(*rapid.T) { w.full[machine()] = rapid.Bool().Draw(t, "full") },
+			"starve": func(*rapid.T) {
+				w.speeds[machine()] = rapid.SampledFrom([]Speed{Quick, Lagging, Starved}).Draw(t, "speed")
+			},
 			"silence": func(*rapid.T) {
 				w.silent[machine()] = rapid.SampledFrom([]time.Duration{0, time.Second, healAfter}).Draw(t, "for")
 			},
@@ -243,6 +273,8 @@ func TestAnyHistoryKeepsTheRulesAndEndsWhole(t *testing.T) {
 		})
 		clear(w.silent)
 		clear(w.full)
+		w.settle(t)
+		clear(w.speeds)
 		w.settle(t)
 		var held []int
 		for number, m := range w.Machines {

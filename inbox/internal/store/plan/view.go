@@ -20,8 +20,19 @@ type Report struct {
 	// Unheard is, by number, how long it has run without hearing each machine.
 	Unheard []time.Duration
 	// Full means that its disk has no room for another copy.
-	Full bool
+	Full  bool
+	Speed Speed
 }
+
+// Speed is how a machine has lately kept up with the others that hold its shards.
+type Speed int
+
+// Each is worse than the last. A starved machine has lagged for so long that its seats move.
+const (
+	Quick Speed = iota
+	Lagging
+	Starved
+)
 
 // Shard is a shard's roster and health, as its leader gives them. It is zero if no leader answered.
 type Shard struct {

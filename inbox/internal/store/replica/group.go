@@ -139,7 +139,8 @@ func (g *Group) run() {
 			g.handleEvents() // a heartbeat that waits is not a silence
 			g.replica.Missed(max(0, int(time.Since(tickedAt)/core.Tick)-1))
 			tickedAt = time.Now()
-			g.replica.NoteBacklog(g.backlog.exists(tickedAt), g.host.backlogged.Load())
+			lagging := g.host.starvation.isLagging()
+			g.replica.NoteBacklog(lagging || g.backlog.exists(tickedAt), lagging || g.host.backlogged.Load())
 			g.replica.Tick()
 			g.replica.Flush()
 			g.tendHalted()

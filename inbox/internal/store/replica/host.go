@@ -100,6 +100,7 @@ type Host struct {
 	usage    atomic.Pointer[vfs.DiskUsage]
 
 	backlogged atomic.Bool // one of its groups is
+	starvation starvation
 	leaving    atomic.Bool
 	handedOver sync.Once
 	keptRoll   atomic.Pointer[[]uint64]
@@ -210,6 +211,7 @@ func (h *Host) tick(ctx context.Context) {
 		}
 		groups := h.opened()
 		h.noteBacklogs(groups)
+		h.starvation.note(slices.ContainsFunc(groups, func(g *Group) bool { return g.status.Load().Lags }), time.Now())
 		for _, g := range groups {
 			select {
 			case g.ticks <- struct{}{}:

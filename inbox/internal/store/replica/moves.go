@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/pause"
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/core"
 )
 
@@ -80,7 +81,8 @@ type Report struct {
 	// Used and Total are the bytes of its disk, or 0 if it does not know.
 	Used, Total uint64
 	Place       string
-	Seats       int // the replicas that it runs
+	Seats       int        // the replicas that it runs
+	Speed       plan.Speed `json:",omitzero"`
 }
 
 // Look asks all the machines. It needs no leader.
@@ -94,7 +96,7 @@ func (h *Host) Look(ctx context.Context) Outlook {
 }
 
 func (h *Host) report() Report {
-	own := Report{Answered: true, Place: h.config.Place, Seats: h.Held()}
+	own := Report{Answered: true, Place: h.config.Place, Seats: h.Held(), Speed: h.starvation.speed()}
 	for machine := range h.Map().Machines {
 		own.Silence = append(own.Silence, h.mesh.Silence(machine))
 	}

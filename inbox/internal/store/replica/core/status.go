@@ -52,6 +52,7 @@ type Status struct {
 	Stuck    bool // the state does not answer
 	Torn     bool // it is empty, and its peers hold different stores
 	Lost     bool // all three are empty, and may not begin a store
+	Lags     bool // both peers wait much longer for it than for each other
 	Slow     bool // both peers have said so for some seconds
 	// Failure is why it has halted, or else why it cannot erase or send a snapshot.
 	Failure error
@@ -79,6 +80,7 @@ func (r *Replica) phase() Phase {
 func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
 	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && r.counts() && r.view.Leader == 0 && r.peers[0].end.Index+r.peers[1].end.Index == 0
+	s.Lags = r.peers[0].told.Lags && r.peers[1].told.Lags
 	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.isEmpty()
 	s.Partner, s.Roster, s.Moving, s.Erasable = r.partner(), r.log.Roster, r.moving(), r.erasable && r.halted == nil
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}

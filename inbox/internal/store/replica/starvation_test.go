@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost/inbox/internal/store/plan"
+)
+
+func TestOnlyAMachineThatMostlyLagsIsStarvedAndThenForEverLonger(t *testing.T) {
+	var s starvation
+	now := time.Now()
+	pass := func(length time.Duration, lagging, among int, want plan.Speed) {
+		t.Helper()
+		for i := range int(length / time.Second) {
+			now = now.Add(time.Second)
+			s.note(i%among < lagging, now)
+		}
+		if s.speed() != want {
+			t.Fatalf("its speed is %d, want %d", s.speed(), want)
+		}
+	}
+	pass(time.Hour, 2, 5, plan.Quick)
+	pass(2*laggingDebt, 1, 1, plan.Lagging)
+	pass(2*laggingDebt, 0, 1, plan.Quick)
+	s.note(true, now.Add(time.Hour)) // a pause
+	now = now.Add(time.Hour)
+	pass(time.Second, 1, 1, plan.Quick)
+	for _, rest := range []time.Duration{firstRest, 2 * firstRest, 4 * firstRest} {
+		pass(2*starvedDebt, 9, 10, plan.Starved)
+		pass(rest-time.Minute, 0, 1, plan.Starved)
+		pass(2*time.Minute, 0, 1, plan.Quick)
+	}
+	pass(2*longestRest, 0, 1, plan.Quick)
+	pass(starvedDebt, 1, 1, plan.Starved)
+	pass(firstRest, 0, 1, plan.Quick)
+}
