@@ -30,6 +30,11 @@ func init() {
 	}
 }
 
+func TestMain(m *testing.M) {
+	testkit.MostlyWaits()
+	m.Run()
+}
+
 // newsroom runs commands in one folder.
 type newsroom struct {
 	*testing.T

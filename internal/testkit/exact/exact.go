@@ -21,7 +21,7 @@ import (
 
 const seedVariable = "EXACT_SEED"
 
-// runnerVariable may hold a command that starts each exact run, such as a taskset that keeps it off the cores of tests in real time.
+// runnerVariable may hold a command that starts each exact build and run, such as a taskset that keeps it off the cores of tests in real time.
 const runnerVariable = "EXACT_RUNNER"
 
 // Build compiles a main package of the current module, and returns the program's path in dir.
@@ -39,7 +39,7 @@ func compile(ctx context.Context, dir, pkg string, verb ...string) (string, erro
 		return "", err
 	}
 	program := filepath.Join(dir, "exact")
-	build := exec.CommandContext(ctx, filepath.Join(root, "bin", "go"), append(verb, "-overlay", overlay, "-o", program, pkg)...)
+	build := byRunner(ctx, filepath.Join(root, "bin", "go"), append(verb, "-overlay", overlay, "-o", program, pkg))
 	build.Env = append(os.Environ(), "GOROOT="+root)
 	if !slices.Contains(verb, "-race") {
 		build.Env = append(build.Env, "CGO_ENABLED=0")
@@ -69,10 +69,14 @@ func linkGoRoot(ctx context.Context) (string, error) {
 // Command runs a program from Build under a seed. Each run needs a process of its own,
 // because packages set themselves up on first use.
 func Command(ctx context.Context, program string, seed uint64, args ...string) *exec.Cmd {
-	line := slices.Concat(strings.Fields(os.Getenv(runnerVariable)), []string{program}, args)
-	command := exec.CommandContext(ctx, line[0], line[1:]...)
+	command := byRunner(ctx, program, args)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", fmt.Sprint(seedVariable, "=", seed))
 	return command
+}
+
+func byRunner(ctx context.Context, program string, args []string) *exec.Cmd {
+	line := slices.Concat(strings.Fields(os.Getenv(runnerVariable)), []string{program}, args)
+	return exec.CommandContext(ctx, line[0], line[1:]...)
 }
 
 // Running reports whether this process was started by Command.

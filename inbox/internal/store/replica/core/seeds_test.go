@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -39,11 +40,11 @@ func TestSimulatedStormsInWhichMachinesGoBackWithTheirMemory(t *testing.T) {
 
 // playSeeds expects some things once a seed on average, and others once in four.
 func playSeeds(t *testing.T, common, rarer []string, additions ...func(*storm)) {
-	const lanes = 4
+	lanes := uint64(runtime.GOMAXPROCS(0))
 	var mu sync.Mutex
 	var running sync.WaitGroup
 	counts := map[string]int{}
-	for lane := range uint64(lanes) {
+	for lane := range lanes {
 		running.Go(func() {
 			for seed := *firstSeed + lane; seed < *firstSeed+*seeds && !t.Failed(); seed += lanes {
 				s := play(seed, whole, additions...)
