@@ -57,6 +57,7 @@ var apiErrors = []struct {
 	{ErrQuota, "quota", http.StatusInsufficientStorage},
 	{ErrHeld, "held", http.StatusServiceUnavailable},
 	{ErrBanned, "banned", http.StatusForbidden},
+	{ErrShared, "shared", http.StatusForbidden},
 	{ErrForbidden, "forbidden", http.StatusForbidden},
 }
 

@@ -3,6 +3,7 @@ package inbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -17,8 +18,18 @@ const (
 	// narrowPrefix starts a narrow token's secret. The digest covers it, so no earlier release that rewrites the store's row can widen the token.
 	narrowPrefix = "OWN-"
 	proofHeader  = "Lanternpost-Proof"
-	maxProofs    = 4
+	// MaxProvenTips is the most messages of a stream in which a reporter's token can delete its colleagues' replies.
+	MaxProvenTips = 256
+	maxProofs     = MaxProvenTips + 4
+	// tipsAtOnce bounds the texts that a check of them holds.
+	tipsAtOnce = 16
 )
+
+// ErrShared means that a reporter's token has deleted nothing, since the stream holds a tip whose proof the call lacks.
+var ErrShared = errors.New("the stream holds a tip that this reporter has not opened, so a colleague's reply there stays unless they or the inbox's operator delete it")
+
+// errUnproven is what an earlier release's program prints, which lacks the code and sends no tips' proofs.
+var errUnproven = fmt.Errorf("%w; a reporter's program of an earlier release must be upgraded", ErrShared)
 
 var errNotOwn = fmt.Errorf("%w: it serves only the tips that are sealed for its reporter, whose program may need an upgrade", ErrForbidden)
 
@@ -47,8 +58,12 @@ func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 			return true, nil
 		case routePostReply:
 			return r.stream("stream") == NotesStream || seal.ProvesStream(r.proofs(), r.stream("stream")), nil
-		case routePostFile, routeWithdrawByKey, routeBan, routeLiftBan:
+		case routePostFile, routeBan, routeLiftBan:
 			return seal.ProvesStream(r.proofs(), r.stream("stream")), nil
+		case routeWithdrawByKey:
+			if seal.ProvesStream(r.proofs(), r.stream("stream")) {
+				return true, in.checkEveryTip(ctx, r.stream("stream"), r.proofs())
+			}
 		case routeOpenAttachment:
 			_, start, err := in.store.Start(ctx, r.message("ref"))
 			return seal.IsEnvelope(start), err
@@ -59,18 +74,55 @@ func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 			}
 			return seal.ProvesEnvelope(r.proofs(), stream, start), err
 		case routeDeleteReply:
-			if seal.ProvesStream(r.proofs(), r.stream("stream")) { // whoever shares a source may have to take a colleague's reply back
-				return true, nil
-			}
-			reply, err := in.store.ReplyStart(ctx, r.stream("stream"), r.refOrNumber("ref").Number)
-			return reply.Withdrawn || seal.ProvesEnvelope(r.proofs(), r.stream("stream"), reply.Body), err
+			return in.isOwnReply(ctx, r.stream("stream"), r.refOrNumber("ref").Number, r.proofs())
 		case routeDeleteStream:
 			if r.unread.Get("messages") == "keep" {
-				return in.isOwnStream(ctx, r.stream("stream"), r.proofs())
+				if own, err := in.isOwnStream(ctx, r.stream("stream"), r.proofs()); !own || err != nil {
+					return false, err
+				}
+				return true, in.checkEveryTip(ctx, r.stream("stream"), r.proofs())
 			}
 		}
 		return false, nil
 	})
+}
+
+// isOwnReply lets whoever can read all of a source's tips take a colleague's reply back. What is damaged or unsealed is no colleague's.
+func (in *Inbox) isOwnReply(ctx context.Context, stream StreamID, number uint64, proofs []string) (bool, error) {
+	reply, err := in.store.ReplyStart(ctx, stream, number)
+	switch {
+	case err != nil && !kv.IsLasting(err):
+		return false, err
+	case reply.Withdrawn || seal.ProvesEnvelope(proofs, stream, reply.Body):
+		return true, nil
+	case !seal.ProvesStream(proofs, stream):
+		return false, err
+	case !seal.IsEnvelope(reply.Body):
+		return true, nil
+	}
+	return true, in.checkEveryTip(ctx, stream, proofs)
+}
+
+// checkEveryTip returns ErrShared if a stream holds a tip without its proof, since a colleague may then deal with the source alone.
+func (in *Inbox) checkEveryTip(ctx context.Context, stream StreamID, proofs []string) error {
+	for after, count := (Ref{}), 0; count <= MaxProvenTips; {
+		page, err := in.store.ReadStream(ctx, stream, after, tipsAtOnce)
+		if kv.IsLasting(err) { // which hides the later ones
+			break
+		} else if len(page) == 0 || err != nil {
+			return err
+		}
+		for _, entry := range page {
+			after, count = entry.Ref(), count+1
+			_, start, err := in.store.Start(ctx, after)
+			if err != nil && !kv.IsLasting(err) && !errors.Is(err, ErrNotFound) {
+				return err
+			} else if seal.IsEnvelope(start) && !seal.ProvesEnvelope(proofs, stream, start) {
+				return errUnproven
+			}
+		}
+	}
+	return errUnproven
 }
 
 // isOwnStream also takes the number and the proof of a reply, since that can outlast the stream's tips.

@@ -26,6 +26,7 @@ type Reply struct {
 	Taken      bool        `json:"taken"`             // its Fate is FateTaken
 	Withdrawn  bool        `json:"withdrawn"`         // its body is deleted, whatever its Fate
 	Withheld   bool        `json:"withheld,omitzero"` // as in Message
+	Declined   bool        `json:"declined,omitzero"` // the source's program has had the text, and does not show it
 }
 
 // Fate is what has become of a reply.
@@ -209,7 +210,7 @@ func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, lim
 		}
 		replies := make([]Reply, len(stored))
 		for i, reply := range stored {
-			replies[i] = Reply{reply.Number, reply.Ref(), reply.ID, reply.After, reply.Time, reply.Body, nil, reply.Fetched, reply.Fate(), reply.Fate() == FateTaken, reply.Withdrawn, false}
+			replies[i] = Reply{reply.Number, reply.Ref(), reply.ID, reply.After, reply.Time, reply.Body, nil, reply.Fetched, reply.Fate(), reply.Fate() == FateTaken, reply.Withdrawn, false, reply.Declined}
 			if !reply.Ref().HasID() {
 				replies[i].Ref = Ref{}
 			}

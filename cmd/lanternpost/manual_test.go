@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path"
@@ -88,13 +89,17 @@ func TestLinksLeadToFilesAndHeadings(t *testing.T) {
 	}
 }
 
-func TestSourceFilesNamePagesThatExist(t *testing.T) {
-	pages := manualPages(t)
-	mention := regexp.MustCompile(`\bdocs/[a-z-]+\.md`)
-	for name, text := range readTree(t, ".go", ".sh", ".toml", ".txt") {
-		for _, page := range mention.FindAllString(text, -1) {
-			if pages[page] == "" {
-				t.Errorf("%s names %s, which does not exist", name, page)
+// A page is named from the root or from the file's folder. A heading is named as an anchor, or in quotes before "in PAGE" or after "PAGE says under".
+func TestSourceFilesNamePagesAndHeadingsThatExist(t *testing.T) {
+	pages := readTree(t, ".md")
+	mention := regexp.MustCompile(`(?:"([A-Z][^"\n]*)" in )?((?:\bdocs/[a-z-]+|(?:[\w.-]+/)*\b[A-Z]{3,})\.md)(?:#([\w-]+)| says under "([^"\n]+)")?`)
+	for name, text := range readTree(t, ".go", ".sh", ".toml", ".txt", ".js", ".html", ".service", ".yml") {
+		for _, match := range mention.FindAllStringSubmatch(strings.ReplaceAll(text, `\"`, `"`), -1) {
+			page, heading := cmp.Or(pages[path.Join(path.Dir(name), match[2])], pages[match[2]]), match[1]+match[3]+match[4]
+			if page == "" && (!strings.HasPrefix(name, "packaging/") || strings.HasPrefix(match[2], "docs/")) { // those scripts name the archive's pages too
+				t.Errorf("%s names %s, which does not exist", name, match[2])
+			} else if heading != "" && !slices.Contains(anchorsOf(page), anchorsOf("# " + heading)[0]) {
+				t.Errorf("%s names %q, which is no heading of %s", name, heading, match[2])
 			}
 		}
 	}

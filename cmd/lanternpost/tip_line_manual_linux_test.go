@@ -188,22 +188,25 @@ func TestSealedNewsroom(t *testing.T) {
 	if string(testkit.Must(os.ReadFile(saved))) != content {
 		t.Error("the reply's file has changed")
 	}
+	do("reply 3, not shown to the source", "reporter --dir a read", stream)
 	do("message 3", "send", "for both") // with the network file alone
 	do(`\| for both`, "reporter --dir b read", stream)
 
-	thanks := do(`your reply 1, received +ref (\S+)`, "reporter --dir a read", stream)[1]
-	do("error.*lacks the right", "reporter --dir a withdraw", stream, thanks)
-	do("Reply 1 is deleted", "reporter --dir b withdraw", stream, thanks)
-	do("Saved: your reply", "reporter --dir a reply --key once", stream, "thanks")
-	do("Saved: your reply", "reporter --dir a reply --key unread", stream, "come")
-	do("had not confirmed", "reporter --dir b withdraw", stream, do(`your reply 4, waiting for the source +ref (\S+)`, "reporter --dir a read", stream)[1])
-	do("error.*your reply was not sent.*use another key", "reporter --dir a reply --key unread", stream, "come")
-	do("error.*lacks the right", "reporter --dir a delete", stream)
-	do("Deleted 1 message and 0 files.*Left 2 messages", "reporter --dir b delete", stream)
-	hers := do(`ref (\S+)\n +\| hello.*?ref (\S+)\n[^\n]*minutes.pdf`, "reporter --dir a read", stream)
-	do("error.*only your own", "reporter --dir b delete --message", hers[1])
+	// The top folder has her key and his token, which may delete.
 	n.check(os.Link(filepath.Join(n.dir, "b/inbox.token"), filepath.Join(n.dir, "inbox.token")))
 	n.check(os.Link(filepath.Join(n.dir, "a/reporter.key"), filepath.Join(n.dir, "reporter.key")))
+	thanks := do(`your reply 1, received +ref (\S+)`, "reporter --dir a read", stream)[1]
+	do("error.*lacks the right", "reporter --dir a withdraw", stream, thanks)
+	do("error.*a tip that this reporter has not opened", "reporter --dir b withdraw", stream, thanks)
+	do("Reply 1 is deleted", "reporter withdraw", stream, thanks)
+	do("Saved: your reply", "reporter --dir a reply --key once", stream, "thanks")
+	do("Saved: your reply", "reporter --dir a reply --key unread", stream, "come")
+	do("had not confirmed", "reporter withdraw", stream, do(`your reply 4, waiting for the source +ref (\S+)`, "reporter --dir a read", stream)[1])
+	do("error.*your reply was not sent.*use another key", "reporter --dir a reply --key unread", stream, "come")
+	do("error.*lacks the right", "reporter --dir a delete", stream)
+	do("Deleted 1 message and 0 files.*Left 2 messages.*colleagues' replies", "reporter --dir b delete", stream)
+	hers := do(`ref (\S+)\n +\| hello.*?ref (\S+)\n[^\n]*minutes.pdf`, "reporter --dir a read", stream)
+	do("error.*only your own", "reporter --dir b delete --message", hers[1])
 	do("Deleted.*Deleted", "reporter delete --message", hers[1], "--message", hers[2])
 	do("Revoked", "inbox token revoke bob")
 	do("error.*revoked", "reporter --dir b list")

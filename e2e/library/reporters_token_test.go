@@ -2,8 +2,10 @@ package library_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -127,5 +129,83 @@ func TestAReportersReplyStaysListedBesideAColleaguesTip(t *testing.T) {
 	err := desk.Refresh(ctx)
 	if listed, _ := desk.Sources(); len(listed) != 1 {
 		t.Errorf("%d streams are listed: %v", len(listed), err)
+	}
+}
+
+func TestOnlyWhoeverCanOpenEveryTipDeletesAColleaguesReplies(t *testing.T) {
+	t.Parallel()
+	p, ctx := newSealedPost(t), testkit.Context(t)
+	talk := p.open()
+	testkit.Must(0, errors.Join(p.sendFor(talk, "", "for both"), p.sendFor(talk, "alice", "for her")))
+	_, hers := p.deskOf(alice)
+	bobs, his := p.deskOf(bob)
+	for _, thread := range []*reporter.Thread{hers, his} {
+		testkit.Must(0, errors.Join(thread.Reply(ctx, "", []byte("thanks")), thread.ReplyFile(ctx, "", "terms", strings.NewReader("none"))))
+	}
+	p.expectReplies(lanternpost.ReceiveOptions{Into: t.TempDir()}, "alice: thanks", "alice: terms none", "bob: thanks", "bob: terms none")
+	testkit.Must(0, his.Reply(ctx, "", []byte("unread")))
+	replies := testkit.Must(p.Replies(ctx, p.id(), 0, 0))
+	expectDeleted := func(want ...bool) {
+		t.Helper()
+		for i, reply := range testkit.Must(p.Replies(ctx, p.id(), 0, 0)) {
+			if reply.Withdrawn != want[i] {
+				t.Errorf("reply %d is deleted: %t", reply.Number, reply.Withdrawn)
+			}
+		}
+	}
+
+	proving := his.ForReply(ctx, 1)
+	for i, err := range []error{
+		proving.Withdraw(ctx, p.id(), replies[0].Ref), his.ForReply(ctx, 2).Withdraw(ctx, p.id(), replies[1].Ref),
+		proving.WithdrawByKey(ctx, p.id(), "any"), his.ForReply(ctx, 5).DeleteAllButMessages(ctx, p.id()),
+	} {
+		if !errors.Is(err, inbox.ErrShared) {
+			t.Errorf("call %d gave %v", i+1, err)
+		}
+	}
+	desk := reporter.NewDesk(bobs, bob)
+	testkit.Must(0, desk.Delete(ctx, p.id(), desk.Thread(p.id()).History(ctx).Mark(), false))
+	expectDeleted(false, false, true, true, false)
+
+	testkit.Must(0, errors.Join(hers.ForReply(ctx, 5).Withdraw(ctx, p.id(), replies[4].Ref), hers.DeleteAllButMessages(ctx)))
+	expectDeleted(true, true, true, true, true)
+}
+
+func TestTooManyTipsToProveAreStillDeletedWithTheirReplies(t *testing.T) {
+	t.Parallel()
+	p, ctx := newSealedPost(t), testkit.Context(t)
+	talk := p.open()
+	for i := range inbox.MaxProvenTips + 1 {
+		testkit.Must(talk.Queue(letter(fmt.Sprint(i), "junk")))
+	}
+	testkit.Must(0, talk.Flush(ctx))
+	_, hers := p.deskOf(alice)
+	bobs, _ := p.deskOf(bob)
+	testkit.Must(0, hers.Reply(ctx, "", []byte("stop")))
+	p.expectReplies(lanternpost.ReceiveOptions{}, "alice: stop")
+	desk := reporter.NewDesk(bobs, bob)
+	testkit.Must(0, desk.Delete(ctx, p.id(), desk.Thread(p.id()).History(ctx).Mark(), false))
+	if left := testkit.Must(bobs.Streams(ctx, inbox.StreamID{}, 0))[0].Bytes; left != 0 {
+		t.Errorf("%d bytes are left", left)
+	}
+}
+
+func TestAReporterLearnsOfWhatNobodyHasRead(t *testing.T) {
+	t.Parallel()
+	p, ctx := newSealedPost(t), testkit.Context(t)
+	testkit.Must(0, p.sendFor(p.open(), "", "a tip"))
+	remote, hers := p.deskOf(alice)
+	testkit.Must(0, hers.Reply(ctx, "", []byte("thanks")))
+	testkit.Must(p.Reply(ctx, p.id(), []byte("unsigned"), "key"))
+	(&answered{post: p}).receive(lanternpost.ReceiveOptions{Has: lanternpost.CannotTell})
+	if replies := testkit.Must(remote.Replies(ctx, p.id(), 0, 0)); replies[0].Declined || !replies[1].Declined {
+		t.Errorf("the replies are %+v", replies)
+	}
+
+	p.cfg.Path, p.cfg.Invitation, p.cfg.Inbox = p.cfg.Path+"2", nil, p.Key()+"@"+p.place
+	testkit.Must(0, p.sendFor(p.open(), "", "without the invitation"))
+	desk := reporter.NewDesk(remote, alice)
+	if err := desk.Refresh(ctx); !slices.Equal(desk.Unsealed(), []inbox.StreamID{p.id()}) {
+		t.Errorf("the unsealed streams are %v: %v", desk.Unsealed(), err)
 	}
 }

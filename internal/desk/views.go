@@ -57,9 +57,10 @@ type row struct {
 type listing struct {
 	Rows     []row  `json:"rows"`
 	Matching int    `json:"matching"`
-	Unread   int    `json:"unread"`  // sources, matching or not
-	Newest   *row   `json:"newest"`  // of those
-	Watched  string `json:"watched"` // changes whenever the source that the caller is watching does
+	Unread   int    `json:"unread"`   // sources, matching or not
+	Unsealed int    `json:"unsealed"` // streams with a message that no reporter can read
+	Newest   *row   `json:"newest"`   // of those
+	Watched  string `json:"watched"`  // changes whenever the source that the caller is watching does
 }
 
 func rowOf(source reporter.Listed) row {
@@ -74,7 +75,7 @@ func (s *Server) getSources(_ http.ResponseWriter, r *http.Request) (any, error)
 	if err != nil {
 		return nil, errMalformed
 	}
-	var list listing
+	list := listing{Unsealed: len(s.desk.Unsealed())}
 	sources, _ := s.desk.Sources()
 	for _, source := range sources {
 		unread := source.Unread() > 0
@@ -105,15 +106,16 @@ func matches(source reporter.Listed, words []string) bool {
 
 // entry is a tip, a reply or a note.
 type entry struct {
-	Kind   reporter.Kind     `json:"kind"`
-	Ref    inbox.Ref         `json:"ref"`
-	Time   time.Time         `json:"time"`
-	By     string            `json:"by,omitzero"`
-	Text   string            `json:"text,omitzero"`
-	File   *inbox.Attachment `json:"file,omitzero"`
-	Hidden string            `json:"hidden,omitzero"`
-	Fate   inbox.Fate        `json:"fate,omitzero"`
-	Owner  *string           `json:"owner,omitzero"` // of a change of hands
+	Kind    reporter.Kind     `json:"kind"`
+	Ref     inbox.Ref         `json:"ref"`
+	Time    time.Time         `json:"time"`
+	By      string            `json:"by,omitzero"`
+	Text    string            `json:"text,omitzero"`
+	File    *inbox.Attachment `json:"file,omitzero"`
+	Hidden  string            `json:"hidden,omitzero"`
+	Fate    inbox.Fate        `json:"fate,omitzero"`
+	Unshown bool              `json:"unshown,omitzero"` // by the source's program
+	Owner   *string           `json:"owner,omitzero"`   // of a change of hands
 }
 
 type thread struct {
@@ -152,7 +154,7 @@ func (s *Server) getThread(r *http.Request, id inbox.StreamID) (any, error) {
 			shown.Hidden = explain(e.Hidden)
 		}
 		if e.Reply != nil {
-			shown.Fate = e.Reply.Fate
+			shown.Fate, shown.Unshown = e.Reply.Fate, e.Reply.Declined
 		} else if e.Note != nil && e.Note.Turn > 0 {
 			shown.Owner = &e.Note.Owner
 		}

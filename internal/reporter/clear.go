@@ -47,12 +47,17 @@ func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban b
 	if unread != nil {
 		return unread
 	}
-	return t.DeleteNotes(ctx, others)
+	return t.FinishDeleting(ctx, others)
 }
 
-// DeleteNotes deletes those about the stream that this reporter can open. Call it once the tips are gone, whose keys they may hold.
+// FinishDeleting deletes the notes about the stream that this reporter can open. Call it once the tips are gone, whose keys they may hold.
 // While the stream holds others' messages, it leaves the notes that say who has the source.
-func (t *Thread) DeleteNotes(ctx context.Context, others int) error {
+func (t *Thread) FinishDeleting(ctx context.Context, others int) error {
+	if t.spared && others == 0 { // there were too many tips to prove at once
+		if err := t.DeleteAllButMessages(ctx); err != nil {
+			return err
+		}
+	}
 	for _, note := range t.notes {
 		if others > 0 && note.Turn > 0 {
 			continue

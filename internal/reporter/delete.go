@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -83,9 +84,39 @@ func (d *Desk) Prove(ctx context.Context, refs []inbox.Ref) (_ []Target, missed 
 }
 
 // DeleteAllButMessages does nothing unless Own has found a tip, or the stream holds a reply of this reporter's.
+// While the stream holds a colleague's tip, it deletes only this reporter's replies that the source has received.
 func (t *Thread) DeleteAllButMessages(ctx context.Context) error {
+	err := t.deleteRepliesAndUploads(ctx)
+	if t.spared = errors.Is(err, inbox.ErrShared); !t.spared {
+		return err
+	}
+	replies, err := Replies(ctx, t.remote, t.stream)
+	if _, damaged := damagedIn(err); err != nil && !damaged {
+		return err
+	}
+	for _, reply := range replies {
+		if proof := t.replyProof(reply); proof != "" && reply.Taken {
+			// A colleague's file is refused.
+			if err := t.remote.Proving(proof).Withdraw(ctx, t.stream, reply.Ref); err != nil && !errors.Is(err, inbox.ErrForbidden) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Spared reports whether the last deletion has left the stream's other replies and its uploads.
+func (t *Thread) Spared() bool { return t.spared }
+
+// provingTips returns a Remote with some proofs, and with those of the stream and of the tips that were opened.
+func (t *Thread) provingTips(first ...string) *inbox.Remote {
+	tips := slices.Collect(maps.Keys(t.proofs))
+	return t.remote.Proving(slices.Concat(first, []string{t.proof}, tips[:min(len(tips), inbox.MaxProvenTips)])...)
+}
+
+func (t *Thread) deleteRepliesAndUploads(ctx context.Context) error {
 	if t.proof != "" {
-		return t.remote.Proving(t.proof).DeleteAllButMessages(ctx, t.stream)
+		return t.provingTips().DeleteAllButMessages(ctx, t.stream)
 	}
 	replies, failure := Replies(ctx, t.remote, t.stream)
 	for _, reply := range replies {
@@ -100,14 +131,14 @@ func (t *Thread) DeleteAllButMessages(ctx context.Context) error {
 	return failure
 }
 
-// ForReply returns a Remote that may withdraw a reply, if this reporter has written it or has a tip in its stream.
+// ForReply returns a Remote that may withdraw a reply, if this reporter has written it or can open all the tips in its stream.
 func (t *Thread) ForReply(ctx context.Context, number uint64) *inbox.Remote {
 	replies, _ := t.remote.Replies(ctx, t.stream, max(number, 1)-1, 1) // withdrawing tells of any failure
-	_ = t.findAddress(ctx)                                             // without a tip, the reply's own proof may do
+	_ = t.openTips(ctx, true)                                          // without them, the reply's own proof may do
 	if len(replies) == 0 {
-		return t.remote.Proving(t.proof)
+		return t.provingTips()
 	}
-	return t.remote.Proving(t.replyProof(replies[0]), t.proof)
+	return t.provingTips(t.replyProof(replies[0]))
 }
 
 // replyProof is empty for a text that is not this reporter's. Whose a file is, only the inbox can tell.

@@ -3,12 +3,14 @@ package reporter
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/base/inert"
+	"lanternpost/internal/seal"
 )
 
 const (
@@ -19,15 +21,16 @@ const (
 
 // Source is what the index has of one stream.
 type Source struct {
-	Stream  inbox.Stream
-	Stale   bool     // it has to be read again
-	Own     bool     // it holds a tip or a reply for this reporter
-	Foreign bool     // it holds a message that is not for this reporter
-	Preview string   // the start of the latest tip
-	Words   string   // its texts and files' names, in lower case
-	Mark    string   // its History's
-	News    []string // the names of all that others have written
-	Seen    []string // the News that the reporter has been shown
+	Stream   inbox.Stream
+	Stale    bool     // it has to be read again
+	Own      bool     // it holds a tip or a reply for this reporter
+	Foreign  bool     // it holds a message that is not for this reporter
+	Unsealed bool     // it holds a message that only the inbox's operator can read
+	Preview  string   // the start of the latest tip
+	Words    string   // its texts and files' names, in lower case
+	Mark     string   // its History's
+	News     []string // the names of all that others have written
+	Seen     []string // the News that the reporter has been shown
 }
 
 func sourceOf(stream inbox.Stream, history History, reporter string) *Source {
@@ -36,6 +39,7 @@ func sourceOf(stream inbox.Stream, history History, reporter string) *Source {
 	for _, e := range slices.Backward(history.Entries) {
 		if e.Hidden != nil {
 			source.Foreign = source.Foreign || e.Kind == KindTip && e.isRejected()
+			source.Unsealed = source.Unsealed || e.Kind == KindTip && errors.Is(e.Hidden, seal.ErrUnsealed)
 			continue
 		}
 		text := inert.Decode(e.Text)
@@ -112,6 +116,18 @@ func (d *Desk) Sources() (own []Listed, others int) {
 		return slices.Compare(a.Stream.ID[:], b.Stream.ID[:])
 	})
 	return own, others
+}
+
+// Unsealed returns the streams that hold a message which no reporter can read, as from a source without the invitation.
+func (d *Desk) Unsealed() (streams []inbox.StreamID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for id, source := range d.index.Sources {
+		if source.Unsealed {
+			streams = append(streams, id)
+		}
+	}
+	return streams
 }
 
 // Source returns what the index has of a stream, or nil.

@@ -34,6 +34,8 @@ type Thread struct {
 
 	address seal.ReturnAddress              // from the last tip that was opened
 	proof   string                          // the stream's, likewise
+	proofs  map[string]bool                 // of the tips that were opened
+	spared  bool                            // a deletion has left replies, since the stream holds other tips
 	read    map[[sha256.Size]byte]inbox.Ref // by digest, the first of those that were read to their ends
 	files   map[string]*inbox.Message       // by label, the first file that has it, or nil once that is read
 }
@@ -42,7 +44,7 @@ type Thread struct {
 func NewThread(remote *inbox.Remote, key *seal.Key, stream inbox.StreamID) *Thread {
 	return &Thread{
 		remote: remote, key: key, stream: stream, colleagues: seal.Cards{key.Card()}, keys: seal.FileKeys{}, readers: map[string][]string{},
-		read: map[[sha256.Size]byte]inbox.Ref{}, files: map[string]*inbox.Message{},
+		proofs: map[string]bool{}, read: map[[sha256.Size]byte]inbox.Ref{}, files: map[string]*inbox.Message{},
 	}
 }
 
@@ -141,7 +143,7 @@ func (t *Thread) withOnce(ctx context.Context, m inbox.Message, use func(*seal.O
 	if err != nil {
 		return err
 	}
-	t.address, t.proof = address, opened.StreamProof()
+	t.address, t.proof, t.proofs[opened.Proof] = address, opened.StreamProof(), true
 	t.noteReaders(opened)
 	return use(opened)
 }

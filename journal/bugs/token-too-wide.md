@@ -25,8 +25,17 @@ The sixth release stored a token with `--all-streams` in the same bytes, so thos
 
 **Cost.** An envelope grows by about 100 bytes. A reporter of an earlier release cannot answer or delete with a new token, and an inbox process of one does not narrow it. `reporter delete --message` searches the streams for its tip.
 
-**What stays** (`TestKnownBugTokenTooWide`). A token fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can end its unfinished uploads, withdraw its replies, and delete the tips that an earlier release sealed there.
+**What stays** (`TestKnownBugTokenTooWide`). A token fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can delete the tips and replies there whose envelopes have no proof, which are from before the sixth release.
+And whoever can open all of a stream's tips can end an unfinished upload that is for a colleague alone. That has had no receipt, so its source still has the file.
 
 **The argument, checked** by a model that did not write it. It holds for an envelope's start, which is all that a key must be tried on. The rest of a long one could need a proof, which has not been tried.
 
 **An attempt that was taken out.** 5d77deb0 let a new token delete only its own reporter's sealed replies, and no upload. `TestSealedNewsroom` then failed: a reporter who may not delete relies on a colleague who may, to take a reply back. It also left unfinished uploads in a stream that its only reporter had deleted.
+
+**Second fix.** The stream's proof deletes uploads and colleagues' replies only together with the proof of every tip that the stream holds. So a colleague who shares all of a source can still take a reply back, and a stream's only reporter still clears its uploads, which the attempt had broken.
+In any other stream, `reporter delete` takes the reporter's own tips and received replies, and says what it has left. The tests are `TestOnlyWhoeverCanOpenEveryTipDeletesAColleaguesReplies` and `TestTooManyTipsToProveAreStillDeletedWithTheirReplies`.
+
+**Its cost.** The inbox reads the start of up to 256 tips for such a call. In a longer stream, or beside a damaged text, only a reply's writer or the operator can withdraw it, and `reporter delete` clears the replies after the tips.
+A reporter's program of the sixth release sends no such proofs, so it must be upgraded to delete a stream, as the error says.
+
+**A test was replaced.** In `TestSealedNewsroom`, a reporter withdrew a colleague's two replies in a stream with tips for that colleague alone. That is now refused, and the same token withdraws both with the colleague's key.

@@ -144,7 +144,7 @@ func (c *puppetCircuit) receive(in *cell.Cell) {
 	}
 }
 
-// The frames here follow docs/circuits.md, and share no code with the real ones.
+// The frames here follow internal/circuit/FORMAT.md, and share no code with the real ones.
 const (
 	flagData, flagAck, flagSack, flagLast, flagPing, flagClose = 0x01, 0x02, 0x04, 0x08, 0x20, 0x40
 

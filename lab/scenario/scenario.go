@@ -1,4 +1,4 @@
-// Package scenario reads and writes the folder format described in docs/testnet.md.
+// Package scenario reads and writes the folder format described in lab/testnet/FORMAT.md.
 package scenario
 
 import (

@@ -185,7 +185,7 @@ func (r *Reply) fields(c *codec) {
 	c.moment(&r.Time)
 	numbers(c, &r.After)
 	numbers(c, &r.Size, &r.Fetched)
-	c.flags(&r.InPieces, &r.File, &r.Taken, &r.Withdrawn, &r.Unsure)
+	c.flags(&r.InPieces, &r.File, &r.Taken, &r.Withdrawn, &r.Unsure, &r.Declined)
 	r.content.fields(c)
 	c.bytes(&r.Body)
 }

@@ -1,6 +1,6 @@
 // Package silence is the one state machine by which a client judges whoever owes it an answer: its entry, a path, or a
 // process of an inbox. It is pure. Its owner says what counts as an answer or as evidence, and carries out the steps.
-// docs/failover.md has the table.
+// "Is the path working?" in docs/failover.md has the table.
 package silence
 
 import (

@@ -16,7 +16,7 @@ import (
 
 func TestVectors(t *testing.T) {
 	v := testkit.NewVectors(t, "testdata/vectors.txt",
-		"A leg to inbox.example:443 in epoch 3: slot 2, generation 1, share 250. See docs/circuits.md. Values are hexadecimal.")
+		"A leg to inbox.example:443 in epoch 3: slot 2, generation 1, share 250. See internal/circuit/FORMAT.md. Values are hexadecimal.")
 	v.Note("middle's identity", middle.ID[:])
 	v.Note("middle's private onion key", middle.Keys[0].Secret[:])
 	v.Note("exit's identity", exit.ID[:])

@@ -101,6 +101,8 @@ func replyState(r inbox.Reply) string {
 		return "perhaps received"
 	case r.Taken:
 		return "received"
+	case r.Declined:
+		return "not shown to the source, whose program does not accept its signer"
 	case r.Fetched > 0:
 		return console.Size(r.Fetched) + " received"
 	}

@@ -153,6 +153,10 @@ func (reporterListCommand) Run(ctx context.Context, parent *reporterCommand) err
 	if others > 0 {
 		fmt.Fprintf(os.Stderr, "Not listed: %s with nothing that is sealed for you.\n", console.Count(others, "stream"))
 	}
+	if unsealed := d.Unsealed(); unsealed != nil {
+		fmt.Fprintf(os.Stderr, "Unsealed messages, which no reporter can read, are in %s. Ask the inbox's operator to run `lanternpost inbox list`, or `lanternpost inbox read %s`.\n",
+			console.Count(len(unsealed), "stream"), shortID(unsealed[0]))
+	}
 	if len(streams) == 0 && err != nil {
 		return err
 	}
@@ -341,12 +345,16 @@ func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *report
 		err = (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).deleteCounted(ctx, t.id, own, t.DeleteAllButMessages)
 	}
 	if err == nil && unread == nil {
-		err = t.DeleteNotes(ctx, others)
+		err = t.FinishDeleting(ctx, others)
 	}
 	if err == nil && unread != nil {
 		return explainUnopened(unread)
-	} else if err != nil || others == 0 {
-		return err
 	}
-	return console.PrintLine("Left %s, not sealed for you. The inbox's operator can delete any.", console.Count(others, "message"))
+	if err == nil && others > 0 {
+		err = console.PrintLine("Left %s, not sealed for you. The inbox's operator can delete any.", console.Count(others, "message"))
+	}
+	if err == nil && t.Spared() {
+		err = console.PrintLine("While the stream holds other tips, its uploads stay, as do your colleagues' replies and those of yours that the source has not received.")
+	}
+	return err
 }

@@ -2,6 +2,7 @@ import {$, ask, button, count, element, plainName, sentence, setText, showSize, 
 
 const pageRows = 100, clearedAtOnce = 100, mostShown = 4000;
 const fates = {waiting: "Waiting for the source", taken: "Received", unknown: "Perhaps received"};
+const unshown = "Not shown to the source, whose program does not accept its signer. Ask a colleague who is in their invitation to answer.";
 
 let state = {version: 0}, listing = {rows: [], matching: 0}, limit = pageRows, stopped = false;
 let open = null; // the source that is being read: its ID and what was last shown of it
@@ -102,6 +103,7 @@ function showList() {
   const none = !state.looked ? "Looking for tips…" : $("search").value || $("show").value ? "Nothing matches" : "No tips yet";
   setText($("total"), selected.size ? `${selected.size} selected` : listing.matching ? `Select all ${listing.matching}` : none);
   Object.assign($("all"), {checked: selected.size > 0, indeterminate: selected.size > 0 && selected.size < listing.matching, disabled: !listing.matching && !selected.size});
+  setText($("unsealed"), listing.unsealed ? `${count(listing.unsealed, "source")} wrote without sealing. Only the inbox’s operator can read that, so ask them.` : "");
   $("many").hidden = !selected.size;
   $("more").hidden = listing.rows.length >= listing.matching;
 }
@@ -208,7 +210,7 @@ function makeEntry(id, entry) {
   const author = {tip: "The source", reply: by ? Who(by) : "A reply", note: `Note by ${who(by)}`}[kind];
   const body = hidden ? element("p", "soft", `Not shown, since ${hidden}.`)
     : !file ? makeWords(text ?? "") : kind === "tip" ? makeFile(id, entry) : makeSentFile(file);
-  const footer = kind === "reply" && element("div", "row", element("span", "soft fate", fates[entry.fate]), button("Withdraw", attempt(() => withdraw(id, entry)), "quiet withdraw"));
+  const footer = kind === "reply" && element("div", "row", element("span", "soft fate", entry.unshown ? unshown : fates[entry.fate]), button("Withdraw", attempt(() => withdraw(id, entry)), "quiet withdraw"));
   return element("li", "card " + (kind === "note" ? "remark" : kind), element("div", "row", element("strong", "", author), element("span", "soft", time)), body, footer);
 }
 

@@ -21,7 +21,7 @@ import (
 // The ticket and the cookie are left out: only the responder that made them reads them.
 func TestVectors(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
-		v := testkit.NewVectors(t, "testdata/vectors.txt", "A client's link, as docs/links.md specifies it. Values are hexadecimal.")
+		v := testkit.NewVectors(t, "testdata/vectors.txt", "A client's link, as internal/transport/link/FORMAT.md specifies it. Values are hexadecimal.")
 		v.Note("responder's private key", serverKey.Secret[:])
 		v.Draw("link id", "initiator's private key", "initiator's ephemeral key", "responder's ephemeral key")
 		r.connect()

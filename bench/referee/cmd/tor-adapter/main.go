@@ -1,4 +1,4 @@
-// Tor-adapter plugs a private Tor network into the referee. See TOR.md.
+// Tor-adapter plugs a private Tor network into the referee. See bench/referee/TOR.md.
 package main
 
 import (

@@ -16,7 +16,7 @@ import (
 const RestoringName = "RESTORING"
 
 // ErrRestoring refuses a folder that has that file.
-var ErrRestoring = errors.New("a restore is under way or was interrupted, as the file " + RestoringName + " says; run its commands again, from docs/database.md")
+var ErrRestoring = errors.New("a restore is under way or was interrupted, as the file " + RestoringName + " says; run its commands again, from \"Restoring\" in docs/backups.md")
 
 // syncFound makes the database's files outlast a power cut. They may have just been copied in, and
 // Pebble takes all that it finds for saved. It leaves the lock's file alone, since closing that would free the lock.

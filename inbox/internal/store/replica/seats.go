@@ -203,7 +203,7 @@ func (h *Host) awaitRemoval(ctx context.Context) error {
 	}
 	if kept := h.Held(); kept > 0 {
 		return fmt.Errorf("%w; it has kept %d replicas, since it cannot tell that the others have all that those hold: "+
-			"if the inbox was held while this machine was away, read them as docs/operating-replicas.md says, and then delete its folder", ErrRemoved, kept)
+			"if the inbox was held while this machine was away, read them as \"A disk that has what the others lack\" in docs/operating-replicas.md says, and then delete its folder", ErrRemoved, kept)
 	}
 	return fmt.Errorf("%w: delete its folder, which holds the inbox's keys", ErrRemoved)
 }
