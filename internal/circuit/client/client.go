@@ -63,6 +63,7 @@ type Client struct {
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
 	saves     chan struct{} // holds a token for each save in the background
+	dialTurn  chan struct{} // see awaitDialTurn
 	closing   sync.Once
 
 	random                 *rand.Rand
@@ -77,6 +78,7 @@ func New(config Config) *Client {
 	c := &Client{
 		routes: config.Routes, directory: config.Directory, logger: config.Logger,
 		saves:     make(chan struct{}, mostSaves),
+		dialTurn:  make(chan struct{}, 1),
 		random:    rand.New(rand.NewChaCha8(crypt.NewSecret())),
 		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange, errand: config.Errand, resets: config.ResetAtDeadExit,
 	}
@@ -113,6 +115,24 @@ func (c *Client) locked(work func()) {
 	defer c.endpoint.Unlock()
 	work()
 }
+
+// awaitDialTurn lets only one dial stand in line for the lock, so the connections that have begun go first.
+// If a gateway's thousands all began at once, each would outlast its patience in that line, and dial again.
+func (c *Client) awaitDialTurn(ctx context.Context) error {
+	select {
+	case c.dialTurn <- struct{}{}:
+		return nil
+	default: // a dial that needs no wait must not depend on which case is chosen
+	}
+	select {
+	case c.dialTurn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *Client) endDialTurn() { <-c.dialTurn }
 
 // Close gives closed circuits a moment to deliver, ends all others, and closes the socket.
 func (c *Client) Close() {

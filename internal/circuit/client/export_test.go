@@ -25,3 +25,9 @@ func (c *Conn) Move() (queued int, backlog time.Duration, freed int) {
 	})
 	return queued, backlog, freed
 }
+
+// StandInLine stands for a dial that waits for the lock until done is called.
+func (c *Client) StandInLine() (done func()) {
+	c.dialTurn <- struct{}{}
+	return c.endDialTurn
+}

@@ -65,6 +65,10 @@ func (u *User) current(ctx context.Context, work func(*consensus.Document) error
 	} else if err := u.awaitFirstSave(ctx); err != nil {
 		return err
 	}
+	if err := u.client.awaitDialTurn(ctx); err != nil {
+		return err
+	}
+	defer u.client.endDialTurn()
 	var err error = &reason.Error{Code: reason.Closed}
 	u.client.locked(func() {
 		if !u.closed {
