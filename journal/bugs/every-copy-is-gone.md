@@ -21,6 +21,10 @@ A reply whose source was away leaves no trace anywhere.
 In one history the second replica never had the entry, and the leader must catch up by itself if it ever returns. In the other it had, a receipt left, and its machine then went back to a snapshot. The leader should [halt and keep the entry](returning-disk-is-overwritten.md).
 All three disks are the same in both, since a commit is synced only with the next entry. The source of that message is told of its loss (`TestKnownBugEveryCopyIsGoneButAnUnsureOne`).
 
+**Two copies may go, and the third know nothing of them.** The third replica is cut off, and the power of the other two fails. In one history they had confirmed nothing meanwhile, and the shard must come back by itself.
+In the other they had, and both return to snapshots that are no older than all that the third has seen. The three then know the same (`TestTwoRebootsLookJustLikeTwoDisksThatWentBackUnseen`, `TestKnownBugEveryCopyIsGoneUnseenByTheThird`).
+If one of the two returns empty, the twin history has just that one bad disk. A third that had only heard of the write, and has rebooted too, likewise knows nothing. With [any evidence](../remembering-decisions.md) the shard is held.
+
 **The alternative** is to hold every store whose proof in memory is missing. That needs an operator after each power cut.
 
 **Test.** `TestKnownBugEveryCopyIsGone`.
@@ -33,4 +37,4 @@ To halt would be safe in both, and would cost the first a refill by the operator
 **Removed machines.** A tester of moves, a model, removed three machines and then booted all three from snapshots of their whole disks. They knew only each other, and served as a second inbox until a source's mark held them.
 `inbox.Connect` no longer calls them. A new source that still dials one gets a receipt that the real inbox lacks. Their disks are those of an inbox that has had a power cut, so this is the same case, and has no test of its own.
 
-**What a user can still meet.** If all of an inbox's machines, or three that were removed from it, go back to snapshots, or new ones start on an earlier release's files that were copied without their times, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. Likewise `inbox resume --without` can give up a shard's last write for good, if a survivor went back to a snapshot. Restore with `inbox restore`.
+**What a user can still meet.** If all of an inbox's machines, or three that were removed from it, go back to snapshots, or new ones start on an earlier release's files that were copied without their times, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later or has rebooted. Likewise `inbox resume --without` can give up a shard's last write for good, if a survivor went back to a snapshot. Restore with `inbox restore`.

@@ -82,6 +82,7 @@ func (h *Host) openFolder(group int, known core.Roster, logger *slog.Logger) (*f
 		f.token, err = openToken(c.TokenDir, group, id, roster[id-1].Since)
 		kept := f.token.saved
 		found.Token, found.Passes, found.Partner, found.Reached = kept.Token, kept.Passes, kept.Partner, kept.Reached
+		found.Decided = kept.Decided
 	}
 	if err == nil {
 		found.Doubt, err = f.readDoubt(empty)

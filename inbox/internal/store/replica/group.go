@@ -295,6 +295,10 @@ func (w world) SavePartner(partner core.ID) error {
 	return w.opened.token.save(func(saved *savedToken) { saved.Partner = partner })
 }
 
+func (w world) SaveDecided(decided core.Decision) error {
+	return w.opened.token.save(func(saved *savedToken) { saved.Decided = decided })
+}
+
 func (w world) Show(next core.View) {
 	last := w.view.Swap(&view{next, make(chan struct{})})
 	close(last.changed)

@@ -24,6 +24,7 @@ type savedToken struct {
 	Passes  [2]core.Passes
 	Partner core.ID
 	Reached raftlog.Position
+	Decided core.Decision
 }
 
 var errLasting = errors.New("it is not on a tmpfs, so it could be restored together with an old disk")

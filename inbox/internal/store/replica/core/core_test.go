@@ -12,7 +12,12 @@ import (
 // inCalm plays a history from several seeds, on a group that has settled.
 func inCalm(t *testing.T, history func(s *sim, leader, a, b *machine)) {
 	t.Helper()
-	for seed := range uint64(10) {
+	inCalmWith(t, 10, history)
+}
+
+func inCalmWith(t *testing.T, seeds uint64, history func(s *sim, leader, a, b *machine)) {
+	t.Helper()
+	for seed := range seeds {
 		s := newSim(seed, false, whole)
 		s.settle(kv.Pair{Key: secretKey, Value: secret})
 		if s.pass(s.upTo(time.Second)); s.failure == nil {

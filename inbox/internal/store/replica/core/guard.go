@@ -30,7 +30,7 @@ const lostTicks = 3 * electionTicks
 func (r *Replica) start(c Config) {
 	kept, found := c.Token, r.log.Token
 	r.weighDoubt(c)
-	r.out, r.savedPartner = true, c.Partner
+	r.out, r.savedPartner, r.decided = true, c.Partner, c.Decided
 	r.log.Token = raftlog.Token{Process: r.rand.Uint64() | 1}
 	if r.identify(); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs && r.doubt.Evidence == 0 && !r.log.Retired {
 		for i, p := range r.peers {
@@ -43,6 +43,7 @@ func (r *Replica) start(c Config) {
 		r.wait()
 	}
 	r.rewrite()
+	r.noteCommit()
 }
 
 // wait begins rules 2 and 3.
@@ -77,7 +78,7 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 		p.met, p.floor, p.end = false, tip{}, tip{}
 		r.joinIfMet()
 		return
-	} else if p.supplanted(g.Echo) || r.node != nil && r.torn() {
+	} else if r.supplanted(p, g.Echo) || r.node != nil && r.torn() {
 		r.startOver()
 		return
 	}
@@ -88,6 +89,7 @@ func (r *Replica) readGreeting(p *peer, f frame) {
 		r.join()
 	}
 	p.link, p.greeted, p.heardAt, p.end, p.givenUp = f.link, true, r.now, g.End, false
+	r.judgeGreeting(p)
 	if r.log.Introduced = true; !r.recovered() {
 		p.floor = g.End
 	}
@@ -120,6 +122,7 @@ func (r *Replica) joinIfMet() bool {
 		return false
 	}
 	r.judgeDoubt()
+	r.wentBack = false
 	r.join()
 	r.learnFounders()
 	r.synced()
@@ -182,6 +185,10 @@ func (r *Replica) synced() {
 
 // tickGuard is the end of rule 4. A floor may be an entry that nobody has any more.
 func (r *Replica) tickGuard() {
+	lacksHeard := func(p *peer) bool { return r.answers(p) && r.missesHeard(p.end) }
+	if r.view.Leader == 0 && r.isBehind() && lacksHeard(r.peers[0]) && lacksHeard(r.peers[1]) { // the next leader then holds the store
+		r.goOut()
+	}
 	if r.node == nil || r.recovered() || r.view.Leader != 0 {
 		r.lostFor = 0
 	} else if r.lostFor++; r.lostFor%lostTicks == 0 {

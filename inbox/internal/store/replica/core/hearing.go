@@ -11,6 +11,7 @@ import (
 // any survivor reaches it unless that one has gone back.
 //
 // The floor is in memory, and is dropped as a replica goes out. One that comes in again takes both peers' ends.
+// That the entry was decided is remembered for longer: see decided.go.
 
 // listener is all that it takes to hear of an entry. The zero value hears of none.
 type listener struct {
@@ -19,6 +20,7 @@ type listener struct {
 	term    uint64
 	ends    [3]tip // the log's, and the floors
 	heardOf tip
+	decided Decision
 }
 
 // telling is a leader's word that two disks have an entry.
@@ -34,6 +36,11 @@ func (l *listener) hear(t telling, world World) bool {
 	if l.term == 0 || t.from != l.leader || t.link != l.link || t.entry.Term != l.term || outranks(l.heardOf) || slices.ContainsFunc(l.ends[:], outranks) {
 		return false
 	}
+	if l.decided.Entry.Before(t.entry.Position) {
+		if l.decided.Entry = t.entry; world.SaveDecided(l.decided) != nil { // the replica halts at its own next try
+			return false
+		}
+	}
 	l.heardOf = t.entry
 	world.Send(l.leader, Control, frame{kind: kindHeardOf, link: l.link, entry: t.entry}.encode())
 	return true
@@ -44,17 +51,17 @@ func (l *listener) hear(t telling, world World) bool {
 func (r *Replica) listener() listener {
 	leader := r.leader()
 	if leader == 0 || leader == r.id || r.out || r.leftOut != nil || !r.peer(leader).greeted {
-		return listener{heardOf: r.heardOf}
+		return listener{heardOf: r.heardOf, decided: r.decided}
 	}
 	p := r.peer(leader)
-	return listener{r.machineOf(p), p.link, r.log.Term, [3]tip{r.log.tip(), r.peers[0].floor, r.peers[1].floor}, r.heardOf}
+	return listener{r.machineOf(p), p.link, r.log.Term, [3]tip{r.log.tip(), r.peers[0].floor, r.peers[1].floor}, r.heardOf, r.decided}
 }
 
 func (r *Replica) hearOf(t telling) {
 	r.Flush()
 	l := r.listener()
 	l.hear(t, r.world)
-	r.heardOf = l.heardOf
+	r.heardOf, r.decided = l.heardOf, l.decided
 }
 
 // missesHeard reports whether a log with some end lacks what this replica has heard of. No rival outranks that.
@@ -112,7 +119,7 @@ func (r *Replica) whileListening(wait func()) {
 	defer func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		r.heardOf, e.listener = e.listener.heardOf, listener{}
+		r.heardOf, r.decided, e.listener = e.listener.heardOf, e.listener.decided, listener{}
 	}()
 	wait()
 }

@@ -8,3 +8,10 @@ import "testing"
 func TestKnownBugEveryCopyIsGoneButAnUnsureOne(t *testing.T) {
 	loseALastWrite(t, (*machine).startOn)
 }
+
+// Both copies of a write go back to snapshots, and the third replica has seen nothing since those were taken.
+func TestKnownBugEveryCopyIsGoneUnseenByTheThird(t *testing.T) {
+	if s := afterTwoReboots(0, true); !s.outcome() {
+		t.Fatalf("the shard is not held: %v", s.failure)
+	}
+}

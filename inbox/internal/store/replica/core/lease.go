@@ -30,6 +30,7 @@ type stamp struct {
 	Lease        time.Duration // what it promises from the echo on, unless it leaves the recipient out
 	End          tip           // of the sender's log, of which the last entries may be unsynced
 	Term         uint64
+	Decided      Decision
 	Behind       bool // the log lacks an entry that the sender has heard of
 	stance
 }
@@ -94,7 +95,7 @@ func (p *peer) lease() time.Duration {
 func (r *Replica) answers(p *peer) bool { return r.reaches(p, p.stamp.Lease) }
 
 func (r *Replica) stampFor(p *peer) stamp {
-	s := stamp{Uptime: r.uptime(), Echo: p.stamp.Uptime, Lease: p.lease(), End: r.log.tip(), Term: r.log.Term, Behind: r.isBehind(), stance: r.stance()}
+	s := stamp{Uptime: r.uptime(), Echo: p.stamp.Uptime, Lease: p.lease(), End: r.log.tip(), Term: r.log.Term, Decided: r.decided, Behind: r.isBehind(), stance: r.stance()}
 	p.promised = max(p.promised, p.lastSign+s.Lease+s.Lease/driftParts)
 	if r.aside {
 		r.outAt = s.Uptime
@@ -151,7 +152,7 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 		}
 		p.anchor, p.echo = s.Uptime, s.Echo
 	}
-	if !s.Aside {
+	if r.readDecision(p); !s.Aside {
 		r.backedAt = r.now
 	}
 	if s.Echo != 0 && ID(s.LeftOut) != r.id {
@@ -175,13 +176,17 @@ func (r *Replica) comeIn() {
 		return
 	}
 	r.Flush()
+	r.judgePeers()
 	for _, p := range r.peers {
+		if p.isAbsent() {
+			p.committed = 0
+		}
 		if p.floor = (tip{}); r.isAdmittedBy(p) && r.fallsShort(r.log.tip(), p.end) {
 			p.floor = p.end
 		}
 		p.givenUp = false
 	}
-	if term := max(a.stamp.Term, b.stamp.Term); term > r.log.Term { // the one that leads in it may yet go back
+	if term := max(a.stamp.Term, b.stamp.Term, r.decidedTerm()); term > r.log.Term { // the one that leads in it may yet go back
 		r.log.Term, r.log.Vote = term, r.id
 		if r.save(r.file.Append, nil); r.halted != nil {
 			return

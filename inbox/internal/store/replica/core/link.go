@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"lanternpost/inbox/internal/store/replica/raftlog"
 )
 
 // This file is the guard's rule 1. Each pair of replicas has one link, and nothing that was made for an
@@ -33,12 +35,12 @@ type report struct {
 	Phase           Phase
 	Willing         bool // to lead
 	HearsBoth       bool
-	Leader          uint8         // as far as it knows
-	Held            bool          // it leads, and has held the store as a replica asked
-	Excuses         bool          // it leads, and asks the recipient to step aside
-	ThirdsSilence   time.Duration // the age of the third replica's last echo
-	Waits           bool          // it leads, and a commit has long waited for the recipient
-	HeardOf         tip
+	Leader          uint8            // as far as it knows
+	Held            bool             // it leads, and has held the store as a replica asked
+	Excuses         bool             // it leads, and asks the recipient to step aside
+	ThirdsSilence   time.Duration    // the age of the third replica's last echo
+	Waits           bool             // it leads, and a commit has long waited for the recipient
+	Reached         raftlog.Position // as in its Doubt
 	Timing          timing
 	Exchange        exchange
 	// GaveThird is the last pass for the third replica, and ThirdsPass the last from it.
@@ -59,6 +61,7 @@ type peer struct {
 	floor tip  // its end, until this log reaches it
 
 	report    report
+	committed uint64 // the most that it has reported
 	heardAt   int
 	patientAt int      // when it last reported no long wait for this replica
 	missed    *changes // what has been cut from the log that it may lack
@@ -88,7 +91,7 @@ func (r *Replica) silent(p *peer) bool { return r.now-p.heardAt > silentTicks }
 func (r *Replica) dropLink(p *peer) {
 	p.link, p.greeted, p.lastCopy, p.stamp, p.stopwatch = linkID{}, false, 0, stamp{}, stopwatch{}
 	p.linkedIn = r.log.at(r.log.Commit).Term
-	p.ack, p.vote, p.report.Excuses, p.report.Waits, p.report.Held, p.report.HeardOf = nil, nil, false, false, false, tip{}
+	p.ack, p.vote, p.report.Excuses, p.report.Waits, p.report.Held, p.report.Reached = nil, nil, false, false, false, raftlog.Position{}
 	r.endOutgoing(p, false)
 	if r.incoming != nil && r.incoming.from == p {
 		r.incoming = nil
@@ -157,7 +160,7 @@ func (r *Replica) sendReport(p *peer) {
 	r.send(p, Control, frame{kind: kindReport, report: report{
 		Commit: r.log.Commit, Applied: r.applied.Index, Free: r.free, Phase: r.phase(),
 		Willing: r.phase() == Current && !r.leaving && !r.stuck(), HearsBoth: !slices.ContainsFunc(r.peers[:], r.silent),
-		Leader: uint8(r.leader()), Held: r.reportsHeld(), Excuses: r.excuses(p), Waits: r.waitsLongFor(p), HeardOf: r.heardOf,
+		Leader: uint8(r.leader()), Held: r.reportsHeld(), Excuses: r.excuses(p), Waits: r.waitsLongFor(p), Reached: r.doubt.Reached,
 		ThirdsSilence: r.uptime() - third.stamp.Echo,
 		Timing:        r.timingFor(p), Exchange: exchange{p.passes.Given, p.passes.Held}, GaveThird: third.passes.Given, ThirdsPass: third.passes.Held,
 	}})
@@ -195,6 +198,7 @@ func (r *Replica) Receive(sender Machine, encoded []byte) {
 	} else if f.link != p.link || !p.greeted {
 		return
 	} else if r.checkLease(); f.stamp.Echo > r.clock { // this machine has gone back
+		r.wentBack = true
 		r.startOver()
 		return
 	} else if f.kind == kindHeardOf { // which is no sign of life, since its replica's disk may hang for good
@@ -205,7 +209,7 @@ func (r *Replica) Receive(sender Machine, encoded []byte) {
 	if f.kind == kindReport && f.stamp.Uptime > p.stamp.Uptime {
 		r.readReport(p, f.report, f.stamp)
 	}
-	if latest := r.readStamp(p, f.stamp); r.hasGoneBack(f.stamp.End) || r.hasGoneBack(p.report.HeardOf) {
+	if latest := r.readStamp(p, f.stamp); r.hasGoneBack(f.stamp.End) || r.hasGoneBack(f.stamp.Decided.Entry) {
 		r.Flush()
 		r.join()
 	} else if latest && r.leads() && r.hasLost(p) {
@@ -237,7 +241,7 @@ func (r *Replica) Receive(sender Machine, encoded []byte) {
 
 func (r *Replica) readReport(p *peer, said report, s stamp) {
 	p.report, p.told, p.toldAt, p.sawThird = said, said.Timing, r.now, s.Echo-said.ThirdsSilence
-	if !said.Waits {
+	if p.committed = max(p.committed, said.Commit); !said.Waits {
 		p.patientAt = r.now
 	}
 	p.heldOfThird = cmp.Or(p.heldOfThird, said.ThirdsPass) // a later one could always be ahead of what the third reports

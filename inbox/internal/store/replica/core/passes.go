@@ -27,9 +27,11 @@ func (r *Replica) savePasses() {
 }
 
 // supplanted reports whether a greeting's echo is another process's pass. If so, this replica's go on from that.
-func (p *peer) supplanted(echo uint64) bool {
+func (r *Replica) supplanted(p *peer, echo uint64) bool {
 	if echo == 0 || echo == p.passes.Echoed || echo == p.passes.Given {
 		return false
+	} else if 0 < p.passes.Given && p.passes.Given < echo { // or else it has rebooted, or the peer has gone back
+		r.wentBack = true
 	}
 	p.passes.Echoed, p.passes.Given = echo, echo
 	return true
@@ -61,7 +63,7 @@ func (r *Replica) renewPasses() {
 
 // readExchange follows the report with which it came.
 func (r *Replica) readExchange(p *peer, e exchange) {
-	if e.Echo > p.passes.Given && p.supplanted(e.Echo) { // this process has gone back, and kept its link
+	if e.Echo > p.passes.Given && r.supplanted(p, e.Echo) { // this process has gone back, and kept its link
 		r.startOver()
 		return
 	}

@@ -77,6 +77,9 @@ func (s *sim) inspect(m *machine) {
 		}
 		s.tips[end.Position] = end
 	}
+	if s.isBad != nil && r.doubt.Unmended {
+		s.checkHold(r)
+	}
 	if r.paired && !m.paired {
 		s.counts["pair"]++
 	}
@@ -95,6 +98,16 @@ func (s *sim) inspect(m *machine) {
 		}
 		s.leaders[term] = r.node
 	}
+}
+
+// checkHold allows a hold for one bad disk only beside a replica that has yet to be filled, which looks like a second.
+func (s *sim) checkHold(r *Replica) {
+	isNew := func(p *peer) bool {
+		return (!p.holds.bound && r.doubt.Reached.Term != 0 || p.end.Index == 0) && !s.isBad(r.machineOf(p))
+	}
+	s.expect(isNew(r.peers[0]) || isNew(r.peers[1]) || s.latest == 0, "a replica asks for a needless hold")
+	s.counts["hold"]++
+	s.isBad = nil
 }
 
 // syncedCopies counts the disks that would have an entry after a power cut.

@@ -41,6 +41,9 @@ func play(seed uint64, m mutant, additions ...func(*storm)) *sim {
 	s.load(pick(s, 20*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond))
 	w.strike(w.lull + pick(s, 100*time.Millisecond, 400*time.Millisecond, time.Second))
 	w.ambush(pick(s, 0, 0.1, 0.4))
+	if m == whole { // a mutant must do worse than that
+		s.isBad = func(m Machine) bool { return w.bad[m-1] }
+	}
 	s.pass(20 * time.Second)
 	w.calm()
 	s.settle()

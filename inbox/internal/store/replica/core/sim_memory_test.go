@@ -83,7 +83,7 @@ func (m *machine) canFreeze() bool { return m.process != nil && len(m.jobs)+len(
 func (m *machine) freezeNow() (thaw func(uptimeToo bool)) {
 	s, memory := m.sim, &still{seen: map[any]bool{}}
 	p, d, token, passes, partner, uptime := m.process, m.disk, m.token, m.passes, m.partner, m.Uptime()
-	reached := m.reached
+	reached, decided := m.reached, m.decided
 	memory.walk(reflect.ValueOf(p))
 	return func(uptimeToo bool) {
 		bootedAt := s.now - uptime
@@ -94,7 +94,7 @@ func (m *machine) freezeNow() (thaw func(uptimeToo bool)) {
 		if uptimeToo || m.Uptime() < uptime {
 			m.bootedAt = bootedAt
 		}
-		m.reached, m.idle = reached, false
+		m.reached, m.decided, m.idle = reached, decided, false
 		m.lives++
 		m.spent, m.pausedUntil, d.fuse, p.busy = m.delivered, 0, 0, p.replica.commit != nil
 		s.badDisks++

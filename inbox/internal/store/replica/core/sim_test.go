@@ -62,6 +62,7 @@ type sim struct {
 	failure      error
 	mutant       mutant
 	loses        func(from, to *machine, f frame) bool
+	isBad        func(Machine) bool // if set, no two disks are bad at once
 	onStep       func(*machine)
 	onSend       func(from *machine, f frame)
 	record
@@ -77,6 +78,7 @@ type machine struct {
 	token   raftlog.Token
 	passes  [2]Passes
 	reached raftlog.Position
+	decided Decision
 	partner ID
 	lives   int // how often it has gone back with its memory
 	// No network repeats what a machine has read before it went back. These are times of sending, by sender.
@@ -205,7 +207,7 @@ func (m *machine) start() {
 		err = log.Replace(saved)
 	}
 	if d.state.marked = s.compare; err == nil {
-		p.replica, err = New(Config{Self: m.number, Roster: known, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner, Reached: m.reached, Doubt: d.doubt})
+		p.replica, err = New(Config{Self: m.number, Roster: known, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner, Reached: m.reached, Decided: m.decided, Doubt: d.doubt})
 	}
 	if err != nil {
 		s.fail("replica %d does not start: %v", m.id, err)
@@ -225,7 +227,7 @@ func (m *machine) kill() { m.process, m.idle = nil, false }
 
 func (m *machine) cutPower() {
 	m.kill()
-	m.disk, m.token = m.disk.image(m.sim.dice), raftlog.Token{}
+	m.disk, m.token, m.decided = m.disk.image(m.sim.dice), raftlog.Token{}, Decision{}
 	m.bootedAt = m.sim.now - time.Second
 }
 
@@ -396,6 +398,14 @@ func (p *process) SavePasses(passes [2]Passes) error {
 
 func (p *process) SavePartner(partner ID) error {
 	return p.machine.disk.do(func() { p.machine.partner = partner })
+}
+
+func (p *process) SaveDecided(d Decision) error {
+	if p.machine.disk.blown {
+		return errCrash
+	}
+	p.machine.decided = d
+	return nil
 }
 
 func (p *process) SaveDoubt(d Doubt) error {

@@ -1,0 +1,104 @@
+package core
+
+import "fmt"
+
+// Two bad disks can take both copies of a write, and the guard then lets the group go on. But it must not serve as if
+// nothing had happened. So replicas remember how far the group, and each peer, had come. They doubt once the logs have
+// fallen back from that further than one bad disk explains. No vote or commit rests on this memory.
+
+// Decision is an entry that was committed, or that the third has heard of. With one bad disk, every later leader has it.
+type Decision struct {
+	Store uint64 // a token may outlast its store
+	Entry tip
+}
+
+// storeName differs among a store's replicas only until each knows all its founders.
+func (r *Replica) storeName() uint64 {
+	return r.log.Origin + r.log.Founders[0] + r.log.Founders[1] + r.log.Founders[2]
+}
+
+// partsFrom reports whether no log can have both entries.
+func (t tip) partsFrom(u tip) bool {
+	return t.Index <= u.Index && t.Term > u.Term || u.Index <= t.Index && u.Term > t.Term || t.rivals(u)
+}
+
+// passesOver reports whether the history that leads to one entry lacks another, as far as this log can tell.
+func (s *storage) passesOver(entry, last tip) bool {
+	return entry.partsFrom(last) || s.holdsTip(last) && entry.partsFrom(s.tipAt(min(max(entry.Index, s.Cut.Index), last.Index)))
+}
+
+// noteCommit comes before a commit is applied, so a new leader doubts before it serves.
+func (r *Replica) noteCommit() {
+	own := Decision{r.storeName(), r.log.tipAt(r.log.Commit)}
+	same := own.Store == r.decided.Store
+	if own.Entry.Index == 0 {
+		return
+	} else if same && r.log.passesOver(r.decided.Entry, own.Entry) {
+		r.doubtAll()
+	}
+	if !same || r.decided.Entry.Before(own.Entry.Position) {
+		r.keepDecided(own)
+	}
+}
+
+// readDecision compares a peer's latest with this replica's. A follower keeps its own until that peer has seen it.
+func (r *Replica) readDecision(p *peer) {
+	told, known, commit := p.stamp.Decided.Entry, r.decided.Entry, r.log.tipAt(r.log.Commit)
+	if p.stamp.Decided.Store != r.decided.Store {
+		if p.holds.bound && !r.holding().bound {
+			r.keepDecided(p.stamp.Decided)
+		}
+		return
+	}
+	// The operator has given up what a leap passes over. Only the leader that makes the leap takes that as evidence.
+	givenUp := told.Term+termLeap <= known.Term || known.Term+termLeap <= told.Term && !r.leads()
+	if !givenUp && r.holding().bound && (r.log.passesOver(known, told) || r.log.passesOver(told, commit)) {
+		r.doubtAll()
+	}
+	if known.Before(told.Position) && (r.leads() || r.answers(p)) {
+		r.keepDecided(p.stamp.Decided)
+	}
+}
+
+func (r *Replica) keepDecided(d Decision) {
+	r.decided = d
+	if err := r.world.SaveDecided(d); err != nil {
+		r.halt(fmt.Errorf("keeping what the replica knows to be decided: %w", err))
+	}
+}
+
+// decidedTerm is a term that the next leader's must pass, or its first commit would not show what it lacks.
+func (r *Replica) decidedTerm() uint64 {
+	if !r.holding().bound {
+		return 0
+	}
+	return r.decided.Entry.Term
+}
+
+// mayHaveLost reports whether a peer may have lost entries that no log has. Without its token, it is enough that it is
+// empty, or lacks what it had committed.
+func (r *Replica) mayHaveLost(p *peer) bool {
+	if reached := p.report.Reached; reached.Term != 0 {
+		return r.log.end().Before(reached) && p.end.Before(reached) && r.other(p).end.Before(reached)
+	}
+	return p.end.Index < max(1, p.committed) || p.end.Index == p.committed && r.log.passesOver(p.end, r.log.tipAt(r.log.Commit))
+}
+
+// judgePeers is for a replica that comes in, and so cannot know what the other two have decided without it.
+// A founder's first entry is on no other disk.
+func (r *Replica) judgePeers() {
+	a, b := r.peers[0], r.peers[1]
+	if r.log.Commit > 1 && !a.isAbsent() && !b.isAbsent() && r.mayHaveLost(a) && r.mayHaveLost(b) {
+		r.doubtAll()
+	}
+}
+
+// judgeGreeting is for a process that has found that it has gone back itself. A newcomer is empty without any fault.
+func (r *Replica) judgeGreeting(p *peer) {
+	if r.wentBack && r.log.Commit > 1 && p.end.Index == 0 && (p.committed > 0 || !r.isNewcomer(p.id)) {
+		r.doubtAll()
+	}
+}
+
+// doubtAll asks for a hold.
+func (r *Replica) doubtAll() { r.keepDoubt(Doubt{WentBack, r.doubt.Reached, true}) }
