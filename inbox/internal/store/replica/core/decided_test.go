@@ -262,14 +262,19 @@ func TestGoingOnWithoutTheLastCopyOfWhatTheThirdHeardEndsInAHold(t *testing.T) {
 	})
 }
 
-// The old leader has missed a term, which the other two have forgotten but for one token.
-func TestATokenAloneHoldsAShardThatHasLostATerm(t *testing.T) {
+// The old leader has missed some terms, which the other two have forgotten but for one token.
+func TestATokenAloneHoldsAShardThatHasLostTerms(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, third, a, b *machine) {
 		s.pass(time.Second)
 		backs := []func(){toOldFolder(a), toOldDisk(b)}
 		third.cutOff(time.Hour)
-		s.expect(s.commit(10*time.Second, lateWrite), "no pair forms")
+		for range 3 {
+			if s.expect(s.commits(10*time.Second), "no pair forms"); s.failure == nil {
+				s.leader().start()
+			}
+		}
+		s.expect(s.commit(10*time.Second, lateWrite), "the pair has ended")
 		s.pass(10 * time.Millisecond)
 		backs[0]()
 		backs[1]()
