@@ -12,3 +12,5 @@ With 30 sources in six shards, about one such fault in seven leaves some shard w
 The rule about receipts stays for shards with twelve sources or more. In ten pauses and cuts on a busy machine, the slowest write of each kind of fault took 2.2 to 2.8 s, and the slowest source 2.4 to 5.3 s.
 
 The first form of the rule also timed writes while all replicas were current. On four cores that also ran five other networks, one such write took 3.2 s. That is no failover, so only writes during one machine's fault are timed.
+
+Writes between faults [have since been timed again](tests-replaced-after-81d37841.md#a-fifth-reading), as the old rule had timed receipts then. A busy machine has `--untimed`.

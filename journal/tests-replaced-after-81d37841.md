@@ -51,12 +51,6 @@ A reader who had written none of those changes compared the old and the new bodi
 
 A wrong guess: the third mutation at first seemed to survive. `go test -overlay` had not reached the code under `internal/message`'s tests, so mutate that package in place.
 
-## Still loose
-
-- A source that has restarted may call anything unchecked in the black box, since the lab stores no ledger. `TestEachLossIsExactAndNothingArrivesTwice` and `restores.sh` have sources that do.
-- Nothing tests any more that an added process takes over its share of many real streams, or that idle ones get replies beside a hung process. `TestOneAddressManyProcesses` did both.
-- The busy storm has lulls, and many keys in only half of its runs.
-
 ## A second reading
 
 Another reader, who had also written none of the changes, took the most dangerous of what the first had left. The restored tests again found no fault in the product.
@@ -84,12 +78,6 @@ Another reader, who had also written none of the changes, took the most dangerou
 - *The replicas' first start.* `TestReplicasBeginAnewOnlyAtTheOperatorsWord` has the whole history of the empty disks. The other cases tested when replicas may begin by themselves, which they no longer do.
 - *Replies.* The tests that lost their numbers keep their histories and compare texts or IDs. Those that allowed a repeat after a warning gave way to one that allows none among 300. A copy of a sealed reply is still never shown as the reporter's a second time.
 - *Downloads.* `ErrUnchecked` and the unreadable destinations went with the app's own destination.
-
-**Still loose**
-
-- A probe that never ends is not recorded, and none is timed once all replicas are current again. There, a small shard may be silent for 6 s, if the victim had as many sources.
-- `TestEachLossIsExactAndNothingArrivesTwice` lets an upgraded source call any lost text unchecked. Only the tests with fixed histories tell the two apart.
-- A spoilt part of a file that has no digest cannot be noticed, and no test says so.
 
 ## A third reading
 
@@ -152,6 +140,33 @@ A fourth reader took the third's own changes, those for [cheap replicas](cheap-r
 - Held rows reach Pebble in one commit with their mark, before each sync, erasing and page of a snapshot. The log is cut only after such a sync.
 - A direct write is synced as before. It rewrites the log's last block with the same bytes, as the cache did, and pads it with zeros, so a reused buffer leaks nothing. The simulated disks do not play direct writes' own behaviour in a power cut.
 - A read without a round trip returns only one whole piece that it finds, at a leader. Every absence is still confirmed. A leader that is cut off can serve such a piece for 2 s after its deletion.
+
+## A fifth reading
+
+A fifth reader, who had written none of them, took the six checks that the first two readings had left loose, and the tests that changed as [a slow third came to hear](slow-third.md). The restored tests found no fault in the product.
+
+| Checked less | What could pass | Now |
+| --- | --- | --- |
+| A source that had restarted could call anything *unchecked* in the black box. | Doubt about a whole conversation after a shallow restore. | It has the old bound: doubt about a message that the store holds is a false alarm, unless the store lacks more than the last 64 items. |
+| `TestEachLossIsExactAndNothingArrivesTwice` let an upgraded source call any lost text unchecked. | A ledger that never again names a text as lost. | Its oracle follows [the rule's table](unchecked-after-an-upgrade.md). |
+| A probe that never ended was not recorded, and none was timed while all replicas were current. | A small shard that is silent for good, or between faults. | Both are timed, and only the faults of a probe's first 6 s excuse it. |
+| `TestOneAddressManyProcesses` went with PostgreSQL. | An added machine that gets no real streams, and idle streams that wait at a hung process. | `TestAnAddedMachineTakesOverItsShareOfTheStreams` has the old share. `TestThreePeersOutliveAnyOne` has idle streams, which get a reply after each fault. |
+| The busy storm had gained lulls, and had many keys in half of its runs. | A fault that needs both dense faults and many keys. | `TestSimulatedStormsOnABusyStoreWithoutALull` is the old storm. Kinds of snapshots are still counted only in the new one, since dense faults now leave few pairs that write. |
+| The storm of slow thirds struck as soon as a third was slow. | Storms in which no fault meets a third that is aside. | A third that will go aside is struck only then, and the test demands such faults. It has 102 in 120 seeds. |
+| Three histories beside a slow third had 700 ms of lag for 150, so that the third still goes aside. | The same histories at the old lag. | They are played at both, with the same assertions. |
+
+**Outdated by one rule:** ["Each write still waits one round trip for it, unless that takes over a second."](../docs/replicas.md#when-a-machine-fails)
+
+- A commit beside a lag of 100 ms had 50 ms. `TestACommitWaitsOneRoundTripForASlowLine` gives it that round trip and 50 ms, and a slow disk keeps the old limit.
+- `TestNoCommitIsLostBesideASlowThirdIfOneHolderDiesAndTheOtherGoesBack` needs a commit of which the third has not heard, and at the old lag there is none. `TestAThirdThatOnlyHeardRefusesASurvivorThatHasGoneBack` has the rest of its history.
+- At 100 ms a leader no longer has to give way after a death, since it goes on with the slow third. `TestASlowReplicaDoesNotTurnADeathIntoAWait` demands that.
+
+**As strict**
+
+- No test of 81d37841 noticed a spoilt part of a file without a digest either. It demanded that such a download goes on from its own part, as `TestAnInterruptedDownloadHasNoNameAndGoesOnOnlyFromItsOwnPart` does.
+- The two expected failures that became ordinary tests keep their limits.
+
+`TestEachLossIsExactAndNothingArrivesTwice` is stricter than the rule in allowing no unchecked file. Of 150 seeds, one that it does not play by default has two, which only the marks of a state that had passed a loss cover.
 
 ## Not read
 

@@ -19,6 +19,16 @@ func (s *sim) makeSlow(slow *machine) (a, b *machine) {
 	return a, b
 }
 
+// besideASlowThird plays a history with a third that is aside, and with one that still hears.
+func besideASlowThird(t *testing.T, history func(s *sim, slow, a, b *machine)) {
+	for _, slowDown := range []func(*sim, *machine) (a, b *machine){(*sim).makeSlow, (*sim).makeHearer} {
+		inCalm(t, func(s *sim, _, slow, _ *machine) {
+			a, b := slowDown(s, slow)
+			history(s, slow, a, b)
+		})
+	}
+}
+
 func TestASurvivorThatHasGoneBackDoesNotGoOnWithASlowThird(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(slow *machine){
@@ -30,8 +40,7 @@ func TestASurvivorThatHasGoneBackDoesNotGoOnWithASlowThird(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inCalm(t, func(s *sim, _, slow, _ *machine) {
-				dead, survivor := s.makeSlow(slow)
+			besideASlowThird(t, func(s *sim, slow, dead, survivor *machine) {
 				thaw := survivor.freeze()
 				meanwhile(slow)
 				s.pass(4 * time.Second)
@@ -77,8 +86,7 @@ func TestAPairThatComesTogetherAgainLosesNothingOfASlowThirds(t *testing.T) {
 	t.Parallel()
 	for name, comeBack := range map[string]func(*machine){"it was cut off": func(*machine) {}, "it restarts with its token": (*machine).start} {
 		t.Run(name, func(t *testing.T) {
-			inCalm(t, func(s *sim, _, slow, _ *machine) {
-				dead, survivor := s.makeSlow(slow)
+			besideASlowThird(t, func(s *sim, slow, dead, survivor *machine) {
 				s.gap = time.Hour
 				s.pass(time.Second)
 				thaw := survivor.freeze()
@@ -100,8 +108,7 @@ func TestAPairThatComesTogetherAgainLosesNothingOfASlowThirds(t *testing.T) {
 
 func TestTheOnlyWholeCopyDoesNotHaltBesideASlowThirdAndOneThatHasGoneBack(t *testing.T) {
 	t.Parallel()
-	inCalm(t, func(s *sim, _, slow, _ *machine) {
-		whole, old := s.makeSlow(slow)
+	besideASlowThird(t, func(s *sim, slow, whole, old *machine) {
 		thaw := old.freeze()
 		slow.cutOff(time.Second)
 		s.pass(time.Second)
