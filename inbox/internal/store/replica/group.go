@@ -65,6 +65,7 @@ type Group struct {
 // view is a core.View until changed is closed.
 type view struct {
 	core.View
+	since   time.Time
 	changed chan struct{}
 }
 
@@ -300,7 +301,7 @@ func (w world) SaveDecided(decided core.Decision) error {
 }
 
 func (w world) Show(next core.View) {
-	last := w.view.Swap(&view{next, make(chan struct{})})
+	last := w.view.Swap(&view{next, time.Now(), make(chan struct{})})
 	close(last.changed)
 	if next.State != nil {
 		w.logger.Info("this replica leads", "term", next.Term)

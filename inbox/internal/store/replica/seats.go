@@ -176,7 +176,9 @@ func (h *Host) leftovers() map[int]Problem {
 		if trouble := s.trouble.Load(); trouble != nil && *trouble != nil {
 			all[group] = Problem{What: fmt.Sprintf("%s cannot begin or erase a replica: %v", own, *trouble), Remedy: "check its disk; it keeps trying"}
 		} else if g := s.group.Load(); g != nil && g.isFormer() {
-			if seen := g.status.Load(); seen.Failure != nil || !seen.Empty && seen.Origin != k.notices[group].Origin {
+			notice, told := k.notices[group]
+			known := told || time.Since(g.view.Load().since) > retellEvery // a replica hears of its move before its machine does
+			if seen := g.status.Load(); seen.Failure != nil || known && !seen.Empty && seen.Origin != notice.Origin {
 				all[group] = Problem{
 					What:   fmt.Sprintf("%s keeps a replica that has lost its seat, since that is damaged or may have what its successors lack", own),
 					Remedy: keepFirst + "; then move the shard's folder away, and start it again",
