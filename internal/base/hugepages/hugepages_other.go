@@ -3,3 +3,5 @@
 package hugepages
 
 func advise(int) {}
+
+func collapseProgram() {}

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/hugepages"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
@@ -92,6 +93,9 @@ func Start(cfg Config) (_ *Machine, err error) {
 	m := &Machine{Config: cfg, started: time.Now(), record: report.NewRecord(cfg.Plan.Fingerprint(), cfg.Index), changed: make(chan struct{})}
 	if err := m.describe(); err != nil {
 		return nil, err
+	}
+	if m.usersPerClient() > crowdUsers { // hosts that take turns on a core find the program cold at each turn
+		hugepages.UseForProgram()
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	defer func() {
