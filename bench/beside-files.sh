@@ -47,6 +47,15 @@ letter() {
 	api "letters?wait=$1" -F "letter={\"key\": \"key-$SRANDOM-$SRANDOM\", \"text\": \"$2\", \"files\": [${names%,}]}" "${parts[@]}"
 }
 letters() { for i in $(seq 20); do letter "$([ "$i" = 20 ] && echo true || echo false)" "$1" "$i.jpg"; done; }
+# lettersAtOnce starts curl once, as an app keeps its connection. Twenty starts take half a second.
+lettersAtOnce() {
+	local requests=()
+	for i in $(seq 20); do
+		requests+=(--next -fsS --noproxy '*' -H "Authorization: Bearer $token" "$url/api/letters?wait=$([ "$i" = 20 ] && echo true || echo false)"
+			-F "letter={\"key\": \"key-$SRANDOM-$SRANDOM\", \"text\": \"$1\", \"files\": [\"$i.jpg\"]}" -F "file=@$i.jpg")
+	done
+	quietly curl "${requests[@]:1}"
+}
 # The page has a conversation of its own, since it would take the command's replies.
 send Hello.
 stream=$(lanternpost inbox list | awk 'NR == 2 { print $1 }')
@@ -71,6 +80,7 @@ photos() {
 	for text in "" Caption.; do
 		timed "page, 20 photos in one letter${text:+, with a caption}" letter true "$text" {1..20}.jpg
 		timed "page, 20 photos in 20 letters${text:+, with captions}" letters "$text"
+		timed "page, the same from one curl" lettersAtOnce "$text"
 		for i in $(seq 20); do reply --file "$i.jpg" $text; done
 		timed "replies, 20 photos${text:+, with captions}" replies
 	done

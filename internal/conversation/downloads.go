@@ -53,8 +53,14 @@ type downloads struct {
 	admitted  chan struct{} // is closed once the last that has started has its places
 	lastLarge *task
 
-	confirming task
-	due, told  []Confirmation // for the next such task, and by the present one
+	confirming []*confirming  // oldest first
+	due        []Confirmation // for the next of those
+}
+
+// confirming tells the inbox of some replies.
+type confirming struct {
+	task
+	told []Confirmation
 }
 
 func newDownloads(ctx context.Context, l Line) *downloads {
@@ -132,31 +138,42 @@ func (d *downloads) drop(count int) {
 }
 
 // confirm has the inbox told, without a wait, that the source has some replies' content.
+// Such words gather while one is under way, unless the last download has ended and they are all that is left to wait for.
 func (d *downloads) confirm(_ context.Context, due []Confirmation) error {
-	if d.due = append(d.due, due...); d.due != nil && d.confirming.ended == nil {
-		told := d.due
-		d.due, d.told = nil, told
-		d.run(&d.confirming, func() error { _, err := confirm(d.ctx, d.line, told); return err })
+	const mostAtOnce = 3
+	isLast := d.queue != nil && d.queue[len(d.queue)-1].hasEnded() && len(d.confirming) < mostAtOnce
+	if d.due = append(d.due, due...); d.due != nil && (len(d.confirming) == 0 || isLast) {
+		next := &confirming{told: d.due}
+		d.due, d.confirming = nil, append(d.confirming, next)
+		d.run(&next.task, func() error { _, err := confirm(d.ctx, d.line, next.told); return err })
 	}
 	return nil
 }
 
+// oldestWord returns the first that is confirming, or else a task that never ends.
+func (d *downloads) oldestWord() *confirming {
+	if len(d.confirming) == 0 {
+		return new(confirming)
+	}
+	return d.confirming[0]
+}
+
 // storeConfirmed stores what the inbox has heard, and tells it the rest.
 func (d *downloads) storeConfirmed() error {
-	if !d.confirming.hasEnded() {
+	oldest := d.oldestWord()
+	if !oldest.hasEnded() {
 		return nil
 	}
-	err, told := d.confirming.err, d.told
-	if d.confirming, d.told = (task{}), nil; err != nil {
-		d.due = nil // the next call tells it
-		return err
-	} else if err := storeConfirmed(d.line, told); err != nil {
+	if d.confirming = d.confirming[1:]; oldest.err != nil {
+		d.due, d.confirming = nil, nil // the next call tells it
+		return oldest.err
+	} else if err := storeConfirmed(d.line, oldest.told); err != nil {
 		return err
 	}
 	return d.confirm(d.ctx, nil)
 }
 
-func (d *downloads) isBusy() bool { return d.queue != nil || d.confirming.ended != nil }
+func (d *downloads) isBusy() bool { return d.queue != nil || len(d.confirming) > 0 }
 
 // next returns the task that the oldest postponed reply is waiting for.
 func (d *downloads) next() *task {
@@ -166,13 +183,13 @@ func (d *downloads) next() *task {
 	return &d.turn
 }
 
-func (d *downloads) hasNews() bool { return d.next().hasEnded() || d.confirming.hasEnded() }
+func (d *downloads) hasNews() bool { return d.next().hasEnded() || d.oldestWord().hasEnded() }
 
 // awaitNews needs no limit, since each task has one.
 func (d *downloads) awaitNews(until context.Context) error {
 	select {
 	case <-d.next().ended:
-	case <-d.confirming.ended:
+	case <-d.oldestWord().ended:
 	case <-until.Done():
 		return until.Err()
 	}
@@ -186,7 +203,11 @@ func (d *downloads) close(ctx context.Context, lastWord bool) {
 	if d.running.Wait(); d.endTurn != nil {
 		d.endTurn()
 	}
-	if due := slices.Concat(d.told, d.due); lastWord && due != nil {
+	var due []Confirmation
+	for _, word := range d.confirming {
+		due = append(due, word.told...)
+	}
+	if due = append(due, d.due...); lastWord && due != nil {
 		brief, cancel := context.WithTimeout(ctx, lastWordTime)
 		defer cancel()
 		_, _ = confirm(brief, d.line, due) // the next call tells it again

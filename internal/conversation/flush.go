@@ -130,10 +130,14 @@ func (f *flush) step(ctx context.Context, c *Courier) error {
 
 // sendBurst sends texts for as long as more are queued, up to any that waits for slight files.
 func (f *flush) sendBurst(ctx context.Context, c *Courier) (err error) {
+	heavy := false // some files are ready, and more would not make them slight
 	for began, sent := time.Now(), 1; sent > 0 && err == nil && f.isAwaited(c.File) && time.Since(began) < burstTime; {
-		ready, _ := f.openFiles(c.File) // step meets any failure again
-		if closeAll(ready); f.keepPlace(ready) {
-			break
+		if !heavy {
+			ready, _ := f.openFiles(c.File) // step meets any failure again
+			if closeAll(ready); f.keepPlace(ready) {
+				break
+			}
+			heavy = ready != nil
 		}
 		sent, err = f.sendRow(ctx, c, f.mayWait)
 	}
