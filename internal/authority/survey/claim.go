@@ -27,16 +27,20 @@ func (w *window) heed(c *weights.Candidate) {
 	if claim >= shrunk*level || last*last >= claim*level {
 		return
 	}
+	w.setAside(len(w.kbit) - 1)
 	w.kbit = latest(w.kbit, claimReadings+1)
 	for i := range len(w.kbit) - 1 {
 		w.kbit[i] = min(w.kbit[i], claim)
 	}
 }
 
-// vote returns the relay's estimate, or what it says that it carries if that is less.
-func (r *subject) vote() (kbit float64) {
-	if claim, said := carriesKbit(&r.Candidate); said {
-		return min(claim, r.readings.level())
+// vote returns the relay's estimate for the next epoch, or what it says that it carries if that is less.
+func (s *Survey) vote(r *subject) (kbit float64) {
+	if kbit = r.readings.level(); s.doc != nil {
+		kbit = r.hours.lower(kbit, s.doc.Start.Add(s.doc.Length))
 	}
-	return r.readings.level()
+	if claim, said := carriesKbit(&r.Candidate); said {
+		return min(claim, kbit)
+	}
+	return kbit
 }

@@ -45,7 +45,7 @@ func TestNoClaimRaisesAVoteOrUnlistsARelay(t *testing.T) {
 			before := r.readings.level()
 			r.Carries = rapid.Int64Range(0, 20e6).Draw(t, "claim")
 			r.readings.heed(&r.Candidate)
-			if vote := r.vote(); max(vote, r.readings.level()) > before || vote+0.5 < weights.LeastCapacityKbit {
+			if vote := new(Survey).vote(&r); max(vote, r.readings.level()) > before || vote+0.5 < weights.LeastCapacityKbit {
 				t.Fatalf("an estimate of %.0f became %.0f, and a vote of %.0f", before, r.readings.level(), vote)
 			}
 		}

@@ -12,8 +12,6 @@ const (
 	// A relay's next size is margin times what its typical pair shows, so that neither loss nor a slow peer compounds.
 	// But it is at most mostMargin times the most that it has proved, or it could have any size for half of its pairs.
 	margin, mostMargin = 1.2, 1.25
-	// Cheats may spoil most pairs of a named witness, so it also gets this margin over its best ones.
-	namedMargin = 1.05
 	// A relay that is far under its link gets climbMargin. That is a newcomer until it peaks, and one that is regaining its highest
 	// capacity, which fades. It shows by a leap in its readings, or by a typical pair that is nearly as full as is usual for witnesses.
 	climbMargin, leap, nearlyUsual, fade = 1.4, 1.1, 0.9, 0.9995
@@ -25,10 +23,10 @@ const (
 
 // finding is what one drill showed of one relay, in kbit/s.
 type finding struct {
-	named, silent      bool
-	roomy              bool    // it claims more than it was asked for, and did nearly as well as is usual
-	proved             float64 // 0 if it was silent, or all its peers were
-	typical, best, top float64 // the same, had all its pairs done as well as its typical one, its best tenth, or its very best
+	silent       bool
+	roomy        bool    // it claims more than it was asked for, and did nearly as well as is usual
+	proved       float64 // 0 if it was silent, or all its peers were
+	typical, top float64 // the same, had all its pairs done as well as its typical one, or its best
 }
 
 // fill is the part of a pair's rate that got through.
@@ -50,36 +48,19 @@ func (d *Drill) judge(counts []Count) []finding {
 			}
 			seen[p.Peer]++ // pairs are by ascending peer, so this is the place of the next in its list
 		}
-		f.silent, f.named = silent(i), call.Relay.Role == Named
-		if len(fills) == 0 {
+		if f.silent = silent(i); len(fills) == 0 {
 			continue
 		}
 		typical, proved := quantile(fills, 0.5), meanUpTo(fills, 1)
-		if f.named { // it is trusted, and most of those that it faces may be cheats who deny their pairs
+		if call.Relay.Role == Named { // it is trusted, and most of those that it faces may be cheats who deny their pairs
 			fair := quantile(fills, 0.7) * 0.85
 			proved = meanUpTo(fills[slices.IndexFunc(fills, func(f fill) bool { return f.part >= fair }):], 1)
 		} else if unnamed { // its best pairs may be with accomplices
 			proved = meanUpTo(fills, typical)
 		}
-		f.proved, f.typical, f.best, f.top = max(1, proved*size), typical*size, quantile(fills, 0.9)*size, quantile(fills, 1)*size
+		f.proved, f.typical, f.top = max(1, proved*size), typical*size, quantile(fills, 1)*size
 	}
 	return findings
-}
-
-// excuse judges the relays again without their pairs with those that proved next to nothing. That gives a cheat no power, since
-// it could as well be silent. But cheats could make a named witness look so, and then need prove nothing to it.
-func (d *Drill) excuse(counts []Count, findings []finding) {
-	counts = slices.Clone(counts)
-	for i, call := range d.Calls {
-		if call.Relay.Role != Named && findings[i].proved < float64(call.SizeKbit)/4 {
-			counts[i] = Count{}
-		}
-	}
-	for i, f := range d.judge(counts) {
-		if f.proved > 0 {
-			findings[i] = f
-		}
-	}
 }
 
 // quantile sorts the pairs, and returns the fill that this part of their rate does not pass.
@@ -125,16 +106,13 @@ func (c *capacity) note(f finding, afresh bool) {
 		return
 	}
 	if c.peaked = c.peaked || f.proved < leap*c.last && !f.roomy; afresh || !c.peaked {
-		c.readings.kbit = nil
+		c.readings.kbit, c.readings.former = nil, nil
 	}
 	c.last = f.proved
 	c.readings.add(f.proved)
 	level := c.readings.level()
 	c.highest = max(level, fade*c.highest)
 	c.earned = min(margin*max(level, f.typical), mostMargin*max(c.highest, f.proved))
-	if f.named {
-		c.earned = max(c.earned, namedMargin*f.best)
-	}
 	if !c.peaked {
 		c.earned = climbMargin * f.proved
 	} else if f.roomy {
@@ -170,7 +148,6 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 		s.recordFounding(d, findings)
 		return
 	}
-	d.excuse(counts, findings)
 	s.heldChatIn = s.doc.Epoch * uint64(d.usual(findings, func(i int) float64 { return count[float64](counts[i].HeldChat) }))
 	// Under 1/mostMargin it is the witnesses who have no room.
 	usual := max(d.usual(findings, func(i int) float64 { return findings[i].typical / float64(d.Calls[i].SizeKbit) }), 1/mostMargin)
@@ -193,6 +170,7 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 			continue
 		}
 		if r.note(f, false); f.proved > 0 {
+			r.hours.add(s.doc.Start, f.proved)
 			r.readings.heed(&call.Relay.Candidate)
 			r.holdSize(call.SizeKbit, s.config.ProbeLength)
 		}

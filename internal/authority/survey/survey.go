@@ -46,6 +46,7 @@ type subject struct {
 	reachable  bool
 	line       int32  // its index in the document, or -1
 	provedKbit uint32 // in the last drill, as a Report has it
+	hours      hours
 	capacity
 	founder
 	service
@@ -105,7 +106,7 @@ func (s *Survey) Reports() []weights.Report {
 			}
 		case len(r.readings.kbit) == 0, s.doc == nil && !r.founded, r.line < 0 && r.readings.gone():
 		default:
-			reports[i].CapacityKbit, reports[i].EarnedKbit = uint32(max(1, r.vote()+0.5)), uint32(max(1, r.earned))
+			reports[i].CapacityKbit, reports[i].EarnedKbit = uint32(max(1, s.vote(r)+0.5)), uint32(max(1, r.earned))
 		}
 	}
 	return reports

@@ -68,3 +68,36 @@ func TestTakingTurnsInRunsGainsLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkThatIsBackRegainsItsEarlierReadings(t *testing.T) {
+	for _, c := range []struct {
+		lows     int
+		readings []float64
+		back     bool
+	}{{4, []float64{600, 850, 900}, true}, {4, []float64{900, 500, 900}, false}, {longestShift + 1, []float64{850, 900}, false}} {
+		w := steadyAt(1000)
+		for _, kbit := range slices.Concat(slices.Repeat([]float64{1000}, 40), slices.Repeat([]float64{500}, c.lows), c.readings) {
+			w.add(kbit)
+		}
+		if level := w.level(); level > 950 != c.back {
+			t.Errorf("after %d low readings and %v the level is %.0f", c.lows, c.readings, level)
+		}
+	}
+}
+
+// Its clients would leave an entry that was listed with no capacity.
+func TestOneSilenceAfterAShortOutageErasesNothing(t *testing.T) {
+	b := newBench(t).addHonest(100).nameFastest().found().run(12)
+	all, id := b.candidates, b.candidates[0].ID
+	b.candidates = all[1:]
+	b.Update(b.candidates, b.doc)
+	b.run(goneAfter - 1)
+	b.candidates = all
+	b.Update(all, b.doc)
+	b.tamper = func(d *Drill, counts []Count) {
+		counts[slices.IndexFunc(d.Calls, func(c Call) bool { return c.Relay.ID == id })].Kbit = nil
+	}
+	if got := b.run(2).counts(id); got < 0.9 {
+		t.Errorf("it counts %.2f times", got)
+	}
+}

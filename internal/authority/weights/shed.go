@@ -10,6 +10,8 @@ const (
 	shedsUnderPercent = 80
 	// Beside its headroom for bursts of entryBurstKbit, a shrunken entry may have fullerPercent of its former load.
 	entryBurstKbit, fullerPercent = 6000, 140
+	// A brief high brings an entry few clients, so its highest capacity follows a rise over about this many epochs.
+	risingEpochs = 24
 )
 
 // Shedding is an entry's account of the clients that it has sent through their second entry.
@@ -32,11 +34,17 @@ func shed(params Params, state State, members []member, relays []consensus.Relay
 		spent += unexpired(&state.Records[i])
 	}
 	fade := func(peak, now uint64) uint64 { return max(peak, now) - (max(peak, now)-now)/lifetime }
+	gradual := state.keepsAccounts()
 	wanted, lacking := make([]uint64, len(members)), uint64(0)
 	for i := range members {
 		m, s := &members[i], &members[i].Shedding
 		capacity := 1000 * uint64(m.CapacityKbit)
-		s.Capacity, s.Clients = fade(s.Capacity, capacity), fade(s.Clients, m.EntryShare)
+		if gradual && capacity > s.Capacity {
+			s.Capacity += (capacity - s.Capacity + risingEpochs - 1) / risingEpochs
+		} else {
+			s.Capacity = fade(s.Capacity, capacity)
+		}
+		s.Clients = fade(s.Clients, m.EntryShare)
 		wanted[i], s.Granted = consensus.MulDiv(s.Clients, excessPercent(capacity, s.Capacity), 100), unexpired(&m.Record)
 		// Those that replace the clients that it is shedding now are shed in their turn.
 		expired := (s.Granted - min(s.Granted, wanted[i])) / lifetime
