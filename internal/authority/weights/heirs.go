@@ -9,15 +9,11 @@ import (
 // Levels and rooms are percentages of an entry's share of the clients, in steps that keep differences between documents small.
 const leastRoomPercent, highestLevel, roomStep = 2, 140, 4
 
-// An entry that is no witness is filled to strangersLevel at most, and is drawn as an heir
-// with at most strangersOdds percent of its odds by weight. So it gains nothing by being new.
-const strangersLevel, strangersOdds = 90, 75
-
 // absenceEpochs is for how many documents clients wait for an entry that is not listed.
 func (p Params) absenceEpochs() uint64 { return uint64(max(1, path.EntryAbsence/p.EpochLength)) }
 
 // markHeirs names the entries that take over the clients of those that have left, who would otherwise collect at the entries that stay.
-// Only witnesses are drawn by all their room. There are no heirs if the clients that wait would overfill those.
+// Only witnesses may, so nobody meets more users by starting new entries. There are none if the clients that wait would overfill them.
 // journal/heirs.md has the measurements.
 func markHeirs(members []member, relays []consensus.Relay) {
 	var position, held uint64
@@ -25,7 +21,7 @@ func markHeirs(members []member, relays []consensus.Relay) {
 		position, held = position+uint64(relays[i].Weight(consensus.Entry)), held+members[i].EntryShare
 	}
 	room := func(i int, level uint64) uint64 {
-		if relays[i].Weight(consensus.Entry) == 0 {
+		if relays[i].Weight(consensus.Entry) == 0 || !relays[i].IsWitness() {
 			return 0
 		}
 		full := consensus.MulDiv(members[i].EntryShare/uint64(relays[i].EndWeight), 100*position, Whole)
@@ -35,19 +31,13 @@ func markHeirs(members []member, relays []consensus.Relay) {
 	for level := uint64(100); level <= highestLevel; level += roomStep {
 		var total uint64
 		for i := range relays {
-			if relays[i].IsWitness() {
-				total += room(i, level) * uint64(relays[i].EndWeight)
-			}
+			total += room(i, level) * uint64(relays[i].EndWeight)
 		}
 		if total < needed {
 			continue
 		}
 		for i := range relays {
-			percent := room(i, level)
-			if !relays[i].IsWitness() {
-				percent = min(room(i, strangersLevel), total*strangersOdds/100/max(position, 1))
-			}
-			if percent > 0 {
+			if percent := room(i, level); percent > 0 {
 				relays[i].MarkRoom(uint8(percent))
 			}
 		}
