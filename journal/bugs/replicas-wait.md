@@ -12,4 +12,9 @@ So going on would lose saved messages to one old disk and one crash. Only a coun
 **The argument, checked** by a model that did not write it. It holds while any two machines may confirm a write. But two that have long missed the third could commit that it no longer counts. The one that keeps running would then have every write, and could refill the other after its reboot.
 That moves the wait to the case in which this one dies and the third returns, and has not been tried. The argument does not cover a restart outside Linux, which only lacks a place in memory for its token.
 
-**Test.** `TestKnownBugReplicasWait`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.
+**In a move,** the shard is a pair from when the leaver steps aside until the newcomer has met both stayers. A stayer that is lost just then stops the shard, since the other may have gone back with its memory, and neither leaver nor newcomer could tell.
+Most of that time had another cause. A peer seems well for half a second after it is cut off, and moves went on beginning. A leaver now steps aside only once both stayers have answered it anew.
+In the simulation, a cut used to stop the shard from 550 ms before a move was asked for until 75 ms after, and now does only in those 75 ms. A real newcomer's start makes that longer.
+To close the rest, the newcomer would need both stayers' leases before the leaver gives up its own, and the leaver would have to hear of its own move. That is another protocol, and has been neither modelled nor built.
+
+**Test.** `TestKnownBugReplicasWait` and `TestKnownBugReplicasWaitInAMove`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.

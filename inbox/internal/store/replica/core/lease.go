@@ -45,6 +45,7 @@ type stance struct {
 	Counts  bool     // the sender is in, and has reached its floors
 	Old     Evidence // its disk is, and no peer has made up for that
 	Aside   bool     // it is out, and stays so until it says otherwise
+	Asked   bool     // it steps aside once both peers have answered this
 	Moving  uint8    // the seat of its log's unfinished move, or 0
 }
 
@@ -67,6 +68,7 @@ type lease struct {
 	clock      time.Duration
 	out, aside bool
 	outAt      time.Duration // only later echoes let it in
+	askedAt    time.Duration // to step aside, or 0
 	leaseEnd   time.Duration
 	told       stance
 }
@@ -80,7 +82,7 @@ func (r *Replica) uptime() time.Duration {
 func (r *Replica) counts() bool { return !r.out && r.recovered() }
 
 func (r *Replica) stance() stance {
-	s := stance{Paired: r.paired, Counts: r.counts(), Aside: r.aside, Old: r.unmended(), Moving: uint8(r.moving())}
+	s := stance{Paired: r.paired, Counts: r.counts(), Aside: r.aside, Asked: r.askedAt != 0, Old: r.unmended(), Moving: uint8(r.moving())}
 	if r.leftOut != nil {
 		s.LeftOut = uint8(r.leftOut.id)
 	}

@@ -208,6 +208,20 @@ func TestAnOperatorGoesOnWithoutAStayerThatDiedBeforeItMetTheOther(t *testing.T)
 	})
 }
 
+// A stayer that is cut off seems well for half a second more.
+func TestAMoveThatIsAskedForJustAfterACutStopsNothing(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, leaver, stayer *machine) {
+		spare := s.addMachine()
+		s.pass(time.Second)
+		stayer.cutOff(time.Hour)
+		s.pass(s.upTo(200 * time.Millisecond))
+		leader.askMove(leaver.id, spare, func(error) {})
+		s.pass(100 * time.Millisecond)
+		s.expect(s.commits(3*time.Second), "the other two do not go on")
+	})
+}
+
 func TestMovesThatAreRefused(t *testing.T) {
 	t.Parallel()
 	withSpares(t, func(s *sim, leader, a, b, spare, second *machine) {

@@ -84,6 +84,11 @@ func (r *Replica) canDoWithout(p *peer) bool {
 
 // reviewStance follows each tick, and each stamp.
 func (r *Replica) reviewStance() {
+	if !r.isAskedAside() {
+		r.askedAt = 0
+	} else if r.askedAt == 0 {
+		r.askedAt = r.uptime()
+	}
 	r.aside = r.stepsAside()
 	switch a, b := r.peers[0], r.peers[1]; {
 	case r.aside && (!r.out || r.leads()):
@@ -165,10 +170,16 @@ func (r *Replica) stepsAside() bool {
 	case !r.out && (!serves(a) || !serves(b)):
 		return false
 	}
+	// A peer that has just died still seems to serve, and this replica could not come in again without it.
+	return r.askedAt != 0 && min(a.echo, b.echo) > r.askedAt
+}
+
+// isAskedAside reports whether this replica is leaving, by its own wish or its leader's.
+func (r *Replica) isAskedAside() bool {
 	spares := func(p *peer) bool {
 		return r.answers(p) && ID(p.report.Leader) == p.id && (p.report.Excuses || r.leaving)
 	}
-	return spares(a) || spares(b)
+	return spares(r.peers[0]) || spares(r.peers[1])
 }
 
 // isAlone reports whether each peer has for some time been silent or aside. Raft cannot tell, since one that is aside answers heartbeats.
