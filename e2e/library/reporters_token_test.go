@@ -66,8 +66,10 @@ func TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter(t *testing.T) {
 	for _, reply := range replies {
 		testkit.Must(0, later.ForReply(ctx, reply.Number).Withdraw(ctx, p.id(), reply.Ref))
 	}
-	if left := testkit.Must(bobs.Streams(ctx, inbox.StreamID{}, 0))[0].Bytes; left != 0 {
-		t.Errorf("%d bytes are left", left)
+	for _, stream := range testkit.Must(bobs.Streams(ctx, inbox.StreamID{}, 0)) {
+		if left := stream.Bytes + stream.ReplyBytes; left != 0 {
+			t.Errorf("%d bytes are left", left)
+		}
 	}
 }
 
@@ -185,8 +187,8 @@ func TestTooManyTipsToProveAreStillDeletedWithTheirReplies(t *testing.T) {
 	p.expectReplies(lanternpost.ReceiveOptions{}, "alice: stop")
 	desk := reporter.NewDesk(bobs, bob)
 	testkit.Must(0, desk.Delete(ctx, p.id(), desk.Thread(p.id()).History(ctx).Mark(), false))
-	if left := testkit.Must(bobs.Streams(ctx, inbox.StreamID{}, 0))[0].Bytes; left != 0 {
-		t.Errorf("%d bytes are left", left)
+	if len(p.held()) != 0 || !testkit.Must(p.Replies(ctx, p.id(), 0, 0))[0].Withdrawn {
+		t.Error("a tip or the reply is left")
 	}
 }
 
