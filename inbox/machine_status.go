@@ -85,7 +85,7 @@ func noticeOf(m MachineStatus, all plan.Map, view plan.View, number int, moving 
 	case state == plan.Joining && m.Silent:
 		return "has been added, and has yet to be heard: run `lanternpost inbox join` and `run` there, or else remove it"
 	case view.Reports[number].Full && state != plan.Leaving:
-		return "takes no further copies, since its disk is over 80% full"
+		return "takes no further copies, since its disk is over 80% full or nearly out of space"
 	case view.Reports[number].Speed == plan.Starved && state == plan.Active:
 		return "has been much slower than its peers, so its copies go to any that can take them: check its load, disk and network"
 	case m.Copies == 0:

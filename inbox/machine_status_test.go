@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/store/plan"
+	"lanternpost/inbox/internal/store/replica"
 )
 
 func TestTheStatusSaysWhatMovesWaitFor(t *testing.T) {
@@ -26,7 +27,7 @@ func TestTheStatusSaysWhatMovesWaitFor(t *testing.T) {
 		{peers: "a b c", silent: "c", silence: time.Hour, want: "c:7402 is gone, and each of its copies waits for another machine"},
 		{peers: "a=e b=w c=n d=e", silent: "c", silence: time.Hour, want: "the zone n is silent"},
 		{peers: "a b c d", leaving: "d", want: "draining"},
-		{peers: "a=e b=w c=n d=e", leaving: "d", full: "a", want: "a:7402 takes no further copies, since its disk is over 80% full d:7402 is leaving"},
+		{peers: "a=e b=w c=n d=e", leaving: "d", full: "a", want: "a:7402 takes no further copies, since its disk is over 80% full or nearly out of space d:7402 is leaving"},
 	} {
 		m := must(Config{Dir: ".", Peers: strings.Fields(c.peers), Shards: 12}.complete()).firstMap()
 		if c.leaving != "" {
@@ -54,5 +55,14 @@ func TestTheStatusSaysWhatMovesWaitFor(t *testing.T) {
 		if got := fmt.Sprint(all.Notices, all.Moves); !strings.Contains(got, c.want) || c.want == "" && (got != "[] []" || !all.Settled) || c.leaving != "" && all.Settled {
 			t.Errorf("%+v: got %s, and settled is %v", c, got, all.Settled)
 		}
+	}
+}
+
+func TestASmallDiskThatIsMostlyFreeTakesNoCopy(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{})
+	disks := []replica.Report{{Answered: true, Total: 100 << 20, Used: 10 << 20}, {Answered: true, Total: 100 << 30, Used: 10 << 30}, {Answered: true}}
+	if got := m.viewOf(m.ctx, replica.Outlook{Machines: disks}).Reports; !got[0].Full || got[1].Full || got[2].Full {
+		t.Errorf("the planner sees %+v", got)
 	}
 }

@@ -90,7 +90,7 @@ func (in *Inbox) viewOf(ctx context.Context, outlook replica.Outlook) plan.View 
 	})
 	for number, report := range outlook.Machines {
 		free := report.Total - report.Used
-		full := free < report.Total/freePart
+		full := free < report.Total/freePart || report.Total > 0 && free < defaultReserve // a small disk may be mostly free, and still open no replica
 		if full {
 			status, err := stored()
 			full = err != nil || free < roomyFactor*uint64(status.Bytes)+2*defaultReserve
@@ -103,6 +103,7 @@ func (in *Inbox) viewOf(ctx context.Context, outlook replica.Outlook) plan.View 
 		var shard plan.Shard
 		for seat, r := range status.Replicas {
 			shard.Seats[seat], shard.Current[seat] = r.Machine, r.Phase == core.Current
+			shard.Stopped[seat] = r.Phase == core.Halted || r.Phase == core.Unreachable
 		}
 		if shard.Unsettled = !status.Settled; status.Leader < 0 {
 			shard = plan.Shard{}

@@ -55,3 +55,11 @@ The first rule gave a crowded leader's own sources away while strangers were sti
 
 When a leader hangs, all its shards' sources now wait the 3 s that it takes them to sidestep. The longest wait for a paused leader in the black-box check was 3.16 s, and writes at the other machines resumed within 2.4 s.
 The check had demanded a receipt in every crowded shard within 3 s, which assumed that a shard's sources are spread. It failed at 3.0 and 3.1 s, and now times a failed leader's own shards by those writes.
+
+## A disk that fills during a move
+
+A tester of moves, a model, filled a newcomer's disk while it copied. Its replica halted and kept the seat, so the shard had two copies until someone freed space.
+A replica that has stopped on a full machine now moves like any planned one (`TestACopyThatAFullDiskHasStoppedMoves`). One that is still catching up stays, so a restart moves little.
+That alone only passed the fault to the next shard, since the small disk was mostly free and still had no room to open a replica. So a disk with less than the store's default reserve counts as full too.
+
+A machine that misses both its removal and a restore still erases nothing. The restored machines are another store to it, and to erase on such a word could destroy the only later copy.

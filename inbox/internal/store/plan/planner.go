@@ -8,6 +8,7 @@ type Reason int
 // The reasons. All but healing are planned, and pause while a machine that holds a seat is silent.
 const (
 	Healing Reason = iota
+	Unblocking
 	Zoning
 	Draining
 	Relieving
@@ -16,7 +17,7 @@ const (
 )
 
 func (r Reason) String() string {
-	return [...]string{"healing", "zones", "draining", "slowness", "balance", ""}[r]
+	return [...]string{"healing", "a full disk", "zones", "draining", "slowness", "balance", ""}[r]
 }
 
 // copiesAtOnce is how many a machine receives. A planned move leaves its shard with two copies meanwhile, but a shard that heals has only two already.
@@ -159,6 +160,8 @@ func (p *planner) reason(shard, seat int, stayers []int) Reason {
 		return Healing
 	case p.paused:
 		return noReason
+	case p.view.Shards[shard].Stopped[seat] && p.view.Reports[from].Full:
+		return Unblocking
 	case p.zoned && p.sharesZone(from, stayers):
 		return Zoning
 	case p.Machines[from].State == Leaving:

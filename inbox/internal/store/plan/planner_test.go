@@ -294,3 +294,20 @@ func TestAnyHistoryKeepsTheRulesAndEndsWhole(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyThatAFullDiskHasStoppedMoves(t *testing.T) {
+	w := newWorld(first(t, "----", 4))
+	w.settle(t)
+	stuck := w.shards[0].Seats[2]
+	w.shards[0].Current[2], w.full[stuck] = false, true
+	if moves := w.plan(t); moves != nil {
+		t.Fatalf("a copy that is catching up has the moves %+v", moves)
+	}
+	w.shards[0].Stopped[2] = true
+	if moves := w.plan(t); len(moves) != 1 || moves[0].From != stuck || moves[0].Reason != Unblocking {
+		t.Fatalf("the moves are %+v", moves)
+	}
+	if w.full[stuck] = false; w.plan(t) != nil {
+		t.Error("a copy moves that has stopped for another cause")
+	}
+}

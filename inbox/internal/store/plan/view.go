@@ -38,6 +38,8 @@ const (
 type Shard struct {
 	Seats   Seats
 	Current [3]bool
+	// Stopped is set for a replica that is not even catching up.
+	Stopped [3]bool
 	// Unsettled means that a copy of an earlier roster may still be needed.
 	Unsettled bool
 }

@@ -178,7 +178,9 @@ func (h *Host) leftovers() map[int]Problem {
 		} else if g := s.group.Load(); g != nil && g.isFormer() {
 			notice, told := k.notices[group]
 			known := told || time.Since(g.view.Load().since) > retellEvery // a replica hears of its move before its machine does
-			if seen := g.status.Load(); seen.Failure != nil || known && !seen.Empty && seen.Origin != notice.Origin {
+			if seen := g.status.Load(); embedded.IsFull(seen.Failure) {
+				all[group] = Problem{What: fmt.Sprintf("%s cannot yet erase a replica that has lost its seat, since its disk is full", own), Remedy: "free some space, and it will carry on by itself"}
+			} else if seen.Failure != nil || known && !seen.Empty && seen.Origin != notice.Origin {
 				all[group] = Problem{
 					What:   fmt.Sprintf("%s keeps a replica that has lost its seat, since that is damaged or may have what its successors lack", own),
 					Remedy: keepFirst + "; then move the shard's folder away, and start it again",
