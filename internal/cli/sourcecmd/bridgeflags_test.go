@@ -1,6 +1,7 @@
 package sourcecmd
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -25,5 +26,20 @@ func TestAUserOfBridgesGoesWithoutOnlyOnPurpose(t *testing.T) {
 	}
 	if (bridgeFlags{BridgeFile: new("")}).addBridges(&direct) == nil {
 		t.Error("an empty name for the file meant no bridges")
+	}
+}
+
+func TestACodenameHeedsTheNoteOfBridgesAndLeavesNone(t *testing.T) {
+	direct := lanternpost.Config{StateDir: t.TempDir()}
+	bridged := direct
+	bridged.Bridges = []string{"wss://example.org/s"}
+	heed := func(f bridgeFlags, cfg lanternpost.Config) error { return f.heedBridgeNotes(cfg, cfg.StateDir) }
+	if err := errors.Join(heed(bridgeFlags{}, bridged), heed(bridgeFlags{}, direct), bridgeFlags{}.keepToBridges(bridged)); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(heed(bridgeFlags{}, bridged), heed(bridgeFlags{NoBridge: true}, direct)); err != nil {
+		t.Error(err)
+	} else if err := heed(bridgeFlags{}, direct); !errors.Is(err, errUnbridged) {
+		t.Errorf("without its bridges it gave %v", err)
 	}
 }

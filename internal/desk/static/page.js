@@ -1,7 +1,7 @@
 import {$, ask, button, count, element, plainName, sentence, setText, showSize, signIn} from "/shared.js";
 
 const pageRows = 100, clearedAtOnce = 100, mostShown = 4000;
-const fates = {waiting: "Waiting for the source", taken: "Received", unknown: "Perhaps received"};
+const fates = {waiting: "Waiting for the source. One who uses a codename never confirms.", taken: "Received", unknown: "Perhaps received"};
 const unshown = "Not shown to the source, whose program does not accept its signer. Ask a colleague who is in their invitation to answer.";
 
 let state = {version: 0}, listing = {rows: [], matching: 0}, limit = pageRows, stopped = false;
