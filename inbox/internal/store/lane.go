@@ -132,7 +132,7 @@ func (l *lane) commitLoop() {
 		if len(group) == 0 {
 			return
 		}
-		began, bytes := time.Now(), 0
+		began, bytes, leads := time.Now(), 0, !l.private
 		var reads []*operation
 		aroundDamage(group, func(part []*operation) error {
 			l.turn <- struct{}{}
@@ -149,7 +149,7 @@ func (l *lane) commitLoop() {
 				}
 			}
 		})
-		if pipeline.pass(); !l.private {
+		if pipeline.pass(); leads {
 			stride.note(l.groups, group, time.Since(began))
 		}
 		if l.commitApart(reads); l.replicas != nil && bytes < groupBytes/4 {
