@@ -71,4 +71,6 @@ The prototype also cannot read its log back, and a slot can be moved or used aga
 ## What is left
 
 A commit costs about 1 ms on the three machines together, and three idle processes with 24 shards take 0.35 to 0.4 cores. One log for all of a machine's shards would make one sync in a beat in place of 24, but erasing and moves work by a shard's folder.
+A later profile at 5,000 messages a second was flat. Writing and syncing logs took 14%, the scheduler and its monitor 14%, the sources' connections 12%, the rules 10%, the service's API 10% and Pebble's own work 4%. We changed nothing for it.
+With `GOMAXPROCS=2` in place of 6, one pair of runs on shared cores took 16% less CPU, but receipts' p99 rose from 386 to 1,040 ms.
 A message still logs 3.6 kB, most of it three whole records of streams.

@@ -9,6 +9,7 @@ One machine has neither the cores nor the open files, and cannot cut a zone's po
 Eight small machines rehearse the commands first.
 
 **It does not, yet.** It carried the load and grew, but 6 to 43% of receipts took 250 ms or more, and three shards fell behind for good after the zone's loss.
+In a later run, shards on starved machines collapsed. That has been mended on one machine, and not yet tried on many.
 
 ## Method
 
@@ -35,6 +36,7 @@ No run on one machine had shown that. A rule was built against it, and [taken ou
 | A | b782f28a | 30, then 42, with six cores | It fell behind in the first 10 s. |
 | B | The same | 42 with six cores, and no files | The service read all of 80,000 a second, and about 88,000 of 100,000. We fetched the logs before the users had reported their waits. |
 | C | 21014e11 | 42, then 51, with eight cores | See below. |
+| D | beb7a69d | The same | Over 1% of the messages fell behind in the first seconds. See below. |
 
 **A** was too small. Its 400,000 users filled 94% of the seats, so files and the users of slow machines were refused. The benchmark was at fault too, since one sender with a full window held up all on its machine. That was mended before C.
 
@@ -52,7 +54,62 @@ No run on one machine had shown that. A rule was built against it, and [taken ou
 - **So the run's check is incomplete.** Two of the service's four parts ended, having read 15.0 million messages once and in order, and 34,000 files. No recipient saw a repeat, a change or a wrong order. But nobody checked that the rest arrived.
 - The inbox remembered 9.1 GB for 30 million messages, which are the keys of the service's replies and the messages' names.
 
-Run D's question was written before its cluster: what does the rule of [hearing](slow-third.md) cost on such machines, and does the whole check pass if the zone returns after 45 s?
+## Run D
+
+Its question was written before its cluster: what does the rule of [hearing](slow-third.md) cost on such machines, and does the whole check pass if the zone returns after 45 s?
+
+**Receipts were later than in C, and the check did not pass.** The load was the same, but the hosts were not, so the cost of hearing alone is unknown.
+
+| Run D | First 80 s | Growing, 50 s | Next 90 s | From the zone's loss, 80 s |
+| --- | --- | --- | --- | --- |
+| Receipts' median, ms, in each 10 s | 102 to 242 | 108 to 284 | 63 to 110 | 121 to 708 |
+| Receipts that took 250 ms or more, % | 25 to 54 | 38 to 61 | 17 to 30 | 35 to 73 |
+
+- After the zone's loss, 23 shards had new leaders in 2 to 3 s, with no operator. The zone returned after 43 s.
+- Every users' machine still had messages without a receipt 80 s after the load had ended, while `status` said that all was current. The inbox held up to 7.6 GB.
+- Two of the service's four parts ended, having read 15.2 million messages once and in order. Nobody checked the rest.
+- The hosts took 4.4 and 3.6 of eight cores from two machines throughout, and about four from a third for minutes at a time. Shard 58 had two of those three, and its lead changed twelve times.
+- `status` once said that a machine kept a replica which had lost its seat. That replica was erased a second later. It had heard of its move before its machine did, which `status` now allows for.
+
+### Why a backlog did not drain
+
+The cluster's logs do not show queues, so we reproduced it with three processes and one shard. Each was stopped for half of the time, in spells of up to 0.6 s, and two of them once for 10 s.
+The load was a shard's share of the run for 40 s: `users --count 3000 --busy 0.2 --rate 1600 --files 45`. A log of each commit then showed a queue of 5 to 8 s, and commits that read a megabyte of messages and saved hardly any.
+
+| Cause | Change |
+| --- | --- |
+| A source without a welcome tries another process after 3 to 4 s, and brings all its messages again. Once the queue was longer than that, it held only batches that nobody awaited. | *Portions.* A connection saves one message first, and then as many as would take 2 s at the pace of its last batch. Each receipt renews its source's patience. |
+| A repeat is checked against the store's copy. Each read waited for a commit, a full window took about 70, and all of a shard's checks took turns. | *Glances.* The check comes between two commits, so its reads need no confirmation. |
+| A commit took about half a megabyte of files, however long it waited for its replicas. After a slow commit all chat also counted as late, which left one batch of files to a commit. | *Stride.* Commits grow to 4 MB of files while they take under 1.5 times as long as one without any. |
+
+The stops went on for 40 s after the load, which was the time allowed. Two or three such rigs shared six crowded cores.
+
+| Build | Runs | In which all messages arrived | And all files | Receipts' median in the load's last 10 s |
+| --- | --- | --- | --- | --- |
+| Before | 2 | 0 | 0 | Unanswered |
+| All three changes | 3 | 3 | 2 | 14, 15 and 17 s |
+| Without portions | 2 | 0 | 0 | Unanswered |
+| Without glances | 2 | 1 | 1 | 11 and 28 s |
+| Without stride | 2 | 2 | 1 | 15 and 18 s |
+
+So portions end the collapse, and such a shard still recovers slowly. With the cores to itself, one run with all three had a median of 1.4 s there.
+In virtual time with commits of 300 ms, glances answer six repeats within 1.5 s in place of 56, and stride carries over 9 MB a second in place of 1.9.
+
+**Stride costs chat something where files are behind.** With three shards, spells of 0.2 s and 120 Mbit/s, files' median fell from 8.7 to 2.4 s, and receipts' rose from 0.3–0.6 to 0.5–0.8 s. Those are single runs.
+With no stops and 400 Mbit/s, two pairs of runs had receipts' p99 of 450 and 393 ms with it, and 477 and 420 without.
+
+Our first guess was that the checks of repeats were the whole cause. With that mended, and with stride, the rig collapsed just as before.
+Serving the newest batch first was not built, since dead batches would still fill the queue. Nor was refusing old ones, which costs each source a handshake.
+
+### A starved machine loses its copies
+
+Each commit waits for all three replicas, so giving up the lead does not free a shard. And peers judge only by comparison, so a slow machine took the lead of a shard whose other replica was slow too.
+A machine now keeps one account for all its replicas, which grows while any lags and shrinks otherwise. From 5 s it leads nothing that another could lead. From 30 s the planner moves its copies to quick machines, up to twice their share.
+An empty machine cannot tell whether it has recovered, so it gets copies again after ten minutes, and each later time after twice as long.
+
+With five processes and ten shards at 800 messages a second, one was stopped for half of the time. It lost its leads after 2 s, and its six copies after 32 s. Receipts of 250 ms or more fell from 9–12% to none, and all messages arrived. That is a single run.
+
+**An inbox without a spare place still waits out each stall.** And as in any move, a shard waits for an operator if it loses a zone in the moment in which it does without the leaver.
 
 ## What we do not know
 
@@ -61,6 +118,7 @@ An earlier inbox on better machines had 7 to 10% of late receipts [at this rate 
 
 What to try, in order:
 
-1. Let a slow replica only hear of entries, so that a zone's loss does not stop its shards.
-2. Move a starved machine's copies away, as a dead one's are. Today it keeps them for good.
-3. Profile a machine at this size. A message costs about twice what it does on three machines.
+1. Repeat run D. It would show whether the check now passes, and whether 30 s suits hosts whose load comes and goes by the minute.
+2. Profile a machine at this size. A message costs over twice what it does on three machines, and a machine with idle users takes half a core. Every machine hears of every reply and of its taking, which may be part of that.
+3. Give all of a machine's shards one log, which is [the largest cost that is left](cheap-replicas.md#what-is-left).
+4. Have `status` name a shard whose calls wait long. It still reports only on the replicas.

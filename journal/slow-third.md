@@ -38,7 +38,7 @@ In the simulation one machine stalls for half of the time, in spells of random l
 | 1.2 s | 92% | 4% | 2.6, 3.4, 4.0 | 7, 701 | 665, 1,038 |
 | 2.5 s | 68% | 7% | 3.6, 5.2, 7.1 | 185, 1,815 | 1,410, 2,158 |
 
-**So a shard's commits now wait out each stall of its slowest machine,** and stalls of over a second still stop some shards, presumably when a lease runs out just as the other machine dies. None of this has been tried on virtual machines.
+**So a shard's commits now wait out each stall of its slowest machine,** and stalls of over a second still stop some shards, presumably when a lease runs out just as the other machine dies. On virtual machines, [a zone's loss then needed no operator](one-service.md#run-d), and a machine that stays slow now loses its copies.
 
 With three real processes at 1,500 messages a second, one was stopped for half of the time, in spells of up to 0.2 s. Receipts' p50 and p99 rose from 1.6 and 55 ms to 28 and 205. Those are single runs, on four shared cores.
 
