@@ -89,7 +89,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Many small files](many-files.md)
 - [A text waits for no file](texts-beside-files.md)
 - [The first message in one round trip](cold-message.md)
-- [A waking phone](waking-phone.md): leaps, ready connections and more prekeys
+- [A waking phone](waking-phone.md): leaps, ready connections and short prekeys
 - [A hello without the secret](signed-hello.md)
 - [A stream's state is exported only by an explicit call](exporting-a-state.md)
 - [The source's commands and the library's defaults](source-commands.md)

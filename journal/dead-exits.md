@@ -71,5 +71,6 @@ Without that, and with the exit's warning of a slow dial, two runs gave 3.7 and 
 **Not built.** To count standbys as witnesses would be quicker by about 2 s. By calculation, an entry whose accomplices have a fifth of the middles would then raise its exit's share by half, where it now gains a fifth.
 
 **One state machine.** `internal/base/silence` now times the entry, the path and the inbox's process, which each had their own. Their evidence stays with them. So does the stream's stall of 12 or 28 s, which is measured in bytes as well as time.
+We read the rest again with a view to merging it, and left it. That stall is sampled every 4 s, and starts afresh when enough bytes have moved, whereas a `Wait` never goes back. It would need every one of its fields, and a `Wait` beside them.
 
 An exit that answers its middles and holds the messages still costs 56 s or more.

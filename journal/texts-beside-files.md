@@ -60,9 +60,29 @@ Without the emulation of that one connection, the same programs took 9.4 s down 
 
 Two first mends failed. Crediting the line's idle time since the last read gave 11.7 s, because other packets had moved the line's clock on. Reading ahead only after a read that outgrew its turn gave 12.6 s, because the exit's reads are just smaller than a turn.
 
+## Where the rest goes
+
+A trace of each step showed why two goals are still missed. These runs alternated, on three cores of a machine with a load of 65.
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| 3 MB up | 1.55 to 1.64 | 1.53 to 1.58 |
+| 3 MB down | 2.04 to 2.05 | 1.97 to 2.08 |
+| 20 photos down | 2.64 to 2.70 | 2.36 to 2.53 |
+| 20 captioned photos in one letter | 1.88, 1.87 | 1.93, 1.80 |
+| In 20 letters, with a `curl` for each | 2.57, 2.56 | 2.60, 2.51 |
+| In 20 letters from one `curl` | 2.26, 2.26 | 2.23, 2.30 |
+
+An album's last words to the inbox no longer wait for the word before them, which gains a round trip. A file no longer waits for the answer to its last note of progress. That took 30 to 120 ms in the traces, but the totals do not show it.
+A burst also opens its letters' copies less often, which we estimate at 20 ms.
+
+**Twenty captioned letters take 1.2 to 1.3 times one letter's time from one client, and 1.35 to 1.4 with twenty starts of `curl`.** The page queues a letter in 3 ms, and those starts take 500.
+The files then begin one or two round trips after the last caption. To begin sooner, a running transfer would have to show the marks of later texts, which is a change to the protocol's rule for restores.
+
+**A download of 3 MB takes 1.3 times an upload's time, against a goal of 1.1.** Of its 480 ms more, 230 tell the inbox that the file is taken, which must follow the handing over. That alone is more than the goal allows.
+About 200 are [the exit's first window](short-transfers.md#the-exits-first-window), which protects slow lines. The inbox's last answer takes 60 ms longer than its distance, probably because the exit still sends it as bulk.
+
 ## Left
 
-- A download takes about half a second longer than an upload of any size, and 0.8 s for twenty photos, so it is within a tenth only for large files. One round trip tells the inbox that the file is taken, and the rest is probably [the exit's first window](short-transfers.md#the-exits-first-window).
-- Twenty captioned letters that take 0.6 s to post need 1.25 to 1.5 times one letter's time, **which misses the goal of 1.3,** since their files start behind the last caption's receipt.
 - A sealed file is opened on the goroutine that hands over texts, so a text can wait for that.
 - Three of about thirty captioned uploads took 2 s longer. The one that we traced stalled in mid-transfer, and we did not find why.

@@ -27,7 +27,7 @@ That gives such a link a first round trip of zero, so it resends more than a rea
 | The next entry is asked after 0.7 s | 1,327 | 2,365 | 549 |
 | All four (kept) | 842 | 1,725 | 260 |
 
-On new seeds the first goal is missed once in three, by 7 ms. The others are met. After a day, 190 kB are the daily onion keys, and the slowest phones spend five round trips on that download.
+On seeds 9101 to 9103 the current consensus then gave 959, 1,007 and 997 ms, [which was no margin](#a-margin-under-a-second). After a day, 190 kB are the daily onion keys, and the slowest phones spend five round trips on that download.
 
 ## Choices and prices
 
@@ -37,14 +37,31 @@ A client asks for a leap with a byte that earlier entries pass over. It keeps th
 
 **The short wait** shows a slow client's address to one more entry. So it applies only after six hours, when one first entry in two hundred has left.
 
-**Ready connections** cost an inbox a seat for each distant exit, which would be about 750 of 3,000. That could crowd a small inbox's sources out, so only a process with 10,000 seats asks for them, in its prekey.
-Near exits would gain 27 ms at the median and nothing at the p99, for four times the connections. The testnet's handshakes take no time, so it does not show this gain.
+**Ready connections** cost an inbox a seat for each distant exit, which is now perhaps 2,000 of 3,000. That could crowd a small inbox's sources out, so only a process with 10,000 seats asks for them, in its prekey.
+The testnet's handshakes take no time, so it does not show this gain.
 
 **Copies** [were dropped once](chat-legs.md) because a crowd of newcomers filled lines with them. Now the entry drops them beyond 2% of its line. `TestFirstFlightTakesTheNearestMiddleAlone` became a test of a crowd for that reason.
 
-## More prekeys, but not all
+## A margin under a second
 
-A prekey is 1.3 kB, and a phone must download all of them, or its entry would learn its destination. Earlier readers refuse a list of over 64, so further ones go among the additions, which hold about 46.
+We had judged that near exits gain nothing at the p99, from 1,000 phones. That was noise: such a p99 varies by 50 ms, since distance alone puts one path in two hundred over a second.
+Among the slowest phones, a third paid a TCP handshake of 66 or 84 ms. The rest paid distance, or a handshake between two relays.
+
+| Current consensus, 9,000 phones on seeds 2 to 4 | Mean, ms | p99, ms | Over 1 s, % | Relays' kB |
+| --- | --- | --- | --- | --- |
+| Before | 499 | 974 | 0.86 | 66 |
+| A ready connection stays until its successor is open | 501 | 968 | 0.87 | 67 |
+| That, and one is kept from 50 ms on, not 100 (kept) | 468 | 950 | 0.56 | 73 |
+| That, and the exit's first answer takes every leg | 462 | 936 | 0.62 | 85 |
+
+The last was one more condition beside `Hurries` in `flow/route.go`. Its gain is near the noise, and a phone would download 6 to 12 kB in place of 4 to 6, so it was not committed.
+Seeds 9401 to 9406, with 1,000 phones each, then gave 927, 938, 948, 958, 977 and 933 ms. More would need data in a link's first packet, which anyone could replay.
+
+The overlap gains nothing that shows here. It closed the gap that made a few phones late in `TestAColdMessageTakesLittleMoreThanItsDistance`, which now allows none. That holds on seeds 1 to 40.
+
+## Hundreds of prekeys
+
+A prekey is 1.3 kB, and a phone must download all of them, or its entry would learn its destination. Earlier readers refuse a list of over 64. Our first answer put about 46 more among the additions.
 
 | After an hour, seed 9101 | p50, ms | p99, ms | Download, kB |
 | --- | --- | --- | --- |
@@ -53,5 +70,24 @@ A prekey is 1.3 kB, and a phone must download all of them, or its entry would le
 | 64 | 698 | 1,301 | 109 |
 | 111 | 757 | 1,468 | 176 |
 
-By that slope, a list of about 200 would cost a typical phone as much as the round trip that it saves. So we did not build a further kind of item for a thousand. An inbox process beyond the first 110 still costs two round trips.
-Prekeys of X25519 alone would be an eighth of the size, but would give up early data's protection against a quantum computer.
+By that slope, a list of 200 costs as much as the round trip that it saves, and the run at the full size has over 400 inboxes. But nine tenths of a prekey are its ML-KEM half, and forward secrecy against today's computers needs only the X25519 half to change.
+So an inbox can offer a prekey whose ML-KEM half lasts, and a consensus has the other 110 bytes. A client fetches the lasting *stems* once. The opening and the signature are as before.
+
+| Other option, not built | Why not |
+| --- | --- |
+| X25519 alone | A quantum computer would open all early data, which breaks a promise. |
+| A stream remembers its inbox's ML-KEM key | A new stream has none, and new sources are the ones who leave. |
+| A phone fetches only a part of the list | Its entry would learn that part. |
+| The stems in the signed document | The additions hold 64 kB, and earlier releases would refuse more. |
+
+After a day a phone downloads 260 kB with 28 inboxes, 272 with 430, and 284 with 530. The prices are these:
+
+- A quantum computer and the inbox's key together open a short prekey's early data, however much later. Networks of up to 36 processes list none.
+- Each relay and each new client fetches 0.5 MB for 430 inboxes. At 10 Mbit/s a client has it 2 s after its start, and a message before then may take two round trips.
+- Earlier clients read only whole prekeys, of which a network of 64 processes lists 33, and one of 430 none.
+- After eight hours, 131 kB cost distant phones a round trip more than 119 kB do. **So 430 inboxes miss the goal of 1.5 s on one seed of three,** by 33 ms.
+- Exits still keep connections ready for only 64 processes. The benchmark's phones all write to 28 of those.
+
+A short prekey needs a quorum that holds the same one. Authorities asked at any time, so an inbox that renewed its prekey near a vote could have split them. They now ask together.
+
+**A day's p99 has no margin either.** With 3,000 phones it was 1,644 to 1,864 ms in six runs, and one of those misses the goal of 1.8 s.
