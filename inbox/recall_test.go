@@ -68,7 +68,7 @@ func TestAMarkPrecedesWhateverDependsOnIt(t *testing.T) {
 		last = next
 	}
 	check(message.WriteFrames(conn, messageFrame([]byte("text"))))
-	replacedBefore(message.KindSaved, message.KindReceipt)
+	replacedBefore(message.KindReceipt)
 	r.postMany(state.ID(), 1, "reply")
 	replacedBefore(message.KindReply)
 

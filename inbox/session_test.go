@@ -106,7 +106,8 @@ func TestFlightsAndRecordSizes(t *testing.T) {
 	r.eventually("the reply is taken", func() bool { return r.summary(source.State().ID()).RepliesTaken == 1 })
 	check(source.Close())
 	// The first receipt comes with the welcome, and the last record says that the reply is kept.
-	if len(up) != 4 || up[2] != 10_042 || up[3] != 67 || !slices.Equal(down[len(down)-3:], []int{143, 100, 86}) {
+	// A receipt of over 96 bytes would leave no room in its cell for the exit's acknowledgement, and so cost packets on every hop.
+	if len(up) != 4 || up[2] != 10_042 || up[3] != 67 || !slices.Equal(down[len(down)-3:], []int{139, 96, 86}) {
 		t.Errorf("wrote %v and read %v", up, down)
 	}
 	t.Logf("wrote %v and read %v", up, down)

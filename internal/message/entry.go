@@ -84,3 +84,27 @@ func AppendEntryFrames(frames []Frame, kind Kind, entries []Entry) []Frame {
 	}
 	return frames
 }
+
+// AppendReceipt appends a receipt, after the entries of its messages. The last is usually only a print, which the receipt then
+// holds itself. A lone message's answer thus leaves room in the shortest cell for the exit's acknowledgement.
+func AppendReceipt(frames []Frame, receipt Position, entries []Entry) []Frame {
+	var additions Additions
+	if last := len(entries) - 1; last >= 0 && entries[last] == receiptEntry(receipt, entries[last].Print) {
+		additions, entries = additions.WithPrint(entries[last].Print), entries[:last]
+	}
+	return append(AppendEntryFrames(frames, KindSaved, entries), Frame{Kind: KindReceipt, Fields: receipt, Payload: additions})
+}
+
+// parseReceipt appends the entry that a receipt holds, if any, to those that came before it.
+func parseReceipt(entries []Entry, body []byte) (Position, []Entry, error) {
+	receipt, additions, err := DecodeWithAdditions[Position](body)
+	if err != nil || additions.Get(tagPrint) == nil {
+		return receipt, entries, err
+	}
+	fingerprint, err := additions.Print()
+	return receipt, append(entries, receiptEntry(receipt, fingerprint)), err
+}
+
+func receiptEntry(receipt Position, fingerprint Print) Entry {
+	return Entry{Item: Item{ItemMessage, receipt.Number, fingerprint}}
+}

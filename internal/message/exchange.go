@@ -126,10 +126,11 @@ func (s *Stream) onWelcome(c *connection) {
 }
 
 func (s *Stream) onReceipt(c *connection, body []byte) error {
-	receipt, _, err := Decode[Position](body)
+	receipt, saved, err := parseReceipt(c.saved, body)
 	if err != nil {
 		return err
 	}
+	c.saved = saved
 	count := receipt.Number - s.state.Saved.Number
 	if count == 0 || count > uint64(c.written) || s.queue[count-1].position != receipt {
 		return fmt.Errorf("%w: a receipt for a message that was not sent", ErrProtocol)

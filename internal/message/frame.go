@@ -64,7 +64,7 @@ const (
 	KindTally
 	// KindDamaged says that the inbox cannot read the next reply, for which the later ones wait.
 	KindDamaged
-	// KindSaved has an Entry for each message of the next receipt. There may be several.
+	// KindSaved has an Entry for each message of the next receipt, but for one that the receipt holds. There may be several.
 	KindSaved
 )
 

@@ -115,7 +115,7 @@ func (a Additions) Remains(items int) (*Remains, error) {
 	return remains, nil
 }
 
-// WithPrint adds the file's fingerprint to a finished upload's welcome.
+// WithPrint adds a file's fingerprint to its finished upload's welcome, or a text's to its receipt.
 func (a Additions) WithPrint(file Print) Additions { return a.With(tagPrint, file[:]) }
 
 // Print reads what WithPrint has added. It fails if there is none.
