@@ -90,4 +90,4 @@ After a day a phone downloads 260 kB with 28 inboxes, 272 with 430, and 284 with
 
 A short prekey needs a quorum that holds the same one. Authorities asked at any time, so an inbox that renewed its prekey near a vote could have split them. They now ask together.
 
-**A day's p99 has no margin either.** With 3,000 phones it was 1,644 to 1,864 ms in six runs, and one of those misses the goal of 1.8 s.
+**A day's p99 has no margin either.** With 3,000 phones it was 1,644 to 1,864 ms in six runs, and one of those misses the goal of 1.8 s. Before short prekeys, that seed gave 1,831.
