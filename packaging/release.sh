@@ -16,7 +16,9 @@ mkdir -p "$dist"
 # The manual, the known issues, and all that they link to or run. Links to the journal become plain text.
 manual=$stage/manual
 mkdir "$manual"
-tar -cf - CHANGELOG.md docs examples bench/referee/*.md bench/scenarios/*/ | tar -C "$manual" -xf -
+beside_code=$(find bench inbox internal lab mobile -name '*.md' ! -path '*/testdata/*')
+# shellcheck disable=SC2086
+tar -cf - CHANGELOG.md docs examples bench/scenarios/*/ $beside_code | tar -C "$manual" -xf -
 {
 	cat packaging/archive-readme.md
 	awk '/^## / { wanted = $0 == "## Known issues" } wanted && /^#/ { print "\n" $0 "\n"; listing = /^###/; next } wanted && NF && (listing || /^- /)' README.md
