@@ -39,3 +39,8 @@ These ran in turn on the same 21 machines, for 30 steady seconds and with lone i
 **It is both.** The one run whose worst machine kept two thirds of its time is the only one under 1 s, so cd1baa1a's old result needs such machines too.
 But the new build's median is the highest on both seeds, by 40 and 155 ms, and its first run is far the worst. Its machines lost a little more time, and two runs cannot separate that.
 We suspect that circuits [gather](full-machine.md) whenever any of their four middles sheds, so that a few crowded machines slow most users. Settle that on a slice before a run at the full size.
+
+## The last slice's questions
+
+These were written before its cluster. Does a circuit do better on such machines if it gathers only when most of its middles shed, and how do both rules compare with 81d37841 on three more seeds?
+And does the whole timeline of the full-size plan work with this build, which no slice has tried: a drill under load, joining relays, and a zone's outage with the rule of hearing?
