@@ -44,3 +44,8 @@ We suspect that circuits [gather](full-machine.md) whenever any of their four mi
 
 These were written before its cluster. Does a circuit do better on such machines if it gathers only when most of its middles shed, and how do both rules compare with 81d37841 on three more seeds?
 And does the whole timeline of the full-size plan work with this build, which no slice has tried: a drill under load, joining relays, and a zone's outage with the rule of hearing?
+
+## The full run's question
+
+This was written before its cluster. Does the whole size carry 40 Gbit/s with a p99 under 1 s when one replicated service on 30 machines takes a third of the chat? Does it bear an outage that includes one of the service's zones, and how far does it then climb?
+No slice has 6,000 relays' sparse links, or 140,000 streams that seek a new leader at once.
