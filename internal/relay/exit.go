@@ -209,17 +209,9 @@ func (x *exitCircuit) detach(slot int, why reason.Code) {
 	}
 }
 
-// Sheds reports whether this relay or most of the circuit's middles hold bulk back for want of CPU. The others can stand in for fewer.
+// Sheds reports whether this relay or one of the circuit's middles holds bulk back for want of CPU.
 func (x *exitCircuit) Sheds() bool {
-	lead := 0
-	for _, leg := range x.legs {
-		if leg != nil && leg.Link.Sheds() {
-			lead++
-		} else if leg != nil {
-			lead--
-		}
-	}
-	return lead > 0
+	return slices.ContainsFunc(x.legs[:], func(leg *exitLeg) bool { return leg != nil && leg.Link.Sheds() })
 }
 
 // ShortOfCPU reports whether this relay or one of the circuit's middles is.
