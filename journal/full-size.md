@@ -95,7 +95,7 @@ One machine's tunnel took 0.6 cores, where one had taken 1.1 in the first rehear
 
 Were those three causes all? It has the linear draw and bundled TCP, and hosts are placed by the test of 4 s that picks out slow machines. It takes 226 large machines, where 237 had work in the first.
 
-**They were enough for the steady load.** Commit cd1baa1a carried 40.7 Gbit/s with a warm p99 of 0.85 s, and [the results](../docs/results.md#the-full-size) have the rest. The run cost 403 core-hours.
+**They were enough for the steady load.** Commit cd1baa1a carried 40.7 Gbit/s with a warm p99 of 0.85 s, and [the past runs](past-runs.md#in-detail-the-full-size) have the rest. The run cost 403 core-hours.
 The two runs differ in all three remedies and in the product's CPU, so they do not say what each gained by itself. These measures belong mainly to one each:
 
 | | First run | Second |

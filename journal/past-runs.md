@@ -593,7 +593,9 @@ These are the full methods, the smaller measurements and the comparisons between
 ### In detail: the full size
 
 This is a single run of cd1baa1a, with 6,000 relay processes, seven authorities, 426 lone inboxes and 400,000 simulated users, who held 700,000 to 830,000 circuits.
-It took 226 machines with eight cores and seven with four. `bench/results/full-size.sh` writes [its plan](../docs/testnet.md#the-full-size), and `full-size.json` beside it is the report, less the rows for single hosts.
+It took 226 machines with eight cores and seven with four. `bench/results/full-size.sh` at 81d37841 writes its plan, and `bench/results/lone-inboxes.json` is the report, less the rows for single hosts.
+
+![The run's goodput, waits and costs](full-size.svg)
 
 | | Steady, 190 s | Outage, 20 s | Next 10 s | Next 20 s | Five stairs of 15 s |
 | --- | --- | --- | --- | --- | --- |

@@ -11,7 +11,7 @@ It has the last run's machines, and half its length. Four machines rehearse the 
 ## The table
 
 This is one run of 9a6721fa, whose relays and clients are those of 81d37841. It had 6,000 relay processes, seven authorities, 426 lone inboxes and 400,000 users.
-`bench/results/time-spent.json` is its report, less the rows for single hosts. The plan was `bench/results/full-size.sh`'s with seed 75002, no joiners and these flags, so no drill was held:
+`bench/results/time-spent.json` is its report, less the rows for single hosts. The plan was that of `bench/results/full-size.sh` at 81d37841, with seed 75002, no joiners and these flags, so no drill was held:
 
 ```sh
 --believe-founders --probe-interval 24h --steady 55s --outage-at 56s --surge 0.24 --stairs 4 --surge-at 105s --duration 165s --drain 20s

@@ -38,14 +38,93 @@ These ran in turn on the same 21 machines, for 30 steady seconds and with lone i
 
 **It is both.** The one run whose worst machine kept two thirds of its time is the only one under 1 s, so cd1baa1a's old result needs such machines too.
 But the new build's median is the highest on both seeds, by 40 and 155 ms, and its first run is far the worst. Its machines lost a little more time, and two runs cannot separate that.
-We suspect that circuits [gather](full-machine.md) whenever any of their four middles sheds, so that a few crowded machines slow most users. Settle that on a slice before a run at the full size.
+We suspect that circuits [gather](full-machine.md) whenever any of their four middles sheds, so that a few crowded machines slow most users.
 
 ## The last slice's questions
 
 These were written before its cluster. Does a circuit do better on such machines if it gathers only when most of its middles shed, and how do both rules compare with 81d37841 on three more seeds?
 And does the whole timeline of the full-size plan work with this build, which no slice has tried: a drill under load, joining relays, and a zone's outage with the rule of hearing?
 
+**The suspicion was not borne out.** These ran in turn on the same 21 machines, on two seeds where we had planned three. Each cell has seeds 9221 and 9222.
+
+| Offered 3.5 Gbit/s | 81d37841 | Any middle (64bb02a6) | Most middles (7fe58f4a) |
+| --- | --- | --- | --- |
+| Payload answered, % | 96.4, 98.8 | 100, 100 | 100, 97.7 |
+| Warm median, ms | 413, 374 | 358, 387 | 348, 442 |
+| Warm p99, s | 1.70, 0.86 | 0.81, 0.91 | 0.82, 1.16 |
+| Cores that hosts took, for each Gbit/s | 7.7, 5.7 | 4.5, 4.4 | 5.2, 7.3 |
+
+The waits follow the last row, and not the build. Few relays shed in these runs, so they say little about the rule, and we left it as it was.
+
+The whole timeline then worked, on machines of which three had scored under half of a good one. Two of those held replicas. Every small message was answered, but the steady p99 was 2.85 s.
+The service's replies were 8 to 13 s late for 30 s after the outage. **That was a warning, and we put it down to the slow machines.** A run with twelve replicas and 400 lone inboxes showed that the plan's other parts start.
+
 ## The full run's question
 
 This was written before its cluster. Does the whole size carry 40 Gbit/s with a p99 under 1 s when one replicated service on 30 machines takes a third of the chat? Does it bear an outage that includes one of the service's zones, and how far does it then climb?
 No slice has 6,000 relays' sparse links, or 140,000 streams that seek a new leader at once.
+
+## The full run
+
+**It missed every goal for waits and goodput, and its checker failed.** The product was 9a211b40's. `bench/results/full-size.sh` writes the plan, and `full-size.json` beside it is the report, less the rows for single hosts.
+Of 249 machines with eight cores, 26 scored under 70% of a good one and were given nothing. The others had 13 large exits and 30 replicas alone, and 180 shared the rest. The cluster cost 556 core-hours.
+
+### Two starts
+
+In the first start, a tenth of all messages stayed unanswered from the first second: the replicated inbox's replies. We guessed that large replies held up the rig's batches, gave each a call of its own, and started again on a new seed.
+**The guess was wrong,** and the second start had the same fault. We had not reproduced it small first, as we should have. That cost a quarter of the budget, two of the stairs and any chance of a third start. The change to the rig was not kept.
+
+We then let the run finish, and stopped the services 13 s after its end, since the budget did not allow them their two minutes. Four machines' records were copied before they were whole, and are lost.
+
+### What it carried
+
+The report's waits include a reply where one was asked for, so its p99s are nearly all "never". The waits below come from the journals of every fourth client host, and leave out users whose own ends had a fault.
+They are in seconds, and end with the receipt, unless a row says otherwise.
+
+| | Steady, 180 s | Outage, 20 s | Next 30 s | Stair 1 | Stair 2 | Goal |
+| --- | --- | --- | --- | --- | --- | --- |
+| Offered; carried, Gbit/s, in the 226 records | 40; 28 | 40; 23 | 40; 29 | 51; 28 | 61; 30 | 40, and then 50 |
+| Warm median | 0.65 | 0.82 | 0.77 | 0.80 | 0.83 | |
+| Warm p99 | 7.3 | 17 | 20 | 24 | 15 | 1, or 1.5 in the outage |
+| In the worst 10 s | 15 | 18 | 24 | 25 | 17 | 1 |
+| To lone inboxes, with any reply: p99 | 7.3 | 15 | 15 | 21 | 14 | |
+| To the replicated inbox: p99 | 7.6 | 29 | 36 | 31 | 19 | 5 in the outage |
+| Its cold first messages: median; p99 | 0.77; 20 | 1.4; 79 | 1.2; 54 | | | 1.5 |
+| Its idle users' replies, in all records: p99 | 99 | 63 | 54 to 58 | 46 | Never | 15 |
+| Lone inboxes' attachments: median; unanswered, % | 3.7; 20 | 12; 28 | 10; 30 | 14; 32 | 13; 34 | A p99 of 10 |
+
+- **It levelled off.** Goodput did not fall on the stairs, where [the last run's](where-the-time-goes.md) fell from 26 to 21.
+- **The replicated inbox** confirmed 104,000 messages a second. With their replies, 1.6 Gbit/s of its files were answered, of 3 that were asked. When a zone stopped, 16 shards had new leaders 2 s later, and no operator was needed.
+- **The check.** Where both ends' records exist, lone inboxes held all 51.5 million confirmed messages, once and in order. The services read 9.2 of the replicated inbox's 30.7 million, and each stream's part was whole, in order and from its start.
+  The report calls the other 21.5 million lost. They were unread, and **nobody checked that the inbox still held them.** Its invented messages and replies are those of the missing records.
+- No stream ended, but streams gave up 420 circuits whose ends had no planned fault. Each of nine epochs had one consensus. A drill ended in second 139, and measured 82% of the relays within a tenth of their lines.
+- The capacity bands from 1, 5, 20 and 100 Mbit/s had 1.35, 1.24, 1.14 and 0.92 of the network's use, which was 30%.
+- Exits held at most 6.4 GB of cells out of order, where the brief fears 100. Their processes' peaks add up to 269 GB, which counts the shared program once for each of 1,469.
+- Each Gbit/s that was carried took 21.9 cores in the product: 10.9 in relays, 4.9 in clients and 6.1 in inboxes, with their emulated lines. The rig's switches took 5.3, the machines' tunnels and kernels 9.5, and their hosts 8.5.
+
+### Why
+
+**Starved machines made the tail.** Hosts took over a quarter of the time of 24 of the 176 shared machines that have a record, and of 5 of the 13 large exits. All had passed the test of their speed minutes before.
+This is the steady part's chat to lone inboxes, by the worst machine among the client's, the entry's, the exit's and the inbox's.
+
+| Time that its host took | Share of messages | Median, s | p99, s |
+| --- | --- | --- | --- |
+| Under 15% | 26% | 0.47 to 0.51 | 1.5 to 1.6 |
+| 15 to 30% | 38% | 0.53 to 0.61 | 1.9 to 5.6 |
+| 30 to 45% | 14% | 0.80 to 0.89 | 4.0 to 5.7 |
+| More, or no record | 22% | 1.2 | 19 |
+
+Five machines' clients sent 58% of the sampled messages that took over 3 s. On one that had lost 61% of its time, they carried under a tenth of their bytes. So a starved gateway still does far worse than its share of the CPU explains.
+
+**Even the best quarter missed 1 s.** The rig's switches were 185 ms late at the p99, where they were 35 in the run that met the goal, and a message crosses six of them. A shared machine also had about a sixth more relays and users than then, since the replicas took 30.
+The slices above show no loss against 81d37841 on equal machines, but no run has shown that at this size.
+
+**The service could not fetch fast enough.** Its ten processes were placed on shared machines, which was our mistake, since each had to take in 400 Mbit/s more than its machine's tunnel was carrying. They used a fifth of a core.
+Their connections to the inbox had round trips of 11 to 44 ms, and one had resent 7% of its bytes.
+
+### What to try
+
+1. Run it again on machines that keep their CPU, or replace those that lose it under a rehearsal's load. A test of 8 s does not find them.
+2. Give the services machines of their own.
+3. Let a starved gateway keep its chat, as a starved relay does.
+4. Have the report give receipts apart from replies, and let a machine write its record while its service is behind.
