@@ -80,6 +80,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [A ration for the clients that entries shed](shedding.md)
 - [An account for each relay, and a ration for cuts](accounts.md)
 - [Heirs for the users of entries that leave](heirs.md)
+- [Dips in a line](dips.md): floods, evenings and outages
 - [Authorities whose clocks were fast](fast-authorities.md)
 - [Files that wait at a full exit](second-exit.md)
 

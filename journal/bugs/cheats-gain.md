@@ -6,7 +6,7 @@ Status: open
 
 **Cause.** A measurement sees only the capacity that is offered while it looks, and a relay grows until the service probes catch it. Those probes also take an entry that is flooded again and again for a cheat.
 [Each cure that we tried](../shedding.md#a-flood-that-lasts-for-months) lets a real cheat keep its weight.
-[Accounts and a ration of cuts](../accounts.md) have since bounded what a line counts, and what a flood wins. A flooder still ends 60 days with up to 1.42 times its share of users, where it had 4.6.
+[Accounts and a ration of cuts](../accounts.md) have since bounded what a line counts, and what a flood wins. A flooder still ends 60 days with [up to 1.25](../dips.md) times its share of users, where it had 4.6.
 
 **Does it break a promise?** Yes: the brief says that a claim of capacity must attract no circuits.
 
