@@ -72,7 +72,7 @@ Of 249 machines with eight cores, 26 scored under 70% of a good one and were giv
 ### Two starts
 
 In the first start, a tenth of all messages stayed unanswered from the first second: the replicated inbox's replies. We guessed that large replies held up the rig's batches, gave each a call of its own, and started again on a new seed.
-**The guess was wrong,** and the second start had the same fault. We had not reproduced it small first, as we should have. That cost a quarter of the budget, two of the stairs and any chance of a third start. The change to the rig was not kept.
+**The guess was wrong,** and the second start had the same fault. We had not reproduced it small first, as we should have. That cost a third of the budget, two of the stairs and any chance of a third start. The change to the rig was not kept.
 
 We then let the run finish, and stopped the services 13 s after its end, since the budget did not allow them their two minutes. Four machines' records were copied before they were whole, and are lost.
 
