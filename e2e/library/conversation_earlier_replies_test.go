@@ -168,6 +168,22 @@ func TestASealedReplyOfAnEarlierReleaseKeepsItsNameAndItsOneCopy(t *testing.T) {
 	}
 }
 
+// The upgraded conversation first connects only once the file has been posted again.
+func TestASealedFileThatIsPostedAgainBeforeTheUpgradeConnectsIsSavedOnce(t *testing.T) {
+	t.Parallel()
+	u := upgrade(t, releases[5], "backup", "sealed.toml", "sealed-files")
+	const firstCode = "b33b26a4" // the end of its ID, as in the name of the fixture's copy
+	thread := u.threadOf(testkit.Must(reporter.LoadKey(u.fixture, nil)))
+	testkit.Must(0, thread.ReplyFile(testkit.Context(t), "key file 1", "form", strings.NewReader("form")))
+	u.into.All = true
+	if replies := u.receive(u.into); len(replies) != 1 || !strings.HasSuffix(replies[0].ID, firstCode) {
+		t.Errorf("the file %s has come again as %+v", firstCode, replies)
+	}
+	if saved := u.filesLeft("*"); len(saved) != 1 {
+		t.Errorf("the folder has %q", saved)
+	}
+}
+
 // The state lists only its last replies, and the restore comes before the conversation could learn the others.
 func TestAReplyThatAnEarlierStateHasForgottenIsDoubtful(t *testing.T) {
 	t.Parallel()

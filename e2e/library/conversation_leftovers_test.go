@@ -19,12 +19,18 @@ func (a *answered) filesLeft(pattern string) []string {
 func TestAnEnvelopeWhoseReplyIsGoneIsOpenedOrRemoved(t *testing.T) {
 	t.Parallel()
 	for _, cause := range []string{"restore", "withdrawal"} {
-		for _, isWhole := range []bool{true, false} {
+		for _, c := range []struct{ isWhole, isOpened bool }{{true, true}, {true, false}, {false, false}} {
+			isWhole := c.isWhole
 			a, told := answer(newSealedPost(t)), make(chan string, 100)
 			a.cfg.OnNotice = func(words string) { told <- words }
 			restore := a.snapshot()
 			a.postFileAsBob("form")
-			err := a.open().Receive(testkit.Context(t), a.into, func(r lanternpost.Received) error { return errors.Join(errStopped, os.Remove(r.Path)) })
+			err := a.open().Receive(testkit.Context(t), a.into, func(r lanternpost.Received) error {
+				if c.isOpened {
+					return errStopped
+				}
+				return errors.Join(errStopped, os.Remove(r.Path))
+			})
 			envelopes := a.filesLeft("unopened-*")
 			if !errors.Is(err, errStopped) || len(envelopes) != 1 {
 				t.Fatalf("the stopped call has left %q: %v", envelopes, err)

@@ -131,7 +131,7 @@ func TestAShardIsHeldIfBothCopiesOfAWriteGoBack(t *testing.T) {
 func TestAShardKeepsAWriteOrIsHeldBesideASlowDisk(t *testing.T) {
 	t.Parallel()
 	for _, syncTime := range []time.Duration{0, 30 * time.Millisecond, 300 * time.Millisecond} {
-		inCalmWith(t, *seeds/30, func(s *sim, a, b, third *machine) {
+		inCalmWith(t, *seeds/15, func(s *sim, a, b, third *machine) {
 			third.syncTime = syncTime
 			for range 30 {
 				s.commits(time.Second)
