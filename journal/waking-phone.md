@@ -38,6 +38,8 @@ A client asks for a leap with a byte that earlier entries pass over. It keeps th
 **The short wait** shows a slow client's address to one more entry. So it applies only after six hours, when one first entry in two hundred has left.
 
 **Ready connections** cost an inbox a seat for each distant exit, which is now perhaps 2,000 of 3,000. That could crowd a small inbox's sources out, so only a process with 10,000 seats asks for them, in its prekey.
+We overlooked that a ready connection also hides a machine that has just been cut off, since its stream has no slow dial to be warned of. That stream waited 3.5 s, where one that dials waits under 2.5. The exit's own next call now gives the warning.
+To warn whenever the first answer is late would have been simpler, but every new stream of an overloaded inbox would then connect twice.
 The testnet's handshakes take no time, so it does not show this gain.
 
 **Copies** [were dropped once](chat-legs.md) because a crowd of newcomers filled lines with them. Now the entry drops them beyond 2% of its line. `TestFirstFlightTakesTheNearestMiddleAlone` became a test of a crowd for that reason.

@@ -57,10 +57,22 @@ func (r *Relay) watchInbox(x *exitCircuit, address string) {
 	})
 }
 
+// warnUnproven warns the streams that took a ready connection and have heard nothing, as a slow dial of their own would.
+func (r *Relay) warnUnproven(address string) {
+	if w := r.inboxes[address]; w != nil {
+		for d, x := range w.circuits {
+			if d.unproven && x.Err() == nil {
+				x.Stream.Warn()
+				x.Update()
+			}
+		}
+	}
+}
+
 // heard notes that the destination has shown life on this connection.
 func (d *destination) heard(now clock.Time) {
 	if d.watch != nil {
-		d.heardAt, d.watch.heardAt = now, now
+		d.heardAt, d.watch.heardAt, d.unproven = now, now, false
 	}
 }
 

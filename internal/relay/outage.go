@@ -18,9 +18,6 @@ type outage struct {
 
 // dialDestination runs without the lock.
 func (r *Relay) dialDestination(ctx context.Context, address string, persist bool) (TCPConn, error) {
-	if conn := r.ready.take(address); conn != nil {
-		return conn, nil
-	}
 	patience, cancel := context.WithTimeout(ctx, persistLimit)
 	defer cancel()
 	conn, err := r.config.Dial(ctx, address)

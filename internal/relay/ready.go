@@ -79,7 +79,9 @@ func (r *Relay) keepOneReady(ctx context.Context, address string) {
 func (r *Relay) offerReady(ctx context.Context, address string) time.Duration {
 	began := time.Now()
 	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
+	doubt := time.AfterFunc(slowDial, func() { r.doubtReady(address) })
 	conn, err := r.config.Dial(dialling, address)
+	doubt.Stop()
 	if cancel(); err != nil {
 		return failedPause
 	} else if time.Since(began) < distant {
@@ -100,6 +102,14 @@ func (r *Relay) offerReady(ctx context.Context, address string) time.Duration {
 	case <-time.After(readyLife - renewalLead - rand.N(readyLife/4)):
 	}
 	return 0
+}
+
+// doubtReady follows a slow call. The machine may have been cut off since the last connection was made.
+func (r *Relay) doubtReady(address string) {
+	if old := r.ready.take(address); old != nil {
+		_ = old.Close()
+	}
+	r.endpoint.Post(func() { r.warnUnproven(address) })
 }
 
 // hold waits until a connection is taken, replaced, too old or broken. It reports whether it was still sound.

@@ -73,3 +73,15 @@ func TestANewStreamLeavesAMachineThatIsCutOffInTwoSeconds(t *testing.T) {
 		t.Errorf("the slowest message took %v; violations: %v", slowest, r.Violations)
 	}
 }
+
+// The exit's ready connection to that machine is being renewed for part of this time.
+func TestNoReadyConnectionHoldsANewStreamAtAMachineThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	for from := 16 * time.Second; from < 28*time.Second; from += time.Second {
+		s := Small{Destinations: 2, OneWay: 30 * time.Millisecond}.With(Flow{Users: 5, Bytes: 100, From: from, Cold: true})
+		r := PlayMessages(t, Config{Scenario: s, Prekeys: true, SecondPlace: true, Changes: []string{"15s destination1 cut"}})
+		if slowest := slices.Max(r.Waits); slowest > 2500*time.Millisecond || len(r.Violations) > 0 {
+			t.Errorf("at %v the slowest message took %v; violations: %v", from, slowest, r.Violations)
+		}
+	}
+}
