@@ -201,7 +201,7 @@ func TestSealedNewsroom(t *testing.T) {
 	do("Reply 1 is deleted", "reporter withdraw", stream, thanks)
 	do("Saved: your reply", "reporter --dir a reply --key once", stream, "thanks")
 	do("Saved: your reply", "reporter --dir a reply --key unread", stream, "come")
-	do("had not confirmed", "reporter withdraw", stream, do(`your reply 4, waiting for the source +ref (\S+)`, "reporter --dir a read", stream)[1])
+	do("had not confirmed.*uses a codename", "reporter withdraw", stream, do(`your reply 4, waiting for the source +ref (\S+)`, "reporter --dir a read", stream)[1])
 	do("error.*your reply was not sent.*use another key", "reporter --dir a reply --key unread", stream, "come")
 	do("error.*lacks the right", "reporter --dir a delete", stream)
 	do("Deleted 1 message and 0 files.*Left 2 messages.*colleagues' replies", "reporter --dir b delete", stream)

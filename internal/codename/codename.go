@@ -48,7 +48,7 @@ func Draw() (c Codename) {
 	return c
 }
 
-// Parse ignores letter case, and whatever stands between the words. It corrects nothing, but may suggest a word.
+// Parse ignores all but the letters, and their case. It corrects nothing, but may suggest a word.
 func Parse(text string) (c Codename, _ error) {
 	visible := strings.Map(func(r rune) rune {
 		if unicode.Is(unicode.Cf, r) {
@@ -57,15 +57,27 @@ func Parse(text string) (c Codename, _ error) {
 		return unicode.ToLower(r)
 	}, norm.NFKC.String(text))
 	words := strings.FieldsFunc(visible, func(r rune) bool { return !unicode.IsLetter(r) })
-	if len(words) != Length {
-		return c, fmt.Errorf("a codename has %d words with spaces between them, and this has %d%.0w", Length, len(words), ErrMistyped)
+	if respaced := split(strings.Join(words, "")); len(respaced) == Length {
+		return Codename{[Length]string(respaced)}, nil
 	}
 	for i, word := range words {
-		if !slices.Contains(list(), word) {
+		if len(words) == Length && !slices.Contains(list(), word) {
 			return c, fmt.Errorf("word %d is not one that codenames use, so check its spelling%s%.0w", i+1, suggest(word), ErrMistyped)
 		}
 	}
-	return Codename{[Length]string(words)}, nil
+	return c, fmt.Errorf("a codename has %d words, and this has %d%.0w", Length, len(words), ErrMistyped)
+}
+
+// split returns nil unless letters are at most Length words of the list. No word begins another, so there is only one way.
+func split(letters string) (words []string) {
+	for letters != "" {
+		at := slices.IndexFunc(list(), func(word string) bool { return strings.HasPrefix(letters, word) })
+		if at < 0 || len(words) == Length {
+			return nil
+		}
+		words, letters = append(words, list()[at]), letters[len(list()[at]):]
+	}
+	return words
 }
 
 func suggest(typed string) string {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -41,13 +42,14 @@ func TestWordsAreReadAsPeopleTypeThem(t *testing.T) {
 	for _, typed := range []string{
 		strings.ToUpper(example), "\ufeff  " + example + ".\r\n", strings.ReplaceAll(example, " ", "-"), strings.ReplaceAll(example, " ", ",\u00a0\t"),
 		"1. Abacus\n2. yoyo\n3. zoom\n4. gra\u00advel\n5. ｌａｎｔｅｒｎ\n6. outer\n7. pebble",
+		strings.Replace(example, " ", "", 1), strings.ReplaceAll(example, " ", ""), strings.Replace(example, "yoyo", "yo-yo", 1), strings.Replace(example, "lantern", "lan tern", 1),
 	} {
 		if name, err := Parse(typed); err != nil || strings.Join(name.Words(), " ") != example {
 			t.Errorf("%q gives %q, %v", typed, name.Words(), err)
 		}
 	}
 	for typed, want := range map[string]string{
-		"": "this has 0", example + " zoom": "this has 8", strings.Replace(example, " ", "", 1): "this has 6",
+		"": "this has 0", example + " zoom": "this has 8", strings.TrimPrefix(example, "abacus"): "this has 6", example + "s zoom": "this has 8",
 		strings.Replace(example, "lantern", "latnern", 1):  "word 5 is not one that codenames use, so check its spelling. It may be lantern",
 		strings.Replace(example, "abacus", "abakus", 1):    "word 1 is not one that codenames use, so check its spelling. It may be abacus",
 		strings.Replace(example, "pebble", "pebbles", 1):   "It may be pebble",
@@ -55,6 +57,16 @@ func TestWordsAreReadAsPeopleTypeThem(t *testing.T) {
 	} {
 		if _, err := Parse(typed); !errors.Is(err, ErrMistyped) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %s", typed, err, want)
+		}
+	}
+}
+
+// Words can therefore be told apart in only one way, however they are spaced.
+func TestNoWordBeginsAnother(t *testing.T) {
+	sorted := slices.Sorted(slices.Values(list()))
+	for i, word := range sorted[1:] {
+		if strings.HasPrefix(word, sorted[i]) {
+			t.Errorf("%s begins %s", sorted[i], word)
 		}
 	}
 }

@@ -59,8 +59,10 @@ func ReadFile(ctx context.Context, call Call, f *File, id string) (Reply, error)
 	})
 	if errors.Is(err, message.ErrRemoved) {
 		return Reply{ID: id, Withdrawn: true}, errNoFile
-	} else if err != nil || f.Reporters == nil {
-		return Reply{ID: id, File: &file, Body: content}, err
+	} else if err != nil {
+		return Reply{}, err
+	} else if f.Reporters == nil {
+		return Reply{ID: id, File: &file, Body: content}, nil
 	}
 	reply, err := f.openFetched(file.Name, content)
 	if reply.ID = id; errors.Is(err, seal.ErrRejected) {

@@ -64,7 +64,7 @@ func TestAReporterWorksByKeyboard(t *testing.T) {
 	tab.Press("Withdraw")
 	tab.Press("yes")
 	await(t, tab, `!document.querySelector(".reply") && document.activeElement.id == "name"`)
-	tab.Sees("The source had not confirmed it")
+	tab.Sees("The source had not confirmed it, but may have read it")
 	terms := filepath.Join(t.TempDir(), "terms.txt")
 	testkit.Must(0, os.WriteFile(terms, []byte("our terms"), 0o600))
 	tab.Write("text", "Who else was there?")

@@ -109,3 +109,32 @@ func TestASourceReturnsByKeyboardAndTheBrowserKeepsNoWords(t *testing.T) {
 		}
 	}
 }
+
+func TestEachFileThatACodenameAsksForIsSaved(t *testing.T) {
+	t.Parallel()
+	v, n, downloads := newVisitor(t), newNewsroom(t, alice), t.TempDir()
+	n.beginCodename()
+	n.call(200, "POST /api/letters", textLetter("a tip"))
+	thread, names := n.threadOf(alice), []string{"a.txt", "b.txt", "c.txt"}
+	for _, name := range names {
+		testkit.Must(0, thread.ReplyFile(t.Context(), name, name, strings.NewReader("in "+name)))
+	}
+	n.await("the files are offered", func(v view) bool { return v.reply(len(names)) != nil })
+	testkit.Must(0, proto.BrowserSetDownloadBehavior{Behavior: "allow", DownloadPath: downloads}.Call(v.Browser()))
+	v.visit(n, "Save this file")
+	testkit.Must(0, n.inbox.Close()) // so that the first is still under way
+	save := func(place int) {
+		v.MustEval(`place => document.querySelectorAll(".reply button")[place].click()`, place)
+	}
+	save(0)
+	v.Sees("Waiting for the newsroom’s inbox")
+	save(2)
+	v.Holds("only the chosen files are on their way", `String([...document.querySelectorAll(".reply .meter")].map(meter => meter.hidden)) == "false,true,false"`)
+	n.startInbox(n.dir)
+	for _, name := range []string{"a.txt", "c.txt"} {
+		testkit.Eventually(t, "the browser has saved "+name, func() bool {
+			content, _ := os.ReadFile(filepath.Join(downloads, name))
+			return string(content) == "in "+name
+		})
+	}
+}

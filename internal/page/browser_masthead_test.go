@@ -11,14 +11,20 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-func TestThePageTellsOfARevokedKey(t *testing.T) {
-	t.Parallel()
-	v, n, editor := newVisitor(t), newNewsroom(t), seal.NewNewsroomKey()
+// inviteUnder restarts the page with an invitation that has a masthead of alice and bob.
+func (n *newsroom) inviteUnder(editor *seal.NewsroomKey) seal.Masthead {
 	first := testkit.Must(editor.Sign(seal.Cards{alice.Card(), bob.Card()}, seal.Stamp{}, time.Now(), time.Hour))
 	invited := invitation.Invitation{Inbox: n.cfg.Conversation.Invitation.Inbox(), Reporters: first.Reporters, Stamp: first.Stamp, Authorities: []network.Authority{{Key: n.inbox.Key(), Address: "127.0.0.1:1"}}}
 	text, _, err := invited.Encode()
 	n.cfg.Conversation.Invitation = testkit.Must(lanternpost.ParseInvitation(testkit.Must(text, err)))
 	n.restart()
+	return first
+}
+
+func TestThePageTellsOfARevokedKey(t *testing.T) {
+	t.Parallel()
+	v, n, editor := newVisitor(t), newNewsroom(t), seal.NewNewsroomKey()
+	first := n.inviteUnder(editor)
 	n.call(200, "POST /api/open", "{}")
 	n.call(200, "POST /api/letters", textLetter("for both"))
 	v.visit(n, "Saved.")
@@ -34,4 +40,22 @@ func TestThePageTellsOfARevokedKey(t *testing.T) {
 	n.awaitStatuses(statusSaved, statusSaved)
 	n.expectTips(alice, "for both")
 	n.expectTips(bob, "for both", "for bob")
+}
+
+// A published invitation outlasts a revocation, so a new source's first letter meets this.
+func TestThePageSaysHowToSendWhatWasSealedForARevokedKey(t *testing.T) {
+	t.Parallel()
+	v, n, editor := newVisitor(t), newNewsroom(t), seal.NewNewsroomKey()
+	second := testkit.Must(editor.Sign(seal.Cards{bob.Card()}, n.inviteUnder(editor).Stamp, time.Now(), time.Hour))
+	testkit.Must(0, n.inbox.SetMasthead(t.Context(), second.Text()))
+	n.beginCodename()
+	n.call(202, "POST /api/letters", textLetter("a tip"))
+	v.visit(n, "can never be sent")
+	v.Press("Stop sending")
+	v.Sees("Stopped.")
+	v.Press("Write it again")
+	v.Press("send")
+	v.Sees("Saved.")
+	n.expectTips(alice)
+	n.expectTips(bob, "a tip")
 }

@@ -269,3 +269,21 @@ func BenchmarkReturn(b *testing.B) {
 		})
 	}
 }
+
+func TestAFailedDownloadChangesNothingOfItsReply(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t, alice)
+	n.beginCodename()
+	n.call(200, "POST /api/letters", textLetter("a tip"))
+	testkit.Must(0, n.threadOf(alice).ReplyFile(t.Context(), "1", "form.txt", strings.NewReader("when?")))
+	offered := n.await("the file is offered", func(v view) bool { return v.reply(1) != nil })
+	line := "GET /api/replies/" + offered.reply(1).Reply + "/file"
+	if status, answer := n.request(line, nil); status != 200 {
+		t.Fatalf("the download gave %s", answer)
+	}
+	testkit.Must(0, n.inbox.Ban(t.Context(), n.stream(), true))
+	testkit.Eventually(t, "the ban stops a download", func() bool { status, _ := n.request(line, nil); return status != 200 })
+	if e := n.server.board.since(0).reply(1); e.From != "alice" || e.Files[0].Name != "form.txt" {
+		t.Errorf("the reply has become %+v", e)
+	}
+}

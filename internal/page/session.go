@@ -42,6 +42,10 @@ var (
 	errOpen    = errors.New("the conversation has been opened already")
 )
 
+// adviceOnFormerKey names the page's buttons, since a new source meets it whenever the invitation is older than a revocation.
+const adviceOnFormerKey = "the first waiting message is sealed for a key that the newsroom has revoked, so it can never be sent, and it holds up any later ones. " +
+	"Press “Stop sending” on it, and then “Write it again”"
+
 // session keeps a conversation's calls running, and a board of what they tell.
 type session struct {
 	Config
@@ -218,7 +222,9 @@ func (s *session) load(cfg lanternpost.ConversationConfig, passphrase string) er
 func (s *session) report(work string, err error) {
 	words := ""
 	ownTurn := work == s.receiving.name && errors.Is(err, lanternpost.ErrConversationBusy) && s.board.hasUnread() // a fetch has it
-	if err != nil && !errors.Is(err, errUnacknowledged) && !ownTurn {
+	if errors.Is(err, conversation.ErrFormerKey) {
+		words = adviceOnFormerKey
+	} else if err != nil && !errors.Is(err, errUnacknowledged) && !ownTurn {
 		words = s.Explain(err)
 	}
 	s.board.tellProblem(work, words)

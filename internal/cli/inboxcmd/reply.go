@@ -173,7 +173,7 @@ func showWithdrawn(fate inbox.Fate) string {
 	case inbox.FateTaken:
 		return "The source had already received it."
 	case inbox.FateWithdrawn:
-		return "The source had not confirmed it, but has it if it was fetching replies just then."
+		return "The source had not confirmed it, but may have read it if it uses a codename or was fetching replies just then."
 	}
 	return "The source may have received it already."
 }

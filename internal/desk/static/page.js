@@ -281,7 +281,7 @@ function confirmed(question, consequence, verb, extra) {
 async function withdraw(id, {ref}) {
   if (!await confirmed("Withdraw this reply?", "It is deleted from the inbox. If the source has fetched it already, they keep it.", "Withdraw")) return;
   const {fate} = await call("DELETE", `sources/${id}/replies/${ref}`);
-  say("outcome", "The reply is deleted. " + (fate === "taken" ? "The source had received it." : fate === "withdrawn" ? "The source had not confirmed it." : "The source may have received it."));
+  say("outcome", "The reply is deleted. " + (fate === "taken" ? "The source had received it." : fate === "withdrawn" ? "The source had not confirmed it, but may have read it under a codename." : "The source may have received it."));
   await loadSource();
   $("name").focus();
 }

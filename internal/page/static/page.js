@@ -121,6 +121,7 @@ function enterPhase() {
   for (const id of ["invite", "begin", "unlock"]) $(id).reset();
   for (const id of ["thread", "spoken", "lost", "waiting", "problems", "news", "had"]) $(id).replaceChildren();
   shown.clear();
+  wanted.clear();
   offerReporters((state.reporters ?? []).length > 1);
   $("forget").hidden = ["invitation", "forgotten", "refused"].includes(state.phase);
   if ($("forget").hidden && state.phase !== "invitation") {
@@ -217,14 +218,28 @@ function replyParts(reply) {
       (state.codename ? "A saved file stays on this computer, and in your browser’s list of downloads." : "No passphrase protects a saved file.")),
     toFetch && meter(),
     toFetch && (state.codename
-      ? button("Save this file on this computer", () => download(reply))
+      ? button("Save this file on this computer", () => want(reply))
       : button("Save the replies’ files on this computer", () => tell("POST", "fetch"))),
   ];
 }
 
+const wanted = new Set(); // the replies whose files a codename has asked for, of which the first is on its way
+
+// want fetches one file at a time, since a browser opens only a few connections.
+async function want({reply}) {
+  const idle = !wanted.size;
+  wanted.add(reply);
+  showProgress();
+  for (const next of idle ? wanted : []) {
+    await download(next);
+    wanted.delete(next);
+    showProgress();
+  }
+}
+
 // download leaves the saving to the browser, since a program with a codename writes nothing.
-async function download({reply}) {
-  if (state.fetching) return;
+async function download(reply) {
+  shown.get(reply)?.node.querySelector(".error")?.remove();
   try {
     const file = await call("GET", `replies/${reply}/file`, undefined, true);
     const href = URL.createObjectURL(file.slice(0, file.size, "application/octet-stream"));
@@ -235,11 +250,17 @@ async function download({reply}) {
   }
 }
 
+function fetchOf({reply}) {
+  if (!state.codename) return state.fetching && (state.download ?? {});
+  const [first] = wanted;
+  return wanted.has(reply) && (reply === first && state.download || {});
+}
+
 function showProgress() {
   for (const {entry, node} of shown.values()) {
     const meter = node.querySelector(".meter");
     if (!meter) continue;
-    const moving = entry.letter ? state.upload?.letter === entry.letter && state.upload : state.fetching && (state.download ?? {});
+    const moving = entry.letter ? state.upload?.letter === entry.letter && state.upload : fetchOf(entry);
     meter.hidden = !moving;
     if (!moving) continue;
     const {name, done, size} = moving, what = entry.letter ? plainName(name) : "Fetching files";
