@@ -179,7 +179,7 @@ type testnetPlan struct {
 	testnet.Recipe
 	Out      string           `required:"" type:"path" placeholder:"DIR" help:"Where to write the plan."`
 	Machines testnet.Machines `required:"" placeholder:"N" help:"Number of machines, or groups of COUNTxCORES in the host list's order, such as 240x2,10x8."`
-	Alone    config.Rate      `placeholder:"RATE" help:"Give each relay of this rate or more, and each exit of half as much, one of the first machines to itself."`
+	Alone    config.Rate      `placeholder:"RATE" help:"Give each relay of this rate or more, each exit of half as much, and each peer and service, one of the first machines to itself."`
 }
 
 func (c testnetPlan) Run() error {

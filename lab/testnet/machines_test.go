@@ -2,11 +2,13 @@ package testnet
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/lab/scenario"
+	"lanternpost/lab/testnet/plan"
 )
 
 func TestLargerMachinesGetMoreWorkAndAuthoritiesTheirOwn(t *testing.T) {
@@ -78,7 +80,7 @@ func TestEventsWaitForTheSteadyStart(t *testing.T) {
 func TestEventsComeAtTheTimesGivenInAnyOrder(t *testing.T) {
 	r := Recipe{
 		Scenario: "peak", Epoch: seconds(60), Duration: seconds(100), Authorities: 7,
-		Outage: seconds(5), OutageAt: seconds(20), OutageCuts: 0.25, Join: 1, JoinAt: seconds(60), Surge: 0.2, Stairs: 2, SurgeAt: seconds(80),
+		Outage: seconds(5), OutageAt: seconds(20), OutageCuts: new(0.25), Join: 1, JoinAt: seconds(60), Surge: 0.2, Stairs: 2, SurgeAt: seconds(80),
 	}
 	p, err := r.Plan(slices.Repeat(Machines{1}, 8), 0)
 	if err != nil {
@@ -102,7 +104,7 @@ func TestEventsComeAtTheTimesGivenInAnyOrder(t *testing.T) {
 		}
 	}
 	for _, spoil := range []func(*Recipe){
-		func(r *Recipe) { r.OutageAt = r.Duration }, func(r *Recipe) { r.Outage = 0 }, func(r *Recipe) { r.OutageCuts = 2 },
+		func(r *Recipe) { r.OutageAt = r.Duration }, func(r *Recipe) { r.Outage = 0 }, func(r *Recipe) { r.OutageCuts = new(2.0) },
 		func(r *Recipe) { r.JoinAt = r.Duration }, func(r *Recipe) { r.Join = 0 }, func(r *Recipe) { r.SurgeAt = -1 },
 	} {
 		spoilt := r
@@ -142,5 +144,54 @@ func TestPhasesFollowTheEvents(t *testing.T) {
 	}
 	if load := chat * 8 / 1e6 / 20 / p.BottleneckMbit(); load < 0.0095 || load > 0.0105 {
 		t.Errorf("the first phase has load %.4f", load)
+	}
+}
+
+func replicatedPlan(t *testing.T, machines int, alone config.Rate, cuts float64) *plan.Plan {
+	t.Helper()
+	r := Recipe{Scenario: "peak", Epoch: seconds(60), Duration: seconds(20), Users: 300, Peers: 6, Outage: seconds(5), OutageCuts: &cuts}
+	p, err := r.Plan(slices.Repeat(Machines{1}, machines), alone)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func TestServicesStandAloneWithPeersAndAreNeverCutOff(t *testing.T) {
+	p := replicatedPlan(t, 20, 1e12, 1)
+	for _, service := range p.OfKind(scenario.Service) {
+		for host, machine := range p.Placement {
+			if host != service && machine == p.Placement[service] {
+				t.Fatalf("%s shares a machine with %s", p.Hosts[service].Name, p.Hosts[host].Name)
+			}
+		}
+		if slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool { return f.Host == service }) {
+			t.Errorf("the outage strikes %s", p.Hosts[service].Name)
+		}
+	}
+}
+
+func TestAnOutageMayCutOffNoMachine(t *testing.T) {
+	if slices.ContainsFunc(replicatedPlan(t, 20, 0, 0).Faults, func(f scenario.Fault) bool { return f.Action == scenario.Cut }) {
+		t.Error("a machine is cut off")
+	}
+}
+
+func TestNoPeerHearsSourcesOnAnothersPortForPeers(t *testing.T) {
+	var addresses []netip.Addr
+	for machines := 1; machines <= 8; machines++ {
+		addresses = append(addresses, netip.AddrFrom4([4]byte{10, 0, 0, byte(machines)}))
+		p := replicatedPlan(t, machines, 0, 0)
+		nodes, err := p.Nodes(addresses, 2000)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, a := range p.Peers() {
+			for _, b := range p.Peers() {
+				if nodes[a].Addr.Port() == nodes[b].Port(2).Port() {
+					t.Errorf("on %d machines, peers are at %v and %v", machines, nodes[a].Addr, nodes[b].Addr)
+				}
+			}
+		}
 	}
 }

@@ -53,7 +53,7 @@ type Recipe struct {
 	InboxDisks bool            `group:"Faults" help:"Let random faults take an inbox's disk."`
 	Outage     config.Duration `group:"Faults" help:"In mid-run, pause a quarter of the middles and cut off some machines and a zone of the replicated inbox for this long, and kill an authority."`
 	OutageAt   config.Duration `group:"Faults" help:"Begin the outage at this time instead."`
-	OutageCuts float64         `group:"Faults" help:"The share of the machines that the outage cuts off (default: 0.1)."`
+	OutageCuts *float64        `group:"Faults" help:"The share of the machines that the outage cuts off (default: 0.1)."`
 
 	Epoch           config.Duration `default:"20s" help:"Length of an epoch."`
 	ProbeInterval   config.Duration `help:"Least time between drills (default: 1h, or an epoch if relays join)."`
@@ -92,11 +92,12 @@ func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	p.ProbeInterval = cmp.Or(r.ProbeInterval, usualProbeInterval(p))
 	times := r.params()
 	times.Duration = p.Length()
-	if r.OutageAt < 0 || time.Duration(r.OutageAt) >= p.Length() && r.OutageAt > 0 || !(r.OutageCuts >= 0 && r.OutageCuts <= 1) || r.Outage == 0 && (r.OutageAt > 0 || r.OutageCuts > 0) {
+	cuts := *cmp.Or(r.OutageCuts, new(usualOutageCuts))
+	if r.OutageAt < 0 || time.Duration(r.OutageAt) >= p.Length() && r.OutageAt > 0 || !(cuts >= 0 && cuts <= 1) || r.Outage == 0 && (r.OutageAt > 0 || r.OutageCuts != nil && cuts > 0) {
 		return nil, errors.New("an outage needs a length, must begin within the scenario, and cuts off a share of the machines from 0 to 1")
 	}
 	if r.Outage > 0 {
-		p.AddOutage(r.outageTime(times), time.Duration(r.Outage), cmp.Or(r.OutageCuts, usualOutageCuts))
+		p.AddOutage(r.outageTime(times), time.Duration(r.Outage), cuts)
 	}
 	p.Phases = r.phases(times)
 	storm := plan.Storm{Count: r.Faults, InboxDisks: r.InboxDisks}

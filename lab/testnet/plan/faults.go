@@ -81,7 +81,7 @@ func (p *Plan) addEpisode(rng *rand.Rand, e fault.Episode) {
 }
 
 // AddOutage pauses a quarter of the middle-only relays and cuts off a share of the
-// machines, both for length, and kills an authority for good. The machines that it cuts off hold no authority and no peer.
+// machines, both for length, and kills an authority for good. The machines that it cuts off hold no authority, peer or service.
 // For as long, the zone that has the replicated inbox's address falls silent, and then it starts anew.
 func (p *Plan) AddOutage(at, length time.Duration, share float64) {
 	rng := rand.New(rand.NewPCG(p.Seed, 5))
@@ -90,7 +90,7 @@ func (p *Plan) AddOutage(at, length time.Duration, share float64) {
 	}
 	authorities, peers := p.OfKind(scenario.Authority), p.Peers()
 	machines := slices.DeleteFunc(rng.Perm(p.Machines), func(machine int) bool {
-		return slices.ContainsFunc(slices.Concat(authorities, peers), func(host int) bool { return p.Placement[host] == machine })
+		return slices.ContainsFunc(slices.Concat(authorities, peers, p.OfKind(scenario.Service)), func(host int) bool { return p.Placement[host] == machine })
 	})
 	machines = machines[:min(len(machines), int(share*float64(p.Machines)+1e-9))]
 	middles := 0

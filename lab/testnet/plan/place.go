@@ -21,7 +21,7 @@ const PortLimit = 16384
 // lines most even for each core. A drill fills every line at once, and an uplink that it overfills spoils the measuring.
 // Hosts behind one trunk stay together, since they emulate it in
 // shared memory. Where there is room, the authorities get one of the last machines each, or else share
-// the last eighth, since a busy one would spoil their measurements. Relays and peers that stand alone get the first ones.
+// the last eighth, since a busy one would spoil their measurements. Hosts that stand alone get the first ones.
 func (p *Plan) place() ([]int, error) {
 	placement, costs := make([]int, len(p.Hosts)), p.costs()
 	first, end := 0, p.Machines // of the machines that are shared
@@ -81,9 +81,9 @@ func (p *Plan) place() ([]int, error) {
 	return placement, nil
 }
 
-// standsAlone counts an exit's rate twice, since each byte takes it about twice the work. If any host may stand alone, the peers do.
+// standsAlone counts an exit's rate twice, since each byte takes it about twice the work. If any host may stand alone, the peers and their service do.
 func (p *Plan) standsAlone(h scenario.Host) bool {
-	return p.AloneMbit > 0 && (h.Zone != "" || h.Kind == scenario.Relay && (h.Mbit >= p.AloneMbit || h.Exit && 2*h.Mbit >= p.AloneMbit))
+	return p.AloneMbit > 0 && (h.Zone != "" || h.Kind == scenario.Service || h.Kind == scenario.Relay && (h.Mbit >= p.AloneMbit || h.Exit && 2*h.Mbit >= p.AloneMbit))
 }
 
 func (p *Plan) cores(machine int) float64 {
@@ -122,12 +122,21 @@ func (p *Plan) costs() []float64 {
 	return costs
 }
 
-// Ports is how many ports the plan takes in all.
+// Ports is the most ports that the plan takes in all.
 func (p *Plan) Ports() (n int) {
 	for _, h := range p.Hosts {
-		n += layout.Ports(h.Kind)
+		n += layout.Ports(h.Kind) + portStep(h) - 1
 	}
 	return n + p.switchPorts()
+}
+
+// portStep divides a host's first port. A peer takes the others to hear sources on the same port as
+// itself, so none may have that port for its peers, even on another machine.
+func portStep(h scenario.Host) int {
+	if h.Zone == "" {
+		return 1
+	}
+	return layout.Ports(h.Kind)
 }
 
 // switchPorts is how many of a machine's first ports its switch takes.
@@ -157,8 +166,9 @@ func (p *Plan) Nodes(machines []netip.Addr, firstPort int) ([]layout.Node, error
 		if addr.IsLoopback() { // all of them share the ports that nodes bind on 127.0.0.1
 			system = netip.Addr{}
 		}
-		port := firstPort + used[system]
-		used[system] += layout.Ports(h.Kind)
+		step := portStep(h)
+		port := (firstPort + used[system] + step - 1) / step * step
+		used[system] = port + layout.Ports(h.Kind) - firstPort
 		if firstPort <= p.switchPorts() || firstPort+used[system] > PortLimit {
 			return nil, fmt.Errorf("the ports from %d to %d are too few for the nodes at %v", firstPort, PortLimit-1, addr)
 		}
