@@ -79,6 +79,7 @@ func sentAs(ref Ref) sentBody { return sentBody{Number: ref.Number, Ref: ref} }
 
 // Handler returns the HTTP API, which docs/api.md describes. token opens all of it, unless it is
 // shorter than 16 characters. Any other request needs a secret from [Inbox.AddToken].
+// With peers, use [Run] instead, since only that serves the API on the ports where [Connect] looks for each shard's leader.
 func (in *Inbox) Handler(token string) http.Handler {
 	mux := http.NewServeMux()
 	route := func(pattern string, answer func(*request) (any, error)) {

@@ -64,6 +64,9 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer sources.Close()
+	if c.WrapListener != nil {
+		sources = c.WrapListener(sources)
+	}
 	service, err := net.Listen("tcp", c.API)
 	if err != nil {
 		return err

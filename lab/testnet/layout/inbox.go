@@ -15,8 +15,6 @@ import (
 const (
 	shardsPerPeer = 2
 	mostShards    = 64
-	// TokenFile holds the secret of an inbox's API.
-	TokenFile = "api.token"
 )
 
 // direct returns a node's nth port at its machine's own address.
@@ -38,27 +36,28 @@ func (n *Network) writeInbox(dir string, node Node) error {
 	return err
 }
 
-// writeReplicated writes a peer's folder, or that of a service, which first calls the last peer.
+// writeReplicated writes a peer's folder, or that of a service. Nothing answers at a service's own API,
+// so it fails if it cannot reach the ports for peers, where it would otherwise send all its calls through one machine.
 func (n *Network) writeReplicated(dir string, node Node) error {
 	peers := n.peers()
 	secret := func(name string) Node { return Node{Host: scenario.Host{Name: "the peers' " + name}} }
 	if err := errors.Join(
 		n.Identity(peers[0]).Save(filepath.Join(dir, "identity.key")),
 		n.Identity(secret("key")).Save(filepath.Join(dir, "peers.key")),
-		os.WriteFile(filepath.Join(dir, TokenFile), []byte(n.Identity(secret("token")).ID().String()), 0o600),
+		os.WriteFile(filepath.Join(dir, "api.token"), []byte(n.Identity(secret("token")).ID().String()), 0o600),
 	); err != nil {
 		return err
 	}
-	options := inbox.InitOptions{Address: peers[0].Addr.String(), PlainAPI: true, Shards: min(shardsPerPeer*len(peers), mostShards)}
+	options := inbox.InitOptions{Address: peers[0].Addr.String(), Shards: min(shardsPerPeer*len(peers), mostShards)}
 	for _, peer := range peers {
 		options.Peers = append(options.Peers, peer.direct(2).String()+"="+peer.Zone)
 	}
 	if node.Kind == scenario.Service {
-		options.API = peers[len(peers)-1].direct(1).String()
+		options.API = Loopback(node.Addr).String()
 		_, err := inbox.Init(dir, options)
 		return err
 	}
-	options.Listen, options.API = Listen(node.Addr).String(), node.direct(1).String()
+	options.Listen, options.API = Listen(node.Addr).String(), Loopback(node.Port(1)).String()
 	if _, err := inbox.Init(dir, options); err != nil {
 		return err
 	}

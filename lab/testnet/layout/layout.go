@@ -40,7 +40,7 @@ type Node struct {
 
 // Ports is how many consecutive ports a host of this kind takes.
 func Ports(kind scenario.Kind) int {
-	return map[scenario.Kind]int{scenario.Authority: 3, scenario.Relay: 1, scenario.Destination: 3}[kind]
+	return map[scenario.Kind]int{scenario.Authority: 3, scenario.Relay: 1, scenario.Destination: 3, scenario.Service: 1}[kind]
 }
 
 // Port returns the node's address with its nth port. An authority has HTTP, the

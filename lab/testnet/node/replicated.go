@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -15,7 +12,6 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/lab/journal"
-	"lanternpost/lab/testnet/layout"
 	"lanternpost/lab/traffic"
 )
 
@@ -28,24 +24,22 @@ const (
 	batchBytes    = 1 << 20
 )
 
-// servePeer serves sources and the API. It is done once the service is, which may be on another machine.
-func (n *node) servePeer(ctx context.Context, in *inbox.Inbox, api string, sources net.Listener) error {
-	token, err := os.ReadFile(filepath.Join(n.Disk, layout.TokenFile))
+// runPeer runs the product's own daemon. It is done once the service is, which may be on another machine.
+func (n *node) runPeer(ctx context.Context, cfg inbox.Config) error {
+	own, err := inbox.ConnectHere(cfg)
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(n.finish, func() {
+	awaitService := func() {
 		for traffic.Sleep(ctx, time.Second) {
-			if status, err := in.Status(ctx); err != nil || len(status.Consumers) == 0 { // it fails once the other peers have stopped
+			if status, err := own.Status(ctx); err != nil || len(status.Consumers) == 0 { // it fails once the other peers have stopped
 				break
 			}
 		}
 		n.notify(Notice{Done: true})
-	})
-	ended := make(chan error, 2)
-	go func() { ended <- in.Serve(sources) }()
-	go func() { ended <- http.ListenAndServe(api, in.Handler(string(token))) }()
-	return <-ended
+	}
+	cfg.WrapListener, cfg.Ready = n.link.WrapListener, func() { context.AfterFunc(n.finish, awaitService) }
+	return inbox.Run(ctx, cfg)
 }
 
 // runService reads and answers this host's share of the replicated inbox's shards. The first such host founds the inbox.
@@ -65,7 +59,7 @@ func (n *node) runService(ctx context.Context) error {
 	rank := slices.Index(n.atlas.Services, n.Index)
 	if _, err := retry(ctx, func() (inbox.Status, error) {
 		if rank == 0 {
-			_ = inbox.BeginEmpty(ctx, cfg) // the status tells whether it has
+			_ = remote.BeginEmpty(ctx) // the status tells whether it has
 		}
 		return remote.Status(ctx)
 	}); err != nil {

@@ -38,6 +38,8 @@ func (n *node) runInbox(ctx context.Context) error {
 	cfg.OwnsProcess = true
 	if n.Plan == "" {
 		return inbox.Run(ctx, cfg)
+	} else if n.Host.Zone != "" {
+		return n.runPeer(ctx, cfg)
 	}
 	in, err := inbox.Open(ctx, cfg)
 	if err == nil && n.DisksLost > 0 { // any other hold is a fault
@@ -49,9 +51,8 @@ func (n *node) runInbox(ctx context.Context) error {
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return err
-	} else if listener = n.link.WrapListener(listener); n.Host.Zone != "" {
-		return n.servePeer(ctx, in, cfg.API, listener)
 	}
+	listener = n.link.WrapListener(listener)
 	s := n.newService(in, loneConsumer, 0)
 	if err := s.recall(ctx, in); err != nil {
 		return err
