@@ -34,7 +34,7 @@ func compile(ctx context.Context, dir, pkg string, verb ...string) (string, erro
 	if err != nil {
 		return "", err
 	}
-	overlay, err := writeOverlay(dir, filepath.Join(root, "src"))
+	overlay, err := exactOverlay.write(dir, filepath.Join(root, "src"))
 	if err != nil {
 		return "", err
 	}

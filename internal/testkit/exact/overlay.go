@@ -53,13 +53,21 @@ var patches = []patch{
 	{"runtime/mgc.go", "if poolcleanup != nil {", "if false {"},
 }
 
-// patchedSource returns the files that differ from those in Go's source folder.
-func patchedSource(source string) (map[string]string, error) {
-	changed := map[string]string{
-		filepath.Join(source, "runtime/exact.go"):               runtimeAddition,
-		filepath.Join(source, "internal/runtime/maps/exact.go"): mapsAddition,
+// overlay is a set of changes to Go's own source.
+type overlay struct {
+	added   map[string]string
+	patches []patch
+}
+
+var exactOverlay = overlay{map[string]string{"runtime/exact.go": runtimeAddition, "internal/runtime/maps/exact.go": mapsAddition}, patches}
+
+// apply returns the files that differ from those in Go's source folder.
+func (o overlay) apply(source string) (map[string]string, error) {
+	changed := map[string]string{}
+	for name, text := range o.added {
+		changed[filepath.Join(source, name)] = text
 	}
-	for _, p := range patches {
+	for _, p := range o.patches {
 		names, _ := filepath.Glob(filepath.Join(source, p.files)) // the patterns are sound
 		applied := false
 		for _, name := range names {
@@ -82,9 +90,9 @@ func patchedSource(source string) (map[string]string, error) {
 	return changed, nil
 }
 
-// writeOverlay writes into dir what go build's -overlay flag takes, and returns its path.
-func writeOverlay(dir, source string) (string, error) {
-	changed, err := patchedSource(source)
+// write writes into dir what go build's -overlay flag takes, and returns its path.
+func (o overlay) write(dir, source string) (string, error) {
+	changed, err := o.apply(source)
 	if err != nil {
 		return "", err
 	}
