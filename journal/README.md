@@ -167,6 +167,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Leads about circuits, exits and charters](leads-circuits.md)
 - [Tests that failed by chance](chance-failures.md)
 - [CI's time](ci-time.md)
+- [The race detector's crash in virtual time](race-detector.md)
 - [The black-box check under restores](black-box-restores.md)
 - [The black box follows a repeat to the number on its receipt](black-box-repeats.md)
 - [The tests that went with the old rules for restores](tests-replaced-with-restores.md)
