@@ -28,7 +28,10 @@ func TestTheManualsStepsFromPostgresToReplicas(t *testing.T) {
 	o.check(os.WriteFile(filepath.Join(folder, "inbox.toml"), fmt.Appendf(nil, "listen = %q\napi = %q\npostgres = %q\n", address, testkit.ServerAddress(), url), 0o600))
 	o.shell("chmod -R go= tips")
 
-	o.run("error.*inbox import", "inbox", "run")
+	for _, gone := range []string{"run", "seal --yes", "standby-gone db2", "accept-restore"} {
+		o.run("error.*inbox import", strings.Fields("inbox "+gone)...)
+	}
+	o.run("error.*PostgreSQL.*--peers", "inbox", "init", "--address", address, "--postgres", url, "--more-postgres", url)
 	o.run("error.*ADDRESS=FOLDER", "inbox", "import", "--folder", "tips")
 	o.page = manualPages(t)["docs/database.md"]
 	o.shell(o.says("tips import"), "grep postgres:// tips/"+o.says("toml.postgres"))
@@ -41,7 +44,10 @@ func TestTheManualsStepsFromPostgresToReplicas(t *testing.T) {
 	o.stopInbox()
 	f.grow()
 	o.send("after")
-	if texts := f.machines[1].shell("for id in $(lanternpost inbox list | grep -oE '\\b[0-9a-f]{16}\\b'); do lanternpost inbox read $id; done"); !strings.Contains(texts, "plan.txt") || !strings.Contains(texts, "before") || !strings.Contains(texts, "after") {
-		t.Errorf("another replica has %s", texts)
+	texts := f.machines[1].shell("for id in $(lanternpost inbox list | grep -oE '\\b[0-9a-f]{16}\\b'); do lanternpost inbox read $id; done")
+	for part, want := range map[string]int{"| 1": 12, "| 2": 12, "plan.txt": 1, "| before": 1, "| after": 1} {
+		if got := strings.Count(texts, part); got != want {
+			t.Errorf("another replica has %q %d times:\n%s", part, got, texts)
+		}
 	}
 }

@@ -48,6 +48,8 @@ type inboxCommand struct {
 	Import  inboxImportCommand  `cmd:"" help:"Copy an earlier release's PostgreSQL store into the stopped inbox's folder."`
 
 	RotateKey inboxRotateKeyCommand `cmd:"" help:"Give the inbox a new key, which its sources follow, and print its new address."`
+
+	Seal inboxPostgresCommand `cmd:"" hidden:"" passthrough:"" aliases:"standby-gone,accept-restore"`
 }
 
 func (c *inboxCommand) load() (inbox.Config, error) {
@@ -84,10 +86,14 @@ type inboxInitCommand struct {
 	Shards    int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: 24 with peers)."`
 
 	HealAfter inbox.Duration `placeholder:"TIME" help:"With peers, replace the copies of a machine that is silent for this long (default: 10m)."`
+
+	Postgres []string `hidden:"" aliases:"more-postgres"`
 }
 
 func (c *inboxInitCommand) Validate() error {
-	if c.Address == "" && len(c.Peers) == 0 {
+	if c.Postgres != nil {
+		return errors.New("the inbox no longer runs on PostgreSQL: leave that option out, and give --peers to outlive a machine")
+	} else if c.Address == "" && len(c.Peers) == 0 {
 		return errors.New("missing flags: --address=HOST:PORT")
 	} else if c.HealAfter != 0 && len(c.Peers) == 0 {
 		return errors.New("--heal-after goes only with --peers")

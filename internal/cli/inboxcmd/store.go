@@ -117,6 +117,15 @@ func (c *inboxGrowCommand) Run(ctx context.Context, parent *inboxCommand) error 
 		"Then make a new backup, since an earlier one has the settings of a lone inbox.")
 }
 
+// inboxPostgresCommand stands for the commands that went with PostgreSQL.
+type inboxPostgresCommand struct {
+	Args []string `arg:"" optional:""`
+}
+
+func (*inboxPostgresCommand) Run() error {
+	return errors.New("the inbox no longer runs on PostgreSQL, so this command has gone: stop all its processes, and run `lanternpost inbox import`")
+}
+
 type inboxImportCommand struct {
 	Folder   []string `sep:"none" placeholder:"ADDRESS=FOLDER" help:"The folder of one of several processes, or a copy of it. May be repeated."`
 	Gone     []string `placeholder:"ADDRESS" help:"A database host or a process that is lost, and so cannot be compared. May be repeated."`
