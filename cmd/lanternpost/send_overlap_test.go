@@ -68,14 +68,14 @@ func TestCommandsThatOverlap(t *testing.T) {
 				r.stall.Store(true) // so that it cannot finish before the loss is told
 				r.run("Saved", "send", "--file", "small")
 				r.restore()
-				r.run("error.*: file \\d", "replies")
+				r.run(`error.*: file 1\.`, "replies")
 				r.stall.Store(false)
 				r.restart(func() {})
 			}); !upload.ProcessState.Success() {
 				r.Fatal(said)
 			}
 			r.restore()
-			r.run("error.*: file \\d", "replies")
+			r.run(`error.*: file 2\.`, "replies")
 		},
 		"a reply that a waiting command shows is not new again": func(r *restorable) {
 			r.backUp()

@@ -75,7 +75,7 @@ func TestAReplyThatAnEarlierReleaseDeletedIsTakenOnlyIfItsSourceHadComeToIt(t *t
 	for _, format := range []uint8{1, 2, 3} {
 		for _, before := range []string{"nothing", "the first", "both"} {
 			db, s, replies := oldStoreWithADeletion(t, format)
-			p := start(t, db, roomy)
+			p := start(t, inheritingAll(db), roomy)
 			switch s.marks = message.SetOf(message.OldMark); before {
 			case "the first":
 				s.Taken = replies[0]
@@ -89,11 +89,9 @@ func TestAReplyThatAnEarlierReleaseDeletedIsTakenOnlyIfItsSourceHadComeToIt(t *t
 			p.comeBack(s)
 
 			want := []bool{format > 1 && before != "nothing", before != "both"}
-			var received uint64
-			for _, reply := range []Reply{p.replyNumbered(s, 1), p.replyNumbered(s, 2)} {
-				if reply.Fate() == FateTaken {
-					received++
-				}
+			var received uint64 // the fate of what formats 2 and 3 have trimmed is unknown
+			if format == 1 && want[1] {
+				received = 1
 			}
 			if got := []bool{p.replyNumbered(s, 1).Taken, p.replyNumbered(s, 2).Taken}; !slices.Equal(got, want) || p.summary().RepliesReceived != received {
 				t.Errorf("from format %d, with %s sent before, taken is %v, and the stream is %+v", format, before, got, p.summary())
