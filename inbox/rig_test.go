@@ -38,7 +38,8 @@ type rig struct {
 	wrongBy  atomic.Int64 // the error of the machine's clock
 	address  atomic.Value
 	// prekey is what sources know, if anything. It is stale after a restart.
-	prekey atomic.Pointer[[]byte]
+	prekey      atomic.Pointer[[]byte]
+	amongOthers bool // it takes itself for one of several processes
 }
 
 func must[T any](value T, err error) T {
@@ -90,12 +91,16 @@ func newRig(t testing.TB, open func() (kv.DB, error), c Config) *rig {
 
 // newRigAt starts an inbox at another time than now.
 func newRigAt(t testing.TB, open func() (kv.DB, error), c Config, shift time.Duration) *rig {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	t.Cleanup(cancel)
-	r := &rig{t: t, ctx: ctx, config: c, open: open, identity: keys.FromSeed([32]byte{1})}
+	r := unstartedRig(t, open, c)
 	r.passed.Store(int64(shift))
 	r.start()
 	return r
+}
+
+func unstartedRig(t testing.TB, open func() (kv.DB, error), c Config) *rig {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	return &rig{t: t, ctx: ctx, config: c, open: open, identity: keys.FromSeed([32]byte{1})}
 }
 
 // booted is when every rig's machine started.
@@ -122,6 +127,9 @@ func (r *rig) start() {
 		r.eventually("leaders", func() bool { return in.replicas == nil || in.store.Announce(r.ctx, "") == nil })
 	}
 	in := r.machines[0]
+	if r.amongOthers {
+		in.server.Alone = false
+	}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	r.Inbox = in
 	r.address.Store(listener.Addr().String())

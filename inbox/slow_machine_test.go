@@ -59,9 +59,14 @@ func (s *stalling) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, e
 // oneOfSeveral returns a process that takes itself for one of several, and its database.
 func oneOfSeveral(t *testing.T) (*rig, *stalling) {
 	db := &stalling{DB: must(onDisk(vfs.NewMem())())}
-	r := newRig(t, func() (kv.DB, error) { return db, nil }, Config{Memory: leastMemory})
-	r.server.Alone = false
-	return r, db
+	return oneOfSeveralOn(t, db), db
+}
+
+func oneOfSeveralOn(t *testing.T, db kv.DB) *rig {
+	r := unstartedRig(t, func() (kv.DB, error) { return db, nil }, Config{Memory: leastMemory})
+	r.amongOthers = true
+	r.start()
+	return r
 }
 
 func TestSourcesThatLeaveALateShardFreeTheirSeats(t *testing.T) {
