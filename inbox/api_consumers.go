@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/inbox/internal/store"
@@ -58,14 +59,36 @@ func (in *Inbox) serveNext(r *request) (any, error) {
 		return messages, err
 	}
 	return in.await(r.Context(), step.(Step), func(step Step) ([]Message, error) {
-		if !in.server.Alone { // a step takes round trips, so many must fit at once
+		// A step takes a round trip between replicas, so many must fit at once. To find that a page is not small takes another.
+		wasLarge := in.largePages.of(step)
+		if !in.server.Alone && !wasLarge.Load() {
 			if messages, err := within(smallPageMemory, step); !errors.Is(err, store.ErrLargePage) {
 				return messages, err
 			}
 			step.Ack, step.Delete = nil, false
 		}
-		return within(pageMemory, step)
+		messages, err := within(pageMemory, step)
+		wasLarge.Store(bodyBytes(messages) > store.SmallPage/2) // the rest of their rows may be as much
+		return messages, err
 	})
+}
+
+// largePages remember whether each shard's last page was large. The first is for the steps that take turns.
+type largePages [1 + store.MaxShards]atomic.Bool
+
+// of remembers nothing of a step that is taken only for its refs.
+func (l *largePages) of(step Step) *atomic.Bool {
+	if step.Limit == 1 || step.Shard >= len(l) {
+		return new(atomic.Bool)
+	}
+	return &l[step.Shard]
+}
+
+func bodyBytes(messages []Message) (size int) {
+	for _, m := range messages {
+		size += len(m.Body)
+	}
+	return size
 }
 
 var errSkipsAll = fmt.Errorf("%w: a skip takes no place, which a restore could give to a new message. "+

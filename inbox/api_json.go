@@ -20,7 +20,7 @@ var strictly = jsonv2.JoinOptions(
 	jsonv1.FormatBytesWithLegacySemantics(true), jsonv1.ParseBytesWithLooseRFC4648(true),
 )
 
-// asEver writes what encoding/json does.
+// asEver reads and writes what encoding/json does.
 var asEver = jsonv1.DefaultOptionsV1()
 
 // upToPage is an array that is refused as soon as it passes MaxPage items.

@@ -66,15 +66,16 @@ type Inbox struct {
 	warnedOfHold rate.Sometimes
 
 	// working counts everything that may touch the store.
-	working   sync.WaitGroup
-	warned    [message.LastCode + 1]rate.Sometimes // by code
-	metDamage atomic.Bool                          // in a piece of a reply
-	listeners listeners
-	rechecks  rechecks
-	masthead  masthead
-	shares    pageShares
-	shards    int
-	healAfter time.Duration
+	working    sync.WaitGroup
+	warned     [message.LastCode + 1]rate.Sometimes // by code
+	metDamage  atomic.Bool                          // in a piece of a reply
+	listeners  listeners
+	rechecks   rechecks
+	masthead   masthead
+	shares     pageShares
+	largePages largePages
+	shards     int
+	healAfter  time.Duration
 
 	mu       sync.Mutex
 	sessions map[StreamID][]*session
@@ -175,7 +176,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		limits:    on.limits,
 		barred:    c.Barred,
 		logger:    c.Logger,
-		transit:   newTransit(c.budget().transit),
+		transit:   newTransit(c.budget()),
 		seats:     newSeats(c.allowedConnections()),
 		peers:     newPeers(c.place(), on.shards()),
 		shares:    c.pageShares(on.shards()),

@@ -50,6 +50,7 @@ type budget struct {
 	store       int64 // the embedded store's cache and memtables
 	logs        int64 // what replicas keep for a peer that is behind
 	transit     int64
+	posted      int64 // beyond postedBytes, for replies that wait for replicas
 	connections int
 }
 
@@ -59,9 +60,10 @@ func (c Config) budget() budget {
 	b.store = min(memory/storePart, int64(c.embeddedStores())*embedded.MaxMemory)
 	if c.isReplicated() {
 		b.logs = min(memory/logPart, int64(c.embeddedStores())*replica.MaxLogMemory)
+		b.posted = max(0, b.transit-maxTransit/2)
 	}
 	// What is in transit counts twice, since it becomes garbage as fast as it arrives.
-	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-b.logs-2*b.transit-pagesBeside(b.transit))/busyMemory))
+	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-b.logs-b.posted-2*b.transit-pagesBeside(b.transit))/busyMemory))
 	return b
 }
 
@@ -89,11 +91,12 @@ type transit struct {
 	posted, files, steps, pages *semaphore.Weighted
 }
 
-func newTransit(size int64) transit {
+func newTransit(b budget) transit {
+	size := b.transit
 	eighths := func(n int64) *semaphore.Weighted { return semaphore.NewWeighted(n * size / 8) }
 	return transit{
 		eighths(2), eighths(1), eighths(3), eighths(1), eighths(2),
-		semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(4 * maxStepBytes), semaphore.NewWeighted(pagesBeside(size)),
+		semaphore.NewWeighted(postedBytes + b.posted), semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(4 * maxStepBytes), semaphore.NewWeighted(pagesBeside(size)),
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 func TestNoMessageWaitsForTheMemoryOfLargerOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pools := newTransit(8 << 20)
+		pools := newTransit(budget{transit: 8 << 20})
 		gets := func(size int, whole bool) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()

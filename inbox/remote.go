@@ -18,6 +18,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	jsonv2 "github.com/go-json-experiment/json"
+
 	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
@@ -163,7 +165,7 @@ func fetch[T any](ctx context.Context, r *Remote, method, path string, body io.R
 		if broken, _ := errors.AsType[message.BrokenOff](err); tries < broken.Places && mayRepeat(answer.Request, answer, err) {
 			continue
 		} else if err == nil && answer.StatusCode != http.StatusNoContent {
-			err = json.Unmarshal(text, &result)
+			err = jsonv2.Unmarshal(text, &result, asEver)
 		}
 		return result, err
 	}
@@ -179,7 +181,7 @@ func (r *Remote) delete(ctx context.Context, format string, args ...any) error {
 }
 
 func postJSON[T any](ctx context.Context, r *Remote, path string, request any) (result T, _ error) {
-	body, err := json.Marshal(request)
+	body, err := jsonv2.Marshal(request, asEver)
 	if err != nil {
 		return result, err
 	}

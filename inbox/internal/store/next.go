@@ -104,20 +104,8 @@ func (s *shard) next(ctx context.Context, k ticket, c consumer, step Step) ([]En
 			return nil, err
 		}
 	}
-	// Settling can take a transaction, and a consumer that is a whole page behind the last settlement needs no other.
-	settled := s.settled.Load()
-	if settled != nil && (step.Limit > 0 && !s.backlog.Load() || refs.within(settled.through+1, All)) {
-		settled = nil
-	}
-	for bodiless := Place(0); ; settled = nil {
-		var err error
-		fresh := settled == nil
-		if fresh {
-			if settled, err = s.settle(ctx); err != nil {
-				return nil, err
-			}
-		}
-		found, err := s.review(ctx, k, c, refs, step, settled)
+	for bodiless := Place(0); ; {
+		found, err := s.review(ctx, k, c, refs, step)
 		switch {
 		case errors.Is(err, errReconnected):
 			continue
@@ -129,10 +117,7 @@ func (s *shard) next(ctx context.Context, k ticket, c consumer, step Step) ([]En
 		case found.large:
 			return nil, ErrLargePage
 		}
-		s.backlog.Store(found.full())
-		if refs = nil; !found.full() && !fresh {
-			continue
-		} else if len(found.page) == 0 {
+		if refs = nil; len(found.page) == 0 {
 			return nil, s.obstacle(ctx, c, found.damage)
 		} else if page, err := s.entriesIn(ctx, found.page, false); len(page) > 0 || err != nil {
 			return page, err
@@ -156,14 +141,17 @@ func (s *shard) checkNotDropped(ctx context.Context, c consumer, step Step) erro
 }
 
 // review makes the one transaction of a step. Without refs it writes nothing.
-func (s *shard) review(ctx context.Context, k ticket, c consumer, refs sortedRefs, step Step, settled *settlement) (*review, error) {
+func (s *shard) review(ctx context.Context, k ticket, c consumer, refs sortedRefs, step Step) (*review, error) {
 	op := operation{bytes: bulkSize, looks: len(refs) == 0}
+	settled, atHand := s.peekSettlement() // which keeps the walk out of a commit that is still being written
 	var r *review
 	var walked *snapshot // the rest of a group may have this run again, and one walk is enough
 	var before runs[Place]
 	return transact(ctx, s.lane, op, func(t *txn) (*review, error) {
 		if err := t.checkServes(step.known); err != nil {
 			return nil, err
+		} else if !atHand {
+			settled.through = t.sumBefore.Head
 		} else if !s.stillHolds(settled) {
 			return nil, errReconnected
 		}

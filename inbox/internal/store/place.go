@@ -58,20 +58,26 @@ type settlement struct {
 	reconnections uint64 // before it was found
 }
 
-// settle returns a settlement that covers all that was saved before the call.
-func (s *shard) settle(ctx context.Context) (_ *settlement, err error) {
-	settled := &settlement{reconnections: s.reconnections.Load()}
-	var totals laneRecord
-	if s.peek(func(t *txn) { totals, _ = load[laneRecord](t, totalsKey()) }) {
+// peekSettlement is settle, if that takes no transaction.
+func (s *shard) peekSettlement() (settled settlement, atHand bool) {
+	settled.reconnections = s.reconnections.Load()
+	atHand = s.peek(func(t *txn) {
+		totals, _ := load[laneRecord](t, totalsKey())
 		settled.through = totals.Head
-	} else if settled.through, err = transact(ctx, s.lane, operation{looks: true}, func(t *txn) (Place, error) { return t.Head, nil }); err != nil {
-		return nil, err
+	})
+	return settled, atHand
+}
+
+// settle returns a settlement that covers all that was saved before the call.
+func (s *shard) settle(ctx context.Context) (_ settlement, err error) {
+	settled, atHand := s.peekSettlement()
+	if !atHand {
+		settled.through, err = transact(ctx, s.lane, operation{looks: true}, func(t *txn) (Place, error) { return t.Head, nil })
 	}
-	s.settled.Store(settled)
-	return settled, nil
+	return settled, err
 }
 
 // stillHolds must be asked within the transaction that relies on a settlement. A restore can fill a place that was settled.
-func (s *shard) stillHolds(settled *settlement) bool {
+func (s *shard) stillHolds(settled settlement) bool {
 	return s.reconnections.Load() == settled.reconnections
 }

@@ -82,7 +82,7 @@ func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair, byCursor bool) (e
 		record.Tail = slices.Clone(record.Tail) // the row may be the cache's own
 		entries, size = append(entries, record.at(placeOf(rows[i]))), size+len(record.Tail)
 	}
-	joined, damage, err := s.joinSound(ctx, bodies)
+	joined, damage, err := s.joinSound(kv.Glancing(ctx), bodies) // a body never changes, and a transaction has just shown its place
 	if err != nil {
 		return nil, err
 	}

@@ -27,12 +27,15 @@ type review struct {
 
 func (r *review) full() bool { return len(r.page) >= r.limit || r.size >= kv.ScanBytes }
 
-// isLarge reports whether the page has more than SmallPage bytes, or a message in pieces.
+// isLarge reports whether the page has more than SmallPage bytes, with the messages that are in pieces.
 func (r *review) isLarge() bool {
-	return r.size > SmallPage || slices.ContainsFunc(r.page, func(row kv.Pair) bool {
-		record, _ := decode[entryRecord](row.Value) // reading the page reports any damage
-		return record.Number != 0 && record.Size != 0
-	})
+	size := int64(r.size)
+	for i := 0; i < len(r.page) && size <= SmallPage; i++ {
+		if record, _ := decode[entryRecord](r.page[i].Value); record.Number != 0 { // reading the page reports any damage
+			size += record.Size
+		}
+	}
+	return size > SmallPage
 }
 
 // walk changes nothing but the review. from must be the transaction that stores acked.
