@@ -58,6 +58,8 @@ func main() {
 		Files   files   `cmd:"" help:"Upload files beside some chat, and check them."`
 		Users   users   `cmd:"" help:"Be users who write to each other."`
 		Forward forward `cmd:"" help:"Be the service that forwards and deletes their messages."`
+		Fill    fill    `cmd:"" help:"Save a backlog of short and long messages."`
+		Read    read    `cmd:"" help:"Time a service on that backlog."`
 	}
 	parsed := kong.Parse(&commands, kong.BindTo(context.Background(), (*context.Context)(nil)))
 	parsed.FatalIfErrorf(parsed.Run())
