@@ -18,6 +18,9 @@ func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 	}
 	call := appendCall{batch: batch}
 	err := store.do(ctx, store.of(batch.Stream), &call)
+	if len(batch.Messages) == 0 && batch.Attachment == (message.AttachmentID{}) { // no attempt can have saved anything
+		return call.outcome, err
+	}
 	return call.outcome, cmp.Or(err, call.doubt(call.outcome))
 }
 

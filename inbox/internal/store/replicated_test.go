@@ -171,6 +171,24 @@ func TestAMessageThatALostLeaderSavedIsNeverRefused(t *testing.T) {
 	})
 }
 
+func TestARepeatedBatchWithoutMessagesHearsOfABanAtOnce(t *testing.T) {
+	t.Parallel()
+	machinetest.Rerun(t, machinetest.Fickle, func(t *testing.T) {
+		p, s := start(t, nil, roomy), newSource(1)
+		hello, attempts := s.batch(), 0
+		hello.First = true
+		beforeEachAttempt := WithCaller(t.Context(), func() bool {
+			if attempts++; attempts == 2 {
+				testkit.Must(0, p.Ban(t.Context(), s.id, true))
+			}
+			return false
+		})
+		if outcome, err := p.Append(beforeEachAttempt, hello); err != nil || outcome.Refusal != message.ErrBanned {
+			t.Errorf("after %d attempts, got %q and %v", attempts, outcome.Refusal, err)
+		}
+	})
+}
+
 func TestShardsOnOtherMachinesDoNotShrinkACommit(t *testing.T) {
 	among := func(shards uint8) int {
 		s := shard{ordinal: ordinal{Count: shards}, common: &common{replicas: &replicas{Replicas: route.Replicas{Held: func() int { return 3 }}}}}
