@@ -163,6 +163,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Leads about how a source receives replies](leads-replies.md)
 - [Every letter has a key, and a send costs the same in an old conversation](keys-for-letters.md)
 - [What an earlier release cannot match is unchecked, and is never sent again unasked](unchecked-after-an-upgrade.md)
+- [Upgrades on the real programs](upgrades-on-real-programs.md)
 - [Leads about how a source sends and hears of losses](leads-sending.md)
 - [Leads about circuits, exits and charters](leads-circuits.md)
 - [Tests that failed by chance](chance-failures.md)

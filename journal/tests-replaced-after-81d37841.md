@@ -168,12 +168,43 @@ A fifth reader, who had written none of them, took the six checks that the first
 
 `TestEachLossIsExactAndNothingArrivesTwice` is stricter than the rule in allowing no unchecked file. Of 150 seeds, one that it does not play by default has two, which only the marks of a state that had passed a loss cover.
 
+## A sixth reading
+
+A sixth reader, who had written none of them, took the tests that changed after the fourth reading, and what the first five had left unread. A script paired each test and helper of 81d37841 with today's of the same name, and listed the 320 tests whose names have gone.
+The restored tests found no fault in the product.
+
+| Checked less | What could pass | Now |
+| --- | --- | --- |
+| `testManyGoroutines` and `testRepliesComeOnce` lost the replies' numbers, which had also shown their order and count. | Replies out of order beside many writers, and a double or a gap in a long list. | Each compares the whole list. |
+| `TestCommandsThatOverlap` took any file's number in two losses. | The wrong file. | It demands files 1 and 2. |
+| `TestAReplyThatAnEarlierReleaseDeletedIsTakenOnlyIfItsSourceHadComeToIt` compared the store's count with the store's own fates. Its copy of format 3 also lacked the note of which replies are inherited. | A withdrawn reply that counts as received, as it did in that copy. | The copy has the note, and the test has fixed counts. |
+| `TestTheManualsStepsFromPostgresToReplicas` looked for three words, where it had compared the texts. | Lost or doubled messages of the import. | It counts every text. |
+| The successors of two known bugs in a folder of replies had dropped a history each. | A second copy of a file that is posted again before an upgraded conversation first connects. An envelope that stays beside its opened copy. | Both histories are back. |
+| `TestAShardKeepsAWriteOrIsHeldBesideASlowDisk` had four seeds, where its known bug had eight. | A loss in the other four. | It has eight. |
+| `TestAColdMessageTakesLittleMoreThanItsDistance` had moved its phones from 0.3 s to 1.5 s apart. | Late messages when visits overlap. | It plays both, with the old limits for the old gap. |
+
+**Weaker by a decision**
+
+- A sealed send that never began to deliver keeps its envelopes for a week, so that its key can carry it on. `TestNoEnvelopeOutlastsItsSend` had demanded that the next reply removes them.
+- What a deleted stream leaves has a higher bound, since the store now remembers its texts' names too.
+- A source is no longer warned that a restore "may have lost replies" when nothing of its own is gone. The operator's `resume` deals with those.
+- A send under a new key uploads its file from the start, where it had carried on and warned of a double.
+- The search for each of the replicas' mutants may try 3,000 seeds from one that is known to fail, where it had 500 from the first. One begins at seed 4,818, so CI's 2,000 storms would probably miss that fault, and only the mutants' test shows that the simulation can find it.
+- The simulated storms no longer bring back disks from before an upgrade, since they played the earlier release's peers too. One history keeps such disks. [Real programs](upgrades-on-real-programs.md) have played them, but CI does not.
+- `bench/authorities.sh rolling` lets the last old authority stop, as the changelog says. `bench/additions/old-source.sh` went with the fourth release's sources.
+
+**As strict, or gone with the feature**
+
+- *The newsroom.* `TestSealedNewsroom` demands a refusal where a colleague could withdraw a reply, and still withdraws both with the right key. The tests of a reporter's token look at every stream, or at the source's own, where they had looked at one of two by chance. The tip line's test keeps its demands in three pages.
+- *Prekeys.* The test of short prekeys compares 565 whole ones, and keeps its check of roomy inboxes.
+- *Sends.* The tests of rounds, notices, moved folders and reply numbers tested guesses that keys and IDs have replaced. Each of their histories that could double a letter is now played under a key, or by the tests of earlier releases' sends.
+- *Streams' states.* The tests of the outbox steps gave way to those of `From` and `Unsent` at each point of a crash, and to the kills of a conversation. No app can resume a stream any more.
+- *The page and `mobile`.* Only names changed, but for one test that now takes the replies' order from their `order`, and losses that are now exact.
+- *PostgreSQL.* Its tests of a silent shard, a missed wake-up, a call in doubt and a wrong clock all have counterparts on replicas or the router. The import's tests still demand that the database is not written.
+- *The rig that draws a new era at a restore* does what `resume` does, and the holds have tests of their own.
+- *The black box's faults* are the same without the databases', and a hold of the inbox that is never restored counts as a fault. The week of floods keeps its bound of 2 in an ordinary test.
+
 ## Not read
 
-These were not compared, beyond their names and their authors' lists:
-
-- The deleted tests of PostgreSQL, apart from the three above, and those of `import` that took some of their cases.
-- The replicas' tests whose second fault now waits for a pair, apart from the two above, and the rigs that draw a new era at a restore.
-- The tests of `Stream`'s exported state, of the page, and of `mobile` apart from its warning of repeats. Those of replies' numbers in `internal/conversation`, and `download_unread_test.go`.
-- The commands' other tests of `send`, and those of `internal/conversation` for rounds, notices and moved folders.
-- The black box's faults, `bench/authorities.sh`, the simulator's tests of floods, and any test that changed after the second reading.
+- The deleted tests of the package for PostgreSQL, and those of opening and sealing a database, were read by name alone. They are about standbys, promotions and keys, which have gone.
+- Outside the sources' programs and the replicas, the sixth reader skipped changed tests whose numbers, comparisons and count of checks were the same. It also skipped helpers that were renamed or moved to another file.

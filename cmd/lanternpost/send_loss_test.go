@@ -273,7 +273,11 @@ func testRepliesComeOnce(r *restorable) {
 		post(n + 1)
 	}
 	r.backUp()
-	r.run(fmt.Sprintf("text 1\n.*text %d\n", many), "replies")
+	all := "^"
+	for n := range many {
+		all += fmt.Sprintf(`Reply \w{8}:\n  \| text %d\n\n`, n+1)
+	}
+	r.run(all+"$", "replies")
 	post(many + 1)
 	r.run(fmt.Sprintf(`^Reply \w{8}:\n  \| text %d\n`, many+1), "replies")
 	r.restore()

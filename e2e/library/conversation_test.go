@@ -298,18 +298,21 @@ func testManyGoroutines(t *testing.T, p *post) {
 			}
 		})
 	}
-	replies := uint64(0)
+	var replies, posted []string
 	err := p.open().Receive(ctx, lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Follow: true}, func(reply lanternpost.Received) error {
-		if replies++; reply.Seen || replies == writers*each {
+		if replies = append(replies, reply.ID); reply.Seen || len(replies) == writers*each {
 			return errCrash
 		}
 		return nil
 	})
 	running.Wait()
+	for _, reply := range testkit.Must(p.Replies(ctx, p.id(), 0, 0)) {
+		posted = append(posted, reply.ID.String())
+	}
 	names := p.names()[1:]
 	slices.SortStableFunc(names, func(a, b string) int { return int(a[0]) - int(b[0]) })
-	if replies != writers*each || len(names) != writers*each || !slices.IsSorted(names) {
-		t.Errorf("%d replies came before %v, and the inbox has %q", replies, err, names)
+	if !slices.Equal(replies, posted) || len(names) != writers*each || !slices.IsSorted(names) {
+		t.Errorf("the replies %q came as %q before %v, and the inbox has %q", posted, replies, err, names)
 	}
 }
 
