@@ -8,11 +8,18 @@ import (
 
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
+	"lanternpost/internal/rig"
 	"lanternpost/internal/seal"
 )
 
 // mastheadLife is how long after an answer of the inbox a letter leaves without first asking for changes of reporters.
 const mastheadLife = time.Minute
+
+func init() {
+	rig.LearnReporters = func(ctx context.Context, of any) error {
+		return of.(*Conversation).call(ctx, func(ctx context.Context, s source) error { return s.learnReporters(ctx) })
+	}
+}
 
 // ReporterNews returns sentences to show the user before they write, or "". They say that the newsroom's key has changed the reporters, or
 // that its word is overdue, so that the inbox may be hiding a change. Send, Flush and Receive learn of both, and give OnNotice the same sentences.

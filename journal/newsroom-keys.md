@@ -29,6 +29,7 @@ None of these was built but the last, so the costs are counted and not measured.
 An operator can hide a change whatever the protocol, so each masthead says when the next is due. Only the newsroom key renews it, since a thief could sign with a reporter's.
 An overdue masthead warns and does not stop the letter, or an editor's holiday would close the tip line.
 A queued letter holds only envelopes for its files, so one for a revoked key is stopped, and its writer must queue it again.
+On the page that met every new source whose invitation was older than a revocation. So a first letter there now waits up to 15 s for the masthead. If the reporters have changed, the draft stays in the form, since sealing it at once could add a reader whom the source was not shown.
 
 The first design missed that the operator writes the invitation, and could add a newsroom key of their own which an earlier `reporter check` would pass over.
 So such an invitation has version 2, and the check compares the key with a masthead that came from the editor.

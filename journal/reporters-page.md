@@ -27,6 +27,8 @@ A second call reads the first messages of 128 streams at once. Without it, 40,00
 
 A thousand new streams touch nearly every range, so all the summaries are listed, and the goal of 2 s is just missed. The first list misses it by far, since it opens 40,000 envelopes at about 0.4 ms of CPU each. The page shows rows as they are opened, the latest first.
 
+The real programs, with TLS, 40,000 sealed streams and a round trip of 40 ms, shared two cores with the delaying proxy on a machine with a load of 65. `reporter list` took 1.0 to 1.2 s with nothing new, 1.7 to 1.9 s with up to 10 new streams, 2.0 and 2.3 s with 100, 2.7 s with 1,000, and 18 s the first time.
+
 ## Where notes go
 
 A note among a source's own replies would reach that source, whose program would show that something was withheld. A new table would need its own backup, retention, quota and replication.

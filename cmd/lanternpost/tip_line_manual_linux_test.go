@@ -30,7 +30,7 @@ func TestTheManualLeadsToAWorkingTipLine(t *testing.T) {
 	// The system's browser is a script that says what it was to open, and for which process.
 	tab, opened := browser.New(t), filepath.Join(o.dir, "opened")
 	o.check(os.WriteFile(filepath.Join(o.bin, "xdg-open"), []byte("#!/bin/sh\necho $PPID $1 >opened\n"), 0o700))
-	shell := o.shellCommand(append(steps, "trap - EXIT; wait; cat alice/files/*/*-minutes.txt", "! grep -r -e minutes -e March -e 'Who else' tips alice/index.age")...)
+	shell := o.shellCommand(append(steps, "trap - EXIT; wait; cat alice/files/*/*-minutes.txt", "! grep -r -e minutes -e March -e 'Who else' -e 'in accounts' -e 'Since when' tips alice/index.age")...)
 	var printed bytes.Buffer
 	shell.Env, shell.Stdout, shell.Stderr = append(shell.Env, "HOME="+t.TempDir()), &printed, &printed
 	o.check(shell.Start())

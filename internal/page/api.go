@@ -3,6 +3,7 @@ package page
 import (
 	"cmp"
 	"context"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -97,9 +98,13 @@ func (s *Server) postLetter(w http.ResponseWriter, r *http.Request) (any, error)
 		defer context.AfterFunc(s.life, cutShort)() // neither forgetting nor stopping waits for an upload
 		defer context.AfterFunc(a.wanted, cutShort)()
 		u, err := readUpload(r.Header.Get("Content-Type"), r.Body)
-		if err == nil {
-			letter, err = a.make(func() (entry, error) { return s.queue(u.Letter, func() []file { return u.files }) })
+		if err != nil {
+			return err
+		} else if err := s.learnReporters(a.wanted); err != nil {
+			_, _ = io.Copy(io.Discard, r.Body) // or a caller that is still uploading may miss the answer
+			return err
 		}
+		letter, err = a.make(func() (entry, error) { return s.queue(u.Letter, func() []file { return u.files }) })
 		return err
 	})
 	if a.wanted.Err() != nil {
@@ -141,6 +146,7 @@ var refusals = []localpage.Refusal{
 	localpage.Refuse(http.StatusRequestEntityTooLarge, "no_room", conversation.ErrNoRoom),
 	localpage.Refuse(http.StatusNotFound, "not_found", errNotQueued, errNoReply, errNoLoss),
 	localpage.Refuse(http.StatusConflict, "wrong_phase", errNotOpen, errOpen, errTaken, errUninvited, errInvited, errNoFolder, errHasFolder),
+	localpage.Refuse(http.StatusConflict, "new_reporters", errNewReporters),
 	localpage.Refuse(http.StatusConflict, "stopped", errStopped),
 	localpage.Refuse(http.StatusRequestEntityTooLarge, "too_large", lanternpost.ErrTooLarge),
 	localpage.Refuse(http.StatusTooManyRequests, "outbox_full", lanternpost.ErrOutboxFull),

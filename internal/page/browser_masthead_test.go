@@ -1,6 +1,8 @@
 package page
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -42,14 +44,42 @@ func TestThePageTellsOfARevokedKey(t *testing.T) {
 	n.expectTips(bob, "for both", "for bob")
 }
 
-// A published invitation outlasts a revocation, so a new source's first letter meets this.
+// A published invitation outlasts a revocation.
+func TestAFirstLetterLearnsOfARevokedKeyBeforeItIsSealed(t *testing.T) {
+	t.Parallel()
+	v, n, editor := newVisitor(t), newNewsroom(t), seal.NewNewsroomKey()
+	second := testkit.Must(editor.Sign(seal.Cards{bob.Card()}, n.inviteUnder(editor).Stamp, time.Now(), time.Hour))
+	testkit.Must(0, n.inbox.SetMasthead(t.Context(), second.Text()))
+	n.server.learningPatience = testkit.Patience
+	n.beginCodename()
+	v.visit(n, "Who is it for?")
+	large := filepath.Join(t.TempDir(), "large.bin") // so that the refusal comes during its upload
+	testkit.Must(0, os.WriteFile(large, make([]byte, 4<<20), 0o600))
+	v.MustElement("#picker").MustSetFiles(large)
+	v.Write("text", "a tip")
+	v.MustElement("#for").MustSelect("All the reporters")
+	v.Press("send")
+	v.Sees("Nothing was sent, since the newsroom has changed its reporters")
+	v.Sees("It has revoked the earlier key of alice")
+	v.Press("Remove")
+	v.MustElement("#for").MustSelect("All the reporters")
+	v.Press("send")
+	v.Sees("Saved.")
+	n.expectTips(alice)
+	n.expectTips(bob, "a tip")
+}
+
 func TestThePageSaysHowToSendWhatWasSealedForARevokedKey(t *testing.T) {
 	t.Parallel()
 	v, n, editor := newVisitor(t), newNewsroom(t), seal.NewNewsroomKey()
 	second := testkit.Must(editor.Sign(seal.Cards{bob.Card()}, n.inviteUnder(editor).Stamp, time.Now(), time.Hour))
 	testkit.Must(0, n.inbox.SetMasthead(t.Context(), second.Text()))
+	testkit.Must(0, n.inbox.Close()) // so that the letter is queued before the news comes
+	n.server.learningPatience = time.Millisecond
 	n.beginCodename()
-	n.call(202, "POST /api/letters", textLetter("a tip"))
+	n.call(202, "POST /api/letters?wait=false", textLetter("a tip"))
+	n.startInbox(n.dir)
+	n.await("the page knows the reporters", func(v view) bool { return len(v.Reporters) == 1 })
 	v.visit(n, "can never be sent")
 	v.Press("Stop sending")
 	v.Sees("Stopped.")

@@ -10,6 +10,7 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/conversation"
+	"lanternpost/internal/rig"
 )
 
 // A letter's status.
@@ -25,12 +26,34 @@ const (
 	// stoppingTurn is held by a run that is taking a letter back. The others send nothing meanwhile, for at most stoppingTime.
 	stoppingTurn = "stopping"
 	stoppingTime = time.Minute
+	// learningTime is how long a first letter waits for the inbox's list of reporters, before it is queued without.
+	learningTime = 15 * time.Second
 )
 
 var (
 	errNotQueued  = errors.New("that letter is not waiting to be sent")
 	errNotStopped = errors.New("the message is not stopped, since another Lanternpost program is using this conversation: end that one, and then stop the message again")
+
+	errNewReporters = errors.New("nothing was sent, since the newsroom has changed its reporters: look at who they are now, and send it again")
 )
+
+// learnReporters precedes a first letter, since an invitation may be older than a revocation, and a queued letter cannot be sealed anew.
+// Later letters need none of it, as the inbox announces changes to whoever follows replies.
+func (s *session) learnReporters(ctx context.Context) error {
+	file := s.opened.Another()
+	if err := file.Reload(); err != nil || file.Used() || file.Newsroom.Stamp.IsZero() {
+		return nil // queueing meets any failure again
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.learningPatience)
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
+	known := file.Reporters
+	_ = rig.LearnReporters(ctx, s.talk) // sending asks again, and stops a letter for a revoked key
+	if err := file.Reload(); err != nil || slices.Equal(file.Reporters, known) {
+		return err
+	}
+	return cmp.Or(s.lookAtOutbox(nil), errNewReporters)
+}
 
 // queue returns the letter's entry. describe lists its files once they have been read.
 func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queued entry, _ error) {

@@ -42,7 +42,7 @@ var (
 	errOpen    = errors.New("the conversation has been opened already")
 )
 
-// adviceOnFormerKey names the page's buttons, since a new source meets it whenever the invitation is older than a revocation.
+// adviceOnFormerKey names the page's buttons, which the library's words do not know.
 const adviceOnFormerKey = "the first waiting message is sealed for a key that the newsroom has revoked, so it can never be sent, and it holds up any later ones. " +
 	"Press “Stop sending” on it, and then “Write it again”"
 
@@ -58,6 +58,7 @@ type session struct {
 	jobs                         sync.WaitGroup
 	stopPatience                 time.Duration // for another run to make way
 	rejoinPatience               time.Duration
+	learningPatience             time.Duration
 	drawn                        func() codename.Codename // the one that this run offers
 
 	watching    context.Context // outlasts life, since a closed page may still hold a draft
@@ -87,7 +88,7 @@ func newSession(cfg Config) (*session, error) {
 		return nil, err
 	}
 	s := &session{Config: cfg, folder: folder, board: newBoard(), sending: newJob("sending"), receiving: newJob("receiving"), fetching: newJob("fetching")}
-	s.stopPatience, s.rejoinPatience, s.drawn = stoppingTime/2, rejoinTime, sync.OnceValue(codename.Draw)
+	s.stopPatience, s.rejoinPatience, s.learningPatience, s.drawn = stoppingTime/2, rejoinTime, learningTime, sync.OnceValue(codename.Draw)
 	s.fetching.once = true // a later try would save files that the user has not asked for
 	s.life, s.end = context.WithCancel(context.Background())
 	s.watching, s.endWatching = context.WithCancel(context.Background())
