@@ -212,6 +212,20 @@ func TestADeadReplicaHoldsUpNeitherErasingNorCuts(t *testing.T) {
 	})
 }
 
+func TestALogThatCannotShrinkIsNotWrittenAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, _, _ *machine) {
+		s.oversized = 2*small.MaxLog() + 1<<17
+		leader.cutOff(2 * time.Second)
+		syncs := leader.disk.syncs
+		leader.transact(kv.Pair{Key: []byte("large"), Value: make([]byte, s.oversized)})
+		s.pass(time.Second)
+		s.expect(leader.replica.log.bytes() > s.oversized, "the log lacks the entry")
+		s.expect(leader.disk.syncs-syncs < 5, "the log is written without end")
+		s.settle()
+	})
+}
+
 func TestErasingSendsNoSnapshotToAReplicaThatIsALittleBehind(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, _, a, _ *machine) {

@@ -45,7 +45,7 @@ func (r *Replica) tidy() {
 		r.log.restart(r.log.tipAt(through), r.log.entries[through-r.log.Cut.Index:])
 		r.rewrite()
 		r.noteOwed()
-	} else if r.file.Size() > int64(2*r.limits.MaxLog()+1<<16) { // with votes, and entries that were replaced
+	} else if r.file.Size() > int64(2*max(r.limits.MaxLog(), r.log.bytes())+1<<16) { // with votes, and entries that were replaced
 		r.rewrite()
 	}
 	if !r.syncing && r.cutPoint(r.applied.Index) > 0 {

@@ -85,7 +85,7 @@ func (s *sim) inspect(m *machine) {
 	}
 	if m.paired = r.paired; r.halted != nil && (!m.disk.strays || !errors.Is(r.halted, ErrStray)) {
 		s.fail("replica %d halted: %v", m.id, r.halted)
-	} else if r.log.bytes() > small.MaxLog()+4*small.Append {
+	} else if r.log.bytes() > small.MaxLog()+4*small.Append+s.oversized {
 		s.fail("replica %d's log has grown to %d bytes", m.id, r.log.bytes())
 	} else if m.shown.State != nil && r.handed.Ahead.Index+r.applied.Ahead.Index > 0 {
 		s.fail("replica %d serves a state that is not exact", m.id)

@@ -46,6 +46,8 @@ const mostMachines = 5
 
 // sim is some machines and a network, in virtual time. All its chance comes from one seed.
 type sim struct {
+	oversized int // the bytes of an entry that a test makes larger than the limits
+
 	dice         *rand.Rand
 	now          time.Duration
 	agenda       agenda
