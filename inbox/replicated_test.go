@@ -48,10 +48,12 @@ func copiesOfPeers(t *testing.T) (copies []Config) {
 	return copies
 }
 
-func startPeers(t *testing.T) (peers []*peerRig) {
+func startPeers(t *testing.T) []*peerRig { return startPeersWithin(testkit.Context(t), t) }
+
+func startPeersWithin(ctx context.Context, t *testing.T) (peers []*peerRig) {
 	for _, c := range copiesOfPeers(t) {
 		identity, _, err := c.identity()
-		peers = append(peers, &peerRig{rig: &rig{t: t, ctx: testkit.Context(t), config: c, identity: must(identity, err)}})
+		peers = append(peers, &peerRig{rig: &rig{t: t, ctx: ctx, config: c, identity: must(identity, err)}})
 	}
 	for i, from := range peers {
 		for j, address := range from.config.Peers[i+1:] {
@@ -134,7 +136,8 @@ func TestNobodyOnTheOtherMachinesNoticesAFailover(t *testing.T) {
 	for lost, fault := range []string{"cut off", "stopped", "killed and emptied"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
-			peers := startPeers(t)
+			ctx, advanced := testkit.WhileAdvancing(t)
+			peers := startPeersWithin(ctx, t)
 			victim, others := peers[lost], slices.Delete(slices.Clone(peers), lost, lost+1)
 			serving, stop := context.WithCancel(victim.ctx)
 			var sources, service sync.WaitGroup
@@ -163,6 +166,7 @@ func TestNobodyOnTheOtherMachinesNoticesAFailover(t *testing.T) {
 				for i := range echoes {
 					goal := echoes[i].Load() + 3
 					victim.eventually("echoes", func() bool { return echoes[i].Load() >= goal || t.Failed() })
+					advanced()
 				}
 			}
 

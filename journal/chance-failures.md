@@ -99,6 +99,17 @@ Under the race detector that test and the failover's ran out of time once more, 
 
 `TestWhatIsForgottenCountsAsLacking` demanded that an old file be forgotten, which [is mended](bugs/old-key-doubles.md). The tests of former state folders gave a dial 100 ms to draw its entry, and now dial until it has. `TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived` failed again, so its consensus was not the only cause. It was told, truly, that bytes written to a dead line had not arrived. It now sees them arrive first. Nobody else has checked those three changes.
 
+## CI's steps in a loop
+
+The steps `test`, `race_core` and `race_inbox` ran side by side on 14 cores that other work shared, at loads of 60 to 100 on 32 cores. The detector's own crash has [an entry](race-detector.md).
+
+| Seen as | Cause | Now |
+| --- | --- | --- |
+| `TestTheLargestTransactionIsTaken…/small` had no leader for a minute, in 2 of 2 steps | The product. A log's file was rewritten whenever it was over twice the log's limit, even if it held nothing but one entry of that size. So each step wrote 32 MB again, and a slow group never finished an election. Replicas with little memory have small limits too. | The file is rewritten only if it is also twice its entries. Of five runs at once on three cores, all had failed, and all pass in 8 s. |
+| `TestWhatAMachineMissed…` saw a source connect again, in 4 of 550 runs | The product. A ban was withheld as "busy" from a repeated batch that had no message to be in doubt about. Our first guess was a call that the cut had caught. | Such a batch hears of the ban at once. |
+| A data race in `oneOfSeveral` | The test changed a setting while its inbox served. | It does so before. |
+| `TestNobodyOnTheOtherMachinesNoticesAFailover` ran out of its minute under the detector, with every source at 81 to 131 echoes | The test bounded the sum of 36 waits. | Each wait may last 30 s. The step `alone` keeps the minute for the whole too, so only there does an even slowness fail it. |
+
 ## Still open
 
 Seeds 401 to 420 passed in `lab/replay` and `internal/transport/link` at `48363fa`. These are left.

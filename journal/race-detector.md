@@ -28,3 +28,7 @@ These ran with ten threads on a busy machine, without CI's `GORACE` setting. Tha
 | Tests | Before | After |
 | --- | --- | --- |
 | Sixteen goroutines that read due tickers, in `internal/testkit/gorace` | 43 of 100, of which 6 had CI's message | 0 of 300 |
+| All of `route` | 1 of 100 | Not counted |
+| Its `TestAMachineWithManyPeersGathersItsWrites` | 5 of 200 | 0 of 200 |
+| The tests in virtual time of `bridge`, `tcp`, `accept`, `config` and `logqueue` | 0 of 50 each | 0 of 50 each |
+| Those of `inbox` that call `synctest.Test` or `onFakeTime` themselves | 0 of 20 | 0 of 20 |

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -22,6 +23,19 @@ func Context(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	t.Cleanup(cancel)
 	return ctx
+}
+
+// WhileAdvancing is Context for a test of many steps, which a busy machine slows. It ends once no step has been reported
+// for half of Patience. LANTERNPOST_TEST_ALONE says that the machine is not busy, and keeps Patience for the whole too.
+func WhileAdvancing(t testing.TB) (_ context.Context, advanced func()) {
+	ctx := t.Context()
+	if os.Getenv("LANTERNPOST_TEST_ALONE") != "" {
+		ctx = Context(t)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	stall := time.AfterFunc(Patience/2, cancel)
+	t.Cleanup(func() { stall.Stop() })
+	return ctx, func() { stall.Reset(Patience / 2) }
 }
 
 // MostlyWaits is for the TestMain of a package whose tests spend their time waiting, so that more of them fit than there are cores.
