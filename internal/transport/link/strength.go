@@ -71,7 +71,7 @@ func (s *strength) update(elapsed time.Duration, chat, bulk, late, line float64)
 	default: // it has only been paused
 		s.raise(step, 1)
 	}
-	if s.bulk > 0 {
+	if s.bulk > 0 || s.rate > 0 { // lower may leave no bulk at all, which raise could never multiply
 		s.bulk = max(s.bulk, leastPart*chat, leastBulk)
 		if s.rate = chat + s.bulk; s.rate > line {
 			s.rate, s.bulk = 0, 0

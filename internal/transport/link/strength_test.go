@@ -74,6 +74,24 @@ func TestANodeThatIsLateWithoutBulkLearnsNoLimitForIt(t *testing.T) {
 	within(t, "the limit", e.access.cpu.rate, 0, 0)
 }
 
+func TestALimitEndsEvenIfALatePeriodHasReadNoBulk(t *testing.T) {
+	const line, chat, bulk = 1e8, 1e4, 1e6
+	for _, full := range []bool{false, true} {
+		for _, period := range []time.Duration{pace.IntakePeriod, time.Second} {
+			s := strength{machineFull: full}
+			for range time.Second / pace.IntakePeriod {
+				s.update(pace.IntakePeriod, chat, bulk, 2, line)
+			}
+			s.update(period, chat, 0, 2, line)
+			within(t, "the limit after the late period", s.rate, chat, chat+bulk)
+			for range 3 * time.Second / pace.IntakePeriod {
+				s.update(pace.IntakePeriod, chat, 0, 0, line)
+			}
+			within(t, "the limit once it has been calm", s.rate, 0, 0)
+		}
+	}
+}
+
 func TestOnlyALastingBacklogLimitsANodeAndNotForLong(t *testing.T) {
 	const line, read = 1e8, 1e6
 	var s strength
