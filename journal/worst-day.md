@@ -128,3 +128,9 @@ Their connections to the inbox had round trips of 11 to 44 ms, and one had resen
 2. Give the services machines of their own.
 3. Let a starved gateway keep its chat, as a starved relay does.
 4. Have the report give receipts apart from replies, and let a machine write its record while its service is behind.
+
+## A slice after two mends
+
+This was written before its cluster. Two faults of the full run have since been reproduced on one machine and mended: all services called one replica, and a relay that had once been starved could keep a limit of a few kilobytes a second for good.
+With the full run's load on each replica, does the service now keep up through a zone's outage, and are all attachments answered, so that the checker passes? One machine cannot carry that load with its relays.
+A 24th of the network is the smallest slice that can, if it sends most of its chat to three replicas. What is left of the budget allows two such runs, and no second run at the full size.
