@@ -121,6 +121,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [An inbox that works on a beat](inbox-beat.md)
 - [What a small message costs an inbox](small-messages.md)
 - [A reader that falls behind in a surge](lagging-readers.md)
+- [Reading far from the inbox](reading-far-away.md)
 - [Leaving room after a stall](stalls.md)
 - [One address, many processes](one-address.md)
 - [One database for many processes](one-database.md)

@@ -119,13 +119,13 @@ Five machines' clients sent 58% of the sampled messages that took over 3 s. On o
 **Even the best quarter missed 1 s.** The rig's switches were 185 ms late at the p99, where they were 35 in the run that met the goal, and a message crosses six of them. A shared machine also had about a sixth more relays and users than then, since the replicas took 30.
 The slices above show no loss against 81d37841 on equal machines, but no run has shown that at this size.
 
-**The service could not fetch fast enough.** Its ten processes were placed on shared machines, which was our mistake, since each had to take in 400 Mbit/s more than its machine's tunnel was carrying. They used a fifth of a core.
-Their connections to the inbox had round trips of 11 to 44 ms, and one had resent 7% of its bytes.
+**The service could not fetch fast enough,** because the rig made all ten of its processes [call one machine](reading-far-away.md), which passed their calls on. We first blamed the shared machines on which they ran.
+They used a fifth of a core. Their connections to the inbox had round trips of 11 to 44 ms, and one had resent 7% of its bytes.
 
 ### What to try
 
 1. Run it again on machines that keep their CPU, or replace those that lose it under a rehearsal's load. A test of 8 s does not find them.
-2. Give the services machines of their own.
+2. Let the services reach each shard's leader, from machines of their own. The rig now does both.
 3. Let a starved gateway keep its chat, as a starved relay does.
 4. Have the report give receipts apart from replies, and let a machine write its record while its service is behind.
 
