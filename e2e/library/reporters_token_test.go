@@ -175,12 +175,15 @@ func TestOnlyWhoeverCanOpenEveryTipDeletesAColleaguesReplies(t *testing.T) {
 
 func TestTooManyTipsToProveAreStillDeletedWithTheirReplies(t *testing.T) {
 	t.Parallel()
-	p, ctx := newSealedPost(t), testkit.Context(t)
+	p := newSealedPost(t)
 	talk := p.open()
 	for i := range inbox.MaxProvenTips + 1 {
 		testkit.Must(talk.Queue(letter(fmt.Sprint(i), "junk")))
+		if (inbox.MaxProvenTips-i)%64 == 0 { // each wait has its own limit, since all of this takes half a minute under the race detector
+			testkit.Must(0, talk.Flush(testkit.Context(t)))
+		}
 	}
-	testkit.Must(0, talk.Flush(ctx))
+	ctx := testkit.Context(t)
 	_, hers := p.deskOf(alice)
 	bobs, _ := p.deskOf(bob)
 	testkit.Must(0, hers.Reply(ctx, "", []byte("stop")))
