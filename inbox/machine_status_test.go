@@ -2,12 +2,14 @@ package inbox
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica"
+	"lanternpost/inbox/internal/store/replica/core"
 )
 
 func TestTheStatusSaysWhatMovesWaitFor(t *testing.T) {
@@ -64,5 +66,31 @@ func TestASmallDiskThatIsMostlyFreeTakesNoCopy(t *testing.T) {
 	disks := []replica.Report{{Answered: true, Total: 100 << 20, Used: 10 << 20}, {Answered: true, Total: 100 << 30, Used: 10 << 30}, {Answered: true}}
 	if got := m.viewOf(m.ctx, replica.Outlook{Machines: disks}).Reports; !got[0].Full || got[1].Full || got[2].Full {
 		t.Errorf("the planner sees %+v", got)
+	}
+}
+
+func TestAMachineThatReportsItselfStarvedIsRelieved(t *testing.T) {
+	t.Parallel()
+	const starved = 3
+	m := must(Config{Dir: ".", Peers: strings.Fields("a b c d"), Shards: 12}.complete()).firstMap()
+	var outlook replica.Outlook
+	for range m.Machines {
+		outlook.Machines = append(outlook.Machines, replica.Report{Answered: true, Silence: make([]time.Duration, len(m.Machines))})
+	}
+	for _, seats := range m.Seats {
+		shard := replica.Status{Leader: seats[0], Settled: true}
+		for seat, machine := range seats {
+			shard.Replicas[seat] = replica.Replica{Machine: machine, Phase: core.Current}
+		}
+		outlook.Shards = append(outlook.Shards, shard)
+	}
+	in := &Inbox{healAfter: defaultHealAfter}
+	for speed, relieved := range map[plan.Speed]bool{plan.Quick: false, plan.Lagging: false, plan.Starved: true} {
+		outlook.Machines[starved].Speed = speed
+		_, moves := plan.Next(m, in.viewOf(t.Context(), outlook))
+		isOther := func(move plan.Move) bool { return move.From != starved || move.Reason != plan.Relieving }
+		if len(moves) > 0 != relieved || slices.ContainsFunc(moves, isOther) {
+			t.Errorf("at the speed %d, the moves are %+v", speed, moves)
+		}
 	}
 }

@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"encoding/json"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lanternpost/inbox/internal/store/plan"
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/internal/testkit"
 )
 
 func TestOnlyAMachineThatMostlyLagsIsStarvedAndThenForEverLonger(t *testing.T) {
@@ -34,4 +38,30 @@ func TestOnlyAMachineThatMostlyLagsIsStarvedAndThenForEverLonger(t *testing.T) {
 	pass(2*longestRest, 0, 1, plan.Quick)
 	pass(starvedDebt, 1, 1, plan.Starved)
 	pass(firstRest, 0, 1, plan.Quick)
+}
+
+func TestAMachineReportsItsSpeedOnceOneOfItsReplicasLags(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Host{seats: make([]seat, 2)}
+		h.known.Store(new(knowledge))
+		for i := range h.seats {
+			g := &Group{host: h}
+			g.status.Store(new(sighting))
+			h.seats[i].group.Store(g)
+		}
+		go h.tick(t.Context())
+		expectAfter := func(length time.Duration, want plan.Speed) {
+			t.Helper()
+			time.Sleep(length + time.Second)
+			var sent survey
+			testkit.Must(0, json.Unmarshal(testkit.Must(json.Marshal(survey{Report: h.report()})), &sent))
+			if sent.Report.Speed != want {
+				t.Fatalf("it reports the speed %d, want %d", sent.Report.Speed, want)
+			}
+		}
+		expectAfter(starvedDebt, plan.Quick)
+		h.seats[1].group.Load().status.Store(&sighting{Status: core.Status{Lags: true}})
+		expectAfter(laggingDebt, plan.Lagging)
+		expectAfter(starvedDebt-laggingDebt, plan.Starved)
+	})
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -159,6 +160,19 @@ func TestALeaderStaysIfAllAreSlowOrOnlyAFollowerIs(t *testing.T) {
 			}
 			s.expect(!s.await(30*time.Second, func() bool { return home.shown != view }), "the leader has changed")
 		}
+	})
+}
+
+func TestOnlyAReplicaThatIsSlowerThanBothPeersSaysThatItLags(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, a, slow *machine) {
+		lags := func(m *machine) bool { return m.replica.Status().Lags }
+		s.load(100 * time.Millisecond)
+		slow.lag = 80 * time.Millisecond
+		s.pass(5 * time.Second)
+		s.expect(!s.await(5*time.Second, func() bool { return !lags(slow) || lags(leader) || lags(a) }), "it does not say so, or another does")
+		leader.lag, a.lag = slow.lag, slow.lag
+		s.expect(s.await(10*time.Second, func() bool { return !slices.ContainsFunc(s.all, lags) }), "one lags although all are slow")
 	})
 }
 
