@@ -63,3 +63,4 @@ A replica that has stopped on a full machine now moves like any planned one (`Te
 That alone only passed the fault to the next shard, since the small disk was mostly free and still had no room to open a replica. So a disk with less than the store's default reserve counts as full too.
 
 A machine that misses both its removal and a restore still erases nothing. The restored machines are another store to it, and to erase on such a word could destroy the only later copy.
+With real processes, such a machine had no link and answered no call, whether the restore had kept the first list of peers or not, and also once a new machine had its number.
