@@ -25,13 +25,13 @@ It checks that no commit is lost, that no read is stale, that all three can alwa
 
 | Faults | Terms, entries, moves | Left out | States |
 | --- | --- | --- | --- |
-| Old and empty disks | 2, 2, 2 | | 69,847,717 |
-| Going back with memory | 2, 2, 2 | | 154,726,098 |
-| Disks, and the operator's word | 2, 2, 2 | Late answers | 60,432,184 |
-| Disks, from the first move on | 3, 3, 2 | Late answers, entries between the moves | 168,002,720 |
-| Memory, from the first move on | 3, 3, 2 | The same | 106,355,267 |
+| Old and empty disks | 2, 2, 2 | | 14,929,294 |
+| Going back with memory | 2, 2, 2 | | 21,523,054 |
+| Disks, and the operator's word | 2, 2, 2 | Late answers | 13,135,356 |
+| Disks, from the first move on | 3, 3, 2 | Late answers, entries between the moves | 183,572,448 |
+| Memory, from the first move on | 3, 3, 2 | The same | 134,601,730 |
 
-All held, in the model of 4defa9625. Its first three searches also had [vouching](slow-third.md), which has since gone. The counts vary a little from run to run. With entries between the moves, the fourth search was given up at 198 million states and 31 GB. Choosing a bad disk only when it is first used made a search about five times smaller.
+All held, with [hearing](slow-third.md), in 23 minutes on three cores. In the model of 4defa9625, the first three searches had vouching in its place, and 60 to 155 million states. The counts vary a little from run to run. With entries between the moves, the fourth search was given up at 198 million states and 31 GB. Choosing a bad disk only when it is first used made a search about five times smaller.
 The model has no late requests, snapshots in pieces, passes or clocks. The simulation has those, with the real `RawNode`. That a stayer without its pair goes out is slack: no search needed it.
 
 ## What they found in the older rules

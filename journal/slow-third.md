@@ -44,7 +44,7 @@ With three real processes at 1,500 messages a second, one was stopped for half o
 
 At first the slow one counted its own ticks of silence, and a death cost a median of 3.3 to 4.4 s. It now goes by its promise, and reports as soon as a stall ends. Together those took the waits at 1.2 and 2.5 s from 5 and 18 of 120 to 0 and 11.
 One fault was found by reading, and by no storm. A third that had only heard greeted as one that counts, so the only whole copy halted as a stray when it rebooted beside a machine that had gone back.
-The model holds with two terms and two entries, and with one move if answers are prompt. Its long searches have not been run again.
+The model's [long searches](moving-seats.md#the-model) hold with hearing.
 
 ## The rules of vouching
 
