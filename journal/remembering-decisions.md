@@ -28,10 +28,24 @@ Each change of the latest entry costs one more write to memory, and each frame h
 
 - A later entry first replaced the remembered one at once. A follower that heard of the new leader's first entry then told the leader of that, just before the leader would have compared. Each replacement is now compared too.
 - A process that had gone back first needed two sound peers. Its peer can take the same passes as a sign that it has gone back itself, so one fault looked like two. The storms found that, since they now fail on any hold that one bad disk causes.
+- What a peer had committed was first remembered for as long as the process ran. After a hold and `inbox resume`, both logs were still short of that, so a later pause of the third held the inbox again. A replica that counts now forgets it (`TestOneLossCausesNoSecondHold`). In 2,000 of the storms below, that spared 8 needless holds and no needed one.
+
+## Storms with two bad disks
+
+A model that wrote none of these rules added `TestSimulatedStormsWithTwoBadDisks`. Two machines go back within a second, among kills, pauses and cuts, and the third may be a newcomer.
+No answer may lack what the third has heard of or committed, unless the shard is held first. Without the holds, 26 of 200 storms of an early draft failed.
+
+| Outcome, in seeds 0 to 1,999 | Storms |
+| --- | --- |
+| The shard serves, with every confirmed write. | 1,110 |
+| It is held, and a write is gone. | 535 |
+| It is held, and nothing is gone. | 244 |
+| It stops without a hold. All three replicas are empty, or a snapshot has taken one's state past the end of every log. | 106 |
+| It serves without a write of which the third [had no sign](bugs/every-copy-is-gone.md). | 5 |
 
 ## Cost and remainder
 
-A shard may be held although nothing is gone, if two of its replicas are empty or old and the third was out. A newcomer that has yet to be filled counts as empty. That happened in about one storm in twenty with moves and bad disks, and never without a bad disk.
+A shard may be held although nothing is gone, if two of its replicas are empty or old and the third was out. A newcomer that has yet to be filled counts as empty. That happens in 2 to 9% of the storms with moves, and in at most 1% of the others. The storms fail on any hold without a bad disk or memory.
 
 Two machines that both go back with their memory can pair up while the third is away. The hold then comes with the third's return, and only if their logs have not been cut since or their terms show it.
 If no live replica knows anything later than the snapshots, [nothing can tell](bugs/every-copy-is-gone.md).

@@ -93,6 +93,16 @@ func (r *Replica) judgePeers() {
 	}
 }
 
+// forgetSetbacks follows each tick. Nothing is decided without a replica that counts, so what its peers had before
+// would only be evidence of a loss that has been judged already.
+func (r *Replica) forgetSetbacks() {
+	for _, p := range r.peers {
+		if r.counts() {
+			p.committed = min(p.committed, p.report.Commit)
+		}
+	}
+}
+
 // judgeGreeting is for a process that has found that it has gone back itself. A newcomer is empty without any fault.
 func (r *Replica) judgeGreeting(p *peer) {
 	if r.wentBack && r.log.Commit > 1 && p.end.Index == 0 && (p.committed > 0 || !r.isNewcomer(p.id)) {

@@ -282,3 +282,25 @@ func TestATokenAloneHoldsAShardThatHasLostTerms(t *testing.T) {
 		s.expect(s.outcome(), "the shard is not held")
 	})
 }
+
+// The third saw both peers commit more than they have after the hold.
+func TestOneLossCausesNoSecondHold(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, a, b, third *machine) {
+		s.pass(time.Second)
+		backs := []func(){toOldDisk(a), toOldDisk(b)}
+		s.loses = func(_, to *machine, f frame) bool { return to == third && f.kind != kindReport }
+		for range 50 {
+			s.expect(s.commit(5*time.Second, lateWrite), "nothing is committed")
+		}
+		s.pass(time.Second)
+		backs[0]()
+		backs[1]()
+		s.loses = nil
+		s.expect(s.outcome(), "the shard is not held")
+		s.gap = time.Hour
+		s.expectResumed()
+		third.pausedUntil = s.now + 7*time.Second
+		s.expect(!s.await(15*time.Second, func() bool { return third.replica.doubt.Unmended }), "the third asks for another hold")
+	})
+}

@@ -61,7 +61,7 @@ type peer struct {
 	floor tip  // its end, until this log reaches it
 
 	report    report
-	committed uint64 // the most that it has reported
+	committed uint64 // the most that it has reported since this replica last counted
 	heardAt   int
 	patientAt int      // when it last reported no long wait for this replica
 	missed    *changes // what has been cut from the log that it may lack

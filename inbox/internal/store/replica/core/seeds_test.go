@@ -38,16 +38,20 @@ func TestSimulatedStormsInWhichMachinesGoBackWithTheirMemory(t *testing.T) {
 	playSeeds(t, []string{"write", "read", "going back", "pair"}, []string{"fork"}, (*storm).withMemories)
 }
 
-// playSeeds expects some things once a seed on average, and others once in four.
 func playSeeds(t *testing.T, common, rarer []string, additions ...func(*storm)) {
+	playEach(t, *seeds, common, rarer, func(seed uint64) *sim { return play(seed, whole, additions...) })
+}
+
+// playEach expects some things once a seed on average, and others once in four.
+func playEach(t *testing.T, seeds uint64, common, rarer []string, play func(seed uint64) *sim) {
 	lanes := uint64(runtime.GOMAXPROCS(0))
 	var mu sync.Mutex
 	var running sync.WaitGroup
 	counts := map[string]int{}
 	for lane := range lanes {
 		running.Go(func() {
-			for seed := *firstSeed + lane; seed < *firstSeed+*seeds && !t.Failed(); seed += lanes {
-				s := play(seed, whole, additions...)
+			for seed := *firstSeed + lane; seed < *firstSeed+seeds && !t.Failed(); seed += lanes {
+				s := play(seed)
 				if s.failure != nil {
 					t.Errorf("-seed %d -seeds 1: %v", seed, s.failure)
 				}
@@ -62,8 +66,8 @@ func playSeeds(t *testing.T, common, rarer []string, additions ...func(*storm)) 
 	running.Wait()
 	t.Log(counts)
 	for _, what := range slices.Concat(common, rarer) {
-		if *seeds >= 100 && (counts[what] < int(*seeds)/4 || counts[what] < int(*seeds) && slices.Contains(common, what)) {
-			t.Errorf("%d seeds have only %d of: %s", *seeds, counts[what], what)
+		if seeds >= 100 && (counts[what] < int(seeds)/4 || counts[what] < int(seeds) && slices.Contains(common, what)) {
+			t.Errorf("%d seeds have only %d of: %s", seeds, counts[what], what)
 		}
 	}
 }

@@ -106,6 +106,7 @@ func (s *sim) checkHold(r *Replica) {
 		return (!p.holds.bound && r.doubt.Reached.Term != 0 || p.end.Index == 0) && !s.isBad(r.machineOf(p))
 	}
 	s.expect(isNew(r.peers[0]) || isNew(r.peers[1]) || s.latest == 0, "a replica asks for a needless hold")
+	s.expect(s.badDisks > 0, "a replica asks for a hold although no disk was ever bad")
 	s.counts["hold"]++
 	s.isBad = nil
 }
