@@ -28,6 +28,21 @@ A step in real time has cores that no other step uses, since a relay sheds files
 | `install` compiles all tests, and exact builds are made on the cores of virtual time. | No time. Tests in real time no longer start beside the compiler. |
 | The library's tests under the detector follow the other packages', and the Java app runs with the daemons. | No time. Both had shared their cores. |
 
+## The result
+
+CI took 727 s on 32 cores at 79e28e0c9.
+
+| In turn | Wall | Beside it |
+| --- | --- | --- |
+| `install` | 26 s | |
+| `test` | 208 s | The daemons, which took 513 s and went on beside the next row |
+| `race_inbox` | 318 s | `replay`, 299 s, and `race_core` |
+| `alone` | 31 s | |
+| The steps that only compute | 141 s | |
+
+That run failed in `test`, which still ran to its end, and in `race_core`, which [crashed](race-detector.md) after 76 s and so left out the library's tests.
+Those had taken 242 s in the earlier run, which would end `race_core` at about the same time as `race_inbox`.
+
 ## Rejected without a trial
 
 - *The computing steps at the lowest priority on all cores.* Relays would see a full machine, which [has failed CI before](chance-failures.md#on-a-host-that-takes-half-of-the-cpu).
