@@ -32,4 +32,6 @@ The README therefore listed that part under "Lost data and wrong answers" for a 
 **The refusal, checked** by a model that did not write it, and that had proposed the test at the inbox. It holds: the store differs, but not in a way that either program can see alone.
 A later reader tried a third way, in which the inbox hands out only the hash before each place and compares the source's candidates. That is the second option again, since each place's hash is the one before the next.
 
+**Checked again** by a model that had seen none of this code. The refusal is sound, but it is a choice between two promises. The two programs together could tell, so the README lists the last 1,024 unsealed texts among the wrong answers.
+
 **What a user can still meet.** A letter that an earlier release has finished is saved once more if it is repeated under its key, and was sealed or was deleted before the upgrade. A reporter is shown it once, and an unsealed one keeps its `id`. For the last 1,024 unsealed texts, source and inbox could tell by joining their secrets, which they refuse because a seized conversation could then confirm guesses at deleted texts.
