@@ -71,7 +71,7 @@ No failure showed lost data or a wrong answer.
 | `TestRelaysComeChangeAndGo` | The newcomer was not listed in a minute. With epochs of 1 s, a drill is left out if agreement takes over 1.75 s. That cause comes from reading the code. | Epochs last 4 s, which allows 4.75 s. Drills are as far apart as before. |
 | `TestTheTestnetsPageSaysWhyInABrowser` | Its founding, which takes under 10 s on an idle machine, took over a minute. | It waits as long as `testnet up` does. |
 
-A second helper checked these. The quota's 2% is now 120 kB and not 20, so a fixed overshoot of 60 kB would pass, but one of 5% is still caught.
+A model that had not written these changes checked them. The quota's 2% is now 120 kB and not 20, so a fixed overshoot of 60 kB would pass, but one of 5% is still caught.
 
 These were not mended.
 

@@ -99,7 +99,7 @@ They are in seconds, and end with the receipt, unless a row says otherwise.
   The report calls the other 21.5 million lost. They were unread, and **nobody checked that the inbox still held them.** Its invented messages and replies are those of the missing records.
 - No stream ended, but streams gave up 420 circuits whose ends had no planned fault. Each of nine epochs had one consensus. A drill ended in second 139, and measured 82% of the relays within a tenth of their lines.
 - The capacity bands from 1, 5, 20 and 100 Mbit/s had 1.35, 1.24, 1.14 and 0.92 of the network's use, which was 30%.
-- Exits held at most 6.4 GB of cells out of order, where the brief fears 100. Their processes' peaks add up to 269 GB, which counts the shared program once for each of 1,469.
+- Exits held at most 6.4 GB of cells out of order, where the project's first estimate was 100. Their processes' peaks add up to 269 GB, which counts the shared program once for each of 1,469.
 - Each Gbit/s that was carried took 21.9 cores in the product: 10.9 in relays, 4.9 in clients and 6.1 in inboxes, with their emulated lines. The rig's switches took 5.3, the machines' tunnels and kernels 9.5, and their hosts 8.5.
 
 ### Why

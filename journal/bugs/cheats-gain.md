@@ -8,7 +8,7 @@ Status: open
 [Each cure that we tried](../shedding.md#a-flood-that-lasts-for-months) lets a real cheat keep its weight.
 [Accounts and a ration of cuts](../accounts.md) have since bounded what a line counts, and what a flood wins. A flooder still ends 60 days with [up to 1.25](../dips.md) times its share of users, where it had 4.6.
 
-**Does it break a promise?** Yes: the brief says that a claim of capacity must attract no circuits.
+**Does it break a promise?** Yes: a claim of capacity must attract no circuits.
 
 **Why it stays.** A relay that has capacity whenever it is measured looks like one that always has it, until circuits fail. The review of the causes sees no fix. Two were then tried in the simulator, on one seed, and undone.
 

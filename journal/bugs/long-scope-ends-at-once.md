@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the model that tested clients in this round. Every call under `new Scope(Long.MAX_VALUE)` timed out.
+**Found by** the model that tested clients. Every call under `new Scope(Long.MAX_VALUE)` timed out.
 
 **Cause.** The milliseconds overflowed a duration.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the model that tested clients in this round. A command that had waited at its passphrase was told of one lost message, and two later ones and a file went untold.
+**Found by** the model that tested clients. A command that had waited at its passphrase was told of one lost message, and two later ones and a file went untold.
 
 **Cause.** `Merge` joined one copy's `Rejoin` to the other's further `Saved`, which let the inbox skip to there. It also dropped the files of the copy that had met fewer losses.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. The fault was the test's.
 
-**Found by** CI, which refused a whole session's work for it. `TestLettersLeaveAFullInboxInOrder` had delivered all its letters, and then failed with `a daemon ended: the inbox answered 503: "the inbox is closed"`. It had passed in every local run of CI.
+**Found by** CI. `TestLettersLeaveAFullInboxInOrder` had delivered all its letters, and then failed with `a daemon ended: the inbox answered 503: "the inbox is closed"`. It had passed in every local run of CI.
 
 **Cause.** The test's inbox and its service each ran under a child of `t.Context()`. Go cancels that before any cleanup, and walks its children in a map's order.
 If the walking thread lost its core between the two, the inbox stopped while the service's context was still alive. The service rightly returned the inbox's error, and the test took that for a crash.

@@ -6,7 +6,7 @@ Status: open
 
 **Cause.** Whoever can fail a path gets some retries, which can only be rationed. An entry stalls one short run in nine, and a user who then gives up draws a new exit. The gain from slowing files has not been measured.
 
-**Does it break a promise?** Yes, in a bounded way: the brief allows no steering.
+**Does it break a promise?** Yes, in a bounded way: the project's goal is that nobody can steer a client.
 
 **Why it stays.** Never coming back to an entry that stalled would let one exit drive users from their entries. To keep a draw across runs would put on the source's disk the seed that names its exit.
 To ration the stand-ins that a feigned move shows would bring back [entries-run-out](entries-run-out.md), and what is left of a ration would mark the user on the next network. The last two were not built.
