@@ -78,7 +78,7 @@ func (m *movingInbox) runAll() {
 func (m *movingInbox) restore(c Config, from io.Reader) error {
 	m.restored.Store(true)
 	moveAside(c.Dir)
-	return Restore(m.ctx, c, from)
+	return Restore(testkit.Context(m.t), c, from)
 }
 
 func moveAside(dir string) {
