@@ -3,6 +3,7 @@ package inbox
 import (
 	"context"
 	"errors"
+	"net"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -72,7 +73,8 @@ func TestNewStreamsPayInAFloodAndOthersDoNot(t *testing.T) {
 		flood, cancel := context.WithCancel(r.ctx)
 		var streams []*message.Stream
 		for range 4 {
-			streams = append(streams, message.Open(flood, r.newState(), r.dial))
+			dial := func(ctx context.Context, _ string) (net.Conn, error) { return r.dial(ctx) }
+			streams = append(streams, message.OpenAt(flood, r.newState(), message.Route{Dial: dial}))
 		}
 		for _, stream := range streams {
 			must(stream.Welcome(r.ctx))

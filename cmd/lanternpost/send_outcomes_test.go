@@ -17,6 +17,7 @@ import (
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/conversation/folder"
 	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
 	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
@@ -96,7 +97,7 @@ func testUnknownOutcomeKeepsTheConversation(p *tips) {
 	address := testkit.Must(message.ParseAddress(p.address))
 	address.HostPort = "mistyped.test:1"
 	for _, outcome := range []error{message.ErrRefused, message.ErrUnknown} {
-		file := testkit.Must(conversation.Create(filepath.Join(p.dir, "conversation.toml"), message.NewState(address, testkit.Must(os.Stat(p.dir)).ModTime()), nil))
+		file := testkit.Must(conversation.CreateFor(seal.Masthead{}, filepath.Join(p.dir, "conversation.toml"), message.NewState(address, testkit.Must(os.Stat(p.dir)).ModTime()), nil, 0))
 		sending := testkit.Must(file.Begin(p.Context(), nil, "k", []byte("minutes"), nil))
 		err := (&conversation.Courier{SendCall: failingCall{outcome: fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox)}, File: file}).Send(p.Context(), sending)
 		sending.Close()

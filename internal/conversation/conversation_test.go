@@ -13,8 +13,14 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
 	"lanternpost/internal/testkit"
 )
+
+// Create is CreateFor without reporters or a timeout.
+func Create(path string, state message.State, key *Key) (*File, error) {
+	return CreateFor(seal.Masthead{}, path, state, key, 0)
+}
 
 func newState() message.State {
 	return message.NewState(message.Address{Key: keys.Generate().ID(), HostPort: "tips.example.org:7400"}, time.Now())

@@ -50,13 +50,8 @@ type File struct {
 	shelf        *shelf
 }
 
-// Create makes the file of a stream, locked if key is set. It fails with
-// fs.ErrExist if there is one.
-func Create(path string, state message.State, key *Key) (*File, error) {
-	return CreateFor(seal.Masthead{}, path, state, key, 0)
-}
-
-// CreateFor is Create for a conversation that is sealed, if there are reporters, and has a Timeout.
+// CreateFor makes the file of a stream, which is locked if key is set, and sealed if there are reporters.
+// It fails with fs.ErrExist if there is one.
 func CreateFor(masthead seal.Masthead, path string, state message.State, key *Key, timeout time.Duration) (*File, error) {
 	if err := config.MakeDir(filepath.Dir(path)); err != nil {
 		return nil, err

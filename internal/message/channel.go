@@ -92,7 +92,7 @@ func (ch *channel) end(cause error, refusedOn *connection) {
 	ch.cargo.settleAll(context.Cause(ch.ctx), refusedOn)
 }
 
-// State returns the point from which Open can carry on.
+// State returns the point from which OpenAt can carry on.
 func (ch *channel) State() State {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()

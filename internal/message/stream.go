@@ -87,11 +87,6 @@ type Delivery struct {
 	entry     Entry
 }
 
-// Open is OpenAt, for a dial that knows where the inbox is.
-func Open(ctx context.Context, state State, dial Dial) *Stream {
-	return OpenAt(ctx, state, Route{Dial: func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) }})
-}
-
 // OpenAt starts connecting, and returns at once. The stream ends with ctx.
 func OpenAt(ctx context.Context, state State, route Route) *Stream {
 	s := newStream(ctx, state, route)

@@ -72,9 +72,9 @@ func useEverything(t *testing.T, n *Network, restartEntry func()) (s secrets) {
 	defer box.Close()
 	go func() { _ = box.Serve(listener) }()
 	state := message.NewState(testkit.Must(message.ParseAddress(fmt.Sprint(box.Key(), "@", listener.Addr()))), time.Now())
-	stream := message.Open(ctx, state, func(ctx context.Context) (net.Conn, error) {
+	stream := message.OpenAt(ctx, state, message.Route{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
 		return session.Dial(ctx, listener.Addr().String())
-	})
+	}})
 	defer stream.Close()
 	id := state.ID()
 	s.destination, s.stream = append(s.destination, []byte(listener.Addr().String())), [][]byte{state.Secret[:], id[:]}
