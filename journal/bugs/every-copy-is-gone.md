@@ -39,6 +39,6 @@ To halt would be safe in both, and would cost the first a refill by the operator
 
 **All pairs, checked again** by a model that had seen none of this code. The snapshots, the unsure copy and the unseen two hold. The copy without its times does not.
 Pebble's manifest has the second in which each table was made. In a store of 81d37841 that equalled the table's birth, and in a copy by `cp -r` it was 7 s earlier. On a local disk both times come from one clock at one instant.
-So a program could tell such a copy once the store has a table, and the README lists that part among the wrong answers. It has no expected failure of its own.
+So a program could tell such a copy once the store has a table, and the README lists that part among the wrong answers. `TestKnownBugAnEarlierReleasesCopyWithoutTimesServes` copies such a store 2 s after its last table, and wants a hold.
 
 **What a user can still meet.** If all of an inbox's machines, or three that were removed from it, go back to snapshots, or new ones start on an earlier release's files that were copied without their times, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later or has rebooted. Likewise `inbox resume --without` can give up a shard's last write for good, if a survivor went back to a snapshot. Restore with `inbox restore`.
