@@ -12,32 +12,28 @@ import (
 func TestASurgeAtAShortCPUIsAnsweredInTime(t *testing.T) {
 	t.Parallel()
 	const from, to, end = 5 * time.Second, 30 * time.Second, 50 * time.Second
-	for change, want := range map[string]struct{ runs, mbit, after float64 }{
-		"exit0 cpu=1ms":  {6, 3.5, 300}, // one run carries 2.7 to 5.4 Mbit/s: see journal/bugs/waits-under-overload.md
-		"entry0 cpu=1ms": {1, 1, 1500},  // which is then still carrying the surge's attachments
+	for change, want := range map[string]struct{ mbit, after float64 }{
+		"exit0 cpu=1ms":  {3.5, 300},
+		"entry0 cpu=1ms": {1, 1500}, // which is then still carrying the surge's attachments
 	} {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
-			var mbit, p99After float64
-			for run := range uint64(want.runs) {
-				r := PlayMessages(t, Config{
-					Scenario: Small{Entries: 1, Mbit: 100}.With(
-						Flow{Users: 20, Bytes: 200, Gap: time.Second, To: end},
-						Flow{Users: 60, Bytes: 200, Gap: 100 * time.Millisecond, From: from, To: to},
-						Flow{Users: 20, Bytes: 100_000, Gap: 4 * time.Second, From: from, To: to},
-					),
-					Changes: []string{change}, Seed: exact.Seed(t) + run, Drain: time.Minute,
-				})
-				surge, after := r.Between(from+5*time.Second, to), r.Between(to+10*time.Second, end)
-				t.Logf("carried %.2f of %.1f Mbit/s; chat's p99 was %v ms, and then %v", surge.CarriedMbit, surge.OfferedMbit, surge.Small.P99, after.Small.P99)
-				mbit, p99After = mbit+surge.CarriedMbit/want.runs, p99After+float64(after.Small.P99)/want.runs
-				within(t, "chat's p99 in the surge, in ms", float64(surge.Small.P99), 0, 2000)
-				if whole := r.Between(0, end); whole.Broken > 0 || len(r.Violations) > 0 {
-					t.Errorf("%d circuits broke; violations: %v", whole.Broken, r.Violations)
-				}
+			r := PlayMessages(t, Config{
+				Scenario: Small{Entries: 1, Mbit: 100}.With(
+					Flow{Users: 20, Bytes: 200, Gap: time.Second, To: end},
+					Flow{Users: 60, Bytes: 200, Gap: 100 * time.Millisecond, From: from, To: to},
+					Flow{Users: 20, Bytes: 100_000, Gap: 4 * time.Second, From: from, To: to},
+				),
+				Changes: []string{change}, Seed: exact.Seed(t), Drain: time.Minute,
+			})
+			surge, after := r.Between(from+5*time.Second, to), r.Between(to+10*time.Second, end)
+			t.Logf("carried %.1f of %.1f Mbit/s; chat's p99 was %v ms, and then %v", surge.CarriedMbit, surge.OfferedMbit, surge.Small.P99, after.Small.P99)
+			within(t, "the goodput in Mbit/s", surge.CarriedMbit, want.mbit, 10)
+			within(t, "chat's p99 in the surge, in ms", float64(surge.Small.P99), 0, 2000)
+			within(t, "its p99 from 10 s after", float64(after.Small.P99), 0, want.after)
+			if whole := r.Between(0, end); whole.Broken > 0 || len(r.Violations) > 0 {
+				t.Errorf("%d circuits broke; violations: %v", whole.Broken, r.Violations)
 			}
-			within(t, "the mean goodput in Mbit/s", mbit, want.mbit, 10)
-			within(t, "the mean of chat's p99 from 10 s after", p99After, 0, want.after)
 		})
 	}
 }

@@ -19,6 +19,8 @@ const keptBulk, crowdedGain = 0.97, 1
 type strength struct {
 	// rate is for both classes, or zero if the line is the limit. bulk is the part that chat does not take.
 	rate, bulk float64
+	// settled is where bulk stood when the node was last late.
+	settled float64
 	// behind is how long packets have kept waiting, less a part of the time since. calm is the time since.
 	behind, calm time.Duration
 	// standing is how long they have waited without the node catching up.
@@ -67,7 +69,7 @@ func (s *strength) update(elapsed time.Duration, chat, bulk, late, line float64)
 	case s.rate > 0 && (s.machineFull || !s.caughtUp):
 		s.lower(elapsed, bulk, late)
 	case s.lacksCPU() && s.behind == proof && bulk > notablePart*chat:
-		s.calm, s.bulk = 0, keptBulk*bulk
+		s.calm, s.bulk, s.settled = 0, keptBulk*bulk, keptBulk*bulk
 	default: // it has only been paused
 		s.raise(step, 1)
 	}
@@ -91,6 +93,7 @@ func (s *strength) raise(elapsed time.Duration, room float64) {
 
 // lower follows what the node has read, which is all that it can if it has a core to itself. On a
 // full machine that says little, so there the limit goes on falling for as long as the node is late.
+// Bulk comes in trains, and a period between two reads none. So one period can only take back what raise has added.
 func (s *strength) lower(elapsed time.Duration, read, late float64) {
 	const memory, latest = 200 * time.Millisecond, 4
 	elapsed = min(elapsed, memory)
@@ -98,6 +101,7 @@ func (s *strength) lower(elapsed time.Duration, read, late float64) {
 	if s.machineFull {
 		s.bulk, most = s.bulk*math.Exp(-crowdedGain*(min(late, latest)-1)*elapsed.Seconds()), 2*read
 	}
-	s.calm, s.bulk = 0, min(s.bulk, most)
+	s.calm, s.bulk = 0, min(s.bulk, max(most, s.settled))
 	s.bulk += min(keptBulk*read-s.bulk, 0) * float64(elapsed) / float64(memory)
+	s.settled = s.bulk
 }

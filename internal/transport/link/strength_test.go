@@ -110,3 +110,17 @@ func TestOnlyALastingBacklogLimitsANodeAndNotForLong(t *testing.T) {
 	pass(1600*ms, 0)
 	within(t, "the limit once it has been calm", s.rate, 0, 0)
 }
+
+func TestALateMomentBetweenTwoTrainsOnlyTakesBackARaise(t *testing.T) {
+	const line, read = 1e8, 1e6
+	for _, full := range []bool{false, true} {
+		s := strength{machineFull: full}
+		for range time.Second / pace.IntakePeriod {
+			s.update(pace.IntakePeriod, 0, read, 1, line)
+		}
+		s.update(time.Second, 0, read, 0, line)
+		within(t, "the limit after a calm second", s.rate, 5*read, line)
+		s.update(pace.IntakePeriod, 0, 0, 1, line)
+		within(t, "the limit after the late moment", s.rate, 0.8*read, read)
+	}
+}
