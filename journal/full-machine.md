@@ -84,6 +84,40 @@ Whole attachments fall further, because hundreds of transfers share what is left
 **Calm waits pay nothing.** On `peak` with seeds 7301 to 7303, the p99 was 1.14, 1.06 and 1.12 times that of the distance, and 81d37841's was 1.13, 1.13 and 1.19. The p99s themselves were 575, 844 and 636 ms against 567, 709 and 599, on paths that were longer in two runs. Relays took 21.6 to 23.6 s a GB, and 21.5 to 24.5 before. The referee was not run.
 A relay that dies while it sheds is found up to 3 s later. The searching entry and exit now claim to be full in half of their policies, and gained no draw in 60 rounds.
 
+## The limit between two trains
+
+On about a quarter of its seeds, the exit in `TestASurgeAtAShortCPUIsAnsweredInTime` carried almost no bulk for many seconds. The test was at first loosened to a mean of six runs, which was wrong, and it is now as it was.
+
+A late node cut its limit at once to what it had read in the last 60 ms. But its senders' trains are up to 450 ms apart, so that was often next to nothing. A trace showed the limit fall from 930 to 96 kB/s in 150 ms, and take over a second to climb back.
+If the limit reached exactly zero, it never rose again, which 257d9d3b9 mends. **Now one late period can only take back the last raise.** A deeper cut takes a node that stays late.
+
+These are the test's runs on seeds 101 to 130, or to 116 for the entry. None of them was used in tuning.
+
+| Each row adds to the one above | Exit: Mbit/s | Runs that fail | Chat's p99, s | Entry: Mbit/s | Chat's p99, s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2.9 to 5.8 | 8 | 0.64 to 1.13 | 1.0 to 1.9 | 0.68 to 1.38 |
+| The limit cannot stay at zero | 2.5 to 5.7 | 3 | 0.54 to 1.06 | 1.7 to 2.0 | 1.07 to 1.49 |
+| One period only takes back a raise | 4.0 to 5.7 | 0 | 0.59 to 1.06 | 1.7 to 2.0 | 1.00 to 1.46 |
+
+Chat is 1.0 Mbit/s of these, so the entry's shorter waits in the first row came from carrying no bulk at all.
+With 70 users of attachments and 130 of chat, over eight seeds, the last row raised a short exit's mean from 3.7 to 4.6 Mbit/s and short entries' from 4.6 to 4.9. Chat's mean p99 went from 0.88 to 0.69 s and from 1.12 to 1.15 s.
+**Its median at the entries rose from 286 to 348 ms,** since they are idle less often.
+
+On real processes the last row alone made no difference beyond the noise. Two cores that were offered 330 Mbit/s delivered 96 to 187 in whole attachments, with a p99 of 1.55 to 2.2 s, on four seeds. Before it they delivered 78 to 208, with 1.5 to 2.0 s.
+When the largest relay was left a twentieth of a core, two seeds had 74 and 66 Mbit/s against 67 and 65, and p99s of 1.2 and 1.8 s against 1.35 and 2.0.
+
+**What failed,** on 4 to 20 of the seeds from 1 to 20:
+
+| Option | What it did |
+| --- | --- |
+| Follow the mean of all that was read in 500 ms | The exit still fell to 2.6 Mbit/s, since the mean includes the time in which the node is idle. |
+| Follow the mean of the late periods only | It carried at least 4.2, but chat's median beside many files rose by a third. |
+| Also lengthen the limit's memory from 200 to 450 ms | It carried at least 4.7, but `TestANodeThatIsOfferedFarTooMuchKeepsItsGoodput` fell from 64 to 58 Mbit/s at worst. |
+| Also end a squeeze up to four times as fast | It carried at least 4.6, but that test's median fell from 73 to 61. |
+
+**A starved gateway stays slow.** One of two gateways with 600 users each was left a tenth of a core. Its uploads fell to their floor, and its packets still lay unread for up to 500 ms. The p99 of all users' chat was 3.2 and 4.9 s.
+Its profile was flat, so we think that only cheaper messages would help.
+
 ## A large gateway
 
 One `Client` served 8,000 users on three cores of a very busy guest, and its inbox was down for 45 s. About 4,500 messages then waited. Each row is one run, but the first is two.

@@ -14,7 +14,7 @@ A gateway that is short of CPU and has a socket of 100 packets can keep new stre
 **Why it stays.** Its fixes are speed work, which this release leaves out.
 
 **Test.** The case `trunk-deep-uploads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse` on seeds 4 to 7, which `bench/bugs/run` plays. It failed on five of seeds 4 to 11, with as little as 0.61 of the goodput at full load.
-In `TestKnownBugAShortCPULosesGoodput`, an exit whose CPU carries about 5.3 Mbit/s is offered over four times that. On seeds 1 to 3 only 0.2 to 0.3 of whole attachments then arrive at first, since all share the exit, and the slowest takes two minutes.
-In about a quarter of the runs of `TestASurgeAtAShortCPUIsAnsweredInTime`, the exit carries hardly any bulk for ten seconds or more, although chat then waits less than usual. Such a run has 2.6 to 3.0 Mbit/s, where most have 5.
+In `TestKnownBugAShortCPULosesGoodput`, an exit whose CPU carries about 5.3 Mbit/s is offered over four times that. On seeds 1 and 2 whole attachments then arrive at 0.4 of that rate at first, since all share the exit, and the slowest takes 100 s.
+With one of two real gateways left a tenth of a core, chat had [a p99 of 3 to 5 s](../full-machine.md#the-limit-between-two-trains).
 
 **What a user can still meet.** Under overload, in drills, or on a wrong choice between UDP and TLS, messages wait for seconds and goodput falls. A machine that is offered three times what it carries keeps about half of that, but attachments then take minutes. On a starved gateway with a tiny socket buffer, a new stream can wait for over 24 s.
