@@ -17,4 +17,8 @@ Most of that time had another cause. A peer seems well for half a second after i
 In the simulation, a cut used to stop the shard from 550 ms before a move was asked for until 75 ms after, and now does only in those 75 ms. A real newcomer's start makes that longer.
 To close the rest, the newcomer would need both stayers' leases before the leaver gives up its own, and the leaver would have to hear of its own move. That is another protocol, and has been neither modelled nor built.
 
-**Test.** `TestKnownBugReplicasWait` and `TestKnownBugReplicasWaitInAMove`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.
+**After a move of a seat that was still empty,** the leader may go back just as it has told the leaver of the new roster, and nobody else. The leaver has retired, and the stayers do not believe an empty replica's roster, so they wait for it.
+The operator's order to go on without the leaver ends that wait in the simulation. Seed 91001230 of `TestSimulatedStormsWithMoves/slow_third` found it, and fails.
+A stayer could believe a roster that its own log proposes, if the leaver could show that it is of the same store. That has been neither modelled nor built.
+
+**Test.** `TestKnownBugReplicasWait`, `TestKnownBugReplicasWaitInAMove` and `TestKnownBugReplicasWaitForAnEmptyLeaver`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.
