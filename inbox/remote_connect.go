@@ -12,6 +12,7 @@ import (
 //
 // With peers, the Remote finds the other machines, sends each call to its shard's leader, and repeats it elsewhere if a machine
 // fails. It reaches them on their ports for peers if the folder has peers.key, and otherwise only if their API is outside loopback.
+// Other machines pass on the calls for one that it cannot reach, which is slower, so it warns c.Logger of that.
 func Connect(c Config) (*Remote, error) {
 	r, err := ConnectHere(c)
 	if err != nil || !c.isReplicated() {
@@ -29,6 +30,12 @@ func Connect(c Config) (*Remote, error) {
 			here = append(here, origin{"http", onHostOf(peer, ":"+port)})
 		}
 		r.findAmong(here, func(told routes) []origin { return originsOf("http", told.APIs) })
+	} else {
+		c.Logger.Warn("every call goes through one machine, since the others need peers.key or plain_api", "machine", c.API, "peers", peers, "error", err)
+		return r, nil
+	}
+	r.finder.missing = func(place string, cause error) {
+		c.Logger.Warn("cannot reach one of the inbox's machines, so others pass its calls on, more slowly", "machine", place, "error", cause)
 	}
 	return r, nil
 }

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -24,12 +25,16 @@ const (
 	anyShard = 0
 )
 
+var errNoRoutes = errors.New("it refuses the token, or its answer is not an inbox's")
+
 // finder keeps track of an inbox's machines for a Remote. It asks them only while calls are being made.
 type finder struct {
 	// ask returns empty routes for a machine that answers with none.
 	ask func(ctx context.Context, at origin) (routes, error)
 	// offered returns the places in an answer that this Remote can use.
 	offered func(routes) []origin
+	// missing, unless it is nil, hears of a place that another machine offers in vain. It hears again only after that place has answered.
+	missing func(place string, cause error)
 
 	mu     sync.Mutex
 	places []*entrance // the first stays for good, and wins among equals
@@ -46,6 +51,7 @@ type entrance struct {
 	routes
 	failed     bool // a call or a question has, since its last answer
 	removed    bool // as of the latest answer from any machine
+	missed     bool // missing has heard of it, since its last routes
 	asking     bool
 	askedAt    time.Time
 	answeredAt time.Time
@@ -125,9 +131,13 @@ func (f *finder) askOnce(ctx context.Context, p *entrance) {
 	limited, cancel := context.WithTimeout(ctx, longestAsk)
 	defer cancel()
 	answer, err := f.ask(limited, p.origin)
+	cancelled := errors.Is(limited.Err(), context.Canceled)
+	if f.missing != nil && !cancelled && f.isNewlyMissed(p, answer) {
+		f.missing(p.host, cmp.Or(err, errNoRoutes))
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if p.asking = false; errors.Is(limited.Err(), context.Canceled) {
+	if p.asking = false; cancelled {
 		return
 	} else if p.failed = err != nil; p.failed {
 		return
@@ -139,6 +149,17 @@ func (f *finder) askOnce(ctx context.Context, p *entrance) {
 		f.places = f.places[:1+len(others)]
 		f.add(offered)
 	}
+}
+
+// isNewlyMissed passes over a place that no machine offers, such as a loopback API where no machine runs.
+func (f *finder) isNewlyMissed(p *entrance, answer routes) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	before := p.missed
+	p.missed = answer.Shards == 0 && (before || slices.ContainsFunc(f.places, func(other *entrance) bool {
+		return other != p && !other.failed && slices.Contains(f.offered(other.routes), p.origin)
+	}))
+	return p.missed && !before
 }
 
 func (r routes) reaches(shard int) bool {

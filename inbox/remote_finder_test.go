@@ -34,9 +34,14 @@ type pretended struct {
 var pretendedPlaces = []string{"m1:1", "m2:1", "m3:1"}
 
 func pretend(t *testing.T) *pretended {
-	p := &pretended{Remote: NewRemote("http://m1:1", "token"), faults: map[string]string{}, conns: map[string][]net.Conn{}}
+	remote := NewRemote("http://m1:1", "token")
+	remote.findAmong(originsOf("http", pretendedPlaces[:1]), func(told routes) []origin { return originsOf("http", told.APIs) })
+	return pretendFor(t, remote)
+}
+
+func pretendFor(t *testing.T, remote *Remote) *pretended {
+	p := &pretended{Remote: remote, faults: map[string]string{}, conns: map[string][]net.Conn{}}
 	p.answer = func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "null") }
-	p.findAmong(originsOf("http", pretendedPlaces[:1]), func(told routes) []origin { return originsOf("http", told.APIs) })
 	listener := &pipedMachines{ctx: t.Context(), calls: make(chan net.Conn)}
 	p.transport.DialContext = func(ctx context.Context, _, place string) (net.Conn, error) {
 		if fault := p.fault(place); fault == "killed" {
@@ -57,6 +62,7 @@ func pretend(t *testing.T) *pretended {
 			return nil, net.ErrClosed
 		}
 	}
+	p.transport.DialTLSContext = p.transport.DialContext
 	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: p}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { p.Close(); time.Sleep(time.Minute) })
@@ -80,7 +86,7 @@ func (p *pretended) inflict(place, fault string) {
 }
 
 func (p *pretended) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	own := routes{Shards: 3, Leads: []int{1 + slices.Index(pretendedPlaces, r.Host)}, Reaches: []int{1, 2, 3}, APIs: pretendedPlaces}
+	own := routes{Shards: 3, Leads: []int{1 + slices.Index(pretendedPlaces, r.Host)}, Reaches: []int{1, 2, 3}, APIs: pretendedPlaces, Peers: pretendedPlaces}
 	if own.Machine = own.Leads[0]; p.fault("m1:1") == "removed" && r.Host != "m1:1" {
 		own.Removed, own.APIs = []int{1}, pretendedPlaces[1:]
 	}

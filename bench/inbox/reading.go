@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
@@ -76,6 +77,7 @@ func (r read) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	config.Logger = slog.Default()
 	connect := inbox.Connect
 	if r.Only != "" {
 		connect, config.API = inbox.ConnectHere, r.Only

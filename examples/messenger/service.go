@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"path/filepath"
 	"slices"
@@ -23,6 +24,7 @@ func serve(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
+	cfg.Logger = slog.Default()
 	in, err := inbox.Connect(cfg)
 	if err != nil {
 		return err

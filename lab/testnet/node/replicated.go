@@ -48,6 +48,7 @@ func (n *node) runService(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	cfg.Logger = n.logger
 	remote, err := inbox.Connect(cfg)
 	if err != nil {
 		return err
