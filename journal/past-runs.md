@@ -769,3 +769,131 @@ The [black-box check](../docs/testing.md#the-black-box-check) ran for two to fiv
 | 66005, `--harsh`; 66006, `--replicas 3 --harsh` | **Failed** on an overloaded machine: the service was still behind at the end, and in the second, failover was slow and deleted text stayed 75 s. Both held on a quieter one. |
 
 On several machines it last ran at ce69074, where it held with power loss and a partition.
+
+## The seventh release in detail
+
+[The results](../docs/results.md) have the commands. Each group ran on a fresh guest of 32 cores that ran nothing else, with the two builds in turn.
+
+### The stairs of 46a71301
+
+Each stair lasts 8 s, and each cell has seeds 7701 to 7703. Goodput counts whole messages, since the counter of bytes in order is not in the product. "None" means that over 1% of small messages were never answered.
+
+| Offered, Gbit/s | Goodput, 81d37841 | Now | Warm p99 in s, 81d37841 | Now |
+| --- | --- | --- | --- | --- |
+| 1.6 | 1.56, 1.57, 1.61 | 1.55, 1.55, 1.61 | 0.67, 0.66, 0.70 | 0.67, 0.66, 0.68 |
+| 1.9 | 1.70, 1.86, 1.86 | 1.63, 1.91, 1.87 | 0.89, 0.82, 0.76 | 1.04, 0.69, 0.73 |
+| 2.3 | 2.07, 1.59, 1.90 | 1.58, 2.17, 2.25 | 0.92, 1.74, 0.80 | 1.36, 0.73, 0.75 |
+| 2.7 | 1.05, 1.18, 1.56 | 1.46, 2.09, 2.54 | 2.15, 1.00, 0.98 | 2.65, 1.32, 0.98 |
+| 2.9 | 0.62, 0.84, 1.43 | 1.14, 2.45, 2.67 | 1.98, 22, 1.62 | 2.30, 1.76, 1.10 |
+| 3.2 | 0.29, 0.18, 0.99 | 1.49, 2.57, 2.79 | None, 41, 1.36 | 2.85, 1.36, 1.26 |
+| 3.6 | 0.08, 0.24, 0.75 | 1.55, 2.27, 2.89 | None, 67, 4.8 | 3.40, 2.20, 1.66 |
+| 4.0 | 0.14, 0.36, 0.77 | 1.39, 2.05, 2.63 | None, none, 42 | 3.50, 1.92, 2.10 |
+| 4.2 | 0.17, 0.45, 0.30 | 1.81, 2.13, 2.40 | None, none, 62 | 3.45, 2.55, 2.20 |
+| 4.6 | 0.24, 0.41, 0.22 | 1.52, 1.97, 2.09 | None | 3.25, 3.15, 2.80 |
+| 4.9 | 0.23, 0.25, 0.31 | 1.33, 1.42, 1.55 | None | 4.90, 3.05, 3.70 |
+| 5.3 | 0.19, 0.29, 0.43 | 1.10, 1.29, 1.31 | None | 6.40, 3.20, 2.95 |
+| 5.6 | 0.17, 0.30, 0.38 | 1.05, 1.36, 1.12 | None | 4.35, 4.00, 3.85 |
+| 6.0 | 0.26, 0.28, 0.32 | 0.86, 1.43, 0.90 | None | 4.70, 3.35, 5.30 |
+
+The best loads were 1.61, 2.25 and 2.70 Gbit/s, which is 0.85, 1.14 and 1.38 times those of 81d37841, against a goal of 1.3. Only the first run reached three times its best.
+81d37841 rebuilt 10,078 to 13,867 circuits. Its 2.3 Gbit/s twice had a p99 under 1 s, but 7 to 9% of those bytes never arrived, perhaps because of the later stairs.
+
+### Beside Tor on a crowded host
+
+These are seeds 7701 to 7703 on 79e28e0c. The referee called every run invalid but our second, since the host withheld up to a third of the CPU.
+
+| | Tor | Lanternpost |
+| --- | --- | --- |
+| Small p99, ms | 1,579, 771, 787 | 660, 548, 673 |
+| Attachments' median, s | 2.90, 1.21, 1.33 | 1.11, 0.80, 0.99 |
+| Their p99, s | 21.3, 12.3, 9.9 | 4.6, 4.5, 4.2 |
+| Relay CPU, s/GB | 35.6, 45.8, 40.4 | 24.7, 15.3, 20.1 |
+
+No attachment was unanswered here. We have not traced the two that were on seeds 7704 and 7706.
+
+### The smaller measures
+
+`bench/carry` also had `--from 600 --factor 1.15`, and the cost run had seven cores and seeds 7704 to 7706. The most that an inbox forwards is from `UNDER="taskset -c 0-3" bench/inbox/forwarding.sh --rate 15000,30000 --for 5s`.
+A GB of files of 16 MB took 3.0, 3.0 and 3.1 s of CPU, against 5.1, 3.3 and 3.2.
+The replicas' 35 s a GB includes their start, and sources that begin at one machine. `bench/inbox/replicas.sh`, which gave the 17 to 20 s below, first lets sources reach their leaders, and cannot drive 81d37841.
+A short reply took 52 to 53 ms on a `Stream` and 59 to 67 through a `Conversation`, against 39 to 40 and 46 to 55. We have not traced that loss.
+
+The sections below were the results until then, and come from the commits that they name.
+
+### Before the seventh release: cPU and overload
+
+With 48 relays on 32 cores (`bench/cost.sh bin/lanternpost SEED`, seeds 9111 to 9113), 80d6d58d takes 11.7 to 12.5 cores for each Gbit/s.
+Such a machine carries 1.8 to 2.4 Gbit/s. Offered 5.1, it [keeps 1.5 to 1.9](full-machine.md), and chat's p99 is 6 s or more.
+
+On four cores (`bench/carry`), an entry carries 143,000 to 159,000 messages a second, and an exit 101,000 to 113,000.
+Offered 1.6 to 2 times its best bulk, after 7 s a middle keeps at least 90% of that best, an exit 87% and an entry 70%.
+
+On three cores at 4722eb6, thousands of streams outlast an inbox's outage, an exit's pause or an entry's restart (`bench/scenarios`, seed 2471). Every message is answered within 8.0 s.
+
+### Before the seventh release: beside Tor
+
+The [referee](../bench/referee/README.md) plays the same 60 relays and 1,500 users on a1bd5191 and on Tor 0.4.9.11 with `TCP_NODELAY`, alternately on 32 cores.
+The command is `sudo bench/measure.sh SYSTEM -seed N -duration 20s peak`, with seeds 7401 to 7403.
+
+| | Tor | Lanternpost |
+|---|---|---|
+| Small p99, ms | 694, 744, 952 | 566, 583, 711 |
+| Attachments' median, s | 1.15, 0.96, 1.24 | 0.97, 0.83, 1.03 |
+| Their p99, s | 8.6, 16.5, 14.3 | 8.7, 6.3, 5.9 |
+| Relay CPU, s/GB | 38.0, 41.3, 38.8 | 19.7, 18.9, 19.1 |
+
+In [four pairs](short-transfers.md) where the host withheld CPU time, our attachments' median was 0.4 to 4.4 times Tor's.
+At load 0.8 (cae9afa, mostly invalid runs with a late emulator), our attachments' p99 was 28 to 30 s, and Tor's 37 to 55.
+On `narrow` (cae9afa, seed 9305), our small p99 was 807 ms against Tor's 2,010, but attachments were slightly slower.
+**Small messages there [remain slower](gathering.md#overbooking-and-chat) than in the release faa8cd6,** with a p99 of up to 744 ms against 660.
+
+### Before the seventh release: lines and failures
+
+These are [replays](../docs/testing.md#the-replay), on commits from cae9afa to 792eb4d.
+
+- **Three times a bottleneck's load** (`go test ./lab/replay -run ThreeTimes -every-bottleneck -timeout 1h -v`, 48363fa): the worst of 63 cases carries 0.87 of its best goodput on seed 1. On seeds 2 and 3, [eight runs fail](chance-failures.md#still-open), and the worst carries 0.61.
+- **A line shared with TCP** (`-run NeitherSide`): in 100 cases on seed 1, TCP gets at least 0.36 of a fair share, and our circuits 0.42. Other runs have given TCP 0.27.
+- **`chat` at load 0.55** (`bench/replay`, 62f20ab): the p99 is 0.63 to 0.79 s on six seeds, and 1.2 and 3.0 s where [an exit is full](full-of-chat.md).
+- **`peak` at load 0.8** (62f20ab, seeds 11 to 16): attachments' p99 is 14 to 28 s, and one seed leaves nine unanswered.
+- **An end cut off at peak load** (`-run FailoverAtPeak`, 16 seeds, 03257d8): its senders' p99 is 1.75 to 2.05 s for an entry, and 1.54 to 2.69 s for an exit.
+
+An exit that colludes with an entry gets 0.89 to 1.13 times its share of a day's messages (`AccomplicesShare` in `lab/circuittest`, 03257d8).
+
+### Before the seventh release: weights
+
+`lanternpost sim run examples/sim/SPEC.toml --seeds 831,832,833` runs the [simulator](../docs/testing.md#the-simulator), with witnesses named for two thirds of the honest capacity. [The journal](weights-on-real-lines.md) has each spec's seeds and commit.
+
+| An attacker's gain over its share | Mean | Best epoch |
+|---|---|---|
+| A sixth of the capacity (`months-sixth`) | 1.06 to 1.09 | 1.25 |
+| A third (`months-third`) | 0.93 to 0.96 | 1.01 |
+| A fifth, with many identities (`fifth-founders-crowd`) | 1.04 to 1.07 | 1.08 |
+| One line with 100 identities (`fat-link`) | 0.73 to 1.05 | 1.37 |
+| Floods entries for 60 days, [as entry](dips.md) (`flood-months`) | 1.21 to 1.29 | |
+
+Without attackers, the weights' mean distance from the oracle's is at most 7.9% (`lossy`, `missing`, `competing`, `trunks`).
+In `noisy-shifts`, 2.7% of circuits cross a relay that is over 90% full.
+With 20% noise, a new gigabit relay has its full weight within ten epochs in 182 cases of 200 if it misses 2% of its drills, and in 58 of 80 if it misses a tenth.
+On real processes, a line with six identities counts at most 0.91 times (`bench/liars`).
+
+### Before the seventh release: one service
+
+On four cores, a lone inbox forwards 14,300 to 16,700 messages a second (`bench/inbox/forwarding.sh`). A GB of large uploads takes 2.6 to 3.2 s of CPU (`bench/inbox/cost.sh`), and 4.0 to 4.6 in files of 1 MB.
+Through three replicas, a GB that is uploaded, read and deleted takes [17 to 20 s](cheap-replicas.md), and a forwarded message about 415 µs with 24 shards.
+A connection takes 18 kB of memory at rest, and 24 to 36 kB in use.
+
+### Before the seventh release: clients
+
+A waking phone's first message has this p99 in milliseconds, among 6,000 idle relays in virtual time (`go run ./bench/waits cold --seed N --phones 3000 --slept HOURS --prekeys INBOXES`, seeds 9401 to 9403). The first cell had 1,000 phones.
+
+| Its consensus | 28 inboxes | 430 inboxes | Distance alone |
+|---|---|---|---|
+| Current | 927, 938, 948 | 948, 944, 958 | 880 |
+| 8 hours old | 1,332, 1,375, 1,396 | 1,477, 1,473, 1,533 | 1,120 |
+| 24 hours old | 1,778, 1,680, 1,864 | 1,790, 1,644, 1,765 | 1,110 |
+
+- After a day it downloads 260 kB, or 272 with 430 inboxes.
+- At a round trip of 160 ms, 3 MB take 1.55 s up and 2.0 s down (`bench/beside-files.sh`). Twenty captioned photos take 1.9 s in one letter, and 2.3 to 2.6 s in twenty.
+- With no distance, a short message takes 21 ms on a `Stream`, and 34 ms through a `Conversation`. Over relays of 60 Mbit/s, 50 MB takes 7.5 to 8.8 s (`BenchmarkWaysIn`).
+- A phone's memory peaks at 23 MB, or up to 3 MB more if an upload stalls (`TestPeakMemory`).
+- An idle stream uses 1.8 MB a day (`TestIdleData`). By default the radio wakes about 145 times an hour, and never after `Sleep`.
