@@ -18,7 +18,7 @@ In the simulation, a cut used to stop the shard from 550 ms before a move was as
 To close the rest, the newcomer would need both stayers' leases before the leaver gives up its own, and the leaver would have to hear of its own move. That is another protocol, and has been neither modelled nor built.
 
 **After a move of a seat that was still empty,** the leader may go back just as it has told the leaver of the new roster, and nobody else. The leaver has retired, and the stayers do not believe an empty replica's roster, so they wait for it.
-The operator's order to go on without the leaver ends that wait in the simulation. Seed 91001230 of `TestSimulatedStormsWithMoves/slow_third` found it, and fails.
+The operator's order to go on without the leaver ends that wait in the simulation. Seeds 91001230 and 92002107 of `TestSimulatedStormsWithMoves/slow_third` end so, and fail.
 A stayer could believe a roster that its own log proposes, if the leaver could show that it is of the same store. That has been neither modelled nor built.
 
 **Test.** `TestKnownBugReplicasWait`, `TestKnownBugReplicasWaitInAMove` and `TestKnownBugReplicasWaitForAnEmptyLeaver`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.
