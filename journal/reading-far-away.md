@@ -68,9 +68,41 @@ The builds ran alternately, three times each. The figures are messages a second.
 The old build showed the full run's signs: a page through one machine took 2.2 to 2.6 s, and a round with replies 10 to 13 s. In every row the new build reads faster than the sources saved, though in four only narrowly, and the bench never does both at once.
 The run at the full size has not been repeated.
 
+## Why one machine passes on so little
+
+Calls through one machine gained little above. At first, three times the memory for pages changed nothing (11,042 and 10,810). With replicas 20 ms apart, the new build read 30,071 and 30,999, and the old one 24,876 and 22,474.
+So we suspected the TCP window of the one link to each peer. **That was partly right: the first limit is the kernel's send buffer, and two limits of our own lie close behind it.**
+
+`ss -tinm` showed a leader's link held back by its send buffer for 23 to 32% of its busy time, and by the receiver's window for about 2%. The buffer stood at 4 MiB, the most that Linux allows by default in `net.ipv4.tcp_wmem`.
+We then raised three limits in 8e50db33: that setting to 32 MiB in each namespace, `window` in `route/session.go` from 4 to 12 MiB, and `pagesBeside` threefold.
+
+The figures are messages a second, from `SHARDS=24 EACH=500 far.sh "30 1 --only 10.9.0.1:7401"`. Each run saved once and read twice. The machine's other cores were busy. Calls to the leaders read 33,559 to 41,201 throughout.
+
+| Raised | Read through one machine | The sources saved |
+| --- | --- | --- |
+| Nothing (three runs) | 12,733; 13,532; 10,941; 12,064; 12,574; 13,785 | 9,302; 10,806; 9,737 |
+| `window` | 12,957; 13,082 | 8,998 |
+| Memory for pages | 14,801; 14,938 | 9,839 |
+| Send buffer (two runs) | 17,021; 17,600; 17,708; 16,085 | 18,194; 18,394 |
+| Send buffer and `window` | 19,227; 17,797 | 16,829 |
+| Send buffer and memory | 19,588; 18,939 | 15,734 |
+| All three | 23,420; 22,492 | 14,603 |
+
+With the larger buffer, `ss` counted no time against it. All three together reach about 60% of the leaders' rate, and we did not look for the fourth limit.
+We had not expected that **the send buffer also limits saving** at this distance.
+
+We changed none of them, since no mend is both small and safe.
+
+- A program can ask for a buffer with `SO_SNDBUF`. But that ends the kernel's own tuning, and is capped by `net.core.wmem_max`, which is 208 KiB on many hosts. Those would get slower. `SO_SNDBUFFORCE` needs privileges.
+- Several links to each peer would multiply the buffer, but change the mesh on which the replicas' agreement runs.
+- `window` gains nothing by itself, and a peer of an earlier release sizes `unreadBytes` by the old one.
+- More memory for pages gains about a sixth, and would come out of the connections' budget.
+
+The manual tells operators of distant replicas to raise the kernel's setting. We did not measure what that does to a receipt's delay.
+
 ## What is left
 
-- **Calls through one machine gained little.** Three times the memory for pages changed nothing (11,042 and 10,810). With replicas 20 ms apart, it read 30,071 and 30,999, where the old build read 24,876 and 22,474. So we suspect the TCP window of the one link to each peer. A busy service must call the leaders.
+- **Calls through one machine** get a third of the leaders' rate, for the reasons above. A busy service must call the leaders.
 - **A step that deletes still takes many commits,** since each deletes only 2,048 messages divided by the machine's shards, to keep receipts flowing. `bench/inbox/forward.go` makes such calls beside its reading.
 - **One shard reaches 45% of the roofline** at 30 ms. The rest is moving and decoding the page. A binary page would save a quarter of its bytes, and fetching ahead could hide the rest, but would need a cursor beside the acknowledgements. We built neither.
-- `Connect` says nothing when it reaches only one machine, as behind a firewall.
+- `Connect` logs each machine that it cannot reach, but to `Config.Logger`, which is quiet unless the service sets it.
