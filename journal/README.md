@@ -128,6 +128,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Several databases](several-databases.md)
 - [PostgreSQL goes, and `inbox import` reads what it held](postgres-goes.md)
 - [Writing large bodies once, and one sync a commit](bodies.md)
+- [A store goes on beside a damaged table](damaged-tables.md)
 - [Replicating the store](replication.md)
 - [What replicas cost](cheap-replicas.md)
 - [Gaps and pairs: replicas that go back with their memory](gaps-and-pairs.md)

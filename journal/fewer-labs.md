@@ -38,3 +38,13 @@ The rest is separate function: about 5,500 lines for the testnet, 3,100 for the 
 
 `bench/carry` now measures all that `bench/forward` did, and an entry too. `bench/bare`, `bench/herding` and `bench/return` had each answered one question,
 and nothing ran them. The commit "Retire four benchmarks that nothing uses" removed their 1,400 lines. Entries that name them need a checkout from before it.
+
+## Three functions stay in product packages
+
+No command calls them, and `go tool nm` finds none of them in the three programs.
+
+| Function | Why it stays |
+| --- | --- |
+| `authority.Found` | `lanterntest`, which users import, founds its network with it. The tests of `authority` and `relayd` call it too, and `authority`'s own cannot import a package that imports `authority`. |
+| `directory.Fixed` | It sets a tracker's private fields, for the tests of four other packages and a benchmark. Go shows a test file to no other package, so a move would need those fields exported. |
+| `udp.ListenForTrains` | It sets a socket's private reader of trains, for the load of `bench/carry`. `ListenDedicated` takes trains too, but it naps, which would change the load that is measured. |

@@ -21,5 +21,6 @@ So a late deletion [took a newer message](bugs/closed-call-takes-effect.md), and
 **Tried: no longer asking whether a caller still waits.** With preconditions required, `caller.go`, `route/question.go` and the look at the socket seemed redundant. They are about 230 lines, and cost a forwarded change one round trip.
 With them switched off, every test of an overtaken call still passed. But all 5 calls of `TestACallWhoseCallerHasLeftChangesNothing` took effect, as did those of `TestACallThatIsOnItsWayAsItsCallerLeavesChangesNothing`.
 A precondition keeps a late call from touching what came later. It does not keep an interrupted reply from leaving once a paused inbox goes on, after a list has shown no such reply. An embedded `Inbox` on replicas also has no other guard. So they stay.
+The same review's other simplification, [to refuse writes beside a damaged table](damaged-tables.md), was tried and dropped too.
 
 **Cost.** Services with their own HTTP clients must change. `GET horizon` is new, so that a script needs one more line and no loop. A withdrawal that finds nothing costs one more round trip to the next reply of each stream that shares its row of 256.
