@@ -19,9 +19,9 @@ const (
 )
 
 // Loss is what an inbox has lost, as by a restore from a backup. It wraps [ErrInboxLost]. Messages and Files have the numbers that the
-// receipts had, and leave out what is being sent again anyway. It covers all that this copy of a [Conversation] has seen the inbox have,
-// whichever copy sent it. UncheckedMessages and UncheckedFiles have what may need sending again too, where an earlier release has kept too little to tell.
-// The inbox still has all the rest.
+// receipts had, and leave out what is being sent again anyway. Only a part whose receipt a kill has lost can be named and then saved again.
+// It covers all that this copy of a [Conversation] has seen the inbox have, whichever copy sent it. UncheckedMessages and UncheckedFiles
+// have what may need sending again too, where an earlier release has kept too little to tell. The inbox still has all the rest.
 type Loss = message.Loss
 
 // Runs are some numbers, in order, as the first and the last of each run. Its methods include Has, Count and Name.
