@@ -181,6 +181,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [The tests that changed after 81d37841](tests-replaced-after-81d37841.md)
 - [Tests that excused something, and what became of each](loose-tests-settled.md)
 - [Promises that contradicted each other or had been weakened](promises-settled.md)
+- [Every promise under faults](promises-under-faults.md)
 
 ## Runs and scale
 
