@@ -776,7 +776,11 @@ On several machines it last ran at ce69074, where it held with power loss and a 
 
 ### The stairs of 46a71301
 
-Each stair lasts 8 s, and each cell has seeds 7701 to 7703. Goodput counts whole messages, since the counter of bytes in order is not in the product. "None" means that over 1% of small messages were never answered.
+    lanternpost testnet run peak --relays 240 --median 40Mbit/s --users 16000 --clients 20 --inboxes 20 --authorities 1 --lanes 25 \
+        --probe-rate 4000Mbit/s --probe-interval 24h --believe-founders --epoch 1m --turnover 10m \
+        --load 0.2 --steady 10s --surge 0.7 --stairs 14 --duration 122s --drain 15s --seed N
+
+Both builds leave attachments unanswered, so the command exits with 3. Each stair lasts 8 s, and each cell has seeds 7701 to 7703. Goodput counts whole messages, since the counter of bytes in order is not in the product. "None" means that over 1% of small messages were never answered.
 
 | Offered, Gbit/s | Goodput, 81d37841 | Now | Warm p99 in s, 81d37841 | Now |
 | --- | --- | --- | --- | --- |
@@ -809,11 +813,22 @@ These are seeds 7701 to 7703 on 79e28e0c. The referee called every run invalid b
 | Their p99, s | 21.3, 12.3, 9.9 | 4.6, 4.5, 4.2 |
 | Relay CPU, s/GB | 35.6, 45.8, 40.4 | 24.7, 15.3, 20.1 |
 
-No attachment was unanswered here. We have not traced the two that were on seeds 7704 and 7706.
+No attachment was unanswered here. We have not traced the two that were on seeds 7704 and 7706. When both builds played those seeds at once, each of today's runs again left one, and 81d37841 left two and none.
 
 ### The smaller measures
 
-`bench/carry` also had `--from 600 --factor 1.15`, and the cost run had seven cores and seeds 7704 to 7706. The most that an inbox forwards is from `UNDER="taskset -c 0-3" bench/inbox/forwarding.sh --rate 15000,30000 --for 5s`.
+These measures of 65f38b17 ran side by side, each on its own cores. The cost run had seven cores and seeds 7704 to 7706.
+
+| | 81d37841 | Now |
+| --- | --- | --- |
+| Cores for each Gbit/s in the cost run | 14.0, 14.2, 13.9 | 13.9, 13.5, 13.5 |
+| Thousands of messages a second through an entry (`bench/carry --relay-cpus 8-11 --class chat --position entry --from 600 --factor 1.15`) | 154, 145, 146 | 138, 156, 132 |
+| Through an exit | 226, 119, 221 | 193, 188, 182 |
+| Thousands that an inbox forwards a second (`UNDER="taskset -c 0-3" bench/inbox/forwarding.sh --rate 15000,30000 --for 5s`) | 19.5, 15.9, 17.9 | 17.6, 18.7, 17.4 |
+
+In `bench/beside-files.sh`, which hangs with 81d37841, 50 MB took 8.7 s up and 9.0 to 11.0 s down.
+With 28 inboxes, a waking phone's p99 was 946 to 966 ms, 1,345 to 1,383 after eight hours, and 1,628 to 1,820 after a day.
+In the simulator's `noisy-shifts`, 2.7 to 3.0% of circuits crossed a relay that was over 90% full. `flood-months` was worse than on [earlier seeds](dips.md), where it gained 1.21 to 1.29.
 A GB of files of 16 MB took 3.0, 3.0 and 3.1 s of CPU, against 5.1, 3.3 and 3.2.
 The replicas' 35 s a GB includes their start, and sources that begin at one machine. `bench/inbox/replicas.sh`, which gave the 17 to 20 s below, first lets sources reach their leaders, and cannot drive 81d37841.
 A short reply took 52 to 53 ms on a `Stream` and 59 to 67 through a `Conversation`, against 39 to 40 and 46 to 55. We have not traced that loss.
