@@ -182,6 +182,8 @@ The restored tests found no fault in the product.
 | The successors of two known bugs in a folder of replies had dropped a history each. | A second copy of a file that is posted again before an upgraded conversation first connects. An envelope that stays beside its opened copy. | Both histories are back. |
 | `TestAShardKeepsAWriteOrIsHeldBesideASlowDisk` had four seeds, where its known bug had eight. | A loss in the other four. | It has eight. |
 | `TestAColdMessageTakesLittleMoreThanItsDistance` had moved its phones from 0.3 s to 1.5 s apart. | Late messages when visits overlap. | It plays both, with the old limits for the old gap. |
+| `TestASurgeAtAShortCPUIsAnsweredInTime` judged the mean of six runs, since single runs missed its limit. | A run that carries too little. | The cause is mended, and the file is exactly as before. |
+| The tip line's test had gained a codename, but searched the inbox's files only for the other source's texts. | A codename's text in the clear. | It searches for both. |
 
 **Weaker by a decision**
 
@@ -191,6 +193,8 @@ The restored tests found no fault in the product.
 - A send under a new key uploads its file from the start, where it had carried on and warned of a double.
 - The search for each of the replicas' mutants may try 3,000 seeds from one that is known to fail, where it had 500 from the first. One begins at seed 4,818, so CI's 2,000 storms would probably miss that fault, and only the mutants' test shows that the simulation can find it.
 - The simulated storms no longer bring back disks from before an upgrade, since they played the earlier release's peers too. One history keeps such disks. [Real programs](upgrades-on-real-programs.md) have played them, but CI does not.
+- `TestNobodyOnTheOtherMachinesNoticesAFailover` gives each wait 30 s when it runs beside other tests, where the whole had 60 s. CI also runs it alone, with both limits, and it then takes 18 s. Under the race detector, nothing bounds the whole any more.
+- Each restore in the tests of moving a store now has its own minute, and so has each 64 letters of `TestTooManyTipsToProveAreStillDeletedWithTheirReplies`. Those tests no longer bound their whole time, and their checks of content are the same.
 - `bench/authorities.sh rolling` lets the last old authority stop, as the changelog says. `bench/additions/old-source.sh` went with the fourth release's sources.
 
 **As strict, or gone with the feature**
@@ -202,9 +206,11 @@ The restored tests found no fault in the product.
 - *The page and `mobile`.* Only names changed, but for one test that now takes the replies' order from their `order`, and losses that are now exact.
 - *PostgreSQL.* Its tests of a silent shard, a missed wake-up, a call in doubt and a wrong clock all have counterparts on replicas or the router. The import's tests still demand that the database is not written.
 - *The rig that draws a new era at a restore* does what `resume` does, and the holds have tests of their own.
+- *The simulator's bound on a log* grows only in the one new test that writes an oversized entry. The page's test of a revoked key now stops the inbox, so that its letter is still sealed before the news comes.
 - *The black box's faults* are the same without the databases', and a hold of the inbox that is never restored counts as a fault. The week of floods keeps its bound of 2 in an ordinary test.
 
 ## Not read
 
 - The deleted tests of the package for PostgreSQL, and those of opening and sealing a database, were read by name alone. They are about standbys, promotions and keys, which have gone.
 - Outside the sources' programs and the replicas, the sixth reader skipped changed tests whose numbers, comparisons and count of checks were the same. It also skipped helpers that were renamed or moved to another file.
+- Any test that changed after 7f3d2c9bd.

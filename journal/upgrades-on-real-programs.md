@@ -12,6 +12,8 @@ Nothing was lost, doubled or reordered. The checker of the loaded runs found a p
 | Two processes on a primary and its standby, killed under load, and imported. | 4 seeds | All 37,683 receipts held. |
 | The commands, page and documented calls of 81d37841 against today's inbox. | 1 | Each worked, or named its step, but for those below. |
 
+After the later fixes, at ccc38b098, the first row ran again for three releases, the second once and the third on six new seeds. All held, and a text waited at most 3.5 s.
+
 ## What it found
 
 - `inbox seal`, `standby-gone`, `accept-restore` and `init --postgres` gave only a usage error. They now name the step.
