@@ -828,7 +828,7 @@ These measures of 65f38b17 ran side by side, each on its own cores. The cost run
 
 In `bench/beside-files.sh`, which hangs with 81d37841, 50 MB took 8.7 s up and 9.0 to 11.0 s down.
 With 28 inboxes, a waking phone's p99 was 946 to 966 ms, 1,345 to 1,383 after eight hours, and 1,628 to 1,820 after a day.
-In the simulator's `noisy-shifts`, 2.7 to 3.0% of circuits crossed a relay that was over 90% full. `flood-months` was worse than on [earlier seeds](dips.md), where it gained 1.21 to 1.29.
+In the simulator's `noisy-shifts`, 2.7 to 3.0% of circuits crossed a relay that was over 90% full. `flood-months` was worse than on [earlier seeds](dips.md), where it gained 1.21 to 1.29. It held 1.23 to 1.39 times its share of users, and met 1.45 to 1.65.
 A GB of files of 16 MB took 3.0, 3.0 and 3.1 s of CPU, against 5.1, 3.3 and 3.2.
 The replicas' 35 s a GB includes their start, and sources that begin at one machine. `bench/inbox/replicas.sh`, which gave the 17 to 20 s below, first lets sources reach their leaders, and cannot drive 81d37841.
 A short reply took 52 to 53 ms on a `Stream` and 59 to 67 through a `Conversation`, against 39 to 40 and 46 to 55. We have not traced that loss.

@@ -9,7 +9,10 @@ Status: open
 
 A gateway that is short of CPU and has a socket of 100 packets can keep new streams waiting for over 24 s. `TestKnownBugATinySocketHoldsUpNewStreams` fails on four of seeds 1 to 12. Pacing the fetch of the consensus made it worse.
 
-**Does it break a promise?** Yes: that a bottleneck only slows the senders. Nothing is lost.
+Beside TCP in a queue of 1 s, a circuit gets as little as 0.03 of a fair share, except on its client's uplink. `go test ./lab/replay -every-bottleneck -run NeitherSide/-1s- -seed 7711` shows it.
+On seeds 1, 7711 and 7712, 9, 12 and 12 of those 20 cases fail, and 13, 12 and 12 with 81d37841. An older build passed them all. We have not traced the cause.
+
+**Does it break a promise?** Yes: that a bottleneck only slows the senders, and that transfers share a line with TCP. Nothing is lost.
 
 **Why it stays.** Its fixes are speed work, which this release leaves out.
 
