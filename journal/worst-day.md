@@ -105,6 +105,7 @@ They are in seconds, and end with the receipt, unless a row says otherwise.
 ### Why
 
 **Starved machines made the tail.** Hosts took over a quarter of the time of 24 of the 176 shared machines that have a record, and of 5 of the 13 large exits. All had passed the test of their speed minutes before.
+That build also had a bug by which a relay that had been starved could keep [a tiny limit for bulk](full-machine.md) for good. It may explain part of the missing bytes, but we have not shown that.
 This is the steady part's chat to lone inboxes, by the worst machine among the client's, the entry's, the exit's and the inbox's.
 
 | Time that its host took | Share of messages | Median, s | p99, s |
@@ -134,3 +135,23 @@ They used a fifth of a core. Their connections to the inbox had round trips of 1
 This was written before its cluster. Two faults of the full run have since been reproduced on one machine and mended: all services called one replica, and a relay that had once been starved could keep a limit of a few kilobytes a second for good.
 With the full run's load on each replica, does the service now keep up through a zone's outage, and are all attachments answered, so that the checker passes? One machine cannot carry that load with its relays.
 A 24th of the network is the smallest slice that can, if it sends most of its chat to three replicas. What is left of the budget allows two such runs, and no second run at the full size.
+
+**The service keeps up, and the checker passed in one run of two.** These ran 530cb9ce on 15 machines, with [the manual's slice](../docs/testnet.md#a-slice-of-the-full-size) and these changes:
+
+    --machines 14x8,1x4 --inboxes 12 --peers 3 --peers-chat 0.82 --peers-files 0.2 --believe-founders --probe-interval 24h --warm-up 22s --load 0.475
+    --ramp 10s --steady 110s --outage 20s --outage-at 71s --outage-cuts 0 --surge 0.24 --stairs 2 --surge-at 121s --duration 151s --drain 20s
+
+Each cell has seeds 9301 and 9302. A sixteenth machine scored lowest, and was given nothing.
+
+| | Steady, 60 s | A zone's outage | Next 10 s | Stair 1 | Stair 2 |
+| --- | --- | --- | --- | --- | --- |
+| Offered, Gbit/s | 1.78, 1.78 | 1.85, 1.83 | 1.75, 1.86 | 2.20, 2.25 | 2.73, 2.68 |
+| Goodput | 1.76, 1.76 | 1.74, 1.74 | 1.75, 2.01 | 2.10, 2.13 | 2.40, 2.51 |
+| The replicated inbox's messages a second | 10,500 | 10,500 | 10,700 | 13,300 | 16,000 |
+| Its receipts' p99, s | 1.04, 1.16 | 6.2, 4.8 | 2.6, 1.9 | 1.04, 0.89 | 1.9, 1.8 |
+| Its idle users' replies' p99, s | 0.9, 1.8 | 12.4, 17.0 | 10.8, 3.2 | 2.1, 0.8 | 12.8, 6.1 |
+| Warm p99 of intact ends, with any reply, s | 1.6, 2.5 | 0.98, 0.97 | 11.4, 3.6 | 3.5, 1.6 | 15.4, 8.3 |
+
+- Every small message of 2.0 million in each run was answered and read, once and in order, and no circuit broke. Seed 9301 failed on four attachments of its last stair, which were unanswered after 20 s. The earlier slice of twice this size had left 21,000.
+- Replies still make the tail. The host of one replica took 36 and 40% of its time, and with three machines no other could take its copies.
+- The slice says nothing of how much either mend would gain at the full size. No machine was cut off, and no drill ran.
