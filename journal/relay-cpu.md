@@ -159,6 +159,25 @@ The machine's load is now read by a raw call, so nothing wakes a sleeping monito
 The testnet's emulator held each outgoing datagram on a timer, which a nap makes late. On one machine it now labels datagrams as it does for a switch, and its TCP line reuses its buffers.
 That is a gain of the rig, and of no use to a relay. In one pair of runs side by side, the network took 16.0 cores per Gbit/s in place of 16.4, and the warm p99 was 549 ms in place of 563.
 
+## A lone message with no distance
+
+`BenchmarkWaysIn/up/stream/message` took 32 ms, where 81d37841 took 22. We suspected a timer in the rewritten `Stream`, but a trace showed the message waiting for one nap after another.
+Since `7cc3296c`, a forwarder's nap holds its thread, [which is cheaper](thrift.md#what-each-change-gains). The benchmark's ten relays share one process, so a napping relay also keeps the others waiting.
+Each figure is the median of 15 runs, on two cores of a busy machine.
+
+| Build | ms |
+| --- | --- |
+| 81d37841 | 20, 20, 20 |
+| This release | 34, 35, 32 |
+| With naps of 4 ms or more idle again | 20, 20, 21 |
+| Unchanged, with `GOMAXPROCS=24` | 25, 24, 21 |
+| Without copies of the first flight | 30, 36, 35 |
+
+That cost falls only on networks in one process, such as `lanterntest`'s, so the nap stays. With a process for each relay, both kinds of nap gave 32 ms, and both gave 24 with a client of 81d37841.
+Those 8 ms have another cause: [copies of the first flight](waking-phone.md#choices-and-prices). Without naps, that message takes 7 to 9 ms.
+
+Two close wake-ups start a nap, so one new circuit is enough on an idle relay. To demand a longer run of them might spare a lone message its naps. We have not tried that, or measured its price in CPU.
+
 ## Offload
 
 The referee's devices have no offload, so there the kernel cuts a train up itself, and only the route lookups are saved. A real train can stay

@@ -44,6 +44,20 @@ The testnet's handshakes take no time, so it does not show this gain.
 
 **Copies** [were dropped once](chat-legs.md) because a crowd of newcomers filled lines with them. Now the entry drops them beyond 2% of its line. `TestFirstFlightTakesTheNearestMiddleAlone` became a test of a crowd for that reason.
 
+**Copies cost a nap where all legs are equally near.** We found that while tracing [a slower benchmark](relay-cpu.md#a-lone-message-with-no-distance). A middle naps for 8 ms once two of its wake-ups come close together, and `bench/waits` has no naps.
+Here each relay has a process of its own, on a testnet that shares two cores of a busy machine. A new stream sends 200 bytes, and each figure is the median of 31, in ms.
+
+| Relays | Since the client's last stream | One copy | Every leg (kept) |
+| --- | --- | --- | --- |
+| No distance | At once | 24, 24 | 32, 32 |
+| No distance | 100 ms | 21, 21, 27 | 30, 28, 28 |
+| 10 ms between hosts | At once | 60 | 67 |
+| 10 ms between hosts | 100 ms | 64 | 64 |
+| No distance, and naps removed | At once | 7.1, 5.8 | 8.7, 7.0 |
+| No distance, and naps removed | 100 ms | 7.1 | 7.4 |
+
+So the copies' own work takes about 1 ms, and the rest is one more nap. We did not trace at which hop. They stay, since at real distances they gain 65 ms at the median, and only a circuit's first flight pays.
+
 ## A margin under a second
 
 We had judged that near exits gain nothing at the p99, from 1,000 phones. That was noise: such a p99 varies by 50 ms, since distance alone puts one path in two hundred over a second.
