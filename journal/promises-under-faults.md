@@ -96,3 +96,16 @@ These came before the last fixes, on commits from 79e28e0c to 79b78a81.
 | silence 22, twice | 19,206 | The rig crashed in the first. The second held, but other relays soon took the silent middles' places. |
 | silence 24 and 26 | 28,216 | **Failed** as "dropped". No message was lost. In 24, the short epochs unlisted every entry, and the lease ran out before one was listed again. In 26, connections were reset after the cut, probably by the destination's TCP keep-alive. |
 | silence 27 to 29, with no consensus meanwhile and no such keep-alive | 41,835 | Held. All 120 connections ended whole. |
+
+These followed the last fixes, on 7f3d2c9b, two at a time. They are shorter, and no run was repeated.
+
+| Run | Confirmed or sent | Faults | Result |
+| --- | --- | --- | --- |
+| Black box 73201 `--replicas 3 --moves --for 150s` | 97,895 | 31 | Held |
+| Black box 73202 `--restores 15 --for 120s` | 82,738 | 150 | Held |
+| Black box 73203 `--harsh --for 100s` | 68,568 | 100 | Held |
+| wild 32 | 32,012 | 111 | Held |
+| restore 33 | 29,145 | 96 | Held, through three restores |
+| overload 34 | 18,541 | 56 | Held. It refused 959 dials, and all 949 open connections ended whole. Receipts took up to 83 s. |
+
+Every replicated black-box run also had `--users 30 --bulk 1`, as in `replicas.sh`. No run used several machines.
