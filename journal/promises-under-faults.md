@@ -66,8 +66,8 @@ The floor now applies whenever there is a limit (`TestALimitEndsEvenIfALatePerio
 Each statement was true when it was made, and the file arrived once. Only the inbox can compute a part's print, so the source cannot tie a listed part to a queued letter. `Loss` now says so.
 
 **A weight that was zero starts again like a newcomer's.** An entry had lent the middle 2,189 kbit/s, then nothing for 16 epochs, and then 5,670, which was 2.5% of that position.
-The black-box check allows the last weight or 5,000. The authorities keep to the last weight only for a relay that was unlisted, and otherwise give 21% of the full weight, as they did in 81d37841. A new identity gets as much.
-Neither rule was changed, so the check can fail in this way again. The design notes now state the authorities' rule.
+The black-box check allowed the last weight or 5,000. The authorities keep to the last weight only for a relay that was unlisted, and otherwise give 21% of the full weight, as they did in 81d37841. A new identity gets as much.
+So the check's rule was wrong, and CI could have failed on it by chance. It now allows a newcomer's weight in just that case (`TestOnlyAWeightThatWasListedAsZeroStartsLikeANewcomers`). The runs below used the old rule.
 
 ## The runs
 
