@@ -209,8 +209,23 @@ The restored tests found no fault in the product.
 - *The simulator's bound on a log* grows only in the one new test that writes an oversized entry. The page's test of a revoked key now stops the inbox, so that its letter is still sealed before the news comes.
 - *The black box's faults* are the same without the databases', and a hold of the inbox that is never restored counts as a fault. The week of floods keeps its bound of 2 in an ordinary test.
 
+## A weight that returns from zero
+
+Two commits changed a test after 7f3d2c9bd, and the sixth reader had written neither. It read them and the authorities' code, and ran only the checker's two tests of a first weight.
+
+**25084c5f5: the old rule was wrong.** It held every weight that follows a zero to the relay's last weight, or 5,000 kbit/s. The manual of 81d37841 says that only of a relay that has left.
+The authorities record the weights of each epoch that lists a relay, zeros too, so `approach` then starts the relay like a newcomer. 81d37841 has the same code.
+The new rule adds only that case, with a newcomer's bound. It still holds an unlisted relay as before, and its test has both bounds to the kbit/s.
+
+- **It checks less in that case.** A weight of 2,000, then 0, then 21% of the capacity now passes.
+- **The promise's wording does not cover that case.** The README says that no weight "grows by more than 1.25 times an epoch", and `docs/promises.md` adds only that newcomers start small. An old relay's weight can pass through zero and be over 1.25² times as high two epochs later, which breaks those words as written. Only the design notes state the exception, and they have done so only since the failed run.
+- **The authorities keep the limit as their code defines it.** `CheckGrowth` bounds each weight that is above zero in both epochs by 1.25 times, and all weights that start from zero by a quarter of the position. The failed run's 2,189 and 5,670 were 17 epochs apart, which is well within the promised rate.
+- **Two gaps are as before.** The black box does not check that quarter. It also lets a listed relay go from zero back to a larger last weight, which the authorities never do.
+
+**cdb28e256** adds an expected failure to `bench/bugs/open.txt`, and changes no test's cases or limits. It records a promise that is broken: transfers do not share a line with TCP behind a queue of 1 s.
+
 ## Not read
 
 - The deleted tests of the package for PostgreSQL, and those of opening and sealing a database, were read by name alone. They are about standbys, promotions and keys, which have gone.
 - Outside the sources' programs and the replicas, the sixth reader skipped changed tests whose numbers, comparisons and count of checks were the same. It also skipped helpers that were renamed or moved to another file.
-- Any test that changed after 7f3d2c9bd.
+- Any test that changed after 25084c5f5.
