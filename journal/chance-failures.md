@@ -101,7 +101,7 @@ Under the race detector that test and the failover's ran out of time once more, 
 
 ## CI's steps in a loop
 
-The steps `test`, `race_core` and `race_inbox` ran side by side on 14 cores that other work shared, at loads of 60 to 100 on 32 cores. The detector's own crash has [an entry](race-detector.md).
+The steps `test`, `race_core` and `race_inbox` ran side by side on 14 cores that other work shared, at loads of 30 to 145 on 32 cores. The detector's own crash has [an entry](race-detector.md).
 
 | Seen as | Cause | Now |
 | --- | --- | --- |
@@ -109,6 +109,18 @@ The steps `test`, `race_core` and `race_inbox` ran side by side on 14 cores that
 | `TestWhatAMachineMissed…` saw a source connect again, in 4 of 550 runs | The product. A ban was withheld as "busy" from a repeated batch that had no message to be in doubt about. Our first guess was a call that the cut had caught. | Such a batch hears of the ban at once. |
 | A data race in `oneOfSeveral` | The test changed a setting while its inbox served. | It does so before. |
 | `TestNobodyOnTheOtherMachinesNoticesAFailover` ran out of its minute under the detector, with every source at 81 to 131 echoes | The test bounded the sum of 36 waits. | Each wait may last 30 s. The step `alone` keeps the minute for the whole too, so only there does an even slowness fail it. |
+| `TestTooManyTipsToProve…` and `TestARestoreBringsBackWhicheverFilesAreLost` ran out of their minute under the detector | One minute held 257 letters, which take 34 s of CPU there, or 32 restores. | Each 64 letters, and each restore, have a minute. Nobody else has checked these two. |
+
+The runs followed the main branch, so few were of the same commit.
+
+| Step | Runs | Passed | The last that passed in a row |
+| --- | --- | --- | --- |
+| `test` | 12 | 10 | 8, against a goal of 10 |
+| `race_core` | 6 | 3 | 2 |
+| `race_inbox` | 4 | 1 | 1 |
+
+One run of `test` failed because its build cache was deleted. The other failures are in the first table.
+On two shared cores, `go test ./...` took 29 minutes at 79e28e0c9, and no package took over 365 s of its default 600. One test of the replay failed there, as it had in CI, and is mended.
 
 ## Still open
 
