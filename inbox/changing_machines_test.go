@@ -224,7 +224,7 @@ func TestAnInboxGrowsToSixAndGoesOnWithoutItsFirstThree(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, "", "", "")
 	f.awaitReceipts()
-	early, first := t.TempDir(), f.members[0]
+	early, first := testkit.QuietDir(t), f.members[0] // on the members' file system, for the rename below
 	f.Inbox = f.members[1].Inbox
 	f.stop(first)
 	check(os.CopyFS(early, os.DirFS(first.dir)))
