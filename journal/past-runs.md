@@ -813,7 +813,7 @@ These are seeds 7701 to 7703 on 79e28e0c. The referee called every run invalid b
 | Their p99, s | 21.3, 12.3, 9.9 | 4.6, 4.5, 4.2 |
 | Relay CPU, s/GB | 35.6, 45.8, 40.4 | 24.7, 15.3, 20.1 |
 
-No attachment was unanswered here. We have not traced the two that were on seeds 7704 and 7706. When both builds played those seeds at once, each of today's runs again left one, and 81d37841 left two and none.
+No attachment was unanswered here. The two on seeds 7704 and 7706 were most likely [downloads at an exit whose buffers were spent](bugs/resting-connections-slow-downloads.md). When both builds played those seeds at once, each of today's runs again left one, and 81d37841 left two and none.
 
 ### The smaller measures
 

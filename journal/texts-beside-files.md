@@ -85,4 +85,4 @@ About 200 are [the exit's first window](short-transfers.md#the-exits-first-windo
 ## Left
 
 - A sealed file is opened on the goroutine that hands over texts, so a text can wait for that.
-- Three of about thirty captioned uploads took 2 s longer. The one that we traced stalled in mid-transfer, and we did not find why.
+- Three of about thirty captioned uploads took 2 s longer. The one that we traced stalled in mid-transfer. A drill pauses attachments for about that long, but we did not check whether one was held then.

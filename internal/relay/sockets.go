@@ -67,6 +67,9 @@ type claim struct {
 	pledged int // likewise
 }
 
+// modestClaim is the most for a binding claim once the others have a quarter of the budget, so that a few cannot take the rest.
+const modestClaim = 384 << 10
+
 // mostStepRoom is enough for the segments by which the kernel rounds a window up.
 const mostStepRoom = 32 << 10
 
@@ -105,7 +108,8 @@ func (c *claim) mostLocked() int {
 	free := b.size - b.used + c.extra + min(b.pledged, b.spare)
 	most := min(free/4, free-b.spare)
 	if c.binding {
-		most = min(most, b.size/2-b.bound+c.bound)
+		others := b.bound - c.bound
+		most = min(most, b.size/2-others, max(b.size/4-others, modestClaim))
 		most -= min(most/3, mostStepRoom)
 	}
 	return b.least + max(most, 0)

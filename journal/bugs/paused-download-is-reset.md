@@ -52,4 +52,4 @@ So did never shrinking a plain connection's buffer, and counting half as much ag
 The first fix went by the socket's count of drops. That includes the probes of a closed window, so every paused download took more memory, and only once.
 
 **Cost.** Such a paused download holds more of the shared budget. Other downloads get no more than the least buffer once three quarters of that budget are taken. While a loan lasts, the exit is full sooner.
-Plain connections that rest no longer give their buffers back, and together get half of the budget. Once they hold that, further plain downloads have the least buffer, and are slower.
+Plain connections that rest no longer give their buffers back, and together get half of the budget. Once they hold that, further plain downloads have the least buffer, and [are far slower](resting-connections-slow-downloads.md).

@@ -1,0 +1,7 @@
+//go:build knownbugs
+
+package relay
+
+import "testing"
+
+func TestKnownBugRestingConnectionsSlowDownloads(t *testing.T) { wantBuffersBeside(t, 1000) }
