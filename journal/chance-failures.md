@@ -130,6 +130,7 @@ Seeds 401 to 420 passed in `lab/replay` and `internal/transport/link` at `48363f
 - `ThreeTimes…/carrier-deep-downloads` carried just under its 0.85 on one seed of 64. Its queue overflowed again 50 s into the run.
 - With `-every-bottleneck`, and each case played alone, all 63 bottlenecks pass on seed 1, but 8 of the 126 runs on seeds 2 and 3 fail. At `bf47de4` it was 11 of all 189. The worst is `trunk-deep-uploads`, at 0.61.
 - `policed-uplink.sh` kept TLS in one of 105 runs, on a busy machine. [The rule has since been found](bugs/tests-fail-by-chance.md).
+- `TestExitProcessKeepsToItsMemoryUnderHostileClients` failed in 4 of 66 runs with about ten copies on seven cores, since its new user was refused for load. We did not trace the refusal. To let that user redial would have passed, but could hide a fault, so the test is unchanged.
 
 ## Wrong guesses
 

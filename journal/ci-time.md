@@ -42,6 +42,7 @@ CI took 727 s on 32 cores at 79e28e0c9.
 
 That run failed in `test`, which still ran to its end, and in `race_core`, which [crashed](race-detector.md) after 76 s and so left out the library's tests.
 Those had taken 242 s in the earlier run, which would end `race_core` at about the same time as `race_inbox`.
+A whole run of 1f7998d2 then passed in 893 s, of which `race_core` took 350 and `race_inbox` 360. That is only just under 15 minutes.
 
 ## Rejected without a trial
 
