@@ -128,9 +128,12 @@ One `Client` served 8,000 users on three cores of a very busy guest, and its inb
 | A large folder is listed for leftovers once a minute, and not for each user's save, which took half the CPU | 4,038 |
 | Eight saves run at once, and goroutines that have stood long at the lock leave its timers to the reader | 952 |
 
-Four gateways of 2,000 users then had none left after 50 s, so one large gateway is still slower.
+Four gateways of 2,000 users then had none left after 50 s, so one large gateway was still slower.
 We also let whoever held the lock run the others' short calls. No message at all was then answered, since more attempts began while reads and writes still queued.
 That run's profile showed each goroutine firing the timers of all waiting links as it left the lock, which led to the last row.
+
+What remained was that thousands of dials began at once, outlasted their patience in the line for the lock, and dialled again. Since 83e7e7fa only one dial stands in that line.
+The gateway then had all its receipts 27 s after its inbox's return, where it took over 64 s. We have no alternating runs beside four small gateways.
 
 ## The roofline
 
