@@ -10,7 +10,8 @@ import (
 // Rules say when a wait is late, and when it is doubted. Both grow with what is expected, so delay lowers the work.
 type Rules struct {
 	Late, Doubt Limit
-	// Gap returns the time from one try of another way to the next. If it is nil, there is only one.
+	// Gap returns the time from one try of another way to the next, of which Doubt.Least is the floor.
+	// If it is nil, there is only one try.
 	Gap func(tries int, waited time.Duration) time.Duration
 }
 

@@ -58,6 +58,8 @@ type Wait struct {
 	LateAt, TryAt clock.Time
 
 	rules *Rules
+	// soonestTry lies after the last try, wherever the owner moves TryAt.
+	soonestTry clock.Time
 }
 
 // Begin returns a wait for an answer that has been owed since a time, and that usually takes the expected time.
@@ -77,7 +79,7 @@ func (w *Wait) Expect(expected time.Duration) {
 // PutOff tries no other way before a time.
 func (w *Wait) PutOff(until clock.Time) { w.TryAt = max(w.TryAt, until) }
 
-// Next takes the step that has come due, or returns Rest.
+// Next takes the step that has come due, or returns Rest. No step comes twice at one time, so a loop over it ends.
 func (w *Wait) Next(now clock.Time, e Evidence) Step {
 	switch {
 	case now < w.Due(e):
@@ -92,9 +94,9 @@ func (w *Wait) Next(now clock.Time, e Evidence) Step {
 		w.State = Lapsed
 		return End
 	}
-	w.State, w.Tries, w.TryAt = max(w.State, Doubted), w.Tries+1, clock.Never
+	w.State, w.Tries, w.TryAt, w.soonestTry = max(w.State, Doubted), w.Tries+1, clock.Never, now+1
 	if w.rules.Gap != nil {
-		w.TryAt = now + w.rules.Gap(w.Tries, now-w.Since)
+		w.TryAt = now + max(w.rules.Gap(w.Tries, now-w.Since), w.rules.Doubt.Least)
 	}
 	return Try
 }
@@ -108,7 +110,7 @@ func (w *Wait) Due(e Evidence) clock.Time {
 	if w.State == Working {
 		due = w.LateAt
 	} else if !e.Excused {
-		due = min(due, w.TryAt)
+		due = min(due, max(w.TryAt, w.soonestTry))
 	}
 	if w.State < Gone {
 		due = min(due, e.GoneAt)

@@ -57,3 +57,36 @@ func TestAWaitKeepsItsPromisesWhateverHappens(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStepComesTwiceAtOneTimeWhereverTheOwnerMovesIt(t *testing.T) {
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		now := clock.Time(time.Minute)
+		w := []*Rules{&Entry, &Path, &Process}[seed%3].Begin(now, 0)
+		for range 20 {
+			e := Evidence{GoneAt: []clock.Time{clock.Never, now}[rng.IntN(2)], LapsesAt: clock.Never}
+			for taken := map[Step]bool{}; !taken[Rest]; {
+				if rng.IntN(4) > 0 {
+					w.LateAt, w.TryAt = now, now
+				}
+				step := w.Next(now, e)
+				if taken[step] {
+					t.Fatalf("seed %d: step %d came again at %v, from %+v", seed, step, now, w)
+				}
+				taken[step] = true
+			}
+			now += time.Duration(1 + rng.Int64N(int64(time.Second)))
+		}
+	}
+}
+
+func TestATryAtTheStartOfAWaitHasTimeToBeAnswered(t *testing.T) {
+	w := Path.Begin(time.Minute, 0)
+	w.LateAt, w.TryAt = w.Since, w.Since
+	if ask, try := w.Next(w.Since, NoEvidence), w.Next(w.Since, NoEvidence); ask != Ask || try != Try {
+		t.Fatalf("the steps were %d and %d", ask, try)
+	}
+	if gap := w.Due(NoEvidence) - w.Since; gap != PathDoubt {
+		t.Errorf("the next try comes after %v", gap)
+	}
+}
