@@ -33,7 +33,7 @@ func (r *repetition) repeat() { r.repeated = true }
 // The source then asks again, and knows that it has sent them twice.
 func (r repetition) doubt(outcomes ...Outcome) error {
 	for _, o := range outcomes {
-		if r.repeated && (o.Refusal == message.ErrBanned || o.Refusal == message.ErrExpired || o.Refusal == message.ErrStale) {
+		if r.repeated && (o.Refusal == message.ErrBanned || o.Refusal == message.ErrExpired || o.Refusal == message.ErrStale || o.Refusal == message.ErrFull && !o.Checked) {
 			return kv.ErrUnavailable
 		}
 	}
@@ -47,7 +47,11 @@ type appendCall struct {
 }
 
 func (a *appendCall) on(ctx context.Context, s *shard) (err error) {
-	a.outcome, err = s.save(ctx, a.batch)
+	if a.outcome.unchecked { // by within
+		a.outcome, err = s.saveRepeat(ctx, a.batch, a.outcome)
+	} else {
+		a.outcome, err = s.save(ctx, a.batch)
+	}
 	return err
 }
 
