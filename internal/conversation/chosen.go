@@ -20,6 +20,7 @@ func Download(ctx context.Context, call Call, file *File, into string, ids []str
 	found := map[string]Reply{}
 	r := &reader{chosen: ids, Receiving: Receiving{
 		Call: call, File: file, Into: into, All: true, HasFile: func(Reply) bool { return false },
+		Has: func(string) (bool, error) { return true, nil }, // whoever names a reply has had it
 		Handle: func(reply Reply) error {
 			for _, name := range namesOf(reply.ID) {
 				if found[name].Path == "" { // a forgery may have come under the same name
@@ -50,7 +51,7 @@ func Download(ctx context.Context, call Call, file *File, into string, ids []str
 	for i, id := range ids {
 		if replies[i] = found[id]; replies[i].Path == "" {
 			replies[i].ID = cmp.Or(replies[i].ID, id)
-			unsaved = errors.Join(unsaved, fmt.Errorf("reply %s was not saved: %w", folder.Code(id), cmp.Or(replies[i].Rejected, errNoFile)))
+			unsaved = errors.Join(unsaved, fmt.Errorf("reply %s was not saved: %w", folder.Code(id), cmp.Or(replies[i].Rejected, r.whyUnfound(id))))
 		}
 	}
 	return replies, cmp.Or(err, unsaved)
@@ -58,16 +59,33 @@ func Download(ctx context.Context, call Call, file *File, into string, ids []str
 
 var errNoFile = fmt.Errorf("the inbox has no such file%.0w", message.ErrRemoved)
 
+// ErrNoReply means that a chosen ID is not that of any reply which a handler has had.
+var ErrNoReply = errors.New("this conversation has been shown no such reply")
+
+func (r *reader) whyUnfound(id string) error {
+	if r.book != nil && standingOf(r.book, id) == unseen {
+		return ErrNoReply
+	}
+	return errNoFile
+}
+
+// standingOf takes a reply's ID or its code.
+func standingOf(known *book, id string) standing {
+	for name, s := range known.standings {
+		if s != unseen && folder.Code(hex.EncodeToString(name[:])) == folder.Code(id) {
+			return s
+		}
+	}
+	return unseen
+}
+
 // awaitHandler lets a call that has only just handed over a chosen reply store that.
 func (r *reader) awaitHandler(ctx context.Context) error {
 	known := newBook()
 	if err := known.refresh(&r.File.Conversation); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(r.chosen, func(id string) bool {
-		raw, _ := hex.DecodeString(id)
-		return len(raw) == 2*printSize && known.standings[message.Print(raw[printSize:])]&doubtful != 0
-	}) {
+	if !slices.ContainsFunc(r.chosen, func(id string) bool { return standingOf(known, id)&doubtful != 0 }) {
 		return nil
 	}
 	done, err := r.TakeTurn(ctx, repliesJob)
@@ -82,7 +100,7 @@ func (r *reader) isChosen(reply *arrival, p pass) bool {
 	if reply.isText() || (&batch{reader: r}).identify(&named) != nil {
 		return false
 	}
-	return (!reply.Withdrawn || !p.untaken) && r.book.standings[named.name].handled() &&
+	return (!reply.Withdrawn || !p.untaken) && r.book.standings[named.name] != unseen &&
 		slices.ContainsFunc(namesOf(named.idOf(named.name)), func(name string) bool { return slices.Contains(r.chosen, name) })
 }
 

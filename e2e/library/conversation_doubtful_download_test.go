@@ -1,0 +1,34 @@
+package library_test
+
+import (
+	"errors"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/internal/testkit"
+)
+
+func TestDownloadSavesTheFileOfAReplyThatIsInDoubt(t *testing.T) {
+	sealedAndNot(t, func(t *testing.T, p *post) {
+		a, ctx := answer(p), testkit.Context(t)
+		a.postPadded("a", photoSize)
+		a.postPadded("b", photoSize)
+		a.postPadded("c", photoSize)
+		var given []lanternpost.Received
+		options := lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Commit: func() error { return errCrash }}
+		for len(given) < 2 { // the first batch may have only one
+			given = nil
+			if err := a.open().Receive(ctx, options, func(r lanternpost.Received) error { given = append(given, r); return nil }); !errors.Is(err, errCrash) {
+				t.Fatal(err)
+			}
+		}
+		got, err := a.open().Download(ctx, a.into.Into, given[1].ID, given[0].Code())
+		if err != nil || wordsOf(got[0]) != "b" || wordsOf(got[1]) != "a" {
+			t.Fatalf("%v, with %+v", err, got)
+		}
+		a.expectTaken(true, true, false)
+		if _, err := a.open().Download(ctx, a.into.Into, "0123abcd"); err == nil || errors.Is(err, lanternpost.ErrRemoved) {
+			t.Errorf("an unknown code gave %v", err)
+		}
+	})
+}
