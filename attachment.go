@@ -42,23 +42,34 @@ func (s *Stream) Attach(ctx context.Context, attachment Attachment) (number uint
 // AttachAll is Attach for files that the service is to see in order. None waits for the receipt of the one before,
 // so they take about as long as one file of their total size. It returns the numbers of those that are saved, and an error is the
 // outcome of the next. Unless that is ErrRefused, later ones may be saved too, so repeat them under their ResumeKeys.
+// It sends again by itself what a restore takes before it returns.
 func (s *Stream) AttachAll(ctx context.Context, attachments ...Attachment) (numbers []uint64, _ error) {
+	if len(attachments) == 0 {
+		return nil, nil
+	}
 	s.client.core.health.setAsleep(false)
 	files := make([]message.Attachment, len(attachments))
 	for i, a := range attachments { // a later run needs a key to go on with each
 		files[i] = message.Attachment{Name: a.Name, Content: a.Content, Size: a.Size, ResumeKey: cmp.Or(a.ResumeKey, rand.Text()), Progress: a.Progress}
 	}
-	err := s.through(ctx, func(r *streamRun) error {
-		_, err := r.inner.AttachAll(ctx, files[len(numbers):], func(saved []message.Item) {
-			s.whileOpen(r, func() { // or else a loss may have been worked out without them
-				numbers = append(numbers, s.receipts.noteFiles(saved)...)
-			})
-		})
-		if err == nil && len(numbers) < len(files) {
+	var saved fileReceipts
+	err := s.through(ctx, func(r *streamRun) (err error) {
+		if !s.whileOpen(r, func() { s.receipts.dropOutdated(&saved) }) {
 			return ErrStreamClosed
 		}
-		return err
+		_, err = r.inner.AttachAll(ctx, files[len(saved.numbers):], func(items []message.Item) {
+			s.whileOpen(r, func() { s.receipts.noteFiles(&saved, items) }) // or else a loss may have been worked out without them
+		})
+		if len(saved.numbers) == len(files) && s.whileOpen(r, func() { numbers = s.receipts.giveOut(&saved) }) {
+			return nil
+		}
+		return cmp.Or(err, ErrStreamClosed)
 	})
+	if err != nil {
+		s.mu.Lock()
+		numbers = s.receipts.giveOut(&saved)
+		s.mu.Unlock()
+	}
 	if len(numbers) == len(files) {
 		return numbers, nil
 	} else if !errors.Is(err, ErrRefused) && !errors.Is(err, ErrUnknown) {

@@ -15,6 +15,7 @@ type receipts struct {
 	ledger       message.Ledger
 	texts, files message.Runs // the numbers that the app was given
 
+	losses  int  // how many runs have ended with one
 	lost    bool // a loss has come since the last comparison
 	verdict message.Verdict
 	origin  *message.State // of a lab's stream, until its first list: only that can get a verdict on all its past
@@ -28,10 +29,29 @@ func (r *receipts) noteText(saved *message.Delivery) (number uint64) {
 	return entry.Number
 }
 
-func (r *receipts) noteFiles(saved []message.Item) (numbers []uint64) {
-	numbers, _ = r.ledger.NoteFiles(saved)
-	r.files = r.files.With(message.RunsOf(numbers...))
-	return numbers
+// fileReceipts are those of a call that has yet to return. No loss names them, so they hold only until the next.
+type fileReceipts struct {
+	numbers []uint64
+	losses  int
+}
+
+func (r *receipts) dropOutdated(call *fileReceipts) {
+	if call.losses != r.losses {
+		*call = fileReceipts{losses: r.losses}
+	}
+}
+
+func (r *receipts) noteFiles(call *fileReceipts, saved []message.Item) {
+	numbers, _ := r.ledger.NoteFiles(saved)
+	call.numbers = append(call.numbers, numbers...)
+}
+
+// giveOut returns the numbers that still hold, and has later losses name them.
+func (r *receipts) giveOut(call *fileReceipts) []uint64 {
+	if r.dropOutdated(call); call.numbers != nil {
+		r.files = r.files.With(message.RunsOf(call.numbers...))
+	}
+	return call.numbers
 }
 
 func withNumber(all message.Runs, number uint64) message.Runs {
@@ -44,7 +64,7 @@ func withNumber(all message.Runs, number uint64) message.Runs {
 
 // meetLoss takes a run that a loss has ended, and returns the state from which the next one starts.
 func (r *receipts) meetLoss(run *message.Stream) message.State {
-	if r.lost && r.origin != nil {
+	if r.losses++; r.lost && r.origin != nil {
 		r.lost = false
 		return *r.origin
 	}

@@ -17,6 +17,7 @@ type Delivery struct {
 	// Under the stream's lock.
 	inner   *message.Delivery // its latest try, until it has an outcome
 	number  uint64
+	repeats bool     // an earlier message under its name is saved, or may be
 	failure *failure // nil if it is saved
 	outcome error
 }
@@ -41,6 +42,7 @@ func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
 
 // SendKeyed is Send for a message that is safe to send again, as after ErrUnknown or a loss: the inbox saves each key and body once,
 // under one ID. Give each message a key of its own, such as [crypto/rand.Text]. The inbox never sees it. An empty key is none.
+// A repeat never fails with ErrRefused, unless every earlier try has.
 func (s *Stream) SendKeyed(ctx context.Context, key string, body []byte) (delivery *Delivery, _ error) {
 	s.client.core.health.setAsleep(false)
 	err := s.through(ctx, func(r *streamRun) error {
@@ -62,10 +64,20 @@ func (s *Stream) SendKeyed(ctx context.Context, key string, body []byte) (delive
 		}
 		return err
 	})
-	if s.resumed { // an earlier process may have sent the same
+	if err != nil && s.hasTried(key, body) {
+		return nil, withOutcome(ErrUnknown, message.Doubted(err))
+	} else if s.resumed { // an earlier process may have sent the same
 		return delivery, withOutcome(ErrUnknown, err)
 	}
 	return delivery, withOutcome(ErrRefused, err)
+}
+
+func (s *Stream) hasTried(key string, body []byte) bool {
+	name := s.latest().inner.State().Secret.NameOf(key, body)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, tried := s.named[name]
+	return tried
 }
 
 // withOutcome adds ErrRefused or ErrUnknown to an error that has neither.
@@ -80,6 +92,10 @@ func (s *Stream) add(inner *message.Delivery) *Delivery {
 	delivery := &Delivery{stream: s, done: make(chan struct{}), inner: inner, number: inner.Number()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if name := inner.Name(); name != (message.Salt{}) {
+		_, delivery.repeats = s.named[name]
+		s.named[name] = struct{}{}
+	}
 	if s.pending = append(s.pending, delivery); len(s.pending) == 1 {
 		replaceUpdate(s.added, struct{}{})
 	}
@@ -115,8 +131,9 @@ func (s *Stream) takeReceipts() {
 
 func (s *Stream) failPending(cause error) {
 	for _, delivery := range s.pending {
-		if delivery.outcome = withOutcome(ErrUnknown, cause); delivery.inner.Refused() {
+		if delivery.outcome = withOutcome(ErrUnknown, cause); delivery.inner.Refused() && !delivery.repeats {
 			delivery.outcome = withOutcome(ErrRefused, cause)
+			delete(s.named, delivery.inner.Name())
 		}
 		if s.unsaved == nil {
 			s.unsaved = &failure{cause, delivery.outcome}

@@ -56,6 +56,14 @@ func (s *Stream) unattached(resumeKey string, retried bool, err error) error {
 	return err
 }
 
+// Doubted turns a refusal into ErrUnknown, for what an earlier try may have had saved.
+func Doubted(err error) error {
+	if refusal, ok := errors.AsType[refusedError](err); ok {
+		return unknown(refusal.cause)
+	}
+	return err
+}
+
 // RefuseAttachment returns the outcome of an upload that could not begin.
 func (s *Stream) RefuseAttachment(resumeKey string, cause error) error {
 	return s.unattached(resumeKey, false, refused(cause))
