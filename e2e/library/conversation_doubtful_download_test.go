@@ -2,6 +2,7 @@ package library_test
 
 import (
 	"errors"
+	"os"
 	"testing"
 
 	"lanternpost"
@@ -14,9 +15,10 @@ func TestDownloadSavesTheFileOfAReplyThatIsInDoubt(t *testing.T) {
 		a.postPadded("a", photoSize)
 		a.postPadded("b", photoSize)
 		a.postPadded("c", photoSize)
+		old := testkit.Must(os.ReadFile(a.cfg.Path))
 		var given []lanternpost.Received
 		options := lanternpost.ReceiveOptions{Has: lanternpost.CannotTell, Commit: func() error { return errCrash }}
-		for len(given) < 2 { // the first batch may have only one
+		for len(given) < 3 { // a batch may have fewer
 			given = nil
 			if err := a.open().Receive(ctx, options, func(r lanternpost.Received) error { given = append(given, r); return nil }); !errors.Is(err, errCrash) {
 				t.Fatal(err)
@@ -27,8 +29,9 @@ func TestDownloadSavesTheFileOfAReplyThatIsInDoubt(t *testing.T) {
 			t.Fatalf("%v, with %+v", err, got)
 		}
 		a.expectTaken(true, true, false)
-		if _, err := a.open().Download(ctx, a.into.Into, "0123abcd"); err == nil || errors.Is(err, lanternpost.ErrRemoved) {
-			t.Errorf("an unknown code gave %v", err)
+		testkit.Must(0, os.WriteFile(a.cfg.Path, old, 0o600))
+		if _, err := a.open().Download(ctx, a.into.Into, given[2].ID); err == nil || errors.Is(err, lanternpost.ErrRemoved) {
+			t.Errorf("a copy that has not had the reply gave %v", err)
 		}
 	})
 }

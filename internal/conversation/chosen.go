@@ -59,12 +59,12 @@ func Download(ctx context.Context, call Call, file *File, into string, ids []str
 
 var errNoFile = fmt.Errorf("the inbox has no such file%.0w", message.ErrRemoved)
 
-// ErrNoReply means that a chosen ID is not that of any reply which a handler has had.
-var ErrNoReply = errors.New("this conversation has been shown no such reply")
+// ErrUnshown means that the inbox has a chosen reply, which no handler has had from this copy of the conversation.
+var ErrUnshown = errors.New("it has yet to be received")
 
 func (r *reader) whyUnfound(id string) error {
-	if r.book != nil && standingOf(r.book, id) == unseen {
-		return ErrNoReply
+	if slices.Contains(r.unshown, id) {
+		return ErrUnshown
 	}
 	return errNoFile
 }
@@ -100,8 +100,13 @@ func (r *reader) isChosen(reply *arrival, p pass) bool {
 	if reply.isText() || (&batch{reader: r}).identify(&named) != nil {
 		return false
 	}
-	return (!reply.Withdrawn || !p.untaken) && r.book.standings[named.name] != unseen &&
-		slices.ContainsFunc(namesOf(named.idOf(named.name)), func(name string) bool { return slices.Contains(r.chosen, name) })
+	names := namesOf(named.idOf(named.name))
+	if reply.Withdrawn && p.untaken || !slices.ContainsFunc(names, func(name string) bool { return slices.Contains(r.chosen, name) }) {
+		return false
+	} else if r.book.standings[named.name] == unseen && !reply.Withdrawn {
+		r.unshown = append(r.unshown, names...)
+	}
+	return r.book.standings[named.name] != unseen
 }
 
 func namesOf(id string) []string { return []string{id, folder.Code(id)} }

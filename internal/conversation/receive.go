@@ -86,6 +86,7 @@ type reader struct {
 	later       *downloads
 	mayWait     bool                   // texts may yet wait for slight files
 	chosen      []string               // for Download, the only replies that it wants
+	unshown     []string               // those of them that the inbox has, and no handler has had
 	given       map[message.Print]bool // for All, the replies whose content the handler has had
 	spoilt      map[message.Print]bool // by the inbox's print, the files that it could not read
 	lookedAgain bool

@@ -44,8 +44,8 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	if c.Only != nil && errors.Is(err, lanternpost.ErrRemoved) {
 		return s.advise(ctx, err, "Check the code, and if it is that of a file which you were shown, ask the newsroom to send the file again")
-	} else if errors.Is(err, conversation.ErrNoReply) {
-		return s.advise(ctx, err, "Check the code against the list of "+program.Command("replies --all"))
+	} else if errors.Is(err, conversation.ErrUnshown) {
+		return s.advise(ctx, err, "List it first, with "+program.Command("replies"))
 	}
 	return s.advise(ctx, err, "Run the same command again to carry on")
 }
