@@ -17,7 +17,6 @@ type engine struct {
 	evidence []store.Evidence
 	host     *replica.Host
 	replicas route.Replicas
-	limits   *agreedLimits
 }
 
 func (c *Config) openEngine(ctx context.Context) (engine, error) {

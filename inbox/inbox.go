@@ -43,7 +43,6 @@ type Inbox struct {
 	store    *store.Store
 	replicas *replica.Host // or nil
 	router   *route.Router // likewise
-	limits   *agreedLimits // likewise
 	barred   func() bool   // likewise
 	logger   *slog.Logger
 	transit  transit
@@ -173,7 +172,6 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		key:       identity.ID(),
 		replicas:  on.host,
 		router:    on.replicas.Router,
-		limits:    on.limits,
 		barred:    c.Barred,
 		logger:    c.Logger,
 		transit:   newTransit(c.budget()),
@@ -211,8 +209,8 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		}
 	}
 	options.OnMissed, options.Burst = in.rechecks.add, in.seats.max/2*max(1, len(c.machines().Machines))
-	if on.limits != nil {
-		options.Raise = on.limits.raise
+	if on.host != nil {
+		options.Raise = func(own store.Limits) store.Limits { return raiseLimits(own, on.host.Agreement()) }
 	}
 	options.OnHold, in.warnedOfHold.Interval = in.onHold, warnInterval
 	in.store, err = on.openStore(ctx, options)

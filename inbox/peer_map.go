@@ -128,9 +128,6 @@ func (in *Inbox) followMap(c Config) {
 	watched, forgotten := map[int]bool{in.replicas.Self(): true}, map[int]bool{}
 	for ticks := time.Tick(round); ; {
 		changed, chart := in.replicas.Changed(), in.replicas.Chart()
-		if in.limits != nil {
-			in.limits.follow(chart.Map)
-		}
 		zones := map[string]string{}
 		for _, machine := range chart.Members() {
 			if zone := chart.Machines[machine].Zone; zone != "" {

@@ -60,9 +60,7 @@ func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 		if in.replicas == nil {
 			return all, nil
 		}
-		if in.limits != nil {
-			all.Limits = in.limits.describe()
-		}
+		all.describeLimits(in.replicas)
 		accounts := make(chan []replica.Account, 1)
 		go func() { accounts <- in.replicas.Accounts(ctx) }()
 		outlook := in.replicas.Look(ctx)

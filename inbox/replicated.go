@@ -277,10 +277,6 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	if err == nil {
 		err = c.keepPeer(self)
 	}
-	var limits *agreedLimits
-	if err == nil {
-		limits, err = c.loadAgreedLimits(chart.Map, self)
-	}
 	if err != nil {
 		return none, errors.Join(err, listener.Close())
 	}
@@ -290,7 +286,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	own.Chart, own.KeepChart, own.Contacts, own.Place = chart, c.keepChart, c.contacts(chart.Map), c.OwnAddress
 	own.Dir, own.Rosters, own.TokenDir = c.shardDir, filepath.Join(c.Dir, rostersFile), tokens
 	own.Memory, own.LogMemory, own.Tables, own.Reserve = c.budget().store, c.budget().logs, c.tables, int64(c.Reserve)
-	own.Settings, own.OnSettings = c.settings(), limits.hear
+	own.Settings = c.settings()
 	own.Name, own.NameKey = store.Name, store.NameKey()
 	own.BeginsEmpty, own.Restore, own.SharedKey = c.beginsEmpty, restore, c.peersKey
 	c.Logger.Info("this machine is one of the inbox's peers", "peer", self+1, "of", len(chart.Members()))
@@ -303,5 +299,5 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 			return settled.listenAddressOfPeer(ctx, host.Map(), self, net.DefaultResolver.LookupNetIP)
 		})
 	}
-	return engine{host: host, replicas: replicas, limits: limits}, err
+	return engine{host: host, replicas: replicas}, err
 }

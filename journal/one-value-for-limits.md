@@ -13,6 +13,8 @@
 
 Each machine sends its four values as it connects, before any other message, and notes the others' in `store/limits.json`. For all four, more keeps or accepts more. So a change towards keeping takes effect with the first restart, and one towards deleting with the last.
 
+The machines also [pass on each other's values](bugs/newcomer-deletes-early.md).
+
 **Cost.** A dead machine's larger value stays in force until it is replaced. `reserve`, `memory` and `connections` describe one machine, and stay its own.
 
 **Test.** `TestEveryShardKeepsToTheLargestLimitsOfAnyMachine`.

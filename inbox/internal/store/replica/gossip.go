@@ -17,7 +17,7 @@ import (
 	"lanternpost/inbox/internal/store/replica/raftlog"
 )
 
-// Each machine tells each other one all that it knows of the map and the rosters as they meet, and after that whatever it learns.
+// Each machine tells each other one all that it knows of the map, the rosters and the settings as they meet, and after that whatever it learns.
 
 // retellEvery makes up for any gossip that a full link has lost, and for a disk that has refused it.
 const retellEvery = 10 * time.Second
@@ -29,6 +29,9 @@ type knowledge struct {
 	Chart
 	notices map[int]core.Notice // of the groups whose seats have moved
 	changed chan struct{}
+
+	settings  map[int]mesh.Settings // by machine
+	agreement Agreement
 }
 
 func (k *knowledge) roster(group int) core.Roster {
@@ -43,9 +46,11 @@ type gossip struct {
 	Place   string              `json:",omitzero"`
 	Chart   json.RawMessage     `json:",omitzero"` // unless it is the first
 	Notices map[int]core.Notice `json:",omitzero"`
+
+	Settings map[int]mesh.Settings `json:",omitzero"`
 }
 
-// Changed returns a channel that is closed when the map or a roster changes.
+// Changed returns a channel that is closed when the map, a roster or a setting changes.
 func (h *Host) Changed() <-chan struct{} { return h.known.Load().changed }
 
 // Place returns where sources reach a machine, or "" if it has not said.
@@ -58,7 +63,7 @@ func (h *Host) Place(machine int) string {
 
 // Take keeps a chart if it is later than this machine's, and passes it on.
 func (h *Host) Take(c Chart) error {
-	if !h.learn(&c, nil) {
+	if !h.learn(&c, gossip{}) {
 		return errors.New("this machine has the map of another store: " + copyFolder)
 	}
 	_ = h.save() // or else keepSaved says why
@@ -67,30 +72,38 @@ func (h *Host) Take(c Chart) error {
 
 // learn takes what is news, unless it comes with a chart that is another store's. Rosters are compared by their versions
 // alone, since a shard that begins anew goes on from its last. The replicas themselves ignore those of other stores.
-func (h *Host) learn(chart *Chart, notices map[int]core.Notice) (belongs bool) {
+func (h *Host) learn(chart *Chart, news gossip) (belongs bool) {
+	h.revise(func(next *knowledge) {
+		if belongs = chart == nil || h.belongs(*chart); !belongs {
+			return
+		} else if chart != nil && chart.Version > next.Version {
+			next.Chart = *chart
+		}
+		for group, told := range news.Notices {
+			old := next.notices[group]
+			if isNews := told.Roster.Version() > old.Roster.Version() || told.Roster == old.Roster && told.Settled && !old.Settled; isNews && next.fits(group, told.Roster) {
+				next.notices[group] = told
+			}
+		}
+		h.takeHearsay(next, news.Settings)
+	})
+	return belongs
+}
+
+// revise lets a change be made to a copy of what is known, and announces any difference.
+func (h *Host) revise(change func(next *knowledge)) {
 	h.learning.Lock()
 	defer h.learning.Unlock()
-	if chart != nil && !h.belongs(*chart) {
-		return false
-	}
 	last := h.known.Load()
-	next := knowledge{last.Chart, maps.Clone(last.notices), make(chan struct{})}
-	if chart != nil && chart.Version > last.Version {
-		next.Chart = *chart
+	next := &knowledge{Chart: last.Chart, notices: maps.Clone(last.notices), settings: maps.Clone(last.settings), changed: make(chan struct{})}
+	if change(next); next.Version == last.Version && maps.Equal(next.notices, last.notices) && maps.Equal(next.settings, last.settings) {
+		return
 	}
-	for group, told := range notices {
-		old := last.notices[group]
-		if isNews := told.Roster.Version() > old.Roster.Version() || told.Roster == old.Roster && told.Settled && !old.Settled; isNews && next.fits(group, told.Roster) {
-			next.notices[group] = told
-		}
-	}
-	if next.Version == last.Version && maps.Equal(next.notices, last.notices) {
-		return true
-	} else if h.known.Store(&next); next.Version != last.Version {
+	next.agree(h.config.Settings)
+	if h.known.Store(next); next.Version != last.Version {
 		h.announce(next.Chart)
 	}
 	close(last.changed)
-	return true
 }
 
 func (k *knowledge) fits(group int, r core.Roster) bool {
@@ -105,7 +118,7 @@ func (h *Host) announce(c Chart) {
 
 // gossipSince returns what is known now and was not in earlier notices.
 func (h *Host) gossipSince(k *knowledge, earlier map[int]core.Notice) []byte {
-	told := gossip{From: h.config.Self, Place: h.config.Place, Notices: maps.Clone(k.notices)}
+	told := gossip{From: h.config.Self, Place: h.config.Place, Notices: maps.Clone(k.notices), Settings: k.agreement.Told}
 	maps.DeleteFunc(told.Notices, func(group int, notice core.Notice) bool { return notice == earlier[group] })
 	if !k.IsFirst() {
 		told.Chart = k.Encode()
@@ -131,7 +144,7 @@ func (h *Host) hear(encoded []byte) bool {
 	} else {
 		told.Notices = nil // no seat moves under a first map, so these are from a store whose map was deleted
 	}
-	if !h.learn(chart, told.Notices) {
+	if !h.learn(chart, told) {
 		return false
 	} else if told.From != h.config.Self {
 		h.places[told.From].Store(&told.Place)
@@ -193,18 +206,26 @@ func (h *Host) save() error {
 			return err
 		}
 	}
+	if !maps.Equal(k.settings, h.saved.settings) {
+		encoded, _ := json.Marshal(k.settings) // likewise
+		if err := replaceFile(c.Files, c.settingsPath(), encoded); err != nil {
+			return err
+		}
+	}
 	h.saved = k
 	return nil
 }
 
 // recall returns what a machine knows as it starts.
 func (c Config) recall() (*knowledge, error) {
-	k := &knowledge{c.Chart, map[int]core.Notice{}, make(chan struct{})}
+	k := &knowledge{Chart: c.Chart, notices: map[int]core.Notice{}, changed: make(chan struct{})}
 	if err := c.Chart.check(); err != nil {
 		return nil, err
 	} else if c.Self < 0 || c.Self >= len(c.Chart.Machines) {
 		return nil, errors.New("this machine is not in the map")
 	}
+	k.settings = c.recallSettings()
+	k.agree(c.Settings)
 	encoded, err := readFile(c.Files, c.Rosters)
 	if errors.Is(err, fs.ErrNotExist) {
 		return k, nil

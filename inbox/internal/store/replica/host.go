@@ -74,10 +74,9 @@ type Config struct {
 	// Name gives the number by which a store's row at NameKey tells it from every other, or 0. It may be nil.
 	Name    func(row []byte) uint64
 	NameKey []byte
-	// These three are as in mesh.Config.
-	Settings   mesh.Settings
-	OnSettings func(machine int, settings mesh.Settings)
-	SharedKey  func() (*keys.Identity, error)
+	// These two are as in mesh.Config.
+	Settings  mesh.Settings
+	SharedKey func() (*keys.Identity, error)
 	// Receive, if set, is given what other machines Send, to keep. It must not block.
 	Receive func(from int, channel mesh.Channel, frame []byte)
 
@@ -166,7 +165,7 @@ func (h *Host) makeMesh() (err error) {
 	c, warnings := h.config, rate.Sometimes{Interval: time.Minute}
 	h.mesh, err = mesh.New(mesh.Config{
 		Self: c.Self, Identity: c.Identity, Listener: c.Listener, Contacts: c.Contacts, Claimed: c.Claimed, SharedKey: c.SharedKey,
-		Terms: c.Chart.terms(), Introduce: h.introduce, Meet: h.hear, Settings: c.Settings, OnSettings: c.OnSettings, Receive: h.receive,
+		Terms: c.Chart.terms(), Introduce: h.introduce, Meet: h.hear, Settings: c.Settings, OnSettings: h.takeSettings, Receive: h.receive,
 		OnLink: func(machine int) { h.mesh.Send(machine, gossipChannel, h.introduce()) }, // it may have learned more since
 		OnWrongKey: func() {
 			warnings.Do(func() { c.Logger.Warn("a machine on the peers' port has another peers.key", "remedy", shareKey) })

@@ -142,7 +142,7 @@ func (g *Group) hearNotice() {
 func (g *Group) tellNotice() {
 	if own, bound := g.replica.Notice(); bound && own != g.told && own.Roster.Version() > 0 {
 		g.told = own
-		g.host.learn(nil, map[int]core.Notice{g.number: own})
+		g.host.learn(nil, gossip{Notices: map[int]core.Notice{g.number: own}})
 	}
 	if seen := g.status.Load(); (seen.Erasable || errors.Is(seen.Failure, errEmptyNoSeat)) && !g.isSpent() {
 		close(g.spent)

@@ -74,7 +74,7 @@ type Config struct {
 	// Introduce returns what to say to a machine on the same terms, listed or not. Meet is given what that says, and may call List or refuse it.
 	Introduce func() []byte
 	Meet      func(introduction []byte) (welcome bool)
-	// OnSettings, if set, is given another machine's Settings before any of its messages.
+	// OnSettings, if set, is given another machine's Settings once there is a link to it, and before any of its messages.
 	Settings   Settings
 	OnSettings func(machine int, settings Settings)
 	// OnLink is called once Send reaches a machine.
@@ -213,9 +213,6 @@ func (m *Mesh) keepAsking(ctx context.Context, address string) {
 
 // carry makes a connection the link to a machine, in the place of any other, until it fails.
 func (m *Mesh) carry(machine int, raw *socket, secured net.Conn, settings Settings) {
-	if m.OnSettings != nil {
-		m.OnSettings(machine, settings)
-	}
 	l, p := newLink(raw, secured), &m.peers[machine]
 	p.mu.Lock()
 	if p.link != nil {
@@ -225,6 +222,9 @@ func (m *Mesh) carry(machine int, raw *socket, secured net.Conn, settings Settin
 	p.mu.Unlock()
 	if !m.lists(machine) { // List has just missed this link
 		_ = raw.Close()
+	}
+	if m.OnSettings != nil {
+		m.OnSettings(machine, settings)
 	}
 	m.OnLink(machine)
 	p.fail(l, l.run(func(channel Channel, message []byte) { m.Receive(machine, channel, message) }))
