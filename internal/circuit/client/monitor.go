@@ -42,7 +42,8 @@ type monitor struct {
 	// The circuit sets these to when new data last came from the exit, and when the exit last said that it had heard the client.
 	fedAt, reachedAt clock.Time
 
-	slow silence.Memory // of the exit's answers
+	slow   silence.Memory // of the exit's answers
+	paused time.Duration  // the client's own pauses, as far as they have been allowed for
 }
 
 // wait notes that the exit owes an answer, on a path with a round trip that is zero if untimed, and whose entry was lately silent for a time.
@@ -77,7 +78,15 @@ func (m *monitor) answered(now clock.Time) {
 	if m.Waiting() {
 		m.slow.Note(now, now-m.Since)
 	}
-	*m = monitor{slow: m.slow, cutOff: m.cutOff}
+	*m = monitor{slow: m.slow, cutOff: m.cutOff, paused: m.paused}
+}
+
+// allowForPauses takes how long the client itself has been stopped, in all. That says nothing against its entry.
+func (m *monitor) allowForPauses(total time.Duration) {
+	if m.Waiting() && m.TryAt != clock.Never {
+		m.PutOff(m.TryAt + total - m.paused)
+	}
+	m.paused = total
 }
 
 // heldUp notes that the entry has answered after a silence.

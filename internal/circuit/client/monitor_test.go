@@ -114,3 +114,15 @@ func TestDistanceAndASlowExitPutOffTheMiddlesWordButNotASlowEntry(t *testing.T) 
 		}
 	}
 }
+
+func TestAClientsOwnPausePutsOffItsTestOfAnotherEntry(t *testing.T) {
+	var m monitor
+	m.allowForPauses(time.Minute) // before the wait
+	m.wait(time.Hour, 100*time.Millisecond, 0, false)
+	for range 2 {
+		m.allowForPauses(time.Minute + 3*time.Second)
+	}
+	if got := m.TryAt - m.Since; got != silence.PathDoubt+3*time.Second {
+		t.Errorf("it tries after %v", got)
+	}
+}

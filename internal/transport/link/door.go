@@ -47,7 +47,7 @@ func (e *Endpoint) Lock() {
 		for d.shutAt != 0 {
 			d.opened.Wait()
 		}
-		e.now = time.Since(e.started)
+		e.advance()
 	}
 	if came != 0 {
 		e.access.stood(e.now - came)
@@ -68,7 +68,7 @@ func (e *Endpoint) Unlock() {
 // enter is Run's Lock.
 func (e *Endpoint) enter() {
 	e.mu.Lock()
-	e.now = time.Since(e.started)
+	e.advance()
 }
 
 func (e *Endpoint) leave() {

@@ -1,0 +1,15 @@
+# A node took its own pause for its peer's silence
+
+Status: fixed
+
+**Found by** a model that ran all tests on a shared machine. `TestProxy/isolation` saw two exits for one login.
+
+**How it showed.** We stopped that test's process again and again, for 0.2 to 1.5 s at a time. One run of 20 then used a second exit.
+
+**Cause.** A link's silence ran from when the packet was sealed, whether or not the node had been running since. After a pause, middles that share a machine with the exit had heard nothing, and said at once that it was silent. Two such words make a client draw another exit.
+
+**Fix.** An endpoint that misses its own deadline by 200 ms leaves that time out of every link's silence (`internal/transport/link/own_pause.go`). At first only relays did so. No run of 60 then changed its exit, but one moved to its second entry, since the client's own wait had the same fault. A client now puts its test of another entry off by its pauses too. With both, all of 120 runs passed.
+
+**Cost.** A node that is stopped notices a dead peer later, by the length of its pauses.
+
+**Tests.** `TestANodeDoesNotTakeItsOwnPauseForItsPeersSilence` and `TestAClientsOwnPausePutsOffItsTestOfAnotherEntry`.
