@@ -3,20 +3,16 @@ package directory
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 	"unicode"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/directory/fetch"
 )
 
 // Standing is how the authorities see a relay. Weights are in kbit/s.
@@ -46,30 +42,6 @@ type Standing struct {
 // maxAnswerBytes bounds what an authority says to people.
 const maxAnswerBytes = 16 << 10
 
-// askAll gets a JSON page from every authority. Those that fail leave nil.
-func askAll[T any](ctx context.Context, authorities []consensus.Authority, path string, limit int64) ([]*T, error) {
-	ctx, cancel := context.WithTimeout(ctx, stragglerWait)
-	defer cancel()
-	client := fetch.NewClient(nil)
-	answers, failures := make([]*T, len(authorities)), make([]error, len(authorities))
-	var asking sync.WaitGroup
-	for i, authority := range authorities {
-		asking.Go(func() {
-			var answer T
-			body, err := fetch.Get(ctx, client, authority.Address, path, limit)
-			if err == nil {
-				err = json.Unmarshal(body, &answer)
-			}
-			failures[i] = err
-			if err == nil {
-				answers[i] = &answer
-			}
-		})
-	}
-	asking.Wait()
-	return answers, errors.Join(failures...)
-}
-
 // ErrCatchingUp means that the authorities which answer are not yet sure of the newest consensus.
 var ErrCatchingUp = errors.New("the authorities are catching up after a restart")
 
@@ -83,7 +55,7 @@ func Explain(ctx context.Context, authorities []consensus.Authority, relay keys.
 			answers, faults = append(answers, *answer), append(faults, answer.Faults)
 		}
 	}
-	if refusal, ok := errors.AsType[*fetch.Refusal](err); ok && len(answers) == 0 && refusal.Status == http.StatusServiceUnavailable {
+	if len(answers) == 0 && isCatchingUp(err) {
 		return Standing{}, ErrCatchingUp
 	} else if len(answers) == 0 {
 		return Standing{}, fmt.Errorf("no authority answered: %w", err)
