@@ -58,6 +58,8 @@ type connection struct {
 	tally    Tally   // of that mark, as its tallies and receipts say
 	marked   bool    // a mark has arrived
 	welcomed bool
+	// welcoming, if the search for an heir waits for the welcome, is closed then.
+	welcoming chan struct{}
 
 	watchesMasthead bool
 	masthead        []byte // as much of one as has come

@@ -98,7 +98,9 @@ func (c *connection) onWelcome(body []byte) error {
 	}
 	if !c.welcomed {
 		c.follow(additions)
-		c.welcomed, c.monitor.askedAt = true, time.Time{}
+		if c.welcomed, c.monitor.askedAt = true, (time.Time{}); c.welcoming != nil {
+			close(c.welcoming)
+		}
 	}
 	ch.welcome, ch.trouble, ch.state.Expires, ch.state.Work = &welcome, nil, welcome.Expires, 0
 	return ch.cargo.handle(c, KindWelcome, nil)

@@ -124,6 +124,9 @@ func (c *connection) judge(err error) {
 // offerNext sends a connection of the next term, or nil if none could be made. While that term's exit itself refuses
 // for load, this connection goes on, and the same draw is tried again. No one other relay can feign that refusal.
 func (c *connection) offerNext(to chan<- *connection) {
+	if !c.awaitWelcome() { // a stream that still waits for room has no place to hand on
+		return
+	}
 	ch := c.channel
 	var attempt atomic.Pointer[connection]
 	drain := time.NewTicker(overlap)
@@ -163,6 +166,22 @@ func (c *connection) offerNext(to chan<- *connection) {
 		if next != nil {
 			next.close()
 		}
+	}
+}
+
+// awaitWelcome reports false if the connection has ended first.
+func (c *connection) awaitWelcome() bool {
+	welcoming := make(chan struct{})
+	c.channel.mu.Lock()
+	if c.welcoming = welcoming; c.welcomed {
+		close(welcoming)
+	}
+	c.channel.mu.Unlock()
+	select {
+	case <-welcoming:
+		return true
+	case <-c.ctx.Done():
+		return false
 	}
 }
 
