@@ -32,10 +32,12 @@ func RuntimeMemory(budget int64) int64 {
 // is for the consensus, the runtime and its garbage.
 func memoryPart(budget int64) int64 { return min(budget/4, RuntimeMemory(budget)/3) }
 
-// stateBytes is what circuits hold, with their links and that of the next to ask. It leaves out all others who wait for room.
+// stateBytes is what circuits hold, with their links and that of the next to ask. It leaves out all others who wait for room,
+// and the mirrors' reserve.
 func (r *Relay) stateBytes() int64 {
+	streams := r.streams - min(r.mirrors, r.mirrorReserve())
 	s, links, ended := &r.stats, len(r.peers)-max(r.idle.Len()-1, 0), len(r.buried)-r.refusals-r.prolonged
-	return int64(links*linkCost+(s.EntryCircuits+s.MiddleLegs)*hopCost+r.streams*exitCost+ended*tombstoneCost+r.unsentLegs*unsentLegCost) +
+	return int64(links*linkCost+(s.EntryCircuits+s.MiddleLegs)*hopCost+streams*exitCost+ended*tombstoneCost+r.unsentLegs*unsentLegCost) +
 		int64(r.readBuffers.debt())*exitCost/leastBuffers
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/directory/consensus"
 )
 
 // An exit that has heard nothing from a process of an inbox on any connection probes it, on a new one.
@@ -114,7 +115,7 @@ func (w *inboxWatch) Wake(now clock.Time) {
 func (w *inboxWatch) probe() (answered bool, dialErr error) {
 	ctx, cancel := context.WithTimeout(w.relay.ctx, probePatience)
 	defer cancel()
-	conn, err := w.relay.config.Dial(ctx, w.address)
+	conn, err := w.relay.call(ctx, w.address)
 	if err != nil {
 		return false, err
 	}
@@ -122,7 +123,9 @@ func (w *inboxWatch) probe() (answered bool, dialErr error) {
 	_ = conn.SetLinger(0) // which holds no port afterwards
 	_ = conn.SetDeadline(time.Now().Add(probePatience))
 	if _, err = conn.Write([]byte{prekeyRequest}); err == nil {
-		_, err = conn.Read(make([]byte, 1))
+		var n int
+		n, err = conn.Read(make([]byte, consensus.MaxPrekeySize))
+		w.relay.called.exchanged(1, n)
 	}
 	return !errors.Is(err, os.ErrDeadlineExceeded), nil
 }

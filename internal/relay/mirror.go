@@ -6,7 +6,8 @@ import (
 	"lanternpost/internal/transport/cell"
 )
 
-const maxMirrorsPerClient = 4
+// A full entry serves a client two at a time, since one may still be closing.
+const maxMirrorsPerClient, mirrorsAtFullEntry = 4, 2
 
 // mirror is a client's stream for fetching the consensus from its entry.
 type mirror struct {
@@ -14,11 +15,24 @@ type mirror struct {
 	*pipe.Direct
 }
 
+// mirrorReserve is how many fetches have memory of their own. A client without a current consensus can neither repair
+// a circuit nor replace one, so no crowd of circuits may keep it from that.
+func (r *Relay) mirrorReserve() int { return max(int(r.part/16/exitCost), maxMirrorsPerClient) }
+
+// hasRoomForMirror keeps half of the reserve for clients with a circuit here.
+func (r *Relay) hasRoomForMirror(from *peer) bool {
+	places := r.mirrorReserve()
+	if len(from.hops) <= from.mirrors {
+		places /= 2
+	}
+	return !r.full() || r.mirrors < places && from.mirrors < mirrorsAtFullEntry
+}
+
 // openMirror starts a stream with its first cell. A client numbers them upwards,
 // so a late cell cannot bring one back.
 func (r *Relay) openMirror(from *peer, c *cell.Cell) bool {
 	id := c.Circuit
-	if id <= from.lastID || from.mirrors >= maxMirrorsPerClient || r.full() {
+	if id <= from.lastID || from.mirrors >= maxMirrorsPerClient || !r.hasRoomForMirror(from) {
 		r.endpoint.Cells.Free(c)
 		from.disown(id)
 		return true
@@ -27,11 +41,13 @@ func (r *Relay) openMirror(from *peer, c *cell.Cell) bool {
 	from.setHop(id, m)
 	from.lastID = id
 	from.mirrors++
+	r.mirrors++
 	r.streams++
 	r.workers.Go(func() {
 		r.config.Directory.ServeMirror(m)
 		r.locked(func() {
 			from.mirrors--
+			r.mirrors--
 			r.streams--
 		})
 	})

@@ -20,16 +20,16 @@ type outage struct {
 func (r *Relay) dialDestination(ctx context.Context, address string, persist bool) (TCPConn, error) {
 	patience, cancel := context.WithTimeout(ctx, persistLimit)
 	defer cancel()
-	conn, err := r.config.Dial(ctx, address)
+	conn, err := r.call(ctx, address)
 	for persist && mayPass(err) && patience.Err() == nil {
 		o := r.joinOutage(address)
 		select {
 		case <-patience.Done():
 		case <-o.over:
-			conn, err = r.config.Dial(ctx, address)
+			conn, err = r.call(ctx, address)
 		case o.turn <- struct{}{}:
 			for mayPass(err) && o.pause(patience) {
-				conn, err = r.config.Dial(ctx, address)
+				conn, err = r.call(ctx, address)
 			}
 			<-o.turn
 		}

@@ -80,7 +80,7 @@ func (r *Relay) offerReady(ctx context.Context, address string) time.Duration {
 	began := time.Now()
 	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
 	doubt := time.AfterFunc(slowDial, func() { r.doubtReady(address) })
-	conn, err := r.config.Dial(dialling, address)
+	conn, err := r.call(dialling, address)
 	doubt.Stop()
 	if cancel(); err != nil {
 		return failedPause

@@ -69,7 +69,7 @@ func (r *Relay) Stats() (s Stats) {
 		s.ReorderBytes, s.PeakReorderBytes = r.memory.Reordering*cell.Footprint, r.memory.PeakReordering*cell.Footprint
 		s.CellsResent, s.Drops.ReorderCache = r.memory.Resent, r.memory.Discarded
 	})
-	s.BytesIn, s.BytesOut, s.PacketsResent = links.BytesIn, links.BytesOut, links.Resent
+	s.BytesIn, s.BytesOut, s.PacketsResent = links.BytesIn+r.called.in.Load(), links.BytesOut+r.called.out.Load(), links.Resent
 	s.Drops.MalformedPackets = links.Malformed
 	s.Drops.Handshakes += links.HandshakesShed
 	s.Drops.QueueFull += links.Dropped

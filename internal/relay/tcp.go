@@ -17,11 +17,13 @@ const pacingShare = 0.9
 // tcpSegment is the payload of a full TCP packet under tcp.Limit.
 const tcpSegment = 1208
 
+// tcpHeaders is what IP and TCP add to a packet.
+const tcpHeaders = 52
+
 // withHeaders returns what n bytes of TCP take on the wire, and what their
 // acknowledgements take the other way.
 func withHeaders(n int) (size, acks int) {
-	const headers = 52
-	overhead := (n + tcpSegment - 1) / tcpSegment * headers
+	overhead := (n + tcpSegment - 1) / tcpSegment * tcpHeaders
 	return n + overhead, overhead / 2
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
 )
@@ -89,5 +90,36 @@ func TestARefusedBuildNeverBringsItsDataLater(t *testing.T) {
 		occupant.Abort()
 		time.Sleep(time.Minute)
 		send(2, 1)
+	})
+}
+
+func TestAFullEntryStillHandsOnTheConsensus(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(100, 1))
+	specs[0].Memory = 4 << 20
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		address := n.Host(echoStream)
+		newUser := func() *client.User {
+			socket, _ := n.Socket(100)
+			return testkit.Must(n.Client(socket).NewUser(""))
+		}
+		holder := newUser()
+		echo(t, dial(t, holder.NewSession(), address), 10, nil)
+		for n.Nodes[0].Stats().Refusals.Overloaded == 0 {
+			crowd, _ := n.newSession()
+			testkit.Must(crowd.Dial(t.Context(), address))
+			time.Sleep(500 * time.Millisecond)
+		}
+		if len(fetchConsensus(t, newUser())) == 0 {
+			t.Error("a newcomer got no consensus")
+		}
+		for range 10 { // these ask for news, and so keep their places
+			conn := testkit.Must(newUser().DialMirror(t.Context()))
+			testkit.Must(conn.Write(be.AppendUint32(be.AppendUint64([]byte{1}, epoch), 10_000)))
+		}
+		time.Sleep(time.Second)
+		if len(fetchConsensus(t, holder)) == 0 {
+			t.Error("a client with a circuit got no consensus")
+		}
 	})
 }

@@ -153,3 +153,24 @@ func TestAUserMayHaveAConnectionResetAtADeadExit(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExitCountsItsProbesOfAnInbox(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(100, 1)), func(t *testing.T, n *Network) {
+		const prekey = 1500
+		var probes atomic.Uint64
+		session, _ := n.newSession()
+		connect(t, session, n.Host(func(conn net.Conn) {
+			if _, err := conn.Read(make([]byte, 1)); err == nil {
+				probes.Add(1)
+				_, _ = conn.Write(make([]byte, prekey))
+			}
+		}))
+		time.Sleep(10 * time.Second)
+		before, probed := n.Nodes[1].Stats().BytesIn, probes.Load()
+		time.Sleep(time.Minute)
+		if counted, probed := n.Nodes[1].Stats().BytesIn-before, probes.Load()-probed; probed == 0 || counted < probed*prekey {
+			t.Errorf("it counted %d bytes in, with %d probes", counted, probed)
+		}
+	})
+}
