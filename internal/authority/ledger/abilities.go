@@ -13,7 +13,7 @@ import (
 
 // rules numbers the way in which this program makes a document of votes. A program that changes
 // that way takes the next number, and keeps to the old way until a quorum of votes names the new.
-const rules = 7
+const rules = 8
 
 // hastyRules give a network a first seed before every secret is in. Stored and older votes may name the rules before them.
 const hastyRules = 4
@@ -26,6 +26,9 @@ const destinationRules = 6
 
 // accountRules give no relay more weight over time than it has proved. Once they have opened accounts, they stay in force.
 const accountRules = 7
+
+// restartRules hold a weight that returns from zero to what it was before. They stay in force too.
+const restartRules = 8
 
 // ErrLaterRules means that the other authorities make documents in a way that this program does not know.
 var ErrLaterRules = errors.New("a quorum of the authorities runs a later release with new rules; upgrade this one")

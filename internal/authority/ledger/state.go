@@ -188,7 +188,8 @@ func (s *State) decide(ballots []ballot) (*State, error) {
 	}
 	params := weights.Params{
 		Authorities: len(s.Terms.Members), EpochLength: next.Terms.Epoch,
-		Destinations: next.Terms.Destinations, SubnetRule: !next.Terms.SharedSubnets, BeforeAccounts: !s.namesRules(ballots, accountRules),
+		Destinations: next.Terms.Destinations, SubnetRule: !next.Terms.SharedSubnets,
+		BeforeAccounts: !s.namesRules(ballots, accountRules), BeforeRestarts: !s.namesRules(ballots, restartRules),
 	}
 	if s.namesRules(ballots, headroomRules) {
 		params.Witnesses = next.Terms.Witnesses

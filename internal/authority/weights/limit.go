@@ -36,11 +36,11 @@ func scaled(weight, part, whole uint32) uint32 {
 }
 
 // approach returns the next weight on the way to full. Old is the parent's, and
-// last is what a returning relay had when it left.
-func approach(full, old, last uint32) uint32 {
+// last is what a returning relay had when it left. Restart counts if both are zero.
+func approach(full, old, last, restart uint32) uint32 {
 	switch {
 	case old == 0 && last == 0:
-		return startingWeight(full)
+		return restartWeight(full, restart)
 	case old == 0:
 		return min(full, last)
 	case near(old, full, weightSlack):

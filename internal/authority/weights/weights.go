@@ -20,6 +20,8 @@ type Params struct {
 	Witnesses []keys.ID
 	// BeforeAccounts keeps to the rules of releases that had no accounts. It has no effect on a state that has some.
 	BeforeAccounts bool
+	// BeforeRestarts does the same for releases in which a weight began anew after it had been zero.
+	BeforeRestarts bool
 
 	// EntryLifetime is how long a client keeps its entry, on average. 0 means 60 days.
 	EntryLifetime time.Duration

@@ -84,14 +84,8 @@ func (v Verdict) directory(events []journal.Event) {
 	v.succession(epochs)
 }
 
-// career has a relay's side, its highest capacity, and its last weights that were not zero.
-type career struct {
-	relay
-	rests [3]bool // the position had no weight when the relay was last listed
-}
-
 func (v Verdict) succession(epochs map[uint64]sighting) {
-	past := map[[32]byte]career{}
+	past := map[[32]byte]relay{} // each relay's side, its highest capacity, and its last weights that were not zero
 	lowest := uint64(100)
 	for _, epoch := range slices.Sorted(maps.Keys(epochs)) {
 		child := epochs[epoch]
@@ -115,7 +109,7 @@ func (v Verdict) succession(epochs map[uint64]sighting) {
 				v.Counts["epochs that an entry spent without entry weight"]++
 			}
 			for at, weight := range now.weight {
-				if was.rests[at] = weight == 0; weight > 0 {
+				if weight > 0 {
 					was.weight[at], filled[at] = weight, true
 				}
 			}
@@ -128,7 +122,7 @@ func (v Verdict) succession(epochs map[uint64]sighting) {
 	v.Counts["percent of its capacity that the worst measured relay kept"] = int(lowest)
 }
 
-func (v Verdict) growth(parent, child sighting, past map[[32]byte]career, at position) {
+func (v Verdict) growth(parent, child sighting, past map[[32]byte]relay, at position) {
 	var totalBefore, totalNow uint64 // of the relays that have weight in both
 	for id, listed := range child.relays {
 		if before, now := parent.relays[id].weight[at], listed.weight[at]; before > 0 && now > 0 {
@@ -142,11 +136,7 @@ func (v Verdict) growth(parent, child sighting, past map[[32]byte]career, at pos
 		}
 		tooFast := 4*now > 5*before || 4*now*totalBefore > 5*before*totalNow
 		if before == 0 {
-			most := mostFirstWeight(listed.capacity, past[id].weight[at], listed.witness && at == exit)
-			if past[id].rests[at] { // it starts like a newcomer
-				most = max(most, mostFirstWeight(listed.capacity, 0, listed.witness && at == exit))
-			}
-			tooFast = now > most
+			tooFast = now > mostFirstWeight(listed.capacity, past[id].weight[at], listed.witness && at == exit)
 		}
 		if tooFast {
 			v.broke(Growth, child.first, "in epoch %d, position %d, %x went from %d of %d to %d of %d",

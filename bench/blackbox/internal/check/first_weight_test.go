@@ -23,27 +23,3 @@ func TestAWitnessIsKnownByItsField(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAWeightThatWasListedAsZeroStartsLikeANewcomers(t *testing.T) {
-	lends := func(weight uint64) map[[32]byte]relay {
-		return map[[32]byte]relay{{1}: {side: entry, capacity: 100_000, weight: [3]uint64{middle: weight}}}
-	}
-	for name, c := range map[string]struct {
-		between map[[32]byte]relay
-		weight  uint64
-		tooFast bool
-	}{
-		"listed, and then a newcomer's weight": {lends(0), 21_000, false},
-		"listed, and then more":                {lends(0), 21_001, true},
-		"unlisted, and then a small weight":    {nil, 5000, false},
-		"unlisted, and then more":              {nil, 5001, true},
-	} {
-		v, epochs := Verdict{Counts: map[string]int{}, Violations: map[Rule][]string{}}, map[uint64]sighting{}
-		for epoch, relays := range []map[[32]byte]relay{lends(2000), c.between, lends(c.weight)} {
-			epochs[uint64(epoch)] = sighting{document: document{relays: relays}}
-		}
-		if v.succession(epochs); (v.Violations[Growth] != nil) != c.tooFast {
-			t.Errorf("%s: got %v", name, v.Violations)
-		}
-	}
-}
