@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/reason"
-	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/testkit"
 	"lanternpost/internal/transport/cell"
 )

@@ -22,7 +22,7 @@ func TestANodeDoesNotTakeItsOwnPauseForItsPeersSilence(t *testing.T) {
 			r.pass(after)
 			var silence time.Duration
 			r.server.do(func() { silence = r.server.link.Silence() })
-			within(t, "the silence in s", silence.Seconds(), after.Seconds(), (before + after).Seconds()+0.5)
+			within(t, "the silence in s", silence.Seconds(), after.Seconds(), (before+after).Seconds()+0.5)
 		})
 	}
 }
