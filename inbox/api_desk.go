@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -84,6 +85,12 @@ func (in *Inbox) keepNotes(ctx context.Context) error {
 func (r *Remote) Digests(ctx context.Context) (Digests, error) {
 	return get[Digests](ctx, r, "digests")
 }
+
+// TokenDigest tells a Remote's token from others. No named token outlasts a restore, which can leave a [Digest] as it was.
+func (r *Remote) TokenDigest() string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(r.token))) }
+
+// LastMasthead returns the path of the last masthead that the inbox has had on this machine, if any.
+func (c Config) LastMasthead() string { return filepath.Join(c.Dir, mastheadFile) }
 
 func (in *Inbox) serveStarts(r *request) (any, error) {
 	words := strings.SplitN(r.value("streams"), ",", MaxStarts)

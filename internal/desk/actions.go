@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/base/config"
-	"lanternpost/internal/message"
 	"lanternpost/internal/reporter"
 )
 
@@ -24,8 +23,8 @@ const (
 	clearedAtOnce = 8
 )
 
-func decode[T any](r *http.Request) (given T, _ error) {
-	if err := json.UnmarshalRead(io.LimitReader(r.Body, mostJSON), &given, json.RejectUnknownMembers(true)); err != nil {
+func decode[T any](from io.Reader) (given T, _ error) {
+	if err := json.UnmarshalRead(io.LimitReader(from, mostJSON), &given, json.RejectUnknownMembers(true)); err != nil {
 		return given, fmt.Errorf("%w: %w", errMalformed, err)
 	}
 	return given, nil
@@ -33,68 +32,62 @@ func decode[T any](r *http.Request) (given T, _ error) {
 
 // writing is a reply or a note. A repeat has the same key, so that it is saved only once.
 type writing struct {
-	Key  string `json:"key"`
-	Text string `json:"text"`
-}
-
-func decodeWriting(r *http.Request) (writing, error) {
-	given, err := decode[writing](r)
-	if err == nil && (given.Key == "" || given.Text == "") {
-		err = fmt.Errorf("%w: it needs a key and a text", errMalformed)
-	}
-	return given, err
-}
-
-func (s *Server) postReply(r *http.Request, id inbox.StreamID) (any, error) {
-	given, err := decodeWriting(r)
-	if err != nil {
-		return nil, err
-	}
-	return nil, s.desk.Thread(id).Reply(r.Context(), given.Key, []byte(given.Text))
+	Key     string   `json:"key"`
+	Text    string   `json:"text"`
+	Readers []string `json:"readers"` // the colleagues whom the page has named. No other gets it.
 }
 
 func (s *Server) postNote(r *http.Request, id inbox.StreamID) (any, error) {
-	given, err := decodeWriting(r)
+	given, err := decode[writing](r.Body)
 	if err != nil {
 		return nil, err
+	} else if given.Key == "" || given.Text == "" {
+		return nil, fmt.Errorf("%w: it needs a key and a text", errMalformed)
 	} else if len(given.Text) > mostNote {
 		return nil, fmt.Errorf("a note has at most %d bytes%.0w", mostNote, inbox.ErrTooLarge)
 	}
-	return nil, s.desk.WriteNote(r.Context(), id, given.Key, given.Text)
+	return nil, s.desk.Within(reporter.Shown{Readers: given.Readers}).WriteNote(r.Context(), id, given.Key, given.Text)
 }
 
-// postFile holds the file on disk meanwhile, since sealing reads it several times.
-func (s *Server) postFile(r *http.Request, id inbox.StreamID) (_ any, err error) {
-	key, name := r.URL.Query().Get("key"), r.URL.Query().Get("name")
-	if key == "" || len(name) > message.MaxNameSize {
-		return nil, fmt.Errorf("%w: a file needs a key, and a name of at most %d bytes", errMalformed, message.MaxNameSize)
-	}
-	spool, err := s.desk.Spool()
+// postSeen takes the names of the entries that have been on the screen.
+func (s *Server) postSeen(r *http.Request, id inbox.StreamID) (any, error) {
+	names, err := decode[[]string](r.Body)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, spool.Close(), config.Erase(spool.Name())) }()
-	size, err := io.Copy(spool, r.Body)
-	if err != nil {
-		return nil, err
+	var shown reporter.History
+	for _, name := range names {
+		shown.Entries = append(shown.Entries, reporter.Entry{Name: name})
 	}
-	return nil, s.desk.ReplyFile(r.Context(), id, key, inbox.Attachment{Name: name, Size: size}, spool)
+	s.desk.SetSeen(id, shown)
+	_ = s.desk.Save() // the next look tries again, and tells of a failure
+	return nil, nil
 }
 
 func (s *Server) postUnread(_ *http.Request, id inbox.StreamID) (any, error) {
-	s.desk.SetSeen(id, reporter.History{})
+	s.desk.SetUnread(id)
 	return nil, nil
+}
+
+// postOverdue takes the reporter's word to write under the masthead that ran out at a time.
+func (s *Server) postOverdue(_ http.ResponseWriter, r *http.Request) (any, error) {
+	since, err := decode[time.Time](r.Body)
+	if err == nil {
+		s.desk.AcceptOverdue(since)
+	}
+	return nil, err
 }
 
 func (s *Server) postOwner(r *http.Request, id inbox.StreamID) (any, error) {
 	given, err := decode[struct {
 		Turn  uint64 `json:"turn"`
 		Owner string `json:"owner"`
-	}](r)
+		Mark  string `json:"mark"` // of all that a hand-over may open
+	}](r.Body)
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.desk.Assign(r.Context(), id, given.Turn, given.Owner)
+	return nil, s.desk.Within(reporter.Shown{Mark: given.Mark}).Assign(r.Context(), id, given.Turn, given.Owner)
 }
 
 func (s *Server) postSave(r *http.Request, id inbox.StreamID) (any, error) {
@@ -130,15 +123,16 @@ func (s *Server) postClear(_ http.ResponseWriter, r *http.Request) (any, error) 
 		Marks  map[inbox.StreamID]string `json:"marks"`
 		Delete bool                      `json:"delete"`
 		Ban    bool                      `json:"ban"`
-	}](r)
+	}](r.Body)
 	if err != nil {
 		return nil, err
 	}
 	defer s.lookAgain()
 	type leftSource struct {
-		ID    inbox.StreamID `json:"id"`
-		Name  string         `json:"name"`
-		Cause string         `json:"cause"`
+		ID      inbox.StreamID `json:"id"`
+		Name    string         `json:"name"`
+		Cause   string         `json:"cause"`
+		Changed bool           `json:"changed"` // since it was shown
 	}
 	failures := make(chan leftSource, len(given.Marks))
 	var calls errgroup.Group
@@ -147,11 +141,13 @@ func (s *Server) postClear(_ http.ResponseWriter, r *http.Request) (any, error) 
 		calls.Go(func() (err error) {
 			if given.Delete {
 				err = s.desk.Delete(r.Context(), id, mark, given.Ban)
+			} else if given.Ban {
+				err = s.desk.Within(reporter.Shown{Mark: mark}).Ban(r.Context(), id, true)
 			} else {
-				err = s.desk.Ban(r.Context(), id, given.Ban)
+				err = s.desk.Ban(r.Context(), id, false)
 			}
 			if err != nil {
-				failures <- leftSource{id, reporter.NameOf(id), explain(err)}
+				failures <- leftSource{id, reporter.NameOf(id), explain(err), errors.Is(err, reporter.ErrChanged)}
 			}
 			return nil
 		})

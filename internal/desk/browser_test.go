@@ -47,6 +47,7 @@ func TestAReporterWorksByKeyboard(t *testing.T) {
 	tab.Press(s.name)
 	tab.Sees("../<i>minutes\ufffdfdp.exe")
 	tab.Sees(markup)
+	tab.MustEval(`() => document.querySelector("#thread").scrollIntoView()`) // the text begins below the window
 	await(t, tab, `document.title == "Local page"`)
 	tab.Holds("a stranger's words stay text", `!document.querySelector("img, b, i")`)
 	tab.Press("Save")

@@ -3,6 +3,7 @@ package desk
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -72,7 +73,7 @@ func TestListingAsksOnlyForWhatIsNew(t *testing.T) {
 	}
 	a.SetSeen(s.id, a.Thread(s.id).History(n.ctx))
 	s.send("", "in March").send("bob", "not for alice")
-	if first := listWithin(301, 4)[0]; first.Preview != "in March" || first.Unread() != 1 || !matches(first, []string{"board", "march"}) {
+	if first := listWithin(301, 4)[0]; first.Preview != "in March" || first.Unread() != 1 || !first.Matches([]string{"board", "march"}) {
 		t.Errorf("the list starts with %+v", first.Source)
 	}
 	testkit.Must(0, n.inbox.DeleteStream(n.ctx, s.id))
@@ -81,6 +82,52 @@ func TestListingAsksOnlyForWhatIsNew(t *testing.T) {
 	testkit.Must(0, a.Save())
 	testkit.Must(0, os.Truncate(filepath.Join(a.dir, "index.age"), 5000))
 	listWithin(300, 50)
+}
+
+func TestTwoProgramsKeepEachOthersReadMarks(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	first, one, two := n.seat(alice, false), n.newSource().send("", "one"), n.newSource().send("", "two")
+	second := *first
+	second.reopen()
+	for desk, s := range map[*seat]*source{first: one, &second: two} {
+		desk.list()
+		desk.SetSeen(s.id, desk.Thread(s.id).History(n.ctx))
+	}
+	testkit.Must(0, errors.Join(first.Save(), second.Save(), first.Save()))
+	later := *first
+	later.reopen()
+	for i, desk := range []*seat{first, &second, &later} {
+		if listed := desk.list(); listed[0].Unread()+listed[1].Unread() > 0 {
+			t.Errorf("program %d has lost a mark", i+1)
+		}
+	}
+}
+
+func TestAnIndexFollowsARestoreThatLeavesTheSumsAsTheyWere(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, b, first, second := n.seat(alice, false), n.seat(bob, false), n.newSource().send("", "first"), n.newSource().send("", "second")
+	backup := t.TempDir()
+	testkit.Must(0, errors.Join(n.inbox.Close(), os.CopyFS(backup, os.DirFS(n.dir))))
+	n.startInbox()
+	testkit.Must(0, b.Assign(n.ctx, first.id, 0, "bob"))
+	a.list()
+	testkit.Must(0, errors.Join(a.Save(), n.inbox.Close()))
+
+	n.dir = backup
+	for _, key := range testkit.Must(filepath.Glob(filepath.Join(backup, "*.key"))) {
+		testkit.Must(0, os.Chmod(key, 0o600))
+	}
+	n.startInbox()
+	a.Remote, b = n.seat(alice, false).Remote, n.seat(bob, false)
+	testkit.Must(0, b.Assign(n.ctx, second.id, 0, "bob"))
+	a.reopen()
+	for _, listed := range a.list() {
+		if (listed.Owner == "bob") != (listed.Stream.ID == second.id) {
+			t.Errorf("%q has the %s source", listed.Owner, listed.Preview)
+		}
+	}
 }
 
 // BenchmarkListing times all that `reporter list` does with 40,000 sealed streams, 40 ms from the inbox.

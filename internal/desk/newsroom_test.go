@@ -44,9 +44,20 @@ type newsroom struct {
 	dir, place string
 	api        string
 	handler    http.Handler
+	fault      atomic.Pointer[fault]
 	calls      atomic.Int64 // to the API
 	roundTrip  time.Duration
 	client     *lanternpost.Client
+}
+
+// fault reports whether it has answered a call in the inbox's place.
+type fault func(http.ResponseWriter, *http.Request) bool
+
+func (n *newsroom) inject(f fault) { n.fault.Store(&f) }
+
+func unavailable(w http.ResponseWriter) bool {
+	http.Error(w, `{"code":"unavailable"}`, http.StatusServiceUnavailable)
+	return true
 }
 
 func newNewsroom(t testing.TB) *newsroom {
@@ -55,7 +66,9 @@ func newNewsroom(t testing.TB) *newsroom {
 	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.calls.Add(1)
 		time.Sleep(n.roundTrip)
-		n.handler.ServeHTTP(w, r)
+		if fault := n.fault.Load(); fault == nil || !(*fault)(w, r) {
+			n.handler.ServeHTTP(w, r)
+		}
 	}))
 	t.Cleanup(func() { api.Close(); _ = errors.Join(n.client.Close(), n.inbox.Close()) })
 	n.api = api.URL
@@ -138,6 +151,12 @@ func (n *newsroom) seat(key *seal.Key, mayDelete bool) *seat {
 func (s *seat) reopen() {
 	testkit.Must(0, s.Save())
 	s.Desk = testkit.Must(reporter.OpenDesk(s.dir, s.Remote, s.key))
+}
+
+// check is `reporter check` of an invitation with some cards.
+func (s *seat) check(cards ...seal.Card) {
+	testkit.Must(0, reporter.SetColleagues(s.dir, cards))
+	s.reopen()
 }
 
 func (s *seat) list() []reporter.Listed {

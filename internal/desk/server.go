@@ -34,15 +34,18 @@ var refusals = []localpage.Refusal{
 	localpage.Refuse(http.StatusBadRequest, "malformed", errMalformed, reporter.ErrNoColleague, reporter.ErrRevoked),
 	localpage.Refuse(http.StatusForbidden, "forbidden", inbox.ErrForbidden),
 	localpage.Refuse(http.StatusNotFound, "not_found", inbox.ErrNotFound),
-	localpage.Refuse(http.StatusConflict, "overtaken", reporter.ErrOvertaken),
+	localpage.Refuse(http.StatusConflict, "overtaken", reporter.ErrOvertaken, reporter.ErrChanged, errStillSending),
+	localpage.Refuse(http.StatusConflict, "overdue", reporter.ErrOverdue),
 	localpage.Refuse(http.StatusRequestEntityTooLarge, "too_large", inbox.ErrTooLarge),
 }
 
 // Server is the page and its API.
 type Server struct {
 	*localpage.Server
-	desk *reporter.Desk
-	wake chan struct{}
+	desk   *reporter.Desk
+	wake   chan struct{}
+	life   context.Context // ends with Serve
+	outbox outbox
 
 	mu      sync.Mutex
 	looked  bool // the inbox has been asked since the start
@@ -52,18 +55,23 @@ type Server struct {
 // Listen takes a free port on loopback. Call Serve next.
 func Listen(desk *reporter.Desk) (*Server, error) {
 	local, err := localpage.Listen(localpage.Page{Files: static, Refusals: refusals, Explain: explain, WriteJSON: writeJSON})
-	return &Server{Server: local, desk: desk, wake: make(chan struct{}, 1)}, err
+	return &Server{Server: local, desk: desk, wake: make(chan struct{}, 1), outbox: outbox{unsent: map[inbox.StreamID]unsent{}}}, err
 }
 
 func explain(err error) string {
 	if errors.Is(err, inbox.ErrForbidden) {
-		return "your token may not withdraw, delete or ban, so ask the inbox's operator for one with --may-delete"
+		return "the inbox has refused it. To withdraw, delete or ban, you need a token with --may-delete from its operator. Details: " + inert.Line(err.Error())
+	} else if errors.Is(err, inbox.ErrBanned) {
+		return "this source is banned, so lift the ban first"
+	} else if errors.Is(err, reporter.ErrDeleted) {
+		return "this was saved by an earlier try, and has since been withdrawn"
 	}
 	return inert.Line(err.Error())
 }
 
 // Serve keeps the desk up to date and serves its page, until ctx ends.
 func (s *Server) Serve(ctx context.Context) error {
+	s.life = ctx
 	s.desk.RemoveSpools()
 	return errors.Join(s.ServeWhile(ctx, s.calls(), s.follow), s.desk.Save())
 }
@@ -93,13 +101,22 @@ func (s *Server) lookAgain() {
 	}
 }
 
+// routeSeen is the one frequent call that changes nothing in the inbox.
+const routeSeen = "POST /api/sources/{id}/seen"
+
 // onSource is a call about the source in its path.
 type onSource func(r *http.Request, id inbox.StreamID) (any, error)
 
 func (s *Server) calls() map[string]localpage.Call {
-	calls := map[string]localpage.Call{"GET /api/state": s.getState, "GET /api/sources": s.getSources, "POST /api/clear": s.postClear}
+	calls := map[string]localpage.Call{
+		"GET /api/state": s.getState, "GET /api/sources": s.getSources, "POST /api/clear": s.postClear, "POST /api/overdue": s.postOverdue,
+	}
 	for pattern, do := range map[string]onSource{
 		"GET /api/sources/{id}":                  s.getThread,
+		routeSeen:                                s.postSeen,
+		"GET /api/sources/{id}/answer":           s.getAnswer,
+		"POST /api/sources/{id}/answer":          s.postAnswer,
+		"DELETE /api/sources/{id}/answer":        s.deleteAnswer,
 		"POST /api/sources/{id}/unread":          s.postUnread,
 		"POST /api/sources/{id}/replies":         s.postReply,
 		"POST /api/sources/{id}/files":           s.postFile,
@@ -112,7 +129,7 @@ func (s *Server) calls() map[string]localpage.Call {
 			var id inbox.StreamID
 			if id.UnmarshalText([]byte(r.PathValue("id"))) != nil {
 				return nil, errMalformed
-			} else if r.Method != http.MethodGet {
+			} else if r.Method != http.MethodGet && pattern != routeSeen {
 				defer s.lookAgain()
 			}
 			return do(r, id)

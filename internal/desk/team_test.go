@@ -94,7 +94,7 @@ func TestAHandOverOpensWhatIsThereForOneColleague(t *testing.T) {
 
 	testkit.Must(0, reporter.SetColleagues(b.dir, cards[1:])) // alice has left
 	b.reopen()
-	b.expect(s, "first | minutes.txt | ? | ? | bob: bob here | bob>carol")
+	b.expect(s, "first | minutes.txt | alice: thanks | alice: ask bob | alice>bob | ? | bob: bob here | bob>carol")
 }
 
 func TestANoteCountsOnlyFromAColleague(t *testing.T) {

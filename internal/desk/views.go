@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"lanternpost/inbox"
@@ -19,11 +18,15 @@ import (
 const longestPoll = 2 * time.Second
 
 type state struct {
-	Version    uint64   `json:"version"`
-	Reporter   string   `json:"reporter"`
-	Colleagues []string `json:"colleagues"`
-	Looked     bool     `json:"looked"`
-	Problem    string   `json:"problem"`
+	Version    uint64    `json:"version"`
+	Reporter   string    `json:"reporter"`
+	Colleagues []string  `json:"colleagues"`
+	Looked     bool      `json:"looked"`
+	Problem    string    `json:"problem"`
+	Overdue    time.Time `json:"overdue,omitzero"` // when the masthead ran out
+	Accepted   bool      `json:"accepted"`         // that
+	Answers    uint64    `json:"answers"`          // grows as they leave
+	Unsent     []string  `json:"unsent"`           // the names of the sources whose answers have failed
 }
 
 func (s *Server) getState(_ http.ResponseWriter, r *http.Request) (any, error) {
@@ -37,9 +40,16 @@ func (s *Server) getState(_ http.ResponseWriter, r *http.Request) (any, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	version, _ := s.desk.Version()
-	me := s.desk.Name()
-	return state{version, me, slices.DeleteFunc(s.desk.Colleagues.Names(), func(name string) bool { return name == me }), s.looked, s.problem}, nil
+	now := state{Reporter: s.desk.Name(), Looked: s.looked, Problem: s.problem}
+	now.Colleagues = slices.DeleteFunc(s.desk.Colleagues.Names(), func(name string) bool { return name == now.Reporter })
+	now.Version, _ = s.desk.Version()
+	now.Overdue, now.Accepted = s.desk.Overdue()
+	var failed []inbox.StreamID
+	failed, now.Answers = s.outbox.summary()
+	for _, id := range failed {
+		now.Unsent = append(now.Unsent, reporter.NameOf(id))
+	}
+	return now, nil
 }
 
 // row is a source in the list.
@@ -52,6 +62,7 @@ type row struct {
 	Owner   string         `json:"owner"`
 	Banned  bool           `json:"banned"`
 	Mark    string         `json:"mark"`
+	reporter.Extent
 }
 
 type listing struct {
@@ -59,18 +70,19 @@ type listing struct {
 	Matching int    `json:"matching"`
 	Unread   int    `json:"unread"`   // sources, matching or not
 	Unsealed int    `json:"unsealed"` // streams with a message that no reporter can read
-	Newest   *row   `json:"newest"`   // of those
+	Wordy    int    `json:"wordy"`    // sources that a search has covered only in part, and not found
+	Newest   *row   `json:"newest"`   // of the unread
 	Watched  string `json:"watched"`  // changes whenever the source that the caller is watching does
 }
 
 func rowOf(source reporter.Listed) row {
 	id := source.Stream.ID
-	return row{id, reporter.NameOf(id), source.Preview, source.Stream.Active, source.Unread(), source.Owner, source.Stream.Banned, source.Mark}
+	return row{id, reporter.NameOf(id), source.Preview, source.Stream.Active, source.Unread(), source.Owner, source.Stream.Banned, source.Mark, source.Extent}
 }
 
 func (s *Server) getSources(_ http.ResponseWriter, r *http.Request) (any, error) {
 	query, me := r.URL.Query(), s.desk.Name()
-	words, show, watched := strings.Fields(strings.ToLower(query.Get("search"))), query.Get("show"), query.Get("watch")
+	words, show, watched := reporter.WordsOf(query.Get("search")), query.Get("show"), query.Get("watch")
 	limit, err := strconv.Atoi(query.Get("limit"))
 	if err != nil {
 		return nil, errMalformed
@@ -86,11 +98,15 @@ func (s *Server) getSources(_ http.ResponseWriter, r *http.Request) (any, error)
 		}
 		if source.Stream.ID.String() == watched {
 			sum := fnv.New64()
-			fmt.Fprint(sum, inbox.StreamSum(source.Stream), source.Owner, source.News, source.Words)
+			fmt.Fprint(sum, inbox.StreamSum(source.Stream), source.Mark, source.Unmarked, source.Words)
 			list.Watched = fmt.Sprint(sum.Sum64())
 		}
-		if show == "unread" && !unread || show == "mine" && source.Owner != me || show == "free" && source.Owner != "" || !matches(source, words) {
+		if show == "unread" && !unread || show == "mine" && source.Owner != me || show == "free" && source.Owner != "" {
 			continue
+		} else if !source.Matches(words) {
+			if source.Wordy {
+				list.Wordy++
+			}
 		} else if list.Matching++; len(list.Rows) < limit {
 			list.Rows = append(list.Rows, rowOf(source))
 		}
@@ -98,72 +114,67 @@ func (s *Server) getSources(_ http.ResponseWriter, r *http.Request) (any, error)
 	return list, nil
 }
 
-func matches(source reporter.Listed, words []string) bool {
-	return !slices.ContainsFunc(words, func(word string) bool {
-		return !strings.Contains(source.Words, word) && !strings.Contains(strings.ToLower(reporter.NameOf(source.Stream.ID)), word)
-	})
-}
-
 // entry is a tip, a reply or a note.
 type entry struct {
-	Kind    reporter.Kind     `json:"kind"`
-	Ref     inbox.Ref         `json:"ref"`
-	Time    time.Time         `json:"time"`
-	By      string            `json:"by,omitzero"`
-	Text    string            `json:"text,omitzero"`
-	File    *inbox.Attachment `json:"file,omitzero"`
-	Hidden  string            `json:"hidden,omitzero"`
-	Fate    inbox.Fate        `json:"fate,omitzero"`
-	Unshown bool              `json:"unshown,omitzero"` // by the source's program
-	Owner   *string           `json:"owner,omitzero"`   // of a change of hands
+	Kind     reporter.Kind     `json:"kind"`
+	Ref      inbox.Ref         `json:"ref"`
+	Time     time.Time         `json:"time"`
+	Name     string            `json:"name"`
+	Unread   bool              `json:"unread,omitzero"`
+	By       string            `json:"by,omitzero"`
+	Former   bool              `json:"former,omitzero"`
+	Outsider bool              `json:"outsider,omitzero"`
+	Text     string            `json:"text,omitzero"`
+	File     *inbox.Attachment `json:"file,omitzero"`
+	Hidden   string            `json:"hidden,omitzero"`
+	Fate     inbox.Fate        `json:"fate,omitzero"`
+	Unshown  bool              `json:"unshown,omitzero"` // by the source's program
+	Owner    *string           `json:"owner,omitzero"`   // of a change of hands
 }
 
 type thread struct {
-	Name    string   `json:"name"`
-	Entries []entry  `json:"entries"`
-	Mark    string   `json:"mark"`
-	Turn    uint64   `json:"turn"`
-	Owner   string   `json:"owner"`
-	Readers []string `json:"readers"` // the colleagues who get its replies and notes
-	Banned  bool     `json:"banned"`
-	Lost    uint64   `json:"lost"`
-	Problem string   `json:"problem"`
+	Name     string         `json:"name"`
+	Entries  []entry        `json:"entries"`
+	Mark     string         `json:"mark"`
+	Turn     uint64         `json:"turn"`
+	Owner    string         `json:"owner"`
+	Readers  []string       `json:"readers"` // the colleagues who get its replies and notes
+	Banned   bool           `json:"banned"`
+	Withheld map[string]int `json:"withheld"` // how many tips each colleague cannot read
+	reporter.Extent
+	Lost    uint64 `json:"lost"`
+	Problem string `json:"problem"`
 }
 
-// getThread marks what it returns as read, if the caller says that the reporter is looking.
 func (s *Server) getThread(r *http.Request, id inbox.StreamID) (any, error) {
-	t := s.desk.Thread(id)
+	t, left := s.desk.Thread(id), s.outbox.get(id)
 	history := t.History(r.Context())
-	view := thread{Name: reporter.NameOf(id), Mark: history.Mark()}
+	view := thread{Name: reporter.NameOf(id), Mark: history.Mark(), Extent: history.Extent(), Withheld: t.Withheld()}
 	if history.Unread != nil && len(history.Entries) == 0 {
 		return nil, history.Unread
 	} else if history.Unread != nil {
 		view.Problem = explain(history.Unread)
 	}
 	view.Turn, view.Owner = t.Turn()
-	var err error
-	if view.Readers, err = t.Readers(r.Context()); err != nil {
-		_, view.Readers = t.Sharers() // who are the most that a reply could have
-	}
+	view.Readers, _ = t.Readers(r.Context()) // a reply tells of any failure
 	if source := s.desk.Source(id); source != nil {
 		view.Banned, view.Lost = source.Stream.Banned, source.Stream.Lost
 	}
+	reading := s.desk.Reading(id)
 	for _, e := range history.Entries {
-		shown := entry{Kind: e.Kind, Ref: e.Ref, Time: e.Time, By: e.By, Text: inert.Decode(e.Text), File: e.File}
+		shown := entry{Kind: e.Kind, Ref: e.Ref, Name: e.Name, Time: e.Time, By: e.By, Former: e.Former, Outsider: e.Outsider, Text: inert.Decode(e.Text), File: e.File}
+		shown.Unread = e.IsNewsTo(s.desk.Name()) && !reading.Has(e.Name)
 		if e.Hidden != nil {
 			shown.Hidden = explain(e.Hidden)
 		}
 		if e.Reply != nil {
 			shown.Fate, shown.Unshown = e.Reply.Fate, e.Reply.Declined
-		} else if e.Note != nil && e.Note.Turn > 0 {
+		} else if e.Kind == reporter.KindTurn || e.Kind == reporter.KindKeys {
 			shown.Owner = &e.Note.Owner
 		}
-		if !e.Repeat {
+		if !e.Repeat && (e.Kind != reporter.KindUnsent || left == nil) { // or else the form tells of it
 			view.Entries = append(view.Entries, shown)
 		}
-	}
-	if r.URL.Query().Get("seen") == "true" {
-		s.desk.SetSeen(id, history)
 	}
 	return view, nil
 }

@@ -4,48 +4,84 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"lanternpost/inbox"
 )
 
-// ErrChanged means that nothing was done, since a source's tips are no longer those that the reporter was shown.
-var ErrChanged = errors.New("the tips have changed since you looked, so nothing was done")
+// Why a source is not deleted or banned.
+var (
+	ErrChanged     = errors.New("something has come or gone since you looked, so nothing was done")
+	ErrOnlyWaiting = errors.New("it has no tip left, and a reply stays until the source has fetched it or you withdraw it")
+	errCannotBan   = fmt.Errorf("a ban needs one of the source's tips and none is left, so nothing was done%.0w", ErrNoTip)
+)
+
+// look reads a source afresh for an act, and fails unless all that could be read is as it was shown.
+func (d *Desk) look(ctx context.Context, id inbox.StreamID) (*Thread, History, error) {
+	if err := d.readNewNotes(ctx); err != nil {
+		return nil, History{}, err
+	}
+	t := d.Thread(id)
+	history := t.historyOf(ctx, unknownStream, nil)
+	if history.Unread != nil && !isDamage(history.Unread) {
+		return nil, history, history.Unread
+	} else if d.shown.Mark != "" && history.Mark() != d.shown.Mark {
+		return nil, history, ErrChanged
+	}
+	return t, history, nil
+}
 
 // Ban shuts a source out, or lets it in again. It needs one of the source's tips.
 func (d *Desk) Ban(ctx context.Context, id inbox.StreamID, banned bool) error {
-	t := d.Thread(id)
-	if err := t.findAddress(ctx); err != nil {
+	t, _, err := d.look(ctx, id)
+	if err != nil {
 		return err
 	}
-	return d.Remote.Proving(t.proof).Ban(ctx, id, banned)
+	return t.ban(ctx, banned)
 }
 
-// Delete deletes this reporter's tips in a stream, with the replies and the notes about them, if the source still has the given [History.Mark].
+func (t *Thread) ban(ctx context.Context, banned bool) error {
+	if t.proof == "" {
+		return errCannotBan
+	}
+	return t.remote.Proving(t.proof).Ban(ctx, t.stream, banned)
+}
+
+// Delete deletes the tips that a [History.Mark] covers, with the replies and the notes about them, if the source still has that mark.
 // With ban, it first shuts the source out.
 func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban bool) error {
-	t := d.Thread(id)
-	own, others, unread := t.Own(ctx)
-	history := t.historyOf(ctx, inbox.Stream{Messages: -1}, nil) // afterwards, so that it has any new tip that is among those
-	if unread != nil && len(own) == 0 {
-		return unread
-	} else if history.Mark() != mark {
-		return cmp.Or(history.Unread, ErrChanged)
+	if mark == "" {
+		return ErrChanged
 	}
-	if ban && len(own) > 0 {
-		if err := d.Remote.Proving(t.proof).Ban(ctx, id, true); err != nil {
-			return err
-		}
+	t, history, err := d.Within(Shown{Mark: mark}).look(ctx, id)
+	if err == nil && ban {
+		err = t.ban(ctx, true)
 	}
-	if err := t.DeleteAllButMessages(ctx); err != nil {
+	if err != nil {
+		return err
+	} else if err := t.DeleteAllButMessages(ctx); err != nil {
 		return err
 	}
-	for _, tip := range own {
-		if err := tip.Remote.Delete(ctx, tip.Ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {
-			return err
+	var refusal error // of one tip, which must not keep the others
+	own, others, waiting := 0, 0, 0
+	for _, e := range history.Entries {
+		if e.isWaiting() {
+			waiting++
+		} else if e.Kind == KindTip && !e.isOwn {
+			others++
+		} else if e.Kind == KindTip {
+			own++
+			if err := t.remote.Proving(t.proof, t.proofs[e.Ref]).Delete(ctx, e.Ref); errors.Is(err, inbox.ErrForbidden) {
+				refusal = err
+			} else if err != nil && !errors.Is(err, inbox.ErrNotFound) {
+				return err
+			}
 		}
 	}
-	if unread != nil {
-		return unread
+	if err := cmp.Or(refusal, history.unlisted); err != nil {
+		return err
+	} else if own == 0 && waiting > 0 {
+		return ErrOnlyWaiting
 	}
 	return t.FinishDeleting(ctx, others)
 }
@@ -66,5 +102,6 @@ func (t *Thread) FinishDeleting(ctx context.Context, others int) error {
 			return err
 		}
 	}
+	t.desk.change(func() { delete(t.desk.index.Private, t.stream) })
 	return nil
 }

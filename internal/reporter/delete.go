@@ -46,8 +46,8 @@ func (t *Thread) ownAmong(ctx context.Context, wanted func(inbox.Ref) bool) (own
 			proof = opened.Proof
 			return nil
 		})
-		switch _, damaged := damagedIn(err); {
-		case err == nil || damaged && t.findAddress(ctx) == nil:
+		switch {
+		case err == nil || isDamage(err) && t.findAddress(ctx) == nil:
 			own = append(own, Target{m.Ref, m.Attachment != nil, t.remote.Proving(t.proof, proof)})
 		case errors.Is(err, seal.ErrRejected) || errors.Is(err, inbox.ErrForbidden):
 			others++
@@ -91,7 +91,7 @@ func (t *Thread) DeleteAllButMessages(ctx context.Context) error {
 		return err
 	}
 	replies, err := Replies(ctx, t.remote, t.stream)
-	if _, damaged := damagedIn(err); err != nil && !damaged {
+	if err != nil && !isDamage(err) {
 		return err
 	}
 	for _, reply := range replies {
@@ -110,7 +110,7 @@ func (t *Thread) Spared() bool { return t.spared }
 
 // provingTips returns a Remote with some proofs, and with those of the stream and of the tips that were opened.
 func (t *Thread) provingTips(first ...string) *inbox.Remote {
-	tips := slices.Collect(maps.Keys(t.proofs))
+	tips := slices.Collect(maps.Values(t.proofs))
 	return t.remote.Proving(slices.Concat(first, []string{t.proof}, tips[:min(len(tips), inbox.MaxProvenTips)])...)
 }
 

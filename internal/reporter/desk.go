@@ -1,18 +1,13 @@
 package reporter
 
 import (
-	"bytes"
-	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/base/config"
@@ -21,14 +16,35 @@ import (
 
 // Desk is all that one reporter knows of an inbox. It is safe for concurrent use.
 type Desk struct {
+	*knowledge
+	shown Shown
+}
+
+// Shown is what a reporter saw of a source before acting. The act reaches no further.
+type Shown struct {
+	Mark    string   // its History's. If empty, it limits nothing.
+	Readers []string // the colleagues who were named as getting its replies and notes. If nil, it limits nothing.
+}
+
+// Within returns the same desk, whose acts keep to what was shown.
+func (d *Desk) Within(shown Shown) *Desk { return &Desk{d.knowledge, shown} }
+
+// knowledge is what a Desk shares with those that Within makes of it.
+type knowledge struct {
 	Remote     *inbox.Remote
 	Colleagues seal.Cards // this reporter too
+	former     seal.Cards // whose words are shown, and for whom nothing is sealed
 	key        *seal.Key
+	me         seal.CardID
 	dir        string
 
-	refreshing, saving sync.Mutex   // one of each at a time
-	sharedMasthead     time.Time    // by a refresh
-	noting             sync.RWMutex // is held to read the notes, and shared by those who put streams in the index
+	refreshing     sync.Mutex   // one at a time
+	sharedMasthead time.Time    // by a refresh
+	acceptedDue    atomic.Int64 // of the overdue masthead under which the reporter has agreed to write
+	noting         sync.RWMutex // is held to read the notes, and shared by those who put streams in the index
+
+	saving sync.Mutex
+	onDisk fs.FileInfo // the index's file, as it was last read or written
 
 	mu      sync.Mutex
 	index   index
@@ -38,80 +54,33 @@ type Desk struct {
 	changed chan struct{} // is closed when version grows
 }
 
-// index is what a desk keeps between runs. All of it but the marks of what was read can be made again from the inbox.
-type index struct {
-	Colleagues seal.Cards
-	Sources    map[inbox.StreamID]*Source // whose values are replaced, and never changed
-	Notes      []Note
-}
-
 // NewDesk returns a desk with an empty index. It sends nothing yet.
 func NewDesk(remote *inbox.Remote, key *seal.Key, colleagues ...seal.Card) *Desk {
 	if !slices.Contains(colleagues, key.Card()) { // they are from an invitation that had another key of this reporter's
 		colleagues = seal.Cards{key.Card()}
 	}
-	d := &Desk{Remote: remote, Colleagues: colleagues, key: key, version: 1, saved: 1, changed: make(chan struct{})}
-	d.index, d.board = index{Colleagues: colleagues, Sources: map[inbox.StreamID]*Source{}}, newBoard(nil)
-	return d
+	return &Desk{knowledge: &knowledge{
+		Remote: remote, Colleagues: colleagues, key: key, me: key.Card().ID(),
+		index: newIndex(), board: newBoard(nil), version: 1, saved: 1, changed: make(chan struct{}),
+	}}
 }
 
 // OpenDesk returns the desk in a reporter's folder.
 func OpenDesk(dir string, remote *inbox.Remote, key *seal.Key) (*Desk, error) {
-	colleagues, err := load(filepath.Join(dir, colleaguesFile), parseColleagues)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	colleagues, former, err := loadColleagues(dir)
+	if err != nil {
 		return nil, err
 	}
 	d := NewDesk(remote, key, colleagues...)
-	d.dir = dir
-	sealed, err := config.ReadFile(filepath.Join(dir, indexFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	} else if kept, sound := d.openIndex(sealed); sound { // or else it is made anew
-		if !slices.Equal(kept.Colleagues, d.Colleagues) {
-			kept.Colleagues, kept.Notes = d.Colleagues, nil
-			for _, source := range kept.Sources {
-				source.Stale = source.Stale || source.Stream.Replies > 0
-			}
-		}
-		d.index, d.board = kept, newBoard(kept.Notes)
-	}
-	return d, nil
-}
-
-func (d *Desk) openIndex(sealed []byte) (kept index, sound bool) {
-	opened, err := d.key.OpenNote(bytes.NewReader(sealed), inbox.StreamID{})
-	if err != nil || d.Colleagues.Writer(opened) != d.Name() {
-		return kept, false
-	}
-	text, err := io.ReadAll(opened)
-	return kept, err == nil && json.Unmarshal(text, &kept) == nil
-}
-
-// Save writes the index, sealed for the reporter's own key, if it has changed.
-func (d *Desk) Save() error {
-	d.saving.Lock()
-	defer d.saving.Unlock()
-	d.mu.Lock()
-	if d.saved == d.version {
-		d.mu.Unlock()
-		return nil
-	}
-	version := d.version
-	text, err := json.Marshal(d.index, json.OmitZeroStructFields(true), jsontext.AllowInvalidUTF8(true))
-	d.mu.Unlock()
-
-	var sealed bytes.Buffer
-	if err := errors.Join(err, d.key.SealNote(&sealed, inbox.StreamID{}, nil, bytes.NewReader(text))); err != nil {
-		return err
-	} else if err := config.WriteSecret(filepath.Join(d.dir, indexFile), sealed.Bytes()); err != nil {
-		return err
-	}
-	d.saved = version
-	return nil
+	d.dir, d.former = dir, without(slices.Concat(colleagues, former), d.Colleagues)
+	return d, d.loadIndex()
 }
 
 // Name returns the reporter's.
-func (d *Desk) Name() string { return d.key.Card().Name }
+func (d *Desk) Name() string { return d.me.Name() }
+
+// everyone returns those whose signatures the reporter knows.
+func (d *Desk) everyone() seal.Cards { return slices.Concat(d.Colleagues, d.former) }
 
 // Folder returns where a source's files are saved, and makes that.
 func (d *Desk) Folder(id inbox.StreamID) (string, error) {
@@ -142,19 +111,23 @@ func (d *Desk) Version() (uint64, <-chan struct{}) {
 
 // change runs edit under the lock, and tells of it.
 func (d *Desk) change(edit func()) {
+	d.changeIf(func() bool { edit(); return true })
+}
+
+// changeIf is change for an edit that reports whether it has changed anything.
+func (d *Desk) changeIf(edit func() bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	edit()
-	d.version++
-	close(d.changed)
-	d.changed = make(chan struct{})
+	if edit() {
+		d.version++
+		close(d.changed)
+		d.changed = make(chan struct{})
+	}
 }
 
 // Thread returns a stream, with the colleagues' notes about it that the desk has read.
 func (d *Desk) Thread(id inbox.StreamID) *Thread {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	t := NewThread(d.Remote, d.key.With(d.board.keys), id)
-	t.dir, t.colleagues, t.notes = d.dir, d.Colleagues, d.board.about[id]
-	return t
+	return d.newThread(id, d.board)
 }

@@ -20,6 +20,7 @@ const (
 	TokenFile = "inbox.token"
 
 	colleaguesFile = "colleagues.txt"
+	formerFile     = "former-colleagues.txt"
 	indexFile      = "index.age"
 	filesFolder    = "files"
 	spoolFiles     = ".reply-*"
@@ -101,26 +102,6 @@ func LoadKey(dir string, ask Passphrase) (*seal.Key, error) {
 
 // LoadCard reads a card's file.
 func LoadCard(path string) (seal.Card, error) { return load(path, seal.ParseCard) }
-
-// SetColleagues keeps the cards of an invitation that the reporter has checked. Replies and notes are sealed for no others.
-func SetColleagues(dir string, cards seal.Cards) error {
-	var text []byte
-	for _, card := range cards {
-		text = fmt.Appendln(text, card)
-	}
-	return config.WriteAtomic(filepath.Join(dir, colleaguesFile), text, 0o600)
-}
-
-func parseColleagues(text string) (cards seal.Cards, _ error) {
-	for line := range strings.FieldsSeq(text) {
-		card, err := seal.ParseCard(line)
-		if err != nil {
-			return nil, err
-		}
-		cards = append(cards, card)
-	}
-	return cards, cards.Check()
-}
 
 // TokenText returns what a token's file holds.
 func TokenText(address, secret string) string { return address + "\n" + secret + "\n" }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,36 +19,56 @@ type Kind string
 
 // The kinds of entries.
 const (
-	KindTip   Kind = "tip"
-	KindReply Kind = "reply"
-	KindNote  Kind = "note"
+	KindTip    Kind = "tip"
+	KindReply  Kind = "reply"
+	KindNote   Kind = "note"
+	KindTurn   Kind = "turn"   // a change of hands
+	KindKeys   Kind = "keys"   // a hand-over that lost to another change of hands, and still opened the tips
+	KindUnsent Kind = "unsent" // a file that this reporter began to send, and that the inbox has not saved
 )
 
 var errUnknownWriter = fmt.Errorf("it is signed by nobody in the invitation that you last checked%.0w", seal.ErrRejected)
+
+// unknownStream stands for a summary that leaves everything open.
+var unknownStream = inbox.Stream{Messages: -1, ReplyBytes: -1}
 
 // Entry is a tip, a reply or a colleague's note.
 type Entry struct {
 	Kind Kind
 	Ref  inbox.Ref
+	Name string // which outlasts a restore
 	Time time.Time
 	Item
-	By     string       // a reporter. It may be unknown for a reply's file.
+	Author
 	Hidden error        // why it is not shown
 	Reply  *inbox.Reply // or nil
 	Note   *Note        // or nil
 
 	after inbox.Place // the place of a tip, or of the tip that it follows
-	name  string      // which outlasts a restore
+	isOwn bool        // it is a tip that this reporter may delete
+	from  string      // who had the source before a change of hands
+}
+
+// Author is the reporter who has signed a reply or a note. That may be unknown for a reply's file.
+type Author struct {
+	By       string
+	Former   bool // the key is no longer a colleague's
+	Outsider bool // nothing shows that they could read any of the source's tips
 }
 
 func (e Entry) isRejected() bool { return errors.Is(e.Hidden, seal.ErrRejected) }
 
-func (e Entry) isNewsTo(reporter string) bool {
-	switch e.Kind {
-	case KindTip:
+func (e Entry) isWaiting() bool { return e.Kind == KindReply && e.Hidden == nil && !e.Reply.Taken }
+
+// IsNewsTo reports whether an entry is unread until the reporter has seen it.
+func (e Entry) IsNewsTo(reporter string) bool {
+	switch {
+	case e.Hidden != nil:
+		return false
+	case e.Kind == KindTip:
 		return !e.Repeat
-	case KindNote:
-		return e.By != reporter && (len(e.Text) > 0 || e.Note.Owner == reporter)
+	case e.Kind == KindTurn || e.Kind == KindKeys:
+		return e.By != reporter && (e.Note.Owner == reporter || e.from == reporter)
 	}
 	return e.By != reporter && e.By != ""
 }
@@ -56,11 +77,27 @@ func (e Entry) isNewsTo(reporter string) bool {
 type History struct {
 	Entries []Entry
 	Unread  error // why some may be missing, or hidden only for now
+
+	unlisted error // why some tips may be missing
+}
+
+// Mark names the tips that a deletion would take, and the replies and notes that the reporter can read beside them.
+func (h History) Mark() string {
+	sum := sha256.New()
+	for _, e := range h.Entries {
+		if e.isOwn || e.Hidden == nil && e.Kind != KindUnsent {
+			fmt.Fprintln(sum, e.Kind, e.Ref)
+		}
+	}
+	return fmt.Sprintf("%.8x", sum.Sum(nil))
 }
 
 // History opens all of the stream that it can.
 func (t *Thread) History(ctx context.Context) History {
-	return t.historyOf(ctx, inbox.Stream{Messages: -1, ReplyBytes: -1}, nil)
+	h := t.historyOf(ctx, unknownStream, nil)
+	t.addUnsent(ctx, &h)
+	h.sort()
+	return h
 }
 
 // historyOf asks only for what a stream's summary and first messages leave open.
@@ -71,44 +108,47 @@ func (t *Thread) historyOf(ctx context.Context, stream inbox.Stream, start []inb
 		}
 	} else {
 		for m, err := range Messages(ctx, t.remote, t.stream) {
-			if err == nil {
+			if h.unlisted = err; err == nil {
 				t.addTip(ctx, &h, m)
 			}
 			h.missed(err)
 		}
 	}
+	for i, e := range h.Entries { // any of a source's reporters may delete a file that nobody can open
+		h.Entries[i].isOwn = e.isOwn || t.proof != "" && isDamage(e.Hidden)
+	}
 	if stream.ReplyBytes != 0 {
 		replies, err := Replies(ctx, t.remote, t.stream)
 		h.missed(err)
 		for _, reply := range replies {
-			e := Entry{Kind: KindReply, Ref: reply.Ref, Time: reply.Time, Reply: &reply, after: reply.After, name: reply.ID.String()}
-			e.Item, e.By, e.Hidden = t.OpenReply(reply)
+			e := Entry{Kind: KindReply, Ref: reply.Ref, Name: reply.ID.String(), Time: reply.Time, Reply: &reply, after: reply.After}
+			e.Item, e.Author, e.Hidden = t.OpenReply(reply)
 			h.Entries = append(h.Entries, e)
 		}
 	}
-	for _, note := range t.notes {
-		if note.By != "" && (note.Text != "" || note.Turn > 0) {
-			e := Entry{Kind: KindNote, Ref: note.Ref, Time: note.Written, By: note.By, Item: Item{Text: []byte(note.Text)}, Note: &note, after: note.After, name: note.Envelope}
-			h.Entries = append(h.Entries, e)
-		}
+	for _, note := range t.standing().notes {
+		t.addNote(&h, note)
 	}
-	slices.SortStableFunc(h.Entries, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.after, b.after), cmp.Compare(a.rank(), b.rank())) })
+	h.sort()
 	return h
+}
+
+func (h History) sort() {
+	slices.SortStableFunc(h.Entries, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.after, b.after), cmp.Compare(a.rank(), b.rank())) })
 }
 
 // rank orders what follows one tip. The inbox rounds a reply's time down, so a note follows the replies that its writer had seen.
 func (e Entry) rank() uint64 {
-	switch e.Kind {
-	case KindReply:
+	if e.Reply != nil {
 		return 2 * e.Reply.Number
-	case KindNote:
+	} else if e.Note != nil {
 		return 2*e.Note.AfterReply + 1
 	}
 	return 0
 }
 
 func (t *Thread) addTip(ctx context.Context, h *History, m inbox.Message) {
-	e := Entry{Kind: KindTip, Ref: m.Ref, Time: m.Time, after: m.Ref.Place(), name: m.ID.String()}
+	e := Entry{Kind: KindTip, Ref: m.Ref, Name: m.ID.String(), Time: m.Time, after: m.Ref.Place()}
 	if e.Item, e.Hidden = t.Open(ctx, m); errors.Is(e.Hidden, inbox.ErrForbidden) {
 		e.Hidden = seal.ErrUnsealed
 	} else if errors.Is(e.Hidden, inbox.ErrNotFound) { // a colleague has just deleted it
@@ -116,31 +156,72 @@ func (t *Thread) addTip(ctx context.Context, h *History, m inbox.Message) {
 	} else if !e.isRejected() {
 		h.missed(e.Hidden)
 	}
+	_, opened := t.proofs[m.Ref]
+	e.isOwn = opened && (e.Hidden == nil || e.isRejected())
 	h.Entries = append(h.Entries, e)
 }
 
-func (h *History) missed(err error) { h.Unread = cmp.Or(h.Unread, err) }
+// addNote passes over a stranger's in silence, unless that could read a tip, as a new colleague can.
+func (t *Thread) addNote(h *History, note weighedNote) {
+	e := t.entryOf(note)
+	switch {
+	case note.inEffect:
+		e.Kind, e.from = KindTurn, note.from
+	case note.opens:
+		e.Kind = KindKeys
+	case note.by == "" && (note.Text != "" || note.Turn > 0) && seal.ProvesStream([]string{note.StreamProof}, t.stream):
+		e.Kind, e.Author, e.Hidden = KindNote, Author{}, errUnknownWriter
+	case note.by != "" && note.Text != "":
+		e.Kind, e.Text = KindNote, []byte(note.Text)
+	default:
+		return
+	}
+	h.Entries = append(h.Entries, e)
+}
+
+func (t *Thread) entryOf(note weighedNote) Entry {
+	author := Author{note.by, !t.isColleague(note.Signer), !note.counts}
+	return Entry{Ref: note.Ref, Name: note.Envelope, Time: note.Written, Author: author, Note: &note.Note, after: note.After}
+}
+
+func (t *Thread) isColleague(id seal.CardID) bool {
+	return slices.ContainsFunc(t.desk.Colleagues, func(c seal.Card) bool { return c.ID() == id })
+}
+
+// missed lets no lasting damage hide a failure that a second try may not meet.
+func (h *History) missed(err error) {
+	if h.Unread == nil || err != nil && isDamage(h.Unread) {
+		h.Unread = err
+	}
+}
 
 // OpenReply returns what this reporter or a colleague has sent, and who has. Of a file that no note names, it knows only the envelope's size.
-func (t *Thread) OpenReply(reply inbox.Reply) (_ Item, by string, _ error) {
+func (t *Thread) OpenReply(reply inbox.Reply) (Item, Author, error) {
 	if file := reply.Attachment; file != nil && !seal.IsFileName(file.Name) {
-		return Item{}, "", seal.ErrUnsealed
+		return Item{}, Author{}, seal.ErrUnsealed
 	} else if file != nil {
-		if i := slices.IndexFunc(t.notes, func(n Note) bool { return n.By != "" && n.File != nil && n.Sealed == file.Name }); i >= 0 {
-			return Item{File: t.notes[i].File}, t.notes[i].By, nil
+		for _, note := range t.standing().notes {
+			if note.counts && note.File != nil && note.Sealed == file.Name {
+				return Item{File: note.File}, t.entryOf(note).Author, nil
+			}
 		}
-		return Item{File: &inbox.Attachment{Size: file.Size}}, "", nil
+		return Item{File: &inbox.Attachment{Size: file.Size}}, Author{}, nil
 	}
 	opened, err := t.key.OpenAnyReply(bytes.NewReader(reply.Body), t.stream)
 	if err != nil {
-		return Item{}, "", err
-	} else if by = t.colleagues.Writer(opened); by == "" {
-		return Item{}, "", errUnknownWriter
+		return Item{}, Author{}, err
+	}
+	signer := t.known.Writer(opened)
+	envelope, key := opened.FileKey()
+	author := Author{By: cmp.Or(signer.Name(), t.standing().writers[envelope]), Former: !t.isColleague(signer)}
+	if author.By == "" {
+		return Item{}, Author{}, errUnknownWriter
 	}
 	item, err := itemOf(opened, nil)
 	if err != nil {
-		return Item{}, "", err
+		return Item{}, Author{}, err
+	} else if t.keys[envelope] = key; author.Former {
+		t.formerWriters[envelope] = author.By
 	}
-	t.keepKey(opened)
-	return item, by, nil
+	return item, author, nil
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
+	"strings"
 	"time"
 
 	"lanternpost/inbox"
@@ -58,6 +58,7 @@ func SignMasthead(dir string, cards seal.Cards, life time.Duration, ask Passphra
 }
 
 // CheckNewsroom refuses an invitation whose newsroom key is not that of the masthead in dir, since that key can choose who reads the tips.
+// It also refuses one whose reporters have since changed, or may have.
 func CheckNewsroom(dir string, invited seal.Masthead) error {
 	known, err := LoadMasthead(filepath.Join(dir, MastheadFile))
 	switch missing := errors.Is(err, fs.ErrNotExist); {
@@ -65,13 +66,33 @@ func CheckNewsroom(dir string, invited seal.Masthead) error {
 		return nil
 	case missing:
 		return fmt.Errorf("the invitation has a newsroom key, which can change its reporters. Put %s in %s, straight from whoever holds that key and not from the operator, and check again", MastheadFile, dir)
-	case err == nil && !known.SharesKey(invited.Stamp):
+	case err != nil:
+		return err
+	case !known.SharesKey(invited.Stamp):
 		return fmt.Errorf("the invitation does not have the newsroom key of your %s, so do not publish it", MastheadFile)
-	case err == nil && invited.Follows(known.Stamp):
-		return storeMasthead(dir, invited)
+	case invited.Follows(known.Stamp):
+		known, err = invited, storeMasthead(dir, invited)
+	}
+	if outdated := CheckCurrent(invited, known); outdated != nil {
+		// The newsroom has signed these cards too, so they still tell who wrote what.
+		return errors.Join(fmt.Errorf("do not publish the invitation: %w. Ask the operator for one with the latest masthead", outdated), addFormer(dir, without(invited.Reporters, known.Reporters)))
+	} else if err == nil && isOverdue(known) {
+		return fmt.Errorf("do not publish the invitation: its masthead ran out on %s. Ask for a new one, once the editor has signed again", known.Due().Format(time.DateOnly))
 	}
 	return err
 }
+
+// CheckCurrent refuses a masthead whose reporters a later one has changed.
+func CheckCurrent(given, latest seal.Masthead) error {
+	if !latest.Follows(given.Stamp) || len(without(given.Reporters, latest.Reporters))+len(without(latest.Reporters, given.Reporters)) == 0 {
+		return nil
+	} else if revoked := without(given.Reporters, latest.Reporters); len(revoked) > 0 {
+		return fmt.Errorf("a later masthead has revoked the key of %s", strings.Join(revoked.Names(), ", "))
+	}
+	return fmt.Errorf("a later masthead has added %s", strings.Join(without(latest.Reporters, given.Reporters).Names(), ", "))
+}
+
+func isOverdue(m seal.Masthead) bool { return time.Now().After(m.Due()) }
 
 func storeMasthead(dir string, m seal.Masthead) error {
 	return config.WriteAtomic(filepath.Join(dir, MastheadFile), []byte(m.Text()), 0o644)
@@ -107,14 +128,41 @@ func hasMasthead(dir string) bool {
 	return dir != "" && !config.IsMissing(filepath.Join(dir, MastheadFile))
 }
 
-// unrevoked leaves out the colleagues whom the latest masthead lacks. It asks the inbox only if dir has a masthead.
-func unrevoked(ctx context.Context, dir string, remote *inbox.Remote, colleagues seal.Cards) (seal.Cards, error) {
-	if len(colleagues) == 0 || !hasMasthead(dir) {
+// ErrOverdue means that nothing was sent, since the reporter has not agreed to write under a masthead that has run out.
+var ErrOverdue = errors.New("the newsroom's masthead has run out, so the inbox may be hiding that a key is revoked. Ask the editor for a new one")
+
+// Overdue returns when the folder's masthead ran out, if it has, and whether the reporter has agreed to write all the same.
+func (d *Desk) Overdue() (since time.Time, accepted bool) {
+	if !hasMasthead(d.dir) {
+		return time.Time{}, false
+	} else if known, err := LoadMasthead(filepath.Join(d.dir, MastheadFile)); err == nil && isOverdue(known) { // writing tells of any failure
+		return known.Due(), d.acceptedDue.Load() == known.Until
+	}
+	return time.Time{}, false
+}
+
+// AcceptOverdue lets replies and notes leave under the masthead that ran out at a time, until the program ends.
+func (d *Desk) AcceptOverdue(since time.Time) { d.acceptedDue.Store(since.Unix()) }
+
+// mayGet returns those among some colleagues for whom a reply or a note is sealed, or ErrOverdue.
+func (d *Desk) mayGet(ctx context.Context, colleagues seal.Cards) (seal.Cards, error) {
+	colleagues, err := d.unrevoked(ctx, colleagues)
+	if since, accepted := d.Overdue(); err != nil || since.IsZero() || accepted {
+		return colleagues, err
+	} else if known, err := LatestMasthead(ctx, d.dir, d.Remote); err != nil || isOverdue(known) {
+		return nil, cmp.Or(err, ErrOverdue)
+	}
+	return d.unrevoked(ctx, colleagues)
+}
+
+// unrevoked leaves out the colleagues whom the latest masthead lacks. It asks the inbox only if the folder has a masthead.
+func (d *Desk) unrevoked(ctx context.Context, colleagues seal.Cards) (seal.Cards, error) {
+	if len(colleagues) == 0 || !hasMasthead(d.dir) {
 		return colleagues, nil
 	}
-	known, err := LatestMasthead(ctx, dir, remote)
+	known, err := LatestMasthead(ctx, d.dir, d.Remote)
 	if err != nil {
 		return nil, fmt.Errorf("checking for revoked keys: %w", err)
 	}
-	return slices.DeleteFunc(slices.Clone(colleagues), func(card seal.Card) bool { return !slices.Contains(known.Reporters, card) }), nil
+	return without(colleagues, without(colleagues, known.Reporters)), nil
 }

@@ -18,7 +18,8 @@ var (
 		Puffin Raven Robin Sail Salmon Sparrow Spruce Swan Thistle Tiger Tower Tulip Valley Walnut Willow Wren`)
 )
 
-// NameOf returns what every reporter's page calls a source. It ends with the start of the stream's ID, which the commands take.
+// NameOf returns what every reporter's page calls a source. It ends with the start of the stream's ID, which the commands take,
+// and which is long enough that nobody can draw keys until one has another source's name.
 func NameOf(id inbox.StreamID) string {
-	return fmt.Sprintf("%s %s %x", adjectives[int(id[2])%len(adjectives)], nouns[int(id[3])%len(nouns)], id[:2])
+	return fmt.Sprintf("%s %s %x", adjectives[int(id[2])%len(adjectives)], nouns[int(id[3])%len(nouns)], id[:8])
 }

@@ -17,29 +17,35 @@ import (
 
 // Said is what a reporter tells colleagues about a source. It travels sealed in inbox.NotesStream, so the operator does not see which source.
 type Said struct {
-	About      inbox.StreamID `json:"about"`
-	Written    time.Time      `json:"written"`
-	After      inbox.Place    `json:"after,omitzero"`       // the last tip that its writer had seen
-	AfterReply uint64         `json:"after_reply,omitzero"` // and the last reply
-	Text       string         `json:"text,omitzero"`
+	About inbox.StreamID `json:"about"`
+	// StreamProof shows that its writer had opened a tip of that stream.
+	StreamProof string `json:"proof,omitzero"`
+
+	Written    time.Time   `json:"written"`
+	After      inbox.Place `json:"after,omitzero"`       // the last tip that its writer had seen
+	AfterReply uint64      `json:"after_reply,omitzero"` // and the last reply
+	Text       string      `json:"text,omitzero"`
 
 	// A Turn, counted from 1, says who has the source from now on, if anyone.
 	Turn   uint64   `json:"turn,omitzero"`
 	Owner  string   `json:"owner,omitzero"`
 	Handed []string `json:"handed,omitzero"` // the envelopes whose keys Owner was given
 
-	Keys seal.FileKeys `json:"keys,omitzero"`
+	Keys    seal.FileKeys     `json:"keys,omitzero"`
+	Writers map[string]string `json:"writers,omitempty"` // of those envelopes whose signers have left, and whom a new colleague never knew
 
 	// A reporter cannot fetch a reply's file, so its writer says what the File is that the inbox calls Sealed.
 	File   *inbox.Attachment `json:"file,omitzero"`
 	Sealed string            `json:"sealed,omitzero"`
+	Tag    string            `json:"tag,omitzero"` // under which it is posted
 }
 
 // Note is one reply of inbox.NotesStream. It has only its Ref if this reporter cannot open it.
 type Note struct {
 	Ref inbox.Ref
 	Said
-	By       string // empty for a key that is no colleague's, whose Keys alone count
+	Signer   seal.CardID // empty for a key that has never been a colleague's
+	To       []seal.CardID
 	Envelope string
 	FileKey  []byte
 	Proof    string
@@ -64,14 +70,18 @@ func newBoard(notes []Note) *board {
 	return b
 }
 
-// lastTurn returns the note that says who has a source. Of two that were written unaware of each other, the first saved wins.
-func lastTurn(notes []Note) (last Note) {
-	for _, note := range notes {
-		if note.By != "" && note.Turn > last.Turn {
-			last = note
+// readNewNotes is ReadNotes, but costs only one small call while nobody has written any.
+func (d *Desk) readNewNotes(ctx context.Context) error {
+	d.mu.Lock()
+	notes, stream := d.index.Notes, d.index.Sources[inbox.NotesStream]
+	d.mu.Unlock()
+	if len(notes) > 0 && stream != nil && !stream.Stale {
+		last := notes[len(notes)-1].Ref
+		if later, err := repliesAfter(ctx, d.Remote, inbox.NotesStream, last.Number-1); err == nil && len(later) == 1 && later[0].Ref == last {
+			return nil
 		}
 	}
-	return last
+	return d.ReadNotes(ctx)
 }
 
 // ReadNotes fetches the colleagues' notes, and opens the new ones.
@@ -79,7 +89,7 @@ func (d *Desk) ReadNotes(ctx context.Context) error {
 	d.noting.Lock()
 	defer d.noting.Unlock()
 	replies, err := Replies(ctx, d.Remote, inbox.NotesStream)
-	if _, damaged := damagedIn(err); err != nil && !errors.Is(err, inbox.ErrNotFound) && !damaged { // or else there is none, or the rest are sound
+	if err != nil && !errors.Is(err, inbox.ErrNotFound) && !isDamage(err) { // or else there is none, or the rest are sound
 		return err
 	}
 	d.mu.Lock()
@@ -122,7 +132,8 @@ func (d *Desk) openNote(reply inbox.Reply, handed seal.FileKeys) Note {
 	if err != nil {
 		return Note{Ref: reply.Ref}
 	}
-	note := Note{Ref: reply.Ref, By: d.Colleagues.Writer(opened), Proof: opened.Proof}
+	known := d.everyone()
+	note := Note{Ref: reply.Ref, Signer: known.Writer(opened), To: known.Readers(opened), Proof: opened.Proof}
 	if text, err := io.ReadAll(opened); err != nil || json.Unmarshal(text, &note.Said) != nil {
 		return Note{Ref: reply.Ref}
 	}
@@ -132,7 +143,7 @@ func (d *Desk) openNote(reply inbox.Reply, handed seal.FileKeys) Note {
 
 // post seals a note for some colleagues. Under the same key, it is saved only once.
 func (t *Thread) post(ctx context.Context, key string, said Said, readers seal.Cards) error {
-	readers, err := unrevoked(ctx, t.dir, t.remote, readers)
+	readers, err := t.desk.mayGet(ctx, readers)
 	if err != nil {
 		return err
 	}

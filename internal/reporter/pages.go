@@ -37,6 +37,14 @@ func damagedIn(failure error) (_ inbox.Ref, named bool) {
 	return ref, err == nil
 }
 
+func isDamage(failure error) bool {
+	if failure == nil {
+		return false
+	}
+	_, named := damagedIn(failure)
+	return named
+}
+
 // Messages yields a stream's messages, oldest first, and ends with an error if a page fails or a text is damaged.
 func Messages(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) iter.Seq2[inbox.Message, error] {
 	return func(yield func(inbox.Message, error) bool) {
@@ -64,8 +72,12 @@ func Messages(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) iter
 
 // Replies returns those of a stream's that are not deleted. It goes on past a damaged text, and names that in its error.
 // After any other error, it returns those before it.
-func Replies(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) (replies []inbox.Reply, damage error) {
-	for after := uint64(0); ; {
+func Replies(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) ([]inbox.Reply, error) {
+	return repliesAfter(ctx, remote, id, 0)
+}
+
+func repliesAfter(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, after uint64) (replies []inbox.Reply, damage error) {
+	for {
 		page, err := remote.Replies(ctx, id, after, 0)
 		if ref, named := damagedIn(err); named && ref.Number > after {
 			after, damage = ref.Number, errors.Join(damage, err)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -51,7 +52,11 @@ func (d *Desk) Refresh(ctx context.Context) error {
 	known := d.known()
 	for id, source := range known {
 		if _, there := listed[id]; differs[id[0]] && !there {
-			d.change(func() { delete(d.index.Sources, id) })
+			d.change(func() {
+				if delete(d.index.Sources, id); time.Now().After(source.Stream.Expires) { // until then the inbox may only be hiding it
+					delete(d.index.Private, id)
+				}
+			})
 		} else if source.Stale && !there {
 			changed = append(changed, source.Stream)
 		}
@@ -158,8 +163,9 @@ func (d *Desk) readAll(ctx context.Context, streams []inbox.Stream, unnoted erro
 			d.noting.RLock() // or a note that comes meanwhile would be missed
 			defer d.noting.RUnlock()
 			for i, stream := range batch {
-				history := d.Thread(stream.ID).historyOf(ctx, stream, starts[i])
-				if sources[i] = sourceOf(stream, history, d.Name()); !sources[i].Own && history.Unread != nil {
+				t := d.Thread(stream.ID)
+				history := t.historyOf(ctx, stream, starts[i])
+				if sources[i] = t.sourceOf(stream, history); !sources[i].Own && history.Unread != nil {
 					mu.Lock()
 					failures = append(failures, fmt.Errorf("stream %s: %w", stream.ID, history.Unread))
 					mu.Unlock()
@@ -185,7 +191,7 @@ func (d *Desk) readAll(ctx context.Context, streams []inbox.Stream, unnoted erro
 func (d *Desk) store(sources ...*Source) {
 	sources = slices.DeleteFunc(sources, func(s *Source) bool { // damage that lasts is no change
 		known := d.Source(s.Stream.ID)
-		return known != nil && known.Stale && s.Stale && inbox.StreamSum(known.Stream) == inbox.StreamSum(s.Stream) && slices.Equal(known.News, s.News)
+		return known != nil && known.Stale && s.Stale && inbox.StreamSum(known.Stream) == inbox.StreamSum(s.Stream) && known.Mark == s.Mark
 	})
 	if len(sources) == 0 {
 		return
@@ -196,7 +202,7 @@ func (d *Desk) store(sources ...*Source) {
 				*source = *known
 				source.Stale = true
 			} else if known != nil {
-				source.Seen = known.Seen
+				source.Reading = known.Reading
 			}
 			d.index.Sources[source.Stream.ID] = source
 		}

@@ -27,7 +27,11 @@ func (t *Thread) Reply(ctx context.Context, key string, text []byte) error {
 	if len(text) > seal.MaxText {
 		return message.ErrTooLarge
 	}
-	return t.answer(ctx, key, seal.Label{}, bytes.NewReader(text), func(tag string, write func(io.Writer) error) error {
+	label, err := t.tagged(key, seal.Label{}, bytes.NewReader(text))
+	if err != nil {
+		return err
+	}
+	return t.answer(ctx, label, bytes.NewReader(text), func(tag string, write func(io.Writer) error) error {
 		var envelope bytes.Buffer
 		if err := write(&envelope); err != nil {
 			return err
@@ -39,9 +43,16 @@ func (t *Thread) Reply(ctx context.Context, key string, text []byte) error {
 
 // ReplyFile is Reply for a file, which it reads several times and never copies.
 func (t *Thread) ReplyFile(ctx context.Context, key, name string, content io.ReaderAt) error {
-	return t.answer(ctx, key, seal.Label{IsFile: true, Name: []byte(name)}, content, func(tag string, write func(io.Writer) error) error {
+	file := Enclosure{Attachment: inbox.Attachment{Name: name}, Key: key, Content: content}
+	if err := t.labelFile(&file); err != nil {
+		return err
+	}
+	return t.replyFile(ctx, file.label, content)
+}
+
+func (t *Thread) replyFile(ctx context.Context, label seal.Label, content io.ReaderAt) error {
+	return t.answer(ctx, label, content, func(tag string, write func(io.Writer) error) error {
 		file := inbox.Attachment{Name: seal.ReplyFileName(tag)}
-		t.sentFile = file.Name
 		if err := write((*counter)(&file.Size)); err != nil {
 			return err
 		}
@@ -55,22 +66,29 @@ func (t *Thread) ReplyFile(ctx context.Context, key, name string, content io.Rea
 	})
 }
 
-// answer gives post the reply's tag, and what seals it. The tag covers the content, so an
-// earlier reply under it is the same in another envelope, and the outcome is that reply's.
-func (t *Thread) answer(ctx context.Context, key string, label seal.Label, content io.ReaderAt, post func(tag string, write func(io.Writer) error) error) error {
-	sum, plain := sha256.New(), func() io.Reader { return io.NewSectionReader(content, 0, math.MaxInt64) }
+func whole(content io.ReaderAt) io.Reader { return io.NewSectionReader(content, 0, math.MaxInt64) }
+
+// tagged adds the tag, which covers the key and the content.
+func (t *Thread) tagged(key string, label seal.Label, content io.ReaderAt) (seal.Label, error) {
+	sum := sha256.New()
 	fmt.Fprintf(sum, "%s %q %t %q ", t.stream, key, label.IsFile, label.Name)
-	if _, err := io.Copy(sum, plain()); err != nil {
-		return err
+	if _, err := io.Copy(sum, whole(content)); err != nil {
+		return seal.Label{}, err
 	}
 	label.Tag = t.key.Tag(string(sum.Sum(nil)))
+	return label, nil
+}
+
+// answer gives post the reply's tag, and what seals it. An earlier reply under that tag
+// is the same in another envelope, and the outcome is that reply's.
+func (t *Thread) answer(ctx context.Context, label seal.Label, content io.ReaderAt, post func(tag string, write func(io.Writer) error) error) error {
 	refusal := t.findAddress(ctx)
 	if address, now := t.address, time.Now(); refusal == nil {
-		readers, err := unrevoked(ctx, t.dir, t.remote, t.replyReaders(ctx))
+		readers, err := t.desk.mayGet(ctx, t.replyReaders(ctx))
 		if err != nil {
 			return err
 		}
-		refusal = post(label.Tag, func(to io.Writer) error { return t.key.SealReply(to, address, label, now, plain(), readers...) })
+		refusal = post(label.Tag, func(to io.Writer) error { return t.key.SealReply(to, address, label, now, whole(content), readers...) })
 	}
 	if !errors.Is(refusal, inbox.ErrConflict) && !errors.Is(refusal, ErrNoTip) {
 		return refusal
@@ -86,13 +104,21 @@ func (t *Thread) answer(ctx context.Context, key string, label seal.Label, conte
 	return nil
 }
 
-// replyReaders returns no colleague if a tip cannot be read, since that may be for this reporter alone.
-func (t *Thread) replyReaders(ctx context.Context) seal.Cards {
-	if len(t.colleagues) == 1 || t.openTips(ctx, true) != nil {
+// ReplyReaders is [Thread.Readers] for a Thread that may have opened no tip yet.
+func (t *Thread) ReplyReaders(ctx context.Context) []string {
+	if len(t.tips) == 0 && t.replyReaders(ctx) == nil {
 		return nil
 	}
-	_, all := t.Sharers()
-	return t.colleagues.Named(all...)
+	readers, _ := t.Readers(ctx) // which then are the most that it could have
+	return readers
+}
+
+// replyReaders returns no colleague if a tip cannot be read, since that may be for this reporter alone.
+func (t *Thread) replyReaders(ctx context.Context) seal.Cards {
+	if len(t.desk.Colleagues) == 1 || t.openTips(ctx, true) != nil {
+		return nil
+	}
+	return t.audience()
 }
 
 func (t *Thread) findAddress(ctx context.Context) error {

@@ -2,22 +2,17 @@ package reporter
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/seal"
 )
 
-const (
-	previewBytes = 200
-	// searchBytes is how much of each text a search covers, and sourceBytes how much of all of a source's.
-	searchBytes, sourceBytes = 16 << 10, 256 << 10
-)
+const previewBytes = 200
 
 // Source is what the index has of one stream.
 type Source struct {
@@ -27,16 +22,42 @@ type Source struct {
 	Foreign  bool     // it holds a message that is not for this reporter
 	Unsealed bool     // it holds a message that only the inbox's operator can read
 	Preview  string   // the start of the latest tip
-	Words    string   // its texts and files' names, in lower case
+	Words    string   // the distinct WordsOf its texts and files' names
+	Wordy    bool     // there are too many of those, so the latest are left out
+	TakenBy  string   // a colleague, or ""
 	Mark     string   // its History's
+	Extent            // of what that covers
 	News     []string // the names of all that others have written
-	Seen     []string // the News that the reporter has been shown
+	Reading
 }
 
-func sourceOf(stream inbox.Stream, history History, reporter string) *Source {
-	source := &Source{Stream: stream, Stale: history.Unread != nil, Mark: history.Mark()}
-	var words strings.Builder
-	for _, e := range slices.Backward(history.Entries) {
+// Extent counts what a deletion would take, and the replies that it would leave.
+type Extent struct {
+	Tips    int `json:"tips"`
+	Files   int `json:"files"` // among those
+	Waiting int `json:"waiting"`
+}
+
+// Extent counts a repeated tip once.
+func (h History) Extent() (x Extent) {
+	for _, e := range h.Entries {
+		if e.isWaiting() {
+			x.Waiting++
+		} else if e.isOwn && !e.Repeat {
+			if x.Tips++; e.File != nil {
+				x.Files++
+			}
+		}
+	}
+	return x
+}
+
+func (t *Thread) sourceOf(stream inbox.Stream, history History) *Source {
+	source, reporter := &Source{Stream: stream, Stale: history.Unread != nil, Mark: history.Mark(), Extent: history.Extent()}, t.desk.Name()
+	_, source.TakenBy = t.Turn()
+	var words vocabulary
+	var lastText, lastFile string
+	for _, e := range history.Entries {
 		if e.Hidden != nil {
 			source.Foreign = source.Foreign || e.Kind == KindTip && e.isRejected()
 			source.Unsealed = source.Unsealed || e.Kind == KindTip && errors.Is(e.Hidden, seal.ErrUnsealed)
@@ -46,50 +67,33 @@ func sourceOf(stream inbox.Stream, history History, reporter string) *Source {
 		if e.File != nil {
 			text = e.File.Name
 		}
-		if words.Len() < sourceBytes {
-			words.WriteString(strings.ToLower(cut(text, searchBytes)) + "\n")
-		}
-		if e.Kind == KindTip && e.File == nil && source.Preview == "" {
-			source.Preview = strings.Clone(cut(strings.TrimSpace(text), previewBytes))
+		words.add(text)
+		if e.Kind == KindTip && e.File != nil {
+			lastFile = "File: " + cut(text, previewBytes)
+		} else if e.Kind == KindTip {
+			lastText = cmp.Or(strings.TrimSpace(text), lastText)
 		}
 		source.Own = source.Own || e.Kind == KindTip || e.Kind == KindReply && e.By == reporter
-		if e.isNewsTo(reporter) {
-			source.News = append(source.News, e.name)
+		if e.IsNewsTo(reporter) {
+			source.News = append(source.News, e.Name)
 		}
 	}
-	if source.Words = words.String(); !source.Own && !source.Foreign { // a file that no note names may be anyone's
+	source.Preview, source.Words, source.Wordy = cmp.Or(strings.Clone(cut(lastText, previewBytes)), lastFile), words.words.String(), words.full
+	if !source.Own && !source.Foreign { // a file that no note names may be anyone's
 		source.Own = slices.ContainsFunc(history.Entries, func(e Entry) bool { return e.Kind == KindReply && e.By == "" && e.Hidden == nil })
-	}
-	for _, e := range slices.Backward(history.Entries) {
-		if source.Preview == "" && e.Kind == KindTip && e.File != nil {
-			source.Preview = "File: " + cut(e.File.Name, previewBytes)
-		}
 	}
 	return source
 }
 
-func cut(text string, most int) string { return strings.ToValidUTF8(text[:min(len(text), most)], "") }
-
-// Unread counts what others have written that the reporter has not been shown.
-func (s *Source) Unread() (unread int) {
-	for _, name := range s.News {
-		if _, seen := slices.BinarySearch(s.Seen, name); !seen {
-			unread++
+// cut returns the start of a text, and shows where that is not UTF-8.
+func cut(text string, most int) string {
+	if len(text) > most {
+		for end := most; most > end-utf8.UTFMax+1 && !utf8.RuneStart(text[most]); {
+			most--
 		}
+		text = text[:most]
 	}
-	return unread
-}
-
-// Mark changes whenever the reporter's tips in the stream do.
-func (h History) Mark() string {
-	var tips []inbox.Ref
-	for _, e := range h.Entries {
-		if e.Kind == KindTip && e.Hidden == nil {
-			tips = append(tips, e.Ref)
-		}
-	}
-	sum := sha256.Sum256(fmt.Append(nil, tips))
-	return fmt.Sprintf("%x", sum[:8])
+	return strings.ToValidUTF8(text, string(utf8.RuneError))
 }
 
 // Listed is a source, with the colleague who has taken it, if any.
@@ -101,9 +105,9 @@ type Listed struct {
 // Sources returns those that are this reporter's, the latest first, and how many streams hold only other messages.
 func (d *Desk) Sources() (own []Listed, others int) {
 	d.mu.Lock()
-	for id, source := range d.index.Sources {
+	for _, source := range d.index.Sources {
 		if source.Own {
-			own = append(own, Listed{source, lastTurn(d.board.about[id]).Owner})
+			own = append(own, Listed{source, source.TakenBy})
 		} else if source.Foreign && !source.Stale {
 			others++
 		}
@@ -135,19 +139,4 @@ func (d *Desk) Source(id inbox.StreamID) *Source {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.index.Sources[id]
-}
-
-// SetSeen records what a reporter has been shown of a stream. With an empty History, all of it is unread again.
-func (d *Desk) SetSeen(id inbox.StreamID, shown History) {
-	seen := sourceOf(inbox.Stream{}, shown, d.Name()).News
-	slices.Sort(seen)
-	if known := d.Source(id); known == nil || slices.Equal(known.Seen, seen) {
-		return
-	}
-	d.change(func() {
-		if known := d.index.Sources[id]; known != nil {
-			marked := *known
-			marked.Seen, d.index.Sources[id] = seen, &marked
-		}
-	})
 }

@@ -1,12 +1,10 @@
 package reporter
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"time"
@@ -22,66 +20,86 @@ var (
 	ErrRevoked     = errors.New("the newsroom has revoked that colleague's key. If they have a new one, run `lanternpost reporter check` on the new invitation, and open the page again")
 )
 
-// noteReaders counts an opened tip into who shares the stream.
-func (t *Thread) noteReaders(tip *seal.Opened) {
-	envelope, readers := t.keepKey(tip), t.colleagues.Readers(tip)
-	for _, note := range t.notes {
-		if note.By != "" && slices.Contains(note.Handed, envelope) {
-			readers = append(readers, note.Owner)
-		}
+// noteTip counts an opened tip into who shares the stream.
+func (t *Thread) noteTip(tip *seal.Opened) {
+	envelope, key := tip.FileKey()
+	readers := t.known.Readers(tip)
+	t.keys[envelope], t.tips[envelope], t.weighed = key, readers, nil
+	if slices.ContainsFunc(t.desk.Colleagues, func(c seal.Card) bool { return !slices.Contains(readers, c.ID()) }) {
+		t.desk.changeIf(func() bool { return t.desk.addPrivate(t.stream, readership{envelope: readers}) })
 	}
-	t.readers[envelope] = readers
 }
 
-func (t *Thread) keepKey(opened *seal.Opened) (envelope string) {
-	envelope, key := opened.FileKey()
-	t.keys[envelope] = key
-	return envelope
+// standing goes by the tips that the Thread has opened, and by the private ones that the desk remembers.
+func (t *Thread) standing() *standing {
+	if t.weighed == nil {
+		tips := readership{}
+		maps.Copy(tips, t.desk.private(t.stream))
+		maps.Copy(tips, t.tips)
+		t.weighed = weigh(t.stream, tips, t.keys, t.notes)
+	}
+	return t.weighed
 }
 
-// Sharers returns the colleagues who can read some of the tips that the Thread has opened, and those who can read all of them.
+// sharers returns the colleagues who can read some of the source's tips, and those who can read all of them.
 // Only the latter get its replies and notes, which may speak of any.
-func (t *Thread) Sharers() (some, all []string) {
-	for _, name := range t.colleagues.Names() {
-		tips := 0
-		for _, readers := range t.readers {
-			if slices.Contains(readers, name) {
-				tips++
-			}
-		}
-		if tips > 0 && name != t.key.Card().Name {
-			if some = append(some, name); tips == len(t.readers) {
-				all = append(all, name)
+func (t *Thread) sharers() (some, all seal.Cards) {
+	readers := t.standing().readers
+	for _, card := range t.desk.Colleagues {
+		if tips := readers.count(card.ID()); tips > 0 && card.ID() != t.desk.me {
+			if some = append(some, card); tips == len(readers) {
+				all = append(all, card)
 			}
 		}
 	}
 	return some, all
 }
 
-// Readers returns the colleagues who would get a reply or a note now.
-func (t *Thread) Readers(ctx context.Context) ([]string, error) {
-	_, all := t.Sharers()
-	readers, err := unrevoked(ctx, t.dir, t.remote, t.colleagues.Named(all...))
-	return readers.Names(), err
+// audience returns those who share all of the tips, and whom the reporter was shown.
+func (t *Thread) audience() seal.Cards {
+	_, all := t.sharers()
+	if named := t.desk.shown.Readers; named != nil {
+		return all.Named(named...)
+	}
+	return all
 }
 
-// Turn returns the count of the source's changes of hands, and who has it now, if anyone.
+// Readers returns the colleagues who would get a reply or a note now. With an error, they are the most that it could have.
+func (t *Thread) Readers(ctx context.Context) ([]string, error) {
+	readers, err := t.desk.unrevoked(ctx, t.audience())
+	if err != nil {
+		return t.audience().Names(), err
+	}
+	return readers.Names(), nil
+}
+
+// Withheld counts the opened tips that each colleague cannot read, and that a hand-over would open for them.
+func (t *Thread) Withheld() map[string]int {
+	withheld := map[string]int{}
+	for _, card := range t.desk.Colleagues {
+		for envelope := range t.tips {
+			if card.ID() != t.desk.me && !slices.Contains(t.standing().readers[envelope], card.ID()) {
+				withheld[card.Name]++
+			}
+		}
+	}
+	return withheld
+}
+
+// Turn returns the count of the source's changes of hands, and who has it now, if anyone. Open its tips first.
 func (t *Thread) Turn() (turn uint64, owner string) {
-	last := lastTurn(t.notes)
-	return last.Turn, last.Owner
+	return t.standing().turns, t.standing().last.Owner
 }
 
 // begin opens all of a stream, and returns the start of a note about it.
 func (d *Desk) begin(ctx context.Context, id inbox.StreamID) (*Thread, Said, error) {
-	said := Said{About: id, Written: time.Now().UTC().Truncate(time.Second)}
-	if err := d.ReadNotes(ctx); err != nil {
-		return nil, said, err
+	t, history, err := d.look(ctx, id)
+	if err != nil {
+		return nil, Said{}, err
+	} else if len(t.tips) == 0 {
+		return nil, Said{}, ErrNoTip
 	}
-	t := d.Thread(id)
-	history := t.History(ctx)
-	if _, damaged := damagedIn(history.Unread); history.Unread != nil && !damaged || len(t.readers) == 0 {
-		return nil, said, cmp.Or(history.Unread, ErrNoTip)
-	}
+	said := Said{About: id, StreamProof: t.proof, Written: time.Now().UTC().Truncate(time.Second)}
 	for _, e := range history.Entries {
 		if said.After = max(said.After, e.after); e.Kind == KindReply {
 			said.AfterReply = e.Reply.Number
@@ -96,26 +114,15 @@ func (d *Desk) WriteNote(ctx context.Context, id inbox.StreamID, key, text strin
 	if err != nil {
 		return err
 	}
-	_, readers := t.Sharers()
 	said.Text = text
-	return t.post(ctx, key, said, d.Colleagues.Named(readers...))
-}
-
-// ReplyFile is [Thread.ReplyFile], and then tells the file's name to the colleagues who get the replies.
-func (d *Desk) ReplyFile(ctx context.Context, id inbox.StreamID, key string, file inbox.Attachment, content io.ReaderAt) error {
-	t := d.Thread(id)
-	if err := t.ReplyFile(ctx, key, file.Name, content); err != nil || t.sentFile == "" {
-		return err
-	}
-	// The file is saved whatever becomes of this, and without it only shows as nameless.
-	_ = t.post(ctx, t.sentFile, Said{About: id, File: &file, Sealed: t.sentFile}, t.replyReaders(ctx))
-	return nil
+	return t.post(ctx, key, said, t.audience())
 }
 
 // Assign says who has a source: this reporter, nobody, or a colleague, who is handed the keys of all that this reporter can
 // read of it. It fails with ErrOvertaken unless turn is still the Thread's.
 func (d *Desk) Assign(ctx context.Context, id inbox.StreamID, turn uint64, owner string) error {
-	if owner != "" && len(d.Colleagues.Named(owner)) == 0 {
+	heir := d.Colleagues.Named(owner)
+	if owner != "" && len(heir) == 0 {
 		return fmt.Errorf("%w: %.40q", ErrNoColleague, owner)
 	}
 	t, said, err := d.begin(ctx, id)
@@ -124,30 +131,42 @@ func (d *Desk) Assign(ctx context.Context, id inbox.StreamID, turn uint64, owner
 	} else if present, _ := t.Turn(); present != turn {
 		return ErrOvertaken
 	}
-	readers, _ := t.Sharers()
+	readers, _ := t.sharers()
+	overtaken := ErrOvertaken
 	if owner != "" && owner != d.Name() {
-		if current, err := unrevoked(ctx, d.dir, d.Remote, d.Colleagues.Named(owner)); len(current) == 0 {
-			return cmp.Or(err, ErrRevoked)
-		}
-		keys := said // in a note of their own, since those who hear of the hand-over may not read every tip
-		keys.Keys = maps.Clone(t.keys)
-		for _, note := range t.notes {
-			if note.Keys == nil {
-				keys.Keys[note.Envelope] = note.FileKey
-			}
-		}
-		if err := t.post(ctx, rand.Text(), keys, d.Colleagues.Named(owner)); err != nil {
+		if err := t.handKeys(ctx, said, heir); err != nil {
 			return err
 		}
-		readers, said.Handed = append(readers, owner), slices.Sorted(maps.Keys(t.readers))
+		readers, said.Handed = append(without(readers, heir), heir...), slices.Sorted(maps.Keys(t.standing().readers))
+		overtaken = fmt.Errorf("%s can now read it, but %w", owner, ErrOvertaken)
 	}
-	said.Turn, said.Owner = turn+1, owner
-	if err := t.post(ctx, rand.Text(), said, d.Colleagues.Named(readers...)); err != nil {
+	said.Turn, said.Owner = t.standing().highest+1, owner
+	if err := t.post(ctx, rand.Text(), said, readers); err != nil {
 		return err
 	} else if err := d.ReadNotes(ctx); err != nil {
 		return err
-	} else if _, present := d.Thread(id).Turn(); present != owner {
-		return ErrOvertaken
+	}
+	t.notes, t.weighed = d.Thread(id).notes, nil
+	if _, present := t.Turn(); present != owner {
+		return overtaken
 	}
 	return nil
+}
+
+// handKeys sends them in a note of their own, since those who hear of a hand-over may not read every tip.
+func (t *Thread) handKeys(ctx context.Context, said Said, heir seal.Cards) error {
+	if current, err := t.desk.unrevoked(ctx, heir); err != nil {
+		return err
+	} else if len(current) == 0 {
+		return ErrRevoked
+	}
+	said.Keys, said.Writers = maps.Clone(t.keys), maps.Clone(t.formerWriters)
+	for _, note := range t.standing().notes {
+		if note.Keys != nil {
+			continue
+		} else if said.Keys[note.Envelope] = note.FileKey; note.counts && !t.isColleague(note.Signer) {
+			said.Writers[note.Envelope] = note.by
+		}
+	}
+	return t.post(ctx, rand.Text(), said, heir)
 }

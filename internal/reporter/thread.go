@@ -24,17 +24,18 @@ type Thread struct {
 	remote *inbox.Remote
 	key    *seal.Key
 	stream inbox.StreamID
-	dir    string // the reporter's folder, or ""
+	desk   *Desk
 
-	colleagues seal.Cards // this reporter too
-	notes      []Note
-	sentFile   string              // what the inbox calls the last file that was sent
-	keys       seal.FileKeys       // of all that was opened
-	readers    map[string][]string // by envelope, the colleagues who can read each tip that was opened
+	known         seal.Cards // the colleagues, present and former
+	notes         []Note
+	keys          seal.FileKeys     // of all that was opened
+	tips          readership        // of those that were opened, as their source sealed them
+	formerWriters map[string]string // by envelope, of the opened replies whose key is no colleague's
+	weighed       *standing         // or nil
 
 	address seal.ReturnAddress              // from the last tip that was opened
 	proof   string                          // the stream's, likewise
-	proofs  map[string]bool                 // of the tips that were opened
+	proofs  map[inbox.Ref]string            // of the tips that were opened
 	spared  bool                            // a deletion has left replies, since the stream holds other tips
 	read    map[[sha256.Size]byte]inbox.Ref // by digest, the first of those that were read to their ends
 	files   map[string]*inbox.Message       // by label, the first file that has it, or nil once that is read
@@ -42,9 +43,14 @@ type Thread struct {
 
 // NewThread sends nothing yet.
 func NewThread(remote *inbox.Remote, key *seal.Key, stream inbox.StreamID) *Thread {
+	return NewDesk(remote, key).Thread(stream)
+}
+
+func (d *Desk) newThread(stream inbox.StreamID, notes *board) *Thread {
 	return &Thread{
-		remote: remote, key: key, stream: stream, colleagues: seal.Cards{key.Card()}, keys: seal.FileKeys{}, readers: map[string][]string{},
-		proofs: map[string]bool{}, read: map[[sha256.Size]byte]inbox.Ref{}, files: map[string]*inbox.Message{},
+		remote: d.Remote, key: d.key.With(notes.keys), stream: stream, desk: d,
+		known: d.everyone(), notes: notes.about[stream], keys: seal.FileKeys{}, tips: readership{}, formerWriters: map[string]string{},
+		proofs: map[inbox.Ref]string{}, read: map[[sha256.Size]byte]inbox.Ref{}, files: map[string]*inbox.Message{},
 	}
 }
 
@@ -143,8 +149,8 @@ func (t *Thread) withOnce(ctx context.Context, m inbox.Message, use func(*seal.O
 	if err != nil {
 		return err
 	}
-	t.address, t.proof, t.proofs[opened.Proof] = address, opened.StreamProof(), true
-	t.noteReaders(opened)
+	t.address, t.proof, t.proofs[m.Ref] = address, opened.StreamProof(), opened.Proof
+	t.noteTip(opened)
 	return use(opened)
 }
 
@@ -187,7 +193,7 @@ func checkSame(path string, content io.Reader) error {
 // HasTip reports whether the stream holds one that this reporter can open.
 func (t *Thread) HasTip(ctx context.Context) (bool, error) {
 	unread := t.openTips(ctx, false)
-	if len(t.readers) > 0 {
+	if len(t.tips) > 0 {
 		return true, nil
 	}
 	return false, unread

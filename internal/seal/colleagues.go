@@ -4,8 +4,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"filippo.io/age"
 
@@ -31,13 +33,14 @@ type opener struct {
 	own    age.Identity
 	handed FileKeys
 
+	header    header
 	envelope  string
 	fileKey   []byte
 	wasHanded bool
 }
 
 func (o *opener) Unwrap(header []*age.Stanza) (_ []byte, err error) {
-	o.envelope = nameOf(header)
+	o.header, o.envelope = header, nameOf(header)
 	if o.fileKey, err = o.own.Unwrap(header); err != nil && o.handed[o.envelope] != nil {
 		o.fileKey, o.wasHanded, err = o.handed[o.envelope], true, nil
 	}
@@ -54,15 +57,32 @@ func (k *Key) With(handed FileKeys) *Key {
 	return &with
 }
 
-// Readers returns the names of those among all for whom an envelope was sealed.
-func (all Cards) Readers(o *Opened) []string {
-	return slices.DeleteFunc(slices.Clone(all), func(c Card) bool { return !slices.Contains(o.To, inHead(c.recipient)) }).Names()
+// CardID is a short form of a card, which tells apart the keys that one name has had. It is empty for none.
+type CardID string
+
+// ID returns the card's.
+func (c Card) ID() CardID { return CardID(fmt.Sprintf("%s:%x", c.Name, c.signer[:8])) }
+
+// Name returns the reporter's.
+func (id CardID) Name() string {
+	name, _, _ := strings.Cut(string(id), ":")
+	return name
 }
 
-// Writer returns the name of the one among all who has signed an envelope, or "".
-func (all Cards) Writer(o *Opened) string {
+// Readers returns those among all for whom an envelope was sealed.
+func (all Cards) Readers(o *Opened) (readers []CardID) {
+	for _, c := range all {
+		if slices.Contains(o.To, inHead(c.recipient)) {
+			readers = append(readers, c.ID())
+		}
+	}
+	return readers
+}
+
+// Writer returns the one among all who has signed an envelope, or "".
+func (all Cards) Writer(o *Opened) CardID {
 	if i := slices.IndexFunc(all, func(c Card) bool { return c.signer == o.From }); i >= 0 {
-		return all[i].Name
+		return all[i].ID()
 	}
 	return ""
 }

@@ -170,9 +170,8 @@ func open(from io.Reader, d direction, identity reader, handed FileKeys, stream 
 		return nil, o.carrier.unlessFailed(ErrForged)
 	} else if o.Stream != stream || o.IsFile != isFile || max(len(o.Name), len(o.Tag), len(o.Was)) > message.MaxNameSize || !o.opener.wasHanded && !identity.isAmong(o.To) {
 		return nil, ErrForged
-	} else if !proofForm.MatchString(o.Proof) { // it is a stranger's, and goes into a request's header
-		o.Proof = ""
 	}
+	o.Proof = o.opener.fittingProof(o.Proof)
 	return o, nil
 }
 

@@ -2,7 +2,11 @@ package seal
 
 import (
 	"bytes"
+	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"slices"
@@ -18,7 +22,7 @@ import (
 
 const proofStanza = "lanternpost-proof"
 
-var proofForm = regexp.MustCompile(`^[[:alnum:]]{0,64}$`)
+var proofForm = regexp.MustCompile(`^[[:alnum:]]{1,64}$`)
 
 // proofDigest is an age.Recipient that only adds its stanza to the header.
 type proofDigest [sha256.Size]byte
@@ -55,13 +59,53 @@ func ProvesStream(proofs []string, stream message.StreamID) bool {
 }
 
 // ProvesEnvelope reports whether one of some proofs is that of the envelope with the given start.
-// One from an earlier release has none of its own, and takes its stream's.
+// One from an earlier release has none of its own, and takes its stream's. So does one whose header is longer than any honest writer's.
 func ProvesEnvelope(proofs []string, stream message.StreamID, start []byte) bool {
 	var stanzas header
 	_, _ = age.Decrypt(bytes.NewReader(start), &stanzas) // which always fails
-	i := slices.IndexFunc(stanzas, func(s *age.Stanza) bool { return s.Type == proofStanza })
-	if i < 0 {
-		return len(stanzas) > 0 && ProvesStream(proofs, stream)
+	digest, has := stanzas.digest()
+	if !has {
+		overlong := IsSealed(start) && len(start) >= message.ChunkSize
+		return (len(stanzas) > 0 || overlong) && ProvesStream(proofs, stream)
 	}
-	return slices.ContainsFunc(proofs, func(proof string) bool { return bytes.Equal(new(digestOf(proof))[:], stanzas[i].Body) })
+	return slices.ContainsFunc(proofs, func(proof string) bool {
+		return bytes.Equal(new(digestOf(proof))[:], digest) || isHeaderKey(proof, start)
+	})
+}
+
+// digest returns the body of the proof's stanza.
+func (h header) digest() (_ []byte, has bool) {
+	i := slices.IndexFunc(h, func(s *age.Stanza) bool { return s.Type == proofStanza })
+	if i < 0 {
+		return nil, false
+	}
+	return h[i].Body, true
+}
+
+// fittingProof returns the proof that a writer has named, if an inbox would take it. Otherwise it returns the key
+// of age's own check of the header, which only a reader can derive and which does not open the content.
+func (o *opener) fittingProof(named string) string {
+	digest, has := o.header.digest()
+	if !has {
+		return ""
+	} else if proofForm.MatchString(named) && bytes.Equal(new(digestOf(named))[:], digest) { // it goes into a request's header
+		return named
+	}
+	key, _ := hkdf.Key(sha256.New, o.fileKey, nil, "header", sha256.Size) // which fails only for other lengths
+	return hex.EncodeToString(key)
+}
+
+// isHeaderKey makes that check, as age's specification has it.
+func isHeaderKey(proof string, start []byte) bool {
+	const footer = "\n---"
+	key, err := hex.DecodeString(proof)
+	covered, rest, _ := bytes.Cut(start, []byte(footer+" "))
+	if err != nil || len(key) != sha256.Size {
+		return false
+	}
+	mac := hmac.New(sha256.New, key)
+	mac.Write(covered)
+	mac.Write([]byte(footer))
+	line, _, _ := bytes.Cut(rest, []byte("\n"))
+	return hmac.Equal(base64.RawStdEncoding.AppendEncode(nil, mac.Sum(nil)), line)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
@@ -47,7 +48,7 @@ func (c *inboxInviteCommand) Run(parent *inboxCommand) error {
 		invited.Reporters, err = loadCards(c.Cards)
 	} else {
 		var signed seal.Masthead
-		signed, err = reporter.LoadMasthead(c.Masthead)
+		signed, err = c.loadMasthead(cfg.LastMasthead())
 		invited.Reporters, invited.Stamp = signed.Reporters, signed.Stamp
 	}
 	if err != nil {
@@ -62,6 +63,21 @@ func (c *inboxInviteCommand) Run(parent *inboxCommand) error {
 		return err
 	}
 	return console.PrintLine("%s\nWrote %s. Publish it once each reporter has checked it.", compose.ShowInvitation(invited, fingerprint), c.Out)
+}
+
+// loadMasthead refuses one whose reporters differ from those of a later one that the inbox has had.
+func (c *inboxInviteCommand) loadMasthead(lastPath string) (seal.Masthead, error) {
+	signed, err := reporter.LoadMasthead(c.Masthead)
+	if err != nil {
+		return signed, err
+	}
+	last, _ := reporter.LoadMasthead(lastPath) // the inbox may have had none
+	if err := reporter.CheckCurrent(signed, last); err != nil {
+		return signed, fmt.Errorf("%s is out of date: %w. Give --masthead %s", c.Masthead, err, lastPath)
+	} else if time.Now().After(signed.Due()) {
+		fmt.Fprintf(os.Stderr, "This masthead ran out on %s. Ask the editor for a new one.\n", signed.Due().Format(time.DateOnly))
+	}
+	return signed, nil
 }
 
 // mayTakeInvitation reports whether nothing but an earlier invitation would be lost at a path.

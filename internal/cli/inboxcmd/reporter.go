@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/cli/compose"
@@ -51,9 +54,10 @@ func (c *reporterCommand) connect() (*inbox.Remote, error) {
 // thread is a stream that a reporter has named.
 type thread struct {
 	*reporter.Thread
-	remote *inbox.Remote
-	id     inbox.StreamID
-	desk   *reporter.Desk
+	remote  *inbox.Remote
+	id      inbox.StreamID
+	desk    *reporter.Desk
+	unnoted error // why a hand-over may be missing
 }
 
 func (c *reporterCommand) desk(ctx context.Context) (*reporter.Desk, error) {
@@ -78,10 +82,19 @@ func (c *reporterCommand) thread(ctx context.Context, prefix string) (thread, er
 	_, id, err := findStream(ctx, connected{d.Remote}, prefix)
 	if err != nil {
 		return thread{}, err
-	} else if err := d.ReadNotes(ctx); err != nil && ctx.Err() == nil { // another shard's trouble must not hide this stream
-		fmt.Fprintf(os.Stderr, "Your colleagues' latest notes and hand-overs could not be read: %v.\n", err)
 	}
-	return thread{d.Thread(id), d.Remote, id, d}, nil
+	unnoted := d.ReadNotes(ctx)
+	if unnoted != nil && ctx.Err() == nil { // another shard's trouble must not hide this stream
+		fmt.Fprintf(os.Stderr, "Your colleagues' latest notes and hand-overs could not be read: %v.\n", unnoted)
+	}
+	return thread{d.Thread(id), d.Remote, id, d, unnoted}, nil
+}
+
+// remember keeps what a command has learnt of who may read a source's replies.
+func remember(d *reporter.Desk) {
+	if err := d.Save(); err != nil {
+		fmt.Fprintf(os.Stderr, "The index was not saved: %v.\n", err)
+	}
 }
 
 type reporterOpenCommand struct {
@@ -126,12 +139,26 @@ func (c *reporterCheckCommand) Run(ctx context.Context, parent *reporterCommand)
 		return err
 	} else if !slices.Contains(invited.Reporters, key.Card()) {
 		return fmt.Errorf("the invitation does not have your keys under the name %s, so do not publish it", key.Card().Name)
-	} else if err := reporter.CheckNewsroom(parent.Dir, invited.Masthead()); err != nil {
+	}
+	parent.fetchMasthead(ctx)
+	if err := reporter.CheckNewsroom(parent.Dir, invited.Masthead()); err != nil {
 		return err
 	} else if err := reporter.SetColleagues(parent.Dir, invited.Reporters); err != nil {
 		return err
 	}
 	return console.PrintLine("%s\nIt has your keys under the name %s.", compose.ShowInvitation(invited, fingerprint), key.Card().Name)
+}
+
+// mastheadPatience keeps a check quick for a reporter who cannot reach the inbox.
+const mastheadPatience = 5 * time.Second
+
+// fetchMasthead brings the folder's up to date, if there is a token and the inbox answers.
+func (c *reporterCommand) fetchMasthead(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, mastheadPatience)
+	defer cancel()
+	if remote, err := c.connect(); err == nil && compose.Exists(filepath.Join(c.Dir, reporter.MastheadFile)) {
+		_, _ = reporter.LatestMasthead(ctx, c.Dir, remote) // or else the folder's has to do
+	}
 }
 
 type reporterListCommand struct{}
@@ -149,6 +176,9 @@ func (reporterListCommand) Run(ctx context.Context, parent *reporterCommand) err
 	streams := make([]inbox.Stream, len(sources))
 	for i, source := range sources {
 		streams[i] = source.Stream
+	}
+	if since, _ := d.Overdue(); !since.IsZero() {
+		fmt.Fprintf(os.Stderr, "The newsroom's masthead ran out on %s, so the inbox may be hiding that a key is revoked. Ask the editor for a new one.\n", since.Format(time.DateOnly))
 	}
 	if others > 0 {
 		fmt.Fprintf(os.Stderr, "Not listed: %s with nothing that is sealed for you.\n", console.Count(others, "stream"))
@@ -170,6 +200,7 @@ func (c *reporterReadCommand) Run(ctx context.Context, parent *reporterCommand) 
 	if err != nil {
 		return err
 	}
+	defer remember(t.desk)
 	var unread error // one damaged file must not hide the rest
 	err = printStream(ctx, t.remote, t.id, t.printReply, func(m inbox.Message) error {
 		tip, err := t.Open(ctx, m)
@@ -188,12 +219,14 @@ func (c *reporterReadCommand) Run(ctx context.Context, parent *reporterCommand) 
 
 func (t thread) printReply(r inbox.Reply) error {
 	what := "Not yours."
-	if sent, by, _ := t.OpenReply(r); by != "" {
-		whose := by + "'s"
-		if by == t.desk.Name() {
+	if sent, author, _ := t.OpenReply(r); author.By != "" {
+		whose, key := author.By+"'s", ""
+		if author.Former {
+			key = "  signed with a key that is now revoked"
+		} else if author.By == t.desk.Name() {
 			whose = "your"
 		}
-		return printEntry(replyHeading(whose, r), sent.File, sent.Text)
+		return printEntry(replyHeading(whose, r)+key, sent.File, sent.Text)
 	} else if r.Attachment != nil {
 		what = "A file of " + console.Size(r.Attachment.Size) + ", with any envelope."
 	}
@@ -210,7 +243,9 @@ func (c *reporterSaveCommand) Run(ctx context.Context, parent *reporterCommand) 
 	t, err := parent.thread(ctx, c.Stream)
 	if err := cmp.Or(err, compose.MakeFolder(c.Into)); err != nil {
 		return err
-	} else if c.Ref != "" {
+	}
+	defer remember(t.desk)
+	if c.Ref != "" {
 		ref, err := parseRef(c.Ref)
 		if err != nil {
 			return err
@@ -225,7 +260,7 @@ func (c *reporterSaveCommand) Run(ctx context.Context, parent *reporterCommand) 
 		if tip.File != nil && !tip.Repeat {
 			err = t.save(ctx, m.Ref, c.Into)
 		}
-		if m.Attachment != nil && errors.Is(err, seal.ErrForOthers) {
+		if m.Attachment != nil && errors.Is(err, seal.ErrForOthers) && t.unnoted == nil {
 			fmt.Fprintf(os.Stderr, "File %s was left out: %v.\n", m.Ref.Short(), err)
 		} else if err != nil && m.Attachment != nil {
 			unsaved = errors.Join(unsaved, fmt.Errorf("file %s was not saved: %w", m.Ref.Short(), err))
@@ -242,7 +277,10 @@ func (t thread) save(ctx context.Context, ref inbox.Ref, into string) error {
 	return console.PrintLine("%s", path)
 }
 
-type reporterReplyCommand inboxReplyCommand
+type reporterReplyCommand struct {
+	inboxReplyCommand
+	AcceptOverdue bool `help:"Send although the newsroom's masthead has run out, so that a colleague's key may have been revoked unnoticed."`
+}
 
 func (c *reporterReplyCommand) Run(ctx context.Context, parent *reporterCommand) error {
 	files, err := compose.OpenFiles(c.File)
@@ -258,7 +296,16 @@ func (c *reporterReplyCommand) Run(ctx context.Context, parent *reporterCommand)
 	if err != nil {
 		return err
 	}
+	defer remember(t.desk)
+	if since, _ := t.desk.Overdue(); c.AcceptOverdue {
+		t.desk.AcceptOverdue(since)
+	}
 	key := cmp.Or(c.Key, rand.Text()[:10])
+	enclosures := make([]*reporter.Enclosure, len(files))
+	for i, file := range files {
+		enclosures[i] = &reporter.Enclosure{Attachment: inbox.Attachment{Name: file.Name(), Size: file.Size()}, Key: keyOfFile(key, i+1), Content: file}
+	}
+	t.desk.Announce(ctx, t.id, enclosures)
 	var deleted error // which must not keep an interrupted command's later parts from leaving
 	printOutcome := func(part string, err error) error {
 		if errors.Is(err, reporter.ErrDeleted) {
@@ -273,13 +320,24 @@ func (c *reporterReplyCommand) Run(ctx context.Context, parent *reporterCommand)
 		err = printOutcome("your reply", t.Reply(ctx, key, text))
 	}
 	for i := 0; i < len(files) && err == nil; i++ {
-		file := inbox.Attachment{Name: files[i].Name(), Size: files[i].Size()}
-		err = printOutcome(compose.ShowFile(file.Name, file.Size), t.desk.ReplyFile(ctx, t.id, fmt.Sprintf("%s file %d", key, i+1), file, files[i]))
+		err = printOutcome(compose.ShowFile(files[i].Name(), files[i].Size()), t.desk.SendFile(ctx, t.id, enclosures[i]))
+	}
+	if err == nil {
+		t.printReaders(ctx)
+	} else if errors.Is(err, reporter.ErrOverdue) {
+		return fmt.Errorf("nothing more was sent, since %w, or repeat the command with --key %s --accept-overdue", err, key)
 	}
 	if err == nil || errors.Is(err, reporter.ErrNoTip) || errors.Is(err, inbox.ErrTooLarge) {
 		return cmp.Or(err, deleted, checkLate())
 	}
 	return adviseReply(err, key)
+}
+
+// printReaders names the colleagues who get the stream's replies.
+func (t thread) printReaders(ctx context.Context) {
+	if readers := t.ReplyReaders(ctx); len(readers) > 0 {
+		fmt.Fprintf(os.Stderr, "It is sealed for these colleagues too: %s.\n", strings.Join(readers, ", "))
+	}
 }
 
 type reporterWithdrawCommand struct {
@@ -326,6 +384,7 @@ func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand
 	if err := cmp.Or(refErr, err); err != nil {
 		return err
 	}
+	defer remember(d)
 	messages, missed := d.Prove(ctx, refs)
 	if err = deleteMessages(ctx, messages); errors.Is(err, inbox.ErrForbidden) && missed != nil {
 		return explainUnopened(missed)
@@ -338,7 +397,11 @@ func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *report
 	if err != nil {
 		return err
 	}
+	defer remember(t.desk)
 	own, others, unread := t.Own(ctx)
+	if _, owner := t.Turn(); owner != "" && owner != t.desk.Name() {
+		fmt.Fprintf(os.Stderr, "Your colleague %s has taken this source.\n", owner)
+	}
 	if len(own) == 0 && errors.Is(unread, inbox.ErrNotFound) {
 		return unread
 	} else if len(own) > 0 || unread == nil {

@@ -1,12 +1,14 @@
 import {$, ask, button, count, element, plainName, sentence, setText, showSize, signIn} from "/shared.js";
 
 const pageRows = 100, clearedAtOnce = 100, mostShown = 4000;
+const glance = 400, leastVisible = 40; // an entry is read once so many pixels of it have been on the screen for so many milliseconds
+const tries = 4, betweenTries = 400;
 const fates = {waiting: "Waiting for the source. One who uses a codename never confirms.", taken: "Received", unknown: "Perhaps received"};
 const unshown = "Not shown to the source, whose program does not accept its signer. Ask a colleague who is in their invitation to answer.";
 
 let state = {version: 0}, listing = {rows: [], matching: 0}, limit = pageRows, stopped = false;
 let open = null; // the source that is being read: its ID and what was last shown of it
-const selected = new Map(); // from a source's ID to its mark, as it was when it was selected
+const selected = new Map(); // from a source's ID to its row, as it was when it was selected
 const drafts = new Map(); // by source
 const saved = new Map(); // from a file's ref to its path
 
@@ -35,7 +37,7 @@ function attempt(act) {
     if (busy) return;
     busy = true;
     try {
-      await act();
+      await act(event);
     } catch (error) {
       say("outcome", error.message, true);
     }
@@ -66,6 +68,7 @@ async function loadList() {
   if (turn !== listings || stopped) return;
   const before = listing, newest = next.newest;
   listing = next;
+  dropUnlisted(next.rows, next.rows.length < next.matching ? before.rows.map(row => row.id) : [...selected.keys()]);
   if (newest && (next.unread > before.unread || next.unread === before.unread && (newest.id !== before.newest?.id || newest.unread > before.newest.unread)) && newest.id !== open?.id && !before.quiet) {
     say("news", next.unread > before.unread + 1 ? `${next.unread - before.unread} sources have something new.` : `There is something new from ${newest.name}.`);
   }
@@ -78,18 +81,35 @@ async function loadList() {
   }
 }
 
+// dropUnlisted takes those of some sources out of the selection that have left the list, so that nothing is deleted that it would not show.
+function dropUnlisted(rows, ids) {
+  const listed = new Map(rows.map(row => [row.id, row]));
+  for (const id of ids) {
+    if (!listed.has(id)) selected.delete(id);
+    else if (selected.get(id)?.mark === listed.get(id).mark) selected.set(id, listed.get(id)); // it may have been read since
+  }
+}
+
+// selection returns the selected rows that the whole list still has.
+async function selection() {
+  dropUnlisted((await call("GET", query(Number.MAX_SAFE_INTEGER))).rows, [...selected.keys()]);
+  showList();
+  if (!selected.size) throw new Error("The selected sources have left the list.");
+  return [...selected.values()];
+}
+
 function makeRow(row) {
   const box = Object.assign(element("input", ""), {type: "checkbox", ariaLabel: "Select " + row.name});
   box.onchange = () => {
-    if (box.checked) selected.set(row.id, row.mark);
+    if (box.checked) selected.set(row.id, row);
     else selected.delete(row.id);
     showList();
   };
   const opener = button("", () => choose(row.id, row.name));
   opener.append(
     element("span", "row", element("span", "name", row.name), element("span", "soft", showTime(row.time))),
-    element("bdi", "preview", plainName(row.preview.replace(/\s+/g, " ")) || "No tip is left, only a reply."),
-    element("span", "", row.unread > 0 && element("span", "tag new", row.unread + " unread"),
+    element("bdi", "preview", plainName(row.preview.replace(/\s+/g, " ")) || (row.tips ? "A tip with no words." : "No tip is left, only a reply.")),
+    element("span", "", row.unread > 0 && element("span", "tag new", row.unread + " unread"), row.files > 0 && element("span", "tag", count(row.files, "file")),
       row.owner && element("span", "tag", "Taken by " + who(row.owner)), row.banned && element("span", "tag", "Banned")));
   return element("li", row.unread ? "unread" : "", element("label", "", box), opener);
 }
@@ -104,11 +124,12 @@ function showList() {
   setText($("total"), selected.size ? `${selected.size} selected` : listing.matching ? `Select all ${listing.matching}` : none);
   Object.assign($("all"), {checked: selected.size > 0, indeterminate: selected.size > 0 && selected.size < listing.matching, disabled: !listing.matching && !selected.size});
   setText($("unsealed"), listing.unsealed ? `${count(listing.unsealed, "source")} wrote without sealing. Only the inbox’s operator can read that, so ask them.` : "");
+  setText($("wordy"), listing.wordy ? `${count(listing.wordy, "other source")} wrote so much that the latest texts were not searched.` : "");
   $("many").hidden = !selected.size;
   $("more").hidden = listing.rows.length >= listing.matching;
 }
 
-// A selection never outlasts its search, so nothing is deleted that the list would not show.
+// A selection never outlasts its search.
 function filter() {
   selected.clear();
   limit = pageRows;
@@ -121,7 +142,7 @@ async function selectAll() {
     const asked = query(listing.matching), shown = new Map(listing.rows.map(row => [row.id, row.mark]));
     const {rows, matching} = shown.size < listing.matching ? await call("GET", asked) : listing;
     if (asked !== query(matching) || rows.slice(0, shown.size).some(row => shown.get(row.id) !== row.mark)) say("outcome", "The list has just changed. Look at it, and select again.", true);
-    else for (const row of rows) selected.set(row.id, row.mark);
+    else for (const row of rows) selected.set(row.id, row);
   }
   showList();
 }
@@ -135,7 +156,7 @@ function draftOf(id) {
 
 function choose(id, name) {
   const before = open;
-  open = id ? {id} : null;
+  open = id ? {id, name, unread: new Set(), seen: new Set(), glanced: new Set()} : null;
   $("source").hidden = !open;
   $("desk").classList.toggle("reading", !!open);
   showList();
@@ -147,6 +168,7 @@ function choose(id, name) {
   $("tools").hidden = $("compose").hidden = $("annotate").hidden = true;
   showDraft();
   $("name").focus();
+  attempt(loadUnsent)();
   attempt(loadList)(); // which finds that the source has yet to be loaded
 }
 
@@ -154,23 +176,53 @@ async function loadSource() {
   const reading = open;
   if (!reading) return;
   const turn = reading.loads = (reading.loads ?? 0) + 1;
-  const view = await call("GET", `sources/${reading.id}?seen=${!document.hidden}`).catch(error => {
+  const view = await call("GET", "sources/" + reading.id).catch(error => {
     reading.watched = undefined;
     if (reading === open) setText($("gaps"), "This source cannot be read just now. " + error.message);
   });
   if (!view || reading !== open || turn !== reading.loads || stopped) return;
-  open.view = view;
-  const hasTip = view.entries.some(entry => entry.kind === "tip" && !entry.hidden), alone = !state.colleagues.length;
-  setText($("standing"), (view.owner ? `Taken by ${who(view.owner)}.` : "Nobody has taken this source.") + (view.banned ? " Banned: they can neither write nor fetch replies." : "") +
+  const unread = new Set(view.entries.filter(entry => entry.unread && !open.seen.has(entry.name)).map(entry => entry.name));
+  if (open.view && [...unread].some(name => !open.unread.has(name))) say("news", `There is something new from ${view.name}.`);
+  Object.assign(open, {view, unread, hadTip: open.hadTip || view.tips > 0});
+  const hasTip = view.tips > 0, alone = !state.colleagues.length, gone = !hasTip && !view.problem && (open.hadTip || !view.entries.length);
+  setText($("standing"), gone ? "This source’s tips have been deleted, so it cannot be answered." : (view.owner ? `Taken by ${who(view.owner)}.` : "Nobody has taken this source.") + (view.banned ? " Banned: they can neither write nor fetch replies." : "") +
     (view.owner && view.owner !== state.reporter && hasTip && !view.readers.includes(view.owner) ? ` ${view.owner} cannot read all that you can, unless you hand it over.` : ""));
   setText($("take"), view.owner === state.reporter ? "Let go" : view.owner ? "Take over" : "Take");
   setText($("ban"), view.banned ? "Lift the ban" : "Ban");
   setText($("readers"), view.readers.length ? `${names.format(view.readers)} can read your replies and notes too.` : "No colleague can read your replies or notes here.");
   setText($("gaps"), [view.problem && "Not all of this could be read. " + sentence(view.problem), view.lost > 0 && `A restore of the inbox lost ${count(view.lost, "message")} of this source.`].filter(Boolean).join("\n"));
-  $("tools").hidden = false;
+  $("tools").hidden = !view.entries.length;
   $("hand").hidden = alone || !hasTip;
-  $("compose").hidden = $("annotate").hidden = $("take").hidden = $("ban").hidden = !hasTip;
-  reconcile($("thread"), view.entries, entry => entry.kind + entry.ref, entry => makeEntry(reading.id, entry));
+  $("take").hidden = $("ban").hidden = !hasTip;
+  reconcile($("thread"), view.entries.map(({unread, ...entry}) => entry), entry => entry.kind + entry.ref, entry => Object.assign(makeEntry(reading.id, entry), {entry: entry.name}));
+  for (const node of $("thread").children) node.classList.toggle("unread", unread.has(node.entry));
+  showDraft();
+}
+
+// isOnScreen goes by an entry's content, which a notice or a dialog may cover.
+function isOnScreen(node) {
+  const box = (node.children[1] ?? node).getBoundingClientRect(), top = Math.max(box.top, 0), bottom = Math.min(box.bottom, innerHeight);
+  return bottom - top >= Math.min(box.height, leastVisible) - 1 && node.contains(document.elementFromPoint(box.left + box.width / 2, (top + bottom) / 2));
+}
+
+let marking = Promise.resolve();
+
+// markSeen counts as read what has been on the screen since its last run.
+function markSeen() {
+  const reading = open;
+  if (!reading?.view || stopped || $("confirm").open) return;
+  const visible = document.hidden ? [] : [...$("thread").querySelectorAll(".unread")].filter(isOnScreen);
+  const read = visible.filter(node => reading.glanced.has(node.entry)), further = reading.unread.size - visible.length;
+  reading.glanced = new Set(visible.map(node => node.entry));
+  setText($("further"), `Go to ${further} unread`);
+  $("further").hidden = further <= 0;
+  if (!read.length) return;
+  for (const node of read) {
+    node.classList.remove("unread");
+    reading.unread.delete(node.entry);
+    reading.seen.add(node.entry);
+  }
+  marking = marking.then(() => call("POST", `sources/${reading.id}/seen`, read.map(node => node.entry))).catch(() => read.forEach(node => reading.seen.delete(node.entry)));
 }
 
 function makeWords(text) {
@@ -203,40 +255,95 @@ const makeSentFile = ({name, size}) => element("div", "row", element("bdi", "", 
 
 function makeEntry(id, entry) {
   const {kind, by, owner, hidden, file, text} = entry, time = showTime(entry.time);
+  const caveat = entry.outsider ? ", who could read none of these tips" : by && entry.former ? ", with a key that is now revoked" : "";
+  if (kind === "unsent") return element("li", "card remark", `You began to send ${plainName(file.name)} (${showSize(file.size)}). It is not saved, so the source does not have it. ${time}`);
   if (owner !== undefined) {
-    const act = !owner ? "let go of this source" : owner === by ? "took this source" : "handed this source to " + who(owner);
-    return element("li", "turn soft", `${Who(by)} ${act}. ${time}`);
+    const act = kind === "keys" ? "let " + who(owner) + " read this source" : !owner ? "let go of this source" : owner === by ? "took this source" : "handed this source to " + who(owner);
+    return element("li", "turn soft", `${Who(by)} ${act}${caveat}. ${time}`);
   }
-  const author = {tip: "The source", reply: by ? Who(by) : "A reply", note: `Note by ${who(by)}`}[kind];
+  const author = {tip: "The source", reply: by ? Who(by) : "A reply", note: by ? `Note by ${who(by)}` : "A note"}[kind] + caveat;
   const body = hidden ? element("p", "soft", `Not shown, since ${hidden}.`)
     : !file ? makeWords(text ?? "") : kind === "tip" ? makeFile(id, entry) : makeSentFile(file);
   const footer = kind === "reply" && element("div", "row", element("span", "soft fate", entry.unshown ? unshown : fates[entry.fate]), button("Withdraw", attempt(() => withdraw(id, entry)), "quiet withdraw"));
   return element("li", "card " + (kind === "note" ? "remark" : kind), element("div", "row", element("strong", "", author), element("span", "soft", time)), body, footer);
 }
 
-function showDraft() {
-  if (!open) return;
-  const draft = draftOf(open.id);
-  $("text").value = draft.text;
-  $("note").value = draft.note;
-  $("draft").disabled = !!draft.sending;
-  $("jotting").disabled = !!draft.noting;
-  setText($("send"), draft.sending ? "Sending…" : "Send to the source");
-  $("files").replaceChildren(...draft.files.map(item => element("li", "", element("bdi", "", plainName(item.file.name)), element("span", "soft", showSize(item.file.size)),
-    button("Remove", () => {
-      draft.files = draft.files.filter(other => other !== item);
-      showDraft();
-      $("attach").focus();
-    }, "quiet"))));
+// Writing
+
+const partsOf = ({text, files}) => names.format([text && "the text", ...files.map(plainName)].filter(Boolean));
+
+function showUnsent({unsent, files}) {
+  const lacksFiles = unsent?.files.some(name => !files.some(file => file.name === name));
+  setText($("unsent"), !unsent ? "" : unsent.sending ? `Still on its way: ${partsOf(unsent)}.`
+    : `${unsent.code === "cut_off" ? "Not sent" : "Not known to be saved"}: ${partsOf(unsent)}. ${sentence(unsent.problem)} ` +
+      (lacksFiles ? "Add the files again, and send. " : "") + (unsent.code === "deleted" ? "Send again, and it leaves anew." : "Trying again cannot double it."));
+  $("give-up").hidden = !unsent || unsent.sending;
 }
 
-// write locks a part of a draft while it leaves. What fails stays there under its key, so that a second try cannot double it.
+// showDraft keeps a draft within reach even if its source has gone.
+function showDraft() {
+  if (!open) return;
+  const draft = draftOf(open.id), hasTip = open.view?.tips > 0, sending = draft.sending || draft.unsent?.sending;
+  if ($("text").value !== draft.text) $("text").value = draft.text;
+  if ($("note").value !== draft.note) $("note").value = draft.note;
+  $("compose").hidden = !hasTip && !draft.text && !draft.files.length && !draft.unsent;
+  $("annotate").hidden = !hasTip && !draft.note;
+  $("send").disabled = $("add-note").disabled = !hasTip;
+  $("draft").disabled = !!sending;
+  $("jotting").disabled = !!draft.noting;
+  setText($("send"), sending ? "Sending…" : "Send to the source");
+  showUnsent(draft);
+  reconcile($("files"), draft.files.map(({name, size, id}) => ({name, size, id})), file => file.id, ({name, size, id}) =>
+    element("li", "", element("bdi", "", plainName(name)), element("span", "soft", showSize(size)), button("Remove", () => {
+      draft.files = draft.files.filter(other => other.id !== id);
+      showDraft();
+      $("attach").focus();
+    }, "quiet")));
+}
+
+// loadUnsent learns what is left of the last answer. If another page has sent that, as before a reload, its text and key come back into the form.
+async function loadUnsent() {
+  if (!open) return;
+  const {id} = open, draft = draftOf(id), turn = draft.loads = (draft.loads ?? 0) + 1, {unsent} = await call("GET", `sources/${id}/answer`);
+  if (turn !== draft.loads) return;
+  draft.unsent = unsent;
+  if (unsent && !unsent.sending && unsent.key !== draft.key && unsent.key !== draft.spentKey && !draft.text && !draft.files.length) {
+    Object.assign(draft, {text: unsent.text, key: unsent.key, named: unsent.readers});
+    noteFailure(draft, unsent);
+  }
+  showDraft();
+}
+
+// What has failed stays in the form under its key, so that a second try cannot double it.
+function noteFailure(draft, {text, code}) {
+  if (code === "deleted") Object.assign(draft, {spentKey: draft.key, key: crypto.randomUUID(), tried: ""});
+  else if (!["cut_off", "overdue", "banned"].includes(code)) draft.tried = text;
+}
+
+// A draft is written for the colleagues who were named when it was begun.
+function edit(change) {
+  const draft = draftOf(open.id);
+  if (!draft.text && !draft.note && !draft.files.length) draft.named = open.view?.readers ?? [];
+  change(draft);
+}
+
+async function agreedToOverdue() {
+  const {overdue, accepted} = state;
+  if (!overdue || accepted) return true;
+  const consequence = `It ran out on ${showTime(overdue)}. The inbox may be hiding that a colleague’s key is revoked, and whoever has that key could read what you write. Ask the editor for a new masthead.`;
+  if (!await confirmed("Go on under an overdue masthead?", consequence, "Go on")) return false;
+  await call("POST", "overdue", overdue);
+  return state.accepted = true;
+}
+
+// write locks a part of a draft while it leaves, for no colleague but those whom the page has named.
 async function write(lock, field, post) {
-  const {id} = open, draft = draftOf(id);
+  const {id, view: {readers}} = open, draft = draftOf(id), added = readers.filter(name => !draft.named?.includes(name));
+  if (added.length && !await confirmed(`Let ${names.format(added)} read this too?`, "They were not among its readers when you began it.", "Go on") || !await agreedToOverdue()) return;
   draft[lock] = true;
   showDraft();
   try {
-    say("outcome", await post(id, draft));
+    await post(id, draft, readers);
   } catch (error) {
     say("outcome", error.message + " What is still in the form is not known to be saved. Trying again cannot double it.", true);
   }
@@ -244,34 +351,59 @@ async function write(lock, field, post) {
   if (open?.id !== id) return;
   showDraft();
   if (document.activeElement === document.body || document.activeElement.form === $(field).form) $(field).focus();
-  await loadSource();
+  await Promise.all([loadUnsent(), loadSource()]);
 }
 
-const send = () => write("sending", "text", async (id, draft) => {
-  if (!draft.text.trim() && !draft.files.length) return "Write something first.";
-  if (draft.text.trim()) await call("POST", `sources/${id}/replies`, {key: draft.key, text: draft.text});
-  Object.assign(draft, {text: "", key: crypto.randomUUID()});
-  for (; draft.files.length; draft.files.shift()) {
-    const [{file, key}] = draft.files;
-    await call("POST", `sources/${id}/files?` + new URLSearchParams({key, name: file.name}), file);
-  }
-  return "Your reply is saved. The source gets it when they next look.";
-});
+const mayRepeat = (tried, text) => !tried || tried === text || !text.trim() ||
+  confirmed("Send the changed text too?", "The earlier version may have been saved, and then both arrive. If it is in the conversation above, you can withdraw it.", "Send it too");
 
-const addNote = () => write("noting", "note", async (id, draft) => {
-  if (!draft.note.trim()) return "Write something first.";
-  await call("POST", `sources/${id}/notes`, {key: draft.noteKey, text: draft.note});
-  Object.assign(draft, {note: "", noteKey: crypto.randomUUID()});
-  return "Your note is saved.";
-});
+async function send() {
+  const {text, files, tried} = draftOf(open.id);
+  if (!text.trim() && !files.length) return say("outcome", "Write something first.");
+  if (await mayRepeat(tried, text)) await write("sending", "text", async (id, draft, readers) => {
+    const form = new FormData(), before = draft.tried;
+    form.append("answer", new Blob([JSON.stringify({key: draft.key, text: text.trim() && text, readers, files: files.map(file => file.name)})]));
+    for (const file of files) form.append("file", file, "file");
+    draft.tried = text; // until the program says otherwise
+    const onprogress = ({loaded, total}) => open?.id === id && setText($("send"), loaded < total ? `Reading: ${Math.floor(100 * loaded / total)}%` : "Sending…");
+    const {unsent} = await call("POST", `sources/${id}/answer`, form, {onprogress});
+    if (!unsent) {
+      Object.assign(draft, {text: "", files: [], key: crypto.randomUUID(), tried: "", unsent: null});
+      return say("outcome", "Your reply is saved. The source gets it when they next look.");
+    }
+    Object.assign(draft, {text: unsent.text, files: files.slice(files.length - unsent.files.length), tried: unsent.text && before, unsent});
+    noteFailure(draft, unsent);
+    say("outcome", sentence(unsent.problem), true);
+  });
+}
+
+async function giveUp() {
+  const {id} = open, draft = draftOf(id), {text, files} = draft.unsent;
+  await call("DELETE", `sources/${id}/answer`);
+  Object.assign(draft, {spentKey: draft.key, key: crypto.randomUUID(), tried: "", text: draft.text === text ? "" : draft.text, files: draft.files.filter(file => !files.includes(file.name))});
+  await Promise.all([loadUnsent(), loadSource()]);
+  $("text").focus();
+}
+
+async function addNote() {
+  const {note, triedNote} = draftOf(open.id);
+  if (!note.trim()) return say("outcome", "Write something first.");
+  if (await mayRepeat(triedNote, note)) await write("noting", "note", async (id, draft, readers) => {
+    draft.triedNote = note;
+    await call("POST", `sources/${id}/notes`, {key: draft.noteKey, text: note, readers});
+    Object.assign(draft, {note: "", triedNote: "", noteKey: crypto.randomUUID()});
+    say("outcome", "Your note is saved.");
+  });
+}
 
 // Acts that need a second thought
 
-function confirmed(question, consequence, verb, extra) {
+// confirmed may show more of the dialog's parts, which the caller has filled.
+function confirmed(question, consequence, verb, ...extras) {
   setText($("question"), question);
   setText($("consequence"), consequence);
   setText($("yes"), verb);
-  for (const id of ["also", "whom"]) $(id).hidden = id !== extra;
+  for (const id of ["also", "whom", "withheld", "victims"]) $(id).hidden = !extras.includes(id);
   $("also-ban").checked = false;
   $("confirm").returnValue = "";
   $("confirm").showModal();
@@ -286,62 +418,125 @@ async function withdraw(id, {ref}) {
   $("name").focus();
 }
 
-async function assign({id, view}, owner) {
+async function assign({id, view}, owner, mark) {
+  if (!await agreedToOverdue()) return;
   try {
-    await call("POST", `sources/${id}/owner`, {turn: view.turn, owner});
+    await call("POST", `sources/${id}/owner`, {turn: view.turn, owner, mark});
     say("outcome", owner ? `${view.name} is now with ${who(owner)}.` : `Nobody has ${view.name} now.`);
   } finally {
     await loadSource();
   }
 }
 
-async function handOver() {
-  const source = {...open};
-  $("colleague").replaceChildren(...state.colleagues.map(name => new Option(name)));
-  const consequence = "Your colleague can then read all the tips, replies and notes that you can read here now, even those that the source wrote for you alone. That cannot be undone.";
-  if (await confirmed(`Hand ${source.view.name} over?`, consequence, "Hand over", "whom")) await assign(source, $("colleague").value);
+async function take(event) {
+  const source = {...open}, {owner, name} = source.view;
+  if (event.detail > 1) return; // the first click has changed what the button does
+  if (owner && owner !== state.reporter && !await confirmed(`Take ${name} over?`, `${owner} has taken this source, and will be told.`, "Take over")) return;
+  await assign(source, owner === state.reporter ? "" : state.reporter);
 }
 
-async function clear(marks, how, done) {
-  const left = [];
-  for (let i = 0; i < marks.length; i += clearedAtOnce) {
-    say("outcome", `Working: ${i} of ${marks.length} done.`);
-    const part = marks.slice(i, i + clearedAtOnce);
-    left.push(...await call("POST", "clear", {...how, marks: Object.fromEntries(part)}));
-    for (const [id] of part) selected.delete(id);
+async function handOver() {
+  const source = {...open}, {name, withheld, mark} = source.view;
+  $("colleague").replaceChildren(...state.colleagues.map(name => new Option(name)));
+  const consequence = "Your colleague can then read all the tips, replies and notes that you can read here now. That cannot be undone.";
+  const answer = confirmed(`Hand ${name} over?`, consequence, "Hand over", "whom", "withheld");
+  ($("colleague").onchange = () => {
+    const colleague = $("colleague").value, tips = withheld[colleague];
+    setText($("withheld"), tips ? `The source did not write ${count(tips, "tip")} here for ${colleague}, and is not asked. Hand over what was not meant for them?` : "");
+    setText($("yes"), tips ? "Hand over anyway" : "Hand over");
+  })();
+  if (await answer) await assign(source, $("colleague").value, mark);
+}
+
+// clear acts on some rows, each as it was shown. A source that it had to leave stays selected, unless it has changed.
+async function clear(rows, how, done) {
+  const left = new Map();
+  for (let i = 0; i < rows.length; i += clearedAtOnce) {
+    say("outcome", `Working: ${i} of ${rows.length} done.`);
+    const part = rows.slice(i, i + clearedAtOnce);
+    for (const source of await call("POST", "clear", {...how, marks: Object.fromEntries(part.map(row => [row.id, row.mark]))})) left.set(source.id, source);
+    for (const {id} of part) if (!left.has(id) || left.get(id).changed) selected.delete(id);
   }
-  const causes = [...Map.groupBy(left, source => source.cause)].slice(0, 3).map(([cause, all]) => `\n${all.length > 1 ? count(all.length, "source") : all[0].name}: ${cause}.`);
-  say("outcome", `${done} ${count(marks.length - left.length, "source")}.` + causes.join(""), left.length > 0);
-  if (how.delete && marks.some(([id]) => id === open?.id) && !left.some(({id}) => id === open.id)) choose(null);
+  const cleared = rows.filter(row => !left.has(row.id)), waiting = how.delete ? sum(cleared, "waiting") : 0;
+  const causes = [...Map.groupBy(left.values(), source => source.cause)].slice(0, 3).map(([cause, all]) => `\n${all.length > 1 ? count(all.length, "source") : all[0].name}: ${cause}.`);
+  say("outcome", `${done} ${count(cleared.length, "source")}.` + (waiting ? " " + stays(waiting) : "") + causes.join(""), left.size > 0);
+  if (how.delete && cleared.some(row => row.id === open?.id)) choose(null);
   showList();
   if (!document.activeElement.checkVisibility() || document.activeElement === document.body) $("heading").focus();
+  if (left.has(open?.id)) loadSource();
 }
 
-async function remove(marks, what) {
-  const consequence = "The tips that you can read are deleted for good, for your colleagues too, with the notes and the received replies. Files that you have saved stay.";
-  if (!await confirmed(`Delete ${what}?`, consequence, "Delete", "also")) return;
+const sum = (rows, field) => rows.reduce((total, row) => total + row[field], 0);
+const nameAll = rows => rows.length === 1 ? rows[0].name : count(rows.length, "source");
+const stays = waiting => `${waiting === 1 ? "1 reply stays" : waiting + " replies stay"} until fetched or withdrawn.`;
+const showTips = (tips, files) => count(tips, "tip") + (files ? `, with ${count(files, "file")} among them` : "");
+
+// remove names every source that is unread or taken, and first those that are the least likely to be junk.
+async function remove(rows) {
+  const unread = rows.filter(row => row.unread), taken = rows.filter(row => row.owner), waiting = sum(rows, "waiting");
+  const named = rows.filter(row => row.unread || row.owner).sort((a, b) => !!b.owner - !!a.owner || b.files - a.files || b.tips - a.tips);
+  setText($("victims"), named.map(row => `${row.name}: ` + [showTips(row.tips, row.files), row.unread && row.unread + " unread", row.owner && "taken by " + who(row.owner)].filter(Boolean).join("; ")).join("\n"));
+  const consequence = [
+    `This deletes ${showTips(sum(rows, "tips"), sum(rows, "files"))}, for good and for your colleagues too. The notes, the received replies and any unfinished uploads go as well. Files that you have saved stay.`,
+    waiting && stays(waiting),
+    unread.length && `You have not read all of ${count(unread.length, "source")}.`,
+    taken.length && `${count(taken.length, "source")} ${taken.length === 1 ? "is" : "are"} taken.`,
+  ].filter(Boolean).join("\n");
+  if (!await confirmed(`Delete ${nameAll(rows)}?`, consequence, "Delete", sum(rows, "tips") && "also", named.length && "victims")) return;
   const ban = $("also-ban").checked;
-  await clear(marks, {delete: true, ban}, ban ? "Banned and deleted" : "Deleted");
+  await clear(rows, {delete: true, ban}, ban ? "Banned and deleted" : "Deleted");
 }
 
-async function ban(marks, what) {
+async function ban(rows) {
   const consequence = "A banned source can neither write nor fetch replies, but can begin again under a new name. The tips stay.";
-  if (await confirmed(`Ban ${what}?`, consequence, "Ban")) await clear(marks, {ban: true}, "Banned");
+  if (await confirmed(`Ban ${nameAll(rows)}?`, consequence, "Ban")) await clear(rows, {ban: true}, "Banned");
 }
 
 // Following the program
 
+// A new tab has no ticket, so it asks the open ones for their token. Only this program's own pages can hear that.
+const tabs = new BroadcastChannel("tabs");
+
+async function joinOtherTabs() {
+  try {
+    tabs.onmessage = ({data}) => data ? sessionStorage.token ??= data : stopped || sessionStorage.token && tabs.postMessage(sessionStorage.token);
+    if (location.hash || sessionStorage.token) return;
+    tabs.postMessage("");
+    for (let i = 0; i < 20 && !sessionStorage.token; i++) await pause(100);
+  } catch {} // a browser that allows no storage has only one tab
+}
+
+const pause = wait => new Promise(resolve => setTimeout(resolve, wait));
+
+// nextState bears a few failures in a row, which a browser has when its network changes.
+async function nextState() {
+  for (let tried = 1; ; tried++) {
+    try {
+      return await call("GET", "state?after=" + state.version);
+    } catch (error) {
+      if (error.code || tried === tries) throw error;
+    }
+    await pause(betweenTries);
+  }
+}
+
+function showState() {
+  $("desk").hidden = false;
+  setText($("reporter"), state.reporter + (state.colleagues.length ? "" : ". To work with colleagues, run “lanternpost reporter check” on the invitation."));
+  setText($("problem"), state.problem && `This list may be out of date. Lanternpost keeps trying.\nDetails: ${state.problem}.`);
+  setText($("overdue"), state.overdue ? `The newsroom’s masthead ran out on ${showTime(state.overdue)}, so the inbox may be hiding that a key is revoked. Ask the editor for a new one.` : "");
+  setText($("unanswered"), state.unsent.length ? `Not all of your answer to ${names.format(state.unsent)} is known to be saved.` : "");
+}
+
 async function follow() {
   try {
+    await joinOtherTabs();
     await signIn();
-    for (;;) {
-      const before = state;
-      state = await call("GET", "state?after=" + state.version);
-      $("desk").hidden = false;
-      setText($("reporter"), state.reporter + (state.colleagues.length ? "" : ". To work with colleagues, run “lanternpost reporter check” on the invitation."));
-      setText($("problem"), state.problem && `This list may be out of date. Lanternpost keeps trying.\nDetails: ${state.problem}.`);
-      if (state.version !== before.version || state.looked !== before.looked || state.problem !== before.problem) await loadList();
-      await new Promise(resolve => setTimeout(resolve, 100));
+    for (let shown; ; await pause(100)) {
+      state = await nextState();
+      showState();
+      const now = JSON.stringify([state.version, state.looked, state.problem, state.answers]);
+      if (now !== shown || open && open.watched === undefined) shown = await loadUnsent().then(loadList).then(() => now, () => null);
     }
   } catch {
     stopped = true; // and it must hold nothing of the tips
@@ -354,31 +549,38 @@ async function follow() {
   }
 }
 
-const opened = () => [[open.id, open.view.mark]];
+const opened = () => [{...open.view, id: open.id, unread: open.unread.size}];
 $("search").oninput = $("show").onchange = filter;
 $("all").onchange = attempt(selectAll);
 $("more").onclick = attempt(() => {
   limit += pageRows;
   return loadList();
 });
-$("ban-many").onclick = attempt(() => ban([...selected], count(selected.size, "source")));
-$("delete-many").onclick = attempt(() => remove([...selected], count(selected.size, "source")));
+$("ban-many").onclick = attempt(async () => ban(await selection()));
+$("delete-many").onclick = attempt(async () => remove(await selection()));
 $("back").onclick = () => choose(null);
-$("take").onclick = attempt(() => assign(open, open.view.owner === state.reporter ? "" : state.reporter));
+$("take").onclick = attempt(take);
 $("hand").onclick = attempt(handOver);
 $("mark").onclick = attempt(async () => {
   const {id} = open;
   choose(null);
+  await marking;
   listing.quiet = true;
   await call("POST", `sources/${id}/unread`);
 });
-$("ban").onclick = attempt(() => open.view.banned ? clear(opened(), {}, "Lifted the ban on") : ban(opened(), open.view.name));
-$("delete").onclick = attempt(() => remove(opened(), open.view.name));
-$("text").oninput = () => draftOf(open.id).text = $("text").value;
-$("note").oninput = () => draftOf(open.id).note = $("note").value;
+$("ban").onclick = attempt(() => open.view.banned ? clear(opened(), {}, "Lifted the ban on") : ban(opened()));
+$("delete").onclick = attempt(() => remove(opened()));
+$("further").onclick = () => {
+  const next = Object.assign($("thread").querySelector(".unread") ?? $("name"), {tabIndex: -1});
+  next.focus({preventScroll: true});
+  next.scrollIntoView();
+};
+$("give-up").onclick = attempt(giveUp);
+$("text").oninput = () => edit(draft => draft.text = $("text").value);
+$("note").oninput = () => edit(draft => draft.note = $("note").value);
 $("attach").onclick = () => $("picker").click();
 $("picker").onchange = () => {
-  draftOf(open.id).files.push(...[...$("picker").files].map(file => ({file, key: crypto.randomUUID()})));
+  edit(draft => draft.files.push(...[...$("picker").files].map(file => Object.assign(file, {id: crypto.randomUUID()}))));
   $("picker").value = "";
   showDraft();
 };
@@ -386,7 +588,7 @@ for (const [form, act] of [["compose", send], ["annotate", addNote]]) $(form).on
 const dismiss = () => [...$("notices").children].forEach(notice => setText(notice, ""));
 $("notices").onclick = dismiss;
 addEventListener("keydown", event => event.key === "Escape" && !stopped && dismiss());
-document.addEventListener("visibilitychange", () => document.hidden || stopped || loadSource());
+setInterval(markSeen, glance);
 addEventListener("beforeunload", event => {
   if ([...drafts.values()].some(draft => draft.text || draft.note || draft.files.length)) event.preventDefault(); // a draft is kept nowhere
 });

@@ -1,0 +1,160 @@
+package reporter
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/seal"
+)
+
+const (
+	// indexRules rises when more is worked out from a stream or a note, so that an older index is read anew.
+	indexRules = 1
+	// savingPatience ends the wait for a program that was stopped while it saved.
+	savingPatience = 10 * time.Second
+)
+
+// index is what a desk keeps between runs. All of it but Private and the marks of what was read can be made again from the inbox.
+type index struct {
+	Rules      int
+	Token      string // a digest of the one with which it was made
+	Colleagues seal.Cards
+	Former     seal.Cards
+	Sources    map[inbox.StreamID]*Source // whose values are replaced, and never changed
+	Notes      []Note
+	// Private has the tips that left a colleague out, so that replies stay as private once those are gone. Its values are never changed either.
+	Private map[inbox.StreamID]readership
+}
+
+func newIndex() index {
+	return index{Rules: indexRules, Sources: map[inbox.StreamID]*Source{}, Private: map[inbox.StreamID]readership{}}
+}
+
+func (d *Desk) indexPath() string { return filepath.Join(d.dir, indexFile) }
+
+// loadIndex keeps what still holds of the one on disk.
+func (d *Desk) loadIndex() error {
+	kept, err := d.readIndex()
+	if err != nil {
+		return err
+	}
+	newRules := kept.Rules != indexRules
+	newPeople := !slices.Equal(kept.Colleagues, d.Colleagues) || !slices.Equal(kept.Former, d.former)
+	if newRules || newPeople {
+		kept.Notes = nil
+	}
+	token := d.Remote.TokenDigest()
+	for _, source := range kept.Sources { // a restore gives replies' numbers anew, which no digest shows
+		source.Stale = source.Stale || newRules || (newPeople || kept.Token != token) && (source.Stream.Replies > 0 || source.TakenBy != "")
+	}
+	kept.Rules, kept.Token, kept.Colleagues, kept.Former = indexRules, token, d.Colleagues, d.former
+	d.index, d.board = kept, newBoard(kept.Notes)
+	return nil
+}
+
+// readIndex returns an empty one in place of one that is missing or damaged.
+func (d *Desk) readIndex() (index, error) {
+	d.onDisk, _ = os.Stat(d.indexPath()) // reading tells of any failure
+	sealed, err := config.ReadFile(d.indexPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return index{}, err
+	}
+	opened, err := d.key.OpenNote(bytes.NewReader(sealed), inbox.StreamID{})
+	if err != nil || d.Colleagues.Writer(opened) != d.me {
+		return newIndex(), nil
+	}
+	kept := newIndex()
+	kept.Rules = 0
+	if text, err := io.ReadAll(opened); err != nil || json.Unmarshal(text, &kept) != nil {
+		return newIndex(), nil
+	}
+	return kept, nil
+}
+
+// Save writes the index, sealed for the reporter's own key, if it has changed. It first takes in what another program has saved in the same folder.
+func (d *Desk) Save() error {
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	if err := d.takeInOthers(); err != nil {
+		return err
+	} else if version, _ := d.Version(); version == d.saved {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), savingPatience)
+	defer cancel()
+	unlock, err := config.Lock(ctx, d.indexPath(), "saving")
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := d.takeInOthers(); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	version := d.version
+	text, err := json.Marshal(d.index, json.OmitZeroStructFields(true), jsontext.AllowInvalidUTF8(true))
+	d.mu.Unlock()
+
+	var sealed bytes.Buffer
+	if err := errors.Join(err, d.key.SealNote(&sealed, inbox.StreamID{}, nil, bytes.NewReader(text))); err != nil {
+		return err
+	} else if err := config.WriteSecret(d.indexPath(), sealed.Bytes()); err != nil {
+		return err
+	}
+	d.saved = version
+	d.onDisk, _ = os.Stat(d.indexPath()) // or else it is read again
+	return nil
+}
+
+// takeInOthers adds what cannot be made again, if the file is not the one that this desk knows.
+func (d *Desk) takeInOthers() error {
+	now, err := os.Stat(d.indexPath())
+	if err != nil || d.onDisk != nil && os.SameFile(now, d.onDisk) && now.ModTime().Equal(d.onDisk.ModTime()) {
+		return nil
+	}
+	theirs, err := d.readIndex()
+	d.changeIf(func() (changed bool) {
+		for id, tips := range theirs.Private {
+			changed = d.addPrivate(id, tips) || changed
+		}
+		for id, source := range theirs.Sources {
+			changed = d.addReading(id, source.Reading) || changed
+		}
+		return changed
+	})
+	return err
+}
+
+// addPrivate reports whether any of the tips is new. The caller holds the lock.
+func (d *Desk) addPrivate(id inbox.StreamID, tips readership) bool {
+	known := d.index.Private[id]
+	for envelope := range tips {
+		if _, has := known[envelope]; !has {
+			all := maps.Clone(tips)
+			maps.Copy(all, known)
+			d.index.Private[id] = all
+			return true
+		}
+	}
+	return false
+}
+
+// private returns the tips that left a colleague out, whether the inbox still has them or not.
+func (d *Desk) private(id inbox.StreamID) readership {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.index.Private[id]
+}
