@@ -386,8 +386,9 @@ func (s *shard) reclaim(ctx context.Context) error {
 func isUnerased(err error) bool { return err != nil && !errors.Is(err, kv.ErrErasedAnyway) }
 
 // workIn returns how much of a reclaiming's time can have been work. In a small store it is spent waiting for syncs and for peers.
+// A machine's shards share the speed, or their reclaimings together could take all its time.
 func (s *shard) workIn(took time.Duration) time.Duration {
-	return min(took, time.Duration(s.lastReading(nil).held/(reclaimSpeed/1000))*time.Millisecond)
+	return min(took, time.Duration(s.lastReading(nil).held*int64(s.sharers())/(reclaimSpeed/1000))*time.Millisecond)
 }
 
 // reclaimLast leaves nothing that was deleted in the files of a database that is about to be closed.
