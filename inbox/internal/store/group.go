@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,11 +25,12 @@ type grouper struct {
 	backlogs               chan *operation // of small messages, which would starve among files, and hold up chat
 	bytes, bulkBytes       int             // of each kind in a commit
 	lateAfter              time.Duration
+	chatBytes              *atomic.Int64 // the sources' part of the last group
 }
 
 func newGrouper(bytes int) grouper {
 	queue := func() chan *operation { return make(chan *operation, maxGroup) }
-	return grouper{service: queue(), sources: queue(), bulk: queue(), backlogs: queue(), bytes: bytes, bulkBytes: bytes, lateAfter: lateAfter}
+	return grouper{service: queue(), sources: queue(), bulk: queue(), backlogs: queue(), bytes: bytes, bulkBytes: bytes, lateAfter: lateAfter, chatBytes: new(atomic.Int64)}
 }
 
 func (g grouper) queues() []chan *operation {
@@ -73,7 +75,14 @@ func (g grouper) next(stop <-chan struct{}, gather func(), group ...*operation) 
 	if gather != nil {
 		gather()
 	}
-	return g.fill(group)
+	group, chat := g.fill(group), 0
+	for _, op := range group {
+		if op.fromSource && g.queueFor(op) != g.bulk {
+			chat += op.bytes
+		}
+	}
+	g.chatBytes.Store(int64(chat))
+	return group
 }
 
 // fill adds the operations that wait to a group, up to a commit's share of each kind.
