@@ -52,11 +52,12 @@ type budget struct {
 	transit     int64
 	posted      int64 // beyond postedBytes, for replies that wait for replicas
 	connections int
+	shards      int
 }
 
 func (c Config) budget() budget {
 	memory := int64(c.Memory)
-	b := budget{transit: min(memory/12, maxTransit)}
+	b := budget{transit: min(memory/12, maxTransit), shards: c.embeddedStores()}
 	b.store = min(memory/storePart, int64(c.embeddedStores())*embedded.MaxMemory)
 	if c.isReplicated() {
 		b.logs = min(memory/logPart, int64(c.embeddedStores())*replica.MaxLogMemory)
@@ -89,6 +90,8 @@ type transit struct {
 	chatIn, longIn, bulkIn, chatOut, bulkOut *semaphore.Weighted
 	// These wait for the service too, within a deadline.
 	posted, files, steps, pages *semaphore.Weighted
+	// lines keep what waits for a turn to most of chatIn.
+	lines *lineSet
 }
 
 func newTransit(b budget) transit {
@@ -97,6 +100,7 @@ func newTransit(b budget) transit {
 	return transit{
 		eighths(2), eighths(1), eighths(3), eighths(1), eighths(2),
 		semaphore.NewWeighted(postedBytes + b.posted), semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(4 * maxStepBytes), semaphore.NewWeighted(pagesBeside(size)),
+		newLines(b.shards, size/6),
 	}
 }
 
@@ -165,6 +169,12 @@ func (l *loan) add(other loan) {
 
 func (l loan) size() int64 { return l.chat + l.bulk }
 
+// chatLoan is that of a whole message, or of a small piece.
+func chatLoan(size int) loan {
+	cost := int64(size + frameCost)
+	return loan{chat: cost, long: cost * int64(oneIf(size > smallFrame))}
+}
+
 // borrow waits for the memory of a frame or a piece. A long message of one piece is chat, so that it does
 // not wait behind uploads. longIn keeps those to half of chat's pool, so that they hold up no short one.
 func (t transit) borrow(ctx context.Context, size int, whole bool) (loan, error) {
@@ -176,17 +186,17 @@ func (t transit) borrow(ctx context.Context, size int, whole bool) (loan, error)
 				t.longIn.Release(cost)
 			}
 		}
-		return loan{chat: cost, long: cost}, err
+		return chatLoan(size), err
 	} else if size > smallFrame {
 		return loan{bulk: cost}, t.bulkIn.Acquire(ctx, cost)
 	}
-	return loan{chat: cost}, t.chatIn.Acquire(ctx, cost)
+	return chatLoan(size), t.chatIn.Acquire(ctx, cost)
 }
 
 // borrowAtOnce is borrow for a small message, if that need not wait.
 func (t transit) borrowAtOnce(size int) (_ loan, lent bool) {
-	cost := int64(size + frameCost)
-	return loan{chat: cost}, size <= smallFrame && t.chatIn.TryAcquire(cost)
+	wanted := chatLoan(size)
+	return wanted, size <= smallFrame && t.chatIn.TryAcquire(wanted.chat)
 }
 
 func (t transit) repay(l loan) {

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,23 +26,44 @@ func (s *session) save() {
 func (s *session) runSaver() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for (s.due || len(s.steps.unsaved) > 0 && !s.gathering) && !s.ended {
+	for again := false; (s.due || len(s.steps.unsaved) > 0 && !s.gathering) && !s.ended; {
 		if s.startSender(); len(s.steps.unsaved) > 0 && !s.batch.First {
 			s.saveSteps()
-			continue
+		} else if s.isChat() {
+			again = s.saveInTurn(again) > 0
+		} else {
+			s.saveBatch(s.takeBatch(math.MaxInt64))
 		}
-		batch, borrowed, confirm := s.takeBatch()
-		began := time.Now()
-		outcome := s.commit([]store.Batch{batch}, borrowed, batch.First || confirm || batch.Arriving || len(batch.Messages) > 0)[0]
-		s.portion = s.portion.after(len(batch.Messages), time.Since(began))
-		s.in.transit.repay(borrowed)
-		s.answer(batch, outcome, confirm)
 	}
 	s.saving = false
+	s.stopStandingIn()
 	s.progress.Broadcast()
 	if s.claimSender() {
 		s.send() // on this goroutine, which saves a receipt one hand-over
 	}
+}
+
+// saveInTurn is called with the lock held, as is saveBatch. It returns how many messages it has taken.
+func (s *session) saveInTurn(again bool) int {
+	line := s.line()
+	reserved, portion := s.awaitTurn(again)
+	if s.ended {
+		line.leave(reserved, false)
+		return 0
+	}
+	batch, borrowed, confirm := s.takeBatch(portion)
+	weight := batchCost + borrowed.chat
+	line.reweigh(reserved, weight)
+	line.leave(weight, s.saveBatch(batch, borrowed, confirm))
+	return len(batch.Messages)
+}
+
+// saveBatch reports whether the store has answered.
+func (s *session) saveBatch(batch store.Batch, borrowed loan, confirm bool) bool {
+	outcome := s.commit([]store.Batch{batch}, borrowed, batch.First || confirm || batch.Arriving || len(batch.Messages) > 0)[0]
+	s.in.transit.repay(borrowed)
+	s.answer(batch, outcome, confirm)
+	return outcome.Refusal != message.ErrBusy
 }
 
 // commit is called with the lock held, and releases it while the store works. inUse says that the source has asked for this.
@@ -63,7 +85,7 @@ func (s *session) commit(batches []store.Batch, borrowed loan, inUse bool) []sto
 	for _, batch := range batches[:len(outcomes)] {
 		recycle(batch)
 	}
-	if outcomes[len(outcomes)-1].Known && inUse && s.in.leads(s) {
+	if outcomes[len(outcomes)-1].Known && inUse && (s.leading || s.in.leads(s)) {
 		s.in.seats.active(&s.seat, time.Now())
 	}
 	return outcomes
@@ -75,11 +97,11 @@ func (s *session) noteMark(shown message.MarkSet, outcome store.Outcome) {
 	}
 }
 
-func (s *session) takeBatch() (_ store.Batch, _ loan, confirm bool) {
+func (s *session) takeBatch(portion int64) (_ store.Batch, _ loan, confirm bool) {
 	batch, borrowed, confirm := s.batch, s.loan, s.confirm
 	batch.Shown, s.batch.Messages, s.loan = s.marks.set, nil, loan{}
-	if !s.in.server.Alone && !s.side {
-		s.batch.Messages, s.loan = s.portion.cut(&batch, &borrowed)
+	if borrowed.bulk == 0 {
+		s.batch.Messages, s.loan = cutPortion(&batch, &borrowed, portion)
 	}
 	for _, incoming := range batch.Messages {
 		if incoming.Ends() {

@@ -66,15 +66,17 @@ type session struct {
 	progress  sync.Cond   // the saver took the batch or stopped, or the session ended
 	batch     store.Batch // what the saver takes next
 	loan      loan        // the batch's
-	portion   portion
-	due       bool // the batch has something to save
-	gathering bool // all that is unsaved may wait for the gatherer
-	confirm   bool // the source waits for a welcome after it
+	due       bool        // the batch has something to save
+	gathering bool        // all that is unsaved may wait for the gatherer
+	confirm   bool        // the source waits for a welcome after it
 	spools    []store.BodyID
 	checkedAt time.Time // when the store last saw a batch
 	fedAt     time.Time // and when it last saw one with a message, or word of one
 	greeted   bool      // the handshake is over, so frames can be written
 	saving    bool
+	paused    bool // the reader waits
+	inLine    bool // the saver waits for its turn
+	left      bool // the source has hung up
 	ended     bool // nothing more is saved
 	marks     sessionMarks
 	steps     sessionSteps
@@ -118,7 +120,9 @@ func (s *session) converse() {
 	defer s.finish()
 	code, refusing := errors.AsType[message.Code](s.read())
 	s.mu.Lock()
-	if s.gathering { // so that the next connection need not bring them again
+	if s.left = !refusing; s.left && s.inLine {
+		s.end()
+	} else if s.gathering { // so that the next connection need not bring them again
 		s.save()
 	}
 	if s.saving && !refusing && !s.in.server.Alone { // its source goes from process to process, and would leave a seat taken at each
@@ -359,8 +363,18 @@ func (s *session) readPiece(size int, whole bool) ([]byte, loan, error) {
 		return body, borrowed, nil
 	}
 	defer s.fallBehind()()
+	s.welcomeAlone()
 	borrowed, err := s.in.transit.borrow(s.ctx, size, whole)
 	return body, borrowed, err
+}
+
+// welcomeAlone keeps a welcome from waiting for the memory of the message that came with the hello.
+func (s *session) welcomeAlone() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.batch.First {
+		s.save()
+	}
 }
 
 // fallBehind counts the reader as paused, until what it returns is called.
@@ -372,27 +386,6 @@ func (s *session) fallBehind() (catchUp func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.resumeReading()
-	}
-}
-
-// pauseReading is called with the lock held. It answers the ping that will go unread, or
-// the source would take a process that is only slow for a silent one, and try another.
-func (s *session) pauseReading() {
-	if s.out.unread == nil && s.in.peers.edition.Load() > 0 {
-		s.out.unread = time.AfterFunc(message.PingDue, func() {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.out.pong = s.out.pong || s.out.welcomed && !s.ended
-			s.startSender()
-		})
-	}
-}
-
-// resumeReading is called with the lock held.
-func (s *session) resumeReading() {
-	if s.out.unread != nil {
-		s.out.unread.Stop()
-		s.out.unread = nil
 	}
 }
 
@@ -438,7 +431,7 @@ func (s *session) onMessage(incoming store.Incoming, borrowed loan) error {
 	} else {
 		s.savePiece(len(incoming.Body), s.loan)
 	}
-	for !s.ended && (s.loan.size() >= s.in.readAhead() || len(s.batch.Messages) >= message.WindowCount) {
+	for !s.ended && s.hasReadEnough() {
 		s.pauseReading()
 		s.progress.Wait()
 	}

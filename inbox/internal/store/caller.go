@@ -27,9 +27,11 @@ func WithCaller(ctx context.Context, left func() bool) context.Context {
 // needsCaller reports whether the operation could do harm after its caller has left.
 func (op *operation) needsCaller() bool { return !op.fromSource && !op.looks && !op.harmless }
 
-// abandoned returns why a change of the service's is no longer wanted. It is asked in the change's turn.
+// abandoned returns why an operation is no longer wanted. It is asked in the operation's turn.
 func (op *operation) abandoned(ctx context.Context) error {
-	if !op.needsCaller() {
+	if op.fromSource && ctx.Err() != nil { // it would only add to the wait that made its source leave
+		return context.Cause(ctx)
+	} else if !op.needsCaller() {
 		return nil
 	} else if op.forwarded != nil {
 		return cmp.Or(op.forwarded.Unwanted(), context.Cause(ctx))

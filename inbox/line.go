@@ -1,0 +1,196 @@
+package inbox
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/base/deque"
+)
+
+// A source that gets no answer tries another process, and brings all its messages again. So chat that the store cannot take at
+// once waits in a line, where it costs no work, can be dropped if its source leaves, and holds up neither a hello nor the service.
+// The line goes round well within a source's patience, since each turn is only a portion. See journal/lines.md.
+const (
+	// A process gives a shard as much at once as that has saved in about the last storeTime, and its part of leastFlight beside that.
+	// That part keeps distant replicas busy, and makes the processes' shares even out.
+	storeTime   = 250 * time.Millisecond
+	leastFlight = 1536 << 10
+	// roundTime is how long a line takes to give each session a portion.
+	roundTime = time.Second
+	// batchCost is what a batch weighs beside its loan.
+	batchCost = 512
+)
+
+// lineSet has a line for each shard.
+type lineSet struct {
+	least   float64 // each one's part of leastFlight
+	memory  int64   // for the portions of all that wait
+	waiting atomic.Int64
+	shards  [store.MaxShards]line
+}
+
+func newLines(shards int, memory int64) *lineSet {
+	all := &lineSet{least: leastFlight / float64(shards), memory: memory}
+	for i := range all.shards {
+		all.shards[i].lines = all
+		all.shards[i].portion.Store(math.MaxInt64)
+	}
+	return all
+}
+
+// line gives sessions their turns at a shard.
+type line struct {
+	lines   *lineSet
+	portion atomic.Int64 // the most that a session reads ahead, or saves in a turn
+
+	mu     sync.Mutex
+	flight int64 // the weight of the turns that are under way
+	// The sessions that have just had a turn alternate with the others, so a source that sends little waits little.
+	queues        [2]deque.Deque[*waiter]
+	next          int // of those
+	waiting       int
+	recent, round float64   // the weight that has been saved, which fades over storeTime and over roundTime
+	fadedAt       time.Time // of both
+	movedAt       time.Time // when a turn last ended, or else the first began
+}
+
+type waiter struct {
+	weight  int64
+	since   time.Time
+	called  chan struct{}
+	settled bool // it has been called, or has left
+}
+
+func (l *line) isBusy() bool { return l.portion.Load() != math.MaxInt64 }
+
+// pass begins a turn without waiting.
+func (l *line) pass(weight int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.begin(weight)
+}
+
+// enter begins a turn if nobody waits and the shard has room. Otherwise it returns a place in line.
+func (l *line) enter(weight int64, again bool) *waiter {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.waiting == 0 && l.hasRoom() {
+		l.begin(weight)
+		return nil
+	}
+	w := &waiter{weight: weight, since: time.Now(), called: make(chan struct{})}
+	l.queues[oneIf(again)].Push(w)
+	l.count(1)
+	return w
+}
+
+// await returns the weight of the turn that has begun, or 0 if ctx has ended first.
+func (l *line) await(ctx context.Context, w *waiter) int64 {
+	select {
+	case <-w.called:
+		return w.weight
+	case <-ctx.Done():
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w.settled {
+		return w.weight
+	}
+	w.settled = true
+	l.count(-1)
+	l.call()
+	return 0
+}
+
+// reweigh changes the weight of a turn.
+func (l *line) reweigh(from, to int64) {
+	if from != to {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.flight += to - from
+		l.call()
+	}
+}
+
+// leave ends a turn. It is served if the store has done the work.
+func (l *line) leave(weight int64, served bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fade(time.Now())
+	if l.flight -= weight; served {
+		l.recent, l.round, l.movedAt = l.recent+float64(weight), l.round+float64(weight), l.fadedAt
+	}
+	l.call()
+}
+
+// lateness returns how long the shard has kept a session waiting, at the least.
+func (l *line) lateness() (late time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.flight > 0 {
+		late = time.Since(l.movedAt)
+	}
+	for i := range l.queues {
+		if w := l.first(i); w != nil {
+			late = max(late, time.Since(w.since))
+		}
+	}
+	return late
+}
+
+// All that follows is called with the lock held.
+
+func (l *line) hasRoom() bool { return float64(l.flight) < l.lines.least+l.recent }
+
+func (l *line) begin(weight int64) {
+	if l.flight == 0 {
+		l.fade(time.Now())
+		l.movedAt = l.fadedAt
+	}
+	l.flight += weight
+}
+
+func (l *line) fade(now time.Time) {
+	passed := now.Sub(l.fadedAt).Seconds()
+	l.recent, l.round = l.recent*math.Exp(-passed/storeTime.Seconds()), l.round*math.Exp(-passed/roundTime.Seconds())
+	l.fadedAt = now
+}
+
+// count changes the number of those who wait, and with it their portion.
+func (l *line) count(change int) {
+	all := l.lines.waiting.Add(int64(change))
+	if l.waiting += change; l.waiting == 0 {
+		l.portion.Store(math.MaxInt64)
+	} else {
+		l.portion.Store(max(1, min(int64(l.lines.least+l.round)/int64(l.waiting), l.lines.memory/all)))
+	}
+}
+
+// first returns the first of a queue that still waits, or nil.
+func (l *line) first(queue int) *waiter {
+	for q := &l.queues[queue]; q.Len() > 0; q.Pop() {
+		if w := *q.At(0); !w.settled {
+			return w
+		}
+	}
+	return nil
+}
+
+// call begins the turns that there is room for.
+func (l *line) call() {
+	for ; l.waiting > 0 && l.hasRoom(); l.next ^= 1 {
+		if w := l.first(l.next); w != nil {
+			w.settled, w.weight = true, batchCost+min(w.weight-batchCost, l.portion.Load())
+			l.flight += w.weight
+			l.count(-1)
+			close(w.called)
+		}
+	}
+	for i := range l.queues {
+		l.first(i)
+	}
+}
