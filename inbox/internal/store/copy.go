@@ -23,6 +23,7 @@ type foreignFile struct {
 	from     int
 	original *storedFile // nil if it has been deleted, or could not be looked for
 	copy     BodyID      // zero until a copy is begun
+	release  func()      // ends the copy's lease, if it has one
 	digest   origin      // zero until it is compared
 	err      error       // of the looking or the copying
 }
@@ -118,6 +119,7 @@ func (c fileCopies) copy(ctx context.Context, file *foreignFile) {
 	if file.copy, file.err = copied.Body, c.store.do(ctx, c.to, &openCopyCall{copied: copied}); file.err != nil {
 		return
 	}
+	file.release = c.store.keepSpoolIn(c.to, nobody, copied.Body)
 	source := c.read(ctx, file)
 	err := c.store.spoolFile(ctx, c.to, nobody, copied, source)
 	file.err = cmp.Or(source.err, err) // the first is no fault of the request
@@ -125,13 +127,16 @@ func (c fileCopies) copy(ctx context.Context, file *foreignFile) {
 
 func (s *shard) openCopy(ctx context.Context, copied content) error {
 	return s.update(ctx, nobody, operation{}, func(t *txn, s *stream) error {
-		return t.openReplySpool(s, copied, spoolRecord{}, need{size: copied.Size + entryCost})
+		return t.openReplySpool(s, copied, spoolRecord{Renewed: t.leaseStart()}, need{size: copied.Size + entryCost})
 	})
 }
 
 // discard lets go of the copies, so that each lasts only as long as its replies. If it fails, a sweep does so later.
 func (c fileCopies) discard(ctx context.Context) {
 	for _, file := range c.files {
+		if file.release != nil {
+			file.release()
+		}
 		if file.copy != (BodyID{}) {
 			_ = c.store.do(context.WithoutCancel(ctx), c.to, &discardCall{stream: nobody, body: file.copy})
 		}

@@ -23,7 +23,7 @@ func (store *Store) ReplyFile(ctx context.Context, d Draft, name string, size in
 	if store.findHorizonAfter(ctx, shard, err); err != nil {
 		return Ref{}, err
 	}
-	defer store.keepSpool(d.Stream, file.Body)()
+	defer store.keepSpoolIn(shard, d.Stream, file.Body)()
 	sum := sha256.New()
 	if from = io.TeeReader(from, sum); begin.used.Number != 0 {
 		err = readFile(from, size, func(int64, []byte) error { return nil })

@@ -292,10 +292,25 @@ func (s *shard) checkForwards(ctx context.Context, drafts []Draft) error {
 		return nil
 	}
 	values, err := s.db.Get(ctx, keys...)
+	glance, checked := kv.Glancing(ctx), map[BodyID]bool{} // a batch often sends one file to many, and must not cost a round trip for each
 	for i, value := range values {
-		if used, _ := decode[keyRecord](value); used.Number == 0 { // the transaction meets any error again
+		used, _ := decode[keyRecord](value)
+		if used.Number == 0 { // the transaction meets any error again
 			continue
-		} else if damaged, err := s.holdsDamagedFile(ctx, streams[i], used.Number); damaged {
+		}
+		record, err := fetch[replyRecord](glance, s, replyKey(s.alias(streams[i]), used.Number))
+		if err = unlessAbsent(err); err != nil {
+			return err
+		} else if !record.File || checked[record.Body] {
+			continue
+		}
+		c := s.checker(streams[i])
+		c.lasting = kv.Glancing(c.lasting)
+		unreadable, err := c.isUnreadable(record.content)
+		if checked[record.Body] = !unreadable; unreadable {
+			unreadable, err = s.holdsDamagedFile(ctx, streams[i], used.Number)
+		}
+		if unreadable {
 			return fmt.Errorf("%w; reply %d, which has this key, cannot be read", kv.ErrDamaged, used.Number)
 		} else if err != nil {
 			return err

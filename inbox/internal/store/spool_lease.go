@@ -8,7 +8,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-// Nothing ties a file reply without a key to its retry. So the process that takes a file in renews its spool, and a sweep erases one whose process has gone.
+// Nothing ties a file reply without a key, or the copy of a file that is sent on, to its retry. So the process that takes a file in renews its spool, and a sweep erases one whose process has gone.
 const (
 	spoolLease    = 10 * time.Second
 	renewInterval = 2 * time.Second
@@ -18,10 +18,10 @@ func (r spoolRecord) hasLapsed(now time.Time) bool {
 	return r.Renewed != 0 && now.Sub(time.UnixMilli(r.Renewed)) > spoolLease
 }
 
-// keepSpool renews a spool until stop is called. A lone store needs no lease, since it discards all spools as it opens.
-func (store *Store) keepSpool(id message.StreamID, body BodyID) (stop func()) {
+// keepSpoolIn renews a spool until stop is called. A lone store needs no lease, since it discards all spools as it opens.
+func (store *Store) keepSpoolIn(shard int, id message.StreamID, body BodyID) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background()) // not the caller's, whose connection is being read
-	if shard := store.of(id); store.replicas != nil || !store.shards[shard].private {
+	if store.replicas != nil || !store.shards[shard].private {
 		go func() {
 			for pause.For(ctx, renewInterval) {
 				_ = store.do(ctx, shard, &renewCall{discardCall{stream: id, body: body}}) // else the next may
