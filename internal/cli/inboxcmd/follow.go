@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/cli/console"
 )
 
 const (
@@ -71,13 +72,28 @@ func (f *follower) follow(ctx context.Context) error {
 			}
 			time.Sleep(followPause)
 		}
-		for _, m := range messages {
-			if err := printMessage(m); err != nil {
-				return err
-			}
-			f.shown = append(f.shown, m.Ref)
+		if err := f.show(messages); err != nil {
+			return err
 		}
 	}
+}
+
+// show counts a message as shown only once no power cut can take it from the output.
+func (f *follower) show(messages []inbox.Message) (err error) {
+	var printed []inbox.Ref
+	for _, m := range messages {
+		if err = printMessage(m); err != nil {
+			break
+		}
+		printed = append(printed, m.Ref)
+	}
+	if f.lasting && printed != nil {
+		if unsynced := console.SyncOutput(); unsynced != nil {
+			return unsynced
+		}
+	}
+	f.shown = append(f.shown, printed...)
+	return err
 }
 
 // part may fail in silence. Then some messages are shown again, or the inbox drops the consumer when it needs the room.

@@ -149,5 +149,5 @@ func (s *source) showSaved(saved lanternpost.Saved) error {
 func (s *source) showLoss(loss *lanternpost.Loss) error {
 	s.meter.clear()
 	s.lost(loss)
-	return errors.Join(s.output.lost(loss), syncOutput())
+	return errors.Join(s.output.lost(loss), console.SyncOutput())
 }

@@ -145,11 +145,3 @@ func (inJSON) lost(loss *lanternpost.Loss) error {
 	}
 	return f.print("lost")
 }
-
-// syncOutput returns once what was printed is on disk, if the output is a file.
-func syncOutput() error {
-	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
-		return os.Stdout.Sync()
-	}
-	return nil
-}

@@ -9,6 +9,7 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/program"
 	"lanternpost/internal/cli/compose"
+	"lanternpost/internal/cli/console"
 	"lanternpost/internal/conversation"
 )
 
@@ -65,7 +66,7 @@ func (s *source) saveChosen(into string, codes []string) error {
 }
 
 func (s *source) showReplies(options lanternpost.ReceiveOptions) error {
-	options.Has, options.Commit = lanternpost.CannotTell, syncOutput
+	options.Has, options.Commit = lanternpost.CannotTell, console.SyncOutput
 	options.OnWait = func() {
 		s.notice("Waiting for a reply. It is safe to stop, and come back with " + program.Command("replies") + ".")
 	}
