@@ -61,7 +61,7 @@ func TestARotationErasesWhatKilledOnesLeft(t *testing.T) {
 	must(Init(dir, InitOptions{Address: "inbox.test:1"}))
 	must(RotateKey(dir))
 	storeKey := must(keys.Load(filepath.Join(dir, storeKeyFile)))
-	for _, name := range []string{keyFile + ".next", storeKeyFile, successionFile} {
+	for _, name := range []string{keyFile, keyFile + ".next", storeKeyFile, successionFile} {
 		check(os.WriteFile(filepath.Join(dir, "."+name+".1.unfinished"), []byte("a key"), 0o600))
 	}
 	check(os.Link(filepath.Join(dir, storeKeyFile), filepath.Join(dir, "."+storeKeyFile+".2.unfinished"))) // killed just as it had named it

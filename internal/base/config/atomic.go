@@ -111,7 +111,7 @@ func wipeAbandoned(dir string) {
 func placeNew(path string, content io.WriterTo, perm fs.FileMode) error {
 	return place(path, content, perm, func(temporary, path string) error {
 		if os.Link(temporary, path) == nil {
-			return os.Remove(temporary)
+			return remove(temporary)
 		}
 		return renameToFree(temporary, path)
 	})

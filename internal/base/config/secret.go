@@ -30,7 +30,24 @@ func placeSecret(path string, data []byte, move func(temporary, target string) e
 
 // MoveSecret renames a file over the secret at path, and overwrites that as WriteSecret does.
 // The file must lie beside path's Target.
-func MoveSecret(from, path string) error { return moveSecret(from, path, false) }
+func MoveSecret(from, path string) error {
+	unlock, err := lockForUpdate(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return moveSecret(from, path, false)
+}
+
+// ReadSecret is ReadText for a secret that is seldom written, and only by WriteNew, UpdateSecret or MoveSecret.
+// It also erases any earlier version that a crash has left, if this user may.
+func ReadSecret(path string) (string, error) {
+	text, err := ReadText(path)
+	if leftovers, _ := hiddenFiles(path, unfinished); err == nil && leftovers != nil {
+		_ = EraseUnfinished(path) // or else the next reader does
+	}
+	return text, err
+}
 
 // putSecret is MoveSecret for a file that nobody looks for after a crash.
 func putSecret(temporary, path string) error { return moveSecret(temporary, path, true) }

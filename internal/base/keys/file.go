@@ -15,7 +15,7 @@ const fileTag = "lanternpost-private-key-v1"
 
 // Load reads the identity that Save wrote. A missing file is fs.ErrNotExist.
 func Load(path string) (*Identity, error) {
-	text, err := config.ReadText(path)
+	text, err := config.ReadSecret(path)
 	if err != nil {
 		return nil, err
 	}
