@@ -38,3 +38,20 @@ func TestALockedReportersKeyNeedsItsPassphrase(t *testing.T) {
 	do("error.*needs a reporter", "reporter --passphrase-file second masthead sign")
 	do("reporters alice.*inbox masthead", "reporter --passphrase-file second masthead sign alice.card")
 }
+
+func TestUsingAKeyErasesWhatAKilledLockLeft(t *testing.T) {
+	t.Parallel()
+	n := newsroom{T: t, dir: t.TempDir()}
+	n.check(os.WriteFile(filepath.Join(n.dir, "words"), []byte("five words"), 0o600))
+	n.run("alice.card", "reporter", "init", "alice")
+	output, _, err := n.straced([]string{"-P", n.dir, "-e", "trace=fsync", "-e", "inject=fsync:error=EIO"}, "reporter", "--passphrase-file", "words", "lock")
+	if err == nil || !strings.Contains(output, "the passphrase has changed") {
+		t.Errorf("it ended with %v: %s", err, output)
+	}
+	leftovers := func() []string { return testkit.Must(filepath.Glob(filepath.Join(n.dir, ".*.unfinished"))) }
+	before := leftovers()
+	n.run("alice.card", "reporter", "--passphrase-file", "words", "init", "alice")
+	if before == nil || leftovers() != nil {
+		t.Errorf("the failure left %q, and %q is still there", before, leftovers())
+	}
+}

@@ -51,7 +51,7 @@ func keepOrWrite[K interface{ Export() string }](path string, made K, parse func
 }
 
 func loadLocked[K any](path string, parse func(string) (K, error), ask Passphrase) (K, error) {
-	return load(path, func(text string) (none K, _ error) {
+	return loadWith(config.ReadSecret, path, func(text string) (none K, _ error) {
 		text, err := passlock.Unlock(text, func() (string, error) { return ask.get(false) })
 		if err != nil {
 			return none, err
@@ -70,7 +70,12 @@ func Relock(path string, ask Passphrase) error {
 	if err != nil {
 		return err
 	}
-	return config.WriteSecret(path, []byte(passlock.Lock(text, passphrase)))
+	locked := []byte(passlock.Lock(text, passphrase))
+	err = config.UpdateSecret(path, func([]byte) ([]byte, error) { return locked, nil })
+	if errors.Is(err, config.ErrTookEffect) {
+		return fmt.Errorf("the passphrase has changed, but the disk has then failed and may go back to the old file, so keep both: %w", err)
+	}
+	return err
 }
 
 // Init makes a reporter's key in dir, and returns the path of its card. Run again, it keeps the key and writes the card anew.
@@ -108,7 +113,7 @@ func TokenText(address, secret string) string { return address + "\n" + secret +
 
 // Connect returns a Remote for the token in dir. It sends nothing yet.
 func Connect(dir string) (*inbox.Remote, error) {
-	remote, err := load(filepath.Join(dir, TokenFile), parseToken)
+	remote, err := loadWith(config.ReadSecret, filepath.Join(dir, TokenFile), parseToken)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%s holds no %s: the inbox's operator makes one with `lanternpost inbox token add NAME`", dir, TokenFile)
 	}
@@ -138,8 +143,12 @@ func parseToken(text string) (*inbox.Remote, error) {
 	return nil, errNoToken
 }
 
-func load[T any](path string, parse func(string) (T, error)) (parsed T, _ error) {
-	text, err := config.ReadText(path)
+func load[T any](path string, parse func(string) (T, error)) (T, error) {
+	return loadWith(config.ReadText, path, parse)
+}
+
+func loadWith[T any](read func(string) (string, error), path string, parse func(string) (T, error)) (parsed T, _ error) {
+	text, err := read(path)
 	if err != nil {
 		return parsed, err
 	} else if parsed, err = parse(text); err != nil {

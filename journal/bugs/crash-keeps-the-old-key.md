@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The old file keeps a second name until it has been overwritten, so that the next update can finish that. But a key may never have a next update, and neither command looked for that name.
 
-**Fix.** Whoever reads a key erases what crashes have left beside it (`config.ReadSecret`). The commands that replace a key now hold its lock, so that a reader cannot erase a version that the disk still needs.
+**Fix.** Whoever reads a key erases what crashes have left beside it (`config.ReadSecret`). The commands that replace a key now hold its lock, so that a reader cannot erase a version that the disk still needs. A `reporter lock` that fails after the new file has its name now says that the passphrase has changed, where it gave only the error.
 
 **Cost.** Reading a key lists its folder.
 
