@@ -141,10 +141,8 @@ func (s *Server) postClear(_ http.ResponseWriter, r *http.Request) (any, error) 
 		calls.Go(func() (err error) {
 			if given.Delete {
 				err = s.desk.Delete(r.Context(), id, mark, given.Ban)
-			} else if given.Ban {
-				err = s.desk.Within(reporter.Shown{Mark: mark}).Ban(r.Context(), id, true)
 			} else {
-				err = s.desk.Ban(r.Context(), id, false)
+				err = s.desk.Within(reporter.Shown{Mark: mark}).Ban(r.Context(), id, given.Ban)
 			}
 			if err != nil {
 				failures <- leftSource{id, reporter.NameOf(id), explain(err), errors.Is(err, reporter.ErrChanged)}

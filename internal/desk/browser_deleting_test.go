@@ -98,6 +98,13 @@ func TestDeletingManyCountsWhatTheRowsDoNotShow(t *testing.T) {
 	genuine.send("", "more")
 	tab.Press("yes")
 	tab.Sees("Banned 1 source.\n" + genuine.name + ": something has come")
+
+	choose(tab, genuine)
+	tab.Press("ban")
+	tab.Sees("Ban " + genuine.name + "?")
+	genuine.send("", "and more")
+	tab.Press("yes")
+	tab.Sees("Lift the ban")
 }
 
 func TestThePageSaysWhatADeletionLeaves(t *testing.T) {

@@ -144,6 +144,22 @@ func TestANoteOutlastsTheTipThatItsWriterShared(t *testing.T) {
 	expectOwner(t, "bob", a)
 }
 
+func TestANoteOfAColleagueWhomTheReporterHasYetToCheckIsNotLostInSilence(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, c, s := n.seat(alice, true), n.seat(carol, false), n.newSource().send("", "a tip")
+	testkit.Must(0, os.Remove(filepath.Join(a.dir, "colleagues.txt")))
+	a.check(cards[:2]...)
+	mark := a.list()[0].Mark
+	testkit.Must(0, c.Assign(n.ctx, s.id, 0, "carol"))
+	expectError(t, a.Delete(n.ctx, s.id, mark, false), reporter.ErrChanged)
+	if a.expect(s, "a tip | ?"); a.list()[0].Unread() != 2 {
+		t.Error("it is no news")
+	}
+	a.check(cards...)
+	expectOwner(t, "carol", a)
+}
+
 func TestATakeWinsOverOneThatItsWriterCannotRead(t *testing.T) {
 	t.Parallel()
 	for _, owners := range [][]string{{"alice"}, {"alice", ""}} {

@@ -33,7 +33,13 @@ func (d *Desk) look(ctx context.Context, id inbox.StreamID) (*Thread, History, e
 
 // Ban shuts a source out, or lets it in again. It needs one of the source's tips.
 func (d *Desk) Ban(ctx context.Context, id inbox.StreamID, banned bool) error {
-	t, _, err := d.look(ctx, id)
+	var err error
+	t := d.Thread(id)
+	if d.shown.Mark != "" {
+		t, _, err = d.look(ctx, id)
+	} else { // the first tip is enough, however many a flood has added
+		_, err = t.HasTip(ctx)
+	}
 	if err != nil {
 		return err
 	}

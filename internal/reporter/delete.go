@@ -19,6 +19,7 @@ type Target struct {
 	Ref    inbox.Ref
 	IsFile bool
 	Remote *inbox.Remote
+	Name   string // as in an Entry, if it is known
 }
 
 // Targets is for a Remote whose token needs no proofs.
@@ -48,7 +49,7 @@ func (t *Thread) ownAmong(ctx context.Context, wanted func(inbox.Ref) bool) (own
 		})
 		switch {
 		case err == nil || isDamage(err) && t.findAddress(ctx) == nil:
-			own = append(own, Target{m.Ref, m.Attachment != nil, t.remote.Proving(t.proof, proof)})
+			own = append(own, Target{m.Ref, m.Attachment != nil, t.remote.Proving(t.proof, proof), m.ID.String()})
 		case errors.Is(err, seal.ErrRejected) || errors.Is(err, inbox.ErrForbidden):
 			others++
 		case !errors.Is(err, inbox.ErrNotFound): // or else a colleague has been quicker

@@ -64,7 +64,7 @@ func (e Entry) isWaiting() bool { return e.Kind == KindReply && e.Hidden == nil 
 func (e Entry) IsNewsTo(reporter string) bool {
 	switch {
 	case e.Hidden != nil:
-		return false
+		return e.Kind == KindNote // it may be a new colleague's Take
 	case e.Kind == KindTip:
 		return !e.Repeat
 	case e.Kind == KindTurn || e.Kind == KindKeys:
@@ -85,7 +85,7 @@ type History struct {
 func (h History) Mark() string {
 	sum := sha256.New()
 	for _, e := range h.Entries {
-		if e.isOwn || e.Hidden == nil && e.Kind != KindUnsent {
+		if e.isOwn || e.Kind == KindNote || e.Hidden == nil && e.Kind != KindUnsent {
 			fmt.Fprintln(sum, e.Kind, e.Ref)
 		}
 	}

@@ -73,11 +73,16 @@ func newBoard(notes []Note) *board {
 // readNewNotes is ReadNotes, but costs only one small call while nobody has written any.
 func (d *Desk) readNewNotes(ctx context.Context) error {
 	d.mu.Lock()
-	notes, stream := d.index.Notes, d.index.Sources[inbox.NotesStream]
+	var read uint64 // all the notes up to this number
+	stream, notes := d.index.Sources[inbox.NotesStream], d.index.Notes
+	if stream != nil && !stream.Stale {
+		if read = stream.Stream.Replies; len(notes) > 0 {
+			read = max(read, notes[len(notes)-1].Ref.Number)
+		}
+	}
 	d.mu.Unlock()
-	if len(notes) > 0 && stream != nil && !stream.Stale {
-		last := notes[len(notes)-1].Ref
-		if later, err := repliesAfter(ctx, d.Remote, inbox.NotesStream, last.Number-1); err == nil && len(later) == 1 && later[0].Ref == last {
+	if read > 0 || len(notes) == 0 {
+		if later, err := repliesAfter(ctx, d.Remote, inbox.NotesStream, read); len(later) == 0 && (err == nil || errors.Is(err, inbox.ErrNotFound)) {
 			return nil
 		}
 	}

@@ -58,6 +58,9 @@ func (t *Thread) sourceOf(stream inbox.Stream, history History) *Source {
 	var words vocabulary
 	var lastText, lastFile string
 	for _, e := range history.Entries {
+		if e.IsNewsTo(reporter) {
+			source.News = append(source.News, e.Name)
+		}
 		if e.Hidden != nil {
 			source.Foreign = source.Foreign || e.Kind == KindTip && e.isRejected()
 			source.Unsealed = source.Unsealed || e.Kind == KindTip && errors.Is(e.Hidden, seal.ErrUnsealed)
@@ -74,9 +77,6 @@ func (t *Thread) sourceOf(stream inbox.Stream, history History) *Source {
 			lastText = cmp.Or(strings.TrimSpace(text), lastText)
 		}
 		source.Own = source.Own || e.Kind == KindTip || e.Kind == KindReply && e.By == reporter
-		if e.IsNewsTo(reporter) {
-			source.News = append(source.News, e.Name)
-		}
 	}
 	source.Preview, source.Words, source.Wordy = cmp.Or(strings.Clone(cut(lastText, previewBytes)), lastFile), words.words.String(), words.full
 	if !source.Own && !source.Foreign { // a file that no note names may be anyone's

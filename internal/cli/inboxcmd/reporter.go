@@ -392,6 +392,17 @@ func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand
 	return explainRights(err)
 }
 
+// warnBeforeDeleting names what the page's dialog would. Only the page marks a tip as read, so a script is not told of that.
+func (t thread) warnBeforeDeleting(tips []reporter.Target, asks bool) {
+	if _, owner := t.Turn(); owner != "" && owner != t.desk.Name() {
+		fmt.Fprintf(os.Stderr, "Your colleague %s has taken this source.\n", owner)
+	}
+	reading := t.desk.Reading(t.id)
+	if unread := slices.DeleteFunc(slices.Clone(tips), func(tip reporter.Target) bool { return reading.Has(tip.Name) }); asks && len(unread) > 0 {
+		fmt.Fprintf(os.Stderr, "Unread on your page: %s.\n", console.Count(len(unread), "tip"))
+	}
+}
+
 func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *reporterCommand) error {
 	t, err := parent.thread(ctx, c.Stream)
 	if err != nil {
@@ -399,9 +410,7 @@ func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *report
 	}
 	defer remember(t.desk)
 	own, others, unread := t.Own(ctx)
-	if _, owner := t.Turn(); owner != "" && owner != t.desk.Name() {
-		fmt.Fprintf(os.Stderr, "Your colleague %s has taken this source.\n", owner)
-	}
+	t.warnBeforeDeleting(own, !c.Yes && console.IsTerminal(os.Stdin))
 	if len(own) == 0 && errors.Is(unread, inbox.ErrNotFound) {
 		return unread
 	} else if len(own) > 0 || unread == nil {

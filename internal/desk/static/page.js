@@ -568,7 +568,8 @@ $("mark").onclick = attempt(async () => {
   listing.quiet = true;
   await call("POST", `sources/${id}/unread`);
 });
-$("ban").onclick = attempt(() => open.view.banned ? clear(opened(), {}, "Lifted the ban on") : ban(opened()));
+const anyState = () => [{id: open.id, name: open.view.name, mark: ""}]; // or else a source who never stops writing could not be banned
+$("ban").onclick = attempt(() => open.view.banned ? clear(anyState(), {}, "Lifted the ban on") : ban(anyState()));
 $("delete").onclick = attempt(() => remove(opened()));
 $("further").onclick = () => {
   const next = Object.assign($("thread").querySelector(".unread") ?? $("name"), {tabIndex: -1});
