@@ -32,7 +32,7 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 			t.Errorf("%s has %s, which has no file in the journal", openList, bug)
 		}
 	}
-	listed := pages["README.md"] + strings.ReplaceAll(pages["docs/known-issues.md"], "](../", "](")
+	listed := pages["README.md"]
 	status := regexp.MustCompile(`(?m)^Status: (?:(open|partly fixed)|fixed|no promise)`)
 	for name, text := range pages {
 		bug, isBug := strings.CutPrefix(strings.TrimSuffix(name, ".md"), "journal/bugs/")
