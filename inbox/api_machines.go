@@ -21,6 +21,8 @@ type routes struct {
 	// Machine is its number in the map, from 1, and Removed has those of the machines that it knows to have been removed.
 	Machine int   `json:"machine,omitzero"`
 	Removed []int `json:"removed,omitzero"`
+	// Syncs is the first shard's count, by which the machines of a store that another has replaced are behind. A named token is not told.
+	Syncs uint64 `json:"syncs,omitzero"`
 	// These are the machines' ports, each as HOST:PORT. A named token is told only of the reporters'.
 	Peers     []string `json:"peers,omitzero"`
 	APIs      []string `json:"apis,omitzero"`
@@ -74,7 +76,7 @@ func (in *Inbox) serveMachines(r *request) (any, error) {
 		if own.APIs, own.Reporters = distinct(own.APIs), distinct(own.Reporters); ctx.Value(callerKey{}) != nil {
 			own.APIs = nil
 		} else if in.replicas != nil {
-			own.Peers = in.replicas.Map().Addresses()
+			own.Peers, own.Syncs = in.replicas.Map().Addresses(), in.counts.of(0)
 		}
 		return own, cmp.Or(context.Cause(in.ctx), ctx.Err())
 	})

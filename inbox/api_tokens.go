@@ -85,6 +85,9 @@ func (in *Inbox) admit(ctx context.Context, route, given, ownToken string) (cont
 		return ctx, nil
 	}
 	held := in.do(ctx, in.store.CheckServesTokens) // first, since resuming deletes the tokens
+	if isEarlierToken(given, ownToken) {
+		return ctx, held
+	}
 	tokens, err := in.Tokens(ctx)
 	if err != nil || held != nil && !errors.Is(held, ErrHeld) { // whose cause is not for a stranger to know
 		return nil, errors.New("the inbox cannot check the token just now, since its store does not answer")

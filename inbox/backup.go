@@ -93,7 +93,7 @@ func Backup(ctx context.Context, c Config, to io.Writer) error {
 }
 
 // BackupStopped is [Backup], of what one stopped machine of a replicated inbox has on its disk, which may be old or what the others lack.
-// The shards that it does not have are empty in the backup.
+// The shards that it does not have, or cannot open for damage, are empty in the backup.
 func BackupStopped(ctx context.Context, c Config, to io.Writer) error {
 	c, err := c.complete()
 	if err != nil {
@@ -113,11 +113,18 @@ func BackupStopped(ctx context.Context, c Config, to io.Writer) error {
 			number++
 			return add(fmt.Sprintf(pageEntry, shard, number), page)
 		}
-		err := replica.ReadStopped(vfs.Default, c.shardDir(shard-1), c.budget().store, c.Logger, func(rows kv.Reader) error { return store.BackUpRows(ctx, rows, addPage) })
-		if errors.Is(err, replica.ErrNoStore) {
-			err = store.BackUpRows(ctx, nil, addPage)
+		var leftOut []string
+		err := replica.ReadStopped(vfs.Default, c.shardDir(shard-1), c.budget().store, c.Logger, func(rows kv.Reader) (err error) {
+			leftOut, err = store.BackUpRows(ctx, rows, shard-1, addPage)
+			return err
+		})
+		if errors.Is(err, kv.ErrDamaged) {
+			leftOut = []string{fmt.Sprintf("shard %d is empty in the backup: %v", shard, err)}
+		} else if !errors.Is(err, replica.ErrNoStore) {
+			return leftOut, err
 		}
-		return nil, err
+		number = -1
+		return leftOut, addPage(store.EmptyPage())
 	})
 }
 

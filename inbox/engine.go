@@ -13,8 +13,8 @@ import (
 // engine is what a store runs on: databases, or else a machine's replicas.
 type engine struct {
 	dbs      []kv.DB
-	counts   *syncCounts // of a lone inbox in a folder
-	evidence []store.Evidence
+	counts   *syncCounts // of an inbox in a folder
+	copied   []bool
 	host     *replica.Host
 	replicas route.Replicas
 }
@@ -31,7 +31,7 @@ func (c *Config) openEngine(ctx context.Context) (engine, error) {
 		return engine{}, err
 	}
 	e := engine{dbs: dbs, counts: c.openCounts()}
-	if e.evidence, err = c.evidence(e.counts); err != nil {
+	if e.copied, err = c.copiedShards(); err != nil {
 		return engine{}, errors.Join(err, e.close())
 	}
 	return e, nil
@@ -41,10 +41,11 @@ func (e engine) shards() int { return len(e.dbs) + len(e.replicas.Groups) }
 
 // openStore takes over the engine, even if it fails.
 func (e engine) openStore(ctx context.Context, options store.Options) (*store.Store, error) {
+	if e.counts != nil {
+		options.Copied, options.Counted, options.OnSync = e.copied, e.counts.of, e.counts.note
+	}
 	if e.host != nil {
 		return store.OpenReplicated(e.replicas, options), nil
-	} else if e.counts != nil {
-		options.Evidence, options.OnSync = e.evidence, e.counts.note
 	}
 	opened, err := store.Open(ctx, e.dbs, options)
 	if err != nil {
@@ -55,7 +56,7 @@ func (e engine) openStore(ctx context.Context, options store.Options) (*store.St
 
 func (e engine) close() error {
 	if e.host != nil {
-		return e.host.Close()
+		return errors.Join(e.host.Close(), e.counts.close())
 	}
 	return errors.Join(closeAll(e.dbs), e.counts.close())
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,10 +20,15 @@ import (
 // lagOfCounts is how often the counts go to the user's settings. That is not only after a change, or the file's time would date a message.
 const lagOfCounts = 10 * time.Second
 
-// syncCounts keeps, outside a lone inbox's folder, how many syncs each shard has had. A store that has fewer has gone back.
-// The copy in memory is written before each receipt. The one in the user's settings lags, but outlasts a reboot.
+// maxCount is beyond any that a store reaches, so a greater one is damage.
+const maxCount = 1 << 62
+
+// syncCounts keeps, outside the inbox's folder, the most syncs that each shard has had in any store. A store that has fewer is not the latest.
+// The copy in memory is written before each receipt of this machine's. The one in the user's settings lags, but outlasts a reboot.
+// Peers tell each other theirs.
 type syncCounts struct {
 	memory, lasting *proof.File
+	leaps           chan struct{} // holds a value once a count has begun a new era
 
 	mu     sync.Mutex
 	counts [store.MaxShards]uint64
@@ -46,10 +52,12 @@ func (c Config) countsName() string {
 
 // openCounts does without a copy that it cannot have, since a lack of evidence must not stop an inbox.
 func (c Config) openCounts() *syncCounts {
-	counts, name := &syncCounts{}, c.countsName()
-	dir, err := proof.MemoryDir(name)
-	counts.memory = counts.open(c.Logger, filepath.Join(dir, "syncs"), err)
-	dir, err = secondFolder()
+	counts, name := &syncCounts{leaps: make(chan struct{}, 1)}, c.countsName()
+	if !c.withoutTokens || !c.isReplicated() {
+		dir, err := proof.MemoryDir(name)
+		counts.memory = counts.open(c.Logger, filepath.Join(dir, "syncs"), err)
+	}
+	dir, err := secondFolder()
 	counts.lasting = counts.open(c.Logger, filepath.Join(dir, name+".syncs"), err)
 	return counts
 }
@@ -64,18 +72,68 @@ func (s *syncCounts) open(logger *slog.Logger, path string, err error) (file *pr
 	var found [store.MaxShards]uint64
 	if file.Load(&found) {
 		for shard, count := range found {
-			s.counts[shard] = max(s.counts[shard], count)
+			s.raise(shard, count)
 		}
 	}
 	return file
 }
 
+// raise reports whether a count has begun a new era.
+func (s *syncCounts) raise(shard int, syncs uint64) (leapt bool) {
+	if syncs < maxCount && syncs > s.counts[shard] {
+		leapt, s.counts[shard] = syncs >= s.counts[shard]+store.EraSyncs, syncs
+	}
+	return leapt
+}
+
+// keep writes a new era to both copies at once, and has the peers told.
+func (s *syncCounts) keep(leapt bool) {
+	if _ = s.memory.Save(&s.counts); !leapt { // a count that lags holds nothing
+		return
+	}
+	_ = s.lasting.Save(&s.counts) // likewise
+	select {
+	case s.leaps <- struct{}{}:
+	default:
+	}
+}
+
 func (s *syncCounts) note(shard int, syncs uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.counts[shard] = syncs
-	_ = s.memory.Save(&s.counts) // a count that lags holds nothing
+	s.keep(s.raise(shard, syncs))
 }
+
+// of returns 0 for an inbox that keeps no counts.
+func (s *syncCounts) of(shard int) uint64 {
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.counts[shard]
+}
+
+// Tell implements replica.Counts.
+func (s *syncCounts) Tell(shards int) []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.counts[:shards])
+}
+
+// Hear implements replica.Counts.
+func (s *syncCounts) Hear(told []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	leapt := false
+	for shard, syncs := range told[:min(len(told), len(s.counts))] {
+		leapt = s.raise(shard, syncs) || leapt
+	}
+	s.keep(leapt)
+}
+
+// Leaps implements replica.Counts.
+func (s *syncCounts) Leaps() <-chan struct{} { return s.leaps }
 
 func (s *syncCounts) keepLasting(ctx context.Context) {
 	for pause.For(ctx, lagOfCounts) {
@@ -85,9 +143,8 @@ func (s *syncCounts) keepLasting(ctx context.Context) {
 
 func (s *syncCounts) saveLasting() {
 	s.mu.Lock()
-	counts := s.counts
-	s.mu.Unlock()
-	_ = s.lasting.Save(&counts) // likewise
+	defer s.mu.Unlock()
+	_ = s.lasting.Save(&s.counts) // as in keep
 }
 
 func (s *syncCounts) close() error {
@@ -98,17 +155,13 @@ func (s *syncCounts) close() error {
 	return errors.Join(s.memory.Close(), s.lasting.Close())
 }
 
-// evidence returns what shows the age of each of a lone inbox's shards.
-func (c Config) evidence(counts *syncCounts) ([]store.Evidence, error) {
-	all := make([]store.Evidence, c.embeddedStores())
-	for shard := range all {
-		copied, err := proof.IsCopy(c.shardDir(shard))
-		if err != nil {
-			return nil, err
-		}
-		all[shard] = store.Evidence{Syncs: counts.counts[shard], Copied: copied}
+// copiedShards says which of a lone inbox's shards are copies.
+func (c Config) copiedShards() (copied []bool, err error) {
+	copied = make([]bool, c.embeddedStores())
+	for shard := 0; shard < len(copied) && err == nil; shard++ {
+		copied[shard], err = proof.IsCopy(c.shardDir(shard))
 	}
-	return all, nil
+	return copied, err
 }
 
 // anchorShards follows the commit that has held any copy.

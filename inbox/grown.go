@@ -42,13 +42,24 @@ func (c Config) beginGrowing() (string, error) {
 
 // noteGrowing cuts off the machines of any earlier growing, which have the old peers' key and an old store.
 func (c Config) noteGrowing(word string) error {
-	return errors.Join(c.keepLine(grownFile, word), os.RemoveAll(filepath.Join(c.Dir, peersKeyFile)))
+	return errors.Join(c.beginChart(), c.keepLine(grownFile, word), os.RemoveAll(filepath.Join(c.Dir, peersKeyFile)))
 }
 
 // holdsGrown reports whether the replicas themselves show that they have grown under a word.
 func (c Config) holdsGrown(word string) bool {
 	for shard := range c.Shards {
 		if origin, err := replica.ReadOrigin(vfs.Default, c.shardDir(shard)); err == nil && origin == grownOrigin(word, shard) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasGrownChart reports whether the folder's map names a shard that has grown under a word.
+func (c Config) hasGrownChart(word string) bool {
+	kept, _ := c.readChart(mapFile) // one that cannot be read names none
+	for shard, origin := range kept.Origins {
+		if origin == grownOrigin(word, shard) {
 			return true
 		}
 	}
@@ -78,8 +89,8 @@ func (c Config) setOutgrownAside() error {
 		return err
 	}
 	defer empty.discard()
-	if old, _ := partsOfStore(filepath.Join(c.Dir, storeDir)); len(old) > 0 { // or else the map has come with the folder
-		err = c.forgetChart()
+	if old, _ := partsOfStore(filepath.Join(c.Dir, storeDir)); len(old) > 0 && !c.hasGrownChart(word) { // an earlier release's grow left the old map in place
+		err = c.beginChart()
 	}
 	if err := errors.Join(err, empty.setOldAside()); err != nil {
 		return err

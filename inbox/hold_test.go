@@ -361,8 +361,9 @@ func TestASourcesMarkHoldsReplicasThatHaveAllGoneBack(t *testing.T) {
 	m.runAll()
 	state := m.asker()
 	m.stopAll()
-	for _, goBack := range snapshots {
+	for i, goBack := range snapshots {
 		goBack()
+		(&movingInbox{rig: m.machines[i].rig}).changeMachine()
 	}
 	m.runAll()
 	m.wantHeld(0)

@@ -43,6 +43,7 @@ type Inbox struct {
 	store    *store.Store
 	replicas *replica.Host // or nil
 	router   *route.Router // likewise
+	counts   *syncCounts   // likewise
 	barred   func() bool   // likewise
 	logger   *slog.Logger
 	transit  transit
@@ -172,6 +173,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		key:       identity.ID(),
 		replicas:  on.host,
 		router:    on.replicas.Router,
+		counts:    on.counts,
 		barred:    c.Barred,
 		logger:    c.Logger,
 		transit:   newTransit(c.budget()),
@@ -237,11 +239,13 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	if err := in.repeatBans(c); err != nil {
 		return nil, errors.Join(fmt.Errorf("keeping the bans from before the restore, which %s lists: %w", filepath.Join(storeDir, bansFile), err), in.Close())
 	}
-	if on.counts != nil {
+	if on.copied != nil {
 		if err := in.spreadHold(); err != nil {
 			return nil, errors.Join(err, in.Close())
 		}
 		c.anchorShards()
+	}
+	if on.counts != nil {
 		in.working.Go(func() { on.counts.keepLasting(in.ctx) })
 	}
 	in.working.Go(in.spreadHolds)

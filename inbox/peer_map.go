@@ -3,40 +3,20 @@ package inbox
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"net"
 	"slices"
 	"strings"
 	"time"
 
 	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica"
-	"lanternpost/internal/base/config"
 )
 
-// mapFile is this machine's copy of the map of machines, once that has changed. It is outside the store, so that an emptied machine finds the others.
+// mapFile is the folder's copy of the store's map of machines, by which an emptied machine finds the others. See store_map.go.
 const mapFile = "peers.map"
 
 // chart returns the folder's map, or else the first.
-func (c Config) chart() (replica.Chart, error) {
-	path := filepath.Join(c.Dir, mapFile)
-	text, err := config.ReadText(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return replica.FirstChart(c.firstMap()), nil
-	} else if err != nil {
-		return replica.Chart{}, err
-	}
-	kept, err := replica.ParseChart([]byte(text))
-	if err != nil {
-		return kept, fmt.Errorf("%s: %w; copy that file from another of the inbox's machines", path, err)
-	} else if len(kept.Seats) != c.Shards {
-		return kept, fmt.Errorf("%s has %d shards, and that number cannot change: mend %s", path, len(kept.Seats), ConfigFile)
-	}
-	return kept, nil
-}
+func (c Config) chart() (replica.Chart, error) { return c.readChart(mapFile) }
 
 // machines is the chart's map, for callers that can do with the first if the folder's cannot be read.
 func (c Config) machines() plan.Map {
@@ -44,15 +24,6 @@ func (c Config) machines() plan.Map {
 		return kept.Map
 	}
 	return c.firstMap()
-}
-
-func (c Config) keepChart(chart replica.Chart) error {
-	return config.WriteAtomic(filepath.Join(c.Dir, mapFile), chart.Encode(), 0o600)
-}
-
-// forgetChart goes with a store that replaces the folder's, whose machines are those of the settings.
-func (c Config) forgetChart() error {
-	return errors.Join(os.RemoveAll(filepath.Join(c.Dir, mapFile)), config.SyncDir(c.Dir))
 }
 
 // contacts returns the peers that a map has never had.
@@ -63,6 +34,17 @@ func (c Config) contacts(m plan.Map) (addresses []string) {
 		}
 	}
 	return addresses
+}
+
+// published returns the peers' port at the inbox's address, unless the map has that under the same name. Machines that were
+// removed together, and start from old disks, can learn of that nowhere else.
+func (c Config) published(m plan.Map, self int) string {
+	host, _, _ := net.SplitHostPort(strings.ToLower(c.Address))
+	_, port, _ := net.SplitHostPort(m.Machines[self].Address)
+	if address := net.JoinHostPort(host, port); host != "" && !slices.Contains(m.Addresses(), address) {
+		return address
+	}
+	return ""
 }
 
 func (in *Inbox) leadsFirstShard() bool { return in.router.Lead(0).Local != nil }

@@ -22,7 +22,9 @@ func Connect(c Config) (*Remote, error) {
 	}
 	here, peers := []origin{{"http", cmp.Or(c.API, defaultAPI)}}, c.machines().Addresses()
 	if _, err := c.peersKey(); err == nil {
-		r.transport.DialTLSContext = c.visitPeer
+		if r.transport.DialTLSContext = c.visitPeer; !exists(c.Dir, storeDir) { // no inbox runs in this folder, so any program may have the API's port
+			here = nil
+		}
 		r.findAmong(append(here, originsOf("https", peers)...), func(told routes) []origin { return originsOf("https", told.Peers) })
 	} else if c.hasOpenAPI() {
 		_, port, _ := net.SplitHostPort(c.API)

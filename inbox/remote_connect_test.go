@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lanternpost/inbox/internal/store"
 )
 
 // logLines takes what a slog.Handler writes, which is a line at a time.
@@ -70,4 +73,35 @@ func TestConnectLogsThatItHasNoWayToTheOtherMachines(t *testing.T) {
 	check(os.Remove(filepath.Join(c.Dir, peersKeyFile)))
 	check(must(Connect(c)).Close())
 	log.expect(t, "level=WARN", "m1:1 m2:1 m3:1", peersKeyFile)
+}
+
+func TestConnectGivesNoTokenToAPortThatNoInboxOfItsFolderCanHave(t *testing.T) {
+	c, _ := pretendedConfig(t)
+	synctest.Test(t, func(t *testing.T) {
+		p := pretendFor(t, must(Connect(c)))
+		p.learn(t)
+		if p.inflict(defaultAPI, ""); len(p.conns[defaultAPI]) > 0 {
+			t.Error("it has called the API's port")
+		}
+	})
+}
+
+func TestConnectLeavesTheMachinesOfAReplacedStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := finder{offered: func(routes) []origin { return nil }}
+		all := []int{1, 2, 3}
+		told := map[string]routes{
+			"old:1": {Shards: 3, Leads: all, Reaches: all, Machine: 1, Removed: []int{2}, Syncs: 5000},
+			"new:1": {Shards: 3, Reaches: all, Machine: 2, Syncs: 5000 + store.EraSyncs},
+		}
+		f.ask = func(_ context.Context, at origin) (routes, error) { return told[at.host], nil }
+		f.add(originsOf("https", []string{"old:1", "new:1"}))
+		for _, place := range f.places {
+			f.askOnce(t.Context(), place)
+		}
+		first := f.choose(1, nil)
+		if f.leave(first); first.host != "new:1" || f.choose(1, nil) != first || f.choose(1, []*entrance{first}) != nil {
+			t.Errorf("it calls %s first, or falls back on the replaced store", first.host)
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/pause"
+	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/plan"
 )
 
@@ -39,6 +40,7 @@ type finder struct {
 	mu     sync.Mutex
 	places []*entrance // the first stays for good, and wins among equals
 	shards int         // or 0 until a machine has said
+	syncs  uint64      // the greatest count that a machine which serves has told
 	calls  int         // under way
 	called bool        // since the last questions
 	grown  bool        // since takeGrowth
@@ -50,7 +52,7 @@ type entrance struct {
 	origin
 	routes
 	failed     bool // a call or a question has, since its last answer
-	removed    bool // as of the latest answer from any machine
+	removed    bool // or of a replaced store, as of the latest answer from any machine
 	missed     bool // missing has heard of it, since its last routes
 	asking     bool
 	askedAt    time.Time
@@ -174,16 +176,24 @@ func (f *finder) isSilent(p *entrance) bool {
 	})
 }
 
-// noteRemoved takes the word of any machine that serves. Removed machines that come back together from snapshots do not know it themselves.
+// noteRemoved takes the word of any machine that serves the latest store. Removed machines that come back together from snapshots
+// do not know it themselves, and nor do those whose store a restore has replaced. Their numbers are another map's.
 func (f *finder) noteRemoved() {
+	serves := func(p *entrance) bool { return !p.failed && len(p.Reaches) > 0 }
+	for _, p := range f.places {
+		if serves(p) {
+			f.syncs = max(f.syncs, p.Syncs)
+		}
+	}
+	isReplaced := func(p *entrance) bool { return p.Syncs != 0 && p.Syncs+store.EraSyncs/2 < f.syncs }
 	var numbers []int
 	for _, p := range f.places {
-		if !p.failed && len(p.Reaches) > 0 && len(p.Removed) > len(numbers) {
+		if serves(p) && !isReplaced(p) && len(p.Removed) > len(numbers) {
 			numbers = p.Removed
 		}
 	}
 	for _, p := range f.places {
-		p.removed = slices.Contains(numbers, p.Machine)
+		p.removed = isReplaced(p) || slices.Contains(numbers, p.Machine)
 	}
 }
 

@@ -264,7 +264,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	if err != nil {
 		return none, err
 	}
-	chart, err := c.chart()
+	chart, err := c.settleChart(restore)
 	if err != nil {
 		return none, err
 	}
@@ -293,11 +293,15 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	if own.Contacts != nil {
 		c.Logger.Warn("peers has an address that is not one of the inbox's machines, which only `lanternpost inbox peer` changes")
 	}
+	counts := c.openCounts()
+	own.Counts, own.Published = counts, c.published(chart.Map, self)
 	host, replicas, err := machine.Start(own)
-	if settled := *c; err == nil {
-		go listener.follow(func(ctx context.Context) string {
-			return settled.listenAddressOfPeer(ctx, host.Map(), self, net.DefaultResolver.LookupNetIP)
-		})
+	if err != nil {
+		return none, errors.Join(err, counts.close())
 	}
-	return engine{host: host, replicas: replicas}, err
+	settled := *c
+	go listener.follow(func(ctx context.Context) string {
+		return settled.listenAddressOfPeer(ctx, host.Map(), self, net.DefaultResolver.LookupNetIP)
+	})
+	return engine{host: host, replicas: replicas, counts: counts}, nil
 }

@@ -115,7 +115,7 @@ func (d *storeDraft) restore(ctx context.Context, label backupLabel, b *backupRe
 			err = replica.Convert(vfs.Default, d.shardDir(shard), origin+uint64(shard), d.Logger)
 		}
 	}
-	return errors.Join(err, d.keepLine(restoredFile, origin), d.agreeOnPeersKey(b.content))
+	return errors.Join(err, d.keepLine(restoredFile, origin), d.writeChart(storesMapFile, replica.FirstChart(d.firstMap())), d.agreeOnPeersKey(b.content))
 }
 
 // heldShards says which shards this machine has. If that depends on which peer it is, it notes so in the draft.

@@ -21,6 +21,8 @@ func (d *storeDraft) takeFolder(ctx context.Context, label backupLabel, files ma
 	if files[tokenFile] != nil && exists(d.home, ConfigFile) && !exists(d.home, tokenFile) { // to delete it is how it is revoked
 		d.Logger.Warn("the folder has no " + tokenFile + ", and the backup's may have been revoked; the inbox makes a new one as it starts, unless you put one there")
 		delete(files, tokenFile)
+	} else if files[tokenFile] != nil && !d.isReplicated() {
+		files[tokenFile] = restoredToken(files[tokenFile])
 	}
 	for name, content := range files {
 		if err := config.WriteNew(filepath.Join(d.Dir, name), content, 0o600); err != nil {

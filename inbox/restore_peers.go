@@ -41,7 +41,7 @@ func (c Config) lastRestore() (*replica.Restore, error) {
 // checkPeersArePresent refuses settings that still list the first machines, if those have changed since. A restore is for the machines of the settings.
 func (c Config) checkPeersArePresent() error {
 	kept, err := c.chart()
-	if err != nil || kept.IsFirst() || !c.isReplicated() { // a map that cannot be read shows nothing, and the restore removes it
+	if err != nil || kept.IsFirst() || !c.isReplicated() { // a map that cannot be read shows nothing, and the restore sets it aside
 		return nil
 	}
 	var present []string
@@ -54,7 +54,7 @@ func (c Config) checkPeersArePresent() error {
 	if slices.Equal(c.Peers, present) || !slices.EqualFunc(c.founders(), kept.Machines[:kept.Founders], sameAddress) {
 		return nil
 	}
-	return fmt.Errorf("the inbox's machines have changed since it began: write peers = %s in %s on every machine, or to restore it onto its first machines, delete %s", quote(present), ConfigFile, mapFile)
+	return fmt.Errorf("the inbox's machines have changed since it began: write peers = %s in %s on every machine, or to restore it onto its first machines, move %s away", quote(present), ConfigFile, mapFile)
 }
 
 // agreeOnPeersKey makes one for a lone inbox's backup, which has none. Every machine that restores that backup makes the same.

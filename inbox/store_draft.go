@@ -136,7 +136,7 @@ func (d *storeDraft) fill(shard int, write func(kv.DB) error) error {
 // partsOfStore returns the names in a store's folder that hold its data.
 func partsOfStore(dir string) ([]string, error) {
 	names, err := embedded.FilesIn(vfs.Default, dir)
-	for _, name := range []string{embedded.ReplicaFolder, proof.AnchorName, filepath.Base(restoredFile), filepath.Base(rostersFile)} {
+	for _, name := range []string{embedded.ReplicaFolder, proof.AnchorName, filepath.Base(restoredFile), filepath.Base(rostersFile), mapFile} {
 		if exists(dir, name) {
 			names = append(names, name)
 		}
@@ -186,16 +186,13 @@ var ErrHasStore = errors.New("the folder has a store, which nothing overwrites")
 // putInPlace follows refuseAStore. If it is interrupted, the inbox does not start until it has been repeated.
 func (d *storeDraft) putInPlace() error {
 	dir := filepath.Join(d.home, storeDir)
-	sign, clear := filepath.Join(dir, embedded.RestoringName), d.removeBlank
-	if exists(sign) { // an earlier release may have left half of the old store
-		clear = d.setOldAside
-	}
-	err := clear()
+	sign := filepath.Join(dir, embedded.RestoringName)
+	err := d.setOldAside() // what seems blank may be all that is left of a store
 	if err == nil {
 		err = config.WriteAtomic(sign, nil, 0o600)
 	}
 	if err == nil {
-		err = errors.Join(d.atHome().forgetGrowing(), d.atHome().forgetChart())
+		err = errors.Join(d.atHome().forgetGrowing(), d.atHome().beginChart())
 	}
 	if err == nil {
 		err = moveStore(filepath.Join(d.Dir, storeDir), dir)
@@ -212,17 +209,6 @@ func (d *storeDraft) putInPlace() error {
 		return err
 	}
 	return errors.Join(os.Remove(sign), config.SyncDir(dir))
-}
-
-// removeBlank removes the files of shards that have never begun.
-func (d *storeDraft) removeBlank() error {
-	dir := filepath.Join(d.home, storeDir)
-	d.unlock(1)
-	names, err := partsOfStore(dir)
-	for _, name := range names {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
-	}
-	return err
 }
 
 func (d *storeDraft) addIfMissing(name string) error {

@@ -106,6 +106,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 
 - [Marks and consumers outlast a restore](restores.md)
 - [A store is held on evidence](holds.md)
+- [A store is never taken for another](whose-store.md)
 - [Going on after a restore](restores-by-series.md): the rules up to dadca897, since replaced
 - [Storing marks, and answering a recent list](storing-marks.md)
 - [A copy of a state trusts only its own marks](copies-of-a-state.md)

@@ -15,6 +15,8 @@ A restore overwrites nothing, and a start makes no store.
 | A sealed mark that its stream lacks | Whatever a returning source relies on | Sources that stay away |
 | A sealed horizon beyond the head | A service that has read a later page | An idle inbox |
 
+[A later entry](whose-store.md) gives replicas the counts too, and keeps one store's evidence from another.
+
 ## Options that lost
 
 **Hold whenever the proof in memory is missing.** That also catches snapshots of whole machines, but needs a person after every power cut and every move of a container.

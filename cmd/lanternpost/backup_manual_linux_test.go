@@ -99,7 +99,8 @@ func TestTheManualsSpareFolderGivesBackADeletedTip(t *testing.T) {
 	o.stopInbox()
 	o.shell(o.restoring("spare restore"))
 	stopSpare := o.start("inbox", "--dir", "spare", "run")
-	o.awaitBytes(0)
+	testkit.Eventually(t, "the spare", func() bool { return o.command("inbox", "--dir", "spare", "list").Run() == nil })
+	o.run("error.*held", "inbox", "list") // although the spare has that folder's port
 	o.run("the tip", "inbox", "--dir", "spare", "read", stream)
 	stopSpare()
 	o.startInbox()

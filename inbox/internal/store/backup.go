@@ -92,27 +92,6 @@ func (store *Store) Backup(ctx context.Context, shard int, id, page uint64) ([]b
 	return call.page, err
 }
 
-// BackUpRows gives the pages of a shard that does not run, whose rows are nil if there are none.
-func BackUpRows(ctx context.Context, rows kv.Reader, add func(page []byte) error) error {
-	for next := (key{1}); rows != nil; {
-		found, err := rows.Scan(ctx, next, key{255}, pageRows)
-		if err != nil {
-			return err
-		} else if len(found) == 0 {
-			break
-		}
-		count := 0
-		for size := 0; count < len(found) && size < kv.ScanBytes; count++ {
-			size += backlogOf(found[count])
-		}
-		if err := add(encode(&BackupPage{Writes: found[:count]})); err != nil {
-			return err
-		}
-		next = after(found[count-1].Key)
-	}
-	return add(encode(&BackupPage{Last: true}))
-}
-
 type backupCall struct {
 	pageCall
 	id, number uint64

@@ -58,12 +58,6 @@ func (r *holdRecord) fields(c *codec) {
 	numbers(c, &r.Written)
 }
 
-// Evidence is what a machine knows of a shard from outside it, as that is opened.
-type Evidence struct {
-	Syncs  uint64 // the most that it has been seen to have
-	Copied bool
-}
-
 // Hold describes why a store is held.
 type Hold struct {
 	Cause Cause `json:"cause"`
@@ -76,6 +70,7 @@ type Hold struct {
 // The rows of tableHold.
 func signKey() key             { return in(tableHold).byte('s') }       // → the Cause for which the next start holds it
 func unbackedKey() key         { return in(tableHold).byte('b') }       // → 1, from an upgrade of a format before 6 until a backup
+func heldAtKey() key           { return in(tableHold).byte('c') }       // → the greatest count of syncs that was known as the hold began
 func repliesAtKey(a alias) key { return in(tableHold).byte('r').id(a) } // → repliesAtHold
 
 // HoldAtStart holds a shard that has been filled from a backup or a database, from its first start on.
@@ -88,35 +83,40 @@ func (t *txn) isHeld() bool { return t.Hold.Cause != 0 }
 
 func (t *txn) hold(why Cause) { t.joinHold(why, randomID()) }
 
+// holdAnew is for a store that has come back. A hold that it has brought along may have ended since, so it must spare no reply.
+func (t *txn) holdAnew(why Cause) {
+	why, t.Hold = max(why, t.Hold.Cause), holdRecord{}
+	t.hold(why)
+}
+
 // joinHold keeps the greater cause, if the shard is held already. A hold that comes after its own end does nothing.
 func (t *txn) joinHold(why Cause, id [16]byte) {
 	if !t.isHeld() && t.Hold.ID == id {
 		return
 	} else if !t.isHeld() {
 		t.Hold = holdRecord{ID: id, Written: t.headerBefore.Clock.Time}
+		t.save(heldAtKey(), new(syncCount(max(t.counted, t.Syncs))))
 		t.notices = append(t.notices, notice{kind: noticeUnknown}) // so that connections and readers ask again
 	}
 	t.Hold.Cause = max(t.Hold.Cause, why)
 }
 
 // judgeAge is part of a shard's first transaction.
-func (t *txn) judgeAge(outside Evidence) {
+func (t *txn) judgeAge(copied bool) {
 	if t.headerBefore.Version == 0 { // a store that this new one replaces must be behind it
-		t.Era, t.Syncs = randomID(), max(uint64(max(0, t.now.UnixMicro())), outside.Syncs)
+		t.beginEra()
 	} else if t.Era == [16]byte{} { // the same for each upgrade of a store of format 6, so that one's marks are evidence against another
 		t.Era = t.names.digest(tableHold, message.StreamID{}, t.Upgrade)
 	}
 	sign := t.takeSign(signKey())
 	if len(sign) == 1 {
-		t.hold(Cause(sign[0]))
+		t.holdAnew(Cause(sign[0]))
 	}
 	if t.takeSign(oldLeapKey()) != nil || sign != nil {
 		t.leap()
 	}
-	if outside.Syncs > t.Syncs {
-		t.hold(WentBack)
-	} else if outside.Copied {
-		t.hold(Copied)
+	if copied {
+		t.holdAnew(Copied)
 	}
 }
 

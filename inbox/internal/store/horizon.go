@@ -19,6 +19,7 @@ import (
 
 // Horizon says how far some shards are known to have come. Its text is a list of SHARD:NUMBER, with commas.
 // A shard's last number is its place, and any before that is the seal by which the shard knows that it has given that place out.
+// A held shard gives no seal.
 type Horizon struct {
 	mu     sync.Mutex
 	places [MaxShards]knownPlace
@@ -87,9 +88,12 @@ func (k *knownPlace) fields(c *codec) {
 }
 
 // sealedPlace is as sealed is for a mark.
-func (t *txn) sealedPlace(place Place) *knownPlace { return sealPlace(t.seals, t.Era, place) }
+func (t *txn) sealedPlace(place Place) *knownPlace { return sealPlace(t.seals, t.servedEra(), place) }
 
 func sealPlace(seals *names, era [16]byte, place Place) *knownPlace {
+	if era == [16]byte{} {
+		return &knownPlace{place: place}
+	}
 	seal := seals.sum(in(tableHold).id(era).number(uint64(place)))
 	return &knownPlace{place, binary.BigEndian.Uint64(seal[:]) >> (64 - 53)}
 }
@@ -111,7 +115,7 @@ func (t *txn) checkServes(known *knownPlace) error {
 
 // judgeHorizon holds a shard that has given out a later place than it has.
 func (t *txn) judgeHorizon(known *knownPlace) {
-	if known != nil && known.place > t.Head && *known == *t.sealedPlace(known.place) {
+	if known != nil && known.seal != 0 && known.place > t.Head && *known == *sealPlace(t.seals, t.Era, known.place) {
 		t.hold(WentBack)
 	}
 }

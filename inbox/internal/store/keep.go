@@ -6,6 +6,9 @@ import (
 	"lanternpost/internal/message"
 )
 
+// NotesStream is the stream whose replies are reporters' notes. No source takes them, so they never count as waiting to be sent.
+var NotesStream = message.StreamID([]byte("reporters' notes"))
+
 // Keep makes a stream that no source opens last for another lifetime. It begins the stream if need be.
 func (store *Store) Keep(ctx context.Context, id message.StreamID) error {
 	return store.do(ctx, store.of(id), &keepCall{stream: id})

@@ -33,7 +33,7 @@ type lane struct {
 	turn       chan struct{} // holds a token during a commit, which owns the rest
 	unbroken   bool          // the store cannot have been restored since the last commit
 	failed     bool
-	outside    Evidence  // until the first commit
+	copied     bool      // until the first commit
 	lastWriter *snapshot // of the last commit that wrote, or nil if one has failed since
 	owed       []notice  // for commits that failed, and may yet have taken effect
 	backup     *backup   // or nil
@@ -260,7 +260,7 @@ func (l *lane) attempt(group []*operation, p *pipeline) (upgrading bool, _ error
 // begin starts a transaction that will write about so many rows.
 func (l *lane) begin(read *snapshot, room int64, rows int) *txn {
 	t := newTxn(read, l.names.Load())
-	t.ordinal = l.ordinal
+	t.ordinal, t.counted = l.ordinal, l.counted()
 	t.seals, t.limits, t.room, t.writes = l.seals, l.inForce(), room, make([]kv.Pair, 0, rows)
 	t.private, t.elsewhere = l.private, &l.newest
 	t.begin()
@@ -296,8 +296,9 @@ func (l *lane) run(t *txn, replaced bool, group []*operation) (upgrading bool) {
 	l.readClock(t)
 	if !l.unbroken || replaced || t.headerBefore.Version == 0 {
 		l.restart(t, replaced)
-		t.judgeAge(l.outside)
+		t.judgeAge(l.copied)
 	}
+	t.judgeCount()
 	if t.apply(group); t.owesReading {
 		l.readClocks(t)
 	}
@@ -328,7 +329,7 @@ func (l *lane) committed(t *txn, before, now sight) {
 	if now.head < before.head {
 		l.Logger.Error("the store has gone back in time, and has lost messages that were acknowledged")
 	}
-	l.unbroken, l.outside = true, Evidence{}
+	l.unbroken, l.copied = true, false
 	l.noteHold(t)
 	l.keepReading(t)
 	l.hasIssued(t.Head)
@@ -347,7 +348,7 @@ func (l *lane) committed(t *txn, before, now sight) {
 	if now.replaces(before) || t.Head >= l.seen.head {
 		l.seen = sight{now.instance, t.Head}
 	}
-	l.era = t.Era
+	l.era = t.servedEra()
 	l.byRoom.recent += float64(t.admitted)
 	l.byHour.recent += float64(t.admitted)
 	l.mu.Unlock()

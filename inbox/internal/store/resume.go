@@ -15,7 +15,7 @@ const (
 	Latest Resumption = iota + 1
 	// WentBackSendReplies gives up what the store lacks, and deletes the named tokens, since any may have been revoked.
 	WentBackSendReplies
-	// WentBackWithdrawReplies also withdraws the untaken replies from before the hold.
+	// WentBackWithdrawReplies also withdraws the untaken replies from before the hold, but no reporter's note.
 	WentBackWithdrawReplies
 )
 
@@ -90,6 +90,7 @@ func (r *resumeCall) on(ctx context.Context, s *shard) error {
 			t.giveUpLaterHistory()
 		}
 		t.Hold = holdRecord{ID: call.first}
+		t.delete(heldAtKey())
 		t.notices = append(t.notices, notice{kind: noticeUnknown})
 		return nil, nil
 	})
@@ -102,7 +103,7 @@ func (r *resumeCall) on(ctx context.Context, s *shard) error {
 // giveUpLaterHistory makes the shard go on in a way that no other copy of it has.
 func (t *txn) giveUpLaterHistory() {
 	t.leap()
-	t.Era, t.Syncs = randomID(), max(t.Syncs, uint64(max(0, t.now.UnixMicro())))
+	t.beginEra()
 	if t.ordinal.Index == 0 {
 		t.delete(in(tableTokens))
 	}
@@ -147,7 +148,9 @@ func (s *shard) withdrawUntaken(ctx context.Context, hold [16]byte) error {
 	return s.each(ctx, in(tableReply), func(pair kv.Pair) (task, error) {
 		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
 			number := lastNumber(pair.Key)
-			if record, held := t.reply(stream, number); held && t.isHeld() && t.Hold.ID == hold && !record.taken(number, stream.Kept) && number <= t.repliesBeforeHold(stream) {
+			if stream.alias == t.names.alias(NotesStream) || !t.isHeld() || t.Hold.ID != hold {
+				return
+			} else if record, held := t.reply(stream, number); held && !record.taken(number, stream.Kept) && number <= t.repliesBeforeHold(stream) {
 				t.deleteReply(stream, number, record)
 			}
 		}), nil

@@ -40,7 +40,8 @@ type txn struct {
 	names     *names
 	seals     *names
 	limits    Limits
-	private   bool // as in shard
+	private   bool   // as in shard
+	counted   uint64 // as in Options
 	// The clocks may disagree. What is saved is dated by the later, and what is
 	// deleted or refused for its age is judged by the earlier.
 	now, earliest time.Time

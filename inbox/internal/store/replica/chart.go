@@ -20,9 +20,11 @@ type Chart struct {
 	// Founders and First are the first map's number of machines and its seats. Only machines that agree on them talk.
 	Founders int          `json:"founders"`
 	First    []plan.Seats `json:"first_seats"`
-	// Origins are the shards' as the map was first changed, and Roll is that of any restore which had made the store.
-	Origins []uint64 `json:"origins"`
-	Roll    []uint64 `json:"roll,omitzero"`
+	// The rest names the store, as it was when the map was first changed: each shard's origin, the roll of any
+	// restore that had made it, and each shard's founders, which an earlier release leaves out.
+	Origins []uint64    `json:"origins"`
+	Roll    []uint64    `json:"roll,omitzero"`
+	Disks   [][3]uint64 `json:"disks,omitzero"`
 }
 
 // FirstChart returns that of a first map.
@@ -98,7 +100,7 @@ func (h *Host) Map() plan.Map { return h.Chart().Map }
 func (h *Host) Successor(ctx context.Context, old Chart, changed plan.Map) (Chart, error) {
 	if old.IsFirst() {
 		for _, shard := range h.Survey(ctx) {
-			old.Origins = append(old.Origins, shard.Origin)
+			old.Origins, old.Disks = append(old.Origins, shard.Origin), append(old.Disks, shard.Founders)
 		}
 		if old.Roll = h.roll(); slices.Max(old.Origins) == 0 {
 			return old, &NotLeaderError{-1}
@@ -106,23 +108,4 @@ func (h *Host) Successor(ctx context.Context, old Chart, changed plan.Map) (Char
 	}
 	old.Map = changed
 	return old, nil
-}
-
-// belongs reports whether a chart is that of this machine's store. A restore numbers the machines anew, so
-// the map and the rosters of the store that it has replaced must not reach it.
-func (h *Host) belongs(theirs Chart) bool {
-	own, restore, roll := h.Chart(), h.config.Restore, h.roll()
-	switch {
-	case theirs.terms() != own.terms() || len(theirs.Machines) <= h.config.Self && theirs.Version >= own.Version:
-		return false
-	case !own.IsFirst():
-		return slices.Equal(theirs.Origins, own.Origins) && slices.Equal(theirs.Roll, own.Roll)
-	case restore == nil || h.hasGivenUp(restore):
-		return true
-	case !restore.hasMadeAny(theirs.Origins):
-		return false
-	case roll == nil: // an earlier restore of the same backup has the same origin
-		return theirs.Roll == nil || !h.isHeld()
-	}
-	return theirs.Roll == nil || slices.ContainsFunc(roll, func(founder uint64) bool { return slices.Contains(theirs.Roll, founder) })
 }

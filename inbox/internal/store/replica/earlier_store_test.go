@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -22,6 +25,9 @@ func (c *cluster) beginAsEarlierRelease(value string) {
 		saved.Origin = 0
 		testkit.Must(0, log.Replace(saved))
 		testkit.Must(0, log.Close())
+		if m.tokens != "" { // and its token names no store
+			testkit.Must(0, os.Truncate(filepath.Join(m.tokens, "replica-0"), int64(binary.Size(earlierToken{}))))
+		}
 	}
 }
 

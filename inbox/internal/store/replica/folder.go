@@ -72,17 +72,13 @@ func (h *Host) openFolder(group int, known core.Roster, logger *slog.Logger) (*f
 		found.Roster = chart.firstRoster(group)
 	}
 	roster, retired := core.RosterOf(found.Saved, found.Roster)
-	switch id := roster.SeatOf(found.Self); {
+	id := roster.SeatOf(found.Self)
+	switch {
 	case err != nil || retired:
 	case id == 0 && empty:
 		err = errEmptyNoSeat
 	case id == 0:
 		err = errNoSeat
-	default:
-		f.token, err = openToken(c.TokenDir, group, id, roster[id-1].Since)
-		kept := f.token.saved
-		found.Token, found.Passes, found.Partner, found.Reached = kept.Token, kept.Passes, kept.Partner, kept.Reached
-		found.Decided = kept.Decided
 	}
 	if err == nil {
 		found.Doubt, err = f.readDoubt(empty)
@@ -94,6 +90,12 @@ func (h *Host) openFolder(group int, known core.Roster, logger *slog.Logger) (*f
 		var row []byte
 		row, err = core.ReadCommitted(found.State, found.Saved, c.NameKey)
 		core.TakeName(&found.Saved.Head, c.Name(row))
+	}
+	if err == nil && !retired {
+		f.token, err = openToken(c.TokenDir, group, id, roster[id-1].Since, core.IdentityOf(found.Saved.Head, id))
+		kept := f.token.saved
+		found.Token, found.Passes, found.Partner, found.Reached = kept.Token, kept.Passes, kept.Partner, kept.Reached
+		found.Decided = kept.Decided
 	}
 	if err != nil {
 		return nil, found, errors.Join(err, f.close())

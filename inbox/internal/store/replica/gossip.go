@@ -41,11 +41,21 @@ func (k *knowledge) roster(group int) core.Roster {
 	return k.firstRoster(group)
 }
 
+// Counts has the most syncs that each group is known to have had, in any store. A machine takes them even from one
+// whose map it refuses, and before any link to it, so that a store which another has replaced is held before it serves.
+type Counts interface {
+	Tell(groups int) []uint64
+	Hear([]uint64)
+	// Leaps has a value when the others must be told at once.
+	Leaps() <-chan struct{}
+}
+
 type gossip struct {
 	From    int
 	Place   string              `json:",omitzero"`
 	Chart   json.RawMessage     `json:",omitzero"` // unless it is the first
 	Notices map[int]core.Notice `json:",omitzero"`
+	Syncs   []uint64            `json:",omitzero"`
 
 	Settings map[int]mesh.Settings `json:",omitzero"`
 }
@@ -63,7 +73,7 @@ func (h *Host) Place(machine int) string {
 
 // Take keeps a chart if it is later than this machine's, and passes it on.
 func (h *Host) Take(c Chart) error {
-	if !h.learn(&c, gossip{}) {
+	if !h.learn(&c, gossip{From: fromFirstShard}) {
 		return errors.New("this machine has the map of another store: " + copyFolder)
 	}
 	_ = h.save() // or else keepSaved says why
@@ -74,7 +84,7 @@ func (h *Host) Take(c Chart) error {
 // alone, since a shard that begins anew goes on from its last. The replicas themselves ignore those of other stores.
 func (h *Host) learn(chart *Chart, news gossip) (belongs bool) {
 	h.revise(func(next *knowledge) {
-		if belongs = chart == nil || h.belongs(*chart); !belongs {
+		if belongs = chart == nil || h.belongs(*chart, news.From); !belongs {
 			return
 		} else if chart != nil && chart.Version > next.Version {
 			next.Chart = *chart
@@ -123,6 +133,9 @@ func (h *Host) gossipSince(k *knowledge, earlier map[int]core.Notice) []byte {
 	if !k.IsFirst() {
 		told.Chart = k.Encode()
 	}
+	if h.config.Counts != nil {
+		told.Syncs = h.config.Counts.Tell(len(k.First))
+	}
 	encoded, _ := json.Marshal(told) // it has only numbers and text
 	return encoded
 }
@@ -134,6 +147,8 @@ func (h *Host) hear(encoded []byte) bool {
 	var told gossip
 	if json.Unmarshal(encoded, &told) != nil || told.From < 0 || told.From >= mesh.MaxMachines {
 		return false
+	} else if h.config.Counts != nil {
+		h.config.Counts.Hear(told.Syncs)
 	}
 	var chart *Chart
 	if told.Chart != nil {
@@ -154,7 +169,10 @@ func (h *Host) hear(encoded []byte) bool {
 
 // spread passes on what this machine learns. It waits for no disk.
 func (h *Host) spread(ctx context.Context) {
-	retell := time.Tick(retellEvery)
+	retell, leaps := time.Tick(retellEvery), (<-chan struct{})(nil)
+	if h.config.Counts != nil {
+		leaps = h.config.Counts.Leaps()
+	}
 	for k := h.known.Load(); ; {
 		var earlier map[int]core.Notice
 		select {
@@ -163,6 +181,7 @@ func (h *Host) spread(ctx context.Context) {
 				earlier = k.notices
 			}
 		case <-retell:
+		case <-leaps:
 		case <-ctx.Done():
 			return
 		}

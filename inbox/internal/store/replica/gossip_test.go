@@ -29,9 +29,11 @@ func later(version, origin uint64, roll ...uint64) Chart {
 	return c
 }
 
-// tellOfAMove reports whether the host has taken the roster.
+// tellOfAMove reports whether the host has taken the roster, of which two machines tell it.
 func tellOfAMove(h *Host, chart Chart, notice core.Notice) bool {
-	h.hear(testkit.Must(json.Marshal(gossip{From: 1, Chart: chart.Encode(), Notices: map[int]core.Notice{1: notice}})))
+	for _, from := range []int{1, 3} {
+		h.hear(testkit.Must(json.Marshal(gossip{From: from, Chart: chart.Encode(), Notices: map[int]core.Notice{1: notice}})))
+	}
 	return h.known.Load().notices[1] == notice
 }
 

@@ -285,7 +285,12 @@ func (w world) Aside(job core.Job) {
 }
 
 func (w world) SaveToken(token raftlog.Token, end raftlog.Position) error {
-	return w.opened.token.save(func(saved *savedToken) { saved.Token, saved.Reached = token, end })
+	return w.opened.token.save(func(saved *savedToken) {
+		saved.Token, saved.Reached = token, end
+		if head := w.opened.log.Head(); token.Process != 0 {
+			saved.Store = core.Identity{Bound: head.Commit > 0, Origin: head.Origin, Founders: head.Founders}
+		}
+	})
 }
 
 func (w world) SavePasses(passes [2]core.Passes) error {

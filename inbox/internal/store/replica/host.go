@@ -49,11 +49,12 @@ type Config struct {
 	// Dir returns the folder of a group's replica. That is empty for a new group, or for one that the peers are to fill.
 	Dir func(group int) string
 	// Rosters is the path of the file that keeps the groups' latest rosters.
-	Rosters  string
-	Self     int      // this machine's number
-	Contacts []string // as in mesh.Config
-	Identity *keys.Identity
-	Listener net.Listener // for the other machines; the host closes it
+	Rosters   string
+	Self      int      // this machine's number
+	Contacts  []string // as in mesh.Config
+	Published string   // likewise
+	Identity  *keys.Identity
+	Listener  net.Listener // for the other machines; the host closes it
 	// Deafness, if set, returns why the Listener does not listen at this machine's address.
 	Deafness func() error
 	Claimed  bool             // as in mesh.Config
@@ -77,6 +78,7 @@ type Config struct {
 	// These two are as in mesh.Config.
 	Settings  mesh.Settings
 	SharedKey func() (*keys.Identity, error)
+	Counts    Counts // or nil
 	// Receive, if set, is given what other machines Send, to keep. It must not block.
 	Receive func(from int, channel mesh.Channel, frame []byte)
 
@@ -91,7 +93,8 @@ type Host struct {
 	close  func() error
 	linked context.Context
 
-	learning sync.Mutex // held to replace known
+	learning sync.Mutex               // held to replace known
+	offers   [mesh.MaxMachines]*Chart // each machine's last, while this one cannot judge it; learning guards them
 	known    atomic.Pointer[knowledge]
 	saving   sync.Mutex
 	saved    *knowledge
@@ -150,8 +153,8 @@ func Start(c Config) (*Host, error) {
 	for group := range h.seats {
 		watching.Go(func() { h.tendSeat(ctx, group) })
 	}
-	if h.awaitsRoll() {
-		watching.Go(func() { h.callRoll(ctx) })
+	if c.Restore != nil {
+		watching.Go(func() { h.beginRestore(ctx) })
 	}
 	h.close = sync.OnceValue(func() error {
 		cancel()
@@ -164,7 +167,7 @@ func Start(c Config) (*Host, error) {
 func (h *Host) makeMesh() (err error) {
 	c, warnings := h.config, rate.Sometimes{Interval: time.Minute}
 	h.mesh, err = mesh.New(mesh.Config{
-		Self: c.Self, Identity: c.Identity, Listener: c.Listener, Contacts: c.Contacts, Claimed: c.Claimed, SharedKey: c.SharedKey,
+		Self: c.Self, Identity: c.Identity, Listener: c.Listener, Contacts: c.Contacts, Published: c.Published, Claimed: c.Claimed, SharedKey: c.SharedKey,
 		Terms: c.Chart.terms(), Introduce: h.introduce, Meet: h.hear, Settings: c.Settings, OnSettings: h.takeSettings, Receive: h.receive,
 		OnLink: func(machine int) { h.mesh.Send(machine, gossipChannel, h.introduce()) }, // it may have learned more since
 		OnWrongKey: func() {

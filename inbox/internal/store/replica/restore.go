@@ -20,6 +20,8 @@ const (
 	rollCallEvery = 250 * time.Millisecond
 	// splitHold is how long a machine serves nothing after it has been told.
 	splitHold = 3 * time.Second
+	// latePatience is how long two restored replicas wait for a silent third, which may only be starting.
+	latePatience = 5 * time.Second
 )
 
 var (
@@ -33,25 +35,6 @@ type Restore struct {
 	Origin uint64                    // of the first group; the others' count on from that
 	Roll   []uint64                  // if it has been kept
 	Keep   func(roll []uint64) error // makes it outlast a power cut
-}
-
-// hasMadeAny takes origins by group.
-func (r *Restore) hasMadeAny(origins []uint64) bool {
-	for group, origin := range origins {
-		if origin == r.Origin+uint64(group) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasGivenUp reports whether all the replicas that a restore made here have since been emptied.
-func (h *Host) hasGivenUp(r *Restore) bool {
-	origins := make([]uint64, len(h.seats))
-	for _, g := range h.opened() {
-		origins[g.number] = g.status.Load().Origin
-	}
-	return h.Held() > 0 && !r.hasMadeAny(origins)
 }
 
 // roll returns nil if this machine has none.
@@ -68,6 +51,35 @@ func (h *Host) awaitsRoll() bool { return h.config.Restore != nil && h.roll() ==
 
 func (h *Host) isHeld() bool {
 	return slices.ContainsFunc(h.running(), func(g *Group) bool { return g.status.Load().Held })
+}
+
+// beginRestore ends once every replica that the restore made here has taken an entry.
+func (h *Host) beginRestore(ctx context.Context) {
+	if h.awaitsRoll() {
+		h.callRoll(ctx)
+	}
+	isUnused := func(g *Group) bool { return g.status.Load().Unused != 0 }
+	for h.roll() != nil && slices.ContainsFunc(h.running(), isUnused) && pause.For(ctx, latePatience) {
+		answers := h.askAll(ctx)
+		for _, g := range h.running() {
+			if silent, found := h.config.silentThird(g.number, answers); found {
+				h.obey(order{Groups: []int{g.number}, Without: &silent})
+			}
+		}
+	}
+}
+
+// silentThird finds the machine for which a group's two unused replicas wait. They need not, since a restore gives up whatever that has, and is held.
+func (c Config) silentThird(group int, answers []survey) (silent int, found bool) {
+	restored := 0
+	for _, machine := range c.Chart.First[group] {
+		if s := answers[machine].Groups[group]; answers[machine].Groups == nil {
+			silent, found = machine, true
+		} else if s.Unused != 0 && s.Origin == c.Restore.Origin+uint64(group) {
+			restored++
+		}
+	}
+	return silent, found && restored == 2
 }
 
 // callRoll ends once this machine has a roll, or all its replicas have joined stores that others began.

@@ -23,7 +23,7 @@ const (
 	keepFirst   = "first stop its machine, and copy and read its store as docs/operating-replicas.md says under \"A disk that has what the others lack\""
 	shareKey    = "give every machine the same peers.key: all need a copy of one folder, without store/, and no init of their own"
 	ownPeer     = "set peer and own_address in each machine's inbox.toml to its own, since a copied folder has another's"
-	copyFolder  = "stop the machine that a restore has left out, move its store away, and give it a copy of another's folder without store/, in which there may be no peers.map"
+	copyFolder  = "stop the machine that a restore has left out, move its store and its peers.map away, and give it a copy of another's folder without store/"
 	touchNoDisk = "leave the other two running, and their disks alone"
 )
 
@@ -37,9 +37,10 @@ type Status struct {
 	// Settled says, in a survey, that no replica of an earlier roster is needed.
 	Settled  bool `json:",omitzero"`
 	Origin   uint64
-	Unused   uint64  `json:",omitzero"` // as in core.Status
-	Empty    bool    `json:",omitzero"`
-	Partner  core.ID `json:",omitzero"` // as in core.Status
+	Founders [3]uint64 `json:",omitzero"`
+	Unused   uint64    `json:",omitzero"` // as in core.Status
+	Empty    bool      `json:",omitzero"`
+	Partner  core.ID   `json:",omitzero"` // as in core.Status
 	LogBytes int
 	Torn     bool // this replica is empty, and the other two hold different stores
 	// RowDamaged is all that the answer to a trial says.
@@ -80,6 +81,7 @@ func (g *Group) Status() Status {
 		return Status{Leader: -1, Roster: seen.Roster}
 	}
 	s := Status{Leader: v.leader(), Roster: seen.Roster, Term: v.Term, Origin: seen.Origin, Unused: seen.Unused, Empty: seen.Empty, Partner: seen.Partner, LogBytes: seen.LogBytes, Torn: seen.Torn}
+	s.Founders = seen.Founders
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -20,15 +21,32 @@ import (
 // ErrNoStore means that a folder holds no shard.
 var ErrNoStore = errors.New("it holds no store")
 
-// ReadStopped shows the rows of a shard that does not run, be it a replica or a lone store. It fails with ErrNoStore if there is none.
+var errHalfConverted = errors.New("its conversion into a replica was interrupted, and must be run again")
+
+// ReadStopped shows the rows of a shard that does not run, be it a replica or a lone store. It fails with ErrNoStore only if the folder has no part of one,
+// and with kv.ErrDamaged if a part is wrong or lost.
 func ReadStopped(files vfs.FS, dir string, memory int64, logger *slog.Logger, look func(kv.Reader) error) (err error) {
+	defer func() {
+		if isDamage(err) && !errors.Is(err, kv.ErrDamaged) {
+			err = fmt.Errorf("%w: %w", kv.ErrDamaged, err)
+		}
+	}()
+	hasRows := func(dir string) bool {
+		names, err := embedded.FilesIn(files, dir)
+		return len(names) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
+	}
 	inner := files.PathJoin(dir, embedded.ReplicaFolder)
 	_, isLone := files.Stat(inner)
-	if isLone == nil {
+	if isLone == nil && hasRows(dir) {
+		return errHalfConverted
+	} else if isLone == nil {
 		dir = files.PathJoin(inner, stateName)
 	}
-	if names, err := embedded.FilesIn(files, dir); len(names) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-		return ErrNoStore
+	if !hasRows(dir) {
+		if saved, err := raftlog.Read(files, inner); errors.Is(err, fs.ErrNotExist) || err == nil && saved.Cut.Index == 0 && len(saved.Entries) == 0 {
+			return ErrNoStore
+		}
+		return fmt.Errorf("%w: the replica has a log, and has lost its state", kv.ErrDamaged)
 	}
 	if isLone != nil {
 		db, err := embedded.Open(files, dir, memory, logger)
@@ -85,13 +103,9 @@ func (o overlaid) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 
 func (o overlaid) Scan(ctx context.Context, from, to []byte, limit int) (pairs []kv.Pair, _ error) {
 	for len(pairs) == 0 && bytes.Compare(from, to) < 0 {
-		page, err := o.base.Scan(ctx, from, to, limit)
+		page, end, err := o.scanBase(ctx, from, to, limit)
 		if err != nil {
 			return nil, err
-		}
-		end := to
-		if len(page) > 0 {
-			end = kv.After(page[len(page)-1].Key)
 		}
 		for _, pair := range page {
 			if _, written := o.values[string(pair.Key)]; !written {
@@ -107,4 +121,28 @@ func (o overlaid) Scan(ctx context.Context, from, to []byte, limit int) (pairs [
 	}
 	slices.SortFunc(pairs, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
 	return pairs[:min(len(pairs), limit)], nil
+}
+
+// scanBase returns the base's pairs from a key up to end. It fails for damage only once no pair or write comes before that.
+func (o overlaid) scanBase(ctx context.Context, from, to []byte, limit int) (page []kv.Pair, end []byte, _ error) {
+	page, err := o.base.Scan(ctx, from, to, limit)
+	damage, damaged := errors.AsType[*kv.DamageError](err)
+	if damaged {
+		page = damage.Before
+	}
+	if len(page) > 0 && (damaged || err == nil) {
+		return page, kv.After(page[len(page)-1].Key), nil
+	} else if !damaged {
+		return nil, to, err
+	}
+	next, _ := slices.BinarySearch(o.keys, string(from))
+	if next == len(o.keys) {
+		return nil, nil, err
+	} else if written := []byte(o.keys[next]); bytes.Equal(written, from) || bytes.Compare(written, damage.Only) <= 0 {
+		return nil, kv.After(written), nil
+	}
+	return nil, nil, &kv.DamageError{Only: damage.Only, Cause: damage.Cause, Resume: func() ([]byte, error) {
+		sound, err := damage.Resume()
+		return []byte(min(string(sound), o.keys[next])), err
+	}}
 }

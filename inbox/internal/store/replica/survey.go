@@ -179,7 +179,7 @@ func (h *Host) combine(group int, answers []survey) Status {
 			seen = Status{Replicas: sum.Replicas, Problems: []Problem{h.foreignness(from)}}
 			seen.Replicas[own].Phase = core.Foreign
 		} else if slices.Contains(places[:], seen.Leader) && seen.Term >= sum.Term {
-			sum.Leader, sum.Term, sum.LogBytes, sum.Origin = seen.Leader, seen.Term, seen.LogBytes, seen.Origin
+			sum.Leader, sum.Term, sum.LogBytes, sum.Origin, sum.Founders = seen.Leader, seen.Term, seen.LogBytes, seen.Origin, seen.Founders
 		}
 		hearsOthers := seen.Replicas[own].Phase != core.Halted
 		for i, r := range seen.Replicas {

@@ -18,6 +18,12 @@ type tokenFile struct {
 }
 
 type savedToken struct {
+	earlierToken
+	Store core.Identity
+}
+
+// earlierToken is all that an earlier release has saved.
+type earlierToken struct {
 	ID      core.ID
 	Since   uint64 // as in its raftlog.Seat
 	Token   raftlog.Token
@@ -29,8 +35,8 @@ type savedToken struct {
 
 var errLasting = errors.New("it is not on a tmpfs, so it could be restored together with an old disk")
 
-// openToken finds the zero token unless the file has one of this seat, from this time on it. Without a folder it keeps nothing.
-func openToken(dir string, group int, id core.ID, since uint64) (t tokenFile, err error) {
+// openToken finds the zero token unless the file has one of this seat, from this time on it, and of no other store. Without a folder it keeps nothing.
+func openToken(dir string, group int, id core.ID, since uint64, store core.Identity) (t tokenFile, err error) {
 	if dir == "" {
 		return t, nil
 	} else if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -38,8 +44,10 @@ func openToken(dir string, group int, id core.ID, since uint64) (t tokenFile, er
 	} else if err := checkVolatile(dir); err != nil {
 		return t, fmt.Errorf("the folder for tokens, %s: %w", dir, err)
 	}
-	if t.file, err = proof.Open(filepath.Join(dir, fmt.Sprint("replica-", group))); !t.file.Load(&t.saved) || t.saved.ID != id || t.saved.Since != since {
-		t.saved = savedToken{ID: id, Since: since}
+	t.file, err = proof.Open(filepath.Join(dir, fmt.Sprint("replica-", group)))
+	found := t.file.Load(&t.saved) || t.file.Load(&t.saved.earlierToken)
+	if !found || t.saved.ID != id || t.saved.Since != since || t.saved.Store.Excludes(store) {
+		t.saved = savedToken{earlierToken{ID: id, Since: since}, store}
 	}
 	return t, err
 }

@@ -44,6 +44,8 @@ type Status struct {
 	Commit   uint64 // the last entry that any is known to have committed
 	Earlier  uint64 // the last that this replica had committed a second or two ago
 	Origin   uint64
+	Founders [3]uint64
+	Bound    bool // as in Identity
 	LogBytes int
 	Unused   uint64 // its founder, if it was made from a store and has taken no entry since
 	Partner  ID     // the other of the two, if it does without a third
@@ -79,6 +81,7 @@ func (r *Replica) phase() Phase {
 // Status returns what the replica knows now.
 func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
+	s.Founders, s.Bound = r.log.Founders, r.holding().bound
 	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && r.counts() && r.view.Leader == 0 && r.peers[0].end.Index+r.peers[1].end.Index == 0
 	s.Lags = r.peers[0].told.Lags && r.peers[1].told.Lags
 	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.isEmpty()

@@ -65,6 +65,8 @@ type Config struct {
 	Listener net.Listener
 	// Contacts are further addresses, which it calls for their introductions while it has no link at all.
 	Contacts []string
+	// Published, if set, is called like a contact, but also by a machine that has links, since those may have been removed with it.
+	Published string
 	// SharedKey, if set, reads the Identity again. When that changes, new connections use it.
 	SharedKey func() (*keys.Identity, error)
 	// Claimed says that the listener does not show which machine this is, as behind NAT. Run then fails with ErrTaken if it is another.
@@ -163,6 +165,9 @@ func (m *Mesh) Run(ctx context.Context) error {
 		for _, address := range m.Contacts {
 			running.Go(func() error { m.keepAsking(ctx, address); return nil })
 		}
+		if m.Published != "" {
+			running.Go(func() error { m.askPublished(ctx); return nil })
+		}
 		for dialed := map[int]bool{m.Self: true}; ; {
 			for to := range m.peers {
 				if !dialed[to] && m.addressOf(to) != "" {
@@ -208,6 +213,14 @@ func (m *Mesh) keepAsking(ctx context.Context, address string) {
 		if alone {
 			_ = m.call(ctx, address, m.helloTo(anyone)) // it may have gone for good
 		}
+	}
+}
+
+// askPublished calls at once, and then ever more seldom, since the address need not lead to a peers' port at all.
+func (m *Mesh) askPublished(ctx context.Context) {
+	const longestPause = 10 * time.Minute
+	for wait := time.Duration(0); pause.For(ctx, wait); wait = min(2*wait+knockPause, longestPause) {
+		_ = m.call(ctx, m.Published, m.helloTo(anyone)) // it makes no link, but each end hears the other's introduction
 	}
 }
 

@@ -113,6 +113,7 @@ type File struct {
 	file  vfs.File
 	size  int64
 	slot  int64
+	head  Head
 	tail  []byte // what its last block has so far
 }
 
@@ -121,6 +122,9 @@ func New(files vfs.FS, dir string) *File { return &File{files: files, dir: dir} 
 
 // Size returns the file's bytes.
 func (f *File) Size() int64 { return f.size }
+
+// Head returns that of the last record, or the zero one before the first.
+func (f *File) Head() Head { return f.head }
 
 // Append returns once a record is synced.
 func (f *File) Append(r Record) error {
@@ -131,7 +135,7 @@ func (f *File) Append(r Record) error {
 	} else if err := f.file.SyncData(); err != nil {
 		return err
 	}
-	f.slot = slotBytes - f.slot
+	f.slot, f.head = slotBytes-f.slot, r.Head
 	_, err := f.file.WriteAt(appendSlot(buffer, f.size), f.slot)
 	return err
 }
@@ -169,7 +173,7 @@ func (f *File) Replace(r Record) error {
 	if err != nil {
 		return err
 	}
-	next := File{files: f.files, dir: f.dir, file: file, size: headerBytes}
+	next := File{files: f.files, dir: f.dir, file: file, size: headerBytes, head: r.Head}
 	if _, err = file.WriteAt(header, 0); err == nil {
 		err = next.extend(record)
 	}

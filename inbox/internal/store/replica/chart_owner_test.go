@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/internal/testkit"
+)
+
+func TestAMachineThatHoldsNothingTakesAMapOnlyFromTwoOthers(t *testing.T) {
+	h := listener(Config{Chart: firstChart, Files: vfs.NewMem()})
+	for i, offer := range []struct {
+		from  int
+		chart Chart
+		taken bool
+	}{{1, later(2, 7), false}, {1, later(3, 7), false}, {2, later(9, 8), false}, {3, later(3, 7), true}} {
+		if h.hear(testkit.Must(json.Marshal(gossip{From: offer.from, Chart: offer.chart.Encode()}))) != offer.taken || h.Chart().IsFirst() == offer.taken {
+			t.Errorf("after offer %d it has version %d", i, h.Map().Version)
+		}
+	}
+}
+
+func TestReplicasShowWhoseAMapIs(t *testing.T) {
+	chart := later(2, 7)
+	chart.Disks = [][3]uint64{{}, {11, 13, 0}}
+	for name, test := range map[string]struct {
+		origin   uint64
+		founders [3]uint64
+		theirs   bool
+	}{
+		"a founder":                      {8, [3]uint64{11, 0, 0}, true},
+		"a refilled one":                 {8, [3]uint64{11, 13, 2}, true},
+		"one that was restored late":     {8, [3]uint64{0, 0, 15}, true},
+		"another restore of that backup": {8, [3]uint64{0, 17, 0}, false},
+		"refilled by that other restore": {8, [3]uint64{19, 17, 2}, false},
+		"another store":                  {9, [3]uint64{}, false},
+	} {
+		held := Holdings{replicas: map[int]core.Identity{1: {Bound: true, Origin: test.origin, Founders: test.founders}}}
+		if theirs, anothers := held.Judge(chart); theirs != test.theirs || anothers == test.theirs {
+			t.Errorf("%s: it is theirs: %v, and another's: %v", name, theirs, anothers)
+		}
+	}
+}
