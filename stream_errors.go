@@ -21,6 +21,7 @@ var (
 	ErrInboxFull error = message.ErrFull
 	// ErrQuota means that the inbox holds as much of this stream as it will.
 	// Send again once the service has deleted some of it.
+	// Each message also leaves about 50 bytes that no deletion frees, so a stream that has had too many needs a successor.
 	ErrQuota error = message.ErrQuota
 	// ErrForked means that the inbox holds another message in this one's place, as when one of unknown outcome was saved after all.
 	// Send it again. From an upload, it means that other content has its ResumeKey.

@@ -136,6 +136,8 @@ func (s *shard) ban(ctx context.Context, k ticket, id message.StreamID, banned b
 			return ErrNotFound
 		} else if outdated {
 			return ErrOutdated
+		} else if !banned && t.isFreed(stream) {
+			return errBanIsFinal
 		} else if !stream.exists() {
 			t.create(stream)
 		}

@@ -1,11 +1,6 @@
 package store
 
-import (
-	"context"
-	"slices"
-
-	"lanternpost/internal/base/kv"
-)
+import "slices"
 
 // A forgotten key looks like a new one. So what would otherwise arrive twice is not forgotten
 // while its stream lasts. It leaves its trail for the stream's archive, where it takes far less room.
@@ -121,14 +116,8 @@ func archiveCost(kind byte, row []byte) int64 {
 	return rowCost + int64(len(row))/archivedSize*archivedSize
 }
 
-// dropArchive deletes that of a stream which is over, in as many commits as it takes.
-func (s *shard) dropArchive(ctx context.Context, a alias, over func(*streamRecord) bool) error {
-	return s.each(ctx, in(tableArchive).id(a), func(pair kv.Pair) (task, error) {
-		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
-			if over(&stream.streamRecord) {
-				t.remember(-archiveCost(pair.Key[len(archiveKey(stream, 0))-1], t.get(pair.Key)))
-				t.delete(pair.Key)
-			}
-		}), nil
-	})
+// unarchive deletes a row.
+func (t *txn) unarchive(s *stream, k key) {
+	t.remember(-archiveCost(k[len(archiveKey(s, 0))-1], t.get(k)))
+	t.delete(k)
 }

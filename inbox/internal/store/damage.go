@@ -7,10 +7,10 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-// aroundDamage runs work on all items at once. Damage undoes a whole transaction, so if work meets any, it is
-// run on each half instead, in order. done hears how each part ended.
+// aroundDamage runs work on all items at once. Damage undoes a whole transaction, and so does writing too much. If work
+// meets either, it is run on each half instead, in order, so that one item fails no other. done hears how each part ended.
 func aroundDamage[Item any](items []Item, work func([]Item) error, done func([]Item, error)) {
-	if err := work(items); len(items) > 1 && errors.Is(err, kv.ErrDamaged) {
+	if err := work(items); len(items) > 1 && (errors.Is(err, kv.ErrDamaged) || errors.Is(err, errDamaged) || errors.Is(err, kv.ErrTooLarge)) {
 		aroundDamage(items[:len(items)/2], work, done)
 		aroundDamage(items[len(items)/2:], work, done)
 	} else {

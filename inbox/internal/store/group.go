@@ -12,6 +12,8 @@ const (
 	// and as much of each kind over bulkSize, since all wait for the one sync.
 	groupBytes = 1 << 20
 	bulkSize   = 32 << 10
+	// However short it is, a message or a reply weighs this much, for the rows that it writes.
+	leastMessage, leastReply = 64, 256
 	// The store is behind if lateCount small operations have each waited for lateAfter. A commit then takes
 	// only one of bulk, so files stop being read, and leave the CPU and the disk to chat.
 	lateCount = 64

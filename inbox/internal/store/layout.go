@@ -35,6 +35,7 @@ const (
 	tableVerdict   = 'F' // kind, the last byte of its owners → verdict
 	tableArchive   = 'G' // alias, kind, path or ID → as archive.go says of each kind
 	tableClaim     = 'H' // alias, or its first two bytes if the stream is unknown → lossClaim
+	tableUnerased  = 'Z' // alias → numberRecord, the first of its kept replies that may be due for erasing, if a commit has left any
 	tableLane      = 'a' // tally → laneRecord
 	tableRoster    = 'b' // stream ID → rosterRecord
 	tableStream    = 'c' // alias → streamRecord

@@ -68,7 +68,7 @@ func (r *laneRecord) fields(c *codec) {
 
 // rosterRecord lists a stream, and stays for a while after the rest of it is forgotten.
 type rosterRecord struct {
-	Ended message.Day // its expiry, once it is forgotten
+	Ended message.Day // its expiry, once it is forgotten or its ban is final
 }
 
 func (r *rosterRecord) fields(c *codec) { numbers(c, &r.Ended) }

@@ -99,6 +99,7 @@ func (t *txn) says(reply replyRecord, body []byte) bool {
 
 // addReply stores a draft's content, which has been charged for, and whose pieces, if it has any, are in place.
 func (t *txn) addReply(s *stream, d Draft, record replyRecord) Ref {
+	defer t.lendRemains(&s.Received, t.Remembered)
 	t.markUnmarked(s)
 	t.spareFromResume(s)
 	number := s.Replies.Count + 1

@@ -58,7 +58,7 @@ func (b replyBatch) add(ctx context.Context, shard int, indexes []int) {
 	for len(indexes) > 0 {
 		count := 0
 		for size := 0; count < len(indexes) && size < groupBytes; count++ {
-			size += len(b.drafts[indexes[count]].Body)
+			size += max(len(b.drafts[indexes[count]].Body), leastReply)
 		}
 		aroundDamage(indexes[:count], func(step []int) error {
 			if result.failure != nil {
@@ -117,7 +117,7 @@ func (s *shard) addDrafts(ctx context.Context, k ticket, drafts []Draft, known *
 			d.foreign = new(*d.foreign)
 		}
 		d.digest, d.request = named.idempotency(d.Stream, d.Key), textRequest(d.Key, d.Body)
-		op.bytes += len(d.Body)
+		op.bytes += max(len(d.Body), leastReply)
 	}
 	if err := s.checkForwards(ctx, drafts); err != nil {
 		return nil, err

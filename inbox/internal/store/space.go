@@ -37,7 +37,7 @@ func (t *txn) fits(s *stream, a *account, size int64) message.Code {
 }
 
 func (t *txn) meets(s *stream, n need) message.Code {
-	if n.size > t.limits.Quota-n.account.Bytes {
+	if n.size > t.limits.Quota-n.account.Bytes-t.remainsIn(s, n.account) {
 		return message.ErrQuota
 	}
 	return t.fitsStore(s, n.account, n.size-n.shared)
@@ -60,12 +60,16 @@ func (t *txn) fitsStore(s *stream, a *account, size int64) message.Code {
 }
 
 // withoutLoan returns how much must stay free for an account to grow without borrowing.
-// The service, and a stream that it has answered, may use half of the reserve.
+// A stream that the service has answered may use half of the reserve, unless its remains are a good part of that.
+// The service may use a little more, so that it can answer those messages before it deletes them.
 func (t *txn) withoutLoan(s *stream, a *account) int64 {
-	if a == &s.Received || s.established() {
-		return t.shared() / 2
+	shared := t.shared()
+	if a == &s.Received {
+		return shared * 3 / 8
+	} else if s.established() && t.remainsIn(s, a) < shared/loanPart {
+		return shared / 2
 	}
-	return t.shared()
+	return shared
 }
 
 func (t *txn) hasRoom(size int64) bool {
@@ -100,8 +104,15 @@ func (t *txn) refund(a *account, size int64) {
 	t.deleted = true
 }
 
-// remember counts what recognises a stream and its retries. That is bounded for each stream, and
-// the service cannot delete it, so it counts against the capacity and against no quota.
+// lendRemains adds to an account's loan what has been remembered since an earlier total. A deletion does not
+// repay that, or a stream could borrow the same loan again and again, and leave some of it behind each time.
+func (t *txn) lendRemains(a *account, before int64) {
+	if a.Borrowed > 0 {
+		a.Borrowed = max(0, a.Borrowed+t.Remembered-before)
+	}
+}
+
+// remember counts against the capacity what recognises a stream and its retries. See remains.go for the quota.
 func (t *txn) remember(size int64) {
 	t.Bytes += size
 	t.Remembered += size

@@ -138,7 +138,7 @@ func (d deadlines) apply(ctx context.Context) error {
 	}
 	return cmp.Or(append(failures,
 		d.walk(ctx, tableUpload, d.uploads()), d.walk(ctx, tableSpool, d.spools()), d.walk(ctx, tableStream, d.streams(ctx)), d.walk(ctx, tableRoster, d.ended),
-		d.evictPaused(ctx), d.eraseLeftovers(ctx),
+		d.evictPaused(ctx), d.eraseAllKept(ctx), d.eraseLeftovers(ctx),
 	)...)
 }
 
@@ -311,20 +311,13 @@ func (d deadlines) streams(ctx context.Context) func(kv.Pair) (task, error) {
 	}
 	return func(pair kv.Pair) (task, error) {
 		record, err := decode[streamRecord](pair.Value)
-		if err != nil || !over(&record) {
+		if err != nil {
 			return task{}, err
+		} else if !over(&record) {
+			return task{}, d.freeRest(ctx, pair.Key, &record)
 		}
-		if replies := in(tableReply).id(alias(pair.Key[1:])); record.Received.Bytes > 0 {
-			err = d.each(ctx, replies, func(reply kv.Pair) (task, error) {
-				return d.streamTask(reply.Key, func(t *txn, s *stream) {
-					if over(&s.streamRecord) {
-						t.withdraw(s, lastNumber(reply.Key))
-					}
-				}), nil
-			})
-		}
-		if record.Keys.forgotten()+record.Files.forgotten()+record.Texts.Old > 0 || record.Texts.Archived != nil {
-			err = cmp.Or(err, d.dropArchive(ctx, alias(pair.Key[1:]), over))
+		if record.Received.Bytes > 0 || record.Keys.forgotten()+record.Files.forgotten()+record.Texts.Old > 0 || record.Texts.Archived != nil {
+			err = d.dropRemains(ctx, alias(pair.Key[1:]), func(_ *txn, s *stream) bool { return over(&s.streamRecord) })
 		}
 		work := d.streamTask(pair.Key, func(t *txn, s *stream) {
 			if over(&s.streamRecord) && s.Received.Bytes == 0 {
@@ -338,17 +331,11 @@ func (d deadlines) streams(ctx context.Context) func(kv.Pair) (task, error) {
 
 // forget removes all of a stream that holds nothing, but its place in the roster.
 func (t *txn) forget(s *stream) {
-	s.ending = true
-	t.deleteRemembered(claimKey(s.alias))
-	t.messages(s).restart(0)
-	t.remember(-textCost * int64(len(s.Texts.Newest)))
-	t.forgetFiles(s)
-	t.forgetReplies(s)
-	t.forgetMarks(s)
+	t.dropRecent(s)
 	t.save(rosterKey(s.id), &rosterRecord{Ended: s.Expiry})
 	t.remember(rowCost - streamCost)
 	t.announce(noticeChange, s, 0)
-	s.streamRecord, t.deleted = streamRecord{}, true
+	s.streamRecord = streamRecord{}
 }
 
 func (d deadlines) ended(pair kv.Pair) (task, error) {

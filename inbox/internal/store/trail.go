@@ -131,7 +131,7 @@ func (o openTrail) add(item []byte) {
 	o.t.remember(o.itemCost())
 }
 
-func (o openTrail) itemCost() int64 { return int64(o.size) + rowCost/trailPage }
+func (k trailKind) itemCost() int64 { return int64(k.size) + rowCost/trailPage }
 
 // dropPage deletes the page that starts at first.
 func (o openTrail) dropPage(first uint64) {

@@ -34,7 +34,7 @@ func Encode(writes []kv.Pair) ([]byte, error) {
 	}
 	size := sizeOf(writes...)
 	if size > MaxCommit || len(writes) > MaxWrites {
-		return nil, fmt.Errorf("a transaction writes %d keys in %d bytes, and the most is %d in %d", len(writes), size, MaxWrites, MaxCommit)
+		return nil, fmt.Errorf("%w: %d keys in %d bytes, and the most is %d in %d", kv.ErrTooLarge, len(writes), size, MaxWrites, MaxCommit)
 	}
 	return appendWrites(append(make([]byte, 0, 1+size), entryWrites), writes), nil
 }
