@@ -1,11 +1,16 @@
 package console
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
-// SyncOutput returns once what was printed is on disk, if the output is a file.
-func SyncOutput() error {
-	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
-		return os.Stdout.Sync()
+// SyncOutput returns once what was printed is on disk, wherever the output or the warnings go to a file.
+func SyncOutput() error { return errors.Join(syncIfFile(os.Stdout), syncIfFile(os.Stderr)) }
+
+func syncIfFile(output *os.File) error {
+	if info, err := output.Stat(); err == nil && info.Mode().IsRegular() {
+		return output.Sync()
 	}
 	return nil
 }
