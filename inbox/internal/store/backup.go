@@ -19,6 +19,8 @@ const (
 	// A backup is given up once so many bytes of writes wait for it, or after so long without a call.
 	backupBacklog  = 64 << 20
 	backupPatience = time.Minute
+	// It is also given up once it has only kept pace with the writes for so many bytes.
+	mostCatchingUp = 8 * backupBacklog
 	rowOverhead    = 64
 )
 
@@ -29,14 +31,15 @@ var (
 
 // backup belongs to whoever has the lane's turn.
 type backup struct {
-	id, pages uint64
-	next      key // where the walk goes on
-	behind    []kv.Pair
-	backlog   int
-	last      []byte // in case its answer is lost
-	askedAt   time.Duration
-	metDamage bool // in a table
-	gaps      gaps
+	id, pages  uint64
+	next       key // where the walk goes on
+	behind     []kv.Pair
+	backlog    int
+	catchingUp int    // the bytes that it has given since the walk last moved
+	last       []byte // in case its answer is lost
+	askedAt    time.Duration
+	metDamage  bool // in a table
+	gaps       gaps
 }
 
 // BackupPage is some writes, which may hold a key several times.
@@ -150,7 +153,13 @@ func (l *lane) backupPage(ctx context.Context, id, number uint64) ([]byte, error
 		size += backlogOf(b.behind[count])
 	}
 	page := BackupPage{Writes: b.behind[:count]}
-	if count == len(b.behind) {
+	if count < len(b.behind) {
+		if b.catchingUp += size; b.catchingUp > mostCatchingUp {
+			l.backup = nil
+			return nil, errBackupBroken
+		}
+	} else {
+		b.catchingUp = 0
 		rows, err := l.walkOn(ctx, b)
 		if err != nil {
 			return nil, err
@@ -160,6 +169,7 @@ func (l *lane) backupPage(ctx context.Context, id, number uint64) ([]byte, error
 			}
 		}
 	}
+	l.backupShare.pay(page)
 	b.last, b.pages, b.askedAt = encode(&page), b.pages+1, l.Uptime()
 	if b.behind, b.backlog = slices.Delete(b.behind, 0, count), b.backlog-size; page.Last {
 		l.backup = nil
@@ -178,10 +188,13 @@ func (l *lane) backUp(t *txn, failure error) {
 	case l.unresolved || b.backlog > backupBacklog || l.Uptime()-b.askedAt > backupPatience:
 		l.backup = nil
 	case failure == nil:
+		written := 0
 		for _, write := range t.writes {
+			written += backlogOf(write)
 			if bytes.Compare(write.Key, b.next) < 0 {
 				b.behind, b.backlog = append(b.behind, kv.Pair{Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value)}), b.backlog+backlogOf(write)
 			}
 		}
+		l.backupShare.owe(written)
 	}
 }

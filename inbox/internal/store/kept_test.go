@@ -54,7 +54,7 @@ func (n *narrow) inOneGroup(p process, count int, call func(i int)) {
 	calls.Wait()
 }
 
-func startNarrow(t *testing.T, db *narrow) process {
+func startInBubble(t *testing.T, db kv.DB) process {
 	p := process{t: t, passed: new(atomic.Int64)}
 	p.Store = testkit.Must(Open(t.Context(), []kv.DB{db}, Options{Limits: roomy, Logger: slog.New(slog.DiscardHandler), Clocks: Clocks{
 		Now: time.Now, Uptime: func() time.Duration { return time.Duration(time.Now().UnixNano()) },
@@ -80,7 +80,7 @@ func TestKeepsOfAnySizeAreRecordedAtOnceAndErasedInSteps(t *testing.T) {
 	for _, c := range []struct{ streams, each int }{{1, 40 * deleteStep}, {40, deleteStep}} {
 		synctest.Test(t, func(t *testing.T) {
 			db := newNarrow(erasingWrites + deleteStep)
-			p, sources := startNarrow(t, db), make([]*source, c.streams)
+			p, sources := startInBubble(t, db), make([]*source, c.streams)
 			for i := range sources {
 				sources[i] = newSource(i)
 				p.postErased(sources[i], c.each)
@@ -102,7 +102,7 @@ func TestKeepsOfAnySizeAreRecordedAtOnceAndErasedInSteps(t *testing.T) {
 func TestTinyMessagesAndRepliesHaveAWeight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := newNarrow(70_000)
-		p := startNarrow(t, db)
+		p := startInBubble(t, db)
 		db.inOneGroup(p, 40, func(i int) { p.send(newSource(i), repeated(1000, "")...) })
 		db.inOneGroup(p, 10, func(i int) {
 			drafts := make([]Draft, MaxPage)
@@ -120,7 +120,7 @@ func TestTinyMessagesAndRepliesHaveAWeight(t *testing.T) {
 func TestAnOperationThatFailsTakesNoOtherWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := newNarrow(100)
-		p, large, broken := startNarrow(t, db), 3, 5
+		p, large, broken := startInBubble(t, db), 3, 5
 		p.send(newSource(broken))
 		db.rows[string(streamKey(p.shards[0].alias(newSource(broken).id)))] = []byte{1}
 		db.inOneGroup(p, 8, func(i int) {

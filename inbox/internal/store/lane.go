@@ -27,8 +27,9 @@ type operation struct {
 // lane commits a shard's operations, a group at a time.
 type lane struct {
 	*shard
-	groups  grouper
-	stopped chan struct{} // closed when no more operations will finish
+	groups      grouper
+	stopped     chan struct{} // closed when no more operations will finish
+	backupShare backupShare
 
 	turn       chan struct{} // holds a token during a commit, which owns the rest
 	unbroken   bool          // the store cannot have been restored since the last commit
@@ -152,6 +153,7 @@ func (l *lane) commitLoop() {
 		if pipeline.pass(); leads {
 			stride.note(l.groups, group, time.Since(began))
 		}
+		l.backupShare.yield(time.Since(began))
 		if l.commitApart(reads); l.replicas != nil && bytes < groupBytes/4 {
 			time.Sleep(l.replicas.rest(group, time.Since(began)))
 		}
@@ -172,7 +174,7 @@ func (l *lane) commitApart(reads []*operation) {
 
 // report logs when commits begin to fail, and when they recover.
 func (l *lane) report(err error) {
-	if l.failed == (err != nil) || l.ctx.Err() != nil || errors.Is(err, kv.ErrDamaged) { // the database logs damage
+	if l.failed == (err != nil) || l.ctx.Err() != nil || errors.Is(err, kv.ErrDamaged) || errors.Is(err, kv.ErrTooLarge) { // the database logs damage, and a large group is split
 		return
 	} else if l.replicas != nil && errors.Is(err, kv.ErrUnavailable) { // another machine takes over
 		return
