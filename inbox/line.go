@@ -53,9 +53,10 @@ type line struct {
 	queues        [2]deque.Deque[*waiter]
 	next          int // of those
 	waiting       int
-	recent, round float64   // the weight that has been saved, which fades over storeTime and over roundTime
-	fadedAt       time.Time // of both
-	movedAt       time.Time // when a turn last ended, or else the first began
+	recent, round float64       // the weight that has been saved, which fades over storeTime and over roundTime
+	fadedAt       time.Time     // of both
+	movedAt       time.Time     // when a turn last ended, or else the first began
+	lastWait      time.Duration // of that turn, in line and in the store
 }
 
 type waiter struct {
@@ -116,23 +117,24 @@ func (l *line) reweigh(from, to int64) {
 	}
 }
 
-// leave ends a turn. It is served if the store has done the work.
-func (l *line) leave(weight int64, served bool) {
+// leave ends a turn that was asked for at some time. It is served if the store has done the work.
+func (l *line) leave(weight int64, asked time.Time, served bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.fade(time.Now())
 	if l.flight -= weight; served {
-		l.recent, l.round, l.movedAt = l.recent+float64(weight), l.round+float64(weight), l.fadedAt
+		l.recent, l.round = l.recent+float64(weight), l.round+float64(weight)
+		l.movedAt, l.lastWait = l.fadedAt, l.fadedAt.Sub(asked)
 	}
 	l.call()
 }
 
-// lateness returns how long the shard has kept a session waiting, at the least.
+// lateness returns about how long the shard keeps sessions waiting.
 func (l *line) lateness() (late time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.flight > 0 {
-		late = time.Since(l.movedAt)
+		late = max(time.Since(l.movedAt), l.lastWait)
 	}
 	for i := range l.queues {
 		if w := l.first(i); w != nil {
@@ -149,7 +151,7 @@ func (l *line) hasRoom() bool { return float64(l.flight) < l.lines.least+l.recen
 func (l *line) begin(weight int64) {
 	if l.flight == 0 {
 		l.fade(time.Now())
-		l.movedAt = l.fadedAt
+		l.movedAt, l.lastWait = l.fadedAt, 0
 	}
 	l.flight += weight
 }

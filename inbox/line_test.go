@@ -43,7 +43,7 @@ func (m *modelShard) turn(ctx context.Context, l *line, backlog int64, again boo
 	}
 	called := time.Now()
 	m.save(weight)
-	l.leave(weight, true)
+	l.leave(weight, began, true)
 	return weight, called.Sub(began), time.Since(called)
 }
 
@@ -172,7 +172,7 @@ func TestASourceThatLeavesTheLineCostsNothingMore(t *testing.T) {
 	reads.Close()
 	paused.Close()
 	r.eventually("their seats are free", func() bool { return r.seats.taken() == 1 })
-	line.leave(2*leastFlight, false)
+	line.leave(2*leastFlight, time.Now(), false)
 	check(awaitFrame(stays, message.KindReceipt))
 	r.wantTexts("stayed")
 }

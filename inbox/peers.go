@@ -225,6 +225,7 @@ func (p *peers) count() int {
 
 func (in *Inbox) presence() presence {
 	own := presence{name: in.peers.name, place: in.peers.place, load: in.seats.taken(), room: in.seats.max, doors: in.peers.own}
+	own.lateShards = in.transit.lines.lateShards()
 	for shard := range in.shards {
 		own.leads |= uint64(oneIf(in.leadsShard(shard))) << shard
 	}

@@ -25,6 +25,8 @@ type Replication struct {
 	Moves []Move `json:"moves,omitzero"`
 	// Notices say what the machines and the moves wait for.
 	Notices []string `json:"notices,omitzero"`
+	// Waits is nil unless sources wait long for some shard. A lone inbox has it too.
+	Waits *Waits `json:"waits,omitzero"`
 	// Settled means that there is no problem, no move is due, and no machine is joining or leaving.
 	Settled bool `json:"settled,omitzero"`
 }
@@ -56,7 +58,7 @@ type Problem struct {
 // Replicas asks all the peers, for a second or two. It works even if no shard can serve.
 func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 	return using(ctx, in, func(ctx context.Context) (Replication, error) {
-		all := Replication{Shards: []ShardStatus{}, Problems: []Problem{}}
+		all := Replication{Shards: []ShardStatus{}, Problems: []Problem{}, Waits: in.waits()}
 		if in.replicas == nil {
 			return all, nil
 		}

@@ -45,16 +45,16 @@ func (s *session) runSaver() {
 
 // saveInTurn is called with the lock held, as is saveBatch. It returns how many messages it has taken.
 func (s *session) saveInTurn(again bool) int {
-	line := s.line()
+	line, asked := s.line(), time.Now()
 	reserved, portion := s.awaitTurn(again)
 	if s.ended {
-		line.leave(reserved, false)
+		line.leave(reserved, asked, false)
 		return 0
 	}
 	batch, borrowed, confirm := s.takeBatch(portion)
 	weight := batchCost + borrowed.chat
 	line.reweigh(reserved, weight)
-	line.leave(weight, s.saveBatch(batch, borrowed, confirm))
+	line.leave(weight, asked, s.saveBatch(batch, borrowed, confirm))
 	return len(batch.Messages)
 }
 

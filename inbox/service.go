@@ -134,6 +134,7 @@ func (in *Inbox) Delete(ctx context.Context, ref Ref) error {
 
 // DeleteStream deletes a stream's messages, its unfinished attachments, and its replies. A reply
 // that the source has yet to take is deleted as soon as it is taken. The source can write again.
+// If the stream is banned and has left 128 KiB or more to recognise its retries, that is freed too, and the ban is then final.
 func (in *Inbox) DeleteStream(ctx context.Context, stream StreamID) error {
 	return in.deleteStream(ctx, stream, false, "")
 }

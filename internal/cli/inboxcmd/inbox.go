@@ -221,10 +221,8 @@ func printContents(ctx context.Context, cfg inbox.Config) error {
 	remote, err := inbox.Connect(cfg)
 	if err != nil {
 		return err
-	} else if len(cfg.Peers) > 0 {
-		if err := printReplicas(ctx, remote); err != nil {
-			return err
-		}
+	} else if err := printShards(ctx, remote); err != nil {
+		return err
 	}
 	status, err := remote.Status(ctx)
 	if err != nil {

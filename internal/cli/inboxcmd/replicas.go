@@ -72,12 +72,34 @@ func askMachines(ctx context.Context, cfg inbox.Config, connect func(inbox.Confi
 	return all.Machines, err
 }
 
-// printReplicas fails if a shard cannot serve.
-func printReplicas(ctx context.Context, remote *inbox.Remote) error {
+// printShards fails if one cannot serve.
+func printShards(ctx context.Context, remote *inbox.Remote) error {
 	all, err := remote.Replicas(ctx)
-	if err != nil || len(all.Shards) == 0 {
+	if err == nil && len(all.Shards) > 0 {
+		err = printReplicas(all)
+	}
+	if all.Waits == nil {
 		return err
 	}
+	return cmp.Or(err, printWaits(*all.Waits))
+}
+
+func printWaits(waits inbox.Waits) error {
+	const stalled = 30 * time.Second // longer than any source stays with one connection
+	longest := time.Duration(waits.Seconds) * time.Second
+	err := console.PrintLine("problem    %s: sources wait up to %v for their receipts\n"+
+		"           To do: if it lasts, check the machines' CPUs and disks, or add machines. Nothing is lost meanwhile.", shardList(waits.Shards), longest)
+	if err == nil && longest >= stalled {
+		return fmt.Errorf("a shard has kept its sources waiting for %v", longest)
+	}
+	return err
+}
+
+func shardList(shards []int) string {
+	return "shard " + strings.ReplaceAll(strings.Trim(fmt.Sprint(shards), "[]"), " ", ", ")
+}
+
+func printReplicas(all inbox.Replication) error {
 	limits := all.Limits
 	lines, leaderless := []string{limitLines(inbox.Duration(limits.RetentionSeconds*float64(time.Second)), inbox.Size(limits.Quota))}, 0
 	for _, name := range slices.Sorted(maps.Keys(limits.Smaller)) {
@@ -102,7 +124,7 @@ func printReplicas(ctx context.Context, remote *inbox.Remote) error {
 	for _, p := range all.Problems {
 		shards := "every shard"
 		if len(p.Shards) < len(all.Shards) {
-			shards = "shard " + strings.ReplaceAll(strings.Trim(fmt.Sprint(p.Shards), "[]"), " ", ", ")
+			shards = shardList(p.Shards)
 		}
 		if p.Cause != "" {
 			p.What += ": " + p.Cause
