@@ -184,6 +184,7 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
 	s := source{client: c.client, cfg: &c.cfg, idle: &c.idle, news: &c.news, telling: new(sync.Mutex), patience: &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}.withFile(c.hold())
+	s.file.EndWith(ctx)
 	err := s.file.Reload()
 	if err == nil {
 		s.file.SweepLocks()

@@ -44,5 +44,5 @@ func (s source) rejoin(ctx context.Context) error {
 	if l.close(); waiting == 0 && !s.file.Answered() { // its first letter was cut short
 		return message.ErrStranger
 	}
-	return nil
+	return s.file.Update((*conversation.Conversation).NoteEarlierNames) // nothing shows which release it has used
 }

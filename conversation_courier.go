@@ -62,7 +62,7 @@ func (s sendCall) ConnectFor(ctx context.Context, letters ...*conversation.Sendi
 }
 
 func (s sendCall) ThroughLosses(ctx context.Context, step func() error) error {
-	return s.throughLossesOf(ctx, s.courier.Resent, step)
+	return s.throughLossesOf(ctx, s.courier, step)
 }
 
 func (s sendCall) BetweenLosses(do func() error) error { return s.betweenLosses(do) }
@@ -88,7 +88,23 @@ func (l sendLine) Keep()                   { l.line.idle.keep(l.line) }
 func (l sendLine) Close()                  { l.line.close() }
 
 func (l sendLine) WhilePermitted(ctx context.Context, letters []*conversation.Sending, send func(context.Context) error) error {
-	return l.line.whilePermitted(ctx, letters, send)
+	if letters == nil || l.line.file.Newsroom.Stamp.IsZero() {
+		return l.line.whilePermitted(ctx, letters, func() error { return nil }, send)
+	}
+	hearing, stop := context.WithCancel(ctx)
+	defer stop()
+	l.line.following.Go(func() { l.line.keepHearing(hearing) })
+	return l.line.whilePermitted(ctx, letters, l.line.watchReporters(), send)
+}
+
+func (l sendLine) HearReporters(ctx context.Context, letters []*conversation.Sending) error {
+	return l.line.hearReporters(ctx, letters)
+}
+
+func (l sendLine) Learn(ctx context.Context) error { return l.line.catchUp(ctx) }
+
+func (l sendLine) PrintsOf(ctx context.Context, names []message.Name) ([]message.Print, error) {
+	return l.line.printsOf(ctx, names)
 }
 
 func (l sendLine) Store(change func(c *conversation.Conversation, began, now message.State) error) error {

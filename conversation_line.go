@@ -53,8 +53,8 @@ func (s source) open(state message.State) (*line, error) {
 	}
 	watching, stop := context.WithCancel(context.Background())
 	l, file := &line{run: stream, stopWatching: stop, source: s, opened: state, stored: state, address: s.file.Permit()}, s.file.Another()
-	if watch != nil {
-		own := s.file.Another()
+	if file.EndWith(watching); watch != nil { // the line may outlast its call
+		own := file.Another()
 		l.following.Go(func() { s.followMasthead(watching, own) })
 	}
 	if s.cfg.OnHoldup != nil {
@@ -120,7 +120,7 @@ func (s source) connect(ctx context.Context, letters ...*conversation.Sending) (
 // waiting may count too few after a loss, but never none.
 func (l *line) waiting(ctx context.Context, letters ...*conversation.Sending) (int, error) {
 	var waiting uint64
-	err := l.whilePermitted(ctx, letters, func(ctx context.Context) (err error) {
+	err := l.whilePermitted(ctx, letters, func() error { return nil }, func(ctx context.Context) (err error) {
 		waiting, _, err = l.inner.WaitingAtLeast(ctx)
 		return err
 	})
@@ -228,7 +228,7 @@ func (l *line) lastStored() message.State {
 func (l *line) progress(change func(c *conversation.Conversation, began, reached message.State) error) error {
 	err := l.storeInTurn(change)
 	if err == nil {
-		ctx, cancel := context.WithTimeout(context.Background(), gatherTime)
+		ctx, cancel := context.WithTimeout(l.file.Until(), gatherTime)
 		defer cancel()
 		_ = l.learn(ctx)
 	}
@@ -237,7 +237,7 @@ func (l *line) progress(change func(c *conversation.Conversation, began, reached
 
 // storeInTurn is store that first waits while another command settles a loss.
 func (l *line) storeInTurn(change func(c *conversation.Conversation, began, reached message.State) error) error {
-	done, err := l.file.AskTurn(context.Background(), progressJob, settleTime) // an interrupted command stores too
+	done, err := l.file.AskTurn(l.file.Until(), progressJob, settleTime) // an interrupted command stores too
 	if err != nil {
 		return err
 	}
@@ -251,7 +251,7 @@ func (l *line) storeInTurn(change func(c *conversation.Conversation, began, reac
 // gatherMarks has the inbox replace the file's marks by one. Each command that runs beside
 // others adds its own, and a state that ran out of room for them would tell of a loss that never was.
 func (s source) gatherMarks() {
-	ctx, cancel := context.WithTimeout(context.Background(), gatherTime)
+	ctx, cancel := context.WithTimeout(s.file.Until(), gatherTime)
 	defer cancel()
 	l, err := s.openCurrent()
 	if err != nil {

@@ -2,8 +2,10 @@ package lanternpost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"lanternpost/internal/conversation"
@@ -18,7 +20,8 @@ type Letter struct {
 	Key   string
 	Text  []byte
 	Files []Enclosure
-	// For names the one reporter who can open the text, the files and their names. By default, all of a sealed conversation's reporters can.
+	// For names the one reporter who can open the text, the files and their names, and so can pass them on. By default, all of a sealed conversation's reporters can.
+	// A letter for another reporter is another letter. A change of reporters makes none new, so use a new Key to have a newcomer get it.
 	For string
 }
 
@@ -77,10 +80,12 @@ func (c *Conversation) Queue(letter Letter) (id string, _ error) {
 // ErrLetterCancelled alone names no letter in the Outbox: another call has cancelled one, and the others are saved.
 func (c *Conversation) Flush(ctx context.Context) error {
 	return c.call(ctx, func(ctx context.Context, s source) error {
-		if s.file.Queued() != nil {
-			if err := s.learnReporters(ctx); err != nil {
-				return conversation.Without(err, message.ErrRefused) // the letters stay in the outbox
-			}
+		err := s.settleOwed(ctx)
+		if err == nil && s.file.Queued() != nil {
+			err = s.learnReporters(ctx, s.courier())
+		}
+		if err != nil {
+			return conversation.Without(err, message.ErrRefused) // the letters stay in the outbox
 		}
 		return s.courier().Flush(ctx, &c.ahead)
 	})
@@ -88,10 +93,11 @@ func (c *Conversation) Flush(ctx context.Context) error {
 
 // QueuedLetter is a letter in the outbox. Some of it may be saved already.
 type QueuedLetter struct {
-	ID    string
-	Text  []byte
-	For   string // as in its Letter
-	Files []File // with their names and sizes only
+	ID      string
+	Text    []byte
+	For     string   // as in its Letter
+	Readers []string // for whom it is sealed, who may no longer be all the reporters
+	Files   []File   // with their names and sizes only
 	// Problem, which wraps ErrUnreadable, is why it cannot leave. If its copy is damaged, it has no text and no files.
 	Problem error
 }
@@ -115,8 +121,7 @@ func describeLetter(file *conversation.File, id string) QueuedLetter {
 	if err != nil {
 		return QueuedLetter{ID: id, Problem: err}
 	}
-	defer opened.Close()
-	letter := QueuedLetter{ID: id, Text: opened.Words, For: opened.For, Problem: opened.Problem}
+	letter := QueuedLetter{ID: id, Text: opened.Words, For: opened.For, Readers: opened.Readers(), Problem: opened.Problem}
 	for _, file := range opened.Files {
 		letter.Files = append(letter.Files, File{Name: file.Name, Size: file.Size})
 	}
@@ -124,15 +129,23 @@ func describeLetter(file *conversation.File, id string) QueuedLetter {
 }
 
 // Cancel erases a letter from the outbox, and reports whether it was there. What a Flush has sent of it may have arrived.
-// It waits for any Flush that is under way, so end that one's context first.
+// It waits for any Flush that is under way, so end that one's context first. If a restore has taken a saved part of the letter,
+// which the outbox was to send again, OnLoss is told of it now, or by the next call if the inbox does not answer within seconds.
 func (c *Conversation) Cancel(ctx context.Context, id string) (found bool, _ error) {
 	err := c.call(ctx, func(ctx context.Context, s source) error {
 		done, err := s.takeTurn(ctx, conversation.OutboxJob)
-		if err != nil {
+		if errors.As(err, new(*fs.PathError)) && s.file.Stop(id) { // a full disk may have no room even for a lock
+			found = true
+			return conversation.Stopped(err)
+		} else if err != nil {
 			return err
 		}
-		defer done()
 		found, err = s.file.Cancel(id)
+		if done(); err == nil {
+			brief, cancel := context.WithTimeout(ctx, gatherTime)
+			defer cancel()
+			_ = s.settleOwed(brief) // the letter is cancelled all the same
+		}
 		return err
 	})
 	return found, err

@@ -32,7 +32,7 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 		}) {
 			return errors.New("without the outbox, each file needs a Path of its own and no Content")
 		}
-		opened, err := steady.Open(enclosure.Path)
+		opened, err := steady.OpenAfter(len(files), enclosure.Path)
 		if err != nil {
 			return err
 		}
@@ -46,7 +46,12 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 	err = c.call(ctx, func(ctx context.Context, s source) error {
 		if err := s.checkBeforeConverting(ctx); err != nil {
 			return err
-		} else if err := s.learnReporters(ctx); err != nil {
+		}
+		courier := s.courier()
+		if sealer, err := s.sealerOf(letter); err == nil {
+			courier.Foresee(sealer, letter.Key, text, files)
+		}
+		if err := s.learnReporters(ctx, courier); err != nil {
 			return err
 		}
 		sealer, err := s.sealerOf(letter)
@@ -58,7 +63,7 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 			return err
 		}
 		defer sending.Close()
-		return s.courier().Send(ctx, sending)
+		return courier.Send(ctx, sending)
 	})
 	if err != nil || last == nil {
 		return err
@@ -105,7 +110,7 @@ func (s source) checkBeforeConverting(ctx context.Context) error {
 
 // betweenLosses first waits for any other call that is telling of a loss.
 func (s source) betweenLosses(do func() error) error {
-	done, err := s.file.AskTurn(context.Background(), progressJob, settleTime)
+	done, err := s.file.AskTurn(s.file.Until(), progressJob, settleTime)
 	if err != nil {
 		return err
 	}
@@ -116,15 +121,18 @@ func (s source) betweenLosses(do func() error) error {
 var errMoved = fmt.Errorf("another command has taken the conversation to the inbox's new address%.0w", message.ErrOvertaken)
 
 // whilePermitted is await for a wait that sends parts of letters. It ends once one of them must not leave, or the conversation has left the line's address, and the line writes nothing from then on.
-func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sending, send func(context.Context) error) error {
+func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sending, checkReporters func() error, send func(context.Context) error) error {
 	permitted, forbid := context.WithCancelCause(ctx)
 	defer forbid(nil)
 	check := l.file.Permit(letters...)
 	var done atomic.Bool
 	permit := func() error {
+		unchecked := checkReporters() // first, since it stores what the next check needs
 		inbox, err := check()
 		if err == nil && !done.Load() && l.isAwayFrom(inbox) {
 			err = errMoved
+		} else if err == nil && !done.Load() {
+			err = unchecked
 		}
 		if err != nil {
 			forbid(err)

@@ -100,6 +100,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Hybrid keys, and a lost laptop](newsroom-keys.md)
 - [A page in place of the terminal](source-page.md)
 - [Returning with seven words](codename.md)
+- [A letter's name and outcome depend on nothing that changes](lasting-names.md)
 - [The reporters' page, its index, and notes between colleagues](reporters-page.md)
 
 ## Restores

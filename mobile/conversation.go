@@ -106,6 +106,9 @@ func (c *Conversation) Reporters() (string, error) {
 // has signed, or that the inbox may be hiding one. Ask again after each call that has used the network.
 func (c *Conversation) ReporterNews() (string, error) { return c.inner.ReporterNews() }
 
+// AcceptOverdue follows CauseOverdue, if the user has read ReporterNews and wants to send all the same. It holds until Close.
+func (c *Conversation) AcceptOverdue() error { return c.inner.AcceptOverdue() }
+
 // Letter is a text, some files, or both. It is not safe for several threads.
 type Letter struct {
 	inner    lanternpost.Letter

@@ -25,6 +25,7 @@ const (
 	CauseOtherInbox      = "other_inbox"
 	CauseOtherReporters  = "other_reporters"
 	CauseNoReporter      = "no_reporter"
+	CauseOverdue         = "overdue"
 	CauseOutboxFull      = "outbox_full"
 	CauseUnreadable      = "unreadable"
 	CauseLetterCancelled = "letter_cancelled"
@@ -59,6 +60,7 @@ var causes = []struct {
 	{lanternpost.ErrOtherInbox, CauseOtherInbox},
 	{lanternpost.ErrOtherReporters, CauseOtherReporters},
 	{lanternpost.ErrNoReporter, CauseNoReporter},
+	{lanternpost.ErrOverdue, CauseOverdue},
 	{lanternpost.ErrOutboxFull, CauseOutboxFull},
 	{lanternpost.ErrUnreadable, CauseUnreadable},
 	{lanternpost.ErrLetterCancelled, CauseLetterCancelled},

@@ -37,10 +37,10 @@ func TestAReportersCommandsTellTheTruthAndLoseNothing(t *testing.T) {
 	})
 	n.run("", "reporter", "reply", stream, "thanks")
 	step("every copy of a tip can be deleted", func(n newsroom) {
-		n.run("", "reporter", "--dir", "carol", "init", "carol") // a repeat for other readers is saved again
+		n.run("", "reporter", "--dir", "carol", "init", "carol") // a repeat that is for one reporter is saved again
 		n.run("", "inbox", "invite", "alice.card", "carol/carol.card", "--out", "both.txt")
 		n.check(os.WriteFile(filepath.Join(n.dir, "copy.toml"), testkit.Must(os.ReadFile(filepath.Join(n.dir, "conversation.toml"))), 0o600))
-		n.run("", "send", "--conversation", "copy.toml", "-i", "both.txt", "--new-reporters", "--key", "once", "a tip")
+		n.run("", "send", "--conversation", "copy.toml", "-i", "both.txt", "--new-reporters", "--for", "alice", "--key", "once", "a tip")
 		refs := n.run(`ref (\S+)\n +\| a tip.*ref (\S+)\n  The same again as (\S+)\.`, "reporter", "read", stream)
 		n.run("Deleted", "reporter", "delete", "--message", refs[3])
 		n.fails("Deleted message "+refs[2], "reporter", "delete", "--message", refs[1], "--message", refs[2])

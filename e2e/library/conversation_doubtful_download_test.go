@@ -9,6 +9,19 @@ import (
 	"lanternpost/internal/testkit"
 )
 
+func TestAReplyThatHasSettlesCountsOnlyOnceItIsCommitted(t *testing.T) {
+	t.Parallel()
+	a := answer(newPost(t))
+	a.postText("reply")
+	options := lanternpost.ReceiveOptions{Has: func(string) (bool, error) { return true, nil }, Commit: func() error { return errCrash }}
+	for range 2 { // the second finds what the first has written
+		if err := a.open().Receive(testkit.Context(t), options, func(lanternpost.Received) error { return nil }); !errors.Is(err, errCrash) {
+			t.Errorf("it ended with %v", err)
+		}
+	}
+	a.expectTaken(false)
+}
+
 func TestDownloadSavesTheFileOfAReplyThatIsInDoubt(t *testing.T) {
 	sealedAndNot(t, func(t *testing.T, p *post) {
 		a, ctx := answer(p), testkit.Context(t)

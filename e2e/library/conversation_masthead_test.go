@@ -125,15 +125,22 @@ func TestAnOperatorCannotForgeOrLongHideAMasthead(t *testing.T) {
 	p.invite(first)
 	expectNews(t, p.open(), "") // an old invitation is no cause for alarm until the inbox has answered
 	p.publish(forged)
-	testkit.Must(0, p.sendFor(p.open(), "", "withheld"))
+	sendOnceWarned := func(text string) {
+		talk := p.open()
+		if err := p.sendFor(talk, "", text); !errors.Is(err, lanternpost.ErrOverdue) {
+			t.Errorf("%q gave %v", text, err)
+		}
+		testkit.Must(0, errors.Join(talk.AcceptOverdue(), p.sendFor(talk, "", text)))
+	}
+	sendOnceWarned("withheld")
 	p.expectTips(bob, "withheld")
 	expectNews(t, p.open(), "may hide a stolen key")
 
 	p.publish(second)
-	testkit.Must(0, p.sendFor(p.open(), "", "told"))
+	sendOnceWarned("told")
 	p.publish(forged)
 	p.publish(first)
-	testkit.Must(0, p.sendFor(p.open(), "", "rolled back"))
+	sendOnceWarned("rolled back")
 	p.expectTips(alice, "withheld")
 	expectNews(t, p.open(), "may hide a stolen key")
 

@@ -21,7 +21,7 @@ func (p *post) takeReporters(reporters ...*seal.Key) {
 	p.cfg.Invitation, p.cfg.NewReporters = invitationTo(p.cfg.Inbox, reporters...), true
 }
 
-func TestASendThatIsRepeatedForNewReportersIsShownOnceToEach(t *testing.T) {
+func TestASendIsNewForNewReportersOnlyUnderANewKey(t *testing.T) {
 	t.Parallel()
 	const key = "key"
 	p, carol := newSealedPost(t), testkit.Must(seal.NewKey("carol"))
@@ -31,6 +31,9 @@ func TestASendThatIsRepeatedForNewReportersIsShownOnceToEach(t *testing.T) {
 	p.takeReporters(alice, carol)
 	testkit.Must(0, p.open().Send(testkit.Context(t), tip, nil))
 	p.expectTips(alice, "the minutes", "minutes 80", "minutes 400000")
+	p.expectTips(carol)
+	tip.Key = "another"
+	testkit.Must(0, p.open().Send(testkit.Context(t), tip, nil))
 	p.expectTips(carol, "the minutes", "minutes 80", "minutes 400000")
 }
 

@@ -31,10 +31,10 @@ type carried struct {
 	Envelope  string `toml:"envelope,omitempty"`
 }
 
-func (s *Sending) carriedText() string { return s.digest("\x13" + string(s.textName[:])) }
+func (s *Sending) carriedText() string { return s.digest("\x13" + string(s.carriedTextName[:])) }
 
 func (s *Sending) carriedFile(file Attachment) string {
-	return s.digest("\x14" + cmp.Or(file.identity, file.resumeKey))
+	return s.digest("\x14" + cmp.Or(file.sealedName, file.resumeKey))
 }
 
 // carriedAs joins what several records had of one part.

@@ -147,7 +147,6 @@ func (p *packer) pack(text []byte, files []Enclosure) (err error) {
 	}
 	if err == nil && p.sealer != nil {
 		plain.Readers, plain.For, plain.Sealing = p.sealer.Reporters, p.sealer.For, rand.Text()
-		fmt.Fprint(p.sum, plain.Readers)
 		err = p.addJSON(unsealedEntry, plain)
 	}
 	if p.keyed.Key = []byte(p.key); err != nil {
@@ -201,7 +200,6 @@ func (f *File) digestFirst(file Enclosure, use func(_ Enclosure, digest []byte) 
 	if err != nil {
 		return err
 	}
-	defer kept.Close()
 	if file.Content, err = decrypt(kept, key); err != nil {
 		return err
 	}
@@ -260,12 +258,12 @@ type letterCopy struct {
 	sealing     string
 }
 
-func decrypt(file openNote, key age.Identity) (*io.SectionReader, error) {
+func decrypt(file *io.SectionReader, key age.Identity) (*io.SectionReader, error) {
 	opened, size, err := age.DecryptReaderAt(file, file.Size(), key)
 	return io.NewSectionReader(opened, 0, size), err
 }
 
-func decryptCopy(file openNote, key string) (*io.SectionReader, error) {
+func decryptCopy(file *io.SectionReader, key string) (*io.SectionReader, error) {
 	identity, err := age.ParseX25519Identity(key)
 	if err != nil {
 		return nil, err
@@ -279,7 +277,6 @@ func (f *File) checkCopy(r queued) error {
 	if err != nil {
 		return err
 	}
-	defer file.Close()
 	opened, err := decryptCopy(file, r.CopyKey)
 	if err == nil {
 		_, err = io.Copy(io.Discard, opened)
@@ -287,7 +284,7 @@ func (f *File) checkCopy(r queued) error {
 	return err
 }
 
-func readCopy(file openNote, key string) (letter letterCopy, _ error) {
+func readCopy(file *io.SectionReader, key string) (letter letterCopy, _ error) {
 	opened, err := decryptCopy(file, key)
 	if err != nil {
 		return letter, err
@@ -351,8 +348,16 @@ type copied struct{ io.ReaderAt }
 
 func (c copied) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := c.ReaderAt.ReadAt(p, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+	if isDamage(err) {
+		err = unreadable(err)
 	}
 	return n, err
+}
+
+// unreadable adds ErrUnreadable to a failure, unless that says nothing of the copy.
+func unreadable(cause error) error {
+	if !isDamage(cause) && !errors.Is(cause, io.EOF) {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", ErrUnreadable, cause)
 }

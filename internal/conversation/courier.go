@@ -3,9 +3,11 @@ package conversation
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 
 	"lanternpost/internal/message"
+	"lanternpost/internal/seal"
 )
 
 // textJob is the turn at the stream's end.
@@ -16,6 +18,11 @@ type SendLine interface {
 	Stream() *message.Stream
 	// WhilePermitted runs a wait that sends parts of letters. It ends the wait if the stream gets no further, or one of them must not leave.
 	WhilePermitted(ctx context.Context, letters []*Sending, send func(context.Context) error) error
+	// HearReporters returns nil once the inbox has just said whether the newsroom has changed them, and the file has that.
+	HearReporters(context.Context, []*Sending) error
+	// Learn has the file know all that the inbox has had of the conversation.
+	Learn(context.Context) error
+	PrintsOf(context.Context, []message.Name) ([]message.Print, error)
 	// Store changes the file. began is the stream's state at the last such change, and now is its present one.
 	Store(change func(c *Conversation, began, now message.State) error) error
 	// Keep is Close that lets the next text or files go without a handshake.
@@ -54,10 +61,16 @@ type Courier struct {
 	SendCall
 	File *File
 
+	direct   *Sending       // the letter of a Send
 	told     map[Saved]bool // under the present count of losses; nil unless it is a Send
 	firstTry bool           // nothing of the conversation has ever left
 	// onWhole, if it is set, is given the letters whose last files have just been told as saved.
 	onWhole func([]*Sending) error
+}
+
+// Foresee precedes any step that may meet a loss before Send has its letter, so that the loss leaves that out.
+func (c *Courier) Foresee(sealer *seal.Source, key string, text []byte, files []Attachment) {
+	c.direct = c.File.describe(sealer, key, text, files)
 }
 
 // Send returns nil once all of a letter is saved, whatever losses come in between.
@@ -71,7 +84,7 @@ func (c *Courier) Send(ctx context.Context, letter *Sending) error {
 			return err
 		}
 	}
-	c.told = map[Saved]bool{}
+	c.direct, c.told = letter, map[Saved]bool{}
 	losses, partly := c.File.State.Losses, false
 	err := c.ThroughLosses(ctx, func() error {
 		if err := c.File.Reload(); err != nil {
@@ -160,7 +173,10 @@ func (c *Courier) sendAtEnd(ctx context.Context, letters []*Sending) (saved []te
 	if err != nil {
 		return nil, err
 	}
-	c.noteFirstTry(l)
+	if err := c.prepare(ctx, l, letters, message.ItemMessage); err != nil {
+		l.Close()
+		return nil, err
+	}
 	err = l.WhilePermitted(ctx, letters, func(ctx context.Context) (err error) {
 		saved, err = sendRow(ctx, l.Stream(), letters)
 		return err
@@ -181,12 +197,19 @@ func (c *Courier) sendAtEnd(ctx context.Context, letters []*Sending) (saved []te
 	return saved, err
 }
 
-// noteFirstTry lets a line call refused what has never left it. Any later one cannot know what another run has sent under the same key.
-func (c *Courier) noteFirstTry(l SendLine) {
-	if c.firstTry {
+// prepare comes just before some letters' texts or files leave.
+func (c *Courier) prepare(ctx context.Context, l SendLine, letters []*Sending, kind message.ItemKind) error {
+	err := l.HearReporters(ctx, letters)
+	if err == nil {
+		err = c.settleNames(ctx, l, letters, kind)
+	}
+	if err != nil && c.firstTry {
+		return unsentError{err}
+	} else if c.firstTry { // any later line cannot know what another run has sent under the same key, so it calls less refused
 		l.Stream().FirstTry()
 	}
 	c.firstTry = false
+	return err
 }
 
 // sendRow returns the receipts of the first few texts, and the outcome of the next.
@@ -216,20 +239,13 @@ func (c *Courier) recordTexts(l SendLine, letters []*Sending, saved []textReceip
 		for i, receipt := range saved {
 			c.saved().NoteText(receipt.entry, receipt.place)
 			if q := c.queuedAs(letters[i].Letter()); q != nil {
-				q.Text = receipt.entry.Number
+				if q.Text, q.TextPrint = receipt.entry.Number, hex.EncodeToString(receipt.entry.Print[:]); letters[i].Files != nil {
+					q.TextHolds = began.Losses + 1
+				}
 			}
 		}
 		return c.Advance(began, now)
 	})
-}
-
-// Resent returns the parts that a Send has had receipts for. It sends those again if they are lost.
-func (c *Courier) Resent() message.Loss {
-	var texts, files []uint64
-	for saved := range c.told {
-		texts, files = append(texts, saved.Message), append(files, saved.File)
-	}
-	return message.Loss{Messages: message.RunsOf(texts...), Files: message.RunsOf(files...)}
 }
 
 func (c *Courier) tell(saved Saved) error {

@@ -54,7 +54,9 @@ func (c *Courier) sendFiles(ctx context.Context, letters []*Sending, losses uint
 	if err := c.File.CheckLosses(losses); err != nil {
 		return err
 	}
-	c.noteFirstTry(l)
+	if err := c.prepare(ctx, l, letters, message.ItemFile); err != nil {
+		return err
+	}
 	files := filesOf(letters)
 	had, err := c.findEarlierFiles(ctx, l, letters, files)
 	if err != nil {
@@ -63,7 +65,7 @@ func (c *Courier) sendFiles(ctx context.Context, letters []*Sending, losses uint
 	uploads := make([]message.Attachment, len(files))
 	for i, file := range files {
 		name, content, size := file.Sent()
-		uploads[i] = message.Attachment{Name: name, Content: content, Size: size, ResumeKey: cmp.Or(file.earlier.ResumeKey, file.resumeKey), Identity: file.identity,
+		uploads[i] = message.Attachment{Name: name, Content: content, Size: size, ResumeKey: cmp.Or(file.earlier.ResumeKey, file.resumeKey), Identity: file.identity, Begun: file.letter.queued.Files != nil,
 			Progress: c.UploadProgress(file.letter.Letter(), file.Name, file.Size)}
 	}
 	for saved, restarts := 0, 0; saved < len(uploads); {
@@ -87,14 +89,26 @@ func (c *Courier) sendFiles(ctx context.Context, letters []*Sending, losses uint
 		} else if restarts == 1 {
 			c.Notice("The inbox no longer has the file's start. Sending all of it.")
 		}
-		// Every run tries the same keys in the same order.
-		if tried, first := uploads[saved].ResumeKey, files[saved].resumeKey; tried == files[saved].earlier.ResumeKey {
-			uploads[saved].ResumeKey = first
-		} else {
-			uploads[saved].ResumeKey = files[saved].letter.digest("\x09" + tried)
+		if err = c.restart(ctx, l, files[saved], &uploads[saved], err); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// restart changes an upload that the inbox has removed, or has with other content.
+func (c *Courier) restart(ctx context.Context, l SendLine, file enclosed, upload *message.Attachment, cause error) (err error) {
+	tried, wasAnew := upload.ResumeKey, upload.Anew
+	if upload.Anew = false; tried == file.earlier.ResumeKey {
+		upload.ResumeKey = file.resumeKey
+		return nil
+	} else if tried == file.resumeKey && file.identity == "" && (!wasAnew || errors.Is(cause, message.ErrRemoved)) {
+		upload.Anew, err = c.mayBeginAnew(ctx, l, file)
+	}
+	if !upload.Anew {
+		upload.ResumeKey = file.letter.nextKey(tried)
+	}
+	return err
 }
 
 // upload sends the first few of files, and returns how many it has recorded as saved.

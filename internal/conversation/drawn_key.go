@@ -38,7 +38,9 @@ type HeldKey struct {
 
 // Erase follows a letter that is saved, or has surely not arrived.
 func (k HeldKey) Erase() error {
-	return k.file.Update(func(c *Conversation) {
+	file := k.file.Another()
+	file.until = nil // the call that drew it is over
+	return file.Update(func(c *Conversation) {
 		c.dropKey(k.Key)
 		c.earlierSends = slices.DeleteFunc(c.earlierSends, func(r earlierSend) bool { return r.ID == k.Key })
 	})

@@ -408,7 +408,6 @@ func (s *Sending) readEnvelope(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer kept.Close()
 	var envelope bytes.Buffer
 	inner, err := decrypt(kept, s.file.replyKey)
 	if err == nil {

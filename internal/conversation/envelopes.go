@@ -42,7 +42,7 @@ func (s *Sending) sealParts(ctx context.Context, sealer *seal.Source) error {
 		file := &s.Files[i]
 		label := s.file.fileLabel(s.key, file.Name, file.twinsBefore, met.namesakes(file.Name))
 		met.add(file.Name, file.Content)
-		name := cmp.Or(file.earlier.Envelope, envelopePrefix+s.job+"-"+file.identity)
+		name := cmp.Or(file.earlier.Envelope, envelopePrefix+s.job+"-"+file.sealedName)
 		envelope, err := s.envelope(ctx, sealer, label, name, io.NewSectionReader(file.Data, 0, file.Size))
 		if err != nil {
 			return err
@@ -84,9 +84,11 @@ func (s *Sending) envelope(ctx context.Context, sealer *seal.Source, label seal.
 		return nil, err
 	}
 	inner, err := decrypt(kept, sealer.ReplyKey)
-	opened := keptEnvelope{note, kept, inner}
-	if s.envelopes = append(s.envelopes, opened); err != nil {
+	opened := keptEnvelope{note, inner}
+	if s.envelopes = true; isDamage(err) || errors.Is(err, io.EOF) {
 		return nil, opened.spoilt(err)
+	} else if err != nil {
+		return nil, err
 	}
 	return io.NewSectionReader(opened, 0, inner.Size()), nil
 }
@@ -94,13 +96,12 @@ func (s *Sending) envelope(ctx context.Context, sealer *seal.Source, label seal.
 // keptEnvelope removes a note that it cannot read, or every repeat of the send would fail.
 type keptEnvelope struct {
 	config.Note
-	io.Closer
 	content io.ReaderAt
 }
 
 func (k keptEnvelope) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := k.content.ReadAt(p, offset)
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrClosed) {
+	if isDamage(err) {
 		err = k.spoilt(err)
 	}
 	return n, err
@@ -135,19 +136,16 @@ func encrypt(disk io.Writer, key age.Recipient, write func(io.Writer) error) err
 
 // dropEnvelopes follows a send that is saved.
 func (s *Sending) dropEnvelopes() error {
-	if s.envelopes == nil {
+	if !s.envelopes {
 		return nil
 	}
 	notes, err := config.Notes(s.file.path)
-	for _, envelope := range s.envelopes {
-		err = errors.Join(err, envelope.Close())
-	}
 	for _, note := range notes { // with those of an earlier run, whose files or reporters have changed
 		if strings.HasPrefix(note.Name, envelopePrefix+s.job+"-") {
 			err = errors.Join(err, note.Remove())
 		}
 	}
-	s.envelopes = nil
+	s.envelopes = false
 	return errors.Join(err, s.file.sweepSends())
 }
 

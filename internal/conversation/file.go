@@ -40,7 +40,8 @@ type File struct {
 	// Timeout, if set, limits the wait for another command's write.
 	Timeout time.Duration
 
-	gaveUp       bool // on the last such wait
+	until        context.Context // or nil
+	gaveUp       bool            // on the last such wait
 	toldReturned bool
 	path         string
 	storage      storage
@@ -265,18 +266,33 @@ func (f *File) patiently(write func(wait context.Context) error) error {
 	if f.gaveUp && f.Timeout != 0 {
 		limit = 0
 	}
-	wait, cancel := context.WithTimeout(context.Background(), limit)
+	wait, cancel := context.WithTimeout(f.Until(), limit)
 	defer cancel()
 	err := write(wait)
-	if f.gaveUp = errors.Is(err, config.ErrHeld); f.gaveUp {
+	if f.gaveUp = errors.Is(err, config.ErrHeld); f.gaveUp && f.Until().Err() != nil {
+		return fmt.Errorf("%w%.0w", ErrBusy, context.Cause(f.Until()))
+	} else if f.gaveUp {
 		return ErrBusy
 	}
 	return err
 }
 
+// lastWordsTime is how long a call that was ended still waits for other commands, to store what it has done.
+const lastWordsTime = 1500 * time.Millisecond
+
+// EndWith has all waits for other commands end shortly after a call's context has. What it then cannot store is lost as in a kill.
+func (f *File) EndWith(call context.Context) {
+	until, end := context.WithCancelCause(context.WithoutCancel(call))
+	context.AfterFunc(call, func() { time.AfterFunc(lastWordsTime, func() { end(call.Err()) }) })
+	f.until = until
+}
+
+// Until returns the context of those waits.
+func (f *File) Until() context.Context { return cmp.Or(f.until, context.Background()) }
+
 // Another returns a second hold on the file, for another goroutine.
 func (f *File) Another() *File {
-	return &File{Conversation: Conversation{State: f.State, ownerSecret: f.ownerSecret, Newsroom: f.Newsroom}, Timeout: f.Timeout, path: f.path, storage: f.storage, home: f.home, key: f.key, shelf: f.shelf}
+	return &File{Conversation: Conversation{State: f.State, ownerSecret: f.ownerSecret, Newsroom: f.Newsroom}, Timeout: f.Timeout, until: f.until, path: f.path, storage: f.storage, home: f.home, key: f.key, shelf: f.shelf}
 }
 
 // SetKey locks the file under key, or unlocks it if that is nil. No copy that a
@@ -313,6 +329,8 @@ func (f *File) AskTurn(ctx context.Context, job string, limit time.Duration) (do
 	done, err := f.TakeTurn(brief, job)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return func() {}, ctx.Err()
+	} else if errors.Is(err, config.ErrHeld) && ctx == f.until {
+		return nil, fmt.Errorf("%w%.0w", ErrBusy, context.Cause(ctx))
 	}
 	return done, err
 }

@@ -18,7 +18,7 @@ const (
 	burstTime = time.Second
 )
 
-// TextsAhead has the queued letters that lack only their files. A Flush that succeeds leaves it to the next, which would otherwise repeat their texts.
+// TextsAhead has the queued letters that lack only their files, and whose texts' receipts have been told. A Flush that succeeds leaves it to the next.
 type TextsAhead struct {
 	mu     sync.Mutex
 	losses uint32            // the count under which the receipts hold
@@ -84,6 +84,9 @@ func (c *Courier) Flush(ctx context.Context, ahead *TextsAhead) error {
 			}
 			return err
 		})
+		if errors.Is(err, ErrUnreadable) {
+			err = c.File.cancelStopped(err)
+		}
 	}
 	if concernsOneLetter(err) && c.File.Reload() == nil && !f.isAwaited(c.File) { // that letter's own Flush meets it again
 		err = nil
@@ -115,7 +118,6 @@ func (f *flush) step(ctx context.Context, c *Courier) error {
 	if letters == nil {
 		return cmp.Or(err, textErr)
 	}
-	defer closeAll(letters)
 	send := func(ctx context.Context) error { return restartAtFormerKey(c.sendFiles(ctx, letters, f.losses)) }
 	if f.keepPlace(letters) || textErr != nil {
 		err = send(ctx)
@@ -134,7 +136,7 @@ func (f *flush) sendBurst(ctx context.Context, c *Courier) (err error) {
 	for began, sent := time.Now(), 1; sent > 0 && err == nil && f.isAwaited(c.File) && time.Since(began) < burstTime; {
 		if !heavy {
 			ready, _ := f.openFiles(c.File) // step meets any failure again
-			if closeAll(ready); f.keepPlace(ready) {
+			if f.keepPlace(ready) {
 				break
 			}
 			heavy = ready != nil
@@ -216,11 +218,13 @@ func (f *flush) sendRow(ctx context.Context, c *Courier, mayWait bool) (sent int
 	if err := c.File.CheckLosses(f.losses); err != nil {
 		return 0, err
 	}
+	if err := f.tellStored(c); err != nil {
+		return 0, err
+	}
 	row, err := f.openRow(c.File, mayWait)
 	if row == nil {
 		return 0, err
 	}
-	defer closeAll(row)
 	if c.File.savedEarlier(row[0].Letter()) {
 		return 1, f.confirmEarlier(ctx, c, row[0])
 	} else if sent, err = c.sendTexts(ctx, row); err != nil {
@@ -235,6 +239,20 @@ func (f *flush) sendRow(ctx context.Context, c *Courier, mayWait bool) (sent int
 		}
 	}
 	return sent, f.retire(c, whole)
+}
+
+// tellStored tells again the receipts that an earlier call has stored for the texts of letters with files, so that those need not leave again.
+// The files' connection shows the conversation's marks, and so meets any loss of them.
+func (f *flush) tellStored(c *Courier) error {
+	for _, q := range c.File.outbox {
+		if q.TextHolds == f.losses+1 && !f.ahead.has(q) {
+			if err := c.tell(Saved{Letter: q.Letter, Message: q.Text}); err != nil {
+				return err
+			}
+			f.ahead.add(q)
+		}
+	}
+	return nil
 }
 
 // openRow opens the first letters whose texts are yet to be sent. It fails only if it can open none.
@@ -255,9 +273,7 @@ func (f *flush) openRow(file *File, mayWait bool) (row []*Sending, _ error) {
 		alone := file.savedEarlier(q.Letter)
 		if size += len(letter.Text); letter.Text == nil && !alone {
 			f.ahead.add(q)
-			letter.Close()
-		} else if mayWait && passed > 0 && passed.isSlight() || row != nil && (alone || q.Places != nil || size > message.MaxSize) {
-			letter.Close()
+		} else if mayWait && passed > 0 && passed.isSlight() || row != nil && (alone || q.Places != nil || letter.mayRepeat(row) || size > message.MaxSize) {
 			break
 		} else if row = append(row, letter); alone {
 			break
@@ -281,12 +297,11 @@ func (f *flush) openFiles(file *File) (letters []*Sending, _ error) {
 			return nil, err
 		} else if err != nil {
 			break
-		} else if slices.ContainsFunc(letter.Files, func(a Attachment) bool { return names[letter.carriedFile(a)] }) { // it repeats one that must be saved first
-			letter.Close()
+		} else if slices.ContainsFunc(letter.Files, func(a Attachment) bool { return names[letter.nameOf(a)] }) { // it repeats one that must be saved first
 			break
 		}
 		for _, enclosed := range letter.Files {
-			names[letter.carriedFile(enclosed)] = true
+			names[letter.nameOf(enclosed)] = true
 		}
 		letters, size = append(letters, letter), size+len(letter.Text)
 	}
@@ -297,16 +312,9 @@ func (f *flush) openFiles(file *File) (letters []*Sending, _ error) {
 func (f *File) openSendable(id string) (*Sending, error) {
 	letter, err := f.OpenLetter(id)
 	if err == nil && letter.Problem != nil {
-		letter.Close()
 		return nil, letter.Problem
 	}
 	return letter, err
-}
-
-func closeAll(letters []*Sending) {
-	for _, letter := range letters {
-		letter.Close()
-	}
 }
 
 // retire takes letters out of the outbox, unless a loss has come since their receipts.

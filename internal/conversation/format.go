@@ -25,6 +25,7 @@ type document struct {
 	Letters     *savedNumbering    `toml:"letters,omitempty"`
 	Sealing     *savedSealing      `toml:"sealing,omitempty"`
 	Saved       message.LedgerHead `toml:"saved,omitempty"`
+	Withheld    withholding        `toml:"withheld,omitempty"`
 	Left        *savedList         `toml:"left,omitempty"`
 	Items       *savedList         `toml:"items,omitempty"`
 	Handled     *savedList         `toml:"handled,omitempty"`
@@ -98,7 +99,7 @@ func (d document) conversation() (c Conversation, err error) {
 	if err != nil {
 		return c, err
 	}
-	c.savedHead, c.version = d.Saved, d.Version
+	c.savedHead, c.withheld, c.version = d.Saved, d.Withheld, d.Version
 	c.savedHead.Files = max(c.savedHead.Files, files.last)
 	if err = c.loadSends(d); c.version < 7 { // late, since it notes how many replies have come
 		c.carryOnSaved(files, d.LatestLoss, message.UncountedLosses(d.Stream) > 0)
@@ -111,7 +112,7 @@ func (c *Conversation) encode() ([]byte, error) {
 	d.Saved, d.Left, d.Letters = c.savedHead, c.left.save(), c.letters.save()
 	d.Unconfirmed, d.EarlierReplies = saveConfirmations(c.unconfirmed), c.earlierReplies
 	d.Items, d.Handled = c.items.save(), c.handled.save()
-	d.Cancels = c.cancels.save()
+	d.Cancels, d.Withheld = c.cancels.save(), c.withheld
 	c.saveSends(&d)
 	unlocked, err := config.Encode(d)
 	return c.withOwnerSecret(unlocked), err

@@ -31,7 +31,7 @@ type batch struct {
 	line    Line
 	folder  *folder.Folder // nil if there is nothing to save
 	endTurn func()         // nil until it has the turn
-	handed  bool           // the handler has had one
+	handed  bool           // the handler has had one, which Commit must follow
 	noted   []noted
 }
 
@@ -213,6 +213,7 @@ func (b *batch) takeUnsettled(reply *arrival) error {
 			return err
 		} else if has {
 			b.book.set(bookEntry{name: name, standing: was &^ doubtful})
+			b.handed = true // the application may have it only in the system's cache
 			reply.confirms = was&^doubtful == whole && b.needsConfirming(reply)
 			return b.takeHandled(reply)
 		}

@@ -1,7 +1,10 @@
 package conversation
 
 import (
+	"cmp"
+	"crypto/rand"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -83,8 +86,7 @@ func (c *Conversation) Records() int { return c.items.Len() }
 type Finding struct {
 	List    message.List
 	Verdict message.Verdict
-	// Resent are the parts that the call which has met the loss sends again by itself.
-	Resent message.Loss
+	Coming  Coming
 }
 
 // Lost returns what the source must send again, if it is to arrive.
@@ -93,11 +95,10 @@ func (c *Conversation) Lost(found Finding) (*message.Loss, error) {
 	if err != nil {
 		return nil, err
 	}
-	texts, files := c.comingAgain()
 	for _, letter := range c.outbox {
 		loss = loss.Doubting(message.Loss{Files: message.Runs{{0, letter.FilesAmong}}})
 	}
-	return loss.Without(found.Resent).Without(message.Loss{Messages: message.RunsOf(texts...), Files: message.RunsOf(files...)}), nil
+	return c.leaveOut(loss, found.Coming), nil
 }
 
 // PassLoss takes the conversation past a loss that the source has been told of. It does not if it has moved on from
@@ -106,11 +107,24 @@ func (c *Conversation) PassLoss(found Finding, told *message.Loss, began, reache
 	if now, err := c.Lost(found); err != nil || !now.Without(*told).Harmless() {
 		return err
 	}
+	lacked, err := c.saved().Lacks(found.List, found.Verdict)
 	losses := c.State.Losses
-	if err := c.advance(began, reached); err != nil || c.State.Losses == losses {
+	if err = cmp.Or(err, c.advance(began, reached)); err != nil || c.State.Losses == losses {
 		return err
 	}
-	return errors.Join(c.saved().Pass(found.List, found.Verdict), c.noteReturned(found.List))
+	untold := lacked.Without(*told)
+	c.withhold(untold, found.Coming)
+	return errors.Join(c.saved().PassWithout(found.List, found.Verdict, *untold), c.noteReturned(found.List), c.skipLostNumbers(found.List))
+}
+
+// skipLostNumbers keeps the next text from taking the number of a lost one that another copy of the conversation has sent.
+func (c *Conversation) skipLostNumbers(list message.List) error {
+	last, err := c.saved().LastText()
+	if last > max(c.State.Saved.Number, list.Tally.LastMessage) {
+		c.State.Saved.Number = last
+		rand.Read(c.State.Saved.Hash[:])
+	}
+	return err
 }
 
 // Gone returns all that losses have taken, and that has neither had a receipt nor come back since.
@@ -130,10 +144,16 @@ func (c *Conversation) noteLeaving(letter *queued) {
 		entry = binary.AppendUvarint(binary.AppendUvarint(entry, run[0]), run[1]-run[0])
 	}
 	c.left.Add(string(entry))
+	if text, _ := hex.DecodeString(letter.TextPrint); len(text) == printSize {
+		id = textPrintID(letter.ID)
+		c.left.Add(string(id[:]) + string(text))
+	}
 }
 
-// PartsOf returns what gives the numbers of a letter that has left the outbox as saved, whichever program sent it.
-func (c *Conversation) PartsOf() (func(Ticket) message.Loss, error) {
+func textPrintID(record string) message.Print { return letterPrint("text of " + record) }
+
+// leftByID returns what follows the ID in each entry of the letters that have left.
+func (c *Conversation) leftByID() (map[message.Print]string, error) {
 	entries, err := c.left.All()
 	byID := map[message.Print]string{}
 	for _, entry := range entries {
@@ -141,6 +161,23 @@ func (c *Conversation) PartsOf() (func(Ticket) message.Loss, error) {
 		size := copy(id[:], entry)
 		byID[id] = entry[size:]
 	}
+	return byID, err
+}
+
+// GoneTextOf returns what gives the part of Gone that is the text of a letter which has left the outbox as saved. known is false if an earlier release has sent it.
+func (c *Conversation) GoneTextOf() (func(Ticket) (_ message.Loss, known bool), error) {
+	byID, err := c.leftByID()
+	toldOf, unread := c.saved().ToldOf()
+	return func(t Ticket) (message.Loss, bool) {
+		var text message.Print
+		known := copy(text[:], byID[textPrintID(t.record)]) == printSize
+		return toldOf(text), known
+	}, cmp.Or(err, unread)
+}
+
+// PartsOf returns what gives the numbers of a letter that has left the outbox as saved, whichever program sent it.
+func (c *Conversation) PartsOf() (func(Ticket) message.Loss, error) {
+	byID, err := c.leftByID()
 	return func(t Ticket) (parts message.Loss) {
 		var numbers []uint64
 		for rest := []byte(byID[letterPrint(t.record)]); len(rest) > 0; {

@@ -2,6 +2,7 @@ package conversation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -127,14 +128,14 @@ func (m *memory) fill(n config.Note, write func(io.Writer) error) error {
 	return write(content)
 }
 
-func (m *memory) open(n config.Note) (openNote, error) {
+func (m *memory) open(n config.Note) (*io.SectionReader, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	content := m.copies[n.Name]
 	if content == nil {
-		return openNote{}, fs.ErrNotExist
+		return nil, fs.ErrNotExist
 	}
-	return openNote{io.NewSectionReader(content, 0, content.size), io.NopCloser(nil)}, nil
+	return io.NewSectionReader(content, 0, content.size), nil
 }
 
 func (m *memory) move(from, to config.Note) error {
@@ -144,6 +145,10 @@ func (m *memory) move(from, to config.Note) error {
 		delete(m.copies, from.Name)
 	})
 	return nil
+}
+
+func (m *memory) cut(n config.Note, size int64) error {
+	return errors.Join(m.remove(n), m.fill(n, func(to io.Writer) error { _, err := to.Write(make([]byte, size)); return err }))
 }
 
 func (m *memory) remove(n config.Note) error {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"slices"
 
 	"lanternpost/internal/base/config"
@@ -36,6 +37,9 @@ type queued struct {
 	// These are the numbers on its receipts so far.
 	Text  uint64   `toml:"text,omitzero"`
 	Files []uint64 `toml:"files,omitempty"`
+	// TextPrint is in hexadecimal. TextHolds is one more than the count of losses under which the text had its receipt, if files follow it.
+	TextPrint string `toml:"text_print,omitempty"`
+	TextHolds uint32 `toml:"text_holds,omitzero"`
 	// FilesAmong is the last number that a saved file of it may have, if version 5 has left that open.
 	FilesAmong uint64 `toml:"files_among,omitzero"`
 	// Earlier is set if an earlier release has queued it, and Places has where that has sent its text.
@@ -43,6 +47,8 @@ type queued struct {
 	Places  []earlierPart `toml:"place,omitempty"`
 	// ResumeKey is that under which an app's own stream has begun its only file.
 	ResumeKey string `toml:"resume_key,omitempty"`
+	// Lasting is set for a sealed letter whose names do not follow from its readers.
+	Lasting bool `toml:"lasting,omitempty"`
 	// Named says that such a stream has sent its text under the letter's key itself.
 	Named bool `toml:"named,omitempty"`
 }
@@ -77,7 +83,7 @@ func (f *File) queue(sealer *seal.Source, key string, text []byte, files []Enclo
 	if r.CopyKey, unwritten = p.writeCopy(note, text, files); !p.summed {
 		return "", errors.Join(unwritten, f.storage.remove(note))
 	}
-	r.Letter = f.digest("\x0b" + string(sum.Sum(nil)) + key)
+	r.Letter, r.Lasting = f.idOfLetter(sum, sealer, key), sealer != nil
 	added, spoilt := false, f.keyOfSpoiltCopy(r.Letter)
 	err = f.Try(func(c *Conversation) error {
 		if sealer != nil && c.hasGivenUp(sealer.Reporters) {
@@ -107,6 +113,25 @@ func (f *File) queue(sealer *seal.Source, key string, text []byte, files []Enclo
 		err = errors.Join(err, f.storage.remove(note))
 	}
 	return r.Letter, err
+}
+
+// idOfLetter takes the digest of a letter's parts. A change of reporters leaves its ID alone, unless that keeps a queued copy from leaving.
+func (f *File) idOfLetter(sum hash.Hash, sealer *seal.Source, key string) string {
+	parts := string(sum.Sum(nil))
+	if sealer == nil {
+		return f.digest("\x0b" + parts + key)
+	}
+	fmt.Fprint(sum, sealer.Reporters)
+	lasting, byReaders := f.digest(fmt.Sprintf("\x1a%q%q%q", parts, sealer.For, key)), f.digest("\x0b"+string(sum.Sum(nil))+key)
+	if f.queuedAs(byReaders) != nil || f.savedEarlier(byReaders) {
+		return byReaders
+	} else if f.queuedAs(lasting) == nil {
+		return lasting
+	}
+	if _, err := f.openSendable(lasting); errors.Is(err, ErrFormerKey) {
+		return byReaders
+	}
+	return lasting
 }
 
 // takeBack follows an update that has failed, and may yet have added a letter. It reports whether the letter is out of the outbox.
@@ -146,7 +171,7 @@ func (c *Conversation) hasRecord(id string) bool {
 	return slices.ContainsFunc(c.outbox, func(r queued) bool { return r.ID == id })
 }
 
-// comingAgain returns the numbers of the texts and the files that the outbox sends again if they are lost.
+// comingAgain returns the numbers on the receipts of the texts and the files that the outbox sends again if they are lost.
 func (c *Conversation) comingAgain() (texts, files []uint64) {
 	for _, r := range c.outbox {
 		if files = append(files, r.Files...); r.Text != 0 {
@@ -175,30 +200,29 @@ func (c *Conversation) Queued() (ids []string) {
 	return ids
 }
 
-// OpenLetter begins a run of one that Queued has listed. Call Close in the end.
+// OpenLetter begins a run of one that Queued has listed.
 func (f *File) OpenLetter(id string) (*Sending, error) {
 	r := *f.queuedAs(id)
 	sealed, err := f.storage.open(f.copyOf(r))
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+		return nil, unreadable(err)
 	}
 	letter, err := readCopy(sealed, r.CopyKey)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnreadable, err), sealed.Close())
+		return nil, unreadable(err)
 	}
 	if letter.text == nil && letter.files == nil { // only a stream's unsent message can be empty
 		letter.text, letter.words = []byte{}, []byte{}
 	}
 	s := &Sending{Text: letter.text, Words: letter.words, For: letter.reporter, Files: letter.files, file: f, key: f.digestOfKey(cmp.Or(letter.key, id)), queued: r, readers: letter.readers}
-	s.unlock = func() { _ = sealed.Close() } // it was only read
-	if letter.key == "" {                    // an earlier release has queued it, and has named its envelopes
+	if letter.key == "" { // an earlier release has queued it, and has named its envelopes
 		s.nameParts(nil)
 	} else {
 		s.nameParts(s.readers)
 	}
 	for i, file := range s.Files {
-		if file.identity != "" {
-			s.Files[i].resumeKey = s.digest("\x0e" + file.identity + letter.sealing)
+		if file.sealedName != "" {
+			s.Files[i].resumeKey = s.digest("\x0e" + file.sealedName + letter.sealing)
 		}
 	}
 	if r.ResumeKey != "" && len(s.Files) == 1 {
@@ -221,8 +245,7 @@ func (c *Conversation) CheckLosses(losses uint32) error {
 
 // Retire takes letters that are saved out of the outbox, unless CheckLosses fails.
 func (f *File) Retire(letters []*Sending, losses uint32) error {
-	defer f.Sweep() //nolint:errcheck // they are saved all the same, and the next Queue tells of a copy that stays
-	return f.Try(func(c *Conversation) error {
+	return f.unqueue(func(c *Conversation) error {
 		if err := c.CheckLosses(losses); err != nil {
 			return err
 		}
@@ -238,31 +261,15 @@ func (f *File) Retire(letters []*Sending, losses uint32) error {
 	})
 }
 
-// Cancel takes a letter out of the outbox, and reports whether it was there.
-func (f *File) Cancel(id string) (found bool, _ error) {
-	var note config.Note
-	cancel := func(c *Conversation) error {
-		if r := c.queuedAs(id); r != nil {
-			found, note = true, f.copyOf(*r)
-			c.cancels.take(letterPrint(r.ID), maxLetters)
-			c.dropLetter(id)
-			c.tries++
-		}
-		return nil
-	}
-	err := f.unqueue(cancel)
-	if err != nil && found && f.storage.remove(note) == nil { // on a full disk, that makes room for the update
-		err = f.unqueue(cancel)
-	}
-	return found, err
-}
-
 // Ticket follows a letter from some moment until it leaves the outbox.
 type Ticket struct {
 	record  string // is empty if it was not in the outbox then
 	cancels uint64
 	Losses  uint32 // the conversation's count then
 }
+
+// IsLaterThan reports whether the letter has left the outbox, and was queued again, since it had another.
+func (t Ticket) IsLaterThan(other Ticket) bool { return t.record != "" && t.record != other.record }
 
 // TicketOf returns one from now on.
 func (c *Conversation) TicketOf(letter string) Ticket {
@@ -303,14 +310,21 @@ func (c *Conversation) dropLetter(id string) {
 // ForgetSavedLetters lets those of earlier releases leave again, since the inbox may have lost any of them.
 func (c *Conversation) ForgetSavedLetters() { c.letters = numbering{} }
 
+// unqueue makes a change that may take letters out of the outbox, and removes their copies once that is on disk.
 func (f *File) unqueue(change func(*Conversation) error) error {
-	if err := f.Try(change); err != nil {
+	var before []queued
+	if err := f.Try(func(c *Conversation) error { before = slices.Clone(c.outbox); return change(c) }); err != nil {
 		return err
 	}
-	return f.Sweep()
+	for _, r := range before {
+		if !f.hasRecord(r.ID) {
+			_ = f.storage.remove(f.copyOf(r)) // a sweep tells of one that stays
+		}
+	}
+	return nil
 }
 
-// Sweep removes the copies whose keys the file does not hold and never will.
+// Sweep removes the copies whose keys the file does not hold and never will. It first syncs the file, or a power cut could bring a key back.
 func (f *File) Sweep() error {
 	_, copies, err := f.notes()
 	copies = slices.DeleteFunc(copies, func(note config.Note) bool {
@@ -323,7 +337,7 @@ func (f *File) Sweep() error {
 	})
 	if len(copies) == 0 {
 		return err
-	} else if err := errors.Join(err, f.Reload()); err != nil {
+	} else if err := errors.Join(err, f.Update(func(*Conversation) {})); err != nil {
 		return err
 	}
 	for _, note := range slices.DeleteFunc(copies, f.holdsKeyOf) {

@@ -104,3 +104,31 @@ func (p *Patience) TakeTurn(ctx context.Context, file *File, job string, slow fu
 	stop := p.onProgress(pulse.Beat)
 	return func() { stop(); unlock() }, nil
 }
+
+// AwaitLiving is AskTurn for a job that waits for a user. It goes ahead only once the other command has shown no sign of life for limit.
+func (f *File) AwaitLiving(ctx context.Context, job string, limit time.Duration) (done func(), _ error) {
+	pulse := f.PulseOf(job)
+	heard := func() bool { return f.InMemory() || pulse.Heard() } // within one process, none is suspended alone
+	var unlock func()
+	err := (&Patience{Timeout: limit}).Limit(ctx, heard, func(ctx context.Context) (err error) {
+		unlock, err = f.TakeTurn(ctx, job)
+		return err
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return func() {}, ctx.Err()
+	} else if err != nil {
+		return nil, err
+	}
+	living, end := context.WithCancel(context.Background())
+	var beating sync.WaitGroup
+	beating.Go(func() {
+		for living.Err() == nil {
+			select {
+			case <-time.After(limit / 10):
+				pulse.Beat()
+			case <-living.Done():
+			}
+		}
+	})
+	return func() { end(); beating.Wait(); unlock() }, nil
+}

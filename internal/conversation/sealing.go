@@ -15,6 +15,9 @@ type savedSealing struct {
 	Reporters seal.Cards `toml:"reporters"`
 	Former    seal.Cards `toml:"former_reporters,omitempty"`
 	Newsroom  *Newsroom  `toml:"newsroom,omitempty"`
+	// Lasting is unset in the file of a release that named letters by their readers. NamedFor then gets digests of the cards that it had last.
+	Lasting  bool     `toml:"lasting_names,omitempty"`
+	NamedFor []string `toml:"named_for,omitempty"`
 
 	// Versions 5 and 6 kept these prints of the replies that they had shown.
 	Signed *savedNumbering `toml:"signed,omitempty"`
@@ -28,6 +31,9 @@ func (c *Conversation) loadSealing(saved *savedSealing) (err error) {
 		return errors.New("its keys for sealing are damaged")
 	}
 	c.Reporters, c.formerReporters, c.Newsroom = saved.Reporters, saved.Former, *cmp.Or(saved.Newsroom, new(Newsroom))
+	if c.namedFor = saved.NamedFor; !saved.Lasting {
+		c.NoteEarlierNames()
+	}
 	return nil
 }
 
@@ -35,7 +41,7 @@ func (c *Conversation) saveSealing() *savedSealing {
 	if c.Reporters == nil {
 		return nil
 	}
-	saved := &savedSealing{ReplyKey: c.replyKey.Export(), Reporters: c.Reporters, Former: c.formerReporters}
+	saved := &savedSealing{ReplyKey: c.replyKey.Export(), Reporters: c.Reporters, Former: c.formerReporters, Lasting: true, NamedFor: c.namedFor}
 	if !c.Newsroom.Stamp.IsZero() {
 		saved.Newsroom = &c.Newsroom
 	}

@@ -40,6 +40,8 @@ type Attachment struct {
 	twinsBefore int
 	resumeKey   string // of its first upload
 	identity    string // which every sealing of it has
+	plainName   string // from its key, name and content
+	sealedName  string // from those and its readers
 	earlier     carried
 }
 
@@ -69,19 +71,21 @@ type Sending struct {
 	// Problem is why a queued letter must not leave.
 	Problem error
 
-	file        *File
-	key         string     // a digest of the one that the source gave
-	queued      queued     // zero unless it is in the outbox
-	readers     seal.Cards // for whom it is sealed
-	textName    message.Salt
-	earlierText carried
-	job         string // the lock that it holds, unless it is queued
-	envelopes   []keptEnvelope
-	unlock      func()
+	file            *File
+	key             string     // a digest of the one that the source gave
+	queued          queued     // zero unless it is in the outbox
+	readers         seal.Cards // for whom it is sealed
+	textName        message.Salt
+	isNamedSealed   bool         // its names do not follow from its envelopes
+	carriedTextName message.Salt // from its readers too
+	earlierText     carried
+	job             string // the lock that it holds, unless it is queued
+	envelopes       bool   // it has made or found some
+	unlock          func()
 }
 
-// Begin starts a send without the outbox, of text, which is nil if there is none, and of files. It seals them unless sealer is nil. Call Close in the end.
-func (f *File) Begin(ctx context.Context, sealer *seal.Source, key string, text []byte, files []Attachment) (_ *Sending, err error) {
+// describe returns a send that has only its names.
+func (f *File) describe(sealer *seal.Source, key string, text []byte, files []Attachment) *Sending {
 	met := twins{}
 	for i, file := range files {
 		files[i].twinsBefore = met.add(file.Name, file.Content)
@@ -93,6 +97,12 @@ func (f *File) Begin(ctx context.Context, sealer *seal.Source, key string, text 
 		}
 	}
 	s.nameParts(s.readers)
+	return s
+}
+
+// Begin starts a send without the outbox, of text, which is nil if there is none, and of files. It seals them unless sealer is nil. Call Close in the end.
+func (f *File) Begin(ctx context.Context, sealer *seal.Source, key string, text []byte, files []Attachment) (_ *Sending, err error) {
+	s := f.describe(sealer, key, text, files)
 	if s.unlock, err = f.awaitTurn(ctx, s.job); err != nil {
 		return nil, err
 	}
@@ -109,16 +119,19 @@ func (f *File) Begin(ctx context.Context, sealer *seal.Source, key string, text 
 	return s, nil
 }
 
-// Close leaves a send's envelopes for its next run, unless the conversation is gone.
+// Close ends what Begin has begun. It leaves the envelopes for the next run, unless the conversation is gone.
 func (s *Sending) Close() {
+	if s.unlock == nil {
+		return
+	}
 	if _, err := os.Stat(s.file.path); errors.Is(err, fs.ErrNotExist) { // it may have been erased before they were written
 		_ = s.dropEnvelopes() // the send has failed already
 	}
-	for _, envelope := range s.envelopes {
-		_ = envelope.Close() // it was only read
-	}
 	s.unlock()
 }
+
+// Readers returns the names of those for whom it is sealed.
+func (s *Sending) Readers() []string { return s.readers.Names() }
 
 // Letter returns the ID that Queue gave, or "" for a send that has no copy.
 func (s *Sending) Letter() string { return s.queued.Letter }
@@ -144,25 +157,6 @@ func (t twins) namesakes(name string) (count int) {
 		count += equal
 	}
 	return count
-}
-
-// nameParts gives the text and the files their names. Those of a sealed letter follow from its readers too, and not from its envelopes.
-func (s *Sending) nameParts(readers seal.Cards) {
-	if readers == nil {
-		s.textName = s.file.State.Secret.NameOf(s.key, s.Text)
-	} else {
-		s.textName = s.file.State.Secret.SealedNameOf(s.key, fmt.Sprint(readers), s.Words)
-	}
-	for i := range s.Files {
-		file := &s.Files[i]
-		what := "\x0a" + s.file.baseDigest(file.Path) + file.Content
-		if file.twinsBefore > 0 {
-			what += fmt.Sprint(file.twinsBefore)
-		}
-		if file.resumeKey = s.digest(what); readers != nil {
-			file.identity = s.digest(fmt.Sprint("\x16", file.resumeKey, readers))
-		}
-	}
 }
 
 func (c *Conversation) digestOfKey(key string) string { return c.digest("\x07" + key) }

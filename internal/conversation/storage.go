@@ -2,9 +2,11 @@ package conversation
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"lanternpost/internal/base/config"
 )
@@ -26,8 +28,9 @@ type storage interface {
 
 	notes() ([]config.Note, error)
 	fill(config.Note, func(io.Writer) error) error
-	open(config.Note) (openNote, error)
+	open(config.Note) (*io.SectionReader, error)
 	move(from, to config.Note) error
+	cut(_ config.Note, size int64) error
 	remove(config.Note) error
 }
 
@@ -37,11 +40,6 @@ type ledger interface {
 	Append(head []byte) (done bool, _ error)
 	Replace(title string, body, head []byte) error
 	Confirm() (tidy bool, _ error)
-}
-
-type openNote struct {
-	*io.SectionReader
-	io.Closer
 }
 
 // disk is the path of a conversation's file.
@@ -55,6 +53,7 @@ func (d disk) tryLock(job string) (func(), error)                  { return conf
 func (d disk) notes() ([]config.Note, error)                       { return config.Notes(string(d)) }
 func (disk) fill(n config.Note, write func(io.Writer) error) error { return n.Fill(write) }
 func (disk) move(from, to config.Note) error                       { return from.MoveTo(to) }
+func (disk) cut(n config.Note, size int64) error                   { return n.Cut(size) }
 func (disk) remove(n config.Note) error                            { return n.Remove() }
 
 func (d disk) lockUpdates(ctx context.Context) (func(), error) {
@@ -74,15 +73,32 @@ func (d disk) watch() func() bool {
 	}
 }
 
-func (disk) open(n config.Note) (openNote, error) {
+// open keeps no descriptor, so that any number of letters and envelopes can be on their way together.
+func (disk) open(n config.Note) (*io.SectionReader, error) {
 	file, err := n.Open()
 	if err != nil {
-		return openNote{}, err
+		return nil, err
 	}
+	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		_ = file.Close() // it was only read
-		return openNote{}, err
+		return nil, err
 	}
-	return openNote{io.NewSectionReader(file, 0, info.Size()), file}, nil
+	return io.NewSectionReader(noteReader(n), 0, info.Size()), nil
+}
+
+type noteReader config.Note
+
+func (n noteReader) ReadAt(p []byte, offset int64) (int, error) {
+	file, err := config.Note(n).Open()
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.ReadAt(p, offset)
+}
+
+// isDamage reports whether a failure to read a note is the note's own.
+func isDamage(err error) bool {
+	return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE)
 }

@@ -27,3 +27,21 @@ func TestAllWritesTogetherWaitOneTimeoutForASuspendedWriter(t *testing.T) {
 		}
 	})
 }
+
+func TestATurnThatWaitsForAUserIsPassedOnlyIfItsHolderIsSuspended(t *testing.T) {
+	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), newState(), nil))
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 10 * time.Second
+		waited := func() time.Duration {
+			began := time.Now()
+			testkit.Must(file.AwaitLiving(t.Context(), "loss", limit))()
+			return time.Since(began).Truncate(time.Second)
+		}
+		time.AfterFunc(3*limit, testkit.Must(file.AwaitLiving(t.Context(), "loss", limit)))
+		living := waited()
+		defer testkit.Must(file.TakeTurn(t.Context(), "loss"))()
+		if suspended := waited(); living != 3*limit || suspended != limit {
+			t.Errorf("it waited %v for a living one, and %v for a suspended one", living, suspended)
+		}
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 
+	"lanternpost/internal/conversation/folder"
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 )
@@ -85,7 +86,12 @@ func (b *batch) openFile(reply *arrival) error {
 			reply.nameBy(signed.Print)
 		}
 	case reply.envelope != "":
-		return b.reject(reply, b.saveOpened(reply))
+		envelope, atInbox := reply.envelope, reply.File != nil && !reply.withdrawn
+		err := b.saveOpened(reply)
+		if atInbox && folder.IsFull(err) { // the conversation may need that room to send
+			return errors.Join(fmt.Errorf("a sealed file needs room for twice its size: %w", err), os.Remove(envelope))
+		}
+		return b.reject(reply, err)
 	case reply.rejection != nil:
 		return b.reject(reply, reply.rejection)
 	}

@@ -59,32 +59,32 @@ func (s *Server) withToken(do Call) Call {
 
 // Link returns an address of the page with a ticket, which buys the token once. So a browser's history holds nothing of use.
 // Other users can read a process's arguments, so never put it there.
-func (s *Server) Link() string { return s.link(func() {}) }
-
-func (s *Server) link(ended func()) string {
+func (s *Server) Link() string {
 	ticket := rand.Text()
-	s.tickets.Store(sha256.Sum256([]byte(ticket)), ended)
+	s.tickets.Store(sha256.Sum256([]byte(ticket)), nil)
 	return s.URL() + "/#" + ticket
 }
 
-// Launcher writes a file that leads a browser to a Link, and that only this user can read. It is removed once it is used, or ServeWhile returns.
+// Launcher writes a file that leads a browser to a Link, and that only this user can read. It is removed once any link is used, or ServeWhile returns.
 func (s *Server) Launcher(folder string) (path string, _ error) {
 	path = filepath.Join(folder, "page-"+rand.Text()+".html")
-	link := s.link(func() { _ = os.Remove(path) }) // it is of no use by then
+	s.launchers.Store(path, nil)
+	link := s.Link()
 	return path, os.WriteFile(path, fmt.Appendf(nil, `<!doctype html><title>Local page</title><meta http-equiv="refresh" content="0;url=%s"><a href="%[1]s">Continue</a>`, link), 0o600)
 }
 
-func (s *Server) endTicket(digest any) (found bool) {
-	ended, found := s.tickets.LoadAndDelete(digest)
-	if found {
-		ended.(func())()
+// removeLaunchers keeps a program that is killed later from leaving a trace.
+func (s *Server) removeLaunchers() {
+	for path := range s.launchers.Range {
+		_ = os.Remove(path.(string)) // it is of no use by now
+		s.launchers.Delete(path)
 	}
-	return found
 }
 
 func (s *Server) redeem(_ http.ResponseWriter, r *http.Request) (any, error) {
-	if !s.endTicket(sha256.Sum256([]byte(r.Header.Get("Ticket")))) {
+	if _, found := s.tickets.LoadAndDelete(sha256.Sum256([]byte(r.Header.Get("Ticket")))); !found {
 		return nil, errNoTicket
 	}
+	s.removeLaunchers()
 	return map[string]string{"token": s.token}, nil
 }

@@ -53,10 +53,11 @@ func Refuse(status int, code string, causes ...error) Refusal { return Refusal{s
 
 // Server is a page's port, with its token and its tickets.
 type Server struct {
-	page     Page
-	listener net.Listener
-	token    string
-	tickets  sync.Map // from each unused one's digest, to what runs at its end
+	page      Page
+	listener  net.Listener
+	token     string
+	tickets   sync.Map // the digests of the unused ones
+	launchers sync.Map // the paths of those on the disk
 }
 
 // Listen takes a free port on loopback. Call ServeWhile or Abandon next.
@@ -97,9 +98,8 @@ func (s *Server) ServeWhile(ctx context.Context, calls map[string]Call, work fun
 	if err = <-served; errors.Is(err, http.ErrServerClosed) {
 		err = nil
 	}
-	for digest := range s.tickets.Range {
-		s.endTicket(digest)
-	}
+	s.tickets.Clear()
+	s.removeLaunchers()
 	return err
 }
 

@@ -19,6 +19,10 @@ type Attachment struct {
 	// Identity, if set, stands for the content in place of its bytes, which differ with each sealing.
 	// The file counts as saved once any upload with that identity has been finished.
 	Identity string
+	// Begun has it ask what the inbox holds however small the files are, since some of them have been saved.
+	Begun bool
+	// Anew first has the inbox forget an upload under the key that it has removed, or that is unfinished. An earlier release's does nothing.
+	Anew bool
 }
 
 func (a Attachment) check() error {

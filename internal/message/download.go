@@ -276,7 +276,7 @@ func (d *download) copyChunks(to Destination, progress func(have int64)) error {
 			if err := to.Sync(); err != nil {
 				return err
 			}
-			if number+syncChunks < length || !d.unconfirmed { // Confirm would wait for the answer to a later word
+			if !d.route.KeepsNothing && (number+syncChunks < length || !d.unconfirmed) { // Confirm would wait for the answer to a later word
 				d.keep(number)
 			}
 		}

@@ -26,6 +26,13 @@ func (l *Loss) Without(other Loss) *Loss {
 	return &Loss{l.Messages.Without(messages), l.Files.Without(files), l.UncheckedMessages.Without(messages), l.UncheckedFiles.Without(files)}
 }
 
+func (l *Loss) names(item Item) bool {
+	if item.Kind == ItemFile {
+		return l.Files.Has(item.Number) || l.UncheckedFiles.Has(item.Number)
+	}
+	return l.Messages.Has(item.Number) || l.UncheckedMessages.Has(item.Number)
+}
+
 // Within returns what another names too.
 func (l *Loss) Within(other Loss) *Loss { return l.Without(*l.Without(other)) }
 
@@ -99,12 +106,13 @@ func NewLedger() Ledger { return Ledger{new(LedgerHead), new(memoryRecords)} }
 
 // A record is one of these, and then an entry under the number that the source knows it by.
 const (
-	recordSaved   = 's' // it has had a receipt
-	recordListed  = 'l' // a list has had it
-	recordTold    = 't' // the source has been told that it is gone, which holds until its next receipt
-	recordDoubted = 'd' // likewise, but as unchecked
-	recordVoid    = 'v' // it is of no use, or may be only a skipped place
-	recordOldFile = 'o' // an earlier release has numbered it, and may have told that it is gone
+	recordSaved    = 's' // it has had a receipt
+	recordListed   = 'l' // a list has had it
+	recordTold     = 't' // the source has been told that it is gone, which holds until its next receipt
+	recordDoubted  = 'd' // likewise, but as unchecked
+	recordWithheld = 'w' // it is gone, and the source has not been told, since it was to be sent again unasked
+	recordVoid     = 'v' // it is of no use, or may be only a skipped place
+	recordOldFile  = 'o' // an earlier release has numbered it, and may have told that it is gone
 )
 
 var errDamagedLedger = errors.New("the record of what the inbox has saved is damaged")
@@ -194,6 +202,8 @@ func (l Ledger) learn(had things, list List) {
 		}
 		known, news := had.find(entry), byte(recordListed)
 		switch {
+		case known != nil && known.news == recordWithheld:
+			entry.Number, news = known.Number, recordSaved
 		case known != nil && known.news != recordOldFile && had.linksAll(known, entry):
 			continue
 		case known != nil:
@@ -231,7 +241,10 @@ func goneFrom(list List, held map[*thing]bool) func(*thing) bool {
 }
 
 // Pass moves the ledger on to that copy, once the source has been told what it lacks.
-func (l Ledger) Pass(list List, met Verdict) error {
+func (l Ledger) Pass(list List, met Verdict) error { return l.PassWithout(list, met, Loss{}) }
+
+// PassWithout is Pass, for a source that has not been told of some parts. Each stays Withheld until it is saved again, or told.
+func (l Ledger) PassWithout(list List, met Verdict, untold Loss) error {
 	had, err := l.read(ItemMessage, ItemFile)
 	if err != nil {
 		return err
@@ -241,7 +254,9 @@ func (l Ledger) Pass(list List, met Verdict) error {
 	mistakable := l.past().mistakable(had, list, met)
 	for _, t := range had.all {
 		if isGone(t) || t.news == recordOldFile && earlier.Files.Has(t.Number) {
-			if t.news = recordTold; t.Kind == ItemMessage && mistakable.Messages.Has(t.Number) || t.Kind == ItemFile && mistakable.Files.Has(t.Number) {
+			if t.news = recordTold; untold.names(t.Item) {
+				t.news = recordWithheld
+			} else if mistakable.names(t.Item) {
 				t.news = recordDoubted
 			}
 			l.add(t.news, t.Entry)
@@ -254,6 +269,34 @@ func (l Ledger) Pass(list List, met Verdict) error {
 	l.KnownMessages, l.KnownFiles, l.NewAfter = 0, 0, anyNumber
 	l.learn(had, list)
 	return nil
+}
+
+// Withheld returns all that is gone, and that the source has yet to be told of.
+func (l Ledger) Withheld() (*Loss, error) {
+	had, err := l.read(ItemMessage, ItemFile)
+	return &Loss{Messages: had.numbers(ItemMessage, isWithheld), Files: had.numbers(ItemFile, isWithheld)}, err
+}
+
+func isWithheld(t *thing) bool { return t.news == recordWithheld }
+
+// NoteTold follows the telling of some of that.
+func (l Ledger) NoteTold(told Loss) error {
+	had, err := l.read(ItemMessage, ItemFile)
+	sure := Loss{Messages: told.Messages, Files: told.Files}
+	for _, t := range had.all {
+		if isWithheld(t) && sure.names(t.Item) {
+			l.add(recordTold, t.Entry)
+		} else if isWithheld(t) && told.names(t.Item) {
+			l.add(recordDoubted, t.Entry)
+		}
+	}
+	return err
+}
+
+// LastText returns the highest number that a text has had.
+func (l Ledger) LastText() (uint64, error) {
+	had, err := l.read(ItemMessage)
+	return had.numbers(ItemMessage, func(*thing) bool { return true }).last(), err
 }
 
 // Returned returns what a list has of all that the source has been told is gone, as after the restore of a later backup.
@@ -288,6 +331,19 @@ func (l Ledger) Told() (Loss, error) {
 	return Loss{had.numbers(ItemMessage, isTold), had.numbers(ItemFile, isTold), had.numbers(ItemMessage, isDoubted), had.numbers(ItemFile, isDoubted)}, err
 }
 
+// ToldOf returns what gives the part of Told that a text's print has. Two copies of a source can give two texts one number.
+func (l Ledger) ToldOf() (func(Print) Loss, error) {
+	had, err := l.read(ItemMessage)
+	return func(text Print) (told Loss) {
+		if t := had.byPrint[thingKey{ItemMessage, text}]; t != nil && t.news == recordTold {
+			told.Messages = RunsOf(t.Number)
+		} else if t != nil && t.news == recordDoubted {
+			told.UncheckedMessages = RunsOf(t.Number)
+		}
+		return told
+	}, err
+}
+
 // thing is a text or a file, as all its records leave it.
 type thing struct {
 	Entry
@@ -295,7 +351,9 @@ type thing struct {
 }
 
 // counts reports whether the source relies on the inbox to have it.
-func (t *thing) counts() bool { return t.news == recordSaved || t.news == recordListed }
+func (t *thing) counts() bool {
+	return t.news == recordSaved || t.news == recordListed || isWithheld(t)
+}
 
 type thingKey struct {
 	ItemKind

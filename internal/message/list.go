@@ -38,26 +38,35 @@ func (r ListRequest) Wants(e Entry) bool {
 type listCall struct {
 	ListRequest
 	List
-	done bool
+	names  []Name // see PrintsOf
+	prints []Print
+	done   bool
 }
 
 // List asks the inbox for all that it has had beyond a tally. The stream's marks then vouch for every entry. A loss that it meets stays untold.
 func (s *Stream) List(ctx context.Context, after Tally) (List, error) {
-	return s.list(ctx, ListRequest{AfterMessage: after.LastMessage, AfterFile: after.Files})
+	return s.listEntries(ctx, ListRequest{AfterMessage: after.LastMessage, AfterFile: after.Files})
 }
 
 // ListWithPlaces is List for all, with the request's Places. The answer is not for a Ledger.
 func (s *Stream) ListWithPlaces(ctx context.Context) (List, error) {
-	return s.list(ctx, ListRequest{Places: true})
+	return s.listEntries(ctx, ListRequest{Places: true})
 }
 
-func (s *Stream) list(ctx context.Context, request ListRequest) (List, error) {
+func (s *Stream) listEntries(ctx context.Context, request ListRequest) (List, error) {
+	call := &listCall{ListRequest: request}
+	if err := s.list(ctx, call); err != nil {
+		return List{}, err
+	}
+	return call.List, nil
+}
+
+func (s *Stream) list(ctx context.Context, own *listCall) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.await(ctx, func() bool { return s.listing == nil }); err != nil {
-		return List{}, err
+		return err
 	}
-	own := &listCall{ListRequest: request}
 	s.listing = own
 	s.announce() // for a stream that sleeps
 	s.wakeWriter()
@@ -65,10 +74,7 @@ func (s *Stream) list(ctx context.Context, request ListRequest) (List, error) {
 	s.listing = nil
 	s.announce()
 	s.doze()
-	if err != nil {
-		return List{}, err
-	}
-	return own.List, nil
+	return err
 }
 
 // Quiet reports whether nothing that the stream has sent is without its answer.
@@ -84,7 +90,7 @@ func (s *Stream) askForList(c *connection, frames []Frame) []Frame {
 		return frames
 	}
 	c.listing, c.listed = s.listing, nil
-	return append(frames, Frame{Kind: KindList, Fields: s.listing.ListRequest})
+	return append(frames, Frame{Kind: KindList, Fields: s.listing.ListRequest, Payload: withEach(nil, tagPrintsOf, s.listing.names)})
 }
 
 func (s *Stream) onEntries(c *connection, body []byte) (err error) {
@@ -102,9 +108,11 @@ func (s *Stream) onEntries(c *connection, body []byte) (err error) {
 }
 
 func (s *Stream) onListed(c *connection, body []byte) error {
-	scope, _, err := Decode[Scope](body)
+	scope, additions, err := DecodeWithAdditions[Scope](body)
 	if err != nil || c.listing == nil {
 		return outOfPlace(KindListed)
+	} else if c.listing.prints, err = decodeEach[Print](additions.Get(tagPrintsOf)); err != nil {
+		return err
 	}
 	c.listing.List, c.listing.done = List{c.listed, scope}, true
 	c.listing, c.listed = nil, nil

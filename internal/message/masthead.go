@@ -35,7 +35,7 @@ func (c *connection) onMasthead(part []byte) error {
 }
 
 func (c *connection) noteMastheadCurrent(kind Kind) {
-	if c.watchesMasthead && (kind == KindWelcome || kind == KindReceipt || kind == KindPong) {
+	if c.watchesMasthead && (kind == KindWelcome || kind == KindReceipt || kind == KindPong || kind == KindArriving) {
 		c.channel.route.Masthead.OnCurrent()
 	}
 }

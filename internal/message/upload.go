@@ -55,7 +55,7 @@ func (s *Stream) AttachAll(ctx context.Context, files []Attachment, onSaved func
 	for i, a := range files {
 		uploads[i] = upload{Attachment: a, id: s.state.Secret.attachmentID(cmp.Or(a.ResumeKey, rand.Text())), repeated: s.mayRepeat(a.ResumeKey) || s.mayRepeat(a.Identity)}
 		if a.Identity != "" {
-			uploads[i].name = s.state.Secret.name("lanternpost file name 1", nil, a.Identity)
+			uploads[i].name = s.state.Secret.identityName(a.Identity)
 		}
 	}
 	s.mu.Unlock()
@@ -148,7 +148,11 @@ type pipeline struct {
 func (p pipeline) ask(uploads []upload, again bool) {
 	var questions []*step
 	for i := range uploads {
-		if u := &uploads[i]; p.size > SmallFile && (u.ResumeKey+u.Identity != "" || again) {
+		if u := uploads[i]; u.Anew && !again { // which a question says by giving the upload its own ID for a name
+			u.name = Salt(u.id)
+			questions = append(questions, &step{upload: &u})
+		}
+		if u := &uploads[i]; u.Begun || p.size > SmallFile && (u.ResumeKey+u.Identity != "" || again) {
 			questions = append(questions, &step{upload: u})
 		}
 	}

@@ -26,23 +26,27 @@ func (s *Stream) WaitingAtLeast(ctx context.Context) (count uint64, all bool, er
 	defer func() { err = s.Tell(err) }()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.polls, s.lastPoll = s.polls+1, s.lastPoll+1
 	s.toldDamaged = 0 // a caller that receives as many as it is told must not wait for one
-	own := s.lastPoll
-	s.announce() // for a stream that sleeps
-	s.wakeWriter()
-	err = s.await(ctx, func() (counted bool) {
-		if s.answeredPoll >= own {
-			count, all, counted = s.countArrived()
-		}
+	err = s.poll(ctx, func() (counted bool) {
+		count, all, counted = s.countArrived()
 		return counted
 	})
-	s.polls--
-	s.doze()
 	if err != nil {
 		return 0, false, err
 	}
 	return count, all, nil
+}
+
+// poll is called with the lock held. It waits for a new welcome, and then until done.
+func (s *Stream) poll(ctx context.Context, done func() bool) error {
+	s.polls, s.lastPoll = s.polls+1, s.lastPoll+1
+	own := s.lastPoll
+	s.announce() // for a stream that sleeps
+	s.wakeWriter()
+	err := s.await(ctx, func() bool { return s.answeredPoll >= own && done() })
+	s.polls--
+	s.doze()
+	return err
 }
 
 // polling reports whether a call of Waiting needs a new welcome.
@@ -115,4 +119,11 @@ func (s *Stream) judge(reply Reply) arrival {
 		next.repeat, next.downloaded = true, next.downloaded || counted.downloaded && reply.File != nil
 	}
 	return next
+}
+
+// Refresh asks the inbox for a welcome, which any news precedes, and waits for that. It leaves a failure to other calls.
+func (s *Stream) Refresh(ctx context.Context) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.poll(ctx, func() bool { return true })
 }

@@ -3,7 +3,6 @@ package page
 import (
 	"cmp"
 	"context"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -21,16 +20,18 @@ const longestPoll = 25 * time.Second
 // calls lists all that needs the token.
 func (s *Server) calls() map[string]localpage.Call {
 	return map[string]localpage.Call{
-		"GET /api/state":              s.getState,
-		"POST /api/open":              s.postOpen,
-		"POST /api/invitation":        s.postInvitation,
-		"POST /api/codename":          s.postCodename,
-		"POST /api/codename/begin":    s.withWords(s.beginCodename),
-		"POST /api/codename/return":   s.withWords(s.returnByCodename),
-		"GET /api/replies/{id}/file":  s.getFile,
-		"POST /api/letters":           s.postLetter,
-		"DELETE /api/letters/{id}":    s.deleteLetter,
-		"DELETE /api/attempts/{name}": s.deleteAttempt,
+		"GET /api/state":                s.getState,
+		"POST /api/open":                s.postOpen,
+		"POST /api/invitation":          s.postInvitation,
+		"POST /api/codename":            s.postCodename,
+		"POST /api/codename/begin":      s.withWords(s.beginCodename),
+		"POST /api/codename/return":     s.withWords(s.returnByCodename),
+		"GET /api/replies/{id}/file":    s.getFile,
+		"POST /api/letters":             s.postLetter,
+		"DELETE /api/letters/{id}":      s.deleteLetter,
+		"DELETE /api/attempts/{name}":   s.deleteAttempt,
+		"POST /api/attempts/{name}/end": s.endAttempt,
+		"POST /api/overdue/accept":      func(http.ResponseWriter, *http.Request) (any, error) { return nil, s.acceptOverdue() },
 		"POST /api/replies/{id}/seen": func(_ http.ResponseWriter, r *http.Request) (any, error) {
 			return nil, s.board.acknowledgeReply(r.PathValue("id"))
 		},
@@ -100,11 +101,8 @@ func (s *Server) postLetter(w http.ResponseWriter, r *http.Request) (any, error)
 		u, err := readUpload(r.Header.Get("Content-Type"), r.Body)
 		if err != nil {
 			return err
-		} else if err := s.learnReporters(a.wanted); err != nil {
-			_, _ = io.Copy(io.Discard, r.Body) // or a caller that is still uploading may miss the answer
-			return err
 		}
-		letter, err = a.make(func() (entry, error) { return s.queue(u.Letter, func() []file { return u.files }) })
+		letter, err = a.make(func() (entry, error) { return s.queue(r.Context(), a.wanted, u) })
 		return err
 	})
 	if a.wanted.Err() != nil {
@@ -133,6 +131,14 @@ func (s *Server) deleteAttempt(_ http.ResponseWriter, r *http.Request) (any, err
 		return nil, err
 	}
 	return s.stopAttempt(r.Context(), a)
+}
+
+func (s *Server) endAttempt(_ http.ResponseWriter, r *http.Request) (any, error) {
+	a, err := s.attempts.named(r.PathValue("name"))
+	if err != nil {
+		return nil, err
+	}
+	return map[string]bool{"queued": a.end() != ""}, nil
 }
 
 var refusals = []localpage.Refusal{

@@ -72,7 +72,7 @@ func TestALossIsShownUntilItIsAcknowledged(t *testing.T) {
 	restore()
 	n.awaitStatuses("saved", "lost")
 	n.restart()
-	n.call(202, "POST /api/letters", lost)
+	n.call(202, "POST /api/letters", textLetter("next"))
 	told := n.await("the loss", func(v view) bool { return v.Loss != nil }).Loss
 	if got := fmt.Sprint(told.Messages, told.Files); got != "{[[2 2]] []} {[[1 1]] []}" {
 		t.Errorf("the loss is %s", got)
@@ -80,7 +80,7 @@ func TestALossIsShownUntilItIsAcknowledged(t *testing.T) {
 	n.call(404, fmt.Sprintf("POST /api/losses/%d/seen", told.ID+1), "")
 	n.call(200, fmt.Sprintf("POST /api/losses/%d/seen", told.ID), "")
 	n.call(200, "POST /api/letters", lost)
-	n.expectTips(alice, "kept", "lost", "a: one")
+	n.expectTips(alice, "kept", "next", "lost", "a: one")
 }
 
 func TestAReplyStaysNewUntilItIsSeen(t *testing.T) {

@@ -64,6 +64,14 @@ func (a *attempt) stop() (letter string) {
 	return a.letter
 }
 
+// end is stop for an attempt whose caller has gone. It lets one that is under way take its course.
+func (a *attempt) end() (letter string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.giveUp()
+	return a.letter
+}
+
 // stopAttempt returns the entry of the attempt's letter, cancelled unless it is too late, or nil if it has queued none.
 func (s *session) stopAttempt(ctx context.Context, a *attempt) (letter any, _ error) {
 	err := s.whileNothingLeaves(ctx, func(ctx context.Context) error {

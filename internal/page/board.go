@@ -35,6 +35,7 @@ type view struct {
 	Fingerprint string              `json:"fingerprint"`
 	Reporters   []string            `json:"reporters"`
 	News        string              `json:"reporter_news,omitzero"`
+	Overdue     bool                `json:"overdue,omitzero"` // letters wait for the user to accept that
 	Folder      string              `json:"folder"`
 	StartedIn   string              `json:"started_in,omitzero"` // the program's working folder
 	Stored      bool                `json:"stored,omitzero"`     // the folder holds a conversation, which a new page has left unopened
@@ -48,7 +49,8 @@ type view struct {
 	Problems    map[string]string   `json:"problems"`
 	Loss        *loss               `json:"loss,omitzero"`
 	Entries     []entry             `json:"entries"`
-	Stranded    int                 `json:"stranded,omitzero"` // letters that were queued when the page closed
+	Stranded    int                 `json:"stranded,omitzero"` // letters that were queued when the page closed, or a codename left
+	Unknown     bool                `json:"unknown,omitzero"`  // a codename has left, and nothing of it is known to be saved
 }
 
 func (v *view) unsaved() int {
@@ -76,8 +78,9 @@ type entry struct {
 	Text   string `json:"text,omitzero"`
 	Files  []file `json:"files,omitempty"`
 
-	For     string `json:"for,omitzero"`
-	Message uint64 `json:"message,omitzero"` // the number on the text's receipt
+	For     string   `json:"for,omitzero"`
+	Readers []string `json:"readers,omitempty"`
+	Message uint64   `json:"message,omitzero"` // the number on the text's receipt
 
 	Body      []byte    `json:"body,omitzero"` // if the text is not UTF-8
 	From      string    `json:"from,omitzero"`
@@ -172,7 +175,7 @@ func (b *board) phase() string {
 func (b *board) clear(phase string) {
 	b.set(func(v *view) {
 		unsaved := v.unsaved()
-		if *v = (view{Version: v.Version, Phase: phase, Codename: v.Codename, Problems: map[string]string{}}); phase == phaseClosed {
+		if *v = (view{Version: v.Version, Phase: phase, Codename: v.Codename, Problems: map[string]string{}}); phase == phaseClosed || v.Codename {
 			v.Stranded = unsaved
 		}
 	})

@@ -139,6 +139,12 @@ func (s *session) openCodename(name codename.Codename, rejoin func(*lanternpost.
 	return nil
 }
 
+// isUnknown needs s.mu.
+func (s *session) isUnknown() bool {
+	file := s.opened.Another()
+	return file.InMemory() && file.Reload() == nil && !file.Answered()
+}
+
 // followByCodename waits for no caller, since the inbox keeps every reply. Nothing shows which were read before this visit, so those count as seen.
 func (s *session) followByCodename(ctx context.Context, options lanternpost.ReceiveOptions) error {
 	options.Has = s.board.hasShown

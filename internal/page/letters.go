@@ -11,6 +11,7 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/rig"
+	"lanternpost/internal/seal"
 )
 
 // A letter's status.
@@ -37,49 +38,87 @@ var (
 	errNewReporters = errors.New("nothing was sent, since the newsroom has changed its reporters: look at who they are now, and send it again")
 )
 
-// learnReporters precedes a first letter, since an invitation may be older than a revocation, and a queued letter cannot be sealed anew.
-// Later letters need none of it, as the inbox announces changes to whoever follows replies.
-func (s *session) learnReporters(ctx context.Context) error {
-	file := s.opened.Another()
-	if err := file.Reload(); err != nil || file.Used() || file.Newsroom.Stamp.IsZero() {
-		return nil // queueing meets any failure again
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.learningPatience)
-	defer cancel()
-	defer context.AfterFunc(s.life, cancel)()
-	known := file.Reporters
-	_ = rig.LearnReporters(ctx, s.talk) // sending asks again, and stops a letter for a revoked key
-	if err := file.Reload(); err != nil || slices.Equal(file.Reporters, known) {
-		return err
-	}
-	return cmp.Or(s.lookAtOutbox(nil), errNewReporters)
-}
-
-// queue returns the letter's entry. describe lists its files once they have been read.
-func (s *session) queue(letter lanternpost.Letter, describe func() []file) (queued entry, _ error) {
-	now := s.opened.Another()
-	if err := s.checkReporters(now); err != nil {
+// queue returns the entry of a letter whose files it reads. caller ends once its request has gone, and wanted once that is stopped.
+func (s *session) queue(caller, wanted context.Context, u *upload) (queued entry, err error) {
+	before := s.opened.Another()
+	if err = s.checkReporters(before); err != nil {
 		return queued, err
+	} else if before.Used() || before.Newsroom.Stamp.IsZero() {
+		queued.Letter, err = s.talk.Queue(u.Letter)
+	} else {
+		queued.Letter, err = s.queueFirst(caller, wanted, u, before.Reporters)
 	}
-	ticket := now.TicketOf("") // in case it has left again before the next look
-	id, err := s.talk.Queue(letter)
-	if queued.Letter = id; err != nil {
+	if err != nil {
 		return queued, err
 	}
 	s.sending.wake()
+	id, ticket := queued.Letter, before.TicketOf("") // in case it has left again before the next look
 	err = s.lookAtOutbox(func(v *view) {
 		if v.find(id, "") == nil {
-			v.add(entry{Letter: id, Text: string(letter.Text), Files: describe()})
+			v.add(entry{Letter: id, Text: string(u.Text), Files: u.files, Readers: readersOf(&before.Conversation, u.For)})
+			if slices.Contains(s.file.Queued(), id) { // beside a first letter
+				v.find(id, "").Status, v.find(id, "").ticket = statusQueued, s.file.TicketOf(id)
+			}
 		}
 		e := v.find(id, "")
 		if e.Status != statusQueued && e.Status != statusSaved {
 			e.Status = s.statusOnLeaving(v, e, ticket)
 		}
 		delete(v.Problems, s.sending.name) // it is being tried again
-		e.For, e.version = letter.For, v.Version
+		e.For, e.version = u.For, v.Version
 		queued = e.clone()
 	})
 	return queued, err
+}
+
+func readersOf(c *conversation.Conversation, reporter string) []string {
+	if sealer, _ := c.SealerFor(reporter); sealer != nil {
+		return sealer.Reporters.Names()
+	}
+	return nil
+}
+
+// queueFirst takes a letter back if the inbox then names other reporters, since an invitation may be older than a revocation, and a queued letter
+// cannot be sealed anew. It queues first, so that the letter stays and shows at once if its caller leaves, as by a reload.
+// Later letters need none of it, as the inbox announces changes to whoever follows replies.
+func (s *session) queueFirst(caller, wanted context.Context, u *upload, shown seal.Cards) (id string, _ error) {
+	if done, err := s.opened.AskTurn(wanted, stoppingTurn, watchStep); err == nil {
+		defer done()
+	}
+	s.unshown.Add(1)
+	defer s.unshown.Add(-1)
+	id, err := s.talk.Queue(u.Letter)
+	if err != nil {
+		return id, err
+	}
+	u.drain() // only then does the server notice that its caller leaves
+	learning, cancel := context.WithTimeout(caller, s.learningPatience)
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
+	defer context.AfterFunc(wanted, cancel)()
+	_ = rig.LearnReporters(learning, s.talk) // sending asks again, and stops a letter for a revoked key
+	now, refusal := s.opened.Another(), errNewReporters
+	if wanted.Err() != nil {
+		refusal = errStopped
+	} else if caller.Err() != nil || now.Reload() != nil || slices.Equal(now.Reporters, shown) {
+		return id, nil
+	}
+	stopping, cancel := context.WithTimeout(s.life, s.stopPatience)
+	defer cancel()
+	if found, _ := s.talk.Cancel(stopping, id); !found { // so it is on its way
+		return id, nil
+	}
+	return "", cmp.Or(s.lookAtOutbox(nil), refusal)
+}
+
+// acceptOverdue lets the waiting letters leave.
+func (s *session) acceptOverdue() error {
+	return s.whileOpen(func() error {
+		defer s.sending.wake()
+		err := s.talk.AcceptOverdue()
+		s.report(s.sending.name, err)
+		return err
+	})
 }
 
 // lookAtOutbox has the board agree with the outbox. then, unless it is nil, adds to that change.
@@ -101,7 +140,9 @@ func (s *session) lookAtOutbox(then func(*view)) error {
 		waiting := map[string]bool{}
 		for _, letter := range outbox {
 			waiting[letter.ID] = true
-			if e := v.find(letter.ID, ""); e == nil || e.Status != statusQueued && e.Status != statusSaved {
+			if e := v.find(letter.ID, ""); e == nil && s.unshown.Load() > 0 {
+				continue
+			} else if e == nil || e.Status != statusQueued && e.Status != statusSaved {
 				s.sending.wake() // whoever has queued it may end first
 			}
 			v.takeQueued(letter, tickets[letter.ID])
@@ -128,12 +169,13 @@ func (s *session) statusOnLeaving(v *view, e *entry, ticket conversation.Ticket)
 	}
 	var gone lanternpost.Loss
 	var err error
+	judge := s.judgeByLedger
 	if shown := cmp.Or(v.Loss, s.board.acknowledged); shown != nil && shown.earlier == s.file.State.Losses {
-		gone, e.doubted = shown.parts(), true
+		gone, e.doubted, judge = shown.parts(), true, s.judge
 	} else if ticket.Losses != s.file.State.Losses { // which may have come after its receipts
 		gone, err = s.file.Gone()
 	}
-	statusOf, unread := s.judge(gone)
+	statusOf, unread := judge(gone)
 	if err != nil || unread != nil { // the next look tries again
 		return statusQueued
 	}
@@ -141,14 +183,14 @@ func (s *session) statusOnLeaving(v *view, e *entry, ticket conversation.Ticket)
 }
 
 func (v *view) takeQueued(letter lanternpost.QueuedLetter, ticket conversation.Ticket) {
-	queued := entry{Letter: letter.ID, Status: statusQueued, Text: string(letter.Text), For: letter.For, ticket: ticket, version: v.Version}
+	queued := entry{Letter: letter.ID, Status: statusQueued, Text: string(letter.Text), For: letter.For, Readers: letter.Readers, ticket: ticket, version: v.Version}
 	for _, f := range letter.Files {
 		queued.Files = append(queued.Files, file{Name: f.Name, Size: f.Size})
 	}
 	switch e := v.find(letter.ID, ""); {
 	case e == nil:
 		v.add(queued)
-	case e.Status == statusSaved: // it leaves the outbox just after its last receipt
+	case e.Status == statusSaved && !ticket.IsLaterThan(e.ticket): // it leaves the outbox just after its last receipt
 	case e.Status != statusQueued, e.isUnread(): // it is back
 		*e = queued
 	default:

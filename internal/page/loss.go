@@ -67,6 +67,27 @@ func (s *session) judge(gone lanternpost.Loss) (statusOf func(*entry) string, _ 
 	}, err
 }
 
+// judgeByLedger is judge for all that the conversation has been told is gone. It knows a text by its print, since another computer's may have its number.
+func (s *session) judgeByLedger(gone lanternpost.Loss) (statusOf func(*entry) string, _ error) {
+	byNumbers, err := s.judge(gone)
+	if err != nil || gone.Harmless() {
+		return byNumbers, err
+	}
+	byFiles, err := s.judge(lanternpost.Loss{Files: gone.Files, UncheckedFiles: gone.UncheckedFiles})
+	textOf, unread := s.file.GoneTextOf()
+	return func(e *entry) string {
+		switch text, known := textOf(e.ticket); {
+		case !known:
+			return byNumbers(e)
+		case text.Messages != nil:
+			return statusLost
+		case text.UncheckedMessages != nil && byFiles(e) != statusLost:
+			return statusUnchecked
+		}
+		return byFiles(e)
+	}, cmp.Or(err, unread)
+}
+
 // tellLoss fails until a caller has acknowledged this very loss. So the conversation tells it again, even to the next process.
 func (s *session) tellLoss(told *lanternpost.Loss) error {
 	s.looking.Lock()

@@ -124,7 +124,7 @@ func (s *session) takeReturned() error {
 	if err != nil {
 		return err
 	}
-	statusOf, err := s.judge(gone)
+	statusOf, err := s.judgeByLedger(gone)
 	if err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (s *session) takeLosses() error {
 	if err != nil {
 		return err
 	}
-	statusOf, err := s.judge(gone)
+	statusOf, err := s.judgeByLedger(gone)
 	if err != nil {
 		return err
 	}

@@ -60,6 +60,13 @@ func (s *Server) Serve(ctx context.Context) (forgotten bool, err error) {
 // HasCodename reports whether the conversation has been one in memory.
 func (s *Server) HasCodename() bool { return s.board.since(0).Codename }
 
+// IsUnknown reports whether the inbox may have had nothing under its codename, whose words then do not work.
+func (s *Server) IsUnknown() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.isUnknown()
+}
+
 // Unsaved returns how many letters are waiting to be sent.
 func (s *Server) Unsaved() int {
 	v := s.board.since(0)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost"
@@ -46,6 +47,9 @@ var (
 const adviceOnFormerKey = "the first waiting message is sealed for a key that the newsroom has revoked, so it can never be sent, and it holds up any later ones. " +
 	"Press “Stop sending” on it, and then “Write it again”"
 
+// adviceOnOverdue goes with the state's reporter_news.
+const adviceOnOverdue = "your messages are held back, since the newsroom has not confirmed its reporters in time. They leave once it has, or you agree to send them all the same"
+
 // session keeps a conversation's calls running, and a board of what they tell.
 type session struct {
 	Config
@@ -69,6 +73,7 @@ type session struct {
 	file    *conversation.File // is only read
 	losses  uint32             // how many of the file's the board has taken in
 	records int                // likewise, while a letter is lost
+	unshown atomic.Int32       // counts the first letters that are queued, and may yet be taken back
 
 	mu      sync.RWMutex // is read for as long as a request uses talk
 	talk    *lanternpost.Conversation
@@ -221,10 +226,15 @@ func (s *session) load(cfg lanternpost.ConversationConfig, passphrase string) er
 
 // report shows why some work has failed, or for nil, that it no longer does.
 func (s *session) report(work string, err error) {
-	words := ""
+	words, overdue := "", errors.Is(err, lanternpost.ErrOverdue)
+	if known, _ := s.board.read(func(v *view) bool { return v.Overdue == overdue }); !known && work == s.sending.name {
+		s.board.set(func(v *view) { v.Overdue = overdue })
+	}
 	ownTurn := work == s.receiving.name && errors.Is(err, lanternpost.ErrConversationBusy) && s.board.hasUnread() // a fetch has it
 	if errors.Is(err, conversation.ErrFormerKey) {
 		words = adviceOnFormerKey
+	} else if overdue {
+		words = adviceOnOverdue
 	} else if err != nil && !errors.Is(err, errUnacknowledged) && !ownTurn {
 		words = s.Explain(err)
 	}
@@ -279,7 +289,7 @@ func (s *session) forget() error {
 	return s.stop(func() error {
 		s.board.clear(phaseForgetting)
 		if s.opened.InMemory() { // whatever the disk holds is another conversation's
-			s.board.set(func(v *view) { v.Phase = phaseForgotten })
+			s.board.set(func(v *view) { v.Phase, v.Unknown = phaseForgotten, s.isUnknown() })
 			return nil
 		}
 		stayed := s.leave(nil) // first, since Windows cannot erase a lock that is held

@@ -47,6 +47,7 @@ func decode(body io.Reader, into any) error {
 // upload is a letter whose files are read straight from its request, in order.
 type upload struct {
 	lanternpost.Letter
+	body    io.Reader
 	parts   *multipart.Reader // or nil
 	files   []file            // with the bytes read so far
 	digests []string          // that they must have, or nil
@@ -54,7 +55,7 @@ type upload struct {
 
 // readUpload takes a letter's JSON, alone or as the first part of a form whose other parts are its files.
 func readUpload(contentType string, body io.Reader) (_ *upload, err error) {
-	u := &upload{}
+	u := &upload{body: body}
 	if kind, parameters, _ := mime.ParseMediaType(contentType); kind == "multipart/form-data" {
 		u.parts = multipart.NewReader(bufio.NewReaderSize(body, 64<<10), parameters["boundary"])
 		if body, err = u.parts.NextPart(); err != nil {
@@ -94,6 +95,9 @@ func readUpload(contentType string, body io.Reader) (_ *upload, err error) {
 	}
 	return u, err
 }
+
+// drain reads whatever follows the letter.
+func (u *upload) drain() { _, _ = io.Copy(io.Discard, u.body) }
 
 func (u *upload) checkEnd() error {
 	if _, err := u.parts.NextPart(); err != io.EOF { // a form that is cut short wraps it

@@ -53,7 +53,10 @@ func (t *txn) spareRecentFiles(s *stream, leaving ...message.Position) {
 // retireFile archives an upload that is no longer recent. While its file is held, the record stays, since a repeat may have to mend that.
 func (t *txn) retireFile(s *stream, attachment [16]byte) {
 	k := closedKey(s.alias, attachment)
-	closed, _ := load[closedRecord](t, k)
+	closed, found := load[closedRecord](t, k)
+	if !found { // one that has begun again is in the trail once for each of its ends
+		return
+	}
 	if t.archiveUpload(s, attachment, closed); closed.Held != 0 && !s.ending {
 		closed.Retired = true
 		t.save(k, &closed)

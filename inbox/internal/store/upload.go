@@ -36,7 +36,20 @@ func (s *stream) isStale(batch Batch) bool {
 	return s.LastFile.Number >= remembered && batch.Age.Reached <= s.LastFile.Number-remembered/2
 }
 
+// freeUpload lets one that was removed, or has another start, begin again under its ID. The file then has the same ID as if nothing had happened.
+func (t *txn) freeUpload(s *stream, id message.AttachmentID) {
+	if upload, begun := load[uploadRecord](t, uploadKey(s.alias, id)); begun {
+		t.evict(s, id, &upload)
+	} else if closed, _ := load[closedRecord](t, closedKey(s.alias, id)); closed.Removed {
+		t.delete(closedKey(s.alias, id))
+		t.remember(-rowCost)
+	}
+}
+
 func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
+	if batch.Name == batch.Attachment && len(batch.Messages) == 0 {
+		t.freeUpload(s, batch.Attachment)
+	}
 	upload, begun := load[uploadRecord](t, uploadKey(s.alias, batch.Attachment))
 	if batch.Name != (message.AttachmentID{}) {
 		if closed, _ := t.endedUpload(s, batch.Name); closed.Hash == message.Hash(batch.Name) && !closed.Spoilt {

@@ -76,5 +76,14 @@ func (n Note) Age() time.Duration {
 // Blank returns once zeros are on disk in place of the note.
 func (n Note) Blank() error { return blank(n.path()) }
 
+// Cut returns once only its start is on disk. Unlike a new name, that needs no room.
+func (n Note) Cut(size int64) error {
+	file, err := os.OpenFile(n.path(), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(size), file.Sync(), file.Close())
+}
+
 // Remove takes away its name, which a power cut may bring back.
 func (n Note) Remove() error { return remove(n.path()) }

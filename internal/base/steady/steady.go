@@ -19,6 +19,7 @@ type File struct {
 	file    *os.File
 	info    fs.FileInfo
 	touched int64
+	resting bool // it is open only during each read
 }
 
 // Open opens an ordinary file.
@@ -36,7 +37,20 @@ func Open(path string) (File, error) {
 	if err != nil {
 		return File{}, errors.Join(err, file.Close())
 	}
-	return File{file, info, touchedAt(file)}, nil
+	return File{file: file, info: info, touched: touchedAt(file)}, nil
+}
+
+// mostHeld is how many of a letter's files keep a descriptor, well within any limit on those.
+const mostHeld = 32
+
+// OpenAfter is Open for a file that has some others before it. After the first few, a file must stay at its path, from where each read opens it.
+func OpenAfter(others int, path string) (File, error) {
+	f, err := Open(path)
+	if err == nil && others >= mostHeld {
+		err = f.Close()
+		f.resting = true
+	}
+	return f, err
 }
 
 // Path returns what Open was given.
@@ -49,17 +63,30 @@ func (f File) Name() string { return filepath.Base(f.Path()) }
 func (f File) Size() int64 { return f.info.Size() }
 
 // Close releases the file.
-func (f File) Close() error { return f.file.Close() }
+func (f File) Close() error {
+	if f.resting {
+		return nil
+	}
+	return f.file.Close()
+}
 
 // ReadAt implements io.ReaderAt. A file that has been moved away or deleted can still be read.
 func (f File) ReadAt(p []byte, offset int64) (int, error) {
+	if f.resting {
+		again, err := Open(f.Path())
+		if err != nil {
+			return 0, err
+		}
+		defer again.Close()
+		f.file = again.file
+	}
 	n, readErr := f.file.ReadAt(p, offset)
 	now, err := f.file.Stat()
 	if err != nil {
 		return 0, err
 	}
 	named, err := os.Stat(f.Path())
-	if now.Size() != f.info.Size() || !now.ModTime().Equal(f.info.ModTime()) ||
+	if f.resting && !os.SameFile(now, f.info) || now.Size() != f.info.Size() || !now.ModTime().Equal(f.info.ModTime()) ||
 		err == nil && (!os.SameFile(named, now) || touchedAt(f.file) != f.touched) {
 		return 0, fmt.Errorf("%q %w", f.Name(), ErrChanged)
 	}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"lanternpost/internal/testkit"
 )
 
 func TestAFileIsReadOnlyWhileItIsAsItWasOpened(t *testing.T) {
@@ -34,5 +36,17 @@ func TestAFileIsReadOnlyWhileItIsAsItWasOpened(t *testing.T) {
 			t.Errorf("%s: a read gave %v", name, err)
 		}
 		_ = file.Close()
+	}
+}
+
+func TestAFileThatKeepsNoDescriptorNoticesItsReplacement(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	for _, name := range []string{path, path + "2"} {
+		testkit.Must(0, errors.Join(os.WriteFile(name, []byte("same"), 0o600), os.Chtimes(name, time.Unix(1, 0), time.Unix(1, 0))))
+	}
+	file := testkit.Must(OpenAfter(mostHeld, path))
+	testkit.Must(0, errors.Join(file.Check(), os.Rename(path+"2", path)))
+	if err := errors.Join(file.Check(), file.Close()); !errors.Is(err, ErrChanged) {
+		t.Error(err)
 	}
 }

@@ -24,7 +24,7 @@ func OpenFiles(paths []string) (files []steady.File, err error) {
 		if slices.Contains(paths[:i], path) {
 			continue
 		}
-		file, err := openFile(path)
+		file, err := openFile(len(files), path)
 		if err != nil {
 			CloseFiles(files)
 			return nil, err
@@ -34,11 +34,11 @@ func OpenFiles(paths []string) (files []steady.File, err error) {
 	return files, nil
 }
 
-func openFile(path string) (steady.File, error) {
+func openFile(others int, path string) (steady.File, error) {
 	if len(filepath.Base(path)) > message.MaxNameSize {
 		return steady.File{}, fmt.Errorf("the name of %s is longer than %d bytes: give it a shorter one", path, message.MaxNameSize)
 	}
-	return steady.Open(path)
+	return steady.OpenAfter(others, path)
 }
 
 func pathsOf(files []steady.File) (paths []string) {

@@ -89,7 +89,7 @@ func (f sourceFlags) newSource(ctx context.Context, logger *slog.Logger) (*sourc
 		s.meter.clear()
 		_ = stop() // every send has had its say
 	})
-	if s.untilLoss, s.lost = context.WithCancelCause(ctx); f.JSON {
+	if s.untilLoss, s.lost = context.WithCancelCause(conversation.StoppingAtLoss(ctx)); f.JSON {
 		s.output = inJSON{}
 	}
 	return s, nil

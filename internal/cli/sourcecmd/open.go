@@ -66,7 +66,12 @@ func (c *openCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		cancel()
 	}
 	forgotten, err := server.Serve(ctx)
+	if forgotten && server.HasCodename() {
+		err = errors.Join(err, eraseLaunchers())
+	}
 	switch unsaved := server.Unsaved(); {
+	case server.IsUnknown() && unsaved > 0:
+		fmt.Fprintf(os.Stderr, "Not known to be saved, and not kept: %s. If nothing has arrived, your codename will not work: get a new one, and send again.\n", console.Count(unsaved, "letter"))
 	case server.HasCodename() && unsaved > 0:
 		fmt.Fprintf(os.Stderr, "Not known to be saved, and not kept: %s. When you return, the page says how much has arrived.\n", console.Count(unsaved, "letter"))
 	case server.HasCodename():

@@ -10,6 +10,7 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/program"
 	"lanternpost/internal/cli/compose"
+	"lanternpost/internal/cli/console"
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 )
@@ -21,14 +22,15 @@ const (
 
 type SendCommand struct {
 	sourceFlags
-	To    string   `placeholder:"KEY@HOST:PORT" help:"The inbox's address. Needed only the first time, and only without an invitation."`
-	For   *string  `placeholder:"NAME" help:"Seal it for this reporter alone. Default: for all whom the invitation names."`
-	Moved bool     `help:"The conversation's inbox has moved to the address in --to or in the invitation. Whoever holds that address can then write as you, and read your replies."`
-	File  []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
-	Key   *string  `help:"Name this send. However often it is repeated under one key, nothing arrives twice. Use a random one. Required without a terminal."`
-	Lock  bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
-	Wait  bool     `help:"Then wait for a reply."`
-	Text  *string  `arg:"" optional:"" type:"bytes" mayBeEmpty:"" help:"The message, or - to read it from standard input (the default without --file)."`
+	To            string   `placeholder:"KEY@HOST:PORT" help:"The inbox's address. Needed only the first time, and only without an invitation."`
+	For           *string  `placeholder:"NAME" help:"Seal it for this reporter alone, who can still pass it on. Default: for all whom the invitation names."`
+	Moved         bool     `help:"The conversation's inbox has moved to the address in --to or in the invitation. Whoever holds that address can then write as you, and read your replies."`
+	File          []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
+	Key           *string  `help:"Name this send. However often it is repeated under one key, nothing arrives twice. Use a random one. Required without a terminal."`
+	Lock          bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
+	AcceptOverdue bool     `help:"Send although the newsroom has not confirmed its reporters in time, so that a stolen key may be among them."`
+	Wait          bool     `help:"Then wait for a reply."`
+	Text          *string  `arg:"" optional:"" type:"bytes" mayBeEmpty:"" help:"The message, or - to read it from standard input (the default without --file)."`
 }
 
 func (c *SendCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -108,6 +110,9 @@ func (c *SendCommand) chooseReporter(s *source) (name string, err error) {
 		s.notice("This invitation names no reporters, so whoever runs the inbox can read what you send.")
 	default:
 		s.notice(fmt.Sprintf("Sealing for %s. The invitation's fingerprint is %s.", strings.Join(readers, ", "), s.invitation.Fingerprint()))
+		if c.For != nil && len(s.invitation.Reporters()) > 1 {
+			s.notice("A reporter can pass on what they can read.")
+		}
 	}
 	return name, err
 }
@@ -116,8 +121,8 @@ func (c *SendCommand) send(ctx context.Context, s *source, letter lanternpost.Le
 	again := sendAgain
 	if c.Key != nil {
 		letter.Key = *c.Key
-		err = s.conversation.Send(s.untilLoss, letter, nil)
-	} else if again, err = s.sendUnderDrawnKey(letter); errors.Is(err, errKeyStays) {
+		err = c.deliver(s, letter)
+	} else if again, err = c.sendUnderDrawnKey(s, letter); errors.Is(err, errKeyStays) {
 		return err
 	}
 	switch {
@@ -134,6 +139,25 @@ func (c *SendCommand) send(ctx context.Context, s *source, letter lanternpost.Le
 		return s.advise(ctx, err, comeBack)
 	}
 	return s.advise(ctx, err, comeBack+"; all that you sent was saved")
+}
+
+// deliver sends under an overdue masthead only once the user has agreed.
+func (c *SendCommand) deliver(s *source, letter lanternpost.Letter) error {
+	err := s.conversation.Send(s.untilLoss, letter, nil)
+	if !errors.Is(err, lanternpost.ErrOverdue) {
+		return err
+	}
+	agreed := c.AcceptOverdue
+	if !agreed && c.Key == nil { // so there is a terminal
+		s.meter.clear()
+		agreed, _ = console.AskYesOrNo(s.untilLoss, "Send it all the same?") // no answer is no agreement
+	}
+	if !agreed {
+		return err
+	} else if err := s.conversation.AcceptOverdue(); err != nil {
+		return err
+	}
+	return s.conversation.Send(s.untilLoss, letter, nil)
 }
 
 // WrongAddress erases a new conversation, which would only refuse the right address. But one

@@ -22,7 +22,7 @@ func (c *SendCommand) checkKey() error {
 }
 
 // sendUnderDrawnKey stores the key before anything leaves, and erases it once the user has been told that all is saved. It also returns how to carry on.
-func (s *source) sendUnderDrawnKey(letter lanternpost.Letter) (again string, _ error) {
+func (c *SendCommand) sendUnderDrawnKey(s *source, letter lanternpost.Letter) (again string, _ error) {
 	request := conversation.KeyRequest{
 		Text: letter.Text,
 		IsRepeat: func() (bool, error) {
@@ -46,7 +46,7 @@ func (s *source) sendUnderDrawnKey(letter lanternpost.Letter) (again string, _ e
 	}
 	defer key.Release()
 	letter.Key = key.Key
-	if err := s.conversation.Send(s.untilLoss, letter, nil); errors.Is(err, lanternpost.ErrRefused) && key.IsNew && key.Erase() == nil {
+	if err := c.deliver(s, letter); errors.Is(err, lanternpost.ErrRefused) && key.IsNew && key.Erase() == nil {
 		return sendAgain, err
 	} else if err != nil {
 		return sendAgainAndSaySo, err

@@ -87,7 +87,7 @@ func Save(into, prefix, name string, size int64, fetch Fetch) (string, error) {
 	_ = part.Close()                                                                // a finished one is closed already
 	if errors.Is(err, message.ErrRemoved) || errors.Is(err, message.ErrUnchecked) { // a whole part would have had its own digest
 		return "", dropPart(path)
-	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // the conversation may need that room to send
+	} else if IsFull(err) { // the conversation may need that room to send
 		return "", errors.Join(err, dropPart(path))
 	} else if err != nil {
 		return "", err
@@ -96,6 +96,9 @@ func Save(into, prefix, name string, size int64, fetch Fetch) (string, error) {
 	}
 	return path, nil
 }
+
+// IsFull reports whether a write has failed for lack of room.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 func inTheWay(path string) error {
 	return fmt.Errorf("%s is in the way, and is neither a file nor a link to one", inert.Line(path))

@@ -65,6 +65,7 @@ async function follow() {
   following = true;
   try {
     await signIn();
+    askAboutAttempt();
     while (state.phase !== "forgotten") show(await call("GET", "state?after=" + state.version));
   } catch (error) {
     // A page that cannot hear of forgetting must hold nothing of the conversation.
@@ -72,6 +73,16 @@ async function follow() {
     show({phase: error.code === "unauthorized" && state.phase !== "stopped" ? "refused" : "stopped", version: 0, stranded, codename: state.codename});
   }
   following = false;
+}
+
+// askAboutAttempt follows a reload that has interrupted Send. The history's entry has only the attempt's random name.
+async function askAboutAttempt() {
+  const attempt = history.state?.attempt;
+  if (!attempt || !$("preparing").hidden) return;
+  const outcome = await call("POST", `attempts/${attempt}/end`).catch(() => null);
+  if (!outcome || history.state?.attempt !== attempt) return;
+  history.replaceState(null, "");
+  if (!outcome.queued) complain($("compose"), "Your last message was not sent, since this page was reloaded before Lanternpost had taken it. Please write it again.");
 }
 
 // Showing the state
@@ -89,7 +100,10 @@ function show(next) {
   setText($("had"), state.had ? describeHad(state) : "");
   if (before.phase === "open" && String(state.reporters) !== String(before.reporters)) offerReporters(true);
   setText($("news"), state.reporter_news ?? "");
+  $("overdue").hidden = !state.overdue;
+  if (String(state.reporters) !== String(before.reporters)) for (const {entry} of shown.values()) if (entry.letter) showEntry(entry);
   state.entries.forEach(showEntry);
+  $("unsaved").hidden = ![...shown.values()].some(({entry}) => entry.status === "queued");
   showProgress();
   $("loss").hidden = !state.loss;
   if (state.loss && state.loss.id !== before.loss?.id) {
@@ -114,6 +128,8 @@ function enterPhase() {
   if (!interrupted && state.phase !== "open") dropDraft();
   offerDraft(interrupted ? $("text").value : "");
   $("stranded").hidden = !state.stranded;
+  $("unsaved").hidden = true;
+  document.body.classList.toggle("unknown", !!state.unknown);
   $("doubtful").hidden = !(interrupted && doubtful);
   $("left").hidden = !(state.phase === "forgotten" && state.folder);
   $("left").textContent = $("left").hidden ? "" : `The folder ${state.folder}, which holds files that Lanternpost does not know`;
@@ -152,12 +168,14 @@ function dropDraft() {
 
 const undecided = () => !$("choice").hidden && $("for").selectedIndex < 1;
 
+const list = names => new Intl.ListFormat("en-GB").format(names);
+
 function showReaders() {
   $("readers").hidden = undecided();
   const readers = $("for").value ? [$("for").value] : state.reporters ?? [];
   $("readers").className = readers.length ? "soft" : "note warning";
   $("readers").textContent = readers.length
-    ? `Only ${new Intl.ListFormat("en-GB").format(readers)} can open what you send.`
+    ? `Only ${list(readers)} can open what you send.${$("for").value ? " A reporter can pass on what they can read." : ""}`
     : "This invitation names no reporters, so whoever runs the newsroom’s inbox can read what you send.";
 }
 
@@ -188,7 +206,8 @@ const meter = () => element("label", "meter soft", element("span", ""), element(
 
 function letterParts(letter) {
   const queued = letter.status === "queued", numbered = (thing, number) => number && element("span", "soft", `${thing} ${number}`);
-  const readers = letter.for ?? (state.reporters.length > 1 && "all the reporters");
+  const forAll = !letter.readers || String(letter.readers) === String(state.reporters);
+  const readers = letter.for ?? (forAll ? state.reporters.length > 1 && "all the reporters" : list(letter.readers));
   return [
     element("h2", "row", element("span", "", readers ? `You, to ${readers}` : "You"), numbered("message", letter.message)),
     words(letter.text),
@@ -301,6 +320,7 @@ function showUnread() {
 // Writing
 
 let files = [], key = crypto.randomUUID(); // which stays until the letter is queued, so that to press Send again doubles nothing
+let unloading = false; // a reload has begun, which breaks off any request
 let doubtful = false; // Send was pressed for the draft, and the program has not said that it has queued it
 
 // digestOf is a first reading of a file, as digest.go describes. A browser's upload does not notice that a file changes under it.
@@ -361,7 +381,10 @@ function onSubmit(form, submit) {
   };
 }
 
-function setBusy(busy) {
+// setBusy takes the name of the attempt that is under way, or false.
+function setBusy(attempt) {
+  const busy = !!attempt;
+  if (!unloading) history.replaceState(busy ? {attempt} : null, "");
   $("draft").disabled = $("send").hidden = busy;
   $("preparing").hidden = !busy;
   $(busy ? "preparing" : "text").focus();
@@ -402,18 +425,20 @@ onSubmit($("compose"), async () => {
     $("for").focus();
     throw new Error("Choose who it is for first.");
   }
+  const attempt = crypto.randomUUID();
   doubtful = true;
-  setBusy(true);
+  setBusy(attempt);
   const form = await formOf(text).catch(error => {
     setBusy(false);
     throw error;
   });
-  const attempt = crypto.randomUUID(), queueing = call("POST", "letters?wait=false&attempt=" + attempt, form);
+  const queueing = call("POST", "letters?wait=false&attempt=" + attempt, form);
   onStop(queueing.abort);
   // A request that has broken off may have queued its letter all the same, which only the program knows.
   let failure;
   const letter = await queueing.catch(error => {
     if (error.code && error.code !== "stopped") throw error;
+    if (unloading) return new Promise(() => {}); // the next page asks what has become of it
     failure = error;
     return call("DELETE", "attempts/" + attempt).catch(() => {
       throw new Error("Lanternpost may have taken this message, and may still send it.");
@@ -503,6 +528,7 @@ $("picker").onchange = () => {
   $("picker").value = "";
 };
 $("understood").onclick = () => tell("POST", `losses/${state.loss.id}/seen`).then(() => $("text").focus());
+$("accept").onclick = () => tell("POST", "overdue/accept").then(() => $("text").focus());
 $("forget").onclick = () => $("confirm").showModal();
 $("keep").onclick = () => $("confirm").close();
 $("reconnect").onclick = follow;
@@ -526,6 +552,8 @@ for (const type of ["dragover", "dragleave", "drop"]) {
 addEventListener("beforeunload", event => {
   if ($("text").value || files.length) event.preventDefault(); // a draft is kept nowhere
 });
+addEventListener("pagehide", () => unloading = true);
+addEventListener("pageshow", () => unloading = false);
 document.addEventListener("visibilitychange", acknowledgeReplies);
 for (const type of ["scroll", "resize"]) {
   for (const view of [window, visualViewport]) view.addEventListener(type, acknowledgeReplies);
