@@ -51,6 +51,9 @@ func StreamSum(s Stream) uint64 {
 	if s.Banned {
 		fields = append(fields, 1)
 	}
+	if s.RepliesTaken != s.RepliesReceived { // only then, so that earlier releases' sums agree for most streams
+		fields = binary.BigEndian.AppendUint64(fields, s.RepliesTaken)
+	}
 	sum := sha256.Sum256(fields)
 	return binary.BigEndian.Uint64(sum[:])
 }

@@ -35,6 +35,9 @@ func testDigestsAndStarts(t *testing.T, r *rig) {
 
 	reply := must(r.Post(r.ctx, Outgoing{Stream: ids[2], Body: []byte("thanks")}))
 	expectChange("a reply")
+	if passed := (Stream{Replies: 1, RepliesTaken: 1}); StreamSum(passed) == StreamSum(Stream{Replies: 1}) {
+		t.Error("a reply that its source has passed changes no sum")
+	}
 	check(r.Withdraw(r.ctx, ids[2], reply))
 	expectChange("a withdrawal")
 	check(r.Delete(r.ctx, starts[2][0].Ref))

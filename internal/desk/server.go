@@ -48,7 +48,7 @@ type Server struct {
 	outbox outbox
 
 	mu      sync.Mutex
-	looked  bool // the inbox has been asked since the start
+	looked  bool // a look has run to its end since the start
 	problem string
 }
 
@@ -79,12 +79,16 @@ func (s *Server) Serve(ctx context.Context) error {
 func (s *Server) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		start := time.Now()
-		err := errors.Join(s.desk.Refresh(ctx), s.desk.Save())
+		left, err := s.desk.Look(ctx)
+		err = errors.Join(err, s.desk.Save())
 		s.mu.Lock()
-		if s.looked, s.problem = true, ""; err != nil {
+		if s.looked, s.problem = s.looked || left.Streams == 0, ""; err != nil {
 			s.problem = explain(err)
 		}
 		s.mu.Unlock()
+		if left.Streams > 0 {
+			continue
+		}
 		select {
 		case <-time.After(min(max(leastRest, restPerWork*time.Since(start)), mostRest)):
 		case <-s.wake:
@@ -122,6 +126,7 @@ func (s *Server) calls() map[string]localpage.Call {
 		"POST /api/sources/{id}/files":           s.postFile,
 		"POST /api/sources/{id}/notes":           s.postNote,
 		"POST /api/sources/{id}/owner":           s.postOwner,
+		"GET /api/sources/{id}/texts/{ref}":      s.getText,
 		"POST /api/sources/{id}/save/{ref}":      s.postSave,
 		"DELETE /api/sources/{id}/replies/{ref}": s.deleteReply,
 	} {

@@ -54,14 +54,15 @@ func (s *Server) getState(_ http.ResponseWriter, r *http.Request) (any, error) {
 
 // row is a source in the list.
 type row struct {
-	ID      inbox.StreamID `json:"id"`
-	Name    string         `json:"name"`
-	Preview string         `json:"preview"`
-	Time    time.Time      `json:"time,omitzero"`
-	Unread  int            `json:"unread"`
-	Owner   string         `json:"owner"`
-	Banned  bool           `json:"banned"`
-	Mark    string         `json:"mark"`
+	ID         inbox.StreamID `json:"id"`
+	Name       string         `json:"name"`
+	Preview    string         `json:"preview"`
+	Time       time.Time      `json:"time,omitzero"`
+	Unread     int            `json:"unread"`
+	Owner      string         `json:"owner"`
+	Banned     bool           `json:"banned"`
+	Mark       string         `json:"mark"`
+	Unfinished bool           `json:"unfinished"` // it is still being read
 	reporter.Extent
 }
 
@@ -77,7 +78,7 @@ type listing struct {
 
 func rowOf(source reporter.Listed) row {
 	id := source.Stream.ID
-	return row{id, reporter.NameOf(id), source.Preview, source.Stream.Active, source.Unread(), source.Owner, source.Stream.Banned, source.Mark, source.Extent}
+	return row{id, reporter.NameOf(id), source.Preview, source.Stream.Active, source.Unread(), source.Owner, source.Stream.Banned, source.Mark, source.IsUnfinished(), source.Extent}
 }
 
 func (s *Server) getSources(_ http.ResponseWriter, r *http.Request) (any, error) {
@@ -96,7 +97,7 @@ func (s *Server) getSources(_ http.ResponseWriter, r *http.Request) (any, error)
 				list.Newest = new(rowOf(source))
 			}
 		}
-		if source.Stream.ID.String() == watched {
+		if source.Stream.ID.String() == watched && !source.IsUnfinished() {
 			sum := fnv.New64()
 			fmt.Fprint(sum, inbox.StreamSum(source.Stream), source.Mark, source.Unmarked, source.Words)
 			list.Watched = fmt.Sprint(sum.Sum64())
@@ -126,6 +127,8 @@ type entry struct {
 	Outsider bool              `json:"outsider,omitzero"`
 	Text     string            `json:"text,omitzero"`
 	File     *inbox.Attachment `json:"file,omitzero"`
+	IsCut    bool              `json:"cut,omitzero"`
+	Namesake bool              `json:"namesake,omitzero"`
 	Hidden   string            `json:"hidden,omitzero"`
 	Fate     inbox.Fate        `json:"fate,omitzero"`
 	Unshown  bool              `json:"unshown,omitzero"` // by the source's program
@@ -163,6 +166,7 @@ func (s *Server) getThread(r *http.Request, id inbox.StreamID) (any, error) {
 	reading := s.desk.Reading(id)
 	for _, e := range history.Entries {
 		shown := entry{Kind: e.Kind, Ref: e.Ref, Name: e.Name, Time: e.Time, By: e.By, Former: e.Former, Outsider: e.Outsider, Text: inert.Decode(e.Text), File: e.File}
+		shown.IsCut, shown.Namesake = e.IsCut, e.Namesake
 		shown.Unread = e.IsNewsTo(s.desk.Name()) && !reading.Has(e.Name)
 		if e.Hidden != nil {
 			shown.Hidden = explain(e.Hidden)
@@ -177,4 +181,15 @@ func (s *Server) getThread(r *http.Request, id inbox.StreamID) (any, error) {
 		}
 	}
 	return view, nil
+}
+
+// getText returns all of a tip's. The ref of an earlier tip, as after, shortens the search for it.
+func (s *Server) getText(r *http.Request, id inbox.StreamID) (any, error) {
+	ref, err := inbox.ParseRef(r.PathValue("ref"))
+	if err != nil {
+		return nil, errMalformed
+	}
+	after, _ := inbox.ParseRef(r.URL.Query().Get("after")) // or else from the start
+	text, err := s.desk.Thread(id).Text(r.Context(), ref, after)
+	return map[string]string{"text": text}, err
 }

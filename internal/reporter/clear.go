@@ -22,7 +22,7 @@ func (d *Desk) look(ctx context.Context, id inbox.StreamID) (*Thread, History, e
 		return nil, History{}, err
 	}
 	t := d.Thread(id)
-	history := t.historyOf(ctx, unknownStream, nil)
+	history := t.readAll(ctx)
 	if history.Unread != nil && !isDamage(history.Unread) {
 		return nil, history, history.Unread
 	} else if d.shown.Mark != "" && history.Mark() != d.shown.Mark {
@@ -108,6 +108,10 @@ func (t *Thread) FinishDeleting(ctx context.Context, others int) error {
 			return err
 		}
 	}
-	t.desk.change(func() { delete(t.desk.index.Private, t.stream) })
+	t.desk.changeIf(func() bool {
+		_, had := t.desk.index.Private[t.stream]
+		delete(t.desk.index.Private, t.stream)
+		return had
+	})
 	return nil
 }

@@ -32,8 +32,9 @@ func (d *Desk) Within(shown Shown) *Desk { return &Desk{d.knowledge, shown} }
 // knowledge is what a Desk shares with those that Within makes of it.
 type knowledge struct {
 	Remote     *inbox.Remote
-	Colleagues seal.Cards // this reporter too
-	former     seal.Cards // whose words are shown, and for whom nothing is sealed
+	Colleagues seal.Cards    // this reporter too
+	LookTime   time.Duration // for which a Look reads large streams, before it asks what is new
+	former     seal.Cards    // whose words are shown, and for whom nothing is sealed
 	key        *seal.Key
 	me         seal.CardID
 	dir        string
@@ -41,17 +42,19 @@ type knowledge struct {
 	refreshing     sync.Mutex   // one at a time
 	sharedMasthead time.Time    // by a refresh
 	acceptedDue    atomic.Int64 // of the overdue masthead under which the reporter has agreed to write
-	noting         sync.RWMutex // is held to read the notes, and shared by those who put streams in the index
+	noting         sync.Mutex   // is held to read the notes
 
 	saving sync.Mutex
 	onDisk fs.FileInfo // the index's file, as it was last read or written
 
-	mu      sync.Mutex
-	index   index
-	board   *board
-	version uint64
-	saved   uint64        // the version that is on disk
-	changed chan struct{} // is closed when version grows
+	mu         sync.Mutex
+	index      index
+	board      *board
+	wordBytes  int  // at least as many as the index has
+	hasDropped bool // the file has words that have since been deleted
+	version    uint64
+	saved      uint64        // the version that is on disk
+	changed    chan struct{} // is closed when version grows
 }
 
 // NewDesk returns a desk with an empty index. It sends nothing yet.
@@ -60,7 +63,7 @@ func NewDesk(remote *inbox.Remote, key *seal.Key, colleagues ...seal.Card) *Desk
 		colleagues = seal.Cards{key.Card()}
 	}
 	return &Desk{knowledge: &knowledge{
-		Remote: remote, Colleagues: colleagues, key: key, me: key.Card().ID(),
+		Remote: remote, Colleagues: colleagues, LookTime: lookTime, key: key, me: key.Card().ID(),
 		index: newIndex(), board: newBoard(nil), version: 1, saved: 1, changed: make(chan struct{}),
 	}}
 }

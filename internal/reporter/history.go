@@ -29,8 +29,8 @@ const (
 
 var errUnknownWriter = fmt.Errorf("it is signed by nobody in the invitation that you last checked%.0w", seal.ErrRejected)
 
-// unknownStream stands for a summary that leaves everything open.
-var unknownStream = inbox.Stream{Messages: -1, ReplyBytes: -1}
+// A History keeps at most searchBytes of each tip's text, and only previewBytes once it has historyBytes of them.
+const historyBytes = 4 << 20
 
 // Entry is a tip, a reply or a colleague's note.
 type Entry struct {
@@ -40,9 +40,11 @@ type Entry struct {
 	Time time.Time
 	Item
 	Author
-	Hidden error        // why it is not shown
-	Reply  *inbox.Reply // or nil
-	Note   *Note        // or nil
+	IsCut    bool         // [Thread.Text] has the rest
+	Namesake bool         // it may repeat an earlier file, and was too large to compare
+	Hidden   error        // why it is not shown
+	Reply    *inbox.Reply // or nil
+	Note     *Note        // or nil
 
 	after inbox.Place // the place of a tip, or of the tip that it follows
 	isOwn bool        // it is a tip that this reporter may delete
@@ -78,7 +80,9 @@ type History struct {
 	Entries []Entry
 	Unread  error // why some may be missing, or hidden only for now
 
-	unlisted error // why some tips may be missing
+	unlisted  error // why some tips may be missing
+	tips      []knownTip
+	textBytes int
 }
 
 // Mark names the tips that a deletion would take, and the replies and notes that the reporter can read beside them.
@@ -94,30 +98,30 @@ func (h History) Mark() string {
 
 // History opens all of the stream that it can.
 func (t *Thread) History(ctx context.Context) History {
-	h := t.historyOf(ctx, unknownStream, nil)
+	h := t.readAll(ctx)
 	t.addUnsent(ctx, &h)
 	h.sort()
 	return h
 }
 
-// historyOf asks only for what a stream's summary and first messages leave open.
-func (t *Thread) historyOf(ctx context.Context, stream inbox.Stream, start []inbox.Message) (h History) {
-	if int64(len(start)) == stream.Messages {
-		for _, m := range start {
+func (t *Thread) readAll(ctx context.Context) (h History) {
+	for m, err := range Messages(ctx, t.remote, t.stream) {
+		if err != nil {
+			h.missedTips(err)
+		} else {
 			t.addTip(ctx, &h, m)
 		}
-	} else {
-		for m, err := range Messages(ctx, t.remote, t.stream) {
-			if h.unlisted = err; err == nil {
-				t.addTip(ctx, &h, m)
-			}
-			h.missed(err)
-		}
 	}
+	t.addAnswers(ctx, &h, true)
+	return h
+}
+
+// addAnswers completes a History that has its tips.
+func (t *Thread) addAnswers(ctx context.Context, h *History, hasReplies bool) {
 	for i, e := range h.Entries { // any of a source's reporters may delete a file that nobody can open
 		h.Entries[i].isOwn = e.isOwn || t.proof != "" && isDamage(e.Hidden)
 	}
-	if stream.ReplyBytes != 0 {
+	if hasReplies {
 		replies, err := Replies(ctx, t.remote, t.stream)
 		h.missed(err)
 		for _, reply := range replies {
@@ -127,10 +131,9 @@ func (t *Thread) historyOf(ctx context.Context, stream inbox.Stream, start []inb
 		}
 	}
 	for _, note := range t.standing().notes {
-		t.addNote(&h, note)
+		t.addNote(h, note)
 	}
 	h.sort()
-	return h
 }
 
 func (h History) sort() {
@@ -148,17 +151,33 @@ func (e Entry) rank() uint64 {
 }
 
 func (t *Thread) addTip(ctx context.Context, h *History, m inbox.Message) {
-	e := Entry{Kind: KindTip, Ref: m.Ref, Name: m.ID.String(), Time: m.Time, after: m.Ref.Place()}
-	if e.Item, e.Hidden = t.Open(ctx, m); errors.Is(e.Hidden, inbox.ErrForbidden) {
-		e.Hidden = seal.ErrUnsealed
-	} else if errors.Is(e.Hidden, inbox.ErrNotFound) { // a colleague has just deleted it
+	tip, text, err := t.learn(ctx, m)
+	if errors.Is(err, inbox.ErrNotFound) { // a colleague has just deleted it
 		return
-	} else if !e.isRejected() {
-		h.missed(e.Hidden)
+	} else if err == nil {
+		t.gist.addTip(text, tip.File)
+	} else if tip.Failed {
+		h.missed(err)
 	}
-	_, opened := t.proofs[m.Ref]
-	e.isOwn = opened && (e.Hidden == nil || e.isRejected())
-	h.Entries = append(h.Entries, e)
+	most := searchBytes
+	if h.textBytes >= historyBytes {
+		most = previewBytes
+	}
+	e := h.add(tip, m.Time, err)
+	if e.IsCut = len(text) > most; e.IsCut {
+		text = cut(text, most)
+	}
+	e.Text = []byte(text)
+	h.textBytes += len(text)
+}
+
+func (h *History) add(tip knownTip, saved time.Time, hidden error) *Entry {
+	h.tips = append(h.tips, tip)
+	h.Entries = append(h.Entries, Entry{
+		Kind: KindTip, Ref: tip.Ref, Name: tip.ID.String(), Time: saved, Item: Item{File: tip.File, Repeat: tip.First != inbox.Ref{}, First: tip.First},
+		Namesake: tip.Namesake, Hidden: hidden, after: tip.Ref.Place(), isOwn: tip.Envelope != "" && !tip.Failed,
+	})
+	return &h.Entries[len(h.Entries)-1]
 }
 
 // addNote passes over a stranger's in silence, unless that could read a tip, as a new colleague can.
@@ -186,6 +205,11 @@ func (t *Thread) entryOf(note weighedNote) Entry {
 
 func (t *Thread) isColleague(id seal.CardID) bool {
 	return slices.ContainsFunc(t.desk.Colleagues, func(c seal.Card) bool { return c.ID() == id })
+}
+
+func (h *History) missedTips(err error) {
+	h.unlisted = err
+	h.missed(err)
 }
 
 // missed lets no lasting damage hide a failure that a second try may not meet.

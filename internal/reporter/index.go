@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -35,7 +36,7 @@ type index struct {
 	Former     seal.Cards
 	Sources    map[inbox.StreamID]*Source // whose values are replaced, and never changed
 	Notes      []Note
-	// Private has the tips that left a colleague out, so that replies stay as private once those are gone. Its values are never changed either.
+	// Private has the tips that left a colleague out, so that replies stay as private once those are gone.
 	Private map[inbox.StreamID]readership
 }
 
@@ -58,10 +59,14 @@ func (d *Desk) loadIndex() error {
 	}
 	token := d.Remote.TokenDigest()
 	for _, source := range kept.Sources { // a restore gives replies' numbers anew, which no digest shows
+		if d.wordBytes += len(source.Words); newPeople || kept.Token != token {
+			source.Progress = nil
+		}
 		source.Stale = source.Stale || newRules || (newPeople || kept.Token != token) && (source.Stream.Replies > 0 || source.TakenBy != "")
 	}
 	kept.Rules, kept.Token, kept.Colleagues, kept.Former = indexRules, token, d.Colleagues, d.former
 	d.index, d.board = kept, newBoard(kept.Notes)
+	d.boundWords()
 	return nil
 }
 
@@ -78,7 +83,7 @@ func (d *Desk) readIndex() (index, error) {
 	}
 	kept := newIndex()
 	kept.Rules = 0
-	if text, err := io.ReadAll(opened); err != nil || json.Unmarshal(text, &kept) != nil {
+	if json.UnmarshalRead(opened, &kept) != nil { // which reads to the end, and so checks the signature
 		return newIndex(), nil
 	}
 	return kept, nil
@@ -96,27 +101,70 @@ func (d *Desk) Save() error {
 	ctx, cancel := context.WithTimeout(context.Background(), savingPatience)
 	defer cancel()
 	unlock, err := config.Lock(ctx, d.indexPath(), "saving")
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	if err := d.takeInOthers(); err != nil {
-		return err
+	if err == nil {
+		defer unlock()
+		err = d.takeInOthers()
 	}
 	d.mu.Lock()
-	version := d.version
-	text, err := json.Marshal(d.index, json.OmitZeroStructFields(true), jsontext.AllowInvalidUTF8(true))
+	version, hadDropped, all := d.version, d.hasDropped, d.index.clone()
+	d.hasDropped = false
 	d.mu.Unlock()
+	if err == nil {
+		err = d.writeIndex(all)
+	}
+	if err == nil {
+		d.saved = version
+	} else if hadDropped {
+		err = errors.Join(err, d.eraseWords(all))
+	}
+	return err
+}
 
+func (x index) clone() index {
+	x.Sources, x.Private = maps.Clone(x.Sources), maps.Clone(x.Private)
+	for id, tips := range x.Private {
+		x.Private[id] = maps.Clone(tips)
+	}
+	return x
+}
+
+func (d *Desk) writeIndex(x index) error {
+	text, to := io.Pipe()
+	defer text.Close()
+	go func() {
+		to.CloseWithError(json.MarshalWrite(to, x, json.OmitZeroStructFields(true), jsontext.AllowInvalidUTF8(true)))
+	}()
 	var sealed bytes.Buffer
-	if err := errors.Join(err, d.key.SealNote(&sealed, inbox.StreamID{}, nil, bytes.NewReader(text))); err != nil {
+	if d.onDisk != nil {
+		sealed.Grow(int(d.onDisk.Size() + d.onDisk.Size()/8))
+	}
+	if err := d.key.SealNote(&sealed, inbox.StreamID{}, nil, text); err != nil {
 		return err
 	} else if err := config.WriteSecret(d.indexPath(), sealed.Bytes()); err != nil {
 		return err
 	}
-	d.saved = version
 	d.onDisk, _ = os.Stat(d.indexPath()) // or else it is read again
 	return nil
+}
+
+// ErrKeepsDeleted means that the index's file could be neither replaced nor erased.
+var ErrKeepsDeleted = errors.New("the index still holds words of what has been deleted")
+
+// eraseWords is for a file that cannot be replaced, as on a full disk. In the room that it frees, it writes what cannot be made again.
+func (d *Desk) eraseWords(x index) error {
+	if err := config.Erase(d.indexPath()); err != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.hasDropped = true
+		return fmt.Errorf("%w: %w", ErrKeepsDeleted, err)
+	}
+	for id, source := range x.Sources {
+		if x.Sources[id] = (&Source{Stream: source.Stream, Stale: true, Reading: source.Reading}); len(source.Seen) == 0 {
+			delete(x.Sources, id)
+		}
+	}
+	x.Notes = nil
+	return d.writeIndex(x)
 }
 
 // takeInOthers adds what cannot be made again, if the file is not the one that this desk knows.
@@ -139,22 +187,23 @@ func (d *Desk) takeInOthers() error {
 }
 
 // addPrivate reports whether any of the tips is new. The caller holds the lock.
-func (d *Desk) addPrivate(id inbox.StreamID, tips readership) bool {
-	known := d.index.Private[id]
-	for envelope := range tips {
-		if _, has := known[envelope]; !has {
-			all := maps.Clone(tips)
-			maps.Copy(all, known)
-			d.index.Private[id] = all
-			return true
+func (d *Desk) addPrivate(id inbox.StreamID, tips readership) (added bool) {
+	for envelope, readers := range tips {
+		if _, has := d.index.Private[id][envelope]; has {
+			continue
+		} else if d.index.Private[id] == nil {
+			d.index.Private[id] = readership{}
 		}
+		d.index.Private[id][envelope], added = readers, true
 	}
-	return false
+	return added
 }
 
 // private returns the tips that left a colleague out, whether the inbox still has them or not.
 func (d *Desk) private(id inbox.StreamID) readership {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.index.Private[id]
+	tips := readership{}
+	maps.Copy(tips, d.index.Private[id])
+	return tips
 }

@@ -51,6 +51,8 @@ type Note struct {
 	Proof    string
 }
 
+func isSameNote(a, b Note) bool { return a.Ref == b.Ref && a.Envelope == b.Envelope }
+
 // board is the notes, by what they are for. It never changes.
 type board struct {
 	about map[inbox.StreamID][]Note
@@ -117,14 +119,14 @@ func (d *Desk) ReadNotes(ctx context.Context) error {
 		after = newBoard(notes)
 		again = !maps.EqualFunc(after.keys, keys, bytes.Equal)
 	}
-	same := func(a, b Note) bool { return a.Ref == b.Ref && a.Envelope == b.Envelope }
-	if slices.EqualFunc(earlier, notes, same) {
+	if slices.EqualFunc(earlier, notes, isSameNote) {
 		return nil
 	}
 	d.change(func() {
 		d.index.Notes, d.board = notes, after
+		d.hasDropped = d.hasDropped || len(earlier) > len(notes) || !slices.EqualFunc(earlier, notes[:len(earlier)], func(a, b Note) bool { return a.Ref == b.Ref })
 		for _, note := range slices.Concat(earlier, notes) {
-			if note.Envelope != "" && !slices.EqualFunc(before.about[note.About], after.about[note.About], same) {
+			if note.Envelope != "" && !slices.EqualFunc(before.about[note.About], after.about[note.About], isSameNote) {
 				d.markStale(note.About)
 			}
 		}

@@ -47,25 +47,39 @@ func isDamage(failure error) bool {
 
 // Messages yields a stream's messages, oldest first, and ends with an error if a page fails or a text is damaged.
 func Messages(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) iter.Seq2[inbox.Message, error] {
+	return messagesAfter(ctx, remote, id, inbox.Ref{})
+}
+
+func messagesAfter(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, after inbox.Ref) iter.Seq2[inbox.Message, error] {
 	return func(yield func(inbox.Message, error) bool) {
-		var damage error
-		for after := (inbox.Ref{}); ; {
-			page, err := remote.ReadStream(ctx, id, after, 0)
-			if ref, named := damagedIn(err); named && ref != after {
-				after, damage = ref, errors.Join(damage, err)
-				continue
-			} else if err = errors.Join(damage, err); err != nil && len(page) == 0 {
+		for page, err := range pagesAfter(ctx, remote, id, after) {
+			if err != nil {
 				yield(inbox.Message{}, err)
-			}
-			if len(page) == 0 {
-				return
 			}
 			for _, m := range page {
 				if !yield(m, nil) {
 					return
 				}
-				after = m.Ref
 			}
+		}
+	}
+}
+
+func pagesAfter(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, after inbox.Ref) iter.Seq2[[]inbox.Message, error] {
+	return func(yield func([]inbox.Message, error) bool) {
+		var damage error
+		for {
+			page, err := remote.ReadStream(ctx, id, after, 0)
+			if ref, named := damagedIn(err); named && ref != after {
+				after, damage = ref, errors.Join(damage, err)
+				continue
+			} else if err = errors.Join(damage, err); err != nil && len(page) == 0 {
+				yield(nil, err)
+			}
+			if len(page) == 0 || !yield(page, nil) {
+				return
+			}
+			after = page[len(page)-1].Ref
 		}
 	}
 }

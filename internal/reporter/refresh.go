@@ -20,18 +20,47 @@ const mostFailures = 8
 // ErrSomeUnread means that the index is up to date but for what the error names.
 var ErrSomeUnread = errors.New("not everything could be read")
 
-// Refresh brings the index up to date. It lists only the ranges of IDs whose digests differ, and opens only the streams
-// that have changed. It goes on past a stream that cannot be read, and names that in its error.
+// Refresh brings all of the index up to date.
 func (d *Desk) Refresh(ctx context.Context) error {
+	for {
+		if left, err := d.Look(ctx); left.Streams == 0 || err != nil && !errors.Is(err, ErrSomeUnread) {
+			return err
+		}
+	}
+}
+
+// Look brings the index up to date, but gives large streams only a few seconds. It lists only the ranges of IDs whose digests
+// differ, and opens only the streams that have changed. It goes on past a stream that cannot be read, and names that in its error.
+func (d *Desk) Look(ctx context.Context) (Backlog, error) {
 	d.refreshing.Lock()
 	defer d.refreshing.Unlock()
+	p := pass{Desk: d}
+	changed, err := p.findChanged(ctx)
+	if err == nil {
+		err = p.readSmall(ctx, changed)
+	}
+	if err == nil {
+		err = p.readLarge(ctx)
+	}
+	if err != nil || p.failures == nil {
+		return p.left, err
+	} else if more := len(p.failures) - mostFailures; more > 0 {
+		p.failures = append(p.failures[:mostFailures], fmt.Errorf("%d more streams could not be read", more))
+	}
+	return p.left, fmt.Errorf("%w%.0w", errors.Join(p.failures...), ErrSomeUnread)
+}
+
+// findChanged returns the streams to read, the latest first, and drops those that have gone.
+func (p *pass) findChanged(ctx context.Context) (changed []inbox.Stream, _ error) {
+	d := p.Desk
 	theirs, err := d.Remote.Digests(ctx)
 	if errors.Is(err, inbox.ErrForbidden) {
-		return errors.New("the inbox runs an earlier release, so ask its operator to upgrade it")
+		return nil, errors.New("the inbox runs an earlier release, so ask its operator to upgrade it")
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	d.shareMasthead(ctx)
+	d.regrowWords()
 	var ours inbox.Digests
 	for _, source := range d.known() {
 		if ours.Add(source.Stream); source.Stale {
@@ -44,15 +73,16 @@ func (d *Desk) Refresh(ctx context.Context) error {
 	}
 	listed, err := d.list(ctx, &theirs, &differs)
 	if err != nil {
-		return err
+		return nil, err
+	} else if err := d.followNotes(ctx, listed, differs[inbox.NotesStream[0]]); err != nil {
+		p.failures = append(p.failures, fmt.Errorf("your colleagues' notes: %w", err))
 	}
-	unnoted := d.followNotes(ctx, listed, differs[inbox.NotesStream[0]])
 
-	var changed []inbox.Stream
 	known := d.known()
 	for id, source := range known {
 		if _, there := listed[id]; differs[id[0]] && !there {
 			d.change(func() {
+				d.hasDropped = d.hasDropped || source.Words != ""
 				if delete(d.index.Sources, id); time.Now().After(source.Stream.Expires) { // until then the inbox may only be hiding it
 					delete(d.index.Private, id)
 				}
@@ -66,8 +96,8 @@ func (d *Desk) Refresh(ctx context.Context) error {
 			changed = append(changed, stream)
 		}
 	}
-	slices.SortFunc(changed, func(a, b inbox.Stream) int { return b.Active.Compare(a.Active) })
-	return d.readAll(ctx, changed, unnoted)
+	slices.SortFunc(changed, latestFirst)
+	return changed, nil
 }
 
 func (d *Desk) known() map[inbox.StreamID]*Source {
@@ -139,74 +169,6 @@ func lastBefore(first int) (id inbox.StreamID) {
 		id[0] = byte(first - 1)
 	}
 	return id
-}
-
-// readAll reads some streams into the index.
-func (d *Desk) readAll(ctx context.Context, streams []inbox.Stream, unnoted error) error {
-	var mu sync.Mutex
-	var failures []error
-	if unnoted != nil {
-		failures = append(failures, fmt.Errorf("your colleagues' notes: %w", unnoted))
-	}
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(streamsAtOnce)
-	for batch := range slices.Chunk(streams, min(inbox.MaxStarts, len(streams)/streamsAtOnce+1)) {
-		calls.Go(func() error {
-			ids, sources := make([]inbox.StreamID, len(batch)), make([]*Source, len(batch))
-			for i, stream := range batch {
-				ids[i] = stream.ID
-			}
-			starts, err := d.Remote.Starts(ctx, ids)
-			if err != nil {
-				return err
-			}
-			d.noting.RLock() // or a note that comes meanwhile would be missed
-			defer d.noting.RUnlock()
-			for i, stream := range batch {
-				t := d.Thread(stream.ID)
-				history := t.historyOf(ctx, stream, starts[i])
-				if sources[i] = t.sourceOf(stream, history); !sources[i].Own && history.Unread != nil {
-					mu.Lock()
-					failures = append(failures, fmt.Errorf("stream %s: %w", stream.ID, history.Unread))
-					mu.Unlock()
-				}
-			}
-			if ctx.Err() == nil {
-				d.store(sources...)
-			}
-			return ctx.Err()
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		return err
-	} else if failures == nil {
-		return nil
-	} else if more := len(failures) - mostFailures; more > 0 {
-		failures = append(failures[:mostFailures], fmt.Errorf("%d more streams could not be read", more))
-	}
-	return fmt.Errorf("%w%.0w", errors.Join(failures...), ErrSomeUnread)
-}
-
-// store keeps the marks of what was read. A source that could not be read stays as it was.
-func (d *Desk) store(sources ...*Source) {
-	sources = slices.DeleteFunc(sources, func(s *Source) bool { // damage that lasts is no change
-		known := d.Source(s.Stream.ID)
-		return known != nil && known.Stale && s.Stale && inbox.StreamSum(known.Stream) == inbox.StreamSum(s.Stream) && known.Mark == s.Mark
-	})
-	if len(sources) == 0 {
-		return
-	}
-	d.change(func() {
-		for _, source := range sources {
-			if known := d.index.Sources[source.Stream.ID]; known != nil && source.Stale && known.Own && !source.Own {
-				*source = *known
-				source.Stale = true
-			} else if known != nil {
-				source.Reading = known.Reading
-			}
-			d.index.Sources[source.Stream.ID] = source
-		}
-	})
 }
 
 // markStale has a stream read again. The caller holds the lock.

@@ -124,7 +124,7 @@ func (t *Thread) replyReaders(ctx context.Context) seal.Cards {
 func (t *Thread) findAddress(ctx context.Context) error {
 	if t.address != (seal.ReturnAddress{}) {
 		return nil
-	} else if found, err := t.HasTip(ctx); !found {
+	} else if err := t.openTips(ctx, false); t.address == (seal.ReturnAddress{}) {
 		return cmp.Or(err, ErrNoTip)
 	}
 	return nil

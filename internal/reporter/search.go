@@ -2,7 +2,9 @@ package reporter
 
 import (
 	"slices"
+	"sort"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/cases"
@@ -12,26 +14,39 @@ import (
 // searchBytes is how much of each text a search covers, and sourceBytes how much of a source's distinct words.
 const searchBytes, sourceBytes = 16 << 10, 256 << 10
 
+// indexBytes bounds all sources' words together. The wordiest give way first.
+const indexBytes = 32 << 20
+
 // WordsOf splits a text for a search, which ignores letter case, accents and how a letter is encoded.
 func WordsOf(text string) []string {
 	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
-		return strings.Fields(strings.ToLower(text))
+		return strings.FieldsFunc(strings.ToLower(text), isGap)
 	}
-	return strings.Fields(norm.NFC.String(strings.Map(func(r rune) rune {
+	return strings.FieldsFunc(norm.NFC.String(strings.Map(func(r rune) rune {
 		if r == 'ı' { // whose capital is I
 			return 'i'
 		} else if '\u0300' <= r && r <= '\u036f' {
 			return -1
 		}
 		return r
-	}, cases.Fold().String(norm.NFKD.String(text)))))
+	}, cases.Fold().String(norm.NFKD.String(text)))), isGap)
 }
+
+func isGap(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }
 
 // vocabulary collects a source's distinct words.
 type vocabulary struct {
 	words strings.Builder
 	has   map[string]bool
 	full  bool // some are left out
+}
+
+func (v *vocabulary) resume(words string, full bool) {
+	v.has, v.full = map[string]bool{}, full
+	v.words.WriteString(words)
+	for word := range strings.FieldsSeq(words) {
+		v.has[word] = true
+	}
 }
 
 func (v *vocabulary) add(text string) {
@@ -46,9 +61,56 @@ func (v *vocabulary) add(text string) {
 		} else if v.full = v.words.Len()+len(word) >= sourceBytes; v.full {
 			return
 		}
-		v.has[word] = true
+		v.has[strings.Clone(word)] = true // or it would hold on to all of its text
 		v.words.WriteString(word + " ")
 	}
+}
+
+// boundWords trims the wordiest sources while there are too many words in all. The caller holds the lock.
+func (d *Desk) boundWords() {
+	if d.wordBytes <= indexBytes {
+		return
+	}
+	within := func(share int) (total int) {
+		for _, source := range d.index.Sources {
+			total += min(len(source.Words), share)
+		}
+		return total
+	}
+	if d.wordBytes = within(sourceBytes); d.wordBytes <= indexBytes {
+		return
+	}
+	share := sort.Search(sourceBytes, func(share int) bool { return within(share+1) > indexBytes*7/8 })
+	for id, source := range d.index.Sources {
+		if len(source.Words) > share {
+			trimmed := *source
+			trimmed.Words, trimmed.Wordy, trimmed.Trimmed = strings.Clone(cut(source.Words, share)), true, true
+			d.index.Sources[id] = &trimmed
+		}
+	}
+	d.wordBytes = within(share)
+}
+
+// regrowWords has the trimmed sources read again, if all of their words would now fit.
+func (d *Desk) regrowWords() {
+	d.changeIf(func() bool {
+		var trimmed []*Source
+		total := 0
+		for _, source := range d.index.Sources {
+			if total += len(source.Words); source.Trimmed {
+				total, trimmed = total+sourceBytes, append(trimmed, source)
+			}
+		}
+		if total > indexBytes*7/8 {
+			return false
+		}
+		for _, source := range trimmed {
+			again := *source
+			again.Stale, again.Trimmed, again.Progress = true, false, nil
+			d.index.Sources[source.Stream.ID] = &again
+		}
+		return len(trimmed) > 0
+	})
 }
 
 // Matches reports whether a source has written all of some [WordsOf], or they are all of its name: whole words, or four or more of the first digits.

@@ -23,13 +23,20 @@ type Source struct {
 	Unsealed bool     // it holds a message that only the inbox's operator can read
 	Preview  string   // the start of the latest tip
 	Words    string   // the distinct WordsOf its texts and files' names
+	Trimmed  bool     // to make room for other sources' words
 	Wordy    bool     // there are too many of those, so the latest are left out
 	TakenBy  string   // a colleague, or ""
 	Mark     string   // its History's
 	Extent            // of what that covers
 	News     []string // the names of all that others have written
 	Reading
+	Progress *progress // or nil for a short stream
+
+	notes []Note // with which it was read, until it is stored
 }
+
+// IsUnfinished reports whether the index has read only the stream's start so far.
+func (s *Source) IsUnfinished() bool { return s != nil && s.Progress != nil && s.Progress.Unfinished }
 
 // Extent counts what a deletion would take, and the replies that it would leave.
 type Extent struct {
@@ -52,11 +59,12 @@ func (h History) Extent() (x Extent) {
 	return x
 }
 
-func (t *Thread) sourceOf(stream inbox.Stream, history History) *Source {
+func (t *Thread) sourceOf(stream inbox.Stream, history History, progress *progress) *Source {
 	source, reporter := &Source{Stream: stream, Stale: history.Unread != nil, Mark: history.Mark(), Extent: history.Extent()}, t.desk.Name()
 	_, source.TakenBy = t.Turn()
-	var words vocabulary
-	var lastText, lastFile string
+	source.Progress, source.notes = progress, t.notes
+	source.Trimmed = progress != nil && t.source != nil && t.source.Trimmed && t.gist.full
+	source.Stale = source.Stale || source.IsUnfinished()
 	for _, e := range history.Entries {
 		if e.IsNewsTo(reporter) {
 			source.News = append(source.News, e.Name)
@@ -66,19 +74,14 @@ func (t *Thread) sourceOf(stream inbox.Stream, history History) *Source {
 			source.Unsealed = source.Unsealed || e.Kind == KindTip && errors.Is(e.Hidden, seal.ErrUnsealed)
 			continue
 		}
-		text := inert.Decode(e.Text)
-		if e.File != nil {
-			text = e.File.Name
-		}
-		words.add(text)
-		if e.Kind == KindTip && e.File != nil {
-			lastFile = "File: " + cut(text, previewBytes)
-		} else if e.Kind == KindTip {
-			lastText = cmp.Or(strings.TrimSpace(text), lastText)
+		if e.Kind != KindTip && e.File != nil {
+			t.gist.add(e.File.Name)
+		} else if e.Kind != KindTip {
+			t.gist.add(inert.Decode(e.Text))
 		}
 		source.Own = source.Own || e.Kind == KindTip || e.Kind == KindReply && e.By == reporter
 	}
-	source.Preview, source.Words, source.Wordy = cmp.Or(strings.Clone(cut(lastText, previewBytes)), lastFile), words.words.String(), words.full
+	source.Preview, source.Words, source.Wordy = cmp.Or(t.gist.lastText, t.gist.lastFile), strings.Clone(t.gist.words.String()), t.gist.full
 	if !source.Own && !source.Foreign { // a file that no note names may be anyone's
 		source.Own = slices.ContainsFunc(history.Entries, func(e Entry) bool { return e.Kind == KindReply && e.By == "" && e.Hidden == nil })
 	}

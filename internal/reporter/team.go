@@ -21,11 +21,9 @@ var (
 )
 
 // noteTip counts an opened tip into who shares the stream.
-func (t *Thread) noteTip(tip *seal.Opened) {
-	envelope, key := tip.FileKey()
-	readers := t.known.Readers(tip)
+func (t *Thread) noteTip(envelope string, key []byte, readers []seal.CardID) {
 	t.keys[envelope], t.tips[envelope], t.weighed = key, readers, nil
-	if slices.ContainsFunc(t.desk.Colleagues, func(c seal.Card) bool { return !slices.Contains(readers, c.ID()) }) {
+	if slices.ContainsFunc(t.everyoneIDs()[:len(t.desk.Colleagues)], func(id seal.CardID) bool { return !slices.Contains(readers, id) }) {
 		t.desk.changeIf(func() bool { return t.desk.addPrivate(t.stream, readership{envelope: readers}) })
 	}
 }
@@ -33,8 +31,7 @@ func (t *Thread) noteTip(tip *seal.Opened) {
 // standing goes by the tips that the Thread has opened, and by the private ones that the desk remembers.
 func (t *Thread) standing() *standing {
 	if t.weighed == nil {
-		tips := readership{}
-		maps.Copy(tips, t.desk.private(t.stream))
+		tips := t.desk.private(t.stream)
 		maps.Copy(tips, t.tips)
 		t.weighed = weigh(t.stream, tips, t.keys, t.notes)
 	}

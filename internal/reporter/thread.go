@@ -2,13 +2,13 @@ package reporter
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -33,12 +33,16 @@ type Thread struct {
 	formerWriters map[string]string // by envelope, of the opened replies whose key is no colleague's
 	weighed       *standing         // or nil
 
-	address seal.ReturnAddress              // from the last tip that was opened
-	proof   string                          // the stream's, likewise
-	proofs  map[inbox.Ref]string            // of the tips that were opened
-	spared  bool                            // a deletion has left replies, since the stream holds other tips
-	read    map[[sha256.Size]byte]inbox.Ref // by digest, the first of those that were read to their ends
-	files   map[string]*inbox.Message       // by label, the first file that has it, or nil once that is read
+	address seal.ReturnAddress   // from the last tip that was opened
+	proof   string               // the stream's, likewise
+	proofs  map[inbox.Ref]string // of the tips that were opened
+	spared  bool                 // a deletion has left replies, since the stream holds other tips
+	repeats repeats
+	gist    gist
+
+	source   *Source                 // what the index had, or nil
+	recalled map[inbox.Ref]*knownTip // its files, once they are needed
+	knownIDs []seal.CardID           // likewise
 }
 
 // NewThread sends nothing yet.
@@ -50,7 +54,7 @@ func (d *Desk) newThread(stream inbox.StreamID, notes *board) *Thread {
 	return &Thread{
 		remote: d.Remote, key: d.key.With(notes.keys), stream: stream, desk: d,
 		known: d.everyone(), notes: notes.about[stream], keys: seal.FileKeys{}, tips: readership{}, formerWriters: map[string]string{},
-		proofs: map[inbox.Ref]string{}, read: map[[sha256.Size]byte]inbox.Ref{}, files: map[string]*inbox.Message{},
+		proofs: map[inbox.Ref]string{}, repeats: repeats{map[string]inbox.Ref{}, map[string]inbox.Ref{}}, source: d.index.Sources[stream],
 	}
 }
 
@@ -75,24 +79,19 @@ func itemOf(opened *seal.Opened, file *inbox.Attachment) (Item, error) {
 }
 
 // Open returns a message's tip. If that is not the source's own, or not for this reporter, the error is a seal.ErrRejected.
-func (t *Thread) Open(ctx context.Context, m inbox.Message) (item Item, _ error) {
+func (t *Thread) Open(ctx context.Context, m inbox.Message) (Item, error) {
+	return t.open(ctx, m, math.MaxInt64, func(*seal.Opened, likeness) {})
+}
+
+// open compares no file over a limit with an earlier one. It tells of a head that has opened, even if the rest does not.
+func (t *Thread) open(ctx context.Context, m inbox.Message, limit int64, tell func(*seal.Opened, likeness)) (item Item, _ error) {
 	err := t.with(ctx, m, func(opened *seal.Opened) (err error) {
-		if item, err = itemOf(opened, m.Attachment); err != nil {
-			return err
+		var like likeness
+		if item, err = itemOf(opened, m.Attachment); err == nil {
+			like, err = t.compare(ctx, m.Ref, opened, item, limit)
 		}
-		label := opened.Tag + string(opened.Name)
-		met := t.readFirstOf(ctx, label)
-		if opened.Was != "" {
-			met = t.readFirstOf(ctx, opened.Was+string(opened.Name)) || met
-		}
-		if item.File != nil && !met {
-			t.files[label] = &m // only a second with its label makes either worth fetching
-			return nil
-		} else if item.File != nil {
-			t.files[label] = nil
-		}
-		item.First, err = t.firstOf(m.Ref, opened.Label, io.MultiReader(bytes.NewReader(item.Text), opened))
-		item.Repeat = item.First != inbox.Ref{}
+		item.Repeat, item.First = like.First != inbox.Ref{}, like.First
+		tell(opened, like)
 		return err
 	})
 	if err != nil {
@@ -101,31 +100,21 @@ func (t *Thread) Open(ctx context.Context, m inbox.Message) (item Item, _ error)
 	return item, nil
 }
 
-// readFirstOf reads the first file with a label, unless that is done, and reports whether there is one.
-func (t *Thread) readFirstOf(ctx context.Context, label string) bool {
-	first, met := t.files[label]
-	if first != nil {
-		t.files[label] = nil
-		_ = t.with(ctx, *first, func(earlier *seal.Opened) error { _, err := t.firstOf(first.Ref, earlier.Label, earlier); return err }) // or else a second counts as new
+// Text returns all of one tip's, which comes after another or is the first.
+func (t *Thread) Text(ctx context.Context, ref, after inbox.Ref) (string, error) {
+	for m, err := range messagesAfter(ctx, t.remote, t.stream, after) {
+		if err != nil {
+			return "", err
+		} else if m.Ref == ref {
+			item, err := t.Open(ctx, m)
+			return inert.Decode(item.Text), err
+		}
 	}
-	return met
+	return "", inbox.ErrNotFound
 }
 
-// firstOf returns the ref of the tip that one repeats, if any. It leaves aside who else can open a tip, since the reporters may have changed between two runs of a send.
-func (t *Thread) firstOf(ref inbox.Ref, label seal.Label, content io.Reader) (inbox.Ref, error) {
-	sum := sha256.New()
-	if _, err := io.Copy(sum, content); err != nil {
-		return inbox.Ref{}, err
-	}
-	under := func(tag string) [sha256.Size]byte {
-		return sha256.Sum256(fmt.Appendf(nil, "%q %t %q %x", tag, label.IsFile, label.Name, sum.Sum(nil)))
-	}
-	first := t.read[under(label.Tag)]
-	if label.Was != "" {
-		first = cmp.Or(first, t.read[under(label.Was)])
-	}
-	t.read[under(label.Tag)] = cmp.Or(first, ref)
-	return first, nil
+func fileAt(ref inbox.Ref) inbox.Message {
+	return inbox.Message{Ref: ref, Attachment: &inbox.Attachment{Name: seal.FileName}}
 }
 
 // with gives use a tip, and again from its start if its transfer breaks off.
@@ -150,7 +139,8 @@ func (t *Thread) withOnce(ctx context.Context, m inbox.Message, use func(*seal.O
 		return err
 	}
 	t.address, t.proof, t.proofs[m.Ref] = address, opened.StreamProof(), opened.Proof
-	t.noteTip(opened)
+	name, key := opened.FileKey()
+	t.noteTip(name, key, t.known.Readers(opened))
 	return use(opened)
 }
 
@@ -164,12 +154,15 @@ func (t *Thread) Save(ctx context.Context, ref inbox.Ref, into string) (string, 
 }
 
 func (t *Thread) save(ctx context.Context, ref inbox.Ref, into string) (path string, _ error) {
-	err := t.with(ctx, inbox.Message{Ref: ref, Attachment: &inbox.Attachment{Name: seal.FileName}}, func(opened *seal.Opened) error {
+	err := t.with(ctx, fileAt(ref), func(opened *seal.Opened) error {
 		path = filepath.Join(into, inert.FileName(ref.Short().String(), string(opened.Name)))
 		if _, err := os.Lstat(path); err != nil {
 			return config.CopyNew(path, opened, 0o600)
 		}
-		return checkSame(path, opened)
+		if err := checkSame(path, opened); err != nil {
+			return err
+		}
+		return config.SyncFound(path) // whoever put it there may have been killed before that
 	})
 	return path, err
 }
@@ -202,7 +195,9 @@ func (t *Thread) HasTip(ctx context.Context) (bool, error) {
 // openTips opens the heads of all the tips that it can, or only of the first. Its error names one that it could not read.
 func (t *Thread) openTips(ctx context.Context, all bool) (unread error) {
 	for m, err := range Messages(ctx, t.remote, t.stream) {
-		if err == nil {
+		if known, found := t.recall(m); found && (known.Envelope == "" || t.address != seal.ReturnAddress{}) { // the index has no address
+			continue
+		} else if err == nil {
 			err = t.with(ctx, m, func(*seal.Opened) error { return nil })
 		}
 		if err == nil && !all {

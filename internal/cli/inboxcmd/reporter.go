@@ -163,20 +163,44 @@ func (c *reporterCommand) fetchMasthead(ctx context.Context) {
 
 type reporterListCommand struct{}
 
+// listPatience is how long large streams may hold up the rows that are ready.
+const listPatience = 6 * time.Second
+
+// Run reads on only while a stream may yet turn out to be the reporter's. If that takes long, it lists the others first.
 func (reporterListCommand) Run(ctx context.Context, parent *reporterCommand) error {
 	d, err := parent.desk(ctx)
 	if err != nil {
 		return err
-	} else if err = d.Refresh(ctx); err != nil && !errors.Is(err, reporter.ErrSomeUnread) {
-		return errors.Join(err, d.Save())
-	} else if unsaved := d.Save(); unsaved != nil {
+	}
+	listed := map[inbox.StreamID]bool{}
+	unlisted := func() (streams []inbox.Stream) {
+		sources, _ := d.Sources()
+		for _, source := range sources {
+			if !listed[source.Stream.ID] {
+				streams, listed[source.Stream.ID] = append(streams, source.Stream), true
+			}
+		}
+		return streams
+	}
+	for start, told := time.Now(), false; ; {
+		var left reporter.Backlog
+		if left, err = d.Look(ctx); err != nil && !errors.Is(err, reporter.ErrSomeUnread) {
+			return errors.Join(err, d.Save())
+		} else if left.Unlisted == 0 {
+			break
+		} else if !told && time.Since(start) > listPatience {
+			if told = true; printStreams(unlisted(), true) == nil { // or else the last rows tell of that
+				fmt.Fprintf(os.Stderr, "Still reading %s. Any that is for you follows.\n", console.Count(left.Unlisted, "large stream"))
+			}
+		}
+	}
+	if unsaved := d.Save(); errors.Is(unsaved, reporter.ErrKeepsDeleted) {
+		err = errors.Join(err, unsaved)
+	} else if unsaved != nil {
 		fmt.Fprintf(os.Stderr, "The index was not saved, so the next list will be slow too: %v.\n", unsaved)
 	}
-	sources, others := d.Sources()
-	streams := make([]inbox.Stream, len(sources))
-	for i, source := range sources {
-		streams[i] = source.Stream
-	}
+	wasEmpty, streams := len(listed) == 0, unlisted()
+	_, others := d.Sources()
 	if since, _ := d.Overdue(); !since.IsZero() {
 		fmt.Fprintf(os.Stderr, "The newsroom's masthead ran out on %s, so the inbox may be hiding that a key is revoked. Ask the editor for a new one.\n", since.Format(time.DateOnly))
 	}
@@ -187,7 +211,7 @@ func (reporterListCommand) Run(ctx context.Context, parent *reporterCommand) err
 		fmt.Fprintf(os.Stderr, "Unsealed messages, which no reporter can read, are in %s. Ask the inbox's operator to run `lanternpost inbox list`, or `lanternpost inbox read %s`.\n",
 			console.Count(len(unsealed), "stream"), shortID(unsealed[0]))
 	}
-	if len(streams) == 0 && err != nil {
+	if len(streams) == 0 && (err != nil || !wasEmpty) {
 		return err
 	}
 	return errors.Join(printStreams(streams, true), err)

@@ -110,7 +110,7 @@ function makeRow(row) {
     element("span", "row", element("span", "name", row.name), element("span", "soft", showTime(row.time))),
     element("bdi", "preview", plainName(row.preview.replace(/\s+/g, " ")) || (row.tips ? "A tip with no words." : "No tip is left, only a reply.")),
     element("span", "", row.unread > 0 && element("span", "tag new", row.unread + " unread"), row.files > 0 && element("span", "tag", count(row.files, "file")),
-      row.owner && element("span", "tag", "Taken by " + who(row.owner)), row.banned && element("span", "tag", "Banned")));
+      row.owner && element("span", "tag", "Taken by " + who(row.owner)), row.banned && element("span", "tag", "Banned"), row.unfinished && element("span", "tag", "Still being read")));
   return element("li", row.unread ? "unread" : "", element("label", "", box), opener);
 }
 
@@ -225,16 +225,17 @@ function markSeen() {
   marking = marking.then(() => call("POST", `sources/${reading.id}/seen`, read.map(node => node.entry))).catch(() => read.forEach(node => reading.seen.delete(node.entry)));
 }
 
-function makeWords(text) {
+function makeWords(id, {ref, text = "", cut}) {
   const words = Object.assign(element("p", "words", text.slice(0, mostShown)), {dir: "auto"});
-  const rest = text.length > mostShown && button("Show all of it", () => {
-    words.textContent = text;
+  const rest = (cut || text.length > mostShown) && button("Show all of it", attempt(async () => {
+    const tips = open.view.entries.filter(entry => entry.kind === "tip"), after = tips[tips.findIndex(tip => tip.ref === ref) - 1]?.ref ?? "";
+    words.textContent = cut ? (await call("GET", `sources/${id}/texts/${ref}?after=${after}`)).text : text;
     rest.remove();
-  }, "quiet");
+  }), "quiet");
   return element("div", "", words, rest);
 }
 
-function makeFile(id, {ref, file}) {
+function makeFile(id, {ref, file, namesake}) {
   const where = Object.assign(element("p", "soft path"), {role: "status"});
   const tell = () => saved.has(ref) && setText(where, `Saved as ${saved.get(ref)}. It is a stranger’s file, so open it with care.`);
   const save = button("Save", attempt(async () => {
@@ -248,13 +249,14 @@ function makeFile(id, {ref, file}) {
   }), "save");
   save.ariaLabel = "Save " + plainName(file.name);
   tell();
-  return element("div", "", element("div", "row", element("bdi", "", plainName(file.name)), element("span", "soft", showSize(file.size)), save), where);
+  return element("div", "", element("div", "row", element("bdi", "", plainName(file.name)), element("span", "soft", showSize(file.size)), save),
+    namesake && element("p", "soft", "An earlier file has the same name and size, so this may be the same again."), where);
 }
 
 const makeSentFile = ({name, size}) => element("div", "row", element("bdi", "", plainName(name) || "A sealed file"), element("span", "soft", showSize(size)));
 
 function makeEntry(id, entry) {
-  const {kind, by, owner, hidden, file, text} = entry, time = showTime(entry.time);
+  const {kind, by, owner, hidden, file} = entry, time = showTime(entry.time);
   const caveat = entry.outsider ? ", who could read none of these tips" : by && entry.former ? ", with a key that is now revoked" : "";
   if (kind === "unsent") return element("li", "card remark", `You began to send ${plainName(file.name)} (${showSize(file.size)}). It is not saved, so the source does not have it. ${time}`);
   if (owner !== undefined) {
@@ -263,7 +265,7 @@ function makeEntry(id, entry) {
   }
   const author = {tip: "The source", reply: by ? Who(by) : "A reply", note: by ? `Note by ${who(by)}` : "A note"}[kind] + caveat;
   const body = hidden ? element("p", "soft", `Not shown, since ${hidden}.`)
-    : !file ? makeWords(text ?? "") : kind === "tip" ? makeFile(id, entry) : makeSentFile(file);
+    : !file ? makeWords(id, entry) : kind === "tip" ? makeFile(id, entry) : makeSentFile(file);
   const footer = kind === "reply" && element("div", "row", element("span", "soft fate", entry.unshown ? unshown : fates[entry.fate]), button("Withdraw", attempt(() => withdraw(id, entry)), "quiet withdraw"));
   return element("li", "card " + (kind === "note" ? "remark" : kind), element("div", "row", element("strong", "", author), element("span", "soft", time)), body, footer);
 }
