@@ -43,7 +43,32 @@ Sealing a tip again would copy its files, and lose its source's signature over t
 The keys travel apart from the note that names the new owner, because the colleagues who hear of a hand-over may not be allowed every tip.
 
 Who has a source goes by a count in the notes, and not by clocks. Of two who take a source at once, the first saved wins, and the other is told.
+A count alone [failed](bugs/two-reporters-own-one-source.md) where colleagues read different notes. Having each turn name the newest note that its writer had fetched would have needed a new member, and left the stored cases wrong. So a turn simply cannot lose to one that was not sealed for its writer.
 
-## Deleting many
+## Acting on what was shown
 
-Each row carries a digest of the tips that it stood for. A source who has written since is left whole, and named, so clearing junk cannot take a tip that came meanwhile.
+At first each action worked out its scope anew, from an inbox that the desk does not trust. Delete then took unseen tips, and replies gained readers. Now an action carries a *mark*, which is a digest of the refs that were shown, and the names of the readers.
+
+| Option | Why, or why not |
+| --- | --- |
+| Send the refs, and delete those that are still there | Not built. It would delete the old tips of a source who has just sent something real, and every row would need all its refs. |
+| Refuse to delete anything unread | Not built. Clearing a flood would mean opening every source. |
+| A mark over tips, replies and notes, with a dialog that counts and names | Chosen. A source that has changed in any way is left whole, and named. |
+
+A ban first went by the mark too. That made a source who never stops writing impossible to ban, so only a ban of many does.
+
+A note counts only if its signer could read its subject. Judging that by the tips that are still there would drop a Take as soon as retention took the tip that its writer shared. So a note holds the stream's proof, which only a tip's reader has.
+
+## Large streams
+
+One stream [could hold up every list](bugs/one-stream-stalls-every-desk.md) for minutes.
+
+| Option | Why, or why not |
+| --- | --- |
+| Have a page of messages carry the files' heads | Not built. It needs the inbox's upgrade, and does nothing for long texts or for files of one name. |
+| Read long streams beside the look | Not built. A few long ones would take every worker, and each run of `reporter list` would begin them again. |
+| Give each a turn, and keep how far it has come | Chosen. |
+
+A look first reads the small streams, and then gives out turns of a second for 4 s, four at once. Those with the fewest turns go first, and among them the latest and the smallest alternate. The index keeps what each message has shown, and goes on after the last. If the count of messages then disagrees with the summary, one was deleted, and the stream is read from its start.
+
+The first version still took 750 MB for 600 MB of texts, since each word in the set of distinct words was a slice of its whole text.
