@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
 )
 
@@ -25,7 +26,7 @@ const (
 )
 
 // NotesStream is the stream whose replies are reporters' sealed notes to each other. No source has a key with this ID, so none can fetch them.
-var NotesStream = StreamID([]byte("reporters' notes"))
+var NotesStream = store.NotesStream
 
 // Digest sums up some streams. It changes whenever one of them does.
 type Digest struct {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/inbox/internal/store/route"
@@ -15,17 +17,35 @@ type engine struct {
 	dbs      []kv.DB
 	counts   *syncCounts // of an inbox in a folder
 	copied   []bool
+	lock     *pebble.Lock // or nil
 	host     *replica.Host
 	replicas route.Replicas
 }
 
-func (c *Config) openEngine(ctx context.Context) (engine, error) {
+func (c *Config) openEngine(ctx context.Context) (e engine, err error) {
 	defer c.warnOfStoresAside()
-	if err := c.removeDraft(); err != nil {
-		return engine{}, err
-	} else if c.isReplicated() {
-		return c.startReplicas(ctx)
+	if err = c.removeDraft(); err == nil && c.isReplicated() {
+		err = c.setOutgrownAside()
 	}
+	if err != nil {
+		return e, err
+	}
+	lock, err := c.takeStoreDir()
+	if err != nil {
+		return e, err
+	} else if c.isReplicated() {
+		e, err = c.startReplicas(ctx)
+	} else {
+		e, err = c.openLone(ctx)
+	}
+	if err != nil {
+		return engine{}, errors.Join(err, engine{lock: lock}.release())
+	}
+	e.lock = lock
+	return e, nil
+}
+
+func (c Config) openLone(ctx context.Context) (engine, error) {
 	dbs, err := c.openEmbedded(ctx)
 	if err != nil {
 		return engine{}, err
@@ -49,16 +69,24 @@ func (e engine) openStore(ctx context.Context, options store.Options) (*store.St
 	}
 	opened, err := store.Open(ctx, e.dbs, options)
 	if err != nil {
-		return nil, errors.Join(err, e.counts.close())
+		return nil, errors.Join(err, e.release())
 	}
 	return opened, nil
 }
 
 func (e engine) close() error {
 	if e.host != nil {
-		return errors.Join(e.host.Close(), e.counts.close())
+		return errors.Join(e.host.Close(), e.release())
 	}
-	return errors.Join(closeAll(e.dbs), e.counts.close())
+	return errors.Join(closeAll(e.dbs), e.release())
+}
+
+// release follows the closing of the databases or the replicas.
+func (e engine) release() error {
+	if e.lock == nil {
+		return e.counts.close()
+	}
+	return errors.Join(e.counts.close(), e.lock.Close())
 }
 
 func closeAll(dbs []kv.DB) (err error) {

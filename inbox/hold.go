@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
-	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store"
 )
 
@@ -44,7 +44,8 @@ const (
 
 var resumptions = map[Resumption]string{Latest: "latest", WentBackSendReplies: "went_back_send", WentBackWithdrawReplies: "went_back_withdraw"}
 
-// Resume ends the hold that [Status] has shown with asOf, or returns ErrOutdated if another has taken its place. If it fails, it can be repeated.
+// Resume ends the hold that [Status] has shown with asOf, or returns ErrOutdated if another has taken its place. If it fails,
+// the whole inbox has resumed or the whole is still held, as [Inbox.Status] then says.
 func (in *Inbox) Resume(ctx context.Context, how Resumption, asOf AsOf) error {
 	if resumptions[how] == "" {
 		return fmt.Errorf("%w: how must be latest, went_back_send or went_back_withdraw", errBadRequest)
@@ -100,24 +101,28 @@ func (in *Inbox) onHold() {
 	}
 }
 
+// spreadHolds keeps asking while the inbox is held, and so finishes a resumption whose caller or machine has gone.
 func (in *Inbox) spreadHolds() {
-	for {
+	for again := (<-chan time.Time)(nil); ; {
 		select {
 		case <-in.newHolds:
+		case <-again:
 		case <-in.ctx.Done():
 			return
 		}
-		for in.spreadHold() != nil && pause.For(in.ctx, openPause) {
+		again = nil
+		if held, err := in.spreadHold(); held || err != nil {
+			again = time.After(openPause)
 		}
 	}
 }
 
-func (in *Inbox) spreadHold() error {
+func (in *Inbox) spreadHold() (held bool, _ error) {
 	hold, err := in.store.SpreadHold(in.ctx)
 	if hold != nil {
 		in.warnedOfHold.Do(func() {
 			in.logger.Error("the inbox is held, and serves no source until `lanternpost inbox resume`; see `lanternpost inbox status`", "cause", hold.Cause)
 		})
 	}
-	return err
+	return hold != nil, err
 }

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -50,4 +51,37 @@ func TestAnUpgradeHoldsOnlyACopyOfAnEarlierReleasesStore(t *testing.T) {
 			m.wantHeld(Copied)
 		})
 	}
+}
+
+func TestAnEarlierReleasesCopyWithoutItsTimesIsHeld(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]InitOptions{"lone": {}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMovingInbox(t, options)
+			m.sendRound()
+			m.stopAll()
+			m.runAll() // which makes a table
+			m.stopAll()
+			asEarlierRelease(t, m, false)
+			time.Sleep(2100 * time.Millisecond) // Pebble dates a table in whole seconds
+			m.exchange("original", "")
+			for _, p := range m.machines { // as cp -r does
+				check(os.CopyFS(filepath.Join(p.config.Dir, storeDir), os.DirFS(filepath.Join(p.config.Dir, "original"))))
+			}
+			m.runAll()
+			m.eventually("a hold", func() bool { return must(m.Status(m.ctx)).Held != nil })
+			m.wantHeld(Copied)
+		})
+	}
+}
+
+func TestARefusedRestoreHidesNoEarlierReleasesCopy(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{})
+	backup := m.backUpAndStop()
+	asEarlierRelease(t, m, true)
+	m.wantError(Restore(m.ctx, m.config, bytes.NewReader(backup)), ErrHasStore)
+	m.runAll()
+	m.wantHeld(Copied)
 }

@@ -222,7 +222,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 	}
 	if err := c.retireSideFiles(ctx, in.store); err != nil {
 		defer in.beat.close()
-		return nil, errors.Join(err, in.store.Close(), on.counts.close())
+		return nil, errors.Join(err, in.store.Close(), on.release())
 	}
 	in.ctx, in.stop = context.WithCancelCause(context.Background())
 	in.close = sync.OnceValue(func() error {
@@ -234,13 +234,13 @@ func start(ctx context.Context, c Config, identity *keys.Identity, on engine, cl
 		in.crew.release(true)
 		in.server.Close()
 		defer in.beat.close()
-		return errors.Join(in.store.Close(), on.counts.close())
+		return errors.Join(in.store.Close(), on.release())
 	})
 	if err := in.repeatBans(c); err != nil {
 		return nil, errors.Join(fmt.Errorf("keeping the bans from before the restore, which %s lists: %w", filepath.Join(storeDir, bansFile), err), in.Close())
 	}
 	if on.copied != nil {
-		if err := in.spreadHold(); err != nil {
+		if _, err := in.spreadHold(); err != nil {
 			return nil, errors.Join(err, in.Close())
 		}
 		c.anchorShards()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -316,4 +317,29 @@ func TestAStoppedBackupLeavesOutOnlyWhatIsDamaged(t *testing.T) {
 	wantRead("message "+ref.Short().String(), 0, 1)
 	check(os.Truncate(filepath.Join(m.config.shardDir(damaged), embedded.ReplicaFolder, "log"), 9))
 	wantRead(fmt.Sprintf("shard %d is empty", damaged+1), 1-damaged)
+}
+
+func TestNoInboxStartsDuringARestoreNorARestoreBesideAnInbox(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
+	backup := m.backUpAndStop()
+	m.exchange("store.old", "")
+	half := bytes.Index(backup, []byte("pages/2/0"))
+	meanwhile := readerFunc(func([]byte) (int, error) {
+		wantRefusal(t, m.config, "in use")
+		return 0, io.EOF
+	})
+	check(Restore(m.ctx, m.config, io.MultiReader(bytes.NewReader(backup[:half]), meanwhile, bytes.NewReader(backup[half:]))))
+
+	running := m.machines[1]
+	running.run()
+	for shard := range 2 { // as on a machine that has yet to get its seats
+		check(os.Rename(running.config.shardDir(shard), filepath.Join(running.config.Dir, fmt.Sprint("away", shard))))
+	}
+	if err := Restore(m.ctx, running.config, bytes.NewReader(backup)); err == nil {
+		t.Error("a running inbox is restored")
+	}
+	for shard := range 2 {
+		check(os.Rename(filepath.Join(running.config.Dir, fmt.Sprint("away", shard)), running.config.shardDir(shard)))
+	}
 }

@@ -93,20 +93,26 @@ func testWithdrawalByKey(t *testing.T, r *rig) {
 			t.Fatalf("%s, the replies are %v, want %v", when, got, want)
 		}
 	}
+	key := "five"
 	post := func(ctx context.Context, far *Remote) error {
-		_, err := far.Reply(ctx, id, []byte("Come at six."), "six")
+		_, err := far.Reply(ctx, id, []byte("Come at six."), key)
 		return err
 	}
-	withdraw := func(ctx context.Context, far *Remote) error { return far.WithdrawByKey(ctx, id, "six") }
+	withdraw := func(ctx context.Context, far *Remote) error { return far.WithdrawByKey(ctx, id, key) }
 	latePost := r.giveUp(post)
 	r.wantError(withdraw(r.ctx, direct), ErrNotFound)
 	latePost()
+	r.wantError(post(r.ctx, direct), ErrKeyExpired) // as when a caller repeats what was outdated
 	wantFates("after a post that its withdrawal overtook")
+	_, err := direct.KeyedReply(r.ctx, id, key)
+	r.wantError(err, ErrNotFound)
+	r.wantError(withdraw(r.ctx, direct), ErrNotFound)
 
+	key = "map"
 	content, writer := io.Pipe()
 	posted := make(chan error)
 	go func() {
-		_, err := direct.ReplyFile(r.ctx, id, Attachment{"map", 4}, content, "six")
+		_, err := direct.ReplyFile(r.ctx, id, Attachment{"map", 4}, content, "map")
 		posted <- errors.Join(err, content.Close())
 	}()
 	must(writer.Write([]byte("he"))) // which is read only once the inbox has begun the file
@@ -117,6 +123,7 @@ func testWithdrawalByKey(t *testing.T, r *rig) {
 	}
 	wantFates("after a file that was withdrawn on its way")
 
+	key = "six"
 	lateWithdrawal := r.giveUp(withdraw)
 	check(post(r.ctx, direct))
 	lateWithdrawal()

@@ -308,7 +308,7 @@ func (o *operator) restoreOnto(peers []*site) {
 		s.interrupt(restore, []string{"store/draft", "store/RESTORING"}[o.random.IntN(2)], time.Duration(o.random.IntN(3000))*time.Microsecond)
 		err := s.do(restore)
 		if err != nil && strings.Contains(err.Error(), "its first machines") {
-			check(os.Rename(filepath.Join(s.Dir, mapFile), filepath.Join(s.Home, mapFile)))
+			check(os.Rename(filepath.Join(s.Dir, mapFile), filepath.Join(s.Dir, o.fresh("map"))))
 			err = s.do(restore)
 		}
 		if err != nil && !strings.Contains(err.Error(), ErrHasStore.Error()) { // or else the kill came too late

@@ -255,10 +255,6 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	key, err := c.peersKey()
 	if err != nil {
 		return none, fmt.Errorf("copy %s from another of the inbox's machines: %w", peersKeyFile, err)
-	} else if err := c.setOutgrownAside(); err != nil {
-		return none, err
-	} else if err := c.prepareStoreDir(); err != nil {
-		return none, err
 	}
 	restore, err := c.lastRestore()
 	if err != nil {

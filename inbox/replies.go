@@ -257,7 +257,7 @@ func (in *Inbox) withdraw(ctx context.Context, stream StreamID, ref Ref, key str
 }
 
 // WithdrawByKey is Withdraw, by a reply's key alone. It settles a post that got no answer: if it returns
-// ErrNotFound, the stream remembers no reply under that key, and no request that is still on its way will add one.
+// ErrNotFound, the stream remembers no reply under that key, and any post with it gets ErrKeyExpired, even one that is on its way.
 func (in *Inbox) WithdrawByKey(ctx context.Context, stream StreamID, key string) error {
 	return in.withdrawByKey(ctx, stream, key, "")
 }

@@ -1,6 +1,11 @@
 package inbox
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
 
 func TestALoneInboxKeepsItsBansAcrossARestore(t *testing.T) {
 	t.Parallel()
@@ -35,4 +40,30 @@ func TestALoneInboxKeepsItsBansAcrossARestore(t *testing.T) {
 	m.stopAll()
 	m.runAll()
 	wantBanned(2)
+}
+
+func TestARestoreKeepsTheBansAndListsTheRepliesOfAnEarlierRestoresHold(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{})
+	m.stopSources()
+	asker, banned := m.asker(), m.asker()
+	monday := m.backUpAndStop()
+	m.runAll()
+	for range 25 {
+		m.asker()
+	}
+	tuesday := m.backUpAndStop()
+	check(os.RemoveAll(filepath.Join(m.config.Dir, storeDir)))
+	m.restoreAll(monday)
+	m.runAsFound()
+	check(m.Ban(m.ctx, banned.ID(), true))
+	m.postMany(asker.ID(), 1, "Do not come.")
+	m.stopAll()
+	m.exchange("store.old", "")
+	check(m.restoreIn(m.config.Dir, "", tuesday))
+	m.runAll()
+	m.wantError(m.send(m.resume(banned), "more"), ErrBanned)
+	if listed, _ := os.ReadFile(filepath.Join(m.config.Dir, "store.old", lostRepliesFile)); !strings.Contains(string(listed), "Do not come.") {
+		t.Errorf("it lists %q", listed)
+	}
 }

@@ -9,13 +9,13 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/base/proof"
 )
 
 func exists(path ...string) bool {
@@ -56,14 +56,26 @@ func (c Config) prepareStoreDir() error {
 	return err
 }
 
+// takeStoreDir keeps a start and a restore apart, whichever shards are there. A store with one shard takes that lock itself, so there is then none.
+func (c Config) takeStoreDir() (*pebble.Lock, error) {
+	dir := filepath.Join(c.Dir, storeDir)
+	if err := c.prepareStoreDir(); err != nil || c.Shards <= 1 && !exists(dir, draftDir) {
+		return nil, err
+	}
+	lock, err := pebble.LockDirectory(dir, vfs.Default)
+	if err != nil {
+		return nil, fmt.Errorf("%s is in use, so see whether another inbox, a restore or an import runs there: %w", dir, err)
+	} else if c.Shards <= 1 {
+		return nil, lock.Close()
+	}
+	return lock, nil
+}
+
 // ErrNoStore means that a lone inbox's store, or a shard of it, is missing. Only [Init] and [BeginEmpty] make one.
 var ErrNoStore = errors.New("the inbox has no store")
 
 // openEmbedded opens a lone inbox's shards. It writes nothing where one is missing, unless c.beginsEmpty.
 func (c Config) openEmbedded(ctx context.Context) (dbs []kv.DB, _ error) {
-	if err := c.prepareStoreDir(); err != nil {
-		return nil, err
-	}
 	var missing []string
 	for shard := range c.embeddedStores() {
 		db, begun, err := c.findShard(ctx, shard)
@@ -90,7 +102,7 @@ func (c Config) findShard(ctx context.Context, shard int) (_ kv.DB, begun bool, 
 		return nil, false, err
 	} else if len(names) == 0 && !c.beginsEmpty && !exists(c.shardDir(shard), embedded.ReplicaFolder) {
 		return nil, false, nil
-	} else if err := proof.NoteEarlierCopy(c.shardDir(shard)); err != nil {
+	} else if err := embedded.NoteEarlierCopy(c.shardDir(shard), c.shardDir(shard)); err != nil {
 		return nil, false, err
 	}
 	db, err := c.openShard(shard)

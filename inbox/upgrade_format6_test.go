@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/base/proof"
 	"lanternpost/internal/message"
 )
 
@@ -30,6 +31,7 @@ func TestAnInboxOfFormat6IsNotHeldByItsUpgradeAndItsBackupIsRestored(t *testing.
 		} else {
 			check(os.CopyFS(dir, must(fs.Sub(made, "folder"))))
 			check(os.Chmod(filepath.Join(dir, keyFile), 0o600))
+			check(proof.Anchor(filepath.Join(dir, storeDir))) // the unpacked files stand for the originals
 		}
 		first := &rig{Inbox: must(Open(t.Context(), settingsIn(dir))), t: t, ctx: t.Context()}
 		if restored {

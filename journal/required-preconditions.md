@@ -8,7 +8,7 @@ So a late deletion [took a newer message](bugs/closed-call-takes-effect.md), and
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
 | Who makes a reply's key | The caller. | `Remote` could draw one, but its caller could then neither repeat nor withdraw the reply. |
-| Settling a reply that got no answer | A withdrawal by key. If it finds nothing, it takes a place as a deletion does, so every earlier request is outdated. | A tombstone for the key would let callers grow the store, and forbid the key's later use. |
+| Settling a reply that got no answer | A withdrawal by key. If it finds nothing, the key is refused from then on. | At first it took a place as a deletion does, to keep the key usable. But [callers repeat what is outdated](bugs/withdrawn-reply-is-sent.md). |
 | A withdrawal by key that is itself late | It needs `as_of`, and spares a later reply. | The key alone would take back a reply that was posted again on purpose. |
 | Skips | Only to an `as_of`. | A place with a required `as_of` still pairs a fresh one with a stale place. |
 | Passing damaged messages | The error has an `as_of` that ends behind them, in one shard. It reuses the last reading that covers them. | A new reading for each error would be outdated by a service that keeps asking, after 32 calls. |

@@ -10,9 +10,9 @@ Every byte on the machine is the same in both, the anchors are the same files, a
 
 **An earlier release's store has no anchor,** and we had said that an old copy of one looks just like an upgrade. That was wrong. `tar`, `cp -a` and `rsync -a` keep each file's last write and give it a later birth, which no original has.
 On Linux such a store is now held as a copy (`TestAnUpgradeHoldsOnlyACopyOfAnEarlierReleasesStore`). With each of the six releases' programs, `tar` and `cp -a` are held, and an upgrade in place is not.
-A copy without its times, as by `cp -r`, still serves. Its births are later than the times inside the store, so a program could often suspect it. That is not built, since a start that commits nothing also makes new files, and a wrong hold would stop an upgrade.
-The birth of the store's folder would avoid that, but it must be compared with a time inside the store, and so with another clock. A clock that was ahead when the folder was made, or a file server's, would then hold an original. The rule for `tar` compares two times of one file.
-A hold would also meet everyone who tries an upgrade on a plain copy, to catch only an old copy that is first started by this release, and only until a source that knows better connects.
+A copy without its times, as by `cp -r`, is held if every table was born at least two seconds after the time that Pebble's manifest gives for it (`TestAnEarlierReleasesCopyWithoutItsTimesIsHeld`).
+We had refused that, since it also holds a trial upgrade on a plain copy, and an original on a file server whose clock is ahead. That costs one `resume --latest`, and a hold is now chosen over a possible wrong answer. The first start reads the manifest twice.
+A store that has no table yet, as in its first run, has nothing that dates it. The birth of its folder would have to be compared with the store's own clock, which lags and is rounded.
 
 **When they part.** A source that was given a mark after the snapshot, shows that as it connects, and the inbox is then held. So does a service that has read a horizon since, until new messages have passed that place.
 A reply whose source was away leaves no trace anywhere.
@@ -35,10 +35,11 @@ If one of the two returns empty, the twin history has just that one bad disk. A 
 To halt would be safe in both, and would cost the first a refill by the operator. It would keep a copy to read by hand, and would not undo the loss: the two have by then served without the write, on an order whose condition was false.
 
 **Removed machines.** A tester of moves, a model, removed three machines and then booted all three from snapshots of their whole disks. They knew only each other, and served as a second inbox until a source's mark held them.
-`inbox.Connect` no longer calls them. A new source that still dials one gets a receipt that the real inbox lacks. Their disks are those of an inbox that has had a power cut, so this is the same case, and has no test of its own.
+`inbox.Connect` no longer calls them. A machine now also calls the peers' port at the inbox's `address` as it starts, unless its map has that very name. If the address leads to a present machine, the three learn of their removal within a round trip, and of the later counts of syncs (`TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress`).
+They do not wait for the answer, since the address may lead to no such port and every start would be slower. If the address has moved since their snapshots, or names one of them, they know of no other machine, and their disks are those of an inbox that has had a power cut.
 
 **All pairs, checked again** by a model that had seen none of this code. The snapshots, the unsure copy and the unseen two hold. The copy without its times does not.
 Pebble's manifest has the second in which each table was made. In a store of 81d37841 that equalled the table's birth, and in a copy by `cp -r` it was 7 s earlier. On a local disk both times come from one clock at one instant.
-So a program could tell such a copy once the store has a table, and the README lists that part among the wrong answers. `TestKnownBugAnEarlierReleasesCopyWithoutTimesServes` copies such a store 2 s after its last table, and wants a hold.
+So a program can tell such a copy once the store has a table, as it now does.
 
-**What a user can still meet.** If all of an inbox's machines, or three that were removed from it, go back to snapshots, or new ones start on an earlier release's files that were copied without their times, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later or has rebooted. Likewise `inbox resume --without` can give up a shard's last write for good, if a survivor went back to a snapshot. Restore with `inbox restore`.
+**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and reach no present one, go back to snapshots, or new ones start on a plain copy of an earlier release's store that has no table yet, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later or has rebooted. Likewise `inbox resume --without` can give up a shard's last write for good, if a survivor went back to a snapshot. Restore with `inbox restore`.

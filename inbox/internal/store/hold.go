@@ -71,6 +71,7 @@ type Hold struct {
 func signKey() key             { return in(tableHold).byte('s') }       // → the Cause for which the next start holds it
 func unbackedKey() key         { return in(tableHold).byte('b') }       // → 1, from an upgrade of a format before 6 until a backup
 func heldAtKey() key           { return in(tableHold).byte('c') }       // → the greatest count of syncs that was known as the hold began
+func resumedKey() key          { return in(tableHold).byte('d') }       // → resumption, in the first shard
 func repliesAtKey(a alias) key { return in(tableHold).byte('r').id(a) } // → repliesAtHold
 
 // HoldAtStart holds a shard that has been filled from a backup or a database, from its first start on.
@@ -146,7 +147,7 @@ func (store *Store) Hold(ctx context.Context, why Cause) error {
 
 // SpreadHold is Held, and holds every shard if one is held, since they go back together.
 func (store *Store) SpreadHold(ctx context.Context) (*Hold, error) {
-	shards, err := store.holds(ctx, 0, [16]byte{})
+	shards, err := store.presentHolds(ctx)
 	hold := describeHold(shards)
 	if hold != nil && slices.ContainsFunc(shards, func(shard holdCall) bool { return shard.Cause == 0 }) {
 		_, err = store.holds(ctx, hold.Cause, firstHold(shards))
@@ -156,8 +157,25 @@ func (store *Store) SpreadHold(ctx context.Context) (*Hold, error) {
 
 // Held returns nil unless a shard is held.
 func (store *Store) Held(ctx context.Context) (*Hold, error) {
-	shards, err := store.holds(ctx, 0, [16]byte{})
+	shards, err := store.presentHolds(ctx)
 	return describeHold(shards), err
+}
+
+// presentHolds first finishes any resumption that was interrupted. It reads the first shard before the others,
+// so that it takes none of their holds for a new one because that shard's has just ended.
+func (store *Store) presentHolds(ctx context.Context) ([]holdCall, error) {
+	calls := make([]holdCall, store.count)
+	err := store.do(ctx, 0, &calls[0])
+	if err == nil && calls[0].resumed != nil {
+		if err := store.releaseOthers(ctx, calls[0].ID, *calls[0].resumed); err != nil && !errors.Is(err, errNotLatest) {
+			return nil, err
+		}
+	}
+	others := together(store.count-1, func(i int) error { return store.do(ctx, i+1, &calls[i+1]) })
+	if err != nil {
+		return nil, err
+	}
+	return calls, others
 }
 
 func (store *Store) holds(ctx context.Context, why Cause, id [16]byte) ([]holdCall, error) {
@@ -165,7 +183,7 @@ func (store *Store) holds(ctx context.Context, why Cause, id [16]byte) ([]holdCa
 	return calls, together(store.count, func(i int) error { return store.do(ctx, i, &calls[i]) })
 }
 
-// firstHold names the whole store's, since Resume lets that shard go last.
+// firstHold names the whole store's.
 func firstHold(shards []holdCall) [16]byte {
 	return shards[slices.IndexFunc(shards, func(shard holdCall) bool { return shard.Cause != 0 })].ID
 }
@@ -212,6 +230,7 @@ type holdCall struct {
 	id  [16]byte
 	holdRecord
 	unbacked bool
+	resumed  *resumption // unless every shard is known to have followed it
 }
 
 func (h *holdCall) request(c *codec) {
@@ -221,7 +240,9 @@ func (h *holdCall) request(c *codec) {
 
 func (h *holdCall) answer(c *codec) {
 	h.fields(c)
-	c.flags(&h.unbacked)
+	if c.flags(&h.unbacked); !c.ended() {
+		optionalPart(&h.resumed, c)
+	}
 }
 
 func (h *holdCall) on(ctx context.Context, s *shard) error {
@@ -230,8 +251,8 @@ func (h *holdCall) on(ctx context.Context, s *shard) error {
 		if why != 0 {
 			t.joinHold(why, id)
 		}
-		return holdCall{holdRecord: t.Hold, unbacked: t.isHeld() && t.isUnbacked()}, nil
+		return holdCall{holdRecord: t.Hold, unbacked: t.isHeld() && t.isUnbacked(), resumed: t.unfinishedResumption()}, nil
 	})
-	h.holdRecord, h.unbacked = found.holdRecord, found.unbacked
+	h.holdRecord, h.unbacked, h.resumed = found.holdRecord, found.unbacked, found.resumed
 	return err
 }

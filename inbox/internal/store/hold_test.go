@@ -112,24 +112,36 @@ func TestAStoreFromBeforeFormat6IsResumedOnlyOnceItIsBackedUp(t *testing.T) {
 	}
 }
 
-func TestAResumptionThatStopsMidwayLeavesTheStoreHeld(t *testing.T) {
+func TestAResumptionThatStopsMidwayHoldsEveryShardOrNone(t *testing.T) {
 	t.Parallel()
-	first := &countedReads{memory: newMemory()}
-	dbs := memories(3)
-	dbs[0] = first
-	p := startOn(t, dbs, roomy)
-	testkit.Must(0, p.AddToken(t.Context(), Token{Name: "bob", Digest: [32]byte{1}}))
-	testkit.Must(0, p.Hold(t.Context(), Restored))
-	asOf := p.status().Held.AsOf
-	if first.full.Store(true); p.Resume(t.Context(), WentBackSendReplies, asOf) == nil || !errors.Is(p.CheckServesTokens(t.Context()), ErrHeld) {
-		t.Fatal("it has resumed, and could not delete the tokens")
-	}
-	first.full.Store(false)
-	testkit.Must(p.SpreadHold(t.Context()))
-	p.want("a hello to a shard that has resumed", p.hello(sourceIn(2, 0)).Refusal, 0)
-	testkit.Must(0, p.Resume(t.Context(), WentBackSendReplies, asOf))
-	if tokens := testkit.Must(p.Tokens(t.Context())); len(tokens) > 0 || p.status().Held != nil {
-		t.Errorf("it has the tokens %v, and the hold %v", tokens, p.status().Held)
+	for failing := range 3 {
+		full, dbs := &countedReads{memory: newMemory()}, memories(3)
+		dbs[failing] = full
+		p := startOn(t, dbs, roomy)
+		testkit.Must(0, p.AddToken(t.Context(), Token{Name: "bob", Digest: [32]byte{1}}))
+		for _, s := range p.shards { // as after a restore, each under an ID of its own
+			testkit.Must(0, s.lane.change(t.Context(), operation{}, func(t *txn) { t.hold(Restored) }))
+		}
+		asOf := p.status().Held.AsOf
+		if full.full.Store(true); p.Resume(t.Context(), WentBackSendReplies, asOf) == nil {
+			t.Fatal("it has resumed, and could not write")
+		}
+		full.full.Store(false)
+		held, refusal := testkit.Must(p.SpreadHold(t.Context())) != nil, message.Code(0)
+		if held {
+			refusal = message.ErrBusy
+		}
+		for shard := range 3 {
+			p.want("a hello", p.hello(sourceIn(shard, 0)).Refusal, refusal)
+		}
+		if held != (failing == 0) || held != errors.Is(p.CheckServesTokens(t.Context()), ErrHeld) {
+			t.Fatalf("with shard %d full, it is held: %v", failing+1, held)
+		} else if held {
+			testkit.Must(0, p.Resume(t.Context(), WentBackSendReplies, asOf))
+		}
+		if tokens := testkit.Must(p.Tokens(t.Context())); len(tokens) > 0 || p.status().Held != nil {
+			t.Errorf("it has the tokens %v, and the hold %v", tokens, p.status().Held)
+		}
 	}
 }
 

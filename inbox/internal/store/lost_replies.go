@@ -44,7 +44,7 @@ func (t *txn) hasHadReply(s *stream, reply message.Position) bool {
 	return held != 0 || t.numberOf(s, reply) != 0
 }
 
-// IsNoEarlier compares two shards that do not run.
+// IsNoEarlier compares two shards that do not run. One that is held may have what its operator has done since, which no count shows.
 func IsNoEarlier(ctx context.Context, later, earlier kv.Reader) (bool, error) {
 	var totals [2]laneRecord
 	for i, rows := range []kv.Reader{later, earlier} {
@@ -56,8 +56,11 @@ func IsNoEarlier(ctx context.Context, later, earlier kv.Reader) (bool, error) {
 			return false, err
 		}
 		t := begin()
+		t.header, _ = load[header](t, in(tableHeader))
 		if totals[i], _ = load[laneRecord](t, totalsKey()); t.err != nil {
 			return false, t.err
+		} else if i == 0 && t.isHeld() {
+			return true, nil
 		}
 	}
 	return cmp.Or(cmp.Compare(totals[0].Syncs, totals[1].Syncs), cmp.Compare(totals[0].Head, totals[1].Head)) >= 0, nil

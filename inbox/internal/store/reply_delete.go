@@ -25,7 +25,7 @@ func (s *shard) withdraw(ctx context.Context, k ticket, id message.StreamID, ref
 }
 
 // WithdrawByKey settles a reply whose call got no answer. It deletes the reply under a key, if that had been saved by asOf.
-// If there is none, it returns ErrNotFound, and outdates the stream's requests that are still on their way.
+// If there is none, it returns ErrNotFound, and the key is refused from then on, as a request with it may be on its way.
 func (store *Store) WithdrawByKey(ctx context.Context, id message.StreamID, key string, asOf AsOf) error {
 	past, err := partsOf[streamPast](asOf, id, 1)
 	if err != nil {
@@ -52,13 +52,16 @@ func (t *txn) withdrawByKey(s *stream, key string, past *streamPast) (Ref, error
 	digest := t.names.idempotency(s.id, key)
 	number := t.keyOf(s, digest).Number
 	switch {
+	case number == withdrawnKey:
+		return Ref{}, nil
 	case !t.descendsFrom(s, past), past != nil && number > past.reply:
 		return Ref{}, ErrOutdated
 	case number != 0:
 		t.withdraw(s, number)
+	case s.exists():
+		t.addKey(s, digest, keyRecord{Number: withdrawnKey, request: request{Content: digest, Ref: digest}}) // which no request has
 	default:
 		t.overtake(deletionVerdicts, s.id)
-		t.overtakeFiles(s, func(_ BodyID, spool spoolRecord) bool { return spool.Key == digest })
 	}
 	return Ref{Number: number}, nil
 }

@@ -8,8 +8,11 @@ import (
 	"fmt"
 )
 
-// ErrKeyExpired is the answer to a key of which the store can no longer say whether the request repeats it.
-var ErrKeyExpired = errors.New("this key is too old for the inbox to tell whether the reply is a repeat, so nothing was added")
+// ErrKeyExpired is the answer to a key of which the store can no longer say whether the request repeats it, or that was withdrawn before it had a reply.
+var ErrKeyExpired = errors.New("this key was withdrawn, or is too old for the inbox to tell whether the reply is a repeat, so nothing was added")
+
+// withdrawnKey stands for the reply's number in the record of a key that was withdrawn first. It is the greatest that the archive keeps.
+const withdrawnKey = 1<<48 - 1
 
 // request is what a key was used for, which outlasts the reply. Its digests are keyed with the key's
 // text, which is not stored. So they confirm no guess at a deleted reply without a guess at its key.
@@ -73,7 +76,9 @@ func (t *txn) usedKey(s *stream, d Draft) (keyRecord, error) {
 	} else if !s.exists() {
 		return keyRecord{}, ErrNotFound
 	}
-	if used := t.keyOf(s, d.digest); used.Number != 0 {
+	if used := t.keyOf(s, d.digest); used.Number == withdrawnKey {
+		return keyRecord{}, ErrKeyExpired
+	} else if used.Number != 0 {
 		return used, nil
 	} else if d.Serial != 0 && d.Serial <= s.Answers.ForgottenSerial {
 		return keyRecord{}, ErrKeyExpired

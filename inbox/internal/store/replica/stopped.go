@@ -35,18 +35,23 @@ func ReadStopped(files vfs.FS, dir string, memory int64, logger *slog.Logger, lo
 		names, err := embedded.FilesIn(files, dir)
 		return len(names) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 	}
-	inner := files.PathJoin(dir, embedded.ReplicaFolder)
+	anchored, inner := dir, files.PathJoin(dir, embedded.ReplicaFolder)
 	_, isLone := files.Stat(inner)
 	if isLone == nil && hasRows(dir) {
 		return errHalfConverted
 	} else if isLone == nil {
-		dir = files.PathJoin(inner, stateName)
+		anchored, dir = inner, files.PathJoin(inner, stateName)
 	}
 	if !hasRows(dir) {
 		if saved, err := raftlog.Read(files, inner); errors.Is(err, fs.ErrNotExist) || err == nil && saved.Cut.Index == 0 && len(saved.Entries) == 0 {
 			return ErrNoStore
 		}
 		return fmt.Errorf("%w: the replica has a log, and has lost its state", kv.ErrDamaged)
+	}
+	if files == vfs.Default { // opening it writes, and so would hide that it is a copy
+		if err := embedded.NoteEarlierCopy(anchored, dir); err != nil {
+			return err
+		}
 	}
 	if isLone != nil {
 		db, err := embedded.Open(files, dir, memory, logger)
