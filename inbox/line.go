@@ -15,7 +15,7 @@ import (
 // once waits in a line, where it costs no work, can be dropped if its source leaves, and holds up neither a hello nor the service.
 // The line goes round well within a source's patience, since each turn is only a portion. See journal/lines.md.
 const (
-	// A process gives a shard as much at once as that has saved in about the last storeTime, and its part of leastFlight beside that.
+	// A process gives a shard as much at once as that has lately saved in storeTime, and its part of leastFlight beside that.
 	// That part keeps distant replicas busy, and makes the processes' shares even out.
 	storeTime   = 250 * time.Millisecond
 	leastFlight = 1536 << 10
@@ -50,13 +50,13 @@ type line struct {
 	mu     sync.Mutex
 	flight int64 // the weight of the turns that are under way
 	// The sessions that have just had a turn alternate with the others, so a source that sends little waits little.
-	queues        [2]deque.Deque[*waiter]
-	next          int // of those
-	waiting       int
-	recent, round float64       // the weight that has been saved, which fades over storeTime and over roundTime
-	fadedAt       time.Time     // of both
-	movedAt       time.Time     // when a turn last ended, or else the first began
-	lastWait      time.Duration // of that turn, in line and in the store
+	queues   [2]deque.Deque[*waiter]
+	next     int // of those
+	waiting  int
+	round    float64 // the weight that has been saved, which fades over roundTime
+	fadedAt  time.Time
+	movedAt  time.Time     // when a turn last ended, or else the first began
+	lastWait time.Duration // of that turn, in line and in the store
 }
 
 type waiter struct {
@@ -123,7 +123,7 @@ func (l *line) leave(weight int64, asked time.Time, served bool) {
 	defer l.mu.Unlock()
 	l.fade(time.Now())
 	if l.flight -= weight; served {
-		l.recent, l.round = l.recent+float64(weight), l.round+float64(weight)
+		l.round += float64(weight)
 		l.movedAt, l.lastWait = l.fadedAt, l.fadedAt.Sub(asked)
 	}
 	l.call()
@@ -146,7 +146,9 @@ func (l *line) lateness() (late time.Duration) {
 
 // All that follows is called with the lock held.
 
-func (l *line) hasRoom() bool { return float64(l.flight) < l.lines.least+l.recent }
+func (l *line) hasRoom() bool {
+	return float64(l.flight) < l.lines.least+l.round*storeTime.Seconds()/roundTime.Seconds()
+}
 
 func (l *line) begin(weight int64) {
 	if l.flight == 0 {
@@ -157,8 +159,7 @@ func (l *line) begin(weight int64) {
 }
 
 func (l *line) fade(now time.Time) {
-	passed := now.Sub(l.fadedAt).Seconds()
-	l.recent, l.round = l.recent*math.Exp(-passed/storeTime.Seconds()), l.round*math.Exp(-passed/roundTime.Seconds())
+	l.round *= math.Exp(-now.Sub(l.fadedAt).Seconds() / roundTime.Seconds())
 	l.fadedAt = now
 }
 

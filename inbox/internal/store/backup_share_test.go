@@ -43,7 +43,7 @@ func TestTheBackupOfABusyShardEnds(t *testing.T) {
 		for i := range 4 {
 			sources.Go(func() {
 				for s := newSource(i); busy.Err() == nil; {
-					p.send(s, repeated(60, string(make([]byte, bulkSize)))...)
+					p.send(s, repeated(90, string(make([]byte, bulkSize)))...)
 				}
 			})
 		}
