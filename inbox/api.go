@@ -131,7 +131,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 	})
 	route(routeOpenAttachment, func(r *request) (any, error) {
 		ref := r.message("ref")
-		return r.unlessBad(func(ctx context.Context) (any, error) { return in.OpenAttachment(ctx, ref) })
+		return r.unlessBad(func(context.Context) (any, error) { return in.openShown(r, ref) })
 	})
 	route(routeListStreams, func(r *request) (any, error) {
 		after, limit := r.stream("after"), r.limit()
@@ -197,6 +197,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 		w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
 		w.Header().Set("Cache-Control", "no-store")
 		_, pattern := mux.Handler(r)
+		revocations := in.store.Revocations() // first, so that none falls between the two
 		ctx, err := in.admit(r.Context(), pattern, tokenOf(r), token)
 		if err != nil {
 			w.Header().Set("WWW-Authenticate", "Bearer")
@@ -208,7 +209,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 			call.respond(nil, err)
 			return
 		}
-		mux.ServeHTTP(w, r.WithContext(ctx))
+		in.serveUntilRevoked(mux, w, r.WithContext(ctx), revocations)
 	})
 }
 

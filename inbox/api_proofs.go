@@ -66,7 +66,7 @@ func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 			}
 		case routeOpenAttachment:
 			_, start, err := in.store.Start(ctx, r.message("ref"))
-			return seal.IsEnvelope(start), err
+			return seal.IsEnvelope(start), err // and openShown looks at its name
 		case routeDeleteMessage:
 			stream, start, err := in.store.Start(ctx, r.message("ref"))
 			if kv.IsLasting(err) { // nobody can open it
@@ -87,7 +87,7 @@ func (in *Inbox) isOwn(ctx context.Context, r *request) (bool, error) {
 	})
 }
 
-// isOwnReply lets whoever can read all of a source's tips take a colleague's reply back. What is damaged or unsealed is no colleague's.
+// isOwnReply lets whoever can read all of a source's tips take anyone's reply back. Nobody can read one that is damaged.
 func (in *Inbox) isOwnReply(ctx context.Context, stream StreamID, number uint64, proofs []string) (bool, error) {
 	reply, err := in.store.ReplyStart(ctx, stream, number)
 	switch {
@@ -97,7 +97,7 @@ func (in *Inbox) isOwnReply(ctx context.Context, stream StreamID, number uint64,
 		return true, nil
 	case !seal.ProvesStream(proofs, stream):
 		return false, err
-	case !seal.IsEnvelope(reply.Body):
+	case err != nil:
 		return true, nil
 	}
 	return true, in.checkEveryTip(ctx, stream, proofs)
@@ -143,6 +143,15 @@ func (r *request) withholds(body *[]byte, file *Attachment) bool {
 		file.Name = ""
 	}
 	return true
+}
+
+// openShown is OpenAttachment for a file that the request's token is shown in a list.
+func (in *Inbox) openShown(r *request, ref Ref) (*File, error) {
+	file, err := in.OpenAttachment(r.Context(), ref)
+	if err == nil && r.isNarrow() && !seal.IsFileName(file.Name) {
+		return nil, errors.Join(errNotOwn, file.Close())
+	}
+	return file, err
 }
 
 func (r *request) shownMessages(page []Message, err error) (any, error) {

@@ -33,7 +33,7 @@ func (in *Inbox) revokedElsewhere() string {
 	return filepath.Join(settings, fmt.Sprintf("%x-%s", name[:8], revokedFile))
 }
 
-// RevokeToken makes every process refuse a token's further calls. Each notes that in its folder and in its user's settings,
+// RevokeToken makes every process end a token's open calls, and refuse its further ones. Each notes that in its folder and in its user's settings,
 // and revokes the token again if a restore brings it back.
 func (in *Inbox) RevokeToken(ctx context.Context, name string) error {
 	return in.revokeToken(ctx, name, "")
@@ -46,7 +46,7 @@ func (in *Inbox) revokeToken(ctx context.Context, name string, asOf store.AsOf) 
 	} else if asOf != "" && asOf != tokenAsOf(token) {
 		return store.ErrOutdated
 	} else if err := in.dropToken(ctx, token); err != nil {
-		return err
+		return fmt.Errorf("this machine now refuses the token, but could not store that, and keeps trying: %w", err)
 	}
 	return in.noteRevoked(token.Digest)
 }
@@ -107,7 +107,11 @@ func (text revokedText) digests() (digests [][32]byte) {
 func (in *Inbox) readRevoked() (revokedText, error) {
 	own, err := readRevokedFile(in.revoked)
 	copied, _ := readRevokedFile(in.revokedElsewhere()) // a user may have no settings, of which noteRevoked warns
-	return slices.Concat(own, []byte("\n"), copied), err
+	revoked := slices.Concat(own, []byte("\n"), copied)
+	for _, digest := range in.store.UnsavedRevocations() {
+		revoked = fmt.Appendf(revoked, "\n%x", digest)
+	}
+	return revoked, err
 }
 
 func readRevokedFile(path string) (revokedText, error) {

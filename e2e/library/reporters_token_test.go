@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"lanternpost"
@@ -79,8 +80,9 @@ func TestWhatCannotBeReadKeepsAReporterFromDeletingNothingElse(t *testing.T) {
 	talk := p.open()
 	testkit.Must(0, errors.Join(talk.Send(ctx, p.onDisk("", 1), nil), talk.Send(ctx, p.onDisk("a tip"), nil)))
 	reply, api := testkit.Must(p.Post(ctx, inbox.Outgoing{Stream: p.id()})), p.Handler("")
+	var filesOpen atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "/replies") || strings.HasSuffix(r.URL.Path, "/attachment") {
+		if strings.HasSuffix(r.URL.Path, "/replies") || strings.HasSuffix(r.URL.Path, "/attachment") && !filesOpen.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {
 			api.ServeHTTP(w, r)
@@ -88,11 +90,15 @@ func TestWhatCannotBeReadKeepsAReporterFromDeletingNothingElse(t *testing.T) {
 	}))
 	defer server.Close()
 	thread := reporter.NewThread(inbox.NewRemote(server.URL, testkit.Must(p.AddToken(ctx, "alice", true))), alice, p.id())
-	if err := thread.ForReply(ctx, reply.Number).Withdraw(ctx, p.id(), reply); err != nil {
-		t.Error(err)
-	}
 	if own, _, unread := thread.Own(ctx); len(own) != 1 || unread == nil {
 		t.Errorf("it would delete %d tips, and tells of %v", len(own), unread)
+	}
+	if err := thread.ForReply(ctx, reply.Number).Withdraw(ctx, p.id(), reply); !errors.Is(err, inbox.ErrShared) {
+		t.Errorf("beside a tip that it has not opened, it got %v for the service's reply", err)
+	}
+	filesOpen.Store(true)
+	if err := thread.ForReply(ctx, reply.Number).Withdraw(ctx, p.id(), reply); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -213,4 +219,32 @@ func TestAReporterLearnsOfWhatNobodyHasRead(t *testing.T) {
 	if err := desk.Refresh(ctx); !slices.Equal(desk.Unsealed(), []inbox.StreamID{p.id()}) {
 		t.Errorf("the unsealed streams are %v: %v", desk.Unsealed(), err)
 	}
+}
+
+func TestAReportersTokenDeletesTheServicesReplyOnlyWhereItOpensEveryTip(t *testing.T) {
+	t.Parallel()
+	p, ctx := newSealedPost(t), testkit.Context(t)
+	talk := p.open()
+	testkit.Must(0, errors.Join(p.sendFor(talk, "", "for both"), p.sendFor(talk, "alice", "for her")))
+	reply := testkit.Must(p.Post(ctx, inbox.Outgoing{Stream: p.id(), Body: []byte("unsealed")}))
+	_, hers := p.deskOf(alice)
+	_, his := p.deskOf(bob)
+	if err := his.ForReply(ctx, reply.Number).Withdraw(ctx, p.id(), reply); !errors.Is(err, inbox.ErrShared) {
+		t.Errorf("got %v", err)
+	}
+	testkit.Must(0, hers.ForReply(ctx, reply.Number).Withdraw(ctx, p.id(), reply))
+}
+
+func TestAReportersTokenGetsNoFileThatItsSourceHasEncryptedItself(t *testing.T) {
+	t.Parallel()
+	sealed, p, ctx := newSealedPost(t), newPost(t), testkit.Context(t)
+	testkit.Must(0, sealed.sendFor(sealed.open(), "", "any envelope"))
+	talk := p.open()
+	testkit.Must(talk.Queue(lanternpost.Letter{Key: testkit.NewKey(), Files: []lanternpost.Enclosure{
+		{Name: "payments.xlsx.age", Content: strings.NewReader(string(sealed.held()[0].Body))},
+	}}))
+	testkit.Must(0, talk.Flush(ctx))
+	remote, _ := p.deskOf(bob)
+	_, err := remote.OpenAttachment(ctx, p.held()[0].Ref)
+	p.expectForbidden(err)
 }

@@ -65,9 +65,23 @@ func (store *Store) AddToken(ctx context.Context, token Token) error {
 	return store.do(ctx, 0, &tokensCall{add: token})
 }
 
-// DropToken goes by the digest, and lists that as revoked even if the token is gone already.
+// DropToken goes by the digest, and lists that as revoked even if the token is gone already. If it fails, UnsavedRevocations has it.
 func (store *Store) DropToken(ctx context.Context, token Token) error {
-	return store.do(ctx, 0, &tokensCall{revoke: token})
+	err := store.do(ctx, 0, &tokensCall{revoke: token})
+	if err == nil {
+		store.unsaved.Delete(token.Digest)
+	} else if _, known := store.unsaved.LoadOrStore(token.Digest, true); !known {
+		store.revocations.raise()
+	}
+	return err
+}
+
+// UnsavedRevocations returns the digests of the tokens that this process has failed to drop.
+func (store *Store) UnsavedRevocations() (digests [][32]byte) {
+	for digest := range store.unsaved.Range {
+		digests = append(digests, digest.([32]byte))
+	}
+	return digests
 }
 
 // tokensCall only reads, if both of its tokens are zero.
