@@ -76,6 +76,7 @@ type Inbox struct {
 	largePages largePages
 	shards     int
 	healAfter  time.Duration
+	spareMap   atomic.Pointer[replica.Chart]
 
 	mu       sync.Mutex
 	sessions map[StreamID][]*session

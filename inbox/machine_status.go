@@ -35,7 +35,7 @@ type Move struct {
 	Shard int    `json:"shard"`
 	From  string `json:"from"`
 	To    string `json:"to"`
-	// Reason is healing, zones, draining, slowness or balance.
+	// Reason is healing, a full disk, zones, draining, slowness or balance.
 	Reason string `json:"reason"`
 }
 
@@ -78,16 +78,38 @@ func isCopying(view plan.View) bool {
 	})
 }
 
+// briefStall is longer than those of a move or a restart.
+const briefStall = 3 * time.Second
+
+// longestStall returns for how long any of a machine's replicas has made no progress.
+func longestStall(view plan.View, number int) (longest time.Duration) {
+	for _, shard := range view.Shards {
+		if seat := slices.Index(shard.Seats[:], number); seat >= 0 {
+			longest = max(longest, shard.Stalled[seat])
+		}
+	}
+	return longest
+}
+
 // noticeOf says what a machine waits for, or "".
 func noticeOf(m MachineStatus, all plan.Map, view plan.View, number int, moving bool) string {
-	const needs = "another machine that answers, has room on its disk and, with zones, is in a zone that the shard lacks"
+	const needs = "another machine that answers, has room for it on its disk and, with zones, is in a zone that the shard lacks"
+	target, stalled := view.Targets[number], longestStall(view, number)
 	switch state := plan.State(m.State); {
 	case state == plan.Joining && m.Silent:
 		return "has been added, and has yet to be heard: run `lanternpost inbox join` and `run` there, or else remove it"
+	case stalled >= view.HealAfter && !m.Silent && !moving:
+		return "has copies that make no progress, and each waits for " + needs
+	case stalled >= briefStall && stalled < view.HealAfter && !m.Silent && all.HasSpareFor(number, view):
+		return fmt.Sprintf("has copies that make no progress. They are replaced in %v, unless they recover", (view.HealAfter - stalled).Round(time.Second))
+	case target.Failing && state != plan.Leaving:
+		return "takes no further copies, since its disk fails or does not answer"
 	case view.Reports[number].Full && state != plan.Leaving:
 		return "takes no further copies, since its disk is over 80% full or nearly out of space"
 	case view.Reports[number].Speed == plan.Starved && state == plan.Active:
 		return "has been much slower than its peers, so its copies go to any that can take them: check its load, disk and network"
+	case target.Rest > 0 && state == plan.Active && !m.Silent:
+		return fmt.Sprintf("has lost copies that made no progress, and gets its share again in %v: check its log, disk and network", target.Rest.Round(time.Second))
 	case m.Copies == 0:
 		return ""
 	case m.Silent && state == plan.Active && !view.IsGone(number):

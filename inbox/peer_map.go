@@ -125,7 +125,7 @@ func (in *Inbox) followMap(c Config) {
 		case <-changed:
 		case <-ticks:
 			if in.leadsFirstShard() {
-				_, _ = in.readMap(in.ctx) // or else the next round does
+				_ = in.passOnMap(in.ctx) // or else the next round does
 				for number, machine := range chart.Machines {
 					forgotten[number] = forgotten[number] || machine.State == plan.Removed && in.store.ForgetMachine(in.ctx, number) == nil
 				}

@@ -3,6 +3,7 @@ package inbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -10,8 +11,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternpost/inbox/internal/store/plan"
-	"lanternpost/inbox/internal/store/replica"
-	"lanternpost/inbox/internal/store/replica/core"
 )
 
 const (
@@ -22,18 +21,18 @@ const (
 	// The planner looks once in restingRound, and once in movingRound for a while after a move, since the next waits for that.
 	restingRound, movingRound = time.Second, 100 * time.Millisecond
 	movingTime                = 3 * time.Second
-
-	// A disk takes no new copy once less than one part in freePart is free, unless the whole inbox would fit there roomyFactor times.
-	freePart, roomyFactor = 5, 10
 )
 
-// keepPlanning moves seats while this machine leads the first shard.
+var errNoSpareMap = errors.New("the first shard is stopped, and this machine has not reached it since its start")
+
+// keepPlanning moves seats while this machine leads the first shard, or stands in for that shard's leader.
 func (in *Inbox) keepPlanning() {
+	in.working.Go(in.keepSpareMap)
 	failures, movedAt := rate.Sometimes{Interval: warnInterval}, time.Time{}
 	for {
 		changed, wait := in.replicas.Changed(), restingRound
-		if in.leadsFirstShard() {
-			moves, err := in.planOnce(in.ctx)
+		if planOnce := in.planning(); planOnce != nil {
+			moves, err := planOnce(in.ctx)
 			if err != nil && in.ctx.Err() == nil {
 				failures.Do(func() { in.logger.Info("a move has to wait", "reason", err) })
 			} else if len(moves) > 0 {
@@ -52,6 +51,33 @@ func (in *Inbox) keepPlanning() {
 	}
 }
 
+// planning returns this machine's part, or nil. The stand-in is the first machine of all that are in touch.
+func (in *Inbox) planning() func(context.Context) ([]plan.Move, error) {
+	chart, self := in.replicas.Chart(), in.replicas.Self()
+	comesFirst := func(machine int) bool { return machine < self && in.replicas.Reaches(machine) }
+	if in.leadsFirstShard() {
+		return in.planOnce
+	} else if in.router.Leader(0) < 0 && !slices.ContainsFunc(chart.Members(), comesFirst) {
+		return in.healWithoutMap
+	}
+	return nil
+}
+
+// healWithoutMap heals the other shards while the first is stopped, and so can keep no wish. Each shard's roster is the truth.
+func (in *Inbox) healWithoutMap(ctx context.Context) ([]plan.Move, error) {
+	view := in.viewOf(ctx, in.replicas.Look(ctx))
+	if view.Shards[0] != (plan.Shard{}) {
+		return nil, nil
+	}
+	_, moves := plan.Next(in.replicas.Map(), view)
+	if spare := in.spareMap.Load(); spare != nil && moves != nil && in.replicas.Chart().IsFirst() {
+		return nil, in.replicas.Take(*spare)
+	} else if moves != nil && in.replicas.Chart().IsFirst() {
+		return nil, errNoSpareMap
+	}
+	return in.carryOut(ctx, moves)
+}
+
 // planOnce writes its wishes in the map before it acts on them. So a planner that has been deposed moves nothing.
 func (in *Inbox) planOnce(ctx context.Context) (moves []plan.Move, err error) {
 	known := in.replicas.Map()
@@ -65,6 +91,11 @@ func (in *Inbox) planOnce(ctx context.Context) (moves []plan.Move, err error) {
 	}); err != nil {
 		return nil, err
 	}
+	return in.carryOut(ctx, moves)
+}
+
+// carryOut fails if no move has begun.
+func (in *Inbox) carryOut(ctx context.Context, moves []plan.Move) ([]plan.Move, error) {
 	var moving sync.WaitGroup
 	failures := make([]error, len(moves))
 	for i, move := range moves {
@@ -79,38 +110,6 @@ func (in *Inbox) planOnce(ctx context.Context) (moves []plan.Move, err error) {
 		return moves, nil
 	}
 	return nil, failures[0]
-}
-
-func (in *Inbox) viewOf(ctx context.Context, outlook replica.Outlook) plan.View {
-	view := plan.View{Reports: map[int]plan.Report{}, HealAfter: in.healAfter}
-	stored := sync.OnceValues(func() (Status, error) {
-		ctx, cancel := context.WithTimeout(ctx, restingRound)
-		defer cancel()
-		return in.Status(ctx)
-	})
-	for number, report := range outlook.Machines {
-		free := report.Total - report.Used
-		full := free < report.Total/freePart || report.Total > 0 && free < defaultReserve // a small disk may be mostly free, and still open no replica
-		if full {
-			status, err := stored()
-			full = err != nil || free < roomyFactor*uint64(status.Bytes)+2*defaultReserve
-		}
-		if report.Answered {
-			view.Reports[number] = plan.Report{Unheard: report.Silence, Full: full, Speed: report.Speed}
-		}
-	}
-	for _, status := range outlook.Shards {
-		var shard plan.Shard
-		for seat, r := range status.Replicas {
-			shard.Seats[seat], shard.Current[seat] = r.Machine, r.Phase == core.Current
-			shard.Stopped[seat] = r.Phase == core.Halted || r.Phase == core.Unreachable
-		}
-		if shard.Unsettled = !status.Settled; status.Leader < 0 {
-			shard = plan.Shard{}
-		}
-		view.Shards = append(view.Shards, shard)
-	}
-	return view
 }
 
 func (c Config) healAfter() Duration { return cmp.Or(c.HealAfter, Duration(defaultHealAfter)) }

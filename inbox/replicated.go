@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -282,7 +283,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	own.Chart, own.KeepChart, own.Contacts, own.Place = chart, c.keepChart, c.contacts(chart.Map), c.OwnAddress
 	own.Dir, own.Rosters, own.TokenDir = c.shardDir, filepath.Join(c.Dir, rostersFile), tokens
 	own.Memory, own.LogMemory, own.Tables, own.Reserve = c.budget().store, c.budget().logs, c.tables, int64(c.Reserve)
-	own.Settings = c.settings()
+	own.Settings, own.HealAfter = c.settings(), time.Duration(c.healAfter())
 	own.Name, own.NameKey = store.Name, store.NameKey()
 	own.BeginsEmpty, own.Restore, own.SharedKey = c.beginsEmpty, restore, c.peersKey
 	c.Logger.Info("this machine is one of the inbox's peers", "peer", self+1, "of", len(chart.Members()))

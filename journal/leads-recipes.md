@@ -19,4 +19,4 @@ The testers, all models, left these suspicions. This page says what became of ea
 | Unfinished uploads that were deleted come back with a restore. | That is part of [restore-undoes-deletions](bugs/restore-undoes-deletions.md). |
 | PostgreSQL processes that share an address have one name in the roll, so one answers for another that knows better. | True by reading, and not changed. The manual gives each process its own address, and the other still stops all once it connects. |
 | After a read that fails once, `backup` says to delete a sound file. | By reading, it now also says that another try may succeed. |
-| A restart makes a damaged replica `current`. A backup may never end if each replica has another damaged body. `grow` refuses a damaged upload that has no ref. `status` gives no advice on an emptied database. | Not tried. |
+| A backup may never end if each replica has another damaged body. `grow` refuses a damaged upload that has no ref. `status` gives no advice on an emptied database. | Not tried. |

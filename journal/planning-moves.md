@@ -58,6 +58,7 @@ The check had demanded a receipt in every crowded shard within 3 s, which assume
 
 ## A disk that fills during a move
 
+A move now also [weighs the size of its copy](healing-by-seat.md).
 A tester of moves, a model, filled a newcomer's disk while it copied. Its replica halted and kept the seat, so the shard had two copies until someone freed space.
 A replica that has stopped on a full machine now moves like any planned one (`TestACopyThatAFullDiskHasStoppedMoves`). One that is still catching up stays, so a restart moves little.
 That alone only passed the fault to the next shard, since the small disk was mostly free and still had no room to open a replica. So a disk with less than the store's default reserve counts as full too.

@@ -3,6 +3,10 @@ package embedded
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/embedded/slots"
 )
 
 // usage tells the bytes that a database holds from those that it is rewriting.
@@ -44,4 +48,29 @@ func (d *disk) dataSize(path string) int64 {
 		return info.Size()
 	}
 	return 0
+}
+
+// Size returns about how much of a disk a copy of the database takes.
+func (u *Unsynced) Size() int64 {
+	d := u.db.disk
+	d.countFiles()
+	held, _ := d.pieces.Usage()
+	size := d.usage.files.Load() + int64(held)*slots.Size
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.held != nil {
+		size += int64(u.held.bytes)
+	}
+	return size
+}
+
+// SizeIn returns the bytes of the data in the folder of a database that need not be open.
+func SizeIn(files vfs.FS, dir string) (size int64) {
+	names, _ := files.List(dir) // what cannot be read counts as nothing
+	for _, name := range names {
+		if info, err := files.Stat(files.PathJoin(dir, name)); err == nil && (isTable(name) || isLog(name) || name == piecesName) {
+			size += info.Size()
+		}
+	}
+	return size
 }

@@ -71,7 +71,8 @@ type planner struct {
 
 type load struct {
 	seats, leads int
-	filling      int // its replicas that are catching up, if it answers
+	filling      int   // its replicas that are catching up, if it answers
+	taken        int64 // of its room, by this plan's moves
 	gone         bool
 }
 
@@ -135,10 +136,13 @@ func (p *planner) best() (best Move, found bool) {
 			for to := 0; reason != noReason && to < len(p.Machines); to++ {
 				gain := p.gain(seat, from, to)
 				reason := p.weigh(reason, p.current[shard][seat], to, gain)
-				if reason == noReason || to == from || p.loads[to].filling >= reason.copiesAtOnce() || !p.canJoin(to, stayers) {
+				if reason == noReason || to == from || p.loads[to].filling >= reason.copiesAtOnce() || !p.canJoin(shard, to, stayers) {
 					continue
 				}
-				rank := [4]int{int(reason), 1, int(p.view.Reports[to].Speed / Starved), -gain}
+				rank := [4]int{int(reason), 1, 0, -gain}
+				if p.isLastResort(to) {
+					rank[2] = 1
+				}
 				if p.wished[shard][seat] == to {
 					rank[1] = 0
 				}
@@ -156,7 +160,7 @@ func (p *planner) reason(shard, seat int, stayers []int) Reason {
 	switch {
 	case !current[(seat+1)%3] || !current[(seat+2)%3]:
 		return noReason
-	case p.loads[from].gone:
+	case p.loads[from].gone, !current[seat] && p.view.Shards[shard].Stalled[seat] >= p.view.HealAfter:
 		return Healing
 	case p.paused:
 		return noReason
@@ -178,7 +182,11 @@ func (p *planner) reason(shard, seat int, stayers []int) Reason {
 func (p *planner) weigh(reason Reason, current bool, to, gain int) Reason {
 	speed := p.view.Reports[to].Speed
 	switch {
-	case reason < Relieving, reason == Relieving && speed == Quick && p.loads[to].seats < p.mostSeats:
+	case reason < Relieving:
+		return reason
+	case p.view.Targets[to].Rest > 0:
+		return noReason
+	case reason == Relieving && speed == Quick && p.loads[to].seats < p.mostSeats:
 		return reason
 	case gain <= 0 || !current || p.draining || speed == Starved && reason != Relieving:
 		return noReason
@@ -186,11 +194,34 @@ func (p *planner) weigh(reason Reason, current bool, to, gain int) Reason {
 	return Balancing
 }
 
+func (p *planner) isLastResort(to int) bool {
+	return p.view.Reports[to].Speed == Starved || p.view.Targets[to].Rest > 0
+}
+
 // canJoin never puts two copies in a zone, even to heal: the loss of that zone would then stop the shard.
-func (p *planner) canJoin(to int, stayers []int) bool {
-	report, answered := p.view.Reports[to]
-	return answered && !report.Full && p.Machines[to].State == Active &&
+func (p *planner) canJoin(shard, to int, stayers []int) bool {
+	return p.canStart(shard, to, stayers) && p.Machines[to].State == Active &&
 		!slices.Contains(stayers, to) && (!p.zoned || !p.sharesZone(to, stayers))
+}
+
+// canStart reports whether a new copy would fit on a machine, and could be filled there.
+func (p *planner) canStart(shard, to int, stayers []int) bool {
+	report, answered := p.view.Reports[to]
+	isCutOff := func(stayer int) bool {
+		return stayer < len(report.Unheard) && report.Unheard[stayer] > 0 && p.view.hears(stayer)
+	}
+	if !answered || report.Full || slices.ContainsFunc(stayers, isCutOff) {
+		return false
+	}
+	target, limited := p.view.Targets[to]
+	return !limited || !target.Failing && !slices.Contains(target.Blocked, shard) && p.loads[to].taken+p.bytesOf(shard) <= target.Room
+}
+
+func (p *planner) bytesOf(shard int) int64 {
+	if shard >= len(p.view.Shards) {
+		return 0
+	}
+	return p.view.Shards[shard].Bytes
 }
 
 // gain is half of what a move takes from the sum of the squares of the loads, so balancing ends.
@@ -207,15 +238,16 @@ func (p *planner) make(m Move) {
 	p.count(m.From, m.Seat, -1)
 	p.count(m.To, m.Seat, 1)
 	p.loads[m.To].filling++
+	p.loads[m.To].taken += p.bytesOf(m.Shard)
 }
 
 // HasSpareFor reports whether another machine could take any of a machine's seats.
 func (m Map) HasSpareFor(number int, v View) bool {
 	p := newPlanner(m, v)
-	for _, seats := range p.Seats {
+	for shard, seats := range p.Seats {
 		seat := slices.Index(seats[:], number)
 		for to := 0; seat >= 0 && to < len(m.Machines); to++ {
-			if to != number && p.canJoin(to, []int{seats[(seat+1)%3], seats[(seat+2)%3]}) {
+			if to != number && p.canJoin(shard, to, []int{seats[(seat+1)%3], seats[(seat+2)%3]}) {
 				return true
 			}
 		}

@@ -311,3 +311,34 @@ func TestACopyThatAFullDiskHasStoppedMoves(t *testing.T) {
 		t.Error("a copy moves that has stopped for another cause")
 	}
 }
+
+func TestACopyGoesOnlyWhereItCanStart(t *testing.T) {
+	const spare = 3
+	for name, c := range map[string]struct {
+		target         Target
+		cutOff         bool
+		heals, balance bool
+	}{
+		"with room":       {target: Target{Room: 20}, heals: true, balance: true},
+		"without room":    {target: Target{Room: 9}},
+		"whose disk died": {target: Target{Room: 20, Failing: true}},
+		"that is blocked": {target: Target{Room: 20, Blocked: []int{0, 1}}},
+		"that is cut off": {target: Target{Room: 20}, cutOff: true},
+		"that is resting": {target: Target{Room: 20, Rest: time.Second}, heals: true},
+	} {
+		w := newWorld(first(t, "---", 2))
+		w.must(t)(w.Add(address(spare), ""))
+		v := w.view()
+		v.Targets, v.Shards[0].Bytes, v.Shards[1].Bytes = map[int]Target{spare: c.target}, 10, 10
+		if c.cutOff {
+			v.Reports[spare] = Report{Unheard: []time.Duration{time.Second, time.Second}}
+		}
+		if _, moves := Next(w.Map, v); len(moves) > 0 != c.balance {
+			t.Errorf("for balance, a machine %s gets %+v", name, moves)
+		}
+		v.Shards[0].Current[2], v.Shards[0].Stalled[2] = false, healAfter
+		if _, moves := Next(w.Map, v); (len(moves) > 0 && moves[0].Reason == Healing) != c.heals {
+			t.Errorf("for a stalled seat, a machine %s gets %+v", name, moves)
+		}
+	}
+}

@@ -11,8 +11,10 @@ type View struct {
 	Reports map[int]Report
 	// Shards are in order.
 	Shards []Shard
-	// HealAfter is the silence after which a machine is gone.
+	// HealAfter is the silence after which a machine is gone, and the time without progress after which a seat moves.
 	HealAfter time.Duration
+	// Targets say, by machine, what limits the copies that it takes. One that is left out takes any.
+	Targets map[int]Target
 }
 
 // Report is what one machine says.
@@ -22,6 +24,17 @@ type Report struct {
 	// Full means that its disk has no room for another copy.
 	Full  bool
 	Speed Speed
+}
+
+// Target is a machine as the receiver of a copy.
+type Target struct {
+	// Room is the bytes that further copies may take, once those that it holds are whole.
+	Room int64
+	// Failing means that its disk takes no file, and Blocked lists the shards that cannot begin there.
+	Failing bool
+	Blocked []int
+	// Rest is how much longer it gets only the copies that must move, since it has lately failed a seat.
+	Rest time.Duration
 }
 
 // Speed is how a machine has lately kept up with the others that hold its shards.
@@ -40,6 +53,10 @@ type Shard struct {
 	Current [3]bool
 	// Stopped is set for a replica that is not even catching up.
 	Stopped [3]bool
+	// Stalled is for how long each replica has made no progress.
+	Stalled [3]time.Duration
+	// Bytes is what a new copy takes.
+	Bytes int64
 	// Unsettled means that a copy of an earlier roster may still be needed.
 	Unsettled bool
 }

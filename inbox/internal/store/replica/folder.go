@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,6 +33,8 @@ type folder struct {
 	log   *raftlog.File
 	token tokenFile
 	state state
+
+	damaged bool // it has a note of that
 
 	interrupt context.CancelFunc // ends all reclaiming
 }
@@ -167,6 +170,9 @@ func (f *folder) openState(c Config, logger *slog.Logger) (err error) {
 	if err = makeFolder(f.files, dir); err == nil {
 		f.state.Unsynced, err = c.Tables.OpenUnsynced(f.files, dir, c.Memory, logger)
 	}
+	if err == nil {
+		f.state.size.Store(f.state.Size())
+	}
 	return err
 }
 
@@ -183,12 +189,14 @@ type state struct {
 	*embedded.Unsynced
 	logRoom int64
 	erasing context.Context
+	size    atomic.Int64 // as of the last Free
 }
 
 func (s *state) Reclaim() error { return s.Unsynced.Reclaim(s.erasing) }
 
 // Free leaves room for the log at its longest.
 func (s *state) Free() (int64, error) {
+	s.size.Store(s.Size())
 	free, err := s.Unsynced.Free()
 	return free - s.logRoom, err
 }

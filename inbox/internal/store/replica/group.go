@@ -55,11 +55,13 @@ type Group struct {
 	folder      *folder // nil while it cannot be opened again
 	working     int     // jobs whose end it has not seen
 	triedAt     time.Time
+	haltedAt    time.Time
 	failure     error       // of the last try to start again
 	leaving     bool        // and left is still open
 	said        bool        // that it has halted
 	given       core.Roster // as it was last opened
 	heard, told core.Notice
+	weighed     core.Notice // the last, while it was halted
 }
 
 // view is a core.View until changed is closed.
@@ -76,7 +78,7 @@ func startGroup(h *Host, number int) (*Group, error) {
 		ticks: make(chan struct{}, 1), spent: make(chan struct{}), left: make(chan struct{}), stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	g.view.Store(&view{changed: make(chan struct{})})
-	if err := g.open(); isDamage(err) || errors.Is(err, errNoSeat) && !errors.Is(err, errEmptyNoSeat) {
+	if err := g.open(); isDamage(err) || embedded.IsFull(err) || errors.Is(err, errNoSeat) && !errors.Is(err, errEmptyNoSeat) {
 		g.replica, g.said = core.Unopened(max(1, g.given.SeatOf(h.self())), err), true
 		g.logger.Error("this replica cannot start", "error", err)
 	} else if err != nil {
@@ -108,6 +110,8 @@ func (g *Group) open() error {
 		replica.Begin()
 	}
 	g.replica, g.folder, g.said, g.heard = replica, f, false, core.Notice{}
+	g.weighed = core.Notice{}
+	g.recallDamage()
 	g.hearNotice()
 	return nil
 }
@@ -146,7 +150,9 @@ func (g *Group) run() {
 			g.replica.Flush()
 			g.tendHalted()
 			g.hearNotice()
+			g.eraseIfReplaced()
 			g.publish()
+			g.keepDamage()
 			g.tellNotice()
 		case <-g.stop:
 			g.stopFailure = g.finish()
@@ -187,11 +193,11 @@ func (g *Group) tendHalted() {
 	if cause == nil {
 		return
 	} else if !g.said {
-		g.said, g.triedAt = true, time.Now()
+		g.said, g.triedAt, g.haltedAt = true, time.Now(), time.Now()
 		g.logger.Error("this replica has halted", "error", cause)
 		g.folder.interrupt()
 	}
-	if !embedded.IsFull(cause) || g.working > 0 || time.Since(g.triedAt) < fullPause {
+	if !embedded.IsFull(cause) || g.working > 0 || g.isSpent() || time.Since(g.triedAt) < fullPause {
 		return
 	}
 	_ = g.closeFolder() // opening checks what is there

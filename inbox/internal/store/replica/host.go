@@ -66,6 +66,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// LogMemory is for all the replicas' logs, and their notes of what peers have missed. Zero is MaxLogMemory for each.
 	LogMemory int64
+	// HealAfter is how long a seat may make no progress.
+	HealAfter time.Duration
 	// TokenDir lets a process that restarts carry on while a peer is down, unless its machine has rebooted. It must
 	// be on a tmpfs, and the same at every start. Without one, every start waits for both peers.
 	TokenDir string
@@ -99,7 +101,9 @@ type Host struct {
 	saving   sync.Mutex
 	saved    *knowledge
 	places   [mesh.MaxMachines]atomic.Pointer[string]
-	usage    atomic.Pointer[vfs.DiskUsage]
+	disk     atomic.Pointer[measurement]
+	prober   prober
+	progress progress
 
 	backlogged atomic.Bool // one of its groups is
 	starvation starvation
@@ -111,7 +115,7 @@ type Host struct {
 	surveys    sync.Map // a channel for the answer, by the question's number
 }
 
-// Start opens this machine's replicas, and returns without waiting for any peer. A damaged one stays halted, unless all are.
+// Start opens this machine's replicas, and returns without waiting for any peer. One that is damaged or lacks room stays halted, unless all are damaged.
 func Start(c Config) (*Host, error) {
 	known, err := c.recall()
 	if err != nil {
@@ -119,6 +123,7 @@ func Start(c Config) (*Host, error) {
 	}
 	h := &Host{config: c, seats: make([]seat, len(known.First)), saved: known}
 	h.known.Store(known)
+	h.prober.wanted = make(chan struct{}, 1)
 	h.places[c.Self].Store(&c.Place)
 	if err = h.makeMesh(); err == nil {
 		h.announce(known.Chart)
@@ -145,6 +150,8 @@ func Start(c Config) (*Host, error) {
 	var watching sync.WaitGroup
 	watching.Go(func() { h.spread(ctx) })
 	watching.Go(func() { h.keepSaved(ctx) })
+	watching.Go(func() { h.probeDisk(ctx) })
+	watching.Go(func() { h.makeRoom(ctx) })
 	watching.Go(func() {
 		if err := h.awaitRemoval(ctx); err != nil {
 			unlink(err)
@@ -193,7 +200,7 @@ func (h *Host) occupyAll() error {
 func (h *Host) checkAnyOpened() (damage error) {
 	for _, g := range h.running() {
 		failure := g.status.Load().Failure
-		if failure == nil {
+		if failure == nil || embedded.IsFull(failure) {
 			return nil
 		}
 		damage = errors.Join(damage, fmt.Errorf("shard %d: %w", g.number+1, failure))
@@ -213,6 +220,7 @@ func (h *Host) tick(ctx context.Context) {
 		}
 		groups := h.opened()
 		h.noteBacklogs(groups)
+		h.noteProgress(groups, time.Now())
 		h.starvation.note(slices.ContainsFunc(groups, func(g *Group) bool { return g.status.Load().Lags }), time.Now())
 		for _, g := range groups {
 			select {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,20 +92,25 @@ func (h *Host) followRoster(group int) error {
 	g := s.group.Load()
 	if g != nil && !g.isSpent() {
 		return nil
-	} else if err := h.save(); err != nil { // the roster is the tombstone of an erased replica
-		return err
-	}
-	if g != nil {
+	} else if g != nil {
 		if !g.isStopped() {
 			close(g.stop)
 		}
 		<-g.stopped
+	}
+	err := h.save()                                                // the roster is the tombstone of an erased replica
+	if files := h.config.Files; g != nil && embedded.IsFull(err) { // the log still shows that it may be erased
+		err = cmp.Or(files.RemoveAll(files.PathJoin(g.innerDir(), stateName)), h.save())
+	}
+	if err != nil {
+		return err
+	} else if g != nil {
 		if err := h.erase(group); err != nil {
 			return err
 		}
 		s.group.Store(nil)
 		s.changed.wake()
-		g.logger.Info("this machine has erased its former replica")
+		g.logger.Info("this machine has erased its replica")
 	}
 	if h.leaving.Load() {
 		return nil
@@ -178,8 +184,8 @@ func (h *Host) leftovers() map[int]Problem {
 		} else if g := s.group.Load(); g != nil && g.isFormer() {
 			notice, told := k.notices[group]
 			known := told || time.Since(g.view.Load().since) > retellEvery // a replica hears of its move before its machine does
-			if seen := g.status.Load(); embedded.IsFull(seen.Failure) {
-				all[group] = Problem{What: fmt.Sprintf("%s cannot yet erase a replica that has lost its seat, since its disk is full", own), Remedy: "free some space, and it will carry on by itself"}
+			if seen := g.status.Load(); embedded.IsFull(seen.Failure) && (!notice.Settled || g.isSpent()) {
+				all[group] = Problem{What: fmt.Sprintf("%s has a full disk, and a replica that has lost its seat", own), Remedy: "wait, and it will erase that once its successor is current"}
 			} else if seen.Failure != nil || known && !seen.Empty && seen.Origin != notice.Origin {
 				all[group] = Problem{
 					What:   fmt.Sprintf("%s keeps a replica that has lost its seat, since that is damaged or may have what its successors lack", own),

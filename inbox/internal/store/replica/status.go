@@ -43,6 +43,9 @@ type Status struct {
 	Partner  core.ID   `json:",omitzero"` // as in core.Status
 	LogBytes int
 	Torn     bool // this replica is empty, and the other two hold different stores
+	Stray    bool `json:",omitzero"` // it has halted with commits that its peers lack
+	// Notice is a leader's, while another replica is not current.
+	Notice *core.Notice `json:",omitzero"`
 	// RowDamaged is all that the answer to a trial says.
 	RowDamaged bool `json:",omitzero"`
 	// Problems are the worst first. There is at least one if there is no leader.
@@ -62,11 +65,21 @@ type Problem struct{ What, Remedy, Cause string }
 
 type sighting struct {
 	core.Status
-	at time.Time
+	at     time.Time
+	bytes  int64        // on the disk
+	notice *core.Notice // if it has one
 }
 
 func (g *Group) publish() {
-	s := &sighting{g.replica.Status(), time.Now()}
+	s := &sighting{Status: g.replica.Status(), at: time.Now()}
+	if g.folder != nil {
+		s.bytes = g.folder.state.size.Load() + int64(s.LogBytes)
+	}
+	if g.view.Load().State != nil && slices.ContainsFunc(s.Members[:], func(m core.Member) bool { return m.Phase != core.Current }) {
+		if notice, bound := g.replica.Notice(); bound {
+			s.notice = &notice
+		}
+	}
 	if s.Failure = cmp.Or(g.failure, s.Failure); !s.Roster.IsValid() { // it has not opened
 		s.Roster = g.given
 	}
@@ -82,6 +95,7 @@ func (g *Group) Status() Status {
 	}
 	s := Status{Leader: v.leader(), Roster: seen.Roster, Term: v.Term, Origin: seen.Origin, Unused: seen.Unused, Empty: seen.Empty, Partner: seen.Partner, LogBytes: seen.LogBytes, Torn: seen.Torn}
 	s.Founders = seen.Founders
+	s.Stray, s.Notice = errors.Is(seen.Failure, core.ErrStray), seen.notice
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
@@ -90,7 +104,7 @@ func (g *Group) Status() Status {
 	case halted && seen.Failure == nil:
 		note("start it again", "the replica on %s has stopped", own)
 	case embedded.IsFull(seen.Failure):
-		note("free some space, and it will carry on by itself", "on %s, the disk is full: %v", own, seen.Failure)
+		note("free some space, delete messages or add a machine, and it will carry on by itself", "on %s, the disk is full: %v", own, seen.Failure)
 	case errors.Is(seen.Failure, core.ErrStray):
 		note(keepFirst, "the replica on %s has halted: %v", own, seen.Failure)
 	case halted:

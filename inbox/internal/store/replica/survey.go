@@ -181,7 +181,7 @@ func (h *Host) combine(group int, answers []survey) Status {
 		} else if slices.Contains(places[:], seen.Leader) && seen.Term >= sum.Term {
 			sum.Leader, sum.Term, sum.LogBytes, sum.Origin, sum.Founders = seen.Leader, seen.Term, seen.LogBytes, seen.Origin, seen.Founders
 		}
-		hearsOthers := seen.Replicas[own].Phase != core.Halted
+		hearsOthers := seen.Replicas[own].Phase != core.Halted && !isLeftBehind(group, places, own, answers)
 		for i, r := range seen.Replicas {
 			if known := &sum.Replicas[i]; r.Phase == core.Foreign || known.Phase == core.Foreign {
 				known.Phase = core.Foreign // of two that differ, only the third can tell which is odd

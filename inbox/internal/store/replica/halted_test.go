@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/replica/core"
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/testkit"
+)
+
+// smallDisk is filled by its own files.
+type smallDisk struct {
+	vfs.FS
+	total int64
+}
+
+func (d smallDisk) used(dir string) (size int64) {
+	names, _ := d.List(dir)
+	for _, name := range names {
+		if info, err := d.Stat(d.PathJoin(dir, name)); err == nil && info.IsDir() {
+			size += d.used(d.PathJoin(dir, name))
+		} else if err == nil {
+			size += info.Size()
+		}
+	}
+	return size
+}
+
+func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: uint64(max(0, d.total-d.used("/"))), TotalBytes: uint64(d.total)}, nil
+}
+
+func (m *machine) awaitPhase(want core.Phase) {
+	m.cluster.t.Helper()
+	testkit.Eventually(m.cluster.t, "a replica that is "+want.String(), func() bool {
+		g := m.group()
+		return g != nil && g.phase() == want
+	})
+}
+
+func TestADiskThatTheStoreHasFilledRecoversOnceItsShardHasShrunk(t *testing.T) {
+	t.Parallel()
+	const rows = 100
+	c, secret := newCluster(t), testkit.Random(200)
+	full := c.machines[2]
+	full.files = smallDisk{full.files, 24 << 20}
+	c.start().put("secret", secret)
+	c.settle()
+	for i := range rows {
+		c.put(fmt.Sprint("k", i), testkit.Random(256<<10))
+	}
+	full.awaitPhase(core.Halted)
+	full.stop()
+	full.start()
+	full.awaitProblem("disk is full", "delete messages")
+	c.put("secret", nil)
+	for i := 1; i < rows; i++ {
+		c.put(fmt.Sprint("k", i), nil)
+	}
+	c.onLeader(0, func(ctx context.Context, db kv.DB) error { return db.Reclaim(ctx) })
+	full.awaitPhase(core.Current)
+	testkit.Eventually(t, "the secret to leave", func() bool { return !holds(full.files, full.dir(0), secret) })
+}
+
+func TestAReplicaIsNotEmptiedUnlessThatHelpsAndBothPeersAreCurrent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	for i := range 20 {
+		c.put(fmt.Sprint("k", i), testkit.Random(256<<10))
+	}
+	c.onLeader(0, func(ctx context.Context, db kv.DB) error { return db.Reclaim(ctx) })
+	c.settle()
+	full := c.machines[2]
+	full.disk().free.Store(0) // by another program
+	c.put("k", []byte("v"))
+	full.awaitPhase(core.Halted)
+	g := full.group()
+	wantKept := func(why string) {
+		g.host.emptyOne(t.Context(), []*Group{g})
+		if g.pause()(); g.isSpent() {
+			t.Fatal("it is emptied, although " + why)
+		}
+	}
+	wantKept("its shard has not shrunk")
+	for i := range 20 {
+		c.put(fmt.Sprint("k", i), nil)
+	}
+	c.machines[1].stop()
+	wantKept("a peer is away")
+}
+
+func TestDamageOutlastsARestartUntilItIsGone(t *testing.T) {
+	t.Parallel()
+	c, value := startCluster(t), testkit.Random(20<<10)
+	c.put("k", value)
+	c.onLeader(0, func(ctx context.Context, db kv.DB) error { return db.Reclaim(ctx) })
+	c.settle()
+	m := c.leader()
+	m.stop()
+	replace := func(old, with []byte) {
+		dir := m.dir(0) + "/replica/" + stateName + "/"
+		for _, name := range testkit.Must(m.files.List(dir)) {
+			if at := bytes.Index(contentOf(m.files, dir+name), old); at >= 0 {
+				testkit.Must(testkit.Must(m.files.OpenReadWrite(dir+name, vfs.WriteCategoryUnspecified)).WriteAt(with, int64(at)))
+			}
+		}
+	}
+	wrong := testkit.Random(40)
+	replace(value[:40], wrong)
+	m.start()
+	m.lead()
+	c.expect("k", value)
+	m.awaitPhase(core.Damaged)
+	m.stop()
+	m.start()
+	testkit.Eventually(t, "it to catch up", func() bool { return m.group().phase() == core.Damaged || m.group().phase() == core.Current })
+	if got := m.group().phase(); got != core.Damaged {
+		t.Fatalf("after a restart it is %v", got)
+	}
+	m.stop()
+	replace(wrong, value[:40])
+	m.start()
+	m.awaitPhase(core.Current)
+}

@@ -1,0 +1,21 @@
+# A disk that the store had filled never recovered
+
+Status: fixed
+
+**Found by** a model that tested the replicas on real processes.
+
+**How it showed.** One machine had a smaller disk, which the inbox filled. With four machines its copies moved, but it never erased its own. With three it stayed halted after the service had deleted everything. It kept the deleted texts, and after a restart it opened no port.
+
+**Cause.** A halted replica could neither retire nor catch up until it had opened again, and opening needs room that the store had just used up.
+
+**Fix.**
+
+- A machine starts with replicas that lack room, and they stay halted.
+- A halted replica that has lost its seat is erased by the same rule as any other, which needs only its log. If the disk cannot even take the new roster, the state goes first.
+- One that keeps its seat is emptied and filled anew, as the manual has an operator do. That needs its disk to have been full for 10 s, its shard to have shrunk by an eighth, both peers to be current, and its log to have nothing that they have given up. One goes at a time, which frees the room for the others to open.
+
+A higher floor for followers, or more ballast, was considered. A snapshot brings additions and deletions in the order of their keys, so no fixed amount of room always suffices to reach the deletions.
+
+**Cost.** An emptied replica is copied whole, and counts as its shard's one bad disk meanwhile. With three machines, a replica whose shard still does not fit stays halted, and keeps what is deleted meanwhile as a machine that is down does. `status` reports it.
+
+**Tests.** `TestADiskThatTheStoreHasFilledRecoversOnceItsShardHasShrunk`, `TestAReplicaIsNotEmptiedUnlessThatHelpsAndBothPeersAreCurrent`, `TestAFormerReplicaWhoseStateDoesNotOpenIsErased` and `TestANoticeCoversOnlyALogOfItsStoreThatItHasNotGivenUp`.
