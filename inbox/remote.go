@@ -131,7 +131,12 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	} else if response.StatusCode == http.StatusUnauthorized {
 		return nil, fmt.Errorf("the server at %s refused this inbox's token: it is another inbox, or has another %s", r.base, tokenFile)
 	}
-	return nil, errorOf(failure.Code, fmt.Sprintf("%d: %q", response.StatusCode, failure.Error))
+	err = errorOf(failure.Code, fmt.Sprintf("%d: %q", response.StatusCode, failure.Error))
+	if r.finder != nil && carriesFile(request) && response.StatusCode == http.StatusServiceUnavailable && !errors.Is(err, ErrHeld) {
+		_, places := r.finder.known() // only the caller can begin the content again
+		return nil, message.BrokenOff{Cause: err, Places: min(places, mostRefusals)}
+	}
+	return nil, err
 }
 
 // pathWord escapes dots too, since a server takes "." and ".." for steps in the path.

@@ -271,3 +271,35 @@ func FuzzRoutes(f *testing.F) {
 		}
 	})
 }
+
+func TestAnUploadThatCanSeekOutlivesAMachineThatIsCutOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		refuser, code string
+		posts         int
+		saved         bool
+	}{
+		"its leader is cut off": {"m3:1", "unavailable", 2, true},
+		"none can serve":        {"", "unavailable", mostRefusals, false},
+		"the inbox is held":     {"", "held", 1, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p, content, posts := pretend(t), bytes.Repeat([]byte("0123456789"), 100_001), 0
+			p.learn(t)
+			p.answer = func(w http.ResponseWriter, r *http.Request) {
+				if got, _ := io.ReadAll(r.Body); r.Method == http.MethodPost {
+					if posts++; !bytes.Equal(got, content) {
+						t.Errorf("%s: %d bytes have come", name, len(got))
+					} else if c.refuser == "" || r.Host == c.refuser {
+						http.Error(w, fmt.Sprintf(`{"code": %q}`, c.code), http.StatusServiceUnavailable)
+						return
+					}
+				}
+				_, _ = io.WriteString(w, "null")
+			}
+			_, err := p.ReplyFile(t.Context(), streamIn(3), Attachment{"plan", int64(len(content))}, bytes.NewReader(content), "key")
+			if err == nil != c.saved || posts != c.posts {
+				t.Errorf("%s: %d posts gave %v", name, posts, err)
+			}
+		})
+	}
+}
