@@ -147,6 +147,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Routing calls to a shard's leader](routing.md)
 - [Machines that come and go](changing-machines.md)
 - [Planning moves, and finding the machines](planning-moves.md)
+- [Healing by a copy's state and size](healing-by-seat.md)
 - [Leaving a silent machine](silent-machines.md)
 - [Relays watch for idle streams](watching.md)
 - [Telling a silent shard from sources that move](silent-shards.md)
