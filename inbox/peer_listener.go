@@ -104,3 +104,22 @@ func (l *peerListener) successor(address string, lookUp lookUpFunc) (next net.Li
 	}
 	return nil, err
 }
+
+// hasAddress reports whether an address is this machine's. To listen there does not show it, since a kernel may allow any address.
+// But only an own address can be the source of a route, and asking for one sends nothing.
+func hasAddress(address netip.AddrPort) bool {
+	ip := address.Addr().Unmap()
+	if ip.IsUnspecified() || ip.IsLoopback() {
+		return true
+	}
+	var from *net.UDPAddr
+	if ip.Is4() { // whose route would otherwise start at the subnet's first own address
+		from = &net.UDPAddr{IP: ip.AsSlice()}
+	}
+	route, err := net.DialUDP("udp", from, net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return false
+	}
+	defer route.Close()
+	return route.LocalAddr().(*net.UDPAddr).IP.Equal(ip.AsSlice())
+}

@@ -208,7 +208,7 @@ func (c Config) listenAddressOfPeer(ctx context.Context, m plan.Map, number int,
 	return own.Address
 }
 
-// listenAsPeer finds out which machine this process is: the first at whose address it can listen.
+// listenAsPeer finds out which machine this process is: the first whose address it has, and can listen at.
 func (c Config) listenAsPeer(ctx context.Context, m plan.Map) (number int, _ net.Listener, _ error) {
 	numbers, err := c.possiblePeers(m)
 	if err != nil {
@@ -216,6 +216,9 @@ func (c Config) listenAsPeer(ctx context.Context, m plan.Map) (number int, _ net
 	}
 	for _, number := range numbers {
 		listener, failure := new(net.ListenConfig).Listen(ctx, "tcp", c.listenAddressOfPeer(ctx, m, number, net.DefaultResolver.LookupNetIP))
+		if failure == nil && len(numbers) > 1 && !hasAddress(listener.Addr().(*net.TCPAddr).AddrPort()) {
+			failure = errors.Join(fmt.Errorf("%v is not this machine's", listener.Addr()), listener.Close())
+		}
 		if err = errors.Join(err, failure); failure == nil {
 			return number, listener, nil
 		}

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"errors"
 	"io/fs"
 
 	"golang.org/x/sys/unix"
@@ -8,7 +9,10 @@ import (
 
 func identify(path string) (identity, error) {
 	var found unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &found); err != nil {
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &found)
+	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) { // Linux before 4.11, or an old container's filter
+		return identifyByInode(path)
+	} else if err != nil {
 		return identity{}, &fs.PathError{Op: "statx", Path: path, Err: err}
 	} else if found.Mask&unix.STATX_BTIME == 0 {
 		return identity{inode: found.Ino}, nil

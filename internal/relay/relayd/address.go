@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternpost/internal/directory/consensus"
@@ -70,12 +71,21 @@ func behindNAT(cfg Config, address netip.AddrPort) bool {
 	return cfg.Address == "" && !network.Public(address.Addr()) && !address.Addr().IsLoopback()
 }
 
+// isOwnName reports whether an address has a name that is not meant to be loopback.
+func isOwnName(address string) bool {
+	host, _, err := network.SplitAddress(address)
+	_, notLiteral := netip.ParseAddr(host)
+	return err == nil && notLiteral != nil && !strings.HasSuffix("."+strings.ToLower(strings.TrimSuffix(host, ".")), ".localhost")
+}
+
 // addressProblems says why others may not reach a relay at the addresses that it would publish.
 func addressProblems(cfg Config, address netip.AddrPort) (problems []string) {
 	bound, _ := parseListen(cfg.Listen)
 	switch {
 	case behindNAT(cfg, address):
 		problems = append(problems, "the address is private; behind NAT, set `address` to the router's and forward the port")
+	case address.Addr().IsLoopback() && isOwnName(cfg.Address):
+		problems = append(problems, "this machine takes the name in `address` for a loopback address, probably from /etc/hosts, and no other can reach that; give the public address itself")
 	case address.Addr().IsLoopback():
 	case !network.Public(address.Addr()):
 		problems = append(problems, "`address` is private, which only a private network lists; set it to the router's public address")

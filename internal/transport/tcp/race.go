@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,12 +21,37 @@ func Race(ctx context.Context, dialer *net.Dialer, network, address string) (net
 	if _, notLiteral := netip.ParseAddr(host); err != nil || host == "" || notLiteral == nil {
 		return dialer.DialContext(ctx, network, address)
 	}
-	found, err := dialer.Resolver.LookupNetIP(ctx, strings.Replace(network, "tcp", "ip", 1), host)
-	if err != nil {
-		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+	lookUp := func(ctx context.Context, family string) ([]netip.Addr, error) {
+		found, err := dialer.Resolver.LookupNetIP(ctx, family, host)
+		if err != nil {
+			return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+		}
+		return found, nil
 	}
-	return firstToAnswer(ctx, otherFamilySecond(found), func(ctx context.Context, to netip.Addr) (net.Conn, error) {
+	return dialName(ctx, strings.Replace(network, "tcp", "ip", 1), lookUp, func(ctx context.Context, to netip.Addr) (net.Conn, error) {
 		return dialer.DialContext(ctx, network, net.JoinHostPort(to.Unmap().String(), port))
+	})
+}
+
+// dialName asks for each family alone while the answer for both is late, since some resolvers ignore the questions for one.
+func dialName(ctx context.Context, family string, lookUp func(context.Context, string) ([]netip.Addr, error), dial func(context.Context, netip.Addr) (net.Conn, error)) (net.Conn, error) {
+	questions := []string{family}
+	if family == "ip" {
+		questions = append(questions, "ip4", "ip6")
+	}
+	var answered atomic.Bool
+	return firstToAnswer(ctx, questions, func(ctx context.Context, question string) (net.Conn, error) {
+		if answered.Load() {
+			return nil, context.Canceled
+		}
+		found, err := lookUp(ctx, question)
+		if question == family {
+			answered.Store(true)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return firstToAnswer(ctx, otherFamilySecond(found), dial)
 	})
 }
 
@@ -38,7 +64,7 @@ func otherFamilySecond(found []netip.Addr) []netip.Addr {
 }
 
 // firstToAnswer returns the first connection that is made, or else the first address's error.
-func firstToAnswer(ctx context.Context, addresses []netip.Addr, dial func(context.Context, netip.Addr) (net.Conn, error)) (winner net.Conn, _ error) {
+func firstToAnswer[Address any](ctx context.Context, addresses []Address, dial func(context.Context, Address) (net.Conn, error)) (winner net.Conn, _ error) {
 	type outcome struct {
 		conn  net.Conn
 		place int

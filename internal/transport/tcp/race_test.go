@@ -46,3 +46,32 @@ func TestASilentAddressCostsAGapAndARefusingOneNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAResolverThatIgnoresOneFamilyCostsAGapOrTwo(t *testing.T) {
+	addresses := map[string][]netip.Addr{"ip4": {netip.MustParseAddr("192.0.2.1")}, "ip6": {netip.MustParseAddr("2001:db8::1")}}
+	const handshake = time.Second
+	for ignored, want := range map[string]time.Duration{"": handshake, "ip6": attemptGap + handshake, "ip4": 2*attemptGap + handshake} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			lookUp := func(ctx context.Context, family string) ([]netip.Addr, error) {
+				if ignored == "" && family != "ip" {
+					t.Error("a resolver that answers was asked again")
+				} else if ignored != "" && (family == "ip" || family == ignored) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				} else if family == "ip" {
+					family = "ip4"
+				}
+				return addresses[family], nil
+			}
+			_, err := dialName(t.Context(), "ip", lookUp, func(context.Context, netip.Addr) (net.Conn, error) {
+				time.Sleep(handshake)
+				conn, _ := net.Pipe()
+				return conn, nil
+			})
+			if err != nil || time.Since(began) != want {
+				t.Errorf("with %q ignored: %v after %v", ignored, err, time.Since(began))
+			}
+		})
+	}
+}

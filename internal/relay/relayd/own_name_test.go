@@ -1,0 +1,16 @@
+package relayd
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+)
+
+func TestAPublicNameThatResolvesToLoopbackIsAProblem(t *testing.T) {
+	for address, warns := range map[string]bool{"relay.example.org:443": true, "LocalHost:443": false, "127.0.1.1:443": false, "": false} {
+		problems := addressProblems(Config{Address: address, Listen: ":443"}, netip.MustParseAddrPort("127.0.1.1:443"))
+		if strings.Contains(strings.Join(problems, ""), "/etc/hosts") != warns {
+			t.Errorf("%q has the problems %q", address, problems)
+		}
+	}
+}
