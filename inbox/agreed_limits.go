@@ -39,17 +39,21 @@ func raiseLimits(own store.Limits, agreed *replica.Agreement) store.Limits {
 	return own
 }
 
+func describeInForce(inForce store.Limits) Limits {
+	limits := Limits{TimeStepSeconds: inForce.TimeStep.Seconds(), Quota: inForce.Quota}
+	if inForce.Retention != math.MaxInt64 {
+		limits.RetentionSeconds = inForce.Retention.Seconds()
+	}
+	if inForce.Capacity != math.MaxInt64 {
+		limits.Capacity = inForce.Capacity
+	}
+	return limits
+}
+
 // describeLimits fills in the limits, and a notice for each machine that the retention waits for.
 func (all *Replication) describeLimits(host *replica.Host) {
 	agreed := host.Agreement()
-	inForce := raiseLimits(store.Limits{}, agreed)
-	all.Limits = Limits{TimeStepSeconds: inForce.TimeStep.Seconds(), Quota: inForce.Quota}
-	if inForce.Retention != math.MaxInt64 {
-		all.Limits.RetentionSeconds = inForce.Retention.Seconds()
-	}
-	if inForce.Capacity != math.MaxInt64 {
-		all.Limits.Capacity = inForce.Capacity
-	}
+	all.Limits = describeInForce(raiseLimits(store.Limits{}, agreed))
 	smaller := map[string][]string{}
 	for number, peer := range host.Map().Machines {
 		for i, name := range limitNames {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -81,4 +82,17 @@ func TestASourceIsToldOfDamageOnceAndBeforeAnyDeletion(t *testing.T) {
 	}
 	wantNamed(t, ref.Short().String(), err, m.tryBackup())
 	check(errors.Join(m.Delete(m.ctx, ref), m.send(m.sources[0], "nothing more is lost")))
+}
+
+func TestASourceIsToldOfAFileThatWasCutAwayAndDeletedUnread(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{})
+	check(m.sources[0].Attach(m.ctx, file("minutes", noise(3*message.ChunkSize), "key")))
+	m.stopAll()
+	check(os.Truncate(filepath.Join(m.config.shardDir(0), "PIECES"), 1))
+	m.runAll()
+	check(m.DeleteStream(m.ctx, m.sources[0].State().ID()))
+	if loss := m.lossOf(t); loss.Files != 1 {
+		t.Errorf("the source was told: %v", loss)
+	}
 }

@@ -3,10 +3,13 @@ package inbox
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"lanternpost/inbox/internal/store"
+	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/kv"
@@ -17,6 +20,7 @@ type engine struct {
 	dbs      []kv.DB
 	counts   *syncCounts // of an inbox in a folder
 	copied   []bool
+	dirs     []string     // of a lone inbox's shards
 	lock     *pebble.Lock // or nil
 	host     *replica.Host
 	replicas route.Replicas
@@ -51,6 +55,9 @@ func (c Config) openLone(ctx context.Context) (engine, error) {
 		return engine{}, err
 	}
 	e := engine{dbs: dbs, counts: c.openCounts()}
+	for shard := range dbs {
+		e.dirs = append(e.dirs, c.shardDir(shard))
+	}
 	if e.copied, err = c.copiedShards(); err != nil {
 		return engine{}, errors.Join(err, e.close())
 	}
@@ -70,6 +77,15 @@ func (e engine) openStore(ctx context.Context, options store.Options) (*store.St
 	opened, err := store.Open(ctx, e.dbs, options)
 	if err != nil {
 		return nil, errors.Join(err, e.release())
+	}
+	for shard, dir := range e.dirs { // before anything can be deleted
+		if !exists(dir, embedded.CutName) {
+			continue
+		} else if err := opened.FindLostBodies(ctx, shard); err != nil {
+			options.Logger.Warn("could not tell every source of the files that are gone; the next start tries again", "error", err)
+		} else {
+			_ = os.Remove(filepath.Join(dir, embedded.CutName)) // or else it does so too
+		}
 	}
 	return opened, nil
 }

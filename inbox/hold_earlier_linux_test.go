@@ -55,7 +55,7 @@ func TestAnUpgradeHoldsOnlyACopyOfAnEarlierReleasesStore(t *testing.T) {
 
 func TestAnEarlierReleasesCopyWithoutItsTimesIsHeld(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]InitOptions{"lone": {}} {
+	for name, options := range map[string]InitOptions{"lone": {}, "replicas": {Peers: peerAddresses(3), Shards: 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newMovingInbox(t, options)

@@ -26,7 +26,6 @@ import (
 	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/inbox/internal/store/route"
 	"lanternpost/internal/base/accept"
-	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/base/threads"
@@ -109,7 +108,7 @@ func (c Config) open(ctx context.Context) (*Inbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.sealKey = crypt.Secret(storeKey).Derive("lanternpost file seals 1")
+	c.sealKey = sealKeyOf(storeKey)
 	c.beginsEmpty = c.beginsEmpty || made
 	if c.embeddedStores() > 1 {
 		c.tables = embedded.NewTables(c.tableDescriptors())

@@ -53,9 +53,40 @@ func (c Config) checkPresumption() error {
 	return err
 }
 
+// peersNote is in the user's settings while the folder's inbox has peers, and so outlasts the folder.
+func (c Config) peersNote() (string, error) {
+	dir, err := secondFolder()
+	return filepath.Join(dir, c.countsName()+".peers"), err
+}
+
+// notePeers does without a note that it cannot keep, as openCounts does.
+func (c Config) notePeers() {
+	if path, err := c.peersNote(); err == nil && c.isReplicated() {
+		_ = os.WriteFile(path, nil, 0o600)
+	} else if err == nil {
+		_ = os.Remove(path)
+	}
+}
+
+// hadPeers reports whether the inbox of a draft's keys had peers when it last ran in the folder.
+func (d *storeDraft) hadPeers() bool {
+	identity, _, err := d.identity()
+	if err != nil {
+		return false
+	}
+	key, err := d.storeKey(identity)
+	home := d.atHome()
+	home.sealKey = sealKeyOf(key)
+	path, unknown := home.peersNote()
+	return err == nil && unknown == nil && exists(path)
+}
+
 // watchGrowth starts whichever side applies to this machine.
 func (in *Inbox) watchGrowth(c Config) {
 	in.entitled, in.growth = context.Background(), growthWatch{notice: c.growthNotice(), heard: func() {}}
+	if in.counts != nil {
+		c.notePeers()
+	}
 	if in.replicas != nil {
 		in.entitled = in.replicas.Linked()
 		in.working.Go(func() { in.followMap(c) })

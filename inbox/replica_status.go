@@ -60,6 +60,7 @@ func (in *Inbox) Replicas(ctx context.Context) (Replication, error) {
 	return using(ctx, in, func(ctx context.Context) (Replication, error) {
 		all := Replication{Shards: []ShardStatus{}, Problems: []Problem{}, Waits: in.waits()}
 		if in.replicas == nil {
+			all.Limits = describeInForce(in.store.Limits)
 			return all, nil
 		}
 		all.describeLimits(in.replicas)

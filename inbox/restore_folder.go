@@ -95,7 +95,7 @@ func (d *storeDraft) fitSettings(ctx context.Context, label backupLabel) error {
 	switch d.Config, err = here.complete(); {
 	case err != nil:
 		return fmt.Errorf("with the backup's settings, %w", err)
-	case !d.isReplicated() && (exists(d.home, peerFile) || exists(d.home, grownFile)):
+	case !d.isReplicated() && (exists(d.home, peerFile) || exists(d.home, grownFile) || !saved.isReplicated() && d.hadPeers()):
 		return errors.New("this machine has had peers: name them with --peers, or restore into a new folder")
 	case !d.isReplicated() && saved.isReplicated():
 		return errors.Join(d.replaceSettings(fmt.Appendf(nil, "\nshards = %d\n", d.Shards), "peers", "peer", "own_address", "shards"), d.keepLine(presumedFile, "lone"))

@@ -153,3 +153,19 @@ func TestABackupNeverDecidesThePeers(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineThatHasLostItsFolderRemembersThatItHadPeers(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{})
+	early, dir := m.backUpAndStop(), m.config.Dir
+	restoreAlone := func() error {
+		check(os.RemoveAll(dir))
+		return Restore(m.ctx, Config{Dir: dir, Alone: true}, bytes.NewReader(early))
+	}
+	check(errors.Join(restoreAlone(), Grow(m.ctx, dir, peerAddresses(3))))
+	m.runAsFound()
+	m.stopAll()
+	if err := restoreAlone(); err == nil || !strings.Contains(err.Error(), "has had peers") {
+		t.Error(err)
+	}
+}

@@ -87,7 +87,7 @@ func (s *site) begin(j job) *child {
 	test, _, _ := bytes.Cut([]byte(s.t.Name()), []byte("/"))
 	c := &child{Cmd: exec.Command(os.Args[0], fmt.Sprintf("-test.run=^%s$", test)), ended: make(chan struct{})}
 	c.Env = append(os.Environ(), jobVariable+"="+string(must(json.Marshal(j))), "RUNTIME_DIRECTORY="+s.Memory, "TMPDIR="+s.Home)
-	c.Stdout, c.Stderr = &c.output, &c.output
+	c.Stdout, c.Stderr, c.SysProcAttr = &c.output, &c.output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	check(c.Start())
 	go func() {
 		_ = c.Wait() // its state says how it ended

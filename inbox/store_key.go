@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 )
 
@@ -49,4 +50,8 @@ func (c Config) keepStoreKey(identity *keys.Identity) error {
 		return nil
 	}
 	return err
+}
+
+func sealKeyOf(storeKey [32]byte) [32]byte {
+	return crypt.Secret(storeKey).Derive("lanternpost file seals 1")
 }

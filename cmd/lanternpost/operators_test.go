@@ -26,6 +26,10 @@ func TestADeskWithOnlyTheTokenSeesTheStatusAndItsDeletionsAreLogged(t *testing.T
 	n.check(os.WriteFile(filepath.Join(n.dir, "api.token"), testkit.Must(os.ReadFile(filepath.Join(n.dir, "tips", "api.token"))), 0o600))
 	n.check(os.WriteFile(filepath.Join(n.dir, "inbox.toml"), []byte("api = '"+api+"'\n"), 0o600))
 
+	settings := filepath.Join(n.dir, "tips", "inbox.toml")
+	n.check(os.WriteFile(settings, append(testkit.Must(os.ReadFile(settings)), "retention = '30d'\n"...), 0o600))
+	n.run("retention  until deleted.*only once the inbox is restarted", "inbox", "status")
+
 	// The desk's own settings say nothing of the inbox's limits or address.
 	if status := n.run(`.*holds.*`, "inbox", "--dir", ".", "status")[0]; strings.Contains(status, "quota ") || strings.Contains(status, "allows") {
 		t.Errorf("it printed\n%s", status)

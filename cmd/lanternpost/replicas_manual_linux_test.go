@@ -125,7 +125,7 @@ func TestTheManualsStepsForReplicasLoseNothing(t *testing.T) {
 	f.machines[2].restore()
 	f.start(2)
 	f.awaitCurrent()
-	f.machines[2].shell(first.says("resume --went-back"))
+	f.machines[2].shell("if lanternpost inbox --dir tips status; then exit 1; fi", first.says("resume --went-back"), first.says("tips status"))
 	first.wantTexts("one two")
 }
 

@@ -40,4 +40,6 @@ A deleted neighbour with the same name, size and readable pieces looks just like
 **Why a readable old store is not used.** It has the first `id` only while it holds the message, and the messages on which a service has acted are the ones that it deletes.
 For one that it still holds, `restore` could note the `id` under the message's position. But an upgraded source sends the text again under a name and at the stream's end, so the position differs, and only the content would match. That would give one `id` to two equal texts, of which the service would skip the second.
 
+**The operator's word.** `resume` refuses such a store until it has been backed up anew, and that refusal now says that a service may act twice. That changes no `id`.
+
 **What a user can still meet.** What a release before the fifth saved can get another `id` if it is lost and sent again. Make a new backup after upgrading.

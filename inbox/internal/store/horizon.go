@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 
-	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
@@ -156,23 +155,4 @@ func (store *Store) findHorizonAfter(ctx context.Context, shard int, err error) 
 	if errors.Is(err, ErrOutdated) {
 		_ = store.readPast(ctx, shard, &streamNowCall{}) // or else the repeat does
 	}
-}
-
-// overtake renews a verdict with a place of its own.
-func (t *txn) overtake(kind byte, owner [16]byte) {
-	t.save(verdictKey(kind, owner), (*verdict)(binary.BigEndian.AppendUint64(nil, uint64(t.nextPlace()))))
-}
-
-// checkNotOvertaken also refuses a horizon that a restore has left ahead, which would pass whatever came next.
-func (t *txn) checkNotOvertaken(kind byte, owner [16]byte, known *knownPlace) error {
-	if t.judgeHorizon(known); known == nil {
-		return nil
-	} else if _, err := t.snapshot.get(verdictKey(kind, owner)); kv.IsLasting(err) { // which must not stop every stream
-		return nil
-	}
-	last := t.verdict(kind, owner) // an earlier release's is random, and so past the head
-	if place := Place(binary.BigEndian.Uint64(last[:])); known.place < place && place <= t.Head || known.place > t.Head {
-		return ErrOutdated
-	}
-	return nil
 }

@@ -15,9 +15,9 @@ const coarsestTime = 2 * time.Second
 // NoteEarlierCopy lets IsCopy tell a copy that has no anchor, as of an earlier release's folder. It must come before any write there.
 // Such a copy shows if it has kept its files' times, since each file then seems to have been written before its birth.
 // It also shows if every file that dates gives was born later than that says, in whole seconds.
-func NoteEarlierCopy(dir string, dates ...func() map[string]time.Time) error {
+func NoteEarlierCopy(dir string, dates func() map[string]time.Time) error {
 	path := filepath.Join(dir, AnchorName)
-	if _, whole, err := readAnchor(path); err != nil || whole || !wasWrittenBeforeItsBirth(dir) && (len(dates) == 0 || !wereBornAfter(dates[0]())) {
+	if _, whole, err := readAnchor(path); err != nil || whole || !wasWrittenBeforeItsBirth(dir) && !wereBornAfter(dates()) {
 		return err
 	}
 	return config.WriteAtomic(path, fmt.Appendf(nil, anchorText, 0, 1), 0o600) // which is no file

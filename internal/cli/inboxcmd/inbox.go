@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/authority"
@@ -197,7 +198,7 @@ func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	}
 	text := "address    " + address
 	if len(cfg.Peers) == 0 { // else the machines settle them
-		text += "\n" + limitLines(cfg.Retention, cfg.Quota)
+		text += "\n" + loneLimitLines(ctx, cfg)
 	}
 	if err := console.PrintLine("%s", text); err != nil {
 		return err
@@ -206,6 +207,25 @@ func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) erro
 		return err
 	}
 	return c.printListing(ctx, cfg)
+}
+
+// loneLimitLines shows those of the running process, which reads its settings only as it starts.
+func loneLimitLines(ctx context.Context, cfg inbox.Config) string {
+	written := limitLines(cfg.Retention, cfg.Quota)
+	remote, err := inbox.Connect(cfg)
+	if err != nil {
+		return written
+	}
+	defer remote.Close()
+	all, _ := remote.Replicas(ctx) // printContents reports a failure
+	if running := limitsInForce(all.Limits); all.Limits.Quota > 0 && running != written {
+		return running + "\nsettings   " + inbox.ConfigFile + " has other limits, which count only once the inbox is restarted"
+	}
+	return written
+}
+
+func limitsInForce(limits inbox.Limits) string {
+	return limitLines(inbox.Duration(limits.RetentionSeconds*float64(time.Second)), inbox.Size(limits.Quota))
 }
 
 func limitLines(retention inbox.Duration, quota inbox.Size) string {
@@ -248,5 +268,8 @@ func printContents(ctx context.Context, cfg inbox.Config) error {
 		text += fmt.Sprintf("\nwarning    %d times a source has claimed a receipt for something that is not here.\n"+
 			"           If the inbox came back with an old or empty disk, those messages are lost.", status.LossClaims)
 	}
-	return console.PrintLine("%s", text)
+	if err := console.PrintLine("%s", text); err != nil || status.Held == nil || len(cfg.Peers) == 0 {
+		return err
+	}
+	return errors.New("no shard can serve while the inbox is held")
 }

@@ -101,7 +101,7 @@ func shardList(shards []int) string {
 
 func printReplicas(all inbox.Replication) error {
 	limits := all.Limits
-	lines, leaderless := []string{limitLines(inbox.Duration(limits.RetentionSeconds*float64(time.Second)), inbox.Size(limits.Quota))}, 0
+	lines, leaderless := []string{limitsInForce(limits)}, 0
 	for _, name := range slices.Sorted(maps.Keys(limits.Smaller)) {
 		lines = append(lines, fmt.Sprintf("settings   %s is smaller on %s, and the largest is in force until every machine runs with the same", name, strings.Join(limits.Smaller[name], ", ")))
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store/embedded/slots"
 	"lanternpost/internal/base/kv"
@@ -17,6 +18,8 @@ import (
 
 const (
 	piecesName = "PIECES"
+	// CutName is a file that Open leaves once it has made up for a file of pieces that was cut short. Its reader deletes it.
+	CutName = piecesName + ".cut"
 	// uncachedAtOnce pieces share a write that goes past the system's cache.
 	uncachedAtOnce = 32
 )
@@ -89,6 +92,12 @@ func (d *database) makeUpPieces(size, needed int64) error {
 		return damaged(p.path, fmt.Sprintf("has only %d of its %d bytes", size, needed))
 	}
 	d.disk.logDamage(p.path)
+	sign, err := d.disk.FS.Create(d.disk.PathJoin(d.disk.dir, CutName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	} else if err := errors.Join(sign.Close(), syncFound(d.disk.FS, d.disk.dir)); err != nil {
+		return err
+	}
 	return p.Lengthen(needed)
 }
 

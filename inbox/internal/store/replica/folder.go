@@ -16,7 +16,6 @@ import (
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/raftlog"
-	"lanternpost/internal/base/proof"
 )
 
 // A replica's folder has a lock, and embedded.ReplicaFolder. That holds the log, and the state in this folder.
@@ -65,7 +64,7 @@ func (h *Host) openFolder(group int, known core.Roster, logger *slog.Logger) (*f
 	f.state.erasing, f.interrupt = context.WithCancel(context.Background())
 	found.Log, found.State = f.log, &f.state
 	if f.files == vfs.Default {
-		err = proof.NoteEarlierCopy(f.dir)
+		err = embedded.NoteEarlierCopy(f.dir, f.files.PathJoin(f.dir, stateName))
 	}
 	if err == nil {
 		found.Saved, err = f.readLog(outer)
