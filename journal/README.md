@@ -142,6 +142,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Leads about backups, restores and PostgreSQL](leads-recipes.md)
 - [A replicated inbox on many machines](replicas-on-machines.md)
 - [One service on many machines](one-service.md), while it grows and loses a zone
+- [Lines: what an overloaded inbox does with the work that it cannot do yet](lines.md)
 - [A replica catches up with only what changed](catching-up.md)
 - [Backing up and moving a store](live-backups.md)
 - [Routing calls to a shard's leader](routing.md)

@@ -121,4 +121,5 @@ What to try, in order:
 1. Repeat run D. It would show whether the check now passes, and whether 30 s suits hosts whose load comes and goes by the minute.
 2. Profile a machine at this size. A message costs over twice what it does on three machines, and a machine with idle users takes half a core. Every machine hears of every reply and of its taking, which may be part of that.
 3. Give all of a machine's shards one log, which is [the largest cost that is left](cheap-replicas.md#what-is-left).
-4. Have `status` name a shard whose calls wait long. It still reports only on the replicas.
+
+[Lines](lines.md) have since replaced portions, which did not end the collapse with more sources, and `status` now names a shard whose calls wait.

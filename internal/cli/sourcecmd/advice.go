@@ -87,7 +87,9 @@ func (g given) adviceFor(err error, answered bool, again string) string {
 		return "Ask the newsroom to withdraw it and send it again"
 	case errors.Is(err, lanternpost.ErrStreamExpired):
 		return "Start a new conversation, with " + g.flag + " and a new --conversation file"
-	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):
+	case errors.Is(err, lanternpost.ErrQuota):
+		return "Send less, or try again once the newsroom has made room. If even a short text is still refused, start a new conversation"
+	case errors.Is(err, lanternpost.ErrInboxFull):
 		return "Send less, or try again once the newsroom has made room"
 	case errors.Is(err, lanternpost.ErrBanned):
 		return "The newsroom has blocked this conversation, so waiting will not help. Keep your own copy of all that is not saved"
