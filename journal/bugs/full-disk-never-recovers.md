@@ -13,9 +13,10 @@ Status: fixed
 - A machine starts with replicas that lack room, and they stay halted.
 - A halted replica that has lost its seat is erased by the same rule as any other, which needs only its log. If the disk cannot even take the new roster, the state goes first.
 - One that keeps its seat is emptied and filled anew, as the manual has an operator do. That needs its disk to have been full for 10 s, its shard to have shrunk by an eighth, both peers to be current, and its log to have nothing that they have given up. One goes at a time, which frees the room for the others to open.
+- If its shard has not shrunk, it would keep deleted texts for good. So after `heal_after` it is emptied too, provided that its peers have erased something meanwhile. The file `outgrown` then keeps the next from beginning until the shard fits.
 
 A higher floor for followers, or more ballast, was considered. A snapshot brings additions and deletions in the order of their keys, so no fixed amount of room always suffices to reach the deletions.
 
-**Cost.** An emptied replica is copied whole, and counts as its shard's one bad disk meanwhile. With three machines, a replica whose shard still does not fit stays halted, and keeps what is deleted meanwhile as a machine that is down does. `status` reports it.
+**Cost.** An emptied replica is copied whole, and counts as its shard's one bad disk meanwhile. With three machines, a replica whose shard still does not fit keeps what is deleted for up to `heal_after`. After that its old copy is gone, even if another program has filled the disk, and the shard has two until there is room.
 
-**Tests.** `TestADiskThatTheStoreHasFilledRecoversOnceItsShardHasShrunk`, `TestAReplicaIsNotEmptiedUnlessThatHelpsAndBothPeersAreCurrent`, `TestAFormerReplicaWhoseStateDoesNotOpenIsErased` and `TestANoticeCoversOnlyALogOfItsStoreThatItHasNotGivenUp`.
+**Tests.** `TestADiskThatTheStoreHasFilledRecoversOnceItsShardHasShrunk`, `TestAReplicaThatNoLongerFitsErasesWhatWasDeletedAndWaitsForRoom`, `TestAReplicaIsNotEmptiedUnlessThatHelpsAndBothPeersAreCurrent`, `TestAFormerReplicaWhoseStateDoesNotOpenIsErased` and `TestANoticeCoversOnlyALogOfItsStoreThatItHasNotGivenUp`.

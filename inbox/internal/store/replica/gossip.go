@@ -31,6 +31,7 @@ type knowledge struct {
 	changed chan struct{}
 
 	settings  map[int]mesh.Settings // by machine
+	disputes  map[int]mesh.Settings // by machine, the largest that it last said of those in this one's reach
 	agreement Agreement
 }
 
@@ -95,7 +96,7 @@ func (h *Host) learn(chart *Chart, news gossip) (belongs bool) {
 				next.notices[group] = told
 			}
 		}
-		h.takeHearsay(next, news.Settings)
+		h.takeHearsay(next, news)
 	})
 	return belongs
 }
@@ -106,7 +107,9 @@ func (h *Host) revise(change func(next *knowledge)) {
 	defer h.learning.Unlock()
 	last := h.known.Load()
 	next := &knowledge{Chart: last.Chart, notices: maps.Clone(last.notices), settings: maps.Clone(last.settings), changed: make(chan struct{})}
-	if change(next); next.Version == last.Version && maps.Equal(next.notices, last.notices) && maps.Equal(next.settings, last.settings) {
+	next.disputes = maps.Clone(last.disputes)
+	change(next)
+	if next.Version == last.Version && maps.Equal(next.notices, last.notices) && maps.Equal(next.settings, last.settings) && maps.Equal(next.disputes, last.disputes) {
 		return
 	}
 	next.agree(h.config.Settings)
@@ -243,7 +246,7 @@ func (c Config) recall() (*knowledge, error) {
 	} else if c.Self < 0 || c.Self >= len(c.Chart.Machines) {
 		return nil, errors.New("this machine is not in the map")
 	}
-	k.settings = c.recallSettings()
+	k.settings, k.disputes = c.recallSettings(), map[int]mesh.Settings{}
 	k.agree(c.Settings)
 	encoded, err := readFile(c.Files, c.Rosters)
 	if errors.Is(err, fs.ErrNotExist) {

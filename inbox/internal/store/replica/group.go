@@ -33,15 +33,16 @@ type Group struct {
 	number int
 	logger *slog.Logger
 
-	ticks   chan struct{}
-	events  *queue[func()]
-	jobs    *queue[core.Job]
-	unread  [mesh.MaxMachines]atomic.Int64 // by machine
-	view    atomic.Pointer[view]
-	status  atomic.Pointer[sighting]
-	trying  atomic.Bool
-	backlog backlog
-	ear     core.Ear
+	ticks    chan struct{}
+	events   *queue[func()]
+	jobs     *queue[core.Job]
+	unread   [mesh.MaxMachines]atomic.Int64 // by machine
+	view     atomic.Pointer[view]
+	status   atomic.Pointer[sighting]
+	trying   atomic.Bool
+	erasedAt atomic.Pointer[time.Time] // when it last had the group erase, as its leader
+	backlog  backlog
+	ear      core.Ear
 
 	turn     chan struct{} // holds a token from the start of a transaction until its fate is known
 	lastTerm uint64        // of the last transaction that succeeded; the token guards it
@@ -61,6 +62,7 @@ type Group struct {
 	said        bool        // that it has halted
 	given       core.Roster // as it was last opened
 	heard, told core.Notice
+	outgrown    bool        // it is spent, and no other is to begin until there is room
 	weighed     core.Notice // the last, while it was halted
 }
 
@@ -94,6 +96,9 @@ func (g *Group) seat() core.ID { return g.status.Load().Roster.SeatOf(g.host.sel
 
 func (g *Group) open() error {
 	g.given = g.host.known.Load().roster(g.number)
+	if err := g.checkRoom(); err != nil {
+		return err
+	}
 	f, found, err := g.host.openFolder(g.number, g.given, g.logger)
 	if err != nil {
 		return explain(g.host.config.Dir(g.number), err)

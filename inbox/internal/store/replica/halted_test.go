@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -67,6 +68,30 @@ func TestADiskThatTheStoreHasFilledRecoversOnceItsShardHasShrunk(t *testing.T) {
 	testkit.Eventually(t, "the secret to leave", func() bool { return !holds(full.files, full.dir(0), secret) })
 }
 
+func TestAReplicaThatNoLongerFitsErasesWhatWasDeletedAndWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	c, secret := newCluster(t), testkit.Random(200)
+	full := c.machines[2]
+	full.healAfter = time.Second
+	c.start().put("secret", secret)
+	c.settle()
+	full.disk().free.Store(1 << 20)
+	c.put("k", []byte("v"))
+	full.awaitPhase(core.Halted)
+	c.put("secret", nil)
+	testkit.Eventually(t, "the secret to leave", func() bool {
+		c.onLeader(0, func(ctx context.Context, db kv.DB) error { return db.Reclaim(ctx) })
+		return !holds(full.files, full.dir(0), secret)
+	})
+	full.stop()
+	full.disk().free.Store(slackBytes / 2) // in which a replica could open
+	full.start()
+	full.awaitProblem("the shard does not fit", "delete messages")
+	full.disk().free.Store(1 << 30)
+	full.awaitPhase(core.Current)
+	c.settle()
+}
+
 func TestAReplicaIsNotEmptiedUnlessThatHelpsAndBothPeersAreCurrent(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
@@ -81,7 +106,7 @@ func TestAReplicaIsNotEmptiedUnlessThatHelpsAndBothPeersAreCurrent(t *testing.T)
 	full.awaitPhase(core.Halted)
 	g := full.group()
 	wantKept := func(why string) {
-		g.host.emptyOne(t.Context(), []*Group{g})
+		g.host.relieveOne(t.Context(), map[*Group]time.Duration{g: fullPatience}, time.Hour)
 		if g.pause()(); g.isSpent() {
 			t.Fatal("it is emptied, although " + why)
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,19 +70,20 @@ type cluster struct {
 }
 
 type machine struct {
-	cluster  *cluster
-	place    int
-	identity *keys.Identity
-	address  string
-	proxies  []string // by which it reaches the others
-	files    vfs.FS
-	root     string
-	tokens   string
-	limits   core.Limits
-	memory   int64
-	reserve  int64
-	host     atomic.Pointer[Host] // nil while it is down
-	cut      atomic.Bool
+	cluster   *cluster
+	place     int
+	identity  *keys.Identity
+	address   string
+	proxies   []string // by which it reaches the others
+	files     vfs.FS
+	root      string
+	tokens    string
+	limits    core.Limits
+	memory    int64
+	reserve   int64
+	healAfter time.Duration
+	host      atomic.Pointer[Host] // nil while it is down
+	cut       atomic.Bool
 }
 
 // newCluster starts nothing. With no groups it has one, on three machines.
@@ -160,6 +162,7 @@ func (m *machine) dir(group int) string { return fmt.Sprint(m.root, "/store-", g
 func (m *machine) config() Config {
 	c := Config{Self: m.place, Identity: m.identity, Files: m.files, Reserve: m.reserve, Logger: quiet, TokenDir: m.tokens, limits: m.limits, BeginsEmpty: true}
 	c.Dir, c.Rosters, c.Memory = m.dir, m.root+"/rosters", m.memory*int64(len(m.cluster.groups))
+	c.HealAfter = cmp.Or(m.healAfter, time.Hour)
 	first := plan.Map{Version: 1, Seats: m.cluster.groups}
 	for _, proxy := range m.proxies {
 		first.Machines = append(first.Machines, plan.Machine{Address: proxy, State: plan.Active})

@@ -108,6 +108,9 @@ func (h *Host) followRoster(group int) error {
 		if err := h.erase(group); err != nil {
 			return err
 		}
+		if g.outgrown {
+			g.awaitRoom()
+		}
 		s.group.Store(nil)
 		s.changed.wake()
 		g.logger.Info("this machine has erased its replica")

@@ -9,7 +9,7 @@ import (
 )
 
 // The largest of all the machines' settings are in force, so each machine passes on what it knows of the others'.
-// Only a machine itself can lower its own. What others say of it may be old, and counts only while it is out of reach.
+// Only a machine itself can lower its own. What others say of it may be old, so that is kept only while it is out of reach.
 
 // settingsName is beside the rosters.
 const settingsName = "limits.json"
@@ -28,6 +28,7 @@ func (h *Host) Agreement() *Agreement { return &h.known.Load().agreement }
 func (k *knowledge) agree(own mesh.Settings) {
 	k.agreement = Agreement{Largest: own, Told: map[int]mesh.Settings{}}
 	for _, machine := range k.Members() {
+		k.agreement.Largest = largerOf(k.agreement.Largest, k.disputes[machine])
 		if told, known := k.settings[machine]; known {
 			k.agreement.Told[machine], k.agreement.Largest = told, largerOf(k.agreement.Largest, told)
 		} else if k.Machines[machine].State != plan.Joining {
@@ -53,11 +54,19 @@ func (h *Host) takeSettings(machine int, told mesh.Settings) {
 	})
 }
 
-// takeHearsay is part of a revision.
-func (h *Host) takeHearsay(next *knowledge, hearsay map[int]mesh.Settings) {
-	for machine, told := range hearsay {
-		if 0 <= machine && machine < len(next.Machines) && machine != h.config.Self && !h.Reaches(machine) {
-			next.settings[machine] = largerOf(next.settings[machine], told)
+// takeHearsay is part of a revision. A link may be to a process that has since been replaced, as after a pause of this one.
+// So more than a machine in reach has said counts too, for as long as another says so.
+func (h *Host) takeHearsay(next *knowledge, news gossip) {
+	if news.Settings != nil {
+		delete(next.disputes, news.From)
+	}
+	for machine, told := range news.Settings {
+		switch larger := largerOf(next.settings[machine], told); {
+		case machine < 0 || machine >= len(next.Machines) || machine == h.config.Self || machine == news.From && h.Reaches(machine):
+		case !h.Reaches(machine):
+			next.settings[machine] = larger
+		case larger != next.settings[machine] && next.Machines[machine].State != plan.Removed:
+			next.disputes[news.From] = largerOf(next.disputes[news.From], told)
 		}
 	}
 }

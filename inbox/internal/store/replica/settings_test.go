@@ -39,3 +39,14 @@ func TestOthersCanRaiseAMachinesSettingsAndOnlyItselfLowerThem(t *testing.T) {
 	h.takeSettings(2, mesh.Settings{3})
 	want(3, 0)
 }
+
+func TestALinkThatMayBeOldDoesNotHideALongerRetention(t *testing.T) {
+	h := listener(Config{Chart: firstChart, Files: vfs.NewMem(), Logger: quiet}) // which seems to reach every machine
+	h.takeSettings(2, mesh.Settings{3})
+	for _, retention := range []int64{90, 3} {
+		h.hear(testkit.Must(json.Marshal(gossip{From: 1, Settings: map[int]mesh.Settings{2: {retention}}})))
+		if got := h.Agreement(); got.Largest[0] != retention || got.Told[2][0] != 3 {
+			t.Errorf("after a word of %d, got %+v", retention, got)
+		}
+	}
+}

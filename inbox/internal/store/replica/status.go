@@ -44,6 +44,8 @@ type Status struct {
 	LogBytes int
 	Torn     bool // this replica is empty, and the other two hold different stores
 	Stray    bool `json:",omitzero"` // it has halted with commits that its peers lack
+	// ErasedAgo is the time since it last had the group erase, or 0.
+	ErasedAgo time.Duration `json:",omitzero"`
 	// Notice is a leader's, while another replica is not current.
 	Notice *core.Notice `json:",omitzero"`
 	// RowDamaged is all that the answer to a trial says.
@@ -96,6 +98,9 @@ func (g *Group) Status() Status {
 	s := Status{Leader: v.leader(), Roster: seen.Roster, Term: v.Term, Origin: seen.Origin, Unused: seen.Unused, Empty: seen.Empty, Partner: seen.Partner, LogBytes: seen.LogBytes, Torn: seen.Torn}
 	s.Founders = seen.Founders
 	s.Stray, s.Notice = errors.Is(seen.Failure, core.ErrStray), seen.notice
+	if at := g.erasedAt.Load(); at != nil {
+		s.ErasedAgo = max(1, time.Since(*at))
+	}
 	note := func(remedy, format string, args ...any) {
 		s.Problems = append(s.Problems, Problem{What: fmt.Sprintf(format, args...), Remedy: remedy})
 	}
