@@ -13,7 +13,7 @@ Only trying a key shows whose a tip is, so each reporter keeps an index, sealed 
 | A cursor in the log of messages | Not built. The log has no deletions, replies or bans, and a restore gives its places anew, so the index would need a repair for each. |
 | A digest for each first byte of an ID | Chosen. The reporter computes the same digests from the index, and lists the ranges that differ. No state is shared, so a restore, a deletion and a lost index are all just differences. |
 
-The digests cost the inbox a scan of all summaries, and nothing is stored for them. So the page rests twenty times as long as a look took, from 3 to 20 s.
+The digests cost the inbox a scan of all summaries, and nothing is stored for them. So the page rests twenty times as long as a look took, from 3 to 15 s.
 A second call reads the first messages of 128 streams at once. Without it, 40,000 streams would need 5,000 rounds of eight calls, or 200 s.
 
 `BenchmarkListing` times all that the command does, with 40,000 sealed tips under hybrid keys, a delay of 40 ms on each call, and three cores that the inbox shares. It leaves out TLS and the passphrase. The figures are the best and the worst of three runs on a busy machine.

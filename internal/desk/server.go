@@ -24,7 +24,7 @@ var static embed.FS
 
 const (
 	// The page asks the inbox again after restPerWork times as long as the last look took, within these bounds.
-	leastRest, mostRest = 3 * time.Second, 20 * time.Second
+	leastRest, mostRest = 3 * time.Second, 15 * time.Second
 	restPerWork         = 20
 )
 
@@ -80,6 +80,7 @@ func (s *Server) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		start := time.Now()
 		left, err := s.desk.Look(ctx)
+		rest := min(max(leastRest, restPerWork*time.Since(start)), mostRest)
 		err = errors.Join(err, s.desk.Save())
 		s.mu.Lock()
 		if s.looked, s.problem = s.looked || left.Streams == 0, ""; err != nil {
@@ -90,7 +91,7 @@ func (s *Server) follow(ctx context.Context) {
 			continue
 		}
 		select {
-		case <-time.After(min(max(leastRest, restPerWork*time.Since(start)), mostRest)):
+		case <-time.After(rest):
 		case <-s.wake:
 		case <-ctx.Done():
 		}

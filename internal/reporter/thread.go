@@ -19,6 +19,9 @@ import (
 	"lanternpost/internal/seal"
 )
 
+// mostDrained is the largest file whose rest costs less than a new connection.
+const mostDrained = 128 << 10
+
 // Thread is one source's stream, as one reporter can read it. It is not safe for concurrent use.
 type Thread struct {
 	remote *inbox.Remote
@@ -132,7 +135,9 @@ func (t *Thread) withOnce(ctx context.Context, m inbox.Message, use func(*seal.O
 			return err
 		}
 		defer file.Close()
-		envelope = file
+		if envelope = file; file.Size <= mostDrained {
+			defer func() { _, _ = io.Copy(io.Discard, file) }() // or else the connection is lost
+		}
 	}
 	opened, address, err := t.key.OpenTip(envelope, t.stream, m.Attachment != nil)
 	if err != nil {

@@ -127,11 +127,15 @@ func (c *inboxListCommand) Run(ctx context.Context, parent *inboxCommand) error 
 
 // printStreams leaves out those that hold nothing, unless all are wanted.
 func printStreams(streams []inbox.Stream, all bool) error {
+	return printRows("STREAM\tLAST HEARD\tMESSAGES\tSIZE\tREPLIES RECEIVED\n", streams, all)
+}
+
+func printRows(heading string, streams []inbox.Stream, all bool) error {
 	slices.SortFunc(streams, func(a, b inbox.Stream) int {
 		return cmp.Or(a.Active.Compare(b.Active), cmp.Compare(a.Newest, b.Newest))
 	})
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "STREAM\tLAST HEARD\tMESSAGES\tSIZE\tREPLIES RECEIVED")
+	fmt.Fprint(table, heading)
 	for _, s := range streams {
 		note := ""
 		if s.Banned {

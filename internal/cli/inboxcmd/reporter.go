@@ -182,16 +182,19 @@ func (reporterListCommand) Run(ctx context.Context, parent *reporterCommand) err
 		}
 		return streams
 	}
-	for start, told := time.Now(), false; ; {
+	hasBegun := false
+	for start := time.Now(); ; {
 		var left reporter.Backlog
 		if left, err = d.Look(ctx); err != nil && !errors.Is(err, reporter.ErrSomeUnread) {
 			return errors.Join(err, d.Save())
 		} else if left.Unlisted == 0 {
 			break
-		} else if !told && time.Since(start) > listPatience {
-			if told = true; printStreams(unlisted(), true) == nil { // or else the last rows tell of that
-				fmt.Fprintf(os.Stderr, "Still reading %s. Any that is for you follows.\n", console.Count(left.Unlisted, "large stream"))
+		} else if !hasBegun && time.Since(start) > listPatience {
+			if err := printStreams(unlisted(), true); err != nil {
+				return errors.Join(err, d.Save())
 			}
+			hasBegun = true
+			fmt.Fprintf(os.Stderr, "Still reading %s. Any that is for you follows.\n", console.Count(left.Unlisted, "large stream"))
 		}
 	}
 	if unsaved := d.Save(); errors.Is(unsaved, reporter.ErrKeepsDeleted) {
@@ -199,7 +202,7 @@ func (reporterListCommand) Run(ctx context.Context, parent *reporterCommand) err
 	} else if unsaved != nil {
 		fmt.Fprintf(os.Stderr, "The index was not saved, so the next list will be slow too: %v.\n", unsaved)
 	}
-	wasEmpty, streams := len(listed) == 0, unlisted()
+	streams := unlisted()
 	_, others := d.Sources()
 	if since, _ := d.Overdue(); !since.IsZero() {
 		fmt.Fprintf(os.Stderr, "The newsroom's masthead ran out on %s, so the inbox may be hiding that a key is revoked. Ask the editor for a new one.\n", since.Format(time.DateOnly))
@@ -211,7 +214,9 @@ func (reporterListCommand) Run(ctx context.Context, parent *reporterCommand) err
 		fmt.Fprintf(os.Stderr, "Unsealed messages, which no reporter can read, are in %s. Ask the inbox's operator to run `lanternpost inbox list`, or `lanternpost inbox read %s`.\n",
 			console.Count(len(unsealed), "stream"), shortID(unsealed[0]))
 	}
-	if len(streams) == 0 && (err != nil || !wasEmpty) {
+	if hasBegun {
+		return errors.Join(printRows("", streams, true), err)
+	} else if len(streams) == 0 && err != nil {
 		return err
 	}
 	return errors.Join(printStreams(streams, true), err)
