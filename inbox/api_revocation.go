@@ -42,7 +42,7 @@ func (in *Inbox) awaitRevocation(ctx context.Context, digest [32]byte, revocatio
 			return false
 		}
 		revocations, retry = in.store.Revocations(), nil
-		if tokens, err := in.Tokens(ctx); err != nil {
+		if tokens, err := in.acceptedTokens(ctx); err != nil {
 			retry = time.After(recheckGap)
 		} else if !slices.ContainsFunc(tokens, func(t Token) bool { return t.Digest == digest }) {
 			return true

@@ -61,8 +61,16 @@ func TestATokenIsRefusedThoughAFullDiskCannotStoreItsRevocation(t *testing.T) {
 	if r.RevokeToken(r.ctx, "bob") == nil {
 		t.Error("the failure was not told")
 	}
-	_, err := r.admit(r.ctx, reportersRoutes[0], stolen, "")
-	r.wantError(err, errUnauthorized)
+	for range 100 {
+		_, err := r.admit(r.ctx, reportersRoutes[0], stolen, "")
+		r.wantError(err, errUnauthorized)
+	}
+	if tries := db.refused.Load(); tries > 20 {
+		t.Errorf("it has tried %d writes", tries)
+	}
+	if !must(r.readRevoked()).has(must(r.store.Tokens(r.ctx))[0].Digest) {
+		t.Error("it is noted on no other disk")
+	}
 	db.full.Store(false)
 	r.eventually("the revocation to be stored", func() bool { return len(must(r.store.Tokens(r.ctx))) == 0 })
 }

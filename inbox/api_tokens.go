@@ -88,7 +88,7 @@ func (in *Inbox) admit(ctx context.Context, route, given, ownToken string) (cont
 	if isEarlierToken(given, ownToken) {
 		return ctx, held
 	}
-	tokens, err := in.Tokens(ctx)
+	tokens, err := in.acceptedTokens(ctx)
 	if err != nil || held != nil && !errors.Is(held, ErrHeld) { // whose cause is not for a stranger to know
 		return nil, errors.New("the inbox cannot check the token just now, since its store does not answer")
 	}

@@ -46,7 +46,8 @@ func (in *Inbox) revokeToken(ctx context.Context, name string, asOf store.AsOf) 
 	} else if asOf != "" && asOf != tokenAsOf(token) {
 		return store.ErrOutdated
 	} else if err := in.dropToken(ctx, token); err != nil {
-		return fmt.Errorf("this machine now refuses the token, but could not store that, and keeps trying: %w", err)
+		_ = in.noteRevoked(token.Digest) // the user's settings may be on another disk
+		return errors.New("the token is not yet revoked for good, since " + err.Error() + ". This machine refuses it meanwhile, but may forget that in a restart, so run this again")
 	}
 	return in.noteRevoked(token.Digest)
 }
@@ -65,6 +66,17 @@ func (in *Inbox) tokenNamed(ctx context.Context, name string) (Token, error) {
 func (in *Inbox) Tokens(ctx context.Context) ([]Token, error) {
 	valid, _, err := in.siftTokens(ctx) // a store that takes no writes must not shut the others out
 	return valid, err
+}
+
+// acceptedTokens is Tokens without those that this process has failed to revoke. It writes nothing.
+func (in *Inbox) acceptedTokens(ctx context.Context) ([]Token, error) {
+	revoked, err := in.readRevoked()
+	if err != nil {
+		return nil, err
+	}
+	unsaved := in.store.UnsavedRevocations()
+	stored, err := using(ctx, in, in.store.Tokens)
+	return slices.DeleteFunc(slices.Clone(stored), func(t Token) bool { return revoked.has(t.Digest) || slices.Contains(unsaved, t.Digest) }), err
 }
 
 // siftTokens revokes again those that a restore has brought back.
@@ -107,11 +119,7 @@ func (text revokedText) digests() (digests [][32]byte) {
 func (in *Inbox) readRevoked() (revokedText, error) {
 	own, err := readRevokedFile(in.revoked)
 	copied, _ := readRevokedFile(in.revokedElsewhere()) // a user may have no settings, of which noteRevoked warns
-	revoked := slices.Concat(own, []byte("\n"), copied)
-	for _, digest := range in.store.UnsavedRevocations() {
-		revoked = fmt.Appendf(revoked, "\n%x", digest)
-	}
-	return revoked, err
+	return slices.Concat(own, []byte("\n"), copied), err
 }
 
 func readRevokedFile(path string) (revokedText, error) {
@@ -153,13 +161,13 @@ func noteRevokedIn(path string, digests [][32]byte) error {
 }
 
 // keepRevocations gives the folder and the store each other's revocations: at the start, at each
-// revocation, whenever the store may have been replaced, and after a failure.
+// revocation, whenever the store may have been replaced, and a while after a failure, which itself counts as a change.
 func (in *Inbox) keepRevocations() {
 	warnings := rate.Sometimes{Interval: time.Hour}
 	for in.ctx.Err() == nil {
 		changed, retry := in.store.Revocations(), (<-chan time.Time)(nil)
 		if err := in.shareRevocations(); err != nil {
-			if retry = time.After(sweepInterval); errors.Is(err, errUnnoted) {
+			if changed, retry = nil, time.After(sweepInterval); errors.Is(err, errUnnoted) {
 				warnings.Do(func() { in.logger.Warn("could not note a revocation", "error", err) })
 			}
 		}
@@ -172,6 +180,11 @@ func (in *Inbox) keepRevocations() {
 }
 
 func (in *Inbox) shareRevocations() error {
+	for _, digest := range in.store.UnsavedRevocations() {
+		if err := in.dropToken(in.ctx, Token{Digest: digest}); err != nil {
+			return err
+		}
+	}
 	if _, undropped, err := in.siftTokens(in.ctx); err != nil || undropped != nil {
 		return errors.Join(err, undropped)
 	}

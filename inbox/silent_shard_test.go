@@ -14,8 +14,8 @@ import (
 // troubled is a database whose reads outside a transaction can hang, or whose disk can fill.
 type troubled struct {
 	kv.DB
-	silent, full atomic.Bool
-	waiting      atomic.Int64
+	silent, full     atomic.Bool
+	waiting, refused atomic.Int64
 }
 
 func (d *troubled) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
@@ -30,6 +30,7 @@ func (d *troubled) Update(ctx context.Context, change func(kv.Tx) (kv.Changes, e
 	return d.DB.Update(ctx, func(tx kv.Tx) (kv.Changes, error) {
 		changes, err := change(tx)
 		if d.full.Load() && len(changes.Writes) > 0 {
+			d.refused.Add(1)
 			err = kv.ErrFull
 		}
 		return changes, err

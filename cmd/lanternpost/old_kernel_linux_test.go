@@ -5,11 +5,11 @@ import (
 	"testing"
 )
 
-func TestAnInboxNeedsNoStatx(t *testing.T) {
+func TestAFolderIsAnchoredWithoutStatx(t *testing.T) {
 	t.Parallel()
 	for _, refusal := range []string{"ENOSYS", "EPERM"} {
 		n := newsroom{T: t, dir: t.TempDir()}
-		output, trace, err := n.straced([]string{"-e", "trace=statx", "-e", "inject=statx:error=" + refusal}, "inbox", "init", "--address", "inbox.test:1")
+		output, trace, err := n.straced([]string{"-e", "trace=statx", "-e", "inject=statx:error=" + refusal}, "authority", "init", "--address", "127.0.0.1:1", "--peer-address", "127.0.0.1:2", "--bandwidth", "100Mbit/s")
 		if err != nil || !strings.Contains(trace, "INJECTED") {
 			t.Errorf("with %s it ended with %v: %s%s", refusal, err, output, trace)
 		}

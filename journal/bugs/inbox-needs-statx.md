@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** On such a machine, a file system that numbers its files anew at each mount makes the store look like a copy, and so holds it.
 
-**Test.** `TestAnInboxNeedsNoStatx`.
+**Test.** `TestAFolderIsAnchoredWithoutStatx`.

@@ -61,7 +61,7 @@ func TestAWaitKeepsItsPromisesWhateverHappens(t *testing.T) {
 func TestNoStepComesTwiceAtOneTimeWhereverTheOwnerMovesIt(t *testing.T) {
 	for seed := range uint64(300) {
 		rng := rand.New(rand.NewPCG(seed, 1))
-		now := clock.Time(time.Minute)
+		now := time.Minute
 		w := []*Rules{&Entry, &Path, &Process}[seed%3].Begin(now, 0)
 		for range 20 {
 			e := Evidence{GoneAt: []clock.Time{clock.Never, now}[rng.IntN(2)], LapsesAt: clock.Never}
