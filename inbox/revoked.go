@@ -68,15 +68,11 @@ func (in *Inbox) Tokens(ctx context.Context) ([]Token, error) {
 	return valid, err
 }
 
-// acceptedTokens is Tokens without those that this process has failed to revoke. It writes nothing.
+// acceptedTokens is Tokens without those that this process has failed to revoke.
 func (in *Inbox) acceptedTokens(ctx context.Context) ([]Token, error) {
-	revoked, err := in.readRevoked()
-	if err != nil {
-		return nil, err
-	}
+	tokens, err := in.Tokens(ctx)
 	unsaved := in.store.UnsavedRevocations()
-	stored, err := using(ctx, in, in.store.Tokens)
-	return slices.DeleteFunc(slices.Clone(stored), func(t Token) bool { return revoked.has(t.Digest) || slices.Contains(unsaved, t.Digest) }), err
+	return slices.DeleteFunc(tokens, func(t Token) bool { return slices.Contains(unsaved, t.Digest) }), err
 }
 
 // siftTokens revokes again those that a restore has brought back.
@@ -89,7 +85,7 @@ func (in *Inbox) siftTokens(ctx context.Context) (valid []Token, undropped, _ er
 	for _, token := range stored {
 		if !revoked.has(token.Digest) {
 			valid = append(valid, token)
-		} else {
+		} else if !slices.Contains(in.store.UnsavedRevocations(), token.Digest) { // which keepRevocations tries again
 			undropped = errors.Join(undropped, in.dropToken(ctx, token))
 		}
 	}
