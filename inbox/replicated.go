@@ -132,7 +132,7 @@ shards = %d
 `
 
 const healTemplate = `
-# The copies of a machine that is silent for this long are made anew on the others.
+# A copy that makes no progress for this long is made anew on another machine.
 heal_after = %q
 `
 

@@ -86,7 +86,7 @@ type inboxInitCommand struct {
 	Peers     []string `placeholder:"HOST[:PORT][=ZONE]" help:"Replicate the store on these three or more machines (default port: 7402). Copy the folder to each."`
 	Shards    int      `placeholder:"N" help:"Divide the store into this many shards, for good (default: 24 with peers)."`
 
-	HealAfter inbox.Duration `placeholder:"TIME" help:"With peers, replace the copies of a machine that is silent for this long (default: 10m)."`
+	HealAfter inbox.Duration `placeholder:"TIME" help:"With peers, replace a copy that makes no progress for this long (default: 10m)."`
 
 	Postgres []string `hidden:"" aliases:"more-postgres"`
 }
