@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** Whoever reads a key erases what crashes have left beside it (`config.ReadSecret`). The commands that replace a key now hold its lock, so that a reader cannot erase a version that the disk still needs. A `reporter lock` that fails after the new file has its name now says that the passphrase has changed, where it gave only the error.
 
+A model that tried the fix found that it missed a key behind a symbolic link, so the reader now looks beside the link's target.
+
 **Cost.** Reading a key lists its folder.
 
 **Test.** `TestARotationErasesWhatKilledOnesLeft` and `TestUsingAKeyErasesWhatAKilledLockLeft`.

@@ -43,10 +43,15 @@ func MoveSecret(from, path string) error {
 // It also erases any earlier version that a crash has left, if this user may.
 func ReadSecret(path string) (string, error) {
 	text, err := ReadText(path)
-	if leftovers, _ := hiddenFiles(path, unfinished); err == nil && leftovers != nil {
-		_ = EraseUnfinished(path) // or else the next reader does
+	if err != nil {
+		return "", err
 	}
-	return text, err
+	if target, err := Target(path); err == nil {
+		if leftovers, _ := hiddenFiles(target, unfinished); leftovers != nil {
+			_ = EraseUnfinished(target) // or else the next reader does
+		}
+	}
+	return text, nil
 }
 
 // putSecret is MoveSecret for a file that nobody looks for after a crash.

@@ -23,3 +23,20 @@ func TestAWitnessIsKnownByItsField(t *testing.T) {
 		}
 	}
 }
+
+func TestAWeightThatWasZeroReturnsSmall(t *testing.T) {
+	lends := func(weight uint64) map[[32]byte]relay {
+		return map[[32]byte]relay{{1}: {side: entry, capacity: 100_000, weight: [3]uint64{middle: weight}}}
+	}
+	for name, between := range map[string]map[[32]byte]relay{"listed": lends(0), "unlisted": nil} {
+		for weight, tooFast := range map[uint64]bool{5000: false, 5001: true} {
+			v, epochs := Verdict{Counts: map[string]int{}, Violations: map[Rule][]string{}}, map[uint64]sighting{}
+			for epoch, relays := range []map[[32]byte]relay{lends(2000), between, lends(weight)} {
+				epochs[uint64(epoch)] = sighting{document: document{relays: relays}}
+			}
+			if v.succession(epochs); (v.Violations[Growth] != nil) != tooFast {
+				t.Errorf("%s, and then %d: got %v", name, weight, v.Violations)
+			}
+		}
+	}
+}
