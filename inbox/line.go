@@ -15,8 +15,8 @@ import (
 // once waits in a line, where it costs no work, can be dropped if its source leaves, and holds up neither a hello nor the service.
 // The line goes round well within a source's patience, since each turn is only a portion. See journal/lines.md.
 const (
-	// A process gives a shard as much at once as that has lately saved in storeTime, and its part of leastFlight beside that.
-	// That part keeps distant replicas busy, and makes the processes' shares even out.
+	// A process gives a shard as much at once as that has lately saved in storeTime, and its part of leastFlight beside that, which
+	// makes the processes' shares even out. It may also have what the other shards leave of that, so slow commits stay full.
 	storeTime   = 250 * time.Millisecond
 	leastFlight = 1536 << 10
 	// roundTime is how long a line takes to give each session a portion.
@@ -27,25 +27,35 @@ const (
 
 // lineSet has a line for each shard.
 type lineSet struct {
-	least   float64 // each one's part of leastFlight
-	memory  int64   // for the portions of all that wait
+	parts   int64 // one for each shard
+	memory  int64 // for the portions of all that wait
 	waiting atomic.Int64
+	flight  atomic.Int64
 	shards  [store.MaxShards]line
 }
 
 func newLines(shards int, memory int64) *lineSet {
-	all := &lineSet{least: leastFlight / float64(shards), memory: memory}
+	all := &lineSet{parts: int64(shards), memory: memory}
 	for i := range all.shards {
 		all.shards[i].lines = all
 		all.shards[i].portion.Store(math.MaxInt64)
+		all.shards[i].sharers.Store(1)
 	}
 	return all
+}
+
+// noteLeads takes the shards that this process leads, as bits, and how many processes there are.
+func (all *lineSet) noteLeads(leads uint64, processes int) {
+	for shard := range all.shards {
+		all.shards[shard].sharers.Store(int64(max(1, processes*int(^leads>>shard&1))))
+	}
 }
 
 // line gives sessions their turns at a shard.
 type line struct {
 	lines   *lineSet
 	portion atomic.Int64 // the most that a session reads ahead, or saves in a turn
+	sharers atomic.Int64 // the processes that share one leastFlight, which is all of them unless this one leads the shard
 
 	mu     sync.Mutex
 	flight int64 // the weight of the turns that are under way
@@ -112,7 +122,7 @@ func (l *line) reweigh(from, to int64) {
 	if from != to {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.flight += to - from
+		l.carry(to - from)
 		l.call()
 	}
 }
@@ -122,7 +132,7 @@ func (l *line) leave(weight int64, asked time.Time, served bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.fade(time.Now())
-	if l.flight -= weight; served {
+	if l.carry(-weight); served {
 		l.round += float64(weight)
 		l.movedAt, l.lastWait = l.fadedAt, l.fadedAt.Sub(asked)
 	}
@@ -146,8 +156,16 @@ func (l *line) lateness() (late time.Duration) {
 
 // All that follows is called with the lock held.
 
+func (l *line) least() int64 { return leastFlight / max(l.lines.parts, l.sharers.Load()) }
+
 func (l *line) hasRoom() bool {
-	return float64(l.flight) < l.lines.least+l.round*storeTime.Seconds()/roundTime.Seconds()
+	return l.flight < l.least()+int64(l.round*storeTime.Seconds()/roundTime.Seconds()) ||
+		l.flight < leastFlight/l.sharers.Load() && l.lines.flight.Load() < leastFlight
+}
+
+func (l *line) carry(weight int64) {
+	l.flight += weight
+	l.lines.flight.Add(weight)
 }
 
 func (l *line) begin(weight int64) {
@@ -155,7 +173,7 @@ func (l *line) begin(weight int64) {
 		l.fade(time.Now())
 		l.movedAt, l.lastWait = l.fadedAt, 0
 	}
-	l.flight += weight
+	l.carry(weight)
 }
 
 func (l *line) fade(now time.Time) {
@@ -169,7 +187,7 @@ func (l *line) count(change int) {
 	if l.waiting += change; l.waiting == 0 {
 		l.portion.Store(math.MaxInt64)
 	} else {
-		l.portion.Store(max(1, min(int64(l.lines.least+l.round)/int64(l.waiting), l.lines.memory/all)))
+		l.portion.Store(max(1, min((l.least()+int64(l.round))/int64(l.waiting), l.lines.memory/all)))
 	}
 }
 
@@ -188,7 +206,7 @@ func (l *line) call() {
 	for ; l.waiting > 0 && l.hasRoom(); l.next ^= 1 {
 		if w := l.first(l.next); w != nil {
 			w.settled, w.weight = true, batchCost+min(w.weight-batchCost, l.portion.Load())
-			l.flight += w.weight
+			l.carry(w.weight)
 			l.count(-1)
 			close(w.called)
 		}

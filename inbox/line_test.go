@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,7 +54,9 @@ func TestALineKeepsAShardBusyAndItsQueueShort(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			shard := &modelShard{rate: float64(int(500_000) << random.IntN(4)), delay: time.Duration(random.IntN(100)) * time.Millisecond}
-			l, sessions := &newLines(shards, 1<<30).shards[0], 100<<random.IntN(3)
+			lines, sessions := newLines(shards, 1<<30), 100<<random.IntN(3)
+			l := &lines.shards[0]
+			lines.shards[1].pass(leastFlight) // the other shards are as busy
 			ctx, leave := context.WithTimeout(t.Context(), settling+measuring)
 			defer leave()
 			from := time.Now().Add(settling)
@@ -82,6 +85,31 @@ func TestALineKeepsAShardBusyAndItsQueueShort(t *testing.T) {
 			}
 			if l.flight != 0 || l.isBusy() || l.lines.waiting.Load() != 0 || l.queues[0].Len()+l.queues[1].Len() != 0 || l.lateness() != 0 {
 				t.Errorf("seed %d: after all have left, the line has %+v", seed, l)
+			}
+		})
+	}
+}
+
+func TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave(t *testing.T) {
+	const delay, rounds, processes = 3 * storeTime, 10, 8
+	for leads, want := range map[uint64]int64{1: leastFlight, 0: leastFlight / processes} {
+		synctest.Test(t, func(t *testing.T) {
+			shard, lines := &modelShard{rate: 1e9, delay: delay}, newLines(64, 1<<30)
+			lines.noteLeads(leads, processes)
+			ctx, leave := context.WithTimeout(t.Context(), rounds*delay)
+			defer leave()
+			var saved atomic.Int64
+			var all sync.WaitGroup
+			for range 500 {
+				all.Go(func() {
+					for ctx.Err() == nil {
+						weight, _, _ := shard.turn(ctx, &lines.shards[0], 40_000, true)
+						saved.Add(weight)
+					}
+				})
+			}
+			if all.Wait(); saved.Load() < rounds*want || saved.Load() > 2*rounds*want {
+				t.Errorf("with leads %b, it has saved %d at a time, want about %d", leads, saved.Load()/rounds, want)
 			}
 		})
 	}

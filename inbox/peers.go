@@ -264,7 +264,8 @@ func (in *Inbox) keepInTouch() {
 				in.logger.Warn("this machine is much slower than its peers, and leaves work to them; check its load, disk and network")
 			})
 		}
-		if own := in.presence(); own.room > 0 {
+		own := in.presence()
+		if in.transit.lines.noteLeads(own.leads, in.peers.count()); own.room > 0 {
 			leaving := in.peers.plan(own, in.quietPlaces()...)
 			if in.spread(leaving); leaving.unreached != "" {
 				warnings.Do(func() {

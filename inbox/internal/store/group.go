@@ -40,7 +40,7 @@ func (g grouper) queues() []chan *operation {
 }
 
 func (g grouper) queueFor(op *operation) chan *operation {
-	if op.chat && !op.fromSource {
+	if op.chat && !op.fromSource || op.greets && op.bytes <= bulkSize {
 		return g.service
 	} else if op.bytes > bulkSize && op.chat {
 		return g.backlogs

@@ -16,6 +16,7 @@ type operation struct {
 	bytes      int
 	fromSource bool
 	chat       bool        // its messages are small, however many
+	greets     bool        // a source waits for its welcome, which is worth more than any backlog
 	looks      bool        // it will hardly ever write
 	harmless   bool        // it may be made however late, since no reader sees what it writes
 	forwarded  *route.Call // if it needs its caller, and that is at another machine

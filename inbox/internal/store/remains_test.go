@@ -99,7 +99,9 @@ func TestDeletingABannedStreamFreesItsRemains(t *testing.T) {
 		db := newMemory()
 		p, hog, small, ctx := start(t, db, roomy), newSource(1), newSource(2), t.Context()
 		p.send(small, []byte("text"))
-		p.flood(hog, 3000)
+		if refusal := p.flood(hog, 3000); refusal != 0 {
+			t.Fatal(refusal)
+		}
 		p.attach(hog, message.AttachmentID{1}, []byte("file"))
 		p.send(hog, []byte("held"))
 		testkit.Must(p.reply(hog, make([]byte, 100_000), "untaken"))

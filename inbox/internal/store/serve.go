@@ -48,6 +48,9 @@ func (s *shard) serveJoined(group []joined, others *sync.WaitGroup) {
 		op := operation{fromSource: true}
 		for _, j := range part {
 			op.bytes = min(op.bytes+len(j.from.Request), bulkSize) // a frame holds little more, and they stay with the chat
+			if call, appends := j.joiner.(*appendCall); appends && call.batch.First {
+				op.greets = true
+			}
 		}
 		refusals, err = transact(part[0].from.Context, s.lane, op, func(t *txn) ([]error, error) {
 			refusals := make([]error, len(part))
