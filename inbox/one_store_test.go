@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -342,4 +343,41 @@ func TestNoInboxStartsDuringARestoreNorARestoreBesideAnInbox(t *testing.T) {
 	for shard := range 2 {
 		check(os.Rename(filepath.Join(running.config.Dir, fmt.Sprint("away", shard)), running.config.shardDir(shard)))
 	}
+}
+
+func TestASpareThatAnEarlierReleaseMadeGetsItsOwnToken(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Listen: testkit.ServerAddress(), API: testkit.ServerAddress()})
+	asker, dir := m.asker(), t.TempDir()
+	check(Restore(m.ctx, Config{Dir: dir, Alone: true}, bytes.NewReader(m.backUpAndStop())))
+	spare, ready := settingsIn(dir), make(chan struct{})
+	check(spare.keepLine(tokenFile, must(m.config.token())))
+	spare.Ready = func() { close(ready) }
+	testkit.Daemon(t, func(ctx context.Context) error { return Run(ctx, spare) })
+	<-ready
+	_, err := must(Connect(m.config)).Reply(m.ctx, asker.ID(), []byte("hello"), "key")
+	m.wantError(err, ErrHeld)
+	must(must(Connect(spare)).Status(m.ctx))
+}
+
+func TestACopyCountsNothingWhileItIsHeld(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{})
+	m.stopSources()
+	m.stopAll()
+	check(os.CopyFS(filepath.Join(m.config.Dir, "copy"), os.DirFS(filepath.Join(m.config.Dir, storeDir))))
+	m.exchange("original", "copy")
+	m.runAll()
+	for i := range 100 {
+		check(m.Ban(m.ctx, StreamID{1, byte(i)}, true))
+	}
+	m.wantHeld(Copied)
+	m.stopAll()
+	m.exchange("copy", "original")
+	m.runAll()
+	m.asker()
+	m.stopAll()
+	m.exchange("original", "copy")
+	m.runAll()
+	m.wantHeld(WentBack)
 }

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -8,12 +9,56 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/testkit"
 )
+
+// publishAt makes the address 127.0.0.2 lead to another machine, at the port of a peer.
+func publishAt(t *testing.T, peer, machine string, afterCall func()) {
+	published := must(net.Listen("tcp", strings.Replace(peer, "127.0.0.1", "127.0.0.2", 1)))
+	go func() {
+		_ = accept.Serve(t.Context(), published, func(near net.Conn) {
+			if far, err := net.Dial("tcp", machine); err == nil {
+				go func() { _, _ = io.Copy(far, near); far.Close() }()
+				_, _ = io.Copy(near, far)
+				afterCall()
+			}
+		})
+	}()
+}
+
+func TestARehearsedRestoreTellsTheRealInboxNothing(t *testing.T) {
+	t.Parallel()
+	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
+	var backup bytes.Buffer
+	m.backUpTo(&backup)
+	var trial []*Inbox
+	var calls atomic.Int64
+	peers := peerAddresses(3)
+	publishAt(t, peers[1], m.config.Peers[0], func() { calls.Add(1) })
+	for number := range peers {
+		dir := t.TempDir()
+		check(Restore(m.ctx, Config{Dir: dir, Peers: peers}, bytes.NewReader(backup.Bytes())))
+		c := settingsIn(dir)
+		check(c.keepPeer(number))
+		c.Address, c.OwnAddress = "127.0.0.2:1", "trial.test:1"
+		trial = append(trial, must(Open(m.ctx, c)))
+		defer trial[number].Close()
+	}
+	m.eventually("the trial to resume", func() bool {
+		status, _ := trial[1].Status(m.ctx)
+		return status.Held != nil && trial[1].Resume(m.ctx, WentBackSendReplies, status.Held.AsOf) == nil
+	})
+	before := calls.Load()
+	m.eventually("a further call", func() bool { return calls.Load() > before })
+	if m.wantHeld(0); m.replicas.Place(1) == "trial.test:1" || trial[1].replicas.Place(0) != "trial.test:1" {
+		t.Error("one store has taken the other's machine for its own")
+	}
+}
 
 func TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress(t *testing.T) {
 	t.Parallel()
@@ -43,15 +88,7 @@ func TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress(t *t
 			check(os.MkdirAll(filepath.Join(m.settings().shardDir(shard), "replica", "state"), 0o700))
 		}
 		snapshots[i]()
-		published := must(net.Listen("tcp", strings.Replace(m.peer, "127.0.0.1", "127.0.0.2", 1)))
-		go func() {
-			_ = accept.Serve(t.Context(), published, func(near net.Conn) {
-				if far, err := net.Dial("tcp", heir.peer); err == nil {
-					go func() { _, _ = io.Copy(far, near); far.Close() }()
-					_, _ = io.Copy(near, far)
-				}
-			})
-		}()
+		publishAt(t, m.peer, heir.peer, func() {})
 		c := m.settings()
 		c.Address, c.Peer = "127.0.0.2:1", ""
 		again = append(again, must(Open(f.ctx, c)))

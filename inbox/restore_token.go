@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"context"
 	"crypto/rand"
 	"strings"
 )
@@ -13,6 +14,19 @@ const restoredTokenMark = ".restored-"
 
 func restoredToken(backups []byte) []byte {
 	return []byte(strings.TrimSpace(strings.TrimPrefix(string(backups), "\ufeff")) + restoredTokenMark + rand.Text()[:minToken] + "\n")
+}
+
+// tokenToServe adds the ending in a held folder that an earlier release has made from a backup.
+func (in *Inbox) tokenToServe(ctx context.Context, c Config) (string, error) {
+	token, err := c.ensureToken()
+	if err != nil || strings.Contains(token, restoredTokenMark) || !exists(c.Dir, presumedFile) {
+		return token, err
+	} else if hold, _ := in.store.Held(ctx); hold == nil { // a store that does not answer takes no reply either
+		return token, nil
+	}
+	c.Logger.Warn("this folder came from a backup and may be a spare, so " + tokenFile + " gets a further ending, which callers need during a hold")
+	token = strings.TrimSpace(string(restoredToken([]byte(token))))
+	return token, c.keepLine(tokenFile, token)
 }
 
 // isEarlierToken reports whether own was made from the given token.

@@ -55,7 +55,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, in.Close()) }()
-	token, err := c.ensureToken()
+	token, err := in.tokenToServe(ctx, c)
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ This also holds a lone store that replicas have replaced, replicas that a lone s
 ## Wrong guesses
 
 - A restored machine whose founder is not in a map's roll belongs to another restore. It may only have been started late. The map now lists each shard's founders, and a replica is refused only if another disk has had its place.
+- A call to the inbox's address can introduce the caller like any other. [A rehearsal](bugs/rehearsal-holds-the-real-inbox.md) then held the real inbox.
+- It is enough that a held store adds nothing to the machine's count. [Its own count](bugs/stale-copy-resumes-as-latest.md) must stand still too.
 - A backup was the only way for a hold to come back. A snapshot or a copy of a held store brings it too.
 
 ## Cost and limits

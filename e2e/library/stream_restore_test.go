@@ -15,6 +15,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/inbox"
+	"lanternpost/internal/base/proof"
 	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
 	"lanternpost/internal/testkit/inboxtest"
@@ -39,6 +40,10 @@ func newDesk(t *testing.T) *desk {
 }
 
 func (d *desk) start(dir string) {
+	store := filepath.Join(dir, "store")
+	if copied, _ := proof.IsCopy(store); !copied {
+		_ = proof.Anchor(store) // an earlier release's unpacked files stand for the originals, and a new folder has none
+	}
 	in, listener := testkit.Must(inbox.Open(d.t.Context(), inbox.Config{Dir: dir, Quota: d.quota})), testkit.Must(net.Listen("tcp", d.place))
 	testkit.Must(0, inboxtest.GoOn(d.t.Context(), in))
 	testkit.StartServing(listener, in.Serve)

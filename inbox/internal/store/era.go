@@ -1,7 +1,7 @@
 package store
 
 // All the stores that an inbox ever has share one count of syncs for each shard. A store that begins, or gives up later history,
-// goes on far beyond every count that is known, and a held one adds nothing to what is known. So a shard is behind that count
+// goes on far beyond every count that is known, and a held one counts nothing. So a shard is behind that count
 // exactly if a later state has served, be it one of its own or another store's, lone or replicated.
 
 // EraSyncs is the least by which a new era's count exceeds all that are known. No machine's news of a count lags by half as much.

@@ -155,7 +155,7 @@ func (t *txn) finish() []kv.Pair {
 	if t.header != t.headerBefore {
 		t.save(in(tableHeader), &t.header)
 	}
-	if t.Era != [16]byte{} && (len(t.writes) > 0 || t.laneRecord != t.sumBefore) { // which leaves out the steps of an upgrade
+	if t.servedEra() != [16]byte{} && (len(t.writes) > 0 || t.laneRecord != t.sumBefore) { // which leaves out the steps of an upgrade, and all that a held shard does
 		t.Syncs++
 	}
 	if t.laneRecord != t.sumBefore {

@@ -170,6 +170,16 @@ func (h *Host) hear(encoded []byte) bool {
 	return true
 }
 
+// hearPublished takes only the counts from the machine at the inbox's address, unless its map names this machine's store.
+func (h *Host) hearPublished(encoded []byte) {
+	var told gossip
+	if json.Unmarshal(encoded, &told) == nil && told.Chart != nil {
+		h.hear(encoded)
+	} else if h.config.Counts != nil {
+		h.config.Counts.Hear(told.Syncs)
+	}
+}
+
 // spread passes on what this machine learns. It waits for no disk.
 func (h *Host) spread(ctx context.Context) {
 	retell, leaps := time.Tick(retellEvery), (<-chan struct{})(nil)

@@ -175,7 +175,7 @@ func (h *Host) makeMesh() (err error) {
 	c, warnings := h.config, rate.Sometimes{Interval: time.Minute}
 	h.mesh, err = mesh.New(mesh.Config{
 		Self: c.Self, Identity: c.Identity, Listener: c.Listener, Contacts: c.Contacts, Published: c.Published, Claimed: c.Claimed, SharedKey: c.SharedKey,
-		Terms: c.Chart.terms(), Introduce: h.introduce, Meet: h.hear, Settings: c.Settings, OnSettings: h.takeSettings, Receive: h.receive,
+		Terms: c.Chart.terms(), Introduce: h.introduce, Meet: h.hear, OnPublished: h.hearPublished, Settings: c.Settings, OnSettings: h.takeSettings, Receive: h.receive,
 		OnLink: func(machine int) { h.mesh.Send(machine, gossipChannel, h.introduce()) }, // it may have learned more since
 		OnWrongKey: func() {
 			warnings.Do(func() { c.Logger.Warn("a machine on the peers' port has another peers.key", "remedy", shareKey) })

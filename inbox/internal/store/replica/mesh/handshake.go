@@ -22,8 +22,8 @@ const (
 
 	openTimeout     = 2 * time.Second
 	maxIntroduction = 1 << 20
-	// anyone is the recipient of a call to a contact.
-	anyone = 0xffff
+	// anyone is the recipient of a call to a contact, and unintroduced that of a call which only listens.
+	anyone, unintroduced = 0xffff, 0xfffe
 )
 
 var errHello = errors.New("it sent a malformed hello")
@@ -43,7 +43,10 @@ func (m *Mesh) helloTo(machine int) hello {
 }
 
 func (m *Mesh) introduce(mine hello) []byte {
-	introduction := m.Introduce()
+	var introduction []byte
+	if mine.To != unintroduced {
+		introduction = m.Introduce()
+	}
 	mine.Size = uint32(len(introduction))
 	b, _ := binary.Append(nil, binary.BigEndian, mine) // its size is fixed
 	return append(b, introduction...)

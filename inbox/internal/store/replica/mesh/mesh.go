@@ -65,8 +65,9 @@ type Config struct {
 	Listener net.Listener
 	// Contacts are further addresses, which it calls for their introductions while it has no link at all.
 	Contacts []string
-	// Published, if set, is called like a contact, but also by a machine that has links, since those may have been removed with it.
-	Published string
+	// Published, if set, is asked for its introduction, which goes to OnPublished. It is told nothing, since it may be of another store.
+	Published   string
+	OnPublished func(introduction []byte)
 	// SharedKey, if set, reads the Identity again. When that changes, new connections use it.
 	SharedKey func() (*keys.Identity, error)
 	// Claimed says that the listener does not show which machine this is, as behind NAT. Run then fails with ErrTaken if it is another.
@@ -220,7 +221,11 @@ func (m *Mesh) keepAsking(ctx context.Context, address string) {
 func (m *Mesh) askPublished(ctx context.Context) {
 	const longestPause = 10 * time.Minute
 	for wait := time.Duration(0); pause.For(ctx, wait); wait = min(2*wait+knockPause, longestPause) {
-		_ = m.call(ctx, m.Published, m.helloTo(anyone)) // it makes no link, but each end hears the other's introduction
+		call, hangUp := context.WithCancel(ctx)
+		if _, _, theirs, introduction, err := m.dial(call, m.Published, m.helloTo(unintroduced)); err == nil && theirs.Terms == m.Terms {
+			m.OnPublished(introduction)
+		}
+		hangUp()
 	}
 }
 
