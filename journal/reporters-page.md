@@ -72,3 +72,13 @@ One stream [could hold up every list](bugs/one-stream-stalls-every-desk.md) for 
 A look first reads the small streams, and then gives out turns of a second for 4 s, four at once. Those with the fewest turns go first, and among them the latest and the smallest alternate. The index keeps what each message has shown, and goes on after the last. If the count of messages then disagrees with the summary, one was deleted, and the stream is read from its start.
 
 The first version still took 750 MB for 600 MB of texts, since each word in the set of distinct words was a slice of its whole text.
+
+These figures are from the real programs, with the inbox and a testnet on the same three cores of a crowded machine, in one run each. The junk is ten times what first showed the bugs. Each real tip had a file of 200 kB.
+
+| The junk | `reporter list` printed the tip after | It ended after, the first time and the second | The page listed new tips after | Peak memory |
+| --- | --- | --- | --- | --- |
+| 6 GB of 4 MB texts, in four streams | 1.3 s | 1.3 and 4.2 s | up to 2.2 s | 274 MB |
+| 1,500 sources with 256 KiB of distinct words each | 8.3 s | 44 and 1.1 s | 2.5 to 13 s | 306 MB |
+| 3,000 files of 10 kB for a colleague, and two of one name with 300 MB each, 40 ms away | 8.5 s | 149 and 0.3 s | up to 3.6 s | 71 MB |
+
+Opening or deleting one of the streams of 1.5 GB took about 25 s, since either reads all of its texts. `BenchmarkListing` took 13.0, 0.6, 1.5 and 2.1 s with an empty index and with 0, 10 and 1,000 new streams, against 12.2, 0.6, 1.1 and 2.2 s before, in one run each.
