@@ -147,7 +147,7 @@ func (t *Thread) replyProof(reply inbox.Reply) string {
 	if reply.Attachment != nil {
 		return t.key.ReplyProof(reply.Attachment.Name)
 	} else if opened, err := t.key.OpenOwnReply(bytes.NewReader(reply.Body), t.stream); err == nil {
-		return t.key.ReplyProof(seal.ReplyFileName(opened.Tag))
+		return opened.Proof
 	}
 	return ""
 }

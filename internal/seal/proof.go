@@ -59,36 +59,31 @@ func ProvesStream(proofs []string, stream message.StreamID) bool {
 }
 
 // ProvesEnvelope reports whether one of some proofs is that of the envelope with the given start.
-// One from an earlier release has none of its own, and takes its stream's. So does one whose header is longer than any honest writer's.
+// One whose header is longer than any honest writer's takes its stream's.
 func ProvesEnvelope(proofs []string, stream message.StreamID, start []byte) bool {
 	var stanzas header
 	_, _ = age.Decrypt(bytes.NewReader(start), &stanzas) // which always fails
-	digest, has := stanzas.digest()
-	if !has {
-		overlong := IsSealed(start) && len(start) >= message.ChunkSize
-		return (len(stanzas) > 0 || overlong) && ProvesStream(proofs, stream)
+	if len(stanzas) == 0 {
+		return IsSealed(start) && len(start) >= message.ChunkSize && ProvesStream(proofs, stream)
 	}
+	digest := stanzas.digest()
 	return slices.ContainsFunc(proofs, func(proof string) bool {
 		return bytes.Equal(new(digestOf(proof))[:], digest) || isHeaderKey(proof, start)
 	})
 }
 
-// digest returns the body of the proof's stanza.
-func (h header) digest() (_ []byte, has bool) {
-	i := slices.IndexFunc(h, func(s *age.Stanza) bool { return s.Type == proofStanza })
-	if i < 0 {
-		return nil, false
+// digest returns the body of the proof's stanza, which an earlier release's envelope lacks.
+func (h header) digest() []byte {
+	if i := slices.IndexFunc(h, func(s *age.Stanza) bool { return s.Type == proofStanza }); i >= 0 {
+		return h[i].Body
 	}
-	return h[i].Body, true
+	return nil
 }
 
 // fittingProof returns the proof that a writer has named, if an inbox would take it. Otherwise it returns the key
 // of age's own check of the header, which only a reader can derive and which does not open the content.
 func (o *opener) fittingProof(named string) string {
-	digest, has := o.header.digest()
-	if !has {
-		return ""
-	} else if proofForm.MatchString(named) && bytes.Equal(new(digestOf(named))[:], digest) { // it goes into a request's header
+	if proofForm.MatchString(named) && bytes.Equal(new(digestOf(named))[:], o.header.digest()) { // it goes into a request's header
 		return named
 	}
 	key, _ := hkdf.Key(sha256.New, o.fileKey, nil, "header", sha256.Size) // which fails only for other lengths

@@ -12,7 +12,7 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-func TestOnlyAnEarlierReleasesEnvelopeTakesItsStreamsProof(t *testing.T) {
+func TestOnlyAnEnvelopesReaderCanProveIt(t *testing.T) {
 	source, stream := newSource(1, alice)
 	_, other := newSource(2, alice)
 	envelope := tipOf(source, "a tip")
@@ -21,10 +21,11 @@ func TestOnlyAnEarlierReleasesEnvelopeTakesItsStreamsProof(t *testing.T) {
 		t.Fatal(err)
 	}
 	earlier, streams := around(inside(envelope, alice.identity), alice.identity), []string{opened.StreamProof()}
-	if !ProvesEnvelope([]string{opened.Proof}, stream, envelope) || !ProvesEnvelope(streams, stream, earlier) {
+	old, _, err := alice.OpenTip(bytes.NewReader(earlier), stream, false)
+	if !ProvesEnvelope([]string{opened.Proof}, stream, envelope) || !ProvesEnvelope([]string{testkit.Must(old, err).Proof}, stream, earlier) {
 		t.Error("a true proof is refused")
 	}
-	if ProvesEnvelope(streams, stream, envelope) || ProvesEnvelope(streams, other, earlier) || ProvesEnvelope(streams, stream, []byte("unsealed")) ||
+	if ProvesEnvelope(streams, stream, envelope) || ProvesEnvelope(streams, stream, earlier) || ProvesEnvelope(streams, other, earlier) || ProvesEnvelope(streams, stream, []byte("unsealed")) ||
 		ProvesEnvelope([]string{opened.Proof}, stream, tipOf(source, "a tip")) {
 		t.Error("another's proof is taken")
 	}
